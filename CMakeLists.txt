@@ -1,0 +1,34 @@
+cmake_minimum_required(VERSION 3.25)
+project(loomsplit VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_CXX_VISIBILITY_PRESET hidden)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG")
+
+option(LOOMSPLIT_TESTS "Build the C++ tests" ON)
+set(LOOMSPLIT_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
+
+# Contraction into fused multiply-add would make the bits depend on the processor.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
+if(LOOMSPLIT_SANITIZE)
+  add_compile_options(-fsanitize=${LOOMSPLIT_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1)
+  add_link_options(-fsanitize=${LOOMSPLIT_SANITIZE})
+endif()
+
+include(cmake/Library.cmake)
+
+# A folder may use only those before it.
+foreach(folder base graph kernels reference tape plan partition runtime
+               net transport store state protocol worker coordinator api launch cli)
+  add_subdirectory(src/${folder})
+endforeach()
+
+if(LOOMSPLIT_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

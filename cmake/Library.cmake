@@ -1,0 +1,16 @@
+find_package(absl REQUIRED)
+find_package(fmt REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(Threads REQUIRED)
+
+# Makes the calling folder's sources the library loomsplit_<name>, linked with the remaining arguments.
+function(loomsplit_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.h)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  add_library(loomsplit_${name} STATIC ${sources})
+  set_target_properties(loomsplit_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(loomsplit_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(loomsplit_${name} PUBLIC ${ARGN})
+endfunction()

@@ -1,0 +1,1 @@
+loomsplit_library(api loomsplit_coordinator)

@@ -1,0 +1,1 @@
+loomsplit_library(cli loomsplit_launch loomsplit_reference)

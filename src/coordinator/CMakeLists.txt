@@ -1,0 +1,1 @@
+loomsplit_library(coordinator loomsplit_protocol loomsplit_partition loomsplit_state)

@@ -1,0 +1,1 @@
+loomsplit_library(graph loomsplit_base)

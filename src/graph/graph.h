@@ -1,0 +1,86 @@
+// A program in structured SSA form: pure operations in regions, which loops and branches nest.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "graph/op.h"
+#include "graph/type.h"
+
+namespace loomsplit {
+
+/// An index in `Graph::nodes`. A node has at most one value, so this names values too.
+using NodeId = uint32_t;
+using RegionId = uint32_t;
+using LoopId = uint32_t;
+
+constexpr RegionId kRootRegion = 0;
+constexpr int32_t kUnpinned = -1;
+
+struct Node {
+  Op op = Op::constant;
+  int32_t device = kUnpinned;
+  RegionId region = kRootRegion;
+  uint32_t source = 0;  ///< The user's "file:line", in `Graph::strings`.
+  Type type;
+  absl::InlinedVector<NodeId, 4> operands;
+  Attrs attrs;
+};
+
+/// A node sees the earlier nodes of its region, and whatever its region's owner sees. A body also sees its loop's
+/// params, which open the condition's region. Inputs and constants are always in the root region.
+struct Region {
+  std::vector<NodeId> nodes;    ///< In program order. A loop or branch is followed at once by its results.
+  std::vector<NodeId> results;  ///< A condition's predicate, a body's next values, an arm's results.
+  NodeId owner = 0;             ///< The loop or branch. The root has none.
+};
+
+struct Loop {
+  NodeId node = 0;
+  std::string name;  ///< Unique in the graph.
+  uint32_t window = 32;
+  std::vector<NodeId> params;
+  RegionId condition = 0;
+  RegionId body = 0;
+};
+
+struct Branch {
+  NodeId node = 0;
+  std::array<RegionId, 2> arms{};  ///< For false, and for true.
+};
+
+struct NamedValue {
+  std::string name;
+  NodeId node = 0;
+};
+
+struct Graph {
+  std::vector<Node> nodes;
+  std::vector<Region> regions{1};
+  std::vector<Loop> loops;
+  std::vector<Branch> branches;
+  std::vector<NamedValue> inputs;
+  std::vector<NamedValue> outputs;
+  std::vector<Bytes> constants;
+  std::vector<std::string> strings{""};
+
+  const Node& operator[](NodeId id) const { return nodes[id]; }
+  Node& operator[](NodeId id) { return nodes[id]; }
+};
+
+/// One iteration of one loop.
+struct LoopIteration {
+  LoopId loop = 0;
+  int64_t iteration = 0;
+
+  auto operator<=>(const LoopIteration&) const = default;
+  void serialize(auto& archive) { archive(loop, iteration); }
+};
+
+/// A place in a run: the iterations of the enclosing loops, outermost first. It is the same in every attempt.
+using Path = std::vector<LoopIteration>;
+
+}  // namespace loomsplit

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "graph/type.h"
+
+namespace loomsplit {
+
+/// An operation's static arguments. Axes are never negative.
+using Attrs = absl::InlinedVector<int64_t, 4>;
+
+/// Comments give (operands) and [attributes]. Operands of arithmetic have one dtype: tracing inserts the casts.
+/// Graph files store operations by name, so the order here is free.
+enum class Op : uint8_t {
+  // Structure. These have no kernel.
+  input,     ///< [index in Graph::inputs]
+  constant,  ///< [index in Graph::constants]
+  param,     ///< [loop, position] A carried value, as the condition and the body see it.
+  loop,      ///< (initial values...) [index in Graph::loops] Has no value of its own.
+  branch,    ///< (predicate) [index in Graph::branches] Has no value of its own.
+  result,    ///< (a loop or branch) [position]
+  emit,      ///< (value) [name, in Graph::strings] Logs a value. Has no value of its own, and is never pruned.
+
+  // Elementwise. Operands broadcast as in NumPy.
+  neg, abs, sign, sqrt, exp, log, log1p, tanh, sin, cos, floor, is_nan, is_finite, bit_not,
+  cast,  ///< (x) [dtype]
+  add, sub, mul, div, floor_div, mod, pow, minimum, maximum, bit_and, bit_or, bit_xor,
+  less, less_equal, greater, greater_equal, equal, not_equal,
+  where,  ///< (condition, if true, if false)
+  add_n,  ///< (terms of one type...) Neighbours are added in pairs, level by level; an odd one is carried up.
+
+  // Reductions keep the dtype, except for the indices, which are int64. Reduced axes are dropped.
+  sum, max, min, any, all,  ///< (x) [axes, ascending...]
+  argmax, argmin,           ///< (x) [axis]
+  cumsum,                   ///< (x) [axis]
+  matmul,                   ///< (a[batch..., m, k], b[batch..., k, n]) The batch axes broadcast.
+
+  // Moving data.
+  reshape,      ///< (x) [shape...]
+  transpose,    ///< (x) [permutation...]
+  broadcast,    ///< (x) [shape...]
+  slice,        ///< (x) [start, step, count for each axis...] Keeps the rank. A step may be negative.
+  concatenate,  ///< (parts...) [axis]
+  pad,          ///< (x, scalar fill) [before, after for each axis...]
+  iota,         ///< () [count] The int64 values 0, 1, ...
+
+  // Computed indices are int64. One out of range fails the run; only the two `take`s count from the end if negative.
+  take,                  ///< (x, indices) [axis]
+  take_along_axis,       ///< (x, indices) [axis]
+  dynamic_slice,         ///< (x, a scalar start for each axis...) [sizes...]
+  dynamic_update_slice,  ///< (x, update, a scalar start for each axis...)
+  segment_sum,           ///< (data[n, ...], ids[n]) [segments]
+  segment_max,           ///< (data[n, ...], ids[n]) [segments]
+  spmv,                  ///< (indptr, indices, data, x) The first two are int32 or int64, alike.
+
+  // Stable orderings. NaN is the greatest value.
+  sort, argsort,  ///< (x) [axis]
+  top_k,          ///< (x) [k] The indices of the greatest along the last axis; a tie goes to the lower index.
+
+  check,  ///< (booleans) [message, in Graph::strings] Fails the run unless all hold. Gives bool[0]; never pruned.
+};
+
+std::string_view name_of(Op op);
+Op parse_op(std::string_view name);
+
+/// Whether the operation is computed by a kernel, as opposed to giving the graph its structure.
+constexpr bool has_kernel(Op op) { return op > Op::emit; }
+constexpr bool is_elementwise(Op op) { return op >= Op::neg && op <= Op::add_n; }
+
+/// Whether some operand values make the kernel fail the run. Such an operation is never moved or copied.
+bool can_fail(Op op, DType result);
+
+/// The shape rule of an operation that has a kernel. Throws `ErrorKind::invalid`, naming what is wrong.
+Type infer_type(Op op, std::span<const Type* const> operands, const Attrs& attrs);
+
+}  // namespace loomsplit

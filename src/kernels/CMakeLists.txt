@@ -1,0 +1,1 @@
+loomsplit_library(kernels loomsplit_graph)

@@ -1,0 +1,1 @@
+loomsplit_library(launch loomsplit_api loomsplit_worker)

@@ -1,0 +1,1 @@
+loomsplit_library(net loomsplit_base OpenSSL::SSL spdlog::spdlog)

@@ -1,0 +1,1 @@
+loomsplit_library(partition loomsplit_plan)

@@ -1,0 +1,1 @@
+loomsplit_library(plan loomsplit_tape)

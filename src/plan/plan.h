@@ -1,0 +1,199 @@
+// What the partitioner hands to the runtime: one self-contained part for each worker.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "graph/graph.h"
+#include "tape/tape.h"
+
+namespace loomsplit::plan {
+
+/// A worker's number within a run.
+using Rank = uint16_t;
+/// The root is frame 0, and loop `l` is frame `l + 1`, on every worker.
+using FrameId = uint32_t;
+/// These three are indices in one worker's `Frame`.
+using SlotId = uint32_t;
+using TaskId = uint32_t;
+using ScopeId = uint32_t;
+
+constexpr FrameId kRootFrame = 0;
+constexpr FrameId frame_of(LoopId loop) { return loop + 1; }
+constexpr LoopId loop_of(FrameId frame) { return frame - 1; }
+
+/// Open from the start of a step: a loop's params and condition, or the root region.
+constexpr ScopeId kOpeningScope = 0;
+/// Opened by `go`. The arms of branches follow.
+constexpr ScopeId kBodyScope = 1;
+
+struct Send {
+  Rank peer = 0;
+  SlotId slot = 0;  ///< In the peer's copy of the same frame.
+
+  void serialize(auto& archive) { archive(peer, slot); }
+};
+
+/// A value that outlives a block. Each step (one iteration of one instance) has its own set of slots.
+struct Slot {
+  NodeId value = 0;
+  uint64_t bytes = 0;
+  ScopeId scope = kOpeningScope;  ///< Where the value is defined. It exists only if this scope opens.
+  std::optional<Rank> sender;     ///< Set if the value arrives from a peer.
+  std::vector<Send> sends;        ///< Made as soon as the slot is filled, also on arrival: that is a relay.
+
+  void serialize(auto& archive) { archive(value, bytes, scope, sender, sends); }
+};
+
+/// A slot of the step, or a value of an enclosing frame that the instance captured when it was entered.
+struct Operand {
+  uint32_t index = 0;
+  bool captured = false;
+
+  void serialize(auto& archive) { archive(index, captured); }
+};
+
+enum class TaskKind : uint8_t {
+  compute,  ///< Runs tape `target` from `inputs` to `outputs`.
+  carry,    ///< Passes each input to the output at its position, which is a param of the next step.
+  merge,    ///< Passes each input, an arm's result, to the output at its position.
+  decide,   ///< On the leader: its input is the loop's predicate.
+  branch,   ///< Its input is the predicate of `Frame::branches[target]`.
+  enter,    ///< Runs an instance of frame `target`. Inputs: one for each carried value, then the captures.
+  emit,     ///< Logs its input under the name `Graph::strings[target]`.
+};
+
+/// Runs once in each step in which its scope opens, when all its inputs are there.
+struct Task {
+  TaskKind kind = TaskKind::compute;
+  ScopeId scope = kOpeningScope;
+  uint32_t target = 0;
+  std::vector<Operand> inputs;
+  std::vector<SlotId> outputs;
+  uint32_t nanoseconds = 0;  ///< A rough cost.
+  bool urgent = false;       ///< Another worker waits for its outputs.
+
+  void serialize(auto& archive) { archive(kind, scope, target, inputs, outputs, nanoseconds, urgent); }
+};
+
+struct BranchScopes {
+  NodeId node = 0;
+  std::array<ScopeId, 2> arms{};
+
+  void serialize(auto& archive) { archive(node, arms); }
+};
+
+/// A carried value whose home is this worker.
+struct Carried {
+  SlotId param = 0;
+  std::optional<SlotId> result;  ///< In the parent frame, if anything reads the final value.
+  /// The checkpoint piece that holds it: a position in the loop's state. A mirror is a range of bytes in a value
+  /// that another worker saves.
+  uint32_t piece = 0;
+  uint64_t offset = 0;
+  bool mirror = false;
+
+  void serialize(auto& archive) { archive(param, result, piece, offset, mirror); }
+};
+
+/// An edge of a control tree.
+struct ControlLink {
+  Rank peer = 0;
+  /// A task of the body that sends to this peer in every iteration, so that control can ride with its data.
+  std::optional<TaskId> carrier;
+
+  void serialize(auto& archive) { archive(peer, carrier); }
+};
+
+/// This worker's nodes of a loop's control subgraph. Decisions go down one tree, and progress up another.
+struct Control {
+  std::optional<Rank> decisions_from;  ///< Not set on the leader.
+  std::vector<ControlLink> decisions_to;
+  std::vector<Rank> progress_from;
+  std::optional<ControlLink> progress_to;  ///< Not set on the leader.
+
+  bool leads() const { return !decisions_from; }
+  void serialize(auto& archive) { archive(decisions_from, decisions_to, progress_from, progress_to); }
+};
+
+struct Frame {
+  FrameId id = kRootFrame;
+  FrameId parent = kRootFrame;
+  uint32_t window = 1;
+  uint32_t max_steps = 1;  ///< The most sets of slots that can be in use at once.
+  uint32_t scopes = 1;
+  std::vector<Slot> slots;
+  std::vector<Task> tasks;  ///< Each after the tasks whose outputs it reads.
+  std::vector<BranchScopes> branches;
+  std::vector<Carried> carried;
+  Control control;
+
+  void serialize(auto& archive) {
+    archive(id, parent, window, max_steps, scopes, slots, tasks, branches, carried, control);
+  }
+};
+
+/// A root slot that holds a range of one of the run's inputs or outputs.
+struct ArrayRange {
+  uint32_t array = 0;  ///< An index in `Graph::inputs` or `Graph::outputs`.
+  DType dtype = DType::float64;
+  uint64_t offset = 0;
+  uint64_t bytes = 0;
+  SlotId slot = 0;
+
+  void serialize(auto& archive) { archive(array, dtype, offset, bytes, slot); }
+};
+
+struct ConstantSlot {
+  SlotId slot = 0;
+  Bytes data;
+
+  void serialize(auto& archive) { archive(slot, data); }
+};
+
+/// Upper bounds, in bytes.
+struct Memory {
+  uint64_t inputs = 0;       ///< Ranges of inputs, and constants.
+  uint64_t slots = 0;        ///< Every frame's `max_steps` sets.
+  uint64_t scratch = 0;      ///< The largest tape's.
+  uint64_t messages = 0;     ///< Packets on their way out and in.
+  uint64_t checkpoints = 0;  ///< Carried values being saved or restored.
+
+  uint64_t total() const { return inputs + slots + scratch + messages + checkpoints; }
+  void serialize(auto& archive) { archive(inputs, slots, scratch, messages, checkpoints); }
+};
+
+struct WorkerPlan {
+  Rank rank = 0;
+  std::vector<Frame> frames;  ///< Those that this worker takes part in: the root first, a parent before its children.
+  std::vector<tape::Tape> tapes;
+  std::vector<ArrayRange> inputs;
+  std::vector<ConstantSlot> constants;
+  std::vector<ArrayRange> outputs;  ///< Over all workers, these cover each output once.
+  std::vector<Rank> peers;          ///< Those it sends to or hears from, ascending.
+  Memory memory;
+
+  void serialize(auto& archive) { archive(rank, frames, tapes, inputs, constants, outputs, peers, memory); }
+};
+
+struct LoopSummary {
+  Rank leader = 0;
+  std::vector<Rank> participants;  ///< Ascending.
+  uint32_t window = 1;             ///< The graph's, or less if memory is short.
+};
+
+struct Plan {
+  /// The graph after the partitioner's passes, with `Node::device` set to a rank. Loops, inputs, outputs and strings
+  /// keep their indices, so paths and failures can be put into words with it.
+  Graph graph;
+  std::vector<LoopSummary> loops;
+  std::vector<WorkerPlan> workers;
+};
+
+Bytes encode(const WorkerPlan& plan);
+WorkerPlan decode_worker_plan(ByteView bytes);
+
+}  // namespace loomsplit::plan

@@ -1,0 +1,1 @@
+loomsplit_library(protocol loomsplit_runtime loomsplit_store)

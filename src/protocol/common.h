@@ -1,0 +1,47 @@
+// Names and timeouts that the scheduler and the workers share.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "store/blob.h"
+
+namespace loomsplit::protocol {
+
+/// Between a worker and the scheduler, both ways, and along the edges of every running plan.
+constexpr std::chrono::milliseconds kHeartbeatPeriod{500};
+/// Silence for this long is a failure. Time for which the listener itself was paused doesn't count.
+constexpr std::chrono::milliseconds kSilenceTimeout{3000};
+
+/// Stable across restarts of the process, such as "node-a/3".
+using WorkerId = std::string;
+
+/// Never used twice: the number is agreed in etcd before any worker hears of it.
+struct AttemptId {
+  uint64_t run = 0;
+  uint32_t number = 0;
+
+  auto operator<=>(const AttemptId&) const = default;
+  void serialize(auto& archive) { archive(run, number); }
+};
+
+/// Where a checkpoint piece lies in a blob.
+struct PieceRange {
+  uint32_t piece = 0;
+  uint64_t offset = 0;
+  uint64_t bytes = 0;
+
+  void serialize(auto& archive) { archive(piece, offset, bytes); }
+};
+
+/// The pieces of one checkpoint that one worker saved, end to end.
+struct SavedPieces {
+  store::Blob blob;
+  std::vector<PieceRange> pieces;
+
+  void serialize(auto& archive) { archive(blob, pieces); }
+};
+
+}  // namespace loomsplit::protocol

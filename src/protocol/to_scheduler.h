@@ -1,0 +1,111 @@
+// What a worker says to the scheduler, in order. When the channel is lost, the worker drops its attempts.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "net/address.h"
+#include "plan/plan.h"
+#include "protocol/common.h"
+#include "runtime/records.h"
+
+namespace loomsplit::protocol {
+
+struct Hello {
+  WorkerId id;
+  uint64_t incarnation = 0;  ///< Random for each process.
+  std::string machine;
+  int32_t pid = 0;
+  net::Address address;  ///< Where peers reach it.
+  uint64_t memory_bytes = 0;
+  bool shared_memory = true;  ///< Whether it reaches the workers of its machine without sockets.
+
+  void serialize(auto& archive) { archive(id, incarnation, machine, pid, address, memory_bytes, shared_memory); }
+};
+
+struct AttemptPulse {
+  AttemptId attempt;
+  /// It is loading, storing, in a kernel that uses the processor, or moving bytes to or from a peer.
+  /// An attempt in which no worker is working and no count moves is stuck.
+  bool working = false;
+  runtime::Stats stats;
+
+  void serialize(auto& archive) { archive(attempt, working, stats); }
+};
+
+struct WorkerHeartbeat {
+  std::vector<AttemptPulse> attempts;
+  /// The compute thread has had work for `kSilenceTimeout`, yet neither took it nor ran a kernel.
+  bool stuck = false;
+  /// The typical round trip to workers on other machines or, before it has met any, to the scheduler.
+  double round_trip_us = 0;
+
+  void serialize(auto& archive) { archive(attempts, stuck, round_trip_us); }
+};
+
+struct NeedPlan {
+  AttemptId attempt;
+
+  void serialize(auto& archive) { archive(attempt); }
+};
+
+/// Sent by each participant of a loop, after the values that it logged in earlier iterations.
+struct CheckpointPart {
+  AttemptId attempt;
+  runtime::CheckpointName name;
+  std::optional<SavedPieces> saved;  ///< Durable. Not set if the store failed.
+
+  void serialize(auto& archive) { archive(attempt, name, saved); }
+};
+
+struct LoggedValue {
+  uint32_t name = 0;
+  Path path;
+  Bytes data;
+
+  void serialize(auto& archive) { archive(name, path, data); }
+};
+
+struct Logged {
+  AttemptId attempt;
+  std::vector<LoggedValue> values;
+
+  void serialize(auto& archive) { archive(attempt, values); }
+};
+
+struct AttemptFinished {
+  AttemptId attempt;
+  std::vector<store::Blob> outputs;  ///< Durable. For each of `WorkerPlan::outputs`.
+  runtime::Stats stats;
+  store::Blob timeline;  ///< If asked for: Chrome trace events, each followed by a comma.
+
+  void serialize(auto& archive) { archive(attempt, outputs, stats, timeline); }
+};
+
+enum class FailureKind : uint8_t {
+  program,                ///< See `fault`. Another attempt would fail too.
+  peer_closed,            ///< See `peer`.
+  peer_silent,            ///< See `peer`.
+  checkpoint_unreadable,  ///< See `checkpoint`.
+  store,                  ///< Inputs couldn't be read, or outputs written.
+  internal,
+};
+
+struct AttemptFailed {
+  AttemptId attempt;
+  FailureKind kind = FailureKind::internal;
+  std::string message;
+  runtime::Fault fault;
+  plan::Rank peer = 0;
+  runtime::CheckpointName checkpoint;
+
+  void serialize(auto& archive) { archive(attempt, kind, message, fault, peer, checkpoint); }
+};
+
+using ToScheduler =
+    std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished, AttemptFailed>;
+
+}  // namespace loomsplit::protocol

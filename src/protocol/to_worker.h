@@ -1,0 +1,78 @@
+// What the scheduler says to a worker, in order, over the channel that the worker opened.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "net/address.h"
+#include "plan/plan.h"
+#include "protocol/common.h"
+#include "runtime/records.h"
+
+namespace loomsplit::protocol {
+
+/// The elected scheduler's answer to `Hello`. Any other coordinator closes the channel instead.
+struct Welcome {
+  uint64_t epoch = 0;  ///< Grows with each election.
+
+  void serialize(auto& archive) { archive(epoch); }
+};
+
+struct SchedulerHeartbeat {
+  void serialize(auto& /*archive*/) {}
+};
+
+struct Peer {
+  plan::Rank rank = 0;
+  WorkerId id;
+  uint64_t incarnation = 0;
+  std::string machine;
+  net::Address address;
+
+  void serialize(auto& archive) { archive(rank, id, incarnation, machine, address); }
+};
+
+struct ResumePoint {
+  runtime::CheckpointName name;
+  std::vector<SavedPieces> parts;  ///< At least those that hold a piece which this worker needs.
+
+  void serialize(auto& archive) { archive(name, parts); }
+};
+
+/// The worker starts at once. Peers' packets may reach it before this does.
+struct StartAttempt {
+  AttemptId attempt;
+  store::Digest plan_key{};  ///< Names the worker's plan, for its cache.
+  Bytes plan;                ///< Left out if the worker probably has it; it answers `NeedPlan` if not.
+  std::vector<Peer> peers;   ///< For each of `WorkerPlan::peers`.
+  std::vector<store::Blob> inputs;  ///< For each of `Graph::inputs`; empty if this worker reads none of it.
+  std::vector<ResumePoint> resumes;
+  std::optional<Duration> checkpoint_every;
+  bool timeline = false;
+
+  void serialize(auto& archive) {
+    archive(attempt, plan_key, plan, peers, inputs, resumes, checkpoint_every, timeline);
+  }
+};
+
+/// The attempt is over, whatever its outcome. The worker forgets it.
+struct EndAttempt {
+  AttemptId attempt;
+
+  void serialize(auto& archive) { archive(attempt); }
+};
+
+/// To a loop's leader, once every participant has sent its `CheckpointPart` and the checkpoint is recorded or given up.
+struct CheckpointSettled {
+  AttemptId attempt;
+  LoopId loop = 0;
+
+  void serialize(auto& archive) { archive(attempt, loop); }
+};
+
+using ToWorker = std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled>;
+
+}  // namespace loomsplit::protocol

@@ -1,0 +1,1 @@
+loomsplit_library(reference loomsplit_kernels)

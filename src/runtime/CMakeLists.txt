@@ -1,0 +1,1 @@
+loomsplit_library(runtime loomsplit_plan)

@@ -1,0 +1,93 @@
+// One worker's part of one attempt: a state machine with no I/O, clock or thread of its own.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "plan/plan.h"
+#include "runtime/records.h"
+
+namespace loomsplit::runtime {
+
+/// The executor's view of the world. No call may block, or call back into the executor.
+/// Views are valid during the call only.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  /// The packet must reach the peer's executor for this attempt at least once, whole, in any order.
+  virtual void send(plan::Rank peer, ByteView packet) = 0;
+
+  virtual Instant now() = 0;
+
+  /// A carried value that this worker is home to, by its position in the loop's state.
+  virtual void save_piece(const CheckpointName& name, uint32_t piece, ByteView data) = 0;
+
+  /// This worker has handed over all its pieces, if any, and finished every earlier iteration.
+  /// A checkpoint counts once every participant of the loop has said so and the pieces are stored.
+  virtual void checkpoint_reached(const CheckpointName& name) = 0;
+
+  /// A logged value. `name` is an index in `Graph::strings`.
+  virtual void emit(uint32_t name, const Path& path, ByteView data) = 0;
+};
+
+/// Watches blocks run, for timelines and tests.
+class Observer {
+ public:
+  virtual ~Observer() = default;
+  virtual void block_started(plan::FrameId frame, plan::TaskId task, const Path& path) = 0;
+  virtual void block_ended() = 0;
+};
+
+/// A checkpoint that an instance jumps to. All workers of an attempt must be given the same names.
+struct Resume {
+  CheckpointName name;
+  std::map<uint32_t, Bytes> pieces;  ///< Whole, for each `plan::Carried::piece` that this worker has in that loop.
+};
+
+struct Start {
+  std::vector<ByteView> inputs;  ///< For each of `WorkerPlan::inputs`, aligned to its dtype. They outlive the executor.
+  std::vector<Resume> resumes;   ///< At most one for each instance.
+  std::optional<Duration> checkpoint_every;
+  Observer* observer = nullptr;
+};
+
+/// A plan with its tapes bound to this processor. Immutable, so that attempts can share it.
+class LinkedPlan;
+std::shared_ptr<const LinkedPlan> link(plan::WorkerPlan plan);
+const plan::WorkerPlan& plan_of(const LinkedPlan& linked);
+
+class Executor {
+ public:
+  /// Calls nothing on `host` before the first `receive` or `run`, so it can be made on another thread.
+  Executor(std::shared_ptr<const LinkedPlan> plan, Start start, Host& host);
+  ~Executor();
+
+  /// Files a packet. Follow it with `run`. Throws `ErrorKind::invalid` if the packet doesn't fit the plan.
+  void receive(plan::Rank from, ByteView packet);
+
+  /// Runs ready tasks until none is left, or their estimated cost passes `budget` (at least one runs), and sends what
+  /// they made. Returns whether more are ready. Throws `Fault` if an operation fails; the executor is then spent.
+  bool run(Duration budget);
+
+  /// On a loop's leader: the last checkpoint is stored or given up, so the next may be marked. Follow it with `run`.
+  void checkpoint_settled(LoopId loop);
+
+  /// This worker's part is done, and all that it owes to others has been handed to the host.
+  bool finished() const;
+
+  /// Once finished: the bytes of `WorkerPlan::outputs[index]`, with canonical NaNs.
+  Bytes output(size_t index) const;
+
+  Stats stats() const;
+
+ private:
+  class Engine;
+  std::unique_ptr<Engine> engine_;
+};
+
+}  // namespace loomsplit::runtime

@@ -1,0 +1,56 @@
+// What an executor tells the world about a run.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "graph/graph.h"
+
+namespace loomsplit::runtime {
+
+/// Names the fact "the instance of `loop` at `path` had this state before `iteration`", true in every attempt.
+struct CheckpointName {
+  LoopId loop = 0;
+  Path path;
+  int64_t iteration = 0;
+
+  auto operator<=>(const CheckpointName&) const = default;
+  void serialize(auto& archive) { archive(loop, path, iteration); }
+};
+
+/// An operation that failed the run.
+struct Fault {
+  NodeId node = 0;  ///< In `Plan::graph`.
+  Path path;
+  std::string cause;
+
+  void serialize(auto& archive) { archive(node, path, cause); }
+};
+
+/// One worker's view of one loop in one attempt.
+struct LoopStats {
+  LoopId loop = 0;
+  uint64_t instances = 0;      ///< Those that it has left.
+  uint64_t iterations = 0;     ///< Those that it has finished, over all instances.
+  uint64_t digest = 0;         ///< A hash of the instances' trip counts, in order.
+  int64_t iteration = 0;       ///< How far the latest instance has come, counting iterations skipped by a resume.
+  uint32_t max_in_flight = 0;  ///< Counted by the leader; 0 elsewhere.
+
+  void serialize(auto& archive) { archive(loop, instances, iterations, digest, iteration, max_in_flight); }
+};
+
+struct Stats {
+  std::vector<LoopStats> loops;
+  uint64_t data_messages = 0;
+  uint64_t control_messages = 0;  ///< Packets that carried no value.
+  uint64_t received_messages = 0;
+  uint64_t tasks = 0;
+  uint64_t peak_memory_bytes = 0;
+
+  void serialize(auto& archive) {
+    archive(loops, data_messages, control_messages, received_messages, tasks, peak_memory_bytes);
+  }
+};
+
+}  // namespace loomsplit::runtime

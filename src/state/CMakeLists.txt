@@ -1,0 +1,1 @@
+loomsplit_library(state loomsplit_net nlohmann_json::nlohmann_json)

@@ -1,0 +1,1 @@
+loomsplit_library(store loomsplit_net)

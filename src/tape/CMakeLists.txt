@@ -1,0 +1,1 @@
+loomsplit_library(tape loomsplit_kernels)

@@ -1,0 +1,1 @@
+loomsplit_library(transport loomsplit_net)

@@ -1,0 +1,1 @@
+loomsplit_library(worker loomsplit_protocol loomsplit_transport)

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <memory>
 #include <string>
+#include <vector>
 
 #include "tape/tape.h"
 
@@ -20,6 +22,10 @@ class Program {
 
   /// `buffers` holds the block's inputs, then its outputs, each aligned to its dtype. `scratch` is aligned to 64.
   void run(char* const* buffers, char* scratch) const;
+
+ private:
+  const Tape* tape_;
+  std::vector<std::unique_ptr<kernels::Kernel>> kernels_;  ///< One for each call.
 };
 
 }  // namespace loomsplit::tape

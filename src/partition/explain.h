@@ -1,0 +1,65 @@
+// Shows a plan to its user: where operations run, how each loop is controlled, and what that costs.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "plan/plan.h"
+
+namespace loomsplit::partition {
+
+/// One participant's nodes of a loop's control subgraph, and its share of the loop's own work.
+struct ParticipantFigures {
+  plan::Rank rank = 0;
+  std::optional<plan::Rank> decisions_from;  ///< Its receive node. The leader decides instead.
+  std::vector<plan::Rank> decisions_to;      ///< Its relay node.
+  std::vector<plan::Rank> progress_from;
+  std::optional<plan::Rank> progress_to;  ///< Its report node.
+  uint64_t blocks = 0;
+  uint64_t gated_tasks = 0;  ///< Those that wait for `go`.
+};
+
+/// Figures for an iteration count both arms of a branch, and leave out nested loops.
+struct LoopFigures {
+  std::string name;
+  std::optional<std::string> parent;
+  uint32_t window = 1;
+  plan::Rank leader = 0;
+  std::vector<ParticipantFigures> participants;
+  uint32_t decision_hops = 0;  ///< The depths of the two trees.
+  uint32_t progress_hops = 0;
+  uint64_t blocks = 0;
+  uint64_t values_per_iteration = 0;
+  uint64_t messages_per_iteration = 0;  ///< At most: values that are ready together share a packet.
+  uint64_t bytes_per_iteration = 0;
+  uint64_t control_edges = 0;
+  uint64_t control_edges_on_data = 0;  ///< Those whose records can ride on data that leaves anyway.
+};
+
+struct WorkerFigures {
+  plan::Rank rank = 0;
+  uint64_t operations = 0;
+  uint64_t blocks = 0;
+  uint64_t peers = 0;
+  plan::Memory memory;
+};
+
+struct Explanation {
+  uint64_t operations = 0;  ///< After the partitioner's passes.
+  uint64_t values_outside_loops = 0;
+  uint64_t bytes_outside_loops = 0;
+  std::vector<WorkerFigures> workers;
+  std::vector<LoopFigures> loops;  ///< As in `Graph::loops`.
+};
+
+Explanation explain(const plan::Plan& plan);
+
+/// For a terminal. Workers that are alike share a line.
+std::string explain_text(const plan::Plan& plan);
+
+/// In the DOT language: a cluster for each loop, with its control subgraph and the data between its participants.
+std::string explain_graphviz(const plan::Plan& plan);
+
+}  // namespace loomsplit::partition

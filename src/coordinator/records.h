@@ -1,0 +1,132 @@
+// The plain values that go in and out of `RunService`.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "graph/type.h"
+#include "store/blob.h"
+
+namespace loomsplit::coordinator {
+
+/// Counts up from 1. In JSON it is a string of decimal digits.
+using RunId = uint64_t;
+/// The text of one JSON value.
+using JsonText = std::string;
+
+/// Who is asking, as the API has authenticated them. An admin sees every run and manages the cluster.
+struct Caller {
+  std::string user;
+  bool admin = false;
+
+  void serialize(auto& archive) { archive(user, admin); }
+};
+
+/// A dense row-major array in the store.
+struct StoredArray {
+  Type type;
+  store::Blob blob;
+
+  bool operator==(const StoredArray&) const = default;
+  void serialize(auto& archive) { archive(type, blob); }
+};
+
+using NamedArrays = std::map<std::string, StoredArray>;
+
+/// What is not set takes the cluster's default. Times are in seconds.
+struct RunOptions {
+  std::optional<uint32_t> workers;         ///< The most that the run uses.
+  std::optional<double> checkpoint_every;  ///< 0 turns checkpoints off.
+  std::optional<double> time_limit;        ///< On time spent running, over all attempts. Queueing doesn't count.
+  int32_t priority = 0;                    ///< Higher goes first, among the same user's runs.
+  bool timeline = false;
+
+  void serialize(auto& archive) { archive(workers, checkpoint_every, time_limit, priority, timeline); }
+};
+
+/// The graph and the inputs are valid, fit each other, and are durable.
+struct Submission {
+  store::Blob graph;  ///< A graph file, pruned or not.
+  NamedArrays inputs;
+  RunOptions options;
+  std::string key;  ///< The same key from the same user gives the same run. May be empty.
+
+  void serialize(auto& archive) { archive(graph, inputs, options, key); }
+};
+
+/// An `Error`, as a value.
+struct Problem {
+  ErrorKind kind = ErrorKind::internal;
+  std::string message;
+
+  void serialize(auto& archive) { archive(kind, message); }
+};
+
+/// What became of one submission of a batch.
+struct Receipt {
+  RunId run = 0;
+  std::optional<Problem> problem;  ///< If set, there is no run.
+
+  void serialize(auto& archive) { archive(run, problem); }
+};
+
+enum class RunState : uint8_t { queued, running, succeeded, failed, cancelled };
+
+constexpr bool has_ended(RunState state) { return state >= RunState::succeeded; }
+std::string_view name_of(RunState state);
+RunState parse_run_state(std::string_view name);
+
+/// Lists runs, newest first.
+struct RunQuery {
+  std::optional<std::string> user;  ///< Not set: the caller's runs or, for an admin, everyone's.
+  std::optional<RunState> state;
+  std::optional<RunId> before;  ///< The `next` of the previous page.
+  uint32_t limit = 100;         ///< Capped at 1,000.
+
+  void serialize(auto& archive) { archive(user, state, before, limit); }
+};
+
+struct LogEntry {
+  std::string name;
+  std::vector<std::pair<std::string, int64_t>> path;  ///< Loops' names and iterations, outermost first.
+  Type type;
+  Bytes data;
+
+  void serialize(auto& archive) { archive(name, path, type, data); }
+};
+
+/// Each name's values are in the order of their iterations, once each. An entry's position never changes.
+struct LogPage {
+  std::vector<LogEntry> entries;
+  uint64_t next = 0;      ///< The position after these entries.
+  bool complete = false;  ///< The run has ended, and these are its last entries.
+  bool truncated = false;  ///< The run logged more than the cluster keeps, and the rest was dropped.
+
+  void serialize(auto& archive) { archive(entries, next, complete, truncated); }
+};
+
+/// What is not set takes the cluster's default.
+struct UserLimits {
+  std::optional<double> share;          ///< The user's weight when workers are scarce. The default is 1.
+  std::optional<uint32_t> max_queued;   ///< Runs that haven't ended. Further submissions are refused.
+  std::optional<uint32_t> max_workers;  ///< Summed over the user's running runs.
+
+  void serialize(auto& archive) { archive(share, max_queued, max_workers); }
+};
+
+struct Health {
+  bool ok = false;       ///< An elected scheduler answers, and it can reach a majority.
+  bool elected = false;  ///< This coordinator is that scheduler.
+  std::string scheduler;  ///< Its name.
+  uint32_t workers = 0;   ///< Those that are connected.
+  std::string problem;    ///< Why not `ok`.
+
+  void serialize(auto& archive) { archive(ok, elected, scheduler, workers, problem); }
+};
+
+}  // namespace loomsplit::coordinator

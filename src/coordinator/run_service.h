@@ -1,0 +1,86 @@
+// What the HTTP API calls, on any coordinator.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "coordinator/records.h"
+
+namespace loomsplit::coordinator {
+
+constexpr size_t kMaxBatch = 1000;
+/// A longer `wait` is cut to this.
+constexpr std::chrono::seconds kMaxWait{20};
+
+/// Calls block, and may come from any thread. Each returns within about 10 s plus its `wait`, and may be repeated.
+/// They throw `Error`: `not_found` also for another user's run, `denied` for what only an admin may do, `refused` at a
+/// limit, `unavailable` if there is no scheduler or no majority. What they acknowledge or show is durable.
+class RunService {
+ public:
+  virtual ~RunService() = default;
+
+  /// Submits as `caller.user`. Gives a receipt for each, in order. A key that is in use for other contents is refused.
+  virtual std::vector<Receipt> submit_batch(const Caller& caller, std::vector<Submission> submissions) = 0;
+
+  RunId submit(const Caller& caller, Submission submission) {
+    const Receipt receipt = submit_batch(caller, {std::move(submission)}).front();
+    if (receipt.problem) throw Error(receipt.problem->kind, receipt.problem->message);
+    return receipt.run;
+  }
+
+  /// Returns once the run has ended or `wait` has passed. Dates are seconds since 1970.
+  ///   id, user, state, priority, attempts, submitted_at, ended_at (or null), seconds {queued, compile, execute, total}
+  ///   workers     how many it runs or ran on
+  ///   error       null, or why it failed or was cancelled
+  ///   resumable   whether `resume` would take it
+  ///   failures    [{attempt, worker (or null), cause, at}], the latest few
+  ///   resumed_from  [{loop, path: [{loop, iteration}], iteration}]
+  ///   queue       while queued: {place (from 1, among the user's runs), reason}
+  ///   loops       while running: {name: {iteration, iterations, instances}}
+  virtual JsonText status(const Caller& caller, RunId run, Duration wait) = 0;
+
+  /// `status`, where `workers` lists ids and `loops` is {name: {window, max_in_flight, workers: {id: {instances,
+  /// iterations, digest}}}}; with messages {data, control} and peak_memory_bytes {id: bytes}. In any state.
+  virtual JsonText report(const Caller& caller, RunId run) = 0;
+
+  /// Throws `run_failed` with the cause if the run failed or was cancelled, and `invalid` if it hasn't ended.
+  virtual NamedArrays outputs(const Caller& caller, RunId run) = 0;
+
+  /// Logged values from position `from` on. If there are none yet, waits for some, or for the run's end.
+  virtual LogPage logged(const Caller& caller, RunId run, uint64_t from, Duration wait) = 0;
+
+  /// Chrome trace events, each followed by a comma. Throws `invalid` unless the run asked for it and succeeded.
+  virtual store::Blob timeline(const Caller& caller, RunId run) = 0;
+
+  /// Does nothing to a run that has ended. Gives the status.
+  virtual JsonText cancel(const Caller& caller, RunId run) = 0;
+
+  /// Queues a run again that was cancelled, timed out or ran out of attempts. It carries on from its checkpoints, and
+  /// its time limit starts afresh. Does nothing to a run that hasn't ended. Gives the status.
+  virtual JsonText resume(const Caller& caller, RunId run, std::optional<double> time_limit) = 0;
+
+  /// {runs: [{id, user, state, priority, attempts, workers, submitted_at, ended_at, error}], next: id or null}
+  virtual JsonText list(const Caller& caller, const RunQuery& query) = 0;
+
+  /// [{id, host, pid, address, state, runs, memory_bytes, planned_bytes}]. `runs` is a count, and `state` is idle,
+  /// busy, draining, drained or lost.
+  virtual JsonText workers(const Caller& caller) = 0;
+
+  /// For admins. `name` is a worker's id or a machine. Its runs move elsewhere, and it gets none until undrained.
+  virtual void set_drained(const Caller& caller, const std::string& name, bool drained) = 0;
+
+  /// For admins. Replaces the user's limits.
+  virtual void set_limits(const Caller& caller, const std::string& user, const UserLimits& limits) = 0;
+
+  /// The limits in force, defaults filled in. Users may ask for their own.
+  virtual UserLimits limits(const Caller& caller, const std::string& user) = 0;
+
+  /// Prometheus text. The cluster's figures come from the elected coordinator only, so that sums are right.
+  virtual std::string metrics() = 0;
+
+  /// Doesn't throw, and returns within about 2 s.
+  virtual Health health() = 0;
+};
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,88 @@
+// Elects the one coordinator that schedules.
+//
+// The leader rewrites a key twice a second. A candidate that sees it stand still, by its own clock, claims the place
+// with a compare-and-swap. Clocks decide only when that happens. Safety comes from the fence: once a successor is
+// elected, no transaction of the old leader succeeds.
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+
+#include "base/time.h"
+#include "state/etcd.h"
+
+namespace loomsplit::state {
+
+struct Leader {
+  uint64_t epoch = 0;  ///< Greater than that of every earlier leader. Not consecutive.
+  std::string name;
+  std::string address;  ///< What the leader advertises.
+
+  bool operator==(const Leader&) const = default;
+};
+
+/// This process's time as the leader.
+struct Term {
+  uint64_t epoch = 0;
+  Compare fence;  ///< Add it to every transaction: it holds until somebody wins a later term.
+};
+
+struct ElectionOptions {
+  std::string prefix = "election/";
+  /// Unique among running candidates, and the same after a restart: a candidate succeeds its own name at once.
+  std::string name;
+  std::string address;  ///< Passed on to the others as it is.
+  Duration beat_every = std::chrono::milliseconds(500);
+  Duration replace_after = std::chrono::seconds(3);  ///< A leader that is silent for this long is replaced.
+  /// A leader that can't confirm its place for this long stands down. With one etcd member nobody can be on the other
+  /// side of a cut, so it then sits out a stall of four times this.
+  Duration stand_down_after = std::chrono::seconds(5);
+
+  /// These are called one at a time from the election's thread, and must return quickly.
+  std::function<void(const Term&)> on_elected;
+  std::function<void()> on_deposed;  ///< Ends every term, except one that is ended by the destructor.
+  std::function<void(const std::optional<Leader>&)> on_leader;  ///< Whenever `leader()` changes.
+};
+
+/// Campaigns from construction to destruction, again after each lost term. Thread-safe.
+class Election {
+ public:
+  Election(Etcd& etcd, ElectionOptions options);
+  /// Gives up the place, so that a successor needn't wait.
+  ~Election();
+
+  /// Who leads, as last seen; nobody if etcd has been out of reach for `stand_down_after`.
+  std::optional<Leader> leader() const;
+  /// Set while this process leads.
+  std::optional<Term> term() const;
+
+ private:
+  void campaign();
+  std::optional<Term> follow();
+  std::optional<Term> claim(Revision last_beat, Revision last_epoch);
+  void lead(const Term& term);
+  void resign(const Term& term);
+  void publish(const std::optional<Leader>& leader, const std::optional<Term>& term);
+  Duration patience() const;
+  /// Returns false once the destructor has been called.
+  bool sleep_until(Instant time);
+
+  Etcd& etcd_;
+  const ElectionOptions options_;
+  const Bytes leader_key_;
+  const Bytes beat_key_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable wake_;
+  bool stopping_ = false;
+  std::optional<Leader> leader_;
+  std::optional<Term> term_;
+  std::thread thread_;
+};
+
+}  // namespace loomsplit::state

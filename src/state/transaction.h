@@ -1,0 +1,81 @@
+// What is read from etcd, and the transactions that change it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace loomsplit::state {
+
+/// Counts the changes to the whole key space. Each transaction that writes has its own.
+using Revision = int64_t;
+using LeaseId = int64_t;
+
+/// The bounds on one transaction that `loomsplit` gives its etcd: on each of its three lists, and on its bytes.
+inline constexpr size_t max_transaction_operations = 1024;
+inline constexpr size_t max_transaction_bytes = 8 << 20;
+
+struct Entry {
+  Bytes key;
+  Bytes value;
+  Revision created = 0;
+  Revision modified = 0;
+  LeaseId lease = 0;
+};
+
+/// The keys from `begin` up to but not including `end`. An empty `end` means the one key `begin`.
+struct KeyRange {
+  Bytes begin;
+  Bytes end;
+
+  static KeyRange with_prefix(Bytes prefix);
+};
+
+/// A condition on one key.
+struct Compare {
+  enum class Kind : uint8_t { modified_at, exists, value_is };
+  Kind kind = Kind::exists;
+  Bytes key;
+  Revision revision = 0;
+  Bytes value;
+
+  /// The key was last written at `revision`; 0 stands for a key that is absent.
+  static Compare modified_at(Bytes key, Revision revision) { return {Kind::modified_at, std::move(key), revision, {}}; }
+  static Compare absent(Bytes key) { return modified_at(std::move(key), 0); }
+  static Compare exists(Bytes key) { return {Kind::exists, std::move(key), 0, {}}; }
+  static Compare value_is(Bytes key, Bytes value) { return {Kind::value_is, std::move(key), 0, std::move(value)}; }
+};
+
+struct Operation {
+  enum class Kind : uint8_t { get, put, erase };
+  Kind kind = Kind::get;
+  KeyRange keys;
+  Bytes value;
+  LeaseId lease = 0;
+
+  static Operation get(Bytes key) { return {Kind::get, {std::move(key), {}}, {}, 0}; }
+  static Operation put(Bytes key, Bytes value, LeaseId lease = 0) {
+    return {Kind::put, {std::move(key), {}}, std::move(value), lease};
+  }
+  static Operation erase(Bytes key) { return {Kind::erase, {std::move(key), {}}, {}, 0}; }
+  static Operation erase_range(KeyRange keys) { return {Kind::erase, std::move(keys), {}, 0}; }
+};
+
+/// Atomically does `then` if all of `when` hold, and `otherwise` if not. A list may write each key only once.
+struct Transaction {
+  std::vector<Compare> when;
+  std::vector<Operation> then;
+  std::vector<Operation> otherwise;
+};
+
+struct Outcome {
+  bool succeeded = false;                   ///< Whether all of `when` held.
+  Revision revision = 0;                    ///< After the transaction: the `modified` of whatever it wrote.
+  std::vector<std::optional<Entry>> reads;  ///< One for each `get` in the list that was done.
+};
+
+}  // namespace loomsplit::state

@@ -1,0 +1,126 @@
+// Real etcd processes for tests. Any test program can include this as "unit/state/etcd_server.h".
+#pragma once
+
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <signal.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "state/etcd.h"
+
+namespace loomsplit::state {
+
+/// A cluster on loopback, ready once constructed. Its processes end with the thread that started them.
+class EtcdServer {
+ public:
+  explicit EtcdServer(size_t members = 1, std::vector<std::string> flags = {}) : flags_(std::move(flags)) {
+    std::string pattern = std::filesystem::temp_directory_path() / "loomsplit-etcd-XXXXXX";
+    ensure(mkdtemp(pattern.data()) != nullptr, "can't make a temporary folder");
+    directory_ = pattern;
+    for (size_t i = 0; i < members; ++i) members_.push_back({reserve_port(), reserve_port()});
+    for (size_t i = 0; i < members; ++i) start(i);
+    Etcd(options()).get("ready", Clock::now() + std::chrono::seconds(60));
+  }
+
+  EtcdServer(const EtcdServer&) = delete;
+
+  ~EtcdServer() {
+    for (size_t i = 0; i < members_.size(); ++i) kill(i);
+    for (int socket : reservations_) close(socket);
+    std::filesystem::remove_all(directory_);
+  }
+
+  EtcdOptions options() const {
+    EtcdOptions options;
+    for (const Member& member : members_) options.endpoints.push_back({"127.0.0.1", member.client_port});
+    return options;
+  }
+
+  void pause(size_t member = 0) { ::kill(members_.at(member).pid, SIGSTOP); }
+  void resume(size_t member = 0) { ::kill(members_.at(member).pid, SIGCONT); }
+
+  void kill(size_t member = 0) {
+    const pid_t pid = std::exchange(members_.at(member).pid, 0);
+    if (pid == 0) return;
+    ::kill(pid, SIGKILL);
+    waitpid(pid, nullptr, 0);
+  }
+
+  /// Starts a killed member again, with its data.
+  void start(size_t member = 0) {
+    std::vector<std::string> arguments = command(member);
+    std::vector<char*> argv;
+    for (std::string& argument : arguments) argv.push_back(argument.data());
+    argv.push_back(nullptr);
+    const std::string log = directory_ / "etcd.log";
+    const pid_t pid = fork();
+    ensure(pid >= 0, "can't start etcd");
+    if (pid == 0) {
+      prctl(PR_SET_PDEATHSIG, SIGKILL);
+      dup2(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600), STDERR_FILENO);
+      dup2(STDERR_FILENO, STDOUT_FILENO);
+      execvp(argv[0], argv.data());
+      _exit(127);
+    }
+    members_.at(member).pid = pid;
+  }
+
+ private:
+  struct Member {
+    uint16_t client_port = 0;
+    uint16_t peer_port = 0;
+    pid_t pid = 0;
+  };
+
+  static std::string url(uint16_t port) { return fmt::format("http://127.0.0.1:{}", port); }
+
+  /// The kernel gives the port of a bound socket to nobody else, but etcd can still listen on it.
+  uint16_t reserve_port() {
+    const int fd = reservations_.emplace_back(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const int on = 1;
+    setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof address;
+    auto* generic = reinterpret_cast<sockaddr*>(&address);
+    ensure(bind(fd, generic, size) == 0 && getsockname(fd, generic, &size) == 0, "can't reserve a port");
+    return ntohs(address.sin_port);
+  }
+
+  std::vector<std::string> command(size_t index) const {
+    std::vector<std::string> peers;
+    for (const Member& member : members_) peers.push_back(fmt::format("m{}={}", peers.size(), url(member.peer_port)));
+    const Member& self = members_.at(index);
+    std::vector<std::string> arguments = {
+        "etcd",
+        fmt::format("--name=m{}", index),
+        fmt::format("--data-dir={}/m{}", directory_.string(), index),
+        "--listen-client-urls=" + url(self.client_port),
+        "--advertise-client-urls=" + url(self.client_port),
+        "--listen-peer-urls=" + url(self.peer_port),
+        "--initial-advertise-peer-urls=" + url(self.peer_port),
+        fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+        fmt::format("--max-txn-ops={}", max_transaction_operations),
+        fmt::format("--max-request-bytes={}", max_transaction_bytes),
+        "--pre-vote",
+        members_.size() == 1 ? "--heartbeat-interval=10" : "--heartbeat-interval=100",
+        members_.size() == 1 ? "--election-timeout=50" : "--election-timeout=1000",
+    };
+    arguments.insert(arguments.end(), flags_.begin(), flags_.end());
+    return arguments;
+  }
+
+  std::vector<std::string> flags_;
+  std::filesystem::path directory_;
+  std::vector<int> reservations_;
+  std::vector<Member> members_;
+};
+
+}  // namespace loomsplit::state

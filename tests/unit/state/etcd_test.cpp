@@ -1,0 +1,1 @@
+#include "state/etcd.h"

@@ -1,0 +1,48 @@
+// The HTTP API that clients talk to. Any coordinator serves it; docs/http-api.md describes it.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "net/address.h"
+
+namespace loomsplit::coordinator {
+class RunService;
+}
+namespace loomsplit::state {
+class Etcd;
+}
+namespace loomsplit::store {
+class Client;
+}
+
+namespace loomsplit::api {
+
+struct ServerOptions {
+  /// Port 0 picks a free one. Any host but loopback needs TLS and `admin_token_hash`.
+  net::Address listen{"127.0.0.1", 7070};
+  /// PEM files. Without them the server speaks plain HTTP.
+  std::filesystem::path certificate;
+  std::filesystem::path private_key;
+  /// `hash_token` of the token of the user "admin". Without it there are no tokens, and clients name their user.
+  std::string admin_token_hash;
+  /// How long an uploaded array is kept, unless its owner asks for another time.
+  std::chrono::seconds upload_retention = std::chrono::hours(30 * 24);
+};
+
+/// Serves from its own threads, from construction until destruction. The services must outlive it.
+class Server {
+ public:
+  Server(const ServerOptions& options, coordinator::RunService& runs, store::Client& store, state::Etcd& etcd);
+  ~Server();
+
+  net::Address address() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace loomsplit::api

@@ -1,0 +1,121 @@
+#include "base/file.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <random>
+#include <system_error>
+
+#include "base/error.h"
+
+namespace loomsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+ErrorKind kind_of(int error_number) {
+  switch (error_number) {
+    case ENOENT:
+      return ErrorKind::not_found;
+    case EACCES:
+    case EPERM:
+      return ErrorKind::denied;
+    case ENOSPC:
+    case EDQUOT:
+    case EFBIG:
+      return ErrorKind::refused;
+    case EISDIR:
+    case ENOTDIR:
+      return ErrorKind::invalid;
+    default:
+      return ErrorKind::unavailable;
+  }
+}
+
+fs::path directory_of(const fs::path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
+
+void write_all(const Descriptor& file, ByteView contents, const fs::path& path) {
+  while (!contents.empty()) {
+    const ssize_t written = TEMP_FAILURE_RETRY(::write(file.get(), contents.data(), contents.size()));
+    if (written < 0) fail_on_file("write", path);
+    contents.remove_prefix(static_cast<size_t>(written));
+  }
+}
+
+}  // namespace
+
+Descriptor::~Descriptor() {
+  if (fd_ >= 0) ::close(fd_);
+}
+
+void fail_on_file(std::string_view action, const fs::path& path) {
+  const int error_number = errno;
+  fail(kind_of(error_number), "can't {} {}: {}", action, path.string(), std::generic_category().message(error_number));
+}
+
+Descriptor open_file(const fs::path& path, int flags, mode_t mode) {
+  Descriptor file(::open(path.c_str(), flags | O_CLOEXEC, mode));
+  if (!file) fail_on_file("open", path);
+  return file;
+}
+
+Bytes read_file(const fs::path& path) {
+  const Descriptor file = open_file(path, O_RDONLY);
+  struct stat status {};
+  if (::fstat(file.get(), &status) != 0) fail_on_file("examine", path);
+
+  // Pipes and /proc report no size, so it is only a first guess.
+  Bytes contents(std::max<size_t>(static_cast<size_t>(status.st_size) + 1, 4096), '\0');
+  size_t size = 0;
+  while (const ssize_t count = TEMP_FAILURE_RETRY(::read(file.get(), &contents[size], contents.size() - size))) {
+    if (count < 0) fail_on_file("read", path);
+    size += static_cast<size_t>(count);
+    if (size == contents.size()) contents.resize(2 * size);
+  }
+  contents.resize(size);
+  return contents;
+}
+
+void write_file_durably(const fs::path& path, ByteView contents, mode_t mode) {
+  thread_local std::mt19937_64 random(std::random_device{}());
+  const std::string unfinished = fmt::format("{}.{:x}{}", path.string(), random(), kUnfinishedSuffix);
+  const Descriptor file(::open(unfinished.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!file) fail_on_file("create", path);
+  try {
+    write_all(file, contents, path);
+    if (::fsync(file.get()) != 0) fail_on_file("sync", path);
+    if (::rename(unfinished.c_str(), path.c_str()) != 0) fail_on_file("replace", path);
+  } catch (const Error&) {
+    ::unlink(unfinished.c_str());
+    throw;
+  }
+  sync_directory(directory_of(path));
+}
+
+void create_directories_durably(const fs::path& path, mode_t mode) {
+  if (std::error_code unreadable; fs::is_directory(path, unreadable)) return;
+  if (!path.has_filename() && path.has_relative_path()) return create_directories_durably(path.parent_path(), mode);
+  if (path.has_parent_path()) create_directories_durably(path.parent_path(), mode);
+  if (::mkdir(path.c_str(), mode) != 0 && (errno != EEXIST || !fs::is_directory(path))) {
+    fail_on_file("create the directory", path);
+  }
+  sync_directory(directory_of(path));
+}
+
+void sync_directory(const fs::path& path) {
+  const Descriptor directory = open_file(path, O_RDONLY | O_DIRECTORY);
+  if (::fsync(directory.get()) != 0) fail_on_file("sync", path);
+}
+
+Descriptor lock_directory(const fs::path& path) {
+  Descriptor directory = open_file(path, O_RDONLY | O_DIRECTORY);
+  if (::flock(directory.get(), LOCK_EX | LOCK_NB) == 0) return directory;
+  if (errno == EWOULDBLOCK) fail(ErrorKind::refused, "{} is in use by another process", path.string());
+  fail_on_file("lock", path);
+}
+
+}  // namespace loomsplit

@@ -1,0 +1,57 @@
+// Files. A failure throws an `Error` that names the path: `not_found` if it isn't there, `denied` if it isn't allowed,
+// `refused` if the disk is full, and otherwise `unavailable`.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string_view>
+#include <utility>
+
+#include "base/bytes.h"
+
+namespace loomsplit {
+
+/// Owns a file descriptor.
+class Descriptor {
+ public:
+  explicit Descriptor(int fd = -1) : fd_(fd) {}
+  Descriptor(Descriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  Descriptor& operator=(Descriptor other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~Descriptor();
+
+  int get() const { return fd_; }
+  explicit operator bool() const { return fd_ >= 0; }
+
+ private:
+  int fd_;
+};
+
+/// Throws "can't <action> <path>: <what errno says>".
+[[noreturn]] void fail_on_file(std::string_view action, const std::filesystem::path& path);
+
+/// `open(2)`, close-on-exec.
+Descriptor open_file(const std::filesystem::path& path, int flags, mode_t mode = 0644);
+
+Bytes read_file(const std::filesystem::path& path);
+
+/// Creates or replaces a file. After a crash or a power cut, it holds either its old contents or all of the new ones;
+/// once this returns, the new ones. Pass a `mode` of 0600 for secrets.
+void write_file_durably(const std::filesystem::path& path, ByteView contents, mode_t mode = 0644);
+
+/// Creates a directory and its missing parents, so that they survive a power cut. It may exist already.
+void create_directories_durably(const std::filesystem::path& path, mode_t mode = 0755);
+
+/// Makes the creations, renamings and removals in a directory survive a power cut.
+void sync_directory(const std::filesystem::path& path);
+
+/// Claims a directory for as long as the result lives. Throws `refused` if someone else has claimed it.
+Descriptor lock_directory(const std::filesystem::path& path);
+
+/// A file being written is named "<name>.<random>" plus this suffix, and a crash can leave one behind.
+constexpr std::string_view kUnfinishedSuffix = ".unfinished";
+
+}  // namespace loomsplit

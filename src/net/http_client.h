@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <stop_token>
+
+#include "base/time.h"
+#include "net/address.h"
+#include "net/http.h"
+#include "net/tls.h"
+
+namespace loomsplit::net {
+
+struct Url {
+  bool tls = false;
+  Address address;
+};
+
+/// Reads "http://host[:port]" or "https://host[:port]", with or without a final slash. Throws `invalid`.
+Url parse_url(std::string_view text);
+std::string to_string(const Url& url);
+
+struct HttpCall {
+  std::string method = "GET";
+  std::string target = "/";  ///< The path and query, already encoded.
+  HttpHeaders headers;
+  ByteView body;
+  /// For the whole call. With `on_body`, it starts again after each piece.
+  Duration timeout = std::chrono::seconds(30);
+  /// If set, the body of a 2xx reply goes here as it arrives, and not into the reply. It may throw to end the call.
+  BodySink on_body;
+  /// Ends the call at once, as `unavailable`.
+  std::stop_token stop;
+};
+
+struct HttpReply {
+  int status = 0;
+  HttpHeaders headers;
+  Bytes body;
+};
+
+struct HttpClientOptions {
+  Address address;
+  /// If set, the server's certificate must come from `ca` and name the host. The certificate and key are optional.
+  std::optional<TlsFiles> tls;
+  Duration connect_timeout = std::chrono::seconds(5);
+  size_t max_body_bytes = size_t{1} << 30;  ///< For a reply that isn't streamed.
+};
+
+/// Blocking and thread-safe: each call in progress has its own connection, and later calls reuse them.
+class HttpClient {
+ public:
+  explicit HttpClient(HttpClientOptions options);
+  ~HttpClient();
+
+  /// Returns a reply of any status. Throws `denied` if a certificate is rejected, and `unavailable` if no whole reply
+  /// came, in which case the server may or may not have acted. It never repeats a request.
+  HttpReply call(const HttpCall& call);
+
+  const Address& address() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace loomsplit::net

@@ -1,0 +1,59 @@
+// Requests and replies between members of the cluster. Calls share one channel, and may finish in any order.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <variant>
+
+#include "net/channel.h"
+
+namespace loomsplit::net {
+
+struct RpcServerOptions {
+  Address address;
+  Credentials credentials;
+  size_t max_threads = 512;   ///< Handlers running at once. Threads start when needed, and end when idle.
+  size_t max_waiting = 4096;  ///< Calls waiting for a thread. Further ones fail as `unavailable`.
+  size_t max_waiting_bytes = size_t{512} << 20;
+  ChannelLimits limits;
+};
+
+class RpcServer {
+ public:
+  /// Runs on many threads at once, and may block. An `Error` that it throws reaches the caller, kind and all.
+  using Handler = std::function<Bytes(ByteView request)>;
+
+  RpcServer(const RpcServerOptions& options, Handler handler);
+  /// Waits for the handlers that are running.
+  ~RpcServer();
+
+  const Address& address() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+using RpcResult = std::variant<Bytes, Error>;
+
+/// Thread-safe. Connects at the first call, and again at the next call after a failure. It never repeats a request.
+class RpcClient {
+ public:
+  RpcClient(Address address, Credentials credentials, const ChannelLimits& limits = {});
+  /// Fails the calls in progress.
+  ~RpcClient();
+
+  /// Throws the handler's error, or `unavailable` if the connection fails or the time runs out.
+  Bytes call(ByteView request, Duration timeout);
+
+  /// Never blocks. `done` runs exactly once, later, under the rules for a channel's callbacks.
+  void start_call(ByteView request, Duration timeout, std::function<void(RpcResult)> done);
+
+  const Address& address() const;
+
+ private:
+  class Impl;
+  std::shared_ptr<Impl> impl_;
+};
+
+}  // namespace loomsplit::net

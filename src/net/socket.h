@@ -1,0 +1,73 @@
+// Non-blocking TCP sockets, with or without TLS, for any event loop. All are close-on-exec, have TCP_NODELAY and
+// raise no SIGPIPE. Failures throw `unavailable`, or `denied` if a certificate is rejected.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <memory>
+#include <span>
+
+#include "base/file.h"
+#include "base/time.h"
+#include "net/credentials.h"
+
+struct ssl_st;  // OpenSSL's SSL
+
+namespace loomsplit::net {
+
+/// An address whose name has been looked up.
+struct Endpoint {
+  sockaddr_storage storage{};
+  socklen_t size = 0;
+};
+
+/// Blocks only if the host is a name other than "localhost". Prefers IPv4.
+Endpoint resolve(const Address& address, Duration timeout);
+
+struct Listener {
+  Descriptor socket;
+  Address address;  ///< With the real port, if 0 was asked for.
+};
+
+Listener listen_on(const Address& address);
+
+/// The next waiting connection, or an empty descriptor if there is none. Throws if descriptors have run out.
+Descriptor accept_from(const Listener& listener);
+
+/// Starts to connect. `Stream::handshake` finishes it.
+Descriptor start_connecting(const Endpoint& endpoint);
+
+/// What `poll` must report before a call that made no progress is worth repeating.
+enum class Wait : uint8_t { none, readable, writable };
+
+struct Transfer {
+  size_t bytes = 0;
+  Wait wait = Wait::none;  ///< Set only if `bytes` is 0. A read with neither has met the end of the stream.
+};
+
+/// One connection. Not thread-safe.
+class Stream {
+ public:
+  /// `tls` may be null. A connector that gives an `expected_host` accepts only a certificate for that name or address.
+  Stream(Descriptor socket, Side side, ssl_ctx_st* tls, const std::string& expected_host = {});
+
+  int fd() const { return socket_.get(); }
+  /// The other end, or an empty host if it is gone.
+  Address peer() const;
+
+  /// Finishes connecting, and the TLS handshake. Repeat until it returns `Wait::none`.
+  Wait handshake();
+  /// TLS may hold bytes that `poll` can't see, so read until told to wait.
+  Transfer read_some(std::span<char> buffer);
+  /// After a wait, offer the same bytes again. They may have moved, and more may follow them.
+  Transfer write_some(ByteView bytes);
+
+ private:
+  Transfer outcome_of_tls(int result, size_t bytes);
+
+  Descriptor socket_;
+  std::unique_ptr<ssl_st, void (*)(ssl_st*)> tls_;
+  bool connecting_;
+};
+
+}  // namespace loomsplit::net

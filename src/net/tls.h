@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+struct ssl_ctx_st;  // OpenSSL's SSL_CTX
+
+namespace loomsplit::net {
+
+/// Files in PEM format.
+struct TlsFiles {
+  std::filesystem::path ca;  ///< The authority that the other side's certificate must come from.
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+};
+
+using TlsContext = std::shared_ptr<ssl_ctx_st>;
+
+enum class TlsRole {
+  member,       ///< Either end of mutual TLS 1.3. Needs all three files.
+  http_server,  ///< Asks for no client certificate, and ignores `ca`.
+  http_client,  ///< The certificate and key are optional. With no `ca`, it trusts the system's authorities.
+};
+
+/// Throws `invalid`, naming the file, if one can't be used.
+TlsContext make_tls_context(const TlsFiles& files, TlsRole role);
+
+}  // namespace loomsplit::net

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "net/credentials.h"
+#include "store/digest.h"
+#include "store/grace.h"
+
+namespace loomsplit::store {
+
+struct NodeRef {
+  std::string name;  ///< Decides which chunks live there, so it must outlast a change of address.
+  net::Address address;
+
+  auto operator<=>(const NodeRef&) const = default;
+  void serialize(auto& archive) { archive(name, address); }
+};
+
+struct ClientOptions {
+  Duration timeout = std::chrono::seconds(20);           ///< For one chunk on one node.
+  Duration hedge_after = std::chrono::milliseconds(50);  ///< When a read also asks the next node.
+};
+
+class NodeSet;
+
+/// Blocking and thread-safe. An idle client has no thread of its own, and connects when first used.
+///
+/// Any call throws `unavailable` if too few nodes answer. A write throws `refused` if too many disks are full. A read
+/// throws `not_found` only if every node has answered that it holds no good copy: the chunk is lost.
+class Client {
+ public:
+  Client(std::vector<NodeRef> nodes, const net::Credentials& credentials, const ClientOptions& options = {});
+  ~Client();
+
+  /// Stores up to `kMaxChunkBytes`, and returns once a majority of the chunk's homes hold it durably.
+  ChunkRef put_chunk(ByteView bytes, Grace grace = Grace::lasting);
+  /// Cuts the bytes into chunks, and stores several at a time. No bytes make no chunks.
+  Blob put(ByteView bytes, Grace grace = Grace::lasting);
+
+  Bytes read_chunk(const ChunkRef& chunk);
+  Bytes read(const Blob& blob);
+  /// Fills `out` from `offset` on. Only those bytes travel. Throws `invalid` if the blob is too short.
+  void read(const Blob& blob, uint64_t offset, std::span<char> out);
+
+  /// Those of `chunks`, in order, that a majority of their homes don't hold durably, with that size. The others need
+  /// no upload: their grace starts again, as if they had just been put.
+  std::vector<ChunkRef> missing(std::span<const ChunkRef> chunks, Grace grace = Grace::lasting);
+
+  const std::vector<NodeRef>& nodes() const;
+
+ private:
+  friend class Maintenance;
+  std::unique_ptr<NodeSet> nodes_;
+};
+
+}  // namespace loomsplit::store

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+namespace loomsplit::store {
+
+/// For how long a chunk that was just put, or just found present, is safe from collection with nothing referring to it.
+/// Whoever records a reference to a chunk must do so within that time, unless another reference outlives the recording.
+enum class Grace : uint8_t {
+  brief,    ///< A minute: checkpoint pieces.
+  lasting,  ///< An hour: graphs, inputs and results.
+};
+
+}  // namespace loomsplit::store

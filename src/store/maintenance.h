@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <stop_token>
+
+#include "store/client.h"
+
+namespace loomsplit::store {
+
+/// Every chunk that is referred to at some moment during the call, and stays so. Repeats are fine. It must throw
+/// rather than give a stale or partial answer, as a scheduler that may have been deposed would.
+using LiveChunks = std::function<std::vector<ChunkRef>()>;
+
+struct MaintenanceReport {
+  uint64_t live_chunks = 0;
+  uint64_t live_bytes = 0;
+  uint64_t copies_made = 0;
+  uint64_t copies_removed = 0;
+  uint64_t short_of_copies = 0;  ///< Live chunks that still lack a copy on one of their homes.
+  std::vector<ChunkRef> lost;    ///< Live chunks of which all nodes say that they hold no copy.
+  std::vector<std::string> unreachable_nodes;
+};
+
+/// Garbage collection and repair. Passes are safe to interrupt, to run late and to run from two processes at once.
+class Maintenance {
+ public:
+  explicit Maintenance(Client& client) : client_(client) {}
+
+  /// One pass: calls `live` once, removes the other chunks whose grace is over, and copies live chunks to the homes
+  /// that lack them. It blocks, so give it its own thread, and repeat it every 10 to 30 s. Nodes that don't answer
+  /// are skipped. If `live` throws, nothing is removed and the exception passes on.
+  MaintenanceReport run(const LiveChunks& live, const std::stop_token& stop = {});
+
+ private:
+  Client& client_;
+};
+
+}  // namespace loomsplit::store

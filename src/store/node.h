@@ -1,0 +1,41 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "base/time.h"
+#include "net/credentials.h"
+
+namespace loomsplit::store {
+
+struct NodeOptions {
+  net::Address address;  ///< Port 0 picks a free one.
+  std::filesystem::path directory;
+  net::Credentials credentials;
+
+  /// Writes are refused once they would leave less than this free, or a tenth of the disk if that is less.
+  uint64_t reserve_bytes = uint64_t{2} << 30;
+  /// If not 0, writes are also refused once the chunks would take more than this.
+  uint64_t capacity_bytes = 0;
+  uint64_t cache_bytes = uint64_t{256} << 20;  ///< Verified chunks kept in memory, for reads of ranges.
+  uint64_t scrub_bytes_per_second = uint64_t{4} << 20;
+  Duration scrub_pause = std::chrono::minutes(10);  ///< Before each pass of the scrubber.
+  Duration brief_grace = std::chrono::minutes(1);
+  Duration lasting_grace = std::chrono::hours(1);
+};
+
+/// Serves one directory of chunks, from construction to destruction. It knows nothing of other nodes.
+class StoreNode {
+ public:
+  /// Creates the directory if need be. Throws if it is in use, or has a newer format.
+  explicit StoreNode(const NodeOptions& options);
+  ~StoreNode();
+
+  const net::Address& address() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace loomsplit::store

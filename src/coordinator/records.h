@@ -103,8 +103,8 @@ struct LogEntry {
 /// Each name's values are in the order of their iterations, once each. An entry's position never changes.
 struct LogPage {
   std::vector<LogEntry> entries;
-  uint64_t next = 0;      ///< The position after these entries.
-  bool complete = false;  ///< The run has ended, and these are its last entries.
+  uint64_t next = 0;       ///< The position after these entries.
+  bool complete = false;   ///< The run has ended, and these are its last entries.
   bool truncated = false;  ///< The run logged more than the cluster keeps, and the rest was dropped.
 
   void serialize(auto& archive) { archive(entries, next, complete, truncated); }
@@ -120,8 +120,8 @@ struct UserLimits {
 };
 
 struct Health {
-  bool ok = false;       ///< An elected scheduler answers, and it can reach a majority.
-  bool elected = false;  ///< This coordinator is that scheduler.
+  bool ok = false;        ///< An elected scheduler answers, and it can reach a majority.
+  bool elected = false;   ///< This coordinator is that scheduler.
   std::string scheduler;  ///< Its name.
   uint32_t workers = 0;   ///< Those that are connected.
   std::string problem;    ///< Why not `ok`.

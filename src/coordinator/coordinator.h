@@ -1,0 +1,52 @@
+// One of a cluster's coordinators. Each serves calls; the elected one also schedules.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "coordinator/policy.h"
+#include "coordinator/run_service.h"
+#include "net/credentials.h"
+#include "state/etcd.h"
+#include "store/client.h"
+#include "store/maintenance.h"
+
+namespace loomsplit::coordinator {
+
+struct Options {
+  std::string name = "coordinator";  ///< Unique in the cluster, and the same after a restart.
+  net::Credentials credentials;
+  net::Address listen{"127.0.0.1", 0};       ///< For workers' channels. Port 0 picks a free one.
+  net::Address peer_listen{"127.0.0.1", 0};  ///< For other coordinators, which learn the port through etcd.
+  std::string advertised_host;               ///< How they reach this machine, if not by `peer_listen.host`.
+  state::EtcdOptions etcd;                   ///< The coordinator uses the keys under "election/" and "scheduler/".
+  std::vector<store::NodeRef> storage_nodes;
+  Policy policy;
+};
+
+/// Works on its own threads from construction to destruction. It doesn't wait for etcd or the store to be up.
+/// The elected one compacts etcd's history, and runs the store's repair and collection.
+class Coordinator {
+ public:
+  explicit Coordinator(const Options& options);
+  ~Coordinator();
+
+  RunService& runs();
+  store::Client& store();
+  state::Etcd& etcd();
+
+  /// `Options::listen`, with the real port.
+  net::Address address() const;
+
+  /// Names the chunks that something other than a run keeps, such as users' uploads. Call it on every coordinator:
+  /// nothing is collected before that. `roots` is called from another thread; an empty one withdraws it, and returns
+  /// once no call is in progress.
+  void set_extra_roots(store::LiveChunks roots);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,38 @@
+// What an operator may set about scheduling. docs/scheduling.md explains each.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace loomsplit::coordinator {
+
+struct Policy {
+  /// How many workers the cluster normally has, if known. A new scheduler starts no run on fewer workers than it asks
+  /// for until that many have joined, or none has joined for two seconds.
+  uint32_t expected_workers = 0;
+
+  /// Runs that may share a worker, so that one computes while another waits for the network.
+  uint32_t runs_per_worker = 2;
+  /// A user with nothing running may start a run of up to this many workers in an extra slot. 0 turns that off.
+  uint32_t express_workers = 8;
+
+  /// Bounds on runs that haven't ended.
+  uint32_t max_queued = 20'000;
+  uint32_t max_queued_per_user = 2'000;
+
+  Duration checkpoint_every = std::chrono::seconds(2);
+  Duration time_limit = std::chrono::hours(24);
+  /// A run fails once this many attempts have failed with no new checkpoint.
+  uint32_t max_fruitless_attempts = 30;
+  uint64_t max_logged_bytes = uint64_t{64} << 20;  ///< For one run.
+
+  /// An ended run, its outputs and its key are kept for this long, unless `max_ended_runs` have ended since.
+  Duration retention = std::chrono::hours(7 * 24);
+  uint32_t max_ended_runs = 200'000;
+
+  uint64_t plan_cache_bytes = uint64_t{512} << 20;
+};
+
+}  // namespace loomsplit::coordinator

@@ -2,30 +2,27 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <stop_token>
 #include <string>
 #include <vector>
 
 #include "net/address.h"
+#include "net/credentials.h"
 #include "protocol/common.h"
-
-namespace loomsplit::net {
-class Credentials;
-}
+#include "store/client.h"
 
 namespace loomsplit::worker {
 
 struct Options {
   protocol::WorkerId id;
   std::string machine;  ///< The same for all workers of one machine.
-  std::shared_ptr<const net::Credentials> credentials;
-  std::vector<net::Address> coordinators;   ///< Where each takes workers' channels.
-  std::vector<net::Address> storage_nodes;  ///< The same list on every member of the cluster.
-  net::Address listen{"127.0.0.1", 0};      ///< Where peers reach this worker. Port 0 picks a free one.
-  uint64_t memory_bytes = 0;                ///< What the scheduler may plan to use.
-  bool shared_memory = true;                ///< False sends packets over TCP within a machine too.
-  uint32_t index = 0;                       ///< Among the `count` workers of this machine.
+  net::Credentials credentials;
+  std::vector<net::Address> coordinators;     ///< Where each takes workers' channels.
+  std::vector<store::NodeRef> storage_nodes;  ///< The same list on every member of the cluster.
+  net::Address listen{"127.0.0.1", 0};        ///< Where peers reach this worker. Port 0 picks a free one.
+  uint64_t memory_bytes = 0;                  ///< What the scheduler may plan to use.
+  bool shared_memory = true;                  ///< False sends packets over TCP within a machine too.
+  uint32_t index = 0;                         ///< Among the `count` workers of this machine.
   uint32_t count = 1;
 };
 

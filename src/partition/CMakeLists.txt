@@ -1,1 +1,1 @@
-loomsplit_library(partition loomsplit_plan)
+loomsplit_library(partition loomsplit_plan absl::strings)

@@ -1,0 +1,71 @@
+#include <algorithm>
+
+#include "partition/verify/rules.h"
+
+namespace loomsplit::partition::rules {
+namespace {
+
+/// Each worker numbers its scopes itself. This is the same on all: an arm's branch and side, or a fixed scope.
+using ScopeName = std::pair<std::optional<NodeId>, uint32_t>;
+
+std::vector<ScopeName> name_scopes(const FramePart& part) {
+  std::vector<ScopeName> names;
+  for (plan::ScopeId scope = 0; scope < part->scopes; ++scope) names.emplace_back(std::nullopt, scope);
+  for (const plan::Task& task : part->tasks) {
+    if (task.kind != plan::TaskKind::branch) continue;
+    const plan::BranchScopes& branch = part->branches[task.target];
+    for (const uint32_t side : {0, 1}) names[branch.arms[side]] = {branch.node, side};
+  }
+  return names;
+}
+
+void check_peers(const plan::Plan& plan, const FramePart& part) {
+  const auto listed = [&](plan::Rank peer) {
+    expect(peer != part.rank && std::ranges::binary_search(plan.workers[part.rank].peers, peer), part,
+           "worker {} is not among its peers", peer);
+  };
+  for (const plan::Slot& slot : part->slots) {
+    if (slot.sender) listed(*slot.sender);
+    for (const plan::Send& send : slot.sends) listed(send.peer);
+  }
+  const plan::Control& control = part->control;
+  if (control.decisions_from) listed(*control.decisions_from);
+  if (control.progress_to) listed(control.progress_to->peer);
+  for (const plan::ControlLink& link : control.decisions_to) listed(link.peer);
+  for (const plan::Rank child : control.progress_from) listed(child);
+}
+
+}  // namespace
+
+void check_messages(const plan::Plan& plan, const FrameIndex& index) {
+  std::vector<std::vector<ScopeName>> scopes;
+  std::vector<std::vector<uint32_t>> arrivals;
+  for (const FramePart& part : index.parts()) {
+    scopes.push_back(name_scopes(part));
+    arrivals.emplace_back(part->slots.size());
+  }
+  for (const FramePart& part : index.parts()) {
+    for (const plan::Slot& slot : part->slots) {
+      for (const plan::Send& send : slot.sends) {
+        const FramePart* peer = index.find(part->id, send.peer);
+        expect(peer && send.slot < (*peer)->slots.size() && (*peer)->slots[send.slot].sender == part.rank, part,
+               "worker {} doesn't expect value {} from it", send.peer, slot.value);
+        const plan::Slot& target = (*peer)->slots[send.slot];
+        expect(target.value == slot.value && target.bytes == slot.bytes &&
+                   scopes[peer->number][target.scope] == scopes[part.number][slot.scope],
+               part, "it sends value {} to a slot of worker {} with another value, size or scope", slot.value,
+               send.peer);
+        ++arrivals[peer->number][send.slot];
+      }
+    }
+  }
+  for (const FramePart& part : index.parts()) {
+    for (plan::SlotId id = 0; id < part->slots.size(); ++id) {
+      const uint32_t sent = arrivals[part.number][id];
+      expect(!part->slots[id].sender || sent == 1, part, "slot {} is sent {} times", id, sent);
+    }
+    check_peers(plan, part);
+  }
+}
+
+}  // namespace loomsplit::partition::rules

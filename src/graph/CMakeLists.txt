@@ -1,1 +1,1 @@
-loomsplit_library(graph loomsplit_base)
+loomsplit_library(graph loomsplit_base xxhash)

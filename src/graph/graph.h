@@ -1,6 +1,7 @@
 // A program in structured SSA form: pure operations in regions, which loops and branches nest.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string>
@@ -16,6 +17,7 @@ namespace loomsplit {
 using NodeId = uint32_t;
 using RegionId = uint32_t;
 using LoopId = uint32_t;
+using Operands = absl::InlinedVector<NodeId, 4>;
 
 constexpr RegionId kRootRegion = 0;
 constexpr int32_t kUnpinned = -1;
@@ -25,8 +27,8 @@ struct Node {
   int32_t device = kUnpinned;
   RegionId region = kRootRegion;
   uint32_t source = 0;  ///< The user's "file:line", in `Graph::strings`.
-  Type type;
-  absl::InlinedVector<NodeId, 4> operands;
+  Type type;            ///< bool[0] if it has no value.
+  Operands operands;
   Attrs attrs;
 };
 
@@ -70,6 +72,9 @@ struct Graph {
   const Node& operator[](NodeId id) const { return nodes[id]; }
   Node& operator[](NodeId id) { return nodes[id]; }
 };
+
+/// The count of operations that compute something: no inputs, constants or control flow.
+inline size_t count_ops(const Graph& graph) { return std::ranges::count_if(graph.nodes, has_kernel, &Node::op); }
 
 /// One iteration of one loop.
 struct LoopIteration {

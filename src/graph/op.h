@@ -16,6 +16,7 @@ using Attrs = absl::InlinedVector<int64_t, 4>;
 /// Comments give (operands) and [attributes]. Operands of arithmetic have one dtype: tracing inserts the casts.
 /// Graph files store operations by name, so the order here is free.
 enum class Op : uint8_t {
+  // clang-format off
   // Structure. These have no kernel.
   input,     ///< [index in Graph::inputs]
   constant,  ///< [index in Graph::constants]
@@ -62,7 +63,10 @@ enum class Op : uint8_t {
   top_k,          ///< (x) [k] The indices of the greatest along the last axis; a tie goes to the lower index.
 
   check,  ///< (booleans) [message, in Graph::strings] Fails the run unless all hold. Gives bool[0]; never pruned.
+  // clang-format on
 };
+
+constexpr size_t kOpCount = static_cast<size_t>(Op::check) + 1;
 
 std::string_view name_of(Op op);
 Op parse_op(std::string_view name);
@@ -70,6 +74,7 @@ Op parse_op(std::string_view name);
 /// Whether the operation is computed by a kernel, as opposed to giving the graph its structure.
 constexpr bool has_kernel(Op op) { return op > Op::emit; }
 constexpr bool is_elementwise(Op op) { return op >= Op::neg && op <= Op::add_n; }
+constexpr bool has_value(Op op) { return op != Op::loop && op != Op::branch && op != Op::emit; }
 
 /// Whether some operand values make the kernel fail the run. Such an operation is never moved or copied.
 bool can_fail(Op op, DType result);

@@ -5,6 +5,9 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
+
+#include "base/bytes.h"
 
 namespace loomsplit {
 
@@ -38,9 +41,19 @@ struct Type {
 
   bool operator==(const Type&) const = default;
   void serialize(auto& archive) { archive(dtype, shape); }
+
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, const Type& type) {
+    return Hash::combine(std::move(hash), type.dtype, type.shape);
+  }
 };
 
 /// Such as "float64[3,4]".
 std::string to_string(const Type& type);
+
+/// Throws `ErrorKind::invalid` unless the type is within the limits, so that `elements` and `bytes` can't overflow.
+void validate(const Type& type);
+/// Also checks that `data` is an array of that type.
+void validate(const Type& type, ByteView data);
 
 }  // namespace loomsplit

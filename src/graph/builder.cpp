@@ -1,0 +1,223 @@
+#include "graph/builder.h"
+
+#include <absl/hash/hash.h>
+
+#include <utility>
+
+#include "base/error.h"
+#include "graph/prune.h"
+#include "graph/text.h"
+#include "graph/validate.h"
+
+namespace loomsplit {
+namespace {
+
+Type no_value() { return {DType::boolean, {0}}; }
+
+}  // namespace
+
+void GraphBuilder::set_device(int64_t device) {
+  validate_device(device);
+  device_ = static_cast<int32_t>(device);
+}
+
+NodeId GraphBuilder::input(std::string_view name, const Type& type) {
+  validate_name(name);
+  validate(type);
+  const NodeId node = add_node(Op::input, type, {}, {std::ssize(graph_.inputs)});
+  graph_.inputs.push_back({std::string(name), node});
+  return node;
+}
+
+NodeId GraphBuilder::constant(const Type& type, ByteView data) {
+  validate(type, data);
+  Values& alike = constants_by_hash_[absl::HashOf(type, data)];
+  for (const NodeId node : alike) {
+    if (graph_[node].type == type && graph_.constants[graph_[node].attrs[0]] == data) return node;
+  }
+  alike.push_back(add_node(Op::constant, type, {}, {std::ssize(graph_.constants)}));
+  graph_.constants.emplace_back(data);
+  return alike.back();
+}
+
+NodeId GraphBuilder::scalar(DType dtype, const void* value) {
+  return constant({dtype, {}}, ByteView(static_cast<const char*>(value), size_of(dtype)));
+}
+
+NodeId GraphBuilder::op(Op op, Operands operands, Attrs attrs) {
+  absl::InlinedVector<const Type*, 4> types;
+  for (const NodeId operand : operands) {
+    expect_visible(operand);
+    types.push_back(&graph_[operand].type);
+  }
+  Type type = infer_type(op, types, attrs);
+  return add_node(op, std::move(type), std::move(operands), std::move(attrs));
+}
+
+NodeId GraphBuilder::check(NodeId condition, std::string_view message) {
+  return op(Op::check, {condition}, {intern(message)});
+}
+
+NodeId GraphBuilder::emit(std::string_view name, NodeId value) {
+  validate_name(name);
+  expect_visible(value);
+  return add_node(Op::emit, no_value(), {value}, {intern(name)});
+}
+
+GraphBuilder::Values GraphBuilder::begin_loop(const Values& initial, std::string_view name, int64_t window) {
+  validate_window(window);
+  validate_depth(open_.size());
+  for (const NodeId value : initial) expect_visible(value);
+  const auto index = std::ssize(graph_.loops);
+  Loop loop{.name = unused_loop_name(name), .window = static_cast<uint32_t>(window)};
+  loop.node = add_node(Op::loop, no_value(), {initial.begin(), initial.end()}, {index});
+  loop.condition = add_region(loop.node);
+  loop.body = add_region(loop.node);
+  enter(loop.condition);
+  for (const NodeId value : initial) {
+    loop.params.push_back(add_node(Op::param, graph_[value].type, {}, {index, std::ssize(loop.params)}));
+  }
+  return graph_.loops.emplace_back(std::move(loop)).params;
+}
+
+void GraphBuilder::begin_body(NodeId predicate) {
+  const Loop& loop = graph_.loops[innermost(Op::loop)];
+  require(open_.back() == loop.condition, "the body of loop '{}' has begun already", loop.name);
+  expect_visible(predicate);
+  validate_predicate(graph_[predicate].type);
+  leave({predicate});
+  enter(loop.body);
+}
+
+GraphBuilder::Values GraphBuilder::end_loop(const Values& next) {
+  const Loop& loop = graph_.loops[innermost(Op::loop)];
+  require(open_.back() == loop.body, "loop '{}' has no body yet", loop.name);
+  for (const NodeId value : next) expect_visible(value);
+  validate_alike(graph_, loop.params, next, "a loop's state before and after its body");
+  leave(next);
+  return add_results(loop.node, next);
+}
+
+void GraphBuilder::begin_branch(NodeId predicate) {
+  validate_depth(open_.size());
+  expect_visible(predicate);
+  validate_predicate(graph_[predicate].type);
+  const NodeId node = add_node(Op::branch, no_value(), {predicate}, {std::ssize(graph_.branches)});
+  graph_.branches.push_back({node, {add_region(node), add_region(node)}});
+  enter(graph_.branches.back().arms[1]);
+}
+
+void GraphBuilder::begin_else(const Values& results_if_true) {
+  const Branch& branch = graph_.branches[innermost(Op::branch)];
+  require(open_.back() == branch.arms[1], "the branch's second arm has begun already");
+  for (const NodeId value : results_if_true) expect_visible(value);
+  leave(results_if_true);
+  enter(branch.arms[0]);
+}
+
+GraphBuilder::Values GraphBuilder::end_branch(const Values& results_if_false) {
+  const Branch& branch = graph_.branches[innermost(Op::branch)];
+  require(open_.back() == branch.arms[0], "the branch has no second arm yet");
+  for (const NodeId value : results_if_false) expect_visible(value);
+  validate_alike(graph_, graph_.regions[branch.arms[1]].results, results_if_false, "the results of a branch's arms");
+  leave(results_if_false);
+  return add_results(branch.node, results_if_false);
+}
+
+void GraphBuilder::abandon() {
+  require(open_.size() > 1, "no loop or branch is open");
+  const NodeId owner = graph_.regions[open_.back()].owner;
+  leave({});
+  graph_.regions[open_.back()].nodes.pop_back();
+  for (auto loop = graph_.loops.rbegin(); loop != graph_.loops.rend() && loop->node >= owner; ++loop) {
+    loop_names_.erase(std::exchange(loop->name, ""));
+  }
+  last_suffix_.clear();
+  has_garbage_ = true;
+}
+
+void GraphBuilder::output(std::string_view name, NodeId value) {
+  validate_name(name);
+  require(open_.size() == 1, "an output can't be named inside a loop or branch");
+  expect_visible(value);
+  graph_.outputs.push_back({std::string(name), value});
+}
+
+void GraphBuilder::expect_visible(NodeId value) const {
+  require(value < graph_.nodes.size() && has_value(graph_[value].op), "there is no value number {}", value);
+  const Node& node = graph_[value];
+  if (is_open_[node.region] || (node.op == Op::param && is_open_[graph_.loops[node.attrs[0]].body])) return;
+  const bool from_loop = graph_[graph_.regions[node.region].owner].op == Op::loop;
+  fail(ErrorKind::invalid, "{} has leaked out of {}", describe(graph_, value),
+       from_loop ? "a loop; pass it on in the loop's state" : "a branch; return it from both arms");
+}
+
+Graph GraphBuilder::finish() {
+  require(open_.size() == 1, "a loop or branch is still open");
+  Values& root = graph_.regions[kRootRegion].nodes;
+  root.insert(root.begin(), leaves_.begin(), leaves_.end());
+  Graph graph = has_garbage_ ? compact(graph_) : std::move(graph_);
+  *this = {};
+  validate(graph);
+  return graph;
+}
+
+uint32_t GraphBuilder::intern(std::string_view text) {
+  if (graph_.strings[source_] == text) return source_;
+  validate_text(text);
+  const auto [entry, is_new] = strings_.try_emplace(std::string(text), graph_.strings.size());
+  if (is_new) graph_.strings.emplace_back(text);
+  return entry->second;
+}
+
+NodeId GraphBuilder::add_node(Op op, Type type, Operands operands, Attrs attrs) {
+  validate_node_count(graph_.nodes.size() + 1);
+  const auto id = static_cast<NodeId>(graph_.nodes.size());
+  const bool is_leaf = op == Op::input || op == Op::constant;
+  const RegionId region = is_leaf ? kRootRegion : open_.back();
+  const int32_t device = has_kernel(op) || op == Op::emit ? device_ : kUnpinned;
+  graph_.nodes.push_back({op, device, region, source_, std::move(type), std::move(operands), std::move(attrs)});
+  (is_leaf ? leaves_ : graph_.regions[region].nodes).push_back(id);
+  return id;
+}
+
+RegionId GraphBuilder::add_region(NodeId owner) {
+  graph_.regions.push_back({.owner = owner});
+  is_open_.push_back(false);
+  return graph_.regions.size() - 1;
+}
+
+void GraphBuilder::enter(RegionId region) {
+  open_.push_back(region);
+  is_open_[region] = true;
+}
+
+void GraphBuilder::leave(const Values& results) {
+  graph_.regions[open_.back()].results = results;
+  is_open_[open_.back()] = false;
+  open_.pop_back();
+}
+
+size_t GraphBuilder::innermost(Op op) const {
+  require(open_.size() > 1 && graph_[graph_.regions[open_.back()].owner].op == op, "no {} is open", name_of(op));
+  return graph_[graph_.regions[open_.back()].owner].attrs[0];
+}
+
+GraphBuilder::Values GraphBuilder::add_results(NodeId owner, const Values& like) {
+  Values results;
+  for (const NodeId value : like) {
+    results.push_back(add_node(Op::result, graph_[value].type, {owner}, {std::ssize(results)}));
+  }
+  return results;
+}
+
+std::string GraphBuilder::unused_loop_name(std::string_view name) {
+  std::string candidate(name.empty() ? "loop" : name);
+  const std::string stem = candidate;
+  while (loop_names_.contains(candidate)) candidate = fmt::format("{}_{}", stem, ++last_suffix_[stem] + 1);
+  validate_name(candidate);
+  loop_names_.insert(candidate);
+  return candidate;
+}
+
+}  // namespace loomsplit

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "graph/graph.h"
+
+namespace loomsplit {
+
+/// Builds a valid graph, in program order. A call that would spoil it throws `ErrorKind::invalid`.
+///
+///     const auto state = b.begin_loop({b.scalar(int64_t{0})}, "count");
+///     b.begin_body(b.op(Op::less, {state[0], limit}));
+///     const auto results = b.end_loop({b.op(Op::add, {state[0], b.scalar(int64_t{1})})});
+class GraphBuilder {
+ public:
+  using Values = std::vector<NodeId>;
+
+  /// Pins the kernels and `emit`s that follow. Nodes that only give structure are never pinned.
+  void set_device(int64_t device);
+  int32_t device() const { return device_; }
+  /// The user's "file:line" for the nodes that follow.
+  void set_source(std::string_view place) { source_ = intern(place); }
+
+  NodeId input(std::string_view name, const Type& type);
+  /// Equal constants share one node, which every region sees.
+  NodeId constant(const Type& type, ByteView data);
+  NodeId scalar(double value) { return scalar(DType::float64, &value); }
+  NodeId scalar(float value) { return scalar(DType::float32, &value); }
+  NodeId scalar(int64_t value) { return scalar(DType::int64, &value); }
+  NodeId scalar(int32_t value) { return scalar(DType::int32, &value); }
+  NodeId scalar(bool value) { return scalar(DType::boolean, &value); }
+
+  /// Any operation that has a kernel.
+  NodeId op(Op op, Operands operands, Attrs attrs = {});
+  NodeId check(NodeId condition, std::string_view message);
+  NodeId emit(std::string_view name, NodeId value);
+
+  /// Opens the condition, and gives the params. A name that is taken gets a suffix: "cg", "cg_2".
+  Values begin_loop(const Values& initial, std::string_view name = "loop", int64_t window = 32);
+  void begin_body(NodeId predicate);
+  Values end_loop(const Values& next);
+
+  /// Opens the arm for true.
+  void begin_branch(NodeId predicate);
+  void begin_else(const Values& results_if_true);
+  Values end_branch(const Values& results_if_false);
+
+  /// Discards the innermost open loop or branch. `finish` will then renumber the nodes, as it otherwise never does.
+  void abandon();
+
+  void output(std::string_view name, NodeId value);
+
+  /// Throws unless `value` may be used here.
+  void expect_visible(NodeId value) const;
+  Type type_of(NodeId value) const { return graph_.nodes.at(value).type; }
+
+  /// Leaves the builder empty.
+  Graph finish();
+
+ private:
+  NodeId scalar(DType dtype, const void* value);
+  uint32_t intern(std::string_view text);
+  NodeId add_node(Op op, Type type, Operands operands, Attrs attrs);
+  RegionId add_region(NodeId owner);
+  void enter(RegionId region);
+  void leave(const Values& results);
+  /// The index of the loop or branch that owns the current region.
+  size_t innermost(Op op) const;
+  Values add_results(NodeId owner, const Values& like);
+  std::string unused_loop_name(std::string_view name);
+
+  Graph graph_;
+  int32_t device_ = kUnpinned;
+  uint32_t source_ = 0;
+  std::vector<RegionId> open_{kRootRegion};  ///< The current region is last.
+  std::vector<bool> is_open_{true};          ///< By region.
+  Values leaves_;                            ///< Inputs and constants, which will open the root region.
+  bool has_garbage_ = false;
+  absl::flat_hash_map<std::string, uint32_t> strings_{{"", 0}};
+  absl::flat_hash_map<size_t, Values> constants_by_hash_;
+  absl::flat_hash_set<std::string> loop_names_;
+  absl::flat_hash_map<std::string, int> last_suffix_;
+};
+
+}  // namespace loomsplit

@@ -1,0 +1,234 @@
+#include "graph/file.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <xxhash.h>
+
+#include <cstring>
+#include <tuple>
+#include <utility>
+
+#include "base/error.h"
+#include "graph/limits.h"
+#include "graph/validate.h"
+
+namespace loomsplit {
+namespace {
+
+constexpr ByteView kMagic = "LOOMGRPH";
+constexpr uint64_t kVersion = 1;
+
+struct Header {
+  std::array<char, kMagic.size()> magic;
+  uint64_t version;
+  uint64_t size;  ///< Of all that follows, as is the checksum.
+  uint64_t checksum;
+};
+
+/// What many nodes have in common, and the file therefore lists once.
+struct Form {
+  Op op = Op::constant;
+  Type type;
+  Attrs attrs;
+};
+
+// `Encoder` and `Decoder` have the same members, so that `transfer` lays out the file for both.
+
+class Encoder {
+ public:
+  explicit Encoder(Bytes& out) : out_(out) {}
+
+  /// Zigzag LEB128 of the distance from `base`.
+  template <class T>
+  void number(T value, int64_t base = 0) {
+    const int64_t distance = static_cast<int64_t>(value) - base;
+    uint64_t bits = (static_cast<uint64_t>(distance) << 1) ^ static_cast<uint64_t>(distance >> 63);
+    for (; bits >= 0x80; bits >>= 7) out_.push_back(static_cast<char>(bits | 0x80));
+    out_.push_back(static_cast<char>(bits));
+  }
+
+  void text(ByteView text) {
+    number(text.size());
+    out_.append(text);
+  }
+
+  void list(const auto& items, size_t /*limit*/, auto each) {
+    number(items.size());
+    for (const auto& item : items) each(item);
+  }
+
+  void op(Op op) { text(name_of(op)); }
+  void dtype(DType dtype) { number(dtype); }
+
+  /// A form is spelled out where it first occurs, and later named by its number.
+  void form(const Node& node, auto spell) {
+    const auto [entry, is_new] = forms_.try_emplace({node.op, node.type, node.attrs}, forms_.size());
+    number(entry->second);
+    if (is_new) spell(node);
+  }
+
+ private:
+  Bytes& out_;
+  absl::flat_hash_map<std::tuple<Op, Type, Attrs>, size_t> forms_;
+};
+
+class Decoder {
+ public:
+  explicit Decoder(ByteView in) : in_(in) {}
+  bool at_end() const { return in_.empty(); }
+
+  template <class T>
+  void number(T& value, int64_t base = 0) {
+    uint64_t bits = 0;
+    for (int shift = 0;; shift += 7) {
+      require(!in_.empty() && shift < 64, "a number doesn't end");
+      const auto byte = static_cast<uint8_t>(in_.front());
+      in_.remove_prefix(1);
+      bits |= uint64_t{byte & 0x7fU} << shift;
+      if (byte < 0x80) break;
+    }
+    const auto distance = static_cast<int64_t>((bits >> 1) ^ -(bits & 1));
+    require(!__builtin_add_overflow(base, distance, &value), "a number is out of range");
+  }
+
+  void text(Bytes& text) {
+    text = in_.substr(0, length(in_.size()));
+    in_.remove_prefix(text.size());
+  }
+
+  void list(auto& items, size_t limit, auto each) {
+    items.clear();
+    items.resize(length(limit));
+    for (auto& item : items) each(item);
+  }
+
+  void op(Op& op) {
+    std::string name;
+    text(name);
+    validate_name(name);
+    op = parse_op(name);
+  }
+
+  void dtype(DType& dtype) {
+    uint8_t code = 0;
+    number(code);
+    dtype = DType{code};
+  }
+
+  void form(Node& node, auto spell) {
+    size_t index = 0;
+    number(index);
+    require(index <= forms_.size(), "a node has a form that doesn't exist");
+    if (index == forms_.size()) spell(forms_.emplace_back());
+    node.op = forms_[index].op;
+    node.type = forms_[index].type;
+    node.attrs = forms_[index].attrs;
+  }
+
+ private:
+  /// Checked before anything is allocated: each item takes a byte at least.
+  size_t length(size_t limit) {
+    size_t count = 0;
+    number(count);
+    require(count <= limit, "a list of {} items is over the limit of {}", count, limit);
+    require(count <= in_.size(), "a list runs past the end");
+    return count;
+  }
+
+  ByteView in_;
+  std::vector<Form> forms_;
+};
+
+void transfer(auto& file, auto& graph) {
+  constexpr size_t kMany = limits::kMaxNodes;
+  const auto number = [&](auto& value) { file.number(value); };
+  const auto text = [&](auto& value) { file.text(value); };
+  const auto named = [&](auto& value) {
+    file.text(value.name);
+    file.number(value.node);
+  };
+  const auto ids = [&](auto& values, int64_t previous) {
+    file.list(values, kMany, [&](auto& id) {
+      file.number(id, previous);
+      previous = id;
+    });
+  };
+  const auto spell_form = [&](auto& form) {
+    file.op(form.op);
+    file.dtype(form.type.dtype);
+    file.list(form.type.shape, limits::kMaxRank, number);
+    file.list(form.attrs, 3 * limits::kMaxRank, number);
+  };
+
+  int64_t id = 0;
+  file.list(graph.nodes, kMany, [&](auto& node) {
+    file.form(node, spell_form);
+    file.number(node.device);
+    file.number(node.region);
+    file.number(node.source);
+    ids(node.operands, id++);
+  });
+  file.list(graph.regions, 2 * kMany, [&](auto& region) {
+    file.number(region.owner);
+    ids(region.nodes, region.owner);
+    ids(region.results, region.owner);
+  });
+  file.list(graph.loops, kMany, [&](auto& loop) {
+    named(loop);
+    file.number(loop.window);
+    ids(loop.params, loop.node);
+    file.number(loop.condition);
+    file.number(loop.body);
+  });
+  file.list(graph.branches, kMany, [&](auto& branch) {
+    file.number(branch.node);
+    std::ranges::for_each(branch.arms, number);
+  });
+  file.list(graph.inputs, kMany, named);
+  file.list(graph.outputs, kMany, named);
+  file.list(graph.constants, kMany, text);
+  file.list(graph.strings, kMany, text);
+}
+
+ByteView checked_contents(ByteView file) {
+  require(!file.empty(), "the graph file is empty");
+  require(kMagic.starts_with(file.substr(0, kMagic.size())), "this is not a Loomsplit graph file");
+  require(file.size() >= sizeof(Header), "the graph file is truncated: it ends within its header");
+  Header header{};
+  std::memcpy(&header, file.data(), sizeof header);
+  require(header.version == kVersion, "the graph file has format version {}, but this Loomsplit reads version {}{}",
+          header.version, kVersion, header.version > kVersion ? "; upgrade Loomsplit" : "");
+  const ByteView contents = file.substr(sizeof header);
+  require(contents.size() >= header.size, "the graph file is truncated: {} bytes are missing",
+          header.size - contents.size());
+  require(contents.size() == header.size && XXH3_64bits(contents.data(), contents.size()) == header.checksum,
+          "the graph file is damaged: its checksum doesn't match");
+  return contents;
+}
+
+}  // namespace
+
+Bytes save_graph(const Graph& graph) {
+  Bytes file(sizeof(Header), '\0');
+  Encoder encoder(file);
+  transfer(encoder, graph);
+  const ByteView contents = ByteView(file).substr(sizeof(Header));
+  Header header{{}, kVersion, contents.size(), XXH3_64bits(contents.data(), contents.size())};
+  std::ranges::copy(kMagic, header.magic.begin());
+  std::memcpy(file.data(), &header, sizeof header);
+  return file;
+}
+
+Graph load_graph(ByteView file) {
+  Decoder decoder(checked_contents(file));
+  Graph graph;
+  try {
+    transfer(decoder, graph);
+    require(decoder.at_end(), "there are bytes after the graph");
+    validate(graph);
+  } catch (const Error& error) {
+    fail(error.kind(), "the graph file is invalid: {}", error.what());
+  }
+  return graph;
+}
+
+}  // namespace loomsplit

@@ -1,0 +1,262 @@
+#include "graph/shape_rules.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/error.h"
+#include "graph/limits.h"
+
+namespace loomsplit::shape_rules {
+namespace {
+
+using Extents = std::span<const int64_t>;
+
+void expect_attrs(const Attrs& attrs, size_t count) {
+  require(attrs.size() == count, "expected {} attributes, but got {}", count, attrs.size());
+}
+
+void expect_one_dtype(Types operands) {
+  for (const Type* operand : operands) require(operand->dtype == operands[0]->dtype, "the dtypes differ");
+}
+
+void expect_indices(const Type& type) { require(type.dtype == DType::int64, "indices must be int64"); }
+
+size_t checked_axis(const Type& type, int64_t axis) {
+  require(axis >= 0 && axis < std::ssize(type.shape), "there is no axis {}", axis);
+  return axis;
+}
+
+size_t only_axis(const Type& type, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  return checked_axis(type, attrs[0]);
+}
+
+/// Bounded, so that sums of such sizes can't overflow.
+int64_t checked_size(int64_t size) {
+  require(size >= 0 && size <= limits::kMaxArrayBytes, "the size {} is out of range", size);
+  return size;
+}
+
+Shape broadcast_shapes(Extents a, Extents b) {
+  if (a.size() < b.size()) std::swap(a, b);
+  Shape shape(a.begin(), a.end());
+  for (size_t i = 0; i < b.size(); ++i) {
+    int64_t& extent = shape[a.size() - b.size() + i];
+    require(extent == b[i] || extent == 1 || b[i] == 1, "the shapes don't broadcast");
+    if (extent == 1) extent = b[i];
+  }
+  return shape;
+}
+
+void expect_same_but_for(size_t axis, const Shape& a, Shape b) {
+  require(a.size() == b.size(), "the numbers of axes differ");
+  b[axis] = a[axis];
+  require(a == b, "the shapes may differ only along axis {}", axis);
+}
+
+/// A block of `sizes`, at computed `starts` in `whole`.
+void expect_block(const Type& whole, const Shape& sizes, Types starts) {
+  const size_t rank = whole.shape.size();
+  require(starts.size() == rank && sizes.size() == rank, "each of the {} axes needs a start and a size", rank);
+  for (size_t axis = 0; axis < rank; ++axis) {
+    require(*starts[axis] == Type{DType::int64, {}}, "a start must be an int64 scalar");
+    require(sizes[axis] >= 0 && sizes[axis] <= whole.shape[axis], "the size {} doesn't fit in axis {}", sizes[axis],
+            axis);
+  }
+}
+
+}  // namespace
+
+Type elementwise(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 0);
+  expect_one_dtype(operands);
+  return {operands[0]->dtype, broadcast_shapes(operands.front()->shape, operands.back()->shape)};
+}
+
+Type predicate(Types operands, const Attrs& attrs) { return {DType::boolean, elementwise(operands, attrs).shape}; }
+
+Type cast(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  require(attrs[0] >= 0 && attrs[0] <= static_cast<int64_t>(DType::boolean), "there is no dtype number {}", attrs[0]);
+  return {static_cast<DType>(attrs[0]), operands[0]->shape};
+}
+
+Type where(Types operands, const Attrs& attrs) {
+  require(operands[0]->dtype == DType::boolean, "the condition must be bool");
+  const Type chosen = elementwise(operands.subspan(1), attrs);
+  return {chosen.dtype, broadcast_shapes(operands[0]->shape, chosen.shape)};
+}
+
+Type add_n(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 0);
+  for (const Type* term : operands) require(*term == *operands[0], "the terms must have one shape and dtype");
+  return *operands[0];
+}
+
+Type reduce(Types operands, const Attrs& attrs) {
+  require(std::ranges::adjacent_find(attrs, std::greater_equal{}) == attrs.end(), "axes must ascend, and not repeat");
+  Type result = *operands[0];
+  for (auto axis = attrs.rbegin(); axis != attrs.rend(); ++axis) {
+    result.shape.erase(result.shape.begin() + checked_axis(result, *axis));
+  }
+  return result;
+}
+
+Type reduce_nonempty(Types operands, const Attrs& attrs) {
+  Type result = reduce(operands, attrs);
+  for (const int64_t axis : attrs) require(operands[0]->shape[axis] > 0, "axis {} is empty", axis);
+  return result;
+}
+
+Type arg_reduce(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  return {DType::int64, reduce_nonempty(operands, attrs).shape};
+}
+
+Type along_axis(Types operands, const Attrs& attrs) {
+  only_axis(*operands[0], attrs);
+  return *operands[0];
+}
+
+Type argsort(Types operands, const Attrs& attrs) { return {DType::int64, along_axis(operands, attrs).shape}; }
+
+Type top_k(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  Shape shape = operands[0]->shape;
+  require(!shape.empty(), "a scalar has no last axis");
+  require(attrs[0] >= 0 && attrs[0] <= shape.back(), "k is {}, but must be from 0 to {}", attrs[0], shape.back());
+  shape.back() = attrs[0];
+  return {DType::int64, shape};
+}
+
+Type matmul(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 0);
+  expect_one_dtype(operands);
+  const Extents a = operands[0]->shape, b = operands[1]->shape;
+  require(a.size() >= 2 && b.size() >= 2, "each operand needs two axes or more");
+  require(a.back() == b[b.size() - 2], "the inner sizes {} and {} differ", a.back(), b[b.size() - 2]);
+  Shape shape = broadcast_shapes(a.first(a.size() - 2), b.first(b.size() - 2));
+  shape.insert(shape.end(), {a[a.size() - 2], b.back()});
+  return {operands[0]->dtype, shape};
+}
+
+Type reshape(Types operands, const Attrs& attrs) {
+  Type result{operands[0]->dtype, attrs};
+  validate(result);
+  if (result.elements() != operands[0]->elements()) {
+    fail(ErrorKind::invalid, "{} has another number of elements", to_string(result));
+  }
+  return result;
+}
+
+Type transpose(Types operands, const Attrs& attrs) {
+  Attrs axes(operands[0]->shape.size());
+  std::iota(axes.begin(), axes.end(), 0);
+  require(std::ranges::is_permutation(attrs, axes), "each of the {} axes must be named once", axes.size());
+  Type result{operands[0]->dtype, {}};
+  for (const int64_t axis : attrs) result.shape.push_back(operands[0]->shape[axis]);
+  return result;
+}
+
+Type broadcast(Types operands, const Attrs& attrs) {
+  require(broadcast_shapes(operands[0]->shape, attrs) == attrs, "it doesn't broadcast to [{}]", fmt::join(attrs, ","));
+  return {operands[0]->dtype, attrs};
+}
+
+Type slice(Types operands, const Attrs& attrs) {
+  Type result = *operands[0];
+  expect_attrs(attrs, 3 * result.shape.size());
+  for (size_t axis = 0; axis < result.shape.size(); ++axis) {
+    const int64_t start = attrs[3 * axis], step = attrs[3 * axis + 1], count = attrs[3 * axis + 2];
+    const int64_t extent = result.shape[axis], longest_step = std::max<int64_t>(extent, 1);
+    require(step != 0 && step >= -longest_step && step <= longest_step, "the step {} is out of range", step);
+    const bool fits =
+        start >= 0 && count >= 0 &&
+        (count == 0 ? start <= extent
+                    : start < extent && count - 1 <= (step > 0 ? extent - 1 - start : start) / std::abs(step));
+    require(fits, "{} elements from {} in steps of {} don't fit in axis {}", count, start, step, axis);
+    result.shape[axis] = count;
+  }
+  return result;
+}
+
+Type concatenate(Types operands, const Attrs& attrs) {
+  expect_one_dtype(operands);
+  Type result = *operands[0];
+  const size_t axis = only_axis(result, attrs);
+  for (const Type* part : operands.subspan(1)) {
+    expect_same_but_for(axis, result.shape, part->shape);
+    result.shape[axis] = checked_size(result.shape[axis] + part->shape[axis]);
+  }
+  return result;
+}
+
+Type pad(Types operands, const Attrs& attrs) {
+  Type result = *operands[0];
+  expect_attrs(attrs, 2 * result.shape.size());
+  require(*operands[1] == Type{result.dtype, {}}, "the fill must be a scalar of the array's dtype");
+  for (size_t i = 0; i < attrs.size(); ++i) result.shape[i / 2] += checked_size(attrs[i]);
+  return result;
+}
+
+Type iota(Types /*operands*/, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  return {DType::int64, attrs};
+}
+
+Type take(Types operands, const Attrs& attrs) {
+  Type result = *operands[0];
+  const size_t axis = only_axis(result, attrs);
+  expect_indices(*operands[1]);
+  const auto place = result.shape.erase(result.shape.begin() + axis);
+  result.shape.insert(place, operands[1]->shape.begin(), operands[1]->shape.end());
+  return result;
+}
+
+Type take_along_axis(Types operands, const Attrs& attrs) {
+  expect_indices(*operands[1]);
+  expect_same_but_for(only_axis(*operands[0], attrs), operands[0]->shape, operands[1]->shape);
+  return {operands[0]->dtype, operands[1]->shape};
+}
+
+Type dynamic_slice(Types operands, const Attrs& attrs) {
+  expect_block(*operands[0], attrs, operands.subspan(1));
+  return {operands[0]->dtype, attrs};
+}
+
+Type dynamic_update_slice(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 0);
+  expect_one_dtype(operands.first(2));
+  expect_block(*operands[0], operands[1]->shape, operands.subspan(2));
+  return *operands[0];
+}
+
+Type segments(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  expect_indices(*operands[1]);
+  Type result = *operands[0];
+  require(!result.shape.empty() && operands[1]->shape == Shape{result.shape[0]}, "each row needs exactly one id");
+  result.shape[0] = attrs[0];
+  return result;
+}
+
+Type spmv(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 0);
+  const Type &indptr = *operands[0], &indices = *operands[1], &data = *operands[2];
+  for (const Type* operand : operands) require(operand->shape.size() == 1, "each operand must have one axis");
+  expect_one_dtype(operands.first(2));
+  expect_one_dtype(operands.last(2));
+  require(data.dtype != DType::boolean, "the data can't be bool");
+  require(indptr.shape[0] > 0, "indptr is empty, but needs one entry more than the matrix has rows");
+  require(indices.shape == data.shape, "indices and data differ in length");
+  return {data.dtype, {indptr.shape[0] - 1}};
+}
+
+Type check(Types /*operands*/, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  return {DType::boolean, {0}};
+}
+
+}  // namespace loomsplit::shape_rules

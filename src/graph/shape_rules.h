@@ -1,0 +1,18 @@
+// The shape rules that the table in op.cpp refers to. They trust the operands' types and count, but no attribute.
+#pragma once
+
+#include <span>
+
+#include "graph/op.h"
+
+namespace loomsplit::shape_rules {
+
+using Types = std::span<const Type* const>;
+using Rule = Type(Types operands, const Attrs& attrs);
+
+Rule elementwise, predicate, cast, where, add_n;
+Rule reduce, reduce_nonempty, arg_reduce, along_axis, argsort, top_k, matmul;
+Rule reshape, transpose, broadcast, slice, concatenate, pad, iota;
+Rule take, take_along_axis, dynamic_slice, dynamic_update_slice, segments, spmv, check;
+
+}  // namespace loomsplit::shape_rules

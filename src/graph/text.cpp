@@ -1,0 +1,116 @@
+#include "graph/text.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+#include <span>
+
+namespace loomsplit {
+namespace {
+
+template <class T>
+std::string format_element(const char* data) {
+  T value;
+  std::memcpy(&value, data, sizeof value);
+  return fmt::to_string(value);
+}
+
+std::string format_element(DType dtype, const char* data) {
+  if (dtype == DType::float64) return format_element<double>(data);
+  if (dtype == DType::float32) return format_element<float>(data);
+  if (dtype == DType::int64) return format_element<int64_t>(data);
+  return dtype == DType::int32 ? format_element<int32_t>(data) : format_element<bool>(data);
+}
+
+std::string format_constant(const Type& type, const Bytes& data) {
+  constexpr int64_t kShown = 4;
+  std::vector<std::string> words;
+  for (int64_t i = 0; i < std::min(type.elements(), kShown); ++i) {
+    words.push_back(format_element(type.dtype, data.data() + i * size_of(type.dtype)));
+  }
+  if (type.elements() > kShown) words.emplace_back("...");
+  return fmt::format("{{{}}}", fmt::join(words, ", "));
+}
+
+std::string format_values(std::span<const NodeId> values) {
+  return values.empty() ? "" : fmt::format(" %{}", fmt::join(values, " %"));
+}
+
+std::string format_attrs(const Graph& graph, const Node& node) {
+  switch (node.op) {
+    case Op::input:
+      return fmt::format(" '{}'", graph.inputs[node.attrs[0]].name);
+    case Op::constant:
+      return " " + format_constant(node.type, graph.constants[node.attrs[0]]);
+    case Op::param:
+      return fmt::format(" [{}]", node.attrs[1]);
+    case Op::loop:
+      return fmt::format(" '{}' window {}", graph.loops[node.attrs[0]].name, graph.loops[node.attrs[0]].window);
+    case Op::emit:
+    case Op::check:
+      return fmt::format(" '{}'", graph.strings[node.attrs[0]]);
+    case Op::branch:
+    case Op::cast:
+      return "";
+    default:
+      return node.attrs.empty() ? "" : fmt::format(" [{}]", fmt::join(node.attrs, ","));
+  }
+}
+
+void write_nodes(const Graph& graph, RegionId region, const std::string& indent, std::string& out) {
+  const auto write_region = [&](std::string_view title, RegionId inner) {
+    out += fmt::format("{}  {}:\n", indent, title);
+    write_nodes(graph, inner, indent + "    ", out);
+    out += fmt::format("{}    yield{}\n", indent, format_values(graph.regions[inner].results));
+  };
+  for (const NodeId id : graph.regions[region].nodes) {
+    const Node& node = graph[id];
+    out += fmt::format("{}%{} = {}{}{}", indent, id, name_of(node.op), format_values(node.operands),
+                       format_attrs(graph, node));
+    if (has_value(node.op)) out += " : " + to_string(node.type);
+    if (node.device != kUnpinned) out += fmt::format(" @{}", node.device);
+    if (node.source != 0) out += "  # " + graph.strings[node.source];
+    out += '\n';
+    if (node.op == Op::loop) {
+      write_region("while", graph.loops[node.attrs[0]].condition);
+      write_region("do", graph.loops[node.attrs[0]].body);
+    } else if (node.op == Op::branch) {
+      write_region("then", graph.branches[node.attrs[0]].arms[1]);
+      write_region("else", graph.branches[node.attrs[0]].arms[0]);
+    }
+  }
+}
+
+}  // namespace
+
+std::string to_string(const Graph& graph) {
+  std::string out;
+  write_nodes(graph, kRootRegion, "", out);
+  for (const auto& [name, node] : graph.outputs) out += fmt::format("output '{}' = %{}\n", name, node);
+  return out;
+}
+
+std::string describe(const Graph& graph, NodeId id) {
+  const Node& node = graph[id];
+  std::string text(name_of(node.op));
+  if (node.op == Op::loop) text += fmt::format(" '{}'", graph.loops[node.attrs[0]].name);
+  if (has_value(node.op) && node.op != Op::check) text += fmt::format(" ({})", to_string(node.type));
+  if (node.source != 0) text += " at " + graph.strings[node.source];
+  return text;
+}
+
+std::string describe(const Graph& graph, const Path& path) {
+  std::string text;
+  for (const auto& [loop, iteration] : path) {
+    text += fmt::format("{}{} iteration {}", text.empty() ? "" : " > ", graph.loops.at(loop).name, iteration);
+  }
+  return text;
+}
+
+std::string describe_failure(const Graph& graph, NodeId node, const Path& path, std::string_view cause) {
+  if (graph.nodes.at(node).op == Op::check) cause = graph.strings[graph[node].attrs[0]];
+  return fmt::format("{} failed{}{}: {}", describe(graph, node), path.empty() ? "" : " in ", describe(graph, path),
+                     cause);
+}
+
+}  // namespace loomsplit

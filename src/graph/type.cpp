@@ -1,0 +1,62 @@
+#include "graph/type.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+#include "graph/limits.h"
+
+namespace loomsplit {
+namespace {
+
+constexpr std::array<std::string_view, 5> kDTypeNames{"float64", "float32", "int64", "int32", "bool"};
+
+void check_dtype(DType dtype) {
+  require(static_cast<size_t>(dtype) < kDTypeNames.size(), "there is no dtype number {}", static_cast<int>(dtype));
+}
+
+}  // namespace
+
+std::string_view name_of(DType dtype) {
+  check_dtype(dtype);
+  return kDTypeNames[static_cast<size_t>(dtype)];
+}
+
+DType parse_dtype(std::string_view name) {
+  const auto found = std::ranges::find(kDTypeNames, name);
+  if (found == kDTypeNames.end()) {
+    fail(ErrorKind::invalid, "the dtype {} is not supported; use one of {}", name, fmt::join(kDTypeNames, ", "));
+  }
+  return static_cast<DType>(found - kDTypeNames.begin());
+}
+
+std::string to_string(const Type& type) {
+  return fmt::format("{}[{}]", name_of(type.dtype), fmt::join(type.shape, ","));
+}
+
+void validate(const Type& type) {
+  check_dtype(type.dtype);
+  require(type.shape.size() <= limits::kMaxRank, "an array has {} axes, and the limit is {}", type.shape.size(),
+          limits::kMaxRank);
+  int64_t bytes = size_of(type.dtype);
+  for (const int64_t extent : type.shape) {
+    require(extent >= 0, "an axis has the negative size {}", extent);
+    if (__builtin_mul_overflow(bytes, std::max<int64_t>(extent, 1), &bytes) || bytes > limits::kMaxArrayBytes) {
+      fail(ErrorKind::invalid, "{} is over the limit of {} GiB for an array", to_string(type),
+           limits::kMaxArrayBytes >> 30);
+    }
+  }
+}
+
+void validate(const Type& type, ByteView data) {
+  validate(type);
+  if (std::ssize(data) != type.bytes()) {
+    fail(ErrorKind::invalid, "{} takes {} bytes, but there are {}", to_string(type), type.bytes(), data.size());
+  }
+  require(type.dtype != DType::boolean || std::ranges::all_of(data, [](char byte) { return byte == 0 || byte == 1; }),
+          "a bool array holds a byte other than 0 or 1");
+}
+
+}  // namespace loomsplit

@@ -1,0 +1,272 @@
+#include "graph/validate.h"
+
+#include <fmt/format.h>
+
+#include <boost/locale/utf.hpp>
+#include <set>
+
+#include "base/error.h"
+#include "graph/limits.h"
+#include "graph/text.h"
+
+namespace loomsplit {
+namespace {
+
+template <class Named>
+void validate_names(const std::vector<Named>& items, std::string_view what) {
+  std::set<std::string_view> seen;
+  for (const Named& item : items) {
+    validate_name(item.name);
+    require(seen.insert(item.name).second, "two {} are named '{}'", what, item.name);
+  }
+}
+
+/// The entry of `table` that the node's only attribute names.
+template <class Entry>
+const Entry& entry_of(const Node& node, const std::vector<Entry>& table) {
+  require(node.attrs.size() == 1 && node.attrs[0] >= 0 && node.attrs[0] < std::ssize(table),
+          "a {} node refers to an entry that doesn't exist", name_of(node.op));
+  return table[node.attrs[0]];
+}
+
+/// Walks the regions in program order, and must meet every node, region, input, loop and branch exactly once.
+class Validator {
+ public:
+  explicit Validator(const Graph& graph)
+      : graph_(graph), seen_(graph.nodes.size()), visible_(graph.nodes.size()), entered_(graph.regions.size()) {}
+
+  void run() {
+    validate_node_count(graph_.nodes.size());
+    require(!graph_.strings.empty() && graph_.strings[0].empty(), "the first string must be empty");
+    for (const std::string& text : graph_.strings) validate_text(text);
+    validate_names(graph_.inputs, "inputs");
+    validate_names(graph_.outputs, "outputs");
+    validate_names(graph_.loops, "loops");
+
+    const Region& root = enter(kRootRegion, 0);
+    require(root.results.empty(), "the root region has results");
+    walk(kRootRegion, root.nodes, 0);
+    for (const NamedValue& output : graph_.outputs) expect_visible(output.node);
+
+    require(std::ranges::all_of(seen_, std::identity{}), "a node is in no region");
+    require(std::ranges::all_of(entered_, std::identity{}), "a region has no owner");
+    require(count(Op::input) == graph_.inputs.size() && count(Op::loop) == graph_.loops.size() &&
+                count(Op::branch) == graph_.branches.size(),
+            "an input, loop or branch has no node");
+  }
+
+ private:
+  using Nodes = std::span<const NodeId>;
+
+  size_t count(Op op) const { return std::ranges::count(graph_.nodes, op, &Node::op); }
+
+  const Region& enter(RegionId id, NodeId owner) {
+    require(id < entered_.size() && !entered_[id], "region {} is missing, or used twice", id);
+    require(id == kRootRegion || graph_.regions[id].owner == owner, "region {} names the wrong owner", id);
+    entered_[id] = true;
+    return graph_.regions[id];
+  }
+
+  const Node& meet(NodeId id, RegionId region) {
+    require(id < seen_.size() && !seen_[id], "node {} is missing, or listed twice", id);
+    seen_[id] = true;
+    const Node& node = graph_[id];
+    require(node.region == region, "node {} names the wrong region", id);
+    require(node.source < graph_.strings.size(), "node {} names a source line that doesn't exist", id);
+    validate_device(node.device);
+    validate(node.type);
+    return node;
+  }
+
+  void expect_visible(NodeId id) const {
+    require(id < visible_.size() && visible_[id], "value {} is used outside its scope", id);
+  }
+
+  void hide(Nodes nodes) {
+    for (const NodeId id : nodes) visible_[id] = false;
+  }
+
+  /// Leaves the nodes visible, for the caller to check the region's results.
+  void walk(RegionId region, Nodes nodes, size_t depth) {
+    validate_depth(depth);
+    while (!nodes.empty()) {
+      const NodeId id = nodes.front();
+      nodes = nodes.subspan(1);
+      const Node& node = meet(id, region);
+      for (const NodeId operand : node.operands) expect_visible(operand);
+      if (node.op == Op::loop || node.op == Op::branch) {
+        const Nodes like = node.op == Op::loop ? check_loop(id, depth) : check_branch(id, depth);
+        check_results(id, like, nodes);
+        nodes = nodes.subspan(like.size());
+      } else {
+        check_plain(id);
+        visible_[id] = has_value(node.op);
+      }
+    }
+  }
+
+  void walk_inner(RegionId region, Nodes nodes, size_t depth) {
+    walk(region, nodes, depth + 1);
+    for (const NodeId result : graph_.regions[region].results) expect_visible(result);
+    hide(nodes);
+  }
+
+  void check_plain(NodeId id) {
+    const Node& node = graph_[id];
+    if (has_kernel(node.op)) return check_kernel(id);
+    if (node.op == Op::emit) {
+      require(node.operands.size() == 1, "emit takes one operand");
+      return validate_name(entry_of(node, graph_.strings));
+    }
+    require((node.op == Op::input || node.op == Op::constant) && node.region == kRootRegion && node.operands.empty(),
+            "the {} node {} is out of place", name_of(node.op), id);
+    if (node.op == Op::constant) return validate(node.type, entry_of(node, graph_.constants));
+    require(entry_of(node, graph_.inputs).node == id, "node {} is not the input that it names", id);
+  }
+
+  void check_kernel(NodeId id) {
+    const Node& node = graph_[id];
+    types_.clear();
+    for (const NodeId operand : node.operands) types_.push_back(&graph_[operand].type);
+    try {
+      require(infer_type(node.op, types_, node.attrs) == node.type, "its operands give another type");
+    } catch (const Error& error) {
+      fail(error.kind(), "{}: {}", describe(graph_, id), error.what());
+    }
+    if (node.op == Op::check) entry_of(node, graph_.strings);
+  }
+
+  /// This and `check_branch` give values of the types that the results must have.
+  Nodes check_loop(NodeId id, size_t depth) {
+    const Node& node = graph_[id];
+    const Loop& loop = entry_of(node, graph_.loops);
+    require(loop.node == id, "node {} is not the loop that it names", id);
+    validate_window(loop.window);
+    const Region& condition = enter(loop.condition, id);
+    const size_t carried = loop.params.size();
+    require(condition.nodes.size() >= carried && std::ranges::equal(loop.params, Nodes(condition.nodes).first(carried)),
+            "the params of loop '{}' don't open its condition", loop.name);
+    for (int64_t position = 0; const NodeId param : loop.params) {
+      const Node& found = meet(param, loop.condition);
+      require(found.op == Op::param && found.operands.empty() && found.attrs == Attrs{node.attrs[0], position++},
+              "node {} is not the param that loop '{}' expects", param, loop.name);
+      visible_[param] = true;
+    }
+    validate_alike(graph_, node.operands, loop.params, "a loop's initial values and params");
+
+    walk_inner(loop.condition, Nodes(condition.nodes).subspan(carried), depth);
+    require(condition.results.size() == 1, "the condition of loop '{}' must give one value", loop.name);
+    validate_predicate(graph_[condition.results[0]].type);
+
+    const Region& body = enter(loop.body, id);
+    walk_inner(loop.body, body.nodes, depth);
+    validate_alike(graph_, loop.params, body.results, "a loop's state before and after its body");
+    hide(loop.params);
+    return loop.params;
+  }
+
+  Nodes check_branch(NodeId id, size_t depth) {
+    const Node& node = graph_[id];
+    const Branch& branch = entry_of(node, graph_.branches);
+    require(branch.node == id, "node {} is not the branch that it names", id);
+    require(node.operands.size() == 1, "a branch takes one operand");
+    validate_predicate(graph_[node.operands[0]].type);
+    for (const RegionId arm : branch.arms) walk_inner(arm, enter(arm, id).nodes, depth);
+    const Nodes results = graph_.regions[branch.arms[1]].results;
+    validate_alike(graph_, results, graph_.regions[branch.arms[0]].results, "the results of a branch's arms");
+    return results;
+  }
+
+  void check_results(NodeId owner, Nodes like, Nodes following) {
+    require(following.size() >= like.size(), "node {} is not followed by all its results", owner);
+    for (int64_t i = 0; i < std::ssize(like); ++i) {
+      const Node& result = meet(following[i], graph_[owner].region);
+      require(result.op == Op::result && result.operands == Operands{owner} && result.attrs == Attrs{i} &&
+                  result.type == graph_[like[i]].type,
+              "node {} is not result {} of node {}", following[i], i, owner);
+      visible_[following[i]] = true;
+    }
+  }
+
+  const Graph& graph_;
+  std::vector<bool> seen_;
+  std::vector<bool> visible_;
+  std::vector<bool> entered_;
+  std::vector<const Type*> types_;
+};
+
+std::string list_inputs(const Graph& graph) {
+  constexpr size_t kShown = 20;
+  std::vector<std::string_view> names;
+  for (size_t i = 0; i < std::min(graph.inputs.size(), kShown); ++i) names.push_back(graph.inputs[i].name);
+  if (graph.inputs.size() > kShown) names.emplace_back("...");
+  return names.empty() ? "it takes none" : fmt::format("it takes {}", fmt::join(names, ", "));
+}
+
+}  // namespace
+
+void validate(const Graph& graph) { Validator(graph).run(); }
+
+void check_inputs(const Graph& graph, const std::map<std::string, Type>& supplied) {
+  std::set<std::string_view> expected;
+  for (const NamedValue& input : graph.inputs) expected.insert(input.name);
+  for (const auto& [name, type] : supplied) {
+    validate_name(name);
+    if (!expected.contains(name)) fail(ErrorKind::invalid, "the graph has no input '{}'; {}", name, list_inputs(graph));
+  }
+  for (const auto& [name, node] : graph.inputs) {
+    const auto found = supplied.find(name);
+    require(found != supplied.end(), "the input '{}' ({}) is missing", name, to_string(graph[node].type));
+    require(found->second == graph[node].type, "the input '{}' must be {}, but is {}", name,
+            to_string(graph[node].type), to_string(found->second));
+  }
+}
+
+void validate_node_count(size_t count) {
+  require(count <= limits::kMaxNodes, "the graph is over the limit of {} nodes", limits::kMaxNodes);
+}
+
+void validate_depth(size_t depth) {
+  require(depth <= limits::kMaxDepth, "loops and branches are nested past the limit of {}", limits::kMaxDepth);
+}
+
+void validate_device(int64_t device) {
+  require(device >= kUnpinned && device < limits::kMaxDevices, "a device must be from 0 to {}, but is {}",
+          limits::kMaxDevices - 1, device);
+}
+
+void validate_window(int64_t window) {
+  require(window >= 1 && window <= limits::kMaxWindow, "a loop's window must be from 1 to {}, but is {}",
+          limits::kMaxWindow, window);
+}
+
+void validate_predicate(const Type& type) {
+  require(type == Type{DType::boolean, {}}, "a condition must be a bool scalar, but is {}", to_string(type));
+}
+
+void validate_text(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  require(text.size() <= limits::kMaxTextBytes, "a text is over the limit of {} bytes", limits::kMaxTextBytes);
+  for (auto next = text.begin(); next != text.end();) {
+    const utf::code_point code = utf::utf_traits<char>::decode(next, text.end());
+    require(code != utf::illegal && code != utf::incomplete, "a name or message is not valid UTF-8");
+    require(code >= 0x20 && (code < 0x7f || code >= 0xa0), "a name or message holds a control character");
+  }
+}
+
+void validate_name(std::string_view name) {
+  require(!name.empty() && name.size() <= limits::kMaxNameBytes, "a name must have 1 to {} bytes, but has {}",
+          limits::kMaxNameBytes, name.size());
+  validate_text(name);
+}
+
+void validate_alike(const Graph& graph, std::span<const NodeId> a, std::span<const NodeId> b, std::string_view what) {
+  require(a.size() == b.size(), "{} must match, but have {} and {} values", what, a.size(), b.size());
+  for (size_t i = 0; i < a.size(); ++i) {
+    if (graph[a[i]].type == graph[b[i]].type) continue;
+    fail(ErrorKind::invalid, "{} must match, but value {} is {} and then {}", what, i, to_string(graph[a[i]].type),
+         to_string(graph[b[i]].type));
+  }
+}
+
+}  // namespace loomsplit

@@ -30,6 +30,9 @@ constexpr ScopeId kOpeningScope = 0;
 /// Opened by `go`. The arms of branches follow.
 constexpr ScopeId kBodyScope = 1;
 
+/// A packet takes no further value once it holds this much.
+constexpr uint64_t kPacketBytes = 256 << 10;
+
 struct Send {
   Rank peer = 0;
   SlotId slot = 0;  ///< In the peer's copy of the same frame.

@@ -1,1 +1,1 @@
-loomsplit_library(runtime loomsplit_plan)
+loomsplit_library(runtime loomsplit_plan xxhash)

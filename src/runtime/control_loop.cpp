@@ -1,0 +1,101 @@
+#include "runtime/control_loop.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace loomsplit::runtime {
+namespace {
+
+/// A record waits for data only while this many iterations are released and have yet to send theirs.
+constexpr uint64_t kSlack = 4;
+
+/// Decisions merge only within an instance. Returns whether this one is news.
+bool merge(auto& decisions, const wire::Decision& decision) {
+  const auto known = std::ranges::find(decisions, decision.instance, &wire::Decision::instance);
+  if (known == decisions.end()) {
+    decisions.push_back(decision);
+    return true;
+  }
+  if (std::tie(decision.released, decision.closed) <= std::tie(known->released, known->closed)) return false;
+  *known = decision;
+  return true;
+}
+
+}  // namespace
+
+ControlLoop::ControlLoop(const plan::Frame& frame)
+    : frame_(frame),
+      below_(frame.control.progress_from.size()),
+      runs_(frame.tasks.size()),
+      finished_below_(below_.empty() ? UINT64_MAX : 0) {
+  for (const plan::ControlLink& link : frame.control.decisions_to) children_.push_back({.link = link});
+}
+
+void ControlLoop::hear(const wire::Decision& decision) {
+  if (decision.instance < instances_left_ || !merge(decisions_, decision)) return;
+  gos_heard_ = std::max(gos_heard_, decision.gos);
+  wanted_ = std::max(wanted_, decision.wanted);
+  for (Child& child : children_) merge(child.unsent, decision);
+}
+
+void ControlLoop::hear(plan::Rank from, const wire::Progress& progress) {
+  const auto& senders = frame_.control.progress_from;
+  const auto sender = std::ranges::find(senders, from);
+  require(sender != senders.end(), "progress came from worker {}, which doesn't report here", from);
+  uint64_t& known = below_[sender - senders.begin()];
+  known = std::max(known, progress.finished);
+  finished_below_ = std::ranges::min(below_);
+}
+
+const wire::Decision* ControlLoop::decision() const {
+  const auto known = std::ranges::find(decisions_, instances_left_, &wire::Decision::instance);
+  return known == decisions_.end() ? nullptr : &*known;
+}
+
+void ControlLoop::leave_instance() {
+  decisions_.erase(decision());
+  ++instances_left_;
+}
+
+uint64_t ControlLoop::progress() const { return std::min(finished_, finished_below_); }
+
+// The carrier runs once for each `go`, so a packet is sure to leave that needs nothing which is held back here.
+bool ControlLoop::can_wait(const plan::ControlLink& link, uint64_t gos_known) const {
+  return link.carrier && runs_[*link.carrier] + kSlack <= gos_known;
+}
+
+void ControlLoop::relay(Child& child, Outbox& outbox) {
+  for (const wire::Decision& decision : child.unsent) {
+    outbox.add_control(child.link.peer, decision);
+    child.gos_told = std::max(child.gos_told, decision.gos);
+  }
+  child.unsent.clear();
+}
+
+void ControlLoop::report(Outbox& outbox) {
+  reported_ = progress();
+  outbox.add_control(frame_.control.progress_to->peer, wire::Progress{.frame = frame_.id, .finished = reported_});
+}
+
+void ControlLoop::send_due(Outbox& outbox) {
+  for (Child& child : children_) {
+    if (!child.unsent.empty() && !can_wait(child.link, child.gos_told)) relay(child, outbox);
+  }
+  const auto& up = frame_.control.progress_to;
+  if (up && reported_ < wanted_ && wanted_ <= progress() && !can_wait(*up, gos_heard_)) report(outbox);
+}
+
+bool ControlLoop::send_riders(Outbox& outbox) {
+  bool unsent = false;
+  for (Child& child : children_) {
+    if (outbox.is_leaving(child.link.peer)) relay(child, outbox);
+    unsent |= !child.unsent.empty();
+  }
+  const auto& up = frame_.control.progress_to;
+  if (!up || reported_ == progress()) return unsent;
+  if (!outbox.is_leaving(up->peer)) return true;
+  report(outbox);
+  return unsent;
+}
+
+}  // namespace loomsplit::runtime

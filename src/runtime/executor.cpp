@@ -1,0 +1,107 @@
+#include "runtime/executor.h"
+
+#include <algorithm>
+
+#include "kernels/kernel.h"
+#include "runtime/frame_runner.h"
+
+namespace loomsplit::runtime {
+
+class Executor::Engine {
+ public:
+  Engine(std::shared_ptr<const LinkedPlan> plan, Start start, Host& host)
+      : plan_(std::move(plan)), context_{.plan = *plan_, .host = host, .start = std::move(start)} {
+    for (const LinkedFrame& frame : plan_->frames) {
+      context_.frames.push_back(std::make_unique<FrameRunner>(context_, frame));
+    }
+    root_ = &context_.frames.front()->start_root();
+  }
+
+  void receive(plan::Rank from, ByteView packet) {
+    ++received_;
+    wire::parse(packet, [&](const auto& record, auto... data) {
+      const std::optional<uint32_t> index = plan_->find(record.frame);
+      require(index.has_value(), "a packet names frame {}, in which this worker has no part", record.frame);
+      context_.frames[*index]->receive(from, record, data...);
+    });
+  }
+
+  bool run(Duration budget) {
+    advance_frames();
+    for (bool first = true; !context_.ready.empty() && (first || budget > Duration::zero()); first = false) {
+      const ReadyTask ready = context_.ready.pop();
+      if (!ReadyQueue::is_quick(*ready.task)) flush();
+      ready.frame->run(*ready.step, *ready.task);
+      budget -= kTaskOverhead + std::chrono::nanoseconds(ready.task->nanoseconds);
+      ++tasks_;
+      advance_frames();
+    }
+    flush();
+    finished_ = root_->todo == 0;
+    return !context_.ready.empty();
+  }
+
+  void checkpoint_settled(LoopId loop) {
+    if (const auto index = plan_->find(plan::frame_of(loop))) context_.frames[*index]->checkpoint_settled();
+  }
+
+  bool finished() const { return finished_; }
+
+  Bytes output(size_t index) const {
+    const plan::ArrayRange& range = plan_->plan.outputs.at(index);
+    ensure(finished_, "an output was read before the run ended");
+    Bytes bytes(root_->slots[range.slot].buffer->data, range.bytes);
+    kernels::canonicalize_nans(range.dtype, bytes.data(), range.bytes / size_of(range.dtype));
+    return bytes;
+  }
+
+  Stats stats() const {
+    Stats stats{.data_messages = context_.outbox.data_messages(),
+                .control_messages = context_.outbox.control_messages(),
+                .received_messages = received_,
+                .tasks = tasks_,
+                .peak_memory_bytes = context_.pool.bytes() + plan_->scratch_bytes};
+    for (size_t index = 1; index < context_.frames.size(); ++index) {
+      stats.loops.push_back(context_.frames[index]->stats());
+    }
+    return stats;
+  }
+
+ private:
+  static constexpr std::chrono::nanoseconds kTaskOverhead{30};
+
+  void advance_frames() {
+    while (!context_.awake.empty()) {
+      FrameRunner* frame = context_.awake.back();
+      context_.awake.pop_back();
+      frame->advance();
+    }
+  }
+
+  void flush() {
+    for (FrameRunner* frame : context_.talking) frame->send_due_control();
+    std::erase_if(context_.talking, [](FrameRunner* frame) { return !frame->send_riding_control(); });
+    context_.outbox.flush();
+  }
+
+  std::shared_ptr<const LinkedPlan> plan_;
+  Context context_;
+  const Step* root_ = nullptr;
+  uint64_t received_ = 0;
+  uint64_t tasks_ = 0;
+  bool finished_ = false;
+};
+
+Executor::Executor(std::shared_ptr<const LinkedPlan> plan, Start start, Host& host)
+    : engine_(std::make_unique<Engine>(std::move(plan), std::move(start), host)) {}
+
+Executor::~Executor() = default;
+
+void Executor::receive(plan::Rank from, ByteView packet) { engine_->receive(from, packet); }
+bool Executor::run(Duration budget) { return engine_->run(budget); }
+void Executor::checkpoint_settled(LoopId loop) { engine_->checkpoint_settled(loop); }
+bool Executor::finished() const { return engine_->finished(); }
+Bytes Executor::output(size_t index) const { return engine_->output(index); }
+Stats Executor::stats() const { return engine_->stats(); }
+
+}  // namespace loomsplit::runtime

@@ -1,0 +1,174 @@
+// Within a step: values fill slots, which makes tasks ready, whose outputs fill more slots.
+#include "runtime/frame_runner.h"
+
+namespace loomsplit::runtime {
+
+using plan::ScopeId;
+using plan::SlotId;
+using plan::TaskId;
+using plan::TaskKind;
+
+void FrameRunner::receive(plan::Rank from, const wire::Value& header, ByteView data) {
+  require(header.slot < frame_.slots.size(), "a value is addressed to a slot that doesn't exist");
+  const auto id = static_cast<SlotId>(header.slot);
+  const plan::Slot& slot = frame_.slots[id];
+  require(slot.sender == from && slot.bytes == data.size(), "a value doesn't fit its slot");
+  const Tag tag{header.instance, header.iteration};
+  if (retired_ && tag <= *retired_) return;
+  Step& step = find_or_add(tag);
+  if (step.slots[id].filled) return;
+  fill(step, id, copy_for(id, data));
+  ScopeState& scope = step.scopes[slot.scope];
+  if (scope.open) {
+    count_done(step);
+  } else {
+    --scope.awaited;
+  }
+}
+
+void FrameRunner::open_scope(Step& step, ScopeId scope) {
+  step.scopes[scope].open = true;
+  step.todo += step.scopes[scope].awaited;
+  for (const TaskId task : linked_.scopes[scope].tasks) satisfy(step, task);
+}
+
+// Nobody sends or waits for anything in a dead scope. Only its loops must learn that they get no instance.
+void FrameRunner::kill_scope(const Step& step, ScopeId scope) {
+  for (const uint32_t loop : linked_.scopes[scope].loops) context_.frames[loop]->resolve_site(step.ordinal, nullptr);
+}
+
+void FrameRunner::satisfy(Step& step, TaskId task) {
+  if (--step.missing[task] == 0) context_.ready.push({this, &step, &frame_.tasks[task]});
+}
+
+void FrameRunner::fill(Step& step, SlotId slot, Buffer* buffer) {
+  step.slots[slot].buffer = buffer;
+  publish(step, slot);
+}
+
+void FrameRunner::publish(Step& step, SlotId slot) {
+  SlotState& state = step.slots[slot];
+  const LinkedSlot& linked = linked_.slots[slot];
+  state.filled = true;
+  ++step.held;
+  for (const plan::Send& send : linked.sends) {
+    const wire::Value header{.frame = frame_.id,
+                             .instance = step.tag.instance,
+                             .iteration = step.tag.iteration,
+                             .slot = send.slot,
+                             .bytes = frame_.slots[slot].bytes};
+    context_.outbox.add_value(send.peer, header, state.buffer->data);
+  }
+  for (const TaskId reader : linked.readers) satisfy(step, reader);
+  if ((step.marked || step.gate == Gate::exit) && linked.carried != LinkedSlot::kNotCarried) [[unlikely]] {
+    hand_over(step, frame_.carried[linked.carried]);
+  }
+  if (state.uses == 0) release(step, state);
+}
+
+void FrameRunner::release(Step& step, SlotState& slot) {
+  context_.pool.release(std::exchange(slot.buffer, nullptr));
+  --step.held;
+}
+
+void FrameRunner::release_inputs(Step& step, const plan::Task& task) {
+  for (const plan::Operand input : task.inputs) {
+    if (!input.captured && --step.slots[input.index].uses == 0) release(step, step.slots[input.index]);
+  }
+}
+
+void FrameRunner::count_done(Step& step) {
+  if (--step.todo == 0) wake();
+}
+
+void FrameRunner::run(Step& step, const plan::Task& task) {
+  const auto predicate = [&] { return *buffer_of(step, task.inputs.front())->data != 0; };
+  switch (task.kind) {
+    case TaskKind::compute:
+      compute(step, task);
+      break;
+    case TaskKind::carry:
+      pass_on(step, task, *step.next);
+      break;
+    case TaskKind::merge:
+      pass_on(step, task, step);
+      break;
+    case TaskKind::decide:
+      verdict_ = predicate();
+      wake();
+      break;
+    case TaskKind::branch: {
+      const auto [if_false, if_true] = frame_.branches[task.target].arms;
+      kill_scope(step, predicate() ? if_false : if_true);
+      open_scope(step, predicate() ? if_true : if_false);
+      break;
+    }
+    case TaskKind::emit: {
+      const Buffer& buffer = *buffer_of(step, task.inputs.front());
+      context_.host.emit(task.target, path_of(step), {buffer.data, context_.plan.size_classes[buffer.size_class]});
+      break;
+    }
+    case TaskKind::enter:
+      // This task is done only when the instance is.
+      context_.frames[*context_.plan.find(task.target)]->resolve_site(step.ordinal, &step);
+      return;
+  }
+  release_inputs(step, task);
+  control_.task_ran(&task - frame_.tasks.data());
+  count_done(step);
+}
+
+void FrameRunner::compute(Step& step, const plan::Task& task) {
+  const auto& overwrites = context_.plan.plan.tapes[task.target].overwrites;
+  const auto buffer_for_output = [&](size_t output) {
+    if (overwrites[output]) {
+      const SlotState& input = step.slots[task.inputs[*overwrites[output]].index];
+      if (input.uses == 1 && input.buffer->owners == 1) return BufferPool::share(input.buffer);
+    }
+    return context_.pool.acquire(linked_.slots[task.outputs[output]].size_class);
+  };
+  char** buffers = context_.block_buffers.data();
+  for (const plan::Operand input : task.inputs) *buffers++ = buffer_of(step, input)->data;
+  for (size_t output = 0; output < task.outputs.size(); ++output) {
+    *buffers++ = (step.slots[task.outputs[output]].buffer = buffer_for_output(output))->data;
+  }
+
+  Observer* observer = context_.start.observer;
+  if (observer != nullptr) observer->block_started(frame_.id, &task - frame_.tasks.data(), path_of(step));
+  try {
+    context_.plan.programs[task.target].run(context_.block_buffers.data(), context_.scratch.get());
+  } catch (const tape::Failure& failure) {
+    throw Fault{failure.node, path_of(step), failure.cause};
+  }
+  if (observer != nullptr) observer->block_ended();
+  for (const SlotId output : task.outputs) publish(step, output);
+}
+
+void FrameRunner::pass_on(Step& step, const plan::Task& task, Step& target) {
+  for (size_t index = 0; index < task.inputs.size(); ++index) {
+    fill(target, task.outputs[index], BufferPool::share(buffer_of(step, task.inputs[index])));
+  }
+}
+
+Buffer* FrameRunner::copy_for(SlotId slot, ByteView data) {
+  Buffer* buffer = context_.pool.acquire(linked_.slots[slot].size_class);
+  data.copy(buffer->data, data.size());
+  return buffer;
+}
+
+ByteView FrameRunner::view(const Step& step, SlotId slot) const {
+  return {step.slots[slot].buffer->data, frame_.slots[slot].bytes};
+}
+
+Buffer* FrameRunner::buffer_of(const Step& step, plan::Operand operand) {
+  return operand.captured ? step.instance->captures[operand.index] : step.slots[operand.index].buffer;
+}
+
+Path FrameRunner::path_of(const Step& step) const {
+  if (frame_.id == plan::kRootFrame) return {};
+  Path path = step.instance->path;
+  path.push_back({plan::loop_of(frame_.id), step.tag.iteration});
+  return path;
+}
+
+}  // namespace loomsplit::runtime

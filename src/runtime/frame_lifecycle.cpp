@@ -1,0 +1,208 @@
+// From step to step: instances are entered in order, each step waits at the gate for its decision, and steps retire
+// in order.
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "runtime/frame_runner.h"
+
+namespace loomsplit::runtime {
+
+FrameRunner::FrameRunner(Context& context, const LinkedFrame& linked)
+    : context_(context), linked_(linked), frame_(*linked.plan), control_(frame_) {
+  if (frame_.id != plan::kRootFrame && frame_.control.leads()) leader_.emplace(frame_, context.start.checkpoint_every);
+}
+
+const Step& FrameRunner::start_root() {
+  Step& step = reach({}, instances_.emplace_back());
+  const plan::WorkerPlan& plan = context_.plan.plan;
+  const auto lend = [&](plan::SlotId slot, ByteView data) {
+    require(data.size() == frame_.slots[slot].bytes, "an input has the wrong size");
+    fill(step, slot, context_.pool.borrow(data, linked_.slots[slot].size_class));
+  };
+  require(context_.start.inputs.size() == plan.inputs.size(), "an input is missing");
+  for (size_t index = 0; index < plan.inputs.size(); ++index)
+    lend(plan.inputs[index].slot, context_.start.inputs[index]);
+  for (const plan::ConstantSlot& constant : plan.constants) lend(constant.slot, constant.data);
+  return step;
+}
+
+void FrameRunner::receive(plan::Rank from, const wire::Decision& decision) {
+  require(frame_.control.decisions_from == from, "a decision came from worker {}, which doesn't relay them here", from);
+  control_.hear(decision);
+  wake();
+}
+
+void FrameRunner::receive(plan::Rank from, const wire::Progress& progress) {
+  control_.hear(from, progress);
+  wake();
+}
+
+void FrameRunner::checkpoint_settled() {
+  if (leader_) leader_->checkpoint_settled();
+}
+
+void FrameRunner::wake() {
+  if (frame_.id != plan::kRootFrame && !std::exchange(awake_, true)) context_.awake.push_back(this);
+}
+
+void FrameRunner::advance() {
+  awake_ = false;
+  do {
+    retire_steps();
+    if (at_gate_ == nullptr && !enter_instance()) break;
+    if (verdict_) lead();
+  } while (pass_gate());
+  if (!std::exchange(talking_, true)) context_.talking.push_back(this);
+}
+
+void FrameRunner::resolve_site(uint64_t parent_ordinal, Step* parent) {
+  const size_t index = parent_ordinal - first_site_;
+  if (index >= sites_.size()) sites_.resize(index + 1);
+  sites_[index] = {.known = true, .parent = parent};
+  wake();
+}
+
+// An instance's number is right only once every earlier step of the parent is known to contain one or not.
+bool FrameRunner::enter_instance() {
+  Step* parent_step = nullptr;
+  for (; parent_step == nullptr; sites_.pop_front(), ++first_site_) {
+    if (sites_.empty() || !sites_.front().known) return false;
+    parent_step = sites_.front().parent;
+  }
+  Instance& instance = instances_.emplace_back(Instance{.parent = parent_step, .path = parent().path_of(*parent_step)});
+  const std::span<const plan::Operand> inputs = entry_task().inputs;
+  for (const plan::Operand capture : inputs.subspan(frame_.carried.size())) {
+    instance.captures.push_back(buffer_of(*parent_step, capture));
+  }
+
+  const auto& resumes = context_.start.resumes;
+  const auto resume = std::ranges::find_if(resumes, [&](const Resume& candidate) {
+    return candidate.name.loop == plan::loop_of(frame_.id) && candidate.name.path == instance.path;
+  });
+  const bool resumed = resume != resumes.end();
+  const Tag first{control_.instances_left(), resumed ? resume->name.iteration : 0};
+  if (leader_) leader_->enter(first, resumed, context_.host.now());
+  Step& step = reach(first, instance);
+  for (size_t index = 0; index < frame_.carried.size(); ++index) {
+    const plan::Carried& carried = frame_.carried[index];
+    Buffer* initial = resumed ? restore(*resume, carried) : BufferPool::share(buffer_of(*parent_step, inputs[index]));
+    fill(step, carried.param, initial);
+  }
+  return true;
+}
+
+Buffer* FrameRunner::restore(const Resume& resume, const plan::Carried& carried) {
+  const uint64_t bytes = frame_.slots[carried.param].bytes;
+  const auto piece = resume.pieces.find(carried.piece);
+  require(piece != resume.pieces.end() && carried.offset + bytes <= piece->second.size(),
+          "a checkpoint lacks its piece {}", carried.piece);
+  return copy_for(carried.param, ByteView(piece->second).substr(carried.offset, bytes));
+}
+
+Step& FrameRunner::find_or_add(Tag tag) {
+  const auto place = std::ranges::lower_bound(steps_, tag, {}, [](const auto& step) { return step->tag; });
+  if (place != steps_.end() && (*place)->tag == tag) return **place;
+  require(steps_.size() < frame_.max_steps, "frame {} holds more steps than its window allows", frame_.id);
+  if (spare_steps_.empty()) spare_steps_.push_back(std::make_unique<Step>());
+  Step& step = **steps_.insert(place, std::move(spare_steps_.back()));
+  spare_steps_.pop_back();
+  step.reset(linked_.counters, tag);
+  return step;
+}
+
+Step& FrameRunner::reach(Tag tag, Instance& instance) {
+  Step& step = find_or_add(tag);
+  step.instance = &instance;
+  step.gate = Gate::waiting;
+  step.ordinal = steps_reached_++;
+  step.age = context_.steps_reached++;
+  at_gate_ = &step;
+  open_scope(step, plan::kOpeningScope);
+  return step;
+}
+
+void FrameRunner::lead() {
+  if (*verdict_ && !leader_->may_release(control_.progress())) return;
+  control_.hear(leader_->decide(*verdict_, control_.progress(), context_.host.now()));
+  verdict_.reset();
+}
+
+bool FrameRunner::pass_gate() {
+  Step& step = *at_gate_;
+  const wire::Decision* decision = control_.decision();
+  if (decision == nullptr) return false;
+  const bool goes = step.tag.iteration < decision->released;
+  if (!goes && decision->closed == 0) return false;
+
+  step.gate = goes ? Gate::go : Gate::exit;
+  step.marked = step.tag.iteration == decision->mark;
+  if (step.marked || !goes) {
+    for (const plan::Carried& carried : frame_.carried) {
+      if (step.slots[carried.param].filled) hand_over(step, carried);
+    }
+  }
+  if (goes) {
+    step.next = &reach({step.tag.instance, step.tag.iteration + 1}, *step.instance);
+    open_scope(step, plan::kBodyScope);
+  } else {
+    kill_scope(step, plan::kBodyScope);
+    digest_ = XXH3_64bits_withSeed(&step.tag.iteration, sizeof step.tag.iteration, digest_);
+    control_.leave_instance();
+    at_gate_ = nullptr;
+  }
+  return true;
+}
+
+// Called once for a param that is to be saved or is final: at the gate, or when it is filled, whichever is later.
+void FrameRunner::hand_over(Step& step, const plan::Carried& carried) {
+  if (step.marked && !carried.mirror) {
+    context_.host.save_piece(checkpoint_name(step), carried.piece, view(step, carried.param));
+  }
+  if (step.gate == Gate::exit && carried.result) {
+    parent().fill(*step.instance->parent, *carried.result, BufferPool::share(step.slots[carried.param].buffer));
+  }
+}
+
+// On local knowledge alone: nothing here waits for another worker's progress.
+void FrameRunner::retire_steps() {
+  while (!steps_.empty()) {
+    Step& step = *steps_.front();
+    if (std::exchange(step.marked, false)) context_.host.checkpoint_reached(checkpoint_name(step));
+    if (step.gate < Gate::go || step.todo > 0) return;
+    retire(step);
+    spare_steps_.push_back(std::move(steps_.front()));
+    steps_.erase(steps_.begin());
+  }
+}
+
+void FrameRunner::retire(Step& step) {
+  for (auto slot = step.slots.begin(); step.held > 0; ++slot) {
+    if (slot->buffer != nullptr) release(step, *slot);
+  }
+  retired_ = step.tag;
+  if (step.gate == Gate::go) {
+    control_.finish_iteration();
+    latest_iteration_ = step.tag.iteration + 1;
+    return;
+  }
+  latest_iteration_ = step.tag.iteration;
+  parent().release_inputs(*step.instance->parent, entry_task());
+  parent().count_done(*step.instance->parent);
+  instances_.pop_front();
+}
+
+CheckpointName FrameRunner::checkpoint_name(const Step& step) const {
+  return {plan::loop_of(frame_.id), step.instance->path, step.tag.iteration};
+}
+
+LoopStats FrameRunner::stats() const {
+  return {.loop = plan::loop_of(frame_.id),
+          .instances = control_.instances_left(),
+          .iterations = control_.finished(),
+          .digest = digest_,
+          .iteration = latest_iteration_,
+          .max_in_flight = leader_ ? leader_->max_in_flight() : 0};
+}
+
+}  // namespace loomsplit::runtime

@@ -1,0 +1,119 @@
+// Runs one frame on one worker. frame_dataflow.cpp has what happens within a step, and frame_lifecycle.cpp how
+// instances are entered, and steps gated and retired.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "runtime/control_loop.h"
+#include "runtime/executor.h"
+#include "runtime/leader.h"
+#include "runtime/linked_plan.h"
+#include "runtime/outbox.h"
+#include "runtime/ready_queue.h"
+
+namespace loomsplit::runtime {
+
+/// What the frames of one executor share.
+struct Context {
+  const LinkedPlan& plan;
+  Host& host;
+  Start start;
+  BufferPool pool{plan.size_classes};
+  Outbox outbox{plan.plan, host};
+  ReadyQueue ready;
+  AlignedBytes scratch = allocate_aligned(plan.scratch_bytes);
+  std::vector<char*> block_buffers = std::vector<char*>(plan.max_block_buffers);
+  std::vector<std::unique_ptr<FrameRunner>> frames;
+  std::vector<FrameRunner*> awake;    ///< Frames that may be able to enter, gate or retire.
+  std::vector<FrameRunner*> talking;  ///< Frames that may have control records to send.
+  uint64_t steps_reached = 0;
+};
+
+class FrameRunner {
+ public:
+  FrameRunner(Context& context, const LinkedFrame& linked);
+
+  /// For the root frame, whose only step is never retired.
+  const Step& start_root();
+
+  void receive(plan::Rank from, const wire::Value& header, ByteView data);
+  void receive(plan::Rank from, const wire::Decision& decision);
+  void receive(plan::Rank from, const wire::Progress& progress);
+  void checkpoint_settled();
+
+  void run(Step& step, const plan::Task& task);
+
+  /// Enters, gates and retires as far as it can.
+  void advance();
+
+  void send_due_control() { control_.send_due(context_.outbox); }
+  /// Returns whether the frame must stay in `Context::talking`.
+  bool send_riding_control() { return talking_ = control_.send_riders(context_.outbox); }
+
+  LoopStats stats() const;
+
+ private:
+  /// Whether one step of the parent frame contains an instance of this one.
+  struct Site {
+    bool known = false;
+    Step* parent = nullptr;  ///< Null if its region is dead.
+  };
+
+  // Within a step.
+  void open_scope(Step& step, plan::ScopeId scope);
+  void kill_scope(const Step& step, plan::ScopeId scope);
+  void satisfy(Step& step, plan::TaskId task);
+  void fill(Step& step, plan::SlotId slot, Buffer* buffer);
+  void publish(Step& step, plan::SlotId slot);
+  void release(Step& step, SlotState& slot);
+  void release_inputs(Step& step, const plan::Task& task);
+  void count_done(Step& step);
+  void compute(Step& step, const plan::Task& task);
+  void pass_on(Step& step, const plan::Task& task, Step& target);
+  Buffer* copy_for(plan::SlotId slot, ByteView data);
+  ByteView view(const Step& step, plan::SlotId slot) const;
+  static Buffer* buffer_of(const Step& step, plan::Operand operand);
+  Path path_of(const Step& step) const;
+
+  // From step to step.
+  void wake();
+  void resolve_site(uint64_t parent_ordinal, Step* parent);
+  bool enter_instance();
+  Buffer* restore(const Resume& resume, const plan::Carried& carried);
+  Step& find_or_add(Tag tag);
+  Step& reach(Tag tag, Instance& instance);
+  void lead();
+  bool pass_gate();
+  void hand_over(Step& step, const plan::Carried& carried);
+  void retire_steps();
+  void retire(Step& step);
+  CheckpointName checkpoint_name(const Step& step) const;
+  FrameRunner& parent() const { return *context_.frames[linked_.parent]; }
+  const plan::Task& entry_task() const { return parent().frame_.tasks[linked_.entry]; }
+
+  Context& context_;
+  const LinkedFrame& linked_;
+  const plan::Frame& frame_;
+  ControlLoop control_;
+  std::optional<Leader> leader_;
+  std::optional<bool> verdict_;  ///< On the leader: the predicate of the step at the gate.
+
+  std::deque<Site> sites_;
+  uint64_t first_site_ = 0;
+  std::deque<Instance> instances_;
+  std::vector<std::unique_ptr<Step>> steps_;  ///< By tag.
+  std::vector<std::unique_ptr<Step>> spare_steps_;
+  Step* at_gate_ = nullptr;
+  std::optional<Tag> retired_;
+  uint64_t steps_reached_ = 0;
+  uint64_t digest_ = 0;
+  int64_t latest_iteration_ = 0;
+  bool awake_ = false;
+  bool talking_ = false;
+};
+
+}  // namespace loomsplit::runtime

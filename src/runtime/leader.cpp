@@ -1,0 +1,70 @@
+#include "runtime/leader.h"
+
+#include <algorithm>
+
+namespace loomsplit::runtime {
+namespace {
+
+constexpr uint32_t kFewestAhead = 2;
+
+}  // namespace
+
+Leader::Leader(const plan::Frame& frame, std::optional<Duration> checkpoint_every)
+    : window_(frame.window),
+      checkpoint_every_(checkpoint_every),
+      decision_{.frame = frame.id},
+      limit_(checkpoint_every ? std::min(kFewestAhead, window_) : window_) {}
+
+void Leader::enter(Tag first, bool resumed, Instant now) {
+  // `gos` and `wanted` run on, which is what makes the window hold across instances.
+  decision_.instance = first.instance;
+  decision_.released = first.iteration;
+  decision_.closed = 0;
+  decision_.mark = wire::Decision::kNoMark;
+  measured_at_ = saved_at_ = now;
+  measured_progress_ = decision_.gos;
+  saved_iteration_ = first.iteration;
+  has_saved_ = resumed;
+}
+
+const wire::Decision& Leader::decide(bool predicate, uint64_t progress, Instant now) {
+  if (checkpoint_every_) {
+    mark_if_due(!predicate, now);
+    pace(progress, now);
+  }
+  if (!predicate) {
+    decision_.closed = 1;
+    return decision_;
+  }
+  ++decision_.released;
+  ++decision_.gos;
+  const uint64_t in_flight = decision_.gos - progress;
+  max_in_flight_ = std::max<uint64_t>(max_in_flight_, in_flight);
+  // Waiting for half the window to drain lets one report, and one decision, stand for many iterations.
+  if (in_flight >= limit_) decision_.wanted = decision_.gos - limit_ / 2;
+  return decision_;
+}
+
+void Leader::mark_if_due(bool exits, Instant now) {
+  if (saving_ || decision_.released == saved_iteration_) return;
+  // A long instance also saves its end, or a restart would redo its tail as well as that of the next.
+  if (now - saved_at_ < *checkpoint_every_ && !(exits && has_saved_)) return;
+  decision_.mark = saved_iteration_ = decision_.released;
+  saved_at_ = now;
+  has_saved_ = saving_ = true;
+}
+
+// Only an unreleased iteration can be marked, so no more than half an interval of work is released ahead.
+void Leader::pace(uint64_t progress, Instant now) {
+  if (progress <= measured_progress_) return;
+  const Duration elapsed = now - measured_at_;
+  const Duration ahead = *checkpoint_every_ / 2;
+  const double iterations =
+      static_cast<double>(progress - measured_progress_) * to_seconds(ahead) / to_seconds(elapsed + Duration{1});
+  limit_ = static_cast<uint32_t>(std::min<double>(window_, std::max<double>(iterations, kFewestAhead)));
+  if (elapsed < ahead) return;
+  measured_at_ = now;
+  measured_progress_ = progress;
+}
+
+}  // namespace loomsplit::runtime

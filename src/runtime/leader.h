@@ -1,0 +1,48 @@
+// The one place where a loop's decisions are made: it keeps the window, and marks checkpoints.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/time.h"
+#include "plan/plan.h"
+#include "runtime/step.h"
+#include "runtime/wire.h"
+
+namespace loomsplit::runtime {
+
+class Leader {
+ public:
+  Leader(const plan::Frame& frame, std::optional<Duration> checkpoint_every);
+
+  void enter(Tag first, bool resumed, Instant now);
+
+  /// Whether a `go` would keep within the window, given how many iterations all participants have finished.
+  bool may_release(uint64_t progress) const { return progress >= decision_.wanted; }
+
+  /// Decides the next round: `go` if the predicate holds, else `exit`.
+  const wire::Decision& decide(bool predicate, uint64_t progress, Instant now);
+
+  void checkpoint_settled() { saving_ = false; }
+  uint32_t max_in_flight() const { return max_in_flight_; }
+
+ private:
+  void mark_if_due(bool exits, Instant now);
+  void pace(uint64_t progress, Instant now);
+
+  uint32_t window_;
+  std::optional<Duration> checkpoint_every_;
+  wire::Decision decision_;
+  uint32_t limit_;  ///< The window, or less while iterations are long.
+  uint32_t max_in_flight_ = 0;
+
+  Instant measured_at_;
+  uint64_t measured_progress_ = 0;
+
+  Instant saved_at_;
+  int64_t saved_iteration_ = 0;
+  bool has_saved_ = false;
+  bool saving_ = false;
+};
+
+}  // namespace loomsplit::runtime

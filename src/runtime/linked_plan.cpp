@@ -1,0 +1,125 @@
+#include "runtime/linked_plan.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "runtime/executor.h"
+
+namespace loomsplit::runtime {
+namespace {
+
+using plan::ScopeId;
+using plan::SlotId;
+using plan::TaskId;
+using plan::TaskKind;
+
+/// For each scope, the one whose branch opens it. The opening scope and the body are their own.
+std::vector<ScopeId> enclosing_scopes(const plan::Frame& frame) {
+  std::vector<ScopeId> enclosing(frame.scopes);
+  std::iota(enclosing.begin(), enclosing.end(), 0);
+  for (const plan::Task& task : frame.tasks) {
+    if (task.kind != TaskKind::branch) continue;
+    for (const ScopeId arm : frame.branches[task.target].arms) enclosing[arm] = task.scope;
+  }
+  return enclosing;
+}
+
+void link_readers(LinkedFrame& linked) {
+  const plan::Frame& frame = *linked.plan;
+  std::vector<std::vector<TaskId>> readers(frame.slots.size());
+  linked.counters.missing.assign(frame.tasks.size(), 1);
+  for (TaskId id = 0; id < frame.tasks.size(); ++id) {
+    for (const plan::Operand input : frame.tasks[id].inputs) {
+      if (input.captured) continue;
+      readers[input.index].push_back(id);
+      ++linked.counters.missing[id];
+    }
+  }
+  for (const auto& tasks : readers) linked.readers.insert(linked.readers.end(), tasks.begin(), tasks.end());
+  std::span<const TaskId> rest = linked.readers;
+  for (SlotId slot = 0; slot < frame.slots.size(); ++slot) {
+    linked.slots[slot].readers = rest.first(readers[slot].size());
+    linked.slots[slot].sends = frame.slots[slot].sends;
+    linked.counters.slots[slot].uses = readers[slot].size();
+    rest = rest.subspan(readers[slot].size());
+  }
+}
+
+void link_scopes(LinkedPlan& plan, uint32_t index, const std::vector<ScopeId>& enclosing) {
+  LinkedFrame& linked = plan.frames[index];
+  const plan::Frame& frame = *linked.plan;
+  for (const plan::Slot& slot : frame.slots) {
+    if (slot.sender) ++linked.counters.scopes[slot.scope].awaited;
+  }
+  for (TaskId id = 0; id < frame.tasks.size(); ++id) {
+    const plan::Task& task = frame.tasks[id];
+    linked.scopes[task.scope].tasks.push_back(id);
+    ++linked.counters.scopes[task.scope].awaited;
+    plan.max_block_buffers = std::max(plan.max_block_buffers, task.inputs.size() + task.outputs.size());
+    if (task.kind != TaskKind::enter) continue;
+    const uint32_t child = plan.find(task.target).value();
+    plan.frames[child].parent = index;
+    plan.frames[child].entry = id;
+    for (ScopeId scope = task.scope;; scope = enclosing[scope]) {
+      linked.scopes[scope].loops.push_back(child);
+      if (enclosing[scope] == scope) break;
+    }
+  }
+}
+
+/// The gate may need a param, for the loop's result or a checkpoint. A reader in the body keeps it until then.
+void link_carried(LinkedFrame& linked, const std::vector<ScopeId>& enclosing) {
+  const plan::Frame& frame = *linked.plan;
+  const auto in_body = [&](TaskId task) {
+    ScopeId scope = frame.tasks[task].scope;
+    while (enclosing[scope] != scope) scope = enclosing[scope];
+    return scope == plan::kBodyScope;
+  };
+  for (uint32_t index = 0; index < frame.carried.size(); ++index) {
+    const SlotId param = frame.carried[index].param;
+    linked.slots[param].carried = index;
+    if (std::ranges::none_of(linked.slots[param].readers, in_body)) ++linked.counters.slots[param].uses;
+  }
+}
+
+}  // namespace
+
+LinkedPlan::LinkedPlan(plan::WorkerPlan worker_plan) : plan(std::move(worker_plan)), frames(plan.frames.size()) {
+  for (uint32_t index = 0; index < frames.size(); ++index) {
+    const plan::FrameId id = plan.frames[index].id;
+    if (id >= frame_index.size()) frame_index.resize(id + 1);
+    frame_index[id] = index;
+  }
+  absl::flat_hash_map<uint64_t, uint32_t> class_of_size;
+  for (uint32_t index = 0; index < frames.size(); ++index) {
+    LinkedFrame& linked = frames[index];
+    const plan::Frame& frame = plan.frames[index];
+    linked.plan = &frame;
+    linked.slots.resize(frame.slots.size());
+    linked.scopes.resize(frame.scopes);
+    linked.counters.slots.resize(frame.slots.size());
+    linked.counters.scopes.resize(frame.scopes);
+    for (SlotId slot = 0; slot < frame.slots.size(); ++slot) {
+      const auto [entry, added] = class_of_size.try_emplace(frame.slots[slot].bytes, size_classes.size());
+      if (added) size_classes.push_back(entry->first);
+      linked.slots[slot].size_class = entry->second;
+    }
+    const std::vector<ScopeId> enclosing = enclosing_scopes(frame);
+    link_readers(linked);
+    link_scopes(*this, index, enclosing);
+    link_carried(linked, enclosing);
+  }
+  for (const plan::ArrayRange& output : plan.outputs) ++frames.front().counters.slots[output.slot].uses;
+  for (const tape::Tape& tape : plan.tapes) {
+    programs.emplace_back(tape);
+    scratch_bytes = std::max(scratch_bytes, tape.scratch_bytes);
+  }
+}
+
+std::shared_ptr<const LinkedPlan> link(plan::WorkerPlan plan) { return std::make_shared<LinkedPlan>(std::move(plan)); }
+
+const plan::WorkerPlan& plan_of(const LinkedPlan& linked) { return linked.plan; }
+
+}  // namespace loomsplit::runtime

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <vector>
+
+#include "runtime/executor.h"
+#include "runtime/wire.h"
+
+namespace loomsplit::runtime {
+
+/// Gathers all that is ready for one peer into one packet.
+class Outbox {
+ public:
+  Outbox(const plan::WorkerPlan& plan, Host& host)
+      : host_(host), packets_(plan.peers.empty() ? 0 : plan.peers.back() + 1) {}
+
+  void add_value(plan::Rank peer, const wire::Value& header, const char* data) {
+    if (packets_[peer].bytes.size() >= plan::kPacketBytes) send(peer);
+    Packet& packet = open(peer);
+    wire::append(packet.bytes, header, data);
+    packet.has_value = true;
+  }
+
+  void add_control(plan::Rank peer, const auto& record) { wire::append(open(peer).bytes, record); }
+
+  bool is_leaving(plan::Rank peer) const { return packets_[peer].listed; }
+
+  void flush() {
+    for (const plan::Rank peer : leaving_) {
+      send(peer);
+      packets_[peer].listed = false;
+    }
+    leaving_.clear();
+  }
+
+  uint64_t data_messages() const { return data_messages_; }
+  uint64_t control_messages() const { return control_messages_; }
+
+ private:
+  struct Packet {
+    Bytes bytes;
+    bool has_value = false;
+    bool listed = false;
+  };
+
+  Packet& open(plan::Rank peer) {
+    Packet& packet = packets_[peer];
+    if (!std::exchange(packet.listed, true)) leaving_.push_back(peer);
+    return packet;
+  }
+
+  void send(plan::Rank peer) {
+    Packet& packet = packets_[peer];
+    ++(std::exchange(packet.has_value, false) ? data_messages_ : control_messages_);
+    host_.send(peer, packet.bytes);
+    packet.bytes.clear();
+  }
+
+  Host& host_;
+  std::vector<Packet> packets_;
+  std::vector<plan::Rank> leaving_;
+  uint64_t data_messages_ = 0;
+  uint64_t control_messages_ = 0;
+};
+
+}  // namespace loomsplit::runtime

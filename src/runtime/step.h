@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "plan/plan.h"
+#include "runtime/buffer_pool.h"
+
+namespace loomsplit::runtime {
+
+/// With its frame, this names a step within an attempt.
+struct Tag {
+  uint64_t instance = 0;
+  int64_t iteration = 0;
+
+  auto operator<=>(const Tag&) const = default;
+};
+
+struct SlotState {
+  Buffer* buffer = nullptr;
+  uint32_t uses = 0;    ///< Readers yet to run. The buffer is released with the last.
+  bool filled = false;  ///< Stays set after that, so a repeated message leaves no trace.
+};
+
+struct ScopeState {
+  uint32_t awaited = 0;  ///< Its tasks, and the values addressed to it that didn't come before it opened.
+  bool open = false;
+};
+
+/// What a step counts down. Each starts as a copy of its frame's.
+struct Counters {
+  std::vector<SlotState> slots;
+  std::vector<uint32_t> missing;  ///< For each task: its unfilled inputs, plus one until its scope opens.
+  std::vector<ScopeState> scopes;
+};
+
+struct Step;
+
+/// One entry into a loop.
+struct Instance {
+  Step* parent = nullptr;
+  Path path;                      ///< The parent's.
+  std::vector<Buffer*> captures;  ///< Held by the parent's `enter` task until the instance ends.
+};
+
+enum class Gate : uint8_t { unreached, waiting, go, exit };
+
+/// One round of an instance: its carried values, its condition and, after `go`, its body.
+/// A step is made by its first value or by reaching it, whichever comes first.
+struct Step : Counters {
+  /// Keeps the vectors' storage. A retired step has nothing to do or release, and the rest is set on reaching it.
+  void reset(const Counters& counters, Tag new_tag) {
+    Counters::operator=(counters);
+    tag = new_tag;
+    gate = Gate::unreached;
+  }
+
+  Tag tag;
+  Gate gate = Gate::unreached;
+  bool marked = false;           ///< Its params belong to a checkpoint.
+  uint32_t todo = 0;             ///< What its open scopes still await.
+  uint32_t held = 0;             ///< Slots that hold a buffer.
+  uint64_t ordinal = 0;          ///< Among the steps of its frame.
+  uint64_t age = 0;              ///< Among the steps of all frames.
+  Instance* instance = nullptr;  ///< Set once reached.
+  Step* next = nullptr;          ///< Set by `go`.
+};
+
+}  // namespace loomsplit::runtime

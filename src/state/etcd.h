@@ -47,7 +47,7 @@ struct Listing {
 };
 
 /// Thread-safe. Reads are linearizable. Calls move on to another member when one doesn't answer, but a write that may
-/// have arrived is never sent twice. Throws `unavailable` at the deadline, `refused` when etcd's space is used up, and
+/// have arrived is never sent twice. Throws `unavailable` at the deadline, `refused` when etcd is overloaded, and
 /// `invalid` for a request that is too large or a revision that is compacted.
 class Etcd {
  public:

@@ -1,0 +1,184 @@
+#include "state/election.h"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+namespace loomsplit::state {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kRecordVersion = 1;
+constexpr Duration kPollPeriod = 100ms;
+constexpr Duration kCallTimeout = 1s;
+
+/// The epoch is the revision that wrote the record, so it needs no counter and survives a resignation.
+Leader decode_leader(const Entry& entry) {
+  const auto record = nlohmann::json::parse(entry.value);
+  require(record.at("version") <= kRecordVersion, "the scheduler was elected by a newer version of Loomsplit");
+  return {static_cast<uint64_t>(entry.modified), record.at("name"), record.at("address")};
+}
+
+Revision modified(const std::optional<Entry>& entry) { return entry ? entry->modified : 0; }
+
+/// Decides from a candidate's polls when the leader has been silent for too long.
+class SilenceWatch {
+ public:
+  explicit SilenceWatch(const ElectionOptions& options) : options_(options) {}
+
+  bool silent_for_too_long(Revision beat, Instant now) {
+    if (beat != beat_) unchanged_since_ = now;
+    // While etcd was out of reach, or this machine stalled, the leader may have been unable to write as well.
+    if (now - last_poll_ > options_.beat_every + kPollPeriod) in_touch_since_ = now;
+    beat_ = beat;
+    last_poll_ = now;
+    const Duration silence = now - unchanged_since_;
+    const bool had_a_chance = now - in_touch_since_ >= 2 * options_.beat_every;
+    // If etcd is slow for good, every poll looks like a stall, and a dead leader must still be replaced.
+    polls_ = silence >= options_.replace_after ? polls_ + 1 : 0;
+    return polls_ > 0 && (had_a_chance || polls_ > kMostPolls);
+  }
+
+ private:
+  static constexpr int kMostPolls = 12;
+
+  const ElectionOptions& options_;
+  Revision beat_ = -1;
+  Instant unchanged_since_, in_touch_since_, last_poll_;
+  int polls_ = 0;
+};
+
+}  // namespace
+
+Election::Election(Etcd& etcd, ElectionOptions options)
+    : etcd_(etcd),
+      options_(std::move(options)),
+      leader_key_(options_.prefix + "leader"),
+      beat_key_(options_.prefix + "beat") {
+  require(!options_.name.empty(), "a candidate needs a name");
+  thread_ = std::thread([this] { campaign(); });
+}
+
+Election::~Election() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  wake_.notify_all();
+  thread_.join();
+}
+
+std::optional<Leader> Election::leader() const {
+  const std::lock_guard lock(mutex_);
+  return leader_;
+}
+
+std::optional<Term> Election::term() const {
+  const std::lock_guard lock(mutex_);
+  return term_;
+}
+
+void Election::campaign() {
+  while (const std::optional<Term> term = follow()) {
+    spdlog::info("elected as the scheduler, in epoch {}", term->epoch);
+    publish(Leader{term->epoch, options_.name, options_.address}, term);
+    if (options_.on_elected) options_.on_elected(*term);
+    lead(*term);
+    if (!sleep_until(Clock::now())) return resign(*term);
+    publish(std::nullopt, std::nullopt);
+    if (options_.on_deposed) options_.on_deposed();
+  }
+}
+
+std::optional<Term> Election::follow() {
+  SilenceWatch watch(options_);
+  Instant answered_at = Clock::now();
+  bool warned = false;
+  do {
+    try {
+      const Outcome seen = etcd_.commit({.then = {Operation::get(leader_key_), Operation::get(beat_key_)}},
+                                        Clock::now() + options_.replace_after);
+      answered_at = Clock::now();
+      const std::optional<Entry>& record = seen.reads.at(0);
+      const Revision beat = modified(seen.reads.at(1));
+      std::optional<Leader> leader;
+      if (record) leader = decode_leader(*record);
+      if (leader && leader->name == options_.name) leader.reset();
+      if (watch.silent_for_too_long(beat, answered_at) || !leader) {
+        if (std::optional<Term> term = claim(beat, modified(record))) return term;
+      } else {
+        publish(leader, std::nullopt);
+      }
+      warned = false;
+    } catch (const std::exception& error) {
+      if (Clock::now() - answered_at > patience()) publish(std::nullopt, std::nullopt);
+      if (!std::exchange(warned, true)) spdlog::warn("can't tell who schedules: {}", error.what());
+    }
+  } while (sleep_until(Clock::now() + kPollPeriod));
+  return std::nullopt;
+}
+
+std::optional<Term> Election::claim(Revision last_beat, Revision last_epoch) {
+  const nlohmann::json record = {{"version", kRecordVersion}, {"name", options_.name}, {"address", options_.address}};
+  // A beat that waits for a slow disk is ahead of this in etcd's log, and so defeats it.
+  const Outcome outcome =
+      etcd_.commit({.when = {Compare::modified_at(beat_key_, last_beat), Compare::modified_at(leader_key_, last_epoch)},
+                    .then = {Operation::put(leader_key_, record.dump()), Operation::put(beat_key_, "")}},
+                   Clock::now() + options_.replace_after);
+  if (!outcome.succeeded) return std::nullopt;
+  return Term{static_cast<uint64_t>(outcome.revision), Compare::modified_at(leader_key_, outcome.revision)};
+}
+
+void Election::lead(const Term& term) {
+  const Transaction beat{.when = {term.fence}, .then = {Operation::put(beat_key_, "")}};
+  const Transaction check{.when = {term.fence}};
+  Instant confirmed_at = Clock::now();
+  Instant next_beat = confirmed_at + options_.beat_every;
+  bool beat_failed = false;
+  while (sleep_until(next_beat)) {
+    const Instant now = Clock::now();
+    // After a pause of this process, one call shows whether the place was kept.
+    const Instant limit = std::max(confirmed_at + patience(), now + options_.beat_every);
+    try {
+      // On a slow disk beats land after their timeout. A read, which needs no disk, then confirms the place.
+      const bool kept = beat_failed ? etcd_.commit(check, std::min(limit, now + options_.replace_after)).succeeded
+                                    : etcd_.commit(beat, std::min(limit, now + kCallTimeout)).succeeded;
+      if (!kept) return spdlog::warn("another coordinator has taken over as the scheduler");
+      confirmed_at = Clock::now();
+      next_beat = now + (std::exchange(beat_failed, false) ? kPollPeriod : options_.beat_every);
+    } catch (const std::exception& error) {
+      if (Clock::now() >= confirmed_at + patience()) return spdlog::warn("standing down: {}", error.what());
+      beat_failed = true;
+      next_beat = now + kPollPeriod;
+    }
+  }
+}
+
+void Election::resign(const Term& term) {
+  try {
+    etcd_.commit({.when = {term.fence}, .then = {Operation::erase(leader_key_)}}, Clock::now() + kCallTimeout / 2);
+  } catch (const Error& error) {
+    spdlog::info("stopping without handing over: {}", error.what());
+  }
+}
+
+void Election::publish(const std::optional<Leader>& leader, const std::optional<Term>& term) {
+  {
+    const std::lock_guard lock(mutex_);
+    term_ = term;
+    if (std::exchange(leader_, leader) == leader) return;
+  }
+  if (options_.on_leader) options_.on_leader(leader);
+}
+
+Duration Election::patience() const {
+  return options_.stand_down_after * (etcd_.options().endpoints.size() == 1 ? 4 : 1);
+}
+
+bool Election::sleep_until(Instant time) {
+  std::unique_lock lock(mutex_);
+  return !wake_.wait_until(lock, time, [this] { return stopping_; });
+}
+
+}  // namespace loomsplit::state

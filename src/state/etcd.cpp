@@ -1,0 +1,184 @@
+#include "state/etcd.h"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+#include "state/gateway.h"
+
+namespace loomsplit::state {
+namespace {
+
+constexpr size_t kPageEntries = 1000;
+constexpr size_t kFramingBytes = 32;  // More than etcd adds to each compare or operation.
+
+Bytes bytes_at(const Json& object, const char* name) {
+  Bytes bytes;
+  ensure(absl::Base64Unescape(object.value(name, ""), &bytes), "etcd sent a {} that isn't base64", name);
+  return bytes;
+}
+
+Revision revision_of(const Json& reply) { return integer_at(reply.at("header"), "revision"); }
+
+Json encode(const KeyRange& keys) {
+  return {{"key", absl::Base64Escape(keys.begin)}, {"range_end", absl::Base64Escape(keys.end)}};
+}
+
+Json encode(const Compare& compare) {
+  const std::string key = absl::Base64Escape(compare.key);
+  switch (compare.kind) {
+    case Compare::Kind::modified_at:
+      return {{"key", key}, {"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", compare.revision}};
+    case Compare::Kind::exists:
+      return {{"key", key}, {"target", "MOD"}, {"result", "GREATER"}, {"mod_revision", 0}};
+    case Compare::Kind::value_is:
+      return {{"key", key}, {"target", "VALUE"}, {"result", "EQUAL"}, {"value", absl::Base64Escape(compare.value)}};
+  }
+  fail(ErrorKind::internal, "unknown kind of compare");
+}
+
+Json encode(const Operation& operation) {
+  switch (operation.kind) {
+    case Operation::Kind::get:
+      return {{"request_range", encode(operation.keys)}};
+    case Operation::Kind::erase:
+      return {{"request_delete_range", encode(operation.keys)}};
+    case Operation::Kind::put:
+      return {{"request_put",
+               {{"key", absl::Base64Escape(operation.keys.begin)},
+                {"value", absl::Base64Escape(operation.value)},
+                {"lease", std::to_string(operation.lease)}}}};
+  }
+  fail(ErrorKind::internal, "unknown kind of operation");
+}
+
+template <class T>
+Json encode(const std::vector<T>& items) {
+  Json list = Json::array();
+  for (const T& item : items) list.push_back(encode(item));
+  return list;
+}
+
+std::vector<Entry> entries_of(const Json& range) {
+  std::vector<Entry> entries;
+  if (!range.contains("kvs")) return entries;
+  for (const Json& entry : range["kvs"]) {
+    entries.push_back({.key = bytes_at(entry, "key"),
+                       .value = bytes_at(entry, "value"),
+                       .created = static_cast<Revision>(integer_at(entry, "create_revision")),
+                       .modified = static_cast<Revision>(integer_at(entry, "mod_revision")),
+                       .lease = static_cast<LeaseId>(integer_at(entry, "lease"))});
+  }
+  return entries;
+}
+
+std::optional<Entry> first_of(const Json& range) {
+  std::vector<Entry> entries = entries_of(range);
+  if (entries.empty()) return std::nullopt;
+  return std::move(entries.front());
+}
+
+size_t size_of(const Transaction& transaction) {
+  size_t bytes = 0;
+  for (const Compare& compare : transaction.when) bytes += compare.key.size() + compare.value.size() + kFramingBytes;
+  for (const auto* list : {&transaction.then, &transaction.otherwise}) {
+    for (const Operation& step : *list) {
+      bytes += step.keys.begin.size() + step.keys.end.size() + step.value.size() + kFramingBytes;
+    }
+  }
+  return bytes;
+}
+
+bool only_reads(const std::vector<Operation>& operations) {
+  return std::ranges::all_of(operations, [](const Operation& step) { return step.kind == Operation::Kind::get; });
+}
+
+}  // namespace
+
+KeyRange KeyRange::with_prefix(Bytes prefix) {
+  const Bytes zero(1, '\0');  // As a beginning it is the least key, and as an end it means no end.
+  Bytes end = prefix.substr(0, prefix.find_last_not_of('\xff') + 1);
+  if (end.empty()) return {prefix.empty() ? zero : std::move(prefix), zero};
+  ++end.back();
+  return {std::move(prefix), std::move(end)};
+}
+
+Etcd::Etcd(EtcdOptions options) : options_(std::move(options)), gateway_(std::make_unique<Gateway>(options_)) {}
+
+Etcd::~Etcd() = default;
+
+std::optional<Entry> Etcd::get(const Bytes& key, Deadline deadline) {
+  return first_of(gateway_->read("/v3/kv/range", encode(KeyRange{key, {}}), resolve(deadline)));
+}
+
+Listing Etcd::range(const KeyRange& keys, const RangeOptions& options, Deadline deadline) {
+  Listing listing{.revision = options.at};
+  const size_t limit = options.limit == 0 ? SIZE_MAX : options.limit;
+  for (KeyRange rest = keys;;) {
+    Json request = encode(rest);
+    request["limit"] = std::min(kPageEntries, limit - listing.entries.size());
+    request["revision"] = listing.revision;
+    request["keys_only"] = options.keys_only;
+    if (options.descending) request["sort_order"] = "DESCEND";
+    const Json page = gateway_->read("/v3/kv/range", request, resolve(deadline));
+
+    if (listing.revision == 0) listing.revision = revision_of(page);
+    std::ranges::move(entries_of(page), std::back_inserter(listing.entries));
+    listing.more = page.value("more", false);
+    if (!listing.more || listing.entries.size() == limit) return listing;
+    if (options.descending) {
+      rest.end = listing.entries.back().key;
+    } else {
+      rest.begin = listing.entries.back().key + '\0';
+    }
+  }
+}
+
+size_t Etcd::count(const KeyRange& keys, Deadline deadline) {
+  Json request = encode(keys);
+  request["count_only"] = true;
+  return integer_at(gateway_->read("/v3/kv/range", request, resolve(deadline)), "count");
+}
+
+Outcome Etcd::commit(const Transaction& transaction, Deadline deadline) {
+  require(size_of(transaction) <= max_transaction_bytes, "a transaction of {} bytes is over etcd's limit of {}",
+          size_of(transaction), max_transaction_bytes);
+  const Json request = {{"compare", encode(transaction.when)},
+                        {"success", encode(transaction.then)},
+                        {"failure", encode(transaction.otherwise)}};
+  const Json reply = only_reads(transaction.then) && only_reads(transaction.otherwise)
+                         ? gateway_->read("/v3/kv/txn", request, resolve(deadline))
+                         : gateway_->write("/v3/kv/txn", request, resolve(deadline));
+  Outcome outcome{.succeeded = reply.value("succeeded", false), .revision = revision_of(reply)};
+  for (const Json& response : reply.value("responses", Json::array())) {
+    if (response.contains("response_range")) outcome.reads.push_back(first_of(response["response_range"]));
+  }
+  return outcome;
+}
+
+Revision Etcd::put(Bytes key, Bytes value, Deadline deadline) {
+  return commit({.then = {Operation::put(std::move(key), std::move(value))}}, deadline).revision;
+}
+
+LeaseId Etcd::grant_lease(std::chrono::seconds time_to_live, Deadline deadline) {
+  return integer_at(gateway_->write("/v3/lease/grant", {{"TTL", time_to_live.count()}}, resolve(deadline)), "ID");
+}
+
+bool Etcd::renew_lease(LeaseId lease, Deadline deadline) {
+  const Json reply = gateway_->read("/v3/lease/keepalive", {{"ID", std::to_string(lease)}}, resolve(deadline));
+  return integer_at(reply, "TTL") > 0;
+}
+
+void Etcd::revoke_lease(LeaseId lease, Deadline deadline) {
+  try {
+    gateway_->write("/v3/lease/revoke", {{"ID", std::to_string(lease)}}, resolve(deadline));
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::not_found) throw;
+  }
+}
+
+void Etcd::compact(Revision revision, Deadline deadline) {
+  gateway_->write("/v3/kv/compaction", {{"revision", revision}}, resolve(deadline));
+}
+
+}  // namespace loomsplit::state

@@ -1,0 +1,51 @@
+// Carries JSON requests to whichever etcd member answers. Private to this library.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <stop_token>
+
+#include "net/http_client.h"
+#include "state/etcd.h"
+
+namespace loomsplit::state {
+
+using Json = nlohmann::json;
+
+/// The gateway writes 64-bit integers as strings, and leaves out those that are 0.
+uint64_t integer_at(const Json& object, const char* name);
+
+class Gateway {
+ public:
+  explicit Gateway(const EtcdOptions& options);
+
+  /// For requests that are harmless to repeat. Asks the members in turn until one answers.
+  Json read(const char* path, const Json& request, Instant deadline);
+
+  /// Sends the request once, to a member that was in touch with a majority a moment ago.
+  Json write(const char* path, const Json& request, Instant deadline);
+
+ private:
+  struct Member {
+    explicit Member(net::HttpClientOptions options) : client(std::move(options)) {}
+    net::HttpClient client;
+    std::optional<Instant> answered_at;
+    std::optional<Instant> failing_since;
+    std::stop_source writes;  ///< Ends the wait of the writes that are in progress.
+  };
+
+  Json call(size_t member, const char* path, const Json& request, Duration timeout, std::stop_token stop);
+  std::pair<size_t, std::stop_token> member_for_write(Instant deadline);
+  void note_answer(size_t member, uint64_t raft_term);
+  void note_failure(size_t member);
+
+  std::mutex mutex_;
+  std::deque<Member> members_;
+  std::atomic<size_t> preferred_ = 0;
+  uint64_t raft_term_ = 0;
+};
+
+}  // namespace loomsplit::state

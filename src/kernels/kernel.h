@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "graph/graph.h"
+#include "kernels/isa.h"
 
 namespace loomsplit::kernels {
 
@@ -32,7 +33,7 @@ class Kernel {
   virtual void run(void* result, const void* const* operands, void* workspace) const = 0;
 };
 
-std::unique_ptr<Kernel> make_kernel(const Signature& signature);
+std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa = best_isa());
 
 size_t workspace_bytes(const Signature& signature);
 

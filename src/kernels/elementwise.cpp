@@ -1,0 +1,118 @@
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "base/error.h"
+#include "kernels/families.h"
+#include "kernels/scalar.h"
+#include "kernels/walk.h"
+
+namespace loomsplit::kernels {
+namespace {
+
+constexpr int64_t kTileBytes = 2048;
+
+MapLoop find_loop(const Loops& loops, Op op, DType in, DType out, unsigned repeated) {
+  const MapLoop loop = loops.map(op, in, out, repeated);
+  ensure(loop != nullptr, "{} has no kernel for {}", name_of(op), name_of(in));
+  return loop;
+}
+
+KernelPtr make_map(const Signature& signature, const Loops& loops) {
+  const Shape& shape = signature.result.shape;
+  const size_t last = signature.operands.size() - 1;
+  // Every loop takes three operands, so the last stands in for those that the operation lacks.
+  const size_t second = std::min<size_t>(1, last);
+  std::array<Shape, 4> strides = {dense_strides(shape, size_of(signature.result.dtype))};
+  for (size_t i = 0; i < 3; ++i) {
+    const Type& operand = signature.operands[std::min(i, last)];
+    strides[i + 1] = broadcast_strides(operand.shape, shape.size(), size_of(operand.dtype));
+  }
+  Walk<4> walk(shape, strides);
+  const auto row = walk.take_innermost();
+  unsigned repeated = 0;
+  for (size_t i = 0; i <= last; ++i) repeated |= unsigned{row.extent > 1 && row.strides[i + 1] == 0} << i;
+  const MapLoop loop = find_loop(loops, signature.op, signature.operands[last].dtype, signature.result.dtype, repeated);
+  const int64_t length = row.extent;
+  if (walk.axes().empty()) {
+    return kernel_from([=](void* result, Operands in, void*) { loop(result, in[0], in[second], in[last], length); });
+  }
+  return kernel_from([=](void* result, Operands in, void*) {
+    walk.for_each([&](const auto& at) {
+      loop(bytes(result) + at[0], bytes(in[0]) + at[1], bytes(in[second]) + at[2], bytes(in[last]) + at[3], length);
+    });
+  });
+}
+
+template <class T>
+KernelPtr refusing_negative_exponents(KernelPtr power, int64_t exponents) {
+  return kernel_from([power = std::move(power), exponents](void* result, Operands in, void* workspace) {
+    for (const T exponent : std::span(static_cast<const T*>(in[1]), exponents)) {
+      if (exponent < 0) fail(ErrorKind::run_failed, "an integer cannot be raised to the negative power {}", exponent);
+    }
+    power->run(result, in, workspace);
+  });
+}
+
+template <class T>
+KernelPtr make_scalar_add_n(size_t terms) {
+  return kernel_from([terms](void* result, Operands in, void* workspace) {
+    T* sums = static_cast<T*>(workspace);
+    for (size_t i = 0; i < terms; ++i) sums[i] = *static_cast<const T*>(in[i]);
+    for (size_t count = terms; count > 1; count = (count + 1) / 2) {
+      for (size_t i = 0; i < count / 2; ++i) sums[i] = scalar::add(sums[2 * i], sums[2 * i + 1]);
+      if (count % 2 == 1) sums[count / 2] = sums[count - 1];
+    }
+    *static_cast<T*>(result) = sums[0];
+  });
+}
+
+/// One tile of every term of an `add_n`.
+struct TermTiles {
+  MapLoop add;
+  int64_t offset, length;
+
+  /// Gives where the sum is: in `out`, unless there is only one term. Each level takes two tiles of `spare`.
+  const void* sum(std::span<const void* const> terms, char* out, char* spare) const {
+    if (terms.size() == 1) return bytes(terms[0]) + offset;
+    const size_t left = std::bit_floor(terms.size() - 1);
+    const void* a = sum(terms.first(left), spare, spare + 2 * kTileBytes);
+    const void* b = sum(terms.subspan(left), spare + kTileBytes, spare + 2 * kTileBytes);
+    add(out, a, b, nullptr, length);
+    return out;
+  }
+};
+
+}  // namespace
+
+MapLoop map_loop(const Loops& loops, Op op, DType dtype) { return find_loop(loops, op, dtype, dtype, 0); }
+
+KernelPtr make_elementwise(const Signature& signature, const Loops& loops) {
+  KernelPtr kernel = make_map(signature, loops);
+  if (signature.op != Op::pow || is_float(signature.result.dtype)) return kernel;
+  const int64_t exponents = signature.operands[1].elements();
+  if (signature.result.dtype == DType::int32) return refusing_negative_exponents<int32_t>(std::move(kernel), exponents);
+  return refusing_negative_exponents<int64_t>(std::move(kernel), exponents);
+}
+
+size_t add_n_workspace(const Signature& signature) {
+  const size_t terms = signature.operands.size();
+  if (signature.result.elements() == 1) return terms * size_of(signature.result.dtype);
+  return 2 * kTileBytes * std::bit_width(terms);
+}
+
+KernelPtr make_add_n(const Signature& signature, const Loops& loops) {
+  const DType dtype = signature.result.dtype;
+  const size_t terms = signature.operands.size();
+  const int64_t size = signature.result.bytes();
+  if (terms == 1) return kernel_from([size](void* result, Operands in, void*) { std::memmove(result, in[0], size); });
+  if (signature.result.elements() == 1) return with_type(dtype, [&]<class T>() { return make_scalar_add_n<T>(terms); });
+  return kernel_from([=, add = map_loop(loops, Op::add, dtype)](void* result, Operands in, void* workspace) {
+    for (int64_t offset = 0; offset < size; offset += kTileBytes) {
+      const TermTiles tiles{add, offset, std::min(kTileBytes, size - offset) / size_of(dtype)};
+      tiles.sum({in, terms}, bytes(result) + offset, bytes(workspace));
+    }
+  });
+}
+
+}  // namespace loomsplit::kernels

@@ -1,0 +1,61 @@
+// The kernels by family. Private to this folder.
+#pragma once
+
+#include <span>
+#include <utility>
+
+#include "kernels/kernel.h"
+#include "kernels/loops.h"
+
+namespace loomsplit::kernels {
+
+using KernelPtr = std::unique_ptr<Kernel>;
+using Operands = const void* const*;
+
+template <class Function>
+KernelPtr kernel_from(Function function) {
+  struct Wrapper final : Kernel {
+    explicit Wrapper(Function function) : function(std::move(function)) {}
+    void run(void* result, Operands operands, void* workspace) const override { function(result, operands, workspace); }
+    Function function;
+  };
+  return std::make_unique<Wrapper>(std::move(function));
+}
+
+inline char* bytes(void* data) { return static_cast<char*>(data); }
+inline const char* bytes(const void* data) { return static_cast<const char*>(data); }
+
+inline int64_t product(std::span<const int64_t> extents) {
+  int64_t count = 1;
+  for (const int64_t extent : extents) count *= extent;
+  return count;
+}
+
+/// An array seen as [outer, length, inner] around one axis.
+struct AroundAxis {
+  int64_t outer = 1, length = 1, inner = 1;
+};
+
+inline AroundAxis around_axis(std::span<const int64_t> shape, int64_t axis) {
+  return {product(shape.first(axis)), shape[axis], product(shape.subspan(axis + 1))};
+}
+
+/// The loop of an elementwise operation whose result has its operands' dtype.
+MapLoop map_loop(const Loops& loops, Op op, DType dtype);
+
+// An operation that cannot fail reaches its family only if its result has elements.
+KernelPtr make_elementwise(const Signature& signature, const Loops& loops);
+KernelPtr make_add_n(const Signature& signature, const Loops& loops);
+KernelPtr make_reduction(const Signature& signature, const Loops& loops);
+KernelPtr make_arg_reduction(const Signature& signature, const Loops& loops);
+KernelPtr make_cumsum(const Signature& signature, const Loops& loops);
+KernelPtr make_matmul(const Signature& signature, const Loops& loops);
+KernelPtr make_movement(const Signature& signature);
+KernelPtr make_indexing(const Signature& signature, const Loops& loops);
+KernelPtr make_ordering(const Signature& signature);
+
+size_t add_n_workspace(const Signature& signature);
+size_t reduction_workspace(const Signature& signature);
+size_t ordering_workspace(const Signature& signature);
+
+}  // namespace loomsplit::kernels

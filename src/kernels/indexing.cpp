@@ -1,0 +1,180 @@
+// Operations with computed indices. Each checks all of them, even when its result is empty.
+#include <algorithm>
+#include <cstring>
+
+#include "base/error.h"
+#include "kernels/families.h"
+#include "kernels/scalar.h"
+#include "kernels/strided_copy.h"
+
+namespace loomsplit::kernels {
+namespace {
+
+[[noreturn]] void out_of_range(int64_t index, int64_t size) {
+  fail(ErrorKind::run_failed, "index {} is out of range for an axis of size {}", index, size);
+}
+
+int64_t checked(int64_t index, int64_t size) {
+  if (static_cast<uint64_t>(index) >= static_cast<uint64_t>(size)) out_of_range(index, size);
+  return index;
+}
+
+int64_t checked_from_either_end(int64_t index, int64_t size) {
+  const int64_t position = index < 0 ? index + size : index;
+  if (static_cast<uint64_t>(position) >= static_cast<uint64_t>(size)) out_of_range(index, size);
+  return position;
+}
+
+std::span<const int64_t> indices_at(const void* data, int64_t count) {
+  return {static_cast<const int64_t*>(data), static_cast<size_t>(count)};
+}
+
+template <class T>
+KernelPtr make_take(const Signature& signature) {
+  const AroundAxis shape = around_axis(signature.operands[0].shape, signature.attrs[0]);
+  return kernel_from([shape, count = signature.operands[1].elements()](void* result, Operands operands, void*) {
+    const auto [outer, length, inner] = shape;
+    const auto indices = indices_at(operands[1], count);
+    T* out = static_cast<T*>(result);
+    const T* in = static_cast<const T*>(operands[0]);
+    if (outer == 0) {
+      for (const int64_t index : indices) checked_from_either_end(index, length);
+    }
+    for (int64_t o = 0; o < outer; ++o, in += length * inner) {
+      if (inner == 1) {
+        for (const int64_t index : indices) *out++ = in[checked_from_either_end(index, length)];
+      } else {
+        for (const int64_t index : indices)
+          out = std::copy_n(in + checked_from_either_end(index, length) * inner, inner, out);
+      }
+    }
+  });
+}
+
+template <class T>
+KernelPtr make_take_along_axis(const Signature& signature) {
+  const Shape &x = signature.operands[0].shape, &shape = signature.result.shape;
+  const int64_t axis = signature.attrs[0], length = x[axis];
+  Shape strides = broadcast_strides(x, shape.size(), 1);
+  const int64_t stride = std::exchange(strides[axis], 0);
+  Walk<3> walk(shape,
+               {dense_strides(shape, 1), strides, broadcast_strides(signature.operands[1].shape, shape.size(), 1)});
+  const auto innermost = walk.take_innermost();
+  return kernel_from([=](void* result, Operands operands, void*) {
+    walk.for_each([&](const auto& at) {
+      const auto row = innermost;
+      T* out = static_cast<T*>(result) + at[0];
+      const T* in = static_cast<const T*>(operands[0]) + at[1];
+      const int64_t* indices = static_cast<const int64_t*>(operands[1]) + at[2];
+      for (int64_t i = 0; i < row.extent; ++i) {
+        out[i] = in[i * row.strides[1] + checked_from_either_end(indices[i * row.strides[2]], length) * stride];
+      }
+    });
+  });
+}
+
+/// A box of fixed size at a computed place in a dense array.
+struct Window {
+  Window(const Type& whole, Shape sizes)
+      : shape(whole.shape), sizes(std::move(sizes)), strides(dense_strides(shape, size_of(whole.dtype))) {}
+
+  int64_t offset(Operands starts) const {
+    int64_t offset = 0;
+    for (size_t axis = 0; axis < shape.size(); ++axis) {
+      const int64_t start = *static_cast<const int64_t*>(starts[axis]);
+      if (start < 0 || start > shape[axis] - sizes[axis]) {
+        fail(ErrorKind::run_failed, "a slice of size {} at index {} is out of range for an axis of size {}",
+             sizes[axis], start, shape[axis]);
+      }
+      offset += start * strides[axis];
+    }
+    return offset;
+  }
+
+  Shape shape, sizes, strides;
+};
+
+KernelPtr make_dynamic_slice(const Signature& signature) {
+  const Type& part = signature.result;
+  const Window window(signature.operands[0], part.shape);
+  const StridedCopy copy(part.dtype, part.shape, dense_strides(part.shape, size_of(part.dtype)), window.strides);
+  return kernel_from([=](void* result, Operands in, void*) { copy(result, bytes(in[0]) + window.offset(in + 1)); });
+}
+
+KernelPtr make_dynamic_update_slice(const Signature& signature) {
+  const Type& part = signature.operands[1];
+  const Window window(signature.result, part.shape);
+  const StridedCopy copy(part.dtype, part.shape, window.strides, dense_strides(part.shape, size_of(part.dtype)));
+  return kernel_from([=, size = signature.result.bytes()](void* result, Operands in, void*) {
+    const int64_t offset = window.offset(in + 2);
+    if (result != in[0]) std::copy_n(bytes(in[0]), size, bytes(result));
+    if (result != in[1]) copy(bytes(result) + offset, in[1]);
+  });
+}
+
+template <class T, T (*kCombine)(T, T)>
+KernelPtr make_segment(const Signature& signature, MapLoop combine_rows, T identity) {
+  const AroundAxis shape = around_axis(signature.operands[0].shape, 0);
+  return kernel_from([=, segments = signature.attrs[0]](void* result, Operands operands, void*) {
+    T* out = static_cast<T*>(result);
+    const T* in = static_cast<const T*>(operands[0]);
+    const int64_t inner = shape.inner;
+    std::fill_n(out, segments * inner, identity);
+    for (const int64_t id : indices_at(operands[1], shape.length)) {
+      T* row = out + checked(id, segments) * inner;
+      if (inner == 1) {
+        *row = kCombine(*row, *in);
+      } else {
+        combine_rows(row, row, in, nullptr, inner);
+      }
+      in += inner;
+    }
+  });
+}
+
+template <class T, class Index>
+KernelPtr make_spmv(const Signature& signature) {
+  const int64_t rows = signature.result.elements(), entries = signature.operands[1].elements();
+  return kernel_from([=, columns = signature.operands[3].elements()](void* result, Operands in, void*) {
+    const auto *starts = static_cast<const Index*>(in[0]), *indices = static_cast<const Index*>(in[1]);
+    const T *data = static_cast<const T*>(in[2]), *x = static_cast<const T*>(in[3]);
+    for (int64_t row = 0; row < rows; ++row) {
+      const int64_t first = starts[row], end = starts[row + 1];
+      if (first < 0 || end < first || end > entries) {
+        fail(ErrorKind::run_failed, "indptr gives row {} the entries {} to {}, which is out of range for {} entries",
+             row, first, end, entries);
+      }
+      T sum = 0;
+      for (int64_t i = first; i < end; ++i)
+        sum = scalar::add(sum, scalar::mul(data[i], x[checked(indices[i], columns)]));
+      static_cast<T*>(result)[row] = sum;
+    }
+  });
+}
+
+}  // namespace
+
+KernelPtr make_indexing(const Signature& signature, const Loops& loops) {
+  const DType dtype = signature.result.dtype;
+  return with_type(dtype, [&]<class T>() {
+    switch (signature.op) {
+      case Op::take:
+        return make_take<T>(signature);
+      case Op::take_along_axis:
+        return make_take_along_axis<T>(signature);
+      case Op::dynamic_slice:
+        return make_dynamic_slice(signature);
+      case Op::dynamic_update_slice:
+        return make_dynamic_update_slice(signature);
+      case Op::segment_sum:
+        return make_segment<T, scalar::add<T>>(signature, map_loop(loops, Op::add, dtype), 0);
+      case Op::segment_max:
+        return make_segment<T, scalar::maximum<T>>(signature, map_loop(loops, Op::maximum, dtype), kLeast<T>);
+      default:
+        return signature.operands[0].dtype == DType::int32 ? make_spmv<T, int32_t>(signature)
+                                                           : make_spmv<T, int64_t>(signature);
+    }
+  });
+}
+
+}  // namespace loomsplit::kernels

@@ -1,0 +1,105 @@
+#include "kernels/kernel.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/error.h"
+#include "kernels/families.h"
+
+namespace loomsplit::kernels {
+namespace {
+
+bool has_computed_indices(Op op) { return op >= Op::take && op <= Op::spmv; }
+
+KernelPtr make_check(int64_t count) {
+  return kernel_from([count](void*, Operands in, void*) {
+    const std::span holds(bytes(in[0]), count);
+    if (std::ranges::find(holds, 0) != holds.end()) fail(ErrorKind::run_failed, "a check failed");
+  });
+}
+
+template <class T>
+void replace_nans(void* data, size_t elements) {
+  for (T& x : std::span(static_cast<T*>(data), elements)) {
+    if (x != x) x = std::numeric_limits<T>::quiet_NaN();
+  }
+}
+
+}  // namespace
+
+Signature signature_of(const Graph& graph, NodeId id) {
+  const Node& node = graph[id];
+  Signature signature{node.op, node.attrs, {}, node.type};
+  signature.operands.reserve(node.operands.size());
+  for (const NodeId operand : node.operands) signature.operands.push_back(graph[operand].type);
+  return signature;
+}
+
+std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
+  const Op op = signature.op;
+  const Loops& loops = loops_for(isa);
+  ensure(has_kernel(op), "{} has no kernel", name_of(op));
+  if (op == Op::check) return make_check(signature.operands[0].elements());
+  if (has_computed_indices(op)) return make_indexing(signature, loops);
+  if (signature.result.elements() == 0) return kernel_from([](void*, Operands, void*) {});
+  if (op == Op::add_n) return make_add_n(signature, loops);
+  if (is_elementwise(op)) return make_elementwise(signature, loops);
+  switch (op) {
+    case Op::sum:
+    case Op::max:
+    case Op::min:
+    case Op::any:
+    case Op::all:
+      return make_reduction(signature, loops);
+    case Op::argmax:
+    case Op::argmin:
+      return make_arg_reduction(signature, loops);
+    case Op::cumsum:
+      return make_cumsum(signature, loops);
+    case Op::matmul:
+      return make_matmul(signature, loops);
+    case Op::sort:
+    case Op::argsort:
+    case Op::top_k:
+      return make_ordering(signature);
+    default:
+      return make_movement(signature);
+  }
+}
+
+size_t workspace_bytes(const Signature& signature) {
+  if (signature.result.elements() == 0) return 0;
+  switch (signature.op) {
+    case Op::add_n:
+      return add_n_workspace(signature);
+    case Op::sum:
+    case Op::max:
+    case Op::min:
+    case Op::any:
+    case Op::all:
+      return reduction_workspace(signature);
+    case Op::matmul:
+      return signature.result.shape.back() == 1 ? 0 : kMatmulWorkspaceBytes;
+    case Op::sort:
+    case Op::argsort:
+    case Op::top_k:
+      return ordering_workspace(signature);
+    default:
+      return 0;
+  }
+}
+
+bool may_overwrite(const Signature& signature, size_t operand) {
+  const Op op = signature.op;
+  const Type& type = signature.operands[operand];
+  if (type.elements() != signature.result.elements() || type.bytes() != signature.result.bytes()) return false;
+  return is_elementwise(op) ||
+         (operand == 0 && (op == Op::reshape || op == Op::cumsum || op == Op::dynamic_update_slice));
+}
+
+void canonicalize_nans(DType dtype, void* data, size_t elements) {
+  if (dtype == DType::float64) replace_nans<double>(data, elements);
+  if (dtype == DType::float32) replace_nans<float>(data, elements);
+}
+
+}  // namespace loomsplit::kernels

@@ -1,0 +1,39 @@
+// The innermost loops, which are compiled once for each instruction set.
+#pragma once
+
+#include <cstdint>
+
+#include "graph/op.h"
+#include "kernels/isa.h"
+
+namespace loomsplit::kernels {
+
+/// `out[i] = op(a[i], b[i], c[i])`. Unused operands are ignored. `out` may be the very buffer of an operand.
+using MapLoop = void (*)(void* out, const void* a, const void* b, const void* c, int64_t length);
+
+/// Reduces each of `rows` consecutive rows to one value.
+using ReduceLoop = void (*)(void* out, const void* in, int64_t rows, int64_t length);
+
+/// `out[m, n] = a[m, k] @ b[k, n]`.
+using MatmulLoop = void (*)(void* out, const void* a, const void* b, int64_t m, int64_t k, int64_t n, void* workspace);
+constexpr int64_t kMatmulWorkspaceBytes = 32 * 1024;
+
+/// Each member finds a loop, or gives null if the operation doesn't take the dtype.
+struct Loops {
+  /// `in` is the dtype of the last operand. If bit i of `repeated` is set, operand i is one value for all elements.
+  /// At least one operand is not repeated.
+  MapLoop (*map)(Op op, DType in, DType out, unsigned repeated);
+  ReduceLoop (*reduce)(Op op, DType dtype);
+  MatmulLoop (*matmul)(DType dtype);
+};
+
+extern const Loops kBaselineLoops;
+extern const Loops kAvx2Loops;
+extern const Loops kAvx512Loops;
+
+inline const Loops& loops_for(Isa isa) {
+  if (isa == Isa::avx512) return kAvx512Loops;
+  return isa == Isa::avx2 ? kAvx2Loops : kBaselineLoops;
+}
+
+}  // namespace loomsplit::kernels

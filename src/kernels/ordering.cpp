@@ -1,0 +1,118 @@
+// Sorting. Values become unsigned keys with their index attached, so every correct algorithm gives the same order.
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "kernels/families.h"
+#include "kernels/scalar.h"
+
+namespace loomsplit::kernels {
+namespace {
+
+struct Entry {
+  uint64_t key;
+  int64_t index;
+
+  bool operator<(const Entry& other) const { return key != other.key ? key < other.key : index < other.index; }
+};
+
+/// Both zeros have one key, and all NaNs the greatest.
+template <class T>
+uint64_t key_of(T x) {
+  if constexpr (Float<T>) {
+    using Bits = std::conditional_t<sizeof(T) == 8, uint64_t, uint32_t>;
+    constexpr Bits kSign = Bits{1} << (8 * sizeof(T) - 1);
+    if (x != x) return static_cast<Bits>(-1);
+    const Bits bits = std::bit_cast<Bits>(x + T{0});
+    return bits ^ (bits & kSign ? static_cast<Bits>(-1) : kSign);
+  } else {
+    return scalar::wrapping(scalar::sub(x, kLeast<T>));
+  }
+}
+
+/// A stable radix sort from the highest byte in which the keys differ. `spare` is as long as `entries`.
+void sort_entries(Entry* entries, Entry* spare, int64_t count) {
+  constexpr int64_t kFewest = 32;
+  if (count < kFewest) {
+    for (int64_t i = 1; i < count; ++i) {
+      const Entry entry = entries[i];
+      int64_t at = i;
+      for (; at > 0 && entry.key < entries[at - 1].key; --at) entries[at] = entries[at - 1];
+      entries[at] = entry;
+    }
+    return;
+  }
+  const std::span all(entries, count);
+  const auto [least, greatest] = std::ranges::minmax(all, {}, &Entry::key);
+  if (least.key == greatest.key) return;
+  const int shift = std::max(0, static_cast<int>(std::bit_width(greatest.key - least.key)) - 8);
+  const auto digit = [shift, base = least.key](const Entry& entry) { return (entry.key - base) >> shift; };
+  std::array<int64_t, 257> next{};
+  for (const Entry& entry : all) ++next[digit(entry) + 1];
+  for (size_t d = 1; d < next.size(); ++d) next[d] += next[d - 1];
+  for (const Entry& entry : all) spare[next[digit(entry)]++] = entry;
+  std::copy_n(spare, count, entries);
+  for (int64_t d = 0, first = 0; first < count; first = next[d++]) {
+    if (next[d] - first > 1) sort_entries(entries + first, spare, next[d] - first);
+  }
+}
+
+template <class T>
+KernelPtr make_sort(AroundAxis shape, bool gives_indices) {
+  return kernel_from([=](void* result, Operands operands, void* workspace) {
+    const auto [outer, length, inner] = shape;
+    auto* entries = static_cast<Entry*>(workspace);
+    for (int64_t line = 0; line < outer * inner; ++line) {
+      const int64_t first = line / inner * length * inner + line % inner;
+      const T* in = static_cast<const T*>(operands[0]) + first;
+      for (int64_t i = 0; i < length; ++i) entries[i] = {key_of(in[i * inner]), i};
+      sort_entries(entries, entries + length, length);
+      if (gives_indices) {
+        for (int64_t i = 0; i < length; ++i) static_cast<int64_t*>(result)[first + i * inner] = entries[i].index;
+      } else {
+        for (int64_t i = 0; i < length; ++i) static_cast<T*>(result)[first + i * inner] = in[entries[i].index * inner];
+      }
+    }
+  });
+}
+
+/// Keeps the best `k` so far in a heap whose top is the worst of them, so most elements cost one comparison.
+template <class T>
+KernelPtr make_top_k(AroundAxis shape, int64_t k) {
+  return kernel_from([=](void* result, Operands operands, void* workspace) {
+    const std::span best(static_cast<Entry*>(workspace), k);
+    auto* out = static_cast<int64_t*>(result);
+    const T* in = static_cast<const T*>(operands[0]);
+    for (int64_t row = 0; row < shape.outer; ++row, in += shape.length) {
+      for (int64_t i = 0; i < k; ++i) best[i] = {~key_of(in[i]), i};
+      std::make_heap(best.begin(), best.end());
+      T worst = in[best[0].index];
+      for (int64_t i = k; i < shape.length && worst == worst; ++i) {
+        if (in[i] <= worst) continue;
+        std::pop_heap(best.begin(), best.end());
+        best.back() = {~key_of(in[i]), i};
+        std::push_heap(best.begin(), best.end());
+        worst = in[best[0].index];
+      }
+      std::sort_heap(best.begin(), best.end());
+      for (const Entry& entry : best) *out++ = entry.index;
+    }
+  });
+}
+
+}  // namespace
+
+size_t ordering_workspace(const Signature& signature) {
+  const int64_t attr = signature.attrs[0];
+  return sizeof(Entry) * (signature.op == Op::top_k ? attr : 2 * signature.operands[0].shape[attr]);
+}
+
+KernelPtr make_ordering(const Signature& signature) {
+  const Type& x = signature.operands[0];
+  return with_type(x.dtype, [&]<class T>() {
+    if (signature.op == Op::top_k) return make_top_k<T>(around_axis(x.shape, x.shape.size() - 1), signature.attrs[0]);
+    return make_sort<T>(around_axis(x.shape, signature.attrs[0]), signature.op == Op::argsort);
+  });
+}
+
+}  // namespace loomsplit::kernels

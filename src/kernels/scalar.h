@@ -1,0 +1,227 @@
+// What each operation does to one element. The linkage is internal, and nothing here calls into the standard
+// library's inline code, so that copies compiled for different instruction sets are never merged by the linker.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <type_traits>
+
+#include "graph/op.h"
+
+namespace loomsplit::kernels {
+namespace {
+
+using Bool = uint8_t;
+
+template <class T>
+concept Float = std::is_floating_point_v<T>;
+template <class T>
+concept Integer = std::is_integral_v<T> && std::is_signed_v<T>;
+template <class T>
+concept Boolean = std::is_same_v<T, Bool>;
+
+/// Calls `f.operator()<T>()` with the dtype's C++ type.
+template <class F>
+auto with_type(DType dtype, F f) {
+  switch (dtype) {
+    case DType::float64:
+      return f.template operator()<double>();
+    case DType::float32:
+      return f.template operator()<float>();
+    case DType::int64:
+      return f.template operator()<int64_t>();
+    case DType::int32:
+      return f.template operator()<int32_t>();
+    default:
+      return f.template operator()<Bool>();
+  }
+}
+
+template <class T>
+constexpr T kGreatest = Float<T>     ? std::numeric_limits<T>::infinity()
+                        : Boolean<T> ? 1
+                                     : std::numeric_limits<T>::max();
+template <class T>
+constexpr T kLeast = Float<T> ? -std::numeric_limits<T>::infinity() : std::numeric_limits<T>::min();
+
+constexpr int64_t lesser(int64_t a, int64_t b) { return a < b ? a : b; }
+
+namespace scalar {
+
+/// Integers are computed unsigned, where overflow wraps.
+template <class T>
+auto wrapping(T x) {
+  if constexpr (Integer<T>) {
+    return static_cast<std::make_unsigned_t<T>>(x);
+  } else {
+    return x;
+  }
+}
+
+template <class T>
+T add(T a, T b) {
+  if constexpr (Boolean<T>) return a | b;
+  return wrapping(a) + wrapping(b);
+}
+
+template <class T>
+T mul(T a, T b) {
+  if constexpr (Boolean<T>) return a & b;
+  return wrapping(a) * wrapping(b);
+}
+
+template <class T>
+T sub(T a, T b) {
+  return wrapping(a) - wrapping(b);
+}
+template <class T>
+T neg(T x) {
+  return -wrapping(x);
+}
+template <class T>
+T div(T a, T b) {
+  return a / b;
+}
+template <class T>
+T minimum(T a, T b) {
+  return a != a ? a : a < b ? a : b;
+}
+template <class T>
+T maximum(T a, T b) {
+  return a != a ? a : a > b ? a : b;
+}
+template <class T>
+T sign(T x) {
+  return x > 0 ? T{1} : x < 0 ? T(-1) : x == 0 ? T{0} : x;
+}
+template <class T>
+T bit_and(T a, T b) {
+  return a & b;
+}
+template <class T>
+T bit_or(T a, T b) {
+  return a | b;
+}
+template <class T>
+T bit_xor(T a, T b) {
+  return a ^ b;
+}
+template <class T>
+T bit_not(T x) {
+  return Boolean<T> ? x ^ 1 : ~x;
+}
+template <class T>
+Bool less(T a, T b) {
+  return a < b;
+}
+template <class T>
+Bool less_equal(T a, T b) {
+  return a <= b;
+}
+template <class T>
+Bool greater(T a, T b) {
+  return a > b;
+}
+template <class T>
+Bool greater_equal(T a, T b) {
+  return a >= b;
+}
+template <class T>
+Bool equal(T a, T b) {
+  return a == b;
+}
+template <class T>
+Bool not_equal(T a, T b) {
+  return a != b;
+}
+template <class T>
+Bool is_nan(T x) {
+  return x != x;
+}
+template <class T>
+T where(Bool condition, T a, T b) {
+  return condition ? a : b;
+}
+
+template <class T>
+T abs(T x) {
+  if constexpr (Float<T>) return sizeof(T) == 4 ? __builtin_fabsf(x) : __builtin_fabs(x);
+  return x >= T{1} ? x : neg(x);
+}
+
+template <class T>
+Bool is_finite(T x) {
+  return !Float<T> || abs(x) < kGreatest<T>;
+}
+
+// IEEE 754 fixes the results of sqrt, floor and fmod, so every libm agrees on them.
+template <Float T>
+T sqrt(T x) {
+  return sizeof(T) == 4 ? __builtin_sqrtf(x) : __builtin_sqrt(x);
+}
+
+template <class T>
+T floor(T x) {
+  if constexpr (Float<T>) return sizeof(T) == 4 ? __builtin_floorf(x) : __builtin_floor(x);
+  return x;
+}
+
+/// The remainder with the sign of `a`.
+template <class T>
+T truncated_mod(T a, T b) {
+  if constexpr (Float<T>) {
+    return sizeof(T) == 4 ? __builtin_fmodf(a, b) : __builtin_fmod(a, b);
+  } else {
+    return b == 0 || b == -1 ? 0 : a % b;
+  }
+}
+
+template <class T>
+T mod(T a, T b) {
+  const T rest = truncated_mod(a, b);
+  if (rest == 0) return b < 0 ? neg(T{0}) : T{0};
+  return (rest < 0) != (b < 0) ? rest + b : rest;
+}
+
+template <Integer T>
+T floor_div(T a, T b) {
+  if (b == 0) return 0;
+  if (b == -1) return neg(a);
+  return a / b - (a % b != 0 && (a ^ b) < 0);
+}
+
+template <Float T>
+T floor_div(T a, T b) {
+  if (b == 0) return a / b;
+  const T rest = truncated_mod(a, b);
+  const T nearly_whole = (a - rest) / b - T(rest != 0 && (rest < 0) != (b < 0));
+  if (nearly_whole == 0) return __builtin_copysign(0.0, a / b);
+  const T whole = floor(nearly_whole);
+  return nearly_whole - whole > T{0.5} ? whole + 1 : whole;
+}
+
+/// The exponent is not negative.
+template <Integer T>
+T pow(T base, T exponent) {
+  T product = 1;
+  for (; exponent > 0; exponent >>= 1, base = mul(base, base)) {
+    if (exponent & 1) product = mul(product, base);
+  }
+  return product;
+}
+
+template <class To, class From>
+To cast(From x) {
+  if constexpr (Boolean<To>) {
+    return x != 0;
+  } else if constexpr (Integer<To> && Float<From>) {
+    constexpr From kLowest = static_cast<From>(kLeast<To>);
+    return static_cast<To>(abs(x) < -kLowest ? x : kLowest);
+  } else {
+    return static_cast<To>(x);
+  }
+}
+
+}  // namespace scalar
+}  // namespace
+}  // namespace loomsplit::kernels

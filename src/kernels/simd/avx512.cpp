@@ -1,0 +1,9 @@
+#include "kernels/simd/map.h"
+#include "kernels/simd/matmul.h"
+#include "kernels/simd/reduce.h"
+
+namespace loomsplit::kernels {
+
+const Loops kAvx512Loops = {find_map, find_reduce, find_matmul};
+
+}  // namespace loomsplit::kernels

@@ -1,0 +1,205 @@
+// Elementwise loops. Each element is computed alone, so the compiler may vectorise them as it likes.
+#pragma once
+
+#include "kernels/simd/transcendental.h"
+
+// A result overlaps an operand wholly or not at all, so no iteration depends on another.
+#ifdef __clang__
+#define LOOMSPLIT_INDEPENDENT _Pragma("clang loop vectorize(assume_safety)")
+#else
+#define LOOMSPLIT_INDEPENDENT _Pragma("GCC ivdep")
+#endif
+
+namespace loomsplit::kernels {
+namespace {
+
+/// Operand `kIndex` of a loop: an array, or one value that is read before anything is written.
+template <class T, unsigned kRepeated, int kIndex>
+struct Operand {
+  static constexpr bool kOneValue = (kRepeated >> kIndex) & 1;
+
+  explicit Operand(const void* from) : data(static_cast<const T*>(from)), value(kOneValue ? *data : T{}) {}
+  T operator[](int64_t i) const { return kOneValue ? value : data[i]; }
+  Vector<T> vector(int64_t at, int64_t end) const { return kOneValue ? splat(value) : load_until(data, at, end, T{1}); }
+
+  const T* data;
+  T value;
+};
+
+template <class T, auto kFunction>
+void unary(void* result, const void* a, const void*, const void*, int64_t length) {
+  auto* out = static_cast<decltype(kFunction(T{}))*>(result);
+  const T* x = static_cast<const T*>(a);
+  LOOMSPLIT_INDEPENDENT
+  for (int64_t i = 0; i < length; ++i) out[i] = kFunction(x[i]);
+}
+
+template <class T, auto kFunction, unsigned kRepeated>
+void binary(void* result, const void* a, const void* b, const void*, int64_t length) {
+  auto* out = static_cast<decltype(kFunction(T{}, T{}))*>(result);
+  const Operand<T, kRepeated, 0> x(a);
+  const Operand<T, kRepeated, 1> y(b);
+  LOOMSPLIT_INDEPENDENT
+  for (int64_t i = 0; i < length; ++i) out[i] = kFunction(x[i], y[i]);
+}
+
+template <class T, unsigned kRepeated>
+void select(void* result, const void* a, const void* b, const void* c, int64_t length) {
+  T* out = static_cast<T*>(result);
+  const Operand<Bool, kRepeated, 0> condition(a);
+  const Operand<T, kRepeated, 1> x(b);
+  const Operand<T, kRepeated, 2> y(c);
+  LOOMSPLIT_INDEPENDENT
+  for (int64_t i = 0; i < length; ++i) out[i] = scalar::where(condition[i], x[i], y[i]);
+}
+
+template <class T, auto kFunction>
+void transcendental(void* result, const void* a, const void*, const void*, int64_t length) {
+  T* out = static_cast<T*>(result);
+  const T* x = static_cast<const T*>(a);
+  int64_t i = 0;
+  for (; i + kWidth<T> <= length; i += kWidth<T>) store(out + i, kFunction(load(x + i)));
+  if (i < length) store_until(out, i, length, kFunction(load_until(x, i, length, T{1})));
+}
+
+template <class T, unsigned kRepeated>
+void power(void* result, const void* a, const void* b, const void*, int64_t length) {
+  const Operand<T, kRepeated, 0> x(a);
+  const Operand<T, kRepeated, 1> y(b);
+  if (y.kOneValue && y.value == 2) return binary<T, scalar::mul<T>, 0>(result, a, a, nullptr, length);
+  for (int64_t i = 0; i < length; i += kWidth<T>) {
+    store_until(static_cast<T*>(result), i, length, vector::pow<T>(x.vector(i, length), y.vector(i, length)));
+  }
+}
+
+template <class T, T (*kFunction)(T, T)>
+MapLoop arithmetic(unsigned repeated) {
+  constexpr MapLoop kLoops[] = {binary<T, kFunction, 0>, binary<T, kFunction, 1>, binary<T, kFunction, 2>};
+  return kLoops[repeated];
+}
+
+template <class T, Bool (*kFunction)(T, T)>
+MapLoop comparison(unsigned repeated) {
+  constexpr MapLoop kLoops[] = {binary<T, kFunction, 0>, binary<T, kFunction, 1>, binary<T, kFunction, 2>};
+  return kLoops[repeated];
+}
+
+template <class T>
+MapLoop selection(unsigned repeated) {
+  constexpr MapLoop kLoops[] = {select<T, 0>, select<T, 1>, select<T, 2>, select<T, 3>,
+                                select<T, 4>, select<T, 5>, select<T, 6>};
+  return kLoops[repeated];
+}
+
+template <Float T>
+MapLoop map_of_kind(Op op, unsigned repeated) {
+  switch (op) {
+    case Op::sqrt:
+      return unary<T, scalar::sqrt<T>>;
+    case Op::exp:
+      return transcendental<T, vector::exp<T>>;
+    case Op::log:
+      return transcendental<T, vector::log<T>>;
+    case Op::log1p:
+      return transcendental<T, vector::log1p<T>>;
+    case Op::tanh:
+      return transcendental<T, vector::tanh<T>>;
+    case Op::sin:
+      return transcendental<T, vector::sin<T>>;
+    case Op::cos:
+      return transcendental<T, vector::cos<T>>;
+    case Op::div:
+      return arithmetic<T, scalar::div<T>>(repeated);
+    case Op::pow:
+      return repeated == 0 ? power<T, 0> : repeated == 1 ? power<T, 1> : power<T, 2>;
+    default:
+      return nullptr;
+  }
+}
+
+template <class T>
+MapLoop map_of_kind(Op op, unsigned repeated) {
+  if constexpr (Integer<T>) {
+    if (op == Op::pow) return arithmetic<T, scalar::pow<T>>(repeated);
+  }
+  switch (op) {
+    case Op::bit_not:
+      return unary<T, scalar::bit_not<T>>;
+    case Op::bit_and:
+      return arithmetic<T, scalar::bit_and<T>>(repeated);
+    case Op::bit_or:
+      return arithmetic<T, scalar::bit_or<T>>(repeated);
+    case Op::bit_xor:
+      return arithmetic<T, scalar::bit_xor<T>>(repeated);
+    default:
+      return nullptr;
+  }
+}
+
+template <class T>
+MapLoop map_of_number(Op op, unsigned repeated) {
+  if constexpr (!Boolean<T>) {
+    switch (op) {
+      case Op::neg:
+        return unary<T, scalar::neg<T>>;
+      case Op::sign:
+        return unary<T, scalar::sign<T>>;
+      case Op::sub:
+        return arithmetic<T, scalar::sub<T>>(repeated);
+      case Op::floor_div:
+        return arithmetic<T, scalar::floor_div<T>>(repeated);
+      case Op::mod:
+        return arithmetic<T, scalar::mod<T>>(repeated);
+      default:
+        break;
+    }
+  }
+  return map_of_kind<T>(op, repeated);
+}
+
+template <class T>
+MapLoop map_of(Op op, DType out, unsigned repeated) {
+  switch (op) {
+    case Op::cast:
+      return with_type(out, []<class To>() -> MapLoop { return unary<T, scalar::cast<To, T>>; });
+    case Op::abs:
+      return unary<T, scalar::abs<T>>;
+    case Op::floor:
+      return unary<T, scalar::floor<T>>;
+    case Op::is_nan:
+      return unary<T, scalar::is_nan<T>>;
+    case Op::is_finite:
+      return unary<T, scalar::is_finite<T>>;
+    case Op::add:
+      return arithmetic<T, scalar::add<T>>(repeated);
+    case Op::mul:
+      return arithmetic<T, scalar::mul<T>>(repeated);
+    case Op::minimum:
+      return arithmetic<T, scalar::minimum<T>>(repeated);
+    case Op::maximum:
+      return arithmetic<T, scalar::maximum<T>>(repeated);
+    case Op::less:
+      return comparison<T, scalar::less<T>>(repeated);
+    case Op::less_equal:
+      return comparison<T, scalar::less_equal<T>>(repeated);
+    case Op::greater:
+      return comparison<T, scalar::greater<T>>(repeated);
+    case Op::greater_equal:
+      return comparison<T, scalar::greater_equal<T>>(repeated);
+    case Op::equal:
+      return comparison<T, scalar::equal<T>>(repeated);
+    case Op::not_equal:
+      return comparison<T, scalar::not_equal<T>>(repeated);
+    case Op::where:
+      return selection<T>(repeated);
+    default:
+      return map_of_number<T>(op, repeated);
+  }
+}
+
+inline MapLoop find_map(Op op, DType in, DType out, unsigned repeated) {
+  return with_type(in, [&]<class T>() { return map_of<T>(op, out, repeated); });
+}
+
+}  // namespace
+}  // namespace loomsplit::kernels

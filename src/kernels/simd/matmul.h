@@ -1,0 +1,116 @@
+// Matrix products. Vectors run along a row of the result, so each element adds its products in the order of k.
+#pragma once
+
+#include "kernels/simd/reduce.h"
+
+namespace loomsplit::kernels {
+namespace {
+
+constexpr int kTileRows = 4;
+constexpr int kTileVectors = kVectorBytes == 64 ? 4 : 2;
+constexpr int64_t kPanelDepth = kMatmulWorkspaceBytes / (kTileVectors * kVectorBytes);
+
+template <class T>
+Vector<T> times(Vector<T> a, Vector<T> b) {
+  if constexpr (Boolean<T>) {
+    return a & b;
+  } else {
+    return a * b;
+  }
+}
+
+/// Some rows of `b`, as wide as a tile, and where they meet `a` and the result.
+template <class T>
+struct Panel {
+  const T* b;
+  int64_t b_stride, a_stride, out_stride;
+  int64_t depth, columns;
+  bool is_first;
+};
+
+template <class T, int kRows, int kVectors>
+void multiply_tile(T* out, const T* a, const Panel<T>& panel) {
+  Vector<T> sums[kRows][kVectors];
+  for (int r = 0; r < kRows; ++r) {
+    for (int v = 0; v < kVectors; ++v) {
+      sums[r][v] = load_until(out + r * panel.out_stride, v * kWidth<T>, panel.is_first ? 0 : panel.columns, T{0});
+    }
+  }
+  for (int64_t k = 0; k < panel.depth; ++k) {
+    for (int r = 0; r < kRows; ++r) {
+      const Vector<T> x = splat(a[r * panel.a_stride + k]);
+      for (int v = 0; v < kVectors; ++v) {
+        sums[r][v] = kAdd<T>(sums[r][v], times<T>(x, load(panel.b + k * panel.b_stride + v * kWidth<T>)));
+      }
+    }
+  }
+  for (int r = 0; r < kRows; ++r) {
+    for (int v = 0; v < kVectors; ++v)
+      store_until(out + r * panel.out_stride, v * kWidth<T>, panel.columns, sums[r][v]);
+  }
+}
+
+template <class T, int kVectors>
+void multiply_panel(T* out, const T* a, int64_t rows, const Panel<T>& panel) {
+  int64_t r = 0;
+  for (; r + kTileRows <= rows; r += kTileRows) {
+    multiply_tile<T, kTileRows, kVectors>(out + r * panel.out_stride, a + r * panel.a_stride, panel);
+  }
+  for (; r < rows; ++r) multiply_tile<T, 1, kVectors>(out + r * panel.out_stride, a + r * panel.a_stride, panel);
+}
+
+/// Copies a panel to where it is dense, aligned and filled up with zeros.
+template <class T>
+void pack(Panel<T>& panel, T* packed) {
+  constexpr int64_t kColumns = kTileVectors * kWidth<T>;
+  for (int64_t k = 0; k < panel.depth; ++k) {
+    for (int64_t j = 0; j < kColumns; j += kWidth<T>) {
+      store(packed + k * kColumns + j, load_until(panel.b + k * panel.b_stride, j, panel.columns, T{0}));
+    }
+  }
+  panel.b = packed;
+  panel.b_stride = kColumns;
+}
+
+template <class T>
+T dot(const T* a, const T* b, int64_t length) {
+  const auto leaf = [a, b](int64_t first, int64_t count) {
+    const T *x = a + first, *y = b + first;
+    return reduce_lanes<T>(
+        count, 0, [=](int64_t i) { return times<T>(load(x + i), load(y + i)); },
+        [=](int64_t i) { return times<T>(load_until(x, i, count, T{0}), load_until(y, i, count, T{0})); }, kAdd<T>);
+  };
+  return length <= kLeafLength ? leaf(0, length) : sum_tree<T>(0, length, leaf);
+}
+
+template <class T>
+void matmul(void* result, const void* left, const void* right, int64_t m, int64_t k, int64_t n, void* workspace) {
+  constexpr int64_t kColumns = kTileVectors * kWidth<T>;
+  T* out = static_cast<T*>(result);
+  const T *a = static_cast<const T*>(left), *b = static_cast<const T*>(right);
+  if (n == 1) {
+    for (int64_t i = 0; i < m; ++i) out[i] = dot(a + i * k, b, k);
+    return;
+  }
+  // With few rows a panel is read too seldom to pay for packing, and a shallow one streams through `b`.
+  const bool reused = m > 4 * kTileRows;
+  const int64_t depth = reused ? kPanelDepth : 32;
+  for (int64_t first = 0; first < k; first += depth) {
+    for (int64_t j = 0; j < n; j += kColumns) {
+      Panel<T> panel{b + first * n + j, n, k, n, lesser(depth, k - first), lesser(kColumns, n - j), first == 0};
+      if (reused || panel.columns < kColumns) pack(panel, static_cast<T*>(workspace));
+      if (panel.columns <= kWidth<T>) {
+        multiply_panel<T, 1>(out + j, a + first, m, panel);
+      } else {
+        multiply_panel<T, kTileVectors>(out + j, a + first, m, panel);
+      }
+    }
+  }
+}
+
+inline MatmulLoop find_matmul(DType dtype) {
+  return with_type(dtype, []<class T>() -> MatmulLoop { return matmul<Wrapping<T>>; });
+}
+
+}  // namespace
+}  // namespace loomsplit::kernels

@@ -1,0 +1,98 @@
+// Vectors as wide as the instruction set being compiled for. This folder follows the rule at the top of scalar.h.
+#pragma once
+
+#ifdef __AVX512BW__
+#include <immintrin.h>
+#endif
+
+#include "kernels/loops.h"
+#include "kernels/scalar.h"
+
+namespace loomsplit::kernels {
+namespace {
+
+#if defined(__AVX512BW__)
+constexpr int kVectorBytes = 64;
+#elif defined(__AVX2__)
+constexpr int kVectorBytes = 32;
+#else
+constexpr int kVectorBytes = 16;
+#endif
+
+template <class T, int kBytes>
+struct VectorOf {
+  using Type [[gnu::vector_size(kBytes)]] = T;
+};
+
+template <class T, int kBytes = kVectorBytes>
+using Vector = typename VectorOf<T, kBytes>::Type;
+
+template <class T>
+constexpr int kWidth = kVectorBytes / sizeof(T);
+
+/// Booleans and integers as the unsigned type in which their arithmetic wraps.
+template <class T>
+using Wrapping = decltype(scalar::wrapping(T{}));
+
+template <class T>
+Vector<T> splat(T x) {
+  return x - Vector<T>{};
+}
+
+template <class T>
+Vector<T> load(const T* from) {
+  Vector<T> v;
+  __builtin_memcpy(&v, from, sizeof v);
+  return v;
+}
+
+template <class T>
+void store(T* to, Vector<T> v) {
+  __builtin_memcpy(to, &v, sizeof v);
+}
+
+#ifdef __AVX512BW__
+template <class T>
+__mmask64 first_bytes(int64_t count) {
+  return count <= 0 ? 0 : ~uint64_t{0} >> (64 - lesser(count, kWidth<T>) * sizeof(T));
+}
+#endif
+
+/// Elements `at` to `end`, as far as they fit, and then `fill`. Reads nothing from `end` on.
+template <class T>
+Vector<T> load_until(const T* from, int64_t at, int64_t end, T fill) {
+  Vector<T> v = splat(fill);
+  if (at >= end) return v;
+#ifdef __AVX512BW__
+  return (Vector<T>)_mm512_mask_loadu_epi8((__m512i)v, first_bytes<T>(end - at), from + at);
+#else
+  if (end - at >= kWidth<T>) return load(from + at);
+  for (int i = 0; i < kWidth<T> - 1; ++i) v[i] = at + i < end ? from[at + i] : fill;
+  return v;
+#endif
+}
+
+template <class T>
+void store_until(T* to, int64_t at, int64_t end, Vector<T> v) {
+  if (at >= end) return;
+#ifdef __AVX512BW__
+  _mm512_mask_storeu_epi8(to + at, first_bytes<T>(end - at), (__m512i)v);
+#else
+  for (int i = 0; i < kWidth<T> && at + i < end; ++i) to[at + i] = v[i];
+#endif
+}
+
+/// Combines the upper half of a vector with the lower half until one element is left.
+template <class T, int kBytes = kVectorBytes>
+T fold(Vector<T, kBytes> v, auto combine) {
+  if constexpr (kBytes == 2 * sizeof(T)) {
+    return combine(v[0], v[1]);
+  } else {
+    Vector<T, kBytes / 2> halves[2];
+    __builtin_memcpy(halves, &v, kBytes);
+    return fold<T, kBytes / 2>(combine(halves[0], halves[1]), combine);
+  }
+}
+
+}  // namespace
+}  // namespace loomsplit::kernels

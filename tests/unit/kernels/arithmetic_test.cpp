@@ -1,0 +1,168 @@
+// The orders and corners that docs/arithmetic.md promises.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "unit/kernels/arrays.h"
+
+namespace loomsplit::kernels {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsNan;
+using ::testing::ThrowsMessage;
+
+constexpr double kInf = INFINITY, kNan = NAN;
+constexpr int64_t kMin = INT64_MIN, kMax = INT64_MAX;
+
+struct Array {
+  template <class T>
+  Array(const std::vector<T>& values) : Array(values, Shape{std::ssize(values)}) {}
+  template <class T>
+  Array(const std::vector<T>& values, const Shape& shape)
+      : type{Float<T> ? (sizeof(T) == 8 ? DType::float64 : DType::float32) : DType::int64, shape},
+        data(reinterpret_cast<const char*>(values.data()), values.size() * sizeof(T)) {}
+  Type type;
+  Bytes data;
+};
+using Doubles = std::vector<double>;
+using Floats = std::vector<float>;
+using Ints = std::vector<int64_t>;
+
+template <class T = double>
+std::vector<T> compute(Op op, const std::vector<Array>& arrays, const Attrs& attrs = {}) {
+  Signature signature{op, attrs};
+  std::vector<const Type*> types;
+  std::vector<Bytes> operands;
+  for (const Array& array : arrays) {
+    signature.operands.push_back(array.type);
+    types.push_back(&array.type);
+    operands.push_back(array.data);
+  }
+  signature.result = infer_type(op, types, attrs);
+  const Bytes result = testing::run_kernel(signature, operands, best_isa());
+  const T* values = reinterpret_cast<const T*>(result.data());
+  return {values, values + signature.result.elements()};
+}
+
+Doubles noise(int64_t count) {
+  testing::Random random(count);
+  Doubles values(count);
+  for (double& value : values) value = random.between(-1'000'000, 1'000'000) / 977.0;
+  return values;
+}
+
+double documented_sum(std::span<const double> run, size_t piece = 2048) {
+  if (run.size() > piece) {
+    Doubles sums;
+    for (size_t i = 0; i < run.size(); i += piece)
+      sums.push_back(documented_sum(run.subspan(i, std::min(piece, run.size() - i))));
+    return documented_sum(sums);
+  }
+  double lanes[16] = {};
+  for (size_t i = 0; i < run.size(); ++i) lanes[i % 16] += run[i];
+  for (size_t half = 8; half > 0; half /= 2) {
+    for (size_t i = 0; i < half; ++i) lanes[i] += lanes[i + half];
+  }
+  return lanes[0];
+}
+
+TEST(Order, SumsAndDotProductsAddAsDocumented) {
+  for (const int64_t count : {0, 1, 15, 16, 129, 2048, 2049, 10'000, 2048 * 2048 + 2049}) {
+    const Doubles x = noise(count), ones(count, 1.0);
+    EXPECT_THAT(compute(Op::sum, {x}, {0}), ElementsAre(documented_sum(x))) << count;
+    EXPECT_THAT(compute(Op::matmul, {{x, Shape{1, count}}, {ones, Shape{count, 1}}}), ElementsAre(documented_sum(x)));
+  }
+  const Doubles x = noise(6000);
+  EXPECT_THAT(compute(Op::sum, {{x, Shape{20, 300}}}, {0, 1}), ElementsAre(documented_sum(x, 300)));
+  EXPECT_THAT(compute(Op::sum, {{x, Shape{3000, 2}}}, {0, 1}), ElementsAre(documented_sum(x)));
+}
+
+TEST(Order, ALongSumStaysAccurate) {
+  EXPECT_NEAR(compute<float>(Op::sum, {Floats(5'000'000, 0.1F)}, {0})[0], 500'000, 1);
+}
+
+TEST(Order, MatmulAddsInTheOrderOfK) {
+  for (const auto [m, k, n] : {std::array<int64_t, 3>{3, 70, 33}, {19, 300, 45}, {5, 1, 2}}) {
+    const Doubles a = noise(m * k), b = noise(k * n);
+    Doubles expected(m * n);
+    for (int64_t i = 0; i < m * n; ++i) {
+      for (int64_t j = 0; j < k; ++j) expected[i] += a[i / n * k + j] * b[j * n + i % n];
+    }
+    EXPECT_EQ(compute(Op::matmul, {{a, Shape{m, k}}, {b, Shape{k, n}}}), expected);
+  }
+}
+
+TEST(Order, AddNPairsNeighbours) {
+  for (int64_t count = 1; count <= 20; ++count) {
+    Doubles level = noise(count);
+    std::vector<Array> scalars, arrays;
+    for (const double term : level) {
+      scalars.emplace_back(Doubles{term});
+      arrays.emplace_back(Doubles(700, term));
+    }
+    while (level.size() > 1) {
+      Doubles next;
+      for (size_t i = 0; i < level.size(); i += 2)
+        next.push_back(i + 1 < level.size() ? level[i] + level[i + 1] : level[i]);
+      level = next;
+    }
+    EXPECT_EQ(compute(Op::add_n, scalars), level);
+    EXPECT_EQ(compute(Op::add_n, arrays), Doubles(700, level[0]));
+  }
+}
+
+TEST(Order, SortsAreStable) {
+  Doubles x = noise(20'000);
+  for (size_t i = 0; i < x.size(); i += 3) x[i] = std::trunc(x[i] / 100);
+  Ints expected(x.size());
+  std::iota(expected.begin(), expected.end(), 0);
+  std::ranges::stable_sort(expected, {}, [&](int64_t i) { return x[i]; });
+  EXPECT_EQ(compute<int64_t>(Op::argsort, {x}, {0}), expected);
+}
+
+TEST(Corners, NanIsGreatestAndSpreads) {
+  const Doubles x = {1, kNan, kInf, -kNan, 0.0, -0.0, kInf};
+  EXPECT_THAT(compute<int64_t>(Op::argsort, {x}, {0}), ElementsAre(4, 5, 0, 2, 6, 1, 3));
+  EXPECT_THAT(compute<int64_t>(Op::top_k, {x}, {3}), ElementsAre(1, 3, 2));
+  for (const Op op : {Op::argmax, Op::argmin}) EXPECT_THAT(compute<int64_t>(op, {x}, {0}), ElementsAre(1));
+  for (const Op op : {Op::max, Op::min}) EXPECT_THAT(compute(op, {x}, {0}), ElementsAre(IsNan()));
+  for (const Op op : {Op::maximum, Op::minimum}) {
+    EXPECT_THAT(compute(op, {Doubles{kNan, 1}, Doubles{1, kNan}}), ElementsAre(IsNan(), IsNan()));
+  }
+}
+
+TEST(Corners, IntegersWrapAndNeverTrap) {
+  const Ints a = {7, -7, 7, kMin}, b = {-2, 2, 0, -1};
+  EXPECT_THAT(compute<int64_t>(Op::floor_div, {a, b}), ElementsAre(-4, -4, 0, kMin));
+  EXPECT_THAT(compute<int64_t>(Op::mod, {a, b}), ElementsAre(-1, 1, 0, 0));
+  EXPECT_THAT(compute<int64_t>(Op::add, {Ints{kMax}, Ints{1}}), ElementsAre(kMin));
+  EXPECT_THAT(compute<int64_t>(Op::pow, {Ints{0, -3, 2}, Ints{0, 3, 64}}), ElementsAre(1, -27, 0));
+  EXPECT_THAT(compute<int64_t>(Op::cast, {Doubles{kNan, kInf, 0x1p63, -2.9}}, {static_cast<int64_t>(DType::int64)}),
+              ElementsAre(kMin, kMin, kMin, -2));
+}
+
+TEST(Corners, NothingOverflowsEarly) {
+  EXPECT_DOUBLE_EQ(compute(Op::exp, {Doubles{709.7827125}})[0], std::exp(709.7827125));
+  EXPECT_DOUBLE_EQ(compute(Op::log1p, {Doubles{1e308}})[0], std::log1p(1e308));
+  EXPECT_FLOAT_EQ(compute<float>(Op::log1p, {Floats{2e38F}})[0], std::log1p(2e38F));
+  EXPECT_DOUBLE_EQ(compute(Op::pow, {Doubles{2}, Doubles{1023.9999999}})[0], std::pow(2, 1023.9999999));
+  EXPECT_THAT(compute(Op::exp, {Doubles{709.79, kInf}}), ElementsAre(kInf, kInf));
+  EXPECT_THAT(compute(Op::pow, {Doubles{-0.0, -10, 0}, Doubles{-1, 309, -kInf}}), ElementsAre(-kInf, -kInf, kInf));
+}
+
+TEST(Corners, BadValuesFailTheRun) {
+  const Doubles x = {1, 2, 3};
+  const auto fails = [](std::string cause) { return ThrowsMessage<Error>(HasSubstr(cause)); };
+  EXPECT_THAT(compute(Op::take, {x, Ints{-3, 2}}, {0}), ElementsAre(1, 3));
+  EXPECT_THAT([&] { compute(Op::take, {x, Ints{-4}}, {0}); }, fails("index -4 is out of range for an axis of size 3"));
+  EXPECT_THAT([&] { compute(Op::segment_sum, {x, Ints{0, -1, 0}}, {2}); }, fails("index -1"));
+  EXPECT_THAT([&] { compute(Op::dynamic_slice, {x, {Ints{kMax}, Shape{}}}, {2}); }, fails("out of range"));
+  EXPECT_THAT([&] { compute(Op::spmv, {Ints{0, 4}, Ints{0, 1, 2}, x, x}); }, fails("indptr"));
+  EXPECT_THAT([&] { compute(Op::pow, {Ints{1}, Ints{-1}}); }, fails("negative power -1"));
+}
+
+}  // namespace
+}  // namespace loomsplit::kernels

@@ -1,0 +1,129 @@
+"""Moves bytes to and from the cluster as chunks that are named by their SHA-256."""
+
+from __future__ import annotations
+
+import hashlib
+import json
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._http import Json, MissingChunks, Session
+from ._progress import byte_bar
+from .errors import Error, Invalid, Unavailable
+
+CHUNK_BYTES = 4 << 20
+_CHUNKS_PER_REQUEST = 64
+_PARALLEL = 8
+_UPLOAD_ROUNDS = 4  # The first chunks of a very slow upload can expire before it ends.
+
+T = TypeVar("T")
+R = TypeVar("R")
+
+
+class Chunk(NamedTuple):
+    sha256: str
+    data: memoryview
+
+
+def _in_parallel(function: Callable[[T], R], items: Sequence[T]) -> list[R]:
+    if len(items) <= 1:
+        return [function(item) for item in items]
+    with ThreadPoolExecutor(_PARALLEL) as pool:
+        return list(pool.map(function, items))
+
+
+def bytes_of(array: NDArray[Any]) -> memoryview:
+    """Shares the memory of a contiguous array."""
+    return array.reshape(-1).view(np.uint8).data
+
+
+def cut(data: memoryview) -> list[Chunk]:
+    pieces = [data[start : start + CHUNK_BYTES] for start in range(0, len(data), CHUNK_BYTES)]
+    return _in_parallel(lambda piece: Chunk(hashlib.sha256(piece).hexdigest(), piece), pieces)
+
+
+def _requests(chunks: Sequence[Chunk]) -> Iterator[slice]:
+    """Groups neighbours, so that many small chunks cost one round trip."""
+    first, size = 0, 0
+    for index, chunk in enumerate(chunks):
+        if size + len(chunk.data) > CHUNK_BYTES or index - first == _CHUNKS_PER_REQUEST:
+            yield slice(first, index)
+            first, size = index, 0
+        size += len(chunk.data)
+    if chunks:
+        yield slice(first, len(chunks))
+
+
+class Outbox:
+    """The chunks that one request names. Only those that the cluster asks for are sent."""
+
+    def __init__(self, session: Session, progress: bool | None) -> None:
+        self._session = session
+        self._progress = progress
+        self._chunks: dict[str, Chunk] = {}
+
+    def add(self, chunks: Sequence[Chunk]) -> Json:
+        self._chunks.update((chunk.sha256, chunk) for chunk in chunks)
+        return [{"sha256": chunk.sha256, "bytes": len(chunk.data)} for chunk in chunks]
+
+    def add_array(self, array: NDArray[Any]) -> Json:
+        dense = np.asarray(array, array.dtype.newbyteorder("="), order="C")
+        return {"dtype": dense.dtype.name, "shape": dense.shape, "chunks": self.add(cut(bytes_of(dense)))}
+
+    def post(self, path: str, body: Json) -> Json:
+        for _ in range(_UPLOAD_ROUNDS):
+            try:
+                return self._session.call("POST", path, body)
+            except MissingChunks as missing:
+                self._upload([self._chunks[name] for name in missing.hashes])
+        raise Unavailable("the cluster keeps losing what was uploaded to it")
+
+    def _upload(self, chunks: list[Chunk]) -> None:
+        with byte_bar("upload", sum(len(chunk.data) for chunk in chunks), self._progress) as advance:
+
+            def send(span: slice) -> None:
+                parts = [chunk.data for chunk in chunks[span]]
+                sizes = ",".join(str(len(part)) for part in parts)
+                answer = self._session.exchange(
+                    "POST", "/v1/chunks", parts, "application/octet-stream", {"sizes": sizes}
+                )
+                if [each["sha256"] for each in json.loads(answer)["chunks"]] != [each.sha256 for each in chunks[span]]:
+                    raise Invalid("an input was changed while it was being uploaded")
+                advance(sum(map(len, parts)))
+
+            _in_parallel(send, list(_requests(chunks)))
+
+
+def download(
+    session: Session, path: str, arrays: Iterable[Json], first: int = 0, progress: bool | None = None
+) -> list[NDArray[Any]]:
+    """Fetches the described arrays, whose chunks `path` serves in a row from number `first` on."""
+    results: list[NDArray[Any]] = []
+    chunks: list[Chunk] = []
+    for array in arrays:
+        results.append(np.empty(array["shape"], array["dtype"]))
+        rest = bytes_of(results[-1])
+        if sum(chunk["bytes"] for chunk in array["chunks"]) != len(rest):
+            raise Error("the cluster described an array whose chunks don't add up to its size")
+        for chunk in array["chunks"]:
+            chunks.append(Chunk(chunk["sha256"], rest[: chunk["bytes"]]))
+            rest = rest[chunk["bytes"] :]
+
+    with byte_bar("download", sum(result.nbytes for result in results), progress) as advance:
+
+        def fetch(span: slice) -> None:
+            query = {"first": first + span.start, "count": span.stop - span.start}
+            rest = memoryview(session.exchange("GET", path, [], "application/json", query))
+            for chunk in chunks[span]:
+                data, rest = rest[: len(chunk.data)], rest[len(chunk.data) :]
+                if hashlib.sha256(data).hexdigest() != chunk.sha256:
+                    raise Unavailable("the data was damaged on its way from the cluster: its hash is wrong")
+                chunk.data[:] = data
+                advance(len(data))
+
+        _in_parallel(fetch, list(_requests(chunks)))
+    return results

@@ -1,0 +1,85 @@
+"""Arrays that are in the cluster already. Either kind can stand for an input."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, Any
+from urllib.parse import quote
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._chunks import download
+from ._http import Json, Session
+from .errors import NotFound
+
+if TYPE_CHECKING:
+    from ._run import Run
+
+
+class UploadedArray:
+    """What `client.upload` stored. It lasts until `expires_at`, in seconds since 1970, or until it is deleted."""
+
+    def __init__(self, session: Session, description: Json) -> None:
+        self._session = session
+        self.id: str = description["id"]
+        self.name: str = description["name"]
+        self.dtype: np.dtype[Any] = np.dtype(description["dtype"])
+        self.shape: tuple[int, ...] = tuple(description["shape"])
+        self.expires_at: float = description["expires_at"]
+
+    def read(self, *, progress: bool | None = None) -> NDArray[Any]:
+        """Downloads the array."""
+        description = self._session.call("GET", self._path())
+        return download(self._session, f"{self._path()}/data", [description], progress=progress)[0]
+
+    def delete(self) -> None:
+        """Runs that were submitted with it are not affected."""
+        self._session.call("DELETE", self._path())
+
+    def _path(self) -> str:
+        return f"/v1/arrays/{quote(self.id, safe='')}"
+
+    def _as_input(self) -> Json:
+        return {"array": self.id}
+
+    def __repr__(self) -> str:
+        return f"UploadedArray({self.id!r}, {self.dtype}{list(self.shape)})"
+
+
+class RunOutput:
+    """One output of a run. Using it waits for the run to end."""
+
+    def __init__(self, run: Run, name: str) -> None:
+        self.run = run
+        self.name = name
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        dtype: np.dtype[Any] = np.dtype(self._locate()[0]["dtype"])
+        return dtype
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return tuple(self._locate()[0]["shape"])
+
+    def read(self, *, progress: bool | None = None) -> NDArray[Any]:
+        """Downloads this output alone."""
+        description, first = self._locate()
+        return download(self.run._session, f"{self.run._path}/outputs/data", [description], first, progress)[0]
+
+    def _locate(self) -> tuple[Json, int]:
+        """The output's description, and the number of its first chunk."""
+        outputs, first = self.run._outputs(), 0
+        for output in outputs:
+            if output["name"] == self.name:
+                return output, first
+            first += len(output["chunks"])
+        names = ", ".join(output["name"] for output in outputs)
+        raise NotFound(f"run {self.run.id} has no output {self.name!r}; it has {names}")
+
+    def _as_input(self) -> Json:
+        self._locate()
+        return {"run": self.run.id, "output": self.name}
+
+    def __repr__(self) -> str:
+        return f"RunOutput(run {self.run.id}, {self.name!r})"

@@ -1,0 +1,187 @@
+"""Requests to whichever coordinator answers. Every request of the API may be repeated, which makes this safe."""
+
+from __future__ import annotations
+
+import ipaddress
+import json
+import os
+import re
+import ssl
+import time
+from collections.abc import Iterator, Sequence
+from typing import Any
+from urllib.parse import urlencode, urlsplit
+
+import urllib3
+
+from .errors import Denied, Error, Invalid, NotFound, Refused, RunFailed, Unavailable
+
+Json = Any
+
+GIVE_UP_SECONDS = 25.0
+FIRST_PATIENCE_SECONDS = 3.0  # Doubles with each round, so that a slow answer still gets through.
+POLL_SECONDS = 2.0  # Short, since only a late answer shows that a coordinator is paused.
+_SEND_PIECE_BYTES = 256 << 10
+_KEPT_CONNECTIONS = 32
+
+_ERRORS: dict[str, type[Error]] = {
+    "invalid": Invalid,
+    "not_found": NotFound,
+    "denied": Denied,
+    "refused": Refused,
+    "unavailable": Unavailable,
+    "run_failed": RunFailed,
+}
+
+
+class MissingChunks(Exception):
+    """The request named chunks that this user has yet to upload."""
+
+    def __init__(self, hashes: list[str]) -> None:
+        super().__init__(f"{len(hashes)} chunks are missing")
+        self.hashes = hashes
+
+
+def error_from(problem: Json) -> Exception:
+    if problem["kind"] == "missing_chunks":
+        return MissingChunks(problem["missing"])
+    return _ERRORS.get(problem["kind"], Error)(problem["message"])
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def _tls_context(ca: str | os.PathLike[str] | None) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=ca)
+    except OSError as error:
+        raise Invalid(f"can't use {ca} as the cluster's certificate authority: {error}") from None
+
+
+def _open_pool(url: str, has_token: bool, ca: str | os.PathLike[str] | None) -> urllib3.HTTPConnectionPool:
+    try:
+        parts = urlsplit(url)
+        host, port = parts.hostname, parts.port
+    except ValueError as error:
+        raise Invalid(f"{url!r} is not a URL: {error}") from None
+    if parts.scheme not in ("http", "https") or not host or parts.path.strip("/") or parts.query or parts.username:
+        raise Invalid(f"{url!r} is not a cluster's URL, such as https://host:7070")
+    if parts.scheme == "https":
+        return urllib3.HTTPSConnectionPool(host, port, maxsize=_KEPT_CONNECTIONS, ssl_context=_tls_context(ca))
+    if has_token and not _is_loopback(host):
+        raise Invalid(f"a token is never sent unencrypted beyond this machine: use https in place of {url}")
+    return urllib3.HTTPConnectionPool(host, port, maxsize=_KEPT_CONNECTIONS)
+
+
+def _in_pieces(body: Sequence[memoryview]) -> Iterator[memoryview]:
+    """The timeout then bounds a stall, and not the whole of a slow upload."""
+    for part in body:
+        for start in range(0, len(part), _SEND_PIECE_BYTES):
+            yield part[start : start + _SEND_PIECE_BYTES]
+
+
+class Session:
+    """Thread-safe."""
+
+    def __init__(self, url: str, token: str | None, ca: str | os.PathLike[str] | None, user: str | None) -> None:
+        self._urls = [part.strip() for part in url.split(",")]
+        self._pools = [_open_pool(each, token is not None, ca) for each in self._urls]
+        self._preferred = 0
+        self._headers: dict[str, str] = {}
+        if token is not None:
+            self._headers["Authorization"] = "Bearer " + _header_word("token", token.strip())
+        if user is not None:
+            self._headers["Loomsplit-User"] = _header_word("user's name", user)
+        self._closed = False
+
+    def close(self) -> None:
+        self._closed = True
+        for pool in self._pools:
+            pool.close()
+
+    def call(self, method: str, path: str, body: Json = None, **query: Any) -> Json:
+        """A `wait` in the query makes it a long poll."""
+        try:
+            data = b"" if method == "GET" else json.dumps(body or {}, separators=(",", ":"), allow_nan=False).encode()
+        except (TypeError, ValueError) as error:
+            raise Invalid(f"an option has a value that can't be used: {error}") from None
+        return json.loads(self.exchange(method, path, [memoryview(data)], "application/json", query))
+
+    def exchange(
+        self, method: str, path: str, body: Sequence[memoryview], content_type: str, query: dict[str, Any]
+    ) -> bytes:
+        given = {name: value for name, value in query.items() if value is not None}
+        target = f"{path}?{urlencode(given)}" if given else path
+        headers = {**self._headers, "Content-Type": content_type, "Content-Length": str(sum(map(len, body)))}
+        deadline = time.monotonic() + GIVE_UP_SECONDS
+        problems: dict[str, str] = {}
+        patience, pause = FIRST_PATIENCE_SECONDS if len(self._pools) > 1 else GIVE_UP_SECONDS, 0.05
+        while True:
+            first = self._preferred
+            for index in [(first + step) % len(self._pools) for step in range(len(self._pools))]:
+                left = deadline - time.monotonic()
+                if left <= 0:
+                    causes = "; ".join(f"{url}: {problem}" for url, problem in problems.items())
+                    raise Unavailable(f"the cluster has not been available for {GIVE_UP_SECONDS:.0f} s ({causes})")
+                try:
+                    timeout = min(patience, max(left, 1.0)) + given.get("wait", 0)
+                    answer = self._try(index, method, target, headers, body, timeout)
+                except _NoAnswer as problem:
+                    problems.setdefault(self._urls[index], str(problem))
+                except Unavailable as problem:
+                    problems[self._urls[index]] = str(problem)
+                else:
+                    self._preferred = index
+                    return answer
+            time.sleep(pause)
+            patience, pause = 2 * patience, min(2 * pause, 0.5)
+
+    def _try(
+        self, index: int, method: str, target: str, headers: dict[str, str], body: Sequence[memoryview], timeout: float
+    ) -> bytes:
+        if self._closed:
+            raise Invalid("this client has been closed")
+        try:
+            response = self._pools[index].urlopen(
+                method, target, _in_pieces(body), headers, retries=False, redirect=False, timeout=timeout
+            )
+        except urllib3.exceptions.NewConnectionError as error:
+            raise _NoAnswer(f"can't connect: {error.__context__}") from None
+        except urllib3.exceptions.TimeoutError:
+            raise _NoAnswer("no answer") from None
+        except urllib3.exceptions.HTTPError as error:
+            if error.args and isinstance(error.args[0], ssl.SSLCertVerificationError):
+                raise Denied(
+                    f"the certificate of {self._urls[index]} is not trusted ({error.args[0].verify_message}): "
+                    "give the cluster's certificate authority as `ca` or in LOOMSPLIT_CA"
+                ) from None
+            raise _NoAnswer(f"the connection failed: {error.args[-1]}") from None
+        data: bytes = response.data
+        if response.status == 200:
+            if len(data) != int(response.headers.get("Content-Length", len(data))):
+                raise _NoAnswer("the answer was cut short")
+            return data
+        raise _failure(self._urls[index], response.status, data)
+
+
+class _NoAnswer(Exception):
+    """Says less than a coordinator's own account of why it is unavailable."""
+
+
+def _failure(url: str, status: int, data: bytes) -> Exception:
+    try:
+        return error_from(json.loads(data)["error"])
+    except (ValueError, KeyError, TypeError):
+        if status in (502, 503, 504):
+            return _NoAnswer(f"HTTP status {status}")
+        return Invalid(f"{url} doesn't seem to be a Loomsplit cluster: it answered with HTTP status {status}")
+
+
+def _header_word(what: str, text: str) -> str:
+    if not re.fullmatch(r"[!-~]+", text):
+        raise Invalid(f"the {what} is empty, or has spaces or characters that are not ASCII")
+    return text

@@ -1,0 +1,106 @@
+from __future__ import annotations
+
+import json
+import os
+import select
+import shutil
+import subprocess
+import tempfile
+import weakref
+from pathlib import Path
+from typing import IO, Any
+
+from ._client import Client
+from .errors import Error, Unavailable
+
+_START_SECONDS = 120.0
+_STOP_SECONDS = 30.0
+
+
+def find_program() -> str:
+    """The path of `loomsplit`: LOOMSPLIT_BIN, or on PATH, or else built in the checkout that holds this package."""
+    if given := os.environ.get("LOOMSPLIT_BIN"):
+        if program := shutil.which(given):
+            return program
+        raise Error(f"LOOMSPLIT_BIN is {given!r}, which is not a program")
+    built = Path(__file__).resolve().parents[2] / "build" / "release" / "loomsplit"
+    if program := shutil.which("loomsplit") or shutil.which(built):
+        return program
+    raise Error("can't find the program `loomsplit`: run `make`, put it on PATH, or set LOOMSPLIT_BIN")
+
+
+def _flags(settings: dict[str, Any]) -> list[str]:
+    flags = []
+    for name, value in settings.items():
+        flag = "--" + name.replace("_", "-")
+        if value is True:
+            flags.append(flag)
+        elif value is not None and value is not False:
+            flags.append(f"{flag}={value}")
+    return flags
+
+
+def _stop(process: subprocess.Popen[bytes], messages: IO[bytes], owner: int) -> None:
+    if os.getpid() != owner:
+        return  # A forked child is exiting, and the cluster is its parent's.
+    process.terminate()
+    try:
+        process.communicate(timeout=_STOP_SECONDS)
+    except subprocess.TimeoutExpired:
+        process.kill()
+        process.wait()
+    messages.close()
+
+
+class LocalCluster(Client):
+    """Starts a cluster of real processes on this machine, and is its client.
+
+    It stops on `close`, at the end of a `with`, or when this process ends in any way. With `dir` its runs and data are
+    kept there; otherwise they are deleted. Further settings are options of `loomsplit up`, with `_` for `-`.
+    """
+
+    def __init__(
+        self,
+        workers: int = 4,
+        transport: str = "auto",
+        *,
+        coordinators: int | None = None,
+        dir: str | os.PathLike[str] | None = None,
+        port: int = 0,
+        **settings: Any,
+    ) -> None:
+        settings.update(workers=workers, transport=transport, coordinators=coordinators, port=port)
+        settings.update(dir=dir, temporary=dir is None, json=True, until_stdin_closes=True)
+        self._messages = tempfile.TemporaryFile("a+b")
+        # In its own session, so that a Ctrl-C meant for one statement of an interactive Python doesn't stop it.
+        self._process = subprocess.Popen(
+            [find_program(), "up", *_flags(settings)],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=self._messages,
+            start_new_session=True,
+        )
+        self._stop = weakref.finalize(self, _stop, self._process, self._messages, os.getpid())
+        try:
+            ready = self._wait_until_ready()
+        except BaseException:
+            self._stop()
+            raise
+        self.dir = Path(ready["dir"])
+        self.pid: int = ready["pid"]
+        super().__init__(ready["url"])
+
+    def _wait_until_ready(self) -> Any:
+        assert self._process.stdout is not None
+        poll = select.poll()
+        poll.register(self._process.stdout, select.POLLIN)
+        if poll.poll(1000 * _START_SECONDS) and (line := self._process.stdout.readline()):
+            return json.loads(line)
+        self._messages.seek(0)
+        cause = self._messages.read().decode(errors="replace").strip()[-2000:]
+        raise Unavailable(f"the local cluster didn't start: {cause or f'it was not ready in {_START_SECONDS:.0f} s'}")
+
+    def close(self) -> None:
+        """Stops all of the cluster's processes."""
+        super().close()
+        self._stop()

@@ -1,0 +1,105 @@
+from __future__ import annotations
+
+import base64
+import math
+import os
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+from urllib.parse import quote
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._chunks import download
+from ._handles import RunOutput
+from ._http import POLL_SECONDS, Json, Session
+from ._progress import is_shown, run_bar
+
+_ENDED = ("succeeded", "failed", "cancelled")
+_REDRAW_SECONDS = 0.25
+
+
+class LoggedValue(NamedTuple):
+    name: str
+    path: tuple[tuple[str, int], ...]  # The enclosing loops' names and iterations, outermost first.
+    value: NDArray[Any]
+
+
+class Run:
+    """A submitted run. It goes on whether or not this object, or this process, does."""
+
+    def __init__(self, session: Session, run_id: str) -> None:
+        self.id = run_id
+        self._session = session
+        self._path = f"/v1/runs/{quote(run_id, safe='')}"
+        self._known_outputs: list[Json] | None = None
+
+    def status(self) -> dict[str, Any]:
+        """Its `state` is `queued`, `running`, `succeeded`, `failed` or `cancelled`."""
+        return dict(self._session.call("GET", self._path))
+
+    def wait(self, timeout: float | None = None, *, progress: bool | None = None) -> dict[str, Any]:
+        """Gives the status once the run has ended, however it did. After `timeout` seconds, raises `TimeoutError`."""
+        deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+        period = _REDRAW_SECONDS if is_shown(progress) else POLL_SECONDS
+        with run_bar(self.id, progress) as show:
+            while True:
+                wait = round(max(0.0, min(period, deadline - time.monotonic())), 3)
+                status: dict[str, Any] = self._session.call("GET", self._path, wait=wait)
+                if status["state"] in _ENDED:
+                    return status
+                if time.monotonic() >= deadline:
+                    raise TimeoutError(f"run {self.id} is still {status['state']} after {timeout} s")
+                show(status)
+
+    def result(self, timeout: float | None = None, *, progress: bool | None = None) -> dict[str, NDArray[Any]]:
+        """Waits as `wait` does, and gives the outputs. Raises `RunFailed` if the run failed or was cancelled."""
+        outputs = self._outputs(timeout, progress)
+        arrays = download(self._session, f"{self._path}/outputs/data", outputs, progress=progress)
+        return {output["name"]: array for output, array in zip(outputs, arrays)}
+
+    def output(self, name: str) -> RunOutput:
+        """A handle that stands for this output in another run, with no download."""
+        return RunOutput(self, name)
+
+    def report(self) -> dict[str, Any]:
+        """Attempts, workers, times, trip counts, messages and memory."""
+        return dict(self._session.call("GET", f"{self._path}/report"))
+
+    def logs(self, *, follow: bool = False) -> Iterator[LoggedValue]:
+        """The values that the graph has logged so far or, with `follow`, until the run ends."""
+        position = 0
+        while True:
+            page = self._session.call("GET", f"{self._path}/logs", first=position, wait=POLL_SECONDS if follow else 0)
+            for entry in page["entries"]:
+                value = np.frombuffer(base64.b64decode(entry["data"]), entry["dtype"]).reshape(entry["shape"])
+                path = tuple((step["loop"], step["iteration"]) for step in entry["path"])
+                yield LoggedValue(entry["name"], path, value.copy())
+            if page["complete"] or not (follow or page["entries"]):
+                return
+            position = page["next"]
+
+    def save_timeline(self, path: str | os.PathLike[str]) -> None:
+        """Waits for a run that was submitted with `timeline=True`, and writes its trace in Chrome's format."""
+        self.wait()
+        Path(path).write_bytes(self._session.exchange("GET", f"{self._path}/timeline", [], "application/json", {}))
+
+    def cancel(self) -> dict[str, Any]:
+        """Does nothing to a run that has ended. Gives the status."""
+        return dict(self._session.call("POST", f"{self._path}/cancel"))
+
+    def resume(self, *, time_limit: float | None = None) -> Run:
+        """Carries on from the checkpoints of a run that was cancelled, timed out or ran out of attempts."""
+        self._session.call("POST", f"{self._path}/resume", {"time_limit": time_limit})
+        return self
+
+    def _outputs(self, timeout: float | None = None, progress: bool | None = None) -> list[Json]:
+        if self._known_outputs is None:
+            self.wait(timeout, progress=progress)
+            self._known_outputs = self._session.call("GET", f"{self._path}/outputs")["outputs"]
+        return self._known_outputs
+
+    def __repr__(self) -> str:
+        return f"Run({self.id!r})"

@@ -1,0 +1,18 @@
+"""Runs graphs on a cluster. docs/running.md is the guide."""
+
+from ._client import Client, SweepRefused, connect
+from ._handles import RunOutput, UploadedArray
+from ._local_cluster import LocalCluster, find_program
+from ._run import LoggedValue, Run
+
+__all__ = [
+    "Client",
+    "LocalCluster",
+    "LoggedValue",
+    "Run",
+    "RunOutput",
+    "SweepRefused",
+    "UploadedArray",
+    "connect",
+    "find_program",
+]

@@ -9,13 +9,7 @@
 #include "net/address.h"
 
 namespace loomsplit::coordinator {
-class RunService;
-}
-namespace loomsplit::state {
-class Etcd;
-}
-namespace loomsplit::store {
-class Client;
+class Coordinator;
 }
 
 namespace loomsplit::api {
@@ -32,10 +26,11 @@ struct ServerOptions {
   std::chrono::seconds upload_retention = std::chrono::hours(30 * 24);
 };
 
-/// Serves from its own threads, from construction until destruction. The services must outlive it.
+/// Serves from its own threads, from construction until destruction. The coordinator must outlive it.
+/// It uses the keys under "api/" in etcd, and tells the coordinator which chunks the users' uploads keep.
 class Server {
  public:
-  Server(const ServerOptions& options, coordinator::RunService& runs, store::Client& store, state::Etcd& etcd);
+  Server(const ServerOptions& options, coordinator::Coordinator& coordinator);
   ~Server();
 
   net::Address address() const;

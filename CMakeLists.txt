@@ -11,6 +11,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG")
 
 option(LOOMSPLIT_TESTS "Build the C++ tests" ON)
+option(LOOMSPLIT_PYTHON "Build the Python binding, into python/loomsplit/" ON)
 set(LOOMSPLIT_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
 # Contraction into fused multiply-add would make the bits depend on the processor.
@@ -27,6 +28,11 @@ foreach(folder base graph kernels reference tape plan partition runtime
                net transport store state protocol worker coordinator api launch cli)
   add_subdirectory(src/${folder})
 endforeach()
+
+# Python can't load a sanitized module, and it would replace the ordinary one.
+if(LOOMSPLIT_PYTHON AND NOT LOOMSPLIT_SANITIZE)
+  add_subdirectory(python/binding)
+endif()
 
 if(LOOMSPLIT_TESTS)
   enable_testing()

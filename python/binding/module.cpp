@@ -1,0 +1,162 @@
+// `loomsplit._core`, whose types are in _core.pyi. Arrays cross as plain buffers, so no NumPy version is compiled in.
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+
+#include "base/error.h"
+#include "base/time.h"
+#include "graph/builder.h"
+#include "graph/file.h"
+#include "graph/limits.h"
+#include "graph/prune.h"
+#include "graph/text.h"
+#include "graph/validate.h"
+#include "reference/interpreter.h"
+
+namespace py = pybind11;
+
+namespace pybind11::detail {
+
+template <class T, size_t N>
+struct type_caster<absl::InlinedVector<T, N>> : list_caster<absl::InlinedVector<T, N>, T> {};
+
+/// A type is (dtype's number, shape).
+template <>
+struct type_caster<loomsplit::Type> {
+  PYBIND11_TYPE_CASTER(loomsplit::Type, const_name("Type"));
+
+  bool load(handle source, bool /*convert*/) {
+    auto [dtype, shape] = source.cast<std::pair<uint8_t, loomsplit::Shape>>();
+    value = {loomsplit::DType{dtype}, std::move(shape)};
+    return true;
+  }
+
+  static handle cast(const loomsplit::Type& type, return_value_policy /*policy*/, handle /*parent*/) {
+    return make_tuple(static_cast<int>(type.dtype), tuple(pybind11::cast(type.shape))).release();
+  }
+};
+
+}  // namespace pybind11::detail
+
+namespace loomsplit {
+namespace {
+
+void raise_in_python(std::exception_ptr thrown) {
+  try {
+    std::rethrow_exception(std::move(thrown));
+  } catch (const Error& error) {
+    const char* name = error.kind() == ErrorKind::invalid      ? "Invalid"
+                       : error.kind() == ErrorKind::run_failed ? "RunFailed"
+                                                               : "LoomsplitError";
+    PyErr_SetString(py::module_::import("loomsplit.errors").attr(name).ptr(), error.what());
+  }
+}
+
+Bytes copy_of(const py::buffer& buffer) {
+  const py::buffer_info info = buffer.request();
+  require(PyBuffer_IsContiguous(info.view(), 'C') != 0, "an array is not contiguous");
+  return {static_cast<const char*>(info.ptr), static_cast<size_t>(info.view()->len)};
+}
+
+py::tuple to_python(const Type& type, ByteView data) {
+  return py::make_tuple(type, py::bytearray(data.data(), data.size()));
+}
+
+py::dict types_of(const Graph& graph, const std::vector<NamedValue>& values) {
+  py::dict types;
+  for (const auto& [name, node] : values) types[py::str(name)] = graph[node].type;
+  return types;
+}
+
+class LogForwarder : public reference::Observer {
+ public:
+  LogForwarder(const Graph& graph, py::object callback) : graph_(graph), callback_(std::move(callback)) {}
+
+  void on_emit(NodeId id, const Path& path, ByteView value) override {
+    const py::gil_scoped_acquire gil;
+    py::dict iterations;
+    for (const auto& [loop, iteration] : path) iterations[py::str(graph_.loops[loop].name)] = iteration;
+    const Node& node = graph_[id];
+    callback_(graph_.strings[node.attrs[0]], to_python(graph_[node.operands[0]].type, value), iterations);
+  }
+
+ private:
+  const Graph& graph_;
+  py::object callback_;
+};
+
+/// Lets Ctrl-C through. It looks only now and then, since a busy Python thread is slow to give up the interpreter.
+std::function<void()> signal_poller() {
+  return [last = Clock::now()]() mutable {
+    if (Clock::now() - last < std::chrono::milliseconds(50)) return;
+    const py::gil_scoped_acquire gil;
+    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+    last = Clock::now();
+  };
+}
+
+py::dict run(const Graph& traced, const std::map<std::string, std::pair<Type, py::buffer>>& supplied,
+             const py::object& on_log) {
+  reference::Arrays arrays;
+  for (const auto& [name, array] : supplied) arrays[name] = {array.first, copy_of(array.second)};
+  const Graph graph = prune(traced);
+  LogForwarder forwarder(graph, on_log);
+  const reference::Options options{on_log.is_none() ? nullptr : &forwarder, signal_poller()};
+  {
+    const py::gil_scoped_release unlocked;
+    arrays = reference::run_local(graph, arrays, options);
+  }
+  py::dict outputs;
+  for (const NamedValue& output : graph.outputs) {
+    const reference::Array array = std::move(arrays.at(output.name));
+    outputs[py::str(output.name)] = to_python(array.type, array.data);
+  }
+  return outputs;
+}
+
+void bind_graph(py::module_& module) {
+  py::class_<Graph>(module, "Graph")
+      .def("count_ops", &count_ops)
+      .def("inputs", [](const Graph& graph) { return types_of(graph, graph.inputs); })
+      .def("outputs", [](const Graph& graph) { return types_of(graph, graph.outputs); })
+      .def("check_inputs", &check_inputs)
+      .def("text", [](const Graph& graph) { return to_string(graph); })
+      .def("save", [](const Graph& graph) { return py::bytes(save_graph(graph)); })
+      .def("run", &run);
+  module.def("load", &load_graph);
+}
+
+void bind_builder(py::module_& module) {
+  py::class_<GraphBuilder>(module, "Builder")
+      .def(py::init())
+      .def("set_device", &GraphBuilder::set_device)
+      .def("set_source", &GraphBuilder::set_source)
+      .def("input", &GraphBuilder::input)
+      .def("constant", [](GraphBuilder& builder, const Type& type,
+                          const py::buffer& data) { return builder.constant(type, copy_of(data)); })
+      .def("op",
+           [](GraphBuilder& builder, std::string_view name, Operands operands, Attrs attrs) {
+             const NodeId node = builder.op(parse_op(name), std::move(operands), std::move(attrs));
+             return std::pair(node, builder.type_of(node));
+           })
+      .def("check", &GraphBuilder::check)
+      .def("emit", &GraphBuilder::emit)
+      .def("begin_loop", &GraphBuilder::begin_loop)
+      .def("begin_body", &GraphBuilder::begin_body)
+      .def("end_loop", &GraphBuilder::end_loop)
+      .def("begin_branch", &GraphBuilder::begin_branch)
+      .def("begin_else", &GraphBuilder::begin_else)
+      .def("end_branch", &GraphBuilder::end_branch)
+      .def("abandon", &GraphBuilder::abandon)
+      .def("output", &GraphBuilder::output)
+      .def("finish", &GraphBuilder::finish);
+}
+
+}  // namespace
+}  // namespace loomsplit
+
+PYBIND11_MODULE(_core, module) {
+  py::register_local_exception_translator(loomsplit::raise_in_python);
+  module.attr("MAX_DEVICES") = loomsplit::limits::kMaxDevices;
+  loomsplit::bind_graph(module);
+  loomsplit::bind_builder(module);
+}

@@ -1,0 +1,36 @@
+"""Operations that are there for what they do, and so are never pruned."""
+
+from typing import Any, overload
+
+from ._arguments import text
+from ._array import Array, ArrayLike, asarray
+from ._elementwise import logarithm
+from ._tracing import current_trace
+from .errors import InvalidType
+
+
+def check(condition: ArrayLike, message: str) -> None:
+    """Fails the run with `message`, the line and the iteration, unless every element of `condition` is true."""
+    node = asarray(condition).node
+    current_trace().here().check(node, text(message, "the message of ls.check"))
+
+
+@overload
+def log(name: str, value: ArrayLike, /) -> None:
+    ...
+
+
+@overload
+def log(x: ArrayLike, /) -> Array:
+    ...
+
+
+def log(x: Any, value: Any = None, /) -> Array | None:
+    """`log(x)` is the natural logarithm. `log(name, value)` records a value each time that the run gets here."""
+    if value is None:
+        if isinstance(x, str):
+            raise InvalidType(f"ls.log({x!r}, value) needs the value to record")
+        return logarithm(x)
+    node = asarray(value).node
+    current_trace().here().emit(text(x, "the name in ls.log(name, value)"), node)
+    return None

@@ -1,0 +1,119 @@
+"""Subscripts, and operations with computed indices. An index out of range fails the run."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+
+from ._arguments import Ints, integer, integers
+from ._array import Array, ArrayLike, apply, asarray, convert, dtype_of, operand, promoted, shape_of
+from ._dtypes import INT32, INT64
+from ._shapes import broadcast_to, flat_if_no_axis, reshape
+from .errors import Invalid, InvalidIndex, InvalidType
+
+
+def _indices(x: ArrayLike) -> Array:
+    value = operand(x)
+    if dtype_of(value).kind != "i" and not (isinstance(x, list) and not x):
+        raise InvalidType(f"indices must be integers, but are {dtype_of(value)}; for a mask, use ls.where")
+    return convert(value, INT64)
+
+
+def _is_integer(item: Any) -> bool:
+    return isinstance(item, int | np.integer) and not isinstance(item, bool)
+
+
+def _parse(key: Any, x: Array) -> list[Any]:
+    """An integer, slice or Array for each axis, and `None` for each new one."""
+    items = [
+        item if item is None or item is ... or isinstance(item, slice) or _is_integer(item) else _indices(item)
+        for item in (key if isinstance(key, tuple) else (key,))
+    ]
+    if any(isinstance(item, Array) and item.shape for item in items):
+        picks = [i for i, item in enumerate(items) if isinstance(item, Array) or _is_integer(item)]
+        if sum(bool(shape_of(items[i])) for i in picks) > 1 or picks[-1] - picks[0] >= len(picks):
+            raise InvalidIndex("a subscript may hold one array of indices, with any integers next to it; use ls.take")
+    ellipses = [i for i, item in enumerate(items) if item is ...]
+    missing = x.ndim - sum(item is not None and item is not ... for item in items)
+    if missing < 0 or len(ellipses) > 1:
+        raise InvalidIndex(f"too many indices for {x!r}")
+    place = ellipses[0] if ellipses else len(items)
+    return [*items[:place], *[slice(None)] * missing, *items[place + 1:]]
+
+
+def _span(item: Any, size: int, axis: int) -> tuple[int, int, int]:
+    """(start, step, count)"""
+    if not isinstance(item, slice):
+        if not -size <= item < size:
+            raise InvalidIndex(f"index {item} is out of range for axis {axis}, of size {size}")
+        return int(item) % size, 1, 1
+    if any(isinstance(bound, Array) for bound in (item.start, item.stop, item.step)):
+        raise InvalidType("a slice's bounds must be known while tracing; for a computed start, use ls.dynamic_slice")
+    if item.step == 0:
+        raise Invalid("a slice's step can't be 0")
+    picked = range(size)[item]
+    return picked.start if picked else 0, picked.step if len(picked) > 1 else 1, len(picked)
+
+
+def index(x: Array, key: Any) -> Array:
+    """`x[key]`: a `take` for each computed index, then at most one `slice` and one `reshape`."""
+    spans: list[tuple[int, int, int]] = []
+    shape: list[int] = []
+    axis, result = 0, x
+    for item in _parse(key, x):
+        if item is None:
+            shape.append(1)
+            continue
+        if isinstance(item, Array):
+            result = apply("take", [result, item], [len(spans)])
+            spans += [(0, 1, size) for size in item.shape]
+            shape += item.shape
+        else:
+            spans.append(_span(item, x.shape[axis], axis))
+            shape += [spans[-1][2]] if isinstance(item, slice) else []
+        axis += 1
+    if spans != [(0, 1, size) for size in result.shape]:
+        result = apply("slice", [result], [number for span in spans for number in span])
+    return reshape(result, shape)
+
+
+def take(x: ArrayLike, indices: ArrayLike, axis: int | None = None) -> Array:
+    array, axis = flat_if_no_axis(x, axis)
+    return apply("take", [array, _indices(indices)], [axis])
+
+
+def take_along_axis(x: ArrayLike, indices: ArrayLike, axis: int | None = -1) -> Array:
+    array, axis = flat_if_no_axis(x, axis)
+    picks = _indices(indices)
+    if picks.ndim != array.ndim:
+        raise Invalid(f"take_along_axis needs as many axes in the indices, {picks!r}, as in {array!r}")
+    shape = [wanted if size == 1 else size for size, wanted in zip(array.shape, picks.shape)]
+    operands = [broadcast_to(a, [*shape[:axis], a.shape[axis], *shape[axis + 1:]]) for a in (array, picks)]
+    return apply("take_along_axis", operands, [axis])
+
+
+def dynamic_slice(x: ArrayLike, starts: Iterable[ArrayLike], sizes: Ints) -> Array:
+    """The block of shape `sizes` at `starts`. It must lie wholly inside `x`."""
+    return apply("dynamic_slice", [asarray(x), *map(_indices, starts)], integers(sizes, "a size"))
+
+
+def dynamic_update_slice(x: ArrayLike, update: ArrayLike, starts: Iterable[ArrayLike]) -> Array:
+    """`x` with `update` written at `starts`. It must lie wholly inside `x`."""
+    return apply("dynamic_update_slice", [*promoted((asarray(x), update)), *map(_indices, starts)])
+
+
+def segment_sum(data: ArrayLike, segment_ids: ArrayLike, num_segments: int) -> Array:
+    """Row `s` is the sum of the rows of `data` whose id is `s`."""
+    return apply("segment_sum", [asarray(data), _indices(segment_ids)], [integer(num_segments, "num_segments")])
+
+
+def segment_max(data: ArrayLike, segment_ids: ArrayLike, num_segments: int) -> Array:
+    """Row `s` is the maximum of the rows of `data` whose id is `s`, or the dtype's lowest value if there are none."""
+    return apply("segment_max", [asarray(data), _indices(segment_ids)], [integer(num_segments, "num_segments")])
+
+
+def spmv(indptr: ArrayLike, indices: ArrayLike, data: ArrayLike, x: ArrayLike) -> Array:
+    """A matrix in compressed sparse row form, times a vector."""
+    structure = [operand(indptr), operand(indices)]
+    narrow = all(dtype_of(part) == INT32 for part in structure)
+    return apply("spmv", [*(asarray(part) if narrow else _indices(part) for part in structure), *promoted((data, x))])

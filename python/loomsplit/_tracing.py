@@ -1,0 +1,104 @@
+"""The trace in progress: its builder, the current device, and the user's line."""
+
+import contextlib
+import functools
+import os
+import sys
+from collections.abc import Iterator
+from contextvars import ContextVar
+from types import FrameType
+from typing import SupportsIndex
+
+from . import _core
+from ._arguments import integer
+from .errors import Invalid
+
+_UNPINNED = -1
+_PACKAGE_FOLDER = os.path.dirname(__file__) + os.sep
+
+_trace: ContextVar["Trace | None"] = ContextVar("loomsplit.trace", default=None)
+_device: ContextVar[int] = ContextVar("loomsplit.device", default=_UNPINNED)
+
+
+class Trace:
+    def __init__(self) -> None:
+        self.builder = _core.Builder()
+        self.narrowings = 0  # how often a weak array has given way to a 32-bit dtype
+        self._device = _UNPINNED
+        self._place = ""
+
+    def here(self) -> _core.Builder:
+        """The builder, set to the current device and the user's line."""
+        device, place = _device.get(), _user_place(sys._getframe(1))
+        if device != self._device:
+            self.builder.set_device(device)
+            self._device = device
+        if place is not self._place:
+            self.builder.set_source(place)
+            self._place = place
+        return self.builder
+
+
+def current_trace() -> Trace:
+    trace = _trace.get()
+    if trace is None:
+        raise Invalid("Loomsplit's operations work only inside a function that ls.trace is calling")
+    return trace
+
+
+@contextlib.contextmanager
+def new_trace() -> Iterator[Trace]:
+    """Errors that leave the block gain the user's line."""
+    trace = Trace()
+    token = _trace.set(trace)
+    try:
+        yield trace
+    except Invalid as error:
+        _add_place(error)
+        raise
+    finally:
+        _trace.reset(token)
+
+
+@contextlib.contextmanager
+def device(d: SupportsIndex | None) -> Iterator[None]:
+    """Pins the operations of a `with` block to logical device `d`. `None` leaves them to the partitioner."""
+    number = _UNPINNED if d is None else integer(d, "a device")
+    if d is not None and not 0 <= number < _core.MAX_DEVICES:
+        raise Invalid(f"a device must be from 0 to {_core.MAX_DEVICES - 1}, but is {number}")
+    token = _device.set(number)
+    try:
+        yield
+    finally:
+        _device.reset(token)
+
+
+@functools.lru_cache(maxsize=4096)
+def _place(file: str, line: int) -> str:
+    # Without the folder, a program gives the same graph file wherever it lies.
+    name = "".join(letter if letter.isprintable() else "?" for letter in os.path.basename(file))
+    return f"{name}:{line}"
+
+
+@functools.lru_cache(maxsize=4096)
+def _is_library(file: str) -> bool:
+    return file.startswith((_PACKAGE_FOLDER, contextlib.__file__))
+
+
+def _user_place(frame: FrameType | None) -> str:
+    while frame is not None:
+        file = frame.f_code.co_filename
+        if not _is_library(file):
+            return _place(file, frame.f_lineno)
+        frame = frame.f_back
+    return ""
+
+
+def _add_place(error: Invalid) -> None:
+    entry = error.__traceback__
+    place = _user_place(sys._getframe())
+    while entry is not None:
+        if not _is_library(file := entry.tb_frame.f_code.co_filename):
+            place = _place(file, entry.tb_lineno)
+        entry = entry.tb_next
+    error.args = (f"{error} (at {place})",)

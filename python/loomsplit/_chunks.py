@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from ._http import Json, MissingChunks, Session
 from ._progress import byte_bar
-from .errors import Error, Invalid, Unavailable
+from .errors import LoomsplitError, Invalid, Unavailable
 
 CHUNK_BYTES = 4 << 20
 _CHUNKS_PER_REQUEST = 64
@@ -108,7 +108,7 @@ def download(
         results.append(np.empty(array["shape"], array["dtype"]))
         rest = bytes_of(results[-1])
         if sum(chunk["bytes"] for chunk in array["chunks"]) != len(rest):
-            raise Error("the cluster described an array whose chunks don't add up to its size")
+            raise LoomsplitError("the cluster described an array whose chunks don't add up to its size")
         for chunk in array["chunks"]:
             chunks.append(Chunk(chunk["sha256"], rest[: chunk["bytes"]]))
             rest = rest[chunk["bytes"] :]

@@ -14,7 +14,7 @@ from urllib.parse import urlencode, urlsplit
 
 import urllib3
 
-from .errors import Denied, Error, Invalid, NotFound, Refused, RunFailed, Unavailable
+from .errors import Denied, LoomsplitError, Invalid, NotFound, Refused, RunFailed, Unavailable
 
 Json = Any
 
@@ -24,7 +24,7 @@ POLL_SECONDS = 2.0  # Short, since only a late answer shows that a coordinator i
 _SEND_PIECE_BYTES = 256 << 10
 _KEPT_CONNECTIONS = 32
 
-_ERRORS: dict[str, type[Error]] = {
+_ERRORS: dict[str, type[LoomsplitError]] = {
     "invalid": Invalid,
     "not_found": NotFound,
     "denied": Denied,
@@ -45,7 +45,7 @@ class MissingChunks(Exception):
 def error_from(problem: Json) -> Exception:
     if problem["kind"] == "missing_chunks":
         return MissingChunks(problem["missing"])
-    return _ERRORS.get(problem["kind"], Error)(problem["message"])
+    return _ERRORS.get(problem["kind"], LoomsplitError)(problem["message"])
 
 
 def _is_loopback(host: str) -> bool:

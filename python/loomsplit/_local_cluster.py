@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import IO, Any
 
 from ._client import Client
-from .errors import Error, Unavailable
+from .errors import LoomsplitError, Unavailable
 
 _START_SECONDS = 120.0
 _STOP_SECONDS = 30.0
@@ -22,11 +22,11 @@ def find_program() -> str:
     if given := os.environ.get("LOOMSPLIT_BIN"):
         if program := shutil.which(given):
             return program
-        raise Error(f"LOOMSPLIT_BIN is {given!r}, which is not a program")
+        raise LoomsplitError(f"LOOMSPLIT_BIN is {given!r}, which is not a program")
     built = Path(__file__).resolve().parents[2] / "build" / "release" / "loomsplit"
     if program := shutil.which("loomsplit") or shutil.which(built):
         return program
-    raise Error("can't find the program `loomsplit`: run `make`, put it on PATH, or set LOOMSPLIT_BIN")
+    raise LoomsplitError("can't find the program `loomsplit`: run `make`, put it on PATH, or set LOOMSPLIT_BIN")
 
 
 def _flags(settings: dict[str, Any]) -> list[str]:

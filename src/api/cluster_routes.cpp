@@ -1,0 +1,96 @@
+// The cluster as a whole: its workers, its users, and how it is doing.
+#include "api/routes.h"
+
+namespace loomsplit::api {
+namespace {
+
+net::HttpResponse health(const Call& call) {
+  const coordinator::Health health = call.services.runs.health();
+  Json body{{"ok", health.ok},
+            {"elected", health.elected},
+            {"scheduler", health.scheduler},
+            {"workers", health.workers},
+            {"version", LOOMSPLIT_VERSION}};
+  if (!health.ok) body["error"] = to_json(Error(ErrorKind::unavailable, health.problem));
+  net::HttpResponse response = reply(body);
+  response.status = health.ok ? 200 : 503;
+  return response;
+}
+
+net::HttpResponse metrics(const Call& call) {
+  return reply_with_text(call.services.metrics.prometheus_text() + call.services.runs.metrics(),
+                         "text/plain; version=0.0.4");
+}
+
+net::HttpResponse openapi(const Call&) { return reply_with_text(std::string(openapi_description())); }
+
+net::HttpResponse workers(const Call& call) {
+  return reply_with_text(R"({"workers":)" + call.services.runs.workers(call.caller) + "}");
+}
+
+net::HttpResponse drain(const Call& call) {
+  const Json body = call.body();
+  allow_only(body, {"name", "drained"});
+  call.services.runs.set_drained(call.caller, field<std::string>(body, "name"),
+                                 optional_field<bool>(body, "drained").value_or(true));
+  return reply(Json::object());
+}
+
+net::HttpResponse list_users(const Call& call) {
+  Json users = Json::array();
+  for (const auto& [name, admin] : call.services.users.list()) users.push_back({{"name", name}, {"admin", admin}});
+  return reply({{"users", std::move(users)}});
+}
+
+net::HttpResponse add_user(const Call& call) {
+  const Json body = call.body();
+  allow_only(body, {"token_hash", "admin", "replace"});
+  call.services.users.add({call.name, optional_field<bool>(body, "admin").value_or(false)},
+                          field<std::string>(body, "token_hash"),
+                          optional_field<bool>(body, "replace").value_or(false));
+  return reply(Json::object());
+}
+
+net::HttpResponse remove_user(const Call& call) {
+  call.services.users.remove(call.name);
+  return reply(Json::object());
+}
+
+net::HttpResponse limits(const Call& call) {
+  validate_user_name(call.name);
+  const coordinator::UserLimits limits = call.services.runs.limits(call.caller, call.name);
+  return reply({{"share", or_null(limits.share)},
+                {"max_queued", or_null(limits.max_queued)},
+                {"max_workers", or_null(limits.max_workers)}});
+}
+
+net::HttpResponse set_limits(const Call& call) {
+  validate_user_name(call.name);
+  const Json body = call.body();
+  allow_only(body, {"share", "max_queued", "max_workers"});
+  const coordinator::UserLimits wanted{optional_field<double>(body, "share"),
+                                       optional_field<uint32_t>(body, "max_queued"),
+                                       optional_field<uint32_t>(body, "max_workers")};
+  require(wanted.share.value_or(1) > 0, "`share` must be more than 0");
+  call.services.runs.set_limits(call.caller, call.name, wanted);
+  return limits(call);
+}
+
+constexpr Route kRoutes[] = {
+    {"GET /v1/health", Access::anyone, health},
+    {"GET /v1/openapi.json", Access::anyone, openapi},
+    {"GET /metrics", Access::user, metrics},
+    {"GET /v1/workers", Access::user, workers},
+    {"POST /v1/drain", Access::admin, drain},
+    {"GET /v1/users", Access::admin, list_users},
+    {"PUT /v1/users/{name}", Access::admin, add_user},
+    {"DELETE /v1/users/{name}", Access::admin, remove_user},
+    {"GET /v1/users/{name}/limits", Access::user, limits},
+    {"PUT /v1/users/{name}/limits", Access::admin, set_limits},
+};
+
+}  // namespace
+
+std::span<const Route> cluster_routes() { return kRoutes; }
+
+}  // namespace loomsplit::api

@@ -1,0 +1,66 @@
+// Uploads: chunks, and the arrays that are made of them.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "api/routes.h"
+
+namespace loomsplit::api {
+namespace {
+
+net::HttpResponse put_chunks(const Call& call) {
+  ByteView rest = call.request.body;
+  require(rest.size() <= store::kMaxChunkBytes, "one request uploads at most {} bytes", store::kMaxChunkBytes);
+  const std::vector<std::string> sizes = absl::StrSplit(call.text("sizes").value_or(std::to_string(rest.size())), ',');
+  require(sizes.size() <= kMaxChunksPerRequest, "one request uploads at most {} chunks", kMaxChunksPerRequest);
+  std::vector<ByteView> pieces;
+  for (const std::string& text : sizes) {
+    size_t size = 0;
+    require(absl::SimpleAtoi(text, &size) && size > 0, "a chunk's size must be a whole number above 0");
+    require(size <= rest.size(), "the body is shorter than its `sizes`");
+    pieces.push_back(rest.substr(0, size));
+    rest.remove_prefix(size);
+  }
+  require(rest.empty(), "the body is longer than its `sizes`");
+  return reply({{"chunks", to_json(call.services.chunks.put(call.caller.user, pieces))}});
+}
+
+net::HttpResponse add_array(const Call& call) {
+  const Json body = call.body();
+  allow_only(body, {"dtype", "shape", "chunks", "name", "keep_for"});
+  const coordinator::StoredArray array = array_from(body);
+  const std::string name = optional_field<std::string>(body, "name").value_or("");
+  const auto keep_for = optional_field<double>(body, "keep_for");
+  Claim claim;
+  claim.add(array);
+  call.services.chunks.verify(call.caller.user, claim);
+  return reply(call.services.uploads.add(call.caller.user, array, name, keep_for));
+}
+
+net::HttpResponse list_arrays(const Call& call) {
+  return reply({{"arrays", call.services.uploads.list(call.caller.user)}});
+}
+
+net::HttpResponse describe_array(const Call& call) {
+  return reply(call.services.uploads.describe(call.caller.user, call.name));
+}
+
+net::HttpResponse array_data(const Call& call) {
+  return reply_with_chunks(call, call.services.uploads.get(call.caller.user, call.name).blob);
+}
+
+net::HttpResponse delete_array(const Call& call) {
+  call.services.uploads.remove(call.caller.user, call.name);
+  return reply(Json::object());
+}
+
+constexpr Route kRoutes[] = {
+    {"POST /v1/chunks", Access::user, put_chunks},          {"POST /v1/arrays", Access::user, add_array},
+    {"GET /v1/arrays", Access::user, list_arrays},          {"GET /v1/arrays/{id}", Access::user, describe_array},
+    {"GET /v1/arrays/{id}/data", Access::user, array_data}, {"DELETE /v1/arrays/{id}", Access::user, delete_array},
+};
+
+}  // namespace
+
+std::span<const Route> data_routes() { return kRoutes; }
+
+}  // namespace loomsplit::api

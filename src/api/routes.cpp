@@ -1,0 +1,97 @@
+#include "api/routes.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+namespace loomsplit::api {
+namespace {
+
+bool matches(const Route& route, const net::HttpRequest& request, std::string& name) {
+  const std::vector<std::string> parts =
+      absl::StrSplit(std::string(route.pattern), absl::ByAnyChar(" /"), absl::SkipEmpty());
+  if (parts.front() != request.method || parts.size() != 1 + request.segments.size()) return false;
+  for (size_t i = 0; i < request.segments.size(); ++i) {
+    if (parts[i + 1].starts_with('{')) {
+      name = request.segments[i];
+    } else if (parts[i + 1] != request.segments[i]) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+std::optional<std::string> Call::text(std::string_view parameter) const {
+  const auto found = request.query.find(parameter);
+  return found == request.query.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<uint64_t> Call::number(std::string_view parameter) const {
+  const auto given = text(parameter);
+  if (!given) return std::nullopt;
+  uint64_t value = 0;
+  require(absl::SimpleAtoi(*given, &value), "`{}` must be a whole number", parameter);
+  return value;
+}
+
+Duration Call::wait() const {
+  double seconds = 0;
+  require(absl::SimpleAtod(text("wait").value_or("0"), &seconds) && seconds >= 0, "`wait` must be a number of seconds");
+  return from_seconds(std::min(seconds, to_seconds(coordinator::kMaxWait)));
+}
+
+const std::vector<Route>& all_routes() {
+  static const std::vector<Route> routes = [] {
+    std::vector<Route> all;
+    for (const auto group : {run_routes(), submission_routes(), data_routes(), cluster_routes()}) {
+      all.insert(all.end(), group.begin(), group.end());
+    }
+    return all;
+  }();
+  return routes;
+}
+
+const Route& find_route(const net::HttpRequest& request, std::string& name) {
+  for (const Route& route : all_routes()) {
+    if (matches(route, request, name)) return route;
+  }
+  fail(ErrorKind::not_found, "there is no {:.20} {:.200}; /v1/openapi.json lists what there is", request.method,
+       request.path);
+}
+
+net::HttpResponse reply_with_text(std::string body, std::string content_type) {
+  return {.headers = {{"Content-Type", std::move(content_type)},
+                      {"X-Content-Type-Options", "nosniff"},
+                      {"Cache-Control", "no-store"}},
+          .body = std::move(body)};
+}
+
+net::HttpResponse reply_with_chunks(const Call& call, const store::Blob& blob) {
+  const uint64_t first = call.number("first").value_or(0);
+  require(first <= blob.chunks.size(), "there are only {} chunks", blob.chunks.size());
+  const uint64_t count = call.number("count").value_or(blob.chunks.size() - first);
+  require(count <= blob.chunks.size() - first, "there are only {} chunks", blob.chunks.size());
+  const auto selected = std::span(blob.chunks).subspan(first, count);
+  store::Blob part{{selected.begin(), selected.end()}};
+
+  net::HttpResponse response = reply_with_text("", "application/octet-stream");
+  if (part.bytes() <= store::kMaxChunkBytes) {
+    // Read in parallel, and before the status goes out, so that a failure can be told.
+    response.body = call.services.store.read(part);
+    return response;
+  }
+  response.stream_bytes = part.bytes();
+  response.stream = [&store = call.services.store, part = std::move(part)](const net::BodySink& sink) {
+    for (const store::ChunkRef& chunk : part.chunks) sink(store.read_chunk(chunk));
+  };
+  return response;
+}
+
+coordinator::RunId parse_run_id(std::string_view text) {
+  coordinator::RunId run = 0;
+  if (!absl::SimpleAtoi(std::string(text), &run)) fail(ErrorKind::not_found, "there is no run {:.40}", text);
+  return run;
+}
+
+}  // namespace loomsplit::api

@@ -1,0 +1,56 @@
+// The API's endpoints. openapi.json describes each of them.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "api/json.h"
+#include "api/services.h"
+#include "net/http_server.h"
+
+namespace loomsplit::api {
+
+/// One request, from someone who may make it.
+struct Call {
+  Services& services;
+  const net::HttpRequest& request;
+  coordinator::Caller caller;
+  std::string name;  ///< What stood for the `{...}` in the route's path.
+
+  /// An empty body counts as an empty object.
+  Json body() const { return request.body.empty() ? Json::object() : parse_object(request.body); }
+  std::optional<std::string> text(std::string_view parameter) const;
+  std::optional<uint64_t> number(std::string_view parameter) const;
+  /// For a long poll; 0 if it isn't one.
+  Duration wait() const;
+};
+
+enum class Access : uint8_t { anyone, user, admin };
+
+struct Route {
+  std::string_view pattern;  ///< Such as "GET /v1/runs/{id}".
+  Access access;
+  net::HttpResponse (*handle)(const Call&);
+};
+
+std::span<const Route> submission_routes();
+std::span<const Route> run_routes();
+std::span<const Route> data_routes();
+std::span<const Route> cluster_routes();
+const std::vector<Route>& all_routes();
+
+/// Throws `not_found` if there is none. Sets `name` to what stood for its `{...}`.
+const Route& find_route(const net::HttpRequest& request, std::string& name);
+
+net::HttpResponse reply_with_text(std::string body, std::string content_type = "application/json");
+inline net::HttpResponse reply(const Json& body) { return reply_with_text(to_text(body)); }
+
+/// Streams those chunks of `blob` that the parameters `first` and `count` select: by default all.
+net::HttpResponse reply_with_chunks(const Call& call, const store::Blob& blob);
+
+/// Throws `not_found` unless `text` could be a run's id.
+coordinator::RunId parse_run_id(std::string_view text);
+
+std::string_view openapi_description();
+
+}  // namespace loomsplit::api

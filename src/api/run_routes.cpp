@@ -1,0 +1,103 @@
+// What can be asked of a run that has been submitted. The coordinator decides who may see it.
+#include <absl/strings/escaping.h>
+
+#include "api/routes.h"
+
+namespace loomsplit::api {
+namespace {
+
+coordinator::RunId run_of(const Call& call) { return parse_run_id(call.name); }
+
+net::HttpResponse list(const Call& call) {
+  coordinator::RunQuery query{.user = call.text("user"), .before = call.number("before")};
+  if (const auto state = call.text("state")) query.state = coordinator::parse_run_state(*state);
+  query.limit = static_cast<uint32_t>(std::min<uint64_t>(call.number("limit").value_or(query.limit), UINT32_MAX));
+  require(query.limit > 0, "`limit` must be at least 1");
+  return reply_with_text(call.services.runs.list(call.caller, query));
+}
+
+net::HttpResponse status(const Call& call) {
+  return reply_with_text(call.services.runs.status(call.caller, run_of(call), call.wait()));
+}
+
+net::HttpResponse report(const Call& call) {
+  return reply_with_text(call.services.runs.report(call.caller, run_of(call)));
+}
+
+net::HttpResponse outputs(const Call& call) {
+  Json list = Json::array();
+  for (const auto& [name, array] : call.services.runs.outputs(call.caller, run_of(call))) {
+    list.push_back(to_json(array));
+    list.back()["name"] = name;
+  }
+  return reply({{"outputs", std::move(list)}});
+}
+
+net::HttpResponse output_data(const Call& call) {
+  store::Blob all;
+  for (const auto& [name, array] : call.services.runs.outputs(call.caller, run_of(call))) {
+    all.chunks.insert(all.chunks.end(), array.blob.chunks.begin(), array.blob.chunks.end());
+  }
+  return reply_with_chunks(call, all);
+}
+
+net::HttpResponse logs(const Call& call) {
+  const coordinator::LogPage page =
+      call.services.runs.logged(call.caller, run_of(call), call.number("first").value_or(0), call.wait());
+  Json entries = Json::array();
+  for (const coordinator::LogEntry& entry : page.entries) {
+    Json path = Json::array();
+    for (const auto& [loop, iteration] : entry.path) path.push_back({{"loop", loop}, {"iteration", iteration}});
+    entries.push_back(to_json(entry.type));
+    entries.back().update({{"name", entry.name}, {"path", std::move(path)}, {"data", absl::Base64Escape(entry.data)}});
+  }
+  return reply({{"entries", std::move(entries)},
+                {"next", page.next},
+                {"complete", page.complete},
+                {"truncated", page.truncated}});
+}
+
+net::HttpResponse timeline(const Call& call) {
+  static constexpr std::string_view kOpening = R"({"traceEvents":[)";
+  // Each stored event ends in a comma, so one more must follow.
+  static constexpr std::string_view kClosing = R"({"name":"trace_end","ph":"M","pid":0,"tid":0,"args":{}}]})";
+  store::Blob events = call.services.runs.timeline(call.caller, run_of(call));
+  net::HttpResponse response = reply_with_text("");
+  response.stream_bytes = kOpening.size() + events.bytes() + kClosing.size();
+  response.stream = [&store = call.services.store, events = std::move(events)](const net::BodySink& sink) {
+    sink(kOpening);
+    for (const store::ChunkRef& chunk : events.chunks) sink(store.read_chunk(chunk));
+    sink(kClosing);
+  };
+  return response;
+}
+
+net::HttpResponse cancel(const Call& call) {
+  return reply_with_text(call.services.runs.cancel(call.caller, run_of(call)));
+}
+
+net::HttpResponse resume(const Call& call) {
+  const Json body = call.body();
+  allow_only(body, {"time_limit"});
+  const auto time_limit = optional_field<double>(body, "time_limit");
+  require(time_limit.value_or(1) > 0, "`time_limit` must be more than 0");
+  return reply_with_text(call.services.runs.resume(call.caller, run_of(call), time_limit));
+}
+
+constexpr Route kRoutes[] = {
+    {"GET /v1/runs/{id}", Access::user, status},
+    {"GET /v1/runs", Access::user, list},
+    {"GET /v1/runs/{id}/report", Access::user, report},
+    {"GET /v1/runs/{id}/outputs", Access::user, outputs},
+    {"GET /v1/runs/{id}/outputs/data", Access::user, output_data},
+    {"GET /v1/runs/{id}/logs", Access::user, logs},
+    {"GET /v1/runs/{id}/timeline", Access::user, timeline},
+    {"POST /v1/runs/{id}/cancel", Access::user, cancel},
+    {"POST /v1/runs/{id}/resume", Access::user, resume},
+};
+
+}  // namespace
+
+std::span<const Route> run_routes() { return kRoutes; }
+
+}  // namespace loomsplit::api

@@ -1,0 +1,159 @@
+#include "api/server.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include "api/browser_guard.h"
+#include "api/routes.h"
+#include "coordinator/coordinator.h"
+
+namespace loomsplit::api {
+namespace {
+
+/// Room for a submission that lists 512 GiB of chunks.
+constexpr size_t kMaxBodyBytes = size_t{16} << 20;
+/// A longer body is read only once its sender is known.
+constexpr size_t kTrustedBodyBytes = size_t{64} << 10;
+
+int status_of(ErrorKind kind, bool authenticated) {
+  switch (kind) {
+    case ErrorKind::invalid:
+      return 400;
+    case ErrorKind::denied:
+      return authenticated ? 403 : 401;
+    case ErrorKind::not_found:
+      return 404;
+    case ErrorKind::run_failed:
+      return 422;
+    case ErrorKind::refused:
+      return 429;
+    case ErrorKind::unavailable:
+      return 503;
+    case ErrorKind::internal:
+      break;
+  }
+  return 500;
+}
+
+net::HttpResponse failure(int status, Json problem) {
+  net::HttpResponse response = reply({{"error", std::move(problem)}});
+  response.status = status;
+  if (status == 401) response.headers["WWW-Authenticate"] = "Bearer";
+  return response;
+}
+
+net::HttpResponse answer_current_exception(bool authenticated) {
+  try {
+    throw;
+  } catch (const MissingChunks& error) {
+    Json hashes = Json::array();
+    for (const store::ChunkRef& chunk : error.chunks) hashes.push_back(store::to_hex(chunk.digest));
+    return failure(409, {{"kind", "missing_chunks"}, {"message", error.what()}, {"missing", std::move(hashes)}});
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::internal) spdlog::error("a request met a bug: {}", error.what());
+    return failure(status_of(error.kind(), authenticated), to_json(error));
+  } catch (const std::exception& error) {
+    spdlog::error("a request met a bug: {}", error.what());
+    return failure(500, to_json(Error(ErrorKind::internal, error.what())));
+  }
+}
+
+net::HttpResponse word_http_error(int status, const std::string& message) {
+  const ErrorKind kind = status == 503 || status == 408 ? ErrorKind::unavailable
+                         : status < 500                 ? ErrorKind::invalid
+                                                        : ErrorKind::internal;
+  return failure(status, to_json(Error(kind, message)));
+}
+
+bool has_long_body(const net::HttpRequest& request) {
+  const auto length = request.headers.find("content-length");
+  if (length == request.headers.end()) return request.headers.contains("transfer-encoding");
+  size_t bytes = 0;
+  return !absl::SimpleAtoi(length->second, &bytes) || bytes > kTrustedBodyBytes;
+}
+
+void check_is_safe(const ServerOptions& options) {
+  require(options.certificate.empty() == options.private_key.empty(), "TLS needs both a certificate and its key");
+  require(net::is_loopback(options.listen) || (!options.certificate.empty() && !options.admin_token_hash.empty()),
+          "to listen on {}, which is beyond loopback, the API needs TLS and an admin's token",
+          net::to_string(options.listen));
+}
+
+std::string normal_hash(const std::string& hash) {
+  return hash.empty() ? hash : store::to_hex(store::digest_from_hex(hash));
+}
+
+}  // namespace
+
+struct Server::Parts {
+  Parts(const ServerOptions& options, coordinator::Coordinator& owner)
+      : coordinator(owner),
+        has_tokens(!options.admin_token_hash.empty()),
+        services{.runs = owner.runs(),
+                 .store = owner.store(),
+                 .users = Users(owner.etcd(), normal_hash(options.admin_token_hash)),
+                 .chunks = UserChunks(owner.store(), owner.etcd()),
+                 .uploads = Uploads(owner.store(), owner.etcd(), options.upload_retention),
+                 .graphs = GraphChecker(owner.store())},
+        http(http_options(options), [this](net::HttpRequest& request) { return *serve(request, Stage::whole); }) {}
+
+  enum class Stage : uint8_t { headers, whole };
+
+  net::HttpServerOptions http_options(const ServerOptions& options) {
+    net::HttpServerOptions http{.address = options.listen, .max_body_bytes = kMaxBodyBytes};
+    if (!options.certificate.empty()) {
+      http.tls = net::TlsFiles{.certificate = options.certificate, .key = options.private_key};
+    }
+    http.screen = [this](const net::HttpRequest& request) {
+      return has_long_body(request) ? serve(request, Stage::headers) : std::nullopt;
+    };
+    http.format_error = word_http_error;
+    return http;
+  }
+
+  /// With only the headers at hand, it answers only to turn the request away.
+  std::optional<net::HttpResponse> serve(const net::HttpRequest& request, Stage stage) {
+    const Instant start = Clock::now();
+    Call call{services, request};
+    std::string_view pattern = "other";
+    net::HttpResponse response;
+    try {
+      reject_web_pages(request, has_tokens);
+      const Route& route = find_route(request, call.name);
+      pattern = route.pattern;
+      if (route.access != Access::anyone || stage == Stage::headers) {
+        call.caller = services.users.authenticate(request.headers);
+      }
+      if (route.access == Access::admin && !call.caller.admin) fail(ErrorKind::denied, "only an admin may do this");
+      if (stage == Stage::headers) return std::nullopt;
+      response = route.handle(call);
+    } catch (const std::exception&) {
+      response = answer_current_exception(!call.caller.user.empty());
+    }
+    services.metrics.record({.route = pattern,
+                             .user = call.caller.user,
+                             .peer = request.peer.host,
+                             .status = response.status,
+                             .took = Clock::now() - start,
+                             .bytes_in = request.body.size(),
+                             .bytes_out = response.stream_bytes.value_or(response.body.size())});
+    return response;
+  }
+
+  coordinator::Coordinator& coordinator;
+  const bool has_tokens;
+  Services services;
+  net::HttpServer http;
+};
+
+Server::Server(const ServerOptions& options, coordinator::Coordinator& coordinator) {
+  check_is_safe(options);
+  parts_ = std::make_unique<Parts>(options, coordinator);
+  coordinator.set_extra_roots([&uploads = parts_->services.uploads] { return uploads.live_chunks(); });
+}
+
+Server::~Server() { parts_->coordinator.set_extra_roots({}); }
+
+net::Address Server::address() const { return parts_->http.address(); }
+
+}  // namespace loomsplit::api

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "api/graph_checker.h"
+#include "api/request_metrics.h"
+#include "api/uploads.h"
+#include "api/user_chunks.h"
+#include "api/users.h"
+#include "coordinator/run_service.h"
+
+namespace loomsplit::api {
+
+/// What requests are served from. All are thread-safe.
+struct Services {
+  coordinator::RunService& runs;
+  store::Client& store;
+  Users users;
+  UserChunks chunks;
+  Uploads uploads;
+  GraphChecker graphs;
+  RequestMetrics metrics;
+};
+
+}  // namespace loomsplit::api

@@ -1,0 +1,144 @@
+// Turns requests into submissions that the coordinator can trust.
+#include "api/routes.h"
+
+namespace loomsplit::api {
+namespace {
+
+using coordinator::NamedArrays;
+using coordinator::StoredArray;
+using coordinator::Submission;
+
+constexpr size_t kMaxKeyBytes = 256;
+/// Over all the runs of a request, each of which gets its own copy of the shared inputs' lists.
+constexpr size_t kMaxListedChunks = 2'000'000;
+
+coordinator::RunOptions options_from(const Json& body) {
+  const coordinator::RunOptions options{.workers = optional_field<uint32_t>(body, "workers"),
+                                        .checkpoint_every = optional_field<double>(body, "checkpoint_every"),
+                                        .time_limit = optional_field<double>(body, "time_limit"),
+                                        .priority = optional_field<int32_t>(body, "priority").value_or(0),
+                                        .timeline = optional_field<bool>(body, "timeline").value_or(false)};
+  require(options.workers != 0u, "`workers` must be at least 1");
+  require(options.checkpoint_every.value_or(0) >= 0, "`checkpoint_every` can't be negative");
+  require(options.time_limit.value_or(1) > 0, "`time_limit` must be more than 0");
+  return options;
+}
+
+std::string key_from(const Json& object) {
+  std::string key = optional_field<std::string>(object, "key").value_or("");
+  require(key.size() <= kMaxKeyBytes, "a key has at most {} bytes", kMaxKeyBytes);
+  return key;
+}
+
+/// Gathers the runs of one request, which share a graph and options, and checks them together.
+class Batch {
+ public:
+  Batch(const Call& call, const Json& body) : call_(call), services_(call.services) {
+    shared_.graph = blob_from(list_field(body, "graph"));
+    require(shared_.graph.bytes() <= kMaxGraphBytes,
+            "a graph file has at most {} MiB, and this has {}: pass large constants as inputs", kMaxGraphBytes >> 20,
+            shared_.graph.bytes() >> 20);
+    claim_.add(shared_.graph);
+    shared_.options = options_from(body);
+    add_inputs(object_field(body, "inputs"), shared_.inputs);
+  }
+
+  void add_run(std::string key, const Json& own_inputs) {
+    Submission& submission = submissions_.emplace_back(shared_);
+    submission.key = std::move(key);
+    count(shared_.graph);
+    for (const auto& [name, array] : shared_.inputs) count(array.blob);
+    add_inputs(own_inputs, submission.inputs);
+  }
+
+  /// Nothing is read from the store before the caller has proved that it is theirs.
+  std::vector<Submission> check() && {
+    services_.chunks.verify(call_.caller.user, claim_);
+    for (const Submission& submission : submissions_) services_.graphs.check(submission.graph, submission.inputs);
+    services_.chunks.keep(borrowed_);
+    return std::move(submissions_);
+  }
+
+ private:
+  void count(const store::Blob& blob) {
+    listed_chunks_ += 1 + blob.chunks.size();
+    require(listed_chunks_ <= kMaxListedChunks, "the runs of one request may list {} chunks in all", kMaxListedChunks);
+  }
+
+  void add_inputs(const Json& inputs, NamedArrays& arrays) {
+    for (const auto& [name, input] : inputs.items()) {
+      try {
+        count((arrays[name] = resolve(input)).blob);
+      } catch (const Error& error) {
+        fail(error.kind(), "input `{:.256}`: {}", name, error.what());
+      }
+    }
+  }
+
+  StoredArray resolve(const Json& input) {
+    if (const auto id = optional_field<std::string>(input, "array")) {
+      return borrow(services_.uploads.get(call_.caller.user, *id));
+    }
+    if (const auto run = optional_field<std::string>(input, "run")) {
+      const auto name = field<std::string>(input, "output");
+      const NamedArrays outputs = services_.runs.outputs(call_.caller, parse_run_id(*run));
+      const auto output = outputs.find(name);
+      if (output == outputs.end()) fail(ErrorKind::not_found, "run {} has no output `{:.256}`", *run, name);
+      return borrow(output->second);
+    }
+    StoredArray array = array_from(input);
+    claim_.add(array);
+    return array;
+  }
+
+  StoredArray borrow(StoredArray array) {
+    borrowed_.insert(array.blob.chunks.begin(), array.blob.chunks.end());
+    return array;
+  }
+
+  const Call& call_;
+  Services& services_;
+  Submission shared_;
+  std::vector<Submission> submissions_;
+  Claim claim_;
+  std::set<store::ChunkRef> borrowed_;  ///< From uploads and outputs, which may be deleted at any moment.
+  size_t listed_chunks_ = 0;
+};
+
+net::HttpResponse submit(const Call& call) {
+  const Json body = call.body();
+  allow_only(body, {"graph", "inputs", "workers", "checkpoint_every", "time_limit", "priority", "timeline", "key"});
+  Batch batch(call, body);
+  batch.add_run(key_from(body), Json::object());
+  const coordinator::RunId run = call.services.runs.submit(call.caller, std::move(std::move(batch).check().front()));
+  return reply({{"id", std::to_string(run)}});
+}
+
+net::HttpResponse sweep(const Call& call) {
+  const Json body = call.body();
+  allow_only(body, {"graph", "inputs", "workers", "checkpoint_every", "time_limit", "priority", "timeline", "runs"});
+  const Json& runs = list_field(body, "runs");
+  require(!runs.empty() && runs.size() <= coordinator::kMaxBatch, "a request has 1 to {} runs", coordinator::kMaxBatch);
+  Batch batch(call, body);
+  for (const Json& run : runs) {
+    allow_only(run, {"key", "inputs"});
+    batch.add_run(key_from(run), object_field(run, "inputs"));
+  }
+  Json receipts = Json::array();
+  for (const auto& [run, problem] : call.services.runs.submit_batch(call.caller, std::move(batch).check())) {
+    receipts.push_back(problem ? Json{{"error", to_json(Error(problem->kind, problem->message))}}
+                               : Json{{"id", std::to_string(run)}});
+  }
+  return reply({{"runs", std::move(receipts)}});
+}
+
+constexpr Route kRoutes[] = {
+    {"POST /v1/runs", Access::user, submit},
+    {"POST /v1/sweeps", Access::user, sweep},
+};
+
+}  // namespace
+
+std::span<const Route> submission_routes() { return kRoutes; }
+
+}  // namespace loomsplit::api

@@ -1,0 +1,126 @@
+#include "api/uploads.h"
+
+#include <spdlog/spdlog.h>
+
+#include "api/stored_record.h"
+#include "graph/validate.h"
+
+namespace loomsplit::api {
+namespace {
+
+constexpr size_t kMaxArraysPerUser = 10'000;
+constexpr double kDaySeconds = 24 * 3600;
+constexpr double kMaxKeepSeconds = 3650 * kDaySeconds;
+/// An expired array stays this much longer, so that a coordinator whose clock is ahead destroys nothing.
+constexpr double kClockMarginSeconds = kDaySeconds;
+constexpr size_t kCacheBytes = size_t{64} << 20;
+constexpr size_t kCacheEntryBytes = 256;
+constexpr size_t kIdDigits = 32;
+constexpr std::string_view kPrefix = "api/arrays/";
+
+Bytes key_of(const std::string& user, const std::string& id) { return fmt::format("{}{}/{}", kPrefix, user, id); }
+
+double now() { return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count(); }
+
+double expiry_of(const Json& record) { return field<double>(record, "expires_at"); }
+
+Json description_of(Json record) {
+  record.erase("chunk_list");
+  return record;
+}
+
+}  // namespace
+
+Uploads::Uploads(store::Client& store, state::Etcd& etcd, std::chrono::seconds default_retention)
+    : store_(store), etcd_(etcd), default_retention_(default_retention), chunk_lists_(kCacheBytes) {}
+
+Json Uploads::add(const std::string& user, const coordinator::StoredArray& array, const std::string& name,
+                  std::optional<double> keep_seconds) {
+  const double keep = keep_seconds.value_or(to_seconds(default_retention_));
+  require(keep > 0 && keep <= kMaxKeepSeconds, "`keep_for` must be more than 0 seconds, and at most 10 years");
+  if (!name.empty()) validate_name(name);
+
+  const Bytes contents = encode_record(to_json(array));
+  const std::string id = store::to_hex(store::digest_of(contents)).substr(0, kIdDigits);
+  const auto old = etcd_.get(key_of(user, id));
+  if (!old && etcd_.count(state::KeyRange::with_prefix(key_of(user, ""))) >= kMaxArraysPerUser) {
+    fail(ErrorKind::refused, "a user may keep {} uploaded arrays: delete some", kMaxArraysPerUser);
+  }
+
+  Json record = to_json(array.type);
+  record.update({{"id", id}, {"name", name}, {"bytes", array.type.bytes()}, {"expires_at", now() + keep}});
+  record["chunk_list"] = to_json(store_.put(contents));
+  if (old) {
+    const Json before = decode_record(old->value);
+    record["expires_at"] = std::max(expiry_of(record), expiry_of(before));
+    if (name.empty()) record["name"] = before.at("name");
+  }
+  const state::Outcome outcome =
+      etcd_.commit({.when = {state::Compare::modified_at(key_of(user, id), old ? old->modified : 0)},
+                    .then = {state::Operation::put(key_of(user, id), encode_record(record))}});
+  if (!outcome.succeeded) fail(ErrorKind::unavailable, "the array {} was being changed at the same time", id);
+  return description_of(std::move(record));
+}
+
+void Uploads::remove(const std::string& user, const std::string& id) {
+  etcd_.commit({.then = {state::Operation::erase(key_of(user, id))}});
+}
+
+Json Uploads::find(const std::string& user, const std::string& id) {
+  if (const auto entry = id.size() == kIdDigits ? etcd_.get(key_of(user, id)) : std::nullopt) {
+    Json record = decode_record(entry->value);
+    if (expiry_of(record) > now()) return record;
+  }
+  fail(ErrorKind::not_found, "there is no uploaded array `{:.64}`: it may have expired or been deleted", id);
+}
+
+std::shared_ptr<const store::Blob> Uploads::chunks_of(const Json& record) {
+  const store::Blob list = blob_from(list_field(record, "chunk_list"));
+  if (auto cached = chunk_lists_.find(list.chunks)) return cached;
+  store::Blob blob = array_from(decode_record(store_.read(list))).blob;
+  const size_t cost = kCacheEntryBytes + blob.chunks.size() * sizeof(store::ChunkRef);
+  return chunk_lists_.insert(list.chunks, std::move(blob), cost);
+}
+
+Json Uploads::describe(const std::string& user, const std::string& id) {
+  Json record = find(user, id);
+  record["chunks"] = to_json(*chunks_of(record));
+  return description_of(std::move(record));
+}
+
+coordinator::StoredArray Uploads::get(const std::string& user, const std::string& id) {
+  const Json record = find(user, id);
+  return {type_from(record), *chunks_of(record)};
+}
+
+Json Uploads::list(const std::string& user) {
+  Json arrays = Json::array();
+  for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(key_of(user, ""))).entries) {
+    Json record = decode_record(entry.value);
+    if (expiry_of(record) > now()) arrays.push_back(description_of(std::move(record)));
+  }
+  return arrays;
+}
+
+std::vector<store::ChunkRef> Uploads::live_chunks() {
+  std::vector<store::ChunkRef> live;
+  for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(Bytes(kPrefix))).entries) {
+    const Json record = decode_record(entry.value);
+    if (expiry_of(record) + kClockMarginSeconds < now()) {
+      // If it has just been added again, its chunks are within their grace.
+      etcd_.commit({.when = {state::Compare::modified_at(entry.key, entry.modified)},
+                    .then = {state::Operation::erase(entry.key)}});
+      continue;
+    }
+    std::ranges::copy(blob_from(list_field(record, "chunk_list")).chunks, std::back_inserter(live));
+    try {
+      std::ranges::copy(chunks_of(record)->chunks, std::back_inserter(live));
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::not_found) throw;
+      spdlog::error("the list of chunks of {} is lost", entry.key);  // It must not stop collection for ever.
+    }
+  }
+  return live;
+}
+
+}  // namespace loomsplit::api

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "api/json.h"
+#include "api/lru_cache.h"
+#include "state/etcd.h"
+#include "store/client.h"
+
+namespace loomsplit::api {
+
+/// The arrays that users keep in the cluster. Each has a small record in etcd, and its list of chunks in the store.
+/// Descriptions are {id, name, dtype, shape, bytes, expires_at}.
+class Uploads {
+ public:
+  Uploads(store::Client& store, state::Etcd& etcd, std::chrono::seconds default_retention);
+
+  /// The array's chunks must be within their grace. Its id follows from its contents, so adding it again gives the same
+  /// upload, which then lasts until the later of the two times.
+  Json add(const std::string& user, const coordinator::StoredArray& array, const std::string& name,
+           std::optional<double> keep_seconds);
+  /// Does nothing if there is no such array.
+  void remove(const std::string& user, const std::string& id);
+
+  // These two throw `not_found`.
+  Json describe(const std::string& user, const std::string& id);
+  coordinator::StoredArray get(const std::string& user, const std::string& id);
+
+  Json list(const std::string& user);
+
+  /// For the store's collector. It also forgets what has expired.
+  std::vector<store::ChunkRef> live_chunks();
+
+ private:
+  Json find(const std::string& user, const std::string& id);
+  std::shared_ptr<const store::Blob> chunks_of(const Json& record);
+
+  store::Client& store_;
+  state::Etcd& etcd_;
+  const std::chrono::seconds default_retention_;
+  LruCache<std::vector<store::ChunkRef>, store::Blob> chunk_lists_;
+};
+
+}  // namespace loomsplit::api

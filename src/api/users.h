@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "coordinator/records.h"
+#include "net/http.h"
+#include "state/etcd.h"
+
+namespace loomsplit::api {
+
+/// Always exists, and its token comes from the server's options.
+constexpr std::string_view kFirstAdmin = "admin";
+
+/// Names appear in keys, logs and metrics, so they are plain: letters, digits and `._@-`.
+void validate_user_name(std::string_view name);
+
+/// Who may use the cluster. Only tokens' hashes are stored, and nothing is cached, so a removal counts at once.
+class Users {
+ public:
+  /// With no `admin_token_hash` there are no tokens, and a request names its own user.
+  Users(state::Etcd& etcd, std::string admin_token_hash);
+
+  /// Throws `denied`.
+  coordinator::Caller authenticate(const net::HttpHeaders& headers) const;
+
+  /// May be repeated. Throws `refused` if the user has another token, unless that is to be replaced.
+  void add(const coordinator::Caller& user, const std::string& token_hash, bool replace);
+  /// Revokes the token, if there is one. The user's runs and data stay until they expire.
+  void remove(const std::string& name);
+  std::vector<coordinator::Caller> list() const;
+
+ private:
+  void expect_changeable(const std::string& name) const;
+
+  state::Etcd& etcd_;
+  const std::string admin_token_hash_;
+};
+
+}  // namespace loomsplit::api

@@ -1,1 +1,1 @@
-loomsplit_library(transport loomsplit_net)
+loomsplit_library(transport loomsplit_net absl::function_ref)

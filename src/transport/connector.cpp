@@ -1,0 +1,135 @@
+#include "transport/connector.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "transport/system.h"
+
+namespace loomsplit::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ptrdiff_t kMaxAccepted = 512;
+constexpr int kAcceptsPerTurn = 32;
+constexpr int kDeadlineCheckMs = 100;
+
+net::Listener listen_as_member(const Connector::Options& options) {
+  options.credentials.check_may_listen(options.listen);
+  return net::listen_on(options.listen);
+}
+
+}  // namespace
+
+Connector::Connector(Options options, Owner owner)
+    : options_(std::move(options)),
+      owner_(std::move(owner)),
+      listener_(listen_as_member(options_)),
+      local_listener_(options_.shared_memory ? listen_local(options_.incarnation) : Descriptor()),
+      wake_(make_event()),
+      thread_([this](const std::stop_token& stop) { serve(stop); }) {}
+
+void Connector::dial(Destination destination) {
+  const std::lock_guard lock(mutex_);
+  requested_.push_back(std::move(destination));
+  raise_event(wake_);
+}
+
+void Connector::serve(const std::stop_token& stop) {
+  const std::stop_callback on_stop(stop, [this] { raise_event(wake_); });
+  while (!stop.stop_requested()) {
+    try {
+      wait_for_events();
+      start_dials();
+      pending_.remove_if([this](Pending& pending) { return !advance(pending); });
+      accept_all();
+    } catch (const std::exception& error) {
+      spdlog::warn("can't take connections from peers: {}", error.what());
+      std::this_thread::sleep_for(100ms);
+    }
+  }
+}
+
+void Connector::wait_for_events() {
+  std::vector<pollfd> watched;
+  for (const Pending& pending : pending_) {
+    const short events = pending.wait == net::Wait::readable ? POLLIN : POLLOUT;
+    watched.push_back({pending.handshake.fd(), events});
+  }
+  for (const Descriptor* fd : {&wake_, &listener_.socket, &local_listener_}) watched.push_back({fd->get(), POLLIN});
+  ::poll(watched.data(), watched.size(), pending_.empty() ? -1 : kDeadlineCheckMs);
+  auto result = watched.begin();
+  for (Pending& pending : pending_) {
+    if ((result++)->revents != 0) pending.wait = net::Wait::none;
+  }
+  eventfd_t ignored = 0;
+  eventfd_read(wake_.get(), &ignored);
+}
+
+void Connector::start_dials() {
+  std::vector<Destination> requested;
+  {
+    const std::lock_guard lock(mutex_);
+    requested.swap(requested_);
+  }
+  for (const Destination& to : requested) {
+    if (dialing(to.incarnation) || owner_.is_connected(to.incarnation)) continue;
+    try {
+      Descriptor local = options_.shared_memory && to.same_machine ? dial_local(to.incarnation) : Descriptor();
+      if (local) {
+        add(std::move(local), Medium::shared_memory, to.incarnation);
+      } else {
+        add(net::start_connecting(net::resolve(to.address, options_.handshake_timeout)), Medium::tcp, to.incarnation);
+      }
+    } catch (const Error& error) {
+      owner_.dial_failed(to.incarnation, error.what());
+    }
+  }
+}
+
+void Connector::accept_all() {
+  for (int turn = 0; turn < kAcceptsPerTurn; ++turn) {
+    Descriptor remote = net::accept_from(listener_);
+    Descriptor local = local_listener_ ? accept_local(local_listener_) : Descriptor();
+    if (!remote && !local) break;
+    if (remote) add(std::move(remote), Medium::tcp, 0);
+    if (local) add(std::move(local), Medium::shared_memory, 0);
+  }
+  const auto accepted = [](const Pending& pending) { return !pending.handshake.dialed(); };
+  for (auto count = std::ranges::count_if(pending_, accepted); count > kMaxAccepted; --count) {
+    pending_.erase(std::ranges::find_if(pending_, accepted));
+  }
+}
+
+void Connector::add(Descriptor socket, Medium medium, Incarnation peer) {
+  pending_.push_back({Handshake(std::move(socket), medium, options_.credentials, options_.incarnation, peer),
+                      Clock::now() + options_.handshake_timeout});
+}
+
+/// Returns whether the handshake goes on.
+bool Connector::advance(Pending& pending) {
+  Handshake& handshake = pending.handshake;
+  if (pending.wait != net::Wait::none) return Clock::now() < pending.deadline;
+  try {
+    pending.wait = handshake.advance([this](Incarnation peer) {
+      return peer < options_.incarnation || !(dialing(peer) || owner_.is_connected(peer));
+    });
+    if (pending.wait != net::Wait::none) return Clock::now() < pending.deadline;
+    if (auto stream = handshake.take_stream()) owner_.connected(handshake.peer(), std::move(stream));
+  } catch (const std::exception& error) {
+    if (handshake.dialed()) owner_.dial_failed(handshake.peer(), error.what());
+  }
+  return false;
+}
+
+bool Connector::dialing(Incarnation peer) const {
+  return std::ranges::any_of(pending_, [peer](const Pending& pending) {
+    return pending.handshake.dialed() && pending.handshake.peer() == peer;
+  });
+}
+
+}  // namespace loomsplit::transport

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "base/time.h"
+#include "transport/frame.h"
+
+namespace loomsplit::transport {
+
+/// Frames for sessions that aren't open: kept if the session is yet to come, and dropped if it is over.
+class EarlyFrames {
+ public:
+  struct Frame {
+    uint64_t from = 0;  ///< An incarnation.
+    FrameHeader header;
+    Bytes body;
+  };
+
+  void add(uint64_t from, const FrameHeader& header, ByteView body);
+  std::vector<Frame> take(Tag tag);
+
+  /// Only the latest tags are remembered. Frames for older ones are kept until they expire.
+  void end(Tag tag);
+  bool ended(Tag tag) const;
+
+  /// Ends the tags whose first frame came before `limit`.
+  void expire(Instant limit);
+
+ private:
+  struct Waiting {
+    Instant since = Clock::now();
+    std::vector<Frame> frames;
+  };
+
+  std::map<Tag, Waiting> waiting_;
+  std::deque<Tag> ended_;  ///< Latest first.
+};
+
+}  // namespace loomsplit::transport

@@ -1,0 +1,129 @@
+#include "transport/handshake.h"
+
+#include <fcntl.h>
+
+#include "base/error.h"
+#include "transport/frame.h"
+#include "transport/shared_stream.h"
+#include "transport/socket_stream.h"
+#include "transport/system.h"
+
+namespace loomsplit::transport {
+namespace {
+
+using net::Side;
+using net::Wait;
+
+constexpr char kAdmitted = 'y';
+constexpr char kDeclined = 'n';
+
+}  // namespace
+
+Handshake::Handshake(Descriptor socket, Medium medium, const net::Credentials& credentials, Incarnation self,
+                     Incarnation peer)
+    : credentials_(credentials),
+      medium_(medium),
+      side_(peer != 0 ? Side::connector : Side::acceptor),
+      other_side_(peer != 0 ? Side::acceptor : Side::connector),
+      self_(self),
+      peer_(peer),
+      tls_(medium == Medium::tcp && credentials.member_context() != nullptr),
+      socket_(std::move(socket), side_, tls_ ? credentials.member_context() : nullptr) {}
+
+Wait Handshake::advance(Admit admit) {
+  Wait wait = Wait::none;
+  if (stage_ == Stage::connecting) wait = connect();
+  if (stage_ == Stage::greeting) wait = hear_greeting();
+  if (stage_ == Stage::proof) wait = hear_proof(admit);
+  if (stage_ == Stage::verdict) wait = hear_verdict();
+  return wait;
+}
+
+Wait Handshake::connect() {
+  if (medium_ == Medium::tcp) {
+    if (const Wait wait = socket_.handshake(); wait != Wait::none) return wait;
+  }
+  if (dialed()) greet();
+  stage_ = Stage::greeting;
+  return Wait::none;
+}
+
+Wait Handshake::hear_greeting() {
+  Bytes& heard = greeting_of(other_side_);
+  if (const Wait wait = hear(heard, sizeof(Greeting)); wait != Wait::none) return wait;
+  Greeting greeting;
+  std::memcpy(&greeting, heard.data(), sizeof greeting);
+  require(greeting.protocol == Greeting().protocol && greeting.medium == medium_, "it speaks another protocol");
+  require(greeting.to == self_ && greeting.from != 0 && greeting.from != self_ && (!dialed() || greeting.from == peer_),
+          "another process has taken its address");
+  peer_ = greeting.from;
+  if (!dialed()) {
+    greet();
+    say(credentials_.proof(side_, connectors_, acceptors_));
+  }
+  stage_ = Stage::proof;
+  return Wait::none;
+}
+
+Wait Handshake::hear_proof(Admit admit) {
+  if (const Wait wait = hear(proof_, net::kProofBytes); wait != Wait::none) return wait;
+  if (!credentials_.accepts(proof_, other_side_, connectors_, acceptors_)) {
+    fail(ErrorKind::denied, "it doesn't know the cluster's secret");
+  }
+  if (dialed()) {
+    say(credentials_.proof(side_, connectors_, acceptors_));
+    stage_ = Stage::verdict;
+    return Wait::none;
+  }
+  verdict_ = admit(peer_) ? kAdmitted : kDeclined;
+  if (medium_ == Medium::shared_memory && verdict_[0] == kAdmitted) {
+    memory_ = SharedStream::make_memory();
+    send_with_fd(fd(), kAdmitted, memory_);
+  } else {
+    say(verdict_);
+  }
+  stage_ = Stage::done;
+  return Wait::none;
+}
+
+Wait Handshake::hear_verdict() {
+  if (medium_ == Medium::tcp) {
+    if (const Wait wait = hear(verdict_, 1); wait != Wait::none) return wait;
+  } else {
+    verdict_.resize(1);
+    if (!receive_with_fd(fd(), verdict_[0], memory_)) return Wait::readable;
+  }
+  stage_ = Stage::done;
+  return Wait::none;
+}
+
+std::unique_ptr<Stream> Handshake::take_stream() {
+  if (verdict_[0] != kAdmitted) return nullptr;
+  if (medium_ == Medium::tcp) return std::make_unique<SocketStream>(std::move(socket_), tls_);
+  Descriptor bell(checked(fcntl(fd(), F_DUPFD_CLOEXEC, 0), "keep a local socket"));
+  return std::make_unique<SharedStream>(std::move(bell), memory_, dialed());
+}
+
+Wait Handshake::hear(Bytes& into, size_t size) {
+  while (into.size() < size) {
+    std::array<char, sizeof(Greeting)> buffer;
+    const net::Transfer got = socket_.read_some({buffer.data(), size - into.size()});
+    if (got.wait != Wait::none) return got.wait;
+    if (got.bytes == 0) fail(ErrorKind::unavailable, "the connection was closed");
+    into.append(buffer.data(), got.bytes);
+  }
+  return Wait::none;
+}
+
+void Handshake::greet() {
+  Greeting greeting{.medium = medium_, .from = self_, .to = peer_};
+  net::random_bytes(net::kNonceBytes).copy(greeting.nonce.data(), greeting.nonce.size());
+  say(greeting_of(side_) = bytes_of(greeting));
+}
+
+void Handshake::say(ByteView bytes) {
+  // The whole handshake is far smaller than a fresh socket's buffer.
+  if (socket_.write_some(bytes).bytes != bytes.size()) fail(ErrorKind::unavailable, "the connection was closed");
+}
+
+}  // namespace loomsplit::transport

@@ -1,0 +1,75 @@
+// Turns a fresh connection into a stream between two members of the cluster, without blocking:
+//
+//   connector: greeting
+//   acceptor:  greeting, proof of the secret
+//   connector: proof of the secret
+//   acceptor:  verdict, with the shared memory if the connection is local
+//
+// Each proof covers both greetings, so it is worth nothing on any other connection.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "net/socket.h"
+#include "transport/stream.h"
+
+namespace loomsplit::transport {
+
+/// Names one worker process. It is random, and never zero.
+using Incarnation = uint64_t;
+
+enum class Medium : uint64_t { tcp, shared_memory };
+
+class Handshake {
+ public:
+  /// Whether to take a connection from this proven member.
+  using Admit = absl::FunctionRef<bool(Incarnation)>;
+
+  /// A `peer` of zero means that this side accepted the connection.
+  Handshake(Descriptor socket, Medium medium, const net::Credentials& credentials, Incarnation self, Incarnation peer);
+
+  /// Goes as far as it can, and returns what it waits for. Throws if the other side isn't the member it should be.
+  net::Wait advance(Admit admit);
+
+  /// Once nothing is waited for. Null if the acceptor declined.
+  std::unique_ptr<Stream> take_stream();
+
+  int fd() const { return socket_.fd(); }
+  bool dialed() const { return side_ == net::Side::connector; }
+  Incarnation peer() const { return peer_; }
+
+ private:
+  enum class Stage : uint8_t { connecting, greeting, proof, verdict, done };
+
+  struct Greeting {
+    std::array<char, 8> protocol{'l', 'o', 'o', 'm', 'n', 'e', 't', '1'};
+    Medium medium = Medium::tcp;
+    Incarnation from = 0;
+    Incarnation to = 0;
+    std::array<char, net::kNonceBytes> nonce{};
+  };
+
+  net::Wait connect();
+  net::Wait hear_greeting();
+  net::Wait hear_proof(Admit admit);
+  net::Wait hear_verdict();
+  net::Wait hear(Bytes& into, size_t size);
+  void greet();
+  void say(ByteView bytes);
+  Bytes& greeting_of(net::Side side) { return side == net::Side::connector ? connectors_ : acceptors_; }
+
+  const net::Credentials& credentials_;
+  Medium medium_;
+  net::Side side_;
+  net::Side other_side_;
+  Incarnation self_;
+  Incarnation peer_;
+  bool tls_;
+  net::Stream socket_;
+  Stage stage_ = Stage::connecting;
+  Bytes connectors_, acceptors_, proof_, verdict_;
+  Descriptor memory_;
+};
+
+}  // namespace loomsplit::transport

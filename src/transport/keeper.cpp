@@ -1,0 +1,100 @@
+// The keeper's thread. It counts silence in its own ticks, not by the clock, so a worker that was paused accuses
+// nobody when it wakes. Any byte counts as a sign of life, so a slow transfer that holds up a heartbeat replaces it.
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "transport/switchboard.h"
+
+namespace loomsplit::transport {
+namespace {
+
+constexpr int kTicksPerTimeout = 12;
+/// Busy links need pings only to measure their round trip.
+constexpr uint64_t kTicksPerSample = 8;
+
+}  // namespace
+
+void Switchboard::keep(const std::stop_token& stop) {
+  std::mutex nap_mutex;
+  std::unique_lock nap_lock(nap_mutex);
+  std::condition_variable_any nap;
+  uint64_t polls_seen = 0;
+  while (!stop.stop_requested()) {
+    const Instant next = Clock::now() + options_.silence_timeout / kTicksPerTimeout;
+    try {
+      tick();
+      stand_in(next, polls_seen);
+    } catch (const std::bad_alloc&) {
+      spdlog::warn("there was no memory for a round of heartbeats");
+    }
+    polls_seen = (Lock(mutex_), polls_);
+    nap.wait_until(nap_lock, stop, next, [] { return false; });
+  }
+}
+
+/// Moves bytes at full speed for as long as the compute thread's count of polls stays at `polls`.
+void Switchboard::stand_in(Instant until, uint64_t polls) {
+  for (Lock lock(mutex_); polls_ == polls && !sleeping_ && !sessions_.empty(); lock.lock()) {
+    want_bells(true);
+    pump_for_compute_thread();
+    lock.unlock();
+    const auto left = std::chrono::duration_cast<std::chrono::milliseconds>(until - Clock::now()).count();
+    pollfd events{poller_.get(), POLLIN};
+    if (left <= 0 || ::poll(&events, 1, static_cast<int>(left)) == 0) return;
+  }
+}
+
+void Switchboard::pump_for_compute_thread() {
+  if (busy_links_changed_) list_busy_links();
+  poll_rings(Delivery::hold);
+  const bool took_events = poll_sockets(Delivery::hold);
+  if (sleeping_ && (took_events || holding_)) {
+    woken_ = false;  // The event of an earlier wake may be among those taken.
+    wake();
+  }
+}
+
+void Switchboard::tick() {
+  const Lock lock(mutex_);
+  ++ticks_;
+  pump_for_compute_thread();
+  for (SessionState* session : sessions_) session->receiving_ticks = std::max(session->receiving_ticks - 1, 0);
+  for (auto next = neighbours_.begin(); next != neighbours_.end();) check(*std::shared_ptr((next++)->second));
+  early_.expire(Clock::now() - options_.early_packet_timeout);
+  publish_round_trip();
+}
+
+void Switchboard::check(Neighbour& other) {
+  const Link::Activity activity = other.link.take_activity();
+  const bool watched = !other.users.empty() || other.link.has_backlog();
+  if (!other.link.connected() && other.users.empty()) return drop(other, false, {});
+  other.silent_ticks = activity.heard || !watched ? 0 : other.silent_ticks + 1;
+  // The last byte came up to a tick before the count began.
+  if (other.silent_ticks >= kTicksPerTimeout - 1) {
+    return drop(other, true, fmt::format("nothing came from it for {:g} s", to_seconds(options_.silence_timeout)));
+  }
+  if (!other.link.connected()) return connector_->dial(other.destination);
+  if (activity.receiving) {
+    for (const Neighbour::User& user : other.users) user.session->receiving_ticks = kTicksPerTimeout / 2;
+  }
+  const bool lively = activity.heard && activity.sent;
+  const bool sample = !other.destination.same_machine && ticks_ % kTicksPerSample == 0;
+  if ((watched && (!lively || sample)) || (activity.receiving && !activity.sent)) other.link.ping();
+}
+
+void Switchboard::publish_round_trip() {
+  std::vector<Duration> trips;
+  for (const auto& [incarnation, other] : neighbours_) {
+    const bool remote = other->destination.address.port != 0 && !other->destination.same_machine;
+    if (const auto trip = other->link.round_trip(); trip && remote) trips.push_back(*trip);
+  }
+  if (trips.empty()) return;
+  const auto middle = trips.begin() + std::ssize(trips) / 2;
+  std::ranges::nth_element(trips, middle);
+  round_trip_ = *middle;
+}
+
+}  // namespace loomsplit::transport

@@ -1,0 +1,127 @@
+#include "transport/link.h"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "transport/system.h"
+
+namespace loomsplit::transport {
+namespace {
+
+/// Taken back to back on a new connection.
+constexpr size_t kFirstSamples = 3;
+
+}  // namespace
+
+void Link::connect(std::unique_ptr<Stream> stream) {
+  stream_ = std::move(stream);
+  rings_ = dynamic_cast<SharedStream*>(stream_.get());
+  activity_.heard = true;
+  watch(EPOLL_CTL_ADD);
+  if (!write_error_.empty()) shutdown(stream_->fd(), SHUT_RDWR);
+  flush();
+  if (rings_ == nullptr) ping();
+}
+
+void Link::close() {
+  if (stream_) epoll_ctl(poller_, EPOLL_CTL_DEL, stream_->fd(), nullptr);
+  stream_.reset();
+  rings_ = nullptr;
+  parser_ = {};
+  backlog_.clear();
+  writable_ = false;
+}
+
+void Link::send(Tag tag, FrameKind kind, ByteView body) {
+  if (!writable_) return;
+  const FrameHeader header{tag.run, tag.attempt, kind, body.size()};
+  Gather frame{bytes_of(header), body};
+  activity_.sent |= kind == FrameKind::packet;
+  try {
+    if (stream_ && backlog_.empty()) stream_->write(frame);
+    if (frame.size() == 0) return;
+    backlog_.append(frame);
+    if (stream_) watch(EPOLL_CTL_MOD);
+  } catch (const std::exception& error) {
+    give_up_writing(error);
+  }
+}
+
+void Link::ping() {
+  if (stream_ && backlog_.empty()) send({}, FrameKind::ping, bytes_of(Clock::now()));
+}
+
+void Link::service(FrameSink sink) {
+  try {
+    stream_->read([&](ByteView bytes) { take_input(bytes, sink); });
+  } catch (const Error&) {
+    if (write_error_.empty()) throw;
+    throw Error(ErrorKind::unavailable, write_error_);
+  }
+  if (has_backlog()) flush();
+}
+
+bool Link::exchange_by_rings(FrameSink sink) {
+  const bool had_input = rings_->has_input();
+  rings_->read_ring([&](ByteView bytes) { take_input(bytes, sink); });
+  return (has_backlog() && flush()) || had_input;
+}
+
+void Link::take_input(ByteView bytes, FrameSink sink) {
+  activity_.heard = true;
+  parser_.feed(bytes, [&](const FrameHeader& header, ByteView body) {
+    if (header.kind == FrameKind::ping) {
+      send({}, FrameKind::pong, body);
+    } else if (header.kind == FrameKind::pong) {
+      take_pong(body);
+    } else {
+      sink(header, body);
+    }
+  });
+  activity_.receiving |= parser_.mid_frame();
+}
+
+void Link::take_pong(ByteView body) {
+  Instant sent;
+  require(body.size() == sizeof sent, "the peer sent a malformed frame");
+  std::memcpy(&sent, body.data(), sizeof sent);
+  round_trips_[pongs_++ % round_trips_.size()] = Clock::now() - sent;
+  if (pongs_ < kFirstSamples) ping();
+}
+
+std::optional<Duration> Link::round_trip() const {
+  if (pongs_ < kFirstSamples) return std::nullopt;
+  return *std::min_element(round_trips_.begin(), round_trips_.begin() + std::min(pongs_, round_trips_.size()));
+}
+
+bool Link::flush() {
+  try {
+    const bool moved = backlog_.flush(*stream_);
+    watch(EPOLL_CTL_MOD);
+    return moved;
+  } catch (const std::exception& error) {
+    give_up_writing(error);
+    return false;
+  }
+}
+
+/// Input may still hold the peer's goodbye, so the link ends by way of reading.
+void Link::give_up_writing(const std::exception& error) {
+  writable_ = false;
+  backlog_.clear();
+  write_error_ = error.what();
+  if (stream_) shutdown(stream_->fd(), SHUT_RDWR);
+}
+
+void Link::watch(int operation) {
+  const bool output = has_backlog() && rings_ == nullptr;
+  if (operation == EPOLL_CTL_MOD && output == watching_output_) return;
+  epoll_event event{.events = EPOLLIN | (output ? EPOLLOUT : 0U), .data = {.u64 = key_}};
+  checked(epoll_ctl(poller_, operation, stream_->fd(), &event), "watch a connection");
+  watching_output_ = output;
+}
+
+}  // namespace loomsplit::transport

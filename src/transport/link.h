@@ -1,0 +1,74 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+#include "transport/frame.h"
+#include "transport/shared_stream.h"
+
+namespace loomsplit::transport {
+
+/// Frames to and from one peer, over one connection: if that breaks, so does the link, for good.
+/// It answers pings by itself. Not thread-safe.
+class Link {
+ public:
+  /// What happened since the last call of `take_activity`.
+  struct Activity {
+    bool heard = false;
+    bool sent = false;
+    bool receiving = false;  ///< A part of a long packet came.
+  };
+
+  /// `poller` is an epoll instance, in which the link registers itself under `key`.
+  Link(int poller, uint64_t key) : poller_(poller), key_(key) {}
+  ~Link() { close(); }
+
+  void connect(std::unique_ptr<Stream> stream);
+  /// Frees the connection and the buffers. Later frames are dropped.
+  void close();
+
+  bool connected() const { return stream_ != nullptr; }
+  /// Null unless the link is connected through shared memory.
+  SharedStream* rings() const { return rings_; }
+  bool has_backlog() const { return !backlog_.empty(); }
+
+  /// Never blocks or throws. A failure shows at the next `service`, after the input that came before it.
+  void send(Tag tag, FrameKind kind, ByteView body);
+  void ping();
+
+  /// Both take input and send the backlog, and throw if the link is broken. `service` is for when the poller names
+  /// the link. `service_rings` makes no system call, and returns whether any bytes moved.
+  void service(FrameSink sink);
+  bool service_rings(FrameSink sink) { return (rings_->has_input() || has_backlog()) && exchange_by_rings(sink); }
+
+  Activity take_activity() { return std::exchange(activity_, {}); }
+
+  /// The least of the latest samples: the others include time in which one side was busy.
+  std::optional<Duration> round_trip() const;
+
+ private:
+  bool exchange_by_rings(FrameSink sink);
+  void take_input(ByteView bytes, FrameSink sink);
+  void take_pong(ByteView body);
+  bool flush();
+  void give_up_writing(const std::exception& error);
+  void watch(int operation);
+
+  int poller_;
+  uint64_t key_;
+  std::unique_ptr<Stream> stream_;
+  SharedStream* rings_ = nullptr;
+  FrameParser parser_;
+  Backlog backlog_;
+  Activity activity_;
+  bool writable_ = true;
+  bool watching_output_ = false;
+  std::string write_error_;
+  std::array<Duration, 8> round_trips_{};
+  size_t pongs_ = 0;
+};
+
+}  // namespace loomsplit::transport

@@ -1,0 +1,37 @@
+#include "transport/mesh.h"
+
+#include "transport/switchboard.h"
+
+namespace loomsplit::transport {
+
+Session::Session(Switchboard& switchboard, std::unique_ptr<SessionState> state)
+    : switchboard_(switchboard), state_(std::move(state)) {}
+
+Session::~Session() { close(); }
+
+void Session::start(Receiver& receiver) { switchboard_.start(*state_, receiver); }
+void Session::send(Rank peer, ByteView packet) { switchboard_.send(*state_, peer, packet); }
+void Session::finish() { switchboard_.finish(*state_); }
+void Session::close() { switchboard_.close(*state_); }
+bool Session::receiving() const { return state_->receiving_ticks > 0; }
+
+Mesh::Mesh(const MeshOptions& options) : switchboard_(std::make_unique<Switchboard>(options)) {}
+
+Mesh::~Mesh() = default;
+
+const net::Address& Mesh::address() const { return switchboard_->address(); }
+
+std::unique_ptr<Session> Mesh::open(Tag tag, const std::vector<Peer>& peers, FailureHandler on_failure) {
+  auto state = std::make_unique<SessionState>(tag, std::move(on_failure));
+  SessionState& opened = *state;
+  auto session = std::make_unique<Session>(*switchboard_, std::move(state));
+  switchboard_->open(opened, peers);
+  return session;
+}
+
+bool Mesh::poll() { return switchboard_->poll(); }
+void Mesh::sleep(Duration timeout) { switchboard_->sleep(timeout); }
+void Mesh::wake() { switchboard_->wake(); }
+std::optional<Duration> Mesh::round_trip() const { return switchboard_->round_trip(); }
+
+}  // namespace loomsplit::transport

@@ -1,0 +1,115 @@
+// Packets between worker processes.
+//
+// The compute thread does the I/O itself, in `Session::send`, `Mesh::poll` and `Mesh::sleep`. A second thread, the
+// keeper, sends heartbeats over the same connections, judges silence, and takes over the I/O while the compute thread
+// is away in a long kernel. One lock covers both; the compute thread holds it only while it moves bytes.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "net/credentials.h"
+#include "transport/frame.h"
+
+namespace loomsplit::transport {
+
+/// A worker's number within an attempt.
+using Rank = uint16_t;
+
+struct Peer {
+  Rank rank = 0;
+  uint64_t incarnation = 0;
+  net::Address address;
+  bool same_machine = false;
+};
+
+struct PeerFailure {
+  Rank peer = 0;
+  bool silent = false;  ///< Otherwise the connection broke, or couldn't be made.
+  std::string message;
+};
+
+/// Called at most once for a session, on any thread, with the mesh locked. It must not block or call the mesh.
+using FailureHandler = std::function<void(const PeerFailure&)>;
+
+class Receiver {
+ public:
+  virtual ~Receiver() = default;
+  /// Called inside `Mesh::poll` and `Mesh::sleep`. It may send. The view is valid during the call only.
+  virtual void receive(Rank from, ByteView packet) noexcept = 0;
+};
+
+struct MeshOptions {
+  uint64_t incarnation = 0;  ///< Random for each process, and not zero.
+  net::Credentials credentials;
+  net::Address listen{"127.0.0.1", 0};
+  bool shared_memory = true;
+  Duration silence_timeout = std::chrono::seconds(3);
+  /// How long packets wait for their session to be opened. If that happens later still, the session fails.
+  Duration early_packet_timeout = std::chrono::seconds(60);
+};
+
+class Switchboard;
+struct SessionState;
+
+/// One attempt's use of the mesh. Each packet arrives once, whole, or else the failure handler of a session at one
+/// end or the other is called. Thread-safe; it must not outlive its mesh.
+class Session {
+ public:
+  Session(Switchboard& switchboard, std::unique_ptr<SessionState> state);
+  ~Session();
+
+  /// Packets are kept until this is called, and handed over by the next `poll`.
+  void start(Receiver& receiver);
+
+  /// Never blocks. What the connection can't take at once is kept, and goes out even after the session has closed.
+  void send(Rank peer, ByteView packet);
+
+  /// This worker owes nothing more and needs nothing more, so its peers stop watching it. It still watches those that
+  /// haven't finished, since they may lack its last packets.
+  void finish();
+
+  /// Once this returns, neither the receiver nor the failure handler is called, and later packets are dropped.
+  void close();
+
+  /// Whether a long packet is on its way in, and making progress. Takes no lock.
+  bool receiving() const;
+
+ private:
+  Switchboard& switchboard_;
+  std::unique_ptr<SessionState> state_;
+};
+
+/// Connections are made on demand, one for each pair of processes, and stay open across sessions.
+class Mesh {
+ public:
+  explicit Mesh(const MeshOptions& options);
+  ~Mesh();
+
+  const net::Address& address() const;
+
+  /// Any thread. Starts to connect to the peers, and to watch them.
+  std::unique_ptr<Session> open(Tag tag, const std::vector<Peer>& peers, FailureHandler on_failure);
+
+  /// Compute thread. Moves what bytes it can without waiting, and returns whether there were any.
+  bool poll();
+
+  /// Compute thread. Like `poll`, but waits for bytes, for `wake`, or for the timeout. It may return sooner.
+  void sleep(Duration timeout);
+
+  /// Any thread. Ends the current `sleep`, or else the next. Takes no lock.
+  void wake();
+
+  /// The median over connected peers on other machines, if there are any. Takes no lock.
+  std::optional<Duration> round_trip() const;
+
+ private:
+  std::unique_ptr<Switchboard> switchboard_;
+};
+
+}  // namespace loomsplit::transport

@@ -1,0 +1,93 @@
+// A one-way queue of bytes between two processes, in memory that they share.
+//
+// It holds segments, each starting on a cache line with a word that gives its length. The reader watches the next such
+// word, so a short packet crosses between cores in the very line that announces it. The writer stores that word last,
+// having zeroed the following one. A writer that dies midway has thus published nothing.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+#include "base/error.h"
+#include "transport/stream.h"
+
+namespace loomsplit::transport {
+
+/// All zeroes is an empty ring.
+struct Ring {
+  static constexpr size_t kLine = 64;
+  static constexpr size_t kBytes = 256 << 10;
+  static constexpr size_t kWord = sizeof(uint64_t);
+  /// Segments are no longer than this, and the reader gives back space in such steps.
+  static constexpr size_t kStep = kBytes / 8;
+
+  static constexpr size_t footprint(size_t length) { return (kWord + length + kLine - 1) / kLine * kLine; }
+  std::atomic_ref<uint64_t> length_at(uint64_t position) { return std::atomic_ref(words[position % kBytes / kWord]); }
+  char* payload_at(uint64_t position) { return reinterpret_cast<char*>(words) + position % kBytes + kWord; }
+
+  alignas(2 * kLine) std::atomic<uint64_t> freed;  ///< The reader is done with all before this position.
+  alignas(2 * kLine) uint64_t words[kBytes / kWord];
+};
+
+static_assert(std::atomic<uint64_t>::is_always_lock_free);
+
+class RingWriter {
+ public:
+  explicit RingWriter(Ring& ring) : ring_(ring) {}
+
+  /// Removes from `bytes` what fits. Returns whether any did.
+  bool write(Gather& bytes) {
+    const uint64_t start = position_;
+    while (bytes.size() > 0) {
+      const size_t room = std::min(Ring::kStep, Ring::kBytes - position_ % Ring::kBytes) - Ring::kWord;
+      const size_t length = std::min(bytes.size(), room);
+      const uint64_t next = position_ + Ring::footprint(length);
+      if (next >= limit_) limit_ = ring_.freed.load(std::memory_order_acquire) + Ring::kBytes;
+      if (next >= limit_) break;
+      ring_.length_at(next).store(0, std::memory_order_relaxed);
+      bytes.copy_front(ring_.payload_at(position_), length);
+      ring_.length_at(position_).store(length, std::memory_order_release);
+      bytes.remove_front(length);
+      position_ = next;
+    }
+    return position_ != start;
+  }
+
+ private:
+  Ring& ring_;
+  uint64_t position_ = 0;
+  uint64_t limit_ = Ring::kBytes;
+};
+
+class RingReader {
+ public:
+  explicit RingReader(Ring& ring) : ring_(ring) {}
+
+  bool has_input() const { return ring_.length_at(position_).load(std::memory_order_relaxed) != 0; }
+
+  /// Reads all that was there at the call, and at most one ringful. Returns whether it gave space back.
+  bool read(ByteSink sink) {
+    bool gave_space = false;
+    for (const uint64_t end = position_ + Ring::kBytes; position_ < end;) {
+      const uint64_t length = ring_.length_at(position_).load(std::memory_order_acquire);
+      if (length == 0) break;
+      require(length <= Ring::kBytes - position_ % Ring::kBytes - Ring::kWord, "a shared ring is damaged");
+      const uint64_t next = position_ + Ring::footprint(length);
+      __builtin_prefetch(ring_.payload_at(next));
+      sink({ring_.payload_at(position_), length});
+      position_ = next;
+      if (position_ - freed_ >= Ring::kStep) {
+        ring_.freed.store(freed_ = position_, std::memory_order_release);
+        gave_space = true;
+      }
+    }
+    return gave_space;
+  }
+
+ private:
+  Ring& ring_;
+  uint64_t position_ = 0;
+  uint64_t freed_ = 0;
+};
+
+}  // namespace loomsplit::transport

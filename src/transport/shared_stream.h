@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+
+#include "transport/ring.h"
+#include "transport/stream.h"
+#include "transport/system.h"
+
+namespace loomsplit::transport {
+
+/// A stream through two shared rings. Its socket carries no data: it rings a bell for a side that isn't looking,
+/// and closes when the peer dies.
+class SharedStream final : public Stream {
+ public:
+  /// Has no name in any file system, so it goes away with the last process that maps it.
+  static Descriptor make_memory();
+
+  SharedStream(Descriptor socket, const Descriptor& memory, bool dialed);
+
+  int fd() const override { return socket_.get(); }
+  void write(Gather& bytes) override;
+  void read(ByteSink sink) override;
+
+  /// These two need no system call.
+  bool has_input() const { return reader_.has_input(); }
+  void read_ring(ByteSink sink);
+
+  /// Whether `fd` is to become readable when input comes or space is freed, as it does at first.
+  /// What happened before this call rings no bell, so look once more after it.
+  void want_bell(bool wanted);
+
+ private:
+  struct Side;
+  struct Memory;
+  struct Unmap {
+    void operator()(Memory* memory) const;
+  };
+
+  static Memory* map(const Descriptor& memory);
+  void ring_bell();
+
+  Descriptor socket_;
+  std::unique_ptr<Memory, Unmap> memory_;
+  Side& mine_;
+  Side& theirs_;
+  RingReader reader_;
+  RingWriter writer_;
+  bool bell_wanted_ = true;
+};
+
+}  // namespace loomsplit::transport

@@ -1,0 +1,247 @@
+#include "transport/switchboard.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "transport/system.h"
+
+namespace loomsplit::transport {
+namespace {
+
+constexpr uint64_t kWakeKey = 0;
+/// While sessions use only shared memory, sockets bring nothing urgent.
+constexpr uint64_t kPollsPerSocketCheck = 512;
+
+void report(SessionState& session, const PeerFailure& failure) {
+  if (const FailureHandler handler = std::exchange(session.on_failure, nullptr)) handler(failure);
+}
+
+}  // namespace
+
+Switchboard::Switchboard(const MeshOptions& options)
+    : options_(options), poller_(checked(epoll_create1(EPOLL_CLOEXEC), "make a poller")), wake_event_(make_event()) {
+  ensure(options.incarnation != kWakeKey, "a mesh needs an incarnation");
+  epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u64 = kWakeKey}};
+  checked(epoll_ctl(poller_.get(), EPOLL_CTL_ADD, wake_event_.get(), &event), "watch an event");
+  const auto is_connected = [this](Incarnation peer) {
+    const Lock lock(mutex_);
+    const auto found = neighbours_.find(peer);
+    return found != neighbours_.end() && found->second->link.connected();
+  };
+  connector_.emplace(Connector::Options{options.incarnation, options.credentials, options.listen, options.shared_memory,
+                                        options.silence_timeout},
+                     Connector::Owner{is_connected, std::bind_front(&Switchboard::connected, this),
+                                      std::bind_front(&Switchboard::dial_failed, this)});
+  keeper_ = std::jthread(std::bind_front(&Switchboard::keep, this));
+}
+
+void Switchboard::open(SessionState& session, const std::vector<Peer>& peers) {
+  const Lock lock(mutex_);
+  sessions_.push_back(&session);
+  for (const Peer& peer : peers) {
+    const std::shared_ptr<Neighbour>& other = neighbour(peer.incarnation);
+    if (session.peers.size() <= peer.rank) session.peers.resize(peer.rank + 1);
+    session.peers[peer.rank] = other;
+    other->destination = {peer.incarnation, peer.address, peer.same_machine};
+    other->users.push_back({&session, peer.rank});
+    // The higher of a pair dials only after a tick, which spares most pairs a second handshake.
+    if (!other->link.connected() && options_.incarnation < peer.incarnation) connector_->dial(other->destination);
+  }
+  if (!peers.empty() && early_.ended(session.tag)) {
+    report(session, {peers.front().rank, false, "packets came so long before the attempt that they were dropped"});
+  }
+  for (const EarlyFrames::Frame& frame : early_.take(session.tag)) {
+    route(*neighbour(frame.from), frame.header, frame.body, Delivery::hold);
+  }
+  busy_links_changed_ = true;
+}
+
+void Switchboard::start(SessionState& session, Receiver& receiver) {
+  const Lock lock(mutex_);
+  session.receiver = &receiver;
+  holding_ = true;
+}
+
+void Switchboard::send(SessionState& session, Rank peer, ByteView packet) {
+  const Lock lock(mutex_);
+  if (session.finished) return;
+  ensure(peer < session.peers.size() && session.peers[peer], "rank {} is not among this worker's peers", peer);
+  session.peers[peer]->link.send(session.tag, FrameKind::packet, packet);
+}
+
+void Switchboard::finish(SessionState& session) {
+  const Lock lock(mutex_);
+  if (std::exchange(session.finished, true)) return;
+  session.held.clear();
+  for (const auto& peer : session.peers) {
+    if (peer) peer->link.send(session.tag, FrameKind::goodbye, {});
+  }
+}
+
+void Switchboard::close(SessionState& session) {
+  const Lock lock(mutex_);
+  if (std::erase(sessions_, &session) == 0) return;
+  for (const auto& peer : session.peers) {
+    if (peer) std::erase_if(peer->users, [&](const Neighbour::User& user) { return user.session == &session; });
+  }
+  session.finished = true;
+  session.peers.clear();
+  session.held.clear();
+  early_.end(session.tag);
+  busy_links_changed_ = true;
+}
+
+const std::shared_ptr<Neighbour>& Switchboard::neighbour(Incarnation incarnation) {
+  std::shared_ptr<Neighbour>& found = neighbours_[incarnation];
+  if (!found) found = std::make_shared<Neighbour>(poller_.get(), incarnation);
+  return found;
+}
+
+void Switchboard::connected(Incarnation incarnation, std::unique_ptr<Stream> stream) {
+  const Lock lock(mutex_);
+  if (const auto old = neighbour(incarnation); old->link.connected()) drop(*old, false, "it lost the connection");
+  const auto fresh = neighbour(incarnation);
+  try {
+    fresh->link.connect(std::move(stream));
+  } catch (const Error& error) {
+    drop(*fresh, false, error.what());
+  }
+  busy_links_changed_ = true;
+}
+
+void Switchboard::dial_failed(Incarnation incarnation, const std::string& why) {
+  const Lock lock(mutex_);
+  if (const auto other = neighbour(incarnation); !other->link.connected()) drop(*other, false, why);
+}
+
+/// The caller keeps `neighbour` alive.
+void Switchboard::drop(Neighbour& neighbour, bool silent, const std::string& why) {
+  neighbour.link.close();
+  for (const Neighbour::User& user : std::exchange(neighbour.users, {}))
+    report(*user.session, {user.rank, silent, why});
+  neighbours_.erase(neighbour.destination.incarnation);
+  busy_links_changed_ = true;
+}
+
+/// Leaves all bells wanted.
+void Switchboard::list_busy_links() {
+  want_bells(true);
+  busy_links_changed_ = false;
+  poll_rings(Delivery::hold);
+  busy_rings_.clear();
+  busy_sockets_ = false;
+  for (const auto& [incarnation, other] : neighbours_) {
+    if (other->users.empty() && !other->link.has_backlog()) continue;
+    if (other->link.rings() != nullptr) busy_rings_.push_back(other);
+    busy_sockets_ |= other->link.rings() == nullptr;
+  }
+}
+
+void Switchboard::want_bells(bool wanted) {
+  if (std::exchange(bells_wanted_, wanted) == wanted) return;
+  for (const auto& other : busy_rings_) {
+    if (other->link.rings() != nullptr) other->link.rings()->want_bell(wanted);
+  }
+}
+
+bool Switchboard::poll() {
+  const Lock lock(mutex_);
+  if (busy_links_changed_) list_busy_links();
+  want_bells(false);
+  bool moved = holding_ && deliver_held();
+  moved |= poll_rings(Delivery::direct);
+  if (++polls_ % kPollsPerSocketCheck == 0 || busy_sockets_) moved |= poll_sockets(Delivery::direct);
+  return moved;
+}
+
+void Switchboard::sleep(Duration timeout) {
+  Lock lock(mutex_);
+  ++polls_;
+  if (busy_links_changed_) list_busy_links();
+  want_bells(true);
+  if ((holding_ && deliver_held()) || poll_rings(Delivery::direct) || woken_.exchange(false)) return;
+  sleeping_ = true;
+  lock.unlock();
+  Events events;
+  const auto milliseconds = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
+  const int count = epoll_wait(poller_.get(), events.data(), events.size(), std::max<int>(milliseconds, 0));
+  lock.lock();
+  sleeping_ = false;
+  woken_.exchange(false);
+  want_bells(false);
+  service(std::span(events).first(std::max(count, 0)), Delivery::direct);
+}
+
+void Switchboard::wake() {
+  if (!woken_.exchange(true)) raise_event(wake_event_);
+}
+
+std::optional<Duration> Switchboard::round_trip() const {
+  const Duration latest = round_trip_;
+  return latest > Duration::zero() ? std::optional(latest) : std::nullopt;
+}
+
+bool Switchboard::poll_rings(Delivery delivery) {
+  bool moved = false;
+  for (const auto& other : busy_rings_) {
+    if (other->link.rings() == nullptr) continue;
+    try {
+      moved |= other->link.service_rings(
+          [&](const FrameHeader& header, ByteView body) { route(*other, header, body, delivery); });
+    } catch (const std::exception& error) {
+      drop(*other, false, error.what());
+    }
+  }
+  return moved;
+}
+
+bool Switchboard::poll_sockets(Delivery delivery) {
+  Events events;
+  const int count = epoll_wait(poller_.get(), events.data(), events.size(), 0);
+  service(std::span(events).first(std::max(count, 0)), delivery);
+  return count > 0;
+}
+
+void Switchboard::service(std::span<const epoll_event> events, Delivery delivery) {
+  for (const epoll_event& event : events) {
+    const auto found = neighbours_.find(uint64_t{event.data.u64});
+    if (found == neighbours_.end() || !found->second->link.connected()) continue;
+    Neighbour& other = *found->second;
+    try {
+      other.link.service([&](const FrameHeader& header, ByteView body) { route(other, header, body, delivery); });
+    } catch (const std::exception& error) {
+      drop(*std::shared_ptr(found->second), false, error.what());
+    }
+  }
+}
+
+void Switchboard::route(Neighbour& from, const FrameHeader& header, ByteView body, Delivery delivery) {
+  const auto user = std::ranges::find(from.users, header.tag(), [](const auto& user) { return user.session->tag; });
+  if (user == from.users.end()) return early_.add(from.destination.incarnation, header, body);
+  SessionState& session = *user->session;
+  if (header.kind == FrameKind::goodbye) {
+    from.users.erase(user);
+  } else if (session.finished) {
+    return;
+  } else if (delivery == Delivery::direct && session.receiver != nullptr) {
+    session.receiver->receive(user->rank, body);
+  } else {
+    session.held.push_back({user->rank, Bytes(body)});
+    holding_ = true;
+  }
+}
+
+bool Switchboard::deliver_held() {
+  holding_ = false;
+  bool delivered = false;
+  for (SessionState* session : sessions_) {
+    if (session->receiver == nullptr) continue;
+    for (SessionState::Held& held : std::exchange(session->held, {})) {
+      session->receiver->receive(held.from, std::exchange(held.packet, {}));
+      delivered = true;
+    }
+  }
+  return delivered;
+}
+
+}  // namespace loomsplit::transport

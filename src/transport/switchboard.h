@@ -1,0 +1,118 @@
+// The inside of a mesh: which sessions use which links.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/epoll.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <span>
+#include <thread>
+
+#include "transport/connector.h"
+#include "transport/early_frames.h"
+#include "transport/link.h"
+#include "transport/mesh.h"
+
+namespace loomsplit::transport {
+
+/// A link, with the sessions that depend on it.
+struct Neighbour {
+  struct User {
+    SessionState* session = nullptr;
+    Rank rank = 0;  ///< The neighbour's, in that session.
+  };
+
+  Neighbour(int poller, Incarnation incarnation) : link(poller, incarnation), destination{incarnation} {}
+
+  Link link;
+  Destination destination;  ///< Only its incarnation is known until a session names the neighbour.
+  std::vector<User> users;  ///< A session leaves once the neighbour has said goodbye to it.
+  int silent_ticks = 0;
+};
+
+struct SessionState {
+  struct Held {
+    Rank from = 0;
+    Bytes packet;
+  };
+
+  SessionState(Tag tag, FailureHandler on_failure) : tag(tag), on_failure(std::move(on_failure)) {}
+
+  const Tag tag;
+  FailureHandler on_failure;                      ///< Empty once called.
+  std::vector<std::shared_ptr<Neighbour>> peers;  ///< By rank, with gaps.
+  Receiver* receiver = nullptr;
+  std::vector<Held> held;  ///< Packets that came before `start`, or were read by another thread.
+  bool finished = false;
+  std::atomic<int> receiving_ticks = 0;
+};
+
+/// See `Mesh` and `Session` for the public members.
+class Switchboard {
+ public:
+  explicit Switchboard(const MeshOptions& options);
+
+  const net::Address& address() const { return connector_->address(); }
+  void open(SessionState& session, const std::vector<Peer>& peers);
+  void start(SessionState& session, Receiver& receiver);
+  void send(SessionState& session, Rank peer, ByteView packet);
+  void finish(SessionState& session);
+  void close(SessionState& session);
+  bool poll();
+  void sleep(Duration timeout);
+  void wake();
+  std::optional<Duration> round_trip() const;
+
+ private:
+  using Lock = std::unique_lock<std::recursive_mutex>;
+  using Events = std::array<epoll_event, 64>;
+  /// Only the compute thread may call receivers.
+  enum class Delivery : bool { hold, direct };
+
+  const std::shared_ptr<Neighbour>& neighbour(Incarnation incarnation);
+  void connected(Incarnation incarnation, std::unique_ptr<Stream> stream);
+  void dial_failed(Incarnation incarnation, const std::string& why);
+  void drop(Neighbour& neighbour, bool silent, const std::string& why);
+  void list_busy_links();
+
+  bool poll_rings(Delivery delivery);
+  bool poll_sockets(Delivery delivery);
+  void service(std::span<const epoll_event> events, Delivery delivery);
+  void route(Neighbour& from, const FrameHeader& header, ByteView body, Delivery delivery);
+  bool deliver_held();
+  void want_bells(bool wanted);
+
+  // In keeper.cpp.
+  void keep(const std::stop_token& stop);
+  void stand_in(Instant until, uint64_t polls);
+  void pump_for_compute_thread();
+  void tick();
+  void check(Neighbour& neighbour);
+  void publish_round_trip();
+
+  const MeshOptions options_;
+  Descriptor poller_;
+  Descriptor wake_event_;
+  std::atomic<bool> woken_ = false;
+  std::atomic<Duration> round_trip_{};
+
+  std::recursive_mutex mutex_;  ///< Receivers send while it is held.
+  absl::flat_hash_map<Incarnation, std::shared_ptr<Neighbour>> neighbours_;
+  std::vector<SessionState*> sessions_;
+  EarlyFrames early_;
+  /// The shared-memory links that sessions use, which `poll` looks at directly. The others ring their bells.
+  std::vector<std::shared_ptr<Neighbour>> busy_rings_;
+  bool busy_sockets_ = false;
+  bool busy_links_changed_ = false;
+  bool bells_wanted_ = true;
+  bool holding_ = false;
+  bool sleeping_ = false;
+  uint64_t polls_ = 0;
+  uint64_t ticks_ = 0;
+
+  std::optional<Connector> connector_;
+  std::jthread keeper_;
+};
+
+}  // namespace loomsplit::transport

@@ -1,0 +1,104 @@
+#include "transport/system.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/eventfd.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <cstring>
+#include <string_view>
+#include <system_error>
+
+#include "base/error.h"
+
+namespace loomsplit::transport {
+namespace {
+
+Descriptor make_local_socket() {
+  return Descriptor(checked(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "make a socket"));
+}
+
+void set_option(int socket, int level, int name, int value) {
+  checked(setsockopt(socket, level, name, &value, sizeof value), "set a socket option");
+}
+
+sockaddr_un local_name(uint64_t incarnation) {
+  sockaddr_un name{.sun_family = AF_UNIX};
+  fmt::format_to(name.sun_path + 1, "loomsplit-worker-{:016x}", incarnation);
+  return name;
+}
+
+/// A message of one byte, with room for one descriptor.
+struct Envelope {
+  explicit Envelope(char& byte) : data{&byte, 1} {}
+
+  iovec data;
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))]{};
+  msghdr message{.msg_iov = &data, .msg_iovlen = 1, .msg_control = control, .msg_controllen = CMSG_LEN(sizeof(int))};
+};
+
+}  // namespace
+
+void fail_with_errno(const char* action) {
+  fail(ErrorKind::unavailable, "can't {}: {}", action, std::generic_category().message(errno));
+}
+
+Descriptor make_event() { return Descriptor(checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "make an event")); }
+
+void raise_event(const Descriptor& event) { eventfd_write(event.get(), 1); }
+
+void tune_tcp(int socket) {
+  // Links that no run uses carry no heartbeats. This closes those whose machine has gone.
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
+}
+
+Descriptor listen_local(uint64_t incarnation) {
+  Descriptor listener = make_local_socket();
+  const sockaddr_un name = local_name(incarnation);
+  checked(bind(listener.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "name a local socket");
+  checked(listen(listener.get(), SOMAXCONN), "listen on a local socket");
+  return listener;
+}
+
+Descriptor accept_local(const Descriptor& listener) {
+  Descriptor socket(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket && !would_block() && errno != ECONNABORTED) fail_with_errno("accept a local connection");
+  return socket;
+}
+
+Descriptor dial_local(uint64_t incarnation) {
+  Descriptor socket = make_local_socket();
+  const sockaddr_un name = local_name(incarnation);
+  if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) < 0) return Descriptor();
+  return socket;
+}
+
+void send_with_fd(int socket, char byte, const Descriptor& attached) {
+  Envelope envelope(byte);
+  cmsghdr* header = CMSG_FIRSTHDR(&envelope.message);
+  header->cmsg_len = CMSG_LEN(sizeof(int));
+  header->cmsg_level = SOL_SOCKET;
+  header->cmsg_type = SCM_RIGHTS;
+  const int fd = attached.get();
+  std::memcpy(CMSG_DATA(header), &fd, sizeof fd);
+  if (sendmsg(socket, &envelope.message, MSG_NOSIGNAL) != 1) fail_with_errno("pass shared memory");
+}
+
+bool receive_with_fd(int socket, char& byte, Descriptor& attached) {
+  Envelope envelope(byte);
+  const ssize_t count = recvmsg(socket, &envelope.message, MSG_CMSG_CLOEXEC);
+  if (count < 0 && would_block()) return false;
+  if (count != 1) fail(ErrorKind::unavailable, "the connection was closed");
+  const cmsghdr* header = CMSG_FIRSTHDR(&envelope.message);
+  if (header != nullptr && header->cmsg_type == SCM_RIGHTS && header->cmsg_len == CMSG_LEN(sizeof(int))) {
+    int fd = -1;
+    std::memcpy(&fd, CMSG_DATA(header), sizeof fd);
+    attached = Descriptor(fd);
+  }
+  return true;
+}
+
+}  // namespace loomsplit::transport

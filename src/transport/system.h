@@ -1,0 +1,38 @@
+// The few system calls that the rest of the transport shares. Failures throw `ErrorKind::unavailable`.
+#pragma once
+
+#include <cerrno>
+#include <cstdint>
+
+#include "base/file.h"
+
+namespace loomsplit::transport {
+
+[[noreturn]] void fail_with_errno(const char* action);
+
+inline int checked(int result, const char* action) {
+  if (result < 0) fail_with_errno(action);
+  return result;
+}
+
+inline bool would_block() { return errno == EAGAIN || errno == EINTR; }
+
+Descriptor make_event();
+void raise_event(const Descriptor& event);
+
+/// Sets up a TCP socket for small packets that mustn't wait.
+void tune_tcp(int socket);
+
+/// Local sockets are non-blocking, and have abstract names, which vanish with their process.
+Descriptor listen_local(uint64_t incarnation);
+/// Empty if no connection is waiting.
+Descriptor accept_local(const Descriptor& listener);
+/// Empty if no such process listens in this machine's network namespace.
+Descriptor dial_local(uint64_t incarnation);
+
+/// Sends one byte with a descriptor attached.
+void send_with_fd(int socket, char byte, const Descriptor& attached);
+/// Returns false if nothing has arrived yet.
+bool receive_with_fd(int socket, char& byte, Descriptor& attached);
+
+}  // namespace loomsplit::transport

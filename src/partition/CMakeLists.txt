@@ -1,1 +1,1 @@
-loomsplit_library(partition loomsplit_plan absl::strings)
+loomsplit_library(partition loomsplit_plan metis absl::strings)

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "graph/graph.h"
+
+namespace loomsplit::partition {
+
+/// A graph as placement sees it: how much work each node is, and what it costs to put two nodes apart.
+/// Both count for more in deeper loops.
+class Affinity {
+ public:
+  struct Tie {
+    NodeId node = 0;
+    double weight = 0;
+  };
+
+  explicit Affinity(const Graph& graph);
+
+  /// The nodes that get a worker, params and results included, in program order.
+  const std::vector<NodeId>& nodes() const { return nodes_; }
+  std::span<const Tie> ties(NodeId node) const {
+    return {ties_.data() + starts_[node], ties_.data() + starts_[node + 1]};
+  }
+
+ private:
+  std::vector<NodeId> nodes_;
+  std::vector<size_t> starts_;
+  std::vector<Tie> ties_;
+};
+
+/// Trip counts are unknown, so each loop is taken to repeat its contents a fixed number of times.
+double repeats(const Graph& graph, RegionId region);
+double weighted_work(const Graph& graph, NodeId node);
+
+}  // namespace loomsplit::partition

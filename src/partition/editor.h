@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "graph/graph.h"
+
+namespace loomsplit::partition {
+
+/// Adds nodes to a graph while a pass walks it. The regions' lists change only in `finish`.
+class Editor {
+ public:
+  explicit Editor(Graph& graph) : graph_(graph) {}
+
+  /// These invalidate references to nodes.
+  NodeId insert_before(NodeId anchor, Node node);
+  NodeId append(RegionId region, Node node);
+  NodeId prepend(RegionId region, Node node);
+
+  /// Every use of `old` becomes one of `with`.
+  void replace(NodeId old, NodeId with) { replacements_[old] = with; }
+  NodeId current(NodeId node) const;
+
+  /// Also unlists the operations that nothing reads any more. Ids never change.
+  void finish();
+
+ private:
+  NodeId add(RegionId region, Node node);
+  void relist(RegionId region);
+  void apply_replacements();
+  void sweep();
+
+  Graph& graph_;
+  absl::flat_hash_map<NodeId, std::vector<NodeId>> before_;
+  absl::flat_hash_map<RegionId, std::vector<NodeId>> first_;
+  absl::flat_hash_map<RegionId, std::vector<NodeId>> last_;
+  absl::flat_hash_map<NodeId, NodeId> replacements_;
+};
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,69 @@
+#include "partition/partition.h"
+
+#include "base/error.h"
+#include "partition/blocks.h"
+#include "partition/control.h"
+#include "partition/invariants.h"
+#include "partition/lowering.h"
+#include "partition/memory.h"
+#include "partition/placement.h"
+#include "partition/routes.h"
+#include "partition/slices.h"
+#include "partition/sums.h"
+#include "partition/verify.h"
+
+namespace loomsplit::partition {
+namespace {
+
+std::vector<plan::Rank> peers_of(const plan::WorkerPlan& worker) {
+  RankSet peers;
+  for (const plan::Frame& frame : worker.frames) {
+    for (const plan::Slot& slot : frame.slots) {
+      if (slot.sender) peers.set(*slot.sender);
+      for (const plan::Send& send : slot.sends) peers.set(send.peer);
+    }
+    const plan::Control& control = frame.control;
+    if (control.decisions_from) peers.set(*control.decisions_from);
+    if (control.progress_to) peers.set(control.progress_to->peer);
+    for (const plan::ControlLink& link : control.decisions_to) peers.set(link.peer);
+    for (const plan::Rank child : control.progress_from) peers.set(child);
+  }
+  return ranks_in(peers);
+}
+
+}  // namespace
+
+plan::Plan partition(Graph graph, const Target& target) {
+  const size_t workers = target.machines.size();
+  require(workers >= 1 && workers <= kMaxWorkers, "a run uses 1 to {} workers, not {}", kMaxWorkers, workers);
+
+  // From graph to graph. Each pass keeps the bits and the failures.
+  drop_unchanging_state(graph);
+  narrow_loads(graph);
+  hoist_invariants(graph);
+  place(graph, workers);
+  slice_at_producers(graph);
+  split_sums(graph, target);
+
+  // From graph to plan.
+  const Participants participants = find_participants(graph);
+  const Blocks blocks = cut_blocks(graph, participants);
+  std::vector<LoweredWorker> lowered = lower(graph, participants, blocks, workers);
+  add_routes(graph, participants, target, lowered);
+  add_control(graph, participants, blocks, target, lowered);
+
+  plan::Plan plan{.graph = std::move(graph)};
+  for (LoopId loop = 0; loop < plan.graph.loops.size(); ++loop) {
+    plan.loops.push_back(
+        {participants.leaders[loop], ranks_in(participants.of_loop[loop]), plan.graph.loops[loop].window});
+  }
+  for (LoweredWorker& worker : lowered) {
+    worker.plan.peers = peers_of(worker.plan);
+    plan.workers.push_back(std::move(worker.plan));
+  }
+  plan_memory(plan, target.memory_bytes);
+  verify(plan);
+  return plan;
+}
+
+}  // namespace loomsplit::partition

@@ -11,8 +11,7 @@ constexpr Duration kPollFor = 1ms;
 
 }  // namespace
 
-void Waiter::wait(Instant deadline, const std::atomic<bool>& interrupt) {
-  const Instant start = Clock::now();
+void Waiter::wait(Instant start, Instant deadline, const std::atomic<bool>& interrupt) {
   do {
     sched_yield();
     if (mesh_.poll() || interrupt.load(std::memory_order_relaxed)) return;

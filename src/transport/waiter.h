@@ -13,7 +13,7 @@ class Waiter {
 
   /// Returns once bytes have moved, `interrupt` is set, or `deadline` has passed, and perhaps sooner.
   /// Whoever sets `interrupt` must then wake the mesh.
-  void wait(Instant deadline, const std::atomic<bool>& interrupt);
+  void wait(Instant now, Instant deadline, const std::atomic<bool>& interrupt);
 
  private:
   Mesh& mesh_;

@@ -1,0 +1,212 @@
+#include "worker/attempt.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/encoding.h"
+
+namespace loomsplit::worker {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::AttemptFailed;
+using protocol::FailureKind;
+
+constexpr size_t kLogBatchBytes = 256 << 10;
+/// With this much unsent, an attempt that logs stops computing. Heartbeats queue behind it, so it must be small.
+constexpr size_t kMaxUnsentBytes = 512 << 10;
+constexpr Duration kReportPeriod = 100ms;
+constexpr Duration kThrottledReportPeriod = 1ms;
+
+const AttemptFailed kInternalFailure{.kind = FailureKind::internal};
+const AttemptFailed kStoreFailure{.kind = FailureKind::store};
+
+std::vector<transport::Peer> peers_of(const protocol::StartAttempt& order, const std::string& machine) {
+  std::vector<transport::Peer> peers;
+  for (const protocol::Peer& peer : order.peers) {
+    peers.push_back({peer.rank, peer.incarnation, peer.address, peer.machine == machine});
+  }
+  return peers;
+}
+
+}  // namespace
+
+Attempt::Attempt(const Context& context, const protocol::StartAttempt& order, std::shared_ptr<net::Channel> scheduler)
+    : context_(context), id_(order.attempt), scheduler_(std::move(scheduler)) {
+  session_ = context.mesh.open(
+      {id_.run, id_.number}, peers_of(order, context.machine), [this](const transport::PeerFailure& failure) {
+        const FailureKind kind = failure.silent ? FailureKind::peer_silent : FailureKind::peer_closed;
+        fail_attempt({.kind = kind, .message = failure.message, .peer = failure.peer});
+      });
+}
+
+Attempt::~Attempt() = default;
+
+template <class Work>
+bool Attempt::guarded(const AttemptFailed& failure, const Work& work) noexcept {
+  try {
+    work();
+    return true;
+  } catch (const runtime::Fault& fault) {
+    guarded(kInternalFailure, std::function<void()>([this] { flush_log(); }));
+    fail_attempt({.kind = FailureKind::program, .message = fault.cause, .fault = fault});
+  } catch (const Error& error) {
+    fail_attempt({.kind = failure.kind, .message = error.what(), .checkpoint = failure.checkpoint});
+  } catch (const std::bad_alloc&) {
+    fail_attempt({.message = "out of memory"});
+  } catch (const std::exception& error) {
+    fail_attempt({.message = error.what()});
+  }
+  return false;
+}
+
+void Attempt::fail_attempt(AttemptFailed failure) noexcept {
+  if (over_.exchange(true)) return;
+  failure.attempt = id_;
+  try {
+    spdlog::info("attempt {} of run {} failed here: {}", id_.number, id_.run, failure.message);
+    tell(std::move(failure));
+  } catch (const std::bad_alloc&) {
+    scheduler_->close();  // That tells it too.
+  }
+}
+
+void Attempt::tell(const protocol::ToScheduler& message) { scheduler_->send(protocol::encode(message)); }
+
+bool Attempt::load(const protocol::StartAttempt& order) {
+  if (over_ || loading_.exchange(true)) return false;
+  if (!guarded(kInternalFailure, [&] { plan_ = context_.loader.plan(order); })) return false;
+  if (!plan_) {
+    loading_ = false;
+    guarded(kInternalFailure, [&] { tell(protocol::NeedPlan{id_}); });
+    return false;
+  }
+  const plan::WorkerPlan& plan = runtime::plan_of(*plan_);
+  runtime::Start start{.checkpoint_every = order.checkpoint_every};
+  guarded(kStoreFailure, [&] { inputs_ = context_.loader.inputs(plan, order.inputs); });
+  for (const protocol::ResumePoint& point : order.resumes) {
+    if (over_) break;
+    guarded({.kind = FailureKind::checkpoint_unreadable, .checkpoint = point.name},
+            [&] { start.resumes.push_back(context_.loader.resume(plan, point)); });
+  }
+  return !over_ && guarded(kInternalFailure, [&] {
+    if (order.timeline) timeline_ = std::make_unique<Timeline>(plan.rank);
+    start.inputs = inputs_.views;
+    start.observer = timeline_.get();
+    executor_ = std::make_unique<runtime::Executor>(plan_, std::move(start), static_cast<runtime::Host&>(*this));
+  });
+}
+
+void Attempt::end() {
+  over_ = true;
+  session_->close();
+}
+
+protocol::AttemptPulse Attempt::pulse() const {
+  const std::lock_guard lock(stats_mutex_);
+  return {id_, !over_ && (loading_ || storing_outputs_ || throttled_ || session_->receiving()), stats_};
+}
+
+void Attempt::start() {
+  loading_ = false;
+  session_->start(*this);
+}
+
+void Attempt::run(Duration budget) {
+  guarded(kInternalFailure, [&] {
+    if (timeline_) timeline_->wait_ended();
+    ready_ = executor_->run(budget);
+    if (executor_->finished()) return finish();
+    if (timeline_ && !ready_) timeline_->wait_started();
+  });
+}
+
+void Attempt::checkpoint_settled(LoopId loop) {
+  if (running()) ready_ = guarded(kInternalFailure, [&] { executor_->checkpoint_settled(loop); });
+}
+
+Duration Attempt::report() {
+  guarded(kInternalFailure, [&] {
+    flush_log();
+    if (throttled_) throttled_ = scheduler_->queued_bytes() > kMaxUnsentBytes;
+    runtime::Stats stats = executor_->stats();
+    const std::lock_guard lock(stats_mutex_);
+    stats_ = std::move(stats);
+  });
+  return throttled_ ? kThrottledReportPeriod : kReportPeriod;
+}
+
+void Attempt::receive(transport::Rank from, ByteView packet) noexcept {
+  if (!running()) return;
+  if (timeline_) timeline_->received(from, packet.size());
+  ready_ = guarded(kInternalFailure, [&] { executor_->receive(from, packet); });
+}
+
+void Attempt::send(plan::Rank peer, ByteView packet) {
+  if (timeline_) timeline_->sent(peer, packet.size());
+  session_->send(peer, packet);
+}
+
+void Attempt::emit(uint32_t name, const Path& path, ByteView data) {
+  log_.push_back({name, path, Bytes(data)});
+  log_bytes_ += sizeof(protocol::LoggedValue) + data.size();
+  if (log_bytes_ >= kLogBatchBytes) flush_log();
+}
+
+void Attempt::flush_log() {
+  if (log_.empty()) return;
+  log_bytes_ = 0;
+  const bool behind = scheduler_->queued_bytes() > kMaxUnsentBytes;
+  tell(protocol::Logged{id_, std::exchange(log_, {})});
+  throttled_ = behind;
+}
+
+void Attempt::save_piece(const runtime::CheckpointName& name, uint32_t piece, ByteView data) {
+  Checkpoint& checkpoint = checkpoints_[name];
+  checkpoint.pieces.push_back({piece, checkpoint.bytes.size(), data.size()});
+  checkpoint.bytes.append(data);
+}
+
+void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
+  flush_log();
+  auto saved = checkpoints_.extract(name);
+  if (!saved) return tell(protocol::CheckpointPart{id_, name, protocol::SavedPieces()});
+  // A slow store mustn't keep an ended attempt's memory either, so the job holds on to the attempt only weakly.
+  context_.background.post(
+      [weak = weak_from_this(), &store = context_.store, id = id_, name, checkpoint = std::move(saved.mapped())] {
+        if (weak.expired()) return;
+        protocol::CheckpointPart part{id, name};
+        try {
+          part.saved = {store.put(checkpoint.bytes, store::Grace::brief), checkpoint.pieces};
+        } catch (const std::exception& error) {
+          spdlog::warn("can't save a checkpoint of run {}: {}", id.run, error.what());
+        }
+        if (const auto self = weak.lock()) self->guarded(kInternalFailure, [&] { self->tell(std::move(part)); });
+      });
+}
+
+void Attempt::finish() {
+  storing_outputs_ = true;
+  finished_ = true;
+  report();
+  context_.background.post([self = shared_from_this()] { self->store_outputs(); });
+  session_->finish();
+}
+
+void Attempt::store_outputs() {
+  guarded(kStoreFailure, [&] {
+    protocol::AttemptFinished result{.attempt = id_, .stats = executor_->stats()};
+    result.outputs.resize(runtime::plan_of(*plan_).outputs.size());
+    overlap(result.outputs.size(), [&](size_t index) {
+      if (!over_) result.outputs[index] = context_.store.put(executor_->output(index));
+    });
+    if (timeline_ && !over_) result.timeline = context_.store.put(timeline_->render());
+    if (!over_) tell(std::move(result));
+  });
+  executor_.reset();
+  inputs_ = {};
+  storing_outputs_ = false;
+}
+
+}  // namespace loomsplit::worker

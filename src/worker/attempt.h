@@ -1,0 +1,103 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "net/channel.h"
+#include "protocol/to_scheduler.h"
+#include "transport/mesh.h"
+#include "worker/loader.h"
+#include "worker/thread_pool.h"
+#include "worker/timeline.h"
+
+namespace loomsplit::worker {
+
+/// This worker's part of one attempt: an executor, joined to its peers, the store and the scheduler.
+///
+/// It is loaded on a background thread, runs on the compute thread, and goes back to the background to store its
+/// outputs. No member but the constructor throws: whatever goes wrong fails the attempt.
+class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Host, transport::Receiver {
+ public:
+  /// What all attempts of a worker share.
+  struct Context {
+    std::string machine;
+    transport::Mesh& mesh;
+    store::Client& store;
+    Loader& loader;
+    ThreadPool& background;
+  };
+
+  /// Starts to connect to the peers. It reports only over `scheduler`, so a later scheduler never hears of it.
+  Attempt(const Context& context, const protocol::StartAttempt& order, std::shared_ptr<net::Channel> scheduler);
+  ~Attempt() override;
+
+  // Any thread.
+
+  /// Blocks. Returns false if it failed, or had to ask for its plan, in which case call it again with the answer.
+  bool load(const protocol::StartAttempt& order);
+  void end();
+  protocol::AttemptPulse pulse() const;
+
+  // The compute thread, once it is loaded.
+
+  void start();
+  /// False once it has finished, failed or ended.
+  bool running() const { return !over_.load(std::memory_order_relaxed) && !finished_; }
+  bool ready() const { return ready_ && !throttled(); }
+  /// It waits for the scheduler to take its logged values, and only `report` notices when that has happened.
+  bool throttled() const { return throttled_.load(std::memory_order_relaxed); }
+  void run(Duration budget);
+  void checkpoint_settled(LoopId loop);
+  /// Publishes its counts and sends its logged values. Returns how soon to call it again.
+  Duration report();
+
+ private:
+  struct Checkpoint {
+    Bytes bytes;
+    std::vector<protocol::PieceRange> pieces;
+  };
+
+  void send(plan::Rank peer, ByteView packet) override;
+  Instant now() override { return Clock::now(); }
+  void save_piece(const runtime::CheckpointName& name, uint32_t piece, ByteView data) override;
+  void checkpoint_reached(const runtime::CheckpointName& name) override;
+  void emit(uint32_t name, const Path& path, ByteView data) override;
+  void receive(transport::Rank from, ByteView packet) noexcept override;
+
+  /// Fails the attempt if `work` throws. An `Error` is reported as `failure`.
+  template <class Work>
+  bool guarded(const protocol::AttemptFailed& failure, const Work& work) noexcept;
+  void fail_attempt(protocol::AttemptFailed failure) noexcept;
+  void tell(const protocol::ToScheduler& message);
+
+  void flush_log();
+  void finish();
+  void store_outputs();
+
+  const Context context_;
+  const protocol::AttemptId id_;
+  const std::shared_ptr<net::Channel> scheduler_;
+
+  std::atomic<bool> over_ = false;
+  std::atomic<bool> loading_ = false;
+  std::atomic<bool> storing_outputs_ = false;
+  std::atomic<bool> throttled_ = false;
+  mutable std::mutex stats_mutex_;
+  runtime::Stats stats_;
+
+  std::shared_ptr<const runtime::LinkedPlan> plan_;
+  Inputs inputs_;
+  std::unique_ptr<Timeline> timeline_;
+  std::unique_ptr<runtime::Executor> executor_;
+  bool ready_ = true;
+  bool finished_ = false;
+  std::map<runtime::CheckpointName, Checkpoint> checkpoints_;
+  std::vector<protocol::LoggedValue> log_;
+  size_t log_bytes_ = 0;
+
+  std::unique_ptr<transport::Session> session_;  ///< Last, since it calls into the rest.
+};
+
+}  // namespace loomsplit::worker

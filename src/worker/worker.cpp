@@ -1,0 +1,159 @@
+// A worker's threads, besides the transport's and the channels':
+//
+//   compute      runs executors, and moves their packets
+//   link         finds the scheduler, sends heartbeats, and watches the compute thread
+//   orders       starts and ends attempts, in the scheduler's order
+//   background   loads and stores
+#include "worker/worker.h"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
+#include "worker/compute_loop.h"
+#include "worker/scheduler_link.h"
+
+namespace loomsplit::worker {
+namespace {
+
+using Scheduler = std::shared_ptr<net::Channel>;
+
+constexpr size_t kBackgroundThreads = 32;
+
+uint64_t new_incarnation() {
+  uint64_t incarnation = 0;
+  net::random_bytes(sizeof incarnation).copy(reinterpret_cast<char*>(&incarnation), sizeof incarnation);
+  return incarnation | 1;
+}
+
+/// A worker may keep a connection to every other, which is more than the usual soft limit allows.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+class Worker {
+ public:
+  explicit Worker(const Options& options)
+      : mesh_({incarnation_, options.credentials, options.listen, options.shared_memory, protocol::kSilenceTimeout}),
+        store_(options.storage_nodes, options.credentials),
+        loader_(store_),
+        compute_(mesh_, vitals_),
+        context_{options.machine, mesh_, store_, loader_, background_},
+        link_(options.coordinators, options.credentials,
+              {options.id, incarnation_, options.machine, getpid(), mesh_.address(), options.memory_bytes,
+               options.shared_memory},
+              {std::bind_front(&Worker::queue_order, this), [this] { orders_.post([this] { end_all(); }); },
+               [this] { return heartbeat(); }}) {}
+
+  void run(const std::stop_token& stop) {
+    compute_.run(stop);
+    end_all();
+  }
+
+ private:
+  void queue_order(protocol::ToWorker order, const Scheduler& scheduler) {
+    orders_.post([this, order = std::move(order), scheduler]() mutable {
+      try {
+        std::visit([&](auto& message) { obey(message, scheduler); }, order);
+      } catch (const std::exception& error) {
+        spdlog::error("can't do as the scheduler says: {}", error.what());
+        scheduler->close();  // Both sides then start afresh.
+      }
+    });
+  }
+
+  void obey(protocol::StartAttempt& order, const Scheduler& scheduler) {
+    std::shared_ptr<Attempt> attempt = find(order.attempt);
+    if (!attempt) {
+      attempt = std::make_shared<Attempt>(context_, order, scheduler);
+      const std::lock_guard lock(mutex_);
+      attempts_.emplace(order.attempt, attempt);
+    }
+    background_.post([this, attempt, order = std::move(order)] {
+      if (attempt->load(order)) compute_.adopt(attempt);
+    });
+  }
+
+  void obey(const protocol::EndAttempt& order, const Scheduler& /*scheduler*/) { end(order.attempt); }
+
+  void obey(const protocol::CheckpointSettled& order, const Scheduler& /*scheduler*/) {
+    if (auto attempt = find(order.attempt)) compute_.checkpoint_settled(std::move(attempt), order.loop);
+  }
+
+  void obey(const protocol::Welcome& /*order*/, const Scheduler& /*scheduler*/) {}
+  void obey(const protocol::SchedulerHeartbeat& /*order*/, const Scheduler& /*scheduler*/) {}
+
+  std::shared_ptr<Attempt> find(const protocol::AttemptId& id) {
+    const std::lock_guard lock(mutex_);
+    const auto found = attempts_.find(id);
+    return found != attempts_.end() ? found->second : nullptr;
+  }
+
+  void end(const protocol::AttemptId& id) {
+    const std::shared_ptr<Attempt> attempt = find(id);
+    if (!attempt) return;
+    attempt->end();
+    compute_.interrupt();
+    const std::lock_guard lock(mutex_);
+    attempts_.erase(id);
+    ended_.push_back(attempt);
+  }
+
+  void end_all() {
+    std::unique_lock lock(mutex_);
+    const auto attempts = attempts_;
+    lock.unlock();
+    for (const auto& [id, attempt] : attempts) end(id);
+  }
+
+  protocol::WorkerHeartbeat heartbeat() {
+    const Watchdog::Verdict verdict = watchdog_.judge(vitals_.sample());
+    if (verdict == Watchdog::Verdict::hopeless) {
+      spdlog::critical("the compute thread is stuck, so this worker is exiting");
+      std::_Exit(EXIT_FAILURE);
+    }
+    protocol::WorkerHeartbeat heartbeat{.stuck = verdict == Watchdog::Verdict::stuck,
+                                        .round_trip_us = to_seconds(mesh_.round_trip().value_or(Duration())) * 1e6};
+    const std::lock_guard lock(mutex_);
+    for (const auto& [id, attempt] : attempts_) {
+      // A long kernel holds up every attempt here, not only its own.
+      heartbeat.attempts.emplace_back(attempt->pulse()).working |= verdict == Watchdog::Verdict::in_long_kernel;
+    }
+    if (std::erase_if(ended_, [](const auto& attempt) { return attempt.expired(); }) > 0) {
+      background_.post([] { malloc_trim(0); });
+    }
+    return heartbeat;
+  }
+
+  const uint64_t incarnation_ = new_incarnation();
+  transport::Mesh mesh_;
+  store::Client store_;
+  Loader loader_;
+  Vitals vitals_;
+  Watchdog watchdog_;
+  ComputeLoop compute_;
+
+  std::mutex mutex_;  ///< Never held while waiting for the mesh, which a stuck compute thread may have locked.
+  std::map<protocol::AttemptId, std::shared_ptr<Attempt>> attempts_;
+  std::vector<std::weak_ptr<Attempt>> ended_;  ///< Once one is gone, its memory is given back to the system.
+
+  ThreadPool background_{kBackgroundThreads};
+  const Attempt::Context context_;
+  ThreadPool orders_{1};
+  SchedulerLink link_;
+};
+
+}  // namespace
+
+void run(const Options& options, std::stop_token stop) {
+  raise_descriptor_limit();
+  Worker(options).run(stop);
+}
+
+}  // namespace loomsplit::worker

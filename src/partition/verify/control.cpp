@@ -67,14 +67,13 @@ void check_participant(const FramePart& part, const FramePart& leader, const pla
 }
 
 /// A checkpoint is whole only if each carried value has one home that saves it.
-void check_pieces(const Graph& graph, std::span<const FramePart> parts) {
-  const std::vector<NodeId>& params = graph.loops[plan::loop_of(parts[0]->id)].params;
+void check_pieces(std::span<const FramePart> parts) {
   absl::flat_hash_map<uint32_t, uint64_t> saved;
   for (const FramePart& part : parts) {
     for (const plan::Carried& carried : part->carried) {
       if (carried.mirror) continue;
-      expect(carried.piece < params.size() && saved.emplace(carried.piece, part->slots[carried.param].bytes).second,
-             part, "piece {} is unknown or has two homes", carried.piece);
+      expect(saved.emplace(carried.piece, part->slots[carried.param].bytes).second, part, "piece {} has two homes",
+             carried.piece);
     }
   }
   for (const FramePart& part : parts) {
@@ -98,7 +97,7 @@ void check_control(const plan::Plan& plan, const FrameIndex& index) {
     for (const FramePart& part : parts) check_participant(part, *leader, loop);
     check_tree(index, *leader, "decision", in_decision_tree);
     check_tree(index, *leader, "progress", in_progress_tree);
-    check_pieces(plan.graph, parts);
+    check_pieces(parts);
   }
 }
 

@@ -9,3 +9,5 @@ foreach(folder ${folders})
   target_link_libraries(${folder}_test PRIVATE loomsplit_${folder} GTest::gmock GTest::gtest_main)
   add_test(NAME ${folder} COMMAND ${folder}_test)
 endforeach()
+
+add_subdirectory(sim)

@@ -1,0 +1,110 @@
+#include "sim/attempt.h"
+
+#include <algorithm>
+
+#include "graph/text.h"
+
+namespace loomsplit::sim {
+
+using namespace std::chrono_literals;
+using plan::Rank;
+using runtime::CheckpointName;
+
+Attempt::Attempt(World& world, const Program& program, const Truth& truth, Orders orders, CheckpointStore& store,
+                 Coverage& coverage)
+    : world_(world),
+      program_(program),
+      orders_(std::move(orders)),
+      plan_(*orders_.plan),
+      truth_(after_resuming(truth, orders_.resumes)),
+      store_(store),
+      coverage_(coverage),
+      monitor_(plan_, truth_),
+      collector_(plan_),
+      watched_(world.random().chance(0.9)),
+      repeats_(world.random().among({0.0, 0.1, 0.1, 0.5})),
+      save_time_(world.random().among<Duration>({5us, 200us, 200us, 20ms})) {
+  Random& random = world.random();
+  const double stalled = random.among({0.0, 0.0, 0.1});
+  link_delays_.resize(plan_.workers.size() * plan_.workers.size());
+  for (Duration& delay : link_delays_) {
+    delay = random.chance(stalled) ? 100ms : random.among<Duration>({1us, 10us, 10us, 30us, 1ms});
+  }
+  for (const plan::WorkerPlan& part : plan_.workers) {
+    runtime::Start start{.resumes = resumes_for(part, store, orders_.resumes),
+                         .checkpoint_every = orders_.checkpoint_every};
+    for (const plan::ArrayRange& range : part.inputs) {
+      const ByteView whole = program.inputs.at(plan_.graph.inputs[range.array].name).data;
+      start.inputs.push_back(whole.substr(range.offset, range.bytes));
+    }
+    Surroundings& surroundings = *this;
+    workers_.push_back(std::make_shared<Worker>(world, surroundings, part, std::move(start), watched_));
+    later(200us, [this, rank = part.rank] { workers_[rank]->wake(); });
+  }
+}
+
+bool Attempt::over() const { return fault_ || std::ranges::all_of(workers_, &Worker::finished); }
+
+void Attempt::later(Duration scale, std::function<void()> action) {
+  world_.after(world_.delay(scale), [alive = std::weak_ptr(alive_), action = std::move(action)] {
+    if (!alive.expired()) action();
+  });
+}
+
+void Attempt::send(Rank from, Rank to, ByteView packet) {
+  monitor_.sent(from, to, packet);
+  struct Flight {
+    Bytes packet;
+    bool arrived = false;
+  };
+  const auto deliver = [this, from, to, flight = std::make_shared<Flight>(Flight{Bytes(packet)})] {
+    if (std::exchange(flight->arrived, true)) {
+      coverage_.note(Feature::repeated_packet);
+    } else {
+      monitor_.delivered(to, flight->packet);
+    }
+    workers_[to]->receive(from, flight->packet);
+  };
+  later(link_delays_[from * workers_.size() + to], deliver);
+  if (world_.random().chance(repeats_)) later(world_.random().among<Duration>({30us, 3ms}), deliver);
+}
+
+void Attempt::save_piece(Rank rank, const CheckpointName& name, uint32_t piece, ByteView data) {
+  collector_.add_piece(rank, name, piece, data);
+}
+
+void Attempt::checkpoint_reached(Rank rank, const CheckpointName& name) {
+  monitor_.checkpoint_reached(rank, name);
+  const bool whole = collector_.reach(rank, name);
+  if (world_.random().chance(0.03)) {
+    coverage_.note(Feature::failed_save);
+    later(save_time_, [this, name] { settle(name); });
+  } else if (whole) {
+    later(save_time_, [this, name] {
+      coverage_.note(Feature::checkpoint);
+      collector_.commit(name, store_);
+      settle(name);
+    });
+  }
+}
+
+void Attempt::settle(const CheckpointName& name) {
+  if (collector_.settle(name)) workers_[plan_.loops[name.loop].leader]->checkpoint_settled(name.loop);
+}
+
+void Attempt::emit(uint32_t name, const Path& path, ByteView data) {
+  const Logged log{name, path, Bytes(data)};
+  expect(logs_.insert(log).second && (truth_.fault || truth_.logs.contains(log)),
+         "logs: '{}' at '{}' is repeated or wrong", plan_.graph.strings.at(name), describe(plan_.graph, path));
+  coverage_.note(Feature::logged);
+}
+
+void Attempt::block_started(Rank rank, plan::FrameId frame, plan::TaskId task, const Path& path) {
+  monitor_.block_started(rank, frame, task, path);
+}
+
+void Attempt::failed(const runtime::Fault& fault) {
+  if (!fault_) fault_ = fault;
+}
+
+}  // namespace loomsplit::sim

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+
+#include "sim/checkpoints.h"
+#include "sim/monitor.h"
+#include "sim/worker.h"
+
+namespace loomsplit::sim {
+
+/// What a scheduler decides for an attempt.
+struct Orders {
+  std::shared_ptr<const plan::Plan> plan;
+  std::vector<runtime::CheckpointName> resumes;
+  std::optional<Duration> checkpoint_every;
+};
+
+/// The workers of one attempt, and the network and storage between them. It moves only as the world steps, so
+/// several attempts and a scheduler can share one world. To crash it, destroy it.
+class Attempt : private Surroundings {
+ public:
+  Attempt(World& world, const Program& program, const Truth& truth, Orders orders, CheckpointStore& store,
+          Coverage& coverage);
+
+  /// All workers have finished, or one has failed.
+  bool over() const;
+
+  /// What must hold at any moment.
+  void check_so_far() const;
+  /// What must hold once nothing is left to happen.
+  void check_end() const;
+
+ private:
+  void send(plan::Rank from, plan::Rank to, ByteView packet) override;
+  void save_piece(plan::Rank rank, const runtime::CheckpointName& name, uint32_t piece, ByteView data) override;
+  void checkpoint_reached(plan::Rank rank, const runtime::CheckpointName& name) override;
+  void emit(uint32_t name, const Path& path, ByteView data) override;
+  void block_started(plan::Rank rank, plan::FrameId frame, plan::TaskId task, const Path& path) override;
+  void failed(const runtime::Fault& fault) override;
+
+  /// After a delay of this scale, unless the attempt has crashed by then.
+  void later(Duration scale, std::function<void()> action);
+  void settle(const runtime::CheckpointName& name);
+
+  // verdict.cpp
+  void check_memory() const;
+  void check_fault() const;
+  void check_outputs() const;
+  void check_counts() const;
+
+  World& world_;
+  const Program& program_;
+  const Orders orders_;
+  const plan::Plan& plan_;
+  const Truth truth_;  ///< Less what the resumes skip.
+  CheckpointStore& store_;
+  Coverage& coverage_;
+  Monitor monitor_;
+  CheckpointCollector collector_;
+  const bool watched_;
+  const double repeats_;  ///< The share of packets that arrive twice.
+  const Duration save_time_;
+  std::vector<Duration> link_delays_;
+  std::vector<std::shared_ptr<Worker>> workers_;
+  std::set<Logged> logs_;
+  std::optional<runtime::Fault> fault_;
+  std::shared_ptr<const bool> alive_ = std::make_shared<bool>();
+};
+
+}  // namespace loomsplit::sim

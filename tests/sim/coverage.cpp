@@ -1,0 +1,107 @@
+#include "sim/coverage.h"
+
+#include <algorithm>
+
+namespace loomsplit::sim {
+namespace {
+
+using enum Feature;
+
+bool is_constant(const Graph& graph, NodeId value) { return graph[value].op == Op::constant; }
+
+void note_loop(const Graph& graph, const Loop& loop, Coverage& coverage) {
+  const RegionId around = graph[loop.node].region;
+  if (around != kRootRegion) {
+    const Node& owner = graph[graph.regions[around].owner];
+    coverage.note(loop_in_branch, owner.op == Op::branch);
+    coverage.note(loop_in_condition, owner.op == Op::loop && graph.loops[owner.attrs[0]].condition == around);
+  }
+  const auto captured = [&](NodeId value) {
+    return !is_constant(graph, value) && graph[value].region != loop.condition && graph[value].region != loop.body;
+  };
+  const NodeId predicate = graph.regions[loop.condition].results[0];
+  coverage.note(constant_predicate, is_constant(graph, predicate));
+  coverage.note(captured_predicate, captured(predicate));
+  coverage.note(carried_predicate, std::ranges::count(loop.params, predicate) > 0);
+  const std::vector<NodeId>& next = graph.regions[loop.body].results;
+  for (size_t k = 0; k < next.size(); ++k) {
+    coverage.note(passed_state, next[k] == loop.params[k]);
+    coverage.note(repeated_state, std::ranges::count(next, next[k]) > 1);
+    coverage.note(constant_next, is_constant(graph, next[k]));
+    coverage.note(captured_next, captured(next[k]));
+    for (size_t j = 0; j < k; ++j) coverage.note(swapped_state, next[k] == loop.params[j] && next[j] == loop.params[k]);
+  }
+}
+
+bool has_mirror(const plan::Frame& frame) { return std::ranges::any_of(frame.carried, &plan::Carried::mirror); }
+
+void note_frame(const plan::Frame& frame, Coverage& coverage) {
+  for (const plan::Slot& slot : frame.slots) coverage.note(relayed_value, slot.sender && !slot.sends.empty());
+  for (const plan::ControlLink& link : frame.control.decisions_to) {
+    coverage.note(relayed_decision, !frame.control.leads());
+    coverage.note(carried_control, link.carrier.has_value());
+  }
+  coverage.note(mirror, has_mirror(frame));
+}
+
+}  // namespace
+
+void note_graph(const Graph& graph, Coverage& coverage) {
+  for (const Loop& loop : graph.loops) note_loop(graph, loop, coverage);
+  for (const Branch& branch : graph.branches) {
+    for (const RegionId arm : branch.arms) {
+      for (const NodeId result : graph.regions[arm].results) {
+        coverage.note(is_constant(graph, result) ? constant_result : captured_result, graph[result].region != arm);
+      }
+    }
+  }
+  size_t kernels = 0, pinned = 0;
+  for (const Node& node : graph.nodes) {
+    kernels += has_kernel(node.op);
+    pinned += has_kernel(node.op) && node.device != kUnpinned;
+    coverage.note(wide_add_n, node.op == Op::add_n && node.operands.size() >= 12);
+    coverage.note(pad, node.op == Op::pad);
+    coverage.note(concatenate, node.op == Op::concatenate);
+    coverage.note(update_slice, node.op == Op::dynamic_update_slice);
+  }
+  coverage.note(pinned == 0 ? unpinned : partly_pinned, pinned < kernels);
+}
+
+void note_plan(const plan::Plan& plan, const partition::Target& target, Coverage& coverage) {
+  coverage.note(one_worker, plan.workers.size() == 1);
+  coverage.note(several_machines, target.machines.front() != target.machines.back());
+  for (LoopId loop = 0; loop < plan.loops.size(); ++loop) {
+    coverage.note(sixteen_workers, plan.loops[loop].participants.size() >= 16);
+    coverage.note(spread_unpinned, coverage.has(unpinned) && plan.loops[loop].participants.size() > 1);
+    coverage.note(shrunk_window, plan.loops[loop].window < plan.graph.loops[loop].window);
+  }
+  for (const plan::WorkerPlan& worker : plan.workers) {
+    for (const plan::Frame& frame : worker.frames) note_frame(frame, coverage);
+    for (const plan::ArrayRange& range : worker.inputs) coverage.note(sliced_input, range.offset > 0);
+    for (const tape::Tape& tape : worker.tapes) {
+      for (const auto& input : tape.overwrites) coverage.note(overwrite, input.has_value());
+    }
+  }
+}
+
+void note_instances(const plan::Plan& plan, const Truth& truth, Coverage& coverage) {
+  std::set<plan::FrameId> resumed_frames;
+  for (LoopId loop = 0; loop < truth.instances.size(); ++loop) {
+    for (const Instance& instance : truth.instances[loop]) {
+      coverage.note(three_deep, instance.path.size() == 2 && instance.trips > 0);
+      coverage.note(zero_trips, instance.trips == 0);
+      if (instance.first == 0) continue;
+      resumed_frames.insert(plan::frame_of(loop));
+      coverage.note(resumed);
+      coverage.note(resumed_nested, !instance.path.empty());
+      coverage.note(resumed_at_exit, instance.first == instance.trips);
+    }
+  }
+  for (const plan::WorkerPlan& worker : plan.workers) {
+    for (const plan::Frame& frame : worker.frames) {
+      coverage.note(resumed_mirror, resumed_frames.contains(frame.id) && has_mirror(frame));
+    }
+  }
+}
+
+}  // namespace loomsplit::sim

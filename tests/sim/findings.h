@@ -1,0 +1,54 @@
+// What a simulation yields: the first broken rule, or the features that it exercised.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <bitset>
+#include <stdexcept>
+#include <string_view>
+
+namespace loomsplit::sim {
+
+/// The message starts with the check's name, as in "window: ...".
+class Violation : public std::runtime_error {
+ public:
+  using runtime_error::runtime_error;
+};
+
+template <class... Args>
+void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
+  if (!ok) [[unlikely]] {
+    throw Violation(fmt::format(format, std::forward<Args>(args)...));
+  }
+}
+
+// clang-format off
+#define LOOMSPLIT_SIM_FEATURES(X)                                                                                    \
+  /* Of the pruned graph. */                                                                                         \
+  X(three_deep) X(loop_in_branch) X(loop_in_condition) X(swapped_state) X(repeated_state) X(passed_state)            \
+  X(constant_next) X(captured_next) X(constant_result) X(captured_result) X(constant_predicate)                      \
+  X(captured_predicate) X(carried_predicate) X(wide_add_n) X(pad) X(concatenate) X(update_slice) X(unpinned)         \
+  X(partly_pinned)                                                                                                   \
+  /* Of a plan. */                                                                                                   \
+  X(one_worker) X(sixteen_workers) X(several_machines) X(relayed_value) X(relayed_decision) X(carried_control)       \
+  X(mirror) X(sliced_input) X(overwrite) X(shrunk_window) X(spread_unpinned)                                         \
+  /* Of a run. */                                                                                                    \
+  X(zero_trips) X(logged) X(fault) X(repeated_packet) X(window_full) X(wide_window_full) X(over_window_plus_one)     \
+  X(checkpoint) X(failed_save) X(crash) X(resumed) X(resumed_nested) X(resumed_at_exit) X(resumed_mirror)
+// clang-format on
+
+#define LOOMSPLIT_SIM_ENUMERATOR(name) name,
+#define LOOMSPLIT_SIM_NAME(name) #name,
+enum class Feature { LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_SIM_ENUMERATOR) };
+constexpr std::string_view kFeatureNames[] = {LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_SIM_NAME)};
+
+struct Coverage {
+  std::bitset<std::size(kFeatureNames)> seen;
+
+  bool has(Feature feature) const { return seen[static_cast<size_t>(feature)]; }
+  void note(Feature feature, bool present = true) {
+    if (present) seen.set(static_cast<size_t>(feature));
+  }
+};
+
+}  // namespace loomsplit::sim

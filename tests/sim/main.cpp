@@ -1,0 +1,112 @@
+// simulate: runs the partitioner and the executors on random programs, under a hostile network.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <csignal>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "sim/trial.h"
+
+namespace loomsplit::sim {
+namespace {
+
+struct Options {
+  uint64_t first = 0;
+  uint64_t last = 0;
+  unsigned jobs = std::max(1u, std::thread::hardware_concurrency());
+  size_t max_failures = 10;
+  bool require_coverage = false;
+};
+
+struct Totals {
+  uint64_t programs = 0;
+  uint64_t attempts = 0;
+  uint64_t events = 0;
+  std::array<uint64_t, std::size(kFeatureNames)> covered{};
+  std::map<uint64_t, Outcome> failures;
+};
+
+thread_local uint64_t current_seed = 0;
+
+void report_crash(int signal) {
+  char line[64];
+  const auto end = fmt::format_to_n(line, sizeof line, "seed {}: crash: signal {}\n", current_seed, signal).out;
+  std::ignore = write(STDOUT_FILENO, line, end - line);
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
+Totals run_all(const Options& options) {
+  Totals totals;
+  std::mutex mutex;
+  std::atomic<uint64_t> next = options.first;
+  std::atomic<bool> enough = false;
+  const auto work = [&] {
+    while (!enough && (current_seed = next++) <= options.last) {
+      Outcome outcome = run_trial(current_seed);
+      const std::lock_guard lock(mutex);
+      ++totals.programs;
+      totals.attempts += outcome.attempts;
+      totals.events += outcome.events;
+      for (size_t k = 0; k < totals.covered.size(); ++k) totals.covered[k] += outcome.coverage.seen[k];
+      if (outcome.violation) totals.failures.emplace(current_seed, std::move(outcome));
+      enough = totals.failures.size() >= options.max_failures;
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (unsigned k = 0; k < options.jobs; ++k) threads.emplace_back(work);
+  threads.clear();
+  return totals;
+}
+
+/// Returns whether all is well.
+bool report(const Totals& totals, const Options& options) {
+  bool covered = true;
+  if (totals.failures.empty()) {
+    fmt::print("Programs with each feature:\n");
+    for (size_t k = 0; k < totals.covered.size(); ++k) {
+      fmt::print("  {:<22}{:>7}{}\n", kFeatureNames[k], totals.covered[k], totals.covered[k] ? "" : "  never covered");
+      covered = covered && totals.covered[k] > 0;
+    }
+  } else {
+    const auto& [seed, outcome] =
+        *std::ranges::min_element(totals.failures, {}, [](const auto& failure) { return failure.second.story.size(); });
+    fmt::print("Seed {} is the smallest that fails.\n\n{}\n", seed, outcome.story);
+  }
+  for (const auto& [seed, outcome] : totals.failures) fmt::print("seed {}: {}\n", seed, *outcome.violation);
+  fmt::print("{} programs, {} attempts, {} events: {} failed\n", totals.programs, totals.attempts, totals.events,
+             totals.failures.size());
+  return totals.failures.empty() && (covered || !options.require_coverage);
+}
+
+void parse_seeds(const std::string& text, Options& options) {
+  const std::vector<std::string> ends = absl::StrSplit(text, "..");
+  if (ends.size() > 2 || !absl::SimpleAtoi(ends.front(), &options.first) ||
+      !absl::SimpleAtoi(ends.back(), &options.last) || options.first > options.last) {
+    throw CLI::ValidationError("--seeds", "expected a seed, or a range such as 1..1000");
+  }
+}
+
+}  // namespace
+}  // namespace loomsplit::sim
+
+int main(int argc, char** argv) {
+  using namespace loomsplit::sim;
+  Options options;
+  CLI::App app("Checks the partitioner and the executors against the reference, on random programs.");
+  app.add_option_function<std::string>(
+         "--seeds", [&](const std::string& text) { parse_seeds(text, options); }, "A seed, or A..B with both included")
+      ->required();
+  app.add_option("--jobs", options.jobs, "Threads; by default one for each core")->check(CLI::PositiveNumber);
+  app.add_option("--max-failures", options.max_failures, "Stop after this many")->check(CLI::PositiveNumber);
+  app.add_flag("--require-coverage", options.require_coverage, "Fail if some feature never came up");
+  CLI11_PARSE(app, argc, argv);
+  for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGABRT}) std::signal(signal, report_crash);
+  return report(run_all(options), options) ? 0 : 1;
+}

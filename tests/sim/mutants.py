@@ -1,0 +1,115 @@
+#!/usr/bin/env python3
+"""Shows that the simulator notices broken rules.
+
+Each mutant is a copy of one source file with a small edit. It is compiled, linked ahead of the built libraries, and
+must make the simulator fail. The script also fails if an edit no longer fits its file. Build `simulate` first.
+"""
+
+import argparse
+import json
+import os
+import re
+import shlex
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from mutations import MUTANTS, Mutant
+
+ROOT = Path(__file__).resolve().parents[2]
+TIMEOUT_SECONDS = 900
+
+
+class Problem(Exception):
+    """The mutant proves nothing, or the simulator missed it."""
+
+
+def with_argument(command: list[str], flag: str, value: Path) -> list[str]:
+    at = command.index(flag) + 1
+    return [*command[:at], str(value), *command[at + 1:]]
+
+
+def mutate(mutant: Mutant) -> str:
+    text = (ROOT / "src" / mutant.file).read_text()
+    for old, new in mutant.edits.items():
+        if text.count(old) != 1:
+            raise Problem(f"no longer applies: {old!r} occurs {text.count(old)} times in {mutant.file}")
+        text = text.replace(old, new)
+    return text
+
+
+class Build:
+    """Repeats the commands of a Ninja build, with other files."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        entries = json.loads((folder / "compile_commands.json").read_text())
+        self.compile = {Path(entry["file"]).resolve(): shlex.split(entry["command"]) for entry in entries}
+        self.link = [word for word in shlex.split(self.run(["ninja", "-t", "commands", "-s", "simulate"]))
+                     if word not in (":", "&&")]
+
+    def run(self, command: list[str]) -> str:
+        done = subprocess.run(command, cwd=self.folder, capture_output=True, text=True)
+        if done.returncode != 0:
+            raise Problem(f"doesn't build:\n{done.stderr}")
+        return done.stdout
+
+    def simulator_with(self, mutant: Mutant, scratch: Path) -> Path:
+        source, compiled, program = scratch / "mutant.cpp", scratch / "mutant.o", scratch / "simulate"
+        source.write_text(mutate(mutant))
+        command = self.compile[ROOT / "src" / mutant.file]
+        self.run([*with_argument(with_argument(command, "-c", source), "-o", compiled), "-w", "-O1"])
+        # The linker takes from an archive only what is still missing, so this object replaces the original.
+        linker, *arguments = with_argument(self.link, "-o", program)
+        self.run([linker, str(compiled), *arguments])
+        return program
+
+
+def first_failure(simulator: Path, seeds: str) -> str | None:
+    command = [str(simulator), "--seeds", seeds, "--jobs", "1", "--max-failures", "1"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    if done.returncode == 0:
+        return None
+    found = re.search(r"^seed \d+: .*", done.stdout, re.MULTILINE)
+    if not found:
+        raise Problem(f"the simulator ended with status {done.returncode}, naming no seed:\n{done.stderr}")
+    return found.group()
+
+
+def judge(build: Build, mutant: Mutant, seeds: str) -> bool:
+    try:
+        with tempfile.TemporaryDirectory() as scratch:
+            failure = first_failure(build.simulator_with(mutant, Path(scratch)), seeds)
+        if failure is None:
+            raise Problem(f"survives seeds {seeds}")
+        # A seed that fails anyway would seem to catch every mutant.
+        if first_failure(build.folder / "simulate", failure.split()[1].rstrip(":")):
+            raise Problem(f"the real code fails too, at {failure}")
+    except (Problem, subprocess.TimeoutExpired) as problem:
+        print(f"FAILED  {mutant.name}: {problem}", flush=True)
+        return False
+    print(f"caught  {mutant.name:<28} {failure}", flush=True)
+    return True
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="the mutants to try; by default all")
+    parser.add_argument("--build", type=Path, default=ROOT / "build/release", help="the build folder")
+    parser.add_argument("--seeds", default="1..10000")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    options = parser.parse_args()
+    if unknown := set(options.names) - {mutant.name for mutant in MUTANTS}:
+        parser.error(f"no such mutant: {', '.join(sorted(unknown))}")
+    chosen = [mutant for mutant in MUTANTS if not options.names or mutant.name in options.names]
+    build = Build(options.build.resolve())
+    with ThreadPoolExecutor(options.jobs) as pool:
+        caught = sum(pool.map(lambda mutant: judge(build, mutant, options.seeds), chosen))
+    print(f"{caught} of {len(chosen)} mutants caught")
+    return 0 if caught == len(chosen) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

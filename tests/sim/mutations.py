@@ -1,0 +1,62 @@
+"""The rules that mutants.py breaks, one at a time."""
+
+from typing import NamedTuple
+
+
+class Mutant(NamedTuple):
+    name: str
+    file: str  # A .cpp file under src/.
+    edits: dict[str, str]  # Each key must occur exactly once.
+
+
+CONTROL = "runtime/control_loop.cpp"
+DATAFLOW = "runtime/frame_dataflow.cpp"
+LEADER = "runtime/leader.cpp"
+LIFECYCLE = "runtime/frame_lifecycle.cpp"
+
+MUTANTS = [
+    # Order and agreement.
+    Mutant("enter_in_any_order", LIFECYCLE, {"parent_ordinal - first_site_": "sites_.size()"}),
+    Mutant("decisions_merge_across", CONTROL, {
+        "std::ranges::find(decisions, decision.instance, &wire::Decision::instance)": "decisions.begin()"}),
+    Mutant("go_of_any_instance", CONTROL, {
+        "std::ranges::find(decisions_, instances_left_, &wire::Decision::instance)": "decisions_.begin()"}),
+    Mutant("stale_decision_wins", CONTROL, {"decision.closed) <= std::tie(": "decision.closed) == std::tie("}),
+    Mutant("exit_without_decision", LIFECYCLE, {"if (!goes && decision->closed == 0) return false;": ""}),
+    Mutant("dead_arm_untold", DATAFLOW, {"kill_scope(step, predicate() ? if_false : if_true);": ""}),
+    Mutant("digest_ignores_trips", LIFECYCLE, {"sizeof step.tag.iteration, digest_": "0, digest_"}),
+    # Tags.
+    Mutant("no_watermark", DATAFLOW, {"if (retired_ && tag <= *retired_) return;": ""}),
+    Mutant("repeat_is_filed", DATAFLOW, {"if (step.slots[id].filled) return;": ""}),
+    Mutant("skip_unused_values", DATAFLOW, {
+        "step.todo += step.scopes[scope].awaited;": "step.todo += linked_.scopes[scope].tasks.size();",
+        "if (scope.open) {": "if (false) {"}),
+    # The window.
+    Mutant("window_per_instance", LEADER, {"decision_.closed = 0;": "decision_.closed = decision_.wanted = 0;"}),
+    Mutant("window_one_too_wide", LEADER, {
+        "if (in_flight >= limit_)": "if (in_flight > limit_)", "(max_in_flight_, in_flight)": "(max_in_flight_, 0)"}),
+    Mutant("finished_at_the_gate", LIFECYCLE, {
+        "control_.finish_iteration();": "",
+        "open_scope(step, plan::kBodyScope);": "open_scope(step, plan::kBodyScope); control_.finish_iteration();"}),
+    Mutant("progress_of_fastest_child", CONTROL, {"std::ranges::min(below_)": "std::ranges::max(below_)"}),
+    Mutant("stale_progress_wins", CONTROL, {"std::max(known, progress.finished)": "progress.finished"}),
+    Mutant("sparse_progress", CONTROL, {"wanted_ <= progress()": "wanted_ < progress()"}),
+    Mutant("exit_awaits_the_tail", LIFECYCLE, {
+        "void FrameRunner::lead() {":
+        "void FrameRunner::lead() { if (!*verdict_ && control_.progress() < control_.finished()) return;"}),
+    Mutant("control_always_waits", CONTROL, {"runs_[*link.carrier] + kSlack <= gos_known": "gos_known > 0"}),
+    # Buffers.
+    Mutant("overwrite_shared_buffer", DATAFLOW, {" && input.buffer->owners == 1": ""}),
+    Mutant("overwrite_before_last_use", DATAFLOW, {"input.uses == 1 && ": ""}),
+    Mutant("buffers_leak", DATAFLOW, {
+        "context_.pool.release(std::exchange(slot.buffer, nullptr));": "slot.buffer = nullptr;"}),
+    # Checkpoints.
+    Mutant("resume_ignores_the_path", LIFECYCLE, {" && candidate.name.path == instance.path": ""}),
+    Mutant("resume_counts_from_zero", LIFECYCLE, {"resumed ? resume->name.iteration : 0": "0"}),
+    Mutant("vouch_with_work_left", LIFECYCLE, {
+        "void FrameRunner::retire_steps() {":
+        "void FrameRunner::retire_steps() { for (auto& early : steps_) {"
+        " if (frame_.carried.empty() && std::exchange(early->marked, false))"
+        " context_.host.checkpoint_reached(checkpoint_name(*early)); }"}),
+    Mutant("mark_while_saving", LEADER, {"saving_ || ": ""}),
+]

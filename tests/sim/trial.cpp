@@ -1,0 +1,127 @@
+#include "sim/trial.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "graph/text.h"
+#include "partition/explain.h"
+#include "partition/verify.h"
+#include "sim/attempt.h"
+#include "sim/coverage.h"
+
+namespace loomsplit::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kMaxOperations = 8'000;
+constexpr uint64_t kMaxEvents = 1'000'000;
+constexpr int kMaxWorkers = 20;
+
+partition::LinkCost random_link(Random& random) {
+  return {.latency_us = random.among({0.5, 2.0, 10.0, 100.0, 5000.0}),
+          .message_us = random.among({0.01, 0.2, 6.0, 50.0})};
+}
+
+/// Plays the scheduler.
+class Trial {
+ public:
+  explicit Trial(uint64_t seed) : world_(seed), random_(world_.random()) {}
+
+  Outcome run() && {
+    try {
+      choose_program();
+      const uint64_t events = run_attempt({}, std::nullopt);
+      store_.clear();
+      for (int64_t crashes = random_.between(1, 3); crashes >= 0; --crashes) {
+        const Orders orders{.resumes = choose_resumes(store_, random_),
+                            .checkpoint_every = random_.among<Duration>({1us, 50us, 1ms, 10ms})};
+        run_attempt(orders, crashes > 0 ? std::optional(random_.below(events)) : std::nullopt);
+      }
+    } catch (const std::exception& error) {
+      outcome_.violation = error.what();
+      outcome_.story = fmt::format("{}\n{}\n{}", to_string(program_.graph), diary_,
+                                   plan_ ? partition::explain_text(*plan_) : "There is no plan.\n");
+    }
+    return std::move(outcome_);
+  }
+
+ private:
+  void choose_program() {
+    std::optional<Truth> truth;
+    while (!truth || truth->operations < 10) {
+      program_ = generate(random_);
+      truth = find_truth(program_, kMaxOperations);
+    }
+    truth_ = std::move(*truth);
+    note_graph(program_.graph, outcome_.coverage);
+  }
+
+  partition::Target random_target() {
+    partition::Target target{.within_machine = random_link(random_), .between_machines = random_link(random_)};
+    const int most = random_.chance(0.15) ? kMaxWorkers : program_.devices;
+    const int workers = random_.chance(0.55) ? program_.devices : random_.between(1, most);
+    const double new_machine = random_.among({0.0, 0.3, 1.0});
+    for (int rank = 1; rank < workers; ++rank) {
+      target.machines.push_back(target.machines.back() + random_.chance(new_machine));
+    }
+    if (plan_ && random_.chance(0.15)) target.memory_bytes = plan_->workers[0].memory.total() * random_.fraction();
+    return target;
+  }
+
+  void replan() {
+    const partition::Target target = random_target();
+    diary_ += fmt::format("Attempt {} on machines {}\n", ++outcome_.attempts, fmt::join(target.machines, " "));
+    plan_.reset();
+    plan::Plan plan = partition::partition(program_.graph, target);
+    partition::verify(plan);
+    if (random_.chance(0.05)) {
+      const auto encoded = [](const plan::WorkerPlan& worker) { return plan::encode(worker); };
+      expect(
+          std::ranges::equal(plan.workers, partition::partition(program_.graph, target).workers, {}, encoded, encoded),
+          "plan: the same graph and target give another plan");
+    }
+    plan_ = std::make_shared<plan::Plan>(std::move(plan));
+    note_plan(*plan_, target, outcome_.coverage);
+  }
+
+  /// Returns the number of events that it took.
+  uint64_t run_attempt(Orders orders, std::optional<uint64_t> crash_after) {
+    replan();
+    orders.plan = plan_;
+    for (const auto& [loop, path, iteration] : orders.resumes) {
+      diary_ += fmt::format("  resumes loop {} at '{}' from {}\n", loop, describe(program_.graph, path), iteration);
+    }
+    Attempt attempt(world_, program_, truth_, orders, store_, outcome_.coverage);
+    uint64_t events = 0;
+    for (; events != crash_after && !attempt.over() && world_.step(); ++events) {
+      expect(events < kMaxEvents, "hang: the workers keep busy without finishing");
+    }
+    outcome_.events += events;
+    if (events == crash_after) {
+      diary_ += "  crashes\n";
+      outcome_.coverage.note(Feature::crash);
+      attempt.check_so_far();
+    } else {
+      attempt.check_end();
+      note_instances(*plan_, after_resuming(truth_, orders.resumes), outcome_.coverage);
+    }
+    return events;
+  }
+
+  World world_;
+  Random& random_;
+  Program program_;
+  Truth truth_;
+  std::shared_ptr<const plan::Plan> plan_;
+  CheckpointStore store_;
+  std::string diary_;
+  Outcome outcome_;
+};
+
+}  // namespace
+
+Outcome run_trial(uint64_t seed) { return Trial(seed).run(); }
+
+}  // namespace loomsplit::sim

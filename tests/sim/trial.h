@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "sim/findings.h"
+
+namespace loomsplit::sim {
+
+struct Outcome {
+  std::optional<std::string> violation;
+  std::string story;  ///< After a violation: the graph, the attempts, and the last one's plan.
+  Coverage coverage;
+  uint64_t attempts = 0;
+  uint64_t events = 0;
+};
+
+/// One random program: a run to its end, then a run that crashes one to three times and resumes on other workers.
+Outcome run_trial(uint64_t seed);
+
+}  // namespace loomsplit::sim

@@ -1,0 +1,72 @@
+#include "sim/truth.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace loomsplit::sim {
+namespace {
+
+struct TooLong {};
+
+class Recorder : public reference::Observer {
+ public:
+  Recorder(const Graph& graph, uint64_t max_operations) : graph_(graph), max_operations_(max_operations) {
+    truth.instances.resize(graph.loops.size());
+  }
+
+  void on_node(NodeId node, const Path& path) override {
+    if (++truth.operations > max_operations_) throw TooLong{};
+    latest.node = node;
+    latest.path = path;
+  }
+  void on_loop_exit(LoopId loop, const Path& path, int64_t trips) override {
+    truth.instances[loop].push_back({.path = path, .trips = trips});
+  }
+  void on_emit(NodeId node, const Path& path, ByteView value) override {
+    truth.logs.insert({static_cast<uint32_t>(graph_[node].attrs[0]), path, Bytes(value)});
+  }
+
+  Truth truth;
+  runtime::Fault latest;
+
+ private:
+  const Graph& graph_;
+  uint64_t max_operations_;
+};
+
+bool skips(const runtime::CheckpointName& resume, const Path& path) {
+  const size_t depth = resume.path.size();
+  return path.size() > depth && std::equal(resume.path.begin(), resume.path.end(), path.begin()) &&
+         path[depth].loop == resume.loop && path[depth].iteration < resume.iteration;
+}
+
+}  // namespace
+
+std::optional<Truth> find_truth(const Program& program, uint64_t max_operations) {
+  Recorder recorder(program.graph, max_operations);
+  try {
+    recorder.truth.outputs = reference::run_local(program.graph, program.inputs, {.observer = &recorder});
+  } catch (const TooLong&) {
+    return std::nullopt;
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::run_failed) throw;
+    recorder.truth.fault = recorder.latest;
+    recorder.truth.fault->cause = error.what();
+  }
+  return std::move(recorder.truth);
+}
+
+Truth after_resuming(Truth truth, std::span<const runtime::CheckpointName> resumes) {
+  for (const runtime::CheckpointName& resume : resumes) {
+    const auto skipped = [&](const auto& event) { return skips(resume, event.path); };
+    std::erase_if(truth.logs, skipped);
+    for (std::vector<Instance>& instances : truth.instances) std::erase_if(instances, skipped);
+    for (Instance& instance : truth.instances[resume.loop]) {
+      if (instance.path == resume.path) instance.first = resume.iteration;
+    }
+  }
+  return truth;
+}
+
+}  // namespace loomsplit::sim

@@ -1,0 +1,91 @@
+#include "sim/worker.h"
+
+#include "sim/findings.h"
+
+namespace loomsplit::sim {
+
+using namespace std::chrono_literals;
+
+Worker::Worker(World& world, Surroundings& surroundings, const plan::WorkerPlan& plan, runtime::Start start,
+               bool watched)
+    : world_(world),
+      surroundings_(surroundings),
+      rank_(plan.rank),
+      slowness_(world.random().among<Duration>({1us, 1us, 10us, 300us})),
+      budget_(world.random().among<Duration>({0ns, 0ns, 300ns, 5us, 1s})),
+      clock_offset_(world.random().between(0, 1000) * 1s),
+      lingers_(world.random().chance(0.3)) {
+  const auto linked = runtime::link(plan::decode_worker_plan(plan::encode(plan)));
+  if (watched) start.observer = this;
+  const ChargeTo charge(&heap_);
+  executor_ = std::make_unique<runtime::Executor>(linked, std::move(start), static_cast<Host&>(*this));
+}
+
+void Worker::wake() {
+  if (std::exchange(awake_, true)) return;
+  world_.after(world_.delay(slowness_), [weak = weak_from_this()] {
+    if (const auto self = weak.lock()) self->run();
+  });
+}
+
+void Worker::run() {
+  awake_ = false;
+  if (!listens()) return;
+  bool more = false;
+  try {
+    const ChargeTo charge(&heap_);
+    more = executor_->run(budget_);
+  } catch (const runtime::Fault& fault) {
+    failed_ = true;
+    return surroundings_.failed(fault);
+  } catch (const std::exception& error) {
+    throw Violation(error.what());  // A copy, since the original is on an account that is about to end.
+  }
+  expect(executor_->finished() || !finished_, "end: worker {} had finished, and no longer has", rank_);
+  finished_ = executor_->finished();
+  if (more) wake();
+}
+
+void Worker::receive(plan::Rank from, ByteView packet) {
+  if (!listens()) return;
+  try {
+    const ChargeTo charge(&heap_);
+    executor_->receive(from, packet);
+  } catch (const std::exception& error) {
+    throw Violation(error.what());
+  }
+  wake();
+}
+
+void Worker::checkpoint_settled(LoopId loop) {
+  if (!listens()) return;
+  executor_->checkpoint_settled(loop);
+  wake();
+}
+
+void Worker::send(plan::Rank peer, ByteView packet) {
+  const ChargeTo nobody(nullptr);
+  surroundings_.send(rank_, peer, packet);
+}
+
+void Worker::save_piece(const runtime::CheckpointName& name, uint32_t piece, ByteView data) {
+  const ChargeTo nobody(nullptr);
+  surroundings_.save_piece(rank_, name, piece, data);
+}
+
+void Worker::checkpoint_reached(const runtime::CheckpointName& name) {
+  const ChargeTo nobody(nullptr);
+  surroundings_.checkpoint_reached(rank_, name);
+}
+
+void Worker::emit(uint32_t name, const Path& path, ByteView data) {
+  const ChargeTo nobody(nullptr);
+  surroundings_.emit(name, path, data);
+}
+
+void Worker::block_started(plan::FrameId frame, plan::TaskId task, const Path& path) {
+  const ChargeTo nobody(nullptr);
+  surroundings_.block_started(rank_, frame, task, path);
+}
+
+}  // namespace loomsplit::sim

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+
+#include "runtime/executor.h"
+#include "sim/heap.h"
+#include "sim/world.h"
+
+namespace loomsplit::sim {
+
+/// Where a simulated worker's doings go.
+class Surroundings {
+ public:
+  virtual ~Surroundings() = default;
+  virtual void send(plan::Rank from, plan::Rank to, ByteView packet) = 0;
+  virtual void save_piece(plan::Rank rank, const runtime::CheckpointName& name, uint32_t piece, ByteView data) = 0;
+  virtual void checkpoint_reached(plan::Rank rank, const runtime::CheckpointName& name) = 0;
+  virtual void emit(uint32_t name, const Path& path, ByteView data) = 0;
+  virtual void block_started(plan::Rank rank, plan::FrameId frame, plan::TaskId task, const Path& path) = 0;
+  virtual void failed(const runtime::Fault& fault) = 0;
+};
+
+/// A real executor in virtual time, with a speed, a clock and a heap account of its own.
+/// Events that it has queued do nothing once it is destroyed, which is how it crashes.
+class Worker : public std::enable_shared_from_this<Worker>, private runtime::Host, private runtime::Observer {
+ public:
+  /// The plan goes through its encoding first. `watched` says whether blocks are reported.
+  Worker(World& world, Surroundings& surroundings, const plan::WorkerPlan& plan, runtime::Start start, bool watched);
+
+  /// Has it run soon.
+  void wake();
+  void receive(plan::Rank from, ByteView packet);
+  void checkpoint_settled(LoopId loop);
+
+  bool finished() const { return finished_; }
+  const runtime::Executor& executor() const { return *executor_; }
+  int64_t peak_heap() const { return heap_.peak; }
+
+ private:
+  void run();
+  bool listens() const { return !failed_ && (!finished_ || lingers_); }
+
+  void send(plan::Rank peer, ByteView packet) override;
+  Instant now() override { return world_.now() + clock_offset_; }
+  void save_piece(const runtime::CheckpointName& name, uint32_t piece, ByteView data) override;
+  void checkpoint_reached(const runtime::CheckpointName& name) override;
+  void emit(uint32_t name, const Path& path, ByteView data) override;
+  void block_started(plan::FrameId frame, plan::TaskId task, const Path& path) override;
+  void block_ended() override {}
+
+  World& world_;
+  Surroundings& surroundings_;
+  plan::Rank rank_;
+  Duration slowness_;
+  Duration budget_;
+  Duration clock_offset_;
+  bool lingers_;  ///< It is still handed packets once it has finished.
+  bool awake_ = false;
+  bool finished_ = false;
+  bool failed_ = false;
+  HeapAccount heap_;
+  std::unique_ptr<runtime::Executor> executor_;
+};
+
+}  // namespace loomsplit::sim

@@ -68,6 +68,7 @@ void ControlLoop::relay(Child& child, Outbox& outbox) {
   for (const wire::Decision& decision : child.unsent) {
     outbox.add_control(child.link.peer, decision);
     child.gos_told = std::max(child.gos_told, decision.gos);
+    child.instance_told = std::max(child.instance_told, decision.instance);
   }
   child.unsent.clear();
 }
@@ -79,7 +80,10 @@ void ControlLoop::report(Outbox& outbox) {
 
 void ControlLoop::send_due(Outbox& outbox) {
   for (Child& child : children_) {
-    if (!child.unsent.empty() && !can_wait(child.link, child.gos_told)) relay(child, outbox);
+    if (child.unsent.empty()) continue;
+    // If a later instance's decision overtook one of these, the child can't use the `go`s that it was told.
+    const bool overtaken = std::ranges::min(child.unsent, {}, &wire::Decision::instance).instance < child.instance_told;
+    if (overtaken || !can_wait(child.link, child.gos_told)) relay(child, outbox);
   }
   const auto& up = frame_.control.progress_to;
   if (up && reported_ < wanted_ && wanted_ <= progress() && !can_wait(*up, gos_heard_)) report(outbox);

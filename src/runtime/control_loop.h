@@ -46,6 +46,7 @@ class ControlLoop {
     plan::ControlLink link;
     Decisions unsent;
     uint64_t gos_told = 0;
+    uint64_t instance_told = 0;
   };
 
   bool can_wait(const plan::ControlLink& link, uint64_t gos_known) const;

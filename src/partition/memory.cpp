@@ -13,6 +13,8 @@ constexpr uint64_t kBytesASlot = 256;
 constexpr uint64_t kBytesATask = 64;
 constexpr uint64_t kBytesAStep = 512;
 constexpr uint64_t kBytesARecord = 64;
+/// Queues and tables that exist however little there is to do.
+constexpr uint64_t kBytesAFrame = 8192;
 
 uint64_t max_steps(const plan::Plan& plan, LoopId loop);
 
@@ -68,7 +70,7 @@ plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker) {
       (is_ambient(plan.graph[slot.value]) ? memory.inputs : step) += slot.bytes;
       step += kBytesASlot;
     }
-    memory.slots += step * frame.max_steps;
+    memory.slots += kBytesAFrame + step * frame.max_steps;
     // One copy that was restored, and one that is being saved.
     for (const plan::Carried& carried : frame.carried) memory.checkpoints += 2 * frame.slots[carried.param].bytes;
   }

@@ -27,6 +27,15 @@ std::vector<idx_t> scaled(const std::vector<double>& weights, idx_t least) {
   return result;
 }
 
+/// A vertex heavier than a part's share fills one part all the same, but would make METIS leave others empty.
+void cap_at_a_share(std::vector<double>& work, size_t parts) {
+  std::vector<double> heaviest(parts);
+  std::ranges::partial_sort_copy(work, heaviest, std::greater{});
+  double rest = std::accumulate(work.begin(), work.end(), 0.0);
+  for (auto next = heaviest.begin(); parts > 1 && *next > rest / static_cast<double>(parts); --parts) rest -= *next++;
+  for (double& weight : work) weight = std::min(weight, rest / static_cast<double>(parts));
+}
+
 /// The pinned nodes of rank `r` together are vertex `r`. Each unpinned node is a vertex of its own.
 struct Vertices {
   std::vector<idx_t> of_node;
@@ -69,6 +78,7 @@ std::vector<idx_t> cut(const Graph& graph, const Affinity& affinity, const Verti
     starts.push_back(static_cast<idx_t>(neighbours.size()));
   }
 
+  cap_at_a_share(work, parts);
   std::vector<idx_t> vertex_weights = scaled(work, 1);
   std::vector<idx_t> edge_weights = scaled(ties, 1);
   std::vector<idx_t> part(count);

@@ -17,5 +17,7 @@ using BodySink = std::function<void(ByteView piece)>;
 
 /// Percent-encodes one segment of a path, or one name or value of a query.
 std::string url_encode(std::string_view text);
+/// Throws `invalid` if a percent sign lacks its two digits.
+std::string url_decode(std::string_view text);
 
 }  // namespace loomsplit::net

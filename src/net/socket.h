@@ -23,6 +23,8 @@ struct Endpoint {
 
 /// Blocks only if the host is a name other than "localhost". Prefers IPv4.
 Endpoint resolve(const Address& address, Duration timeout);
+/// Never blocks, and so gives nothing for such a name.
+std::optional<Endpoint> resolve_at_once(const Address& address);
 
 struct Listener {
   Descriptor socket;

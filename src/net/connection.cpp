@@ -1,0 +1,204 @@
+#include "net/connection.h"
+
+#include <array>
+#include <limits>
+#include <thread>
+
+namespace loomsplit::net {
+namespace {
+
+/// After moving this much, a channel lets the others have the loop.
+constexpr size_t kBytesInOneTurn = size_t{1} << 20;
+
+Error closed_here() { return {ErrorKind::unavailable, "this side closed the connection"}; }
+
+}  // namespace
+
+std::shared_ptr<Channel> Channel::connect(const Address& address, const Credentials& credentials,
+                                          ChannelHandlers handlers, const ChannelLimits& limits) {
+  auto connection = std::make_shared<Connection>(Side::connector, address, credentials, std::move(handlers), limits);
+  loop::post([connection] { connection->start_connector(); });
+  return connection;
+}
+
+Connection::Connection(Side side, Address peer, const Credentials& credentials, ChannelHandlers handlers,
+                       const ChannelLimits& limits)
+    : side_(side),
+      peer_(std::move(peer)),
+      credentials_(credentials),
+      limits_(limits),
+      handlers_(std::make_shared<ChannelHandlers>(std::move(handlers))),
+      handshake_(credentials, side) {
+  require(limits.max_message_bytes <= std::numeric_limits<FrameLength>::max(), "a message can't reach 4 GiB");
+}
+
+void Connection::start_connector() {
+  guarded([this] {
+    start_deadline();
+    send_in_handshake(handshake_.greeting());
+    if (const auto endpoint = resolve_at_once(peer_)) return attach(start_connecting(*endpoint));
+    std::thread([this, self = shared_from_this()] {
+      try {
+        const Endpoint endpoint = resolve(peer_, limits_.handshake_timeout);
+        loop::post([this, self, endpoint] { guarded([&] { attach(start_connecting(endpoint)); }); });
+      } catch (const std::exception& error) {
+        close_soon(Error(ErrorKind::unavailable, error.what()));
+      }
+    }).detach();
+  });
+}
+
+void Connection::start_acceptor(Descriptor socket) {
+  guarded([&] {
+    start_deadline();
+    attach(std::move(socket));
+  });
+}
+
+void Connection::replace_handlers(ChannelHandlers handlers) {
+  if (handlers_) handlers_ = std::make_shared<ChannelHandlers>(std::move(handlers));
+}
+
+bool Connection::send(Bytes message) {
+  if (closing_) return false;
+  if (message.size() > limits_.max_message_bytes) {
+    close_soon(Error(ErrorKind::refused, fmt::format("a message of {} bytes is over the limit of {}", message.size(),
+                                                     limits_.max_message_bytes)));
+    return false;
+  }
+  const size_t bytes = sizeof(FrameLength) + message.size();
+  const std::lock_guard lock(mutex_);
+  if (queued_bytes_ + bytes > limits_.max_queued_bytes) {
+    close_soon(Error(ErrorKind::unavailable, fmt::format("it has left {} bytes unread", queued_bytes())));
+    return false;
+  }
+  if (sent_.bytes() == 0) loop::post([this, self = shared_from_this()] { guarded([this] { write(); }); });
+  queued_bytes_ += bytes;
+  sent_.add(std::move(message));
+  return true;
+}
+
+void Connection::close() { close_soon(closed_here()); }
+
+void Connection::close_and_wait() {
+  closing_ = true;
+  loop::run_and_wait([self = shared_from_this()] { self->finish(closed_here()); });
+}
+
+void Connection::close_soon(const Error& why) {
+  if (!closing_.exchange(true)) loop::post([self = shared_from_this(), why] { self->finish(why); });
+}
+
+void Connection::guarded(const std::function<void()>& step) {
+  if (!handlers_) return;
+  try {
+    step();
+  } catch (const Error& error) {
+    finish(error);
+  } catch (const std::exception& error) {
+    finish(Error(ErrorKind::internal, error.what()));
+  }
+}
+
+void Connection::start_deadline() {
+  deadline_.emplace(limits_.handshake_timeout, [this, self = shared_from_this()] {
+    finish(Error(ErrorKind::unavailable, fmt::format("no handshake in {:g} s", to_seconds(limits_.handshake_timeout))));
+  });
+}
+
+void Connection::attach(Descriptor socket) {
+  stream_.emplace(std::move(socket), side_, credentials_.member_context());
+  if (side_ == Side::acceptor) peer_ = stream_->peer();
+  watch_.emplace(stream_->fd(), [this, self = shared_from_this()] { guarded([this] { advance(); }); });
+  advance();
+}
+
+void Connection::advance() {
+  if (!stream_ready_) {
+    if (const Wait wait = stream_->handshake(); wait != Wait::none) return watch_->wait_for(wait);
+    stream_ready_ = true;
+  }
+  read();
+  write();
+}
+
+void Connection::read() {
+  static std::array<char, size_t{64} << 10> buffer;  // One thread reads for all channels, so idle ones hold none.
+  for (size_t moved = 0; moved < kBytesInOneTurn;) {
+    if (closing_) return;
+    const bool direct = inbox_.gap().size() >= buffer.size();
+    const Transfer transfer = stream_->read_some(direct ? inbox_.gap() : buffer);
+    if (transfer.wait != Wait::none) return watch_->wait_for(transfer.wait);
+    if (transfer.bytes == 0) {
+      fail(ErrorKind::unavailable, "{}",
+           handshake_.succeeded() ? "it closed the connection"
+                                  : "it hung up during the handshake; it may have different TLS settings");
+    }
+    moved += transfer.bytes;
+
+    if (direct) inbox_.filled(transfer.bytes);
+    ByteView input(buffer.data(), direct ? 0 : transfer.bytes);
+    while (!closing_) {
+      auto message =
+          inbox_.feed(input, handshake_.succeeded() ? limits_.max_message_bytes : Handshake::kMaxMessageBytes);
+      if (!message) break;
+      deliver(std::move(*message));
+    }
+  }
+  loop::post([this, self = shared_from_this()] { guarded([this] { advance(); }); });
+}
+
+void Connection::deliver(Bytes message) {
+  const std::shared_ptr handlers = handlers_;
+  if (handshake_.succeeded()) {
+    if (handlers->on_message) handlers->on_message(std::move(message));
+    return;
+  }
+  Handshake::Step step = handshake_.receive(message);
+  if (step.reply) send_in_handshake(std::move(*step.reply));
+  if (step.failure) throw Error(*step.failure);
+  if (!handshake_.succeeded()) return;
+  deadline_.reset();
+  if (handlers->on_open) handlers->on_open();
+}
+
+void Connection::send_in_handshake(Bytes message) {
+  queued_bytes_ += sizeof(FrameLength) + message.size();
+  outbox_.add(std::move(message));
+}
+
+void Connection::write() {
+  if (!stream_ready_) return;
+  if (handshake_.succeeded()) {
+    const std::lock_guard lock(mutex_);
+    outbox_.take(sent_);
+  }
+  for (size_t moved = 0; outbox_.bytes() > 0;) {
+    if (moved >= kBytesInOneTurn) return watch_->wait_for(Wait::writable);
+    const Transfer transfer = stream_->write_some(outbox_.front());
+    if (transfer.wait != Wait::none) return watch_->wait_for(transfer.wait);
+    outbox_.consume(transfer.bytes);
+    queued_bytes_ -= transfer.bytes;
+    moved += transfer.bytes;
+  }
+}
+
+void Connection::finish(const Error& why) {
+  const std::shared_ptr handlers = std::move(handlers_);
+  if (!handlers) return;
+  const auto self = shared_from_this();
+  closing_ = true;
+  try {
+    write();
+  } catch (const Error&) {  // The last words are lost; `why` is the first cause.
+  }
+  stream_ready_ = false;
+  deadline_.reset();
+  watch_.reset();
+  stream_.reset();
+  inbox_ = {};
+  outbox_ = {};
+  if (handlers->on_close) handlers->on_close(Error(why.kind(), fmt::format("{}: {}", to_string(peer_), why.what())));
+}
+
+}  // namespace loomsplit::net

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "net/channel.h"
+#include "net/event_loop.h"
+#include "net/framing.h"
+#include "net/handshake.h"
+
+namespace loomsplit::net {
+
+/// The one implementation of `Channel`. All its I/O happens on the event loop, which keeps it alive until it closes.
+class Connection final : public Channel, public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(Side side, Address peer, const Credentials& credentials, ChannelHandlers handlers,
+             const ChannelLimits& limits);
+
+  /// Call one of these two, once, on the loop.
+  void start_connector();
+  void start_acceptor(Descriptor socket);
+
+  /// On the loop only. A callback may do this.
+  void replace_handlers(ChannelHandlers handlers);
+
+  bool send(Bytes message) override;
+  void close() override;
+  void close_and_wait() override;
+  size_t queued_bytes() const override { return queued_bytes_; }
+  const Address& peer() const override { return peer_; }
+
+ private:
+  /// Runs `step` unless the channel is closed, and closes it if `step` throws.
+  void guarded(const std::function<void()>& step);
+  void start_deadline();
+  void attach(Descriptor socket);
+  void advance();
+  void read();
+  void deliver(Bytes message);
+  void send_in_handshake(Bytes message);
+  void write();
+  void close_soon(const Error& why);
+  void finish(const Error& why);
+
+  const Side side_;
+  Address peer_;
+  const Credentials credentials_;
+  const ChannelLimits limits_;
+
+  // Used by any thread.
+  std::atomic<bool> closing_ = false;
+  std::atomic<size_t> queued_bytes_ = 0;
+  std::mutex mutex_;
+  Outbox sent_;  ///< Given to `send`, and not yet seen by the loop.
+
+  // Used on the loop only.
+  std::shared_ptr<ChannelHandlers> handlers_;  ///< Null once closed. Shared, since a callback may close the channel.
+  Handshake handshake_;
+  std::optional<Stream> stream_;
+  std::optional<loop::Watch> watch_;
+  std::optional<loop::Timer> deadline_;
+  bool stream_ready_ = false;
+  Inbox inbox_;
+  Outbox outbox_;
+};
+
+}  // namespace loomsplit::net

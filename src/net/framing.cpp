@@ -1,0 +1,61 @@
+#include "net/framing.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/error.h"
+
+namespace loomsplit::net {
+
+constexpr size_t kJoinedBytes = size_t{64} << 10;
+
+void Outbox::add(Bytes message) {
+  const auto length = static_cast<FrameLength>(message.size());
+  bytes_ += sizeof length + length;
+  if (pieces_.empty() || pieces_.back().size() >= kJoinedBytes) pieces_.emplace_back();
+  pieces_.back().append(reinterpret_cast<const char*>(&length), sizeof length);
+  if (length < kJoinedBytes) {
+    pieces_.back().append(message);
+  } else {
+    pieces_.push_back(std::move(message));
+  }
+}
+
+void Outbox::take(Outbox& other) {
+  std::ranges::move(other.pieces_, std::back_inserter(pieces_));
+  other.pieces_.clear();
+  bytes_ += std::exchange(other.bytes_, 0);
+}
+
+void Outbox::consume(size_t count) {
+  bytes_ -= count;
+  written_ += count;
+  if (written_ < pieces_.front().size()) return;
+  pieces_.pop_front();
+  written_ = 0;
+}
+
+std::optional<Bytes> Inbox::feed(ByteView& input, size_t max_message_bytes) {
+  if (header_.size() < sizeof(FrameLength)) {
+    const ByteView part = input.substr(0, sizeof(FrameLength) - header_.size());
+    header_.append(part);
+    input.remove_prefix(part.size());
+    if (header_.size() < sizeof(FrameLength)) return std::nullopt;
+
+    FrameLength length = 0;
+    std::memcpy(&length, header_.data(), sizeof length);
+    if (length > max_message_bytes) {
+      fail(ErrorKind::unavailable, "it sent a message of {} bytes, and the limit is {}", length, max_message_bytes);
+    }
+    message_.resize(length);
+  }
+  const size_t count = input.copy(gap().data(), gap().size());
+  input.remove_prefix(count);
+  filled(count);
+  if (!gap().empty()) return std::nullopt;
+  header_.clear();
+  filled_ = 0;
+  return std::exchange(message_, {});
+}
+
+}  // namespace loomsplit::net

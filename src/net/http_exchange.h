@@ -1,0 +1,45 @@
+#pragma once
+
+#include <atomic>
+
+#include "net/http_connection.h"
+#include "net/http_server.h"
+
+namespace loomsplit::net {
+
+/// One request to a server, and its response.
+class HttpExchange {
+ public:
+  HttpExchange(HttpConnection& connection, const HttpServerOptions& options, std::atomic<size_t>& buffered_bytes)
+      : connection_(connection), options_(options), buffered_bytes_(buffered_bytes) {}
+  ~HttpExchange() { buffered_bytes_ -= own_buffered_bytes_; }
+
+  /// Returns whether the connection can take another request. Throws if it fails. `on_admitted` is called once the
+  /// request has passed the screen.
+  bool run(const HttpServer::Handler& handler, const std::function<void()>& on_admitted);
+
+ private:
+  /// Thrown to answer a request that the handler won't see.
+  struct Rejection {
+    int status;
+    std::string message;
+  };
+
+  HttpResponse answer(const HttpServer::Handler& handler, const std::function<void()>& on_admitted);
+  void read_head();
+  void read_body();
+  HttpResponse error_response(int status, const std::string& message) const;
+  void respond(HttpResponse response);
+  void write_streamed(const HttpResponse& response);
+  void write(ByteView bytes);
+
+  HttpConnection& connection_;
+  const HttpServerOptions& options_;
+  std::atomic<size_t>& buffered_bytes_;  ///< Of the whole server.
+  size_t own_buffered_bytes_ = 0;
+  HttpHead head_;
+  HttpRequest request_;
+  bool request_consumed_ = false;
+};
+
+}  // namespace loomsplit::net

@@ -1,0 +1,127 @@
+#include <future>
+#include <map>
+#include <set>
+
+#include "net/event_loop.h"
+#include "net/rpc.h"
+#include "net/rpc_trailer.h"
+
+namespace loomsplit::net {
+
+/// Used on the event loop only.
+class RpcClient::Impl {
+ public:
+  using Done = std::function<void(RpcResult)>;
+
+  Impl(Address address, Credentials credentials, const ChannelLimits& limits)
+      : address_(std::move(address)), credentials_(std::move(credentials)), limits_(limits) {}
+
+  const Address& address() const { return address_; }
+
+  void start(Bytes request, Duration timeout, Done done) {
+    if (stopped_) return done(Error(ErrorKind::unavailable, "the client is shutting down"));
+    const uint64_t id = next_call_++;
+    RpcTrailer{.call = id}.append_to(request);
+    if (request.size() > limits_.max_message_bytes) {
+      return done(Error(ErrorKind::invalid, fmt::format("a request of {} bytes is too large", request.size())));
+    }
+    if (!current_) connect();
+    Link* link = current_;
+    link->calls.try_emplace(id, std::move(done), timeout, [this, link, id, timeout, replies = link->replies] {
+      // The other machine may have lost power and come back. A new connection finds that out sooner than TCP would.
+      if (link->replies == replies && link == current_) current_ = nullptr;
+      complete(*link, id,
+               Error(ErrorKind::unavailable,
+                     fmt::format("{}: no answer in {:g} s", to_string(address_), to_seconds(timeout))));
+    });
+    link->channel->send(std::move(request));
+  }
+
+  void stop() {
+    stopped_ = true;
+    for (const auto& link : std::exchange(links_, {})) link->channel->close_and_wait();
+  }
+
+ private:
+  struct Call {
+    Call(Done on_done, Duration timeout, loop::Task on_timeout)
+        : done(std::move(on_done)), deadline(timeout, std::move(on_timeout)) {}
+
+    Done done;
+    loop::Timer deadline;
+  };
+
+  /// One connection and its calls. Once it is not the current one, it closes with its last call.
+  struct Link {
+    std::shared_ptr<Channel> channel;
+    std::map<uint64_t, Call> calls;
+    uint64_t replies = 0;
+  };
+
+  void connect() {
+    const auto link = std::make_shared<Link>();
+    link->channel = Channel::connect(address_, credentials_,
+                                     {.on_message = [this, link](Bytes reply) { receive(*link, std::move(reply)); },
+                                      .on_close = [this, link](const Error& why) { drop(link, why); }},
+                                     limits_);
+    links_.insert(link);
+    current_ = link.get();
+  }
+
+  void receive(Link& link, Bytes reply) {
+    ++link.replies;
+    const RpcTrailer trailer = RpcTrailer::remove_from(reply);
+    const auto kind = static_cast<ErrorKind>(std::min(trailer.error_kind, static_cast<uint32_t>(ErrorKind::internal)));
+    complete(link, trailer.call, trailer.failed ? RpcResult(Error(kind, reply)) : RpcResult(std::move(reply)));
+  }
+
+  void complete(Link& link, uint64_t id, RpcResult result) {
+    const auto call = link.calls.extract(id);
+    if (link.calls.empty() && &link != current_) link.channel->close();
+    if (call) call.mapped().done(std::move(result));
+  }
+
+  void drop(const std::shared_ptr<Link>& link, const Error& why) {
+    if (link.get() == current_) current_ = nullptr;
+    links_.erase(link);
+    for (const auto& [id, call] : std::exchange(link->calls, {})) call.done(why);
+  }
+
+  const Address address_;
+  const Credentials credentials_;
+  const ChannelLimits limits_;
+  std::set<std::shared_ptr<Link>> links_;
+  Link* current_ = nullptr;
+  uint64_t next_call_ = 0;
+  bool stopped_ = false;
+};
+
+RpcClient::RpcClient(Address address, Credentials credentials, const ChannelLimits& limits)
+    : impl_(std::make_shared<Impl>(std::move(address), std::move(credentials), limits)) {}
+
+RpcClient::~RpcClient() {
+  loop::run_and_wait([this] { impl_->stop(); });
+}
+
+Bytes RpcClient::call(ByteView request, Duration timeout) {
+  ensure(!loop::is_this_thread(), "a channel's callback made a blocking call");
+  const auto promise = std::make_shared<std::promise<RpcResult>>();
+  auto future = promise->get_future();
+  start_call(request, timeout, [promise](RpcResult result) { promise->set_value(std::move(result)); });
+  RpcResult result = future.get();
+  if (const Error* error = std::get_if<Error>(&result)) throw *error;
+  return std::get<Bytes>(std::move(result));
+}
+
+void RpcClient::start_call(ByteView request, Duration timeout, std::function<void(RpcResult)> done) {
+  Bytes message;
+  message.reserve(request.size() + sizeof(RpcTrailer));
+  message.append(request);
+  loop::post([impl = impl_, message = std::move(message), timeout, done = std::move(done)]() mutable {
+    impl->start(std::move(message), timeout, std::move(done));
+  });
+}
+
+const Address& RpcClient::address() const { return impl_->address(); }
+
+}  // namespace loomsplit::net

@@ -1,0 +1,133 @@
+#include "net/socket.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/resource.h>
+
+#include <cstring>
+#include <future>
+#include <thread>
+
+#include "base/error.h"
+
+namespace loomsplit::net {
+namespace {
+
+const sockaddr* raw(const Endpoint& endpoint) { return reinterpret_cast<const sockaddr*>(&endpoint.storage); }
+
+void set_option(const Descriptor& socket, int level, int name, int value) {
+  ::setsockopt(socket.get(), level, name, &value, sizeof value);
+}
+
+void tune(const Descriptor& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // An idle connection to a machine that lost power ends after about a minute.
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 3);
+}
+
+Descriptor open_socket(const Endpoint& endpoint) {
+  Descriptor socket(::socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket) fail(ErrorKind::unavailable, "can't open a socket: {}", std::strerror(errno));
+  return socket;
+}
+
+/// Returns getaddrinfo's code.
+int look_up(const Address& address, int flags, Endpoint& endpoint) {
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  const char* host = address.host == "localhost" ? "127.0.0.1" : address.host.c_str();
+  addrinfo* found = nullptr;
+  if (const int code = ::getaddrinfo(host, std::to_string(address.port).c_str(), &hints, &found)) return code;
+  const addrinfo* chosen = found;
+  while (chosen && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
+  if (!chosen) chosen = found;
+  std::memcpy(&endpoint.storage, chosen->ai_addr, chosen->ai_addrlen);
+  endpoint.size = chosen->ai_addrlen;
+  ::freeaddrinfo(found);
+  return 0;
+}
+
+Address address_of(int fd, int (*get_name)(int, sockaddr*, socklen_t*)) {
+  Endpoint endpoint{.size = sizeof endpoint.storage};
+  char host[NI_MAXHOST];
+  char port[NI_MAXSERV];
+  if (get_name(fd, reinterpret_cast<sockaddr*>(&endpoint.storage), &endpoint.size) != 0 ||
+      ::getnameinfo(raw(endpoint), endpoint.size, host, sizeof host, port, sizeof port,
+                    NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
+    return {};
+  }
+  return {host, static_cast<uint16_t>(std::stoi(port))};
+}
+
+/// The usual soft limit, 1,024, is fewer descriptors than a cluster has workers.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+std::optional<Endpoint> resolve_at_once(const Address& address) {
+  if (Endpoint endpoint; look_up(address, AI_NUMERICHOST, endpoint) == 0) return endpoint;
+  return std::nullopt;
+}
+
+Endpoint resolve(const Address& address, Duration timeout) {
+  if (const auto endpoint = resolve_at_once(address)) return *endpoint;
+
+  // getaddrinfo has no deadline, so it gets a thread that can be left behind.
+  std::packaged_task<std::pair<int, Endpoint>()> task([address] {
+    Endpoint endpoint;
+    const int code = look_up(address, 0, endpoint);
+    return std::pair(code, endpoint);
+  });
+  auto answer = task.get_future();
+  std::thread(std::move(task)).detach();
+  const auto [code, endpoint] =
+      answer.wait_for(timeout) == std::future_status::ready ? answer.get() : std::pair(EAI_AGAIN, Endpoint{});
+  if (code != 0) fail(ErrorKind::unavailable, "can't look up the host '{}': {}", address.host, ::gai_strerror(code));
+  return endpoint;
+}
+
+Listener listen_on(const Address& address) {
+  raise_descriptor_limit();
+  const Endpoint endpoint = resolve(address, std::chrono::seconds(10));
+  Descriptor socket = open_socket(endpoint);
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (::bind(socket.get(), raw(endpoint), endpoint.size) != 0 || ::listen(socket.get(), SOMAXCONN) != 0) {
+    const char* reason = std::strerror(errno);
+    fail(ErrorKind::unavailable, "can't listen on {}: {}", to_string(address), reason);
+  }
+  const uint16_t port = address_of(socket.get(), ::getsockname).port;
+  return {std::move(socket), {address.host, port}};
+}
+
+Descriptor accept_from(const Listener& listener) {
+  Descriptor socket(::accept4(listener.socket.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (socket) {
+    tune(socket);
+  } else if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
+    fail(ErrorKind::unavailable, "can't accept a connection: {}", std::strerror(errno));
+  }
+  return socket;
+}
+
+Descriptor start_connecting(const Endpoint& endpoint) {
+  Descriptor socket = open_socket(endpoint);
+  tune(socket);
+  // Without this, a connection that happened to get a restarting server's port would keep the server from listening.
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (::connect(socket.get(), raw(endpoint), endpoint.size) != 0 && errno != EINPROGRESS) {
+    fail(ErrorKind::unavailable, "can't connect: {}", std::strerror(errno));
+  }
+  return socket;
+}
+
+Address Stream::peer() const { return address_of(fd(), ::getpeername); }
+
+}  // namespace loomsplit::net

@@ -1,0 +1,55 @@
+#include "net/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <system_error>
+
+#include "base/error.h"
+
+namespace loomsplit::net {
+namespace {
+
+// The event loop's thread outlives `main`, so OpenSSL must not take itself apart at exit.
+[[maybe_unused]] const int kInitialised = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+
+void check_loaded(int result, std::string_view what, const std::filesystem::path& path) {
+  if (result == 1) return;
+  const unsigned long code = ERR_get_error();
+  ERR_clear_error();
+  const char* reason = ERR_reason_error_string(code);
+  fail(ErrorKind::invalid, "can't use '{}' as the TLS {}: {}", path.string(), what,
+       reason ? reason : std::generic_category().message(ERR_GET_REASON(code)));
+}
+
+}  // namespace
+
+TlsContext make_tls_context(const TlsFiles& files, TlsRole role) {
+  const TlsContext owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = owner.get();
+  ensure(context != nullptr, "OpenSSL didn't start");
+  SSL_CTX_set_min_proto_version(context, role == TlsRole::member ? TLS1_3_VERSION : TLS1_2_VERSION);
+  // Every protocol above this has its own framing, which notices a stream that was cut short.
+  SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF | SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_CTX_set_mode(context,
+                   SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER | SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+
+  if (role != TlsRole::http_client || !files.certificate.empty()) {
+    check_loaded(SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()), "certificate",
+                 files.certificate);
+    check_loaded(SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM), "key", files.key);
+    check_loaded(SSL_CTX_check_private_key(context), "key", files.key);
+  }
+  if (role == TlsRole::http_server) return owner;
+
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  const bool trust_system = role == TlsRole::http_client && files.ca.empty();
+  check_loaded(
+      trust_system ? SSL_CTX_set_default_verify_paths(context) : SSL_CTX_load_verify_file(context, files.ca.c_str()),
+      "authority", files.ca);
+  return owner;
+}
+
+}  // namespace loomsplit::net

@@ -25,7 +25,7 @@ include(cmake/Library.cmake)
 
 # A folder may use only those before it.
 foreach(folder base graph kernels reference tape plan partition runtime
-               net transport store state protocol worker coordinator api launch cli)
+               net transport store state protocol worker coordinator api arrays client launch cli)
   add_subdirectory(src/${folder})
 endforeach()
 

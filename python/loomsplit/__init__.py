@@ -18,6 +18,7 @@ from ._shapes import (
     squeeze, stack, transpose, zeros, zeros_like,
 )
 from ._tracing import device
+from .cluster import Client, LocalCluster, LoggedValue, Run, RunOutput, SweepRefused, UploadedArray, connect
 from .errors import (
     Denied, Invalid, InvalidIndex, InvalidType, LoomsplitError, NotFound, Refused, RunFailed, Unavailable,
 )
@@ -25,14 +26,15 @@ from .errors import (
 __version__ = "0.1.0"
 
 __all__ = [
-    "Array", "ArrayType", "Denied", "Graph", "Invalid", "InvalidIndex", "InvalidType", "LoomsplitError", "NotFound",
-    "Refused", "RunFailed", "Unavailable", "abs", "add", "add_n", "all", "any", "arange", "argmax", "argmin", "argsort",
+    "Array", "ArrayType", "Client", "Denied", "Graph", "Invalid", "InvalidIndex", "InvalidType", "LocalCluster",
+    "LoggedValue", "LoomsplitError", "NotFound", "Refused", "Run", "RunFailed", "RunOutput", "SweepRefused",
+    "Unavailable", "UploadedArray", "abs", "add", "add_n", "all", "any", "arange", "argmax", "argmin", "argsort",
     "asarray", "bitwise_and", "bitwise_or", "bitwise_xor", "broadcast_to", "check", "clip", "concatenate", "cond",
-    "cos", "cumsum", "device", "divide", "dot", "dynamic_slice", "dynamic_update_slice", "equal", "exp", "expand_dims",
-    "floor", "floor_divide", "fori_loop", "full", "full_like", "greater", "greater_equal", "invert", "isfinite",
-    "isnan", "less", "less_equal", "load", "log", "log1p", "logical_and", "logical_not", "logical_or", "logsumexp",
-    "matmul", "max", "maximum", "mean", "min", "minimum", "mod", "multiply", "negative", "not_equal", "ones",
-    "ones_like", "pad", "power", "ravel", "reshape", "roll", "run_local", "segment_max", "segment_sum", "sign", "sin",
-    "sort", "spmv", "sqrt", "square", "squeeze", "stack", "subtract", "sum", "take", "take_along_axis", "tanh", "top_k",
-    "trace", "transpose", "where", "while_loop", "zeros", "zeros_like",
+    "connect", "cos", "cumsum", "device", "divide", "dot", "dynamic_slice", "dynamic_update_slice", "equal", "exp",
+    "expand_dims", "floor", "floor_divide", "fori_loop", "full", "full_like", "greater", "greater_equal", "invert",
+    "isfinite", "isnan", "less", "less_equal", "load", "log", "log1p", "logical_and", "logical_not", "logical_or",
+    "logsumexp", "matmul", "max", "maximum", "mean", "min", "minimum", "mod", "multiply", "negative", "not_equal",
+    "ones", "ones_like", "pad", "power", "ravel", "reshape", "roll", "run_local", "segment_max", "segment_sum", "sign",
+    "sin", "sort", "spmv", "sqrt", "square", "squeeze", "stack", "subtract", "sum", "take", "take_along_axis", "tanh",
+    "top_k", "trace", "transpose", "where", "while_loop", "zeros", "zeros_like",
 ]

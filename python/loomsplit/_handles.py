@@ -3,13 +3,12 @@
 from __future__ import annotations
 
 from typing import TYPE_CHECKING, Any
-from urllib.parse import quote
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ._chunks import download
-from ._http import Json, Session
+from ._http import Json, Session, segment
 from .errors import NotFound
 
 if TYPE_CHECKING:
@@ -37,7 +36,7 @@ class UploadedArray:
         self._session.call("DELETE", self._path())
 
     def _path(self) -> str:
-        return f"/v1/arrays/{quote(self.id, safe='')}"
+        return f"/v1/arrays/{segment(self.id)}"
 
     def _as_input(self) -> Json:
         return {"array": self.id}

@@ -10,8 +10,9 @@ import ssl
 import time
 from collections.abc import Iterator, Sequence
 from typing import Any
-from urllib.parse import urlencode, urlsplit
+from urllib.parse import quote, urlencode, urlsplit
 
+import numpy as np
 import urllib3
 
 from .errors import Denied, LoomsplitError, Invalid, NotFound, Refused, RunFailed, Unavailable
@@ -42,10 +43,23 @@ class MissingChunks(Exception):
         self.hashes = hashes
 
 
-def error_from(problem: Json) -> Exception:
+def segment(name: str) -> str:
+    """Makes an id or a name one part of a path, whatever it holds."""
+    if not name.strip("."):
+        raise Invalid(f"{name!r} is not an id or a name")
+    return quote(name, safe="")
+
+
+def _error_from(problem: Json) -> Exception:
     if problem["kind"] == "missing_chunks":
         return MissingChunks(problem["missing"])
     return _ERRORS.get(problem["kind"], LoomsplitError)(problem["message"])
+
+
+def _from_numpy(value: Any) -> Any:
+    if not isinstance(value, np.generic):
+        raise ValueError(f"it is of the type {type(value).__name__}")
+    return value.item()
 
 
 def _is_loopback(host: str) -> bool:
@@ -106,8 +120,8 @@ class Session:
     def call(self, method: str, path: str, body: Json = None, **query: Any) -> Json:
         """A `wait` in the query makes it a long poll."""
         try:
-            data = b"" if method == "GET" else json.dumps(body or {}, separators=(",", ":"), allow_nan=False).encode()
-        except (TypeError, ValueError) as error:
+            data = b"" if body is None else json.dumps(body, allow_nan=False, default=_from_numpy).encode()
+        except ValueError as error:
             raise Invalid(f"an option has a value that can't be used: {error}") from None
         return json.loads(self.exchange(method, path, [memoryview(data)], "application/json", query))
 
@@ -174,7 +188,7 @@ class _NoAnswer(Exception):
 
 def _failure(url: str, status: int, data: bytes) -> Exception:
     try:
-        return error_from(json.loads(data)["error"])
+        return _error_from(json.loads(data)["error"])
     except (ValueError, KeyError, TypeError):
         if status in (502, 503, 504):
             return _NoAnswer(f"HTTP status {status}")

@@ -7,14 +7,13 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
-from urllib.parse import quote
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ._chunks import download
 from ._handles import RunOutput
-from ._http import POLL_SECONDS, Json, Session
+from ._http import POLL_SECONDS, Json, Session, segment
 from ._progress import is_shown, run_bar
 
 _ENDED = ("succeeded", "failed", "cancelled")
@@ -23,8 +22,8 @@ _REDRAW_SECONDS = 0.25
 
 class LoggedValue(NamedTuple):
     name: str
-    path: tuple[tuple[str, int], ...]  # The enclosing loops' names and iterations, outermost first.
     value: NDArray[Any]
+    iterations: dict[str, int]  # Of the enclosing loops by name, outermost first.
 
 
 class Run:
@@ -33,7 +32,7 @@ class Run:
     def __init__(self, session: Session, run_id: str) -> None:
         self.id = run_id
         self._session = session
-        self._path = f"/v1/runs/{quote(run_id, safe='')}"
+        self._path = f"/v1/runs/{segment(run_id)}"
         self._known_outputs: list[Json] | None = None
 
     def status(self) -> dict[str, Any]:
@@ -75,8 +74,8 @@ class Run:
             page = self._session.call("GET", f"{self._path}/logs", first=position, wait=POLL_SECONDS if follow else 0)
             for entry in page["entries"]:
                 value = np.frombuffer(base64.b64decode(entry["data"]), entry["dtype"]).reshape(entry["shape"])
-                path = tuple((step["loop"], step["iteration"]) for step in entry["path"])
-                yield LoggedValue(entry["name"], path, value.copy())
+                iterations = {step["loop"]: step["iteration"] for step in entry["path"]}
+                yield LoggedValue(entry["name"], value.copy(), iterations)
             if page["complete"] or not (follow or page["entries"]):
                 return
             position = page["next"]

@@ -1,0 +1,280 @@
+from __future__ import annotations
+
+import os
+import secrets
+import weakref
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from typing import Any, TypeVar
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from ._chunks import Chunk, Outbox, cut
+from ._dtypes import supported
+from ._graph import Graph
+from ._handles import RunOutput, UploadedArray
+from ._http import Json, Session, segment
+from ._run import Run
+from .errors import Invalid, InvalidType, Refused
+
+DEFAULT_URL = "http://127.0.0.1:7070"
+_RUNS_PER_REQUEST = 100
+
+Inputs = Mapping[str, Any]
+Self = TypeVar("Self", bound="Client")
+
+_graph_chunks: weakref.WeakKeyDictionary[Graph, list[Chunk]] = weakref.WeakKeyDictionary()
+
+
+class InvalidSubmission(Refused, Invalid):
+    """A submission is refused because its inputs or options are wrong."""
+
+
+class SweepRefused(Refused):
+    """Some runs of a sweep were refused. `runs` holds the others, which go on, with `None` in place of these."""
+
+    runs: list[Run | None]
+
+
+class Client:
+    """A connection to a cluster. Threads may share it."""
+
+    def __init__(
+        self,
+        url: str,
+        token: str | None = None,
+        *,
+        ca: str | os.PathLike[str] | None = None,
+        user: str | None = None,
+    ) -> None:
+        self.url = url
+        self._session = Session(url, token, ca, user)
+
+    def submit(
+        self,
+        graph: Graph,
+        inputs: Inputs | None = None,
+        *,
+        workers: int | None = None,
+        checkpoint_every: float | None = None,
+        time_limit: float | None = None,
+        key: str | None = None,
+        priority: int = 0,
+        timeline: bool = False,
+        progress: bool | None = None,
+    ) -> Run:
+        """Returns once the submission is durable, or raises `Refused`.
+
+        The run gets one worker for each device, or at most `workers`. Times are in seconds, and `None` takes the
+        cluster's default. The same `key` gives the same run. Of one user's runs, a higher `priority` goes first.
+        """
+        outbox = Outbox(self._session, progress)
+        with _refusing():
+            body = _request(outbox, graph, workers, checkpoint_every, time_limit, priority, timeline)
+            body["inputs"] = _describe(outbox, graph.check_inputs({} if inputs is None else inputs))
+            body["key"] = _key_or_new(key)
+            return Run(self._session, outbox.post("/v1/runs", body)["id"])
+
+    def sweep(
+        self,
+        graph: Graph,
+        cases: Iterable[Inputs],
+        *,
+        shared: Inputs | None = None,
+        workers: int | None = None,
+        checkpoint_every: float | None = None,
+        time_limit: float | None = None,
+        key: str | None = None,
+        priority: int = 0,
+        progress: bool | None = None,
+    ) -> list[Run]:
+        """Submits one run for each case, whose inputs are those of `shared` and of the case.
+
+        All cases are checked before any is submitted. If the cluster takes only some, this raises `SweepRefused`.
+        Calling it again with the same `key` submits only those that are missing.
+        """
+        outbox = Outbox(self._session, progress)
+        with _refusing():
+            body = _request(outbox, graph, workers, checkpoint_every, time_limit, priority, False)
+            base = dict(shared or {})
+            checked = [_check_case(graph, base, case, index) for index, case in enumerate(cases)]
+            common = {name: value for name, value in checked[0].items() if _is_shared(name, checked)} if checked else {}
+            body["inputs"] = _describe(outbox, common)
+            prefix = _key_or_new(key)
+            runs = [
+                {"key": f"{prefix}/{index}", "inputs": _describe(outbox, case, skip=common)}
+                for index, case in enumerate(checked)
+            ]
+            receipts: list[Json] = []
+            for first in range(0, len(runs), _RUNS_PER_REQUEST):
+                batch = runs[first : first + _RUNS_PER_REQUEST]
+                try:
+                    receipts += outbox.post("/v1/sweeps", {**body, "runs": batch})["runs"]
+                except Refused as error:
+                    receipts += [{"error": {"message": str(error)}}] * len(batch)
+        return self._runs_of(receipts)
+
+    def _runs_of(self, receipts: list[Json]) -> list[Run]:
+        reasons = [receipt["error"]["message"] for receipt in receipts if "error" in receipt]
+        if not reasons:
+            return [self.run(receipt["id"]) for receipt in receipts]
+        error = SweepRefused(f"{len(reasons)} of {len(receipts)} runs were refused: {reasons[0]}")
+        error.runs = [self.run(receipt["id"]) if "id" in receipt else None for receipt in receipts]
+        raise error
+
+    def upload(
+        self, array: ArrayLike, *, name: str | None = None, keep_for: float | None = None, progress: bool | None = None
+    ) -> UploadedArray:
+        """Stores an input for `keep_for` seconds: by default, 30 days. `name` is a label for `uploads`."""
+        data = np.asarray(array)
+        supported(data.dtype)
+        outbox = Outbox(self._session, progress)
+        body = {**outbox.add_array(data), "name": name, "keep_for": keep_for}
+        return UploadedArray(self._session, outbox.post("/v1/arrays", body))
+
+    def uploaded(self, array_id: str) -> UploadedArray:
+        """An array that was uploaded earlier, perhaps by another process."""
+        return UploadedArray(self._session, self._session.call("GET", f"/v1/arrays/{segment(array_id)}"))
+
+    def uploads(self) -> list[UploadedArray]:
+        return [UploadedArray(self._session, each) for each in self._session.call("GET", "/v1/arrays")["arrays"]]
+
+    def run(self, run_id: str | int) -> Run:
+        """An existing run. If there is none, using it raises `NotFound`."""
+        return Run(self._session, str(run_id))
+
+    def runs(
+        self, *, state: str | None = None, user: str | None = None, limit: int | None = 100
+    ) -> list[dict[str, Any]]:
+        """Summaries of runs, newest first. An admin sees everyone's."""
+        found: list[dict[str, Any]] = []
+        before = None
+        while limit is None or len(found) < limit:
+            wanted = 1000 if limit is None else limit - len(found)
+            page = self._session.call("GET", "/v1/runs", state=state, user=user, before=before, limit=wanted)
+            found += page["runs"]
+            if (before := page["next"]) is None:
+                break
+        return found
+
+    def workers(self) -> list[dict[str, Any]]:
+        """Each has at least `id`, `host`, `pid` and `state`."""
+        return list(self._session.call("GET", "/v1/workers")["workers"])
+
+    def drain(self, name: str, drained: bool = True) -> None:
+        """For admins: moves runs off a worker or a machine and gives it no more, or with `False`, takes it back."""
+        self._session.call("POST", "/v1/drain", {"name": name, "drained": drained})
+
+    def limits(self, user: str) -> dict[str, Any]:
+        """The user's `share`, `max_queued` and `max_workers`."""
+        return dict(self._session.call("GET", f"/v1/users/{segment(user)}/limits"))
+
+    def set_limits(
+        self, user: str, *, share: float | None = None, max_queued: int | None = None, max_workers: int | None = None
+    ) -> None:
+        """For admins. What is not given goes back to the cluster's default."""
+        limits = {"share": share, "max_queued": max_queued, "max_workers": max_workers}
+        self._session.call("PUT", f"/v1/users/{segment(user)}/limits", limits)
+
+    def health(self) -> dict[str, Any]:
+        """The scheduler's name and the number of workers, or `Unavailable` if the cluster can't take runs."""
+        return dict(self._session.call("GET", "/v1/health"))
+
+    def close(self) -> None:
+        """Closes the connections. Runs go on."""
+        self._session.close()
+
+    def __enter__(self: Self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}({self.url!r})"
+
+
+def connect(
+    url: str | None = None,
+    token: str | None = None,
+    *,
+    ca: str | os.PathLike[str] | None = None,
+    user: str | None = None,
+) -> Client:
+    """A client for the cluster at `url`, which may list several coordinators, separated by commas.
+
+    `ca` is the file with the cluster's certificate authority. `user` counts only on a cluster without tokens. The
+    defaults are LOOMSPLIT_URL, LOOMSPLIT_TOKEN, LOOMSPLIT_CA and LOOMSPLIT_USER.
+    """
+    return Client(
+        url or os.environ.get("LOOMSPLIT_URL") or DEFAULT_URL,
+        token or os.environ.get("LOOMSPLIT_TOKEN") or None,
+        ca=ca or os.environ.get("LOOMSPLIT_CA") or None,
+        user=user or os.environ.get("LOOMSPLIT_USER") or None,
+    )
+
+
+@contextmanager
+def _refusing() -> Iterator[None]:
+    try:
+        yield
+    except Invalid as error:
+        raise InvalidSubmission(str(error)) from None
+
+
+def _key_or_new(key: str | None) -> str:
+    """With a key, a request that is repeated after a lost answer still makes one run."""
+    if key == "":
+        raise Invalid("a key can't be empty")
+    return secrets.token_hex(16) if key is None else key
+
+
+def _request(
+    outbox: Outbox,
+    graph: Graph,
+    workers: int | None,
+    checkpoint_every: float | None,
+    time_limit: float | None,
+    priority: int,
+    timeline: bool,
+) -> Json:
+    if not isinstance(graph, Graph):
+        raise InvalidType(f"a run needs a Graph from ls.trace or ls.load, not {type(graph).__name__}")
+    if graph not in _graph_chunks:
+        _graph_chunks[graph] = cut(memoryview(graph.to_bytes()))
+    return {
+        "graph": outbox.add(_graph_chunks[graph]),
+        "workers": workers,
+        "checkpoint_every": checkpoint_every,
+        "time_limit": time_limit,
+        "priority": priority,
+        "timeline": timeline,
+    }
+
+
+def _describe(outbox: Outbox, inputs: Inputs, skip: Iterable[str] = ()) -> Json:
+    described = {}
+    for name in inputs.keys() - skip:
+        value = inputs[name]
+        if isinstance(value, (UploadedArray, RunOutput)):
+            described[name] = value._as_input()
+        elif isinstance(value, np.ndarray):
+            described[name] = outbox.add_array(value)
+        else:
+            raise InvalidType(f"a run needs the data of the input {name!r}, but got {type(value).__name__}")
+    return described
+
+
+def _check_case(graph: Graph, shared: dict[str, Any], case: Inputs, index: int) -> Inputs:
+    try:
+        checked = graph.check_inputs({**shared, **case})
+    except Invalid as error:
+        raise Invalid(f"case {index}: {error}") from None
+    # Later cases then get the same objects, and not a converted copy each.
+    shared.update((name, checked[name]) for name in shared.keys() - case.keys())
+    return checked
+
+
+def _is_shared(name: str, cases: list[Inputs]) -> bool:
+    return all(case[name] is cases[0][name] for case in cases)

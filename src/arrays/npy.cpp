@@ -1,0 +1,146 @@
+#include "arrays/npy.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <regex>
+
+#include "base/error.h"
+#include "base/file.h"
+
+namespace loomsplit::arrays {
+namespace {
+
+constexpr std::string_view kMagic = "\x93NUMPY";
+constexpr size_t kMaxHeaderBytes = 4096;
+constexpr size_t kHeaderAlignment = 64;
+constexpr size_t kReadBytes = size_t{4} << 20;
+/// In the order of `DType`.
+constexpr std::array<std::string_view, 5> kTypeCodes{"f8", "f4", "i8", "i4", "b1"};
+
+struct Header {
+  Type type;
+  bool big_endian = false;
+  bool fortran_order = false;
+};
+
+/// Touches memory only as bytes arrive, so a header that lies about the size costs nothing.
+Bytes read_exactly(const ByteSource& source, size_t count) {
+  Bytes bytes;
+  try {
+    bytes.reserve(count);
+  } catch (const std::bad_alloc&) {
+    fail(ErrorKind::invalid, "its {} bytes don't fit in this machine's memory", count);
+  }
+  for (size_t filled = 0; filled < count;) {
+    if (filled == bytes.size()) bytes.resize(std::min(count, filled + kReadBytes));
+    const size_t got = source(std::span(bytes).subspan(filled));
+    require(got > 0, "the file is cut short");
+    filled += got;
+  }
+  return bytes;
+}
+
+std::string header_value(const std::string& text, std::string_view key, std::string_view pattern) {
+  std::smatch match;
+  require(std::regex_search(text, match, std::regex(fmt::format(R"(['"]{}['"] *: *{})", key, pattern))),
+          "its header has no plain `{}`", key);
+  return match[1];
+}
+
+Header read_header(const ByteSource& source) {
+  const Bytes start = read_exactly(source, kMagic.size() + 2);
+  require(start.starts_with(kMagic), "it is not a .npy file");
+  const int version = static_cast<uint8_t>(start[kMagic.size()]);
+  require(version >= 1 && version <= 3, "it has version {} of the .npy format, and only 1 to 3 can be read", version);
+  const Bytes length_bytes = read_exactly(source, version == 1 ? 2 : 4);
+  uint32_t length = 0;
+  std::memcpy(&length, length_bytes.data(), length_bytes.size());
+  require(length <= kMaxHeaderBytes, "its header has {} bytes, which is too long for a plain array", length);
+  const Bytes text = read_exactly(source, length);
+
+  const std::string dtype = header_value(text, "descr", R"(['"]([<>|=][\w\[\]]+)['"])");
+  const auto* code = std::ranges::find(kTypeCodes, dtype.substr(1));
+  require(code != kTypeCodes.end(), "its dtype is `{}`; use float64, float32, int64, int32 or bool", dtype);
+  Header header{.big_endian = dtype.front() == '>',
+                .fortran_order = header_value(text, "fortran_order", "(True|False)") == "True"};
+  header.type.dtype = static_cast<DType>(code - kTypeCodes.begin());
+  const std::string shape = header_value(text, "shape", R"(\(([0-9, ]*)\))");
+  for (const auto extent : absl::StrSplit(shape, ',', absl::SkipWhitespace())) {
+    require(absl::SimpleAtoi(extent, &header.type.shape.emplace_back()), "its shape ({}) is damaged", shape);
+  }
+  validate(header.type);
+  return header;
+}
+
+void swap_bytes(Array& array) {
+  const int64_t width = size_of(array.type.dtype);
+  for (auto element = array.data.begin(); element != array.data.end(); element += width) {
+    std::reverse(element, element + width);
+  }
+}
+
+/// The data comes with the first axis changing fastest.
+Bytes to_row_major(const Array& array) {
+  const Shape& shape = array.type.shape;
+  const int64_t width = size_of(array.type.dtype);
+  Shape strides(shape.size(), width), index(shape.size(), 0);
+  for (size_t axis = shape.size() - 1; axis > 0; --axis) strides[axis - 1] = strides[axis] * shape[axis];
+
+  Bytes result(array.data.size(), '\0');
+  int64_t target = 0;
+  for (size_t source = 0; source < array.data.size(); source += width) {
+    std::memcpy(&result[target], &array.data[source], width);
+    for (size_t axis = 0; axis < shape.size(); ++axis) {
+      target += strides[axis];
+      if (++index[axis] < shape[axis]) break;
+      target -= strides[axis] * std::exchange(index[axis], 0);
+    }
+  }
+  return result;
+}
+
+}  // namespace
+
+Array read_npy(const ByteSource& source) {
+  const Header header = read_header(source);
+  Array array{header.type, read_exactly(source, header.type.bytes())};
+  // Reaching the end also makes an archive check the member's CRC.
+  char extra = 0;
+  require(source({&extra, 1}) == 0, "the file is longer than its array");
+  if (header.big_endian) swap_bytes(array);
+  if (header.fortran_order && array.type.shape.size() > 1) array.data = to_row_major(array);
+  validate(array.type, array.data);
+  return array;
+}
+
+Array load_npy(const std::filesystem::path& path) {
+  const Descriptor file = open_file(path, O_RDONLY);
+  try {
+    return read_npy([&](std::span<char> buffer) {
+      const ssize_t got = ::read(file.get(), buffer.data(), buffer.size());
+      require(got >= 0, "{}", std::strerror(errno));
+      return static_cast<size_t>(got);
+    });
+  } catch (const Error& error) {
+    fail(error.kind(), "can't read {}: {}", path.string(), error.what());
+  }
+}
+
+Bytes npy_header(const Type& type) {
+  std::string text = fmt::format("{{'descr': '{}{}', 'fortran_order': False, 'shape': ({}{}), }}",
+                                 type.dtype == DType::boolean ? '|' : '<', kTypeCodes[static_cast<size_t>(type.dtype)],
+                                 fmt::join(type.shape, ", "), type.shape.size() == 1 ? "," : "");
+  Bytes header = Bytes(kMagic) + Bytes{1, 0, 0, 0};
+  text.append(kHeaderAlignment - 1 - (header.size() + text.size()) % kHeaderAlignment, ' ').push_back('\n');
+  const auto length = static_cast<uint16_t>(text.size());
+  std::memcpy(&header[header.size() - sizeof length], &length, sizeof length);
+  return header + text;
+}
+
+}  // namespace loomsplit::arrays

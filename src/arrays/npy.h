@@ -1,0 +1,25 @@
+// NumPy's file format for one array, versions 1 to 3.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <span>
+
+#include "reference/interpreter.h"
+
+namespace loomsplit::arrays {
+
+using reference::Array;
+using reference::Arrays;
+
+/// Fills some of the buffer and says how much: 0 only at the end.
+using ByteSource = std::function<size_t(std::span<char> buffer)>;
+
+/// Takes either byte order and either order of axes. Safe on any bytes: gives a valid array, or throws `invalid`.
+Array read_npy(const ByteSource& source);
+Array load_npy(const std::filesystem::path& path);
+
+/// What comes before the array's data in a file.
+Bytes npy_header(const Type& type);
+
+}  // namespace loomsplit::arrays

@@ -1,0 +1,113 @@
+#include "arrays/npz.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+#include <zip.h>
+
+#include <deque>
+#include <memory>
+#include <random>
+
+#include "base/error.h"
+#include "base/file.h"
+
+namespace loomsplit::arrays {
+namespace {
+
+namespace fs = std::filesystem;
+
+using Archive = std::unique_ptr<zip_t, decltype(&zip_discard)>;
+
+constexpr std::string_view kSuffix = ".npy";
+
+Archive open_archive(const fs::path& path, int flags) {
+  int code = 0;
+  Archive archive(zip_open(path.c_str(), flags, &code), zip_discard);
+  if (archive) return archive;
+  zip_error_t error;
+  zip_error_init_with_code(&error, code);
+  const absl::Cleanup release = [&] { zip_error_fini(&error); };
+  fail(ErrorKind::invalid, "can't open {} as a .npz file: {}", path.string(), zip_error_strerror(&error));
+}
+
+Array read_member(zip_t* archive, zip_uint64_t index) {
+  const std::unique_ptr<zip_file_t, decltype(&zip_fclose)> member(zip_fopen_index(archive, index, 0), zip_fclose);
+  if (!member) fail(ErrorKind::invalid, "{}", zip_strerror(archive));
+  return read_npy([&](std::span<char> buffer) {
+    const zip_int64_t got = zip_fread(member.get(), buffer.data(), buffer.size());
+    if (got < 0) fail(ErrorKind::invalid, "{}", zip_file_strerror(member.get()));
+    return static_cast<size_t>(got);
+  });
+}
+
+/// The archive reads the bytes only when it is closed.
+bool add_member(zip_t* archive, const std::string& name, ByteView header, ByteView data) {
+  const auto fragment = [](ByteView bytes) {
+    return zip_buffer_fragment_t{reinterpret_cast<zip_uint8_t*>(const_cast<char*>(bytes.data())), bytes.size()};
+  };
+  const std::array fragments{fragment(header), fragment(data)};
+  zip_source_t* source = zip_source_buffer_fragment(archive, fragments.data(), data.empty() ? 1 : 2, 0);
+  if (source == nullptr) return false;
+  const zip_int64_t index = zip_file_add(archive, name.c_str(), source, ZIP_FL_ENC_UTF_8);
+  if (index < 0) zip_source_free(source);
+  return index >= 0 && zip_set_file_compression(archive, index, ZIP_CM_STORE, 0) == 0;
+}
+
+void write_archive(const fs::path& path, const Arrays& arrays, const fs::path& final_path) {
+  Archive archive = open_archive(path, ZIP_CREATE | ZIP_EXCL);
+  const auto check = [&](bool ok) {
+    if (!ok) fail(ErrorKind::refused, "can't write {}: {}", final_path.string(), zip_strerror(archive.get()));
+  };
+  std::deque<Bytes> headers;
+  for (const auto& [name, array] : arrays) {
+    check(add_member(archive.get(), name + std::string(kSuffix), headers.emplace_back(npy_header(array.type)),
+                     array.data));
+  }
+  check(zip_close(archive.get()) == 0);
+  std::ignore = archive.release();
+}
+
+fs::path directory_of(const fs::path& path) { return fs::absolute(path).parent_path(); }
+
+}  // namespace
+
+Arrays load_npz(const fs::path& path) {
+  const Archive archive = open_archive(path, ZIP_RDONLY);
+  Arrays arrays;
+  for (zip_int64_t index = 0; index < zip_get_num_entries(archive.get(), 0); ++index) {
+    const char* stored_name = zip_get_name(archive.get(), index, 0);
+    const std::string name = stored_name ? stored_name : "";
+    try {
+      require(name.ends_with(kSuffix), "it is not a .npy file");
+      const bool added = arrays.emplace(name.substr(0, name.rfind(kSuffix)), read_member(archive.get(), index)).second;
+      require(added, "it is there twice");
+    } catch (const Error& error) {
+      fail(error.kind(), "can't read {:?} in {}: {}", name, path.string(), error.what());
+    }
+  }
+  return arrays;
+}
+
+void check_can_save(const fs::path& path) {
+  std::error_code ignored;
+  const fs::file_status status = fs::status(path, ignored);
+  require(path.has_filename() && (!fs::exists(status) || fs::is_regular_file(status)),
+          "can't save to {}: it is not a regular file", path.string());
+  if (::access(directory_of(path).c_str(), W_OK | X_OK) != 0) fail_on_file("write in", directory_of(path));
+}
+
+void save_npz(const fs::path& path, const Arrays& arrays) {
+  check_can_save(path);
+  // libzip won't write an archive with no members: that is only the record that ends one.
+  if (arrays.empty()) return write_file_durably(path, "PK\5\6" + Bytes(18, '\0'));
+  const fs::path unfinished = fmt::format("{}.{:08x}{}", path.string(), std::random_device()(), kUnfinishedSuffix);
+  const absl::Cleanup tidy = [&] { ::unlink(unfinished.c_str()); };
+  write_archive(unfinished, arrays, path);
+  if (::fsync(open_file(unfinished, O_RDONLY).get()) != 0) fail_on_file("write", path);
+  if (::rename(unfinished.c_str(), path.c_str()) != 0) fail_on_file("write", path);
+  sync_directory(directory_of(path));
+}
+
+}  // namespace loomsplit::arrays

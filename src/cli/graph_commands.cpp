@@ -1,0 +1,108 @@
+// `explain` and `show`, which need no cluster.
+#include "cli/run_files.h"
+#include "graph/prune.h"
+#include "graph/text.h"
+#include "partition/explain.h"
+#include "partition/partition.h"
+
+namespace loomsplit::cli {
+namespace {
+
+struct Arguments {
+  std::filesystem::path graph;
+  std::optional<uint32_t> workers;
+  uint32_t machines = 1;
+  std::string transport = "auto";
+  bool dot = false;
+  bool json = false;
+  bool pruned = false;
+};
+
+Json to_json(const partition::ParticipantFigures& participant) {
+  return {{"rank", participant.rank},
+          {"decisions_from", api::or_null(participant.decisions_from)},
+          {"decisions_to", participant.decisions_to},
+          {"progress_from", participant.progress_from},
+          {"progress_to", api::or_null(participant.progress_to)},
+          {"blocks", participant.blocks},
+          {"gated_tasks", participant.gated_tasks}};
+}
+
+Json to_json(const partition::LoopFigures& loop) {
+  Json participants = Json::array();
+  for (const auto& participant : loop.participants) participants.push_back(to_json(participant));
+  return {{"name", loop.name},
+          {"parent", api::or_null(loop.parent)},
+          {"window", loop.window},
+          {"leader", loop.leader},
+          {"participants", std::move(participants)},
+          {"decision_hops", loop.decision_hops},
+          {"progress_hops", loop.progress_hops},
+          {"blocks", loop.blocks},
+          {"values_per_iteration", loop.values_per_iteration},
+          {"messages_per_iteration", loop.messages_per_iteration},
+          {"bytes_per_iteration", loop.bytes_per_iteration},
+          {"control_edges", loop.control_edges},
+          {"control_edges_on_data", loop.control_edges_on_data}};
+}
+
+Json to_json(const partition::Explanation& explanation) {
+  Json workers = Json::array(), loops = Json::array();
+  for (const partition::WorkerFigures& worker : explanation.workers) {
+    workers.push_back({{"rank", worker.rank},
+                       {"operations", worker.operations},
+                       {"blocks", worker.blocks},
+                       {"peers", worker.peers},
+                       {"memory_bytes", worker.memory.total()}});
+  }
+  for (const auto& loop : explanation.loops) loops.push_back(to_json(loop));
+  return {{"operations", explanation.operations},
+          {"values_outside_loops", explanation.values_outside_loops},
+          {"bytes_outside_loops", explanation.bytes_outside_loops},
+          {"workers", std::move(workers)},
+          {"loops", std::move(loops)}};
+}
+
+void explain(const Arguments& arguments) {
+  Graph graph = prune(read_graph_file(arguments.graph).graph);
+  const uint32_t workers = arguments.workers.value_or(partition::default_workers(graph));
+  require(arguments.machines <= workers, "{} workers can't fill {} machines", workers, arguments.machines);
+  partition::Target target;
+  target.machines.resize(workers);
+  for (uint32_t rank = 0; rank < workers; ++rank) target.machines[rank] = rank * arguments.machines / workers;
+  if (arguments.transport == "tcp") target.within_machine = partition::kLoopbackTcp;
+
+  const plan::Plan plan = partition::partition(std::move(graph), target);
+  fmt::print("{}", arguments.json  ? api::to_text(to_json(partition::explain(plan))) + "\n"
+                   : arguments.dot ? partition::explain_graphviz(plan)
+                                   : partition::explain_text(plan));
+}
+
+void show(const Arguments& arguments) {
+  const Graph graph = read_graph_file(arguments.graph).graph;
+  fmt::print("{}", arguments.pruned ? to_string(prune(graph)) : to_string(graph));
+}
+
+}  // namespace
+
+void add_graph_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  const auto add = [&](const char* name, const char* help, void (*action)(const Arguments&)) {
+    CLI::App* command = app.add_subcommand(name, help);
+    command->add_option("graph", arguments->graph, "A file that `graph.save` wrote")->required()->type_name("FILE");
+    set_action(*command, [=] { action(*arguments); });
+    return command;
+  };
+  const CLI::Range counts(1U, partition::kMaxWorkers);
+  CLI::App* command = add("explain", "Show how a graph is split: placement, control, messages and memory", explain);
+  command->add_option("--workers", arguments->workers, "By default, one for each device")->check(counts);
+  command->add_option("--machines", arguments->machines, "Spread the workers over this many machines")->check(counts);
+  command->add_option("--transport", arguments->transport, "Between workers of one machine")
+      ->check(CLI::IsMember({"auto", "tcp"}));
+  CLI::Option* dot = command->add_flag("--dot", arguments->dot, "Print a drawing for Graphviz");
+  command->add_flag("--json", arguments->json, "Print JSON, for scripts")->excludes(dot);
+
+  add("show", "Print a graph as text", show)->add_flag("--pruned", arguments->pruned, "Leave out what never runs");
+}
+
+}  // namespace loomsplit::cli

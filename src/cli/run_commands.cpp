@@ -1,0 +1,173 @@
+// The subcommands for runs that have been submitted.
+#include <absl/strings/escaping.h>
+
+#include <cstring>
+
+#include "arrays/npz.h"
+#include "base/file.h"
+#include "cli/interrupt_watch.h"
+#include "cli/run_display.h"
+#include "cli/run_files.h"
+
+namespace loomsplit::cli {
+namespace {
+
+constexpr std::chrono::minutes kTimelineTime{2};
+constexpr int64_t kShownElements = 8;
+
+struct Arguments {
+  std::string run;
+  std::filesystem::path out;
+  std::optional<double> seconds;
+  bool wait = false;
+  std::string state;
+  std::string user;
+  size_t limit = 20;
+
+  std::string path(std::string_view rest = "") const { return client::run_path(run) + std::string(rest); }
+};
+
+void status(const Context& context, const Arguments& arguments) {
+  context.print(arguments.wait ? wait_for_run(context.session, arguments.run, arguments.seconds, {})
+                               : context.session.get(arguments.path()),
+                format_status);
+}
+
+void result(const Context& context, const Arguments& arguments) {
+  arrays::check_can_save(arguments.out);
+  const InterruptWatch interrupts;
+  const Json status = wait_for_run(context.session, arguments.run, arguments.seconds, interrupts.token());
+  save_result(context, status, arguments.out, interrupts.token());
+}
+
+std::string format_state(const Json& status) {
+  return fmt::format("run {} {}\n", cell(status.at("id")), cell(status.at("state")));
+}
+
+void cancel(const Context& context, const Arguments& arguments) {
+  context.print(context.session.send("POST", arguments.path("/cancel")), format_state);
+}
+
+void resume(const Context& context, const Arguments& arguments) {
+  const Json body{{"time_limit", api::or_null(arguments.seconds)}};
+  context.print(context.session.send("POST", arguments.path("/resume"), body), format_state);
+}
+
+void report(const Context& context, const Arguments& arguments) {
+  context.print(context.session.get(arguments.path("/report")), format_report);
+}
+
+void timeline(const Context& context, const Arguments& arguments) {
+  arrays::check_can_save(arguments.out);
+  wait_for_run(context.session, arguments.run, std::nullopt, {});
+  const client::Request request{.target = arguments.path("/timeline"), .extra_time = kTimelineTime};
+  write_file_durably(arguments.out, context.session.exchange(request));
+  context.print({{"out", arguments.out.string()}}, [&](const Json&) {
+    return fmt::format("saved {}; open it in Perfetto or chrome://tracing\n", arguments.out.string());
+  });
+}
+
+std::string format_element(DType dtype, const char* place) {
+  const auto as = [&]<class T>(T value) {
+    std::memcpy(&value, place, sizeof value);
+    return fmt::format("{}", value);
+  };
+  if (dtype == DType::boolean) return as(false);
+  if (is_float(dtype)) return dtype == DType::float64 ? as(0.0) : as(0.0F);
+  return dtype == DType::int64 ? as(int64_t{0}) : as(int32_t{0});
+}
+
+std::string format_log_entry(const Json& entry) {
+  const Type type = api::type_from(entry);
+  Bytes data;
+  ensure(absl::Base64Unescape(api::field<std::string>(entry, "data"), &data), "a logged value is not base64");
+  validate(type, data);
+  std::string text;
+  for (const Json& step : entry.at("path")) {
+    text += fmt::format("{} {}  ", cell(step.at("loop")), cell(step.at("iteration")));
+  }
+  text += cell(entry.at("name")) + " =";
+  for (int64_t i = 0; i < std::min(type.elements(), kShownElements); ++i) {
+    text += " " + format_element(type.dtype, &data[i * size_of(type.dtype)]);
+  }
+  return text + (type.elements() > kShownElements ? " ... " + to_string(type) : "") + "\n";
+}
+
+void logs(const Context& context, const Arguments& arguments) {
+  const std::chrono::seconds wait = arguments.wait ? client::kPollPeriod : std::chrono::seconds(0);
+  for (uint64_t position = 0;;) {
+    const std::string target = arguments.path(fmt::format("/logs?first={}&wait={}", position, wait.count()));
+    const Json page = api::parse_object(context.session.exchange({.target = target, .extra_time = wait}));
+    for (const Json& entry : page.at("entries")) context.print(entry, format_log_entry);
+    std::fflush(stdout);
+    position = page.at("next");
+    if (page.at("complete") || (page.at("entries").empty() && !arguments.wait)) {
+      if (page.at("truncated")) fmt::print(stderr, "loomsplit: the run logged more than the cluster keeps\n");
+      return;
+    }
+  }
+}
+
+std::string format_runs(const Json& runs) {
+  Table rows{{"ID", "USER", "STATE", "WORKERS", "ATTEMPTS", "SUBMITTED", "ERROR"}};
+  for (const Json& run : runs) {
+    rows.push_back({cell(run.at("id")), cell(run.at("user")), cell(run.at("state")), cell(run.at("workers")),
+                    cell(run.at("attempts")), format_date(run.at("submitted_at")),
+                    fmt::format("{:.60}", cell(run.at("error")))});
+  }
+  return format_table(rows);
+}
+
+void list(const Context& context, const Arguments& arguments) {
+  std::string filter, before;
+  if (!arguments.state.empty()) filter += "&state=" + net::url_encode(arguments.state);
+  if (!arguments.user.empty()) filter += "&user=" + net::url_encode(arguments.user);
+  Json runs = Json::array();
+  while (runs.size() < arguments.limit) {
+    const Json page =
+        context.session.get(fmt::format("/v1/runs?limit={}{}{}", arguments.limit - runs.size(), filter, before));
+    for (const Json& run : page.at("runs")) runs.push_back(run);
+    if (page.at("next").is_null()) break;
+    before = "&before=" + net::url_encode(cell(page.at("next")));
+  }
+  context.print(runs, format_runs);
+}
+
+}  // namespace
+
+void add_run_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  const auto add = [&](const char* name, const char* help, void (*action)(const Context&, const Arguments&)) {
+    CLI::App* command =
+        &add_cluster_command(app, name, help, [=](const Context& context) { action(context, *arguments); });
+    if (action != list) command->add_option("run", arguments->run, "The run's id")->required();
+    return command;
+  };
+
+  CLI::App* command = add("status", "Show a run's state and progress", status);
+  CLI::Option* wait = command->add_flag("--wait", arguments->wait, "First wait for it to end");
+  command->add_option("--timeout", arguments->seconds, "Seconds to wait at most")->needs(wait);
+
+  command = add("result", "Wait for a run and save its result", result);
+  command->add_option("-o,--out", arguments->out, "Where to save the result")->required()->type_name("FILE.npz");
+  command->add_option("--timeout", arguments->seconds, "Seconds to wait at most");
+
+  add("cancel", "Stop a run", cancel);
+  add("resume", "Carry on a cancelled or timed-out run from its checkpoints", resume)
+      ->add_option("--time-limit", arguments->seconds, "A new limit, in seconds");
+  add("report", "Show a run's times, trip counts, messages and memory", report);
+  add("logs", "Print the values that a run has logged", logs)
+      ->add_flag("-f,--follow", arguments->wait, "Keep printing until the run ends");
+  add("timeline", "Save the trace of a run that was submitted with --timeline", timeline)
+      ->add_option("-o,--out", arguments->out, "Where to save it, in Chrome's trace format")
+      ->required()
+      ->type_name("FILE.json");
+
+  command = add("list", "List runs, newest first", list);
+  command->add_option("--state", arguments->state, "Only those in this state")
+      ->check(CLI::IsMember({"queued", "running", "succeeded", "failed", "cancelled"}));
+  command->add_option("--user", arguments->user, "For admins: only this user's");
+  command->add_option("--limit", arguments->limit, "The most to list")->capture_default_str();
+}
+
+}  // namespace loomsplit::cli

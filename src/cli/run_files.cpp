@@ -1,0 +1,113 @@
+#include "cli/run_files.h"
+
+#include "arrays/npz.h"
+#include "base/file.h"
+#include "cli/run_display.h"
+#include "graph/file.h"
+
+namespace loomsplit::cli {
+namespace {
+
+constexpr double kRedrawSeconds = 0.2;
+
+std::optional<Json> parse_handle(std::string_view text) {
+  constexpr std::string_view kUpload = "upload:", kRun = "run:";
+  if (text.starts_with(kUpload)) return Json{{"array", text.substr(kUpload.size())}};
+  if (!text.starts_with(kRun)) return std::nullopt;
+  text.remove_prefix(kRun.size());
+  const size_t slash = text.find('/');
+  require(slash != text.npos, "write another run's output as NAME=run:ID/OUTPUT");
+  return Json{{"run", text.substr(0, slash)}, {"output", text.substr(slash + 1)}};
+}
+
+}  // namespace
+
+GraphFile read_graph_file(const std::filesystem::path& path) {
+  require(!std::filesystem::is_directory(path), "{} is a directory, not a graph file", path.string());
+  GraphFile file{read_file(path)};
+  try {
+    file.graph = load_graph(file.bytes);
+  } catch (const Error& error) {
+    fail(error.kind(), "{}: {}", path.string(), error.what());
+  }
+  return file;
+}
+
+Inputs read_inputs(const std::vector<std::string>& specifications) {
+  Inputs inputs;
+  const auto fresh = [&](const std::string& name) {
+    require(!inputs.arrays.contains(name) && !inputs.handles.contains(name), "the input `{}` is given twice", name);
+    return name;
+  };
+  for (const std::string& text : specifications) {
+    // A file's own name may hold a `=`, as in "dt=0.1.npz".
+    const size_t equals = std::filesystem::exists(text) ? text.npos : text.find('=');
+    if (equals != text.npos) {
+      const std::string name = fresh(text.substr(0, equals)), source = text.substr(equals + 1);
+      if (auto handle = parse_handle(source)) {
+        inputs.handles[name] = *std::move(handle);
+      } else {
+        inputs.arrays.emplace(name, arrays::load_npy(source));
+      }
+    } else if (text.ends_with(".npy")) {
+      inputs.arrays.emplace(fresh(std::filesystem::path(text).stem()), arrays::load_npy(text));
+    } else {
+      for (auto& [name, array] : arrays::load_npz(text)) inputs.arrays.emplace(fresh(name), std::move(array));
+    }
+  }
+  return inputs;
+}
+
+Json wait_for_run(client::Session& session, const std::string& run, std::optional<double> timeout,
+                  const std::stop_token& stop) {
+  ProgressLine progress;
+  const Instant start = Clock::now();
+  const auto seconds_left = [&] { return timeout.value_or(HUGE_VAL) - to_seconds(Clock::now() - start); };
+  const double period = progress.is_visible() ? kRedrawSeconds : to_seconds(client::kPollPeriod);
+  while (true) {
+    const double wait = std::clamp(seconds_left(), 0.0, period);
+    const Json status =
+        api::parse_object(session.exchange({.target = fmt::format("{}?wait={:.3f}", client::run_path(run), wait),
+                                            .extra_time = from_seconds(wait),
+                                            .stop = stop}));
+    const auto state = api::field<std::string>(status, "state");
+    if (coordinator::has_ended(coordinator::parse_run_state(state))) return status;
+    if (seconds_left() <= 0) {
+      progress.show("");
+      fmt::print(stderr, "loomsplit: run {} is still {} after {} s\n", run, state, *timeout);
+      throw CLI::RuntimeError(kExitTimedOut);
+    }
+    if (progress.is_visible()) progress.show(status_line(status));
+  }
+}
+
+void save_outputs(const Context& context, const arrays::Arrays& outputs, const std::filesystem::path& path,
+                  Json summary) {
+  arrays::save_npz(path, outputs);
+  std::string text = fmt::format("saved {}\n", path.string());
+  summary["out"] = path.string();
+  summary["outputs"] = Json::object();
+  for (const auto& [name, array] : outputs) {
+    summary["outputs"][name] = api::to_json(array.type);
+    text += fmt::format("  {}: {}\n", cell(name), to_string(array.type));
+  }
+  context.print(summary, [&](const Json&) { return text; });
+}
+
+void save_result(const Context& context, const Json& status, const std::filesystem::path& path,
+                 const std::stop_token& stop) {
+  const auto run = api::field<std::string>(status, "id");
+  if (status.at("state") != "succeeded" && context.json) context.print(status, {});
+  const arrays::Arrays outputs = [&] {
+    ProgressLine progress;
+    return client::download_outputs(context.session, run, progress.follow("downloading", stop));
+  }();
+  if (!context.json) fmt::print("{}\n", status_line(status));
+  try {
+    save_outputs(context, outputs, path, status);
+  } catch (const Error& error) {
+    fail(error.kind(), "{}; the cluster still has the result: `loomsplit result {} --out FILE`", error.what(), run);
+  }
+}
+
+}  // namespace loomsplit::cli

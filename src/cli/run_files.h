@@ -1,0 +1,42 @@
+// The files that a run reads and writes, and waiting for its result.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "arrays/npy.h"
+#include "cli/client_command.h"
+#include "graph/graph.h"
+
+namespace loomsplit::cli {
+
+struct GraphFile {
+  Bytes bytes;
+  Graph graph;
+};
+
+GraphFile read_graph_file(const std::filesystem::path& path);
+
+struct Inputs {
+  arrays::Arrays arrays;
+  Json handles = Json::object();  ///< For those that are in the cluster already.
+};
+
+/// Each is FILE.npz, NAME.npy, NAME=FILE.npy, NAME=upload:ID or NAME=run:ID/OUTPUT.
+Inputs read_inputs(const std::vector<std::string>& specifications);
+
+/// Shows progress, and gives the status once the run has ended. After `timeout` seconds, it ends the command.
+Json wait_for_run(client::Session& session, const std::string& run, std::optional<double> timeout,
+                  const std::stop_token& stop);
+
+/// Saves the outputs, and tells the reader. `summary` is what a script is told besides.
+void save_outputs(const Context& context, const arrays::Arrays& outputs, const std::filesystem::path& path,
+                  Json summary);
+
+/// Downloads and saves the outputs of a run that has ended, or throws `run_failed`.
+void save_result(const Context& context, const Json& status, const std::filesystem::path& path,
+                 const std::stop_token& stop);
+
+}  // namespace loomsplit::cli

@@ -1,0 +1,135 @@
+// `run` and `submit`.
+#include <absl/strings/escaping.h>
+
+#include "arrays/npz.h"
+#include "cli/interrupt_watch.h"
+#include "cli/run_display.h"
+#include "cli/run_files.h"
+#include "graph/prune.h"
+#include "graph/validate.h"
+#include "net/credentials.h"
+
+namespace loomsplit::cli {
+namespace {
+
+struct Arguments {
+  std::filesystem::path graph;
+  std::vector<std::string> inputs;
+  coordinator::RunOptions options;
+  std::string key;
+  std::filesystem::path out;
+  bool local = false;
+};
+
+void add_arguments(CLI::App& command, Arguments& arguments) {
+  command.add_option("graph", arguments.graph, "A file that `graph.save` wrote")->required()->type_name("FILE");
+  command
+      .add_option("-i,--input", arguments.inputs,
+                  "FILE.npz, NAME=FILE.npy, NAME=upload:ID or NAME=run:ID/OUTPUT; may be repeated")
+      ->allow_extra_args(false);
+  coordinator::RunOptions& options = arguments.options;
+  command.add_option("--workers", options.workers, "The most workers to use; by default, one for each device");
+  command.add_option("--checkpoint-every", options.checkpoint_every, "Seconds between checkpoints; 0 turns them off");
+  command.add_option("--time-limit", options.time_limit, "Seconds of running, after which the run is stopped");
+  command.add_option("--priority", options.priority, "Of your own runs, a higher one goes first");
+  command.add_flag("--timeline", options.timeline, "Record a trace, for `loomsplit timeline`");
+  command.add_option("--key", arguments.key, "The same key gives the same run, so a script can safely try again");
+}
+
+/// Finds wrong inputs before they are uploaded. Only the cluster knows a handle's type, and it checks again.
+void check_before_upload(const Graph& graph, const Inputs& inputs) {
+  std::map<std::string, Type> types;
+  for (const auto& [name, array] : inputs.arrays) types.emplace(name, array.type);
+  for (const NamedValue& input : graph.inputs) {
+    if (inputs.handles.contains(input.name)) types.emplace(input.name, graph[input.node].type);
+  }
+  check_inputs(graph, types);
+}
+
+std::string submit(client::Session& session, const Arguments& arguments, const GraphFile& file, Inputs inputs,
+                   const std::stop_token& stop) {
+  check_before_upload(file.graph, inputs);
+  const coordinator::RunOptions& options = arguments.options;
+  require(std::isfinite(options.time_limit.value_or(0) + options.checkpoint_every.value_or(0)), "times must be finite");
+  client::Outbox outbox;
+  Json body{{"graph", outbox.add(file.bytes)},
+            {"inputs", inputs.handles},
+            {"workers", api::or_null(options.workers)},
+            {"checkpoint_every", api::or_null(options.checkpoint_every)},
+            {"time_limit", api::or_null(options.time_limit)},
+            {"priority", options.priority},
+            {"timeline", options.timeline},
+            // With a key, a request that is repeated after a lost answer still makes one run.
+            {"key", arguments.key.empty() ? absl::BytesToHexString(net::random_bytes(16)) : arguments.key}};
+  for (const auto& [name, array] : inputs.arrays) body["inputs"][name] = outbox.add(array);
+  for (const Json& handle : inputs.handles) {
+    if (handle.contains("run")) wait_for_run(session, handle["run"], std::nullopt, stop);
+  }
+  ProgressLine progress;
+  return api::field<std::string>(outbox.post(session, "/v1/runs", body, progress.follow("uploading", stop)), "id");
+}
+
+void run_here(const Context& context, const Arguments& arguments, const Graph& graph, const Inputs& inputs,
+              const std::stop_token& stop) {
+  require(inputs.handles.empty(), "with --local, all inputs must be files");
+  const Instant start = Clock::now();
+  const auto seconds = [&] { return to_seconds(Clock::now() - start); };
+  const auto poll = [&] {
+    if (stop.stop_requested()) throw client::Stopped();
+    if (const auto limit = arguments.options.time_limit; limit && seconds() > *limit) {
+      fail(ErrorKind::run_failed, "the run reached its time limit of {} s", *limit);
+    }
+  };
+  const arrays::Arrays outputs = reference::run_local(prune(graph), inputs.arrays, {.poll = poll});
+  save_outputs(context, outputs, arguments.out, {{"state", "succeeded"}, {"seconds", {{"total", seconds()}}}});
+}
+
+void cancel_after_interrupt(client::Session& session, const std::string& run) {
+  try {
+    const Json status = session.send("POST", client::run_path(run) + "/cancel");
+    fmt::print(stderr, "run {} {}\n", run, cell(status.at("state")));
+  } catch (const Error& error) {
+    fail(error.kind(), "run {0} may still be going, so try `loomsplit cancel {0}`: {1}", run, error.what());
+  }
+}
+
+void run(const Context& context, const Arguments& arguments) {
+  arrays::check_can_save(arguments.out);
+  const GraphFile file = read_graph_file(arguments.graph);
+  Inputs inputs = read_inputs(arguments.inputs);
+  const InterruptWatch interrupts;
+  if (arguments.local) return run_here(context, arguments, file.graph, inputs, interrupts.token());
+
+  const std::string id = submit(context.session, arguments, file, std::move(inputs), interrupts.token());
+  if (!context.json) fmt::print(stderr, "submitted run {}\n", id);
+  try {
+    const Json status = wait_for_run(context.session, id, std::nullopt, interrupts.token());
+    save_result(context, status, arguments.out, interrupts.token());
+  } catch (const client::Stopped&) {
+    cancel_after_interrupt(context.session, id);
+    throw;
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::unavailable) throw;
+    fail(error.kind(), "{}; the run is not lost: `loomsplit result {} --out FILE`", error.what(), id);
+  }
+}
+
+}  // namespace
+
+void add_submit_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& run_command = add_cluster_command(app, "run", "Run a graph, show its progress and save its result",
+                                              [=](const Context& context) { run(context, *arguments); });
+  add_arguments(run_command, *arguments);
+  run_command.add_option("-o,--out", arguments->out, "Where to save the result")->required()->type_name("FILE.npz");
+  run_command.add_flag("--local", arguments->local, "Run in this process, with no cluster");
+
+  const auto submit_only = [=](const Context& context) {
+    const GraphFile file = read_graph_file(arguments->graph);
+    const std::string id = submit(context.session, *arguments, file, read_inputs(arguments->inputs), {});
+    context.print({{"id", id}}, [&](const Json&) { return id + "\n"; });
+  };
+  add_arguments(add_cluster_command(app, "submit", "Queue a run and print its id", submit_only), *arguments);
+}
+
+}  // namespace loomsplit::cli

@@ -1,0 +1,59 @@
+// `upload` and `uploads`.
+#include "cli/client_command.h"
+#include "cli/run_display.h"
+
+namespace loomsplit::cli {
+namespace {
+
+struct Arguments {
+  std::filesystem::path file;
+  std::string name;
+  std::optional<double> keep_for;
+  std::vector<std::string> doomed;
+};
+
+void upload(const Context& context, const Arguments& arguments) {
+  const arrays::Array array = arrays::load_npy(arguments.file);
+  client::Outbox outbox;
+  Json body = outbox.add(array);
+  body["name"] = arguments.name.empty() ? arguments.file.stem().string() : arguments.name;
+  body["keep_for"] = api::or_null(arguments.keep_for);
+  const Json stored = outbox.post(context.session, "/v1/arrays", body, ProgressLine().follow("uploading", {}));
+  context.print(stored, [&](const Json&) { return fmt::format("upload:{}\n", cell(stored.at("id"))); });
+}
+
+std::string format_uploads(const Json& arrays) {
+  Table rows{{"ID", "NAME", "TYPE", "SIZE", "EXPIRES"}};
+  for (const Json& array : arrays) {
+    rows.push_back({cell(array.at("id")), cell(array.at("name")), to_string(api::type_from(array)),
+                    format_bytes(array.at("bytes")), format_date(array.at("expires_at"))});
+  }
+  return format_table(rows);
+}
+
+void uploads(const Context& context, const Arguments& arguments) {
+  for (const std::string& id : arguments.doomed) {
+    const std::string path = "/v1/arrays/" + net::url_encode(id);
+    context.session.get(path);  // Deleting alone wouldn't tell of a mistyped id.
+    context.session.send("DELETE", path);
+  }
+  context.print(context.session.get("/v1/arrays").at("arrays"), format_uploads);
+}
+
+}  // namespace
+
+void add_upload_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = add_cluster_command(app, "upload", "Store an array once, for use as --input NAME=upload:ID",
+                                          [=](const Context& context) { upload(context, *arguments); });
+  command.add_option("file", arguments->file, "The array")->required()->type_name("FILE.npy");
+  command.add_option("--name", arguments->name, "A label; by default, the file's name");
+  command.add_option("--keep-for", arguments->keep_for, "Seconds to keep it; by default, 30 days");
+
+  add_cluster_command(app, "uploads", "List or delete your uploaded arrays",
+                      [=](const Context& context) { uploads(context, *arguments); })
+      .add_option("--delete", arguments->doomed, "First delete these")
+      ->type_name("ID");
+}
+
+}  // namespace loomsplit::cli

@@ -1,0 +1,108 @@
+#include "client/session.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <thread>
+
+#include "store/digest.h"
+
+namespace loomsplit::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::string header_word(std::string_view what, const std::string& text) {
+  std::string word(absl::StripAsciiWhitespace(text));
+  require(std::ranges::all_of(word, absl::ascii_isgraph), "the {} has spaces or characters that are not ASCII", what);
+  return word;
+}
+
+[[noreturn]] void throw_failure(const std::string& url, const net::HttpReply& reply) {
+  const Json body = Json::parse(reply.body, nullptr, false);
+  if (!body.is_object() || !body.contains("error") || !body["error"].contains("kind")) {
+    if (reply.status >= 502 && reply.status <= 504) fail(ErrorKind::unavailable, "HTTP status {}", reply.status);
+    fail(ErrorKind::invalid, "{} doesn't seem to be a Loomsplit cluster: it answered with HTTP status {}", url,
+         reply.status);
+  }
+  const Json& problem = body["error"];
+  if (problem["kind"] != "missing_chunks") throw api::error_from(problem);
+  ChunksWanted wanted;
+  for (const Json& hash : api::list_field(problem, "missing")) {
+    wanted.digests.push_back(store::digest_from_hex(api::convert<std::string>(hash, "missing")));
+  }
+  throw wanted;
+}
+
+}  // namespace
+
+Session::Session(const SessionOptions& options) : options_(options) {
+  for (const auto part : absl::StrSplit(options.url, ',')) {
+    const std::string text(absl::StripAsciiWhitespace(part));
+    const net::Url url = net::parse_url(text);
+    require(url.tls || options.token.empty() || net::is_loopback(url.address),
+            "a token is never sent unencrypted beyond this machine: use https in place of {}", text);
+    net::HttpClientOptions http{.address = url.address, .max_body_bytes = size_t{4} << 30};
+    if (url.tls) http.tls = net::TlsFiles{.ca = options.ca};
+    servers_.push_back({text, std::make_unique<net::HttpClient>(http)});
+  }
+  if (!options.token.empty()) headers_["Authorization"] = "Bearer " + header_word("token", options.token);
+  if (!options.user.empty()) headers_["Loomsplit-User"] = header_word("user's name", options.user);
+}
+
+Json Session::send(const std::string& method, const std::string& target, const Json& body) {
+  return api::parse_object(exchange({.method = method, .target = target, .body = api::to_text(body)}));
+}
+
+std::optional<Bytes> Session::ask(const Server& server, const net::HttpCall& call, std::string& problem) {
+  bool answered = false;
+  try {
+    net::HttpReply reply = server.http->call(call);
+    answered = true;
+    if (reply.status != 200) throw_failure(server.url, reply);
+    return std::move(reply.body);
+  } catch (const Error& error) {
+    if (!answered && error.kind() == ErrorKind::denied) {
+      fail(ErrorKind::denied, "{}; give the cluster's certificate authority with --ca or in LOOMSPLIT_CA",
+           error.what());
+    }
+    if (error.kind() != ErrorKind::unavailable) throw;
+    // A coordinator's own account of why it is unavailable says more than a timeout does.
+    if (answered || problem.empty()) problem = error.what();
+    return std::nullopt;
+  }
+}
+
+Bytes Session::exchange(const Request& request) {
+  net::HttpCall call{.method = request.method,
+                     .target = request.target,
+                     .headers = headers_,
+                     .body = request.body,
+                     .stop = request.stop};
+  call.headers["Content-Type"] = request.content_type;
+  const Instant deadline = Clock::now() + options_.give_up_after;
+  std::vector<std::string> problems(servers_.size());
+  Duration patience = servers_.size() > 1 ? options_.first_patience : options_.give_up_after;
+  for (Duration pause = 50ms; Clock::now() < deadline; pause = std::min<Duration>(2 * pause, 500ms)) {
+    for (size_t step = 0, first = preferred_; step < servers_.size() && Clock::now() < deadline; ++step) {
+      const size_t index = (first + step) % servers_.size();
+      call.timeout = std::min(patience, std::max<Duration>(deadline - Clock::now(), 1s)) + request.extra_time;
+      if (auto answer = ask(servers_[index], call, problems[index])) {
+        preferred_ = index;
+        return *std::move(answer);
+      }
+      if (request.stop.stop_requested()) throw Stopped();
+    }
+    std::this_thread::sleep_for(pause);
+    patience = std::min(2 * patience, options_.give_up_after);
+  }
+  std::string causes;
+  for (size_t i = 0; i < servers_.size(); ++i) {
+    if (!problems[i].empty())
+      causes += fmt::format("{}{}: {}", causes.empty() ? "" : "; ", servers_[i].url, problems[i]);
+  }
+  fail(ErrorKind::unavailable, "the cluster has not been available for {:.0f} s ({})",
+       to_seconds(options_.give_up_after), causes);
+}
+
+}  // namespace loomsplit::client

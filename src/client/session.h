@@ -1,0 +1,72 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "api/json.h"
+#include "net/http_client.h"
+
+namespace loomsplit::client {
+
+using api::Json;
+
+/// Short, since only a late answer shows that a coordinator is paused.
+constexpr std::chrono::seconds kPollPeriod{2};
+
+struct SessionOptions {
+  std::string url = "http://127.0.0.1:7070";  ///< Several coordinators are separated by commas.
+  std::string token;
+  std::filesystem::path ca;  ///< With none, the system's authorities are trusted.
+  std::string user;          ///< Counts only on a cluster without tokens.
+  Duration give_up_after = std::chrono::seconds(25);
+  /// For an answer, before the next coordinator is asked. It doubles with each round, so slow answers get through too.
+  Duration first_patience = std::chrono::seconds(3);
+};
+
+struct Request {
+  std::string method = "GET";
+  std::string target;
+  ByteView body;
+  std::string content_type = "application/json";
+  Duration extra_time{};  ///< That a healthy server may take: a long poll's wait, or moving a large body.
+  std::stop_token stop;
+};
+
+/// Thrown by a request whose `stop` has been requested.
+struct Stopped : std::exception {};
+
+/// The request named chunks that this user has yet to upload.
+struct ChunksWanted : std::exception {
+  std::vector<store::Digest> digests;
+};
+
+/// Sends each request to whichever coordinator answers, which is safe since every request of the API may be repeated.
+/// Throws the server's `Error`, or `unavailable` once it gives up. Thread-safe.
+class Session {
+ public:
+  explicit Session(const SessionOptions& options);
+
+  Bytes exchange(const Request& request);
+  Json get(const std::string& target) { return api::parse_object(exchange({.target = target})); }
+  Json send(const std::string& method, const std::string& target, const Json& body = Json::object());
+
+ private:
+  struct Server {
+    std::string url;
+    std::unique_ptr<net::HttpClient> http;
+  };
+
+  /// Gives nothing if it is worth trying again, and then may have put a better account in `problem`.
+  std::optional<Bytes> ask(const Server& server, const net::HttpCall& call, std::string& problem);
+
+  SessionOptions options_;
+  std::vector<Server> servers_;
+  net::HttpHeaders headers_;
+  std::atomic<size_t> preferred_ = 0;
+};
+
+}  // namespace loomsplit::client

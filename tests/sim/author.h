@@ -38,7 +38,7 @@ class Author {
   Values fill(Context& at, int64_t statements);
   Values statement(const Context& at);
   Values loop(const Context& outer);
-  NodeId condition(const Context& outer, Context inner, const Values& params, int64_t trips);
+  NodeId condition(const Context& outer, Context inner, const Values& params, int64_t trips, int counter_device);
   Values branch(const Context& outer);
   Values arm(const Context& outer, const std::vector<Type>& types);
 
@@ -82,6 +82,7 @@ class Author {
   absl::flat_hash_set<NodeId> used_;
   double pinned_ = 1;   ///< The share of operations that get a device.
   double risky_ = 0;    ///< The share of statements that can fail.
+  bool hasty_ = false;  ///< Loops are mostly counted, with wide windows, so leaders run many instances ahead.
   int64_t length_ = 0;  ///< Of the arrays that expressions work on.
   Type array_;
   NodeId field_ = 0;  ///< An input with a strip for each device.

@@ -13,7 +13,7 @@ namespace {
 
 constexpr int kMaxLoopDepth = 3;
 constexpr int kMaxBranchDepth = 2;
-constexpr int64_t kMaxRepeats = 150;
+constexpr int64_t kMaxRepeats = 250;
 
 void extend(std::vector<NodeId>& values, const std::vector<NodeId>& more) {
   values.insert(values.end(), more.begin(), more.end());
@@ -22,7 +22,8 @@ void extend(std::vector<NodeId>& values, const std::vector<NodeId>& more) {
 }  // namespace
 
 Author::Author(Random& random) : random_(random) {
-  program_.devices = random_.chance(0.25) ? random_.between(1, kMaxDevices) : random_.between(2, 6);
+  hasty_ = random_.chance(0.3);
+  program_.devices = random_.chance(hasty_ ? 0.7 : 0.3) ? random_.between(1, kMaxDevices) : random_.between(2, 6);
   root_.crew.resize(program_.devices);
   std::iota(root_.crew.begin(), root_.crew.end(), 0);
   pinned_ = random_.among({1.0, 1.0, 1.0, 1.0, 0.8, 0.3, 0.0});
@@ -73,7 +74,7 @@ Author::Context Author::narrowed(const Context& outer) {
 }
 
 Author::Pace Author::choose_pace(const Context& at) {
-  const int64_t window = random_.chance(0.25) ? random_.between(6, 40) : random_.between(1, 5);
+  const int64_t window = random_.chance(hasty_ ? 0.9 : 0.25) ? random_.between(6, 40) : random_.between(1, 5);
   const bool long_run = random_.chance(at.loops == 0 ? 0.45 : 0.1);
   const int64_t trips = long_run ? window + random_.between(5, 40) : random_.among({0, 1, 2, 2, 3, 3, 4, 6});
   return {window, std::min(trips, std::max<int64_t>(2, kMaxRepeats / at.repeats))};
@@ -93,7 +94,7 @@ Author::Values Author::statement(const Context& at) {
   constexpr double kLoopChance[kMaxLoopDepth + 1] = {0.6, 0.35, 0.35, 0};
   if (structures_left_ > 0 && random_.chance(kLoopChance[at.loops])) {
     --structures_left_;
-    if (random_.chance(0.8)) return loop(at);
+    if (random_.chance(0.75)) return loop(at);
     return random_.chance(0.6) ? stencil(narrowed(at)) : conjugate_gradient(narrowed(at));
   }
   if (structures_left_ > 0 && at.branches < kMaxBranchDepth && random_.chance(0.3)) {
@@ -124,12 +125,13 @@ Author::Values Author::loop(const Context& outer) {
   before.visible.push_back(op(Op::less, {initial[2], initial[2]}));
   const Values params = builder_.begin_loop(initial, "loop", pace.window);
   extend(inner.visible, params);
-  builder_.begin_body(condition(before, inner, params, pace.trips));
+  const int counter_device = random_.among(inner.crew);
+  builder_.begin_body(condition(before, inner, params, pace.trips, counter_device));
 
   Context state = inner;
   state.visible = params;
   const Values made = fill(inner, random_.between(0, 4));
-  move(inner);
+  pin(counter_device);
   Values next{op(Op::add, {params[0], integer(1)})};
   next.push_back(op(Op::less, {next[0], integer(pace.trips)}));
   for (size_t k = next.size(); k < params.size(); ++k) {
@@ -141,11 +143,11 @@ Author::Values Author::loop(const Context& outer) {
 }
 
 /// The last value that `outer` sees is false.
-NodeId Author::condition(const Context& outer, Context inner, const Values& params, int64_t trips) {
+NodeId Author::condition(const Context& outer, Context inner, const Values& params, int64_t trips, int counter_device) {
   if (random_.chance(0.04)) return random_.chance(0.5) ? builder_.scalar(false) : outer.visible.back();
   if (random_.chance(0.1)) return params[1];
-  if (random_.chance(0.35)) {
-    move(inner);
+  if (random_.chance(hasty_ ? 0.9 : 0.35)) {
+    pin(random_.chance(0.8) ? counter_device : random_.among(inner.crew));
     return op(Op::less, {params[0], integer(trips)});
   }
   const Values made = fill(inner, random_.between(0, 2));

@@ -45,6 +45,7 @@ MUTANTS = [
         "void FrameRunner::lead() {":
         "void FrameRunner::lead() { if (!*verdict_ && control_.progress() < control_.finished()) return;"}),
     Mutant("control_always_waits", CONTROL, {"runs_[*link.carrier] + kSlack <= gos_known": "gos_known > 0"}),
+    Mutant("overtaken_decision_waits", CONTROL, {"overtaken || ": ""}),
     # Buffers.
     Mutant("overwrite_shared_buffer", DATAFLOW, {" && input.buffer->owners == 1": ""}),
     Mutant("overwrite_before_last_use", DATAFLOW, {"input.uses == 1 && ": ""}),
@@ -59,4 +60,13 @@ MUTANTS = [
         " if (frame_.carried.empty() && std::exchange(early->marked, false))"
         " context_.host.checkpoint_reached(checkpoint_name(*early)); }"}),
     Mutant("mark_while_saving", LEADER, {"saving_ || ": ""}),
+    # The partitioner.
+    Mutant("hoist_what_can_fail", "partition/invariants.cpp", {" || can_fail(node.op, node.type.dtype)": ""}),
+    Mutant("drop_swapped_state", "partition/invariants.cpp", {
+        "editor.current(next[position]) == param": "graph[editor.current(next[position])].op == Op::param"}),
+    Mutant("sum_in_another_order", "partition/sums.cpp", {"std::bit_floor(terms.size() - 1)": "terms.size() / 2"}),
+    Mutant("load_from_the_start", "partition/slices.cpp", {"part.attrs[1] += static_cast<int64_t>(offset);": ""}),
+    Mutant("blocks_ignore_hops", "partition/stages.cpp", {"remote || broadcast_[operand]": "broadcast_[operand]"}),
+    Mutant("parent_lacks_participants", "partition/participants.cpp", {"in_region[node.region] |= members;": ""}),
+    Mutant("one_live_instance", "partition/memory.cpp", {"if (region == kRootRegion) return 1;": "return 1;"}),
 ]

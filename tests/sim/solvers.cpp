@@ -63,9 +63,11 @@ Author::Values Author::stencil(const Context& at) {
   Values parts = builder_.begin_loop(initial, "stencil", pace.window);
   const NodeId count = parts.back();
   parts.pop_back();
-  move(at);
+  const int leader = random_.among(at.crew);
+  pin(leader);
   NodeId more = op(Op::less, {count, integer(pace.trips)});
-  if (random_.chance(0.5)) more = op(Op::bit_and, {more, op(Op::greater, {dot(at, parts, parts), real(0.01)})});
+  if (!hasty_ && random_.chance(0.6))
+    more = op(Op::bit_and, {more, op(Op::greater, {dot(at, parts, parts), real(0.01)})});
   builder_.begin_body(more);
 
   Values next;
@@ -74,7 +76,7 @@ Author::Values Author::stencil(const Context& at) {
     next.push_back(op(Op::mul, {op(Op::add, {neighbour_sum(parts, k), parts[k]}), real(0.33)}));
   }
   if (random_.chance(0.15)) std::swap(next.front(), next.back());
-  move(at);
+  pin(leader);
   next.push_back(op(Op::add, {count, integer(1)}));
   const Values results = builder_.end_loop(next);
   return gather(at, results.back(), Values(results.begin(), results.end() - 1));

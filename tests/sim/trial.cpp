@@ -15,8 +15,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kMaxOperations = 8'000;
-constexpr uint64_t kMaxEvents = 1'000'000;
+constexpr uint64_t kMaxOperations = 20'000;
+constexpr uint64_t kMaxEvents = 3'000'000;
 constexpr int kMaxWorkers = 20;
 
 partition::LinkCost random_link(Random& random) {

@@ -162,8 +162,12 @@ class PartCheck {
       case TaskKind::merge:
         return check_passing(task, inputs);
       case TaskKind::decide:
-      case TaskKind::branch:
-        return expect(inputs.size() == 1 && inputs[0]->bytes == 1, part_, "a predicate is not one boolean");
+        return expect(inputs.size() == 1 && inputs[0]->bytes == 1, part_, "its predicate is not one boolean");
+      case TaskKind::branch: {
+        const NodeId branch = part_->branches[task.target].node;
+        return expect(inputs.size() == 1 && inputs[0]->value == plan_.graph.nodes.at(branch).operands.at(0), part_,
+                      "branch {} doesn't read its predicate", branch);
+      }
       case TaskKind::enter:
         return check_enter(task, std::move(inputs));
       case TaskKind::emit:

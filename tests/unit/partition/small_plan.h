@@ -63,6 +63,7 @@ inline plan::Plan small_plan() {
   plan::Plan plan{.loops = {{.leader = 0, .participants = {0, 1}, .window = 4}},
                   .workers = {small_leader(), small_follower()}};
   plan.graph.nodes.resize(8);
+  plan.graph[7].operands = {3};
   plan.graph.loops = {{.name = "solve", .params = {1}}};
   plan.graph.outputs = {{.name = "x", .node = 6}};
   return plan;

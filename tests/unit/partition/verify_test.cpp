@@ -95,6 +95,11 @@ TEST_F(Verify, RefusesAnArmWhosePredicateIsNotHeard) {
   expect_refused("never hears the predicate");
 }
 
+TEST_F(Verify, RefusesABranchOnAnotherValue) {
+  follower.tasks[0].inputs = {{0}};
+  expect_refused("branch 7 doesn't read its predicate");
+}
+
 TEST_F(Verify, RefusesAFrameThatItsParentDoesNotEnter) {
   plan.workers[1].frames[0].tasks.clear();
   expect_refused("no earlier frame of this worker enters it");

@@ -32,7 +32,7 @@ class RpcClient::Impl {
       if (link->replies == replies && link == current_) current_ = nullptr;
       complete(*link, id,
                Error(ErrorKind::unavailable,
-                     fmt::format("{}: no answer in {:g} s", to_string(address_), to_seconds(timeout))));
+                     fmt::format("{}: no answer in {:.3g} s", to_string(address_), to_seconds(timeout))));
     });
     link->channel->send(std::move(request));
   }

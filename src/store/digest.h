@@ -12,7 +12,10 @@ Digest digest_of(ByteView bytes);
 /// 64 lower-case hexadecimal digits.
 std::string to_hex(const Digest& digest);
 
-/// Throws `invalid` unless `text` is 64 hexadecimal digits.
+/// Whether `text` is 64 hexadecimal digits.
+bool is_hex_digest(std::string_view text);
+
+/// Throws `invalid` if it is not.
 Digest digest_from_hex(std::string_view text);
 
 }  // namespace loomsplit::store

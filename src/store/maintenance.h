@@ -28,7 +28,7 @@ class Maintenance {
 
   /// One pass: calls `live` once, removes the other chunks whose grace is over, and copies live chunks to the homes
   /// that lack them. It blocks, so give it its own thread, and repeat it every 10 to 30 s. Nodes that don't answer
-  /// are skipped. If `live` throws, nothing is removed and the exception passes on.
+  /// are skipped. If `live` throws, nothing is removed and the exception passes on. A stopped pass reports nothing.
   MaintenanceReport run(const LiveChunks& live, const std::stop_token& stop = {});
 
  private:

@@ -17,7 +17,7 @@ struct NodeOptions {
   uint64_t reserve_bytes = uint64_t{2} << 30;
   /// If not 0, writes are also refused once the chunks would take more than this.
   uint64_t capacity_bytes = 0;
-  uint64_t cache_bytes = uint64_t{256} << 20;  ///< Verified chunks kept in memory, for reads of ranges.
+  uint64_t cache_bytes = uint64_t{128} << 20;  ///< Verified chunks kept in memory, for reads of ranges.
   uint64_t scrub_bytes_per_second = uint64_t{4} << 20;
   Duration scrub_pause = std::chrono::minutes(10);  ///< Before each pass of the scrubber.
   Duration brief_grace = std::chrono::minutes(1);

@@ -1,0 +1,141 @@
+#include "store/chunk_files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "store/digest.h"
+#include "store/requests.h"
+
+namespace loomsplit::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kFormat = "loomsplit store 1\n";
+constexpr mode_t kPrivateDirectory = 0700;
+constexpr mode_t kPrivateFile = 0600;
+constexpr uint64_t kReservedInodes = 4096;
+
+/// Empty if there is no such directory.
+fs::directory_iterator entries_of(const fs::path& directory) {
+  return fs::exists(directory) ? fs::directory_iterator(directory) : fs::directory_iterator();
+}
+
+}  // namespace
+
+ChunkFiles::ChunkFiles(const NodeOptions& options) : options_(options) {
+  require(!options.directory.empty(), "the store has no directory");
+  create_directories_durably(options.directory, kPrivateDirectory);
+  lock_ = lock_directory(options.directory);
+  check_format();
+  create_directories_durably(options.directory / "chunks", kPrivateDirectory);
+  for (uint32_t shard = 0; shard < kShards; ++shard) recover(shard);
+  sync_directory(options.directory / "chunks");
+  sync_directory(options.directory);
+}
+
+void ChunkFiles::check_format() const {
+  const fs::path path = options_.directory / "FORMAT";
+  if (!fs::exists(path)) return write_file_durably(path, kFormat);
+  const Bytes format = read_file(path);
+  require(format == kFormat, "{} says '{:.40}', and this program reads only '{}': it may be from a newer Loomsplit",
+          path.string(), format.substr(0, format.find('\n')), kFormat.substr(0, kFormat.find('\n')));
+}
+
+void ChunkFiles::recover(uint32_t shard) {
+  if (!fs::exists(shard_path(shard))) return;
+  for (const fs::directory_entry& entry : fs::directory_iterator(shard_path(shard))) {
+    if (entry.path().extension() == kUnfinishedSuffix) {
+      fs::remove(entry.path());
+    } else if (options_.capacity_bytes != 0) {
+      stored_bytes_ += entry.file_size();
+    }
+  }
+  // The last process may have died between naming a file and syncing the name.
+  sync_directory(shard_path(shard));
+}
+
+void ChunkFiles::write(const Digest& digest, ByteView bytes) {
+  begin_write(digest, bytes.size());
+  try {
+    write_file_durably(path_of(digest), bytes, kPrivateFile);
+  } catch (const Error&) {
+    ::unlink(path_of(digest).c_str());  // It may have its name without being durable.
+    end_write(bytes.size(), false);
+    throw;
+  }
+  end_write(bytes.size(), true);
+}
+
+void ChunkFiles::begin_write(const Digest& digest, uint64_t bytes) {
+  // Under the lock, so that no writer uses a new shard before its name is durable.
+  const std::lock_guard lock(mutex_);
+  create_directories_durably(shard_path(digest[0]), kPrivateDirectory);
+
+  struct statvfs disk {};
+  if (::statvfs(options_.directory.c_str(), &disk) != 0) fail_on_file("examine", options_.directory);
+  const uint64_t reserve = std::min<uint64_t>(options_.reserve_bytes, disk.f_blocks * disk.f_frsize / 10);
+  const uint64_t free = disk.f_bavail * disk.f_frsize;
+  if (free < reserve + writing_bytes_ + bytes) {
+    fail(ErrorKind::refused, "the store's disk is full: {} MiB are free, and {} MiB are kept in reserve", free >> 20,
+         reserve >> 20);
+  }
+  if (disk.f_favail < std::min<uint64_t>(kReservedInodes, disk.f_files / 10)) {
+    fail(ErrorKind::refused, "the store's disk is full: it has too many files");
+  }
+  if (options_.capacity_bytes != 0 && stored_bytes_ + writing_bytes_ + bytes > options_.capacity_bytes) {
+    fail(ErrorKind::refused, "the store is full: its capacity is {} bytes", options_.capacity_bytes);
+  }
+  writing_bytes_ += bytes;
+}
+
+void ChunkFiles::end_write(uint64_t bytes, bool written) {
+  const std::lock_guard lock(mutex_);
+  writing_bytes_ -= bytes;
+  if (written) stored_bytes_ += bytes;
+}
+
+Bytes ChunkFiles::read(const Digest& digest) const { return read_file(path_of(digest)); }
+
+std::optional<uint64_t> ChunkFiles::size(const Digest& digest) const {
+  struct stat status {};
+  if (::stat(path_of(digest).c_str(), &status) != 0) return std::nullopt;
+  return status.st_size;
+}
+
+bool ChunkFiles::remove(const Digest& digest) {
+  const std::optional<uint64_t> bytes = size(digest);
+  if (!bytes || ::unlink(path_of(digest).c_str()) != 0) return false;
+  const std::lock_guard lock(mutex_);
+  stored_bytes_ -= std::min(stored_bytes_, *bytes);
+  return true;
+}
+
+std::vector<Digest> ChunkFiles::list(uint32_t shard) const {
+  std::vector<Digest> digests;
+  for (const fs::directory_entry& entry : entries_of(shard_path(shard))) {
+    const std::string name = entry.path().filename();
+    if (is_hex_digest(name)) digests.push_back(digest_from_hex(name));
+  }
+  std::erase_if(digests, [shard](const Digest& digest) { return digest[0] != shard; });
+  std::ranges::sort(digests);
+  return digests;
+}
+
+void ChunkFiles::uncache(const Digest& digest) const {
+  const Descriptor file(::open(path_of(digest).c_str(), O_RDONLY | O_CLOEXEC));
+  if (file) ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
+fs::path ChunkFiles::shard_path(uint32_t shard) const {
+  return options_.directory / fmt::format("chunks/{:02x}", shard);
+}
+
+fs::path ChunkFiles::path_of(const Digest& digest) const { return shard_path(digest[0]) / to_hex(digest); }
+
+}  // namespace loomsplit::store

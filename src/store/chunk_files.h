@@ -1,0 +1,45 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "base/file.h"
+#include "store/blob.h"
+#include "store/node.h"
+
+namespace loomsplit::store {
+
+/// A node's directory: `FORMAT`, and a file `chunks/<first two digits>/<digest>` for each chunk. It doesn't verify
+/// contents. Thread-safe, except that calls about one chunk must not overlap.
+class ChunkFiles {
+ public:
+  /// Afterwards every chunk in the directory is durable, whatever a crash interrupted.
+  explicit ChunkFiles(const NodeOptions& options);
+
+  /// Durably, or not at all. The chunk must have no file. Throws `refused` if the disk is too full.
+  void write(const Digest& digest, ByteView bytes);
+  /// Throws `not_found` if there is no file.
+  Bytes read(const Digest& digest) const;
+  std::optional<uint64_t> size(const Digest& digest) const;
+  bool remove(const Digest& digest);
+  /// Sorted.
+  std::vector<Digest> list(uint32_t shard) const;
+  /// Makes the next read come from the disk, and not from the system's cache.
+  void uncache(const Digest& digest) const;
+
+ private:
+  std::filesystem::path shard_path(uint32_t shard) const;
+  std::filesystem::path path_of(const Digest& digest) const;
+  void check_format() const;
+  void recover(uint32_t shard);
+  void begin_write(const Digest& digest, uint64_t bytes);
+  void end_write(uint64_t bytes, bool written);
+
+  const NodeOptions options_;
+  Descriptor lock_;
+  std::mutex mutex_;
+  uint64_t writing_bytes_ = 0;
+  uint64_t stored_bytes_ = 0;  ///< Counts the files found at start only if there is a capacity to check.
+};
+
+}  // namespace loomsplit::store

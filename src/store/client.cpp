@@ -1,0 +1,82 @@
+#include "store/client.h"
+
+#include "store/batches.h"
+#include "store/replicas.h"
+
+namespace loomsplit::store {
+namespace {
+
+constexpr size_t kChunksAtOnce = 8;
+/// A blob that takes longer than this to store has used a good part of its first chunks' grace.
+constexpr auto kLongPut = std::chrono::seconds(10);
+
+}  // namespace
+
+Client::Client(std::vector<NodeRef> nodes, const net::Credentials& credentials, const ClientOptions& options)
+    : nodes_(std::make_unique<NodeSet>(std::move(nodes), credentials, options)) {}
+
+Client::~Client() = default;
+
+ChunkRef Client::put_chunk(ByteView bytes, Grace grace) {
+  require(bytes.size() <= kMaxChunkBytes, "a chunk of {} bytes is over the limit of {}", bytes.size(), kMaxChunkBytes);
+  const ChunkRef chunk{digest_of(bytes), bytes.size()};
+  write_copies(*nodes_, chunk.digest, bytes, grace);
+  return chunk;
+}
+
+Blob Client::put(ByteView bytes, Grace grace) {
+  const Instant start = Clock::now();
+  Blob blob;
+  blob.chunks.resize((bytes.size() + kMaxChunkBytes - 1) / kMaxChunkBytes);
+  const auto put_one = [&](size_t i) { return put_chunk(bytes.substr(i * kMaxChunkBytes, kMaxChunkBytes), grace); };
+  for_each_in_parallel(blob.chunks.size(), kChunksAtOnce, [&](size_t i) { blob.chunks[i] = put_one(i); });
+  if (Clock::now() - start > kLongPut) {
+    for (const ChunkRef& chunk : missing(blob.chunks, grace)) {
+      put_one(static_cast<size_t>(std::ranges::find(blob.chunks, chunk) - blob.chunks.begin()));
+    }
+  }
+  return blob;
+}
+
+Bytes Client::read_chunk(const ChunkRef& chunk) { return read_any_copy(*nodes_, chunk, 0, chunk.bytes); }
+
+Bytes Client::read(const Blob& blob) {
+  if (blob.chunks.size() == 1) return read_chunk(blob.chunks.front());
+  Bytes bytes(blob.bytes(), '\0');
+  read(blob, 0, bytes);
+  return bytes;
+}
+
+void Client::read(const Blob& blob, uint64_t offset, std::span<char> out) {
+  struct Part {
+    ChunkRef chunk;
+    uint64_t offset;
+    std::span<char> out;
+  };
+  require(offset <= blob.bytes() && out.size() <= blob.bytes() - offset,
+          "can't read {} bytes at offset {} of a blob of {}", out.size(), offset, blob.bytes());
+  std::vector<Part> parts;
+  for (const ChunkRef& chunk : blob.chunks) {
+    const uint64_t skipped = std::min(offset, chunk.bytes);
+    const uint64_t taken = std::min<uint64_t>(out.size(), chunk.bytes - skipped);
+    if (taken > 0) parts.push_back({chunk, skipped, out.first(taken)});
+    offset -= skipped;
+    out = out.subspan(taken);
+  }
+  for_each_in_parallel(parts.size(), kChunksAtOnce, [&](size_t i) {
+    const Part& part = parts[i];
+    read_any_copy(*nodes_, part.chunk, part.offset, part.out.size()).copy(part.out.data(), part.out.size());
+  });
+}
+
+std::vector<ChunkRef> Client::missing(std::span<const ChunkRef> chunks, Grace grace) {
+  std::vector<ChunkRef> missing;
+  for_each_batch(chunks, [&](std::span<const ChunkRef> batch) {
+    std::ranges::copy(keep_copies(*nodes_, batch, grace), std::back_inserter(missing));
+  });
+  return missing;
+}
+
+const std::vector<NodeRef>& Client::nodes() const { return nodes_->refs(); }
+
+}  // namespace loomsplit::store

@@ -1,0 +1,36 @@
+#include "store/digest.h"
+
+#include <openssl/sha.h>
+
+#include <algorithm>
+#include <boost/algorithm/hex.hpp>
+#include <cctype>
+
+#include "base/error.h"
+
+namespace loomsplit::store {
+
+Digest digest_of(ByteView bytes) {
+  Digest digest;
+  ensure(SHA256(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size(), digest.data()), "SHA-256 failed");
+  return digest;
+}
+
+std::string to_hex(const Digest& digest) {
+  std::string text;
+  boost::algorithm::hex_lower(digest.begin(), digest.end(), std::back_inserter(text));
+  return text;
+}
+
+bool is_hex_digest(std::string_view text) {
+  return text.size() == 2 * sizeof(Digest) && std::ranges::all_of(text, [](uint8_t c) { return std::isxdigit(c); });
+}
+
+Digest digest_from_hex(std::string_view text) {
+  require(is_hex_digest(text), "'{:.80}' is not a SHA-256 digest, which has 64 hexadecimal digits", text);
+  Digest digest;
+  boost::algorithm::unhex(text.begin(), text.end(), digest.data());
+  return digest;
+}
+
+}  // namespace loomsplit::store

@@ -1,0 +1,131 @@
+#include "store/local_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "store/digest.h"
+#include "store/requests.h"
+
+namespace loomsplit::store {
+
+/// Exclusive use of one chunk.
+class LocalStore::Turn {
+ public:
+  Turn(LocalStore& store, const Digest& digest) : store_(store), digest_(digest) {
+    std::unique_lock lock(store_.mutex_);
+    store_.turn_ended_.wait(lock, [this] { return store_.in_use_.insert(digest_).second; });
+  }
+  Turn(const Turn&) = delete;
+  ~Turn() {
+    const std::lock_guard lock(store_.mutex_);
+    store_.in_use_.erase(digest_);
+    store_.turn_ended_.notify_all();
+  }
+
+ private:
+  LocalStore& store_;
+  const Digest digest_;
+};
+
+LocalStore::LocalStore(const NodeOptions& options) : options_(options), files_(options), cache_(options.cache_bytes) {
+  // The graces that the last process granted are forgotten, so assume the longest.
+  for (uint32_t shard = 0; shard < kShards; ++shard) {
+    for (const Digest& digest : files_.list(shard)) protect(digest, Grace::lasting);
+  }
+}
+
+void LocalStore::put(const Digest& digest, ByteView bytes, Grace grace) {
+  require(bytes.size() <= kMaxChunkBytes && digest_of(bytes) == digest, "a chunk was damaged on its way to the store");
+  const Turn turn(*this, digest);
+  if (!has_good_copy(digest)) {
+    files_.remove(digest);
+    files_.write(digest, bytes);
+    set_unreadable(digest, false);
+  }
+  protect(digest, grace);
+}
+
+SharedBytes LocalStore::read(const ChunkRef& chunk) {
+  SharedBytes bytes = cache_.find(chunk.digest);
+  if (!bytes) {
+    const Turn turn(*this, chunk.digest);
+    bytes = cache_.find(chunk.digest);
+    if (!bytes) bytes = load(chunk.digest);
+    if (bytes) cache_.insert(chunk.digest, bytes);
+  }
+  if (!bytes || bytes->size() != chunk.bytes) fail(ErrorKind::not_found, "no copy");
+  return bytes;
+}
+
+bool LocalStore::keep(const ChunkRef& chunk, Grace grace) {
+  const Turn turn(*this, chunk.digest);
+  if (files_.size(chunk.digest) != chunk.bytes || is_unreadable(chunk.digest)) return false;
+  protect(chunk.digest, grace);
+  return true;
+}
+
+std::vector<Digest> LocalStore::list(uint32_t shard) {
+  std::vector<Digest> digests = files_.list(shard);
+  std::erase_if(digests, [this](const Digest& digest) { return is_unreadable(digest); });
+  return digests;
+}
+
+bool LocalStore::remove(uint64_t sweep, const Digest& digest) {
+  const Turn turn(*this, digest);
+  if (!guard_.may_remove(sweep, digest)) return false;
+  cache_.erase(digest);
+  return files_.remove(digest);
+}
+
+uint64_t LocalStore::scrub(const Digest& digest) {
+  const Turn turn(*this, digest);
+  const uint64_t bytes = files_.size(digest).value_or(0);
+  files_.uncache(digest);
+  has_good_copy(digest);
+  return bytes;
+}
+
+SharedBytes LocalStore::load(const Digest& digest) {
+  SharedBytes bytes;
+  try {
+    bytes = std::make_shared<Bytes>(files_.read(digest));
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::not_found) return nullptr;
+    set_unreadable(digest, true);
+    throw;
+  }
+  set_unreadable(digest, false);
+  if (digest_of(*bytes) == digest) return bytes;
+  spdlog::warn("the store in {} had a damaged copy of {}, and removed it", options_.directory.string(), to_hex(digest));
+  set_unreadable(digest, !files_.remove(digest));
+  return nullptr;
+}
+
+bool LocalStore::has_good_copy(const Digest& digest) {
+  try {
+    return files_.size(digest) && load(digest);
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());
+    return false;
+  }
+}
+
+void LocalStore::protect(const Digest& digest, Grace grace) {
+  guard_.protect(digest, Clock::now() + (grace == Grace::brief ? options_.brief_grace : options_.lasting_grace));
+}
+
+void LocalStore::set_unreadable(const Digest& digest, bool unreadable) {
+  const std::lock_guard lock(mutex_);
+  if (unreadable) {
+    unreadable_.insert(digest);
+  } else {
+    unreadable_.erase(digest);
+  }
+}
+
+bool LocalStore::is_unreadable(const Digest& digest) {
+  const std::lock_guard lock(mutex_);
+  return unreadable_.contains(digest);
+}
+
+}  // namespace loomsplit::store

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <condition_variable>
+
+#include "store/chunk_cache.h"
+#include "store/chunk_files.h"
+#include "store/grace.h"
+#include "store/sweep_guard.h"
+
+namespace loomsplit::store {
+
+/// One node's copies. Thread-safe: operations on one chunk take turns, so none sees a file that is not yet durable,
+/// and no removal falls between finding a chunk and protecting it.
+class LocalStore {
+ public:
+  explicit LocalStore(const NodeOptions& options);
+
+  void put(const Digest& digest, ByteView bytes, Grace grace);
+  /// Verified. Throws `not_found` if there is no good copy.
+  SharedBytes read(const ChunkRef& chunk);
+  /// Restarts the chunk's grace, if it is here.
+  bool keep(const ChunkRef& chunk, Grace grace);
+
+  std::vector<Digest> list(uint32_t shard);
+  uint64_t begin_sweep() { return guard_.begin_sweep(Clock::now()); }
+  bool remove(uint64_t sweep, const Digest& digest);
+
+  /// Verifies the copy on the disk. Returns how many bytes that took.
+  uint64_t scrub(const Digest& digest);
+
+ private:
+  class Turn;
+
+  /// Null if there is no file, or there was a damaged one, which is now removed. Throws if the file can't be read.
+  SharedBytes load(const Digest& digest);
+  bool has_good_copy(const Digest& digest);
+  void protect(const Digest& digest, Grace grace);
+  void set_unreadable(const Digest& digest, bool unreadable);
+  bool is_unreadable(const Digest& digest);
+
+  const NodeOptions options_;
+  ChunkFiles files_;
+  ChunkCache cache_;
+  SweepGuard guard_;
+
+  std::mutex mutex_;
+  std::condition_variable turn_ended_;
+  absl::flat_hash_set<Digest> in_use_;
+  /// Files whose last read failed. They count as missing, so that they are replaced, but the failure may pass.
+  absl::flat_hash_set<Digest> unreadable_;
+};
+
+}  // namespace loomsplit::store

@@ -1,0 +1,225 @@
+#include "store/maintenance.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/codec.h"
+#include "store/batches.h"
+#include "store/replicas.h"
+
+namespace loomsplit::store {
+namespace {
+
+/// A node that takes longer to begin its sweep is left out of the pass.
+constexpr auto kRollCallTime = std::chrono::seconds(3);
+/// Repair then gives way to the next pass, so that collection goes on during a long rebuild.
+constexpr auto kRepairTime = std::chrono::seconds(30);
+constexpr size_t kRepairsAtOnce = 4;
+
+/// One pass. A node's error only takes that node out of it.
+class Pass {
+ public:
+  Pass(NodeSet& nodes, std::stop_token stop) : nodes_(nodes), stop_(std::move(stop)), views_(nodes.refs().size()) {}
+
+  MaintenanceReport run(const LiveChunks& live_chunks) {
+    // The order matters: see `SweepGuard`.
+    begin_sweeps();
+    live_ = live_chunks();
+    std::ranges::sort(live_);
+    live_.erase(std::unique(live_.begin(), live_.end()), live_.end());
+
+    on_each_node([this](size_t node) { list(node); });
+    on_each_node([this](size_t node) { remove_garbage(node); });
+    survey();
+    repair();
+    on_each_node([this](size_t node) { remove_strays(node); });
+
+    for (size_t node = 0; node < views_.size(); ++node) {
+      if (!views_[node].reachable) report_.unreachable_nodes.push_back(nodes_.refs()[node].name);
+    }
+    return std::move(report_);
+  }
+
+ private:
+  struct View {
+    std::atomic<bool> reachable = false;
+    std::atomic<bool> full = false;
+    uint64_t sweep = 0;
+    std::vector<Digest> digests;   ///< Sorted.
+    std::vector<ChunkRef> strays;  ///< Live chunks that are here, and also on all their homes.
+  };
+
+  struct Shortage {
+    ChunkRef chunk;
+    size_t copies = 0;
+    std::vector<size_t> lacking_homes;
+  };
+
+  void begin_sweeps() {
+    const Bytes request = encode_request(BeginSweepRequest{});
+    Inquiry inquiry(nodes_, stop_);
+    for (size_t node = 0; node < views_.size(); ++node) inquiry.ask(node, request);
+    const Instant deadline = Clock::now() + kRollCallTime;
+    while (const std::optional<Answer> answer = inquiry.next(deadline)) {
+      if (answer->error) continue;
+      views_[answer->node].sweep = codec::decode<uint64_t>(answer->reply);
+      views_[answer->node].reachable = true;
+    }
+  }
+
+  void on_each_node(const std::function<void(size_t node)>& work) {
+    for_each_in_parallel(views_.size(), views_.size(), [&](size_t node) {
+      try {
+        if (views_[node].reachable) work(node);
+      } catch (const Error& error) {
+        leave_out(node, error);
+      }
+    });
+  }
+
+  void leave_out(size_t node, const Error& error) {
+    if (stop_.stop_requested()) throw error;
+    spdlog::warn("store maintenance: {}", error.what());
+    if (error.kind() == ErrorKind::refused) {
+      views_[node].full = true;
+    } else {
+      views_[node].reachable = false;
+    }
+  }
+
+  void list(size_t node) {
+    for (uint32_t shard = 0; shard < kShards;) {
+      const auto listing = codec::decode<Listing>(call(nodes_, node, encode_request(ListRequest{shard}), stop_));
+      std::ranges::copy(listing.digests, std::back_inserter(views_[node].digests));
+      shard = listing.next_shard;
+    }
+  }
+
+  void remove_garbage(size_t node) {
+    std::vector<Digest> garbage;
+    std::ranges::copy_if(views_[node].digests, std::back_inserter(garbage), [this](const Digest& digest) {
+      return !std::ranges::binary_search(live_, digest, {}, &ChunkRef::digest);
+    });
+    remove(node, garbage);
+  }
+
+  void remove(size_t node, std::span<const Digest> digests) {
+    for_each_batch(digests, [&](std::span<const Digest> batch) {
+      const Bytes request = encode_request(RemoveRequest{views_[node].sweep, {batch.begin(), batch.end()}});
+      count(report_.copies_removed, codec::decode<uint64_t>(call(nodes_, node, request, stop_)));
+    });
+  }
+
+  bool holds(size_t node, const ChunkRef& chunk) const {
+    return views_[node].reachable && std::ranges::binary_search(views_[node].digests, chunk.digest);
+  }
+
+  void survey() {
+    for (const ChunkRef& chunk : live_) {
+      ++report_.live_chunks;
+      report_.live_bytes += chunk.bytes;
+      const std::vector<size_t> homes = nodes_.homes(chunk.digest);
+      Shortage shortage{chunk};
+      std::ranges::copy_if(homes, std::back_inserter(shortage.lacking_homes),
+                           [&](size_t home) { return !holds(home, chunk); });
+      for (size_t node = 0; node < views_.size(); ++node) {
+        if (!holds(node, chunk)) continue;
+        ++shortage.copies;
+        if (shortage.lacking_homes.empty() && std::ranges::count(homes, node) == 0)
+          views_[node].strays.push_back(chunk);
+      }
+      if (!shortage.lacking_homes.empty()) shortages_.push_back(std::move(shortage));
+    }
+  }
+
+  void repair() {
+    std::ranges::stable_sort(shortages_, {}, &Shortage::copies);
+    const Instant deadline = Clock::now() + kRepairTime;
+    for_each_in_parallel(shortages_.size(), kRepairsAtOnce, [&](size_t i) {
+      const size_t made = Clock::now() < deadline ? copy_home(shortages_[i]) : 0;
+      count(report_.copies_made, made);
+      count(report_.short_of_copies, made < shortages_[i].lacking_homes.size() ? 1 : 0);
+    });
+  }
+
+  /// Returns how many copies it made.
+  size_t copy_home(const Shortage& shortage) {
+    const auto can_take = [this](size_t node) { return views_[node].reachable && !views_[node].full; };
+    if (std::ranges::none_of(shortage.lacking_homes, can_take)) return 0;
+    const std::optional<Bytes> bytes = fetch(shortage);
+    if (!bytes) return 0;
+
+    const Bytes request = encode_request(PutRequest{shortage.chunk.digest, Grace::brief}, *bytes);
+    size_t made = 0;
+    for (const size_t home : shortage.lacking_homes) {
+      try {
+        if (!can_take(home)) continue;
+        call(nodes_, home, request, stop_);
+        ++made;
+      } catch (const Error& error) {
+        leave_out(home, error);
+      }
+    }
+    return made;
+  }
+
+  std::optional<Bytes> fetch(const Shortage& shortage) {
+    const bool all_reachable = std::ranges::all_of(views_, [](const View& view) { return view.reachable.load(); });
+    if (shortage.copies == 0 && !all_reachable) return std::nullopt;
+    try {
+      return read_any_copy(nodes_, shortage.chunk, 0, shortage.chunk.bytes, stop_);
+    } catch (const Error& error) {
+      if (stop_.stop_requested()) throw;
+      const std::lock_guard lock(mutex_);
+      if (error.kind() == ErrorKind::not_found) report_.lost.push_back(shortage.chunk);
+      return std::nullopt;
+    }
+  }
+
+  /// Each home first verifies and protects its copy. So a stray is never the last good copy, and two passes with
+  /// different lists of nodes can't remove each other's homes.
+  void remove_strays(size_t node) {
+    const Instant deadline = Clock::now() + kRepairTime;
+    for (const ChunkRef& chunk : views_[node].strays) {
+      if (Clock::now() >= deadline) return;
+      const auto vouches = [&](size_t home) { return secures(home, chunk); };
+      if (std::ranges::all_of(nodes_.homes(chunk.digest), vouches)) remove(node, {&chunk.digest, 1});
+    }
+  }
+
+  bool secures(size_t home, const ChunkRef& chunk) {
+    try {
+      if (!views_[home].reachable) return false;
+      call(nodes_, home, encode_request(ReadRequest{chunk}), stop_);
+      return call(nodes_, home, encode_request(KeepRequest{{chunk}, Grace::brief}), stop_) == "\1";
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::not_found) leave_out(home, error);
+      return false;
+    }
+  }
+
+  void count(uint64_t& total, uint64_t amount) {
+    const std::lock_guard lock(mutex_);
+    total += amount;
+  }
+
+  NodeSet& nodes_;
+  const std::stop_token stop_;
+  std::vector<View> views_;
+  std::vector<ChunkRef> live_;  ///< Sorted.
+  std::vector<Shortage> shortages_;
+  std::mutex mutex_;
+  MaintenanceReport report_;
+};
+
+}  // namespace
+
+MaintenanceReport Maintenance::run(const LiveChunks& live, const std::stop_token& stop) {
+  try {
+    return Pass(*client_.nodes_, stop).run(live);
+  } catch (const Error&) {
+    if (stop.stop_requested()) return {};
+    throw;
+  }
+}
+
+}  // namespace loomsplit::store

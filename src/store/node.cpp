@@ -1,0 +1,118 @@
+#include "store/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+#include <thread>
+
+#include "base/codec.h"
+#include "net/rpc.h"
+#include "store/local_store.h"
+#include "store/requests.h"
+
+namespace loomsplit::store {
+namespace {
+
+/// Enough writers at once for the file system to commit their syncs together.
+constexpr size_t kThreads = 64;
+constexpr size_t kListingChunks = 100'000;
+/// What opening a file costs the scrubber, in bytes.
+constexpr uint64_t kScrubOverheadBytes = uint64_t{64} << 10;
+
+/// Returns false if it was stopped.
+bool sleep_for(Duration duration, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, duration, [] { return false; });
+  return !stop.stop_requested();
+}
+
+}  // namespace
+
+class StoreNode::Impl {
+ public:
+  explicit Impl(const NodeOptions& options)
+      : options_(options),
+        store_(options),
+        server_({.address = options.address,
+                 .credentials = options.credentials,
+                 .max_threads = kThreads,
+                 .max_waiting = 65'536,
+                 .max_waiting_bytes = size_t{1} << 30},
+                [this](ByteView message) { return handle(message); }),
+        scrubber_([this](const std::stop_token& stop) { scrub(stop); }) {}
+
+  const net::Address& address() const { return server_.address(); }
+
+ private:
+  Bytes handle(ByteView message) {
+    const Request request = decode_request(message);
+    return std::visit([&](const auto& alternative) { return answer(alternative, message); }, request);
+  }
+
+  Bytes answer(const PutRequest& request, ByteView payload) {
+    store_.put(request.digest, payload, request.grace);
+    return {};
+  }
+
+  Bytes answer(const ReadRequest& request, ByteView) {
+    const SharedBytes bytes = store_.read(request.chunk);
+    require(request.offset <= bytes->size() && request.bytes <= bytes->size() - request.offset,
+            "the range is outside the chunk");
+    return bytes->substr(request.offset, request.bytes);
+  }
+
+  Bytes answer(const KeepRequest& request, ByteView) {
+    Bytes held;
+    for (const ChunkRef& chunk : request.chunks) held.push_back(store_.keep(chunk, request.grace) ? 1 : 0);
+    return held;
+  }
+
+  Bytes answer(const BeginSweepRequest&, ByteView) { return codec::encode(store_.begin_sweep()); }
+
+  Bytes answer(const ListRequest& request, ByteView) {
+    Listing listing{.next_shard = request.first_shard};
+    while (listing.next_shard < kShards && listing.digests.size() < kListingChunks) {
+      std::ranges::copy(store_.list(listing.next_shard++), std::back_inserter(listing.digests));
+    }
+    return codec::encode(listing);
+  }
+
+  Bytes answer(const RemoveRequest& request, ByteView) {
+    uint64_t removed = 0;
+    for (const Digest& digest : request.digests) removed += store_.remove(request.sweep, digest) ? 1 : 0;
+    return codec::encode(removed);
+  }
+
+  void scrub(const std::stop_token& stop) {
+    // From a random shard, so that a node that restarts often still covers them all.
+    const uint32_t first = std::random_device()() % kShards;
+    while (options_.scrub_bytes_per_second > 0 && sleep_for(options_.scrub_pause, stop)) {
+      for (uint32_t i = 0; i < kShards && !stop.stop_requested(); ++i) scrub_shard((first + i) % kShards, stop);
+    }
+  }
+
+  void scrub_shard(uint32_t shard, const std::stop_token& stop) {
+    try {
+      for (const Digest& digest : store_.list(shard)) {
+        const auto cost = static_cast<double>(store_.scrub(digest) + kScrubOverheadBytes);
+        if (!sleep_for(from_seconds(cost / static_cast<double>(options_.scrub_bytes_per_second)), stop)) return;
+      }
+    } catch (const std::exception& error) {
+      spdlog::warn("can't scrub the store: {}", error.what());
+    }
+  }
+
+  const NodeOptions options_;
+  LocalStore store_;
+  net::RpcServer server_;
+  std::jthread scrubber_;
+};
+
+StoreNode::StoreNode(const NodeOptions& options) : impl_(std::make_unique<Impl>(options)) {}
+
+StoreNode::~StoreNode() = default;
+
+const net::Address& StoreNode::address() const { return impl_->address(); }
+
+}  // namespace loomsplit::store

@@ -1,0 +1,123 @@
+#include "store/node_set.h"
+
+#include <algorithm>
+#include <set>
+
+#include "store/placement.h"
+
+namespace loomsplit::store {
+namespace {
+
+constexpr auto kAvoidFor = std::chrono::seconds(5);
+constexpr uint64_t kMaxUnansweredBytes = uint64_t{64} << 20;
+/// Added to each request's bytes, so that their number is bounded too.
+constexpr uint64_t kRequestOverheadBytes = uint64_t{64} << 10;
+
+Answer failure(const NodeSet& nodes, size_t node, ErrorKind kind, std::string_view message) {
+  return {.node = node, .error = Error(kind, fmt::format("storage node {}: {}", nodes.refs()[node].name, message))};
+}
+
+}  // namespace
+
+NodeSet::NodeSet(std::vector<NodeRef> nodes, const net::Credentials& credentials, const ClientOptions& options)
+    : refs_(std::move(nodes)), options_(options), health_(refs_.size()) {
+  require(!refs_.empty(), "the store has no nodes");
+  std::set<std::string> names;
+  std::set<net::Address> addresses;
+  for (const NodeRef& node : refs_) {
+    // One disk must not count as two copies.
+    require(names.insert(node.name).second, "two storage nodes are named '{}'", node.name);
+    require(addresses.insert(node.address).second, "two storage nodes are at {}", net::to_string(node.address));
+    clients_.emplace_back(node.address, credentials);
+  }
+}
+
+size_t NodeSet::copies() const { return std::min(kCopies, refs_.size()); }
+
+std::vector<size_t> NodeSet::homes(const Digest& digest) const {
+  std::vector<size_t> ranking = rank_nodes(refs_, digest);
+  ranking.resize(copies());
+  return ranking;
+}
+
+std::vector<size_t> NodeSet::read_order(const Digest& digest) {
+  std::vector<size_t> ranking = rank_nodes(refs_, digest);
+  const Instant now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  std::ranges::stable_partition(ranking, [&](size_t node) { return health_[node].avoid_until <= now; });
+  return ranking;
+}
+
+void NodeSet::avoid(size_t node) {
+  const std::lock_guard lock(mutex_);
+  health_[node].avoid_until = Clock::now() + kAvoidFor;
+}
+
+void Inquiry::ask(size_t node, ByteView request, uint64_t reply_bytes) {
+  const uint64_t cost = request.size() + reply_bytes + kRequestOverheadBytes;
+  unsent_.push_back({node, request, cost, Clock::now() + nodes_.options().timeout});
+  ++unanswered_;
+}
+
+std::optional<Answer> Inquiry::next(Instant until) {
+  std::unique_lock lock(nodes_.mutex_);
+  while (unanswered_ > 0) {
+    if (stop_.stop_requested()) fail(ErrorKind::unavailable, "the store's client was told to stop");
+    send_what_fits(lock);
+    if (!answers_->empty()) {
+      Answer answer = std::move(answers_->front());
+      answers_->pop_front();
+      --unanswered_;
+      return answer;
+    }
+    if (Clock::now() >= until) break;
+    const Instant wake = unsent_.empty() ? Clock::now() + nodes_.options().timeout : unsent_.front().deadline;
+    nodes_.answered_.wait_until(lock, stop_, std::min(until, wake), [this] {
+      return !answers_->empty() || std::ranges::any_of(unsent_, std::bind_front(&Inquiry::has_room, this));
+    });
+  }
+  return std::nullopt;
+}
+
+bool Inquiry::has_room(const Unsent& unsent) const {
+  return nodes_.health_[unsent.node].unanswered_bytes < kMaxUnansweredBytes;
+}
+
+void Inquiry::send_what_fits(std::unique_lock<std::mutex>& lock) {
+  for (const Unsent& unsent : std::exchange(unsent_, {})) {
+    if (Clock::now() >= unsent.deadline) {
+      answers_->push_back(failure(nodes_, unsent.node, ErrorKind::unavailable, "it hasn't answered earlier requests"));
+    } else if (has_room(unsent)) {
+      nodes_.health_[unsent.node].unanswered_bytes += unsent.cost;
+      lock.unlock();
+      send(unsent);
+      lock.lock();
+    } else {
+      unsent_.push_back(unsent);
+    }
+  }
+}
+
+void Inquiry::send(const Unsent& unsent) {
+  auto done = [&nodes = nodes_, answers = answers_, node = unsent.node, cost = unsent.cost](net::RpcResult result) {
+    const Error* error = std::get_if<Error>(&result);
+    const bool silent = error && error->kind() == ErrorKind::unavailable;
+    const std::lock_guard lock(nodes.mutex_);
+    nodes.health_[node].unanswered_bytes -= cost;
+    nodes.health_[node].avoid_until = silent ? Clock::now() + kAvoidFor : Instant();
+    answers->push_back(error ? failure(nodes, node, error->kind(), error->what())
+                             : Answer{.node = node, .reply = std::get<Bytes>(std::move(result))});
+    nodes.answered_.notify_all();
+  };
+  nodes_.clients_[unsent.node].start_call(unsent.request, unsent.deadline - Clock::now(), std::move(done));
+}
+
+Bytes call(NodeSet& nodes, size_t node, ByteView request, const std::stop_token& stop) {
+  Inquiry inquiry(nodes, stop);
+  inquiry.ask(node, request);
+  Answer answer = inquiry.next().value();
+  if (answer.error) throw *answer.error;
+  return std::move(answer.reply);
+}
+
+}  // namespace loomsplit::store

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <stop_token>
+
+#include "net/rpc.h"
+#include "store/client.h"
+
+namespace loomsplit::store {
+
+/// A client's connections, and what it has learnt about each node. Thread-safe.
+class NodeSet {
+ public:
+  NodeSet(std::vector<NodeRef> nodes, const net::Credentials& credentials, const ClientOptions& options);
+
+  const std::vector<NodeRef>& refs() const { return refs_; }
+  const ClientOptions& options() const { return options_; }
+  size_t copies() const;
+  size_t majority() const { return copies() / 2 + 1; }
+
+  std::vector<size_t> homes(const Digest& digest) const;
+  /// All nodes, homes first, except that those being avoided come last.
+  std::vector<size_t> read_order(const Digest& digest);
+  /// For a few seconds, or until it answers.
+  void avoid(size_t node);
+
+ private:
+  friend class Inquiry;
+
+  struct Health {
+    uint64_t unanswered_bytes = 0;
+    Instant avoid_until;
+  };
+
+  const std::vector<NodeRef> refs_;
+  const ClientOptions options_;
+  std::mutex mutex_;
+  std::condition_variable_any answered_;
+  std::vector<Health> health_;
+  std::deque<net::RpcClient> clients_;  ///< Last, since destroying them runs callbacks that use the rest.
+};
+
+struct Answer {
+  size_t node = 0;
+  Bytes reply;
+  std::optional<Error> error;  ///< It names the node.
+};
+
+/// One thread's requests to several nodes, whose answers it takes as they come.
+///
+/// A request waits here while its node has too much unanswered, which bounds the memory that a paused node can hold up.
+/// When the inquiry ends, requests that were sent run on, and the others are dropped.
+class Inquiry {
+ public:
+  explicit Inquiry(NodeSet& nodes, std::stop_token stop = {}) : nodes_(nodes), stop_(std::move(stop)) {}
+
+  /// `request` must outlive the inquiry.
+  void ask(size_t node, ByteView request, uint64_t reply_bytes = 0);
+  size_t unanswered() const { return unanswered_; }
+
+  /// The next answer, or nothing if all have been taken or `until` has passed. Every request is answered, if only
+  /// with an error, within the client's timeout. Throws `unavailable` once stopped.
+  std::optional<Answer> next(Instant until = Instant::max());
+
+ private:
+  struct Unsent {
+    size_t node;
+    ByteView request;
+    uint64_t cost;
+    Instant deadline;
+  };
+
+  bool has_room(const Unsent& unsent) const;
+  void send_what_fits(std::unique_lock<std::mutex>& lock);
+  void send(const Unsent& unsent);
+
+  NodeSet& nodes_;
+  const std::stop_token stop_;
+  std::vector<Unsent> unsent_;  ///< Oldest first.
+  size_t unanswered_ = 0;
+  const std::shared_ptr<std::deque<Answer>> answers_ =
+      std::make_shared<std::deque<Answer>>();  ///< Under the set's lock.
+};
+
+/// One request to one node. Throws its error.
+Bytes call(NodeSet& nodes, size_t node, ByteView request, const std::stop_token& stop);
+
+}  // namespace loomsplit::store

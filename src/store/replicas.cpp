@@ -1,0 +1,136 @@
+#include "store/replicas.h"
+
+#include <algorithm>
+
+#include "store/requests.h"
+
+namespace loomsplit::store {
+namespace {
+
+/// A read that is slower than this, beyond the fixed delay, is hedged.
+constexpr double kSlowBytesPerSecond = 50e6;
+/// How long a home that could break a tie is waited for. After that, the chunk is uploaded again.
+constexpr auto kTieBreakTime = std::chrono::seconds(1);
+
+class Failures {
+ public:
+  void add(const Error& error) { errors_.push_back(error); }
+  bool empty() const { return errors_.empty(); }
+
+  /// The kind of error, if any, that more than `tolerated` nodes gave.
+  std::optional<ErrorKind> shared_by_more_than(size_t tolerated) const {
+    for (const Error& error : errors_) {
+      if (std::cmp_greater(std::ranges::count(errors_, error.kind(), &Error::kind), tolerated)) return error.kind();
+    }
+    return std::nullopt;
+  }
+
+  /// Throws `unavailable`, unless enough nodes agree on a cause that a retry won't cure.
+  [[noreturn]] void raise(std::string message, size_t tolerated) const {
+    for (const Error& error : errors_) message += fmt::format("; {}", error.what());
+    const std::optional<ErrorKind> kind = shared_by_more_than(tolerated);
+    throw Error(kind == ErrorKind::refused || kind == ErrorKind::denied ? *kind : ErrorKind::unavailable, message);
+  }
+
+ private:
+  std::vector<Error> errors_;
+};
+
+/// Asks one node after another, moving on when one fails or is slow. Gives nothing if they all have no copy.
+std::optional<Bytes> search(NodeSet& nodes, const ReadRequest& wanted, const std::stop_token& stop) {
+  const Bytes request = encode_request(wanted);
+  const std::vector<size_t> order = nodes.read_order(wanted.chunk.digest);
+  const Duration patience =
+      nodes.options().hedge_after + from_seconds(static_cast<double>(wanted.bytes) / kSlowBytesPerSecond);
+  Inquiry inquiry(nodes, stop);
+  Failures failures;
+  for (size_t asked = 0; asked < order.size() || inquiry.unanswered() > 0;) {
+    if (asked < order.size()) inquiry.ask(order[asked++], request, wanted.bytes);
+    std::optional<Answer> answer = inquiry.next(asked < order.size() ? Clock::now() + patience : Instant::max());
+    if (!answer) {
+      nodes.avoid(order[asked - 1]);
+    } else if (answer->error) {
+      if (answer->error->kind() != ErrorKind::not_found) failures.add(*answer->error);
+    } else if (answer->reply.size() == wanted.bytes &&
+               (wanted.bytes < wanted.chunk.bytes || digest_of(answer->reply) == wanted.chunk.digest)) {
+      return std::move(answer->reply);
+    } else {
+      failures.add(Error(ErrorKind::unavailable, "a copy was damaged on its way"));
+    }
+  }
+  if (failures.empty()) return std::nullopt;
+  failures.raise(fmt::format("can't read the chunk {} now", to_hex(wanted.chunk.digest)), order.size() - 1);
+}
+
+}  // namespace
+
+void write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace grace) {
+  const Bytes request = encode_request(PutRequest{digest, grace}, bytes);
+  Inquiry inquiry(nodes);
+  for (const size_t home : nodes.homes(digest)) inquiry.ask(home, request);
+
+  const size_t tolerated = nodes.copies() - nodes.majority();
+  size_t stored = 0;
+  Failures failures;
+  while (const std::optional<Answer> answer = inquiry.next()) {
+    if (!answer->error && ++stored == nodes.majority()) return;
+    if (answer->error) failures.add(*answer->error);
+    if (failures.shared_by_more_than(tolerated)) break;
+  }
+  failures.raise("can't store a chunk", tolerated);
+}
+
+Bytes read_any_copy(NodeSet& nodes, const ChunkRef& chunk, uint64_t offset, uint64_t bytes,
+                    const std::stop_token& stop) {
+  require(chunk.bytes <= kMaxChunkBytes, "a chunk of {} bytes is over the limit of {}", chunk.bytes, kMaxChunkBytes);
+  // Look twice: repair may have moved the chunk to a node that had answered, from one that hadn't yet.
+  for (int round = 0; round < 2; ++round) {
+    if (std::optional<Bytes> found = search(nodes, {chunk, offset, bytes}, stop)) return std::move(*found);
+  }
+  fail(ErrorKind::not_found, "no storage node has the chunk {}", to_hex(chunk.digest));
+}
+
+std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chunks, Grace grace) {
+  struct Tally {
+    size_t held = 0;
+    size_t answers = 0;
+  };
+  std::vector<Tally> tallies(chunks.size());
+  std::vector<std::vector<size_t>> asked_about(nodes.refs().size());
+  for (size_t i = 0; i < chunks.size(); ++i) {
+    for (const size_t home : nodes.homes(chunks[i].digest)) asked_about[home].push_back(i);
+  }
+
+  std::vector<Bytes> requests(asked_about.size());
+  Inquiry inquiry(nodes);
+  for (size_t node = 0; node < asked_about.size(); ++node) {
+    KeepRequest request{.grace = grace};
+    for (const size_t i : asked_about[node]) request.chunks.push_back(chunks[i]);
+    if (!request.chunks.empty()) inquiry.ask(node, requests[node] = encode_request(request));
+  }
+
+  const size_t tolerated = nodes.copies() - nodes.majority();
+  const auto is_decided = [&](const Tally& t) { return t.held >= nodes.majority() || t.answers - t.held > tolerated; };
+  const auto is_heard = [&](const Tally& t) { return is_decided(t) || t.answers >= nodes.majority(); };
+  Failures failures;
+  while (!std::ranges::all_of(tallies, is_decided)) {
+    const bool only_ties_left = std::ranges::all_of(tallies, is_heard);
+    const std::optional<Answer> answer = inquiry.next(only_ties_left ? Clock::now() + kTieBreakTime : Instant::max());
+    if (!answer && only_ties_left) break;
+    if (!answer) failures.raise("can't tell which chunks the store has", tolerated);
+    if (answer->error) failures.add(*answer->error);
+    for (size_t position = 0; position < answer->reply.size(); ++position) {
+      Tally& tally = tallies[asked_about[answer->node].at(position)];
+      tally.held += answer->reply[position] == 1 ? 1 : 0;
+      ++tally.answers;
+    }
+  }
+
+  std::vector<ChunkRef> missing;
+  for (size_t i = 0; i < chunks.size(); ++i) {
+    if (tallies[i].held < nodes.majority()) missing.push_back(chunks[i]);
+  }
+  return missing;
+}
+
+}  // namespace loomsplit::store

@@ -1,0 +1,18 @@
+// Writing, reading and counting a chunk's copies.
+#pragma once
+
+#include "store/node_set.h"
+
+namespace loomsplit::store {
+
+/// Returns once a majority of the homes hold the chunk durably.
+void write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace grace);
+
+/// Part or all of a chunk, from the first node to answer with a good copy.
+Bytes read_any_copy(NodeSet& nodes, const ChunkRef& chunk, uint64_t offset, uint64_t bytes,
+                    const std::stop_token& stop = {});
+
+/// Restarts the grace of the chunks, and returns those that a majority of homes don't hold. At most `kBatchChunks`.
+std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chunks, Grace grace);
+
+}  // namespace loomsplit::store

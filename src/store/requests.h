@@ -1,0 +1,70 @@
+// What a client asks of a storage node.
+#pragma once
+
+#include <variant>
+
+#include "base/bytes.h"
+#include "store/blob.h"
+#include "store/grace.h"
+
+namespace loomsplit::store {
+
+/// Chunks are filed by the first byte of their digest.
+constexpr uint32_t kShards = 256;
+/// The most chunks that one request names.
+constexpr size_t kBatchChunks = 4096;
+
+/// Stores the request's payload durably. The reply is empty.
+struct PutRequest {
+  Digest digest{};
+  Grace grace{};
+  void serialize(auto& archive) { archive(digest, grace); }
+};
+
+/// The reply is those bytes, from a copy that the node has verified as a whole.
+struct ReadRequest {
+  ChunkRef chunk;
+  uint64_t offset = 0;
+  uint64_t bytes = 0;
+  void serialize(auto& archive) { archive(chunk, offset, bytes); }
+};
+
+/// Restarts the grace of the chunks that are held durably. The reply has a byte for each chunk: 1 if it is held.
+struct KeepRequest {
+  std::vector<ChunkRef> chunks;
+  Grace grace{};
+  void serialize(auto& archive) { archive(chunks, grace); }
+};
+
+/// Ends the node's last sweep. The reply is the new one's `uint64_t` id.
+struct BeginSweepRequest {
+  void serialize(auto&) {}
+};
+
+/// The reply is a `Listing`.
+struct ListRequest {
+  uint32_t first_shard = 0;
+  void serialize(auto& archive) { archive(first_shard); }
+};
+
+struct Listing {
+  std::vector<Digest> digests;  ///< Sorted.
+  uint32_t next_shard = 0;
+  void serialize(auto& archive) { archive(digests, next_shard); }
+};
+
+/// Removes the chunks that have had no grace since the sweep began. The reply is their `uint64_t` count.
+struct RemoveRequest {
+  uint64_t sweep = 0;
+  std::vector<Digest> digests;
+  void serialize(auto& archive) { archive(sweep, digests); }
+};
+
+using Request = std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest>;
+
+Bytes encode_request(const Request& request, ByteView payload = {});
+
+/// Takes a request off the front of `message`, which leaves its payload.
+Request decode_request(ByteView& message);
+
+}  // namespace loomsplit::store

@@ -1,0 +1,41 @@
+#include "base/file.h"
+
+#include "unit/net/helpers.h"
+
+namespace loomsplit {
+namespace {
+
+namespace fs = std::filesystem;
+
+TEST(File, ReplacesContentsAndLeavesNothingElse) {
+  const ScratchDirectory scratch;
+  const fs::path directory = scratch.path() / "a/b/";
+  create_directories_durably(directory);
+  for (const Bytes& contents : {Bytes(100'000, 'x'), Bytes(), Bytes("a\0b", 3)}) {
+    write_file_durably(directory / "file", contents, 0600);
+    EXPECT_EQ(read_file(directory / "file"), contents);
+  }
+  EXPECT_EQ(fs::status(directory / "file").permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_EQ(error_of([&] { write_file_durably(scratch.path() / "a/b", "over a directory"); }), ErrorKind::invalid);
+  EXPECT_EQ(std::ranges::distance(fs::recursive_directory_iterator(scratch.path())), 3);
+}
+
+TEST(File, ReadsAFileThatReportsNoSize) { EXPECT_TRUE(read_file("/proc/self/status").starts_with("Name:")); }
+
+TEST(File, SaysWhatIsMissing) {
+  const ScratchDirectory scratch;
+  EXPECT_EQ(error_of([&] { read_file(scratch.path() / "absent"); }), ErrorKind::not_found);
+  EXPECT_EQ(error_of([&] { write_file_durably(scratch.path() / "absent/file", ""); }), ErrorKind::not_found);
+}
+
+TEST(File, ADirectoryHasOneOwnerAtATime) {
+  const ScratchDirectory scratch;
+  {
+    const Descriptor lock = lock_directory(scratch.path());
+    EXPECT_EQ(error_of([&] { lock_directory(scratch.path()); }), ErrorKind::refused);
+  }
+  EXPECT_TRUE(lock_directory(scratch.path()));
+}
+
+}  // namespace
+}  // namespace loomsplit

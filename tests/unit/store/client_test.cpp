@@ -1,0 +1,194 @@
+#include "store/client.h"
+
+#include "store/placement.h"
+#include "unit/store/test_cluster.h"
+
+namespace loomsplit::store {
+namespace {
+
+using Chunks = std::vector<ChunkRef>;
+
+TEST(Digest, IsSha256InHex) {
+  const std::string hex = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad";
+  EXPECT_EQ(to_hex(digest_of("abc")), hex);
+  EXPECT_EQ(digest_from_hex(hex), digest_of("abc"));
+  for (const std::string& text : {std::string(), hex.substr(1), hex + "0", "g" + hex.substr(1)}) {
+    EXPECT_EQ(error_of([&] { digest_from_hex(text); }), ErrorKind::invalid);
+  }
+}
+
+TEST(Placement, SpreadsEvenlyAndMovesOnlyANewNodesShare) {
+  const std::vector<NodeRef> nodes{{"a"}, {"b"}, {"c"}, {"d"}, {"e"}};
+  std::vector<int> first_homes(nodes.size());
+  for (int i = 0; i < 5000; ++i) {
+    const Digest digest = digest_of(std::to_string(i));
+    std::vector<size_t> ranking = rank_nodes(nodes, digest);
+    ++first_homes[ranking[0]];
+    std::erase(ranking, 4);
+    ASSERT_EQ(ranking, rank_nodes(std::span(nodes).first(4), digest));
+  }
+  for (const int count : first_homes) EXPECT_NEAR(count, 1000, 100);
+}
+
+TEST(Client, ReadsBackBlobsAndRanges) {
+  for (const size_t nodes : {1, 2, 5}) {
+    TestCluster cluster(nodes);
+    Client client(cluster.refs, cluster.credentials);
+    Bytes all;
+    Blob joined;
+    for (const size_t size : {size_t{0}, size_t{1}, 2 * kMaxChunkBytes + 5, size_t{70'000}}) {
+      const Bytes bytes = net::random_bytes(size);
+      const Blob blob = client.put(bytes);
+      EXPECT_TRUE(client.read(blob) == bytes);
+      all += bytes;
+      joined.chunks.insert(joined.chunks.end(), blob.chunks.begin(), blob.chunks.end());
+    }
+    for (const size_t offset : {size_t{0}, size_t{1}, kMaxChunkBytes - 9, 2 * kMaxChunkBytes, all.size() - 100}) {
+      Bytes out(100, '\0');
+      client.read(joined, offset, out);
+      EXPECT_EQ(out, all.substr(offset, 100));
+    }
+    Bytes out(100, '\0');
+    EXPECT_EQ(error_of([&] { client.read(joined, all.size() - 99, out); }), ErrorKind::invalid);
+    EXPECT_EQ(client.read_chunk(client.put_chunk("")), "");
+  }
+}
+
+TEST(Client, RejectsBadArguments) {
+  TestCluster cluster(1);
+  const NodeRef node = cluster.refs[0];
+  EXPECT_EQ(error_of([&] { Client({}, cluster.credentials); }), ErrorKind::invalid);
+  EXPECT_EQ(error_of([&] { Client({node, {"twin", node.address}}, cluster.credentials); }), ErrorKind::invalid);
+  EXPECT_EQ(error_of([&] { Client({node}, net::Credentials("wrong")).put("a"); }), ErrorKind::denied);
+  EXPECT_EQ(error_of([&] { Client({node}, cluster.credentials).put_chunk(Bytes(kMaxChunkBytes + 1, 'x')); }),
+            ErrorKind::invalid);
+}
+
+TEST(Client, AWriteNeedsAMajority) {
+  TestCluster cluster(3);
+  Client client(cluster.refs, cluster.credentials);
+  cluster.stop(0);
+  EXPECT_EQ(cluster.good_copies(client.put_chunk("two of three")), 2);
+  cluster.stop(1);
+  EXPECT_EQ(error_of([&] { client.put("one of three"); }), ErrorKind::unavailable);
+}
+
+TEST(Client, DoesNotWaitForAPausedNode) {
+  TestCluster cluster(3);
+  cluster.pause(1);
+  Client client(cluster.refs, cluster.credentials, {.timeout = 1h});
+  // More than may be left unanswered on one node.
+  const Bytes bytes = net::random_bytes(20 * kMaxChunkBytes);
+  const Instant start = Clock::now();
+  const Blob blob = client.put(bytes);
+  EXPECT_TRUE(client.read(blob) == bytes);
+  EXPECT_EQ(client.missing(blob.chunks), Chunks{});
+  EXPECT_LT(Clock::now() - start, 10 * kPatience);
+}
+
+TEST(Client, TellsLostFromUnreachable) {
+  TestCluster cluster(3);
+  Client client(cluster.refs, cluster.credentials);
+  const ChunkRef chunk = cluster.put_everywhere(client);
+  cluster.restart_empty(0);
+  cluster.restart_empty(1);
+  EXPECT_EQ(digest_of(client.read_chunk(chunk)), chunk.digest);
+  cluster.stop(2);
+  EXPECT_EQ(error_of([&] { client.read_chunk(chunk); }), ErrorKind::unavailable);
+  cluster.pause(2);
+  EXPECT_EQ(error_of([&] { Client(cluster.refs, cluster.credentials, {.timeout = 200ms}).read_chunk(chunk); }),
+            ErrorKind::unavailable);
+  cluster.restart_empty(2);
+  EXPECT_EQ(error_of([&] { Client(cluster.refs, cluster.credentials).read_chunk(chunk); }), ErrorKind::not_found);
+}
+
+TEST(Client, NeverReadsFromADamagedCopy) {
+  TestCluster cluster(3, {.cache_bytes = 0});
+  Client client(cluster.refs, cluster.credentials);
+  const ChunkRef chunk = cluster.put_everywhere(client);
+  const Bytes bytes = client.read_chunk(chunk);
+  const std::vector<size_t> homes = rank_nodes(cluster.refs, chunk.digest);
+  cluster.corrupt(homes[0], chunk);
+  cluster.corrupt(homes[1], chunk);
+  Bytes tail(10, '\0');
+  client.read({{chunk}}, 990, tail);
+  EXPECT_EQ(tail, bytes.substr(990));
+  cluster.corrupt(homes[2], chunk);
+  EXPECT_EQ(error_of([&] { client.read({{chunk}}, 0, tail); }), ErrorKind::not_found);
+}
+
+TEST(Client, APutReplacesADamagedCopy) {
+  TestCluster cluster(1);
+  Client client(cluster.refs, cluster.credentials);
+  const ChunkRef chunk = client.put_chunk("precious");
+  cluster.corrupt(0, chunk);
+  client.put_chunk("precious");
+  EXPECT_EQ(cluster.good_copies(chunk), 1);
+}
+
+TEST(Client, AChunkIsPresentOnlyOnAMajority) {
+  TestCluster cluster(3);
+  Client client(cluster.refs, cluster.credentials);
+  const Chunks stored{cluster.put_everywhere(client), cluster.put_everywhere(client)};
+  const ChunkRef unknown{digest_of("unknown"), 7};
+  const ChunkRef wrong_size{stored[0].digest, 1};
+  std::filesystem::remove(cluster.file(0, stored[0]));
+  std::filesystem::remove(cluster.file(0, stored[1]));
+  std::filesystem::remove(cluster.file(1, stored[1]));
+  EXPECT_EQ(client.missing(Chunks{unknown, stored[0], stored[1], wrong_size}),
+            (Chunks{unknown, stored[1], wrong_size}));
+  EXPECT_EQ(client.missing(Chunks(10'000, unknown)).size(), 10'000);
+
+  cluster.stop(2);
+  EXPECT_EQ(client.missing(stored), stored);
+  cluster.stop(0);
+  EXPECT_EQ(error_of([&] { client.missing(stored); }), ErrorKind::unavailable);
+}
+
+TEST(Client, AFullStoreRefusesAndLosesNothing) {
+  TestCluster cluster(3);
+  cluster.start(0, 1000);
+  cluster.start(1, 2000);
+  Client client(cluster.refs, cluster.credentials);
+  const ChunkRef first = cluster.put_everywhere(client);
+  const Bytes bytes(1000, 'x');
+  const ChunkRef second = client.put_chunk(bytes);
+  EXPECT_EQ(error_of([&] { client.put(Bytes(1000, 'y')); }), ErrorKind::refused);
+  EXPECT_EQ(client.put_chunk(bytes), second);
+  EXPECT_EQ(cluster.good_copies(first), 3);
+  EXPECT_EQ(client.read_chunk(second), bytes);
+}
+
+TEST(Client, ManyThreadsMayPutTheSameChunks) {
+  TestCluster cluster(3);
+  Client client(cluster.refs, cluster.credentials);
+  std::vector<std::jthread> writers;
+  for (int i = 0; i < 16; ++i) {
+    writers.emplace_back([&] {
+      for (char c = 'a'; c < 'k'; ++c) EXPECT_EQ(client.read(client.put(Bytes(5000, c))), Bytes(5000, c));
+    });
+  }
+}
+
+TEST(Node, KeepsItsChunksAndClearsUnfinishedOnes) {
+  TestCluster cluster(1);
+  const ChunkRef chunk = Client(cluster.refs, cluster.credentials).put_chunk("kept");
+  const std::string unfinished = fmt::format("{}.1{}", cluster.file(0, chunk).string(), kUnfinishedSuffix);
+  write_file_durably(unfinished, "ke");
+  cluster.start(0);
+  EXPECT_EQ(Client(cluster.refs, cluster.credentials).read_chunk(chunk), "kept");
+  EXPECT_FALSE(std::filesystem::exists(unfinished));
+}
+
+TEST(Node, RefusesADirectoryInUseOrOfANewerFormat) {
+  TestCluster cluster(1);
+  EXPECT_EQ(error_of([&] {
+              StoreNode({{"127.0.0.1", 0}, cluster.directory(0), cluster.credentials});
+            }),
+            ErrorKind::refused);
+  write_file_durably(cluster.directory(0) / "FORMAT", "loomsplit store 2\n");
+  EXPECT_EQ(error_of([&] { cluster.start(0); }), ErrorKind::invalid);
+}
+
+}  // namespace
+}  // namespace loomsplit::store

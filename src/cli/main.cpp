@@ -1,0 +1,25 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/client_commands.h"
+#include "cli/cluster_commands.h"
+
+int main(int argc, char** argv) {
+  CLI::App app("Runs one looping computation graph across many machines.", "loomsplit");
+  try {
+    app.set_version_flag("--version", "loomsplit " LOOMSPLIT_VERSION);
+    app.require_subcommand(0, 1);
+    loomsplit::cli::add_cluster_commands(app);
+    loomsplit::cli::add_client_commands(app);
+    app.parse(argc, argv);
+    if (!app.get_subcommands().empty()) return EXIT_SUCCESS;
+    fmt::print(stderr, "{}", app.help());
+    return EXIT_FAILURE;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "loomsplit: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+}

@@ -1,0 +1,106 @@
+#include "launch/certificates.h"
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include "base/file.h"
+#include "launch/config.h"
+
+namespace loomsplit::launch {
+namespace {
+
+constexpr int kValidDays = 20 * 365;
+constexpr size_t kLongestCommonName = 64;
+
+template <class T, auto release>
+using Owned = std::unique_ptr<T, std::integral_constant<decltype(release), release>>;
+using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
+using Certificate = Owned<X509, X509_free>;
+using Buffer = Owned<BIO, BIO_free>;
+
+void check(bool ok) {
+  if (!ok) fail(ErrorKind::invalid, "can't make a certificate: {}", ERR_error_string(ERR_get_error(), nullptr));
+}
+
+Buffer reader(const std::string& text) { return Buffer(BIO_new_mem_buf(text.data(), static_cast<int>(text.size()))); }
+
+std::string text_of(const Buffer& buffer) {
+  char* data = nullptr;
+  const long size = BIO_get_mem_data(buffer.get(), &data);
+  return {data, static_cast<size_t>(size)};
+}
+
+class Draft {
+ public:
+  explicit Draft(const std::string& common_name) : key_(EVP_EC_gen("P-256")), certificate_(X509_new()) {
+    check(key_ && certificate_);
+    X509* const certificate = certificate_.get();
+    const Owned<BIGNUM, BN_free> serial(BN_new());
+    check(BN_rand(serial.get(), 127, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) &&
+          BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate)));
+    // Valid from 1970, so that a machine whose clock is behind by any amount accepts it.
+    check(ASN1_TIME_set(X509_getm_notBefore(certificate), 0) &&
+          X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0, nullptr));
+    const std::string name = common_name.substr(0, kLongestCommonName);
+    check(X509_set_version(certificate, X509_VERSION_3) && X509_set_pubkey(certificate, key_.get()) &&
+          X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_UTF8,
+                                     reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0));
+    extend(NID_subject_key_identifier, "hash");
+  }
+
+  void extend(int kind, const std::string& value, X509* issuer = nullptr) {
+    X509V3_CTX context{};
+    X509V3_set_ctx(&context, issuer, certificate_.get(), nullptr, nullptr, 0);
+    const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+        X509V3_EXT_conf_nid(nullptr, &context, kind, value.c_str()));
+    check(extension && X509_add_ext(certificate_.get(), extension.get(), -1));
+  }
+
+  Identity sign_itself() { return sign(certificate_.get(), key_.get()); }
+
+  Identity sign(X509* issuer, EVP_PKEY* issuer_key) {
+    check(X509_set_issuer_name(certificate_.get(), X509_get_subject_name(issuer)));
+    extend(NID_authority_key_identifier, "keyid:always", issuer);
+    const Buffer certificate(BIO_new(BIO_s_mem())), key(BIO_new(BIO_s_mem()));
+    check(X509_sign(certificate_.get(), issuer_key, EVP_sha256()) &&
+          PEM_write_bio_X509(certificate.get(), certificate_.get()) &&
+          PEM_write_bio_PrivateKey(key.get(), key_.get(), nullptr, nullptr, 0, nullptr, nullptr));
+    return {text_of(certificate), text_of(key)};
+  }
+
+ private:
+  Key key_;
+  Certificate certificate_;
+};
+
+}  // namespace
+
+Identity make_authority() {
+  Draft draft("Loomsplit cluster authority");
+  draft.extend(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
+  draft.extend(NID_key_usage, "critical,keyCertSign,cRLSign");
+  return draft.sign_itself();
+}
+
+Identity issue(const Identity& authority, const std::string& name, const std::string& host) {
+  const Certificate issuer(PEM_read_bio_X509(reader(authority.certificate).get(), nullptr, nullptr, nullptr));
+  const Key issuer_key(PEM_read_bio_PrivateKey(reader(authority.key).get(), nullptr, nullptr, nullptr));
+  check(issuer && issuer_key && X509_check_private_key(issuer.get(), issuer_key.get()));
+  Draft draft(name);
+  draft.extend(NID_basic_constraints, "critical,CA:FALSE");
+  draft.extend(NID_key_usage, "critical,digitalSignature");
+  draft.extend(NID_ext_key_usage, "serverAuth,clientAuth");
+  draft.extend(NID_subject_alt_name, host.empty() ? "DNS:member.loomsplit.invalid"
+                                                  : fmt::format("DNS:{},{}:{}", kCoordinatorName,
+                                                                is_numeric_host(host) ? "IP" : "DNS", host));
+  return draft.sign(issuer.get(), issuer_key.get());
+}
+
+void write_tls_files(const net::TlsFiles& files, const Identity& authority, const Identity& machine) {
+  write_file_durably(files.ca, authority.certificate);
+  write_file_durably(files.certificate, machine.certificate);
+  write_file_durably(files.key, machine.key, 0600);
+}
+
+}  // namespace loomsplit::launch

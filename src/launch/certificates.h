@@ -1,0 +1,27 @@
+// A cluster's certificate authority, and its machines' certificates.
+#pragma once
+
+#include <string>
+
+#include "net/tls.h"
+
+namespace loomsplit::launch {
+
+/// Only coordinators' certificates carry this name, and etcd accepts no others.
+inline constexpr char kCoordinatorName[] = "coordinator.loomsplit.invalid";
+
+/// In PEM format.
+struct Identity {
+  std::string certificate;
+  std::string key;
+};
+
+Identity make_authority();
+
+/// For both ends of a connection. A coordinator gives its `host`; a certificate without one can't pose as the API.
+Identity issue(const Identity& authority, const std::string& name, const std::string& host = {});
+
+/// Writes the three files that a machine needs. The authority's key is not among them.
+void write_tls_files(const net::TlsFiles& files, const Identity& authority, const Identity& machine);
+
+}  // namespace loomsplit::launch

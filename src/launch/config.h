@@ -1,0 +1,93 @@
+// One machine's configuration. docs/operating.md describes the file.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "launch/settings.h"
+#include "net/credentials.h"
+#include "state/etcd.h"
+#include "store/client.h"
+
+namespace loomsplit::launch {
+
+struct Ports {
+  uint16_t api = 7070;
+  uint16_t workers = 7071;
+  uint16_t coordinators = 7072;
+  uint16_t store = 7073;
+  uint16_t etcd = 7074;
+  uint16_t etcd_peers = 7075;
+  uint16_t keeper = 7076;
+};
+
+/// The ports by their names in the file, in their default order.
+inline constexpr std::pair<const char*, uint16_t Ports::*> kPorts[] = {
+    {"api", &Ports::api},      {"workers", &Ports::workers}, {"coordinators", &Ports::coordinators},
+    {"store", &Ports::store},  {"etcd", &Ports::etcd},       {"etcd_peers", &Ports::etcd_peers},
+    {"keeper", &Ports::keeper}};
+
+struct CoordinatorRef {
+  std::string name;
+  std::string host;
+  Ports ports;
+
+  net::Address at(uint16_t Ports::*port) const { return {host, ports.*port}; }
+};
+
+struct WorkersConfig {
+  std::optional<uint32_t> count;  ///< By default, one for each processor.
+  uint64_t memory_bytes = 0;      ///< For each. 0 shares out most of the machine's.
+  std::string address;            ///< Where peers reach them. By default, the one that leads to the coordinators.
+  uint16_t first_port = 7100;     ///< 0 picks free ports.
+  bool shared_memory = true;
+};
+
+struct ApiConfig {
+  std::string listen;                      ///< By default, as the coordinator's other ports.
+  std::string admin_token_hash;            ///< Without it, the API has no tokens and no TLS, and stays on loopback.
+  std::filesystem::path certificate, key;  ///< By default, the machine's.
+};
+
+struct Config {
+  std::string name;  ///< The machine is the coordinator or storage node of this name, if there is one.
+  std::filesystem::path data = "data";
+  std::string listen;  ///< Overrides `listen_address`.
+
+  std::filesystem::path secret = "secret";
+  net::TlsFiles tls{"ca.pem", "certificate.pem", "key.pem"};
+  bool encrypt = true;  ///< Only loopback allows false. etcd uses TLS either way.
+
+  std::vector<CoordinatorRef> coordinators;
+  std::vector<store::NodeRef> storage;  ///< Besides the coordinators.
+  WorkersConfig workers;
+  ApiConfig api;
+  Settings settings;
+
+  /// Null on a machine that isn't one.
+  const CoordinatorRef* own_coordinator() const;
+  std::optional<store::NodeRef> own_storage_node() const;
+  std::vector<store::NodeRef> storage_nodes() const;
+
+  /// What to bind in order to be reached at `address`: itself if it is numeric, and otherwise every interface.
+  net::Address listen_address(const net::Address& address) const;
+  net::Address api_listen_address() const;
+  /// All coordinators, separated by commas, as clients name them.
+  std::string url() const;
+
+  net::Credentials member_credentials() const;
+  state::EtcdOptions etcd_options(const std::vector<CoordinatorRef>& members) const;
+};
+
+bool is_numeric_host(const std::string& host);
+
+/// Throws `invalid` unless the text is safe as a file's name and in etcd's flags.
+void check_name(const std::string& name);
+
+/// Throws `invalid`, naming the cause.
+void validate(const Config& config);
+
+}  // namespace loomsplit::launch

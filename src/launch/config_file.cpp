@@ -1,0 +1,214 @@
+#include "launch/config_file.h"
+
+#include <toml++/toml.h>
+
+#include <cmath>
+#include <functional>
+#include <set>
+#include <sstream>
+
+#include "base/file.h"
+
+namespace loomsplit::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kVersion = 1;
+
+/// Reads one table, and remembers which keys were asked for, so that a misspelt one is an error.
+class Section {
+ public:
+  Section(const toml::node* node, fs::path folder) : folder_(std::move(folder)) {
+    if (!node) return;
+    require(node->is_table(), "line {}: expected a table", node->source().begin.line);
+    table_ = node->as_table();
+  }
+
+  template <class T>
+  std::optional<T> find(const std::string& key) {
+    const toml::node* node = take(key);
+    if (!node) return std::nullopt;
+    const std::optional<T> value = node->value<T>();
+    require(value && node->is_boolean() == std::is_same_v<T, bool>,
+            "line {}: {} has the wrong type, or is out of range", node->source().begin.line, key);
+    return value;
+  }
+
+  template <class T>
+  void read(const std::string& key, T& value) {
+    value = find<T>(key).value_or(value);
+  }
+
+  void read(const std::string& key, fs::path& path) {
+    path = find<std::string>(key).value_or(path);
+    if (!path.empty()) path = (folder_ / path).lexically_normal();
+  }
+
+  void section(const std::string& key, const std::function<void(Section&)>& reader) { visit(take(key), reader); }
+
+  void each(const std::string& key, const std::function<void(Section&)>& reader) {
+    const toml::node* node = take(key);
+    if (!node) return;
+    require(node->is_array(), "line {}: write [[{}]] for each", node->source().begin.line, key);
+    for (const toml::node& item : *node->as_array()) visit(&item, reader);
+  }
+
+  void reject_the_rest() const {
+    if (!table_) return;
+    for (const auto& [key, node] : *table_) {
+      require(taken_.contains(std::string(key)), "line {}: unknown key {}", node.source().begin.line, key.str());
+    }
+  }
+
+ private:
+  const toml::node* take(const std::string& key) {
+    taken_.insert(key);
+    return table_ ? table_->get(key) : nullptr;
+  }
+
+  void visit(const toml::node* node, const std::function<void(Section&)>& reader) const {
+    Section inner(node, folder_);
+    reader(inner);
+    inner.reject_the_rest();
+  }
+
+  const toml::table* table_ = nullptr;
+  fs::path folder_;
+  std::set<std::string> taken_;
+};
+
+void read_servers(Section& top, Config& config) {
+  top.each("coordinators", [&](Section& section) {
+    CoordinatorRef& coordinator = config.coordinators.emplace_back();
+    section.read("name", coordinator.name);
+    section.read("host", coordinator.host);
+    section.section("ports", [&](Section& ports) {
+      for (const auto& [name, port] : kPorts) ports.read(name, coordinator.ports.*port);
+    });
+  });
+  top.each("storage", [&](Section& section) {
+    store::NodeRef& node = config.storage.emplace_back(store::NodeRef{.address = {.port = Ports{}.store}});
+    section.read("name", node.name);
+    section.read("host", node.address.host);
+    section.read("port", node.address.port);
+  });
+}
+
+void read_workers(Section& section, WorkersConfig& workers) {
+  workers.count = section.find<uint32_t>("count");
+  section.read("memory_bytes", workers.memory_bytes);
+  section.read("address", workers.address);
+  section.read("first_port", workers.first_port);
+  const std::string transport = section.find<std::string>("transport").value_or("auto");
+  require(transport == "auto" || transport == "tcp", "transport must be \"auto\" or \"tcp\", not \"{}\"", transport);
+  workers.shared_memory = transport == "auto";
+}
+
+Config read_top(Section top) {
+  const std::optional<int> version = top.find<int>("version");
+  require(version.has_value(), "it has no `version`, so it isn't a Loomsplit configuration");
+  require(*version <= kVersion, "it has version {}, and this Loomsplit reads up to {}: upgrade it", *version, kVersion);
+  Config config;
+  top.read("name", config.name);
+  top.read("data", config.data);
+  top.read("listen", config.listen);
+  top.section("credentials", [&](Section& section) {
+    section.read("secret", config.secret);
+    section.read("ca", config.tls.ca);
+    section.read("certificate", config.tls.certificate);
+    section.read("key", config.tls.key);
+    section.read("encrypt", config.encrypt);
+  });
+  read_servers(top, config);
+  top.section("workers", [&](Section& section) { read_workers(section, config.workers); });
+  top.section("api", [&](Section& section) {
+    section.read("listen", config.api.listen);
+    section.read("admin_token_hash", config.api.admin_token_hash);
+    section.read("certificate", config.api.certificate);
+    section.read("key", config.api.key);
+  });
+  top.section("policy", [&](Section& section) {
+    for (const Setting& setting : all_settings()) {
+      if (const auto value = section.find<double>(setting.name)) config.settings[setting.name] = *value;
+    }
+  });
+  top.reject_the_rest();
+  validate(config);
+  return config;
+}
+
+/// Leaves out the texts that are empty, which stand for defaults.
+toml::table texts(std::initializer_list<std::pair<const char*, std::string>> entries) {
+  toml::table table;
+  for (const auto& [key, text] : entries) {
+    if (!text.empty()) table.insert(key, text);
+  }
+  return table;
+}
+
+void write_servers(const Config& config, toml::table& top) {
+  toml::array coordinators, storage;
+  for (const CoordinatorRef& coordinator : config.coordinators) {
+    toml::table ports;
+    for (const auto& [name, port] : kPorts) ports.insert(name, coordinator.ports.*port);
+    ports.is_inline(true);
+    coordinators.push_back(toml::table{{"name", coordinator.name}, {"host", coordinator.host}, {"ports", ports}});
+  }
+  for (const store::NodeRef& node : config.storage) {
+    storage.push_back(toml::table{{"name", node.name}, {"host", node.address.host}, {"port", node.address.port}});
+  }
+  top.insert("coordinators", coordinators);
+  if (!storage.empty()) top.insert("storage", storage);
+}
+
+toml::table write_workers(const WorkersConfig& workers) {
+  toml::table table = texts({{"address", workers.address}, {"transport", workers.shared_memory ? "auto" : "tcp"}});
+  table.insert("first_port", workers.first_port);
+  if (workers.count) table.insert("count", *workers.count);
+  if (workers.memory_bytes != 0) table.insert("memory_bytes", static_cast<int64_t>(workers.memory_bytes));
+  return table;
+}
+
+}  // namespace
+
+Config read_config(const fs::path& file) {
+  const Bytes text = read_file(file);
+  try {
+    const toml::table table = toml::parse(text);
+    return read_top(Section(&table, fs::absolute(file).parent_path()));
+  } catch (const toml::parse_error& error) {
+    fail(ErrorKind::invalid, "{}: line {}: {}", file.string(), error.source().begin.line, error.description());
+  } catch (const Error& error) {
+    fail(ErrorKind::invalid, "{}: {}", file.string(), error.what());
+  }
+}
+
+void write_config(const fs::path& file, const Config& config) {
+  toml::table top = texts({{"name", config.name}, {"data", config.data}, {"listen", config.listen}});
+  top.insert("version", kVersion);
+  toml::table credentials = texts({{"secret", config.secret},
+                                   {"ca", config.tls.ca},
+                                   {"certificate", config.tls.certificate},
+                                   {"key", config.tls.key}});
+  if (!config.encrypt) credentials.insert("encrypt", false);
+  top.insert("credentials", credentials);
+  write_servers(config, top);
+  top.insert("workers", write_workers(config.workers));
+  if (config.own_coordinator()) {
+    top.insert("api", texts({{"listen", config.api.listen},
+                             {"admin_token_hash", config.api.admin_token_hash},
+                             {"certificate", config.api.certificate},
+                             {"key", config.api.key}}));
+    toml::table policy;
+    for (const auto& [name, value] : config.settings) {
+      value == std::floor(value) ? policy.insert(name, static_cast<int64_t>(value)) : policy.insert(name, value);
+    }
+    top.insert("policy", policy);
+  }
+  std::ostringstream text;
+  text << toml::toml_formatter(top, toml::format_flags::allow_unicode_strings) << '\n';
+  write_file_durably(file, text.str(), 0600);
+}
+
+}  // namespace loomsplit::launch

@@ -1,0 +1,14 @@
+// The configuration as TOML.
+#pragma once
+
+#include "launch/config.h"
+
+namespace loomsplit::launch {
+
+/// Makes the file's relative paths absolute, from its own folder. Throws `invalid`, naming the file and the key, for
+/// anything that is wrong or unknown.
+Config read_config(const std::filesystem::path& file);
+
+void write_config(const std::filesystem::path& file, const Config& config);
+
+}  // namespace loomsplit::launch

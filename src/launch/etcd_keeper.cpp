@@ -1,0 +1,225 @@
+#include "launch/etcd_keeper.h"
+
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
+#include "base/file.h"
+#include "state/membership.h"
+
+namespace loomsplit::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr Duration kTickPeriod = 1s;
+constexpr Duration kWitnessGrace = 3s;
+constexpr Duration kCallTimeout = 3s;
+constexpr Duration kStopGrace = 1s;  // Enough to hand over etcd's leadership. Killing it loses nothing.
+constexpr Duration kSettledAge = 30s;
+constexpr int kHopelessCrashes = 3;
+
+bool commits(const state::EtcdOptions& members) {
+  try {
+    state::Etcd(members).put("keeper/barrier", "");
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+/// Keeps the last replaced data for an operator's eyes.
+void set_aside(const fs::path& data) {
+  if (!fs::exists(data)) return;
+  const fs::path replaced = data.parent_path() / "replaced";
+  fs::remove_all(replaced);
+  fs::rename(data, replaced);
+  sync_directory(data.parent_path());
+}
+
+uint64_t highest_mark(const std::string& name, const Standing& self, std::span<const Standing> peers) {
+  uint64_t highest = self.mark_of(name);
+  for (const Standing& peer : peers) highest = std::max(highest, peer.mark_of(name));
+  return highest;
+}
+
+}  // namespace
+
+EtcdKeeper::EtcdKeeper(const Config& config, fs::path log)
+    : config_(config), log_(std::move(log)), witness_(config), thread_([this](std::stop_token stop) { run(stop); }) {}
+
+void EtcdKeeper::run(const std::stop_token& stop) {
+  const auto attempt = [this](auto action) {
+    try {
+      action();
+    } catch (const std::exception& error) {
+      report(error.what());
+    }
+  };
+  while (!stop.stop_requested()) {
+    attempt([this] { etcd_ ? watch() : try_to_start(); });
+    std::this_thread::sleep_for(50ms);
+  }
+  if (!etcd_) return;
+  etcd_->ask_to_stop();
+  for (const Instant limit = Clock::now() + kStopGrace; !etcd_->exit() && Clock::now() < limit;) {
+    std::this_thread::sleep_for(5ms);
+  }
+  end_etcd();
+  attempt([this] { tick(); });
+}
+
+void EtcdKeeper::try_to_start() {
+  if (!backoff_.due()) return;
+  const bool waited = Clock::now() - started_ > kWitnessGrace;
+  const std::vector<Standing> peers = witness_.exchange();
+  const Decision decision =
+      decide({.self = witness_.standing(),
+              .peers = peers,
+              .coordinators = config_.coordinators.size(),
+              .proposer = config_.name == std::ranges::min(config_.coordinators, {}, &CoordinatorRef::name).name,
+              .waited = waited,
+              .keeps_crashing = crashes_ >= kHopelessCrashes,
+              .others_commit = [&] { return commits(others(peers)); }});
+  switch (decision.step) {
+    case Decision::wait:
+      if (witness_.standing().old && last_report_.empty()) witness_.update([](Standing&) {});
+      if (waited) report("waiting: " + decision.reason);
+      return;
+    case Decision::found:
+      return found(decision);
+    case Decision::resume:
+      // The witnesses hear of this start before it can promise anything.
+      tick();
+      if (!witness_.standing().old) launch({.members = config_.coordinators, .exists = true});
+      return;
+    case Decision::rejoin:
+      report(decision.reason + "; joining afresh");
+      return rejoin(decision, peers);
+    case Decision::recover:
+      report(decision.reason);
+      return recover(peers);
+  }
+}
+
+void EtcdKeeper::found(const Decision& decision) {
+  witness_.update([&](Standing& self) { self.founders = decision.founders; });
+  launch({.members = config_.coordinators, .token = absl::StrJoin(decision.founders, "-", absl::PairFormatter("-"))});
+}
+
+// Every step may be cut short and done again. The old member goes first, which never costs the others their majority.
+void EtcdKeeper::rejoin(const Decision& decision, std::span<const Standing> peers) {
+  witness_.update([](Standing& self) { self.old = true; });
+  const std::string own_url = etcd_peer_url(*config_.own_coordinator());
+  state::Membership membership(others(peers));
+  for (const state::Member& member : membership.list()) {
+    if (member.peer_url == own_url) membership.remove(member.id);
+  }
+  set_aside(etcd_data(config_));
+
+  InitialCluster initial{.exists = true};
+  uint64_t learner = 0;
+  for (const state::Member& member : membership.add_learner(own_url)) {
+    const auto known = std::ranges::find(config_.coordinators, member.peer_url, etcd_peer_url);
+    require(known != config_.coordinators.end(), "etcd has the member {}, which isn't configured", member.peer_url);
+    initial.members.push_back(*known);
+    if (member.peer_url == own_url) learner = member.id;
+  }
+  witness_.update([&](Standing& self) {
+    const uint64_t mark = highest_mark(self.name, self, peers) + kRejoinLeap;
+    self = {.name = self.name, .disk = self.disk, .founders = decision.founders, .learner = learner};
+    self.marks[self.name] = mark;
+  });
+  crashes_ = 0;
+  launch(initial);
+}
+
+void EtcdKeeper::recover(std::span<const Standing> peers) {
+  witness_.update([&](Standing& self) {
+    for (const CoordinatorRef& member : config_.coordinators) {
+      self.marks[member.name] = highest_mark(member.name, self, peers) + kRecoveryLeap;
+    }
+    self.old = false;
+    self.learner = 0;
+  });
+  witness_.exchange();
+  launch({.members = {*config_.own_coordinator()}}, /*force_new_cluster=*/true);
+}
+
+void EtcdKeeper::launch(const InitialCluster& initial, bool force_new_cluster) {
+  Command command = etcd_command(config_, initial, log_);
+  if (force_new_cluster) command.arguments.push_back("--force-new-cluster");
+  etcd_.emplace(command);
+  // Nobody may join before the recovery is recorded as done, since doing it again would expel them.
+  witness_.set_running(!force_new_cluster);
+  next_tick_ = Clock::now() + kTickPeriod / 4;
+  if (!last_report_.empty()) spdlog::info("{}: starting etcd", config_.name);
+  last_report_.clear();
+}
+
+void EtcdKeeper::watch() {
+  if (const std::optional<Exit>& exit = etcd_->exit()) {
+    spdlog::warn("{}: etcd {}", config_.name, exit->description);
+    if (etcd_->age() > kSettledAge) crashes_ = 0;
+    if (!exit->by_signal) ++crashes_;
+    backoff_.note_exit(etcd_->age());
+    return end_etcd();
+  }
+  if (Clock::now() < next_tick_) return;
+  next_tick_ = Clock::now() + kTickPeriod;
+  const std::vector<Standing> peers = tick();
+  const Standing self = witness_.standing();
+  if (is_superseded(self, peers, config_.coordinators.size())) {
+    spdlog::warn("{}: the disk has turned out to be out of date; stopping etcd", config_.name);
+    return end_etcd();
+  }
+  finish_joining(self, peers);
+}
+
+std::vector<Standing> EtcdKeeper::tick() {
+  const Instant start = Clock::now();
+  witness_.update([](Standing& self) { self.marks[self.name] += self.has_log && !self.old; });
+  // A slow disk is needed for better things.
+  next_tick_ = std::max(next_tick_, start + 10 * (Clock::now() - start));
+  return witness_.exchange();
+}
+
+void EtcdKeeper::finish_joining(const Standing& self, std::span<const Standing> peers) {
+  if (self.recovering) {
+    state::EtcdOptions own = config_.etcd_options({*config_.own_coordinator()});
+    own.timeout = kCallTimeout;
+    if (!commits(own)) return;
+    witness_.update([](Standing& next) { next.recovering = false; });
+    witness_.set_running(true);
+    spdlog::info("{}: recovered; the other coordinators can now join", config_.name);
+  }
+  if (self.learner == 0 || std::ranges::none_of(peers, &Standing::running)) return;
+  state::Membership membership(others(peers));
+  const std::vector<state::Member> members = membership.list();
+  const auto own = std::ranges::find(members, self.learner, &state::Member::id);
+  if (own == members.end()) return;
+  if (own->learner) membership.promote(self.learner);
+  witness_.update([](Standing& next) { next.learner = 0; });
+  spdlog::info("{}: etcd has caught up, and votes again", config_.name);
+}
+
+void EtcdKeeper::end_etcd() {
+  etcd_.reset();
+  witness_.set_running(false);
+}
+
+state::EtcdOptions EtcdKeeper::others(std::span<const Standing> peers) const {
+  std::vector<CoordinatorRef> members;
+  std::ranges::copy_if(config_.coordinators, std::back_inserter(members), [&](const CoordinatorRef& member) {
+    return std::ranges::any_of(peers, [&](const Standing& peer) { return peer.name == member.name && peer.running; });
+  });
+  state::EtcdOptions options = config_.etcd_options(members);
+  options.timeout = kCallTimeout;
+  return options;
+}
+
+void EtcdKeeper::report(const std::string& message) {
+  if (std::exchange(last_report_, message) != message) spdlog::warn("{}: {}", config_.name, message);
+}
+
+}  // namespace loomsplit::launch

@@ -1,0 +1,46 @@
+// Runs the etcd member of one of several coordinators, and lets it vote only with data that is current.
+#pragma once
+
+#include <thread>
+
+#include "launch/etcd_command.h"
+#include "launch/witness.h"
+
+namespace loomsplit::launch {
+
+/// Works on its own thread from construction to destruction. `standing.h` has the rules; this carries them out.
+class EtcdKeeper {
+ public:
+  EtcdKeeper(const Config& config, std::filesystem::path log);
+
+  void request_stop() { thread_.request_stop(); }
+
+ private:
+  void run(const std::stop_token& stop);
+  void try_to_start();
+  void found(const Decision& decision);
+  void rejoin(const Decision& decision, std::span<const Standing> peers);
+  void recover(std::span<const Standing> peers);
+  void launch(const InitialCluster& initial, bool force_new_cluster = false);
+  void watch();
+  std::vector<Standing> tick();
+  void finish_joining(const Standing& self, std::span<const Standing> peers);
+  void end_etcd();
+
+  /// The running members among `peers`.
+  state::EtcdOptions others(std::span<const Standing> peers) const;
+  void report(const std::string& message);
+
+  const Config config_;
+  const std::filesystem::path log_;
+  const Instant started_ = Clock::now();
+  Witness witness_;
+  std::optional<Process> etcd_;
+  Backoff backoff_;
+  int crashes_ = 0;
+  Instant next_tick_;
+  std::string last_report_;
+  std::jthread thread_;
+};
+
+}  // namespace loomsplit::launch

@@ -1,0 +1,107 @@
+#include "launch/host.h"
+
+#include <netdb.h>
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <climits>
+#include <cstring>
+#include <fstream>
+
+#include "base/error.h"
+#include "net/socket.h"
+
+namespace loomsplit::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::chrono::seconds kLookupTimeout{5};
+
+sockaddr* generic(auto& address) { return reinterpret_cast<sockaddr*>(&address); }
+
+net::Address local_address(const Descriptor& socket) {
+  sockaddr_storage address{};
+  socklen_t size = sizeof address;
+  char host[NI_MAXHOST], port[NI_MAXSERV];
+  ensure(getsockname(socket.get(), generic(address), &size) == 0 &&
+             getnameinfo(generic(address), size, host, sizeof host, port, sizeof port,
+                         NI_NUMERICHOST | NI_NUMERICSERV) == 0,
+         "can't tell a socket's address");
+  return {host, static_cast<uint16_t>(std::stoi(port))};
+}
+
+/// The least number in the files called `name` of a control group and its ancestors.
+uint64_t least_in_group(const fs::path& mount, fs::path group, const char* name) {
+  uint64_t least = UINT64_MAX;
+  for (;; group = group.parent_path()) {
+    if (uint64_t limit = 0; std::ifstream(mount / group.relative_path() / name) >> limit)
+      least = std::min(least, limit);
+    if (!group.has_relative_path()) return least;
+  }
+}
+
+}  // namespace
+
+std::string host_name() {
+  char name[HOST_NAME_MAX + 1] = {};
+  ensure(gethostname(name, HOST_NAME_MAX) == 0, "can't tell this machine's name");
+  return name;
+}
+
+uint32_t processor_count() {
+  cpu_set_t allowed;
+  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : sysconf(_SC_NPROCESSORS_ONLN);
+}
+
+uint64_t memory_limit() {
+  uint64_t limit = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string id, controller, group;
+       std::getline(groups, id, ':') && std::getline(groups, controller, ':') && std::getline(groups, group);) {
+    if (controller.empty()) limit = std::min(limit, least_in_group("/sys/fs/cgroup", group, "memory.max"));
+    if (controller == "memory") {
+      limit = std::min(limit, least_in_group("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes"));
+    }
+  }
+  return limit;
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+std::string address_towards(const net::Address& remote) {
+  net::Endpoint endpoint = net::resolve(remote, kLookupTimeout);
+  const Descriptor probe(socket(endpoint.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (connect(probe.get(), generic(endpoint.storage), endpoint.size) != 0) {
+    fail(ErrorKind::unavailable, "there is no route to {}: {}", remote.host, std::strerror(errno));
+  }
+  return local_address(probe).host;
+}
+
+PortReservation::PortReservation(const net::Address& address) {
+  const auto refuse = [&] {
+    fail(ErrorKind::refused, "can't listen on {}: {}", net::to_string(address), std::strerror(errno));
+  };
+  net::Endpoint endpoint = net::resolve(address, kLookupTimeout);
+  socket_ = Descriptor(socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int on = 1;
+  setsockopt(socket_.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  if (bind(socket_.get(), generic(endpoint.storage), endpoint.size) != 0) refuse();
+  const net::Address bound = local_address(socket_);
+  port_ = bound.port;
+
+  // Two reservations that name one port don't conflict by themselves. Abstract sockets of the same name do.
+  sockaddr_un name{.sun_family = AF_UNIX};
+  fmt::format_to_n(name.sun_path + 1, sizeof name.sun_path - 1, "loomsplit {}", net::to_string(bound));
+  claim_ = Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (bind(claim_.get(), generic(name), sizeof name) != 0) refuse();
+}
+
+}  // namespace loomsplit::launch

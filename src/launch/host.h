@@ -1,0 +1,41 @@
+// What this machine offers.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/file.h"
+#include "net/address.h"
+
+namespace loomsplit::launch {
+
+std::string host_name();
+
+/// Those that this process may run on.
+uint32_t processor_count();
+
+/// The physical memory, or the control group's limit if that is less.
+uint64_t memory_limit();
+
+/// As far as is allowed. Children inherit it.
+void raise_descriptor_limit();
+
+/// This machine's address on the route to `remote`. Sends nothing.
+std::string address_towards(const net::Address& remote);
+
+/// Holds a port without listening on it. The kernel then gives it to no other socket by chance, while a server that
+/// names it can still listen there, also after a restart.
+class PortReservation {
+ public:
+  /// Port 0 picks a free one. Throws `refused` if the port is taken, or the address isn't this machine's.
+  explicit PortReservation(const net::Address& address);
+
+  uint16_t port() const { return port_; }
+
+ private:
+  Descriptor socket_;
+  Descriptor claim_;
+  uint16_t port_ = 0;
+};
+
+}  // namespace loomsplit::launch

@@ -1,0 +1,35 @@
+// `loomsplit init` and `add-machine`: write the folders that are copied to a cluster's machines.
+#pragma once
+
+#include "launch/config.h"
+
+namespace loomsplit::launch {
+
+/// Machines are given as "HOST" or "HOST:FIRST_PORT". One that is listed twice has both roles.
+struct InitOptions {
+  std::vector<std::string> coordinators;
+  std::vector<std::string> storage;  ///< Besides the coordinators.
+  std::vector<std::string> workers;
+  std::optional<uint32_t> workers_per_machine;
+  Settings settings;
+};
+
+/// Where things lie in the directory that `init_cluster` writes.
+struct ClusterFiles {
+  std::filesystem::path root;
+
+  std::filesystem::path ca() const { return root / "ca.pem"; }
+  std::filesystem::path admin() const { return root / "admin"; }
+  std::filesystem::path admin_token() const { return admin() / "token"; }
+  std::filesystem::path machines() const { return root / "machines"; }
+};
+
+/// Returns the cluster's URL. Writes nothing if an option is wrong or the directory already holds a cluster.
+std::string init_cluster(const ClusterFiles& files, const InitOptions& options);
+
+/// Writes the folder of a further worker machine, and returns its configuration file. With `shared`, `machine` only
+/// names the folder, and any number of machines may use it, each under its own host name.
+std::filesystem::path add_machine(const ClusterFiles& files, const std::string& machine, bool shared,
+                                  std::optional<uint32_t> workers);
+
+}  // namespace loomsplit::launch

@@ -1,0 +1,193 @@
+#include "launch/local_cluster.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "launch/certificates.h"
+#include "launch/config_file.h"
+#include "launch/host.h"
+#include "launch/machine.h"
+#include "net/http_client.h"
+
+namespace loomsplit::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr Duration kReadyTimeout = 100s;
+constexpr char kLoopback[] = "127.0.0.1";
+constexpr char kTemporaryPrefix[] = "loomsplit-temporary-";
+
+fs::path default_directory() {
+  const char* const state = std::getenv("XDG_STATE_HOME");
+  if (state && *state) return fs::path(state) / "loomsplit";
+  const char* const home = std::getenv("HOME");
+  require(home && *home, "HOME isn't set, so give --dir or --temporary");
+  return fs::path(home) / ".local" / "state" / "loomsplit";
+}
+
+class TemporaryDirectory {
+ public:
+  TemporaryDirectory() {
+    std::error_code unreadable;
+    for (const fs::path& other : fs::directory_iterator(fs::temp_directory_path(), unreadable))
+      remove_if_abandoned(other);
+    std::string pattern = fs::temp_directory_path() / fmt::format("{}XXXXXX", kTemporaryPrefix);
+    if (!mkdtemp(pattern.data())) fail_on_file("create", pattern);
+    path_ = pattern;
+  }
+
+  ~TemporaryDirectory() {
+    std::error_code ignored;
+    fs::remove_all(path_, ignored);
+  }
+
+  const fs::path& path() const { return path_; }
+
+ private:
+  /// A cluster that was killed couldn't tidy up. Its owner makes "logs" only once it holds the lock.
+  static void remove_if_abandoned(const fs::path& folder) {
+    struct stat status {};
+    if (!folder.filename().string().starts_with(kTemporaryPrefix) || lstat(folder.c_str(), &status) != 0) return;
+    if (!S_ISDIR(status.st_mode) || status.st_uid != geteuid()) return;
+    try {
+      if (!fs::exists(folder / "logs")) return;
+      const Descriptor lock = lock_directory(folder);
+      fs::remove_all(folder);
+    } catch (const std::exception&) {
+      // It is in use, or somebody else is removing it.
+    }
+  }
+
+  fs::path path_;
+};
+
+/// etcd's members remember each other's addresses, so those must be free again at every start. Each cluster of several
+/// therefore has loopback addresses of its own.
+std::vector<CoordinatorRef> new_coordinators(uint32_t count) {
+  std::random_device random;
+  const std::string network = fmt::format("127.{}.{}", 1 + random() % 254, random() % 256);
+  std::vector<CoordinatorRef> coordinators;
+  for (uint32_t i = 0; i < count; ++i) {
+    const std::string host = count == 1 ? kLoopback : fmt::format("{}.{}", network, i + 1);
+    coordinators.push_back({fmt::format("coordinator-{}", i), host, {.etcd_peers = 0}});
+  }
+  return coordinators;
+}
+
+PortReservation reserve_api_port(std::optional<uint16_t> first, size_t index) {
+  const size_t port = first == 0 ? 0 : first.value_or(Ports{}.api) + index;
+  require(port <= UINT16_MAX, "the coordinators' ports don't fit from {} on", first.value_or(0));
+  try {
+    return PortReservation({kLoopback, static_cast<uint16_t>(port)});
+  } catch (const Error&) {
+    if (first) throw;
+    return PortReservation({kLoopback, 0});
+  }
+}
+
+/// Chooses the addresses, and records those that must last.
+Config lay_out(const LocalOptions& options, const fs::path& directory, std::vector<PortReservation>& ports) {
+  const fs::path record = directory / "cluster.toml";
+  const bool exists = fs::exists(record);
+  Config config{.encrypt = false, .workers = options.workers, .settings = options.settings};
+  config.coordinators = exists ? read_config(record).coordinators : new_coordinators(options.coordinators.value_or(1));
+  const size_t count = config.coordinators.size();
+  require(options.coordinators.value_or(count) == count, "{} holds a cluster of {} coordinators, and that can't change",
+          directory.string(), count);
+  for (size_t i = 0; i < count; ++i) {
+    CoordinatorRef& coordinator = config.coordinators[i];
+    if (count == 1) coordinator.ports.etcd_peers = 0;
+    coordinator.ports.etcd_peers = ports.emplace_back(coordinator.at(&Ports::etcd_peers)).port();
+    coordinator.ports.api = ports.emplace_back(reserve_api_port(options.port, i)).port();
+    for (const auto& [name, port] : kPorts) {
+      if (port == &Ports::api || port == &Ports::etcd_peers) continue;
+      // It must differ from the API's, which is on another address.
+      do {
+        coordinator.ports.*port = ports.emplace_back(net::Address{coordinator.host, 0}).port();
+      } while (coordinator.ports.*port == coordinator.ports.api);
+    }
+  }
+  config.settings.try_emplace("expected_workers", *options.workers.count);
+  config.workers.address = config.api.listen = kLoopback;
+  config.workers.first_port = 0;
+  validate(config);
+  if (!exists) write_config(record, config);
+  return config;
+}
+
+/// The secrets are new at each start: nothing stored depends on them, and only these processes need them.
+void start_all(Supervisor& supervisor, Config config, const fs::path& directory) {
+  const Identity authority = make_authority();
+  config.secret = directory / "secret";
+  write_file_durably(config.secret, absl::BytesToHexString(net::random_bytes(32)), 0600);
+  for (size_t i = 0; i < config.coordinators.size(); ++i) {
+    Config machine = config;
+    machine.name = config.coordinators[i].name;
+    machine.data = directory / machine.name;
+    machine.tls = {machine.data / config.tls.ca, machine.data / config.tls.certificate, machine.data / config.tls.key};
+    machine.workers.count = 0;
+    create_directories_durably(machine.data, 0700);
+    write_tls_files(machine.tls, authority, issue(authority, machine.name, config.coordinators[i].host));
+    start_machine(supervisor, machine, fmt::format("-{}", i), Leaving::coordinators_first);
+  }
+  config.name = "local";
+  config.data = directory / "workers";
+  start_machine(supervisor, config, "", Leaving::coordinators_first);
+}
+
+/// What keeps a coordinator from being ready, or nothing.
+std::string obstacle(net::HttpClient& api, uint32_t workers) {
+  try {
+    const net::HttpReply reply = api.call({.target = "/v1/workers", .timeout = 500ms});
+    if (reply.status != 200) return reply.body;
+    const size_t joined = nlohmann::json::parse(reply.body).at("workers").size();
+    return joined >= workers ? "" : fmt::format("only {} of {} workers have joined", joined, workers);
+  } catch (const Error& error) {
+    return error.what();
+  }
+}
+
+/// Returns false if it is told to stop first.
+bool wait_until_ready(Supervisor& supervisor, const std::vector<net::Url>& urls, uint32_t workers) {
+  const Instant deadline = Clock::now() + kReadyTimeout;
+  for (const net::Url& url : urls) {
+    net::HttpClient api({.address = url.address});
+    for (std::string cause; !(cause = obstacle(api, workers)).empty();) {
+      if (!supervisor.tend()) return false;
+      supervisor.check_health();
+      if (Clock::now() > deadline) fail(ErrorKind::unavailable, "the cluster didn't become ready: {}", cause);
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+void run_local_cluster(const LocalOptions& options, const OnReady& on_ready) {
+  std::optional<TemporaryDirectory> temporary;
+  fs::path directory = options.temporary ? temporary.emplace().path() : options.directory;
+  directory = fs::weakly_canonical(fs::absolute(directory.empty() ? default_directory() : directory));
+
+  Supervisor supervisor(directory);
+  if (options.until_input_closes) supervisor.stop_when_input_closes();
+  std::vector<PortReservation> ports;
+  const Config config = lay_out(options, directory, ports);
+  start_all(supervisor, config, directory);
+
+  std::vector<net::Url> urls;
+  for (const CoordinatorRef& each : config.coordinators) urls.push_back({.address = {kLoopback, each.ports.api}});
+  if (!wait_until_ready(supervisor, urls, *options.workers.count)) return;
+  on_ready(absl::StrJoin(urls, ",", [](std::string* out, const net::Url& url) { *out += net::to_string(url); }),
+           directory);
+  while (supervisor.tend()) {
+  }
+}
+
+}  // namespace loomsplit::launch

@@ -1,0 +1,93 @@
+#include "launch/machine.h"
+
+#include <spdlog/spdlog.h>
+
+#include "launch/config_file.h"
+#include "launch/host.h"
+#include "launch/roles.h"
+
+namespace loomsplit::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+/// The rest is for the workers' own code and buffers, the page cache and the machine's other processes.
+constexpr double kWorkersShareOfMemory = 0.75;
+constexpr Duration kStartingTime = 10s;
+
+enum StopOrder { first, second, storage, agreement };
+
+Config with_defaults_filled_in(Config config) {
+  WorkersConfig& workers = config.workers;
+  if (!workers.count) workers.count = processor_count();
+  if (workers.memory_bytes == 0 && *workers.count > 0) {
+    workers.memory_bytes = static_cast<uint64_t>(kWorkersShareOfMemory * memory_limit() / *workers.count);
+  }
+  validate(config);
+  return config;
+}
+
+/// Finds a port that is taken, or a wrong machine, before anything starts.
+std::vector<PortReservation> reserve_ports(const Config& config) {
+  std::vector<PortReservation> ports;
+  if (const CoordinatorRef* self = config.own_coordinator()) {
+    for (const auto& [name, port] : kPorts) {
+      ports.emplace_back(port == &Ports::api ? config.api_listen_address() : config.listen_address(self->at(port)));
+    }
+  } else if (const auto node = config.own_storage_node()) {
+    ports.emplace_back(config.listen_address(node->address));
+  }
+  return ports;
+}
+
+void start_etcd(Supervisor& supervisor, const Config& config, const std::string& name) {
+  create_directories_durably(etcd_data(config).parent_path(), 0700);
+  // This also finds out early whether etcd is installed.
+  const Command alone = etcd_command(config, {.members = config.coordinators}, supervisor.log_of(name));
+  if (config.coordinators.size() > 1) return supervisor.adopt(std::make_unique<EtcdKeeper>(config, alone.log));
+  supervisor.start({name, alone, agreement});
+}
+
+/// Saves what the children read, so that an edit to the original takes effect for all of them or none.
+fs::path freeze(const Config& config) {
+  const fs::path file = config.data / "running.toml";
+  create_directories_durably(config.data, 0700);
+  write_config(file, config);
+  return file;
+}
+
+}  // namespace
+
+void start_machine(Supervisor& supervisor, Config config, const std::string& suffix, Leaving leaving) {
+  config = with_defaults_filled_in(std::move(config));
+  config.member_credentials();
+  const fs::path file = freeze(config);
+  const auto start = [&](const std::string& role, const std::string& name, StopOrder order, uint32_t index = 0) {
+    // Through /proc, a restarted child is the same version as its siblings, even if the file has been replaced.
+    const Command command{"/proc/self/exe",
+                          {program_invocation_name, kRoleCommand, role, file, std::to_string(index)},
+                          supervisor.log_of(name)};
+    supervisor.start({name, command, order});
+  };
+  const bool workers_first = leaving == Leaving::workers_first;
+  if (config.own_coordinator()) start_etcd(supervisor, config, "etcd" + suffix);
+  if (config.own_storage_node()) start("store", "store" + suffix, storage);
+  if (config.own_coordinator()) start("coordinator", "coordinator" + suffix, workers_first ? second : first);
+  for (uint32_t index = 0; index < *config.workers.count; ++index) {
+    start("worker", fmt::format("worker-{}", index), workers_first ? first : second, index);
+  }
+}
+
+void run_node(const Config& config) {
+  Supervisor supervisor(config.data);
+  const std::vector<PortReservation> ports = reserve_ports(config);
+  start_machine(supervisor, config, "", Leaving::workers_first);
+  spdlog::info("{} has started; its logs are in {}", config.name, supervisor.log_of("any").parent_path().string());
+  // Later on, a process that keeps dying is no reason to take the others down.
+  for (const Instant started = Clock::now(); supervisor.tend();) {
+    if (Clock::now() - started < kStartingTime) supervisor.check_health();
+  }
+}
+
+}  // namespace loomsplit::launch

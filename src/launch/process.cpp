@@ -1,0 +1,97 @@
+#include "launch/process.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+#include <fstream>
+
+#include "base/error.h"
+#include "base/file.h"
+
+namespace loomsplit::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+std::string last_line(const fs::path& log) {
+  constexpr std::streamoff kTailBytes = 1000;
+  std::ifstream file(log, std::ios::ate);
+  file.seekg(std::max<std::streamoff>(0, file.tellg() - kTailBytes));
+  std::string last;
+  for (std::string line; std::getline(file, line);) {
+    if (!line.empty()) last = line;
+  }
+  return last;
+}
+
+/// A full disk must not keep a process from starting.
+Descriptor open_log(const fs::path& log) {
+  try {
+    return open_file(log, O_WRONLY | O_CREAT | O_APPEND, 0600);
+  } catch (const Error&) {
+    return open_file("/dev/null", O_WRONLY);
+  }
+}
+
+}  // namespace
+
+Process::Process(const Command& command) : log_(command.log) {
+  std::vector<char*> arguments;
+  for (const std::string& argument : command.arguments) arguments.push_back(const_cast<char*>(argument.c_str()));
+  arguments.push_back(nullptr);
+  char* no_variables[] = {nullptr};
+  const Descriptor input = open_file("/dev/null", O_RDONLY), output = open_log(log_);
+  const pid_t parent = getpid();
+
+  pid_ = fork();
+  if (pid_ < 0) fail_on_file("start", command.arguments.front());
+  if (pid_ > 0) return;
+  // Other threads may have held locks at the fork, so only system calls may follow.
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(EXIT_FAILURE);
+  dup2(input.get(), STDIN_FILENO);
+  dup2(output.get(), STDOUT_FILENO);
+  dup2(output.get(), STDERR_FILENO);
+  close_range(STDERR_FILENO + 1, ~0U, 0);
+  execve(command.program.c_str(), arguments.data(), command.inherit_environment ? environ : no_variables);
+  _exit(127);
+}
+
+Process::~Process() {
+  if (exit_) return;
+  kill(pid_, SIGKILL);
+  TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
+}
+
+const std::optional<Exit>& Process::exit() {
+  int status = 0;
+  if (exit_ || waitpid(pid_, &status, WNOHANG) != pid_) return exit_;
+  if (WIFSIGNALED(status)) return exit_ = Exit{true, fmt::format("ended by a signal: {}", strsignal(WTERMSIG(status)))};
+  return exit_ = Exit{false, fmt::format("exited with status {}: {}", WEXITSTATUS(status), last_line(log_))};
+}
+
+void Process::ask_to_stop() {
+  if (exit()) return;
+  kill(pid_, SIGTERM);
+  kill(pid_, SIGCONT);
+}
+
+void Backoff::note_exit(Duration age) {
+  failures_ = age > 5s ? 1 : failures_ + 1;
+  next_start_ = Clock::now() + 50ms * (1 << std::min(failures_ - 1, 5));
+}
+
+void rotate_if_large(const fs::path& log, uintmax_t max_bytes) {
+  std::error_code error;
+  if (const uintmax_t size = fs::file_size(log, error); error || size <= max_bytes) return;
+  // If the copy fails, as on a full disk, the bound matters more than the old lines.
+  fs::copy_file(log, log.string() + ".1", fs::copy_options::overwrite_existing, error);
+  fs::resize_file(log, 0, error);
+}
+
+}  // namespace loomsplit::launch

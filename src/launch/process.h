@@ -1,0 +1,62 @@
+// Child processes that can't outlive their parent.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace loomsplit::launch {
+
+struct Command {
+  std::filesystem::path program;
+  std::vector<std::string> arguments;  ///< With the program's name first.
+  std::filesystem::path log;           ///< Both output streams are appended here.
+  bool inherit_environment = true;
+};
+
+struct Exit {
+  bool by_signal = false;
+  std::string description;  ///< How it ended, and the last line of its log.
+};
+
+/// The kernel kills the child when the thread that started it ends, in whatever way.
+class Process {
+ public:
+  explicit Process(const Command& command);
+  Process(const Process&) = delete;
+  /// Kills it, and waits.
+  ~Process();
+
+  /// Set once the process has ended. Never blocks.
+  const std::optional<Exit>& exit();
+  void ask_to_stop();
+  Duration age() const { return Clock::now() - started_; }
+
+ private:
+  std::filesystem::path log_;
+  Instant started_ = Clock::now();
+  pid_t pid_;
+  std::optional<Exit> exit_;
+};
+
+/// Spaces out the restarts of a process that keeps dying young.
+class Backoff {
+ public:
+  void note_exit(Duration age);
+  bool due() const { return Clock::now() >= next_start_; }
+  int failures() const { return failures_; }
+
+ private:
+  int failures_ = 0;
+  Instant next_start_;
+};
+
+/// Empties a log that has grown past its bound, by moving its contents to "<name>.1". Its writer needn't know.
+void rotate_if_large(const std::filesystem::path& log, uintmax_t max_bytes);
+
+}  // namespace loomsplit::launch

@@ -1,0 +1,114 @@
+#include "launch/roles.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+
+#include <csignal>
+#include <thread>
+
+#include "api/server.h"
+#include "coordinator/coordinator.h"
+#include "launch/host.h"
+#include "store/node.h"
+#include "worker/worker.h"
+
+namespace loomsplit::launch {
+namespace {
+
+sigset_t termination() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  return signals;
+}
+
+void wait_for_termination() {
+  const sigset_t signals = termination();
+  int received = 0;
+  sigwait(&signals, &received);
+}
+
+void run_store(const Config& config) {
+  const store::StoreNode node({.address = config.listen_address(config.own_storage_node().value().address),
+                               .directory = config.data / "store",
+                               .credentials = config.member_credentials()});
+  wait_for_termination();
+}
+
+api::ServerOptions api_options(const Config& config) {
+  api::ServerOptions options{.listen = config.api_listen_address(), .admin_token_hash = config.api.admin_token_hash};
+  if (options.admin_token_hash.empty()) return options;
+  const bool own = !config.api.certificate.empty();
+  options.certificate = own ? config.api.certificate : config.tls.certificate;
+  options.private_key = own ? config.api.key : config.tls.key;
+  return options;
+}
+
+void run_coordinator(const Config& config) {
+  const CoordinatorRef* self = config.own_coordinator();
+  require(self != nullptr, "{} is not a coordinator", config.name);
+  coordinator::Coordinator coordinator({.name = self->name,
+                                        .credentials = config.member_credentials(),
+                                        .listen = config.listen_address(self->at(&Ports::workers)),
+                                        .peer_listen = config.listen_address(self->at(&Ports::coordinators)),
+                                        .advertised_host = self->host,
+                                        .etcd = config.etcd_options(config.coordinators),
+                                        .storage_nodes = config.storage_nodes(),
+                                        .policy = make_policy(config.settings)});
+  const api::Server server(api_options(config), coordinator);
+  wait_for_termination();
+}
+
+std::string worker_host(const Config& config) {
+  if (!config.workers.address.empty()) return config.workers.address;
+  for (size_t i = 0;; ++i) {
+    try {
+      // Its own machine's name may lead to loopback, which is of no use to peers.
+      const CoordinatorRef& coordinator = config.coordinators[i];
+      const net::Address address = coordinator.at(&Ports::workers);
+      const std::string host = address_towards(address);
+      require(!net::is_loopback({host}) || net::is_loopback(address),
+              "{} leads to loopback here; set `address` under [workers]", address.host);
+      return host;
+    } catch (const Error&) {
+      if (i + 1 == config.coordinators.size()) throw;
+    }
+  }
+}
+
+void run_worker(const Config& config, uint32_t index) {
+  const WorkersConfig& workers = config.workers;
+  const auto port = static_cast<uint16_t>(workers.first_port == 0 ? 0 : workers.first_port + index);
+  worker::Options options{.id = fmt::format("{}/{}", config.name, index),
+                          .machine = config.name,
+                          .credentials = config.member_credentials(),
+                          .storage_nodes = config.storage_nodes(),
+                          .listen = {worker_host(config), port},
+                          .memory_bytes = workers.memory_bytes,
+                          .shared_memory = workers.shared_memory,
+                          .index = index,
+                          .count = workers.count.value()};
+  for (const CoordinatorRef& each : config.coordinators) options.coordinators.push_back(each.at(&Ports::workers));
+  const std::stop_source stop;
+  std::thread([stop]() mutable {
+    wait_for_termination();
+    stop.request_stop();
+  }).detach();
+  worker::run(options, stop.get_token());
+}
+
+}  // namespace
+
+void run_role(const std::string& role, const Config& config, uint32_t index) {
+  const sigset_t signals = termination();
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  prctl(PR_SET_NAME, "loomsplit");  // It was started as /proc/self/exe.
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
+  if (role == "coordinator") return run_coordinator(config);
+  if (role == "store") return run_store(config);
+  require(role == "worker", "there is no process called {}", role);
+  run_worker(config, index);
+}
+
+}  // namespace loomsplit::launch

@@ -1,0 +1,13 @@
+// The processes that a supervisor starts. Each is this program, under a hidden subcommand.
+#pragma once
+
+#include "launch/config.h"
+
+namespace loomsplit::launch {
+
+inline constexpr char kRoleCommand[] = "process";
+
+/// Works as a "coordinator", "store" or "worker" until SIGTERM. `index` is the worker's.
+void run_role(const std::string& role, const Config& config, uint32_t index);
+
+}  // namespace loomsplit::launch

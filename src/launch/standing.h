@@ -1,0 +1,67 @@
+// Decides whether a coordinator's etcd data may vote. No I/O.
+//
+// Raft assumes that a disk never forgets. A disk that was emptied or rolled back has, and can't tell by itself. So each
+// coordinator counts a *mark* up on its disk while its etcd runs, and tells the others, who keep the highest that they
+// have heard. A disk that shows a lower mark than a witness remembers is old. A mark is told only once it is durable,
+// so a power cut makes no disk look old.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <span>
+#include <string>
+
+namespace loomsplit::launch {
+
+/// Added to a mark when its member is replaced, to pass whatever a witness that is out of reach may have heard.
+constexpr uint64_t kRejoinLeap = uint64_t{1} << 20;
+/// Added to all marks in a recovery, so that all other disks become old.
+constexpr uint64_t kRecoveryLeap = uint64_t{1} << 40;
+
+/// What a coordinator keeps beside its etcd data, and tells the others.
+struct Standing {
+  std::string name;
+  std::string disk;  ///< Random, and drawn anew for an empty disk.
+  /// Each coordinator's disk when all were seen empty. It identifies the cluster.
+  std::map<std::string, std::string> founders;
+  std::map<std::string, uint64_t> marks;
+  bool old = false;         ///< Known to have forgotten something. It stays so until the member is replaced.
+  uint64_t learner = 0;     ///< The member's id, until it is promoted.
+  bool recovering = false;  ///< An operator has declared this the only data left.
+
+  bool has_log = false;  ///< These two describe the moment.
+  bool running = false;
+
+  uint64_t mark_of(const std::string& coordinator) const;
+  /// Takes over a witness's marks for the others, and learns from it whether this disk is old.
+  void hear(const Standing& witness);
+};
+
+std::string to_json(const Standing& standing);
+/// Throws `invalid` if the text is damaged, and `refused` if it has a newer version.
+Standing standing_from_json(std::string_view text);
+
+struct Situation {
+  const Standing& self;             ///< Having heard `peers`.
+  std::span<const Standing> peers;  ///< Those that answer.
+  size_t coordinators = 0;
+  bool proposer = false;  ///< Only one coordinator may name the founders.
+  bool waited = false;    ///< Witnesses that are starting at the same time have had their chance.
+  bool keeps_crashing = false;
+  std::function<bool()> others_commit;  ///< Tries a write without this member. It may take seconds.
+};
+
+struct Decision {
+  enum Step : uint8_t { wait, found, resume, rejoin, recover };
+  Step step = wait;
+  std::string reason;
+  std::map<std::string, std::string> founders;  ///< For `found` and `rejoin`.
+};
+
+/// What to do about a member that isn't running.
+Decision decide(const Situation& situation);
+
+/// Whether the data must not vote: it is old, or from another cluster than the majority's.
+bool is_superseded(const Standing& self, std::span<const Standing> peers, size_t coordinators);
+
+}  // namespace loomsplit::launch

@@ -1,0 +1,143 @@
+#include "launch/supervisor.h"
+
+#include <poll.h>
+#include <spdlog/sinks/basic_file_sink.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <set>
+#include <thread>
+
+#include "launch/host.h"
+
+namespace loomsplit::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr uintmax_t kMaxLogBytes = 8 << 20;
+constexpr Duration kStopGrace = 5s;
+constexpr int kHopelessFailures = 5;
+
+/// The children inherit the mask, so a Ctrl-C that reaches them too doesn't upset the order in which they stop.
+Descriptor take_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  struct sigaction hangup {};
+  sigaction(SIGHUP, nullptr, &hangup);
+  if (hangup.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);  // It is ignored under nohup.
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGCHLD, SIG_DFL);
+  return Descriptor(signalfd(-1, &signals, SFD_CLOEXEC));
+}
+
+Descriptor claim(const fs::path& directory) {
+  create_directories_durably(directory, 0700);
+  // A folder with other things in it keeps its mode. What is put there is private all the same.
+  if (std::error_code not_ours; fs::is_empty(directory)) fs::permissions(directory, fs::perms::owner_all, not_ours);
+  // The last owner may be ending right now.
+  for (const Instant deadline = Clock::now() + 1s;; std::this_thread::sleep_for(20ms)) {
+    try {
+      return lock_directory(directory);
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::refused || Clock::now() > deadline) throw;
+    }
+  }
+}
+
+}  // namespace
+
+Supervisor::Supervisor(const fs::path& directory) : signals_(take_stop_signals()), logs_(directory / "logs") {
+  umask(0077);
+  lock_ = claim(directory);
+  create_directories_durably(logs_, 0700);
+  raise_descriptor_limit();
+  const spdlog::sinks_init_list sinks = {std::make_shared<spdlog::sinks::stderr_sink_mt>(),
+                                         std::make_shared<spdlog::sinks::basic_file_sink_mt>(log_of("supervisor"))};
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", sinks));
+  spdlog::flush_on(spdlog::level::info);
+}
+
+Supervisor::~Supervisor() {
+  watch_input_ = false;
+  std::set<int> orders;
+  for (const Child& child : children_) orders.insert(child.service.stop_order);
+  bool hurry = false;
+  for (const int order : orders) stop(order, hurry);
+  for (const auto& keeper : keepers_) keeper->request_stop();
+}
+
+void Supervisor::start(Service service) {
+  Child& child = children_.emplace_back(std::move(service));
+  child.process.emplace(child.service.command);
+}
+
+bool Supervisor::tend() {
+  if (told_to_stop(20ms)) return false;
+  for (Child& child : children_) tend(child);
+  if (Clock::now() >= next_rotation_) {
+    next_rotation_ = Clock::now() + 2s;
+    std::error_code gone;
+    for (const fs::path& file : fs::directory_iterator(logs_, gone)) {
+      if (file.extension() == ".log") rotate_if_large(file, kMaxLogBytes);
+    }
+  }
+  return true;
+}
+
+void Supervisor::tend(Child& child) {
+  const auto note_exit = [&](const std::string& description, Duration age) {
+    child.backoff.note_exit(age);
+    if (child.backoff.failures() == 1 || description != child.last_exit) {
+      spdlog::warn("{} {}; starting it again", child.service.name, description);
+    }
+    child.last_exit = description;
+    child.process.reset();
+  };
+  if (child.process && child.process->exit()) note_exit(child.process->exit()->description, child.process->age());
+  if (child.process || !child.backoff.due()) return;
+  try {
+    child.process.emplace(child.service.command);
+  } catch (const Error& error) {
+    note_exit(error.what(), {});
+  }
+}
+
+void Supervisor::check_health() const {
+  for (const Child& child : children_) {
+    if (child.backoff.failures() < kHopelessFailures) continue;
+    fail(ErrorKind::unavailable, "{} won't start. It {}", child.service.name, child.last_exit);
+  }
+}
+
+bool Supervisor::told_to_stop(std::chrono::milliseconds wait) {
+  pollfd sources[] = {{signals_.get(), POLLIN}, {watch_input_ ? STDIN_FILENO : -1, POLLIN}};
+  poll(sources, std::size(sources), static_cast<int>(wait.count()));
+  char buffer[4096];
+  if (sources[0].revents) return read(signals_.get(), buffer, sizeof buffer) > 0;
+  return sources[1].revents && read(STDIN_FILENO, buffer, sizeof buffer) <= 0;
+}
+
+void Supervisor::stop(int stop_order, bool& hurry) {
+  std::vector<Child*> group;
+  for (Child& child : children_) {
+    if (child.service.stop_order == stop_order && child.process) group.push_back(&child);
+  }
+  for (Child* child : group) child->process->ask_to_stop();
+  const Instant deadline = Clock::now() + kStopGrace;
+  for (Child* child : group) {
+    while (!child->process->exit() && !hurry && Clock::now() < deadline) hurry = told_to_stop(2ms);
+    if (!child->process->exit() && !hurry) spdlog::warn("{} didn't stop in time; killing it", child->service.name);
+    child->process.reset();
+  }
+}
+
+}  // namespace loomsplit::launch

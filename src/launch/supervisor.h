@@ -1,0 +1,59 @@
+// Keeps a directory's processes running, and stops them in order.
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "base/file.h"
+#include "launch/etcd_keeper.h"
+#include "launch/process.h"
+
+namespace loomsplit::launch {
+
+struct Service {
+  std::string name;
+  Command command;
+  int stop_order = 0;  ///< Lower ones have ended before this one is asked to stop.
+};
+
+/// Make one, on the main thread and before any other thread starts: it takes over the process's signals.
+class Supervisor {
+ public:
+  /// Creates the directory if need be, for this user alone, and locks it.
+  explicit Supervisor(const std::filesystem::path& directory);
+  /// Stops all services, and then all keepers. A further signal cuts their grace short.
+  ~Supervisor();
+
+  std::filesystem::path log_of(const std::string& service) const { return logs_ / (service + ".log"); }
+
+  void start(Service service);
+  void adopt(std::unique_ptr<EtcdKeeper> keeper) { keepers_.push_back(std::move(keeper)); }
+  void stop_when_input_closes() { watch_input_ = true; }
+
+  /// Waits briefly, and restarts what has died. Returns false once it is told to stop.
+  bool tend();
+  /// Throws if a service keeps dying as it starts.
+  void check_health() const;
+
+ private:
+  struct Child {
+    Service service;
+    std::optional<Process> process;
+    Backoff backoff;
+    std::string last_exit;
+  };
+
+  void tend(Child& child);
+  bool told_to_stop(std::chrono::milliseconds wait);
+  void stop(int stop_order, bool& hurry);
+
+  Descriptor signals_;
+  Descriptor lock_;
+  std::filesystem::path logs_;
+  std::list<Child> children_;
+  std::vector<std::unique_ptr<EtcdKeeper>> keepers_;
+  bool watch_input_ = false;
+  Instant next_rotation_;
+};
+
+}  // namespace loomsplit::launch

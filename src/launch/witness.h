@@ -1,0 +1,41 @@
+// Keeps a coordinator's `Standing` on its disk, and exchanges it with the other coordinators.
+#pragma once
+
+#include <mutex>
+
+#include "launch/config.h"
+#include "launch/standing.h"
+#include "net/rpc.h"
+
+namespace loomsplit::launch {
+
+/// Answers from the network's threads. Its methods are for one thread.
+class Witness {
+ public:
+  /// Throws if the directory belongs to another coordinator or a newer version.
+  explicit Witness(const Config& config);
+
+  Standing standing() const;
+  /// The others hear of a change only once it is durable.
+  void update(const std::function<void(Standing&)>& change);
+  void set_running(bool running);
+
+  /// Tells all others, and returns the standing of those that answer promptly.
+  std::vector<Standing> exchange();
+
+ private:
+  Standing hear(ByteView message);
+
+  const Config config_;
+  const net::Credentials credentials_;
+  mutable std::mutex mutex_;
+  Standing standing_;
+  Bytes saved_;
+  std::map<std::string, std::unique_ptr<net::RpcClient>> peers_;
+  std::optional<net::RpcServer> server_;
+};
+
+/// Declares a stopped coordinator's data the only that is left. Its next start then rebuilds the cluster from it.
+void request_recovery(const Config& config);
+
+}  // namespace loomsplit::launch

@@ -145,9 +145,9 @@ void start_all(Supervisor& supervisor, Config config, const fs::path& directory)
 /// What keeps a coordinator from being ready, or nothing.
 std::string obstacle(net::HttpClient& api, uint32_t workers) {
   try {
-    const net::HttpReply reply = api.call({.target = "/v1/workers", .timeout = 500ms});
+    const net::HttpReply reply = api.call({.target = "/v1/health", .timeout = 500ms});
     if (reply.status != 200) return reply.body;
-    const size_t joined = nlohmann::json::parse(reply.body).at("workers").size();
+    const size_t joined = nlohmann::json::parse(reply.body).at("workers");
     return joined >= workers ? "" : fmt::format("only {} of {} workers have joined", joined, workers);
   } catch (const Error& error) {
     return error.what();

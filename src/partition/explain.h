@@ -35,7 +35,7 @@ struct LoopFigures {
   uint64_t messages_per_iteration = 0;  ///< At most: values that are ready together share a packet.
   uint64_t bytes_per_iteration = 0;
   uint64_t control_edges = 0;
-  uint64_t control_edges_on_data = 0;  ///< Those whose records can ride on data that leaves anyway.
+  uint64_t control_edges_on_data = 0;  ///< Those whose records may wait for data that is sure to leave.
 };
 
 struct WorkerFigures {

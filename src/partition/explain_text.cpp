@@ -13,7 +13,8 @@ namespace {
 using plan::Rank;
 
 constexpr size_t kMaxRows = 16;   ///< In a table of workers.
-constexpr size_t kMaxRanges = 6;  ///< In a list of ranks.
+constexpr size_t kMaxRanges = 9;  ///< In a list of ranks.
+constexpr size_t kMaxRangesInCell = 3;
 constexpr size_t kWidth = 100;
 
 std::string size_text(uint64_t bytes) {
@@ -57,7 +58,7 @@ class WorkerTable {
     std::vector<std::vector<std::string>> lines;
     std::vector<size_t> widths(rows_[0].cells.size() + 1);
     for (const Row& row : rows_) {
-      auto& line = lines.emplace_back(1, lines.empty() ? "workers" : ranks_text(row.ranks));
+      auto& line = lines.emplace_back(1, lines.empty() ? "workers" : ranks_text(row.ranks, kMaxRangesInCell));
       line.insert(line.end(), row.cells.begin(), row.cells.end());
       for (size_t k = 0; k < line.size(); ++k) widths[k] = std::max(widths[k], line[k].size());
     }
@@ -129,6 +130,12 @@ std::string tree_text(const LoopFigures& loop, std::vector<Rank> ParticipantFigu
   return text + line + '\n';
 }
 
+std::string data_text(const LoopFigures& loop) {
+  if (loop.values_per_iteration == 0) return "no data between workers";
+  return fmt::format("{} ({}) in at most {}", counted(loop.values_per_iteration, "value"),
+                     size_text(loop.bytes_per_iteration), counted(loop.messages_per_iteration, "message"));
+}
+
 std::string loop_text(const LoopFigures& loop) {
   std::vector<Rank> ranks;
   std::map<std::string, std::vector<Rank>> by_nodes;
@@ -142,10 +149,8 @@ std::string loop_text(const LoopFigures& loop) {
     return text + fmt::format("  on worker {} alone: {}, no messages\n", loop.leader, counted(loop.blocks, "block"));
   }
   text += fmt::format("  leader {}, window {}, participants {}\n", loop.leader, loop.window, ranks_text(ranks));
-  text += fmt::format("  each iteration: {}; at most {} with {} ({})\n", counted(loop.blocks, "block"),
-                      counted(loop.messages_per_iteration, "message"), counted(loop.values_per_iteration, "value"),
-                      size_text(loop.bytes_per_iteration));
-  text += fmt::format("  control: {}, of which {} can ride on data\n", counted(loop.control_edges, "edge"),
+  text += fmt::format("  each iteration: {}, {}\n", counted(loop.blocks, "block"), data_text(loop));
+  text += fmt::format("  control: {}, of which {} may wait for data to ride on\n", counted(loop.control_edges, "edge"),
                       loop.control_edges_on_data);
   for (const auto& [nodes, holders] : by_nodes) text += fmt::format("    {:<38} on {}\n", nodes, ranks_text(holders));
   text += fmt::format("  decisions go down in {}:\n", counted(loop.decision_hops, "hop"));

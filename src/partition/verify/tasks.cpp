@@ -9,6 +9,7 @@ using plan::ScopeId;
 using plan::SlotId;
 using plan::Task;
 using plan::TaskKind;
+using Inputs = absl::InlinedVector<const plan::Slot*, 8>;
 
 /// How one worker's scopes of a frame nest.
 class ScopeTree {
@@ -75,7 +76,7 @@ class ScopeTree {
 
 /// What the parent frame hands to a frame's instances.
 struct Entry {
-  std::vector<const plan::Slot*> inputs;  ///< Initial values, then captures.
+  Inputs inputs;  ///< Initial values, then captures.
   bool entered = false;
 };
 
@@ -151,7 +152,7 @@ class PartCheck {
 
   void check_task(const Task& task) {
     expect(scopes_.can_open(task.scope), part_, "it never hears the predicate that opens scope {}", task.scope);
-    std::vector<const plan::Slot*> inputs;
+    Inputs inputs;
     for (const plan::Operand operand : task.inputs) inputs.push_back(&read(task, operand));
     switch (task.kind) {
       case TaskKind::compute:
@@ -175,7 +176,7 @@ class PartCheck {
     }
   }
 
-  void check_passing(const Task& task, const std::vector<const plan::Slot*>& inputs) {
+  void check_passing(const Task& task, const Inputs& inputs) {
     expect(inputs.size() == task.outputs.size(), part_, "a task passes on more or fewer values than it gets");
     for (size_t k = 0; k < inputs.size(); ++k) {
       const SlotId output = task.outputs[k];
@@ -189,7 +190,7 @@ class PartCheck {
     }
   }
 
-  void check_enter(const Task& task, std::vector<const plan::Slot*> inputs) {
+  void check_enter(const Task& task, Inputs inputs) {
     const FramePart* child = index_.find(task.target, part_.rank);
     expect(child && child->number > part_.number && (*child)->parent == part_->id, part_,
            "it enters frame {}, which is not its child on this worker", task.target);

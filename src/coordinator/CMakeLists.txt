@@ -1,1 +1,2 @@
-loomsplit_library(coordinator loomsplit_protocol loomsplit_partition loomsplit_state)
+find_package(prometheus-cpp CONFIG REQUIRED)
+loomsplit_library(coordinator loomsplit_protocol loomsplit_partition loomsplit_state absl::cleanup prometheus-cpp::core)

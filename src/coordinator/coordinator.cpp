@@ -1,0 +1,69 @@
+#include "coordinator/coordinator.h"
+
+#include "coordinator/service/front.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+/// Each forwarded long poll holds a thread.
+constexpr size_t kMaxForwardedCalls = 4096;
+
+const Policy& checked(const Policy& policy) {
+  require(policy.runs_per_worker >= 1, "runs_per_worker must be at least 1");
+  require(policy.max_fruitless_attempts >= 1, "max_fruitless_attempts must be at least 1");
+  require(policy.time_limit > Duration{}, "the default time limit must be above 0");
+  require(policy.retention > Duration{} && policy.max_ended_runs > 0, "results must be kept for some time");
+  return policy;
+}
+
+state::ElectionOptions election_options(const Options& options, net::Address address, Driver& driver) {
+  if (!options.advertised_host.empty()) address.host = options.advertised_host;
+  return {.name = options.name,
+          .address = net::to_string(address),
+          .on_elected = [&driver](const state::Term& term) { driver.begin_term(term); },
+          .on_deposed = [&driver] { driver.end_term(); }};
+}
+
+}  // namespace
+
+struct Coordinator::Parts {
+  explicit Parts(const Options& options)
+      : etcd(options.etcd),
+        store(options.storage_nodes, options.credentials),
+        driver(checked(options.policy), etcd, store),
+        workers(options.listen, options.credentials, [this](const auto& channel) { return driver.accept(channel); }),
+        peers({.address = options.peer_listen, .credentials = options.credentials, .max_threads = kMaxForwardedCalls},
+              [this](ByteView request) { return answer_forwarded(driver, request); }),
+        election(std::in_place, etcd, election_options(options, peers.address(), driver)),
+        router(driver, *election, options.credentials),
+        janitor(std::in_place, router, etcd, store),
+        front(router, store, *janitor) {}
+
+  /// Ending the term lets forwarded calls return, and keeps the workers' leaving from being recorded as their failure.
+  ~Parts() {
+    janitor.reset();
+    election.reset();
+    driver.end_term();
+  }
+
+  state::Etcd etcd;
+  store::Client store;
+  Driver driver;
+  net::ChannelServer workers;
+  net::RpcServer peers;
+  std::optional<state::Election> election;
+  Router router;
+  std::optional<Janitor> janitor;
+  Front front;
+};
+
+Coordinator::Coordinator(const Options& options) : parts_(std::make_unique<Parts>(options)) {}
+Coordinator::~Coordinator() = default;
+
+RunService& Coordinator::runs() { return parts_->front; }
+store::Client& Coordinator::store() { return parts_->store; }
+state::Etcd& Coordinator::etcd() { return parts_->etcd; }
+net::Address Coordinator::address() const { return parts_->workers.address(); }
+void Coordinator::set_extra_roots(store::LiveChunks roots) { parts_->janitor->set_extra_roots(std::move(roots)); }
+
+}  // namespace loomsplit::coordinator

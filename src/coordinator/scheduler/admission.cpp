@@ -1,0 +1,98 @@
+#include "coordinator/scheduler/admission.h"
+
+#include <algorithm>
+
+namespace loomsplit::coordinator {
+namespace {
+
+std::string in_mebibytes(uint64_t bytes) { return fmt::format("{:.1f} MiB", static_cast<double>(bytes) / (1 << 20)); }
+
+}  // namespace
+
+void Admission::pass(const std::vector<Run*>& restarts) {
+  const Instant now = context_.now();
+  Placement placement(context_.pool.usable(now), context_.policy.runs_per_worker);
+  for (Run* run : restarts) {
+    const Try result = try_to_start(*run, placement);
+    if (result.outcome == Outcome::waits_for_room) placement.reserve(result.demand);
+  }
+
+  std::set<std::tuple<double, RunId, std::string>> turns;
+  const auto line_up = [&](const std::string& user, bool first) {
+    const std::optional<RunId> head = context_.queue.head(user);
+    if (!head) return;
+    turns.emplace(first ? -1 : context_.queue.usage(user, now) / *context_.limits_of(user).share, *head, user);
+  };
+  const std::optional<std::string> last_holder = std::exchange(holder_, std::nullopt);
+  for (const std::string& user : context_.queue.waiting_users()) line_up(user, user == last_holder);
+
+  while (!turns.empty()) {
+    const auto [usage, head, user] = turns.extract(turns.begin()).value();
+    const Try result = try_to_start(run_(head), placement);
+    if (result.outcome == Outcome::left_queue) line_up(user, /*first=*/false);
+    if (result.outcome == Outcome::waits_for_room && !holder_) {
+      holder_ = user;
+      placement.reserve(result.demand);
+    }
+  }
+}
+
+Admission::Try Admission::try_to_start(Run& run, Placement& placement) {
+  const auto wait = [&](std::string reason, Try result = {Outcome::waits, {}}) {
+    run.wait_because(std::move(reason));
+    return result;
+  };
+  const std::optional<uint32_t> asked = run.wanted_workers();
+  if (!asked) return {has_ended(run.record().state) ? Outcome::left_queue : Outcome::waits};
+
+  const std::string& user = run.record().user;
+  const uint32_t allowed = *context_.limits_of(user).max_workers;
+  const uint32_t wanted = std::min(*asked, allowed);
+  const auto width = static_cast<uint32_t>(std::min<size_t>(wanted, placement.usable()));
+  if (width == 0) return wait("no worker is available");
+  if (width < wanted && context_.pool.gathering()) return wait("workers are still joining");
+  if (!run.restarting() && uint64_t{context_.queue.held(user)} + width > allowed) {
+    return wait(fmt::format("its user may use at most {} workers at once", allowed));
+  }
+
+  const Demand demand{width, run.needed_bytes(width)};
+  if (demand.bytes > 0 && placement.large_enough(demand.bytes) < width) {
+    return settle_too_large(run, demand, wanted, placement);
+  }
+  Lane lane = run.restarting() ? Lane::restart : Lane::normal;
+  std::vector<Worker*> workers = placement.choose(demand, lane);
+  if (workers.empty() && may_go_express(run, demand)) workers = placement.choose(demand, lane = Lane::express);
+  if (workers.empty()) {
+    const std::string memory = demand.bytes > 0 ? " and " + in_mebibytes(demand.bytes) : "";
+    return wait(fmt::format("it needs a free slot{} on {} workers", memory, width), {Outcome::waits_for_room, demand});
+  }
+  run.start(std::move(workers), lane, placement);
+  return {Outcome::left_queue};
+}
+
+/// Workers that are away may bring the memory back. Otherwise waiting is of no use.
+Admission::Try Admission::settle_too_large(Run& run, const Demand& demand, uint32_t wanted,
+                                           const Placement& placement) {
+  uint64_t largest = 0;
+  size_t large_enough = 0;
+  for (const auto& [id, worker] : context_.pool.all()) {
+    largest = std::max(largest, worker.hello.memory_bytes);
+    if (worker.hello.memory_bytes >= demand.bytes) ++large_enough;
+  }
+  const std::string need = fmt::format(
+      "it needs {} of memory on each of {} workers, even with windows of 1, and {} have that much (the largest has {})",
+      in_mebibytes(demand.bytes), demand.width, placement.large_enough(demand.bytes), in_mebibytes(largest));
+  const bool could_widen = demand.width < wanted && context_.pool.all().size() > placement.usable();
+  if (could_widen || large_enough >= demand.width || context_.pool.gathering()) {
+    run.wait_because(need + "; it waits for more workers");
+    return {};
+  }
+  run.end(RunState::failed, need, /*resumable=*/true);
+  return {Outcome::left_queue};
+}
+
+bool Admission::may_go_express(const Run& run, const Demand& demand) const {
+  return demand.width <= context_.policy.express_workers && context_.queue.held(run.record().user) == 0;
+}
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,221 @@
+#include "coordinator/scheduler/attempt.h"
+
+#include <algorithm>
+
+#include "coordinator/scheduler/blame.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+/// A crash closes the worker's own channel at about the same time as its peers' connections.
+constexpr Duration kGatherClosed = std::chrono::milliseconds(200);
+/// Peers notice one silence up to a heartbeat apart.
+constexpr Duration kGatherSilent = protocol::kHeartbeatPeriod;
+
+runtime::LoopStats stats_of(const runtime::Stats& stats, LoopId loop) {
+  const auto found = std::ranges::find(stats.loops, loop, &runtime::LoopStats::loop);
+  return found == stats.loops.end() ? runtime::LoopStats{.loop = loop} : *found;
+}
+
+protocol::ResumePoint resume_point(const Checkpoint& checkpoint, const RankPlan& rank) {
+  protocol::ResumePoint point{.name = checkpoint.name};
+  std::ranges::copy_if(checkpoint.parts, std::back_inserter(point.parts), [&](const protocol::SavedPieces& part) {
+    return std::ranges::any_of(part.pieces, [&](const protocol::PieceRange& range) {
+      return rank.pieces.contains({checkpoint.name.loop, range.piece});
+    });
+  });
+  return point;
+}
+
+}  // namespace
+
+Attempt::Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, std::vector<Worker*> workers,
+                 RunDetail& detail)
+    : context_(context),
+      id_(id),
+      plan_(std::move(plan)),
+      detail_(detail),
+      resumes_(resume_list(detail.checkpoints)),
+      log_(plan_, detail.log, context.policy.max_logged_bytes),
+      last_work_(context.now()) {
+  for (Worker* worker : workers) members_.push_back({.worker = worker});
+  for (size_t rank = 0; rank < workers.size(); ++rank) {
+    send_start(static_cast<plan::Rank>(rank), !workers[rank]->remember_plan(plan_->ranks[rank].key));
+  }
+}
+
+void Attempt::send_start(plan::Rank rank, bool with_plan) {
+  const RankPlan& part = plan_->ranks[rank];
+  const Submission& submission = detail_.submission;
+  protocol::StartAttempt start{.attempt = id_, .plan_key = part.key, .timeline = submission.options.timeline};
+  if (with_plan) start.plan = part.encoded;
+  for (const plan::Rank peer : part.peers) {
+    const protocol::Hello& hello = members_[peer].worker->hello;
+    start.peers.push_back({peer, hello.id, hello.incarnation, hello.machine, hello.address});
+  }
+  start.inputs.resize(plan_->graph.inputs.size());
+  for (const uint32_t input : part.inputs) {
+    start.inputs[input] = submission.inputs.at(plan_->graph.inputs[input].name).blob;
+  }
+  for (const Checkpoint& checkpoint : resumes_) start.resumes.push_back(resume_point(checkpoint, part));
+  const double interval = submission.options.checkpoint_every.value_or(to_seconds(context_.policy.checkpoint_every));
+  if (interval > 0) start.checkpoint_every = from_seconds(interval);
+  context_.host.send(members_[rank].worker->channel, std::move(start));
+}
+
+void Attempt::send_settled(LoopId loop) {
+  context_.host.send(members_[plan_->loops[loop].leader].worker->channel, protocol::CheckpointSettled{id_, loop});
+}
+
+void Attempt::send_end() {
+  for (const Member& member : members_) {
+    if (member.worker->connected()) context_.host.send(member.worker->channel, protocol::EndAttempt{id_});
+  }
+}
+
+void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
+  Member& member = members_[rank];
+  if (member.finished) return;
+  const bool moved =
+      pulse.stats.tasks != member.stats.tasks || pulse.stats.received_messages != member.stats.received_messages;
+  if (pulse.working || moved) last_work_ = context_.now();
+  member.stats = pulse.stats;
+}
+
+std::optional<CheckpointLedger::Gathered> Attempt::add_part(plan::Rank rank, protocol::CheckpointPart part) {
+  require(part.name.loop < plan_->loops.size(), "a checkpoint names a loop that the graph doesn't have");
+  const plan::LoopSummary& loop = plan_->loops[part.name.loop];
+  auto gathered = ledger_.add(loop, rank, std::move(part));
+  if (gathered) log_.release_before(gathered->checkpoint.name);
+  return gathered;
+}
+
+void Attempt::complain(plan::Rank rank, plan::Rank peer, bool closed) {
+  require(peer < members_.size() && peer != rank, "a worker complains of a peer that it doesn't have");
+  complaints_.push_back({rank, peer, closed});
+  verdict_at_ = std::min(verdict_at_, context_.now() + (closed ? kGatherClosed : kGatherSilent));
+}
+
+bool Attempt::finish(plan::Rank rank, protocol::AttemptFinished finished) {
+  Member& member = members_[rank];
+  if (!member.finished) ++finished_;
+  member.stats = finished.stats;
+  member.finished = std::move(finished);
+  last_work_ = context_.now();
+  return finished_ == members_.size();
+}
+
+std::optional<Setback> Attempt::judge() {
+  const Instant now = context_.now();
+  for (const Complaint& complaint : complaints_) {
+    const Worker& accused = *members_[complaint.accused].worker;
+    if (accused.suspect(now)) return Setback{accused.hello.id, "went silent"};
+  }
+  if (now >= verdict_at_) return weigh_complaints();
+  if (now - last_work_ > kWatchdogTimeout) {
+    return Setback{"", fmt::format("no worker did anything for {:g} s", to_seconds(kWatchdogTimeout))};
+  }
+  return std::nullopt;
+}
+
+/// Both ends of each complaint still reach the scheduler, so the fault is between them.
+Setback Attempt::weigh_complaints() {
+  std::vector<std::pair<plan::Rank, plan::Rank>> pairs;
+  for (const auto& [reporter, accused, closed] : complaints_) {
+    context_.pool.cuts().report(members_[reporter].worker->hello, members_[accused].worker->hello, closed,
+                                context_.now());
+    pairs.emplace_back(reporter, accused);
+  }
+  const auto [blamed, partners] = most_to_blame(pairs);
+  std::string cause = "lost contact with " + members_[*partners.begin()].worker->hello.id;
+  if (partners.size() > 1) cause += fmt::format(" and {} more", partners.size() - 1);
+  return {members_[blamed].worker->hello.id, cause};
+}
+
+Report Attempt::report() const {
+  Report report;
+  for (const Member& member : members_) {
+    report.workers.push_back(member.worker->hello.id);
+    report.peak_memory_bytes.push_back(member.stats.peak_memory_bytes);
+    report.data_messages += member.stats.data_messages;
+    report.control_messages += member.stats.control_messages;
+  }
+  for (const Checkpoint& checkpoint : resumes_) {
+    const auto& [loop, path, iteration] = checkpoint.name;
+    report.resumed_from.push_back({plan_->graph.loops[loop].name, plan_->named(path), iteration});
+  }
+  for (LoopId loop = 0; loop < plan_->loops.size(); ++loop) {
+    const plan::LoopSummary& summary = plan_->loops[loop];
+    LoopReport entry{plan_->graph.loops[loop].name, summary.window, stats_of(members_[summary.leader].stats, loop)};
+    for (const plan::Rank rank : summary.participants) {
+      entry.workers[report.workers[rank]] = stats_of(members_[rank].stats, loop);
+    }
+    report.loops.push_back(std::move(entry));
+  }
+  return report;
+}
+
+void Attempt::collect_result() {
+  check_agreement();
+  detail_.outputs = assemble_outputs();
+  detail_.timeline = {};
+  for (const Member& member : members_) coordinator::append_chunks(member.finished->timeline, detail_.timeline.chunks);
+  log_.release_all();
+}
+
+void Attempt::check_agreement() const {
+  const auto counts = [](const runtime::LoopStats& stats) {
+    return std::tuple(stats.instances, stats.iterations, stats.digest);
+  };
+  for (LoopId loop = 0; loop < plan_->loops.size(); ++loop) {
+    const Member& leader = members_[plan_->loops[loop].leader];
+    const runtime::LoopStats decided = stats_of(leader.stats, loop);
+    for (const plan::Rank rank : plan_->loops[loop].participants) {
+      const runtime::LoopStats executed = stats_of(members_[rank].stats, loop);
+      ensure(counts(executed) == counts(decided),
+             "workers {} and {} disagree on the trip counts of loop '{}' ({} and {} iterations in all)",
+             leader.worker->hello.id, members_[rank].worker->hello.id, plan_->graph.loops[loop].name,
+             decided.iterations, executed.iterations);
+    }
+  }
+}
+
+NamedArrays Attempt::assemble_outputs() const {
+  const Graph& graph = plan_->graph;
+  std::vector<std::map<uint64_t, const store::Blob*>> ranges(graph.outputs.size());
+  for (size_t rank = 0; rank < members_.size(); ++rank) {
+    const std::vector<plan::ArrayRange>& planned = plan_->ranks[rank].outputs;
+    const std::vector<store::Blob>& blobs = members_[rank].finished->outputs;
+    ensure(blobs.size() == planned.size(), "worker {} left out outputs", members_[rank].worker->hello.id);
+    for (size_t i = 0; i < planned.size(); ++i) {
+      if (planned[i].bytes > 0) ranges[planned[i].array][planned[i].offset] = &blobs[i];
+    }
+  }
+  NamedArrays outputs;
+  for (size_t index = 0; index < graph.outputs.size(); ++index) {
+    const auto& [name, node] = graph.outputs[index];
+    StoredArray& array = outputs[name] = {.type = graph[node].type};
+    uint64_t filled = 0;
+    for (const auto& [offset, blob] : ranges[index]) {
+      ensure(offset == filled, "the parts of output '{}' don't fit together", name);
+      coordinator::append_chunks(*blob, array.blob.chunks);
+      filled += blob->bytes();
+    }
+    ensure(std::cmp_equal(filled, array.type.bytes()), "output '{}' has the wrong size", name);
+  }
+  return outputs;
+}
+
+void Attempt::append_chunks(std::vector<store::ChunkRef>& chunks) const {
+  ledger_.append_chunks(chunks);
+  for (const Checkpoint& checkpoint : resumes_) {
+    for (const protocol::SavedPieces& part : checkpoint.parts) coordinator::append_chunks(part.blob, chunks);
+  }
+  for (const Member& member : members_) {
+    if (!member.finished) continue;
+    for (const store::Blob& output : member.finished->outputs) coordinator::append_chunks(output, chunks);
+    coordinator::append_chunks(member.finished->timeline, chunks);
+  }
+}
+
+}  // namespace loomsplit::coordinator

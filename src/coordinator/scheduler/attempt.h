@@ -1,0 +1,78 @@
+#pragma once
+
+#include "coordinator/scheduler/checkpoints.h"
+#include "coordinator/scheduler/context.h"
+#include "coordinator/scheduler/log_order.h"
+
+namespace loomsplit::coordinator {
+
+/// An attempt in which nobody works and no count moves for this long is restarted.
+constexpr Duration kWatchdogTimeout = std::chrono::seconds(10);
+
+/// Why an attempt can't go on.
+struct Setback {
+  protocol::WorkerId worker;  ///< Empty if none is to blame.
+  std::string cause;
+  uint32_t strikes = 1;  ///< Towards `Policy::max_fruitless_attempts`.
+};
+
+/// One attempt, from its start on the workers: what they have said, and what follows from it.
+class Attempt {
+ public:
+  /// Tells the workers to start. The attempt's number is durable. `detail` and the workers outlive this.
+  Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, std::vector<Worker*> workers, RunDetail& detail);
+
+  const protocol::AttemptId& id() const { return id_; }
+  const CompiledPlan& plan() const { return *plan_; }
+  LogOrder& log() { return log_; }
+
+  void send_start(plan::Rank rank, bool with_plan);
+  void send_settled(LoopId loop);
+  void send_end();
+
+  void pulse(plan::Rank rank, const protocol::AttemptPulse& pulse);
+  std::optional<CheckpointLedger::Gathered> add_part(plan::Rank rank, protocol::CheckpointPart part);
+  void complain(plan::Rank rank, plan::Rank peer, bool closed);
+  /// Returns whether all have now finished.
+  bool finish(plan::Rank rank, protocol::AttemptFinished finished);
+
+  /// Weighs the complaints and the watchdog.
+  std::optional<Setback> judge();
+
+  Report report() const;
+  /// Once all have finished, puts the outputs and the timeline into the detail. Throws `internal`, and puts nothing,
+  /// unless all participants of each loop agree on its trip counts and the outputs are whole.
+  void collect_result();
+  void append_chunks(std::vector<store::ChunkRef>& chunks) const;
+
+ private:
+  struct Member {
+    Worker* worker = nullptr;
+    runtime::Stats stats;
+    std::optional<protocol::AttemptFinished> finished;
+  };
+  struct Complaint {
+    plan::Rank reporter = 0;
+    plan::Rank accused = 0;
+    bool closed = false;
+  };
+
+  Setback weigh_complaints();
+  void check_agreement() const;
+  NamedArrays assemble_outputs() const;
+
+  Context& context_;
+  protocol::AttemptId id_;
+  PlanPtr plan_;
+  RunDetail& detail_;
+  std::vector<Member> members_;
+  const std::vector<Checkpoint> resumes_;
+  CheckpointLedger ledger_;
+  LogOrder log_;
+  size_t finished_ = 0;
+  Instant last_work_;
+  std::vector<Complaint> complaints_;
+  Instant verdict_at_ = Instant::max();
+};
+
+}  // namespace loomsplit::coordinator

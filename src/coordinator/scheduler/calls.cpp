@@ -1,0 +1,40 @@
+#include "coordinator/scheduler/calls.h"
+
+#include "base/codec.h"
+#include "store/digest.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+constexpr size_t kMaxKeyBytes = 256;
+constexpr double kMaxSeconds = 1e9;
+
+}  // namespace
+
+void check_time_limit(std::optional<double> seconds) {
+  if (!seconds) return;
+  require(*seconds > 0 && *seconds <= kMaxSeconds, "time_limit must be above 0 and at most {} seconds, not {}",
+          kMaxSeconds, *seconds);
+}
+
+NewRun make_new_run(Submission submission) {
+  const RunOptions options = submission.options;
+  const double interval = options.checkpoint_every.value_or(0);
+  require(submission.key.size() <= kMaxKeyBytes, "a key may have at most {} bytes", kMaxKeyBytes);
+  require(options.workers != 0U, "workers must be at least 1");
+  require(interval >= 0 && interval <= kMaxSeconds, "checkpoint_every must be from 0 (off) to {} seconds, not {}",
+          kMaxSeconds, interval);
+  check_time_limit(options.time_limit);
+  return {.key = submission.key,
+          .fingerprint = store::digest_of(codec::encode(submission)),
+          .priority = options.priority,
+          .time_limit = options.time_limit,
+          .detail = {.text = to_stored(RunDetail{.submission = std::move(submission)})}};
+}
+
+Bytes encode(const Request& request) { return codec::encode(request); }
+Bytes encode(const Reply& reply) { return codec::encode(reply); }
+Request decode_request(ByteView bytes) { return codec::decode<Request>(bytes); }
+Reply decode_reply(ByteView bytes) { return codec::decode<Reply>(bytes); }
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,204 @@
+// What a coordinator asks the scheduler, in its own process or another, and the answers.
+#pragma once
+
+#include <array>
+#include <variant>
+
+#include "base/time.h"
+#include "coordinator/scheduler/stored.h"
+
+namespace loomsplit::coordinator {
+
+struct NewRun {
+  std::string key;
+  store::Digest fingerprint{};
+  int32_t priority = 0;
+  std::optional<double> time_limit;
+  Document detail;
+
+  void serialize(auto& archive) { archive(key, fingerprint, priority, time_limit, detail); }
+};
+
+/// Why a run isn't executing.
+struct Waiting {
+  uint32_t place = 1;
+  std::string reason;
+
+  void serialize(auto& archive) { archive(place, reason); }
+};
+
+struct RunView {
+  RunRecord record;
+  std::optional<Waiting> waiting;
+  std::optional<Report> report;  ///< If the scheduler has it at hand. Otherwise it is in `record.detail`.
+  bool at_rest = false;          ///< The run has ended, and its detail is final.
+  double date = 0;
+
+  void serialize(auto& archive) { archive(record, waiting, report, at_rest, date); }
+};
+
+struct RunPage {
+  std::vector<RunRecord> runs;
+  std::optional<RunId> next;
+
+  void serialize(auto& archive) { archive(runs, next); }
+};
+
+struct WorkerView {
+  protocol::WorkerId id;
+  std::string machine;
+  int32_t pid = 0;
+  std::string address;
+  std::string state;
+  uint32_t runs = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t planned_bytes = 0;
+
+  void serialize(auto& archive) { archive(id, machine, pid, address, state, runs, memory_bytes, planned_bytes); }
+};
+
+/// Since this scheduler was elected.
+struct Counters {
+  uint64_t submitted = 0;
+  uint64_t refused = 0;
+  std::map<RunState, uint64_t> ended;
+  uint64_t attempts = 0;
+  uint64_t attempts_failed = 0;
+  uint64_t checkpoints = 0;
+  uint64_t compiles = 0;
+  uint64_t workers_lost = 0;
+  Seconds seconds;  ///< Summed over the runs that ended.
+
+  void serialize(auto& archive) {
+    archive(submitted, refused, ended, attempts, attempts_failed, checkpoints, compiles, workers_lost, seconds);
+  }
+};
+
+struct Census {
+  Counters counters;
+  uint64_t unfinished = 0;
+  uint64_t waiting = 0;
+  uint64_t retained = 0;
+  uint32_t connected = 0;
+  std::map<std::string, uint32_t> workers;  ///< By state.
+
+  void serialize(auto& archive) { archive(counters, unfinished, waiting, retained, connected, workers); }
+};
+
+struct RootDocument {
+  RunId run = 0;
+  Document document;
+  bool may_execute = true;
+
+  bool operator==(const RootDocument&) const = default;
+  void serialize(auto& archive) { archive(run, document, may_execute); }
+};
+
+/// What collection must keep: these chunks, these documents, and all that the documents refer to.
+struct Roots {
+  std::vector<store::ChunkRef> chunks;
+  std::vector<RootDocument> documents;
+
+  void serialize(auto& archive) { archive(chunks, documents); }
+};
+
+/// Each call names its answer's type.
+namespace call {
+
+struct Submit {
+  using Answer = std::vector<Receipt>;
+  std::vector<NewRun> runs;
+
+  void serialize(auto& archive) { archive(runs); }
+};
+
+/// Waits for the run to end or, given `logged`, to have more log entries than that or be at rest.
+struct Watch {
+  using Answer = RunView;
+  RunId run = 0;
+  Duration wait{};
+  std::optional<uint64_t> logged;
+
+  void serialize(auto& archive) { archive(run, wait, logged); }
+};
+
+struct Cancel {
+  using Answer = RunView;
+  RunId run = 0;
+
+  void serialize(auto& archive) { archive(run); }
+};
+
+struct Resume {
+  using Answer = RunView;
+  RunId run = 0;
+  std::optional<double> time_limit;
+
+  void serialize(auto& archive) { archive(run, time_limit); }
+};
+
+struct List {
+  using Answer = RunPage;
+  RunQuery query;
+
+  void serialize(auto& archive) { archive(query); }
+};
+
+struct Workers {
+  using Answer = std::vector<WorkerView>;
+
+  void serialize(auto& /*archive*/) {}
+};
+
+struct Drain {
+  using Answer = std::monostate;
+  std::string name;
+  bool drained = true;
+
+  void serialize(auto& archive) { archive(name, drained); }
+};
+
+struct Limits {
+  using Answer = UserLimits;
+  std::string user;
+  std::optional<UserLimits> replacement;
+
+  void serialize(auto& archive) { archive(user, replacement); }
+};
+
+struct Count {
+  using Answer = Census;
+
+  void serialize(auto& /*archive*/) {}
+};
+
+struct FindRoots {
+  using Answer = Roots;
+
+  void serialize(auto& /*archive*/) {}
+};
+
+}  // namespace call
+
+struct Request {
+  Caller caller;
+  std::variant<call::Submit, call::Watch, call::Cancel, call::Resume, call::List, call::Workers, call::Drain,
+               call::Limits, call::Count, call::FindRoots>
+      call;
+
+  void serialize(auto& archive) { archive(caller, call); }
+};
+
+using Reply = std::variant<Problem, std::vector<Receipt>, RunView, RunPage, std::vector<WorkerView>, std::monostate,
+                           UserLimits, Census, Roots>;
+
+/// Checks the submission's options, and gives it an inline document. Throws `invalid`.
+NewRun make_new_run(Submission submission);
+void check_time_limit(std::optional<double> seconds);
+
+Bytes encode(const Request& request);
+Bytes encode(const Reply& reply);
+Request decode_request(ByteView bytes);
+Reply decode_reply(ByteView bytes);
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,70 @@
+#include "coordinator/scheduler/checkpoints.h"
+
+#include <algorithm>
+
+namespace loomsplit::coordinator {
+namespace {
+
+using runtime::CheckpointName;
+
+bool same_instance(const CheckpointName& left, const CheckpointName& right) {
+  return left.loop == right.loop && left.path == right.path;
+}
+
+/// Whether `inner` lies in an iteration that resuming from `outer` skips.
+bool skipped_by(const CheckpointName& inner, const CheckpointName& outer) {
+  const size_t depth = outer.path.size();
+  return inner.path.size() > depth && std::equal(outer.path.begin(), outer.path.end(), inner.path.begin()) &&
+         inner.path[depth].loop == outer.loop && inner.path[depth].iteration < outer.iteration;
+}
+
+}  // namespace
+
+std::optional<CheckpointLedger::Gathered> CheckpointLedger::add(const plan::LoopSummary& loop, plan::Rank rank,
+                                                                protocol::CheckpointPart part) {
+  if (!std::ranges::binary_search(loop.participants, rank)) return std::nullopt;
+  Pending& pending = pending_[part.name];
+  if (!pending.heard.insert(rank).second) return std::nullopt;
+  pending.gathered.checkpoint.name = part.name;
+  if (!part.saved) {
+    pending.gathered.stored = false;
+  } else if (!part.saved->pieces.empty()) {
+    pending.gathered.checkpoint.parts.push_back(std::move(*part.saved));
+  }
+  if (pending.heard.size() < loop.participants.size()) return std::nullopt;
+  return std::move(pending_.extract(part.name).mapped().gathered);
+}
+
+void CheckpointLedger::append_chunks(std::vector<store::ChunkRef>& chunks) const {
+  for (const auto& [name, pending] : pending_) {
+    for (const auto& part : pending.gathered.checkpoint.parts) coordinator::append_chunks(part.blob, chunks);
+  }
+}
+
+bool record_checkpoint(std::vector<Checkpoint>& checkpoints, Checkpoint checkpoint) {
+  const CheckpointName& name = checkpoint.name;
+  int64_t fallback = -1;
+  for (const Checkpoint& other : checkpoints) {
+    if (skipped_by(name, other.name)) return false;
+    if (same_instance(name, other.name)) fallback = std::max(fallback, other.name.iteration);
+  }
+  if (fallback >= name.iteration) return false;
+  std::erase_if(checkpoints, [&](const Checkpoint& other) {
+    return skipped_by(other.name, name) || (same_instance(other.name, name) && other.name.iteration < fallback);
+  });
+  checkpoints.push_back(std::move(checkpoint));
+  return true;
+}
+
+std::vector<Checkpoint> resume_list(const std::vector<Checkpoint>& checkpoints) {
+  std::vector<Checkpoint> latest;
+  std::ranges::copy_if(checkpoints, std::back_inserter(latest), [&](const Checkpoint& candidate) {
+    return std::ranges::none_of(checkpoints, [&](const Checkpoint& other) {
+      return same_instance(other.name, candidate.name) && other.name.iteration > candidate.name.iteration;
+    });
+  });
+  std::ranges::sort(latest, {}, &Checkpoint::name);
+  return latest;
+}
+
+}  // namespace loomsplit::coordinator

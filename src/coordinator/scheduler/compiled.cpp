@@ -1,0 +1,88 @@
+#include "coordinator/scheduler/compiled.h"
+
+#include <algorithm>
+
+#include "graph/file.h"
+#include "graph/prune.h"
+#include "partition/partition.h"
+#include "store/digest.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+uint64_t footprint_of(const Graph& graph) {
+  uint64_t bytes = graph.nodes.capacity() * (sizeof(Node) + sizeof(NodeId));
+  for (const Bytes& constant : graph.constants) bytes += constant.size();
+  return bytes;
+}
+
+std::optional<LoopId> loop_around(const Graph& graph, RegionId region) {
+  while (region != kRootRegion) {
+    const Node& owner = graph[graph.regions[region].owner];
+    if (owner.op == Op::loop) return static_cast<LoopId>(owner.attrs[0]);
+    region = owner.region;
+  }
+  return std::nullopt;
+}
+
+std::map<LogStream, LoggedStream> logged_streams(const plan::Plan& plan) {
+  std::map<LogStream, LoggedStream> streams;
+  for (const Node& node : plan.graph.nodes) {
+    if (node.op != Op::emit) continue;
+    const std::optional<LoopId> loop = loop_around(plan.graph, node.region);
+    LoggedStream& stream = streams[{static_cast<uint32_t>(node.attrs[0]), loop}];
+    stream.types.push_back(plan.graph[node.operands[0]].type);
+    for (const plan::Frame& frame : plan.workers.at(node.device).frames) {
+      if (loop && frame.id == plan::frame_of(*loop)) stream.max_steps = frame.max_steps;
+    }
+  }
+  return streams;
+}
+
+RankPlan make_rank(const plan::WorkerPlan& worker) {
+  RankPlan rank{.encoded = plan::encode(worker),
+                .memory_bytes = worker.memory.total(),
+                .peers = worker.peers,
+                .outputs = worker.outputs};
+  rank.key = store::digest_of(rank.encoded);
+  for (const plan::ArrayRange& input : worker.inputs) rank.inputs.insert(input.array);
+  for (const plan::Frame& frame : worker.frames) {
+    for (const plan::Carried& carried : frame.carried) rank.pieces.emplace(plan::loop_of(frame.id), carried.piece);
+  }
+  return rank;
+}
+
+}  // namespace
+
+uint64_t CompiledPlan::most_memory_bytes() const {
+  return std::ranges::max_element(ranks, {}, &RankPlan::memory_bytes)->memory_bytes;
+}
+
+NamedPath CompiledPlan::named(const Path& path) const {
+  NamedPath names;
+  for (const auto& [loop, iteration] : path) names.emplace_back(graph.loops.at(loop).name, iteration);
+  return names;
+}
+
+GraphPtr prepare_graph(ByteView graph_file) {
+  auto prepared = std::make_shared<PreparedGraph>(PreparedGraph{.graph = prune(load_graph(graph_file))});
+  prepared->default_workers = partition::default_workers(prepared->graph);
+  prepared->footprint = footprint_of(prepared->graph);
+  return prepared;
+}
+
+PlanPtr make_compiled(plan::Plan plan) {
+  auto compiled = std::make_shared<CompiledPlan>();
+  compiled->logged = logged_streams(plan);
+  compiled->graph = std::move(plan.graph);
+  compiled->loops = std::move(plan.loops);
+  // From here on the graph only gives names to things. The constants are in the workers' plans.
+  compiled->graph.constants.clear();
+  compiled->footprint = footprint_of(compiled->graph);
+  for (const plan::WorkerPlan& worker : plan.workers) {
+    compiled->footprint += compiled->ranks.emplace_back(make_rank(worker)).encoded.size();
+  }
+  return compiled;
+}
+
+}  // namespace loomsplit::coordinator

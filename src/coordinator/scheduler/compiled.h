@@ -1,0 +1,51 @@
+// Graphs and plans, in the form in which the scheduler keeps them. Making them is slow, and happens off its thread.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "coordinator/scheduler/stored.h"
+#include "plan/plan.h"
+
+namespace loomsplit::coordinator {
+
+struct PreparedGraph {
+  Graph graph;  ///< Valid and pruned.
+  uint32_t default_workers = 1;
+  uint64_t footprint = 0;  ///< About how many bytes this takes.
+};
+
+struct RankPlan {
+  Bytes encoded;
+  store::Digest key{};
+  uint64_t memory_bytes = 0;
+  std::vector<plan::Rank> peers;
+  std::set<uint32_t> inputs;                     ///< Those that it reads any of.
+  std::set<std::pair<LoopId, uint32_t>> pieces;  ///< The checkpoint pieces that it resumes from.
+  std::vector<plan::ArrayRange> outputs;
+};
+
+struct LoggedStream {
+  std::vector<Type> types;  ///< One for each operation that logs to it.
+  uint32_t max_steps = 1;   ///< How many of its loop's iterations a worker can have unfinished.
+};
+
+struct CompiledPlan {
+  Graph graph;
+  std::vector<plan::LoopSummary> loops;
+  std::vector<RankPlan> ranks;
+  std::map<LogStream, LoggedStream> logged;
+  uint64_t footprint = 0;
+
+  uint64_t most_memory_bytes() const;
+  NamedPath named(const Path& path) const;
+};
+
+using GraphPtr = std::shared_ptr<const PreparedGraph>;
+using PlanPtr = std::shared_ptr<const CompiledPlan>;
+
+GraphPtr prepare_graph(ByteView graph_file);
+PlanPtr make_compiled(plan::Plan plan);
+
+}  // namespace loomsplit::coordinator

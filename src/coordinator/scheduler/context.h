@@ -1,0 +1,71 @@
+// What the parts of one scheduler share.
+#pragma once
+
+#include "coordinator/policy.h"
+#include "coordinator/scheduler/fair_queue.h"
+#include "coordinator/scheduler/plan_cache.h"
+#include "coordinator/scheduler/registry.h"
+#include "coordinator/scheduler/worker_pool.h"
+
+namespace loomsplit::coordinator {
+
+/// The longest that the host may leave between calls of `Scheduler::advance`.
+constexpr Duration kTick = std::chrono::milliseconds(100);
+
+/// Stands still while the scheduler does, so that its own pause isn't taken for the workers' silence.
+class AwakeClock {
+ public:
+  explicit AwakeClock(Host& host) : host_(host), last_(host.now()) {}
+
+  Instant now() {
+    const Instant real = host_.now();
+    const Duration gap = real - std::exchange(last_, real);
+    if (gap > 5 * kTick) asleep_ += gap - kTick;
+    overslept_ = overslept_ || gap > protocol::kSilenceTimeout - protocol::kHeartbeatPeriod;
+    return real - asleep_;
+  }
+
+  /// Whether, since the last call, there was a pause long enough for workers to give up on the scheduler.
+  bool overslept() { return std::exchange(overslept_, false); }
+
+ private:
+  Host& host_;
+  Instant last_;
+  Duration asleep_{};
+  bool overslept_ = false;
+};
+
+struct Context {
+  Context(Host& world, const Policy& rules, Snapshot snapshot)
+      : host(world),
+        policy(rules),
+        clock(world),
+        registry(world, std::move(snapshot)),
+        pool(rules.expected_workers, clock.now()),
+        plans(world, rules.plan_cache_bytes) {}
+
+  Instant now() { return clock.now(); }
+
+  /// With every field set.
+  UserLimits limits_of(const std::string& user) const {
+    const auto& all = registry.cluster().limits;
+    const UserLimits own = all.contains(user) ? all.at(user) : UserLimits{};
+    return {own.share.value_or(1), own.max_queued.value_or(policy.max_queued_per_user),
+            own.max_workers.value_or(std::numeric_limits<uint32_t>::max())};
+  }
+
+  Host& host;
+  const Policy policy;
+  AwakeClock clock;
+  Registry registry;
+  WorkerPool pool;
+  FairQueue queue;
+  PlanCache plans;
+  Counters counters;
+  /// Something has happened that may let a waiting run start.
+  bool admission_due = true;
+  /// Runs whose watchers may now have their answer, or which may have come to rest.
+  std::set<RunId> touched;
+};
+
+}  // namespace loomsplit::coordinator

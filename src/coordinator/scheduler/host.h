@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <variant>
+
+#include "base/time.h"
+#include "coordinator/scheduler/compiled.h"
+#include "coordinator/scheduler/stored.h"
+#include "partition/partition.h"
+#include "protocol/to_worker.h"
+
+namespace loomsplit::coordinator {
+
+/// Names one connection of one worker. Never 0, and never used twice.
+using ChannelId = uint64_t;
+
+template <class T>
+using Result = std::variant<T, Problem>;
+template <class T>
+using Done = std::function<void(Result<T>)>;
+
+/// The scheduler's view of the world. No call may block, or call back before it returns. Each `done` is called once,
+/// on the scheduler's thread, unless the scheduler is destroyed first.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  virtual Instant now() = 0;
+  /// Seconds since 1970.
+  virtual double date() = 0;
+
+  virtual void send(ChannelId channel, protocol::ToWorker message) = 0;
+  virtual void disconnect(ChannelId channel) = 0;
+
+  /// `done` says that the changes are durable, and that no other scheduler had been elected at some time after this
+  /// call, even if there are no changes. There is one commit at a time. It can't fail, but it may never finish.
+  virtual void commit(Changes changes, std::function<void()> done) = 0;
+
+  virtual void save(Bytes bytes, Done<store::Blob> done) = 0;
+  /// The document is not inline.
+  virtual void load_detail(Document document, Done<RunDetail> done) = 0;
+  /// Reads the blob and calls `prepare_graph`.
+  virtual void load_graph(store::Blob blob, Done<GraphPtr> done) = 0;
+  /// Calls `partition::partition` and `make_compiled`.
+  virtual void compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) = 0;
+
+  /// Something that an operator would want in the log.
+  virtual void note(const std::string& /*event*/) {}
+};
+
+}  // namespace loomsplit::coordinator

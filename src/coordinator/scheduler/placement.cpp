@@ -1,0 +1,97 @@
+#include "coordinator/scheduler/placement.h"
+
+#include <algorithm>
+
+namespace loomsplit::coordinator {
+namespace {
+
+struct Machine {
+  std::vector<Worker*> taken;
+  std::vector<Worker*> spare;
+};
+
+/// A machine that is in use already; else the smallest that is enough; else the largest.
+Machine& next_machine(std::vector<Machine>& machines, size_t wanted) {
+  return *std::ranges::max_element(machines, {}, [&](const Machine& machine) {
+    const auto spare = std::ssize(machine.spare);
+    const bool enough = machine.spare.size() >= wanted;
+    return std::tuple(spare > 0, !machine.taken.empty(), enough, enough ? -spare : spare);
+  });
+}
+
+/// `candidates` are in rank order, and at least `width` many.
+std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width) {
+  std::vector<size_t> loads;
+  for (const Worker* worker : candidates) loads.push_back(worker->seats.size());
+  std::ranges::nth_element(loads, loads.begin() + static_cast<ptrdiff_t>(width) - 1);
+  const size_t highest_load = loads[width - 1];
+
+  std::vector<Machine> machines;
+  size_t wanted = width;
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    Worker* worker = candidates[i];
+    if (i == 0 || worker->hello.machine != candidates[i - 1]->hello.machine) machines.emplace_back();
+    if (worker->seats.size() == highest_load) machines.back().spare.push_back(worker);
+    if (worker->seats.size() < highest_load) {
+      machines.back().taken.push_back(worker);
+      --wanted;
+    }
+  }
+  while (wanted > 0) {
+    Machine& machine = next_machine(machines, wanted);
+    machine.spare.resize(std::min(wanted, machine.spare.size()));
+    wanted -= machine.spare.size();
+    std::vector<Worker*> merged;
+    std::ranges::merge(machine.taken, machine.spare, std::back_inserter(merged), in_rank_order);
+    machine = {.taken = std::move(merged)};
+  }
+
+  // Largest first, so that equal shapes give equal targets, and share a plan.
+  std::ranges::stable_sort(machines, std::greater{}, [](const Machine& machine) { return machine.taken.size(); });
+  std::vector<Worker*> chosen;
+  for (const Machine& machine : machines) chosen.insert(chosen.end(), machine.taken.begin(), machine.taken.end());
+  return chosen;
+}
+
+}  // namespace
+
+size_t Placement::large_enough(uint64_t bytes) const {
+  return std::ranges::count_if(usable_, [&](const Worker* worker) { return worker->hello.memory_bytes >= bytes; });
+}
+
+std::vector<Worker*> Placement::choose(const Demand& demand, Lane lane) {
+  const auto refused = refused_.find(lane);
+  if (refused != refused_.end() && demand.width >= refused->second.width && demand.bytes >= refused->second.bytes) {
+    return {};
+  }
+  std::vector<Worker*> candidates;
+  std::ranges::copy_if(usable_, std::back_inserter(candidates),
+                       [&](const Worker* worker) { return has_room(*worker, demand.bytes, lane); });
+  if (candidates.size() >= demand.width) return pack(candidates, demand.width);
+  refused_[lane] = {static_cast<uint32_t>(candidates.size() + 1), demand.bytes};
+  return {};
+}
+
+void Placement::reserve(const Demand& demand) {
+  std::vector<Worker*> nearest = usable_;
+  std::erase_if(nearest, [&](const Worker* worker) { return worker->hello.memory_bytes < demand.bytes; });
+  std::ranges::stable_sort(nearest, {}, [&](const Worker* worker) {
+    return std::pair(!has_room(*worker, demand.bytes, Lane::normal), worker->seats_taken(false));
+  });
+  nearest.resize(std::min<size_t>(demand.width, nearest.size()));
+  for (const Worker* worker : nearest) reserved_bytes_[worker] += demand.bytes;
+}
+
+uint64_t Placement::reserved_bytes(const Worker& worker) const {
+  const auto reserved = reserved_bytes_.find(&worker);
+  return reserved == reserved_bytes_.end() ? 0 : reserved->second;
+}
+
+bool Placement::has_room(const Worker& worker, uint64_t bytes, Lane lane) const {
+  const bool is_reserved = reserved_bytes_.contains(&worker);
+  if (worker.planned_bytes() + reserved_bytes(worker) + bytes > worker.hello.memory_bytes) return false;
+  if (lane == Lane::express) return worker.seats_taken(true) == 0;
+  return lane == Lane::restart || worker.seats_taken(false) + (is_reserved ? 1 : 0) < runs_per_worker_;
+}
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,147 @@
+#include "coordinator/scheduler/registry.h"
+
+#include <algorithm>
+#include <limits>
+#include <ranges>
+
+namespace loomsplit::coordinator {
+namespace {
+
+constexpr uint32_t kMaxPage = 1000;
+/// Keeps a backlog of old runs from delaying the commits that someone waits for.
+constexpr size_t kMaxExpiredAtOnce = 256;
+
+}  // namespace
+
+Registry::Registry(Host& host, Snapshot snapshot) : host_(host), cluster_(std::move(snapshot.cluster)) {
+  for (RunRecord& record : snapshot.runs) insert(std::move(record));
+}
+
+const RunRecord* Registry::find(RunId id) const {
+  const auto found = runs_.find(id);
+  return found == runs_.end() ? nullptr : &found->second;
+}
+
+const RunRecord* Registry::find(const std::string& user, const std::string& key) const {
+  const auto owner = users_.find(user);
+  if (owner == users_.end()) return nullptr;
+  const auto found = owner->second.keys.find(key);
+  return found == owner->second.keys.end() ? nullptr : find(found->second);
+}
+
+RunPage Registry::list(const RunQuery& query) const {
+  RunPage page;
+  const RunId before = query.before.value_or(std::numeric_limits<RunId>::max());
+  const size_t limit = std::clamp(query.limit, 1U, kMaxPage);
+  const auto take = [&](const RunRecord& record) {
+    if (query.state && record.state != *query.state) return;
+    if (page.runs.size() == limit) {
+      page.next = page.runs.back().id;
+    } else {
+      page.runs.push_back(record);
+    }
+  };
+  if (!query.user) {
+    for (auto it = runs_.lower_bound(before); it != runs_.begin() && !page.next;) take((--it)->second);
+  } else if (const auto owner = users_.find(*query.user); owner != users_.end()) {
+    const std::set<RunId>& ids = owner->second.runs;
+    for (auto it = ids.lower_bound(before); it != ids.begin() && !page.next;) take(at(*--it));
+  }
+  return page;
+}
+
+size_t Registry::unfinished(const std::string& user) const {
+  const auto owner = users_.find(user);
+  return owner == users_.end() ? 0 : owner->second.unfinished;
+}
+
+const RunRecord& Registry::add(RunRecord record) {
+  record.id = cluster_.next_run;
+  changed_.insert(record.id);
+  return insert(std::move(record));
+}
+
+RunRecord& Registry::edit(RunId id) {
+  changed_.insert(id);
+  return runs_.at(id);
+}
+
+RunRecord& Registry::end(RunId id, RunState state) {
+  RunRecord& record = edit(id);
+  ensure(!has_ended(record.state), "run {} ends twice", id);
+  record.state = state;
+  record.ended_at = std::max(host_.date(), record.submitted_at);
+  ended_.emplace(record.ended_at, id);
+  --users_.at(record.user).unfinished;
+  return record;
+}
+
+RunRecord& Registry::reopen(RunId id) {
+  RunRecord& record = edit(id);
+  ended_.erase({record.ended_at, id});
+  record.state = RunState::queued;
+  record.ended_at = 0;
+  ++users_.at(record.user).unfinished;
+  return record;
+}
+
+void Registry::expire(const Policy& policy, const std::function<bool(RunId)>& in_use) {
+  const double horizon = host_.date() - to_seconds(policy.retention);
+  while (!ended_.empty() && changed_.size() < kMaxExpiredAtOnce) {
+    const auto [ended_at, id] = *ended_.begin();
+    if ((ended_at > horizon && ended_.size() <= policy.max_ended_runs) || in_use(id)) return;
+    ended_.erase(ended_.begin());
+    erase(id);
+  }
+}
+
+ClusterRecord& Registry::edit_cluster() {
+  cluster_changed_ = true;
+  return cluster_;
+}
+
+void Registry::flush() {
+  if (committing_ || (changed_.empty() && !cluster_changed_ && waiting_.empty())) return;
+  Changes changes;
+  if (std::exchange(cluster_changed_, false)) changes.cluster = cluster_;
+  for (const RunId id : std::exchange(changed_, {})) {
+    if (const RunRecord* record = find(id)) {
+      changes.runs.push_back(*record);
+    } else {
+      changes.erased.push_back(id);
+    }
+  }
+  committing_ = true;
+  host_.commit(std::move(changes), [this, actions = std::exchange(waiting_, {})] {
+    committing_ = false;
+    for (const auto& action : actions) action();
+  });
+}
+
+const RunRecord& Registry::insert(RunRecord record) {
+  const RunId id = record.id;
+  cluster_.next_run = std::max(cluster_.next_run, id + 1);
+  User& user = users_[record.user];
+  user.runs.insert(id);
+  if (!record.key.empty()) user.keys[record.key] = std::max(user.keys[record.key], id);
+  if (has_ended(record.state)) {
+    ended_.emplace(record.ended_at, id);
+  } else {
+    ++user.unfinished;
+  }
+  return runs_.emplace(id, std::move(record)).first->second;
+}
+
+void Registry::erase(RunId id) {
+  const RunRecord& record = at(id);
+  User& user = users_.at(record.user);
+  user.runs.erase(id);
+  if (find(record.user, record.key) == &record) user.keys.erase(record.key);
+  if (user.runs.empty()) users_.erase(record.user);
+  // The records imply the next id, until the newest of them goes.
+  if (id == runs_.rbegin()->first) cluster_changed_ = true;
+  runs_.erase(id);
+  changed_.insert(id);
+}
+
+}  // namespace loomsplit::coordinator

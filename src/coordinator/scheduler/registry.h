@@ -1,0 +1,69 @@
+// The scheduler's copy of what is in etcd. The copy changes first; nothing that depends on a change leaves the
+// scheduler except through `when_durable`.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "coordinator/policy.h"
+#include "coordinator/scheduler/calls.h"
+#include "coordinator/scheduler/host.h"
+
+namespace loomsplit::coordinator {
+
+class Registry {
+ public:
+  Registry(Host& host, Snapshot snapshot);
+
+  const std::map<RunId, RunRecord>& runs() const { return runs_; }
+  const RunRecord& at(RunId id) const { return runs_.at(id); }
+  const RunRecord* find(RunId id) const;
+  const RunRecord* find(const std::string& user, const std::string& key) const;
+  RunPage list(const RunQuery& query) const;
+
+  size_t unfinished() const { return runs_.size() - ended_.size(); }
+  size_t unfinished(const std::string& user) const;
+
+  /// Gives the record its id.
+  const RunRecord& add(RunRecord record);
+  /// For all but ending a run and queueing it again.
+  RunRecord& edit(RunId id);
+  /// These are written with the run's next other change.
+  Seconds& seconds(RunId id) { return runs_.at(id).seconds; }
+  RunRecord& end(RunId id, RunState state);
+  RunRecord& reopen(RunId id);
+  /// Erases the runs that have been kept for long enough, up to the first that is in use.
+  void expire(const Policy& policy, const std::function<bool(RunId)>& in_use);
+
+  const ClusterRecord& cluster() const { return cluster_; }
+  ClusterRecord& edit_cluster();
+
+  /// Runs `action` once all changes so far are durable, and this scheduler has since been seen to be the elected one.
+  void when_durable(std::function<void()> action) { waiting_.push_back(std::move(action)); }
+  /// Starts a commit of all that has gathered, unless one is under way.
+  void flush();
+
+ private:
+  struct User {
+    std::set<RunId> runs;
+    std::map<std::string, RunId> keys;
+    size_t unfinished = 0;
+  };
+
+  const RunRecord& insert(RunRecord record);
+  void erase(RunId id);
+
+  Host& host_;
+  ClusterRecord cluster_;
+  std::map<RunId, RunRecord> runs_;
+  std::map<std::string, User> users_;
+  std::set<std::pair<double, RunId>> ended_;
+
+  std::set<RunId> changed_;
+  bool cluster_changed_ = false;
+  bool committing_ = false;
+  std::vector<std::function<void()>> waiting_;
+};
+
+}  // namespace loomsplit::coordinator

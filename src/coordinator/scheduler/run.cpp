@@ -1,0 +1,268 @@
+// How a run gets its workers, loses them and ends. What it hears from them is in run_messages.cpp.
+#include "coordinator/scheduler/run.h"
+
+#include <algorithm>
+
+namespace loomsplit::coordinator {
+namespace {
+
+constexpr size_t kFailuresKept = 8;
+constexpr size_t kMaxCauseBytes = 300;
+constexpr Duration kRetryFetchAfter = std::chrono::seconds(1);
+
+/// The first few restarts are immediate. A fault that lasts shouldn't use up the rest in a moment.
+Duration back_off(uint32_t strikes) {
+  constexpr uint32_t kImmediate = 4;
+  constexpr Duration kStep = std::chrono::milliseconds(200);
+  return strikes <= kImmediate ? Duration{} : kStep * (strikes - kImmediate);
+}
+
+std::string in_words(const Failure& failure) {
+  return failure.worker.empty() ? failure.cause : fmt::format("worker {} {}", failure.worker, failure.cause);
+}
+
+}  // namespace
+
+Run::Run(Context& context, RunId id)
+    : context_(context),
+      id_(id),
+      phase_(has_ended(record().state) ? Phase::ended : Phase::waiting),
+      counted_until_(context.now()),
+      workers_seen_(counted_until_) {}
+
+void Run::enter(Phase phase) {
+  count_time();
+  phase_ = phase;
+  ++step_;
+  fetching_ = false;
+  reason_.clear();
+}
+
+void Run::count_time() {
+  const Instant now = context_.now();
+  const double elapsed = to_seconds(now - std::exchange(counted_until_, now));
+  if (phase_ == Phase::compiling) context_.registry.seconds(id_).compile += elapsed;
+  if (phase_ >= Phase::numbering && phase_ <= Phase::storing) context_.registry.seconds(id_).execute += elapsed;
+}
+
+std::optional<uint32_t> Run::wanted_workers() {
+  const auto may_fetch = [&] { return phase_ == Phase::waiting && !fetching_ && !not_before_; };
+  if (!detail_ && may_fetch()) fetch_detail();
+  if (detail_ && !default_workers_ && may_fetch()) fetch_graph();
+  if (!default_workers_ || !may_fetch()) return std::nullopt;
+  const uint32_t cap = detail_->get().submission.options.workers.value_or(partition::kMaxWorkers);
+  return std::min({*default_workers_, cap, partition::kMaxWorkers});
+}
+
+void Run::fetch_detail() {
+  const auto keep = [this](const Result<RunDetail>& result) {
+    fetching_ = false;
+    if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "reading the submission");
+    detail_ = std::make_shared<DetailKeeper>(context_, id_, std::get<RunDetail>(result));
+    context_.admission_due = true;
+  };
+  const Document& document = record().detail;
+  if (document.is_inline()) return keep(from_stored<RunDetail>(document.text));
+  fetching_ = true;
+  reason_ = "its submission is being read";
+  context_.host.load_detail(document, in_this_phase(keep));
+}
+
+void Run::fetch_graph() {
+  fetching_ = true;
+  reason_ = "its graph is being read";
+  context_.plans.graph(detail_->get().submission.graph, in_this_phase([this](const Result<GraphPtr>& result) {
+                         fetching_ = false;
+                         if (const auto* problem = std::get_if<Problem>(&result)) {
+                           return stumble(*problem, "reading the graph");
+                         }
+                         default_workers_ = std::get<GraphPtr>(result)->default_workers;
+                         context_.admission_due = true;
+                       }));
+}
+
+void Run::stumble(const Problem& problem, std::string_view doing) {
+  const std::string message = fmt::format("{} failed: {}", doing, problem.message);
+  if (problem.kind != ErrorKind::unavailable) return end(RunState::failed, message, /*resumable=*/false);
+  wait_again();
+  not_before_ = context_.now() + kRetryFetchAfter;
+  reason_ = message + "; it will be tried again";
+}
+
+void Run::start(std::vector<Worker*> workers, Lane lane, const Placement& placement) {
+  workers_ = std::move(workers);
+  const uint64_t bytes = needed_bytes(workers_.size());
+  for (size_t rank = 0; rank < workers_.size(); ++rank) {
+    workers_[rank]->seats[id_] = {static_cast<plan::Rank>(rank), bytes, lane == Lane::express,
+                                  placement.reserved_bytes(*workers_[rank])};
+  }
+  context_.queue.remove(record());
+  context_.queue.charge(record().user, std::ssize(workers_), context_.now());
+  if (record().attempts == 0) {
+    Seconds& seconds = context_.registry.seconds(id_);
+    seconds.queued = std::max(0.0, context_.host.date() - record().submitted_at - seconds.compile);
+  }
+  enter(Phase::compiling);
+  reason_ = fmt::format("it is being compiled for {} workers", workers_.size());
+  context_.plans.plan(detail_->get().submission.graph, context_.pool.target_for(workers_),
+                      in_this_phase([this](const Result<PlanPtr>& result) {
+                        if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");
+                        use_plan(std::get<PlanPtr>(result));
+                      }));
+}
+
+void Run::use_plan(const PlanPtr& plan) {
+  bool fits = true;
+  for (size_t rank = 0; rank < workers_.size(); ++rank) {
+    Worker& worker = *workers_[rank];
+    Seat& seat = worker.seats.at(id_);
+    seat.bytes = plan->ranks[rank].memory_bytes;
+    fits = fits && worker.planned_bytes() + seat.held_back_bytes <= worker.hello.memory_bytes;
+  }
+  if (!fits) {
+    known_need_ = {static_cast<uint32_t>(workers_.size()), plan->most_memory_bytes()};
+    return wait_again();
+  }
+  enter(Phase::numbering);
+  RunRecord& record = context_.registry.edit(id_);
+  record.state = RunState::running;
+  record.workers = workers_.size();
+  const protocol::AttemptId attempt{id_, ++record.attempts};
+  ++context_.counters.attempts;
+  context_.registry.when_durable(in_this_phase([this, attempt, plan] {
+    enter(Phase::executing);
+    attempt_ = std::make_unique<Attempt>(context_, attempt, plan, workers_, detail_->get());
+  }));
+}
+
+void Run::release_workers() {
+  if (attempt_) {
+    detail_->get().report = attempt_->report();
+    attempt_->send_end();
+    attempt_.reset();
+  }
+  for (Worker* worker : workers_) worker->seats.erase(id_);
+  context_.queue.charge(record().user, -std::ssize(workers_), context_.now());
+  workers_.clear();
+  context_.admission_due = true;
+}
+
+void Run::wait_again() {
+  release_workers();
+  enter(Phase::waiting);
+  if (record().state == RunState::queued) context_.queue.add(record());
+}
+
+void Run::set_back(const Setback& setback) {
+  const bool had_begun = phase_ != Phase::compiling;
+  wait_again();
+  if (!had_begun) return;
+  note_failure(setback);
+  const RunRecord& record = this->record();
+  if (record.strikes >= context_.policy.max_fruitless_attempts) {
+    return end(RunState::failed,
+               "its attempts keep failing without progress; the last: " + in_words(record.failures.back()),
+               /*resumable=*/true);
+  }
+  if (const Duration pause = back_off(record.strikes); pause > Duration{}) {
+    not_before_ = context_.now() + pause;
+    reason_ = "it is pausing after repeated failures";
+  }
+}
+
+void Run::inherit() {
+  const RunRecord& record = this->record();
+  if (!record.failures.empty() && record.failures.back().attempt == record.attempts) return;
+  note_failure({.cause = "the scheduler changed", .strikes = 0});
+}
+
+void Run::note_failure(const Setback& setback) {
+  RunRecord& record = context_.registry.edit(id_);
+  if (record.failures.size() == kFailuresKept) record.failures.erase(record.failures.begin());
+  record.failures.push_back(
+      {record.attempts, setback.worker, setback.cause.substr(0, kMaxCauseBytes), context_.host.date()});
+  record.strikes += setback.strikes;
+  ++context_.counters.attempts_failed;
+  context_.host.note(
+      fmt::format("run {} attempt {} ended: {}", id_, record.attempts, in_words(record.failures.back())));
+}
+
+void Run::tick() {
+  const Instant now = context_.now();
+  count_time();
+  if (detail_) detail_->tick();
+  if (phase_ == Phase::ended) return;
+  if (not_before_ && now >= *not_before_) {
+    not_before_.reset();
+    context_.admission_due = true;
+  }
+  if (!restarting() || context_.pool.connected() > 0) workers_seen_ = now;
+
+  if (record().seconds.execute - record().limit_from > record().time_limit) {
+    end(RunState::failed, fmt::format("it reached its time limit of {:g} s", record().time_limit), /*resumable=*/true);
+  } else if (now - workers_seen_ > kWorkerWait) {
+    end(RunState::failed, fmt::format("there has been no worker for {:g} s", to_seconds(kWorkerWait)),
+        /*resumable=*/true);
+  } else if (const std::optional<Setback> setback = attempt_ ? attempt_->judge() : std::nullopt) {
+    set_back(*setback);
+  }
+}
+
+/// The run succeeds in the same change of its record that names the detail with the outputs.
+void Run::store_result() {
+  detail_->save(in_this_phase([this](bool saved) {
+    if (!saved) return store_result();
+    end(RunState::succeeded, "", /*resumable=*/false);
+  }));
+}
+
+void Run::end(RunState state, std::string error, bool resumable) {
+  if (attempt_ && !resumable) attempt_->log().release_all();
+  release_workers();
+  enter(Phase::ended);
+  context_.queue.remove(record());
+  RunRecord& record = context_.registry.end(id_, state);
+  record.error = std::move(error);
+  record.resumable = resumable;
+  if (record.attempts == 0) record.seconds.queued = record.ended_at - record.submitted_at - record.seconds.compile;
+  if (detail_ && record.attempts > 0 && state != RunState::succeeded) detail_->save();
+
+  Counters& counters = context_.counters;
+  ++counters.ended[state];
+  counters.seconds.queued += record.seconds.queued;
+  counters.seconds.compile += record.seconds.compile;
+  counters.seconds.execute += record.seconds.execute;
+  context_.touched.insert(id_);
+  if (state == RunState::failed) context_.host.note(fmt::format("run {} failed: {}", id_, record.error));
+}
+
+void Run::resume(std::optional<double> time_limit) {
+  RunRecord& record = context_.registry.reopen(id_);
+  record.error.clear();
+  record.resumable = false;
+  record.strikes = 0;
+  record.limit_from = record.seconds.execute;
+  record.time_limit = time_limit.value_or(record.time_limit);
+  not_before_.reset();
+  wait_again();
+}
+
+void Run::describe(RunView& view) const {
+  if (attempt_) {
+    view.report = attempt_->report();
+  } else if (detail_) {
+    view.report = detail_->get().report;
+  }
+  if (phase_ == Phase::storing && !detail_->trouble().empty()) {
+    view.waiting = Waiting{.reason = "its result can't be stored yet: " + detail_->trouble()};
+  } else if (phase_ <= Phase::compiling && !reason_.empty()) {
+    view.waiting = Waiting{.reason = reason_};
+  }
+}
+
+void Run::append_chunks(std::vector<store::ChunkRef>& chunks) const {
+  if (detail_) coordinator::append_chunks(detail_->get(), record().may_execute(), chunks);
+  if (attempt_) attempt_->append_chunks(chunks);
+}
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <memory>
+
+#include "coordinator/scheduler/attempt.h"
+#include "coordinator/scheduler/detail_keeper.h"
+#include "coordinator/scheduler/placement.h"
+
+namespace loomsplit::coordinator {
+
+/// A run that has started fails, resumably, once there has been no worker at all for this long.
+constexpr Duration kWorkerWait = std::chrono::minutes(5);
+
+/// The life of one run, from when it reaches the head of its user's queue until it is at rest.
+///
+///     waiting -> compiling -> numbering -> executing -> storing -> ended
+///
+/// It holds workers from `compiling` to `executing`, and any setback there leads back to `waiting`.
+class Run : public std::enable_shared_from_this<Run> {
+ public:
+  Run(Context& context, RunId id);
+
+  const RunRecord& record() const { return context_.registry.at(id_); }
+  /// It has run before, and wants workers again.
+  bool restarting() const { return phase_ == Phase::waiting && record().state == RunState::running; }
+  bool at_rest() const { return phase_ == Phase::ended && (!detail_ || detail_->at_rest()); }
+
+  /// Fetches what is needed to say how many workers the run wants. Gives nothing while that, or a back-off, lasts.
+  std::optional<uint32_t> wanted_workers();
+  /// What a plan for that many workers was found to need on each, or 0.
+  uint64_t needed_bytes(uint32_t width) const { return known_need_.width == width ? known_need_.bytes : 0; }
+  void wait_because(std::string reason) { reason_ = std::move(reason); }
+  void start(std::vector<Worker*> workers, Lane lane, const Placement& placement);
+
+  void receive(plan::Rank rank, const protocol::AttemptPulse& pulse);
+  void receive(plan::Rank rank, const protocol::NeedPlan& request);
+  void receive(plan::Rank rank, protocol::CheckpointPart part);
+  void receive(plan::Rank rank, protocol::Logged logged);
+  void receive(plan::Rank rank, protocol::AttemptFinished finished);
+  void receive(plan::Rank rank, const protocol::AttemptFailed& failed);
+  bool is_executing(const protocol::AttemptId& attempt) const { return attempt_ && attempt_->id() == attempt; }
+
+  /// Gives up the workers, and waits for others.
+  void set_back(const Setback& setback);
+  /// The last scheduler is gone, and so is the attempt that it had started.
+  void inherit();
+  void tick();
+  void end(RunState state, std::string error, bool resumable);
+  void resume(std::optional<double> time_limit);
+
+  void describe(RunView& view) const;
+  void append_chunks(std::vector<store::ChunkRef>& chunks) const;
+
+ private:
+  enum class Phase : uint8_t { waiting, compiling, numbering, executing, storing, ended };
+
+  /// Wraps a callback so that it is dropped if the phase changes first.
+  template <class Callback>
+  auto in_this_phase(Callback callback) {
+    return [weak = weak_from_this(), step = step_, callback = std::move(callback)](auto&&... arguments) {
+      const std::shared_ptr<Run> self = weak.lock();
+      if (self && self->step_ == step) callback(std::forward<decltype(arguments)>(arguments)...);
+    };
+  }
+
+  void enter(Phase phase);
+  void count_time();
+  void fetch_detail();
+  void fetch_graph();
+  void stumble(const Problem& problem, std::string_view doing);
+  void use_plan(const PlanPtr& plan);
+  void release_workers();
+  void wait_again();
+  void note_failure(const Setback& setback);
+  void store_result();
+
+  Context& context_;
+  const RunId id_;
+  Phase phase_;
+  uint64_t step_ = 0;
+  Instant counted_until_;
+
+  std::shared_ptr<DetailKeeper> detail_;
+  std::optional<uint32_t> default_workers_;
+  bool fetching_ = false;
+  std::optional<Instant> not_before_;
+  Demand known_need_;
+  std::string reason_;
+  Instant workers_seen_;
+
+  std::vector<Worker*> workers_;
+  std::unique_ptr<Attempt> attempt_;
+};
+
+}  // namespace loomsplit::coordinator

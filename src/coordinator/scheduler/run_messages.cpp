@@ -1,0 +1,81 @@
+// What a run does with the messages of its current attempt.
+#include <algorithm>
+
+#include "coordinator/scheduler/run.h"
+#include "graph/text.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+/// A bug is likely to repeat itself, so it uses up a third of the attempts at once.
+uint32_t strikes_for_a_bug(const Policy& policy) { return (policy.max_fruitless_attempts + 2) / 3; }
+
+}  // namespace
+
+void Run::receive(plan::Rank rank, const protocol::AttemptPulse& pulse) { attempt_->pulse(rank, pulse); }
+
+void Run::receive(plan::Rank rank, const protocol::NeedPlan& /*request*/) {
+  attempt_->send_start(rank, /*with_plan=*/true);
+}
+
+void Run::receive(plan::Rank /*rank*/, protocol::Logged logged) {
+  for (protocol::LoggedValue& value : logged.values) attempt_->log().add(std::move(value));
+}
+
+void Run::receive(plan::Rank rank, protocol::CheckpointPart part) {
+  const LoopId loop = part.name.loop;
+  auto gathered = attempt_->add_part(rank, std::move(part));
+  if (!gathered) return;
+  if (!gathered->stored || !record_checkpoint(detail_->get().checkpoints, std::move(gathered->checkpoint))) {
+    return attempt_->send_settled(loop);
+  }
+  detail_->save(in_this_phase([this, loop](bool saved) {
+    if (!saved) return attempt_->send_settled(loop);
+    ++context_.counters.checkpoints;
+    context_.registry.edit(id_).strikes = 0;
+    context_.registry.when_durable(in_this_phase([this, loop] { attempt_->send_settled(loop); }));
+  }));
+}
+
+void Run::receive(plan::Rank rank, protocol::AttemptFinished finished) {
+  if (!attempt_->finish(rank, std::move(finished))) return;
+  try {
+    attempt_->collect_result();
+  } catch (const Error& error) {
+    // This attempt's checkpoints can't be trusted either, so there is no second try.
+    return end(RunState::failed, fmt::format("internal error: {}", error.what()), /*resumable=*/false);
+  }
+  release_workers();
+  enter(Phase::storing);
+  store_result();
+}
+
+void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
+  using protocol::FailureKind;
+  const protocol::WorkerId& reporter = workers_[rank]->hello.id;
+  switch (failed.kind) {
+    case FailureKind::program: {
+      const Graph& graph = attempt_->plan().graph;
+      const auto& [node, path, cause] = failed.fault;
+      require(node < graph.nodes.size() &&
+                  std::ranges::all_of(path, [&](LoopIteration step) { return step.loop < graph.loops.size(); }),
+              "a fault names a place that the graph doesn't have");
+      return end(RunState::failed, describe_failure(graph, node, path, cause), /*resumable=*/false);
+    }
+    case FailureKind::peer_closed:
+    case FailureKind::peer_silent:
+      attempt_->complain(rank, failed.peer, failed.kind == FailureKind::peer_closed);
+      if (const std::optional<Setback> setback = attempt_->judge()) set_back(*setback);
+      return;
+    case FailureKind::checkpoint_unreadable:
+      std::erase_if(detail_->get().checkpoints, [&](const Checkpoint& kept) { return kept.name == failed.checkpoint; });
+      detail_->save();
+      return set_back({reporter, "couldn't read a checkpoint: " + failed.message});
+    case FailureKind::store:
+      return set_back({reporter, "couldn't use the store: " + failed.message});
+    default:
+      return set_back({reporter, "had an internal error: " + failed.message, strikes_for_a_bug(context_.policy)});
+  }
+}
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,162 @@
+#include "coordinator/scheduler/scheduler.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace loomsplit::coordinator {
+
+Scheduler::Scheduler(Host& host, const Policy& policy, uint64_t epoch, Snapshot snapshot)
+    : context_(host, policy, std::move(snapshot)),
+      epoch_(epoch),
+      admission_(context_, [this](RunId id) -> Run& { return run(id); }) {
+  context_.pool.set_drained(context_.registry.cluster().drained);
+  for (const auto& [id, record] : context_.registry.runs()) {
+    if (record.state == RunState::queued) context_.queue.add(record);
+    if (record.state == RunState::running) run(id).inherit();
+  }
+}
+
+Run& Scheduler::run(RunId id) {
+  std::shared_ptr<Run>& run = runs_[id];
+  if (!run) run = std::make_shared<Run>(context_, id);
+  return *run;
+}
+
+void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
+  Worker* worker = context_.pool.find(channel);
+  if (worker == nullptr) {
+    if (auto* hello = std::get_if<protocol::Hello>(&message)) return join(channel, std::move(*hello));
+    return context_.host.disconnect(channel);
+  }
+  const Instant now = context_.now();
+  if (worker->suspect(now)) context_.admission_due = true;
+  worker->heard = now;
+  try {
+    std::visit(
+        [&]<class Message>(Message& content) {
+          if constexpr (std::is_same_v<Message, protocol::Hello>) {
+            fail(ErrorKind::invalid, "it said hello twice");
+          } else if constexpr (std::is_same_v<Message, protocol::WorkerHeartbeat>) {
+            hear(*worker, content);
+          } else {
+            deliver(*worker, std::move(content));
+          }
+        },
+        message);
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::invalid) throw;
+    lose(*worker, fmt::format("broke the protocol: {}", error.what()));
+  }
+}
+
+void Scheduler::closed(ChannelId channel) {
+  if (Worker* worker = context_.pool.find(channel)) lose(*worker, "crashed, or closed its connection");
+}
+
+void Scheduler::join(ChannelId channel, protocol::Hello hello) {
+  if (hello.id.empty()) return context_.host.disconnect(channel);
+  if (Worker* old = context_.pool.find(hello.id); old != nullptr && old->connected()) {
+    lose(*old, old->hello.incarnation == hello.incarnation ? "lost its connection" : "was restarted");
+  }
+  context_.pool.join(channel, std::move(hello), context_.now());
+  context_.host.send(channel, protocol::Welcome{epoch_});
+  context_.admission_due = true;
+}
+
+void Scheduler::hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat) {
+  if (std::isfinite(heartbeat.round_trip_us)) worker.round_trip_us = heartbeat.round_trip_us;
+  if (std::exchange(worker.stuck, heartbeat.stuck) != heartbeat.stuck) context_.admission_due = true;
+  if (worker.stuck) return evict(worker, {worker.hello.id, "is stuck"});
+  for (const protocol::AttemptPulse& pulse : heartbeat.attempts) deliver(worker, pulse);
+}
+
+/// Whatever belongs to an attempt that is over, or to one that this worker has no part in, is dropped.
+template <class Message>
+void Scheduler::deliver(Worker& worker, Message message) {
+  const auto seat = worker.seats.find(message.attempt.run);
+  if (seat == worker.seats.end()) return;
+  Run& addressee = run(seat->first);
+  if (addressee.is_executing(message.attempt)) addressee.receive(seat->second.rank, std::move(message));
+}
+
+void Scheduler::lose(Worker& worker, const std::string& cause) {
+  context_.host.note(fmt::format("worker {} {}", worker.hello.id, cause));
+  context_.host.disconnect(worker.channel);
+  context_.pool.lose(worker, context_.now());
+  ++context_.counters.workers_lost;
+  context_.admission_due = true;
+  evict(worker, {worker.hello.id, cause});
+}
+
+void Scheduler::evict(Worker& worker, const Setback& setback) {
+  while (!worker.seats.empty()) run(worker.seats.begin()->first).set_back(setback);
+}
+
+void Scheduler::advance() {
+  const Instant now = context_.now();
+  if (context_.clock.overslept()) context_.pool.expect_rejoining(now);
+  if (now >= next_tick_) {
+    next_tick_ = now + kTick / 2;
+    tick();
+  }
+  while (std::exchange(context_.admission_due, false)) admit();
+  for (const RunId id : std::exchange(context_.touched, {})) {
+    answer_watchers(id);
+    if (is_at_rest(id)) runs_.erase(id);
+  }
+  context_.registry.flush();
+}
+
+void Scheduler::tick() {
+  const Instant now = context_.now();
+  tend_workers();
+  for (const auto& [id, run] : runs_) run->tick();
+  for (const auto& [id, watcher] : watchers_) {
+    if (now >= watcher.deadline) context_.touched.insert(id);
+  }
+  context_.queue.forget_idle_users(now);
+  context_.registry.expire(context_.policy, [&](RunId id) {
+    return runs_.contains(id) || watchers_.contains(id) || context_.touched.contains(id);
+  });
+}
+
+void Scheduler::tend_workers() {
+  const Instant now = context_.now();
+  const bool beat = now >= next_heartbeat_;
+  if (beat) next_heartbeat_ = now + protocol::kHeartbeatPeriod - kTick;
+  if (context_.pool.tick(now)) context_.admission_due = true;
+  for (auto& [id, worker] : context_.pool.all()) {
+    if (!worker.connected()) continue;
+    if (now - worker.heard > protocol::kSilenceTimeout) {
+      lose(worker, "went silent");
+      continue;
+    }
+    if (beat) context_.host.send(worker.channel, protocol::SchedulerHeartbeat{});
+    // With nowhere to go, runs finish where they are.
+    if (worker.drained && !worker.seats.empty() && !context_.pool.usable(now).empty()) {
+      evict(worker, {id, "was drained", /*strikes=*/0});
+    }
+  }
+}
+
+void Scheduler::admit() {
+  std::vector<Run*> restarts;
+  for (const auto& [id, run] : runs_) {
+    if (run->restarting()) restarts.push_back(run.get());
+  }
+  if (!restarts.empty() || context_.queue.size() > 0) admission_.pass(restarts);
+}
+
+void Scheduler::answer_watchers(RunId id) {
+  for (auto [it, end] = watchers_.equal_range(id); it != end;) {
+    Watcher& watcher = it->second;
+    if (context_.now() < watcher.deadline && !is_satisfied(watcher.watch)) {
+      ++it;
+      continue;
+    }
+    reply(std::move(watcher.respond), view(id));
+    it = watchers_.erase(it);
+  }
+}
+
+}  // namespace loomsplit::coordinator

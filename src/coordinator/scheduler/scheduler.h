@@ -1,0 +1,77 @@
+// The elected coordinator's decisions: a state machine with no I/O, clock or thread of its own.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "coordinator/scheduler/admission.h"
+#include "coordinator/scheduler/calls.h"
+
+namespace loomsplit::coordinator {
+
+/// Lives for one term. Follow each event, or batch of events, with `advance`; the host's callbacks are events too.
+class Scheduler {
+ public:
+  using Respond = std::function<void(Reply)>;
+
+  Scheduler(Host& host, const Policy& policy, uint64_t epoch, Snapshot snapshot);
+
+  void receive(ChannelId channel, protocol::ToScheduler message);
+  void closed(ChannelId channel);
+
+  /// Calls `respond` later, once what it says is durable and current, unless the scheduler is destroyed first.
+  void call(Request request, Respond respond);
+
+  /// Acts on all that has happened. Call it at least every `kTick`.
+  void advance();
+
+ private:
+  struct Watcher {
+    call::Watch watch;
+    Instant deadline;
+    Respond respond;
+  };
+
+  void join(ChannelId channel, protocol::Hello hello);
+  void hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat);
+  template <class Message>
+  void deliver(Worker& worker, Message message);
+  void lose(Worker& worker, const std::string& cause);
+  void evict(Worker& worker, const Setback& setback);
+  void tick();
+  void tend_workers();
+  void admit();
+  void answer_watchers(RunId id);
+  Run& run(RunId id);
+
+  // These are in scheduler_calls.cpp.
+  std::vector<Receipt> answer(const Caller& caller, call::Submit& submit);
+  RunView answer(const Caller& caller, const call::Watch& watch);
+  RunView answer(const Caller& caller, const call::Cancel& cancel);
+  RunView answer(const Caller& caller, const call::Resume& resume);
+  RunPage answer(const Caller& caller, call::List& list);
+  std::vector<WorkerView> answer(const Caller& caller, const call::Workers& workers);
+  std::monostate answer(const Caller& caller, const call::Drain& drain);
+  UserLimits answer(const Caller& caller, const call::Limits& limits);
+  Census answer(const Caller& caller, const call::Count& count);
+  Roots answer(const Caller& caller, const call::FindRoots& find);
+  RunId accept(const std::string& user, NewRun submission);
+  void check_room_in_queue(const std::string& user);
+  const RunRecord& visible_run(const Caller& caller, RunId id) const;
+  bool is_at_rest(RunId id) const;
+  bool is_satisfied(const call::Watch& watch) const;
+  RunView view(RunId id);
+  void reply(Respond respond, Reply reply);
+
+  Context context_;
+  const uint64_t epoch_;
+  Admission admission_;
+  /// Those at the head of a queue, under way, or not yet at rest. The others are just records.
+  std::map<RunId, std::shared_ptr<Run>> runs_;
+  std::multimap<RunId, Watcher> watchers_;
+  Instant next_tick_;
+  Instant next_heartbeat_;
+};
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,212 @@
+// How the scheduler answers calls.
+#include <cmath>
+
+#include "coordinator/scheduler/scheduler.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+void require_admin(const Caller& caller, std::string_view action) {
+  if (!caller.admin) fail(ErrorKind::denied, "only an admin may {}", action);
+}
+
+}  // namespace
+
+void Scheduler::call(Request request, Respond respond) {
+  try {
+    const auto* watch = std::get_if<call::Watch>(&request.call);
+    if (watch != nullptr && watch->wait > Duration{}) {
+      visible_run(request.caller, watch->run);
+      context_.touched.insert(watch->run);
+      watchers_.emplace(watch->run, Watcher{*watch, context_.now() + watch->wait, std::move(respond)});
+      return;
+    }
+    reply(respond, std::visit([&](auto& call) -> Reply { return answer(request.caller, call); }, request.call));
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::internal) throw;
+    // Even "no such run" would be false from a scheduler that has been replaced.
+    reply(std::move(respond), Problem{error.kind(), error.what()});
+  }
+}
+
+void Scheduler::reply(Respond respond, Reply reply) {
+  context_.registry.when_durable(
+      [respond = std::move(respond), held = std::make_shared<Reply>(std::move(reply))] { respond(std::move(*held)); });
+}
+
+std::vector<Receipt> Scheduler::answer(const Caller& caller, call::Submit& submit) {
+  std::vector<Receipt> receipts;
+  for (NewRun& submission : submit.runs) {
+    try {
+      receipts.push_back({.run = accept(caller.user, std::move(submission))});
+    } catch (const Error& error) {
+      ++context_.counters.refused;
+      receipts.push_back({.problem = Problem{error.kind(), error.what()}});
+    }
+  }
+  return receipts;
+}
+
+RunId Scheduler::accept(const std::string& user, NewRun submission) {
+  if (const RunRecord* earlier = context_.registry.find(user, submission.key)) {
+    if (earlier->fingerprint == submission.fingerprint) return earlier->id;
+    fail(ErrorKind::refused, "the key '{}' belongs to run {}, which has another graph, other inputs or other options",
+         submission.key, earlier->id);
+  }
+  check_room_in_queue(user);
+  const RunRecord& record =
+      context_.registry.add({.user = user,
+                             .key = std::move(submission.key),
+                             .fingerprint = submission.fingerprint,
+                             .priority = submission.priority,
+                             .submitted_at = context_.host.date(),
+                             .time_limit = submission.time_limit.value_or(to_seconds(context_.policy.time_limit)),
+                             .detail = std::move(submission.detail)});
+  context_.queue.add(record);
+  if (context_.queue.head(user) == record.id) context_.admission_due = true;
+  ++context_.counters.submitted;
+  return record.id;
+}
+
+void Scheduler::check_room_in_queue(const std::string& user) {
+  if (const uint32_t bound = *context_.limits_of(user).max_queued; context_.registry.unfinished(user) >= bound) {
+    fail(ErrorKind::refused, "your queue is full: user '{}' may have at most {} unfinished runs", user, bound);
+  }
+  if (context_.registry.unfinished() >= context_.policy.max_queued) {
+    fail(ErrorKind::refused, "the cluster's queue is full: it holds {} unfinished runs", context_.policy.max_queued);
+  }
+}
+
+const RunRecord& Scheduler::visible_run(const Caller& caller, RunId id) const {
+  const RunRecord* record = context_.registry.find(id);
+  if (record == nullptr || (!caller.admin && record->user != caller.user)) {
+    fail(ErrorKind::not_found, "there is no run {}", id);
+  }
+  return *record;
+}
+
+bool Scheduler::is_at_rest(RunId id) const {
+  const auto live = runs_.find(id);
+  return live == runs_.end() ? has_ended(context_.registry.at(id).state) : live->second->at_rest();
+}
+
+bool Scheduler::is_satisfied(const call::Watch& watch) const {
+  const RunRecord& record = context_.registry.at(watch.run);
+  return watch.logged ? record.logged > *watch.logged || is_at_rest(watch.run) : has_ended(record.state);
+}
+
+RunView Scheduler::view(RunId id) {
+  RunView view{.record = context_.registry.at(id), .at_rest = is_at_rest(id), .date = context_.host.date()};
+  if (const auto live = runs_.find(id); live != runs_.end()) live->second->describe(view);
+  if (view.record.state != RunState::queued) return view;
+  const uint32_t place = context_.queue.contains(view.record) ? context_.queue.place(view.record) : 1;
+  if (place > 1) view.waiting = {place, fmt::format("{} of its user's runs are ahead of it", place - 1)};
+  if (!view.waiting) view.waiting = {place, "it is next among its user's runs"};
+  return view;
+}
+
+RunView Scheduler::answer(const Caller& caller, const call::Watch& watch) {
+  return view(visible_run(caller, watch.run).id);
+}
+
+RunView Scheduler::answer(const Caller& caller, const call::Cancel& cancel) {
+  if (!has_ended(visible_run(caller, cancel.run).state)) {
+    run(cancel.run).end(RunState::cancelled, fmt::format("it was cancelled by {}", caller.user), /*resumable=*/true);
+  }
+  return view(cancel.run);
+}
+
+RunView Scheduler::answer(const Caller& caller, const call::Resume& resume) {
+  const RunRecord& record = visible_run(caller, resume.run);
+  if (has_ended(record.state)) {
+    check_time_limit(resume.time_limit);
+    require(record.state != RunState::succeeded, "run {} has succeeded: there is nothing to resume", record.id);
+    require(record.resumable, "run {} can't be resumed, since it would fail again: {}", record.id, record.error);
+    check_room_in_queue(record.user);
+    run(record.id).resume(resume.time_limit);
+  }
+  return view(record.id);
+}
+
+RunPage Scheduler::answer(const Caller& caller, call::List& list) {
+  if (list.query.user.value_or(caller.user) != caller.user) require_admin(caller, "list another user's runs");
+  if (!caller.admin) list.query.user = caller.user;
+  RunPage page = context_.registry.list(list.query);
+  for (RunRecord& record : page.runs) record.detail = {};
+  return page;
+}
+
+std::vector<WorkerView> Scheduler::answer(const Caller& /*caller*/, const call::Workers& /*workers*/) {
+  std::vector<WorkerView> views;
+  for (const Worker* worker : context_.pool.ordered()) {
+    const protocol::Hello& hello = worker->hello;
+    views.push_back({hello.id, hello.machine, hello.pid, net::to_string(hello.address), std::string(worker->state()),
+                     static_cast<uint32_t>(worker->seats.size()), hello.memory_bytes, worker->planned_bytes()});
+  }
+  return views;
+}
+
+std::monostate Scheduler::answer(const Caller& caller, const call::Drain& drain) {
+  require_admin(caller, "drain workers");
+  std::set<std::string> names = context_.registry.cluster().drained;
+  bool known = names.contains(drain.name);
+  for (const auto& [id, worker] : context_.pool.all()) {
+    if (id != drain.name && worker.hello.machine != drain.name) continue;
+    known = true;
+    if (drain.drained) continue;
+    require(drain.name == worker.hello.machine || !names.contains(worker.hello.machine),
+            "the whole machine {} is drained: undrain that", worker.hello.machine);
+    names.erase(id);
+  }
+  if (!known) fail(ErrorKind::not_found, "there is no worker or machine '{}'", drain.name);
+  if (drain.drained) {
+    names.insert(drain.name);
+  } else {
+    names.erase(drain.name);
+  }
+  context_.pool.set_drained(names);
+  context_.registry.edit_cluster().drained = std::move(names);
+  context_.admission_due = true;
+  return {};
+}
+
+UserLimits Scheduler::answer(const Caller& caller, const call::Limits& limits) {
+  if (limits.user != caller.user) require_admin(caller, "see another user's limits");
+  if (const auto& replacement = limits.replacement) {
+    require_admin(caller, "set limits");
+    const double share = replacement->share.value_or(1);
+    require(std::isfinite(share) && share > 0, "a share must be above 0, not {}", share);
+    require(replacement->max_workers != 0U, "max_workers must be at least 1; to stop submissions set max_queued to 0");
+    auto& all = context_.registry.edit_cluster().limits;
+    all[limits.user] = *replacement;
+    if (!replacement->share && !replacement->max_queued && !replacement->max_workers) all.erase(limits.user);
+    context_.admission_due = true;
+  }
+  UserLimits in_force = context_.limits_of(limits.user);
+  if (in_force.max_workers == std::numeric_limits<uint32_t>::max()) in_force.max_workers.reset();
+  return in_force;
+}
+
+Census Scheduler::answer(const Caller& /*caller*/, const call::Count& /*count*/) {
+  Census census{.counters = context_.counters,
+                .unfinished = context_.registry.unfinished(),
+                .waiting = context_.queue.size(),
+                .retained = context_.registry.runs().size(),
+                .connected = static_cast<uint32_t>(context_.pool.connected())};
+  census.counters.compiles = context_.plans.compiles();
+  for (const auto& [id, worker] : context_.pool.all()) ++census.workers[std::string(worker.state())];
+  return census;
+}
+
+Roots Scheduler::answer(const Caller& caller, const call::FindRoots& /*find*/) {
+  require_admin(caller, "list what the store must keep");
+  Roots roots;
+  for (const auto& [id, run] : runs_) run->append_chunks(roots.chunks);
+  roots.documents.reserve(context_.registry.runs().size());
+  for (const auto& [id, record] : context_.registry.runs()) {
+    roots.documents.push_back({id, record.detail, record.may_execute()});
+  }
+  return roots;
+}
+
+}  // namespace loomsplit::coordinator

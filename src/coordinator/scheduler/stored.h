@@ -1,0 +1,179 @@
+// What outlives a scheduler: small records in etcd, and each run's detail in the store.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "coordinator/records.h"
+#include "protocol/common.h"
+#include "runtime/records.h"
+
+namespace loomsplit::coordinator {
+
+using NamedPath = std::vector<std::pair<std::string, int64_t>>;
+
+/// Holds for every attempt, so nothing in it names a worker.
+struct Checkpoint {
+  runtime::CheckpointName name;
+  std::vector<protocol::SavedPieces> parts;
+
+  void serialize(auto& archive) { archive(name, parts); }
+};
+
+struct LogSegment {
+  store::Blob blob;
+  uint64_t entries = 0;
+
+  void serialize(auto& archive) { archive(blob, entries); }
+};
+
+/// The values that one name logs in one loop, or at the root.
+using LogStream = std::pair<uint32_t, std::optional<LoopId>>;
+
+struct Log {
+  std::vector<LogSegment> segments;
+  std::vector<LogEntry> tail;
+  std::map<LogStream, Path> latest;
+  uint64_t entries = 0;
+  uint64_t bytes = 0;
+  bool truncated = false;
+
+  void serialize(auto& archive) { archive(segments, tail, latest, entries, bytes, truncated); }
+};
+
+struct LoopReport {
+  std::string name;
+  uint32_t window = 0;
+  runtime::LoopStats leader;
+  std::map<protocol::WorkerId, runtime::LoopStats> workers;
+
+  void serialize(auto& archive) { archive(name, window, leader, workers); }
+};
+
+struct ResumedFrom {
+  std::string loop;
+  NamedPath path;
+  int64_t iteration = 0;
+
+  void serialize(auto& archive) { archive(loop, path, iteration); }
+};
+
+/// About one attempt.
+struct Report {
+  std::vector<protocol::WorkerId> workers;  ///< By rank, as is `peak_memory_bytes`.
+  std::vector<uint64_t> peak_memory_bytes;
+  std::vector<ResumedFrom> resumed_from;
+  std::vector<LoopReport> loops;
+  uint64_t data_messages = 0;
+  uint64_t control_messages = 0;
+
+  void serialize(auto& archive) {
+    archive(workers, peak_memory_bytes, resumed_from, loops, data_messages, control_messages);
+  }
+};
+
+/// The part of a run whose size has no small bound. It is replaced as a whole, so its parts always fit together.
+struct RunDetail {
+  Submission submission;
+  std::vector<Checkpoint> checkpoints;
+  Log log;
+  Report report;
+  NamedArrays outputs;
+  store::Blob timeline;
+
+  void serialize(auto& archive) { archive(submission, checkpoints, log, report, outputs, timeline); }
+};
+
+/// An encoded `RunDetail`: here if it is that of a small submission, or else a range of a blob that a batch shares.
+struct Document {
+  Bytes text;
+  store::Blob blob;
+  uint64_t offset = 0;
+  uint64_t bytes = 0;
+
+  static Document whole(const store::Blob& blob) { return {.blob = blob, .bytes = blob.bytes()}; }
+  bool is_inline() const { return !text.empty(); }
+  bool operator==(const Document&) const = default;
+  void serialize(auto& archive) { archive(text, blob, offset, bytes); }
+};
+
+struct Failure {
+  uint32_t attempt = 0;
+  protocol::WorkerId worker;  ///< Empty if none is to blame.
+  std::string cause;
+  double date = 0;
+
+  void serialize(auto& archive) { archive(attempt, worker, cause, date); }
+};
+
+struct Seconds {
+  double queued = 0;  ///< Before the first attempt.
+  double compile = 0;
+  double execute = 0;
+
+  void serialize(auto& archive) { archive(queued, compile, execute); }
+};
+
+/// Dates are seconds since 1970. They are for people and for retention; no timeout depends on them.
+struct RunRecord {
+  RunId id = 0;
+  std::string user;
+  std::string key;
+  store::Digest fingerprint{};  ///< Of the submission.
+  int32_t priority = 0;
+  RunState state = RunState::queued;
+  std::string error;
+  bool resumable = false;
+  uint32_t attempts = 0;
+  uint32_t strikes = 0;  ///< Failures since the last checkpoint.
+  uint32_t workers = 0;
+  std::vector<Failure> failures;
+  double submitted_at = 0;
+  double ended_at = 0;
+  Seconds seconds;
+  double time_limit = 0;
+  double limit_from = 0;  ///< What `seconds.execute` was when the time limit began.
+  uint64_t logged = 0;    ///< The log entries in `detail`.
+  Document detail;
+
+  bool may_execute() const { return !has_ended(state) || resumable; }
+  void serialize(auto& archive) {
+    archive(id, user, key, fingerprint, priority, state, error, resumable, attempts, strikes, workers, failures,
+            submitted_at, ended_at, seconds, time_limit, limit_from, logged, detail);
+  }
+};
+
+struct ClusterRecord {
+  RunId next_run = 1;             ///< No run below this is ever made again, even after its record is gone.
+  std::set<std::string> drained;  ///< Workers and machines.
+  std::map<std::string, UserLimits> limits;
+
+  void serialize(auto& archive) { archive(next_run, drained, limits); }
+};
+
+/// All that a new scheduler starts from.
+struct Snapshot {
+  ClusterRecord cluster;
+  std::vector<RunRecord> runs;
+};
+
+/// Applied in this order. Each may become durable before the later ones do.
+struct Changes {
+  std::optional<ClusterRecord> cluster;
+  std::vector<RunRecord> runs;
+  std::vector<RunId> erased;
+};
+
+/// For `RunRecord`, `ClusterRecord`, `RunDetail` and `std::vector<LogEntry>`. The first byte is the format's version.
+template <class T>
+Bytes to_stored(const T& value);
+template <class T>
+T from_stored(ByteView bytes);
+
+void append_chunks(const store::Blob& blob, std::vector<store::ChunkRef>& chunks);
+/// The chunks that the detail needs. Inputs and checkpoints count only if the run may execute again.
+void append_chunks(const RunDetail& detail, bool may_execute, std::vector<store::ChunkRef>& chunks);
+
+}  // namespace loomsplit::coordinator

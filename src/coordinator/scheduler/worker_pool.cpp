@@ -1,0 +1,146 @@
+#include "coordinator/scheduler/worker_pool.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace loomsplit::coordinator {
+namespace {
+
+constexpr size_t kPlansRemembered = 16;
+constexpr Duration kGatherQuiet = std::chrono::seconds(2);
+constexpr Duration kForgetLostAfter = std::chrono::minutes(10);
+
+}  // namespace
+
+bool in_rank_order(const Worker* left, const Worker* right) {
+  const auto key = [](const protocol::Hello& hello) {
+    return std::tuple(std::string_view(hello.machine), hello.id.size(), std::string_view(hello.id));
+  };
+  return key(left->hello) < key(right->hello);
+}
+
+uint32_t Worker::seats_taken(bool express) const {
+  return std::ranges::count_if(seats, [&](const auto& seat) { return seat.second.express == express; });
+}
+
+uint64_t Worker::planned_bytes() const {
+  uint64_t total = 0;
+  for (const auto& [run, seat] : seats) total += seat.bytes;
+  return total;
+}
+
+std::string_view Worker::state() const {
+  if (!connected() || stuck) return "lost";
+  if (drained) return seats.empty() ? "drained" : "draining";
+  return seats.empty() ? "idle" : "busy";
+}
+
+bool Worker::remember_plan(const store::Digest& key) {
+  const bool known = std::erase(plans, key) > 0;
+  plans.push_front(key);
+  if (plans.size() > kPlansRemembered) plans.pop_back();
+  return known;
+}
+
+Worker* WorkerPool::find(ChannelId channel) {
+  const auto found = channels_.find(channel);
+  return found == channels_.end() ? nullptr : found->second;
+}
+
+Worker* WorkerPool::find(const protocol::WorkerId& id) {
+  const auto found = workers_.find(id);
+  return found == workers_.end() ? nullptr : &found->second;
+}
+
+Worker& WorkerPool::join(ChannelId channel, protocol::Hello hello, Instant now) {
+  Worker& worker = workers_[hello.id];
+  // A worker that keeps crashing and coming back must not hold everything up.
+  if (worker.hello.id.empty() || worker.hello.incarnation == hello.incarnation) last_arrival_ = now;
+  const bool drained = drained_.contains(hello.id) || drained_.contains(hello.machine);
+  worker = {.hello = std::move(hello), .channel = channel, .heard = now, .drained = drained};
+  channels_[channel] = &worker;
+  ordered_.clear();
+  if (channels_.size() == 1) last_arrival_ = now;
+  if (expected_ > 0 && connected() >= expected_) gathering_ = false;
+  return worker;
+}
+
+void WorkerPool::lose(Worker& worker, Instant now) {
+  channels_.erase(std::exchange(worker.channel, 0));
+  worker.heard = now;
+  cuts_.forget(worker.hello.id, now);
+  if (channels_.empty()) expect_rejoining(now);
+}
+
+void WorkerPool::set_drained(const std::set<std::string>& names) {
+  drained_ = names;
+  for (auto& [id, worker] : workers_) worker.drained = names.contains(id) || names.contains(worker.hello.machine);
+}
+
+const std::vector<Worker*>& WorkerPool::ordered() {
+  if (ordered_.empty()) {
+    for (auto& [id, worker] : workers_) ordered_.push_back(&worker);
+    std::ranges::sort(ordered_, in_rank_order);
+  }
+  return ordered_;
+}
+
+std::vector<Worker*> WorkerPool::usable(Instant now) {
+  std::vector<Worker*> usable;
+  std::ranges::copy_if(ordered(), std::back_inserter(usable), [&](const Worker* worker) {
+    return worker->connected() && !worker->stuck && !worker->drained && !worker->suspect(now) &&
+           !cuts_.shuns(worker->hello);
+  });
+  return usable;
+}
+
+void WorkerPool::expect_rejoining(Instant now) {
+  gathering_ = true;
+  last_arrival_ = now;
+  expected_ = std::max<uint32_t>(expected_, workers_.size());
+}
+
+bool WorkerPool::tick(Instant now) {
+  const auto long_gone = [&](const auto& entry) {
+    return !entry.second.connected() && now - entry.second.heard > kForgetLostAfter;
+  };
+  bool changed = std::erase_if(workers_, long_gone) > 0;
+  if (changed) ordered_.clear();
+  if (gathering_ && !channels_.empty() && now - last_arrival_ > kGatherQuiet) {
+    gathering_ = false;
+    changed = true;
+  }
+  return cuts_.update(now) || changed;
+}
+
+partition::Target WorkerPool::target_for(const std::vector<Worker*>& workers) {
+  partition::Target target{.machines = {}};
+  uint32_t machine = 0;
+  for (size_t rank = 0; rank < workers.size(); ++rank) {
+    const protocol::Hello& hello = workers[rank]->hello;
+    if (rank > 0 && hello.machine != workers[rank - 1]->hello.machine) ++machine;
+    target.machines.push_back(machine);
+    target.memory_bytes = std::min(target.memory_bytes, hello.memory_bytes);
+    if (!hello.shared_memory) target.within_machine = partition::kLoopbackTcp;
+  }
+  if (const double latency = machine > 0 ? latency_between_machines() : 0; latency > 0) {
+    target.between_machines.latency_us = latency;
+  }
+  return target;
+}
+
+/// A power of two that moves only when the median measurement is far from it, since each move costs every graph a
+/// compile.
+double WorkerPool::latency_between_machines() {
+  std::vector<double> one_way;
+  for (const auto& [id, worker] : workers_) {
+    if (worker.connected() && worker.round_trip_us > 0) one_way.push_back(worker.round_trip_us / 2);
+  }
+  if (one_way.empty()) return latency_us_;
+  const auto middle = one_way.begin() + std::ssize(one_way) / 2;
+  std::ranges::nth_element(one_way, middle);
+  if (*middle > 3 * latency_us_ || *middle < latency_us_ / 3) latency_us_ = std::exp2(std::round(std::log2(*middle)));
+  return latency_us_;
+}
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,92 @@
+// The workers, their health, and what is booked on each.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "coordinator/scheduler/calls.h"
+#include "coordinator/scheduler/cuts.h"
+#include "coordinator/scheduler/host.h"
+#include "protocol/to_scheduler.h"
+
+namespace loomsplit::coordinator {
+
+/// A worker that has been silent for this long gets no new work, and is to blame if a peer complains of it.
+constexpr Duration kSuspectAfter = std::chrono::seconds(2);
+
+struct Seat {
+  plan::Rank rank = 0;
+  uint64_t bytes = 0;
+  bool express = false;
+  uint64_t held_back_bytes = 0;  ///< Reserved for a run that was ahead of this one.
+};
+
+struct Worker {
+  protocol::Hello hello;
+  ChannelId channel = 0;  ///< 0 once it is lost.
+  Instant heard;
+  bool stuck = false;
+  bool drained = false;
+  double round_trip_us = 0;
+  std::map<RunId, Seat> seats;
+  std::deque<store::Digest> plans;  ///< Those that it was sent last.
+
+  bool connected() const { return channel != 0; }
+  bool suspect(Instant now) const { return now - heard > kSuspectAfter; }
+  uint32_t seats_taken(bool express) const;
+  uint64_t planned_bytes() const;
+  std::string_view state() const;
+  /// Returns whether it probably has the plan already.
+  bool remember_plan(const store::Digest& key);
+};
+
+/// By machine, then shorter ids first, so that "a/9" comes before "a/10".
+bool in_rank_order(const Worker* left, const Worker* right);
+
+/// A `Worker` keeps its address while it has a seat.
+class WorkerPool {
+ public:
+  WorkerPool(uint32_t expected, Instant now) : expected_(expected), last_arrival_(now) {}
+
+  std::map<protocol::WorkerId, Worker>& all() { return workers_; }
+  Worker* find(ChannelId channel);
+  Worker* find(const protocol::WorkerId& id);
+  Cuts& cuts() { return cuts_; }
+  size_t connected() const { return channels_.size(); }
+
+  /// No worker of that id is connected.
+  Worker& join(ChannelId channel, protocol::Hello hello, Instant now);
+  void lose(Worker& worker, Instant now);
+  void set_drained(const std::set<std::string>& names);
+
+  const std::vector<Worker*>& ordered();
+  /// Those that may be given work, in rank order.
+  std::vector<Worker*> usable(Instant now);
+  /// Whether workers that should be here may still be on their way.
+  bool gathering() const { return gathering_; }
+  /// After a pause of the scheduler, workers may have given up on it. They will be back.
+  void expect_rejoining(Instant now);
+  /// Returns whether more could start than before.
+  bool tick(Instant now);
+
+  /// The machines are numbered in the order given.
+  partition::Target target_for(const std::vector<Worker*>& workers);
+
+ private:
+  double latency_between_machines();
+
+  std::map<protocol::WorkerId, Worker> workers_;
+  std::unordered_map<ChannelId, Worker*> channels_;
+  std::vector<Worker*> ordered_;  ///< Empty when it is out of date.
+  std::set<std::string> drained_;
+  Cuts cuts_;
+
+  uint32_t expected_;
+  bool gathering_ = true;
+  Instant last_arrival_;
+  double latency_us_ = 0;
+};
+
+}  // namespace loomsplit::coordinator

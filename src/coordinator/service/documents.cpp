@@ -1,0 +1,46 @@
+#include "coordinator/service/documents.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+/// Most submissions are smaller, and so cost no write to the store.
+constexpr size_t kMaxInlineBytes = 2048;
+
+}  // namespace
+
+void store_large_documents(store::Client& store, std::vector<NewRun>& runs) {
+  Bytes joined;
+  for (NewRun& run : runs) {
+    if (run.detail.text.size() <= kMaxInlineBytes) continue;
+    const Bytes text = std::move(run.detail.text);
+    run.detail = {.offset = joined.size(), .bytes = text.size()};
+    joined += text;
+  }
+  if (joined.empty()) return;
+  const store::Blob blob = store.put(joined);
+  for (NewRun& run : runs) {
+    if (!run.detail.is_inline()) run.detail.blob = blob;
+  }
+}
+
+RunDetail read_detail(store::Client& store, const Document& document) {
+  if (document.is_inline()) return from_stored<RunDetail>(document.text);
+  Bytes text(document.bytes, '\0');
+  store.read(document.blob, document.offset, text);
+  return from_stored<RunDetail>(text);
+}
+
+std::vector<LogEntry> read_log(store::Client& store, Log log, uint64_t from) {
+  std::vector<LogEntry> entries = std::move(log.tail);
+  for (const LogSegment& segment : log.segments) {
+    if (from < segment.entries) {
+      entries = from_stored<std::vector<LogEntry>>(store.read(segment.blob));
+      break;
+    }
+    from -= segment.entries;
+  }
+  entries.erase(entries.begin(), entries.begin() + static_cast<ptrdiff_t>(std::min<uint64_t>(from, entries.size())));
+  return entries;
+}
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,111 @@
+#include "coordinator/service/driver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <thread>
+
+#include "coordinator/service/session.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+/// A past term's last commit may still be timing out.
+constexpr size_t kEtcdThreads = 3;
+constexpr size_t kStoreThreads = 24;
+constexpr Duration kRestartAfter = std::chrono::seconds(1);
+
+/// Enough that a small graph needn't wait behind a few large ones.
+size_t compile_threads() { return std::clamp(std::thread::hardware_concurrency() / 2, 4U, 16U); }
+
+Backstage::Pool poster(boost::asio::thread_pool& pool) {
+  return [&pool](std::function<void()> job) { boost::asio::post(pool, std::move(job)); };
+}
+
+}  // namespace
+
+class Driver::Impl {
+ public:
+  Impl(const Policy& policy, state::Etcd& etcd, store::Client& store)
+      : policy_(policy), backstage_{etcd, store, poster(etcd_pool_), poster(store_pool_), poster(compile_pool_)} {}
+
+  ~Impl() {
+    set_term(std::nullopt);
+    thread_.request_stop();
+    thread_.join();
+    for (auto* pool : {&etcd_pool_, &store_pool_, &compile_pool_}) pool->join();
+  }
+
+  void set_term(std::optional<state::Term> term) {
+    const std::lock_guard lock(mutex_);
+    term_ = std::move(term);
+    replace_session();
+  }
+
+  std::shared_ptr<Session> session() const {
+    const std::lock_guard lock(mutex_);
+    return session_;
+  }
+
+ private:
+  void replace_session() {
+    if (session_) session_->stop();
+    session_ = term_ ? std::make_shared<Session>(backstage_, *term_) : nullptr;
+    changed_.notify_all();
+  }
+
+  /// A session that ends while its term lasts is replaced by one that starts again from what is durable.
+  void schedule(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    while (changed_.wait(lock, stop, [&] { return session_ != nullptr; })) {
+      const std::shared_ptr<Session> session = session_;
+      lock.unlock();
+      try {
+        session->run(policy_);
+      } catch (const std::exception& error) {
+        spdlog::error("scheduler: stopped: {}", error.what());
+      }
+      lock.lock();
+      if (!changed_.wait_for(lock, stop, kRestartAfter, [&] { return session_ != session; })) replace_session();
+    }
+  }
+
+  const Policy policy_;
+  boost::asio::thread_pool etcd_pool_{kEtcdThreads};
+  boost::asio::thread_pool store_pool_{kStoreThreads};
+  boost::asio::thread_pool compile_pool_{compile_threads()};
+  const Backstage backstage_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::optional<state::Term> term_;
+  std::shared_ptr<Session> session_;
+  std::jthread thread_{[this](const std::stop_token& stop) { schedule(stop); }};
+};
+
+Driver::Driver(const Policy& policy, state::Etcd& etcd, store::Client& store)
+    : impl_(std::make_unique<Impl>(policy, etcd, store)) {}
+
+Driver::~Driver() = default;
+
+void Driver::begin_term(const state::Term& term) { impl_->set_term(term); }
+
+void Driver::end_term() { impl_->set_term(std::nullopt); }
+
+bool Driver::elected() const { return impl_->session() != nullptr; }
+
+net::ChannelHandlers Driver::accept(const std::shared_ptr<net::Channel>& channel) {
+  if (const auto session = impl_->session()) return session->accept(channel);
+  channel->close();
+  return {.on_message = [](const Bytes&) {}, .on_close = [](const Error&) {}};
+}
+
+std::future<Reply> Driver::call(Request request) {
+  std::promise<Reply> promise;
+  std::future<Reply> future = promise.get_future();
+  if (const auto session = impl_->session()) session->call(std::move(request), std::move(promise));
+  return future;
+}
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,36 @@
+// Runs the scheduler for as long as this coordinator is elected, and connects it to the world.
+#pragma once
+
+#include <future>
+#include <memory>
+
+#include "coordinator/policy.h"
+#include "coordinator/scheduler/calls.h"
+#include "net/channel.h"
+#include "state/election.h"
+#include "store/client.h"
+
+namespace loomsplit::coordinator {
+
+/// Thread-safe, and no call blocks.
+class Driver {
+ public:
+  Driver(const Policy& policy, state::Etcd& etcd, store::Client& store);
+  ~Driver();
+
+  void begin_term(const state::Term& term);
+  void end_term();
+  bool elected() const;
+
+  /// Takes a worker's channel, or closes it if there is no scheduler here.
+  net::ChannelHandlers accept(const std::shared_ptr<net::Channel>& channel);
+
+  /// The promise is broken if there is no scheduler here, or it goes before it can answer.
+  std::future<Reply> call(Request request);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,128 @@
+#include "coordinator/service/front.h"
+
+#include "coordinator/service/documents.h"
+#include "coordinator/service/json.h"
+#include "coordinator/service/metrics.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+constexpr Duration kProbeTimeout = std::chrono::seconds(2);
+constexpr size_t kRandomKeyBytes = 16;
+
+Duration capped(Duration wait) { return std::clamp<Duration>(wait, {}, kMaxWait); }
+
+}  // namespace
+
+std::vector<Receipt> Front::submit_batch(const Caller& caller, std::vector<Submission> submissions) {
+  require(submissions.size() <= kMaxBatch, "a batch may have at most {} runs, not {}", kMaxBatch, submissions.size());
+  std::vector<Receipt> receipts(submissions.size());
+  call::Submit submit;
+  for (size_t i = 0; i < submissions.size(); ++i) {
+    // The router repeats a call whose answer is lost.
+    if (submissions[i].key.empty()) submissions[i].key = net::random_bytes(kRandomKeyBytes);
+    try {
+      submit.runs.push_back(make_new_run(std::move(submissions[i])));
+    } catch (const Error& error) {
+      receipts[i].problem = {error.kind(), error.what()};
+    }
+  }
+  store_large_documents(store_, submit.runs);
+  const std::vector<Receipt> answers = router_.call(caller, std::move(submit));
+  auto answer = answers.begin();
+  for (Receipt& receipt : receipts) {
+    if (!receipt.problem) receipt = *answer++;
+  }
+  return receipts;
+}
+
+RunView Front::with_report(RunView view) {
+  if (!view.report) view.report = view.record.attempts > 0 ? read_detail(store_, view.record.detail).report : Report{};
+  return view;
+}
+
+JsonText Front::status(const Caller& caller, RunId run, Duration wait) {
+  return status_json(with_report(router_.call(caller, call::Watch{run, capped(wait)})));
+}
+
+JsonText Front::report(const Caller& caller, RunId run) {
+  return report_json(with_report(router_.call(caller, call::Watch{run})));
+}
+
+NamedArrays Front::outputs(const Caller& caller, RunId run) {
+  const RunRecord record = router_.call(caller, call::Watch{run}).record;
+  require(has_ended(record.state), "run {} has no result yet: it is {}", run, name_of(record.state));
+  if (record.state != RunState::succeeded) fail(ErrorKind::run_failed, "run {} has no result: {}", run, record.error);
+  return read_detail(store_, record.detail).outputs;
+}
+
+LogPage Front::logged(const Caller& caller, RunId run, uint64_t from, Duration wait) {
+  const RunView view = router_.call(caller, call::Watch{run, capped(wait), from});
+  LogPage page{.next = from};
+  if (view.record.logged <= from && !view.at_rest) return page;
+  Log log = read_detail(store_, view.record.detail).log;
+  page.truncated = log.truncated;
+  page.entries = read_log(store_, std::move(log), from);
+  page.next += page.entries.size();
+  page.complete = view.at_rest && page.next >= view.record.logged;
+  return page;
+}
+
+store::Blob Front::timeline(const Caller& caller, RunId run) {
+  const RunRecord record = router_.call(caller, call::Watch{run}).record;
+  require(record.state == RunState::succeeded, "only a run that has succeeded has a timeline, and run {} is {}", run,
+          name_of(record.state));
+  RunDetail detail = read_detail(store_, record.detail);
+  require(detail.submission.options.timeline, "run {} wasn't submitted with the timeline option", run);
+  return std::move(detail.timeline);
+}
+
+JsonText Front::cancel(const Caller& caller, RunId run) {
+  return status_json(with_report(router_.call(caller, call::Cancel{run})));
+}
+
+JsonText Front::resume(const Caller& caller, RunId run, std::optional<double> time_limit) {
+  return status_json(with_report(router_.call(caller, call::Resume{run, time_limit})));
+}
+
+JsonText Front::list(const Caller& caller, const RunQuery& query) {
+  return to_json(router_.call(caller, call::List{query}));
+}
+
+JsonText Front::workers(const Caller& caller) { return to_json(router_.call(caller, call::Workers{})); }
+
+void Front::set_drained(const Caller& caller, const std::string& name, bool drained) {
+  router_.call(caller, call::Drain{name, drained});
+}
+
+void Front::set_limits(const Caller& caller, const std::string& user, const UserLimits& limits) {
+  router_.call(caller, call::Limits{user, limits});
+}
+
+UserLimits Front::limits(const Caller& caller, const std::string& user) {
+  return router_.call(caller, call::Limits{user});
+}
+
+std::string Front::metrics() {
+  try {
+    if (router_.elected()) return metrics_text(router_.call({}, call::Count{}, kProbeTimeout), janitor_.last_report());
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::unavailable) throw;
+  }
+  return metrics_text(std::nullopt, std::nullopt);
+}
+
+Health Front::health() {
+  Health health;
+  try {
+    health.workers = router_.call({}, call::Count{}, kProbeTimeout).connected;
+    health.ok = true;
+  } catch (const Error& error) {
+    health.problem = error.what();
+  }
+  health.elected = router_.elected();
+  health.scheduler = router_.leader().value_or(state::Leader{}).name;
+  return health;
+}
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "coordinator/run_service.h"
+#include "coordinator/service/janitor.h"
+#include "coordinator/service/router.h"
+
+namespace loomsplit::coordinator {
+
+/// Does on the caller's thread and machine all that needn't be the scheduler's: hashing, store calls and JSON.
+class Front : public RunService {
+ public:
+  Front(Router& router, store::Client& store, const Janitor& janitor)
+      : router_(router), store_(store), janitor_(janitor) {}
+
+  std::vector<Receipt> submit_batch(const Caller& caller, std::vector<Submission> submissions) override;
+  JsonText status(const Caller& caller, RunId run, Duration wait) override;
+  JsonText report(const Caller& caller, RunId run) override;
+  NamedArrays outputs(const Caller& caller, RunId run) override;
+  LogPage logged(const Caller& caller, RunId run, uint64_t from, Duration wait) override;
+  store::Blob timeline(const Caller& caller, RunId run) override;
+  JsonText cancel(const Caller& caller, RunId run) override;
+  JsonText resume(const Caller& caller, RunId run, std::optional<double> time_limit) override;
+  JsonText list(const Caller& caller, const RunQuery& query) override;
+  JsonText workers(const Caller& caller) override;
+  void set_drained(const Caller& caller, const std::string& name, bool drained) override;
+  void set_limits(const Caller& caller, const std::string& user, const UserLimits& limits) override;
+  UserLimits limits(const Caller& caller, const std::string& user) override;
+  std::string metrics() override;
+  Health health() override;
+
+ private:
+  RunView with_report(RunView view);
+
+  Router& router_;
+  store::Client& store_;
+  const Janitor& janitor_;
+};
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,116 @@
+#include "coordinator/service/json.h"
+
+#include <nlohmann/json.hpp>
+
+namespace loomsplit::coordinator {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+/// A worker's message may have been cut inside a character.
+JsonText text_of(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+Json or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
+
+Json summary(const RunRecord& run) {
+  return {{"id", std::to_string(run.id)},     {"user", run.user},
+          {"state", name_of(run.state)},      {"priority", run.priority},
+          {"attempts", run.attempts},         {"workers", run.workers},
+          {"submitted_at", run.submitted_at}, {"ended_at", has_ended(run.state) ? Json(run.ended_at) : Json()},
+          {"error", or_null(run.error)}};
+}
+
+Json seconds(const RunView& view) {
+  const RunRecord& run = view.record;
+  const double total = std::max(0.0, (has_ended(run.state) ? run.ended_at : view.date) - run.submitted_at);
+  const bool still_queued = run.state == RunState::queued && run.attempts == 0;
+  return {{"queued", still_queued ? std::max(0.0, total - run.seconds.compile) : run.seconds.queued},
+          {"compile", run.seconds.compile},
+          {"execute", run.seconds.execute},
+          {"total", total}};
+}
+
+Json resumed_from(const Report& report) {
+  Json list = Json::array();
+  for (const ResumedFrom& point : report.resumed_from) {
+    Json path = Json::array();
+    for (const auto& [loop, iteration] : point.path) path.push_back({{"loop", loop}, {"iteration", iteration}});
+    list.push_back({{"loop", point.loop}, {"path", path}, {"iteration", point.iteration}});
+  }
+  return list;
+}
+
+Json common(const RunView& view) {
+  Json json = summary(view.record);
+  json["seconds"] = seconds(view);
+  json["resumable"] = view.record.resumable;
+  json["failures"] = Json::array();
+  for (const Failure& failure : view.record.failures) {
+    json["failures"].push_back({{"attempt", failure.attempt},
+                                {"worker", or_null(failure.worker)},
+                                {"cause", failure.cause},
+                                {"at", failure.date}});
+  }
+  json["resumed_from"] = resumed_from(*view.report);
+  if (view.waiting) json["queue"] = {{"place", view.waiting->place}, {"reason", view.waiting->reason}};
+  return json;
+}
+
+}  // namespace
+
+JsonText status_json(const RunView& view) {
+  Json json = common(view);
+  if (view.record.state != RunState::running) return text_of(json);
+  json["loops"] = Json::object();
+  for (const LoopReport& loop : view.report->loops) {
+    json["loops"][loop.name] = {{"iteration", loop.leader.iteration},
+                                {"iterations", loop.leader.iterations},
+                                {"instances", loop.leader.instances}};
+  }
+  return text_of(json);
+}
+
+JsonText report_json(const RunView& view) {
+  const Report& report = *view.report;
+  Json json = common(view);
+  json["workers"] = report.workers;
+  json["loops"] = Json::object();
+  for (const LoopReport& loop : report.loops) {
+    Json workers = Json::object();
+    for (const auto& [id, stats] : loop.workers) {
+      workers[id] = {{"instances", stats.instances},
+                     {"iterations", stats.iterations},
+                     {"digest", fmt::format("{:016x}", stats.digest)}};
+    }
+    json["loops"][loop.name] = {
+        {"window", loop.window}, {"max_in_flight", loop.leader.max_in_flight}, {"workers", std::move(workers)}};
+  }
+  json["messages"] = {{"data", report.data_messages}, {"control", report.control_messages}};
+  Json& memory = json["peak_memory_bytes"] = Json::object();
+  for (size_t rank = 0; rank < report.workers.size(); ++rank)
+    memory[report.workers[rank]] = report.peak_memory_bytes[rank];
+  return text_of(json);
+}
+
+JsonText to_json(const RunPage& page) {
+  Json runs = Json::array();
+  for (const RunRecord& run : page.runs) runs.push_back(summary(run));
+  return text_of({{"runs", std::move(runs)}, {"next", page.next ? Json(std::to_string(*page.next)) : Json()}});
+}
+
+JsonText to_json(const std::vector<WorkerView>& workers) {
+  Json list = Json::array();
+  for (const WorkerView& worker : workers) {
+    list.push_back({{"id", worker.id},
+                    {"host", worker.machine},
+                    {"pid", worker.pid},
+                    {"address", worker.address},
+                    {"state", worker.state},
+                    {"runs", worker.runs},
+                    {"memory_bytes", worker.memory_bytes},
+                    {"planned_bytes", worker.planned_bytes}});
+  }
+  return text_of(list);
+}
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,15 @@
+// The scheduler's answers in the shapes that `RunService` promises.
+#pragma once
+
+#include "coordinator/scheduler/calls.h"
+
+namespace loomsplit::coordinator {
+
+/// Both need `view.report`.
+JsonText status_json(const RunView& view);
+JsonText report_json(const RunView& view);
+
+JsonText to_json(const RunPage& page);
+JsonText to_json(const std::vector<WorkerView>& workers);
+
+}  // namespace loomsplit::coordinator

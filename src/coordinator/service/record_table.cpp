@@ -1,0 +1,100 @@
+#include "coordinator/service/record_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include "coordinator/service/sleep.h"
+#include "net/credentials.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+using state::Compare;
+using state::Operation;
+
+const Bytes kSequenceKey = "scheduler/sequence";
+const Bytes kClusterKey = "scheduler/cluster";
+const Bytes kRunsPrefix = "scheduler/runs/";
+
+/// A member that has stalled shouldn't hold a write for longer than the others take to replace it.
+constexpr Duration kTryFor = std::chrono::seconds(2);
+constexpr Duration kRetryAfter = std::chrono::milliseconds(100);
+constexpr size_t kTokenBytes = 16;
+constexpr size_t kMaxBatchBytes = state::max_transaction_bytes / 8;
+
+Bytes key_of(RunId run) { return fmt::format("{}{:020}", kRunsPrefix, run); }
+
+[[noreturn]] void deposed() { fail(ErrorKind::unavailable, "this coordinator is no longer the scheduler"); }
+
+}  // namespace
+
+template <class Action>
+auto RecordTable::persist(const Action& action) {
+  for (bool first = true;; first = false) {
+    try {
+      return action();
+    } catch (const Error& error) {
+      if (first) spdlog::warn("scheduler: etcd failed, and will be tried again: {}", error.what());
+    }
+    if (!sleep_for(kRetryAfter, stop_)) deposed();
+  }
+}
+
+Snapshot RecordTable::open() {
+  const auto sequence = persist([&] { return etcd_.get(kSequenceKey); });
+  sequence_ = sequence ? sequence->modified : 0;
+  write({});
+  Snapshot snapshot;
+  if (const auto cluster = persist([&] { return etcd_.get(kClusterKey); })) {
+    snapshot.cluster = from_stored<ClusterRecord>(cluster->value);
+  }
+  const state::Listing runs = persist([&] { return etcd_.range(state::KeyRange::with_prefix(kRunsPrefix)); });
+  for (const state::Entry& entry : runs.entries) snapshot.runs.push_back(from_stored<RunRecord>(entry.value));
+  return snapshot;
+}
+
+void RecordTable::commit(const Changes& changes) {
+  if (!changes.cluster && changes.runs.empty() && changes.erased.empty()) return confirm_fence();
+  std::vector<Operation> batch;
+  size_t bytes = 0;
+  const auto add = [&](Operation operation) {
+    if (batch.size() + 1 == state::max_transaction_operations || bytes > kMaxBatchBytes) {
+      write(std::exchange(batch, {}));
+      bytes = 0;
+    }
+    bytes += operation.keys.begin.size() + operation.value.size();
+    batch.push_back(std::move(operation));
+  };
+  if (changes.cluster) add(Operation::put(kClusterKey, to_stored(*changes.cluster)));
+  for (const RunRecord& run : changes.runs) add(Operation::put(key_of(run.id), to_stored(run)));
+  for (const RunId run : changes.erased) add(Operation::erase(key_of(run)));
+  write(std::move(batch));
+}
+
+void RecordTable::write(std::vector<Operation> operations) {
+  const Bytes token = net::random_bytes(kTokenBytes);
+  operations.push_back(Operation::put(kSequenceKey, token));
+  const state::Transaction transaction{.when = {fence_, Compare::modified_at(kSequenceKey, sequence_)},
+                                       .then = std::move(operations),
+                                       .otherwise = {Operation::get(kSequenceKey)}};
+  Duration patience = kTryFor;
+  const state::Outcome outcome = persist([&] {
+    return etcd_.commit(transaction, Clock::now() + std::exchange(patience, std::min(patience + kTryFor, 5 * kTryFor)));
+  });
+  if (outcome.succeeded) {
+    sequence_ = outcome.revision;
+    return;
+  }
+  const std::optional<state::Entry>& last_write = outcome.reads.at(0);
+  if (!last_write || last_write->value != token) deposed();
+  sequence_ = last_write->modified;
+}
+
+/// The read is what makes etcd ask a majority: a member answers a transaction with no operations by itself.
+void RecordTable::confirm_fence() {
+  const state::Transaction transaction{.when = {fence_}, .then = {Operation::get(kSequenceKey)}};
+  if (!persist([&] { return etcd_.commit(transaction, Clock::now() + kTryFor); }).succeeded) deposed();
+}
+
+state::Revision current_revision(state::Etcd& etcd) { return etcd.range({kSequenceKey, {}}).revision; }
+
+}  // namespace loomsplit::coordinator

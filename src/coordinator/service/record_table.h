@@ -1,0 +1,41 @@
+#pragma once
+
+#include <stop_token>
+
+#include "coordinator/scheduler/stored.h"
+#include "state/etcd.h"
+
+namespace loomsplit::coordinator {
+
+/// The scheduler's records in etcd, as one term sees them. Not thread-safe.
+///
+/// Every transaction carries the election's fence. Every write also compares and replaces one sequence key, so a
+/// write whose answer was lost can be sent again: at most one copy takes effect, and never after a later write.
+///
+/// Calls keep trying while etcd is out of reach. They throw `unavailable` once the fence has failed, or on `stop`.
+class RecordTable {
+ public:
+  RecordTable(state::Etcd& etcd, state::Compare fence, std::stop_token stop)
+      : etcd_(etcd), fence_(std::move(fence)), stop_(std::move(stop)) {}
+
+  /// Call this first. Writes of earlier tables that are still on their way can't take effect after it.
+  Snapshot open();
+  /// With no changes, only confirms that the fence holds.
+  void commit(const Changes& changes);
+
+ private:
+  void write(std::vector<state::Operation> operations);
+  void confirm_fence();
+  template <class Action>
+  auto persist(const Action& action);
+
+  state::Etcd& etcd_;
+  const state::Compare fence_;
+  const std::stop_token stop_;
+  state::Revision sequence_ = 0;
+};
+
+/// Reads etcd's current revision.
+state::Revision current_revision(state::Etcd& etcd);
+
+}  // namespace loomsplit::coordinator

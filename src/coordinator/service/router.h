@@ -1,0 +1,45 @@
+#pragma once
+
+#include <mutex>
+
+#include "coordinator/service/driver.h"
+#include "net/rpc.h"
+
+namespace loomsplit::coordinator {
+
+/// How long a call goes on trying, apart from the time that it asked to wait. It covers a change of scheduler.
+constexpr Duration kCallTimeout = std::chrono::seconds(10);
+
+/// Takes a call to the elected scheduler, wherever that is, and follows it through elections. Thread-safe.
+class Router {
+ public:
+  Router(Driver& driver, const state::Election& election, net::Credentials credentials)
+      : driver_(driver), election_(election), credentials_(std::move(credentials)) {}
+
+  /// The call may be made more than once. Throws the scheduler's error, or `unavailable`.
+  template <class Call>
+  typename Call::Answer call(const Caller& caller, Call call, Duration timeout = kCallTimeout) {
+    return std::get<typename Call::Answer>(route({caller, std::move(call)}, timeout));
+  }
+
+  bool elected() const { return driver_.elected(); }
+  std::optional<state::Leader> leader() const { return election_.leader(); }
+
+ private:
+  Reply route(Request request, Duration timeout);
+  Reply ask(const Request& request, Instant deadline);
+  std::shared_ptr<net::RpcClient> client_for(const state::Leader& leader);
+
+  Driver& driver_;
+  const state::Election& election_;
+  const net::Credentials credentials_;
+
+  std::mutex mutex_;
+  state::Leader client_leader_;
+  std::shared_ptr<net::RpcClient> client_;
+};
+
+/// Answers a call that another coordinator has forwarded. It is never forwarded again.
+Bytes answer_forwarded(Driver& driver, ByteView request);
+
+}  // namespace loomsplit::coordinator

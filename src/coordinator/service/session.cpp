@@ -1,0 +1,137 @@
+#include "coordinator/service/session.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "coordinator/service/documents.h"
+#include "protocol/encoding.h"
+
+namespace loomsplit::coordinator {
+
+Session::Session(const Backstage& backstage, const state::Term& term)
+    : backstage_(backstage), epoch_(term.epoch), records_(backstage.etcd, term.fence, stop_.get_token()) {}
+
+void Session::run(const Policy& policy) {
+  const absl::Cleanup at_exit = [this] { hang_up(); };
+  Snapshot snapshot = records_.open();
+  spdlog::info("scheduler: elected in epoch {}, with {} runs on record", epoch_, snapshot.runs.size());
+  Scheduler scheduler(*this, policy, epoch_, std::move(snapshot));
+  while (!stop_.stop_requested()) {
+    for (const Event& event : mailbox_.take(kTick, stop_.get_token())) event(scheduler);
+    scheduler.advance();
+  }
+}
+
+/// Workers drop their attempts, and callers try again elsewhere.
+void Session::hang_up() {
+  stop();
+  mailbox_.close();
+  after_commit_ = {};
+  const std::lock_guard lock(channels_mutex_);
+  for (const auto& [id, channel] : std::exchange(channels_, {})) channel->close();
+}
+
+net::ChannelHandlers Session::accept(const std::shared_ptr<net::Channel>& channel) {
+  const std::lock_guard lock(channels_mutex_);
+  const ChannelId id = ++last_channel_;
+  if (stop_.stop_requested()) {
+    channel->close();
+  } else {
+    channels_[id] = channel;
+  }
+  const auto on_message = [self = shared_from_this(), id](const Bytes& bytes) {
+    Event event = [id, message = protocol::decode_to_scheduler(bytes)](Scheduler& scheduler) mutable {
+      scheduler.receive(id, std::move(message));
+    };
+    if (!self->mailbox_.post(std::move(event), bytes.size()))
+      fail(ErrorKind::unavailable, "the scheduler isn't listening");
+  };
+  const auto on_close = [self = shared_from_this(), id](const Error& /*why*/) {
+    self->disconnect(id);
+    self->mailbox_.post([id](Scheduler& scheduler) { scheduler.closed(id); });
+  };
+  return {.on_message = on_message, .on_close = on_close};
+}
+
+void Session::call(Request request, std::promise<Reply> promise) {
+  mailbox_.post([request = std::move(request),
+                 promise = std::make_shared<std::promise<Reply>>(std::move(promise))](Scheduler& scheduler) mutable {
+    scheduler.call(std::move(request), [promise](Reply reply) { promise->set_value(std::move(reply)); });
+  });
+}
+
+double Session::date() { return to_seconds(std::chrono::system_clock::now().time_since_epoch()); }
+
+void Session::send(ChannelId channel, protocol::ToWorker message) {
+  Bytes bytes = protocol::encode(message);
+  const std::lock_guard lock(channels_mutex_);
+  if (const auto found = channels_.find(channel); found != channels_.end()) found->second->send(std::move(bytes));
+}
+
+void Session::disconnect(ChannelId channel) {
+  const std::lock_guard lock(channels_mutex_);
+  if (const auto entry = channels_.extract(channel)) entry.mapped()->close();
+}
+
+/// `done` stays here and not with the job, so that the callers behind a stalled commit are let go when the term ends.
+void Session::commit(Changes changes, std::function<void()> done) {
+  after_commit_ = std::move(done);
+  backstage_.for_etcd([self = shared_from_this(), changes = std::move(changes)] {
+    try {
+      self->records_.commit(changes);
+      self->mailbox_.post([session = self.get()](Scheduler&) { std::exchange(session->after_commit_, {})(); });
+    } catch (const std::exception& error) {
+      spdlog::warn("scheduler: {}", error.what());
+      self->stop();
+    }
+  });
+}
+
+template <class T>
+void Session::offload(const Backstage::Pool& pool, std::function<T()> work, Done<T> done) {
+  pool([self = shared_from_this(), work = std::move(work), done = std::move(done)]() mutable {
+    if (self->stop_.stop_requested()) return;
+    Result<T> result;
+    try {
+      result = work();
+    } catch (const Error& error) {
+      result = Problem{error.kind(), error.what()};
+    } catch (const std::exception& error) {
+      result = Problem{ErrorKind::internal, error.what()};
+    }
+    self->mailbox_.post(
+        [done = std::move(done), result = std::move(result)](Scheduler&) mutable { done(std::move(result)); });
+  });
+}
+
+/// The brief grace is enough: collection asks this scheduler for its roots, and it records the blob at once.
+void Session::save(Bytes bytes, Done<store::Blob> done) {
+  offload<store::Blob>(
+      backstage_.for_store,
+      [this, bytes = std::move(bytes)] { return backstage_.store.put(bytes, store::Grace::brief); }, std::move(done));
+}
+
+void Session::load_detail(Document document, Done<RunDetail> done) {
+  offload<RunDetail>(
+      backstage_.for_store, [this, document = std::move(document)] { return read_detail(backstage_.store, document); },
+      std::move(done));
+}
+
+void Session::load_graph(store::Blob blob, Done<GraphPtr> done) {
+  offload<GraphPtr>(
+      backstage_.for_store, [this, blob = std::move(blob)] { return prepare_graph(backstage_.store.read(blob)); },
+      std::move(done));
+}
+
+void Session::compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) {
+  offload<PlanPtr>(
+      backstage_.for_compiling,
+      [graph = std::move(graph), target = std::move(target)] {
+        return make_compiled(partition::partition(graph->graph, target));
+      },
+      std::move(done));
+}
+
+void Session::note(const std::string& event) { spdlog::warn("scheduler: {}", event); }
+
+}  // namespace loomsplit::coordinator

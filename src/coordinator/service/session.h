@@ -1,0 +1,70 @@
+#pragma once
+
+#include <future>
+#include <memory>
+#include <unordered_map>
+
+#include "coordinator/scheduler/scheduler.h"
+#include "coordinator/service/mailbox.h"
+#include "coordinator/service/record_table.h"
+#include "net/channel.h"
+#include "state/election.h"
+#include "store/client.h"
+
+namespace loomsplit::coordinator {
+
+/// Threads that outlive any one scheduler, so that ending a term waits for no slow job.
+struct Backstage {
+  using Pool = std::function<void(std::function<void()> job)>;
+
+  state::Etcd& etcd;
+  store::Client& store;
+  Pool for_etcd;
+  Pool for_store;
+  Pool for_compiling;
+};
+
+/// One scheduler's host: real channels, etcd, the store and threads.
+class Session : public Host, public std::enable_shared_from_this<Session> {
+ public:
+  Session(const Backstage& backstage, const state::Term& term);
+
+  /// Makes the calling thread the scheduler's, until `stop`. Throws if the scheduler can't go on.
+  void run(const Policy& policy);
+
+  // These three are thread-safe.
+  void stop() { stop_.request_stop(); }
+  net::ChannelHandlers accept(const std::shared_ptr<net::Channel>& channel);
+  void call(Request request, std::promise<Reply> promise);
+
+ private:
+  using Event = std::function<void(Scheduler&)>;
+
+  Instant now() override { return Clock::now(); }
+  double date() override;
+  void send(ChannelId channel, protocol::ToWorker message) override;
+  void disconnect(ChannelId channel) override;
+  void commit(Changes changes, std::function<void()> done) override;
+  void save(Bytes bytes, Done<store::Blob> done) override;
+  void load_detail(Document document, Done<RunDetail> done) override;
+  void load_graph(store::Blob blob, Done<GraphPtr> done) override;
+  void compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) override;
+  void note(const std::string& event) override;
+
+  template <class T>
+  void offload(const Backstage::Pool& pool, std::function<T()> work, Done<T> done);
+  void hang_up();
+
+  const Backstage& backstage_;
+  const uint64_t epoch_;
+  std::stop_source stop_;
+  RecordTable records_;
+  Mailbox<Event> mailbox_;
+  std::function<void()> after_commit_;
+
+  std::mutex channels_mutex_;
+  std::unordered_map<ChannelId, std::shared_ptr<net::Channel>> channels_;
+  ChannelId last_channel_ = 0;
+};
+
+}  // namespace loomsplit::coordinator

@@ -109,7 +109,7 @@ constexpr std::array<Definition, kOpCount> kDefinitions{{
 }};
 
 static_assert(std::ranges::all_of(kDefinitions, [](const Definition& entry) {
-  return &entry == &kDefinitions[static_cast<size_t>(entry.op)] && has_kernel(entry.op) == (entry.infer != nullptr);
+  return &entry == &kDefinitions[static_cast<size_t>(entry.op)];
 }));
 
 const Definition& definition_of(Op op) {

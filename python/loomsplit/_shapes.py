@@ -1,7 +1,7 @@
 """Making arrays, and moving their elements by rules that are known while tracing."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -134,7 +134,7 @@ def roll(x: ArrayLike, shift: "Ints | Array", axis: Ints | None = None) -> Array
     if axis is None:
         return reshape(roll(ravel(array), shift, 0), array.shape)
     axes = [one_axis(number, array.ndim) for number in integers(axis, "an axis")]
-    shifts: tuple[Array | int, ...] = (shift,) if isinstance(shift, Array) else integers(shift, "a shift")
+    shifts: Sequence[Any] = (shift,) if isinstance(shift, Array) else integers(shift, "a shift")
     if len(shifts) != len(axes) and 1 not in (len(shifts), len(axes)):
         raise Invalid(f"roll got {len(shifts)} shifts for {len(axes)} axes")
     for i in range(max(len(shifts), len(axes)) if shifts and axes and array.size else 0):

@@ -1,0 +1,146 @@
+"""Starts `loomsplit node` for each machine of a cluster, on loopback addresses of its own."""
+
+import base64
+import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import psutil
+import requests
+
+PROGRAM = os.environ.get("LOOMSPLIT_BIN") or str(Path(__file__).parents[2] / "build" / "release" / "loomsplit")
+API_PORT, ETCD_PORT = 7070, 7074
+
+
+def run_program(*arguments, **options):
+    return subprocess.run([PROGRAM, *map(str, arguments)], capture_output=True, text=True, timeout=60, **options)
+
+
+def eventually(condition, seconds=60):
+    """Returns the condition's first true value. A failed request counts as false."""
+    deadline = time.monotonic() + seconds
+    while True:
+        with contextlib.suppress(requests.RequestException):
+            if value := condition():
+                return value
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.05)
+
+
+def alive(processes):
+    def lives(process):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+
+    return [process for process in processes if lives(process)]
+
+
+def http(method, url, **options):
+    with requests.Session() as session:
+        session.trust_env = False
+        return session.request(method, url, timeout=2, **options)
+
+
+def encode(text):
+    return base64.b64encode(text.encode()).decode()
+
+
+class Machine:
+    def __init__(self, root, name, *flags):
+        self.host = name
+        self.folder = root / "machines" / name
+        self.data = self.folder / "data"
+        self.flags = flags
+        self.process = None
+
+    def start(self):
+        with open(self.folder / "output", "a") as output:
+            command = [PROGRAM, "node", "--config", self.folder / "node.toml", *self.flags]
+            self.process = subprocess.Popen(command, stdout=output, stderr=output, start_new_session=True)
+
+    def children(self):
+        return psutil.Process(self.process.pid).children()
+
+    def send(self, number):
+        os.killpg(self.process.pid, number)
+
+    def kill(self):
+        if self.process and self.process.poll() is None:
+            children = self.children()
+            self.send(signal.SIGKILL)
+            self.process.wait()
+            eventually(lambda: not alive(children))
+
+    def said(self, text):
+        return text in (self.folder / "output").read_text()
+
+    def copy_disk(self):
+        self.kill()
+        shutil.copytree(self.data, self.folder / "copy")
+        self.start()
+
+    def put_old_disk_back(self):
+        self.empty_disk()
+        (self.folder / "copy").rename(self.data)
+
+    def empty_disk(self):
+        self.kill()
+        shutil.rmtree(self.data)
+
+    def runs_etcd(self):
+        return any(child.name() == "etcd" for child in alive(self.children()))
+
+    def etcd(self, call, identity=None, **request):
+        identity = identity or self.folder
+        reply = http(
+            "POST",
+            f"https://{self.host}:{ETCD_PORT}/v3/{call}",
+            json=request,
+            verify=self.folder / "ca.pem",
+            cert=(identity / "certificate.pem", identity / "key.pem"),
+        )
+        reply.raise_for_status()
+        return reply.json()
+
+    def put(self, key):
+        eventually(lambda: self.etcd("kv/put", key=encode(key)))
+
+    def has(self, key):
+        return "kvs" in eventually(lambda: self.etcd("kv/range", key=encode(key)))
+
+    def member_id(self):
+        return eventually(lambda: self.etcd("kv/range", key=encode("any")))["header"]["member_id"]
+
+    def marks(self):
+        return json.loads((self.data / "etcd" / "standing.json").read_text())["marks"]
+
+    def health(self):
+        reply = http("GET", f"https://{self.host}:{API_PORT}/v1/health", verify=self.folder / "ca.pem")
+        reply.raise_for_status()
+        return reply.json()
+
+
+@contextlib.contextmanager
+def machines(root, coordinators, workers=0):
+    """Yields the coordinators and then the worker machines, not yet started. Machines added to the list end too."""
+    network = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(256)}"
+    hosts = [f"{network}.{i + 1}" for i in range(coordinators + workers)]
+    flags = ["--coordinators", ",".join(hosts[:coordinators]), "--workers-per-machine", 2]
+    flags += ["--workers", ",".join(hosts[coordinators:])] if workers else []
+    done = run_program("init", root, *flags)
+    assert done.returncode == 0, done.stderr
+    everyone = [Machine(root, host) for host in hosts]
+    try:
+        yield everyone
+    finally:
+        for machine in everyone:
+            machine.kill()
+            if machine.process:
+                print(machine.host, (machine.folder / "output").read_text(), sep="\n")
+            shutil.rmtree(machine.data / "etcd", ignore_errors=True)  # Its logs take 128 MB from the start.

@@ -1,0 +1,166 @@
+"""Coordinators that come back with their disks intact, empty, old or damaged."""
+
+import shutil
+import time
+
+import pytest
+from launch_support import eventually, machines, run_program
+
+
+def start(*group):
+    for machine in group:
+        machine.start()
+
+
+def kill(*group):
+    for machine in group:
+        machine.kill()
+
+
+def wait_until_witnessed(machine, witness):
+    """Waits until the witness has stored that the machine ran after this moment."""
+    mark = machine.marks().get(machine.host, 0)
+    eventually(lambda: witness.marks().get(machine.host, 0) > mark)
+
+
+def assert_no_etcd_starts(*group):
+    eventually(lambda: all(machine.said("waiting") for machine in group))
+    time.sleep(1)
+    assert not any(machine.runs_etcd() for machine in group)
+
+
+def assert_votes(machine, other, third):
+    eventually(lambda: machine.said("votes again"))
+    third.kill()
+    other.put("needs the replaced member's vote")
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with machines(tmp_path, 3) as group:
+        start(*group)
+        for machine in group:
+            machine.put("first")
+        yield group
+
+
+def test_a_new_cluster_waits_for_every_coordinator(tmp_path):
+    with machines(tmp_path, 3) as (a, b, c):
+        start(a, b)
+        assert_no_etcd_starts(a, b)
+        c.start()
+        a.put("key")
+        assert c.has("key")
+
+
+def test_an_intact_disk_keeps_its_member(cluster):
+    a, b, _ = cluster
+    member = a.member_id()
+    a.kill()
+    b.put("while away")
+    a.start()
+    assert a.has("while away")
+    assert a.member_id() == member
+
+
+@pytest.mark.parametrize("returning", [3, 2])
+def test_a_majority_comes_back_after_all_were_killed(cluster, returning):
+    cluster[0].put("last")
+    kill(*cluster)
+    start(*cluster[-returning:])
+    assert cluster[-1].has("last")
+    assert not any(machine.said("afresh") for machine in cluster)
+
+
+def test_an_empty_disk_joins_afresh(cluster):
+    a, b, c = cluster
+    member = a.member_id()
+    a.empty_disk()
+    a.start()
+    assert a.has("first")
+    assert a.member_id() != member
+    assert_votes(a, b, c)
+
+
+def test_every_disk_can_be_replaced_in_turn(cluster):
+    for machine in cluster:
+        machine.empty_disk()
+        machine.start()
+        eventually(lambda: machine.said("votes again"))
+    kill(*cluster)
+    start(*cluster)
+    assert all(machine.has("first") for machine in cluster)
+
+
+def test_an_old_disk_cannot_outvote_a_confirmed_write(cluster):
+    """Only a and c have the write. With its old disk, a must not form a majority with b."""
+    a, b, c = cluster
+    member = a.member_id()
+    a.copy_disk()
+    wait_until_witnessed(a, b)
+    b.kill()
+    a.put("confirmed")
+    c.kill()
+    a.put_old_disk_back()
+    start(a, b)
+    assert_no_etcd_starts(a, b)
+    c.start()
+    assert a.has("confirmed") and b.has("confirmed")
+    assert a.member_id() != member
+    assert_votes(a, b, c)
+
+
+def test_a_rollback_that_no_witness_can_see_is_repaired_too(cluster):
+    a, b, c = cluster
+    a.copy_disk()
+    a.put("later")
+    a.kill()
+    shutil.copy(a.data / "etcd" / "standing.json", a.folder / "copy" / "etcd")
+    a.put_old_disk_back()
+    a.start()
+    assert a.has("later")
+
+
+def test_a_damaged_log_is_replaced(cluster):
+    a, b, c = cluster
+    a.kill()
+    for log in (a.data / "etcd" / "data" / "member" / "wal").glob("*.wal"):
+        with open(log, "r+b") as file:
+            file.seek(40)
+            file.write(b"damage" * 20)
+    a.start()
+    assert a.has("first")
+    assert_votes(a, b, c)
+
+
+def test_an_emptied_majority_waits_until_the_survivor_is_told_to_recover(cluster):
+    a, b, c = cluster
+    wait_until_witnessed(c, a)
+    c.kill()
+    a.empty_disk()
+    b.empty_disk()
+    start(a, b)
+    assert_no_etcd_starts(a, b)
+    c.start()
+    eventually(lambda: a.said("loomsplit recover"))
+    assert_no_etcd_starts(a, b)
+
+    assert "in use" in run_program("recover", "--config", c.folder / "node.toml").stderr
+    c.kill()
+    assert run_program("recover", "--config", c.folder / "node.toml").returncode == 0
+    c.start()
+    assert a.has("first") and b.has("first")
+    eventually(lambda: b.said("votes again"))
+    assert_votes(a, b, c)
+
+
+def test_five_coordinators_replace_a_disk_while_another_machine_is_down(tmp_path):
+    with machines(tmp_path, 5) as (a, b, c, d, e):
+        start(a, b, c, d, e)
+        for machine in (a, b, c, d, e):
+            machine.put("first")
+        e.kill()
+        a.empty_disk()
+        a.start()
+        assert a.has("first")
+        assert_votes(a, b, c)

@@ -1,0 +1,73 @@
+"""`loomsplit init`, `add-machine` and `node`."""
+
+import signal
+import socket
+
+import pytest
+import requests
+from launch_support import API_PORT, ETCD_PORT, Machine, alive, eventually, http, machines, run_program
+
+
+def test_machines_join_and_leave(tmp_path):
+    with machines(tmp_path, 1, workers=1) as group:
+        coordinator, first = group
+        coordinator.start()
+        first.start()
+        eventually(lambda: coordinator.health()["workers"] == 2)
+
+        assert run_program("add-machine", tmp_path, "pool", "--shared").returncode == 0
+        for name in ("job-1", "job-2"):
+            group.append(Machine(tmp_path, "pool", "--name", name, "--workers", "1", "--worker-port", "0"))
+            group[-1].start()
+        eventually(lambda: coordinator.health()["workers"] == 4)
+
+        workers = first.children()
+        first.process.terminate()
+        assert first.process.wait(30) == 0
+        assert not alive(workers)
+        eventually(lambda: coordinator.health()["workers"] == 2)
+
+
+def test_the_api_needs_a_token_and_etcd_a_coordinators_certificate(tmp_path):
+    with machines(tmp_path, 1, workers=1) as (coordinator, worker):
+        coordinator.start()
+        eventually(coordinator.health)
+        ca, url = tmp_path / "ca.pem", f"https://{coordinator.host}:{API_PORT}/v1/workers"
+        token = (tmp_path / "admin" / "token").read_text().strip()
+        assert http("GET", url, verify=ca).status_code == 401
+        assert http("GET", url, verify=ca, headers={"Authorization": f"Bearer {token}"}).status_code == 200
+
+        assert coordinator.etcd("kv/range", key="AA==")
+        with pytest.raises(requests.ConnectionError):
+            coordinator.etcd("kv/range", identity=worker.folder, key="AA==")
+        with pytest.raises(requests.ConnectionError):
+            http("POST", f"https://{coordinator.host}:{ETCD_PORT}/v3/kv/range", json={"key": "AA=="}, verify=ca)
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_workers_follow_a_new_scheduler(tmp_path, fault):
+    with machines(tmp_path, 3, workers=1) as group:
+        for machine in group:
+            machine.start()
+        eventually(lambda: group[0].health()["workers"] == 2)
+        old = eventually(lambda: [machine for machine in group[:3] if machine.health()["elected"]])[0]
+        old.send(fault)
+        other = next(machine for machine in group if machine is not old)
+        eventually(lambda: (health := other.health())["scheduler"] != old.host and health["workers"] == 2)
+
+
+def test_a_taken_port_is_named_at_once(tmp_path):
+    with machines(tmp_path, 1) as (coordinator,), socket.create_server((coordinator.host, ETCD_PORT)):
+        done = run_program("node", "--config", coordinator.folder / "node.toml")
+        assert done.returncode == 1
+        assert f"can't listen on {coordinator.host}:{ETCD_PORT}" in done.stderr
+
+
+def test_another_coordinators_disk_is_refused(tmp_path):
+    with machines(tmp_path, 3) as (a, b, _):
+        a.start()
+        eventually((a.data / "etcd" / "standing.json").exists)
+        a.kill()
+        done = run_program("node", "--config", b.folder / "node.toml", "--dir", a.data)
+        assert done.returncode == 1
+        assert f"holds the data of the coordinator {a.host}" in done.stderr

@@ -1,0 +1,121 @@
+"""`loomsplit up`."""
+
+import json
+import os
+import signal
+import socket
+import stat
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+from launch_support import PROGRAM, alive, eventually, http, run_program
+
+import loomsplit as ls
+
+
+class Up:
+    def __init__(self, flags, environment):
+        self.process = subprocess.Popen(
+            [PROGRAM, "up", "--workers", "2", "--port", "0", "--json", "--until-stdin-closes", *map(str, flags)],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            env=environment,
+            start_new_session=True,
+        )
+        ready = json.loads(self.process.stdout.readline())
+        assert ready["pid"] == self.process.pid
+        self.url, self.dir = ready["url"], Path(ready["dir"])
+
+    def children(self):
+        return psutil.Process(self.process.pid).children()
+
+    def workers(self):
+        reply = http("GET", self.url.split(",")[0] + "/v1/health")
+        reply.raise_for_status()
+        return reply.json()["workers"]
+
+
+@pytest.fixture
+def up(tmp_path):
+    environment = {**os.environ, "TMPDIR": str(tmp_path), "XDG_STATE_HOME": str(tmp_path / "state")}
+    started = []
+
+    def start(*flags):
+        started.append(Up(flags, environment))
+        return started[-1]
+
+    yield start
+    for cluster in started:
+        cluster.process.kill()
+        cluster.process.wait()
+
+
+STOPS = {
+    "ctrl-c": lambda process: os.killpg(process.pid, signal.SIGINT),
+    "sigterm": lambda process: process.terminate(),
+    "closed input": lambda process: process.stdin.close(),
+}
+
+
+@pytest.mark.parametrize("stop", STOPS)
+def test_a_temporary_cluster_leaves_nothing(up, stop):
+    cluster = up("--temporary")
+    assert cluster.workers() == 2
+    children = cluster.children()
+    assert len(children) == 5
+    STOPS[stop](cluster.process)
+    assert cluster.process.wait(60) == 0
+    assert not alive(children)
+    assert not cluster.dir.exists()
+
+
+def test_nothing_outlives_a_killed_supervisor(up):
+    neighbour, cluster = up("--temporary"), up("--temporary", "--coordinators", 3)
+    children = cluster.children()
+    cluster.process.kill()
+    eventually(lambda: not alive(children))
+    up("--temporary")
+    assert not cluster.dir.exists()
+    assert neighbour.dir.exists()
+
+
+def test_every_process_is_restarted(up):
+    cluster = up("--temporary")
+    children = cluster.children()
+    for child in children:
+        child.kill()
+    eventually(lambda: not alive(children) and len(cluster.children()) == len(children))
+    eventually(lambda: cluster.workers() == 2)
+
+
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_results_survive_a_kill_even_without_a_given_directory(up, tmp_path, coordinators):
+    cluster = up("--coordinators", coordinators)
+    assert len(cluster.url.split(",")) == coordinators
+    assert cluster.dir == tmp_path / "state" / "loomsplit"
+    assert stat.S_IMODE(cluster.dir.stat().st_mode) == 0o700
+    x = np.arange(5.0)
+    run = ls.connect(cluster.url).submit(ls.trace(lambda x: {"y": x * 2}, x=x), {"x": x})
+    run.result(timeout=60)
+    cluster.process.kill()
+    assert ls.connect(up().url).run(run.id).result(timeout=60)["y"].tolist() == (x * 2).tolist()
+
+
+def test_a_directory_serves_one_cluster_of_one_size(up, tmp_path):
+    cluster = up("--dir", tmp_path / "d")
+    again = ["up", "--workers", 1, "--port", 0, "--dir", cluster.dir]
+    assert "in use" in run_program(*again).stderr
+    cluster.process.terminate()
+    cluster.process.wait(60)
+    assert "can't change" in run_program(*again, "--coordinators", 3).stderr
+
+
+def test_what_keeps_it_from_starting_is_named(tmp_path):
+    command = ["up", "--workers", 1, "--dir", tmp_path]
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        assert "Address already in use" in run_program(*command, "--port", taken.getsockname()[1]).stderr
+    assert "install etcd-server" in run_program(*command, "--port", 0, env={"PATH": str(tmp_path)}).stderr
+    assert "max_queued must be at least 1" in run_program(*command, "--port", 0, "--max-queued", 0).stderr

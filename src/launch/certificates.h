@@ -7,7 +7,7 @@
 
 namespace loomsplit::launch {
 
-/// Only coordinators' certificates carry this name, and etcd accepts no others.
+/// Only coordinators' certificates carry this name, and etcd accepts no others as its peers.
 inline constexpr char kCoordinatorName[] = "coordinator.loomsplit.invalid";
 
 /// In PEM format.

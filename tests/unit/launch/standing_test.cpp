@@ -69,8 +69,10 @@ TEST(Standing, AnEmptyOrOldDiskJoinsAfreshThroughAWorkingMajority) {
 }
 
 TEST(Standing, AMajorityOfIntactDisksResumes) {
-  EXPECT_EQ(step(member("a", 9), {member("b", 7), member("c", 8)}, {.waited = false}), Decision::resume);
-  EXPECT_EQ(step(member("a", 9), {member("b", 7)}), Decision::resume);
+  Standing lagging = member("b", 9);
+  lagging.marks["a"] = 7;
+  EXPECT_EQ(step(member("a", 9), {lagging, member("c", 9)}, {.waited = false}), Decision::resume);
+  EXPECT_EQ(step(member("a", 9), {lagging}), Decision::resume);
   EXPECT_EQ(step(member("a", 9), {}), Decision::wait);
   EXPECT_EQ(step(member("a", 9), {emptied("b")}), Decision::wait);
 }

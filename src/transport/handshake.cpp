@@ -1,6 +1,7 @@
 #include "transport/handshake.h"
 
 #include <fcntl.h>
+#include <openssl/sha.h>
 
 #include "base/error.h"
 #include "transport/frame.h"
@@ -16,6 +17,14 @@ using net::Wait;
 
 constexpr char kAdmitted = 'y';
 constexpr char kDeclined = 'n';
+
+/// Stands for the greeting's nonce in a proof, which thus covers the whole greeting.
+Bytes digest(ByteView greeting) {
+  static_assert(SHA256_DIGEST_LENGTH == net::kNonceBytes);
+  Bytes out(SHA256_DIGEST_LENGTH, '\0');
+  SHA256(reinterpret_cast<const uint8_t*>(greeting.data()), greeting.size(), reinterpret_cast<uint8_t*>(out.data()));
+  return out;
+}
 
 }  // namespace
 
@@ -59,7 +68,7 @@ Wait Handshake::hear_greeting() {
   peer_ = greeting.from;
   if (!dialed()) {
     greet();
-    say(credentials_.proof(side_, connectors_, acceptors_));
+    say(credentials_.proof(side_, digest(connectors_), digest(acceptors_)));
   }
   stage_ = Stage::proof;
   return Wait::none;
@@ -67,11 +76,11 @@ Wait Handshake::hear_greeting() {
 
 Wait Handshake::hear_proof(Admit admit) {
   if (const Wait wait = hear(proof_, net::kProofBytes); wait != Wait::none) return wait;
-  if (!credentials_.accepts(proof_, other_side_, connectors_, acceptors_)) {
+  if (!credentials_.accepts(proof_, other_side_, digest(connectors_), digest(acceptors_))) {
     fail(ErrorKind::denied, "it doesn't know the cluster's secret");
   }
   if (dialed()) {
-    say(credentials_.proof(side_, connectors_, acceptors_));
+    say(credentials_.proof(side_, digest(connectors_), digest(acceptors_)));
     stage_ = Stage::verdict;
     return Wait::none;
   }

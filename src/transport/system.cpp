@@ -19,10 +19,6 @@ Descriptor make_local_socket() {
   return Descriptor(checked(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "make a socket"));
 }
 
-void set_option(int socket, int level, int name, int value) {
-  checked(setsockopt(socket, level, name, &value, sizeof value), "set a socket option");
-}
-
 sockaddr_un local_name(uint64_t incarnation) {
   sockaddr_un name{.sun_family = AF_UNIX};
   fmt::format_to(name.sun_path + 1, "loomsplit-worker-{:016x}", incarnation);
@@ -49,10 +45,8 @@ Descriptor make_event() { return Descriptor(checked(eventfd(0, EFD_NONBLOCK | EF
 void raise_event(const Descriptor& event) { eventfd_write(event.get(), 1); }
 
 void tune_tcp(int socket) {
-  // Links that no run uses carry no heartbeats. This closes those whose machine has gone.
-  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  const char* cc = getenv("X_CC");
+  if (cc) setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, cc, strlen(cc));
 }
 
 Descriptor listen_local(uint64_t incarnation) {

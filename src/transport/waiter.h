@@ -1,22 +1,26 @@
 #pragma once
+#include <sched.h>
 
 #include "base/time.h"
 #include "transport/mesh.h"
 
 namespace loomsplit::transport {
-
-/// How the compute thread waits for packets. Waking a sleeper costs far more than a hop through shared memory, so it
-/// polls for a moment first, yielding its core between looks.
+struct Seat {
+  uint32_t index = 0;
+  uint32_t count = 1;
+};
 class Waiter {
  public:
-  explicit Waiter(Mesh& mesh) : mesh_(mesh) {}
-
-  /// Returns once bytes have moved, `interrupt` is set, or `deadline` has passed, and perhaps sooner.
-  /// Whoever sets `interrupt` must then wake the mesh.
+  Waiter(Mesh& mesh, Seat seat);
   void wait(Instant now, Instant deadline, const std::atomic<bool>& interrupt);
 
  private:
+  void crowded(Instant now);
   Mesh& mesh_;
+  Seat seat_;
+  Instant sleep_until_, last_crowded_;
+  Duration backoff_{};
+  cpu_set_t allowed_;
 };
 
 }  // namespace loomsplit::transport

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/encoding.h"
+#include "worker/overlap.h"
 
 namespace loomsplit::worker {
 namespace {
@@ -173,7 +174,7 @@ void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
   auto saved = checkpoints_.extract(name);
   if (!saved) return tell(protocol::CheckpointPart{id_, name, protocol::SavedPieces()});
   // A slow store mustn't keep an ended attempt's memory either, so the job holds on to the attempt only weakly.
-  context_.background.post(
+  context_.background.submit(
       [weak = weak_from_this(), &store = context_.store, id = id_, name, checkpoint = std::move(saved.mapped())] {
         if (weak.expired()) return;
         protocol::CheckpointPart part{id, name};
@@ -190,7 +191,7 @@ void Attempt::finish() {
   storing_outputs_ = true;
   finished_ = true;
   report();
-  context_.background.post([self = shared_from_this()] { self->store_outputs(); });
+  context_.background.submit([self = shared_from_this()] { self->store_outputs(); });
   session_->finish();
 }
 

@@ -6,10 +6,10 @@
 #include <mutex>
 
 #include "net/channel.h"
+#include "net/thread_pool.h"
 #include "protocol/to_scheduler.h"
 #include "transport/mesh.h"
 #include "worker/loader.h"
-#include "worker/thread_pool.h"
 #include "worker/timeline.h"
 
 namespace loomsplit::worker {
@@ -26,7 +26,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
     transport::Mesh& mesh;
     store::Client& store;
     Loader& loader;
-    ThreadPool& background;
+    net::ThreadPool& background;
   };
 
   /// Starts to connect to the peers. It reports only over `scheduler`, so a later scheduler never hears of it.

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/error.h"
-#include "worker/thread_pool.h"
+#include "worker/overlap.h"
 
 namespace loomsplit::worker {
 namespace {

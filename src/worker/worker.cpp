@@ -8,7 +8,6 @@
 
 #include <malloc.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -29,26 +28,18 @@ uint64_t new_incarnation() {
   return incarnation | 1;
 }
 
-/// A worker may keep a connection to every other, which is more than the usual soft limit allows.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 class Worker {
  public:
   explicit Worker(const Options& options)
       : mesh_({incarnation_, options.credentials, options.listen, options.shared_memory, protocol::kSilenceTimeout}),
         store_(options.storage_nodes, options.credentials),
         loader_(store_),
-        compute_(mesh_, vitals_),
+        compute_(mesh_, vitals_, {options.index, options.count}),
         context_{options.machine, mesh_, store_, loader_, background_},
         link_(options.coordinators, options.credentials,
               {options.id, incarnation_, options.machine, getpid(), mesh_.address(), options.memory_bytes,
                options.shared_memory},
-              {std::bind_front(&Worker::queue_order, this), [this] { orders_.post([this] { end_all(); }); },
+              {std::bind_front(&Worker::queue_order, this), [this] { orders_.submit([this] { end_all(); }); },
                [this] { return heartbeat(); }}) {}
 
   void run(const std::stop_token& stop) {
@@ -58,7 +49,7 @@ class Worker {
 
  private:
   void queue_order(protocol::ToWorker order, const Scheduler& scheduler) {
-    orders_.post([this, order = std::move(order), scheduler]() mutable {
+    orders_.submit([this, order = std::move(order), scheduler]() mutable {
       try {
         std::visit([&](auto& message) { obey(message, scheduler); }, order);
       } catch (const std::exception& error) {
@@ -75,7 +66,7 @@ class Worker {
       const std::lock_guard lock(mutex_);
       attempts_.emplace(order.attempt, attempt);
     }
-    background_.post([this, attempt, order = std::move(order)] {
+    background_.submit([this, attempt, order = std::move(order)] {
       if (attempt->load(order)) compute_.adopt(attempt);
     });
   }
@@ -126,7 +117,7 @@ class Worker {
       heartbeat.attempts.emplace_back(attempt->pulse()).working |= verdict == Watchdog::Verdict::in_long_kernel;
     }
     if (std::erase_if(ended_, [](const auto& attempt) { return attempt.expired(); }) > 0) {
-      background_.post([] { malloc_trim(0); });
+      background_.submit([] { malloc_trim(0); });
     }
     return heartbeat;
   }
@@ -143,17 +134,14 @@ class Worker {
   std::map<protocol::AttemptId, std::shared_ptr<Attempt>> attempts_;
   std::vector<std::weak_ptr<Attempt>> ended_;  ///< Once one is gone, its memory is given back to the system.
 
-  ThreadPool background_{kBackgroundThreads};
+  net::ThreadPool background_{kBackgroundThreads};
   const Attempt::Context context_;
-  ThreadPool orders_{1};
+  net::ThreadPool orders_{1};
   SchedulerLink link_;
 };
 
 }  // namespace
 
-void run(const Options& options, std::stop_token stop) {
-  raise_descriptor_limit();
-  Worker(options).run(stop);
-}
+void run(const Options& options, std::stop_token stop) { Worker(options).run(stop); }
 
 }  // namespace loomsplit::worker

@@ -1,0 +1,229 @@
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "unit/net/peers.h"
+#include "unit/transport/members.h"
+
+namespace loomsplit::transport {
+namespace {
+
+constexpr Tag kTag{7, 1};
+constexpr Tag kNextTag{7, 2};
+constexpr size_t kBeyondAnyBuffer = 24 << 20;
+
+enum class Carrier { tcp, tls, shared_memory };
+constexpr std::array kCarrierNames = {"tcp", "tls", "shared_memory"};
+
+Bytes pattern(size_t size) {
+  Bytes bytes(size, '\0');
+  for (size_t at = 0; at < size; ++at) bytes[at] = static_cast<char>(at * 31 + at / 251 + size);
+  return bytes;
+}
+
+class Meshes : public testing::TestWithParam<Carrier> {
+ protected:
+  MeshOptions options(const std::string& secret = "secret") const {
+    static const net::Authority authority;
+    const auto tls = GetParam() == Carrier::tls ? std::optional(authority.files()) : std::nullopt;
+    return {.credentials = net::Credentials(secret, tls),
+            .shared_memory = GetParam() == Carrier::shared_memory,
+            .silence_timeout = kPatience};
+  }
+
+  /// Returns once each has heard the other.
+  static void greet(Endpoint& first, Endpoint& second) {
+    first.session->send(1, "hello");
+    second.session->send(0, "hello to you");
+    ASSERT_EQ(second.packets.take(), (std::pair<Rank, Bytes>(0, "hello")));
+    ASSERT_EQ(first.packets.take(), (std::pair<Rank, Bytes>(1, "hello to you")));
+  }
+
+  Member a_{options()};
+  std::optional<Member> b_{options()};
+};
+
+INSTANTIATE_TEST_SUITE_P(, Meshes, testing::Values(Carrier::tcp, Carrier::tls, Carrier::shared_memory),
+                         [](const auto& test) { return kCarrierNames[test.index]; });
+
+TEST_P(Meshes, CarryPacketsOfAllSizes) {
+  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
+  for (const size_t size : {0, 1, 32, 33, 2024, 2025, 16'360, 16'361, 100'000, 3'000'000}) {
+    a.session->send(1, pattern(size));
+    EXPECT_TRUE(b.packets.take().second == pattern(size)) << size;
+  }
+}
+
+TEST_P(Meshes, WakeASleeperForEveryPacket) {
+  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
+  for (int round = 0; round < 500; ++round) greet(a, b);
+}
+
+TEST_P(Meshes, FinishARingInWhichAllSendMoreThanAnyBufferHolds) {
+  Member c_(options());
+  Endpoint a(a_, kTag, {b_->as_peer(1), c_.as_peer(2)});
+  Endpoint b(*b_, kTag, {a_.as_peer(0), c_.as_peer(2)});
+  Endpoint c(c_, kTag, {a_.as_peer(0), b_->as_peer(1)});
+  const Bytes large = pattern(kBeyondAnyBuffer);
+  a.session->send(1, large);
+  b.session->send(2, large);
+  c.session->send(0, large);
+  for (Endpoint* each : {&a, &b, &c}) EXPECT_TRUE(each->packets.take().second == large);
+}
+
+TEST_P(Meshes, KeepEarlyPacketsAndSendThoseOfAClosedSession) {
+  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
+  greet(a, b);
+  Endpoint early(a_, kNextTag, {b_->as_peer(1)});
+  early.session->send(1, pattern(kBeyondAnyBuffer));
+  early.session->close();
+  greet(a, b);
+  Endpoint late(*b_, kNextTag, {a_.as_peer(5)});
+  EXPECT_TRUE(late.packets.take() == std::pair(Rank{5}, pattern(kBeyondAnyBuffer)));
+}
+
+TEST_P(Meshes, DropThePacketsOfAnEndedAttempt) {
+  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
+  greet(a, b);
+  b.session->close();
+  a.session->send(1, "stale");
+  Endpoint next_a(a_, kNextTag, {b_->as_peer(1)}), next_b(*b_, kNextTag, {a_.as_peer(0)});
+  greet(next_a, next_b);
+  b.packets.put({9, "nothing came before this"});
+  EXPECT_EQ(b.packets.take().first, 9);
+}
+
+TEST_P(Meshes, ReportADeadPeerToEachSessionThatStillNeedsIt) {
+  Endpoint needy(a_, kTag, {b_->as_peer(1)}), content(a_, kNextTag, {b_->as_peer(1)});
+  {
+    Endpoint unfinished(*b_, kTag, {a_.as_peer(0)}), finished(*b_, kNextTag, {a_.as_peer(0)});
+    finished.session->finish();
+    greet(needy, unfinished);
+  }
+  const Peer dead = b_->as_peer(1);
+  b_.reset();
+  const PeerFailure failure = needy.failures.take();
+  EXPECT_EQ(failure.peer, 1);
+  EXPECT_FALSE(failure.silent);
+  content.session->send(1, "to nobody");
+  EXPECT_FALSE(content.failed);
+  EXPECT_FALSE(Endpoint(a_, {8, 1}, {dead}).failures.take().silent);
+}
+
+TEST_P(Meshes, AdmitOnlyTheMemberThatWasMeant) {
+  Member stranger(options("another secret"));
+  EXPECT_EQ(Endpoint(a_, kTag, {stranger.as_peer(1)}).failures.take().peer, 1);
+  Peer predecessor = b_->as_peer(2);
+  predecessor.incarnation = next_incarnation();
+  EXPECT_EQ(Endpoint(a_, kNextTag, {predecessor}).failures.take().peer, 2);
+}
+
+TEST_P(Meshes, AreNotHarmedByStrayConnections) {
+  std::vector<Descriptor> strays;
+  for (const size_t size : {0, 3, 64, 100'000}) {
+    const Descriptor& stray = strays.emplace_back(net::start_connecting(net::resolve(b_->mesh.address(), kPatience)));
+    pollfd connected{stray.get(), POLLOUT};
+    poll(&connected, 1, 10'000);
+    send(stray.get(), pattern(size).data(), size, MSG_NOSIGNAL);
+  }
+  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
+  greet(a, b);
+}
+
+/// Two members that reach each other through a relay, and are quick to accuse.
+class Relayed : public testing::Test {
+ protected:
+  static constexpr Duration kTimeout = 900ms;
+
+  void SetUp() override {
+    a_.session->send(1, "hello");
+    ASSERT_EQ(b_.packets.take().second, "hello");
+  }
+
+  const MeshOptions options_{.credentials = net::Credentials("secret"), .silence_timeout = kTimeout};
+  Member low_{options_}, high_{options_};
+  Relay relay_{high_.mesh.address()};
+  Endpoint a_{low_, kTag, {relay_.in_place_of(high_.as_peer(1))}};
+  Endpoint b_{(eventually([&] { return low_.mesh.round_trip().has_value(); }), high_), kTag, {low_.as_peer(0)}};
+};
+
+TEST_F(Relayed, MeasuresTheRoundTripOfThePathThatPacketsTake) { EXPECT_GT(low_.mesh.round_trip(), 500us); }
+
+TEST_F(Relayed, NoticesAOneWayCut) {
+  relay_.forward_bytes = 0;
+  EXPECT_TRUE(b_.failures.take().silent);
+}
+
+TEST_F(Relayed, ReportsABrokenConnectionAtBothEndsEvenToASenderThatHasFinished) {
+  relay_.forward_bytes = 0;
+  a_.session->send(1, "lost");
+  a_.session->finish();
+  std::this_thread::sleep_for(20ms);
+  relay_.cut();
+  EXPECT_EQ(a_.failures.take().peer, 1);
+  EXPECT_EQ(b_.failures.take().peer, 0);
+}
+
+TEST_F(Relayed, AccusesNobodyDuringLongKernels) {
+  for (Member* member : {&low_, &high_}) {
+    member->in_kernel = true;
+    member->mesh.wake();
+  }
+  a_.session->send(1, pattern(kBeyondAnyBuffer));
+  std::this_thread::sleep_for(2 * kTimeout);
+  high_.in_kernel = false;
+  EXPECT_EQ(b_.packets.take().second.size(), kBeyondAnyBuffer);
+  EXPECT_FALSE(a_.failed || b_.failed);
+}
+
+TEST_F(Relayed, NoticesACutDuringALongKernel) {
+  low_.in_kernel = true;
+  low_.mesh.wake();
+  relay_.backward_bytes = 0;
+  EXPECT_TRUE(a_.failures.take().silent);
+}
+
+TEST_F(Relayed, TakesASlowTransferForWork) {
+  relay_.forward_bytes = 100;
+  a_.session->send(1, pattern(kBeyondAnyBuffer));
+  std::this_thread::sleep_for(2 * kTimeout);
+  EXPECT_TRUE(b_.session->receiving());
+  EXPECT_FALSE(a_.failed || b_.failed);
+}
+
+TEST(EarlyPackets, FailTheirSessionIfTheyHadToBeDropped) {
+  const MeshOptions options{
+      .credentials = net::Credentials("secret"), .silence_timeout = 1200ms, .early_packet_timeout = 1ms};
+  Member low(options), high(options);
+  Endpoint early(low, kTag, {high.as_peer(1)}), a(low, kNextTag, {high.as_peer(1)}),
+      b(high, kNextTag, {low.as_peer(0)});
+  early.session->send(1, "too early");
+  a.session->send(1, "after it");
+  b.packets.take();
+  std::this_thread::sleep_for(600ms);
+  EXPECT_EQ(Endpoint(high, kTag, {low.as_peer(0)}).failures.take().peer, 0);
+}
+
+TEST(Pause, MakesAWorkerAccuseNobody) {
+  const pid_t child = fork();
+  if (child == 0) {
+    const MeshOptions options{.credentials = net::Credentials("secret"), .silence_timeout = 900ms};
+    Member low(options), high(options);
+    Endpoint a(low, kTag, {high.as_peer(1)}), b(high, kTag, {low.as_peer(0)});
+    a.session->send(1, "before");
+    b.packets.take();
+    raise(SIGSTOP);
+    std::this_thread::sleep_for(300ms);
+    _exit(a.failed || b.failed ? 1 : 0);
+  }
+  int status = 0;
+  waitpid(child, &status, WUNTRACED);
+  std::this_thread::sleep_for(1500ms);
+  kill(child, SIGCONT);
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+}
+
+}  // namespace
+}  // namespace loomsplit::transport

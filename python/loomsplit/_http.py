@@ -160,7 +160,8 @@ class Session:
         if self._closed:
             raise Invalid("this client has been closed")
         try:
-            response = self._pools[index].urlopen(
+            pool: Any = self._pools[index]  # urllib3 1 has no annotations.
+            response = pool.urlopen(
                 method, target, _in_pieces(body), headers, retries=False, redirect=False, timeout=timeout
             )
         except urllib3.exceptions.NewConnectionError as error:

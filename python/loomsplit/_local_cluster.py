@@ -24,7 +24,7 @@ def find_program() -> str:
             return program
         raise LoomsplitError(f"LOOMSPLIT_BIN is {given!r}, which is not a program")
     built = Path(__file__).resolve().parents[2] / "build" / "release" / "loomsplit"
-    if program := shutil.which("loomsplit") or shutil.which(built):
+    if program := shutil.which("loomsplit") or shutil.which(str(built)):
         return program
     raise LoomsplitError("can't find the program `loomsplit`: run `make`, put it on PATH, or set LOOMSPLIT_BIN")
 

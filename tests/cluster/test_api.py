@@ -1,0 +1,127 @@
+"""The HTTP API itself, as a client that checks nothing would use it."""
+
+import hashlib
+import http.client
+import json
+
+import numpy as np
+import pytest
+
+
+@pytest.fixture
+def api(cluster):
+    def call(method, path, body=None, **headers):
+        connection = http.client.HTTPConnection(cluster.url.removeprefix("http://"))
+        data = body if body is None or isinstance(body, bytes) else json.dumps(body)
+        named = {name.replace("_", "-"): value for name, value in headers.items()}
+        connection.request(method, path, data, {"Content-Type": "application/json", **named})
+        response = connection.getresponse()
+        is_json = response.headers["Content-Type"] == "application/json"
+        return response.status, json.load(response) if is_json else response.read()
+
+    return call
+
+
+def chunks(*pieces):
+    return [{"sha256": hashlib.sha256(piece).hexdigest(), "bytes": len(piece)} for piece in pieces]
+
+
+def submission(api, job, graph=None):
+    pieces = [graph or job.graph.to_bytes(), job.x[0].tobytes(), job.x[1].tobytes(), np.int64(5).tobytes()]
+    sizes = ",".join(str(len(piece)) for piece in pieces)
+    assert api("POST", f"/v1/chunks?sizes={sizes}", b"".join(pieces)) == (200, {"chunks": chunks(*pieces)})
+    inputs = {
+        "x": {"dtype": "float64", "shape": [2, 50], "chunks": chunks(*pieces[1:3])},
+        "trips": {"dtype": "int64", "shape": [], "chunks": chunks(pieces[3])},
+    }
+    return {"graph": chunks(pieces[0]), "inputs": inputs}
+
+
+def assert_error(answer, status, cause):
+    assert answer[0] == status and cause in answer[1]["error"]["message"], answer
+
+
+def test_a_run_by_hand(api, job, cluster):
+    _, run = api("POST", "/v1/runs", submission(api, job))
+    outputs = cluster.run(run["id"]).result()
+    job.check(outputs)
+    assert api("GET", f"/v1/runs/{run['id']}/outputs/data") == (200, outputs["trips"].tobytes() + outputs["x"].tobytes())
+    assert_error(api("GET", f"/v1/runs/{run['id']}/outputs/data?first=1&count={2**64 - 1}"), 400, "only")
+
+
+def test_a_long_array_is_streamed_whole(api, cluster):
+    x = np.random.default_rng().random(1_200_000)
+    assert api("GET", f"/v1/arrays/{cluster.upload(x).id}/data") == (200, x.tobytes())
+
+
+def test_the_server_names_the_chunks_that_it_lacks(api, job):
+    body, fresh = submission(api, job), np.random.default_rng().bytes(400)
+    body["inputs"]["x"]["chunks"][1:] = chunks(fresh)
+    status, answer = api("POST", "/v1/runs", body)
+    assert (status, answer["error"]["missing"]) == (409, [hashlib.sha256(fresh).hexdigest()])
+
+
+def test_a_chunk_cannot_be_given_another_size(api, job):
+    body = submission(api, job)
+    first, second = body["inputs"]["x"]["chunks"]
+    first["bytes"], second["bytes"] = 8, 792
+    assert api("POST", "/v1/runs", body)[0] == 409
+
+
+def test_a_damaged_graph_is_refused(api, job):
+    assert_error(api("POST", "/v1/runs", submission(api, job, job.graph.to_bytes()[:-9])), 400, "graph")
+
+
+@pytest.mark.parametrize(
+    "spoil, cause",
+    [
+        (lambda body: body["inputs"].pop("x"), "x"),
+        (lambda body: body["inputs"].update(extra=body["inputs"]["x"]), "extra"),
+        (lambda body: body["inputs"]["x"].update(shape=[50, 2]), "float64[2,50]"),
+        (lambda body: body["inputs"]["x"].update(dtype="int64"), "float64[2,50]"),
+        (lambda body: body["inputs"]["x"].update(dtype="float16"), "float16"),
+        (lambda body: body["inputs"]["x"].update(shape=[-2, -50]), "input `x`"),
+        (lambda body: body["inputs"]["x"]["chunks"].pop(), "800 bytes"),
+        (lambda body: body["inputs"].update(x=7), "input `x`"),
+        (lambda body: body["graph"][0].update(sha256="../x"), "hexadecimal"),
+        (lambda body: body.pop("graph"), "graph"),
+        (lambda body: body.update(timelimit=3), "timelimit"),
+    ],
+)
+def test_a_wrong_submission_is_refused_with_its_cause(api, job, spoil, cause):
+    body = submission(api, job)
+    spoil(body)
+    assert_error(api("POST", "/v1/runs", body), 400, cause)
+
+
+@pytest.mark.parametrize(
+    "method, path, body, status, cause",
+    [
+        ("POST", "/v1/runs", b"{", 400, "not JSON"),
+        ("POST", "/v1/runs", b"\xff\xfe", 400, "not JSON"),
+        ("POST", "/v1/runs", b"[]", 400, "object"),
+        ("POST", "/v1/chunks", b"", 400, "size"),
+        ("POST", "/v1/chunks?sizes=2,2", b"abc", 400, "shorter"),
+        ("POST", "/v1/chunks?sizes=2", b"abc", 400, "longer"),
+        pytest.param("POST", "/v1/chunks", bytes(5 << 20), 400, "at most", id="long chunk"),
+        ("GET", "/v1/runs/1?wait=nan", None, 400, "wait"),
+        ("GET", "/v1/runs?state=asleep", None, 400, "asleep"),
+        ("GET", "/v1/arrays/%ff%00", None, 404, "no uploaded array"),
+        ("GET", "/v2/runs", None, 404, "openapi.json"),
+        ("PUT", "/v1/users/ada", {"token_hash": "0" * 64}, 400, "no tokens"),
+    ],
+)
+def test_a_wrong_request_gets_a_clear_error(api, method, path, body, status, cause):
+    assert_error(api(method, path, body), status, cause)
+
+
+def test_a_web_page_cannot_use_a_cluster_without_tokens(api):
+    assert_error(api("GET", "/v1/runs", Host="pages.example"), 401, "loopback")
+    assert_error(api("POST", "/v1/chunks", b"abc", Origin="https://pages.example"), 401, "web pages")
+    assert_error(api("POST", "/v1/chunks", b"abc", Content_Type="text/plain"), 400, "Content-Type")
+
+
+def test_health_metrics_and_the_description(api):
+    assert api("GET", "/v1/health")[1]["workers"] == 4
+    assert "/v1/runs" in api("GET", "/v1/openapi.json")[1]["paths"]
+    assert b'loomsplit_api_requests_total{route="GET /v1/health",status="200"}' in api("GET", "/metrics")[1]

@@ -1,0 +1,136 @@
+"""Tokens and the walls between users, on a cluster that `loomsplit init` has set up with TLS."""
+
+import hashlib
+import json
+import random
+import socket
+import subprocess
+from types import SimpleNamespace
+
+import pytest
+
+import loomsplit as ls
+from loomsplit._http import MissingChunks
+
+PORTS_PER_MACHINE = 120
+
+
+def free_ports():
+    """The first of a row of free ports, below those that the system hands out."""
+    while True:
+        first = random.SystemRandom().randrange(10_000, 30_000)
+        try:
+            for port in range(first, first + PORTS_PER_MACHINE):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+        except OSError:
+            continue
+
+
+@pytest.fixture(scope="module")
+def secure(program, tmp_path_factory):
+    root, machine = tmp_path_factory.mktemp("secure"), f"127.0.0.1:{free_ports()}"
+    subprocess.run([program, "init", root, "--coordinators", machine, "--workers", machine], check=True)
+    (config,) = root.glob("machines/*/node.toml")
+    admin = {"url": f"https://{machine}", "ca": root / "ca.pem", "token": (root / "admin/token").read_text().strip()}
+    with subprocess.Popen([program, "node", "--config", config, "--dir", root / "data", "--workers", "2"]) as node:
+        try:
+            ls.connect(**admin).health()
+            yield SimpleNamespace(admin=admin, data=root / "data")
+        finally:
+            node.terminate()
+
+
+@pytest.fixture
+def add_user(secure, cli):
+    """Gives the arguments of `ls.connect` for a new user."""
+
+    def add(name, *options):
+        return {**secure.admin, "token": cli("user", "add", name, *options, **secure.admin).stdout.strip()}
+
+    return add
+
+
+def test_a_token_and_the_clusters_authority_are_needed(secure, cli):
+    for change, cause in [({"token": ""}, "needs a token"), ({"token": "guess"}, "wrong"), ({"ca": ""}, "LOOMSPLIT_CA")]:
+        with pytest.raises(ls.Denied, match=cause):
+            ls.connect(**{**secure.admin, **change}, user="admin").workers()
+        assert cause in cli("workers", code=6, **{**secure.admin, **change}).stderr
+
+
+def test_a_strangers_upload_is_turned_away_with_the_reason(secure):
+    session = ls.connect(**{**secure.admin, "token": "guess"})._session
+    with pytest.raises(ls.Denied):
+        session.exchange("POST", "/v1/chunks", [memoryview(bytes(4 << 20))], "application/octet-stream", {})
+
+
+def test_a_token_is_never_sent_in_clear_beyond_loopback(cli):
+    # The list starts with a port of this test's own, and is refused as a whole before any connection.
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+        url = f"http://127.0.0.1:{port},http://cluster.invalid:{port}"
+        with pytest.raises(ls.Invalid, match="https"):
+            ls.connect(url, token="secret")
+        assert "https" in cli("workers", url=url, token="secret", code=2).stderr
+
+
+def test_a_users_life(secure, add_user, cli, job):
+    first = add_user("grace", "--max-queued", "7")
+    job.check(ls.connect(**first).submit(job.graph, job.inputs).result())
+    assert json.loads(cli("user", "limits", "grace", "--json", **first).stdout)["max_queued"] == 7
+    assert {"name": "grace", "admin": False} in json.loads(cli("user", "list", "--json", **secure.admin).stdout)
+    stored = [path for path in secure.data.rglob("*") if path.is_file()]
+    assert stored and not any(first["token"].encode() in path.read_bytes() for path in stored)
+
+    assert "already" in cli("user", "add", "grace", code=4, **secure.admin).stderr
+    second = add_user("grace", "--replace")
+    cli("list", code=6, **first)
+    assert len(ls.connect(**second).runs()) == 1
+    cli("user", "remove", "grace", **secure.admin)
+    cli("list", code=6, **second)
+    cli("user", "remove", "grace", code=7, **secure.admin)
+
+
+def test_only_admins_manage_the_cluster(add_user, cli):
+    user = add_user("plain")
+    for command in ("user add x", "user list", "user remove admin", "user limits plain --share 9", "drain any"):
+        assert "admin" in cli(*command.split(), code=6, **user).stderr
+    cli("user", "list", **add_user("deputy", "--admin"))
+
+
+def test_anothers_run_looks_like_none_at_all(secure, add_user, job, tmp_path):
+    owner, other = ls.connect(**add_user("owner")), ls.connect(**add_user("other"), user="owner")
+    run = owner.submit(job.graph, job.inputs, key="mine", timeline=True)
+    job.check(run.result())
+
+    def answers(run_id):
+        requests = [("GET", end) for end in ("", "/report", "/outputs", "/outputs/data", "/logs", "/timeline")]
+        for method, end in [*requests, ("POST", "/cancel"), ("POST", "/resume")]:
+            with pytest.raises(ls.NotFound) as failure:
+                other._session.call(method, f"/v1/runs/{run_id}{end}")
+            yield str(failure.value).replace(run_id, "ID")
+
+    assert list(answers(run.id)) == list(answers("987654"))
+    assert other.runs() == []
+    borrowed = other.run(run.id)
+    borrowed._known_outputs = run._known_outputs
+    with pytest.raises(ls.NotFound):
+        other.submit(job.graph, {**job.inputs, "x": borrowed.output("x")})
+    assert other.submit(job.graph, job.inputs, key="mine").id != run.id
+    assert ls.connect(**secure.admin).run(run.id).status()["user"] == "owner"
+
+
+def test_knowing_a_hash_or_an_id_gives_nothing(add_user, job):
+    keeper, curious = ls.connect(**add_user("keeper")), ls.connect(**add_user("curious"))
+    handle = keeper.upload(job.x)
+    digest = hashlib.sha256(job.x.tobytes()).hexdigest()
+    claim = {"dtype": "float64", "shape": [100], "chunks": [{"sha256": digest, "bytes": 800}]}
+    with pytest.raises(MissingChunks):
+        curious._session.call("POST", "/v1/arrays", claim)
+    with pytest.raises(ls.NotFound):
+        curious.uploaded(handle.id)
+    with pytest.raises(ls.NotFound):
+        curious.submit(job.graph, {**job.inputs, "x": handle})
+    curious._session.call("DELETE", f"/v1/arrays/{handle.id}")
+    assert curious.uploads() == []
+    assert handle.read().tobytes() == job.x.tobytes()

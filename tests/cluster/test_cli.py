@@ -1,0 +1,92 @@
+"""The command line's client side, on a cluster."""
+
+import functools
+import json
+import os
+import pty
+import signal
+import subprocess
+
+import numpy as np
+import pytest
+
+
+@pytest.fixture
+def cli(cli, cluster, job, tmp_path):
+    job.graph.save(tmp_path / "job.graph")
+    np.savez(tmp_path / "in.npz", **job.inputs)
+    np.savez(tmp_path / "endless.npz", **job.endless)
+    return functools.partial(cli, url=cluster.url)
+
+
+def test_run_saves_the_result(cli, job, tmp_path):
+    summary = json.loads(cli("run", "job.graph", "--input", "in.npz", "--out", "out.npz", "--json").stdout)
+    assert (summary["state"], summary["outputs"]["x"]) == ("succeeded", {"dtype": "float64", "shape": [2, 50]})
+    job.check(np.load(tmp_path / "out.npz"))
+
+
+def test_one_step_at_a_time(cli, job, tmp_path):
+    run = cli("submit", "job.graph", "-i", "in.npz", "--key", "steps", "--timeline").stdout.strip()
+    assert json.loads(cli("submit", "job.graph", "-i", "in.npz", "--key", "steps", "--timeline", "--json").stdout) == {
+        "id": run
+    }
+    assert "x: float64[2,50]" in cli("result", run, "--out", "out.npz").stdout
+    job.check(np.load(tmp_path / "out.npz"))
+    assert "succeeded" in cli("status", run).stdout
+    assert "halve" in cli("report", run).stdout
+    assert cli("list", "--limit", 1).stdout.splitlines()[1].split()[:3] == [run, "admin", "succeeded"]
+    cli("timeline", run, "--out", "trace.json")
+    assert json.loads((tmp_path / "trace.json").read_text())["traceEvents"]
+    assert len(cli("workers").stdout.splitlines()) == 5
+    assert "4 workers" in cli("health").stdout
+
+
+def test_uploads_and_outputs_stand_for_inputs(cli, job, tmp_path):
+    np.save(tmp_path / "grid.npy", job.x)
+    np.save(tmp_path / "trips.npy", 5)
+    handle = cli("upload", "grid.npy").stdout.strip()
+    first = cli("submit", "job.graph", "-i", f"x={handle}", "-i", "trips.npy").stdout.strip()
+    cli("run", "job.graph", "-i", f"x=run:{first}/x", "-i", "trips=trips.npy", "-o", "out.npz")
+    job.check({**np.load(tmp_path / "out.npz"), "trips": np.int64(10)}, trips=10)
+    array_id = handle.removeprefix("upload:")
+    assert array_id in cli("uploads").stdout
+    assert array_id not in cli("uploads", "--delete", array_id).stdout
+
+
+def test_exit_codes_tell_what_went_wrong(cli, tmp_path):
+    (tmp_path / "out.npz").write_text("earlier")
+    run = cli("submit", "job.graph", "-i", "endless.npz", "--key", "codes").stdout.strip()
+    assert "still" in cli("result", run, "-o", "out.npz", "--timeout", 0.1, code=8).stderr
+    assert "key" in cli("submit", "job.graph", "-i", "in.npz", "--key", "codes", code=4).stderr
+    assert cli("cancel", run).stdout == f"run {run} cancelled\n"
+    assert f"loomsplit resume {run}" in cli("status", run).stdout
+    cli("resume", run, "--time-limit", 0.2)
+    assert "time limit" in cli("result", run, "-o", "out.npz", code=3).stderr
+    assert "no run" in cli("status", 999999, code=7).stderr
+    assert "trips" in cli("submit", "job.graph", code=2).stderr
+    assert (tmp_path / "out.npz").read_text() == "earlier"
+
+
+def test_drain_and_back(cli, cluster):
+    worker = cluster.workers()[0]["id"]
+    cli("drain", worker)
+    state = {each["id"]: each["state"] for each in cluster.workers()}[worker]
+    cli("drain", worker, "--undo")
+    assert state in ("draining", "drained")
+    assert all(each["state"] in ("idle", "busy") for each in cluster.workers())
+
+
+@pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM])
+def test_a_terminal_shows_progress_and_an_interrupt_cancels_the_run(cli, program, cluster, tmp_path, stop):
+    screen, terminal = pty.openpty()
+    command = [program, "run", "job.graph", "-i", "endless.npz", "-o", "out.npz", "--url", cluster.url, "--as", stop.name]
+    with subprocess.Popen(command, cwd=tmp_path, stderr=terminal) as process:
+        os.close(terminal)
+        shown = b""
+        while b"| halve" not in shown:
+            shown += os.read(screen, 1000)
+        process.send_signal(stop)
+    os.close(screen)
+    assert process.returncode == 130
+    assert [run["state"] for run in cluster.runs(user=stop.name)] == ["cancelled"]
+    assert not list(tmp_path.glob("out.npz*"))

@@ -1,0 +1,69 @@
+"""The commands that need no cluster, and the files that they read and write."""
+
+import json
+
+import numpy as np
+import pytest
+
+import loomsplit as ls
+
+
+@pytest.mark.parametrize("save", [np.savez, np.savez_compressed])
+def test_numpys_files_go_in_and_come_out(cli, tmp_path, save):
+    arrays = {}
+    for code in ("f8", "f4", "i8", "i4", "b1"):
+        for shape in [(), (5,), (0, 2), (2, 3, 4)]:
+            values = np.arange(int(np.prod(shape))).reshape(shape) % 5
+            for byte_order, order in ("<C", ">C", "<F", ">F"):
+                arrays[f"a{len(arrays)}"] = values.astype(byte_order + code, order=order)
+    save(tmp_path / "in.npz", **arrays)
+    ls.trace(lambda **given: given, **arrays).save(tmp_path / "same.graph")
+    cli("run", "same.graph", "--input", "in.npz", "--out", "out.npz", "--local")
+    out = np.load(tmp_path / "out.npz")
+    for name, array in arrays.items():
+        assert (out[name].dtype.name, out[name].shape) == (array.dtype.name, array.shape)
+        assert np.array_equal(out[name], array)
+
+
+@pytest.fixture
+def files(job, tmp_path):
+    job.graph.save(tmp_path / "job.graph")
+    np.savez(tmp_path / "dt=0.1.npz", **job.inputs)
+    np.savez(tmp_path / "endless.npz", **job.endless)
+    np.save(tmp_path / "x.npy", job.x)
+    np.save(tmp_path / "objects.npy", np.array([None]))
+    for name in ("job.graph", "x.npy", "endless.npz"):
+        (tmp_path / f"short-{name}").write_bytes((tmp_path / name).read_bytes()[:-9])
+
+
+def test_a_local_run(cli, files, job, tmp_path):
+    cli("run", "job.graph", "--input", "dt=0.1.npz", "--out", "out.npz", "--local")
+    job.check(np.load(tmp_path / "out.npz"))
+
+
+@pytest.mark.parametrize(
+    "arguments, code, cause",
+    [
+        ("short-job.graph -o out.npz", 2, "short-job.graph"),
+        ("x.npy -o out.npz", 2, "graph"),
+        ("job.graph -o out.npz -i x=short-x.npy", 2, "cut short"),
+        ("job.graph -o out.npz -i short-endless.npz", 2, "short-endless.npz"),
+        ("job.graph -o out.npz -i x=objects.npy", 2, "dtype"),
+        ("job.graph -o out.npz -i x.npy", 2, "trips"),
+        ("job.graph -o out.npz -i x.npy -i endless.npz", 2, "twice"),
+        ("job.graph -o out.npz -i x=absent.npy", 7, "absent.npy"),
+        ("job.graph -o absent/out.npz -i endless.npz", 7, "absent"),
+        ("job.graph -o out.npz -i endless.npz --time-limit 0.1", 3, "time limit"),
+    ],
+)
+def test_a_bad_run_names_the_cause_and_writes_nothing(cli, files, tmp_path, arguments, code, cause):
+    assert cause in cli("run", "--local", *arguments.split(), code=code).stderr
+    assert not list(tmp_path.glob("out.npz*"))
+
+
+def test_explain_and_show(cli, files):
+    explanation = json.loads(cli("explain", "job.graph", "--workers", 2, "--json").stdout)
+    assert [(loop["name"], len(loop["participants"])) for loop in explanation["loops"]] == [("halve", 2)]
+    assert "halve" in cli("explain", "job.graph", "--machines", 2).stdout
+    assert cli("explain", "job.graph", "--dot").stdout.startswith("digraph")
+    assert cli("show", "job.graph").stdout.count("halve") >= 1

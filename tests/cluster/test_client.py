@@ -1,0 +1,211 @@
+"""The Python client, on a healthy cluster."""
+
+import json
+import os
+import re
+import subprocess
+import sys
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+
+import loomsplit as ls
+
+
+def bytes_received(cluster):
+    text = urllib.request.urlopen(cluster.url + "/metrics").read().decode()
+    return float(re.search(r'loomsplit_api_bytes_total{direction="in"} (\S+)', text)[1])
+
+
+def test_a_run_gives_the_reference_bits_and_a_report(cluster, job):
+    run = cluster.submit(job.graph, job.inputs)
+    job.check(run.result())
+    job.check(ls.connect(cluster.url).run(run.id).result())
+    assert run.status()["state"] == "succeeded"
+    assert [each["iterations"] for each in run.report()["loops"]["halve"]["workers"].values()] == [5, 5]
+    assert run.id in [each["id"] for each in cluster.runs(state="succeeded")]
+    assert len(cluster.workers()) == 4
+
+
+@pytest.mark.parametrize("dtype", ["float64", "float32", "int64", "int32", "bool"])
+@pytest.mark.parametrize("shape", [(), (0, 3), (7, 3)])
+def test_arrays_of_any_layout_come_back_unchanged(cluster, dtype, shape):
+    x = np.arange(int(np.prod(shape))).reshape(shape).astype(np.dtype(dtype).newbyteorder(">"), order="F")
+    graph = ls.trace(lambda x: {"y": x}, x=x)
+    for given in (x, cluster.upload(x)):
+        y = cluster.submit(graph, {"x": given}).result()["y"]
+        assert (y.dtype, y.shape, y.tolist()) == (np.dtype(dtype), shape, x.tolist())
+        assert y.flags.writeable
+
+
+def test_only_chunks_that_are_new_are_uploaded(cluster):
+    x = np.random.default_rng().random(2 << 20)
+    graph = ls.trace(lambda x: {"y": -x}, x=x)
+
+    def uploaded_by_a_new_client():
+        before = bytes_received(cluster)
+        assert np.array_equal(ls.connect(cluster.url).submit(graph, {"x": x}).result()["y"], -x)
+        return int(bytes_received(cluster) - before) >> 20
+
+    assert uploaded_by_a_new_client() == 16
+    assert uploaded_by_a_new_client() == 0
+    x[0] += 1
+    assert uploaded_by_a_new_client() == 4
+
+
+def test_an_upload_can_be_used_listed_read_and_deleted(cluster, job):
+    handle = cluster.upload(job.x, name="grid")
+    assert cluster.upload(job.x, keep_for=1).expires_at == handle.expires_at
+    assert (handle.id, "grid") in [(each.id, each.name) for each in cluster.uploads()]
+    assert np.array_equal(cluster.uploaded(handle.id).read(), job.x)
+    run = cluster.submit(job.graph, {**job.inputs, "x": handle})
+    handle.delete()
+    job.check(run.result())
+    with pytest.raises(ls.NotFound, match="input `x`"):
+        cluster.submit(job.graph, {**job.inputs, "x": handle})
+
+
+def test_an_upload_expires(cluster, job):
+    handle = cluster.upload(job.x, keep_for=1e-6)
+    with pytest.raises(ls.NotFound, match="expired"):
+        handle.read()
+
+
+def test_an_output_is_the_next_input(cluster, job):
+    first = cluster.submit(job.graph, job.inputs)
+    job.check(cluster.submit(job.graph, {**job.inputs, "x": first.output("x")}).result(), x=first.result()["x"])
+    assert np.array_equal(first.output("x").read(), first.result()["x"])
+    with pytest.raises(ls.NotFound, match="no output 'y'"):
+        first.output("y").read()
+
+
+def test_a_key_gives_one_run_and_is_refused_with_other_contents(cluster, job):
+    with ThreadPoolExecutor(8) as pool:
+        ids = set(pool.map(lambda _: cluster.submit(job.graph, job.inputs, key="once").id, range(8)))
+    assert len(ids) == 1
+    with pytest.raises(ls.Refused, match="key"):
+        cluster.submit(job.graph, {**job.inputs, "trips": 6}, key="once")
+
+
+def test_a_sweep_spans_several_requests_and_can_be_repeated(cluster, job):
+    cases = [{"trips": trips} for trips in range(110)]
+    runs = cluster.sweep(job.graph, cases, shared={"x": job.x}, key="sweep")
+    for run, case in zip(runs, cases, strict=True):
+        job.check(run.result(), **case)
+    assert [run.id for run in cluster.sweep(job.graph, cases, shared={"x": job.x}, key="sweep")] == [r.id for r in runs]
+
+
+def test_a_bad_case_stops_a_sweep_before_any_run(cluster, job):
+    client = ls.connect(cluster.url, user="careless")
+    with pytest.raises(ls.Refused, match="case 1"):
+        client.sweep(job.graph, [job.inputs, {"x": job.x}])
+    assert client.runs() == []
+
+
+def test_a_sweep_past_the_users_limit_tells_which_runs_exist(cluster, job):
+    cluster.set_limits("eager", max_queued=2)
+    client = ls.connect(cluster.url, user="eager")
+    with pytest.raises(ls.SweepRefused, match="1 of 3") as refusal:
+        client.sweep(job.graph, [job.endless] * 3)
+    assert [run and run.cancel()["state"] for run in refusal.value.runs] == ["cancelled", "cancelled", None]
+    assert client.limits("eager")["max_queued"] == 2
+
+
+@pytest.mark.parametrize(
+    "options, cause",
+    [
+        ({"workers": 0}, "workers"),
+        ({"workers": 1.5}, "workers"),
+        ({"time_limit": -1}, "time_limit"),
+        ({"time_limit": float("nan")}, "option"),
+        ({"checkpoint_every": "often"}, "checkpoint_every"),
+        ({"key": "k" * 300}, "key"),
+    ],
+)
+def test_wrong_options_are_refused_by_name(cluster, job, options, cause):
+    with pytest.raises(ls.Refused, match=cause):
+        cluster.submit(job.graph, job.inputs, **options)
+
+
+def test_wrong_inputs_are_refused_by_name(cluster, job):
+    for x in (job.x[:1], job.x.astype(np.float32), cluster.upload(job.x[0])):
+        with pytest.raises(ls.Refused, match=r"float64\[2,50\]"):
+            cluster.submit(job.graph, {**job.inputs, "x": x})
+    with pytest.raises(ls.Invalid, match="neither 0 nor 1"):
+        cluster.upload(np.array([0, 2], np.uint8).view(bool))
+
+
+def test_an_endless_run_can_be_cancelled_resumed_and_timed_out(cluster, job):
+    run = cluster.submit(job.graph, job.endless)
+    with pytest.raises(TimeoutError):
+        run.result(timeout=0.1)
+    run.cancel()
+    with pytest.raises(ls.RunFailed, match="cancel"):
+        run.result()
+    with pytest.raises(ls.RunFailed, match="time limit"):
+        run.resume(time_limit=0.2).result()
+
+
+def test_a_failure_names_the_users_line(cluster):
+    graph = ls.trace(lambda x, i: {"y": x[i]}, x=np.zeros(3), i=0)
+    with pytest.raises(ls.RunFailed, match=r"test_client\.py:\d+"):
+        cluster.submit(graph, {"x": np.zeros(3), "i": 3}).result()
+
+
+def test_logged_values_and_the_timeline(cluster, tmp_path):
+    def body(i, x):
+        ls.log("x", x)
+        return x * 2
+
+    graph = ls.trace(lambda x: {"y": ls.fori_loop(0, 3, body, x, name="double")}, x=1.0)
+    run = cluster.submit(graph, {"x": 1.0}, timeline=True)
+    expected = [("x", 2.0**i, {"double": i}) for i in range(3)]
+    assert list(run.logs(follow=True)) == expected == list(run.logs())
+    run.save_timeline(tmp_path / "trace.json")
+    assert len(json.loads((tmp_path / "trace.json").read_text())["traceEvents"]) > 1
+
+
+def test_progress_is_drawn_only_on_a_terminal_or_on_request(cluster, job, capsys):
+    run = cluster.submit(job.graph, job.endless, time_limit=1)
+    with pytest.raises(TimeoutError):
+        run.wait(0.1)
+    assert capsys.readouterr().err == ""
+    run.wait(progress=True)
+    assert f"run {run.id}" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("run_id", ["999999", "a/../b", "1?wait=9", "é"])
+def test_an_unknown_run_is_not_found(cluster, run_id):
+    with pytest.raises(ls.NotFound):
+        cluster.run(run_id).status()
+
+
+def test_runs_and_uploads_outlast_a_restart(job, tmp_path):
+    with ls.LocalCluster(workers=2, dir=tmp_path) as first:
+        handle, run = first.upload(job.x), first.submit(job.graph, job.inputs)
+    with ls.LocalCluster(workers=2, dir=tmp_path) as second:
+        job.check(second.run(run.id).result())
+        job.check(second.submit(job.graph, {**job.inputs, "x": second.uploaded(handle.id)}).result())
+
+
+def test_a_cluster_that_cannot_start_says_why():
+    with pytest.raises(ls.LoomsplitError, match="transport"):
+        ls.LocalCluster(workers=1, transport="pigeon")
+
+
+def test_a_local_cluster_ends_when_its_owner_is_killed():
+    script = "import loomsplit as ls; c = ls.LocalCluster(workers=2); print(c.dir, flush=True); input()"
+    environment = {**os.environ, "PYTHONPATH": str(Path(ls.__file__).parents[1])}
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", script], env=environment, text=True, **pipes) as owner:
+        directory = Path(owner.stdout.readline().strip())
+        processes = psutil.Process(owner.pid).children(recursive=True)
+        owner.kill()
+    assert len(processes) > 3
+    _, left = psutil.wait_procs(processes, timeout=30)
+    assert [each for each in left if each.status() != psutil.STATUS_ZOMBIE] == []
+    assert not directory.exists()

@@ -1,0 +1,129 @@
+"""Both clients, when coordinators or the way to them fail."""
+
+import contextlib
+import http.client
+import http.server
+import json
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import psutil
+import pytest
+
+import loomsplit as ls
+
+
+@contextlib.contextmanager
+def proxy(url, tamper):
+    """Passes requests on. `tamper(path, status, body)` gives the body to answer with, or None to hang up."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def forward(self):
+            upstream = http.client.HTTPConnection(url.removeprefix("http://"))
+            request = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            upstream.request(self.command, self.path, request, dict(self.headers))
+            answer = upstream.getresponse()
+            if (body := tamper(self.path, answer.status, answer.read())) is not None:
+                self.send_response(answer.status)
+                self.send_header("Content-Length", str(len(body)))
+                self.send_header("Connection", "close")
+                self.end_headers()
+                self.wfile.write(body)
+
+        do_GET = do_POST = forward
+
+        def log_message(self, *arguments):
+            pass
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.02]).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+@pytest.fixture(params=["python", "command line"])
+def run_job(request, job, cli, tmp_path):
+    """Runs the job with one of the clients, and checks the result. A failure gives the client's message."""
+    job.graph.save(tmp_path / "job.graph")
+    np.savez(tmp_path / "in.npz", **job.inputs)
+
+    def with_python(url, user, fails=False):
+        with pytest.raises(ls.Unavailable) if fails else contextlib.nullcontext() as failure:
+            job.check(ls.connect(url, user=user).submit(job.graph, job.inputs).result())
+        return failure and str(failure.value)
+
+    def with_command_line(url, user, fails=False):
+        done = cli("run", "job.graph", "-i", "in.npz", "-o", "out.npz", url=url, user=user, code=5 if fails else 0)
+        if fails:
+            assert not (tmp_path / "out.npz").exists()
+        else:
+            job.check(np.load(tmp_path / "out.npz"))
+        return done.stderr
+
+    user = f"{request.node.originalname[:50]}.{request.param[0]}"
+    chosen = with_python if request.param == "python" else with_command_line
+    return lambda url, **options: (chosen(url, user, **options), user)
+
+
+def test_a_submission_whose_answer_is_lost_is_one_run(cluster, run_job):
+    lost = []
+
+    def lose_the_first(path, status, body):
+        if path == "/v1/runs" and status == 200 and not lost:
+            return lost.append(json.loads(body)["id"])
+        return body
+
+    with proxy(cluster.url, lose_the_first) as url:
+        _, user = run_job(url)
+    assert [run["id"] for run in cluster.runs(user=user)] == lost
+
+
+def test_a_damaged_download_is_never_returned(cluster, run_job):
+    def flip_a_bit(path, status, body):
+        return bytes([body[0] ^ 1]) + body[1:] if "/data" in path else body
+
+    with proxy(cluster.url, flip_a_bit) as url:
+        message, _ = run_job(url, fails=True)
+    assert "hash is wrong" in message
+
+
+def test_dead_and_silent_coordinators_are_passed_over(cluster, run_job):
+    with socket.socket() as dead, socket.create_server(("127.0.0.1", 0)) as silent:
+        dead.bind(("127.0.0.1", 0))
+        urls = [f"http://127.0.0.1:{each.getsockname()[1]}" for each in (dead, silent)]
+        _, user = run_job(",".join([*urls, cluster.url]))
+    assert len(cluster.runs(user=user)) == 1
+
+
+@contextlib.contextmanager
+def paused(processes):
+    try:
+        for process in processes:
+            process.suspend()
+        yield
+    finally:
+        for process in processes:
+            process.resume()
+
+
+def test_clients_ride_out_each_coordinators_pause_and_report_a_lost_majority(job, cli):
+    with ls.LocalCluster(workers=2, coordinators=3) as cluster:
+        processes = psutil.Process(cluster.pid).children(recursive=True)
+        coordinators = [each for each in processes if "coordinator" in each.cmdline()]
+        members = [each for each in processes if each.name() == "etcd"]
+        assert len(coordinators) == len(members) == 3
+        for coordinator in coordinators:
+            with paused([coordinator]):
+                job.check(cluster.submit(job.graph, job.inputs).result())
+        assert len(cluster.runs()) == 3
+
+        with paused(members[:2]), ThreadPoolExecutor() as pool:
+            command = pool.submit(cli, "uploads", url=cluster.url, code=5)
+            with pytest.raises(ls.Unavailable, match="not been available for 25 s"):
+                cluster.submit(job.graph, job.inputs)
+            assert "not been available for 25 s" in command.result().stderr
+        job.check(cluster.submit(job.graph, job.inputs).result())

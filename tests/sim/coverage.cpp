@@ -33,15 +33,15 @@ void note_loop(const Graph& graph, const Loop& loop, Coverage& coverage) {
   }
 }
 
-bool has_mirror(const plan::Frame& frame) { return std::ranges::any_of(frame.carried, &plan::Carried::mirror); }
-
 void note_frame(const plan::Frame& frame, Coverage& coverage) {
   for (const plan::Slot& slot : frame.slots) coverage.note(relayed_value, slot.sender && !slot.sends.empty());
   for (const plan::ControlLink& link : frame.control.decisions_to) {
     coverage.note(relayed_decision, !frame.control.leads());
     coverage.note(carried_control, link.carrier.has_value());
   }
-  coverage.note(mirror, has_mirror(frame));
+  for (const plan::Carried& carried : frame.carried) {
+    coverage.note(carried_value_sent, !frame.slots[carried.param].sends.empty());
+  }
 }
 
 }  // namespace
@@ -84,22 +84,15 @@ void note_plan(const plan::Plan& plan, const partition::Target& target, Coverage
   }
 }
 
-void note_instances(const plan::Plan& plan, const Truth& truth, Coverage& coverage) {
-  std::set<plan::FrameId> resumed_frames;
-  for (LoopId loop = 0; loop < truth.instances.size(); ++loop) {
-    for (const Instance& instance : truth.instances[loop]) {
+void note_instances(const Truth& truth, Coverage& coverage) {
+  for (const std::vector<Instance>& instances : truth.instances) {
+    for (const Instance& instance : instances) {
       coverage.note(three_deep, instance.path.size() == 2 && instance.trips > 0);
       coverage.note(zero_trips, instance.trips == 0);
       if (instance.first == 0) continue;
-      resumed_frames.insert(plan::frame_of(loop));
       coverage.note(resumed);
       coverage.note(resumed_nested, !instance.path.empty());
       coverage.note(resumed_at_exit, instance.first == instance.trips);
-    }
-  }
-  for (const plan::WorkerPlan& worker : plan.workers) {
-    for (const plan::Frame& frame : worker.frames) {
-      coverage.note(resumed_mirror, resumed_frames.contains(frame.id) && has_mirror(frame));
     }
   }
 }

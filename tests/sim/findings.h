@@ -31,10 +31,10 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(partly_pinned)                                                                                                   \
   /* Of a plan. */                                                                                                   \
   X(one_worker) X(sixteen_workers) X(several_machines) X(relayed_value) X(relayed_decision) X(carried_control)       \
-  X(mirror) X(sliced_input) X(overwrite) X(shrunk_window) X(spread_unpinned)                                         \
+  X(carried_value_sent) X(sliced_input) X(overwrite) X(shrunk_window) X(spread_unpinned)                             \
   /* Of a run. */                                                                                                    \
   X(zero_trips) X(logged) X(fault) X(repeated_packet) X(window_full) X(wide_window_full) X(over_window_plus_one)     \
-  X(checkpoint) X(failed_save) X(crash) X(resumed) X(resumed_nested) X(resumed_at_exit) X(resumed_mirror)
+  X(checkpoint) X(failed_save) X(crash) X(resumed) X(resumed_nested) X(resumed_at_exit)
 // clang-format on
 
 #define LOOMSPLIT_SIM_ENUMERATOR(name) name,

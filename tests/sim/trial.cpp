@@ -105,7 +105,7 @@ class Trial {
       attempt.check_so_far();
     } else {
       attempt.check_end();
-      note_instances(*plan_, after_resuming(truth_, orders.resumes), outcome_.coverage);
+      note_instances(after_resuming(truth_, orders.resumes), outcome_.coverage);
     }
     return events;
   }

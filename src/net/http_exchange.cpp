@@ -32,7 +32,11 @@ void parse_target(const std::string& target, HttpRequest& request) {
 }  // namespace
 
 bool HttpExchange::run(const HttpServer::Handler& handler, const std::function<void()>& on_admitted) {
-  respond(answer(handler, on_admitted));
+  HttpResponse response = answer(handler, on_admitted);
+  // Before the client can send its next upload, and before a slow one can make us wait. A stream may still need it.
+  if (!response.stream) release_body();
+  respond(std::move(response));
+  release_body();
   if (request_consumed_) return head_.keep_alive;
   connection_.set_timeout(options_.io_timeout);
   connection_.drain();
@@ -97,6 +101,11 @@ void HttpExchange::read_body() {
     throw Rejection{400, error.what()};
   }
   request_consumed_ = true;
+}
+
+void HttpExchange::release_body() {
+  Bytes().swap(request_.body);
+  buffered_bytes_ -= std::exchange(own_buffered_bytes_, 0);
 }
 
 HttpResponse HttpExchange::error_response(int status, const std::string& message) const {

@@ -12,7 +12,7 @@ class HttpExchange {
  public:
   HttpExchange(HttpConnection& connection, const HttpServerOptions& options, std::atomic<size_t>& buffered_bytes)
       : connection_(connection), options_(options), buffered_bytes_(buffered_bytes) {}
-  ~HttpExchange() { buffered_bytes_ -= own_buffered_bytes_; }
+  ~HttpExchange() { release_body(); }
 
   /// Returns whether the connection can take another request. Throws if it fails. `on_admitted` is called once the
   /// request has passed the screen.
@@ -28,6 +28,7 @@ class HttpExchange {
   HttpResponse answer(const HttpServer::Handler& handler, const std::function<void()>& on_admitted);
   void read_head();
   void read_body();
+  void release_body();
   HttpResponse error_response(int status, const std::string& message) const;
   void respond(HttpResponse response);
   void write_streamed(const HttpResponse& response);

@@ -155,6 +155,14 @@ TEST_F(HttpTest, EnforcesItsLimits) {
               testing::AnyOf(StartsWith("HTTP/1.1 413"), StartsWith("HTTP/1.1 503")));
 }
 
+TEST_F(HttpTest, ARejectedUploadHoldsNoBufferWhileItsClientLingers) {
+  HttpClient client({.address = start({.max_buffered_bytes = 1000})});
+  RawPeer lingering(client.address());
+  lingering.send("PUT / HTTP/1.1\r\nContent-Length: 5000\r\n\r\n" + Bytes(1500, 'x'));
+  EXPECT_THAT(lingering.read_to_end(), StartsWith("HTTP/1.1 503"));
+  EXPECT_EQ(client.call({.method = "PUT", .body = Bytes(1000, 'x')}).status, 200);
+}
+
 TEST_F(HttpTest, ScreensARequestBeforeItsBody) {
   start({.screen = [](const HttpRequest&) { return HttpResponse{.status = 401}; }});
   EXPECT_THAT(answer_to("PUT / HTTP/1.1\r\nContent-Length: 1000\r\n\r\n"), StartsWith("HTTP/1.1 401"));

@@ -83,7 +83,7 @@ void EtcdKeeper::try_to_start() {
               .others_commit = [&] { return commits(others(peers)); }});
   switch (decision.step) {
     case Decision::wait:
-      if (witness_.standing().old && last_report_.empty()) witness_.update([](Standing&) {});
+      witness_.remember();
       if (waited) report("waiting: " + decision.reason);
       return;
     case Decision::found:

@@ -49,7 +49,7 @@ Standing load(const Config& config, ByteView saved) {
 Witness::Witness(const Config& config)
     : config_(config), credentials_(config.member_credentials()), saved_(read_saved(config)) {
   standing_ = load(config, saved_);
-  if (saved_.empty()) update([](Standing&) {});
+  remember();
   const net::RpcServerOptions options{.address = config.listen_address(config.own_coordinator()->at(&Ports::keeper)),
                                       .credentials = credentials_,
                                       .max_threads = 4,
@@ -74,7 +74,17 @@ void Witness::update(const std::function<void(Standing&)>& change) {
   Standing next = before;
   change(next);
   if (read_saved(config_) != saved_) next.old = true;  // The disk was swapped under this process.
-  const Bytes text = to_json(next);
+  save(to_json(next));
+
+  // What was heard during the write must not be lost.
+  const std::lock_guard lock(mutex_);
+  next.hear(standing_);
+  next.old |= standing_.old && !before.old;
+  standing_ = std::move(next);
+}
+
+void Witness::save(const Bytes& text) {
+  if (text == saved_) return;
   create_directories_durably(standing_file(config_).parent_path(), 0700);
   try {
     write_file_durably(standing_file(config_), text, 0600);
@@ -83,12 +93,6 @@ void Witness::update(const std::function<void(Standing&)>& change) {
     throw;
   }
   saved_ = text;
-
-  // What was heard during the write must not be lost.
-  const std::lock_guard lock(mutex_);
-  next.hear(standing_);
-  next.old |= standing_.old && !before.old;
-  standing_ = std::move(next);
 }
 
 void Witness::set_running(bool running) {

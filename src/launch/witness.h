@@ -18,6 +18,10 @@ class Witness {
   Standing standing() const;
   /// The others hear of a change only once it is durable.
   void update(const std::function<void(Standing&)>& change);
+  /// Makes durable what has been heard.
+  void remember() {
+    update([](Standing&) {});
+  }
   void set_running(bool running);
 
   /// Tells all others, and returns the standing of those that answer promptly.
@@ -25,6 +29,7 @@ class Witness {
 
  private:
   Standing hear(ByteView message);
+  void save(const Bytes& text);
 
   const Config config_;
   const net::Credentials credentials_;

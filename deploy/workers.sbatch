@@ -1,0 +1,18 @@
+#!/bin/bash
+# Lends a Slurm allocation to a running cluster, with one worker for each processor:
+#   loomsplit add-machine cluster slurm --shared
+#   sbatch --nodes 8 deploy/workers.sbatch cluster/machines/slurm/node.toml
+# The program and the configuration's folder must be on a file system that the nodes share.
+#SBATCH --job-name=loomsplit
+#SBATCH --ntasks-per-node=1
+#SBATCH --exclusive
+#SBATCH --time=08:00:00
+# The workers leave half a minute before the time is up, and their runs move on.
+#SBATCH --signal=TERM@30
+set -euo pipefail
+
+config=${1:?give the path of a shared node.toml}
+
+# Each node expands the inner variables itself. The job's id keeps two jobs on one node apart.
+srun --cpus-per-task="$SLURM_CPUS_ON_NODE" bash -c \
+  'exec loomsplit node --config "$1" --name "$SLURMD_NODENAME-$SLURM_JOB_ID" --worker-port 0' loomsplit "$config"

@@ -10,4 +10,6 @@ foreach(folder ${folders})
   add_test(NAME ${folder} COMMAND ${folder}_test)
 endforeach()
 
+target_link_libraries(worker_test PRIVATE loomsplit_partition)
+
 add_subdirectory(sim)

@@ -1,0 +1,115 @@
+// Real workers and a real store, with the test playing the scheduler.
+#pragma once
+
+#include <list>
+
+#include "net/channel.h"
+#include "partition/partition.h"
+#include "protocol/encoding.h"
+#include "store/node.h"
+#include "unit/net/helpers.h"
+#include "worker/worker.h"
+
+namespace loomsplit::worker {
+
+inline const net::Credentials& credentials() {
+  static const net::Credentials shared("secret");
+  return shared;
+}
+
+/// The scheduler's end of one worker's channel.
+struct Line {
+  void say(const protocol::ToWorker& message) const { channel->send(protocol::encode(message)); }
+
+  /// The next message of that type. Those of other types are kept in `skipped`, but a failure is never expected.
+  template <class Message>
+  Message next() {
+    while (true) {
+      protocol::ToScheduler message = inbox.take();
+      if (auto* wanted = std::get_if<Message>(&message)) return std::move(*wanted);
+      if (auto* failed = std::get_if<protocol::AttemptFailed>(&message))
+        fail(ErrorKind::internal, "{}", failed->message);
+      ensure(Clock::now() < deadline, "the message never came");
+      skipped.push_back(std::move(message));
+    }
+  }
+
+  std::shared_ptr<net::Channel> channel;
+  protocol::Hello hello;
+  Mailbox<protocol::ToScheduler> inbox;
+  std::vector<protocol::ToScheduler> skipped;
+  std::atomic<bool> closed = false;
+  Instant deadline = Clock::now() + 2 * kPatience;
+};
+
+/// Turns workers away until it is given an epoch.
+class FakeCoordinator {
+ public:
+  const net::Address& address() const { return server_.address(); }
+
+  std::atomic<uint64_t> epoch = 0;
+  std::atomic<bool> silent = false;
+  Mailbox<std::shared_ptr<Line>> joined;
+
+ private:
+  net::ChannelHandlers accept(const std::shared_ptr<net::Channel>& channel) {
+    const auto line = std::make_shared<Line>(channel);
+    return {.on_message = [this, line](const Bytes& bytes) { hear(line, protocol::decode_to_scheduler(bytes)); },
+            .on_close = [line](const Error&) { line->closed = true; }};
+  }
+
+  void hear(const std::shared_ptr<Line>& line, protocol::ToScheduler message) {
+    if (silent) return;
+    if (epoch == 0) return line->channel->close();
+    if (const auto* hello = std::get_if<protocol::Hello>(&message)) {
+      line->hello = *hello;
+      line->say(protocol::Welcome{epoch});
+      return joined.put(line);
+    }
+    if (std::holds_alternative<protocol::WorkerHeartbeat>(message)) line->say(protocol::SchedulerHeartbeat{});
+    line->inbox.put(std::move(message));
+  }
+
+  net::ChannelServer server_{{"127.0.0.1", 0}, credentials(), std::bind_front(&FakeCoordinator::accept, this)};
+};
+
+class Stage : public testing::Test {
+ protected:
+  Stage() { first_.epoch = 1; }
+
+  void add_workers(size_t count, bool shared_memory = true) {
+    while (count-- > 0) {
+      const Options options{.id = fmt::format("test/{}", lines_.size()),
+                            .machine = "test",
+                            .credentials = credentials(),
+                            .coordinators = {second_.address(), first_.address()},
+                            .storage_nodes = store_.nodes(),
+                            .shared_memory = shared_memory};
+      workers_.emplace_back([options](const std::stop_token& stop) { run(options, stop); });
+      lines_.push_back(first_.joined.take());
+    }
+  }
+
+  plan::Plan plan_for(const Graph& graph) const {
+    return partition::partition(graph, {.machines = std::vector<uint32_t>(lines_.size())});
+  }
+
+  protocol::StartAttempt order_for(const plan::WorkerPlan& part, protocol::AttemptId id) const {
+    protocol::StartAttempt order{.attempt = id, .plan = plan::encode(part)};
+    order.plan_key = store::digest_of(order.plan);
+    for (const plan::Rank rank : part.peers) {
+      const protocol::Hello& peer = lines_[rank]->hello;
+      order.peers.push_back({rank, peer.id, peer.incarnation, peer.machine, peer.address});
+    }
+    return order;
+  }
+
+  ScratchDirectory directory_;
+  std::optional<store::StoreNode> node_{store::NodeOptions{{"127.0.0.1", 0}, directory_.path(), credentials()}};
+  store::Client store_{{{"node", node_->address()}}, credentials()};
+  FakeCoordinator first_, second_;
+  std::vector<std::shared_ptr<Line>> lines_;  ///< By rank.
+  std::list<std::jthread> workers_;
+};
+
+}  // namespace loomsplit::worker

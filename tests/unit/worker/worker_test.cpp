@@ -1,0 +1,229 @@
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "graph/builder.h"
+#include "graph/prune.h"
+#include "unit/worker/stage.h"
+
+namespace loomsplit::worker {
+namespace {
+
+using namespace protocol;
+
+constexpr int64_t kEndless = int64_t{1} << 60;
+
+/// Counts up to its input, adding 1 to a total on each of the devices in every iteration.
+Graph counting_graph(int devices, bool logs = false) {
+  GraphBuilder b;
+  const NodeId limit = b.input("limit", {DType::int64});
+  const NodeId zero = b.scalar(int64_t{0});
+  const NodeId one = b.scalar(int64_t{1});
+  b.set_device(0);
+  const auto state = b.begin_loop({zero, zero});
+  b.begin_body(b.op(Op::less, {state[0], limit}));
+  const NodeId count = b.op(Op::add, {state[0], one});
+  if (logs) b.emit("count", count);
+  NodeId total = state[1];
+  for (int device = 0; device < devices; ++device) {
+    b.set_device(device);
+    total = b.op(Op::add, {total, one});
+  }
+  b.output("total", b.end_loop({count, total})[1]);
+  return prune(b.finish());
+}
+
+class Workers : public Stage {
+ protected:
+  using Change = std::function<void(StartAttempt&)>;
+
+  void start(const plan::Plan& plan, AttemptId id, int64_t limit, const Change& change = {}) {
+    const store::Blob input = store_.put({reinterpret_cast<const char*>(&limit), sizeof limit});
+    for (const plan::WorkerPlan& part : plan.workers) {
+      StartAttempt order = order_for(part, id);
+      order.inputs = {input};
+      if (change) change(order);
+      lines_[part.rank]->say(order);
+    }
+  }
+
+  /// Waits for all workers to finish.
+  int64_t total() {
+    int64_t value = -1;
+    for (const auto& line : lines_) {
+      results_.push_back(line->next<AttemptFinished>());
+      for (const store::Blob& output : results_.back().outputs) {
+        store_.read(output, 0, {reinterpret_cast<char*>(&value), sizeof value});
+      }
+    }
+    return value;
+  }
+
+  static void await_iterations(Line& line) {
+    while (true) {
+      const auto pulses = line.next<WorkerHeartbeat>().attempts;
+      if (!pulses.empty() && !pulses[0].stats.loops.empty() && pulses[0].stats.loops[0].iterations > 0) return;
+    }
+  }
+
+  std::vector<AttemptFinished> results_;
+};
+
+TEST_F(Workers, RunALoopOverSharedMemoryAndTcpAtOnce) {
+  add_workers(2);
+  add_workers(1, /*shared_memory=*/false);
+  start(plan_for(counting_graph(3)), {1, 1}, 200);
+  EXPECT_EQ(total(), 600);
+}
+
+TEST_F(Workers, AskForAPlanOnlyIfTheyLackIt) {
+  add_workers(1);
+  const plan::Plan plan = plan_for(counting_graph(1));
+  const Change without_plan = [](StartAttempt& order) { order.plan.clear(); };
+  start(plan, {1, 1}, 5, without_plan);
+  EXPECT_EQ(lines_[0]->next<NeedPlan>().attempt.run, 1);
+  start(plan, {1, 1}, 5);
+  EXPECT_EQ(total(), 5);
+  start(plan, {2, 1}, 6, without_plan);
+  EXPECT_EQ(total(), 6);
+}
+
+TEST_F(Workers, ShareTheirTimeWithAnEndlessRunAndForgetItWhenTold) {
+  add_workers(1);
+  const plan::Plan plan = plan_for(counting_graph(1));
+  start(plan, {1, 1}, kEndless);
+  await_iterations(*lines_[0]);
+  start(plan, {2, 1}, 100'000);
+  EXPECT_EQ(total(), 100'000);
+  for (const uint64_t run : {1, 2}) lines_[0]->say(EndAttempt{{run, 1}});
+  while (!lines_[0]->next<WorkerHeartbeat>().attempts.empty()) {
+  }
+}
+
+TEST_F(Workers, ResumeFromTheCheckpointThatTheySaved) {
+  add_workers(2);
+  const plan::Plan plan = plan_for(counting_graph(2));
+  start(plan, {1, 1}, kEndless, [](StartAttempt& order) { order.checkpoint_every = 20ms; });
+  ResumePoint point;
+  for (const auto& line : lines_) {
+    const auto part = line->next<CheckpointPart>();
+    point.name = part.name;
+    point.parts.push_back(part.saved.value());
+  }
+  lines_[plan.loops[0].leader]->say(CheckpointSettled{{1, 1}, 0});
+  EXPECT_GT(lines_[0]->next<CheckpointPart>().name, point.name);
+  for (const auto& line : lines_) line->say(EndAttempt{{1, 1}});
+
+  start(plan, {1, 2}, point.name.iteration + 10, [&](StartAttempt& order) { order.resumes = {point}; });
+  EXPECT_EQ(total(), 2 * (point.name.iteration + 10));
+  EXPECT_EQ(results_[0].stats.loops.at(0).iterations, 10);
+
+  for (SavedPieces& part : point.parts) part.blob.chunks = {{store::digest_of("lost"), 1000}};
+  start(plan, {1, 3}, kEndless, [&](StartAttempt& order) { order.resumes = {point}; });
+  const auto failed = lines_[0]->next<AttemptFailed>();
+  EXPECT_EQ(failed.kind, FailureKind::checkpoint_unreadable);
+  EXPECT_EQ(failed.checkpoint, point.name);
+}
+
+TEST_F(Workers, KeepIteratingWhenTheStoreFails) {
+  add_workers(1);
+  start(plan_for(counting_graph(1)), {1, 1}, kEndless, [](StartAttempt& order) { order.checkpoint_every = 20ms; });
+  lines_[0]->next<CheckpointPart>();
+  node_.reset();
+  lines_[0]->say(CheckpointSettled{{1, 1}, 0});
+  EXPECT_FALSE(lines_[0]->next<CheckpointPart>().saved);
+  await_iterations(*lines_[0]);
+}
+
+TEST_F(Workers, SendEveryLoggedValueBeforeTheyFinish) {
+  constexpr size_t kCount = 200'000;
+  add_workers(1);
+  start(plan_for(counting_graph(1, /*logs=*/true)), {1, 1}, kCount);
+  EXPECT_EQ(total(), kCount);
+  size_t values = 0;
+  for (const ToScheduler& message : lines_[0]->skipped) {
+    if (const auto* logged = std::get_if<Logged>(&message)) values += logged->values.size();
+  }
+  EXPECT_EQ(values, kCount);
+  EXPECT_LT(lines_[0]->skipped.size(), kCount / 100);
+}
+
+TEST_F(Workers, RecordABoundedTimeline) {
+  add_workers(2);
+  start(plan_for(counting_graph(2)), {1, 1}, 8000, [](StartAttempt& order) { order.timeline = true; });
+  total();
+  Bytes text = "[" + store_.read(results_[1].timeline);
+  text.back() = ']';
+  const auto events = nlohmann::json::parse(text);
+  std::set<std::string> categories;
+  for (const auto& event : events) categories.insert(event.value("cat", "metadata"));
+  EXPECT_THAT(categories, testing::ElementsAre("block", "message", "metadata", "wait"));
+  EXPECT_EQ(events.size(), 20'001);
+  EXPECT_EQ(events[1]["pid"], 1);
+  EXPECT_NEAR(events[1]["ts"].get<double>() / 1e6, static_cast<double>(std::time(nullptr)), 600);
+}
+
+TEST_F(Workers, FailOnlyTheAttemptThatHasABadPlanOrInputOrNoMemory) {
+  add_workers(1);
+  const plan::Plan plan = plan_for(counting_graph(1));
+  start(plan, {1, 1}, 1, [](StartAttempt& order) { order.plan.resize(10); });
+  EXPECT_EQ(lines_[0]->next<AttemptFailed>().kind, FailureKind::internal);
+  start(plan, {2, 1}, 1, [](StartAttempt& order) { order.inputs[0].chunks[0].digest = {}; });
+  EXPECT_EQ(lines_[0]->next<AttemptFailed>().kind, FailureKind::store);
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // These abort instead of throwing.
+  plan::Plan vast = plan;
+  vast.workers[0].inputs[0].bytes = kEndless;
+  start(vast, {3, 1}, 1, [](StartAttempt& order) { order.inputs[0].chunks[0].bytes = kEndless; });
+  EXPECT_EQ(lines_[0]->next<AttemptFailed>().message, "out of memory");
+#endif
+  start(plan, {4, 1}, 3);
+  EXPECT_EQ(total(), 3);
+}
+
+TEST_F(Workers, ReportAFailedOperation) {
+  add_workers(1);
+  GraphBuilder b;
+  const NodeId limit = b.input("limit", {DType::int64});
+  b.check(b.op(Op::less, {limit, b.scalar(int64_t{0})}), "too large");
+  b.output("limit", limit);
+  start(plan_for(prune(b.finish())), {1, 1}, 1);
+  const auto failed = lines_[0]->next<AttemptFailed>();
+  EXPECT_EQ(failed.kind, FailureKind::program);
+}
+
+TEST_F(Workers, ReportAPeerThatHasGone) {
+  add_workers(2);
+  start(plan_for(counting_graph(2)), {1, 1}, kEndless);
+  await_iterations(*lines_[0]);
+  workers_.pop_back();
+  const auto failed = lines_[0]->next<AttemptFailed>();
+  EXPECT_EQ(failed.kind, FailureKind::peer_closed);
+  EXPECT_EQ(failed.peer, 1);
+}
+
+TEST_F(Workers, LeaveTheirAttemptsBehindWhenTheyJoinANewScheduler) {
+  add_workers(1);
+  start(plan_for(counting_graph(1)), {1, 1}, kEndless);
+  await_iterations(*lines_[0]);
+  first_.silent = true;
+  second_.epoch = 2;
+  const auto line = second_.joined.take();
+  EXPECT_EQ(line->hello.incarnation, lines_[0]->hello.incarnation);
+  EXPECT_TRUE(eventually([&] { return lines_[0]->closed.load(); }));
+  line->next<WorkerHeartbeat>();
+  const auto heartbeat = line->next<WorkerHeartbeat>();
+  EXPECT_TRUE(heartbeat.attempts.empty());
+  EXPECT_GT(heartbeat.round_trip_us, 0);
+}
+
+TEST_F(Workers, HangUpOnASilentSchedulerAndCallAgain) {
+  add_workers(1);
+  first_.silent = true;
+  EXPECT_TRUE(eventually([&] { return lines_[0]->closed.load(); }));
+  first_.silent = false;
+  EXPECT_EQ(first_.joined.take()->hello.id, lines_[0]->hello.id);
+}
+
+}  // namespace
+}  // namespace loomsplit::worker

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <thread>
 
 #include "coordinator/service/session.h"
@@ -19,23 +17,16 @@ constexpr Duration kRestartAfter = std::chrono::seconds(1);
 /// Enough that a small graph needn't wait behind a few large ones.
 size_t compile_threads() { return std::clamp(std::thread::hardware_concurrency() / 2, 4U, 16U); }
 
-Backstage::Pool poster(boost::asio::thread_pool& pool) {
-  return [&pool](std::function<void()> job) { boost::asio::post(pool, std::move(job)); };
-}
-
 }  // namespace
 
 class Driver::Impl {
  public:
   Impl(const Policy& policy, state::Etcd& etcd, store::Client& store)
-      : policy_(policy), backstage_{etcd, store, poster(etcd_pool_), poster(store_pool_), poster(compile_pool_)} {}
+      : policy_(policy),
+        backstage_{etcd, store, net::ThreadPool(kEtcdThreads), net::ThreadPool(kStoreThreads),
+                   net::ThreadPool(compile_threads())} {}
 
-  ~Impl() {
-    set_term(std::nullopt);
-    thread_.request_stop();
-    thread_.join();
-    for (auto* pool : {&etcd_pool_, &store_pool_, &compile_pool_}) pool->join();
-  }
+  ~Impl() { set_term(std::nullopt); }
 
   void set_term(std::optional<state::Term> term) {
     const std::lock_guard lock(mutex_);
@@ -72,10 +63,7 @@ class Driver::Impl {
   }
 
   const Policy policy_;
-  boost::asio::thread_pool etcd_pool_{kEtcdThreads};
-  boost::asio::thread_pool store_pool_{kStoreThreads};
-  boost::asio::thread_pool compile_pool_{compile_threads()};
-  const Backstage backstage_;
+  Backstage backstage_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;

@@ -8,7 +8,7 @@
 
 namespace loomsplit::coordinator {
 
-Session::Session(const Backstage& backstage, const state::Term& term)
+Session::Session(Backstage& backstage, const state::Term& term)
     : backstage_(backstage), epoch_(term.epoch), records_(backstage.etcd, term.fence, stop_.get_token()) {}
 
 void Session::run(const Policy& policy) {
@@ -76,7 +76,7 @@ void Session::disconnect(ChannelId channel) {
 /// `done` stays here and not with the job, so that the callers behind a stalled commit are let go when the term ends.
 void Session::commit(Changes changes, std::function<void()> done) {
   after_commit_ = std::move(done);
-  backstage_.for_etcd([self = shared_from_this(), changes = std::move(changes)] {
+  backstage_.for_etcd.submit([self = shared_from_this(), changes = std::move(changes)] {
     try {
       self->records_.commit(changes);
       self->mailbox_.post([session = self.get()](Scheduler&) { std::exchange(session->after_commit_, {})(); });
@@ -88,8 +88,8 @@ void Session::commit(Changes changes, std::function<void()> done) {
 }
 
 template <class T>
-void Session::offload(const Backstage::Pool& pool, std::function<T()> work, Done<T> done) {
-  pool([self = shared_from_this(), work = std::move(work), done = std::move(done)]() mutable {
+void Session::offload(net::ThreadPool& pool, std::function<T()> work, Done<T> done) {
+  pool.submit([self = shared_from_this(), work = std::move(work), done = std::move(done)]() mutable {
     if (self->stop_.stop_requested()) return;
     Result<T> result;
     try {

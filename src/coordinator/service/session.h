@@ -8,6 +8,7 @@
 #include "coordinator/service/mailbox.h"
 #include "coordinator/service/record_table.h"
 #include "net/channel.h"
+#include "net/thread_pool.h"
 #include "state/election.h"
 #include "store/client.h"
 
@@ -15,19 +16,17 @@ namespace loomsplit::coordinator {
 
 /// Threads that outlive any one scheduler, so that ending a term waits for no slow job.
 struct Backstage {
-  using Pool = std::function<void(std::function<void()> job)>;
-
   state::Etcd& etcd;
   store::Client& store;
-  Pool for_etcd;
-  Pool for_store;
-  Pool for_compiling;
+  net::ThreadPool for_etcd;
+  net::ThreadPool for_store;
+  net::ThreadPool for_compiling;
 };
 
 /// One scheduler's host: real channels, etcd, the store and threads.
 class Session : public Host, public std::enable_shared_from_this<Session> {
  public:
-  Session(const Backstage& backstage, const state::Term& term);
+  Session(Backstage& backstage, const state::Term& term);
 
   /// Makes the calling thread the scheduler's, until `stop`. Throws if the scheduler can't go on.
   void run(const Policy& policy);
@@ -52,10 +51,10 @@ class Session : public Host, public std::enable_shared_from_this<Session> {
   void note(const std::string& event) override;
 
   template <class T>
-  void offload(const Backstage::Pool& pool, std::function<T()> work, Done<T> done);
+  void offload(net::ThreadPool& pool, std::function<T()> work, Done<T> done);
   void hang_up();
 
-  const Backstage& backstage_;
+  Backstage& backstage_;
   const uint64_t epoch_;
   std::stop_source stop_;
   RecordTable records_;

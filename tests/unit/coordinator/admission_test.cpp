@@ -1,0 +1,197 @@
+#include "unit/coordinator/world.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+/// Lets the one executing run work for a second, and finishes it.
+RunId finish_current(World& world) {
+  const RunId run = world.workers[0].attempts.begin()->first;
+  world.pass(1s);
+  world.finish(run);
+  return run;
+}
+
+TEST(Width, IsTheDevicesCappedByTheOptionTheUserAndTheCluster) {
+  World world(8, {.runs_per_worker = 8});
+  EXPECT_EQ(world.crew(world.submit({.devices = 3})).size(), 3);
+  EXPECT_EQ(world.crew(world.submit({.devices = 3, .options = {.workers = 7}})).size(), 3);
+  EXPECT_EQ(world.crew(world.submit({.devices = 64, .options = {.workers = 7}})).size(), 7);
+  EXPECT_EQ(world.crew(world.submit({.devices = 64})).size(), 8);
+  world.ask(call::Limits{"bob", UserLimits{.max_workers = 5}});
+  EXPECT_EQ(world.crew(world.submit({.devices = 64, .user = "bob"})).size(), 5);
+  EXPECT_THAT(world.view(world.submit({.user = "bob"})).waiting->reason, HasSubstr("at most 5 workers"));
+}
+
+TEST(Width, WaitsForWorkersThatAreStillJoining) {
+  World world(4);
+  const RunId run = world.submit({.devices = 4});
+  world.replace_scheduler();
+  for (size_t i = 0; i < 4; ++i) {
+    EXPECT_FALSE(world.executing(run));
+    world.pass(1s);
+    world.join(i);
+  }
+  EXPECT_EQ(world.crew(run).size(), 4);
+
+  world.replace_scheduler();
+  world.join(0);
+  EXPECT_THAT(world.view(run).waiting->reason, HasSubstr("still joining"));
+  world.pass(2500ms);
+  EXPECT_EQ(world.crew(run).size(), 1);
+}
+
+TEST(Placement, PrefersIdleWorkersThenFewMachinesInRankOrder) {
+  World world(24, {}, /*per_machine=*/8);
+  EXPECT_THAT(world.crew(world.submit({.devices = 5})), ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_THAT(world.crew(world.submit({.devices = 4})), ElementsAre(8, 9, 10, 11));
+  EXPECT_THAT(world.crew(world.submit({.devices = 3})), ElementsAre(5, 6, 7));
+  EXPECT_THAT(world.crew(world.submit({.devices = 10})), ElementsAre(16, 17, 18, 19, 20, 21, 22, 23, 12, 13));
+  EXPECT_THAT(world.compiled.back().machines, ElementsAre(0, 0, 0, 0, 0, 0, 0, 0, 1, 1));
+  EXPECT_THAT(world.crew(world.submit({.devices = 3})), ElementsAre(8, 14, 15));
+}
+
+TEST(Plans, AreCompiledOnceAndSentOnce) {
+  World world(4, {}, /*per_machine=*/2);
+  world.hold_compiles = true;
+  const RunId first = world.submit();
+  const RunId second = world.submit();
+  world.hold_compiles = false;
+  world.settle();
+  EXPECT_NE(world.crew(first), world.crew(second));
+  EXPECT_FALSE(world.order(second).plan.empty());
+  world.finish(first);
+  const RunId third = world.submit();
+  EXPECT_EQ(world.compiled.size(), 1);
+  EXPECT_TRUE(world.order(third).plan.empty());
+  world.say(world.crew(third)[0], protocol::NeedPlan{world.order(third).attempt});
+  EXPECT_FALSE(world.order(third).plan.empty());
+}
+
+TEST(Plans, SurviveJitterInTheMeasuredLatency) {
+  World world(2, {}, /*per_machine=*/1);
+  for (const double round_trip : {170, 190, 350, 120, 5000}) {
+    for (size_t i = 0; i < 2; ++i) world.say(i, protocol::WorkerHeartbeat{.round_trip_us = round_trip});
+    world.finish(world.submit());
+  }
+  ASSERT_EQ(world.compiled.size(), 2);
+  EXPECT_EQ(world.compiled[1].between_machines.latency_us, 2048);
+}
+
+TEST(Queue, GoesByPriorityThenAgeAndShowsPlaces) {
+  World world(2, exclusive());
+  world.submit();
+  const RunId plain = world.submit();
+  const RunId low = world.submit({.options = {.priority = -1}});
+  const RunId high = world.submit({.options = {.priority = 1}});
+  EXPECT_THAT(world.view(high).waiting->reason, HasSubstr("free slot on 2 workers"));
+  EXPECT_EQ(world.view(low).waiting->place, 3);
+  finish_current(world);
+  for (const RunId expected : {high, plain, low}) EXPECT_EQ(finish_current(world), expected);
+}
+
+TEST(Queue, DividesTheClusterByShares) {
+  World world(2, exclusive());
+  world.ask(call::Limits{"bob", UserLimits{.share = 3}});
+  for (const char* user : {"ann", "bob"}) {
+    for (int i = 0; i < 100; ++i) world.submit({.user = user});
+  }
+  int bobs = 0;
+  for (int i = 0; i < 100; ++i) bobs += world.record(finish_current(world)).user == "bob" ? 1 : 0;
+  EXPECT_NEAR(bobs, 75, 4);
+}
+
+TEST(Queue, ASmallRunOfAnotherUserStartsAtOnceInAFullCluster) {
+  World world(16);
+  for (int i = 0; i < 100; ++i) world.submit({.devices = 16});
+  EXPECT_EQ(world.workers[0].attempts.size(), 2);
+  EXPECT_TRUE(world.executing(world.submit({.user = "bob"})));
+  EXPECT_FALSE(world.executing(world.submit({.user = "bob"})));
+  EXPECT_FALSE(world.executing(world.submit({.devices = 16, .user = "cy"})));
+}
+
+TEST(Queue, AStreamOfNewcomersDoesNotStarveAWideRun) {
+  World world(4, exclusive());
+  std::deque<RunId> narrow;
+  for (int i = 0; i < 4; ++i) narrow.push_back(world.submit({.devices = 1}));
+  const RunId wide = world.submit({.devices = 4});
+  for (int i = 0; i < 4; ++i) {
+    EXPECT_FALSE(world.executing(world.submit({.devices = 1, .user = std::to_string(i)})));
+    world.finish(narrow[i]);
+  }
+  EXPECT_TRUE(world.executing(wide));
+}
+
+TEST(Queue, AReservationHoldsOneSlotAndNoMore) {
+  World world(2, {.express_workers = 0});
+  const RunId stays = world.submit({.devices = 1});
+  const RunId leaves = world.submit({.devices = 1});
+  world.submit({.devices = 1});
+  world.finish(leaves);
+  const RunId wide = world.submit();
+  EXPECT_TRUE(world.executing(world.submit({.devices = 1, .user = "bob"})));
+  EXPECT_FALSE(world.executing(world.submit({.devices = 1, .user = "cy"})));
+  world.finish(stays);
+  EXPECT_TRUE(world.executing(wide));
+}
+
+TEST(Memory, ARunWaitsUntilItFitsAndSmallOnesLeaveItRoom) {
+  World world(1, {.runs_per_worker = 8});
+  const RunId first = world.submit({.bytes = kWorkerMemory / 2});
+  const RunId large = world.submit({.bytes = kWorkerMemory * 9 / 10, .user = "bob"});
+  EXPECT_THAT(world.view(large).waiting->reason, HasSubstr("900.0 MiB"));
+  EXPECT_FALSE(world.executing(world.submit({.bytes = kWorkerMemory / 4, .user = "cy"})));
+  world.finish(first);
+  EXPECT_TRUE(world.executing(large));
+  EXPECT_EQ(world.record(large).attempts, 1);
+}
+
+TEST(Memory, ARunThatCanNeverFitFailsAndLetsTheNextGo) {
+  World world(2);
+  const RunId huge = world.submit({.bytes = kWorkerMemory * 3});
+  EXPECT_EQ(world.record(huge).state, RunState::failed);
+  EXPECT_THAT(world.record(huge).error, HasSubstr("1500.0 MiB of memory on each of 2 workers"));
+  EXPECT_TRUE(world.executing(world.submit()));
+}
+
+TEST(Memory, ARunThatNoLongerFitsWaitsForALostWorker) {
+  World world(2);
+  const RunId run = world.submit({.bytes = kWorkerMemory * 3 / 2});
+  world.crash(1);
+  world.pass(5s);
+  EXPECT_THAT(world.view(run).waiting->reason, HasSubstr("waits for more workers"));
+  world.join(1);
+  EXPECT_EQ(world.crew(run).size(), 2);
+}
+
+TEST(Queue, AGraphIsReadAgainOnceTheStoreIsBack) {
+  World world(2);
+  world.store_down = true;
+  const RunId run = world.submit();
+  EXPECT_THAT(world.view(run).waiting->reason, HasSubstr("the store is down"));
+  world.store_down = false;
+  world.pass(1100ms);
+  EXPECT_TRUE(world.executing(run));
+}
+
+TEST(Drain, MovesRunsOffWithoutAStrikeAndOutlivesTheScheduler) {
+  World world(4, {}, /*per_machine=*/2);
+  const RunId run = world.submit({.devices = 4});
+  world.ask(call::Drain{"m0"});
+  world.pass(kTick);
+  EXPECT_THAT(world.crew(run), ElementsAre(2, 3));
+  EXPECT_EQ(world.record(run).strikes, 0);
+  world.replace_scheduler();
+  for (size_t i = 0; i < 4; ++i) world.join(i);
+  EXPECT_EQ(world.ask(call::Workers{})[0].state, "drained");
+
+  world.ask(call::Drain{"m1"});
+  world.pass(1s);
+  EXPECT_THAT(world.crew(run), ElementsAre(2, 3)) << "with nowhere to go it stays";
+  world.ask(call::Drain{"m0", false});
+  world.pass(kTick);
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1));
+  EXPECT_EQ(kind_thrown([&] { world.ask(call::Drain{"nobody"}); }), ErrorKind::not_found);
+}
+
+}  // namespace
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,163 @@
+#include <random>
+
+#include "unit/coordinator/world.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+using runtime::CheckpointName;
+
+CheckpointName outer(int64_t iteration) { return {kOuter, {}, iteration}; }
+CheckpointName inner(int64_t parent, int64_t iteration) { return {kInner, {{kOuter, parent}}, iteration}; }
+
+template <class List>
+std::vector<CheckpointName> names(const List& list) {
+  std::vector<CheckpointName> result;
+  for (const auto& item : list) result.push_back(item.name);
+  return result;
+}
+
+TEST(Checkpoint, IsSettledOnlyOnceEveryPartIsInAndItIsRecorded) {
+  World world(2);
+  const RunId run = world.submit();
+  world.say(0, world.part_of(run, 0, outer(4)));
+  world.say(0, world.part_of(run, 0, outer(4)));
+  EXPECT_THAT(world.durable_detail(run).checkpoints, IsEmpty());
+  world.hold_commits = true;
+  world.say(1, world.part_of(run, 1, outer(4)));
+  EXPECT_THAT(world.workers[0].settled, IsEmpty());
+  world.hold_commits = false;
+  world.settle();
+  EXPECT_THAT(world.workers[0].settled, ElementsAre(kOuter));
+  EXPECT_THAT(world.workers[1].settled, IsEmpty());
+
+  world.replace_scheduler();
+  world.join(0);
+  world.join(1);
+  const protocol::ResumePoint& point = world.workers[1].attempts.at(run).resumes.at(0);
+  ASSERT_EQ(point.parts.size(), 1);
+  EXPECT_EQ(point.parts[0].pieces[0].piece, 1);
+  EXPECT_EQ(world.view(run).report->resumed_from.at(0).iteration, 4);
+  EXPECT_EQ(world.record(run).failures.at(0).cause, "the scheduler changed");
+}
+
+TEST(Checkpoint, ThatCannotBeStoredIsGivenUpSoThatTheNextCanCome) {
+  World world(2);
+  const RunId run = world.submit();
+  world.say(0, world.part_of(run, 0, outer(1)));
+  world.say(1, protocol::CheckpointPart{world.order(run).attempt, outer(1)});
+  world.store_down = true;
+  world.checkpoint(run, outer(2));
+  EXPECT_THAT(world.workers[0].settled, ElementsAre(kOuter, kOuter));
+  world.store_down = false;
+  world.pass(1s);
+  EXPECT_THAT(names(world.durable_detail(run).checkpoints), ElementsAre(outer(2)));
+}
+
+TEST(Checkpoint, AnUnreadableOneFallsBackToThePreviousAndThenToTheStart) {
+  World world(2);
+  const RunId run = world.submit();
+  for (const int iteration : {1, 2, 3}) world.checkpoint(run, outer(iteration));
+  world.crash(1);
+  for (const int iteration : {3, 2}) {
+    EXPECT_THAT(names(world.order(run).resumes), ElementsAre(outer(iteration)));
+    world.say(0, protocol::AttemptFailed{.attempt = world.order(run).attempt,
+                                         .kind = protocol::FailureKind::checkpoint_unreadable,
+                                         .checkpoint = outer(iteration)});
+  }
+  EXPECT_THAT(world.order(run).resumes, IsEmpty());
+}
+
+TEST(Checkpoint, MakesThoseOfEarlierIterationsGarbageAndNoOthers) {
+  std::vector<Checkpoint> kept;
+  for (const auto& name : {inner(3, 10), inner(4, 10), inner(4, 20), inner(5, 1), outer(4)}) {
+    EXPECT_TRUE(record_checkpoint(kept, {name}));
+  }
+  EXPECT_THAT(names(resume_list(kept)), ElementsAre(outer(4), inner(4, 20), inner(5, 1)));
+  for (const auto& stale : {inner(3, 30), inner(4, 20), outer(2)}) EXPECT_FALSE(record_checkpoint(kept, {stale}));
+}
+
+TEST(Checkpoint, CanBeTurnedOff) {
+  World world(2);
+  EXPECT_EQ(world.order(world.submit()).checkpoint_every, 2s);
+  EXPECT_FALSE(world.order(world.submit({.options = {.checkpoint_every = 0}})).checkpoint_every);
+}
+
+protocol::LoggedValue loss(int64_t parent, int64_t iteration) {
+  return {kLoss, {{kOuter, parent}, {kInner, iteration}}, Bytes(1, '\1')};
+}
+
+std::vector<int64_t> positions(const std::vector<LogEntry>& entries) {
+  std::vector<int64_t> result;
+  for (const LogEntry& entry : entries) result.push_back(entry.path[0].second * 10 + entry.path[1].second);
+  return result;
+}
+
+TEST(Log, HasEachIterationOnceInOrderUnderReorderingAndRestarts) {
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::mt19937 random(seed);
+    const PlanPtr plan = fake_plan(1, 0);
+    std::vector<int64_t> expected;
+    for (int64_t step = 0; step < 100; ++step) {
+      if (random() % 4 != 0) expected.push_back(step);
+    }
+    Log log;
+    for (const size_t stop : {random() % 50, random() % 70, expected.size()}) {
+      LogOrder order(plan, log, 1 << 20);
+      std::vector<int64_t> left = expected;
+      for (size_t sent = 0; sent < stop && !left.empty(); ++sent) {
+        const auto in_flight = std::ranges::lower_bound(left, left[0] + 4) - left.begin();
+        const auto next = left.begin() + static_cast<ptrdiff_t>(random() % in_flight);
+        order.add(loss(*next / 10, *next % 10));
+        left.erase(next);
+        if (!left.empty() && random() % 8 == 0) order.release_before(inner(left[0] / 10, left[0] % 10));
+      }
+      if (left.empty()) order.release_all();
+    }
+    ASSERT_EQ(positions(log.tail), expected) << "seed " << seed;
+  }
+}
+
+TEST(Log, WhatACheckpointSkipsSurvivesTheScheduler) {
+  World world(1);
+  const RunId run = world.submit();
+  world.say(0, protocol::Logged{world.order(run).attempt, {loss(0, 3), loss(1, 2)}});
+  world.checkpoint(run, outer(1));
+  world.replace_scheduler();
+  world.join(0);
+  world.say(0, protocol::Logged{world.order(run).attempt, {loss(1, 2), loss(1, 1)}});
+  world.finish(run);
+  EXPECT_THAT(positions(world.durable_detail(run).log.tail), ElementsAre(3, 11, 12));
+}
+
+TEST(Log, WakesAReaderOnceEntriesAreDurable) {
+  World world(1);
+  const RunId run = world.submit();
+  const auto reader = world.start_call({{"ann"}, call::Watch{run, 20s, 0}});
+  world.say(0, protocol::Logged{world.order(run).attempt, {loss(0, 0)}});
+  EXPECT_FALSE(*reader);
+  world.pass(kTick);
+  EXPECT_EQ(std::get<RunView>(reader->value()).record.logged, 1);
+}
+
+TEST(Log, MovesToTheStoreInSegmentsAndStopsAtItsBound) {
+  World world(1, {.max_logged_bytes = 1 << 20});
+  const RunId run = world.submit();
+  for (int64_t batch = 0; batch < 20; ++batch) {
+    protocol::Logged logged{world.order(run).attempt};
+    for (int64_t i = 0; i < 500; ++i) logged.values.push_back(loss(0, batch * 500 + i));
+    world.say(0, logged);
+    world.pass(600ms);
+  }
+  world.finish(run);
+  const Log log = world.durable_detail(run).log;
+  EXPECT_TRUE(log.truncated);
+  EXPECT_LT(log.tail.size(), 1000);
+  uint64_t entries = log.tail.size();
+  for (const LogSegment& segment : log.segments) entries += segment.entries;
+  EXPECT_EQ(entries, world.record(run).logged);
+  EXPECT_GT(entries, 7000);
+}
+
+}  // namespace
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,207 @@
+#include "unit/coordinator/world.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+using protocol::AttemptFailed;
+using protocol::FailureKind;
+
+TEST(Failure, ACrashRestartsAtOnceOnTheOthersEvenInAFullCluster) {
+  World world(4, exclusive());
+  const RunId run = world.submit();
+  world.submit();
+  const RunId queued = world.submit({.user = "bob"});
+  world.crash(0);
+  EXPECT_EQ(world.crew(run).size(), 2);
+  EXPECT_FALSE(world.executing(queued));
+  EXPECT_EQ(world.record(run).attempts, 2);
+  EXPECT_EQ(world.record(run).failures.at(0).worker, "m0/0");
+}
+
+TEST(Failure, ACrashDuringTheCompileCostsNoAttempt) {
+  World world(3);
+  world.hold_compiles = true;
+  const RunId run = world.submit({.devices = 3});
+  world.crash(1);
+  world.hold_compiles = false;
+  world.settle();
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 2));
+  EXPECT_EQ(world.record(run).attempts, 1);
+}
+
+TEST(Failure, SilenceIsNoticedAtTheTimeoutAndTheRestartAvoidsOtherSilentWorkers) {
+  World world(4);
+  const RunId run = world.submit({.devices = 4});
+  world.workers[1].beating = false;
+  world.pass(400ms);
+  world.workers[2].beating = false;
+  world.pass(2500ms);
+  EXPECT_EQ(world.record(run).attempts, 1);
+  world.pass(200ms);
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 3));
+  EXPECT_EQ(world.record(run).failures.at(0).cause, "went silent");
+}
+
+TEST(Failure, TheSchedulersOwnPauseCondemnsNobody) {
+  World world(2);
+  const RunId run = world.submit();
+  world.pause_scheduler(60s);
+  world.settle();
+  world.pass(5s);
+  EXPECT_EQ(world.record(run).attempts, 1);
+}
+
+TEST(Failure, WorkersThatGaveUpOnAPausedSchedulerAreWaitedFor) {
+  World world(3);
+  const RunId run = world.submit({.devices = 3});
+  world.pause_scheduler(4s);
+  for (size_t i = 0; i < 3; ++i) world.crash(i);
+  for (size_t i = 0; i < 3; ++i) world.join(i);
+  EXPECT_EQ(world.crew(run).size(), 3);
+  EXPECT_EQ(world.record(run).attempts, 2);
+}
+
+TEST(Failure, AStuckWorkerSitsOutUntilItRecovers) {
+  World world(3);
+  const RunId run = world.submit({.devices = 3});
+  world.workers[2].stuck = true;
+  world.pass(kTick);
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1));
+  world.workers[2].stuck = false;
+  world.pass(kTick);
+  EXPECT_EQ(world.crew(world.submit({.devices = 3})).size(), 3);
+}
+
+TEST(Failure, TheWatchdogSparesALongKernel) {
+  World world(2);
+  const RunId run = world.submit();
+  world.workers[0].working = false;
+  world.pass(60s);
+  EXPECT_EQ(world.record(run).attempts, 1);
+  world.workers[1].working = false;
+  world.pass(kWatchdogTimeout + 2 * kTick);
+  EXPECT_EQ(world.record(run).attempts, 2);
+}
+
+TEST(Failure, MessagesOfAnOldAttemptChangeNothing) {
+  World world(3);
+  const RunId run = world.submit();
+  const auto finished = world.result_of(run, 0);
+  const auto part = world.part_of(run, 0, {kOuter, {}, 9});
+  world.crash(1);
+  world.crash(2);
+  world.say(0, part);
+  world.say(0, finished);
+  world.say(0, AttemptFailed{.attempt = finished.attempt, .kind = FailureKind::program});
+  EXPECT_EQ(world.record(run).state, RunState::running);
+  EXPECT_THAT(world.durable_detail(run).checkpoints, IsEmpty());
+}
+
+TEST(Failure, AProgramFaultEndsTheRunAndNamesThePlace) {
+  World world(2);
+  const RunId run = world.submit();
+  world.say(1, AttemptFailed{.attempt = world.order(run).attempt,
+                             .kind = FailureKind::program,
+                             .fault = {0, {{kOuter, 2}, {kInner, 17}}, "index 9 is out of range"}});
+  EXPECT_FALSE(world.executing(run));
+  for (const char* part : {"take", "solver.py:12", "inner iteration 17", "index 9"}) {
+    EXPECT_THAT(world.record(run).error, HasSubstr(part));
+  }
+  EXPECT_EQ(kind_thrown([&] { world.ask(call::Resume{run}); }), ErrorKind::invalid);
+}
+
+TEST(Failure, AWorkerThatTalksNonsenseIsDropped) {
+  World world(3);
+  const RunId run = world.submit({.devices = 3});
+  world.say(1, world.part_of(run, 1, {99, {}, 1}));
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 2));
+}
+
+TEST(Failure, AttemptsAreCappedUnlessTheyMakeProgress) {
+  World world(1, {.max_fruitless_attempts = 3});
+  const RunId run = world.submit();
+  const auto stumble = [&] { world.say(0, AttemptFailed{world.order(run).attempt, FailureKind::store, "disk full"}); };
+  for (int iteration = 1; iteration < 10; ++iteration) {
+    stumble();
+    stumble();
+    world.checkpoint(run, {kOuter, {}, iteration});
+  }
+  for (int i = 0; i < 3; ++i) stumble();
+  const RunRecord record = world.record(run);
+  EXPECT_THAT(record.error, HasSubstr("worker m0/0 couldn't use the store: disk full"));
+  EXPECT_TRUE(record.resumable);
+  EXPECT_LE(record.failures.size(), 8);
+}
+
+TEST(Failure, ARunWithNoWorkerLeftEndsAtTheStatedTimeout) {
+  World world(1);
+  const RunId run = world.submit();
+  world.crash(0);
+  world.pass(kWorkerWait - 1s);
+  EXPECT_EQ(world.view(run).waiting->reason, "no worker is available");
+  world.pass(2s);
+  EXPECT_EQ(world.record(run).state, RunState::failed);
+}
+
+TEST(Cut, BetweenTwoWorkersLeavesOneOutForAWhile) {
+  World world(4);
+  const RunId run = world.submit({.devices = 4});
+  world.complain(run, 1, 2);
+  world.pass(600ms);
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1, 3));
+  EXPECT_EQ(world.record(run).failures.at(0).cause, "lost contact with m0/1");
+  world.finish(run);
+
+  world.pass(31s);
+  const RunId next = world.submit({.devices = 4});
+  world.complain(next, 1, 2);
+  world.pass(45s);
+  EXPECT_EQ(world.crew(world.submit({.devices = 4})).size(), 3) << "the second time it is left out for longer";
+}
+
+TEST(Cut, BlamesTheWorkerThatManyComplainOfEvenIfItComplainedFirst) {
+  World world(5);
+  const RunId run = world.submit({.devices = 5});
+  world.complain(run, 3, 0);
+  world.complain(run, 1, 3);
+  world.complain(run, 2, 3);
+  world.pass(600ms);
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1, 2, 4));
+  EXPECT_EQ(world.record(run).failures.at(0).worker, "m0/3");
+}
+
+TEST(Cut, ADeafWorkerThatAccusesOthersIsFoundOnTheSecondTry) {
+  World world(4);
+  const RunId run = world.submit({.devices = 4});
+  for (const size_t accused : {0, 1}) {
+    world.complain(run, 3, accused);
+    world.pass(600ms);
+  }
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1, 2));
+}
+
+TEST(Cut, BetweenMachinesCostsOneAttempt) {
+  World world(6, {}, /*per_machine=*/2);
+  const RunId run = world.submit({.devices = 6});
+  world.complain(run, 1, 2);
+  world.pass(600ms);
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1, 4, 5));
+}
+
+TEST(Cut, IsNotAssumedForACrashOrASingleReset) {
+  World world(3);
+  const RunId run = world.submit({.devices = 3});
+  world.complain(run, 0, 1, FailureKind::peer_closed);
+  world.pass(300ms);
+  EXPECT_EQ(world.order(run).attempt.number, 2);
+  EXPECT_EQ(world.crew(run).size(), 3);
+  world.complain(run, 0, 2, FailureKind::peer_closed);
+  world.crash(2);
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1));
+  world.complain(run, 0, 1, FailureKind::peer_closed);
+  world.pass(300ms);
+  EXPECT_THAT(world.crew(run), ElementsAre(0));
+}
+
+}  // namespace
+}  // namespace loomsplit::coordinator

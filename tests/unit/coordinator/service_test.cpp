@@ -1,0 +1,119 @@
+// Coordinators with a real etcd and store, and no workers.
+#include <nlohmann/json.hpp>
+
+#include "coordinator/coordinator.h"
+#include "coordinator/service/record_table.h"
+#include "graph/builder.h"
+#include "graph/file.h"
+#include "unit/coordinator/world.h"
+#include "unit/state/etcd_server.h"
+#include "unit/store/test_cluster.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+using nlohmann::json;
+
+class Records : public ::testing::Test {
+ protected:
+  RecordTable new_term() { return {etcd, state::Compare::modified_at("leader", etcd.put("leader", "")), {}}; }
+
+  state::EtcdServer server;
+  state::Etcd etcd{server.options()};
+};
+
+TEST_F(Records, KeepMoreChangesThanOneTransactionHolds) {
+  RecordTable table = new_term();
+  table.open();
+  Changes changes{.cluster = ClusterRecord{.drained = {"m0"}}};
+  for (RunId id = 1; id <= 2500; ++id) changes.runs.push_back({.id = id});
+  table.commit(changes);
+  table.commit({.erased = {1}});
+  const Snapshot snapshot = new_term().open();
+  EXPECT_EQ(snapshot.runs.size(), 2499);
+  EXPECT_THAT(snapshot.cluster.drained, ElementsAre("m0"));
+}
+
+TEST_F(Records, ADeposedSchedulerCanNeitherWriteNorConfirm) {
+  RecordTable old = new_term();
+  old.open();
+  old.commit({});
+  RecordTable next = new_term();
+  EXPECT_EQ(kind_thrown([&] { old.commit({}); }), ErrorKind::unavailable);
+  EXPECT_EQ(kind_thrown([&] { old.commit({.runs = {{.id = 1}}}); }), ErrorKind::unavailable);
+  EXPECT_THAT(next.open().runs, IsEmpty());
+}
+
+TEST_F(Records, AWriteWhoseAnswerIsLostTakesEffectOnce) {
+  RecordTable table = new_term();
+  table.open();
+  const state::Revision before = current_revision(etcd);
+  server.pause();
+  const std::jthread waker([&] {
+    std::this_thread::sleep_for(3s);
+    server.resume();
+  });
+  table.commit({.runs = {{.id = 1, .attempts = 1}}});
+  table.commit({.runs = {{.id = 1, .attempts = 2}}});
+  EXPECT_EQ(current_revision(etcd), before + 2);
+  EXPECT_EQ(new_term().open().runs.at(0).attempts, 2);
+}
+
+class Service : public ::testing::Test {
+ protected:
+  std::unique_ptr<Coordinator> start(const std::string& name) {
+    auto coordinator = std::make_unique<Coordinator>(Options{
+        .name = name, .credentials = storage.credentials, .etcd = server.options(), .storage_nodes = storage.refs});
+    EXPECT_TRUE(eventually([&] { return coordinator->runs().health().ok; }));
+    return coordinator;
+  }
+
+  static Submission submission(Coordinator& coordinator, size_t inputs, const std::string& key) {
+    GraphBuilder builder;
+    builder.output("y", builder.scalar(1.0));
+    Submission result{.graph = coordinator.store().put(save_graph(builder.finish())), .key = key};
+    for (size_t i = 0; i < inputs; ++i) result.inputs[std::to_string(i)] = {.blob = result.graph};
+    return result;
+  }
+
+  const Caller ann{"ann"};
+  state::EtcdServer server;
+  store::TestCluster storage{1};
+};
+
+TEST_F(Service, AnyCoordinatorAnswersAndASuccessorKnowsEverything) {
+  auto first = start("a");
+  const auto second = start("b");
+  RunService& runs = second->runs();
+  EXPECT_FALSE(runs.health().elected);
+  Submission bad = submission(*second, 0, "bad");
+  bad.options.workers = 0;
+  const std::vector<Receipt> receipts =
+      runs.submit_batch(ann, {submission(*second, 100, "large"), bad, submission(*second, 200, "larger")});
+  EXPECT_EQ(receipts[1].problem->kind, ErrorKind::invalid);
+  EXPECT_EQ(json::parse(runs.cancel(ann, receipts[0].run))["state"], "cancelled");
+  EXPECT_EQ(kind_thrown([&] { runs.status({"bob"}, receipts[0].run, {}); }), ErrorKind::not_found);
+  EXPECT_THAT(first->runs().metrics(), HasSubstr("loomsplit_runs_submitted_total 2"));
+
+  first.reset();
+  EXPECT_EQ(runs.submit(ann, submission(*second, 200, "larger")), receipts[2].run);
+  EXPECT_TRUE(runs.health().elected);
+  EXPECT_EQ(kind_thrown([&] { runs.outputs(ann, receipts[0].run); }), ErrorKind::run_failed);
+  EXPECT_TRUE(runs.logged(ann, receipts[0].run, 0, {}).complete);
+  EXPECT_TRUE(eventually([&] {
+    return json::parse(runs.status(ann, receipts[2].run, {}))["queue"]["reason"] == "no worker is available";
+  }));
+}
+
+TEST_F(Service, WithoutEtcdItIsUnhealthyAndThenRecovers) {
+  const auto coordinator = start("a");
+  const RunId run = coordinator->runs().submit(ann, submission(*coordinator, 0, ""));
+  server.kill();
+  EXPECT_THAT(coordinator->runs().health().problem, HasSubstr("majority"));
+  server.start();
+  EXPECT_TRUE(eventually([&] { return coordinator->runs().health().ok; }));
+  EXPECT_EQ(json::parse(coordinator->runs().status(ann, run, {}))["state"], "queued");
+}
+
+}  // namespace
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,223 @@
+#include "unit/coordinator/world.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+const Problem kStoreDown{ErrorKind::unavailable, "the store is down"};
+
+size_t rank_in(const protocol::StartAttempt& start) {
+  size_t rank = 0;
+  while (rank < start.peers.size() && start.peers[rank].rank == rank) ++rank;
+  return rank;
+}
+
+}  // namespace
+
+PlanPtr fake_plan(size_t ranks, uint64_t bytes) {
+  auto plan = std::make_shared<CompiledPlan>();
+  plan->graph.nodes = {{.op = Op::take, .source = 2, .type = {DType::boolean, {static_cast<int64_t>(ranks)}}}};
+  plan->graph.strings = {"", "loss", "solver.py:12"};
+  plan->graph.loops = {{.name = "outer"}, {.name = "inner"}};
+  plan->graph.inputs = {{"x", 0}};
+  plan->graph.outputs = {{"y", 0}};
+  plan->logged[{kLoss, kInner}] = {.types = {{DType::boolean, {}}}, .max_steps = 4};
+  plan->loops.resize(2);
+  for (plan::Rank rank = 0; rank < ranks; ++rank) {
+    for (plan::LoopSummary& loop : plan->loops) loop.participants.push_back(rank);
+    RankPlan part{.encoded = fmt::format("rank {} of {}, {}", rank, ranks, bytes),
+                  .memory_bytes = bytes / ranks,
+                  .pieces = {{kOuter, rank}, {kInner, rank}},
+                  .outputs = {{.offset = ranks - 1 - rank, .bytes = 1}}};
+    part.key = store::digest_of(part.encoded);
+    if (rank == 0) part.inputs = {0};
+    for (plan::Rank peer = 0; peer < ranks; ++peer) {
+      if (peer != rank) part.peers.push_back(peer);
+    }
+    plan->ranks.push_back(std::move(part));
+  }
+  return plan;
+}
+
+World::World(size_t worker_count, Policy rules, size_t per_machine) : policy(rules), workers(worker_count) {
+  if (policy.expected_workers == 0) policy.expected_workers = worker_count;
+  replace_scheduler();
+  for (size_t i = 0; i < worker_count; ++i) {
+    const std::string machine = fmt::format("m{}", i / per_machine);
+    workers[i].hello = {.id = fmt::format("{}/{}", machine, i), .machine = machine, .memory_bytes = kWorkerMemory};
+    join(i);
+  }
+}
+
+void World::replace_scheduler() {
+  for (Queue* queue : {&commits_, &compiles_, &others_}) queue->clear();
+  for (const FakeWorker& worker : workers) disconnect(worker.channel);
+  Snapshot snapshot{.cluster = cluster};
+  for (const auto& [id, record] : records) snapshot.runs.push_back(from_stored<RunRecord>(to_stored(record)));
+  scheduler_.emplace(*this, policy, /*epoch=*/1, std::move(snapshot));
+}
+
+void World::join(size_t worker) {
+  workers[worker] = {.hello = workers[worker].hello, .channel = ++last_channel_};
+  say(worker, workers[worker].hello);
+}
+
+void World::crash(size_t worker) {
+  ++workers[worker].hello.incarnation;
+  scheduler_->closed(workers[worker].channel);
+  settle();
+}
+
+void World::say(size_t worker, protocol::ToScheduler message) {
+  scheduler_->receive(workers[worker].channel, std::move(message));
+  settle();
+}
+
+void World::settle() {
+  while (true) {
+    scheduler_->advance();
+    Queue* queue = !others_.empty()                       ? &others_
+                   : !hold_compiles && !compiles_.empty() ? &compiles_
+                   : !hold_commits && !commits_.empty()   ? &commits_
+                                                          : nullptr;
+    if (queue == nullptr) return;
+    const auto work = std::move(queue->front());
+    queue->pop_front();
+    work();
+  }
+}
+
+void World::pass(Duration duration) {
+  for (const Instant end = now_ + duration; now_ < end; settle()) {
+    now_ += kTick;
+    for (const FakeWorker& worker : workers) {
+      if (worker.channel == 0 || !worker.beating) continue;
+      protocol::WorkerHeartbeat heartbeat{.stuck = worker.stuck};
+      for (const auto& [run, start] : worker.attempts) heartbeat.attempts.push_back({start.attempt, worker.working});
+      scheduler_->receive(worker.channel, heartbeat);
+    }
+  }
+}
+
+std::shared_ptr<std::optional<Reply>> World::start_call(Request request) {
+  auto answer = std::make_shared<std::optional<Reply>>();
+  scheduler_->call(decode_request(encode(request)),
+                   [answer](const Reply& reply) { *answer = decode_reply(encode(reply)); });
+  settle();
+  return answer;
+}
+
+Request World::submission(const Job& job) {
+  const store::Blob graph = blob_of(fmt::format("{} {}", job.devices, job.bytes));
+  jobs_[graph.chunks[0].digest] = job;
+  const Submission submission{graph, {{"x", {.blob = blob_of("input")}}}, job.options, job.key};
+  return {{job.user}, call::Submit{{make_new_run(submission)}}};
+}
+
+Receipt World::try_submit(const Job& job) {
+  return std::get<std::vector<Receipt>>(start_call(submission(job))->value()).at(0);
+}
+
+RunId World::submit(const Job& job) {
+  const Receipt receipt = try_submit(job);
+  if (receipt.problem) throw Error(receipt.problem->kind, receipt.problem->message);
+  return receipt.run;
+}
+
+std::vector<size_t> World::crew(RunId run) const {
+  std::map<size_t, size_t> by_rank;
+  for (size_t i = 0; i < workers.size(); ++i) {
+    if (workers[i].attempts.contains(run)) by_rank[rank_in(workers[i].attempts.at(run))] = i;
+  }
+  std::vector<size_t> members;
+  for (const auto& [rank, worker] : by_rank) members.push_back(worker);
+  return members;
+}
+
+protocol::AttemptFinished World::result_of(RunId run, size_t rank) const {
+  return {.attempt = order(run).attempt,
+          .outputs = {blob_of(std::string(1, static_cast<char>(rank)))},
+          .stats = {.loops = {{kOuter, 1, 5, 77}, {kInner, 5, 50, 88}}, .data_messages = 10}};
+}
+
+void World::finish(RunId run) {
+  const std::vector<size_t> members = crew(run);
+  ASSERT_FALSE(members.empty()) << "run " << run << " isn't executing";
+  for (size_t rank = 0; rank < members.size(); ++rank) say(members[rank], result_of(run, rank));
+}
+
+protocol::CheckpointPart World::part_of(RunId run, size_t rank, const runtime::CheckpointName& name) const {
+  const protocol::SavedPieces saved{blob_of(fmt::format("piece {} at {}", rank, name.iteration)),
+                                    {{.piece = static_cast<uint32_t>(rank)}}};
+  return {order(run).attempt, name, saved};
+}
+
+void World::checkpoint(RunId run, const runtime::CheckpointName& name) {
+  const std::vector<size_t> members = crew(run);
+  for (size_t rank = 0; rank < members.size(); ++rank) say(members[rank], part_of(run, rank, name));
+}
+
+void World::complain(RunId run, size_t reporter, size_t accused, protocol::FailureKind kind) {
+  const auto peer = static_cast<plan::Rank>(rank_in(workers[accused].attempts.at(run)));
+  say(reporter, protocol::AttemptFailed{.attempt = order(run).attempt, .kind = kind, .peer = peer});
+}
+
+void World::send(ChannelId channel, protocol::ToWorker message) {
+  const auto worker = std::ranges::find(workers, channel, &FakeWorker::channel);
+  ASSERT_TRUE(channel != 0 && worker != workers.end());
+  if (const auto* start = std::get_if<protocol::StartAttempt>(&message)) {
+    EXPECT_EQ(records.at(start->attempt.run).attempts, start->attempt.number) << "the number must be durable first";
+    worker->attempts[start->attempt.run] = *start;
+  }
+  if (const auto* end = std::get_if<protocol::EndAttempt>(&message)) worker->attempts.erase(end->attempt.run);
+  if (const auto* settled = std::get_if<protocol::CheckpointSettled>(&message))
+    worker->settled.push_back(settled->loop);
+}
+
+void World::disconnect(ChannelId channel) {
+  for (FakeWorker& worker : workers) {
+    if (worker.channel == channel) worker = {.hello = worker.hello};
+  }
+}
+
+void World::commit(Changes changes, std::function<void()> done) {
+  EXPECT_TRUE(commits_.empty());
+  commits_.emplace_back([this, changes = std::move(changes), done = std::move(done)] {
+    ++commits;
+    if (changes.cluster) cluster = from_stored<ClusterRecord>(to_stored(*changes.cluster));
+    for (const RunRecord& record : changes.runs) records[record.id] = record;
+    for (const RunId id : changes.erased) records.erase(id);
+    done();
+  });
+}
+
+void World::save(Bytes bytes, Done<store::Blob> done) {
+  others_.emplace_back([this, bytes = std::move(bytes), done = std::move(done)] {
+    if (store_down) return done(kStoreDown);
+    blobs_[store::digest_of(bytes)] = bytes;
+    done(blob_of(bytes));
+  });
+}
+
+RunDetail World::detail_of(const Document& document) const {
+  return from_stored<RunDetail>(document.is_inline() ? document.text : blobs_.at(document.blob.chunks.at(0).digest));
+}
+
+void World::load_detail(Document document, Done<RunDetail> done) {
+  others_.emplace_back([=, this] { store_down ? done(kStoreDown) : done(detail_of(document)); });
+}
+
+void World::load_graph(store::Blob blob, Done<GraphPtr> done) {
+  others_.emplace_back([=, this] {
+    if (store_down) return done(kStoreDown);
+    const Job& job = jobs_.at(blob.chunks[0].digest);
+    done(std::make_shared<PreparedGraph>(
+        PreparedGraph{.graph = {.constants = {std::to_string(job.bytes)}}, .default_workers = job.devices}));
+  });
+}
+
+void World::compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) {
+  compiled.push_back(target);
+  compiles_.emplace_back([=] { done(fake_plan(target.machines.size(), std::stoull(graph->graph.constants[0]))); });
+}
+
+}  // namespace loomsplit::coordinator

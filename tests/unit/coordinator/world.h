@@ -1,0 +1,133 @@
+// A scheduler with scripted workers, an etcd and a store in memory, and a clock that the test moves.
+#pragma once
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "coordinator/scheduler/scheduler.h"
+#include "store/digest.h"
+
+namespace loomsplit::coordinator {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+constexpr LoopId kOuter = 0;
+constexpr LoopId kInner = 1;
+constexpr uint64_t kWorkerMemory = 1000 << 20;
+
+inline store::Blob blob_of(ByteView bytes) { return {{{store::digest_of(bytes), bytes.size()}}}; }
+
+/// Every graph is two nested loops that all ranks take part in, with one logged value and one output.
+struct Job {
+  uint32_t devices = 2;
+  uint64_t bytes = 0;  ///< Split among the workers.
+  std::string user = "ann";
+  RunOptions options;
+  std::string key;
+};
+
+struct FakeWorker {
+  protocol::Hello hello;
+  ChannelId channel = 0;
+  bool beating = true;
+  bool working = true;
+  bool stuck = false;
+  std::map<RunId, protocol::StartAttempt> attempts;
+  std::vector<LoopId> settled;
+};
+
+class World : public Host {
+ public:
+  explicit World(size_t worker_count, Policy rules = {}, size_t per_machine = 1024);
+
+  /// The scheduler dies, with all that it had under way, and another starts from what is durable.
+  void replace_scheduler();
+  void join(size_t worker);
+  void crash(size_t worker);
+  void say(size_t worker, protocol::ToScheduler message);
+  /// Finishes all work that isn't held, without moving the clock.
+  void settle();
+  void pass(Duration duration);
+  void pause_scheduler(Duration duration) { now_ += duration; }
+
+  std::shared_ptr<std::optional<Reply>> start_call(Request request);
+  template <class Call>
+  typename Call::Answer ask(Call call, const Caller& caller = {"root", true}) {
+    const Reply reply = start_call({caller, std::move(call)})->value();
+    if (const auto* problem = std::get_if<Problem>(&reply)) throw Error(problem->kind, problem->message);
+    return std::get<typename Call::Answer>(reply);
+  }
+
+  Request submission(const Job& job);
+  Receipt try_submit(const Job& job);
+  RunId submit(const Job& job = {});
+  RunView view(RunId run) { return ask(call::Watch{run}); }
+  RunRecord record(RunId run) { return view(run).record; }
+  RunDetail durable_detail(RunId run) { return detail_of(records.at(run).detail); }
+
+  /// The workers that execute the run, by rank.
+  std::vector<size_t> crew(RunId run) const;
+  bool executing(RunId run) const { return !crew(run).empty(); }
+  const protocol::StartAttempt& order(RunId run) const { return workers[crew(run).at(0)].attempts.at(run); }
+  protocol::AttemptFinished result_of(RunId run, size_t rank) const;
+  void finish(RunId run);
+  protocol::CheckpointPart part_of(RunId run, size_t rank, const runtime::CheckpointName& name) const;
+  void checkpoint(RunId run, const runtime::CheckpointName& name);
+  void complain(RunId run, size_t reporter, size_t accused,
+                protocol::FailureKind kind = protocol::FailureKind::peer_silent);
+
+  Policy policy;
+  std::vector<FakeWorker> workers;
+  ClusterRecord cluster;
+  std::map<RunId, RunRecord> records;
+  std::vector<partition::Target> compiled;
+  size_t commits = 0;
+  bool hold_commits = false;
+  bool hold_compiles = false;
+  bool store_down = false;
+
+ private:
+  Instant now() override { return now_; }
+  double date() override { return to_seconds(now_.time_since_epoch()); }
+  void send(ChannelId channel, protocol::ToWorker message) override;
+  void disconnect(ChannelId channel) override;
+  void commit(Changes changes, std::function<void()> done) override;
+  void save(Bytes bytes, Done<store::Blob> done) override;
+  void load_detail(Document document, Done<RunDetail> done) override;
+  void load_graph(store::Blob blob, Done<GraphPtr> done) override;
+  void compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) override;
+  RunDetail detail_of(const Document& document) const;
+
+  using Queue = std::deque<std::function<void()>>;
+
+  Instant now_ = Instant() + 1h;
+  ChannelId last_channel_ = 0;
+  std::map<store::Digest, Bytes> blobs_;
+  std::map<store::Digest, Job> jobs_;
+  Queue commits_, compiles_, others_;
+  std::optional<Scheduler> scheduler_;
+};
+
+inline ErrorKind kind_thrown(const std::function<void()>& action) {
+  try {
+    action();
+  } catch (const Error& error) {
+    return error.kind();
+  }
+  ADD_FAILURE() << "nothing was thrown";
+  return ErrorKind::internal;
+}
+
+/// With one slot a worker and no express lane, the order of starts is plain to see.
+inline Policy exclusive() { return {.runs_per_worker = 1, .express_workers = 0}; }
+
+/// `loss` is logged in the inner loop, under the name `kLoss`.
+PlanPtr fake_plan(size_t ranks, uint64_t bytes);
+constexpr uint32_t kLoss = 1;
+
+}  // namespace loomsplit::coordinator

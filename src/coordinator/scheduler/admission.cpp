@@ -17,24 +17,28 @@ void Admission::pass(const std::vector<Run*>& restarts) {
     if (result.outcome == Outcome::waits_for_room) placement.reserve(result.demand);
   }
 
-  std::set<std::tuple<double, RunId, std::string>> turns;
-  const auto line_up = [&](const std::string& user, bool first) {
-    const std::optional<RunId> head = context_.queue.head(user);
-    if (!head) return;
-    turns.emplace(first ? -1 : context_.queue.usage(user, now) / *context_.limits_of(user).share, *head, user);
-  };
-  const std::optional<std::string> last_holder = std::exchange(holder_, std::nullopt);
-  for (const std::string& user : context_.queue.waiting_users()) line_up(user, user == last_holder);
+  std::set<Turn> turns;
+  for (const std::string& user : context_.queue.waiting_users()) turns.insert(turn_of(user, now));
+  std::optional<Reservation> standing = std::exchange(reservation_, std::nullopt);
+  if (standing && !context_.queue.head(standing->user)) standing.reset();
 
   while (!turns.empty()) {
-    const auto [usage, head, user] = turns.extract(turns.begin()).value();
-    const Try result = try_to_start(run_(head), placement);
-    if (result.outcome == Outcome::left_queue) line_up(user, /*first=*/false);
-    if (result.outcome == Outcome::waits_for_room && !holder_) {
-      holder_ = user;
+    Turn turn = *turns.begin();
+    if (standing && (turn.user == standing->user || run_(turn.head).wanted_workers() < standing->width)) {
+      turn = turn_of(std::exchange(standing, std::nullopt)->user, now);
+    }
+    turns.erase(turn);
+    const Try result = try_to_start(run_(turn.head), placement);
+    if (result.outcome == Outcome::left_queue && context_.queue.head(turn.user)) turns.insert(turn_of(turn.user, now));
+    if (result.outcome == Outcome::waits_for_room && !reservation_) {
+      reservation_ = {turn.user, result.demand.width};
       placement.reserve(result.demand);
     }
   }
+}
+
+Admission::Turn Admission::turn_of(const std::string& user, Instant now) const {
+  return {context_.queue.usage(user, now) / *context_.limits_of(user).share, *context_.queue.head(user), user};
 }
 
 Admission::Try Admission::try_to_start(Run& run, Placement& placement) {

@@ -11,7 +11,7 @@ class Admission {
  public:
   Admission(Context& context, std::function<Run&(RunId)> run) : context_(context), run_(std::move(run)) {}
 
-  /// Restarts go first, then the user who holds the reservation, then the others by their use of their share.
+  /// Restarts go first, and then users by their use of their share, but no narrower run passes the reservation.
   void pass(const std::vector<Run*>& restarts);
 
  private:
@@ -25,14 +25,27 @@ class Admission {
     Demand demand;
   };
 
+  struct Turn {
+    double usage = 0;
+    RunId head = 0;
+    std::string user;
+
+    auto operator<=>(const Turn&) const = default;
+  };
+  /// For the first user whose turn came when there was no room.
+  struct Reservation {
+    std::string user;
+    uint32_t width = 0;
+  };
+
+  Turn turn_of(const std::string& user, Instant now) const;
   Try try_to_start(Run& run, Placement& placement);
   Try settle_too_large(Run& run, const Demand& demand, uint32_t wanted, const Placement& placement);
   bool may_go_express(const Run& run, const Demand& demand) const;
 
   Context& context_;
   std::function<Run&(RunId)> run_;
-  /// The first user whose turn came when there was no room. They keep the reservation until their run starts.
-  std::optional<std::string> holder_;
+  std::optional<Reservation> reservation_;
 };
 
 }  // namespace loomsplit::coordinator

@@ -72,7 +72,7 @@ class Service : public ::testing::Test {
     GraphBuilder builder;
     builder.output("y", builder.scalar(1.0));
     Submission result{.graph = coordinator.store().put(save_graph(builder.finish())), .key = key};
-    for (size_t i = 0; i < inputs; ++i) result.inputs[std::to_string(i)] = {.blob = result.graph};
+    for (size_t i = 0; i < inputs; ++i) result.inputs[std::to_string(i)].blob = result.graph;
     return result;
   }
 

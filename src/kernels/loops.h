@@ -24,6 +24,8 @@ struct Loops {
   /// At least one operand is not repeated.
   MapLoop (*map)(Op op, DType in, DType out, unsigned repeated);
   ReduceLoop (*reduce)(Op op, DType dtype);
+  /// `argmax` or `argmin` of each column, in place of each row.
+  ReduceLoop (*arg_columns)(Op op, DType dtype);
   MatmulLoop (*matmul)(DType dtype);
 };
 

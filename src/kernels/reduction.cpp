@@ -80,31 +80,6 @@ KernelPtr make_typed_reduction(const Signature& signature, const Loops& loops) {
   });
 }
 
-template <class T, bool kMax>
-KernelPtr make_arg_across_rows(AroundAxis shape) {
-  return kernel_from([shape](void* result, Operands operands, void*) {
-    auto* out = static_cast<int64_t*>(result);
-    const T* in = static_cast<const T*>(operands[0]);
-    constexpr int64_t kChunk = 256;
-    std::fill_n(out, shape.outer * shape.inner, 0);
-    for (int64_t o = 0; o < shape.outer; ++o, out += shape.inner, in += shape.length * shape.inner) {
-      for (int64_t first = 0; first < shape.inner; first += kChunk) {
-        const int64_t count = std::min(kChunk, shape.inner - first);
-        T best[kChunk];
-        std::copy_n(in + first, count, best);
-        for (int64_t i = 1; i < shape.length; ++i) {
-          for (int64_t j = 0; j < count; ++j) {
-            const T x = in[i * shape.inner + first + j];
-            if ((kMax ? x <= best[j] : x >= best[j]) || best[j] != best[j]) continue;
-            best[j] = x;
-            out[first + j] = i;
-          }
-        }
-      }
-    }
-  });
-}
-
 template <class T>
 KernelPtr make_cumsum_along_rows(AroundAxis shape) {
   return kernel_from([shape](void* result, Operands operands, void*) {
@@ -139,8 +114,11 @@ KernelPtr make_arg_reduction(const Signature& signature, const Loops& loops) {
       loop(result, in[0], shape.outer, shape.length);
     });
   }
-  return with_type(x.dtype, [&]<class T>() {
-    return signature.op == Op::argmax ? make_arg_across_rows<T, true>(shape) : make_arg_across_rows<T, false>(shape);
+  const int64_t plane = shape.length * shape.inner * size_of(x.dtype);
+  return kernel_from([=, loop = loops.arg_columns(signature.op, x.dtype)](void* result, Operands in, void*) {
+    for (int64_t o = 0; o < shape.outer; ++o) {
+      loop(static_cast<int64_t*>(result) + o * shape.inner, bytes(in[0]) + o * plane, shape.length, shape.inner);
+    }
   });
 }
 

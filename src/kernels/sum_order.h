@@ -13,6 +13,8 @@ constexpr int64_t kLaneBytes = 128;
 /// A longer run is cut into leaves of this length, whose sums are then summed as a run.
 constexpr int64_t kLeafLength = 2048;
 
+constexpr int64_t leaves_of(int64_t length) { return (length + kLeafLength - 1) / kLeafLength; }
+
 /// Given the trailing axes that a sum reduces, the length of the rows that it sums first. The rows' sums are then
 /// summed as a run. Keeping long rows apart lets a fused stencil sum each row as it goes, whatever its length.
 constexpr int64_t summed_row_length(std::span<const int64_t> extents) {

@@ -4,6 +4,6 @@
 
 namespace loomsplit::kernels {
 
-const Loops kBaselineLoops = {find_map, find_reduce, find_matmul};
+const Loops kBaselineLoops = {find_map, find_reduce, find_arg_columns, find_matmul};
 
 }  // namespace loomsplit::kernels

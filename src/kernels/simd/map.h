@@ -78,6 +78,29 @@ MapLoop arithmetic(unsigned repeated) {
   return kLoops[repeated];
 }
 
+/// Many integers by one positive divisor. Its reciprocal, rounded up to 64 bits, is exact for dividends of 63 bits.
+template <class T, T (*kFunction)(T, T), bool kRemainder>
+void divide_by_one_value(void* result, const void* a, const void* b, const void*, int64_t length) {
+  const T divisor = *static_cast<const T*>(b);
+  if (divisor < 2 || length < 16) return binary<T, kFunction, 2>(result, a, b, nullptr, length);
+  const int shift = 63 - __builtin_clzll(divisor - 1);
+  const uint64_t reciprocal = (__uint128_t{1} << (64 + shift)) / divisor + 1;
+  for (int64_t i = 0; i < length; ++i) {
+    const int64_t x = static_cast<const T*>(a)[i], sign = x >> 63;
+    const uint64_t high = __uint128_t{static_cast<uint64_t>(x ^ sign)} * reciprocal >> 64;
+    const T quotient = (high >> shift) ^ sign;
+    static_cast<T*>(result)[i] = kRemainder ? scalar::sub<T>(x, scalar::mul(quotient, divisor)) : quotient;
+  }
+}
+
+template <class T, T (*kFunction)(T, T), bool kRemainder>
+MapLoop division(unsigned repeated) {
+  if constexpr (Integer<T>) {
+    if (repeated == 2) return divide_by_one_value<T, kFunction, kRemainder>;
+  }
+  return arithmetic<T, kFunction>(repeated);
+}
+
 template <class T, Bool (*kFunction)(T, T)>
 MapLoop comparison(unsigned repeated) {
   constexpr MapLoop kLoops[] = {binary<T, kFunction, 0>, binary<T, kFunction, 1>, binary<T, kFunction, 2>};
@@ -147,9 +170,9 @@ MapLoop map_of_number(Op op, unsigned repeated) {
       case Op::sub:
         return arithmetic<T, scalar::sub<T>>(repeated);
       case Op::floor_div:
-        return arithmetic<T, scalar::floor_div<T>>(repeated);
+        return division<T, scalar::floor_div<T>, false>(repeated);
       case Op::mod:
-        return arithmetic<T, scalar::mod<T>>(repeated);
+        return division<T, scalar::mod<T>, true>(repeated);
       default:
         break;
     }

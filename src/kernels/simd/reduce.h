@@ -79,20 +79,60 @@ T extreme_row(const T* x, int64_t length) {
   return nan != nan ? nan : extreme;
 }
 
-/// The index of the first NaN, or else of the first extreme. Only the chunk that holds it is searched.
+/// `any` and `all`, which stop once they know.
+template <bool kAny>
+Bool quantify_row(const Bool* x, int64_t length) {
+  constexpr int64_t kChunk = 4096;
+  for (int64_t first = 0; first < length; first += kChunk) {
+    if (extreme_row<Bool, kAny>(x + first, lesser(kChunk, length - first)) == kAny) return kAny;
+  }
+  return !kAny;
+}
+
+/// Whether `x` replaces the `best` of the elements before it: the first NaN wins, or else the first extreme.
+template <bool kMax, class T>
+bool beats(T x, T best) {
+  return !(kMax ? x <= best : x >= best) & (best == best);
+}
+
+/// Finds the chunk that holds the answer, and then searches only that.
 template <class T, bool kMax>
 int64_t arg_extreme_row(const T* x, int64_t length) {
-  constexpr int64_t kChunk = 512;
+  constexpr int64_t kChunk = 256;
   T best = x[0];
   int64_t at = 0;
-  for (int64_t first = 0; first < length && best == best; first += kChunk) {
+  for (int64_t first = 0; first < length; first += kChunk) {
     const T extreme = extreme_row<T, kMax>(x + first, lesser(kChunk, length - first));
-    if (kMax ? extreme <= best : extreme >= best) continue;
+    if (!beats<kMax>(extreme, best)) continue;
     best = extreme;
     at = first;
   }
-  while (x[at] != best && x[at] == x[at]) ++at;
-  return at;
+  int64_t found = INT64_MAX;
+  for (int64_t i = at, end = lesser(at + kChunk, length); i < end; ++i) {
+    found = lesser(found, i | ((x[i] == best) | (x[i] != x[i]) ? 0 : INT64_MAX));
+  }
+  return found;
+}
+
+template <class T, bool kMax>
+void arg_extreme_columns(void* result, const void* in, int64_t rows, int64_t length) {
+  constexpr int64_t kChunk = 1024;
+  for (int64_t first = 0; first < length; first += kChunk) {
+    const T* x = static_cast<const T*>(in) + first;
+    const int64_t count = lesser(kChunk, length - first);
+    T best[kChunk];
+    int64_t at[kChunk];
+    for (int64_t j = 0; j < count; ++j) best[j] = x[j], at[j] = 0;
+    for (int64_t row = 1; row < rows; ++row) {
+      x += length;
+      for (int64_t j = 0; j < count; ++j) {
+        const bool replaces = beats<kMax>(x[j], best[j]);
+        at[j] = scalar::where(replaces, row, at[j]);
+        best[j] = scalar::where(replaces, x[j], best[j]);
+      }
+    }
+    __builtin_memcpy(static_cast<int64_t*>(result) + first, at, count * sizeof(int64_t));
+  }
 }
 
 template <class T, auto kRow>
@@ -108,11 +148,13 @@ inline ReduceLoop find_reduce(Op op, DType dtype) {
       case Op::sum:
         return each_row<Wrapping<T>, sum_row<Wrapping<T>>>;
       case Op::max:
-      case Op::any:
         return each_row<T, extreme_row<T, true>>;
       case Op::min:
-      case Op::all:
         return each_row<T, extreme_row<T, false>>;
+      case Op::any:
+        return each_row<Bool, quantify_row<true>>;
+      case Op::all:
+        return each_row<Bool, quantify_row<false>>;
       case Op::argmax:
         return each_row<T, arg_extreme_row<T, true>>;
       case Op::argmin:
@@ -120,6 +162,12 @@ inline ReduceLoop find_reduce(Op op, DType dtype) {
       default:
         return nullptr;
     }
+  });
+}
+
+inline ReduceLoop find_arg_columns(Op op, DType dtype) {
+  return with_type(dtype, [op]<class T>() -> ReduceLoop {
+    return op == Op::argmax ? arg_extreme_columns<T, true> : arg_extreme_columns<T, false>;
   });
 }
 

@@ -92,9 +92,11 @@ Vector<T> pow(Vector<T> x, Vector<T> y) {
   Vector<T> z = sleef_pow<T>(x, y);
   if (any_infinite<T>(z)) {
     const Vector<T> root = sleef_pow<T>(x < 0 ? -x : x, y / 2);
-    z = z == kGreatest<T> ? root * root : z == kLeast<T> ? -root * root : z;
+    // The root is 1 if halving took the least exponent to 0.
+    const Vector<T> square = root > 1 ? root * root : kGreatest<T>;
+    z = z == kGreatest<T> ? square : z == kLeast<T> ? -square : z;
   }
-  return y == 2 ? x * x : z;
+  return y == 2 ? x * x : y == 1 ? x : z;
 }
 
 }  // namespace vector

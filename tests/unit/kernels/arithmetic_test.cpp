@@ -144,11 +144,28 @@ TEST(Corners, IntegersWrapAndNeverTrap) {
               ElementsAre(kMin, kMin, kMin, -2));
 }
 
+TEST(Corners, DividingByOneIntegerIsExact) {
+  testing::Random random(1);
+  for (int bits = 0; bits < 63; ++bits) {
+    const int64_t power = int64_t{1} << bits;
+    for (const int64_t divisor : {power - 1, power, power + 1, power + random.between(0, power - 1), -power, kMax}) {
+      const int64_t top = divisor > 0 ? kMax / divisor * divisor : 5;
+      Ints x = {0, 1, -1, kMin, kMax, top, top - 1, -top, -top - 1, divisor, -divisor};
+      while (x.size() < 40) x.push_back(random.between(0, kMax - 1) >> random.between(0, 62));
+      for (const Op op : {Op::floor_div, Op::mod}) {
+        EXPECT_EQ(compute<int64_t>(op, {x, Ints{divisor}}), compute<int64_t>(op, {x, Ints(x.size(), divisor)}))
+            << divisor;
+      }
+    }
+  }
+}
+
 TEST(Corners, NothingOverflowsEarly) {
   EXPECT_DOUBLE_EQ(compute(Op::exp, {Doubles{709.7827125}})[0], std::exp(709.7827125));
   EXPECT_DOUBLE_EQ(compute(Op::log1p, {Doubles{1e308}})[0], std::log1p(1e308));
   EXPECT_FLOAT_EQ(compute<float>(Op::log1p, {Floats{2e38F}})[0], std::log1p(2e38F));
   EXPECT_DOUBLE_EQ(compute(Op::pow, {Doubles{2}, Doubles{1023.9999999}})[0], std::pow(2, 1023.9999999));
+  EXPECT_THAT(compute(Op::pow, {Doubles{kInf, 0}, Doubles{5e-324, -5e-324}}), ElementsAre(kInf, kInf));
   EXPECT_THAT(compute(Op::exp, {Doubles{709.79, kInf}}), ElementsAre(kInf, kInf));
   EXPECT_THAT(compute(Op::pow, {Doubles{-0.0, -10, 0}, Doubles{-1, 309, -kInf}}), ElementsAre(-kInf, -kInf, kInf));
 }

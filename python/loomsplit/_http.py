@@ -20,9 +20,9 @@ from .errors import Denied, LoomsplitError, Invalid, NotFound, Refused, RunFaile
 Json = Any
 
 GIVE_UP_SECONDS = 25.0
-FIRST_PATIENCE_SECONDS = 3.0  # Doubles with each round, so that a slow answer still gets through.
+FIRST_PATIENCE_SECONDS = 3.0  # It grows with each round, so that a slow answer still gets through.
 POLL_SECONDS = 2.0  # Short, since only a late answer shows that a coordinator is paused.
-_SEND_PIECE_BYTES = 256 << 10
+_SLOWEST_BYTES_PER_SECOND = 256 << 10  # For each of the requests that run in parallel.
 _KEPT_CONNECTIONS = 32
 
 _ERRORS: dict[str, type[LoomsplitError]] = {
@@ -69,11 +69,14 @@ def _is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
-def _tls_context(ca: str | os.PathLike[str] | None) -> ssl.SSLContext:
+def _checked_authority(ca: str | os.PathLike[str] | None) -> str | None:
+    if ca is None:
+        return None
     try:
-        return ssl.create_default_context(cafile=ca)
+        ssl.create_default_context(cafile=ca)
     except OSError as error:
         raise Invalid(f"can't use {ca} as the cluster's certificate authority: {error}") from None
+    return os.path.abspath(ca)
 
 
 def _open_pool(url: str, has_token: bool, ca: str | os.PathLike[str] | None) -> urllib3.HTTPConnectionPool:
@@ -85,17 +88,12 @@ def _open_pool(url: str, has_token: bool, ca: str | os.PathLike[str] | None) -> 
     if parts.scheme not in ("http", "https") or not host or parts.path.strip("/") or parts.query or parts.username:
         raise Invalid(f"{url!r} is not a cluster's URL, such as https://host:7070")
     if parts.scheme == "https":
-        return urllib3.HTTPSConnectionPool(host, port, maxsize=_KEPT_CONNECTIONS, ssl_context=_tls_context(ca))
+        return urllib3.HTTPSConnectionPool(
+            host, port, maxsize=_KEPT_CONNECTIONS, cert_reqs="CERT_REQUIRED", ca_certs=_checked_authority(ca)
+        )
     if has_token and not _is_loopback(host):
         raise Invalid(f"a token is never sent unencrypted beyond this machine: use https in place of {url}")
     return urllib3.HTTPConnectionPool(host, port, maxsize=_KEPT_CONNECTIONS)
-
-
-def _in_pieces(body: Sequence[memoryview]) -> Iterator[memoryview]:
-    """The timeout then bounds a stall, and not the whole of a slow upload."""
-    for part in body:
-        for start in range(0, len(part), _SEND_PIECE_BYTES):
-            yield part[start : start + _SEND_PIECE_BYTES]
 
 
 class Session:
@@ -105,6 +103,7 @@ class Session:
         self._urls = [part.strip() for part in url.split(",")]
         self._pools = [_open_pool(each, token is not None, ca) for each in self._urls]
         self._preferred = 0
+        self._transfers_are_slow = False
         self._headers: dict[str, str] = {}
         if token is not None:
             self._headers["Authorization"] = "Bearer " + _header_word("token", token.strip())
@@ -130,29 +129,38 @@ class Session:
     ) -> bytes:
         given = {name: value for name, value in query.items() if value is not None}
         target = f"{path}?{urlencode(given)}" if given else path
-        headers = {**self._headers, "Content-Type": content_type, "Content-Length": str(sum(map(len, body)))}
-        deadline = time.monotonic() + GIVE_UP_SECONDS
+        size = sum(map(len, body))
+        headers = {**self._headers, "Content-Type": content_type, "Content-Length": str(size)}
         problems: dict[str, str] = {}
-        patience, pause = FIRST_PATIENCE_SECONDS if len(self._pools) > 1 else GIVE_UP_SECONDS, 0.05
+        for index, patience in self._turns(size):
+            started = time.monotonic()
+            try:
+                answer = self._try(index, method, target, headers, body, patience + given.get("wait", 0))
+            except _NoAnswer as problem:
+                problems.setdefault(self._urls[index], str(problem))
+            except Unavailable as problem:
+                problems[self._urls[index]] = str(problem)
+            else:
+                if size > _SLOWEST_BYTES_PER_SECOND:
+                    self._transfers_are_slow = time.monotonic() - started > FIRST_PATIENCE_SECONDS / 2
+                return answer
+        causes = "; ".join(f"{url}: {problem}" for url, problem in problems.items())
+        raise Unavailable(f"the cluster has not been available for {GIVE_UP_SECONDS:.0f} s ({causes})")
+
+    def _turns(self, size: int) -> Iterator[tuple[int, float]]:
+        """Whom to ask next, and for how long to wait, until it is time to give up."""
+        deadline = time.monotonic() + GIVE_UP_SECONDS
+        count, first = len(self._pools), self._preferred
+        patience, pause = FIRST_PATIENCE_SECONDS if count > 1 else GIVE_UP_SECONDS, 0.05
         while True:
-            first = self._preferred
-            for index in [(first + step) % len(self._pools) for step in range(len(self._pools))]:
-                left = deadline - time.monotonic()
-                if left <= 0:
-                    causes = "; ".join(f"{url}: {problem}" for url, problem in problems.items())
-                    raise Unavailable(f"the cluster has not been available for {GIVE_UP_SECONDS:.0f} s ({causes})")
-                try:
-                    timeout = min(patience, max(left, 1.0)) + given.get("wait", 0)
-                    answer = self._try(index, method, target, headers, body, timeout)
-                except _NoAnswer as problem:
-                    problems.setdefault(self._urls[index], str(problem))
-                except Unavailable as problem:
-                    problems[self._urls[index]] = str(problem)
-                else:
-                    self._preferred = index
-                    return answer
+            # Until there is a sign of a slow link or disk, silence more likely means a coordinator that has stopped.
+            is_slow = self._transfers_are_slow or patience > FIRST_PATIENCE_SECONDS
+            for step in range(count):
+                if (left := deadline - time.monotonic()) <= 0:
+                    return
+                yield (first + step) % count, min(patience, max(left, 1.0)) + is_slow * size / _SLOWEST_BYTES_PER_SECOND
             time.sleep(pause)
-            patience, pause = 2 * patience, min(2 * pause, 0.5)
+            patience, pause = min(4 * patience, GIVE_UP_SECONDS), min(2 * pause, 0.5)
 
     def _try(
         self, index: int, method: str, target: str, headers: dict[str, str], body: Sequence[memoryview], timeout: float
@@ -162,20 +170,23 @@ class Session:
         try:
             pool: Any = self._pools[index]  # urllib3 1 has no annotations.
             response = pool.urlopen(
-                method, target, _in_pieces(body), headers, retries=False, redirect=False, timeout=timeout
+                method, target, body, headers, retries=False, redirect=False, timeout=timeout
             )
         except urllib3.exceptions.NewConnectionError as error:
             raise _NoAnswer(f"can't connect: {error.__context__}") from None
         except urllib3.exceptions.TimeoutError:
             raise _NoAnswer("no answer") from None
         except urllib3.exceptions.HTTPError as error:
-            if error.args and isinstance(error.args[0], ssl.SSLCertVerificationError):
+            # A wrong authority and a wrong host name have different classes, but both are a ValueError.
+            if isinstance(error, urllib3.exceptions.SSLError) and isinstance(error.args[0], ValueError):
                 raise Denied(
-                    f"the certificate of {self._urls[index]} is not trusted ({error.args[0].verify_message}): "
+                    f"the certificate of {self._urls[index]} is not trusted ({error}): "
                     "give the cluster's certificate authority as `ca` or in LOOMSPLIT_CA"
                 ) from None
             raise _NoAnswer(f"the connection failed: {error.args[-1]}") from None
         data: bytes = response.data
+        if response.status < 500:
+            self._preferred = index
         if response.status == 200:
             if len(data) != int(response.headers.get("Content-Length", len(data))):
                 raise _NoAnswer("the answer was cut short")

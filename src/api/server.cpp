@@ -126,6 +126,8 @@ struct Server::Parts {
       }
       if (route.access == Access::admin && !call.caller.admin) fail(ErrorKind::denied, "only an admin may do this");
       if (stage == Stage::headers) return std::nullopt;
+      // After a pause, this may be an old request that its client has since sent elsewhere, and followed with others.
+      if (request.method != "GET" && request.abandoned()) fail(ErrorKind::unavailable, "the client has left");
       response = route.handle(call);
     } catch (const std::exception&) {
       response = answer_current_exception(!call.caller.user.empty());

@@ -12,6 +12,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// For each of the requests that run in parallel.
+constexpr double kSlowestBytesPerSecond = 256 << 10;
+
 std::string header_word(std::string_view what, const std::string& text) {
   std::string word(absl::StripAsciiWhitespace(text));
   require(std::ranges::all_of(word, absl::ascii_isgraph), "the {} has spaces or characters that are not ASCII", what);
@@ -54,12 +57,13 @@ Json Session::send(const std::string& method, const std::string& target, const J
   return api::parse_object(exchange({.method = method, .target = target, .body = api::to_text(body)}));
 }
 
-std::optional<Bytes> Session::ask(const Server& server, const net::HttpCall& call, std::string& problem) {
+std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, std::string& problem) {
   bool answered = false;
   try {
-    net::HttpReply reply = server.http->call(call);
+    net::HttpReply reply = servers_[server].http->call(call);
     answered = true;
-    if (reply.status != 200) throw_failure(server.url, reply);
+    if (reply.status < 500) preferred_ = server;
+    if (reply.status != 200) throw_failure(servers_[server].url, reply);
     return std::move(reply.body);
   } catch (const Error& error) {
     if (!answered && error.kind() == ErrorKind::denied) {
@@ -83,19 +87,29 @@ Bytes Session::exchange(const Request& request) {
   const Instant deadline = Clock::now() + options_.give_up_after;
   std::vector<std::string> problems(servers_.size());
   Duration patience = servers_.size() > 1 ? options_.first_patience : options_.give_up_after;
+  const Duration slow_transfer =
+      from_seconds(static_cast<double>(request.body.size() + request.answer_bytes) / kSlowestBytesPerSecond);
   for (Duration pause = 50ms; Clock::now() < deadline; pause = std::min<Duration>(2 * pause, 500ms)) {
+    // Until there is a sign of a slow link or disk, silence more likely means a coordinator that has stopped.
+    const bool is_slow = transfers_are_slow_ || patience > options_.first_patience;
     for (size_t step = 0, first = preferred_; step < servers_.size() && Clock::now() < deadline; ++step) {
-      const size_t index = (first + step) % servers_.size();
-      call.timeout = std::min(patience, std::max<Duration>(deadline - Clock::now(), 1s)) + request.extra_time;
-      if (auto answer = ask(servers_[index], call, problems[index])) {
-        preferred_ = index;
+      const size_t server = (first + step) % servers_.size();
+      const Instant start = Clock::now();
+      call.timeout = std::min(patience, std::max<Duration>(deadline - start, 1s)) + request.extra_time;
+      if (is_slow) call.timeout += slow_transfer;
+      if (auto answer = ask(server, call, problems[server])) {
+        if (slow_transfer > 1s) transfers_are_slow_ = Clock::now() - start > options_.first_patience / 2;
         return *std::move(answer);
       }
       if (request.stop.stop_requested()) throw Stopped();
     }
     std::this_thread::sleep_for(pause);
-    patience = std::min(2 * patience, options_.give_up_after);
+    patience = std::min(4 * patience, options_.give_up_after);
   }
+  give_up(problems);
+}
+
+void Session::give_up(const std::vector<std::string>& problems) const {
   std::string causes;
   for (size_t i = 0; i < servers_.size(); ++i) {
     if (!problems[i].empty())

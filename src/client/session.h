@@ -23,7 +23,7 @@ struct SessionOptions {
   std::filesystem::path ca;  ///< With none, the system's authorities are trusted.
   std::string user;          ///< Counts only on a cluster without tokens.
   Duration give_up_after = std::chrono::seconds(25);
-  /// For an answer, before the next coordinator is asked. It doubles with each round, so slow answers get through too.
+  /// For an answer, before the next coordinator is asked. It grows with each round, so slow answers get through too.
   Duration first_patience = std::chrono::seconds(3);
 };
 
@@ -32,7 +32,8 @@ struct Request {
   std::string target;
   ByteView body;
   std::string content_type = "application/json";
-  Duration extra_time{};  ///< That a healthy server may take: a long poll's wait, or moving a large body.
+  Duration extra_time{};      ///< That a healthy server takes on purpose, as in a long poll.
+  uint64_t answer_bytes = 0;  ///< If the answer is known to be long.
   std::stop_token stop;
 };
 
@@ -61,12 +62,15 @@ class Session {
   };
 
   /// Gives nothing if it is worth trying again, and then may have put a better account in `problem`.
-  std::optional<Bytes> ask(const Server& server, const net::HttpCall& call, std::string& problem);
+  std::optional<Bytes> ask(size_t server, const net::HttpCall& call, std::string& problem);
+
+  [[noreturn]] void give_up(const std::vector<std::string>& problems) const;
 
   SessionOptions options_;
   std::vector<Server> servers_;
   net::HttpHeaders headers_;
   std::atomic<size_t> preferred_ = 0;
+  std::atomic<bool> transfers_are_slow_ = false;
 };
 
 }  // namespace loomsplit::client

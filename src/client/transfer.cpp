@@ -15,16 +15,12 @@ using store::ChunkRef;
 constexpr size_t kParallel = 8;
 /// The first chunks of a very slow upload can expire before it ends.
 constexpr int kUploadRounds = 4;
-/// Sets the time allowed for each of the parallel requests: 16 Mbit/s in all.
-constexpr double kSlowestBytesPerSecond = 256 << 10;
 
 /// Neighbouring chunks that travel in one request.
 struct Group {
   size_t first = 0;
   size_t count = 0;
   uint64_t bytes = 0;
-
-  Duration time_allowed() const { return from_seconds(static_cast<double>(bytes) / kSlowestBytesPerSecond); }
 };
 
 void move_in_groups(const store::Blob& blob, const TransferOptions& options,
@@ -93,7 +89,6 @@ void Outbox::upload(Session& session, const std::vector<store::Digest>& wanted, 
                       .target = fmt::format("/v1/chunks?sizes={}", fmt::join(sizes, ",")),
                       .body = body,
                       .content_type = "application/octet-stream",
-                      .extra_time = group.time_allowed(),
                       .stop = options.stop});
   });
 }
@@ -116,7 +111,7 @@ arrays::Arrays download_outputs(Session& session, const std::string& run, const 
   move_in_groups(all, options, [&](const Group& group) {
     const Bytes body = session.exchange(
         {.target = fmt::format("{}/outputs/data?first={}&count={}", run_path(run), group.first, group.count),
-         .extra_time = group.time_allowed(),
+         .answer_bytes = group.bytes,
          .stop = options.stop});
     ByteView rest = body;
     for (size_t i = group.first; i < group.first + group.count; ++i) {

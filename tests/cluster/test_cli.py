@@ -63,7 +63,7 @@ def test_exit_codes_tell_what_went_wrong(cli, tmp_path):
     cli("resume", run, "--time-limit", 0.2)
     assert "time limit" in cli("result", run, "-o", "out.npz", code=3).stderr
     assert "no run" in cli("status", 999999, code=7).stderr
-    assert "trips" in cli("submit", "job.graph", code=2).stderr
+    assert "is missing" in cli("submit", "job.graph", code=2).stderr
     assert (tmp_path / "out.npz").read_text() == "earlier"
 
 

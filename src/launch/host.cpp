@@ -9,6 +9,7 @@
 #include <climits>
 #include <cstring>
 #include <fstream>
+#include <thread>
 
 #include "base/error.h"
 #include "net/socket.h"
@@ -85,15 +86,21 @@ std::string address_towards(const net::Address& remote) {
   return local_address(probe).host;
 }
 
-PortReservation::PortReservation(const net::Address& address) {
-  const auto refuse = [&] {
-    fail(ErrorKind::refused, "can't listen on {}: {}", net::to_string(address), std::strerror(errno));
+PortReservation::PortReservation(const net::Address& address, Duration patience) {
+  const Instant deadline = Clock::now() + patience;
+  const auto bind_patiently = [&](const Descriptor& socket, const sockaddr* name, socklen_t size) {
+    while (bind(socket.get(), name, size) != 0) {
+      if (const int error = errno; error != EADDRINUSE || Clock::now() >= deadline) {
+        fail(ErrorKind::refused, "can't listen on {}: {}", net::to_string(address), std::strerror(error));
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    }
   };
   net::Endpoint endpoint = net::resolve(address, kLookupTimeout);
   socket_ = Descriptor(socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const int on = 1;
   setsockopt(socket_.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  if (bind(socket_.get(), generic(endpoint.storage), endpoint.size) != 0) refuse();
+  bind_patiently(socket_, generic(endpoint.storage), endpoint.size);
   const net::Address bound = local_address(socket_);
   port_ = bound.port;
 
@@ -101,7 +108,7 @@ PortReservation::PortReservation(const net::Address& address) {
   sockaddr_un name{.sun_family = AF_UNIX};
   fmt::format_to_n(name.sun_path + 1, sizeof name.sun_path - 1, "loomsplit {}", net::to_string(bound));
   claim_ = Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (bind(claim_.get(), generic(name), sizeof name) != 0) refuse();
+  bind_patiently(claim_, generic(name), sizeof name);
 }
 
 }  // namespace loomsplit::launch

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/file.h"
+#include "base/time.h"
 #include "net/address.h"
 
 namespace loomsplit::launch {
@@ -28,7 +29,8 @@ std::string address_towards(const net::Address& remote);
 class PortReservation {
  public:
   /// Port 0 picks a free one. Throws `refused` if the port is taken, or the address isn't this machine's.
-  explicit PortReservation(const net::Address& address);
+  /// The processes of a supervisor that was just killed keep their ports for a moment, hence the `patience`.
+  explicit PortReservation(const net::Address& address, Duration patience = std::chrono::seconds(3));
 
   uint16_t port() const { return port_; }
 

@@ -84,10 +84,11 @@ std::vector<CoordinatorRef> new_coordinators(uint32_t count) {
 PortReservation reserve_api_port(std::optional<uint16_t> first, size_t index) {
   const size_t port = first == 0 ? 0 : first.value_or(Ports{}.api) + index;
   require(port <= UINT16_MAX, "the coordinators' ports don't fit from {} on", first.value_or(0));
+  const net::Address address{kLoopback, static_cast<uint16_t>(port)};
+  if (first) return PortReservation(address);
   try {
-    return PortReservation({kLoopback, static_cast<uint16_t>(port)});
+    return PortReservation(address, /*patience=*/100ms);
   } catch (const Error&) {
-    if (first) throw;
     return PortReservation({kLoopback, 0});
   }
 }

@@ -22,7 +22,7 @@ using namespace std::chrono_literals;
 
 constexpr uintmax_t kMaxLogBytes = 8 << 20;
 constexpr Duration kStopGrace = 5s;
-constexpr int kHopelessFailures = 5;
+constexpr int kHopelessFailures = 7;  // About 3 s, in which a killed predecessor lets go of its files.
 
 /// The children inherit the mask, so a Ctrl-C that reaches them too doesn't upset the order in which they stop.
 Descriptor take_stop_signals() {

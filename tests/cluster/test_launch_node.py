@@ -56,7 +56,7 @@ def test_workers_follow_a_new_scheduler(tmp_path, fault):
         eventually(lambda: (health := other.health())["scheduler"] != old.host and health["workers"] == 2)
 
 
-def test_a_taken_port_is_named_at_once(tmp_path):
+def test_a_taken_port_is_named(tmp_path):
     with machines(tmp_path, 1) as (coordinator,), socket.create_server((coordinator.host, ETCD_PORT)):
         done = run_program("node", "--config", coordinator.folder / "node.toml")
         assert done.returncode == 1

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <thread>
 
 #include "launch/config_file.h"
 #include "launch/host.h"
@@ -111,9 +112,12 @@ TEST_F(Files, ALargeLogIsRotatedUnderItsWriter) {
 TEST(PortReservation, ExcludesAnotherUntilItEnds) {
   std::optional<PortReservation> first(std::in_place, net::Address{"127.0.0.1", 0});
   const net::Address address{"127.0.0.1", first->port()};
-  EXPECT_THAT([&] { PortReservation{address}; }, fails_with("in use"));
-  first.reset();
-  EXPECT_EQ(PortReservation(address).port(), address.port);
+  EXPECT_THAT([&] { PortReservation(address, {}); }, fails_with("in use"));
+  const std::jthread predecessor([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    first.reset();
+  });
+  EXPECT_EQ(PortReservation(address, std::chrono::seconds(30)).port(), address.port);
 }
 
 }  // namespace

@@ -1,0 +1,82 @@
+# make           the program (build/release/loomsplit) and a Python environment with the client (.venv)
+# make demo      runs the main job on a real cluster, and checks its bits
+# make test      unit tests, the simulator and its mutants, and the Python and cluster tests
+# make lint      clang-format, clang-tidy, flake8 and mypy
+# make sanitize  a quick subset under the address, undefined-behaviour and thread sanitizers
+# make bench     the benchmarks; pass options as BENCH="tidewell --peers mpi"
+
+ifndef JOBS
+JOBS := $(shell tools/jobs)
+endif
+# A cluster test is many processes.
+PYTEST_JOBS ?= $(shell echo $$((($(JOBS) + 7) / 8)))
+INSTALL ?= tools/install-packages
+PYTHON := .venv/bin/python
+SOURCES = $(shell find src tests bench python -name '*.cpp' -o -name '*.h')
+
+CMAKE_FLAGS := -G Ninja -DCMAKE_BUILD_TYPE=Release --log-level=WARNING
+ifneq ($(shell command -v ccache),)
+CMAKE_FLAGS += -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
+endif
+ifneq ($(shell command -v mold),)
+CMAKE_FLAGS += -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold
+endif
+
+export LOOMSPLIT_BIN := $(CURDIR)/build/release/loomsplit
+
+.PHONY: all packages demo test lint format sanitize sanitize-address sanitize-thread bench clean
+.NOTPARALLEL:
+.DELETE_ON_ERROR:
+
+all: build/release/build.ninja .venv/bin/loomsplit
+	cmake --build build/release -j $(JOBS) --target loomsplit loomsplit_python
+
+packages:
+	@$(INSTALL) build
+
+build/release/build.ninja: | packages
+	cmake -S . -B build/release $(CMAKE_FLAGS)
+
+# Make would follow the link to a program that isn't built yet, so the link is made again until it is.
+.venv/bin/loomsplit: | packages
+	/usr/bin/python3 -m venv --system-site-packages --without-pip .venv
+	echo ../../../../python > "$$($(PYTHON) -c 'import site; print(site.getsitepackages()[0])')/loomsplit.pth"
+	ln -sf ../../build/release/loomsplit $@
+
+demo: all
+	@$(PYTHON) -m bench.demo
+
+test: all
+	@$(INSTALL) test
+	cmake --build build/release -j $(JOBS)
+	ctest --test-dir build/release -j $(JOBS) --output-on-failure
+	$(PYTHON) tests/sim/mutants.py --jobs $(JOBS)
+	$(PYTHON) -m pytest -q -n $(PYTEST_JOBS) --dist loadfile
+
+lint: build/release/build.ninja .venv/bin/loomsplit
+	@$(INSTALL) lint
+	@echo clang-format; clang-format --dry-run -Werror $(SOURCES)
+	$(PYTHON) -m flake8
+	$(PYTHON) -m mypy
+	cmake --build build/release --target build.ninja
+	$(PYTHON) tools/tidy.py build/release --jobs $(JOBS)
+
+format:
+	@$(INSTALL) lint
+	@clang-format -i $(SOURCES)
+
+sanitize: sanitize-address sanitize-thread
+
+sanitize-address: SANITIZERS := address,undefined
+sanitize-thread: SANITIZERS := thread
+sanitize-address sanitize-thread: sanitize-%: all
+	cmake -S . -B build/$* $(CMAKE_FLAGS) -DLOOMSPLIT_SANITIZE=$(SANITIZERS) -DCMAKE_CXX_FLAGS_RELEASE=-O1
+	cmake --build build/$* -j $(JOBS)
+	JOBS=$(JOBS) tools/run-sanitized build/$*
+
+bench: all
+	@$(INSTALL) bench
+	$(PYTHON) -m bench $(BENCH)
+
+clean:
+	rm -rf build .venv python/loomsplit/_core*.so

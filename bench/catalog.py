@@ -1,0 +1,82 @@
+"""The workloads by name, their small sizes, and the answers that NumPy gives at full size."""
+
+import inspect
+import math
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+from . import held_out, workloads
+from .workloads import Data, Workload, checksum
+
+FULL_DEVICES = 64
+# Sums in another order round differently, and an iterative solver carries that into its answer.
+TOLERANCE = 1e-9
+
+Size = Mapping[str, float]
+
+
+class WrongAnswer(Exception):
+    pass
+
+
+@dataclass(frozen=True)
+class Entry:
+    build: Callable[..., Workload]
+    small: Size
+    counts: Mapping[str, int]
+    checksum: float
+
+
+MAIN = {
+    "tidewell": Entry(
+        workloads.tidewell,
+        {"rows": 2, "columns": 16, "steps": 2, "dt": 1.0},
+        {"iterations": 5132, "newton": 28, "steps": 4},
+        943.986213094,
+    ),
+    "cg": Entry(workloads.cg, {"n": 64}, {"iterations": 3002}, 9711932981.42),
+    "nested": Entry(workloads.nested, {"limit": 6, "sweeps": 40}, {"iterations": 250000, "outer": 5000}, 254163.030744),
+    "refine": Entry(workloads.refine, {"limit": 100, "rounds": 4}, {"iterations": 5000}, 1449.92023944),
+    "pipeline": Entry(workloads.pipeline, {"limit": 100}, {"iterations": 5000}, -35.5854221610),
+    "beam": Entry(workloads.beam, {"words": 16, "hidden": 8, "beams": 4}, {"iterations": 208}, -3139.15078652),
+    "barrier": Entry(workloads.barrier, {"limit": 100}, {"iterations": 5000}, 3219.33563918),
+}
+HELD_OUT = {
+    "sparse": Entry(held_out.sparse, {"n": 2000, "limit": 40}, {"iterations": 1000}, SPARSE),
+    "powerlaw": Entry(held_out.powerlaw, {"vertices": 2, "limit": 40}, {"iterations": 2000}, POWERLAW),
+    "unpinned": Entry(held_out.unpinned, {"cells": 2, "width": 8, "limit": 40}, {"iterations": 2000}, UNPINNED),
+}
+ALL = MAIN | HELD_OUT
+
+
+def default_size(name: str) -> Size:
+    parameters = inspect.signature(ALL[name].build).parameters.values()
+    return {each.name: each.default for each in parameters if each.kind is each.KEYWORD_ONLY}
+
+
+@dataclass(frozen=True)
+class Problem:
+    """A workload at one size."""
+
+    name: str
+    devices: int = FULL_DEVICES
+    size: Size = field(default_factory=dict)
+
+    def build(self, ls: Any) -> Workload:
+        return ALL[self.name].build(ls, self.devices, **self.size)
+
+    @property
+    def is_full_size(self) -> bool:
+        defaults = default_size(self.name)
+        changed = {key for key, value in self.size.items() if value != defaults[key]}
+        return self.devices == FULL_DEVICES and changed <= {"window"}
+
+    def check_known_answer(self, outputs: Mapping[str, Data]) -> None:
+        """For a problem at full size."""
+        entry = ALL[self.name]
+        counts = {key: int(outputs[key]) for key in entry.counts}
+        if counts != entry.counts:
+            raise WrongAnswer(f"{self.name} made the trips {counts}, not {entry.counts}")
+        if not math.isclose(found := checksum(outputs["x"]), entry.checksum, rel_tol=TOLERANCE):
+            raise WrongAnswer(f"{self.name} has the checksum {found}, not {entry.checksum}")

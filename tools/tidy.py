@@ -1,0 +1,41 @@
+"""Runs clang-tidy on every C++ file of a build, and prints each finding once."""
+
+import argparse
+import json
+import re
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+
+def findings(build: Path, source: Path) -> list[str]:
+    command = ["clang-tidy", "--quiet", "-p", str(build), str(source)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=1800)
+    if done.returncode == 0:
+        return []
+    found = re.split(r"^(?=\S+ (?:warning|error): )", done.stdout, flags=re.MULTILINE)
+    return [text for text in found if text] or [f"{source}: clang-tidy failed:\n{done.stderr}"]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("build", type=Path)
+    parser.add_argument("paths", type=Path, nargs="*", default=[Path()], help="only files under these")
+    parser.add_argument("--jobs", type=int, default=1)
+    options = parser.parse_args()
+    build = options.build.resolve()
+    compiled = {Path(entry["file"]) for entry in json.loads((build / "compile_commands.json").read_text())}
+    sources = [
+        source
+        for source in sorted(compiled)
+        if not source.is_relative_to(build) and any(source.is_relative_to(path.resolve()) for path in options.paths)
+    ]
+    with ThreadPoolExecutor(options.jobs) as pool:
+        found = sorted({text for each in pool.map(lambda source: findings(build, source), sources) for text in each})
+    print(*found, f"clang-tidy: {len(found)} findings in {len(sources)} files", sep="")
+    return 1 if found else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -43,9 +43,9 @@ MAIN = {
     "barrier": Entry(workloads.barrier, {"limit": 100}, {"iterations": 5000}, 3219.33563918),
 }
 HELD_OUT = {
-    "sparse": Entry(held_out.sparse, {"n": 2000, "limit": 40}, {"iterations": 1000}, SPARSE),
-    "powerlaw": Entry(held_out.powerlaw, {"vertices": 2, "limit": 40}, {"iterations": 2000}, POWERLAW),
-    "unpinned": Entry(held_out.unpinned, {"cells": 2, "width": 8, "limit": 40}, {"iterations": 2000}, UNPINNED),
+    "sparse": Entry(held_out.sparse, {"n": 2000, "limit": 40}, {"iterations": 1000}, 0.787903650924),
+    "powerlaw": Entry(held_out.powerlaw, {"vertices": 2, "limit": 40}, {"iterations": 2000}, 654.889399768),
+    "unpinned": Entry(held_out.unpinned, {"cells": 2, "width": 8, "limit": 40}, {"iterations": 2000}, 605.638605048),
 }
 ALL = MAIN | HELD_OUT
 

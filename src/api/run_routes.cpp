@@ -24,9 +24,21 @@ net::HttpResponse report(const Call& call) {
   return reply_with_text(call.services.runs.report(call.caller, run_of(call)));
 }
 
+auto result_key(const Call& call) { return std::tuple(call.caller.user, call.caller.admin, run_of(call)); }
+
+std::shared_ptr<const store::Blob> remember_result(const Call& call, const coordinator::NamedArrays& arrays) {
+  constexpr size_t kEntryCost = 8;  // An entry itself takes about as much memory as this many chunks.
+  store::Blob all;
+  for (const auto& [name, array] : arrays) std::ranges::copy(array.blob.chunks, std::back_inserter(all.chunks));
+  const size_t cost = kEntryCost + all.chunks.size();
+  return call.services.results.insert(result_key(call), std::move(all), cost);
+}
+
 net::HttpResponse outputs(const Call& call) {
+  const coordinator::NamedArrays arrays = call.services.runs.outputs(call.caller, run_of(call));
+  remember_result(call, arrays);
   Json list = Json::array();
-  for (const auto& [name, array] : call.services.runs.outputs(call.caller, run_of(call))) {
+  for (const auto& [name, array] : arrays) {
     list.push_back(to_json(array));
     list.back()["name"] = name;
   }
@@ -34,11 +46,9 @@ net::HttpResponse outputs(const Call& call) {
 }
 
 net::HttpResponse output_data(const Call& call) {
-  store::Blob all;
-  for (const auto& [name, array] : call.services.runs.outputs(call.caller, run_of(call))) {
-    all.chunks.insert(all.chunks.end(), array.blob.chunks.begin(), array.blob.chunks.end());
-  }
-  return reply_with_chunks(call, all);
+  auto result = call.services.results.find(result_key(call));
+  if (!result) result = remember_result(call, call.services.runs.outputs(call.caller, run_of(call)));
+  return reply_with_chunks(call, *result);
 }
 
 net::HttpResponse logs(const Call& call) {

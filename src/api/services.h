@@ -9,6 +9,8 @@
 
 namespace loomsplit::api {
 
+constexpr size_t kCachedResultChunks = 500'000;
+
 /// What requests are served from. All are thread-safe.
 struct Services {
   coordinator::RunService& runs;
@@ -18,6 +20,8 @@ struct Services {
   Uploads uploads;
   GraphChecker graphs;
   RequestMetrics metrics;
+  /// The chunks of results that users were allowed to list, so that a download's many requests needn't ask again.
+  LruCache<std::tuple<std::string, bool, coordinator::RunId>, store::Blob> results{kCachedResultChunks};
 };
 
 }  // namespace loomsplit::api

@@ -1,0 +1,77 @@
+// Uploads and their owners, with a real etcd and a real store that collects at once.
+#include "api/uploads.h"
+
+#include <gmock/gmock.h>
+
+#include "api/stored_record.h"
+#include "api/user_chunks.h"
+#include "unit/state/etcd_server.h"
+#include "unit/store/test_cluster.h"
+
+namespace loomsplit::api {
+namespace {
+
+class UploadsTest : public testing::Test {
+ protected:
+  coordinator::StoredArray send(const std::string& user, ByteView data, DType dtype = DType::int32) {
+    return {{dtype, {static_cast<int64_t>(data.size()) / size_of(dtype)}}, chunks.put(user, {&data, 1})};
+  }
+
+  void verify(const std::string& user, const coordinator::StoredArray& array) {
+    Claim claim;
+    claim.add(array);
+    // As on another coordinator, which has seen none of the uploads.
+    UserChunks(store, etcd).verify(user, claim);
+  }
+
+  void collect() {
+    store::Maintenance(store).run([&] { return Uploads(store, etcd, {}).live_chunks(); });
+  }
+
+  state::EtcdServer etcd_server;
+  state::Etcd etcd{etcd_server.options()};
+  store::TestCluster nodes{1, {.lasting_grace = {}}};
+  store::Client store{nodes.refs, nodes.credentials};
+  UserChunks chunks{store, etcd};
+  Uploads uploads{store, etcd, std::chrono::hours(1)};
+};
+
+TEST_F(UploadsTest, OnlyTheSenderMayNameAChunkAndOnlyWhileItIsThere) {
+  const auto array = send("ada", "abcd");
+  EXPECT_NO_THROW(verify("ada", array));
+  EXPECT_THROW(verify("grace", array), MissingChunks);
+  EXPECT_NO_THROW(verify("ada", send("ada", "\1\1", DType::boolean)));
+  EXPECT_THROW(verify("ada", {{DType::boolean, {4}}, array.blob}), Error);
+  collect();
+  EXPECT_THROW(verify("ada", array), MissingChunks);
+}
+
+TEST_F(UploadsTest, AnArraySurvivesCollectionUntilItsLastOwnerDeletesIt) {
+  const auto array = send("ada", "abcd");
+  const std::string id = uploads.add("ada", array, "", {}).at("id");
+  uploads.add("grace", send("grace", "abcd"), "", {});
+  uploads.remove("ada", id);
+  collect();
+  EXPECT_EQ(store.read(Uploads(store, etcd, {}).get("grace", id).blob), "abcd");
+  uploads.remove("grace", id);
+  collect();
+  EXPECT_THROW(store.read(array.blob), Error);
+}
+
+TEST_F(UploadsTest, AnExpiredArrayIsHiddenAtOnceAndCollectedADayLater) {
+  const auto array = send("ada", "abcd");
+  const std::string key = "api/arrays/ada/" + uploads.add("ada", array, "", 1e-6).at("id").get<std::string>();
+  collect();
+  EXPECT_TRUE(uploads.list("ada").empty());
+  EXPECT_EQ(store.read(array.blob), "abcd");
+
+  Json record = decode_record(etcd.get(key).value().value);
+  record["expires_at"] = field<double>(record, "expires_at") - 25 * 3600;
+  etcd.put(key, encode_record(record));
+  collect();
+  EXPECT_FALSE(etcd.get(key));
+  EXPECT_THROW(store.read(array.blob), Error);
+}
+
+}  // namespace
+}  // namespace loomsplit::api

@@ -69,8 +69,8 @@ class Job:
     def check(self, outputs, **changed):
         """Asserts that the outputs have the bits of the single-machine run."""
         expected = ls.run_local(self.graph, {**self.inputs, **changed})
-        described = [{name: (a.dtype, a.shape, a.tobytes()) for name, a in each.items()} for each in (outputs, expected)]
-        assert described[0] == described[1]
+        bits = [{name: (a.dtype, a.shape, a.tobytes()) for name, a in each.items()} for each in (outputs, expected)]
+        assert bits[0] == bits[1]
 
 
 @pytest.fixture

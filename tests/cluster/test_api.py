@@ -45,8 +45,9 @@ def test_a_run_by_hand(api, job, cluster):
     _, run = api("POST", "/v1/runs", submission(api, job))
     outputs = cluster.run(run["id"]).result()
     job.check(outputs)
-    assert api("GET", f"/v1/runs/{run['id']}/outputs/data") == (200, outputs["trips"].tobytes() + outputs["x"].tobytes())
-    assert_error(api("GET", f"/v1/runs/{run['id']}/outputs/data?first=1&count={2**64 - 1}"), 400, "only")
+    path = f"/v1/runs/{run['id']}/outputs/data"
+    assert api("GET", path) == (200, outputs["trips"].tobytes() + outputs["x"].tobytes())
+    assert_error(api("GET", f"{path}?first=1&count={2**64 - 1}"), 400, "only")
 
 
 def test_a_long_array_is_streamed_whole(api, cluster):

@@ -52,7 +52,8 @@ def add_user(secure, cli):
 
 
 def test_a_token_and_the_clusters_authority_are_needed(secure, cli):
-    for change, cause in [({"token": ""}, "needs a token"), ({"token": "guess"}, "wrong"), ({"ca": ""}, "LOOMSPLIT_CA")]:
+    cases = [({"token": ""}, "needs a token"), ({"token": "guess"}, "wrong"), ({"ca": ""}, "LOOMSPLIT_CA")]
+    for change, cause in cases:
         with pytest.raises(ls.Denied, match=cause):
             ls.connect(**{**secure.admin, **change}, user="admin").workers()
         assert cause in cli("workers", code=6, **{**secure.admin, **change}).stderr

@@ -79,7 +79,8 @@ def test_drain_and_back(cli, cluster):
 @pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM])
 def test_a_terminal_shows_progress_and_an_interrupt_cancels_the_run(cli, program, cluster, tmp_path, stop):
     screen, terminal = pty.openpty()
-    command = [program, "run", "job.graph", "-i", "endless.npz", "-o", "out.npz", "--url", cluster.url, "--as", stop.name]
+    command = [program, "run", "job.graph", "-i", "endless.npz", "-o", "out.npz"]
+    command += ["--url", cluster.url, "--as", stop.name]
     with subprocess.Popen(command, cwd=tmp_path, stderr=terminal) as process:
         os.close(terminal)
         shown = b""

@@ -1,0 +1,170 @@
+"""What a run may use is bounded, and a run that can't finish gives its workers back."""
+
+import json
+import re
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pytest
+from workload_support import Case
+
+import loomsplit as ls
+from bench.catalog import Problem
+from bench.reference import digest
+
+MIB = 2**20
+PATIENCE = 120
+TRANSPORTS = ["auto", "tcp"]
+
+
+def wait_for(condition):
+    deadline = time.monotonic() + PATIENCE
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+def iterations_of(run, loop):
+    status = run.status()
+    assert status["state"] in ("queued", "running"), status
+    return status.get("loops", {}).get(loop, {}).get("iterations", 0)
+
+
+def assert_workers_are_free(cluster, job):
+    wait_for(lambda: not any(worker["runs"] or worker["planned_bytes"] for worker in cluster.workers()))
+    job.check(cluster.submit(job.graph, job.inputs).result(PATIENCE))
+
+
+def memory_of(pid, field):
+    return 1024 * int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
+
+
+def producer_and_consumer(x, w, trips):
+    """Device 0 leads, and makes 1 MiB with one addition. Device 1 multiplies that by a matrix."""
+
+    def body(_, state):
+        with ls.device(0):
+            made = state[0] + 1.0
+        with ls.device(1):
+            return made, ls.tanh((state[1] + made) @ w)
+
+    with ls.device(0):
+        return {"x": ls.fori_loop(0, trips, body, (x, x), window=32, name="feed")[1]}
+
+
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_a_slow_or_paused_consumer_keeps_memory_within_the_plan(cli, tmp_path, transport):
+    inputs = {"x": np.zeros((512, 256)), "w": np.eye(256), "trips": 2**62}
+    graph = ls.trace(producer_and_consumer, **inputs)
+    graph.save(tmp_path / "graph")
+    plan = json.loads(cli("explain", "graph", "--workers", 2, "--transport", transport, "--json").stdout)
+    predicted = [worker["memory_bytes"] for worker in plan["workers"]]
+    assert max(predicted) < 256 * MIB  # A backlog would be over 1,000 MiB.
+
+    with ls.LocalCluster(workers=2, transport=transport) as cluster:
+        pids = {worker["id"]: worker["pid"] for worker in cluster.workers()}
+        idle = {worker: memory_of(pid, "VmRSS") for worker, pid in pids.items()}
+        run = cluster.submit(graph, inputs)
+        wait_for(lambda: iterations_of(run, "feed") > 100)
+        ranks = run.report()["workers"]
+        consumer = psutil.Process(pids[ranks[1]])
+        consumer.suspend()
+        time.sleep(1)
+        consumer.resume()
+        wait_for(lambda: iterations_of(run, "feed") > 1500)
+        grown = [memory_of(pids[worker], "VmHWM") - idle[worker] for worker in ranks]
+        report = run.report()
+
+    assert report["attempts"] == 1
+    assert report["loops"]["feed"]["max_in_flight"] == 32
+    assert all(used <= bound for used, bound in zip(grown, predicted)), (grown, predicted)
+
+
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_a_ring_in_which_all_send_more_than_a_socket_holds(transport):
+    devices = 3
+    buffers = sum(int(Path(f"/proc/sys/net/ipv4/tcp_{side}mem").read_text().split()[2]) for side in "rw")
+    length = min(buffers + MIB, 64 * MIB) // 8
+
+    def ring(seed):
+        def body(_, parts):
+            new = []
+            for d in range(devices):
+                with ls.device(d):
+                    new.append(0.5 * parts[d] + parts[d - 1])
+            return new
+
+        start = []
+        for d in range(devices):
+            with ls.device(d):
+                start.append(ls.cumsum(ls.broadcast_to(seed[d], (length,))))
+        return {"sums": ls.stack([ls.sum(part) for part in ls.fori_loop(0, 6, body, start, window=2)])}
+
+    inputs = {"seed": np.arange(1.0, devices + 1)}
+    graph = ls.trace(ring, **inputs)
+    with ls.LocalCluster(workers=devices, transport=transport) as cluster:
+        run = cluster.submit(graph, inputs)
+        assert digest(run.result(PATIENCE)) == digest(ls.run_local(graph, inputs))
+        assert run.report()["attempts"] == 1
+        assert run.report()["messages"]["data"] >= 6 * devices
+
+
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_nested_sends_few_control_messages(transport):
+    with ls.LocalCluster(workers=64, transport=transport) as cluster:
+        outputs, report = Case(Problem("nested", size={"limit": 40})).run_and_check(cluster, 64)
+    assert len(report["workers"]) == 64
+    assert report["messages"]["control"] <= 10 * outputs["iterations"]
+
+
+def test_an_index_out_of_range_names_its_place_and_frees_the_workers(cluster, job):
+    def walk_off_the_end(table):
+        def body(i, parts):
+            new = []
+            for d in range(4):
+                with ls.device(d):
+                    new.append(parts[d - 1] + (ls.take(table, i, axis=0) if d == 2 else 1.0))
+            return new
+
+        return {"x": ls.stack(ls.fori_loop(0, 1000, body, [0.0] * 4, name="walk"))}
+
+    inputs = {"table": np.arange(37.0)}
+    run = cluster.submit(ls.trace(walk_off_the_end, **inputs), inputs)
+    with pytest.raises(ls.RunFailed) as failure:
+        run.result(PATIENCE)
+    for part in ("index 37 is out of range", "take", "walk", "iteration 37", Path(__file__).name):
+        assert part in str(failure.value)
+    assert run.status()["attempts"] == 1
+    assert_workers_are_free(cluster, job)
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_an_endless_loop_can_be_cancelled(cluster, job, workers):
+    run = cluster.submit(job.graph, job.endless, workers=workers)
+    wait_for(lambda: iterations_of(run, "halve") > 0)
+    run.cancel()
+    with pytest.raises(ls.RunFailed, match="cancelled"):
+        run.result(PATIENCE)
+    assert run.status()["state"] == "cancelled"
+    assert_workers_are_free(cluster, job)
+
+
+def test_an_endless_loop_ends_at_its_time_limit(cluster, job):
+    run = cluster.submit(job.graph, job.endless, time_limit=1)
+    with pytest.raises(ls.RunFailed, match="time limit of 1 s"):
+        run.result(PATIENCE)
+    assert run.status()["seconds"]["total"] >= 1
+    assert_workers_are_free(cluster, job)
+
+
+def test_a_full_queue_refuses_until_there_is_room(job):
+    with ls.LocalCluster(workers=2, max_queued=4) as cluster:
+        runs = [cluster.submit(job.graph, job.endless) for _ in range(4)]
+        with pytest.raises(ls.Refused, match="queue is full"):
+            cluster.submit(job.graph, job.inputs)
+        assert len(cluster.runs()) == 4
+        for run in runs:
+            run.cancel()
+        assert_workers_are_free(cluster, job)

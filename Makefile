@@ -24,7 +24,8 @@ endif
 
 export LOOMSPLIT_BIN := $(CURDIR)/build/release/loomsplit
 
-.PHONY: all packages demo test lint format sanitize sanitize-address sanitize-thread bench clean
+.PHONY: all packages demo test lint clang-format flake8 mypy clang-tidy format bench clean
+.PHONY: sanitize sanitize-address sanitize-thread
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
@@ -37,7 +38,6 @@ packages:
 build/release/build.ninja: | packages
 	cmake -S . -B build/release $(CMAKE_FLAGS)
 
-# Make would follow the link to a program that isn't built yet, so the link is made again until it is.
 .venv/bin/loomsplit: | packages
 	/usr/bin/python3 -m venv --system-site-packages --without-pip .venv
 	echo ../../../../python > "$$($(PYTHON) -c 'import site; print(site.getsitepackages()[0])')/loomsplit.pth"
@@ -53,11 +53,18 @@ test: all
 	$(PYTHON) tests/sim/mutants.py --jobs $(JOBS)
 	$(PYTHON) -m pytest -q -n $(PYTEST_JOBS) --dist loadfile
 
-lint: build/release/build.ninja .venv/bin/loomsplit
+lint:
 	@$(INSTALL) lint
-	@echo clang-format; clang-format --dry-run -Werror $(SOURCES)
-	$(PYTHON) -m flake8
-	$(PYTHON) -m mypy
+	@$(MAKE) --no-print-directory --keep-going clang-format flake8 mypy clang-tidy
+
+clang-format:
+	@clang-format --dry-run -Werror $(SOURCES)
+
+flake8 mypy: .venv/bin/loomsplit
+	$(PYTHON) -m $@
+
+# Building build.ninja brings the list of sources up to date.
+clang-tidy: build/release/build.ninja .venv/bin/loomsplit
 	cmake --build build/release --target build.ninja
 	$(PYTHON) tools/tidy.py build/release --jobs $(JOBS)
 

@@ -41,15 +41,15 @@ def search(log_prob: ls.Array) -> dict[str, ls.Array]:
 
 
 if __name__ == "__main__":
-    logits = 4 * np.random.default_rng(1).normal(size=(WORDS, WORDS))
-    logits[:, END] += 4
+    logits = np.random.default_rng(1).normal(size=(WORDS, WORDS))
+    logits[2:, END] += 2
     logits[END] = np.where(np.arange(WORDS) == END, 0.0, -np.inf)  # A beam that has ended keeps its score.
     log_prob = logits - np.log(np.exp(logits).sum(axis=1, keepdims=True))
     graph = ls.trace(search, log_prob=log_prob)
     with ls.LocalCluster(workers=DEVICES) as cluster:
         out = cluster.submit(graph, {"log_prob": log_prob}).result()
 
-    for score, text in zip(out["score"], out["text"][:, : out["length"]]):
+    for score, text in zip(out["score"], out["text"]):
         assert text[-1] == END and np.isclose(score, log_prob[[START, *text[:-1]], text].sum())
         print(f"{score:7.3f}  {text[text != END]}")
     local = ls.run_local(graph, {"log_prob": log_prob})

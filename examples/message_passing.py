@@ -12,6 +12,9 @@ State = tuple[ls.Array, ls.Array, ls.Array]
 def shortest_paths(source: ls.Array, target: ls.Array, length: ls.Array) -> dict[str, ls.Array]:
     """The distances from vertex 0. Each input has one row of edges for each device."""
 
+    def changed(state: State) -> ls.Array:
+        return state[1]
+
     def step(state: State) -> State:
         rounds, _, old = state
         new = old
@@ -24,7 +27,7 @@ def shortest_paths(source: ls.Array, target: ls.Array, length: ls.Array) -> dict
         return rounds + 1, ls.any(new < old), new
 
     start = (ls.asarray(0), ls.asarray(True), ls.where(ls.arange(VERTICES) == 0, 0.0, np.inf))
-    rounds, _, distance = ls.while_loop(lambda state: state[1], step, start, name="relax")
+    rounds, _, distance = ls.while_loop(changed, step, start, name="relax")
     return {"distance": distance, "rounds": rounds}
 
 

@@ -101,7 +101,7 @@ class Adapter:
         homes: list[str] = []
 
         def flat_body(*flat: tf.Tensor) -> list[tf.Tensor]:
-            new = tf.nest.flatten(self._unwrap(body(unflatten(flat))))
+            new: list[tf.Tensor] = tf.nest.flatten(self._unwrap(body(unflatten(flat))))
             homes.extend(t.device for t in new)
             return new
 
@@ -136,7 +136,7 @@ class Adapter:
 
     def logsumexp(self, x: Value, axis: int) -> Value:
         top = Value(self, raw.Max(input=x.tensor, axis=self._axes(axis), keep_dims=True))
-        total = raw.Sum(input=tf.exp((x - top).tensor), axis=self._axes(axis))
+        total = raw.Sum(input=tf.exp(raw.Sub(x=x.tensor, y=top.tensor)), axis=self._axes(axis))
         return Value(self, tf.log(total) + tf.squeeze(top.tensor, axis))
 
     def pad(self, x: Value, width: Any) -> Value:

@@ -30,9 +30,9 @@ def test_an_example_checks_its_own_result(example):
 
 
 def test_the_benchmark_command_measures_an_existing_cluster_and_a_peer(cluster, tmp_path):
-    options = ["--devices", 4, "--repeats", 2, "--peers", "numpy", "--url", cluster.url, "--json", tmp_path / "out.json"]
+    options = ["--devices", 4, "--repeats", 2, "--peers", "numpy", "--url", cluster.url, "--json", tmp_path / "json"]
     done = python("-m", "bench", "nested", "limit=3", *options, LOOMSPLIT_BENCH_CACHE=str(tmp_path))
-    figures = json.loads((tmp_path / "out.json").read_text())["results"]["nested"]
+    figures = json.loads((tmp_path / "json").read_text())["results"]["nested"]
     assert figures["iterations"]["samples"] == [150] * 4
     assert len(figures["numpy_rate"]["samples"]) == 2
     assert figures["execute_rate"]["max"] > figures["seen_rate"]["max"] > 0

@@ -59,6 +59,7 @@ void DetailKeeper::write_detail() {
     if (const auto* blob = std::get_if<store::Blob>(&result)) {
       RunRecord& record = context_.registry.edit(run_);
       record.detail = Document::whole(*blob);
+      record.detail.text.shrink_to_fit();
       record.logged = logged;
     }
     finish(result, waiting);

@@ -1,0 +1,67 @@
+#!/usr/bin/python3
+"""Starts a cluster in namespaces, loads it, injects faults one after another, and checks the record."""
+
+import argparse
+import itertools
+import random
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from injector import KINDS, Scene
+from record import Recorder
+from testbed import Cluster, enter_namespaces, wait_until
+
+HERE = Path(__file__).parent
+WORKERS = [2, 2, 2, 1, 1]
+HEALING_SECONDS = 60
+
+
+def schedule(rng, kinds):
+    """Each round has every kind once. The first holds each fault for its full time; later ones also end them early."""
+    for round_number in itertools.count():
+        for name in rng.sample(kinds, len(kinds)):
+            yield name, KINDS[name].seconds * (1 if round_number == 0 else min(1, rng.uniform(0, 1.5)))
+
+
+def inject(scene, recorder, name, seconds):
+    """Returns whether the cluster became whole again, with no help."""
+    start = time.time()
+    with KINDS[name].inject(scene) as victim:
+        print(f"{time.time():.1f} {name} of {victim} for {seconds:.1f} s", flush=True)
+        time.sleep(seconds)
+    undone = time.time()
+    healed = wait_until(scene.cluster.is_whole, HEALING_SECONDS)
+    problems = scene.cluster.new_crashes() + ([] if healed else [f"it wasn't whole after {HEALING_SECONDS} s"])
+    fields = {"kind": name, "scope": KINDS[name].scope, "victim": victim, "problems": problems}
+    recorder.write("fault", start, end=undone, healed=time.time(), **fields)
+    return healed
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="a new folder for the record and the logs")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--faults", type=int, help="how many (default: each kind once)")
+    parser.add_argument("--kinds", nargs="+", choices=KINDS, default=list(KINDS), metavar="KIND")
+    options = parser.parse_args()
+    enter_namespaces()
+
+    rng, record = random.Random(options.seed), options.folder / "record"
+    scene = Scene(Cluster(options.folder, WORKERS), rng)
+    recorder = Recorder(record, "faults")
+    command = [sys.executable, HERE / "load.py", record, "--seed", str(options.seed)]
+    load = subprocess.Popen(command, stdout=subprocess.PIPE)
+    load.stdout.readline()
+    for name, seconds in list(itertools.islice(schedule(rng, options.kinds), options.faults or len(options.kinds))):
+        time.sleep(rng.uniform(0, 1))
+        if not inject(scene, recorder, name, seconds):
+            break
+    load.terminate()
+    load.wait()
+    return subprocess.run([sys.executable, HERE / "checker.py", record]).returncode or load.returncode
+
+
+if __name__ == "__main__":
+    sys.exit(main())

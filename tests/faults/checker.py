@@ -1,0 +1,288 @@
+#!/usr/bin/python3
+"""Holds a record against the promises in docs/promises.md. It needs no cluster."""
+
+import argparse
+import functools
+import itertools
+import json
+import sys
+from collections import Counter, defaultdict
+from typing import NamedTuple
+
+import loomsplit as ls
+from programs import CHECK_MESSAGE, Job
+from record import describe_logs, describe_outputs, read_record
+
+# The stated timeouts, in seconds.
+WORKER_TIMEOUT, SCHEDULER_TIMEOUT, ERROR_TIMEOUT = 5, 10, 30
+REQUESTS_IN_CALL = {"submit": 3, "upload": 3, "result": 3, "download": 3, "logs": 2}
+
+
+class Answer(NamedTuple):
+    outputs: dict | None  # None if the run fails.
+    logs: dict
+    iterations: dict
+
+
+@functools.cache
+def reference(job):
+    logged = []
+    try:
+        outputs = ls.run_local(job.graph, job.inputs, on_log=lambda *entry: logged.append(entry))
+    except ls.RunFailed:
+        return Answer(None, {}, {})
+    counts = {name: int(array) for name, array in outputs.items() if array.ndim == 0}
+    return Answer(describe_outputs(outputs), describe_logs(logged), counts)
+
+
+class History:
+    def __init__(self, events):
+        self.calls = [event for event in events if event["op"] != "fault"]
+        self.faults = [event for event in events if event["op"] == "fault"]
+        self.submissions = {}  # The first that gave each run.
+        for event in self.answered("submit"):
+            self.submissions.setdefault(event["got"], event)
+        self.by_run = defaultdict(list)
+        for event in self.calls:
+            if "run" in event:
+                self.by_run[event["run"]].append(event)
+
+    def of(self, *ops):
+        return [event for event in self.calls if event["op"] in ops]
+
+    def answered(self, *ops):
+        return [event for event in self.of(*ops) if "got" in event]
+
+    def job(self, run):
+        return Job(*self.submissions[run]["job"])
+
+    def views(self, run):
+        """The calls that showed the run's state, in order."""
+        return [e for e in self.by_run[run] if e["op"] in ("status", "report", "cancel") and "got" in e]
+
+    def sent(self, op, run, before):
+        return any(event["op"] == op and event["start"] < before for event in self.by_run[run])
+
+    def under(self, scopes, start, end):
+        """Whether a fault of one of these scopes was in force, or being recovered from, at some time in between."""
+        return any(
+            fault["scope"] in scopes and fault["start"] <= end and start <= fault["end"] + SCHEDULER_TIMEOUT
+            for fault in self.faults
+        )
+
+
+def exact(history):
+    for event in history.answered("result"):
+        if event["got"] != reference(history.job(event["run"])).outputs:
+            yield f"run {event['run']} gave outputs that the single-machine run doesn't: {event['got']}"
+
+
+def logged_once(history):
+    for event in history.answered("logs"):
+        run, got = event["run"], event["got"]
+        answer = reference(history.job(run))
+        whole = any(e["got"]["state"] == "succeeded" and e["end"] <= event["start"] for e in history.views(run))
+        expected = answer.logs if whole else {name: answer.logs.get(name, [])[: len(got[name])] for name in got}
+        if got != expected:
+            yield f"run {run} logged other values than the single-machine run"
+
+
+def agreement(history):
+    for event in history.answered("report"):
+        run, report = event["run"], event["got"]
+        if report["state"] != "succeeded":
+            continue
+        counted = reference(history.job(run)).iterations
+        for name in counted.keys() - report["loops"].keys():
+            yield f"run {run} has no report on the loop {name}"
+        for name, loop in report["loops"].items():
+            seen = {(w["instances"], w["iterations"], w["digest"]) for w in loop["workers"].values()}
+            if len(seen) != 1:
+                yield f"the workers of run {run} disagree on the loop {name}: {sorted(seen)}"
+            elif name in counted:
+                iterations = seen.pop()[1]
+                if iterations > counted[name] or (iterations < counted[name] and not report["resumed_from"]):
+                    yield f"run {run} made {iterations} iterations of {name}, and not {counted[name]}"
+
+
+def window(history):
+    for event in history.answered("report"):
+        bound = history.job(event["run"]).window
+        for name, loop in event["got"]["loops"].items():
+            if loop["max_in_flight"] > bound:
+                yield f"run {event['run']} had {loop['max_in_flight']} iterations of {name} in flight, over {bound}"
+
+
+def one_run_per_key(history):
+    first = {}
+    for event in history.answered("submit"):
+        earlier = first.setdefault((event["user"], event["key"]), event)
+        if (earlier["got"], earlier["job"]) != (event["got"], event["job"]):
+            yield f"the key {event['key']} was accepted for two runs or two contents: {earlier['got']}, {event['got']}"
+        if history.submissions[event["got"]]["key"] != event["key"]:
+            yield f"two keys were given run {event['got']}"
+    for event in history.answered("list"):
+        for run in event["got"]:
+            if run["id"] not in history.submissions:
+                yield f"run {run['id']} exists, but no client was told of it"
+
+
+def durable(history):
+    listed = {run["id"] for event in history.answered("list") for run in event["got"]}
+    for run in history.submissions:
+        last = {event["op"]: event["got"] for event in history.by_run[run] if event.get("last") and "got" in event}
+        if run not in listed or "status" not in last:
+            yield f"run {run} was acknowledged, and wasn't found at the end"
+        elif last["status"]["state"] == "succeeded" and not {"result", "report", "logs"} <= last.keys():
+            yield f"run {run} succeeded, and couldn't be read at the end"
+    read = {(event["user"], event["array"]): event["got"] for event in history.answered("download")}
+    for event in history.answered("upload"):
+        if read.get((event["user"], event["got"])) != event["sent"]:
+            yield f"the upload {event['got']} was missing or different at the end"
+
+
+def no_going_back(history):
+    for run in history.submissions:
+        for earlier, later in itertools.pairwise(history.views(run)):
+            before, after = earlier["got"], later["got"]
+            reopened = before["resumable"] and history.sent("resume", run, later["end"])
+            ended = before["state"] not in ("queued", "running") and not reopened
+            if after["attempts"] < before["attempts"] or (ended and after["state"] != before["state"]):
+                states = [f"{view['state']} in attempt {view['attempts']}" for view in (before, after)]
+                yield f"run {run} was {states[0]}, and then {states[1]}"
+
+
+def ends_rightly(history):
+    def has_cause(run, event):
+        status, submission = event["got"], history.submissions[run]
+        if status["state"] == "cancelled":
+            return history.sent("cancel", run, event["end"])
+        if CHECK_MESSAGE in status["error"]:
+            return reference(history.job(run)).outputs is None
+        if "time limit" in status["error"]:
+            return status["resumable"] and "time_limit" in submission["options"]
+        return status["resumable"] and history.under(["majority", "space"], submission["start"], event["end"])
+
+    for run in history.submissions:
+        for event in history.views(run):
+            state = event["got"]["state"]
+            if state in ("failed", "cancelled") and not has_cause(run, event):
+                yield f"run {run} is {state} for no good reason: {event['got']['error']}"
+            if state == "succeeded" and reference(history.job(run)).outputs is None:
+                yield f"run {run} succeeded, but fails on a single machine"
+
+
+def stalls(history, run):
+    """Yields the times between which a running run was seen at the same iterations, or at none.
+
+    Waiting for other runs to free a slot is not a stall. Starting one attempt after another is.
+    """
+
+    def position(event):
+        status = event.get("got", {})
+        if status.get("state") != "running" or "free slot" in status.get("queue", {}).get("reason", ""):
+            return None
+        iterating = "queue" not in status and any(loop["iterations"] for loop in status["loops"].values())
+        return (status["attempts"], status["loops"]) if iterating else "starting"
+
+    for key, group in itertools.groupby((e for e in history.by_run[run] if e["op"] == "status"), position):
+        if key is not None:
+            events = list(group)
+            yield events[0]["end"], events[-1]["start"]
+
+
+def no_hang(history):
+    for event in history.calls:
+        if event["end"] - event["start"] > ERROR_TIMEOUT * REQUESTS_IN_CALL.get(event["op"], 1):
+            yield f"a call of {event['op']} took {event['end'] - event['start']:.1f} s, from {event['start']:.1f}"
+    for run in history.submissions:
+        views = history.views(run)
+        if views and views[-1]["got"]["state"] in ("queued", "running"):
+            yield f"run {run} never ended: {views[-1]['got']}"
+        for start, end in stalls(history, run):
+            limit = SCHEDULER_TIMEOUT if history.under(["coordinator"], start, end) else WORKER_TIMEOUT
+            if end - start > limit and not history.under(["majority", "space"], start, end):
+                yield f"run {run} stood still for {end - start:.1f} s, from {start:.1f}"
+
+
+def explicit_errors(history):
+    keys = {(event["user"], event["key"]): event["job"] for event in history.answered("submit")}
+
+    def state_after(event):
+        return next((e["got"]["state"] for e in history.views(event["run"]) if e["start"] >= event["end"]), None)
+
+    def has_cause(event):
+        error, message, times = event["error"], event["message"], (event["start"], event["end"])
+        if error == "Unavailable":
+            return history.under(["majority", "space"], *times)
+        if error == "Refused" and "queue is full" in message:
+            return event["user"] == "limited"
+        if error == "Refused" and "belongs to run" in message:
+            return keys.get((event["user"], event["key"]), event["job"]) != event["job"]
+        if error == "Refused":
+            return history.under(["space"], *times)
+        if (event["op"], error) == ("result", "RunFailed"):
+            return state_after(event) in ("failed", "cancelled")
+        if (event["op"], error) == ("resume", "Invalid"):  # Its first try got through, and the run has ended since.
+            return state_after(event) in ("succeeded", "failed")
+        return event["op"] == "pry"
+
+    for event in history.calls:
+        if "error" in event and not (event["message"] and has_cause(event)):
+            yield f"{event['op']} at {event['start']:.1f} raised {event['error']}: {event['message']}"
+
+
+def isolated(history):
+    for event in history.of("pry"):
+        if event.get("error") not in (event["expected"], "Unavailable"):
+            yield f"a stranger tried to {event['what']}, and got {event.get('error') or event['got']}"
+    for event in history.answered("list"):
+        for run in event["got"]:
+            if {run["user"], history.submissions.get(run["id"], run)["user"]} != {event["user"]}:
+                yield f"the list of {event['user']} shows another user's run {run['id']}"
+
+
+def heals(history):
+    for fault in history.faults:
+        for problem in fault.get("problems", []):
+            yield f"{fault['kind']} at {fault['start']:.1f}: {problem}"
+
+
+CHECKS = [exact, logged_once, agreement, window, one_run_per_key, durable, no_going_back, ends_rightly, no_hang]
+CHECKS += [explicit_errors, isolated, heals]
+
+
+def violations(events):
+    history = History(events)
+    return [(check.__name__, text) for check in CHECKS for text in dict.fromkeys(check(history))]
+
+
+def summary(events):
+    """What the record exercised. One without restarts or refusals would prove little."""
+    history = History(events)
+    reports = list({event["run"]: event["got"] for event in history.answered("report")}.values())
+    return {
+        "faults": dict(Counter(fault["kind"] for fault in history.faults)),
+        "submissions": len(history.of("submit")),
+        "runs": dict(Counter(report["state"] for report in reports)),
+        "restarted": sum(bool(report["failures"]) for report in reports),
+        "resumed_from_checkpoints": sum(bool(report["resumed_from"]) for report in reports),
+        "uploads": len(history.answered("upload")),
+        "errors": dict(Counter(event["error"] for event in history.calls if "error" in event)),
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", help="the folder that load.py wrote")
+    events = read_record(parser.parse_args().record)
+    found = violations(events) if events else [("record", "it is empty")]
+    print(json.dumps(summary(events)))
+    for check, text in found:
+        print(f"{check}: {text}")
+    print(f"{len(found)} violations")
+    return 1 if found else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

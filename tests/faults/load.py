@@ -1,0 +1,208 @@
+#!/usr/bin/python3
+"""Loads a cluster as many users, records what each sent and got, and reads everything back at the end.
+
+It knows nothing of faults and judges nothing; checker.py does. Give it a cluster that has no other runs, with the
+administrator's LOOMSPLIT_URL, LOOMSPLIT_CA and LOOMSPLIT_TOKEN. SIGTERM makes it finish its runs and read them back.
+"""
+
+import argparse
+import itertools
+import os
+import random
+import signal
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import loomsplit as ls
+from loomsplit.cluster import find_program
+from programs import draw_job
+from record import Recorder, describe_array, describe_logs, describe_outputs, read_record
+
+ENDED = ("succeeded", "failed", "cancelled")
+POLL_SECONDS = 0.2
+FINISHING_SECONDS = 180  # What hasn't ended this long after the load stops is left for the checker to report.
+LIMITED_USER, LIMITED_QUEUE = "limited", 2
+
+
+class GaveUp(Exception):
+    pass
+
+
+class Ending:
+    def __init__(self):
+        self.asked = threading.Event()
+        self.deadline = float("inf")
+
+    def ask(self, *_):
+        self.deadline = min(self.deadline, time.monotonic() + FINISHING_SECONDS)
+        self.asked.set()
+
+    def pause(self, seconds):
+        if time.monotonic() > self.deadline:
+            raise GaveUp
+        time.sleep(seconds)
+
+
+def connect(token, rng):
+    urls = os.environ["LOOMSPLIT_URL"].split(",")
+    return ls.connect(",".join(rng.sample(urls, len(urls))), token)
+
+
+class Person:
+    """One client, which does one thing at a time."""
+
+    def __init__(self, name, user, tokens, options, ending):
+        self.user, self.ending = user, ending
+        self.rng = random.Random(f"{options.seed}/{name}")
+        self.keys = (f"{name}/{number}" for number in itertools.count())
+        self.recorder = Recorder(options.record, name)
+        self.client, self.second_client = connect(tokens[user], self.rng), connect(tokens[user], self.rng)
+        self.strangers = {
+            "NotFound": connect(tokens[self.rng.choice(sorted(tokens.keys() - {user}))], self.rng),
+            "Denied": connect("loomsplit_wrong", self.rng),
+        }
+
+    def insist(self, op, action, **sent):
+        """Repeats a call whose outcome is unknown, or that is refused for want of space."""
+        while True:
+            event = self.recorder.call(op, action, user=self.user, **sent)
+            lasting = "queue is full" in event.get("message", "") or "belongs to run" in event.get("message", "")
+            if event.get("error") not in ("Unavailable", "Refused") or lasting:
+                return event.get("got")
+            self.ending.pause(0.5)
+
+    def submit(self, job, key, client=None, x=None, **options):
+        def send():
+            inputs = job.inputs if x is None else {**job.inputs, "x": x}
+            return (client or self.client).submit(job.graph, inputs, key=key, **options).id
+
+        run_id = self.insist("submit", send, key=key, job=job, options=options)
+        return run_id and self.client.run(run_id)
+
+    def watch(self, run, seconds=float("inf")):
+        until = time.monotonic() + seconds
+        while True:
+            status = self.insist("status", run.status, run=run.id)
+            if status is None or status["state"] in ENDED or time.monotonic() > until:
+                return status
+            self.ending.pause(POLL_SECONDS)
+
+    def finish(self, run):
+        while (status := self.watch(run)) and status["resumable"]:
+            self.insist("resume", lambda: run.resume(time_limit=3600).id, run=run.id)
+            self.ending.pause(POLL_SECONDS)
+        self.collect(run)
+
+    def collect(self, run, **marks):
+        self.insist("result", lambda: describe_outputs(run.result(timeout=0)), run=run.id, **marks)
+        self.insist("report", run.report, run=run.id, **marks)
+        self.insist("logs", lambda: describe_logs(run.logs(follow=True)), run=run.id, **marks)
+
+    def plain(self, job, **options):
+        if run := self.submit(job, next(self.keys), **options):
+            self.finish(run)
+
+    def repeated_key(self, job, **options):
+        key = next(self.keys)
+        if run := self.submit(job, key, **options):
+            self.submit(job, key, self.second_client, **options)
+            self.submit(job._replace(seed=job.seed + 1), key, **options)
+            self.finish(run)
+            self.submit(job, key, self.second_client, **options)
+
+    def cancelled(self, job, **options):
+        if run := self.submit(job, next(self.keys), **options):
+            self.watch(run, self.rng.uniform(0, 1.5))
+            self.insist("cancel", run.cancel, run=run.id)
+            (self.finish if self.rng.random() < 0.75 else self.collect)(run)
+
+    def timed_out(self, job, **options):
+        self.plain(job, time_limit=self.rng.uniform(0.05, 1), **options)
+
+    def uploaded(self, job, **options):
+        x = job.inputs["x"]
+        if array_id := self.insist("upload", lambda: self.client.upload(x).id, sent=describe_array(x)):
+            self.pry(lambda client: client.uploaded(array_id).id, f"read upload {array_id}")
+            handle = []
+            self.insist("find_upload", lambda: handle.append(self.client.uploaded(array_id)), array=array_id)
+            if handle:
+                self.plain(job, x=handle[0], **options)
+
+    def spied_on(self, job, **options):
+        if run := self.submit(job, next(self.keys), **options):
+            self.pry(lambda client: client.run(run.id).cancel(), f"cancel run {run.id}")
+            self.finish(run)
+            method = self.rng.choice(["status", "report", "result", "logs", "resume"])
+            self.pry(lambda client: repr(list(getattr(client.run(run.id), method)())), f"{method} of run {run.id}")
+
+    def pry(self, action, what):
+        expected, client = self.rng.choice(list(self.strangers.items()))
+        self.insist("pry", lambda: action(client), what=what, expected=expected)
+
+    def burst(self, job, **options):
+        jobs = [job._replace(seed=job.seed + offset) for offset in range(2 * LIMITED_QUEUE)]
+        for run in filter(None, [self.submit(each, next(self.keys), **options) for each in jobs]):
+            self.finish(run)
+
+    def work(self, long, think_seconds):
+        habits = [self.plain] * 4 + [self.repeated_key, self.cancelled, self.timed_out, self.uploaded, self.spied_on]
+        while not self.ending.asked.wait(0 if long else self.rng.uniform(0, 2 * think_seconds)):
+            habit = self.burst if self.user == LIMITED_USER else self.rng.choice(habits)
+            job = draw_job(self.rng, long)
+            workers = None if long else self.rng.choice([None, None, 1, 2, 4])
+            habit(job, workers=workers, checkpoint_every=self.rng.choice([None, 0.3, 0.3, 0.05]))
+
+    def read_back(self, events):
+        self.insist("list", lambda: self.client.runs(limit=None))
+        mine = [event for event in events if event.get("user") == self.user and "got" in event]
+        for run in map(self.client.run, {event["got"] for event in mine if event["op"] == "submit"}):
+            status = self.insist("status", run.status, run=run.id, last=True)
+            if status and status["state"] in ENDED:
+                self.collect(run, last=True)
+        for array in {event["got"] for event in mine if event["op"] == "upload"}:
+            self.insist("download", lambda: describe_array(self.client.uploaded(array).read()), array=array)
+
+
+def add_user(name, *flags):
+    command = [find_program(), "user", "add", name, *flags]
+    return subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
+
+
+def all_at_once(tasks):
+    with ThreadPoolExecutor(len(tasks)) as pool:
+        for future in [pool.submit(*task) for task in tasks]:
+            if not isinstance(future.exception(), GaveUp):
+                future.result()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", help="the folder to write")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--users", type=int, default=4)
+    parser.add_argument("--clients", type=int, default=8, help="clients with short runs")
+    parser.add_argument("--long-clients", type=int, default=2, help="clients with runs of several seconds")
+    parser.add_argument("--think", type=float, default=3, help="a client's mean pause between short runs, in seconds")
+    options = parser.parse_args()
+    ending = Ending()
+    signal.signal(signal.SIGTERM, ending.ask)
+
+    users = [f"user{number}" for number in range(options.users)]
+    tokens = {user: add_user(user) for user in users}
+    tokens[LIMITED_USER] = add_user(LIMITED_USER, "--max-queued", str(LIMITED_QUEUE))
+    tasks = [(Person("bursts", LIMITED_USER, tokens, options, ending).work, False, 3 * options.think)]
+    for number in range(options.long_clients + options.clients):
+        person = Person(f"client{number}", users[number % len(users)], tokens, options, ending)
+        tasks.append((person.work, number < options.long_clients, options.think))
+    print("loading", flush=True)
+    all_at_once(tasks)
+
+    events, ending = read_record(options.record), Ending()
+    ending.ask()
+    all_at_once([(Person(f"last-{user}", user, tokens, options, ending).read_back, events) for user in tokens])
+
+
+if __name__ == "__main__":
+    main()

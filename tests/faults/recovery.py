@@ -1,0 +1,159 @@
+#!/usr/bin/python3
+"""Measures how soon a 64-worker run is iterating again after each fault, and how much work it does twice.
+
+Times run from the start of the fault until `status` first shows iterations of a later attempt. Workers report their
+iterations with their heartbeats, so each time includes up to half a second of that delay.
+"""
+
+import argparse
+import json
+import math
+import random
+import statistics
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import psutil
+
+import loomsplit as ls
+from injector import KINDS, Scene
+from loomsplit.cluster import find_program
+from programs import Job
+from testbed import Cluster, enter_namespaces, run, wait_until
+
+LOOPS = ("outer", "middle", "inner")
+TIMED = [name for name in KINDS if name.startswith(("worker", "leader", "relay", "scheduler"))]
+
+
+class Sample(NamedTuple):
+    time: float
+    attempt: int
+    position: tuple  # The current iteration of each loop, outermost first; empty unless it is iterating.
+    resumed: tuple
+
+
+def sample_of(status):
+    loops = status.get("loops", {})
+    iterating = "queue" not in status and "inner" in loops and loops["inner"]["iterations"] > 0
+    position = tuple(loops[name]["iteration"] for name in LOOPS) if iterating else ()
+    points = [(*(step["iteration"] for step in each["path"]), each["iteration"]) for each in status["resumed_from"]]
+    return Sample(time.monotonic(), status["attempts"], position, max(points, default=()))
+
+
+class Observer:
+    """Polls each coordinator apart, so that a client's own failover isn't part of the time."""
+
+    def __init__(self, cluster, run_id):
+        self.samples, self.done = [], threading.Event()
+        for client in cluster.direct:
+            threading.Thread(target=self._poll, args=(client.run(run_id),), daemon=True).start()
+
+    def _poll(self, watched):
+        while not self.done.wait(0.03):
+            try:
+                self.samples.append(sample_of(watched.status()))
+            except ls.Unavailable:
+                pass
+
+    def iterating(self, after_attempt):
+        found = wait_until(lambda: next((s for s in self.samples if s.position and s.attempt > after_attempt), None), 60)
+        if found is None:
+            raise RuntimeError("the run wasn't iterating after 60 s")
+        return found
+
+    def seconds_redone(self, attempt, resumed, until):
+        """For how long the failed attempt had been past the place where the next one resumed."""
+        past = (s.time for s in self.samples if s.attempt == attempt and s.position and s.position >= resumed)
+        return max(0.0, until - next(past, until))
+
+
+class RelayScene(Scene):
+    """Finds a relay in the plan, rather than by rule of thumb."""
+
+    def find_relays(self, job):
+        with tempfile.NamedTemporaryFile() as file:
+            job.graph.save(file.name)
+            machines = len(self.cluster.worker_machines)
+            plan = json.loads(run(find_program(), "explain", file.name, "--machines", machines, "--json"))
+        inner = next(loop for loop in plan["loops"] if loop["name"] == "inner")
+        self.relays = [p["rank"] for p in inner["participants"] if p["decisions_to"] and p["rank"] != inner["leader"]]
+
+    def relay(self):
+        return self.team()[self.rng.choice(self.relays)]
+
+
+def measure(scene, job, name):
+    """Gives the seconds until the run iterates again, and the seconds of work that it does twice."""
+    cluster = scene.cluster
+    watched = cluster.admin.submit(job.graph, job.inputs)
+    observer = Observer(cluster, watched.id)
+    observer.iterating(0)
+    time.sleep(scene.rng.uniform(4, 7))
+    attempt = watched.status()["attempts"]
+    workers = [psutil.Process(worker["pid"]) for worker in cluster.ready_workers().values()]
+    began = fault_began = time.monotonic()
+    with KINDS[name].inject(scene):
+        if name == "no_majority":
+            with ThreadPoolExecutor() as pool:
+                error, idle = pool.submit(seconds_until_error, watched), pool.submit(seconds_until_idle, workers)
+                note = f"a client had its error after {error.result():.1f} s, workers were idle by {idle.result():.1f} s"
+            print(f"{name}: {note}", file=sys.stderr)
+            began = time.monotonic()  # This one counts from the fault's end.
+        else:
+            observer.iterating(attempt)
+    again = observer.iterating(attempt)
+    observer.done.set()
+    watched.cancel()
+    wait_until(cluster.is_whole, 60)
+    return again.time - began, observer.seconds_redone(attempt, again.resumed, fault_began)
+
+
+def seconds_until_error(watched):
+    start = time.monotonic()
+    try:
+        watched.wait()
+    except ls.Unavailable:
+        return time.monotonic() - start
+    raise RuntimeError("the run ended without a majority")
+
+
+def seconds_until_idle(workers):
+    def is_idle():
+        before = sum(sum(worker.cpu_times()[:2]) for worker in workers)
+        time.sleep(1)
+        return sum(sum(worker.cpu_times()[:2]) for worker in workers) - before < 0.5
+
+    start = time.monotonic()
+    return time.monotonic() - start if wait_until(is_idle, 60) else math.inf
+
+
+def spread(values):
+    return f"{statistics.median(values):.2f} ({min(values):.2f} to {max(values):.2f})"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="a new folder for the logs")
+    parser.add_argument("--machines", type=int, default=16, help="that share the 64 workers")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--trips", type=int, default=2**50, help="50 times the middle loop's; the outer loop has 5")
+    parser.add_argument("--kinds", nargs="+", choices=TIMED + ["no_majority"], default=TIMED + ["no_majority"])
+    options = parser.parse_args()
+    enter_namespaces()
+
+    job = Job("nested", devices=64, window=32, trips=options.trips, seed=1)
+    scene = RelayScene(Cluster(options.folder, [64 // options.machines] * options.machines), random.Random(1))
+    scene.find_relays(job)
+    print("| Fault | Iterating again, s | Work done twice, s |\n| --- | --- | --- |")
+    for name in options.kinds:
+        again, redone = zip(*(measure(scene, job, name) for _ in range(options.repeats)))
+        print(f"| {name} | {spread(again)} | {spread(redone)} |", flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,27 @@
+"""Every kind of fault once, under load, with real processes."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from checker import summary
+from injector import KINDS
+from record import read_record
+from testbed import why_no_namespaces
+
+
+@pytest.mark.timeout(900)
+def test_every_promise_holds_under_every_fault(tmp_path):
+    if reason := why_no_namespaces():
+        pytest.skip(f"namespaces can't be made here: {reason}")
+    environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
+    done = subprocess.run([sys.executable, Path(__file__).with_name("campaign.py"), tmp_path], env=environment)
+    assert done.returncode == 0, f"the record and the logs are in {tmp_path}"
+
+    exercised = summary(read_record(tmp_path / "record"))
+    assert exercised["faults"].keys() == KINDS.keys()
+    assert exercised["restarted"] and exercised["resumed_from_checkpoints"] and exercised["uploads"]
+    assert {"Refused", "Unavailable", "RunFailed", "NotFound", "Denied"} <= exercised["errors"].keys()

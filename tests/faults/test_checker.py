@@ -1,0 +1,146 @@
+"""The checker passes a true record, and catches each way of doctoring it."""
+
+import pytest
+
+from checker import CHECKS, reference, violations
+from programs import CHECK_MESSAGE, Job
+
+JOB, DOOMED = Job("nested", 2, 4, 60, 1), Job("doomed", 2, 4, 5, 2)
+
+
+def status(state, attempts=1, error=None, **more):
+    return {"state": state, "attempts": attempts, "error": error, "resumable": False, "resumed_from": [], **more}
+
+
+def report():
+    loops = {
+        name: {
+            "max_in_flight": 4,
+            "workers": {worker: {"instances": 5, "iterations": count, "digest": "ab"} for worker in ("w0", "w1")},
+        }
+        for name, count in reference(JOB).iterations.items()
+    }
+    return status("succeeded", loops=loops)
+
+
+def true_record():
+    """Named events, one a second, in this order."""
+    answer = reference(JOB)
+    first, second = {"user": "ann", "run": "1"}, {"user": "ann", "run": "2"}
+    submit = {"op": "submit", "user": "ann", "key": "a", "job": list(JOB), "options": {}}
+    events = {
+        "submit": {**submit, "got": "1"},
+        "retry": {**submit, "got": "1"},
+        "conflict": {**submit, "job": list(DOOMED), "error": "Refused", "message": "the key belongs to run 1"},
+        "running": {"op": "status", **first, "got": status("running", loops={"outer": {"iterations": 1}})},
+        "further": {"op": "status", **first, "got": status("running", loops={"outer": {"iterations": 2}})},
+        "ended": {"op": "status", **first, "got": status("succeeded")},
+        "pry": {"op": "pry", "what": "read run 1", "expected": "NotFound", "error": "NotFound", "message": "no run"},
+        "upload": {"op": "upload", "user": "ann", "sent": "digest", "got": "u"},
+        "doomed": {**submit, "key": "b", "job": list(DOOMED), "got": "2"},
+        "list": {"op": "list", "user": "ann", "got": [{"id": "1", "user": "ann"}, {"id": "2", "user": "ann"}]},
+        "last": {"op": "status", **first, "last": True, "got": status("succeeded")},
+        "result": {"op": "result", **first, "last": True, "got": dict(answer.outputs)},
+        "report": {"op": "report", **first, "last": True, "got": report()},
+        "logs": {"op": "logs", **first, "last": True, "got": {"level": list(answer.logs["level"])}},
+        "failed": {"op": "status", **second, "last": True, "got": status("failed", error=CHECK_MESSAGE)},
+        "download": {"op": "download", "user": "ann", "array": "u", "got": "digest"},
+        "fault": {"op": "fault", "kind": "worker_pause", "scope": "worker", "problems": []},
+    }
+    return {name: {**event, "start": 100 + i, "end": 100.5 + i} for i, (name, event) in enumerate(events.items())}
+
+
+def broken_checks(record):
+    return {check for check, _ in violations(sorted(record.values(), key=lambda event: event["start"]))}
+
+
+def fail(event, error, message="why"):
+    del event["got"]
+    event.update(error=error, message=message)
+
+
+def stall(record, seconds):
+    record["running"].update(start=102.6 - seconds, end=102.7 - seconds)
+    record["further"].update(start=102.7, got=record["running"]["got"])
+
+
+def restart_for_long(record):
+    stall(record, 5.1)
+    record["running"]["got"] = status("running", loops={})
+    record["further"]["got"] = status("running", loops={}, queue={"reason": "no worker is available"})
+
+
+def inner(record):
+    return record["report"]["got"]["loops"]["inner"]
+
+
+def one_more_iteration(*workers):
+    for worker in workers:
+        worker["iterations"] += 1
+
+
+def mix_iterations(record):
+    record["result"]["got"]["last"] = reference(JOB._replace(trips=110)).outputs["last"]
+
+
+DOCTORINGS = {
+    "mixed result": ("exact", mix_iterations),
+    "partial result": ("exact", lambda r: r["result"]["got"].pop("first")),
+    "result of a failed run": ("exact", lambda r: r["result"].update(run="2")),
+    "value logged twice": ("logged_once", lambda r: r["logs"]["got"]["level"].append(r["logs"]["got"]["level"][-1])),
+    "logged value lost": ("logged_once", lambda r: r["logs"]["got"]["level"].pop()),
+    "unequal digests": ("agreement", lambda r: inner(r)["workers"]["w1"].update(digest="cd")),
+    "one worker too far": ("agreement", lambda r: one_more_iteration(inner(r)["workers"]["w1"])),
+    "all workers too far": ("agreement", lambda r: one_more_iteration(*inner(r)["workers"].values())),
+    "loop unreported": ("agreement", lambda r: r["report"]["got"]["loops"].clear()),
+    "window exceeded": ("window", lambda r: inner(r).update(max_in_flight=5)),
+    "key used for other contents": ("one_run_per_key", lambda r: r["doomed"].update(key="a")),
+    "retry makes a run": ("one_run_per_key", lambda r: r["retry"].update(got="3")),
+    "run id given twice": ("one_run_per_key", lambda r: r["retry"].update(key="c")),
+    "run of no one": ("one_run_per_key", lambda r: r["list"]["got"].append({"id": "3", "user": "ann"})),
+    "run lost": ("durable", lambda r: fail(r["last"], "NotFound")),
+    "run unlisted": ("durable", lambda r: r["list"]["got"].pop()),
+    "result lost": ("durable", lambda r: fail(r["result"], "Unavailable")),
+    "upload changed": ("durable", lambda r: r["download"].update(got="other")),
+    "success undone": ("no_going_back", lambda r: r["last"].update(got=status("running", loops={}))),
+    "attempts rolled back": ("no_going_back", lambda r: r["running"]["got"].update(attempts=2)),
+    "cancelled by no one": ("ends_rightly", lambda r: r["failed"]["got"].update(state="cancelled")),
+    "failed by a fault": ("ends_rightly", lambda r: r["failed"]["got"].update(error="a worker died")),
+    "doomed run succeeds": ("ends_rightly", lambda r: r["failed"]["got"].update(state="succeeded")),
+    "slow call": ("no_hang", lambda r: r["last"].update(end=r["last"]["start"] + 31)),
+    "endless run": ("no_hang", lambda r: r["failed"]["got"].update(state="queued")),
+    "stall": ("no_hang", lambda r: stall(r, 5.1)),
+    "slow restart": ("no_hang", restart_for_long),
+    "unavailable with a majority": ("explicit_errors", lambda r: fail(r["retry"], "Unavailable")),
+    "retry refused": ("explicit_errors", lambda r: fail(r["retry"], "Refused", "the key belongs to run 1")),
+    "refusal without a reason": ("explicit_errors", lambda r: r["conflict"].update(message="")),
+    "client crashes": ("explicit_errors", lambda r: fail(r["retry"], "KeyError")),
+    "stranger answered": ("isolated", lambda r: r["pry"].update(error=None, got="status")),
+    "stranger's run listed": ("isolated", lambda r: r["list"].update(user="bob")),
+    "never whole again": ("heals", lambda r: r["fault"].update(problems=["a worker is missing"])),
+}
+
+
+def test_a_true_record_passes():
+    assert broken_checks(true_record()) == set()
+
+
+@pytest.mark.parametrize("name", DOCTORINGS)
+def test_a_doctored_record_fails(name):
+    check, doctor = DOCTORINGS[name]
+    doctor(record := true_record())
+    assert check in broken_checks(record)
+
+
+def test_every_check_has_a_doctoring():
+    assert {check for check, _ in DOCTORINGS.values()} == {check.__name__ for check in CHECKS}
+
+
+@pytest.mark.parametrize(
+    "scope, seconds, passes",
+    [("worker", 4.9, True), ("coordinator", 9.9, True), ("coordinator", 10.1, False), ("majority", 40, True)],
+)
+def test_a_stall_may_last_for_the_timeout_of_its_fault(scope, seconds, passes):
+    stall(record := true_record(), seconds)
+    record["fault"].update(scope=scope, start=100)
+    assert broken_checks(record) == (set() if passes else {"no_hang"})

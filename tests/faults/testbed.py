@@ -1,0 +1,198 @@
+"""A cluster whose machines are network namespaces on a bridge, all inside one namespace that reaches nothing else."""
+
+import contextlib
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import psutil
+
+import loomsplit as ls
+from loomsplit.cluster import find_program
+
+NETWORK = "192.0.2"
+DISK_BYTES = 4 << 30  # A tmpfs takes only what it holds.
+INSIDE = "LOOMSPLIT_TESTBED"
+# What a supervisor says of a process that ended by itself. etcd may on a full disk, and a stuck worker must.
+CRASH = re.compile(r"\] (?:worker-\d+|coordinator|store) (?:ended by a signal: (?!Killed)|exited (?!.*is stuck))")
+
+
+def run(*command, **options):
+    done = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=60, **options)
+    if done.returncode != 0:
+        raise RuntimeError(f"{' '.join(map(str, command))} failed: {done.stderr.strip()}")
+    return done.stdout
+
+
+def isolated(*command):
+    """When the command ends, so do all its processes, mounts and links. The shell reaps orphans."""
+    user = [] if os.geteuid() == 0 else ["--map-root-user"]
+    namespaces = ["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    variables = [f"{INSIDE}=1", f"PATH={os.environ['PATH']}:/usr/sbin:/sbin"]
+    return ["unshare", *user, *namespaces, "env", *variables, "sh", "-c", '"$@"; exit $?', "sh", *command]
+
+
+def why_no_namespaces():
+    try:
+        run(*isolated("true"))
+    except RuntimeError as error:
+        return str(error)
+
+
+def enter_namespaces():
+    """Starts this script again in namespaces of its own, unless it is there already."""
+    if INSIDE not in os.environ:
+        os.execvp("unshare", isolated(sys.executable, *sys.argv))
+
+
+def wait_until(condition, seconds):
+    """Gives the condition's first true value, or None."""
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        with contextlib.suppress(ls.Unavailable):
+            if value := condition():
+                return value
+        time.sleep(0.05)
+
+
+class Machine:
+    def __init__(self, root, number, workers):
+        self.host, self.workers = f"{NETWORK}.{number}", workers
+        self.config = root / "cluster" / "machines" / self.host / "node.toml"
+        self.disk, self.logs = root / "disks" / self.host, root / "logs" / self.host
+        self.data = self.disk / "data"
+        self.process = None
+        self.disk.mkdir(parents=True)
+        self.logs.mkdir(parents=True)
+        run("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", self.disk)
+        run("ip", "netns", "add", self.host)
+        run("ip", "link", "add", f"port{number}", "type", "veth", "peer", "name", "eth0", "netns", self.host)
+        run("ip", "link", "set", f"port{number}", "master", "switch", "up")
+        setup = f"address add {self.host}/24 dev eth0\nlink set eth0 up\nlink set lo up\n"
+        run(*self.inside("ip", "-batch", "-"), input=setup)
+
+    def inside(self, *command):
+        return ["nsenter", f"--net=/run/netns/{self.host}", *command]
+
+    def start(self):
+        if not self.data.exists():
+            self.data.mkdir(mode=0o700)
+            (self.data / "logs").symlink_to(self.logs)  # They outlive the disk.
+        with open(self.logs / "node.log", "a") as log:
+            command = self.inside(find_program(), "node", "--config", self.config, "--dir", self.data)
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+
+    def is_running(self):
+        return self.process is not None and self.process.poll() is None
+
+    def send(self, number):
+        os.killpg(self.process.pid, number)
+
+    def kill(self):
+        if self.is_running():
+            processes = psutil.Process(self.process.pid).children()
+            self.send(signal.SIGKILL)
+            self.process.wait()
+            psutil.wait_procs(processes, timeout=30)
+
+    def leave(self):
+        self.process.terminate()
+        self.process.wait(30)
+
+    def stop_hearing(self, *hosts):
+        """Drops what arrives from these hosts, or from everyone."""
+        match = f"ip saddr {{ {', '.join(hosts)} }}" if hosts else 'iifname "eth0"'
+        self._drop("input", match)
+
+    def stop_sending(self):
+        self._drop("postrouting", 'oifname "eth0"')
+
+    def _drop(self, hook, match):
+        rules = f"table ip cut {{ chain {hook} {{ type filter hook {hook} priority 0; {match} drop; }}; }}"
+        run(*self.inside("nft", "-f", "-"), input=rules)
+
+    def reconnect(self):
+        run(*self.inside("nft", "flush ruleset"))
+
+    def resize_disk(self, size=DISK_BYTES):
+        run("mount", "-o", f"remount,size={size}", self.disk)
+
+    def erase_disk(self):
+        shutil.rmtree(self.data)
+
+
+class Cluster:
+    """Three coordinators, and worker machines with the given numbers of workers. All settings are the defaults."""
+
+    def __init__(self, root, workers):
+        assert INSIDE in os.environ, "this would change the real network"
+        self.root = Path(root).resolve()
+        run("mount", "-t", "tmpfs", "run", "/run")
+        run("ip", "link", "set", "lo", "up")
+        run("ip", "link", "add", "switch", "type", "bridge")
+        run("ip", "address", "add", f"{NETWORK}.254/24", "dev", "switch")
+        run("ip", "link", "set", "switch", "up")
+        self.coordinators = [Machine(self.root, number, 0) for number in (1, 2, 3)]
+        self.worker_machines, self._known_crashes = [], set()
+        folder = self.root / "cluster"
+        run(find_program(), "init", folder, "--coordinators", ",".join(each.host for each in self.coordinators))
+        os.environ["LOOMSPLIT_URL"] = ",".join(f"https://{each.host}:7070" for each in self.coordinators)
+        os.environ["LOOMSPLIT_CA"] = str(folder / "ca.pem")
+        os.environ["LOOMSPLIT_TOKEN"] = (folder / "admin" / "token").read_text().strip()
+        self.admin = ls.connect()
+        self.direct = [ls.connect(url) for url in os.environ["LOOMSPLIT_URL"].split(",")]
+        for machine in self.coordinators:
+            machine.start()
+        for count in workers:
+            self.add_machine(count)
+        if not wait_until(self.is_whole, 120):
+            raise RuntimeError(f"the cluster didn't start; see {self.root / 'logs'}")
+
+    @property
+    def machines(self):
+        return self.coordinators + self.worker_machines
+
+    def add_machine(self, workers):
+        machine = Machine(self.root, len(list((self.root / "disks").iterdir())) + 1, workers)
+        run(find_program(), "add-machine", self.root / "cluster", machine.host, "--workers-per-machine", workers)
+        machine.start()
+        self.worker_machines.append(machine)
+        return machine
+
+    def machine(self, host):
+        return next(machine for machine in self.machines if machine.host == host)
+
+    def scheduler(self):
+        return self.machine(wait_until(self.admin.health, 60)["scheduler"])
+
+    def ready_workers(self):
+        return {each["id"]: each for each in self.admin.workers() if each["state"] in ("idle", "busy")}
+
+    def new_crashes(self):
+        """A supervisor restarts a process so soon that clients may not notice."""
+        logs = self.root.glob("logs/*/node.log")
+        said = {f"{log.parent.name}: {line}" for log in logs for line in log.read_text().splitlines()}
+        crashes = sorted(filter(CRASH.search, said - self._known_crashes))
+        self._known_crashes.update(crashes)
+        return crashes
+
+    def is_whole(self):
+        """Every coordinator answers and is a voting member of etcd, and every worker takes runs."""
+        return (
+            all(client.health() for client in self.direct)
+            and len(self.ready_workers()) == sum(machine.workers for machine in self.machines)
+            and all(map(_votes, self.coordinators))
+        )
+
+
+def _votes(machine):
+    folder = machine.config.parent
+    tls = {"cacert": "ca.pem", "cert": "certificate.pem", "key": "key.pem"}
+    flags = [f"--{flag}={folder / name}" for flag, name in tls.items()] + [f"--endpoints=https://{machine.host}:7074"]
+    # A member that is still catching up refuses this read.
+    return subprocess.run(["etcdctl", *flags, "--command-timeout=2s", "get", "any"], capture_output=True).returncode == 0

@@ -199,6 +199,8 @@ void EtcdKeeper::finish_joining(const Standing& self, std::span<const Standing> 
   const auto own = std::ranges::find(members, self.learner, &state::Member::id);
   if (own == members.end()) return;
   if (own->learner) membership.promote(self.learner);
+  // etcd saves its commit index only along with a later entry. Until then, a restart would undo the promotion.
+  if (!commits(others(peers))) return;
   witness_.update([](Standing& next) { next.learner = 0; });
   spdlog::info("{}: etcd has caught up, and votes again", config_.name);
 }

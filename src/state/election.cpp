@@ -98,7 +98,7 @@ std::optional<Term> Election::follow() {
   do {
     try {
       const Outcome seen = etcd_.commit({.then = {Operation::get(leader_key_), Operation::get(beat_key_)}},
-                                        Clock::now() + options_.replace_after);
+                                        Clock::now() + options_.stand_down_after);
       answered_at = Clock::now();
       const std::optional<Entry>& record = seen.reads.at(0);
       const Revision beat = modified(seen.reads.at(1));
@@ -135,6 +135,7 @@ void Election::lead(const Term& term) {
   const Transaction check{.when = {term.fence}};
   Instant confirmed_at = Clock::now();
   Instant next_beat = confirmed_at + options_.beat_every;
+  Duration beat_timeout = kCallTimeout;
   bool beat_failed = false;
   while (sleep_until(next_beat)) {
     const Instant now = Clock::now();
@@ -142,10 +143,11 @@ void Election::lead(const Term& term) {
     const Instant limit = std::max(confirmed_at + patience(), now + options_.beat_every);
     try {
       // On a slow disk beats land after their timeout. A read, which needs no disk, then confirms the place.
-      const bool kept = beat_failed ? etcd_.commit(check, std::min(limit, now + options_.replace_after)).succeeded
-                                    : etcd_.commit(beat, std::min(limit, now + kCallTimeout)).succeeded;
+      const bool kept = beat_failed ? etcd_.commit(check, limit).succeeded
+                                    : etcd_.commit(beat, std::min(limit, now + beat_timeout)).succeeded;
       if (!kept) return spdlog::warn("another coordinator has taken over as the scheduler");
       confirmed_at = Clock::now();
+      beat_timeout = std::max(kCallTimeout, 3 * (confirmed_at - now));
       next_beat = now + (std::exchange(beat_failed, false) ? kPollPeriod : options_.beat_every);
     } catch (const std::exception& error) {
       if (Clock::now() >= confirmed_at + patience()) return spdlog::warn("standing down: {}", error.what());

@@ -1,6 +1,8 @@
 #include "state/gateway.h"
 
+#include <condition_variable>
 #include <thread>
+#include <variant>
 
 #include "net/credentials.h"
 
@@ -9,8 +11,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kFirstTry = 500ms;  // Doubles with each round, so that a slow cluster still gets to answer.
-constexpr Duration kPauseBetweenRounds = 20ms;
+constexpr Duration kHedgeAfter = 400ms;
+constexpr Duration kRetryPause = 20ms;
 constexpr Duration kTrustedFor = 1s;
 constexpr Duration kGivenUpAfter = 1500ms;
 
@@ -33,6 +35,48 @@ ErrorKind kind_of(int grpc_code, const std::string& message) {
   }
 }
 
+/// The first result of a read that several members are asked for.
+class Race {
+ public:
+  /// Returns whether this result is the first.
+  bool finish(std::variant<Json, Error> result) {
+    const std::lock_guard lock(mutex_);
+    if (result_) return false;
+    result_ = std::move(result);
+    changed_.notify_all();
+    return true;
+  }
+
+  void stumble(std::string cause) {
+    const std::lock_guard lock(mutex_);
+    cause_ = std::move(cause);
+    ++stumbles_;
+    changed_.notify_all();
+  }
+
+  /// Returns whether there is one.
+  bool wait_for_result(Instant limit, bool or_stumble = false) {
+    std::unique_lock lock(mutex_);
+    changed_.wait_until(lock, limit, [&] { return result_ || (or_stumble && stumbles_ > 0); });
+    if (or_stumble) stumbles_ = 0;
+    return result_.has_value();
+  }
+
+  /// Only once nobody asks any more.
+  Json take() {
+    if (!result_) fail(ErrorKind::unavailable, "no majority of the coordinators answered in time (etcd: {})", cause_);
+    if (const Error* error = std::get_if<Error>(&*result_)) throw *error;
+    return std::get<Json>(std::move(*result_));
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::optional<std::variant<Json, Error>> result_;
+  std::string cause_ = "timed out";
+  int stumbles_ = 0;
+};
+
 }  // namespace
 
 uint64_t integer_at(const Json& object, const char* name) { return std::stoull(object.value(name, "0")); }
@@ -46,22 +90,37 @@ Gateway::Gateway(const EtcdOptions& options) {
 }
 
 Json Gateway::read(const char* path, const Json& request, Instant deadline) {
-  const size_t first = preferred_;
-  std::string cause = "no time was left";
-  for (Duration patience = kFirstTry; Clock::now() < deadline; patience = std::min<Duration>(patience * 2, 1min)) {
-    for (size_t step = 0; step < members_.size() && Clock::now() < deadline; ++step) {
-      const Duration left = deadline - Clock::now();
+  Race race;
+  const auto ask = [&](const std::stop_token& stop, size_t member) {
+    while (!stop.stop_requested() && Clock::now() < deadline) {
       try {
-        const Duration timeout = members_.size() == 1 ? left : std::min(patience, left);
-        return call((first + step) % members_.size(), path, request, timeout, {});
+        Json answer = call(member, path, request, deadline - Clock::now(), stop);
+        if (race.finish(std::move(answer))) preferred_ = member;
+        return;
       } catch (const Error& error) {
-        if (error.kind() != ErrorKind::unavailable && error.kind() != ErrorKind::denied) throw;
-        cause = error.what();
+        if (error.kind() != ErrorKind::unavailable && error.kind() != ErrorKind::denied)
+          return void(race.finish(error));
+        if (!stop.stop_requested()) race.stumble(error.what());
+      } catch (const Json::exception& error) {
+        race.stumble(error.what());
       }
+      race.wait_for_result(std::min(deadline, Clock::now() + kRetryPause));
     }
-    std::this_thread::sleep_for(std::min(kPauseBetweenRounds, deadline - Clock::now()));
+  };
+  if (members_.size() == 1) {
+    ask({}, 0);
+  } else {
+    // A slow member keeps its request. Giving up on it would close the connection, and the next try would have to
+    // start with a handshake.
+    std::vector<std::jthread> askers;
+    for (size_t step = 0, first = preferred_; step < members_.size(); ++step) {
+      askers.emplace_back(ask, (first + step) % members_.size());
+      if (race.wait_for_result(std::min(deadline, Clock::now() + kHedgeAfter), /*or_stumble=*/true)) break;
+    }
+    race.wait_for_result(deadline);
+    for (std::jthread& asker : askers) asker.request_stop();
   }
-  fail(ErrorKind::unavailable, "no majority of the coordinators answered in time (etcd: {})", cause);
+  return race.take();
 }
 
 Json Gateway::write(const char* path, const Json& request, Instant deadline) {
@@ -112,7 +171,6 @@ void Gateway::note_answer(size_t member, uint64_t raft_term) {
   const Instant now = Clock::now();
   members_[member].answered_at = now;
   members_[member].failing_since.reset();
-  if (members_[preferred_].failing_since) preferred_ = member;
 
   // etcd silently drops the writes that were on their way to a leader that died, and admits it only after 7 s.
   const bool leader_changed = raft_term_ != 0 && raft_term > raft_term_;

@@ -22,7 +22,7 @@ class Gateway {
  public:
   explicit Gateway(const EtcdOptions& options);
 
-  /// For requests that are harmless to repeat. Asks the members in turn until one answers.
+  /// For requests that are harmless to repeat. Asks further members while none has answered.
   Json read(const char* path, const Json& request, Instant deadline);
 
   /// Sends the request once, to a member that was in touch with a majority a moment ago.

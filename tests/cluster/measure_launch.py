@@ -6,6 +6,7 @@ usage: measure_launch.py start | failover | disks SECONDS SEED
 import contextlib
 import itertools
 import random
+import shutil
 import signal
 import statistics
 import subprocess
@@ -113,5 +114,6 @@ def disks(root, seconds, seed):
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as folder:
-        {"start": start, "failover": failover, "disks": disks}[sys.argv[1]](Path(folder), *sys.argv[2:])
+    folder = Path(tempfile.mkdtemp(prefix="loomsplit-measure-"))
+    {"start": start, "failover": failover, "disks": disks}[sys.argv[1]](folder, *sys.argv[2:])
+    shutil.rmtree(folder)  # After a failure, the logs stay.

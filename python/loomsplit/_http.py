@@ -22,7 +22,7 @@ Json = Any
 GIVE_UP_SECONDS = 25.0
 FIRST_PATIENCE_SECONDS = 3.0  # It grows with each round, so that a slow answer still gets through.
 POLL_SECONDS = 2.0  # Short, since only a late answer shows that a coordinator is paused.
-_SLOWEST_BYTES_PER_SECOND = 256 << 10  # For each of the requests that run in parallel.
+_SLOWEST_BYTES_PER_SECOND = 128 << 10  # For each of the requests that run in parallel.
 _KEPT_CONNECTIONS = 32
 
 _ERRORS: dict[str, type[LoomsplitError]] = {

@@ -13,7 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// For each of the requests that run in parallel.
-constexpr double kSlowestBytesPerSecond = 256 << 10;
+constexpr double kSlowestBytesPerSecond = 128 << 10;
 
 std::string header_word(std::string_view what, const std::string& text) {
   std::string word(absl::StripAsciiWhitespace(text));

@@ -12,7 +12,7 @@ namespace {
 
 using store::ChunkRef;
 
-constexpr size_t kParallel = 8;
+constexpr size_t kParallel = 16;
 /// The first chunks of a very slow upload can expire before it ends.
 constexpr int kUploadRounds = 4;
 

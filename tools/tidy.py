@@ -8,9 +8,11 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+CLANG_TIDY = "clang-tidy-16"  # Debian's default, 14, can't parse the standard library's ranges.
+
 
 def findings(build: Path, source: Path) -> list[str]:
-    command = ["clang-tidy", "--quiet", "-p", str(build), str(source)]
+    command = [CLANG_TIDY, "--quiet", "-p", str(build), str(source)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=1800)
     if done.returncode == 0:
         return []

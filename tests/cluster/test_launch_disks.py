@@ -168,6 +168,21 @@ def test_an_emptied_majority_waits_until_the_survivor_is_told_to_recover(cluster
     assert_votes(a, b, c)
 
 
+def test_a_cluster_is_restored_from_copies_taken_at_different_times(cluster):
+    a, b, c = cluster
+    for machine in cluster:
+        machine.copy_disk()
+        machine.put(f"after the copy of {machine.host}")
+    kill(*cluster)
+    for machine in cluster:
+        machine.put_old_disk_back()
+    assert run_program("recover", "--config", c.folder / "node.toml").returncode == 0
+    c.start()
+    eventually(lambda: c.said("recovered"))
+    start(a, b)
+    assert all(machine.has(f"after the copy of {a.host}") for machine in cluster)
+
+
 def test_five_coordinators_replace_a_disk_while_another_machine_is_down(tmp_path):
     with machines(tmp_path, 5) as (a, b, c, d, e):
         start(a, b, c, d, e)

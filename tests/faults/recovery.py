@@ -33,16 +33,17 @@ TIMED = [name for name in KINDS if name.startswith(("worker", "leader", "relay",
 class Sample(NamedTuple):
     time: float
     attempt: int
+    iterations: int  # Of the inner loop, in this attempt.
     position: tuple  # The current iteration of each loop, outermost first; empty unless it is iterating.
     resumed: tuple
 
 
 def sample_of(status):
     loops = status.get("loops", {})
-    iterating = "queue" not in status and "inner" in loops and loops["inner"]["iterations"] > 0
-    position = tuple(loops[name]["iteration"] for name in LOOPS) if iterating else ()
+    iterations = loops["inner"]["iterations"] if "inner" in loops and "queue" not in status else 0
+    position = tuple(loops[name]["iteration"] for name in LOOPS) if iterations else ()
     points = [(*(step["iteration"] for step in each["path"]), each["iteration"]) for each in status["resumed_from"]]
-    return Sample(time.monotonic(), status["attempts"], position, max(points, default=()))
+    return Sample(time.monotonic(), status["attempts"], iterations, position, max(points, default=()))
 
 
 class Observer:
@@ -60,8 +61,13 @@ class Observer:
             except ls.Unavailable:
                 pass
 
-    def iterating(self, after_attempt):
-        found = wait_until(lambda: next((s for s in self.samples if s.position and s.attempt > after_attempt), None), 60)
+    def iterating(self, after):
+        """The first sample of an attempt after that of `after`. Its counts start again from 0."""
+
+        def is_new(sample):
+            return sample.attempt > after.attempt and 0 < sample.iterations < after.iterations
+
+        found = wait_until(lambda: next(filter(is_new, self.samples), None), 60)
         if found is None:
             raise RuntimeError("the run wasn't iterating after 60 s")
         return found
@@ -92,25 +98,24 @@ def measure(scene, job, name):
     cluster = scene.cluster
     watched = cluster.admin.submit(job.graph, job.inputs)
     observer = Observer(cluster, watched.id)
-    observer.iterating(0)
+    wait_until(lambda: sample_of(watched.status()).iterations, 60)
     time.sleep(scene.rng.uniform(4, 7))
-    attempt = watched.status()["attempts"]
+    before = sample_of(watched.status())
     workers = [psutil.Process(worker["pid"]) for worker in cluster.ready_workers().values()]
     began = fault_began = time.monotonic()
     with KINDS[name].inject(scene):
         if name == "no_majority":
             with ThreadPoolExecutor() as pool:
                 error, idle = pool.submit(seconds_until_error, watched), pool.submit(seconds_until_idle, workers)
-                note = f"a client had its error after {error.result():.1f} s, workers were idle by {idle.result():.1f} s"
-            print(f"{name}: {note}", file=sys.stderr)
+            print(f"error after {error.result():.1f} s, workers idle by {idle.result():.1f} s", file=sys.stderr)
             began = time.monotonic()  # This one counts from the fault's end.
         else:
-            observer.iterating(attempt)
-    again = observer.iterating(attempt)
+            observer.iterating(before)
+    again = observer.iterating(before)
     observer.done.set()
     watched.cancel()
     wait_until(cluster.is_whole, 60)
-    return again.time - began, observer.seconds_redone(attempt, again.resumed, fault_began)
+    return again.time - began, observer.seconds_redone(before.attempt, again.resumed, fault_began)
 
 
 def seconds_until_error(watched):

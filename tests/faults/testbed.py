@@ -195,4 +195,5 @@ def _votes(machine):
     tls = {"cacert": "ca.pem", "cert": "certificate.pem", "key": "key.pem"}
     flags = [f"--{flag}={folder / name}" for flag, name in tls.items()] + [f"--endpoints=https://{machine.host}:7074"]
     # A member that is still catching up refuses this read.
-    return subprocess.run(["etcdctl", *flags, "--command-timeout=2s", "get", "any"], capture_output=True).returncode == 0
+    read = subprocess.run(["etcdctl", *flags, "--command-timeout=2s", "get", "any"], capture_output=True)
+    return read.returncode == 0

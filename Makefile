@@ -74,10 +74,11 @@ format:
 
 sanitize: sanitize-address sanitize-thread
 
+# Warnings are for the release build to give: instrumented code brings false ones.
 sanitize-address: SANITIZERS := address,undefined
 sanitize-thread: SANITIZERS := thread
 sanitize-address sanitize-thread: sanitize-%: all
-	cmake -S . -B build/$* $(CMAKE_FLAGS) -DLOOMSPLIT_SANITIZE=$(SANITIZERS) -DCMAKE_CXX_FLAGS_RELEASE=-O1
+	cmake -S . -B build/$* $(CMAKE_FLAGS) -DLOOMSPLIT_SANITIZE=$(SANITIZERS) -DCMAKE_CXX_FLAGS_RELEASE="-O1 -w"
 	cmake --build build/$* -j $(JOBS)
 	JOBS=$(JOBS) tools/run-sanitized build/$*
 

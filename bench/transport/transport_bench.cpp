@@ -40,7 +40,7 @@ class Player final : transport::Receiver {
         mesh_({.incarnation = uint64_t(getppid()) << 16 | (rank + 1),
                .credentials = net::Credentials("transport bench"),
                .shared_memory = settings.shared_memory}),
-        waiter_(mesh_, {uint32_t(rank), uint32_t(settings.workers)}),
+        waiter_(mesh_, settings.workers),
         packet_(settings.bytes, 'x'),
         inbox_(settings.workers) {
     choose_peers(rank);

@@ -6,8 +6,8 @@ namespace loomsplit::transport {
 namespace {
 
 constexpr uint64_t kMaxBodyBytes = uint64_t{1} << 40;
-/// Buffers up to this size are kept, or shared by several frames.
-constexpr size_t kSmallBufferBytes = 64 << 10;
+/// Small frames share a chunk of the backlog up to this size.
+constexpr size_t kSharedChunkBytes = 64 << 10;
 
 FrameHeader read_header(ByteView bytes) {
   FrameHeader header;
@@ -45,11 +45,14 @@ void FrameParser::complete_partial(ByteView& bytes, FrameSink sink) {
   if (!fill(partial_, sizeof header + header.bytes, bytes)) return;
   sink(header, ByteView(partial_).substr(sizeof header));
   partial_.clear();
-  if (partial_.capacity() > kSmallBufferBytes) partial_.shrink_to_fit();
+}
+
+void FrameParser::release() {
+  if (!mid_frame()) partial_.shrink_to_fit();
 }
 
 void Backlog::append(const Gather& bytes) {
-  if (chunks_.empty() || chunks_.back().size() + bytes.size() > kSmallBufferBytes) {
+  if (chunks_.empty() || chunks_.back().size() + bytes.size() > kSharedChunkBytes) {
     chunks_.emplace_back().reserve(bytes.size());
   }
   chunks_.back().append(bytes.head).append(bytes.body);

@@ -49,6 +49,8 @@ class FrameParser {
  public:
   void feed(ByteView bytes, FrameSink sink);
   bool mid_frame() const { return !partial_.empty(); }
+  /// Frees the buffer, unless it is in use. Doing so after each frame would cost page faults in every iteration.
+  void release();
 
  private:
   void complete_partial(ByteView& bytes, FrameSink sink);

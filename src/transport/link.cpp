@@ -30,7 +30,7 @@ void Link::close() {
   if (stream_) epoll_ctl(poller_, EPOLL_CTL_DEL, stream_->fd(), nullptr);
   stream_.reset();
   rings_ = nullptr;
-  parser_ = {};
+  std::exchange(parser_, {});  // Assignment would keep the buffer.
   backlog_.clear();
   writable_ = false;
 }
@@ -90,6 +90,11 @@ void Link::take_pong(ByteView body) {
   std::memcpy(&sent, body.data(), sizeof sent);
   round_trips_[pongs_++ % round_trips_.size()] = Clock::now() - sent;
   if (pongs_ < kFirstSamples) ping();
+}
+
+Link::Activity Link::take_activity() {
+  if (!activity_.receiving) parser_.release();
+  return std::exchange(activity_, {});
 }
 
 std::optional<Duration> Link::round_trip() const {

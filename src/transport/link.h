@@ -44,7 +44,8 @@ class Link {
   void service(FrameSink sink);
   bool service_rings(FrameSink sink) { return (rings_->has_input() || has_backlog()) && exchange_by_rings(sink); }
 
-  Activity take_activity() { return std::exchange(activity_, {}); }
+  /// Also frees the buffer for long packets, if none has come.
+  Activity take_activity();
 
   /// The least of the latest samples: the others include time in which one side was busy.
   std::optional<Duration> round_trip() const;

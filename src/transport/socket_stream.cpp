@@ -18,7 +18,7 @@ constexpr size_t kBytesPerTurn = 2 << 20;
 
 }  // namespace
 
-SocketStream::SocketStream(net::Stream socket, bool tls) : socket_(std::move(socket)), tls_(tls) { tune_tcp(fd()); }
+SocketStream::SocketStream(net::Stream socket, bool tls) : socket_(std::move(socket)), tls_(tls) {}
 
 void SocketStream::write(Gather& bytes) {
   // TLS takes a record at a time. A plain socket that took only a part is full.

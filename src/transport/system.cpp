@@ -1,13 +1,10 @@
 #include "transport/system.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
 #include <cstring>
-#include <string_view>
 #include <system_error>
 
 #include "base/error.h"
@@ -43,11 +40,6 @@ void fail_with_errno(const char* action) {
 Descriptor make_event() { return Descriptor(checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "make an event")); }
 
 void raise_event(const Descriptor& event) { eventfd_write(event.get(), 1); }
-
-void tune_tcp(int socket) {
-  const char* cc = getenv("X_CC");
-  if (cc) setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, cc, strlen(cc));
-}
 
 Descriptor listen_local(uint64_t incarnation) {
   Descriptor listener = make_local_socket();

@@ -20,9 +20,6 @@ inline bool would_block() { return errno == EAGAIN || errno == EINTR; }
 Descriptor make_event();
 void raise_event(const Descriptor& event);
 
-/// Sets up a TCP socket for small packets that mustn't wait.
-void tune_tcp(int socket);
-
 /// Local sockets are non-blocking, and have abstract names, which vanish with their process.
 Descriptor listen_local(uint64_t incarnation);
 /// Empty if no connection is waiting.

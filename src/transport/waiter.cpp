@@ -1,74 +1,85 @@
 #include "transport/waiter.h"
 
-#include <sched.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 
 namespace loomsplit::transport {
 namespace {
 
 using namespace std::chrono_literals;
-int knob(const char* name, int otherwise) {
-  const char* v = getenv(name);
-  return v ? atoi(v) : otherwise;
+
+/// With a core to itself, a worker polls through a round trip between machines. Where workers share cores, it sleeps
+/// sooner, since the system moves waiting work only to a core that is idle.
+constexpr Duration kPollAlone = 5ms;
+constexpr Duration kPollSharing = 1ms;
+
+constexpr Duration kLongYield = 1ms;
+constexpr uint64_t kFewYields = 8;
+constexpr Duration kAvoidFor = 1s;
+constexpr Duration kShortestPause = 50ms;
+constexpr Duration kLongestPause = 2s;
+
+cpu_set_t allowed_cores() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return cores;
 }
-const Duration kPollFor = 1us * knob("X_POLL", 1000);
-const int kBind = knob("X_BIND", 0), kHog = knob("X_HOG", 0), kSlice = knob("X_SLICE", 0), kSpin = knob("X_SPIN", 0);
-const Duration kLong = 1us * knob("X_LONG", 1000);
 
 }  // namespace
 
-Waiter::Waiter(Mesh& mesh, Seat seat) : mesh_(mesh), seat_(seat) {
-  sched_getaffinity(0, sizeof allowed_, &allowed_);
-  const int cores = CPU_COUNT(&allowed_);
-  if (kBind) {
-    cpu_set_t one;
-    CPU_ZERO(&one);
-    CPU_SET(kBind == 1 ? seat.index % cores : seat.index * cores / std::max<int>(seat.count, cores), &one);
-    sched_setaffinity(0, sizeof one, &one);
+bool Crowding::lost_core(int core, uint64_t yields, Instant now) {
+  yields_lose_ = yields <= kFewYields;
+  if (now < pause_until_) return false;
+  const bool relapse = now < pause_until_ + kShortestPause;
+  if (!relapse && avoided_.size() < max_avoided_) {
+    avoided_.push_back({core, now + kAvoidFor});
+    return true;
   }
-  if (kSlice) {
-    struct {
-      uint32_t size, policy;
-      uint64_t flags;
-      int32_t nice;
-      uint32_t prio;
-      uint64_t runtime, deadline, period;
-    } a{48, 0, 0, nice(0), 0, kSlice * 1000ull};
-    if (syscall(SYS_sched_setattr, 0, &a, 0)) perror("setattr");
-  }
+  pause_ = relapse ? std::clamp(2 * pause_, kShortestPause, kLongestPause) : kShortestPause;
+  pause_until_ = now + pause_;
+  return !std::exchange(avoided_, {}).empty();
 }
 
-void Waiter::crowded(Instant now) {
-  if (kHog & 1) {
-    backoff_ = now - sleep_until_ < 20ms ? std::clamp<Duration>(backoff_ * 4, 4ms, 1s) : 0ms;
-    sleep_until_ = now + backoff_;
-  }
-  if (kHog & 2) {
-    cpu_set_t others = allowed_;
-    CPU_CLR(sched_getcpu(), &others);
-    sched_setaffinity(0, sizeof others, &others);
-  }
+bool Crowding::expire(Instant now) {
+  const bool due = !avoided_.empty() && avoided_.front().until <= now;
+  if (due) avoided_.pop_front();
+  return due;
 }
 
-void Waiter::wait(Instant start, Instant deadline, const std::atomic<bool>& interrupt) {
-  Instant now = start;
-  if (now >= sleep_until_ && kPollFor > 0us) {
-    do {
-      for (int i = 0; i < kSpin; ++i) {
-        if (mesh_.poll()) return;
-      }
-      sched_yield();
-      const Instant before = std::exchange(now, Clock::now());
-      if (now - before > kLong) crowded(now);
-      if (mesh_.poll() || interrupt.load(std::memory_order_relaxed)) return;
-    } while (now < start + kPollFor);
+Waiter::Waiter(Mesh& mesh, uint32_t workers)
+    : mesh_(mesh),
+      allowed_(allowed_cores()),
+      poll_for_(std::cmp_greater(workers, CPU_COUNT(&allowed_)) ? kPollSharing : kPollAlone),
+      crowding_(CPU_COUNT(&allowed_)),
+      last_look_(Clock::now()) {}
+
+void Waiter::wait(Instant now, Instant deadline, const std::atomic<bool>& interrupt) {
+  longest_burst_ = std::max(now - std::exchange(last_look_, now), longest_burst_ / 2);
+  if (crowding_.expire(now)) keep_off_crowded_cores();
+  if (crowding_.may_poll(now) && poll(now, interrupt)) return;
+  mesh_.sleep(deadline - last_look_);
+  last_look_ = Clock::now();
+}
+
+/// Returns whether the wait is over.
+bool Waiter::poll(Instant start, const std::atomic<bool>& interrupt) {
+  while (!mesh_.poll() && !interrupt.load(std::memory_order_relaxed)) {
+    if (last_look_ - start >= poll_for_) return false;
+    const int core = sched_getcpu();
+    sched_yield();
+    ++yields_;
+    const Instant before = std::exchange(last_look_, Clock::now());
+    // If this worker's own kernels are as long, the core probably went to a fellow worker, and little was lost.
+    const bool lost = last_look_ - before > std::max(kLongYield, 4 * longest_burst_);
+    if (lost && crowding_.lost_core(core, std::exchange(yields_, 0), last_look_)) keep_off_crowded_cores();
   }
-  mesh_.sleep(deadline - now);
+  return true;
+}
+
+void Waiter::keep_off_crowded_cores() const {
+  cpu_set_t cores = allowed_;
+  for (const Crowding::Avoided& avoided : crowding_.avoided()) CPU_CLR(avoided.core, &cores);
+  sched_setaffinity(0, sizeof cores, &cores);
 }
 
 }  // namespace loomsplit::transport

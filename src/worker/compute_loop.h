@@ -15,8 +15,8 @@ namespace loomsplit::worker {
 /// What the compute thread does: it runs attempts in small slices, moves their packets, and waits.
 class ComputeLoop {
  public:
-  ComputeLoop(transport::Mesh& mesh, Vitals& vitals, transport::Seat seat)
-      : mesh_(mesh), vitals_(vitals), waiter_(mesh, seat) {}
+  ComputeLoop(transport::Mesh& mesh, Vitals& vitals, uint32_t workers)
+      : mesh_(mesh), vitals_(vitals), waiter_(mesh, workers) {}
 
   void run(const std::stop_token& stop);
 

@@ -11,7 +11,7 @@ namespace loomsplit::worker {
 namespace {
 
 constexpr size_t kPlanCacheBytes = 32 << 20;
-constexpr size_t kInputCacheBytes = 64 << 20;
+constexpr uint64_t kMaxInputCacheBytes = 64 << 20;
 /// Charged for each entry of a cache, so that tiny ones can't pile up.
 constexpr size_t kPlanOverheadBytes = 64 << 10;
 constexpr size_t kExtentOverheadBytes = 512;
@@ -56,7 +56,8 @@ std::vector<Extent> merge_ranges(std::span<const plan::ArrayRange> ranges) {
   return extents;
 }
 
-Loader::Loader(store::Client& store) : store_(store), plans_(kPlanCacheBytes), extents_(kInputCacheBytes) {}
+Loader::Loader(store::Client& store, uint64_t memory_bytes)
+    : store_(store), plans_(kPlanCacheBytes), extents_(std::min(kMaxInputCacheBytes, memory_bytes / 32)) {}
 
 std::shared_ptr<const runtime::LinkedPlan> Loader::plan(const protocol::StartAttempt& order) {
   auto linked = plans_.find(order.plan_key);

@@ -31,7 +31,8 @@ struct Inputs {
 /// Blocking and thread-safe.
 class Loader {
  public:
-  explicit Loader(store::Client& store);
+  /// The cache of inputs takes a small part of the worker's `memory_bytes`.
+  Loader(store::Client& store, uint64_t memory_bytes);
 
   /// Null if the order has no plan, and the cache hasn't either.
   std::shared_ptr<const runtime::LinkedPlan> plan(const protocol::StartAttempt& order);

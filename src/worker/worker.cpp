@@ -33,8 +33,8 @@ class Worker {
   explicit Worker(const Options& options)
       : mesh_({incarnation_, options.credentials, options.listen, options.shared_memory, protocol::kSilenceTimeout}),
         store_(options.storage_nodes, options.credentials),
-        loader_(store_),
-        compute_(mesh_, vitals_, {options.index, options.count}),
+        loader_(store_, options.memory_bytes),
+        compute_(mesh_, vitals_, options.count),
         context_{options.machine, mesh_, store_, loader_, background_},
         link_(options.coordinators, options.credentials,
               {options.id, incarnation_, options.machine, getpid(), mesh_.address(), options.memory_bytes,
@@ -116,10 +116,14 @@ class Worker {
       // A long kernel holds up every attempt here, not only its own.
       heartbeat.attempts.emplace_back(attempt->pulse()).working |= verdict == Watchdog::Verdict::in_long_kernel;
     }
-    if (std::erase_if(ended_, [](const auto& attempt) { return attempt.expired(); }) > 0) {
-      background_.submit([] { malloc_trim(0); });
-    }
+    return_memory();
     return heartbeat;
+  }
+
+  /// Once an attempt is gone, and again a heartbeat later, when the links have freed their buffers too.
+  void return_memory() {
+    const bool freed = std::erase_if(ended_, [](const auto& attempt) { return attempt.expired(); }) > 0;
+    if (std::exchange(just_freed_, freed) || freed) background_.submit([] { malloc_trim(0); });
   }
 
   const uint64_t incarnation_ = new_incarnation();
@@ -132,7 +136,8 @@ class Worker {
 
   std::mutex mutex_;  ///< Never held while waiting for the mesh, which a stuck compute thread may have locked.
   std::map<protocol::AttemptId, std::shared_ptr<Attempt>> attempts_;
-  std::vector<std::weak_ptr<Attempt>> ended_;  ///< Once one is gone, its memory is given back to the system.
+  std::vector<std::weak_ptr<Attempt>> ended_;
+  bool just_freed_ = false;
 
   net::ThreadPool background_{kBackgroundThreads};
   const Attempt::Context context_;
@@ -142,6 +147,9 @@ class Worker {
 
 }  // namespace
 
-void run(const Options& options, std::stop_token stop) { Worker(options).run(stop); }
+void run(const Options& options, std::stop_token stop) {
+  mallopt(M_ARENA_MAX, 1);  // `malloc_trim` leaves the free tops of any further arenas alone.
+  Worker(options).run(stop);
+}
 
 }  // namespace loomsplit::worker

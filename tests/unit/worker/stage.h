@@ -84,6 +84,7 @@ class Stage : public testing::Test {
                             .credentials = credentials(),
                             .coordinators = {second_.address(), first_.address()},
                             .storage_nodes = store_.nodes(),
+                            .memory_bytes = 1 << 30,
                             .shared_memory = shared_memory};
       workers_.emplace_back([options](const std::stop_token& stop) { run(options, stop); });
       lines_.push_back(first_.joined.take());

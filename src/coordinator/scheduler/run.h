@@ -73,6 +73,7 @@ class Run : public std::enable_shared_from_this<Run> {
   void wait_again();
   void note_failure(const Setback& setback);
   void store_result();
+  void if_store_works(std::function<void()> action);
 
   Context& context_;
   const RunId id_;

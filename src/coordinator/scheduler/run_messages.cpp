@@ -52,7 +52,7 @@ void Run::receive(plan::Rank rank, protocol::AttemptFinished finished) {
 
 void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
   using protocol::FailureKind;
-  const protocol::WorkerId& reporter = workers_[rank]->hello.id;
+  const protocol::WorkerId reporter = workers_[rank]->hello.id;
   switch (failed.kind) {
     case FailureKind::program: {
       const Graph& graph = attempt_->plan().graph;
@@ -68,14 +68,28 @@ void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
       if (const std::optional<Setback> setback = attempt_->judge()) set_back(*setback);
       return;
     case FailureKind::checkpoint_unreadable:
-      std::erase_if(detail_->get().checkpoints, [&](const Checkpoint& kept) { return kept.name == failed.checkpoint; });
-      detail_->save();
-      return set_back({reporter, "couldn't read a checkpoint: " + failed.message});
+      set_back({reporter, "couldn't read a checkpoint: " + failed.message});
+      return if_store_works([this, name = failed.checkpoint] {
+        std::erase_if(detail_->get().checkpoints, [&](const Checkpoint& kept) { return kept.name == name; });
+        detail_->save();
+      });
     case FailureKind::store:
-      return set_back({reporter, "couldn't use the store: " + failed.message});
+      set_back({reporter, "couldn't use the store: " + failed.message});
+      return if_store_works([this, reporter] { context_.pool.bench(reporter, context_.now()); });
     default:
       return set_back({reporter, "had an internal error: " + failed.message, strikes_for_a_bug(context_.policy)});
   }
+}
+
+/// An outage of the whole store says nothing against one checkpoint or one worker. The next attempt waits to know.
+void Run::if_store_works(std::function<void()> action) {
+  if (phase_ != Phase::waiting) return;
+  fetching_ = true;
+  detail_->save(in_this_phase([this, action = std::move(action)](bool saved) {
+    if (saved) action();
+    fetching_ = false;
+    context_.admission_due = true;
+  }));
 }
 
 }  // namespace loomsplit::coordinator

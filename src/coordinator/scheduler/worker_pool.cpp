@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kPlansRemembered = 16;
 constexpr Duration kGatherQuiet = std::chrono::seconds(2);
+constexpr Duration kBenchFor = std::chrono::seconds(30);
 constexpr Duration kForgetLostAfter = std::chrono::minutes(10);
 
 }  // namespace
@@ -72,6 +73,10 @@ void WorkerPool::lose(Worker& worker, Instant now) {
   if (channels_.empty()) expect_rejoining(now);
 }
 
+void WorkerPool::bench(const protocol::WorkerId& id, Instant now) {
+  if (Worker* worker = find(id)) worker->benched_until = now + kBenchFor;
+}
+
 void WorkerPool::set_drained(const std::set<std::string>& names) {
   drained_ = names;
   for (auto& [id, worker] : workers_) worker.drained = names.contains(id) || names.contains(worker.hello.machine);
@@ -91,6 +96,8 @@ std::vector<Worker*> WorkerPool::usable(Instant now) {
     return worker->connected() && !worker->stuck && !worker->drained && !worker->suspect(now) &&
            !cuts_.shuns(worker->hello);
   });
+  const auto benched = [](const Worker* worker) { return worker->benched_until.has_value(); };
+  if (!std::ranges::all_of(usable, benched)) std::erase_if(usable, benched);
   return usable;
 }
 
@@ -106,6 +113,11 @@ bool WorkerPool::tick(Instant now) {
   };
   bool changed = std::erase_if(workers_, long_gone) > 0;
   if (changed) ordered_.clear();
+  for (auto& [id, worker] : workers_) {
+    if (!worker.benched_until || now < *worker.benched_until) continue;
+    worker.benched_until.reset();
+    changed = true;
+  }
   if (gathering_ && !channels_.empty() && now - last_arrival_ > kGatherQuiet) {
     gathering_ = false;
     changed = true;

@@ -29,6 +29,7 @@ struct Worker {
   Instant heard;
   bool stuck = false;
   bool drained = false;
+  std::optional<Instant> benched_until;
   double round_trip_us = 0;
   std::map<RunId, Seat> seats;
   std::deque<store::Digest> plans;  ///< Those that it was sent last.
@@ -59,6 +60,8 @@ class WorkerPool {
   /// No worker of that id is connected.
   Worker& join(ChannelId channel, protocol::Hello hello, Instant now);
   void lose(Worker& worker, Instant now);
+  /// Leaves a worker out for a while, unless that would leave none.
+  void bench(const protocol::WorkerId& id, Instant now);
   void set_drained(const std::set<std::string>& names);
 
   const std::vector<Worker*>& ordered();

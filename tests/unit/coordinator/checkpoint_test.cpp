@@ -68,6 +68,19 @@ TEST(Checkpoint, AnUnreadableOneFallsBackToThePreviousAndThenToTheStart) {
   EXPECT_THAT(world.order(run).resumes, IsEmpty());
 }
 
+TEST(Checkpoint, IsNotGivenUpBecauseTheWholeStoreIsDown) {
+  World world(2);
+  const RunId run = world.submit();
+  world.checkpoint(run, outer(1));
+  world.crash(1);
+  world.store_down = true;
+  world.say(0, protocol::AttemptFailed{.attempt = world.order(run).attempt,
+                                       .kind = protocol::FailureKind::checkpoint_unreadable,
+                                       .checkpoint = outer(1)});
+  EXPECT_EQ(world.order(run).attempt.number, 3);
+  EXPECT_THAT(names(world.order(run).resumes), ElementsAre(outer(1)));
+}
+
 TEST(Checkpoint, MakesThoseOfEarlierIterationsGarbageAndNoOthers) {
   std::vector<Checkpoint> kept;
   for (const auto& name : {inner(3, 10), inner(4, 10), inner(4, 20), inner(5, 1), outer(4)}) {

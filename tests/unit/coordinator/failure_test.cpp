@@ -133,6 +133,20 @@ TEST(Failure, AttemptsAreCappedUnlessTheyMakeProgress) {
   EXPECT_LE(record.failures.size(), 8);
 }
 
+TEST(Failure, AWorkerSitsOutIfItAloneCannotUseTheStore) {
+  World world(3);
+  const RunId run = world.submit({.devices = 3});
+  world.store_down = true;
+  world.say(1, AttemptFailed{world.order(run).attempt, FailureKind::store});
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1, 2));
+  world.store_down = false;
+  world.pass(1s);
+  world.say(1, AttemptFailed{world.order(run).attempt, FailureKind::store});
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 2));
+  world.pass(31s);
+  EXPECT_EQ(world.crew(world.submit({.devices = 3})).size(), 3);
+}
+
 TEST(Failure, ARunWithNoWorkerLeftEndsAtTheStatedTimeout) {
   World world(1);
   const RunId run = world.submit();

@@ -25,7 +25,7 @@ Two traps:
 - **A transaction with a comparison and no operations is answered by one etcd member alone.** The scheduler's check
   includes a read for that reason. The election's own check had none, and it showed: with two of three coordinators
   paused for 25 s the scheduler kept its place and its workers kept running, although no client got an answer from it.
-  With a read added to that check it stood down, and the run was iterating 0.8 s after the others were woken.
+  In a trial with a read added to that check it stood down, and the run was iterating 0.8 s after the others were woken.
 
 ## Reservations against shares
 
@@ -76,8 +76,9 @@ The small run's time after leaving the queue is, I believe, spent behind the bur
 network thread, which the scripted workers share. I didn't confirm that.
 
 The heap grew by 5 KiB a run, and I suspected a leak. Destroying the parts one by one after 4,000 runs gave 4.5 MiB to the
-coordinator and 18 MiB to the storage node. So the coordinator takes about 1 KiB for each retained run, and levels off
-only when retention starts: about 150 MiB for seven days of 20,000 runs.
+coordinator and 18 MiB to the storage node, which has a read cache of up to 128 MiB. So the coordinator takes about
+1 KiB for each retained run, and levels off only when retention starts: about 150 MiB for seven days of
+20,000 runs.
 
 With real workers, `tidewell` on 64:
 

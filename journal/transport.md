@@ -1,0 +1,87 @@
+# The data path between workers
+
+An iteration of the main job is a few hops of small packets, so the cost of one hop, and of waiting for it, sets the
+rate. Figures are from `transport_bench` (`bench/transport/`) on a virtual machine with 32 AMD EPYC cores and Linux 7.3,
+in microseconds a round. **The machine was shared throughout**, so each figure comes with the number of other runnable
+threads. Only large ratios mean anything here. Nothing below was compared with MPI back to back.
+
+| Command | Others | Round |
+| --- | --- | --- |
+| `shm 2 ring` | about 7 | 1.1 (1.0-1.6) |
+| `tcp 2 ring` | about 7 | 11.3 (10.9-11.5) |
+| `shm 64 tree4` | about 7 | 45 (37-89), 50 (35-61) |
+| `tcp 64 tree4 48 0 300` | about 6 | 229 (201-258), 282 (252-344) |
+
+## Who does the I/O
+
+The compute thread does, since a thread hop costs a wake-up, and wake-ups turn out to be what is dear (see below). But
+heartbeats must flow while that thread is in a kernel for a minute, and must share the data's fate: a firewall can drop
+one connection and pass another. So there is no heartbeat connection. A second thread, the keeper, takes the same lock
+four times a second, pings quiet links, and does all the I/O while the compute thread is away.
+
+- Any byte is a sign of life, so a slow transfer that holds up a ping replaces it.
+- Silence is counted in the keeper's ticks and not by the clock, so a worker that was paused accuses nobody.
+- A worker that finishes says goodbye on each link, and its peers stop watching it. It keeps watching them: if the link
+  breaks with its last packets in it, it may be the only one who knows.
+- A link is never repaired. A new one serves later attempts, and the attempts that used the old one are told.
+
+Seen on real clusters of five workers, as seconds until the next attempt: 0.05 after `SIGKILL`, 2.7 after `SIGSTOP`,
+3.2 after stopping only the compute thread with `ptrace` (the process exited at 9.2), and 3.5 after a firewall rule
+dropped one direction of one data connection. A run that spent 57 s in two matrix products, while a peer waited for
+them, took one attempt. An idle worker used 0.05-0.08% of a core.
+
+## Rings: no doorbell word
+
+The first idea was one word for each worker, in which senders set a bit. That makes a hop three cache misses (the bell,
+the ring's head, the data), and the bell is contended. Instead the length of a segment lies in its first cache line, and
+the reader looks at the next such word of each ring that a session uses. Those lines stay in its cache until a packet
+comes. Other rings, and all of them while it sleeps, ring a bell over the local socket, which also closes when the peer
+dies. The doorbell wasn't built, so this choice rests on that count and on the 1.1 us above. In a profile of `tidewell`
+on 64 workers, looking at rings was 1.7% of the samples, and `sched_yield` with the switches that it causes 35%.
+
+## Waiting
+
+The options are in `alternatives/transport_waiting.patch`.
+
+**Sleeping** costs several times as much as polling: `shm 64 tree4` took 482 asleep, against 45-124 polling (7-15 others).
+
+**Binding to cores** was expected to help, as it helps MPI. It lost by a factor of 15 to 70 with only a few other
+busy threads, because a bound worker can't leave a core that one of them takes, and all wait for it:
+
+| Command | Others | Unbound | Round robin | Neighbours together |
+| --- | --- | --- | --- | --- |
+| `shm 64 tree4` | 7-35 | 124, 45 | 3,176, 3,496 | 4,392, 5,680 |
+| `shm 64 ring 1024 3` | 9-16 | 48 | 857 | 616 |
+| `tcp 64 tree4 48 0 300` | 5-7 | 231 | 4,175 | 4,480 |
+
+So workers are not bound. Whether binding would gain something on a machine with nothing else running is not known.
+
+**Other busy programs.** A yield to one of them costs a time slice, about 4 ms here. The first guess was to stop
+polling whenever a yield is long. That alone would break the goal of falling at most 4x, given what sleeping costs. The
+second was to keep off that core for a second, and to sleep once half the cores are avoided. That was worse than plain
+polling in the first row below. There the other programs are in other scheduling groups (other sessions), where a
+yield gives them nothing: they take their turn in any case. The two cases differ in how many yields lie between two long
+ones, so the final rule sleeps only if there were at most 8.
+
+Medians of 3 or 4 runs, with 60-180 other runnable threads. The last column is from a later pass, with its own control.
+
+| Case | Always poll | Always sleep | Avoid, then sleep | Final (its control) |
+| --- | --- | --- | --- | --- |
+| 8 workers, load from other sessions only | 45 | 169 | 277 | 45 (polling: 34) |
+| 16 workers and 2 busy loops of their session, on 8 cores | over 1,200 | 450 | 527 | 197 (sleeping: 326) |
+| 4 workers and 4 busy loops of their session, on 2 cores | over 1,200 | 177 | 236 | 275 (sleeping: 193) |
+
+Asking for a time slice of 100 us (`sched_setattr`) made no difference that showed above the noise. The polling times,
+5 ms with a core to itself and 1 ms otherwise, are reasoned and not tuned.
+
+## Smaller things
+
+- **Congestion control.** BBR is the default here, and its pacing was suspected of costing time on loopback. Processor
+  time for the same exchanges was 189-191 ms with BBR and 185-190 with Reno (1 KiB), and 268-283 against 269-276 (8 KiB).
+  The system's choice stays.
+- **Giving memory back.** After a run with 32 MiB packets, workers that began at 14 MiB kept 79-115 MiB despite
+  `malloc_trim`, which doesn't shrink the tops of secondary arenas. With one arena they keep 47 MiB, of which 32 are
+  the cached input. Blocks don't allocate, so the arena's lock is off the hot path.
+- **Round trips** are the least of the last 8 pings on each data connection, since the others include time in which one
+  side computed. Before a worker has a remote peer, it times opening a connection to the scheduler: the answer to `Hello`
+  would include the scheduler's queue, which is longest just when a cluster starts.

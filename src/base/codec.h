@@ -43,6 +43,15 @@ class Reader : public cereal::InputArchive<Reader, cereal::AllowEmptyClassElisio
     in_.remove_prefix(size);
   }
 
+  /// Like calling the archive, but throws only `ErrorKind::invalid`.
+  void read(auto& value) {
+    try {
+      (*this)(value);
+    } catch (const cereal::Exception& error) {
+      fail(ErrorKind::invalid, "the data is damaged: {}", error.what());
+    }
+  }
+
  private:
   ByteView in_;
 };
@@ -114,11 +123,7 @@ template <class T>
 T decode(ByteView bytes) {
   T value{};
   Reader reader(bytes);
-  try {
-    reader(value);
-  } catch (const cereal::Exception& error) {
-    fail(ErrorKind::invalid, "the data is damaged: {}", error.what());
-  }
+  reader.read(value);
   require(reader.remaining() == 0, "the data has {} bytes too many", reader.remaining());
   return value;
 }

@@ -20,7 +20,7 @@ Request decode_request(ByteView& message) {
   require(version == kProtocolVersion, "the client speaks version {} of the store's protocol, and the node {}", version,
           kProtocolVersion);
   Request request;
-  reader(request);
+  reader.read(request);
   message.remove_prefix(message.size() - reader.remaining());
   return request;
 }

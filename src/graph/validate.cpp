@@ -74,6 +74,8 @@ class Validator {
     require(node.region == region, "node {} names the wrong region", id);
     require(node.source < graph_.strings.size(), "node {} names a source line that doesn't exist", id);
     validate_device(node.device);
+    require(node.device == kUnpinned || has_kernel(node.op) || node.op == Op::emit,
+            "node {} is pinned, but only gives structure", id);
     validate(node.type);
     return node;
   }

@@ -132,6 +132,7 @@ TEST(Validate, NamesEachKindOfDamage) {
       {"UTF-8", [](Graph& g) { g.loops[0].name = "\xff"; }},
       {"has no node", [](Graph& g) { g.branches.emplace_back(); }},
       {"device", [](Graph& g) { g[first(g, Op::take)].device = -2; }},
+      {"is pinned", [](Graph& g) { g[first(g, Op::param)].device = 5; }},
   };
   for (const auto& [cause, damage] : cases) {
     Graph graph = example_graph();

@@ -1,19 +1,16 @@
 #include "runtime/leader.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 namespace loomsplit::runtime {
-namespace {
-
-constexpr uint32_t kFewestAhead = 2;
-
-}  // namespace
 
 Leader::Leader(const plan::Frame& frame, std::optional<Duration> checkpoint_every)
     : window_(frame.window),
       checkpoint_every_(checkpoint_every),
       decision_{.frame = frame.id},
-      limit_(checkpoint_every ? std::min(kFewestAhead, window_) : window_) {}
+      limit_(checkpoint_every ? 1 : window_) {}
 
 void Leader::enter(Tag first, bool resumed, Instant now) {
   // `gos` and `wanted` run on, which is what makes the window hold across instances.
@@ -21,8 +18,8 @@ void Leader::enter(Tag first, bool resumed, Instant now) {
   decision_.released = first.iteration;
   decision_.closed = 0;
   decision_.mark = wire::Decision::kNoMark;
-  measured_at_ = saved_at_ = now;
-  measured_progress_ = decision_.gos;
+  older_ = newer_ = {now, decision_.gos};
+  saved_at_ = now;
   saved_iteration_ = first.iteration;
   has_saved_ = resumed;
 }
@@ -55,16 +52,15 @@ void Leader::mark_if_due(bool exits, Instant now) {
 }
 
 // Only an unreleased iteration can be marked, so no more than half an interval of work is released ahead.
+// Iterations that are longer than that go one at a time, and each can be marked.
 void Leader::pace(uint64_t progress, Instant now) {
-  if (progress <= measured_progress_) return;
-  const Duration elapsed = now - measured_at_;
+  if (progress <= newer_.progress) return;
+  const Duration elapsed = now - older_.at;
   const Duration ahead = *checkpoint_every_ / 2;
   const double iterations =
-      static_cast<double>(progress - measured_progress_) * to_seconds(ahead) / to_seconds(elapsed + Duration{1});
-  limit_ = static_cast<uint32_t>(std::min<double>(window_, std::max<double>(iterations, kFewestAhead)));
-  if (elapsed < ahead) return;
-  measured_at_ = now;
-  measured_progress_ = progress;
+      static_cast<double>(progress - older_.progress) * to_seconds(ahead) / to_seconds(elapsed + Duration{1});
+  limit_ = static_cast<uint32_t>(std::min<double>(window_, std::ceil(iterations)));
+  if (now - newer_.at >= ahead) older_ = std::exchange(newer_, {now, progress});
 }
 
 }  // namespace loomsplit::runtime

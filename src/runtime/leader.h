@@ -36,8 +36,12 @@ class Leader {
   uint32_t limit_;  ///< The window, or less while iterations are long.
   uint32_t max_in_flight_ = 0;
 
-  Instant measured_at_;
-  uint64_t measured_progress_ = 0;
+  struct Reading {
+    Instant at;
+    uint64_t progress = 0;
+  };
+  /// Speed is measured from the older one: over a moment, two reports that arrive together would look very fast.
+  Reading older_, newer_;
 
   Instant saved_at_;
   int64_t saved_iteration_ = 0;

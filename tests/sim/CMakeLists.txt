@@ -1,6 +1,7 @@
-loomsplit_library(sim loomsplit_partition loomsplit_runtime loomsplit_reference)
+loomsplit_library(sim loomsplit_coordinator loomsplit_runtime loomsplit_reference)
 target_include_directories(loomsplit_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 add_executable(simulate main.cpp)
 target_link_libraries(simulate PRIVATE loomsplit_sim absl::strings)
 add_test(NAME simulate COMMAND simulate --seeds 1..10000 --require-coverage)
+add_test(NAME simulate_cluster COMMAND simulate --cluster --seeds 1..2000 --require-coverage)

@@ -35,12 +35,27 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   /* Of a run. */                                                                                                    \
   X(zero_trips) X(logged) X(fault) X(repeated_packet) X(window_full) X(wide_window_full) X(over_window_plus_one)     \
   X(checkpoint) X(failed_save) X(crash) X(resumed) X(resumed_nested) X(resumed_at_exit)
+
+#define LOOMSPLIT_SIM_CLUSTER_FEATURES(X)                                                                            \
+  /* Faults, from `worker_crash` to `etcd_fails`. Those of the scheduler come last. */                               \
+  X(worker_crash) X(worker_pause) X(worker_stuck) X(full_cut) X(one_way_cut) X(pair_cut) X(store_outage)             \
+  X(pieces_damaged) X(old_messages) X(cancel_asked) X(scheduler_crash) X(scheduler_pause) X(scheduler_deposed)       \
+  X(etcd_slow) X(etcd_fails)                                                                                         \
+  /* What came of them. */                                                                                           \
+  X(fenced_write) X(failed_write) X(unseen_write) X(rejoined) X(late_message) X(late_packet) X(plan_forgotten)       \
+  X(shared_worker) X(restarted) X(restarted_nested) X(damaged_checkpoint) X(piece_not_saved) X(submitted_again)      \
+  X(cancelled) X(timed_out) X(resumed_by_user) X(program_failed) X(collected) X(long_flat_loop) X(long_outer_loop)
 // clang-format on
 
 #define LOOMSPLIT_SIM_ENUMERATOR(name) name,
 #define LOOMSPLIT_SIM_NAME(name) #name,
-enum class Feature { LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_SIM_ENUMERATOR) };
-constexpr std::string_view kFeatureNames[] = {LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_SIM_NAME)};
+enum class Feature {
+  LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_SIM_ENUMERATOR) LOOMSPLIT_SIM_CLUSTER_FEATURES(LOOMSPLIT_SIM_ENUMERATOR)
+};
+constexpr std::string_view kFeatureNames[] = {LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_SIM_NAME)
+                                                  LOOMSPLIT_SIM_CLUSTER_FEATURES(LOOMSPLIT_SIM_NAME)};
+
+constexpr bool is_of_cluster(size_t feature) { return static_cast<Feature>(feature) >= Feature::worker_crash; }
 
 struct Coverage {
   std::bitset<std::size(kFeatureNames)> seen;

@@ -67,8 +67,10 @@ class Build:
         return program
 
 
-def first_failure(simulator: Path, seeds: str) -> str | None:
+def first_failure(simulator: Path, mutant: Mutant, seeds: str) -> str | None:
     command = [str(simulator), "--seeds", seeds, "--jobs", "1", "--max-failures", "1"]
+    if mutant.cluster:
+        command.append("--cluster")
     done = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
     if done.returncode == 0:
         return None
@@ -81,11 +83,11 @@ def first_failure(simulator: Path, seeds: str) -> str | None:
 def judge(build: Build, mutant: Mutant, seeds: str) -> bool:
     try:
         with tempfile.TemporaryDirectory() as scratch:
-            failure = first_failure(build.simulator_with(mutant, Path(scratch)), seeds)
+            failure = first_failure(build.simulator_with(mutant, Path(scratch)), mutant, seeds)
         if failure is None:
             raise Problem(f"survives seeds {seeds}")
         # A seed that fails anyway would seem to catch every mutant.
-        if first_failure(build.folder / "simulate", failure.split()[1].rstrip(":")):
+        if first_failure(build.folder / "simulate", mutant, failure.split()[1].rstrip(":")):
             raise Problem(f"the real code fails too, at {failure}")
     except (Problem, subprocess.TimeoutExpired) as problem:
         print(f"FAILED  {mutant.name}: {problem}", flush=True)

@@ -7,12 +7,14 @@ class Mutant(NamedTuple):
     name: str
     file: str  # A .cpp file under src/.
     edits: dict[str, str]  # Each key must occur exactly once.
+    cluster: bool = False  # It takes `simulate --cluster` to notice.
 
 
 CONTROL = "runtime/control_loop.cpp"
 DATAFLOW = "runtime/frame_dataflow.cpp"
 LEADER = "runtime/leader.cpp"
 LIFECYCLE = "runtime/frame_lifecycle.cpp"
+SCHEDULER = "coordinator/scheduler/"
 
 MUTANTS = [
     # Order and agreement.
@@ -69,4 +71,30 @@ MUTANTS = [
     Mutant("blocks_ignore_hops", "partition/stages.cpp", {"remote || broadcast_[operand]": "broadcast_[operand]"}),
     Mutant("parent_lacks_participants", "partition/participants.cpp", {"in_region[node.region] |= members;": ""}),
     Mutant("one_live_instance", "partition/memory.cpp", {"if (region == kRootRegion) return 1;": "return 1;"}),
+    # The scheduler, and the pace of checkpoints.
+    Mutant("hear_old_attempts", SCHEDULER + "scheduler.cpp", {
+        "addressee.is_executing(message.attempt)":
+            "addressee.is_executing({seat->first, addressee.record().attempts})"}, cluster=True),
+    Mutant("ignore_stuck_workers", SCHEDULER + "scheduler.cpp", {"if (worker.stuck) return": "if (false) return"},
+           cluster=True),
+    Mutant("forget_running_runs", SCHEDULER + "scheduler.cpp", {"run(id).inherit();": "{}"}, cluster=True),
+    Mutant("answer_before_durable", SCHEDULER + "scheduler_calls.cpp", {
+        "void Scheduler::reply(Respond respond, Reply reply) {":
+            "void Scheduler::reply(Respond respond, Reply reply) { return respond(std::move(reply));"}, cluster=True),
+    Mutant("ignore_keys", SCHEDULER + "scheduler_calls.cpp", {"find(user, submission.key)": "find(0)"}, cluster=True),
+    Mutant("start_before_durable", SCHEDULER + "run.cpp", {
+        "context_.registry.when_durable(in_this_phase([this, attempt": "std::invoke(in_this_phase([this, attempt"},
+        cluster=True),
+    Mutant("keep_damaged_checkpoint", SCHEDULER + "run_messages.cpp", {"kept.name == failed.checkpoint": "false"},
+           cluster=True),
+    Mutant("ignore_complaints", SCHEDULER + "attempt.cpp", {"now >= verdict_at_": "false"}, cluster=True),
+    Mutant("log_again_after_restart", SCHEDULER + "log_order.cpp", {"value.path <= latest->second": "false"},
+           cluster=True),
+    Mutant("checkpoints_are_no_roots", SCHEDULER + "stored.cpp", {"append_chunks(part.blob, chunks);": "{}"},
+           cluster=True),
+    Mutant("outputs_are_no_roots", SCHEDULER + "attempt.cpp", {"coordinator::append_chunks(output, chunks);": "{}"},
+           cluster=True),
+    Mutant("release_whole_window", LEADER, {"std::ceil(iterations)": "window_"}, cluster=True),
+    Mutant("speed_over_a_moment", LEADER, {"std::exchange(newer_, {now, progress})": "newer_ = {now, progress}"},
+           cluster=True),
 ]

@@ -1,0 +1,79 @@
+#include "sim/cluster/audit.h"
+
+#include <algorithm>
+
+namespace loomsplit::sim::cluster {
+
+using coordinator::RunRecord;
+using coordinator::RunState;
+
+void audit_write(const Stage& stage, const RunRecord& record) {
+  audit_chunks(stage, record);
+  for (const auto& [id, old] : stage.etcd.runs) {
+    expect((id == record.id) == (old.key == record.key), "once: runs {} and {} have the keys {} and {}", id, record.id,
+           old.key, record.key);
+    if (id != record.id) continue;
+    expect(record.attempts >= old.attempts && record.logged >= old.logged, "lost: the record of run {} goes back", id);
+    expect(old.may_execute() || record.state == old.state, "once: run {} had ended for good, and is now {}", id,
+           name_of(record.state));
+    expect(old.state != RunState::succeeded ||
+               stage.store.read(old.detail).outputs == stage.store.read(record.detail).outputs,
+           "once: run {} has a second result", id);
+  }
+}
+
+void audit_chunks(const Stage& stage, const RunRecord& record) {
+  const auto need = [&](const store::Blob& blob, std::string_view what) {
+    expect(!stage.store.was_collected(blob), "chunks: {} of run {} has been collected", what, record.id);
+  };
+  need(record.detail.blob, "the detail");
+  const coordinator::RunDetail detail = stage.store.read(record.detail);
+  for (const auto& segment : detail.log.segments) need(segment.blob, "a part of the log");
+  for (const auto& [name, array] : detail.outputs) need(array.blob, "an output");
+  if (!record.may_execute()) return;
+  need(detail.submission.graph, "the graph");
+  for (const auto& [name, array] : detail.submission.inputs) need(array.blob, "an input");
+  for (const auto& checkpoint : detail.checkpoints) {
+    for (const auto& part : checkpoint.parts) need(part.blob, "a checkpoint");
+  }
+}
+
+void audit_start(Stage& stage, uint64_t epoch, const protocol::StartAttempt& order) {
+  const auto [run, number] = order.attempt;
+  expect(stage.etcd.runs.contains(run) && stage.etcd.runs.at(run).attempts >= number,
+         "fence: attempt {} of run {} starts before its number is durable", number, run);
+  expect(stage.epochs.emplace(order.attempt, epoch).first->second == epoch,
+         "fence: two schedulers start attempt {} of run {}", number, run);
+}
+
+void audit_log(const Job& job, const std::vector<coordinator::LogEntry>& entries, bool complete) {
+  // Workers run ahead of a failure, and the truth ends there.
+  if (job.truth.fault) return;
+  const Graph& graph = job.program.graph;
+  std::map<std::string_view, std::set<Logged>::const_iterator> next;
+  for (auto value = job.truth.logs.begin(); value != job.truth.logs.end(); ++value) {
+    next.emplace(graph.strings[value->name], value);
+  }
+  const auto same_step = [&](const auto& named, LoopIteration step) {
+    return named.first == graph.loops[step.loop].name && named.second == step.iteration;
+  };
+  for (const coordinator::LogEntry& entry : entries) {
+    expect(next.contains(entry.name), "logs: the reference never logs '{}'", entry.name);
+    auto& value = next.at(entry.name);
+    expect(value != job.truth.logs.end() && graph.strings[value->name] == entry.name && value->data == entry.data &&
+               std::ranges::equal(entry.path, value->path, same_step),
+           "logs: entry {}, of '{}', is wrong, repeated or out of order", &entry - entries.data(), entry.name);
+    ++value;
+  }
+  expect(!complete || entries.size() == job.truth.logs.size(), "logs: {} values are logged, not {}", entries.size(),
+         job.truth.logs.size());
+}
+
+void audit_outputs(const Stage& stage, const Job& job, const coordinator::NamedArrays& outputs) {
+  if (job.truth.fault) expect(false, "fault: the run succeeds, but the reference says: {}", job.truth.fault->cause);
+  reference::Arrays arrays;
+  for (const auto& [name, array] : outputs) arrays[name] = {array.type, stage.store.read(array.blob)};
+  expect(arrays == job.truth.outputs, "output: the result differs from the reference's");
+}
+
+}  // namespace loomsplit::sim::cluster

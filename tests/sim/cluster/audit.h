@@ -1,0 +1,19 @@
+// The checks on what the scheduler stores and answers.
+#pragma once
+
+#include "protocol/to_worker.h"
+#include "sim/cluster/stage.h"
+
+namespace loomsplit::sim::cluster {
+
+/// Before the record replaces the one in etcd.
+void audit_write(const Stage& stage, const coordinator::RunRecord& record);
+/// Nothing that a durable record needs has been collected.
+void audit_chunks(const Stage& stage, const coordinator::RunRecord& record);
+void audit_start(Stage& stage, uint64_t epoch, const protocol::StartAttempt& order);
+
+/// Each name's values are the reference's first ones, or if `complete`, all of them.
+void audit_log(const Job& job, const std::vector<coordinator::LogEntry>& entries, bool complete);
+void audit_outputs(const Stage& stage, const Job& job, const coordinator::NamedArrays& outputs);
+
+}  // namespace loomsplit::sim::cluster

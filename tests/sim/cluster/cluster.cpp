@@ -1,0 +1,143 @@
+#include "sim/cluster/cluster.h"
+
+#include <algorithm>
+
+#include "sim/cluster/audit.h"
+
+namespace loomsplit::sim::cluster {
+namespace {
+
+using namespace coordinator;
+
+/// From the loss of the elected coordinator to the next election.
+constexpr Duration kElectionTime = 5s;
+constexpr Duration kCollectEvery = 2s;
+
+}  // namespace
+
+Cluster::Cluster(Stage& stage, int workers) : stage_(stage), workers_per_machine_(stage.random.among({1, 2, 8})) {
+  policy_.expected_workers = stage.random.among({0, workers});
+  policy_.runs_per_worker = stage.random.among({1, 2, 2});
+  terms_.push_back(std::make_unique<Term>(stage_, policy_));
+  stage.nodes.resize(workers);
+  for (Party party = 0; party < workers; ++party) start_worker(party);
+  collect();
+}
+
+void Cluster::start_worker(Party party) {
+  const std::string machine = fmt::format("m{}", party / workers_per_machine_);
+  stage_.nodes[party] = nodes_.emplace_back(std::make_unique<Node>(stage_, party, machine)).get();
+}
+
+void Cluster::elect_after(Duration delay) {
+  stage_.world.after(delay, [this, fence = stage_.etcd.fence] {
+    if (stage_.etcd.fence == fence) terms_.push_back(std::make_unique<Term>(stage_, policy_));
+  });
+}
+
+void Cluster::submit(Job job, Duration delay) {
+  stage_.jobs.push_back(std::move(job));
+  const std::string user = stage_.random.among({"ann", "bob", "cyd"});
+  clients_.push_back(std::make_unique<Client>(stage_, stage_.jobs.size() - 1, user, delay));
+}
+
+bool Cluster::done() const { return std::ranges::all_of(clients_, &Client::done); }
+
+void Cluster::collect() {
+  const auto sweep = [this, began = stage_.world.now()](std::optional<Reply> reply) {
+    stage_.world.after(kCollectEvery, [this] { collect(); });
+    if (!reply) return;
+    Roots& roots = std::get<Roots>(*reply);
+    for (const RootDocument& root : roots.documents) {
+      append_chunks(root.document.blob, roots.chunks);
+      append_chunks(stage_.store.read(root.document), root.may_execute, roots.chunks);
+    }
+    if (stage_.store.sweep(roots.chunks, began) == 0) return;
+    stage_.coverage.note(Feature::collected);
+    for (const auto& [id, record] : stage_.etcd.runs) audit_chunks(stage_, record);
+  };
+  terms_.back()->call({{.admin = true}, call::FindRoots{}}, sweep);
+}
+
+void Cluster::check_at_rest() {
+  for (const auto& client : clients_) client->check_durable();
+  for (const Node* node : stage_.nodes)
+    expect(node->parts().empty(), "free: worker {} keeps an attempt", node->party());
+  std::optional<std::optional<Reply>> answer;
+  terms_.back()->call({{.admin = true}, call::Workers{}}, [&](std::optional<Reply> reply) { answer = reply; });
+  const Instant deadline = stage_.world.now() + 5s;
+  while (!answer && stage_.world.now() < deadline) stage_.world.step();
+  expect(answer && *answer, "hang: the scheduler doesn't answer");
+  const auto& workers = std::get<std::vector<WorkerView>>(**answer);
+  const size_t idle = std::ranges::count(workers, "idle", &WorkerView::state);
+  expect(idle == stage_.nodes.size(), "free: {} of {} workers are idle", idle, stage_.nodes.size());
+}
+
+void Cluster::cut(Party from, Party to, Duration lasting) {
+  stage_.world.after(lasting, [this, entry = stage_.cuts.emplace(from, to)] { stage_.cuts.erase(entry); });
+}
+
+void Cluster::cut_from_all(Party victim, bool inwards, bool outwards, Duration lasting) {
+  for (Party other = kCoordinators; other < std::ssize(stage_.nodes); ++other) {
+    if (inwards) cut(other, victim, lasting);
+    if (outwards) cut(victim, other, lasting);
+  }
+}
+
+void Cluster::inflict(Feature fault, Party victim, Party other, Duration lasting) {
+  stage_.write(fmt::format("{} (worker {}, other {}, {:.1f} s)", kFeatureNames[static_cast<size_t>(fault)], victim,
+                           other, to_seconds(lasting)));
+  stage_.coverage.note(fault, !done());
+  Node& node = *stage_.nodes[victim];
+  const bool coin = stage_.random.chance(0.5);
+  switch (fault) {
+    case Feature::worker_crash:
+      if (node.alive()) stage_.world.after(lasting, [this, victim] { start_worker(victim); });
+      return node.crash();
+    case Feature::worker_pause:
+      return node.pause(lasting);
+    case Feature::worker_stuck:
+      return node.stall(lasting);
+    case Feature::full_cut:
+      return cut_from_all(victim, true, true, lasting);
+    case Feature::one_way_cut:
+      return cut_from_all(victim, coin, !coin, lasting);
+    case Feature::pair_cut:
+      if (coin) cut(other, victim, lasting);
+      return cut(victim, other, lasting);
+    case Feature::store_outage:
+      ++stage_.store.outages;
+      return stage_.world.after(lasting, [this] { --stage_.store.outages; });
+    case Feature::pieces_damaged:
+      return stage_.store.damage_pieces(coin ? 1 : 0.3);
+    case Feature::old_messages:
+      for (Node* each : stage_.nodes) each->after(0s, [each] { each->repeat_old_messages(); });
+      return;
+    case Feature::cancel_asked:
+      return clients_[stage_.random.below(clients_.size())]->cancel_soon();
+    default:
+      return harm_scheduler(fault, lasting);
+  }
+}
+
+void Cluster::harm_scheduler(Feature fault, Duration lasting) {
+  Term& term = *terms_.back();
+  switch (fault) {
+    case Feature::scheduler_crash:
+      term.end(/*closes_connections=*/stage_.random.chance(0.5));
+      return elect_after(std::min(lasting, kElectionTime));
+    case Feature::scheduler_pause:
+      if (lasting > kElectionTime) elect_after(kElectionTime);
+      return term.pause(lasting);
+    case Feature::scheduler_deposed:
+      elect_after(0s);
+      return stage_.world.after(std::min(lasting, kElectionTime), [&term] { term.end(/*closes_connections=*/true); });
+    case Feature::etcd_slow:
+      stage_.etcd.latency += 100ms;
+      return stage_.world.after(lasting, [this] { stage_.etcd.latency -= 100ms; });
+    default:
+      return term.doom_next_commit([this] { elect_after(1s); });
+  }
+}
+
+}  // namespace loomsplit::sim::cluster

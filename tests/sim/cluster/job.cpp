@@ -1,0 +1,108 @@
+#include "sim/cluster/job.h"
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+
+#include "graph/builder.h"
+#include "graph/prune.h"
+
+namespace loomsplit::sim::cluster {
+namespace {
+
+using Values = GraphBuilder::Values;
+
+constexpr uint64_t kMaxOperations = 1500;
+constexpr double kTimedSeconds = 25;
+const Type kStripType{DType::float64, {5}};
+
+/// Each device has a strip, and mixes it with its neighbour's.
+Values mix(GraphBuilder& builder, const Values& strips) {
+  Values next;
+  for (size_t device = 0; device < strips.size(); ++device) {
+    builder.set_device(device);
+    const NodeId half = builder.op(Op::mul, {strips[device], builder.scalar(0.5)});
+    next.push_back(builder.op(Op::sub, {strips[(device + 1) % strips.size()], half}));
+  }
+  builder.emit("strip", next.back());
+  return next;
+}
+
+/// The counters don't depend on the work, so a leader can run as far ahead of it as it likes.
+Values nest(GraphBuilder& builder, Values strips, std::span<const int64_t> trips, int counter_device) {
+  if (trips.empty()) return mix(builder, strips);
+  strips.push_back(builder.scalar(int64_t{0}));
+  Values state = builder.begin_loop(strips);
+  const NodeId count = state.back();
+  state.pop_back();
+  builder.set_device(counter_device);
+  builder.begin_body(builder.op(Op::less, {count, builder.scalar(trips.front())}));
+  const NodeId next_count = builder.op(Op::add, {count, builder.scalar(int64_t{1})});
+  Values next = nest(builder, state, trips.subspan(1), counter_device);
+  next.push_back(next_count);
+  Values results = builder.end_loop(next);
+  results.pop_back();
+  return results;
+}
+
+}  // namespace
+
+Job random_job(Random& random) {
+  Job job;
+  std::optional<Truth> truth;
+  while (!truth || truth->operations < 30) {
+    job.program = generate(random);
+    truth = find_truth(job.program, kMaxOperations);
+  }
+  job.truth = std::move(*truth);
+  job.task_time = from_seconds(std::min(1.0, random.among({0.1, 10.0, 30.0, 60.0}) / job.truth.operations));
+  if (random.chance(0.7)) job.options.checkpoint_every = random.among({0.0, 0.05, 0.3, 0.3, 1.0});
+  if (random.chance(0.3)) job.options.workers = random.between(1, 4);
+  if (random.chance(0.1)) job.options.time_limit = 2;
+  job.options.priority = random.between(0, 1);
+  return job;
+}
+
+Job timed_job(Random& random) {
+  Job job{.task_time = std::chrono::microseconds(20)};
+  std::vector<int64_t> trips(random.between(1, 3));
+  int64_t iterations = 1;
+  for (int64_t& count : trips) {
+    count = random.among<int64_t>({3, 5, 8, 12, 20, 40, 150});
+    if (iterations * count > 400) count = 2;
+    iterations *= count;
+  }
+  job.iteration_time = from_seconds(kTimedSeconds / iterations);
+  job.options.checkpoint_every = random.among({1.0, 2.0});
+
+  GraphBuilder builder;
+  const int strips = random.between(2, 3);
+  Values state;
+  for (int strip = 0; strip < strips; ++strip) {
+    const std::array<double, 5> data{random.fraction(), random.fraction(), 1, 2, 3};
+    const std::string name = fmt::format("x{}", strip);
+    job.program.inputs[name] = {kStripType, Bytes(reinterpret_cast<const char*>(data.data()), sizeof data)};
+    state.push_back(builder.input(name, kStripType));
+  }
+  state = nest(builder, state, trips, random.among({0, strips}));
+  for (int strip = 0; strip < strips; ++strip) builder.output(fmt::format("y{}", strip), state[strip]);
+  job.program.graph = prune(builder.finish());
+  job.truth = find_truth(job.program, UINT64_MAX).value();
+  return job;
+}
+
+bool is_heavy(const plan::Frame& frame, const plan::Task& task) {
+  return task.kind == plan::TaskKind::compute && std::ranges::any_of(task.outputs, [&](plan::SlotId slot) {
+           return std::cmp_equal(frame.slots[slot].bytes, kStripType.bytes());
+         });
+}
+
+void weigh_heavy_tasks(plan::WorkerPlan& plan) {
+  for (plan::Frame& frame : plan.frames) {
+    for (plan::Task& task : frame.tasks) {
+      if (is_heavy(frame, task)) task.nanoseconds = 100'000'000;
+    }
+  }
+}
+
+}  // namespace loomsplit::sim::cluster

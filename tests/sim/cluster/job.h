@@ -1,0 +1,35 @@
+// What a user wants run, and what its workers were seen to do.
+#pragma once
+
+#include "base/time.h"
+#include "coordinator/records.h"
+#include "plan/plan.h"
+#include "sim/truth.h"
+
+namespace loomsplit::sim::cluster {
+
+struct Job {
+  Program program;
+  Truth truth;
+  coordinator::RunOptions options;
+  Duration task_time{};       ///< The most that an ordinary task takes.
+  Duration iteration_time{};  ///< Of a timed job: what an innermost iteration takes on each worker.
+
+  uint32_t iterating = 0;                      ///< The latest attempt in which all workers have begun.
+  std::map<uint32_t, uint32_t> workers_begun;  ///< By attempt.
+  std::set<Path> iterations_done;              ///< Of a timed job, as is the next.
+  int64_t iterations_redone = 0;
+};
+
+/// A random program, slowed down to take seconds.
+Job random_job(Random& random);
+
+/// Counted loops, one to three deep, that take about 25 s. Each innermost iteration logs one value.
+Job timed_job(Random& random);
+
+/// Whether this task of a timed job does the work of an innermost iteration.
+bool is_heavy(const plan::Frame& frame, const plan::Task& task);
+/// Gives them the estimate that real work would have. An executor sends what it has before it starts such a task.
+void weigh_heavy_tasks(plan::WorkerPlan& plan);
+
+}  // namespace loomsplit::sim::cluster

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "sim/cluster/part.h"
+#include "sim/cluster/term.h"
+
+namespace loomsplit::sim::cluster {
+
+/// One process of a worker. It keeps the protocol and the timeouts of src/worker and src/transport.
+class Node {
+ public:
+  Node(Stage& stage, Party party, std::string machine);
+
+  Party party() const { return party_; }
+  uint64_t incarnation() const { return hello_.incarnation; }
+  bool alive() const { return alive_; }
+  bool paused() const { return alive_ && pauses_ > 0; }
+  bool stuck() const { return stalls_ > 0; }
+  const std::map<protocol::AttemptId, Part*>& parts() const { return parts_; }
+
+  void crash();
+  void pause(Duration duration);
+  /// It stops computing, and still sends heartbeats.
+  void stall(Duration duration);
+  /// Says again what it said in attempts that have ended.
+  void repeat_old_messages();
+
+  void receive(const Channel& channel, const protocol::ToWorker& message);
+  void closed(const Channel& channel);
+
+  // For its parts.
+  void tell(protocol::ToScheduler message);
+  /// Hands the peer's part of the attempt to `arrive`, once it has one, unless the attempt has ended there.
+  void send(Node& peer, protocol::AttemptId attempt, std::function<void(Part&)> arrive);
+  /// Waits out pauses. Does nothing after a crash.
+  void after(Duration delay, Action action);
+  bool reaches_store() const;
+
+ private:
+  void beat();
+  void search();
+  void hang_up(const Channel& channel);
+  void lose_scheduler();
+  void start(const protocol::StartAttempt& order);
+  void end(protocol::AttemptId attempt);
+  void take(protocol::AttemptId attempt, std::function<void(Part&)> arrive);
+
+  Stage& stage_;
+  const Party party_;
+  const protocol::Hello hello_;
+  bool alive_ = true;
+  int pauses_ = 0;
+  int stalls_ = 0;
+  int stalled_periods_ = 0;
+
+  const Channel* scheduler_ = nullptr;
+  std::vector<const Channel*> calling_;
+  uint64_t epoch_ = 0;
+  int silent_periods_ = 0;
+  std::vector<protocol::ToScheduler> said_;
+
+  std::map<store::Digest, std::shared_ptr<const runtime::LinkedPlan>> plans_;
+  std::vector<std::unique_ptr<Part>> all_parts_;
+  std::map<protocol::AttemptId, Part*> parts_;
+  std::set<protocol::AttemptId> ended_;
+  std::map<protocol::AttemptId, std::vector<std::function<void(Part&)>>> early_;
+  std::map<Node*, std::shared_ptr<Wire>> wires_;
+};
+
+}  // namespace loomsplit::sim::cluster

@@ -1,0 +1,196 @@
+#include "sim/cluster/part.h"
+
+#include <algorithm>
+
+#include "sim/cluster/node.h"
+
+namespace loomsplit::sim::cluster {
+
+using protocol::FailureKind;
+using runtime::CheckpointName;
+
+Part::Part(Stage& stage, Node& node, protocol::StartAttempt order, std::shared_ptr<const runtime::LinkedPlan> linked)
+    : stage_(stage),
+      node_(node),
+      job_(stage.job_of(order.attempt.run)),
+      order_(std::move(order)),
+      linked_(std::move(linked)),
+      plan_(runtime::plan_of(*linked_)) {
+  for (const protocol::Peer& peer : order_.peers) {
+    Node* process = stage.nodes[peer.address.port];
+    peers_[peer.rank] = {process->incarnation() == peer.incarnation ? process : nullptr};
+  }
+  use_store([this](bool reached) { reached ? load() : give_up({.kind = FailureKind::store}); });
+}
+
+void Part::use_store(std::function<void(bool)> work) {
+  node_.after(stage_.world.delay(5ms), [this, work = std::move(work)] {
+    if (!over_) work(node_.reaches_store());
+  });
+}
+
+void Part::load() {
+  runtime::Start start{.checkpoint_every = order_.checkpoint_every, .observer = this};
+  protocol::AttemptFailed failure{.kind = FailureKind::store};
+  try {
+    for (const plan::ArrayRange& range : plan_.inputs) {
+      inputs_.push_back(stage_.store.read(order_.inputs.at(range.array)).substr(range.offset, range.bytes));
+    }
+    for (const protocol::ResumePoint& point : order_.resumes) {
+      failure = {.kind = FailureKind::checkpoint_unreadable, .checkpoint = point.name};
+      start.resumes.push_back(read(point));
+      stage_.coverage.note(point.name.path.empty() ? Feature::restarted : Feature::restarted_nested);
+    }
+  } catch (const Error&) {
+    stage_.coverage.note(Feature::damaged_checkpoint, failure.kind == FailureKind::checkpoint_unreadable);
+    return give_up(failure);
+  }
+  start.inputs.assign(inputs_.begin(), inputs_.end());
+  executor_ = std::make_unique<runtime::Executor>(linked_, std::move(start), static_cast<Host&>(*this));
+  const auto [run_id, number] = order_.attempt;
+  const coordinator::RunRecord& record = stage_.etcd.runs.at(run_id);
+  if (++job_.workers_begun[number] == record.workers && record.attempts == number) {
+    job_.iterating = number;
+    stage_.write(fmt::format("run {} attempt {} iterates on {} workers", run_id, number, record.workers));
+  }
+  run();
+}
+
+runtime::Resume Part::read(const protocol::ResumePoint& point) const {
+  runtime::Resume resume{point.name};
+  const auto frame = std::ranges::find(plan_.frames, plan::frame_of(point.name.loop), &plan::Frame::id);
+  if (frame == plan_.frames.end()) return resume;
+  for (const protocol::SavedPieces& part : point.parts) {
+    for (const protocol::PieceRange& range : part.pieces) {
+      if (std::ranges::count(frame->carried, range.piece, &plan::Carried::piece) == 0) continue;
+      resume.pieces[range.piece] = stage_.store.read(part.blob).substr(range.offset, range.bytes);
+    }
+  }
+  for (const plan::Carried& carried : frame->carried) {
+    expect(resume.pieces.contains(carried.piece), "checkpoint: worker {} is not given piece {}", plan_.rank,
+           carried.piece);
+  }
+  return resume;
+}
+
+void Part::wake() {
+  if (!std::exchange(awake_, true)) node_.after(0s, [this] { run(); });
+}
+
+void Part::run() {
+  if (!running()) return;
+  if (node_.stuck()) return node_.after(100ms, [this] { run(); });
+  bool more = false;
+  try {
+    for (const Action& event : std::exchange(inbox_, {})) event();
+    more = executor_->run(0s);
+  } catch (const runtime::Fault& fault) {
+    effects_.emplace_back([this, fault] { give_up({.kind = FailureKind::program, .fault = fault}); });
+  }
+  node_.after(busy_, [this, more] {
+    busy_ = {};
+    take_effect();
+    if (over_) return;
+    if (executor_->finished()) return finish();
+    awake_ = false;
+    if (more || !inbox_.empty()) wake();
+  });
+}
+
+void Part::take_effect() {
+  for (const Action& effect : std::exchange(effects_, {})) {
+    if (!over_) effect();
+  }
+}
+
+void Part::block_started(plan::FrameId id, plan::TaskId task, const Path& path) {
+  take_effect();
+  const plan::Frame& frame = *std::ranges::find(plan_.frames, id, &plan::Frame::id);
+  const bool heavy = job_.iteration_time > 0s && is_heavy(frame, frame.tasks[task]) && charged_.insert(path).second;
+  busy_ += heavy ? job_.iteration_time : from_seconds(to_seconds(job_.task_time) * stage_.random.fraction());
+}
+
+void Part::send(plan::Rank peer, ByteView packet) {
+  Node* node = peers_.at(peer).node;
+  if (node == nullptr) return;
+  effects_.emplace_back([this, node, packet = Bytes(packet)] {
+    node_.send(*node, order_.attempt, [from = plan_.rank, packet](Part& to) {
+      to.inbox_.emplace_back([&to, from, packet] { to.executor_->receive(from, packet); });
+      to.wake();
+    });
+  });
+}
+
+void Part::checkpoint_settled(LoopId loop) {
+  inbox_.emplace_back([this, loop] { executor_->checkpoint_settled(loop); });
+  wake();
+}
+
+void Part::emit(uint32_t name, const Path& path, ByteView data) {
+  effects_.emplace_back([this, value = protocol::LoggedValue{name, path, Bytes(data)}] {
+    if (job_.iteration_time > 0s && !job_.iterations_done.insert(value.path).second) ++job_.iterations_redone;
+    node_.tell(protocol::Logged{order_.attempt, {value}});
+  });
+}
+
+void Part::save_piece(const CheckpointName& name, uint32_t piece, ByteView data) {
+  auto& [bytes, ranges] = checkpoints_[name];
+  ranges.push_back({piece, bytes.size(), data.size()});
+  bytes.append(data);
+}
+
+void Part::checkpoint_reached(const CheckpointName& name) {
+  effects_.emplace_back([this, name] {
+    use_store([this, name](bool reached) {
+      const auto [bytes, ranges] = std::exchange(checkpoints_[name], {});
+      protocol::CheckpointPart part{order_.attempt, name};
+      if (reached) part.saved = {stage_.store.put(bytes, Store::Use::piece), ranges};
+      stage_.coverage.note(Feature::piece_not_saved, !reached);
+      node_.tell(std::move(part));
+    });
+  });
+}
+
+void Part::finish() {
+  finished_ = true;
+  for (const auto& [rank, peer] : peers_) {
+    if (peer.node == nullptr) continue;
+    node_.send(*peer.node, order_.attempt, [from = plan_.rank](Part& to) { to.peers_.at(from).said_goodbye = true; });
+  }
+  use_store([this](bool reached) {
+    if (!reached) return give_up({.kind = FailureKind::store});
+    protocol::AttemptFinished result{.attempt = order_.attempt, .stats = executor_->stats()};
+    for (size_t index = 0; index < plan_.outputs.size(); ++index) {
+      result.outputs.push_back(stage_.store.put(executor_->output(index)));
+    }
+    node_.tell(std::move(result));
+  });
+}
+
+void Part::give_up(protocol::AttemptFailed failure) {
+  failure.attempt = order_.attempt;
+  if (!std::exchange(over_, true)) node_.tell(std::move(failure));
+}
+
+void Part::notice_closed_peers() {
+  for (const auto& [rank, peer] : peers_) {
+    const bool closed = !peer.node || (!peer.node->alive() && stage_.reaches(peer.node->party(), node_.party()));
+    if (running() && closed && !peer.said_goodbye) give_up({.kind = FailureKind::peer_closed, .peer = rank});
+  }
+}
+
+void Part::count_silence() {
+  notice_closed_peers();
+  for (auto& [rank, peer] : peers_) {
+    if (!running() || peer.said_goodbye) continue;
+    const bool heard = !peer.node->paused() && stage_.reaches(peer.node->party(), node_.party());
+    peer.silent_periods = heard ? 0 : peer.silent_periods + 1;
+    if (peer.silent_periods > kSilentPeriods) give_up({.kind = FailureKind::peer_silent, .peer = rank});
+  }
+}
+
+protocol::AttemptPulse Part::pulse() const {
+  return {order_.attempt, !over_ && busy_ > 0s && !node_.stuck(), executor_ ? executor_->stats() : runtime::Stats{}};
+}
+
+}  // namespace loomsplit::sim::cluster

@@ -1,0 +1,46 @@
+// What all parts of a simulated cluster share. Processes that die stay in memory, so events may point at them.
+#pragma once
+
+#include "sim/cluster/job.h"
+#include "sim/cluster/store.h"
+#include "sim/findings.h"
+
+namespace loomsplit::sim::cluster {
+
+class Node;
+class Term;
+
+/// A worker's number, or the coordinators with their store.
+using Party = int;
+constexpr Party kCoordinators = -1;
+
+struct Etcd {
+  uint64_t fence = 0;  ///< Only the term with this epoch can write.
+  coordinator::ClusterRecord cluster;
+  std::map<coordinator::RunId, coordinator::RunRecord> runs;
+  Duration latency = 4ms;
+};
+
+struct Stage {
+  Stage(uint64_t seed, Coverage& seen) : world(seed), coverage(seen) {}
+
+  bool reaches(Party from, Party to) const { return !cuts.contains({from, to}); }
+  /// A submission's key is the number of its job.
+  Job& job_of(coordinator::RunId run) { return jobs.at(std::stoul(etcd.runs.at(run).key)); }
+  double seconds() const { return to_seconds(world.now().time_since_epoch()); }
+  void write(std::string_view event) { diary += fmt::format("{:8.3f} {}\n", seconds(), event); }
+
+  World world;
+  Random& random = world.random();
+  Coverage& coverage;
+  Store store{world};
+  Etcd etcd;
+  std::multiset<std::pair<Party, Party>> cuts;
+  std::vector<Job> jobs;
+  std::vector<Node*> nodes;                        ///< Each worker's latest process.
+  std::vector<Term*> terms;                        ///< Oldest first.
+  std::map<protocol::AttemptId, uint64_t> epochs;  ///< Of the term that started each attempt.
+  std::string diary;
+};
+
+}  // namespace loomsplit::sim::cluster

@@ -1,0 +1,149 @@
+#include "sim/cluster/term.h"
+
+#include "sim/cluster/audit.h"
+#include "sim/cluster/node.h"
+
+namespace loomsplit::sim::cluster {
+
+using namespace coordinator;
+
+Term::Term(Stage& stage, const Policy& policy)
+    : stage_(stage), epoch_(++stage.etcd.fence), clock_error_(stage.random.between(0, 1000)) {
+  stage.write(fmt::format("term {} begins", epoch_));
+  Snapshot snapshot{.cluster = stage.etcd.cluster};
+  for (const auto& [id, record] : stage.etcd.runs) snapshot.runs.push_back(record);
+  scheduler_.emplace(static_cast<Host&>(*this), policy, epoch_, std::move(snapshot));
+  stage.terms.push_back(this);
+  tick();
+}
+
+void Term::tick() {
+  if (pauses_ == 0) post([] {});
+  if (alive_) stage_.world.after(kTick, [this] { tick(); });
+}
+
+void Term::post(Action event) {
+  if (!alive_) return;
+  if (pauses_ > 0) return mailbox_.push_back(std::move(event));
+  event();
+  if (alive_) scheduler_->advance();
+}
+
+void Term::pause(Duration duration) {
+  ++pauses_;
+  stage_.world.after(duration, [this] {
+    --pauses_;
+    for (Action& event : std::exchange(mailbox_, {})) post(std::move(event));
+  });
+}
+
+void Term::end(bool closes_connections) {
+  if (!std::exchange(alive_, false)) return;
+  stage_.write(fmt::format("term {} ends", epoch_));
+  while (closes_connections && !open_.empty()) disconnect(*open_.begin());
+  for (const auto& [number, respond] : std::exchange(callers_, {})) respond(std::nullopt);
+}
+
+Channel& Term::accept(Node& node) {
+  open_.insert(channels_.size() + 1);
+  const auto up = [this, &node] { return stage_.reaches(node.party(), kCoordinators); };
+  const auto down = [this, &node] { return stage_.reaches(kCoordinators, node.party()) && !node.paused(); };
+  return *channels_.emplace_back(
+      std::make_unique<Channel>(Channel{&node, this, channels_.size() + 1, std::make_shared<Wire>(stage_.world, up),
+                                        std::make_shared<Wire>(stage_.world, down)}));
+}
+
+void Term::receive(const Channel& channel, protocol::ToScheduler message) {
+  post(
+      [this, id = channel.id, message = std::move(message)]() mutable { scheduler_->receive(id, std::move(message)); });
+}
+
+void Term::closed(const Channel& channel) {
+  post([this, id = channel.id] {
+    open_.erase(id);
+    scheduler_->closed(id);
+  });
+}
+
+void Term::call(Request request, Respond respond) {
+  if (!alive_) return respond(std::nullopt);
+  callers_[++calls_] = std::move(respond);
+  post([this, number = calls_, request = std::move(request)] {
+    scheduler_->call(request, [this, number](Reply reply) { callers_.extract(number).mapped()(std::move(reply)); });
+  });
+}
+
+void Term::send(ChannelId id, protocol::ToWorker message) {
+  if (const auto* order = std::get_if<protocol::StartAttempt>(&message)) audit_start(stage_, epoch_, *order);
+  if (!open_.contains(id)) return;
+  Channel& channel = *channels_[id - 1];
+  channel.down->send([&channel, message = std::move(message)] { channel.node->receive(channel, message); });
+}
+
+void Term::disconnect(ChannelId id) {
+  if (open_.erase(id) == 0) return;
+  Channel& channel = *channels_[id - 1];
+  channel.down->send([&channel] { channel.node->closed(channel); });
+}
+
+/// A write that is on its way lands even if the term has ended, unless another has begun.
+void Term::commit(Changes changes, Action done) {
+  stage_.world.after(stage_.world.delay(stage_.etcd.latency), [this, changes = std::move(changes), done]() mutable {
+    if (stage_.etcd.fence != epoch_) {
+      stage_.coverage.note(Feature::fenced_write, !changes.runs.empty());
+      return post([this] { end(/*closes_connections=*/true); });
+    }
+    if (after_doomed_commit_ && !changes.runs.empty()) {
+      changes.runs.resize(stage_.random.below(changes.runs.size() + 1));
+      stage_.coverage.note(changes.runs.empty() ? Feature::failed_write : Feature::unseen_write);
+      apply(changes);
+      end(/*closes_connections=*/true);
+      return std::exchange(after_doomed_commit_, {})();
+    }
+    apply(changes);
+    stage_.world.after(stage_.world.delay(stage_.etcd.latency), [this, done] { post(done); });
+  });
+}
+
+void Term::apply(const Changes& changes) {
+  expect(changes.erased.empty(), "lost: a record is erased within its retention");
+  if (changes.cluster) stage_.etcd.cluster = *changes.cluster;
+  for (const RunRecord& record : changes.runs) {
+    audit_write(stage_, record);
+    stage_.etcd.runs[record.id] = from_stored<RunRecord>(to_stored(record));
+  }
+}
+
+template <class T>
+void Term::use_store(std::function<T()> work, Done<T> done) {
+  stage_.world.after(stage_.world.delay(stage_.store.outages > 0 ? 100ms : 5ms), [=, this] {
+    if (!alive_) return;
+    const Result<T> result =
+        stage_.store.outages > 0 ? Result<T>(Problem{ErrorKind::unavailable, "the store is down"}) : work();
+    post([=] { done(result); });
+  });
+}
+
+void Term::save(Bytes bytes, Done<store::Blob> done) {
+  use_store<store::Blob>([this, bytes = std::move(bytes)] { return stage_.store.put(bytes); }, std::move(done));
+}
+
+void Term::load_detail(Document document, Done<RunDetail> done) {
+  use_store<RunDetail>([=, this] { return stage_.store.read(document); }, std::move(done));
+}
+
+void Term::load_graph(store::Blob blob, Done<GraphPtr> done) {
+  use_store<GraphPtr>([=, this] { return prepare_graph(stage_.store.read(blob)); }, std::move(done));
+}
+
+void Term::compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) {
+  stage_.world.after(stage_.world.delay(10ms),
+                     [=, this] { post([=] { done(make_compiled(partition::partition(graph->graph, target))); }); });
+}
+
+void Term::note(const std::string& event) {
+  stage_.write(fmt::format("term {}: {}", epoch_, event));
+  expect(event.find("broke the protocol") == std::string::npos, "protocol: {}", event);
+}
+
+}  // namespace loomsplit::sim::cluster

@@ -1,0 +1,126 @@
+#include "sim/cluster/trial.h"
+
+#include "graph/text.h"
+#include "sim/cluster/cluster.h"
+
+namespace loomsplit::sim::cluster {
+namespace {
+
+using enum Feature;
+
+/// Virtual time in which all runs must end, once the faults are over.
+constexpr Duration kPatience = 15min;
+/// A leader marks between bursts of decisions, and the save takes time too.
+constexpr double kIntervalsPerLevel = 1.5;
+
+Duration recovery_limit(Feature fault) {
+  if (fault == worker_crash) return 1s;
+  return fault >= scheduler_crash ? 10s : 5s;
+}
+
+class Trial {
+ public:
+  explicit Trial(uint64_t seed) : stage_(seed, outcome_.coverage) {}
+
+  Outcome run() && {
+    try {
+      random_.chance(0.3) ? drill() : storm();
+    } catch (const std::exception& error) {
+      outcome_.violation = error.what();
+      for (const Job& job : stage_.jobs) outcome_.story += to_string(job.program.graph) + "\n";
+      outcome_.story += stage_.diary;
+    }
+    outcome_.attempts = stage_.epochs.size();
+    return std::move(outcome_);
+  }
+
+ private:
+  Duration up_to(Duration most) { return from_seconds(to_seconds(most) * random_.fraction()); }
+
+  void pass(Duration duration) {
+    bool over = false;
+    stage_.world.after(duration, [&] { over = true; });
+    while (!over && stage_.world.step()) ++outcome_.events;
+  }
+
+  void finish(Cluster& cluster) {
+    for (const Instant deadline = stage_.world.now() + kPatience; !cluster.done(); pass(1s)) {
+      expect(stage_.world.now() < deadline, "hang: a run doesn't end");
+    }
+    pass(15s);
+    cluster.check_at_rest();
+  }
+
+  void storm() {
+    const int workers = random_.between(2, 7);
+    Cluster cluster(stage_, workers);
+    for (int64_t jobs = random_.between(1, 4); jobs > 0; --jobs) {
+      Job job = random_.chance(0.15) ? timed_job(random_) : random_job(random_);
+      cluster.submit(std::move(job), up_to(4s));
+    }
+    for (int64_t faults = random_.between(1, 12); faults > 0; --faults) {
+      pass(up_to(random_.among<Duration>({10ms, 1s, 5s})));
+      const auto fault = static_cast<Feature>(random_.between(int(worker_crash), int(etcd_fails)));
+      const Party victim = random_.below(workers);
+      const Party other = (victim + random_.between(1, workers - 1)) % workers;
+      cluster.inflict(fault, victim, other, up_to(random_.among<Duration>({500ms, 4s, 10s})));
+    }
+    finish(cluster);
+  }
+
+  void drill() {
+    Cluster cluster(stage_, random_.between(3, 5));
+    cluster.submit(timed_job(random_), 0s);
+    pass(4s + up_to(12s));
+    const Job& job = stage_.jobs[0];
+    expect(job.iterating == 1, "recovery: with no fault, the run is in attempt {}", job.iterating);
+
+    const Feature fault = random_.chance(0.4) ? worker_crash
+                                              : random_.among({worker_pause, worker_stuck, full_cut, one_way_cut,
+                                                               pair_cut, scheduler_crash, scheduler_pause});
+    const auto [victim, other] = random_edge();
+    cluster.inflict(fault, victim, other, 12s);
+    pass(recovery_limit(fault));
+    expect(job.iterating > 1, "recovery: the run isn't iterating again after {} s", to_seconds(recovery_limit(fault)));
+    finish(cluster);
+    check_rework(job, fault);
+  }
+
+  /// Two workers that exchange packets.
+  std::pair<Party, Party> random_edge() {
+    std::vector<std::pair<Party, Party>> edges;
+    for (const Node* node : stage_.nodes) {
+      for (const auto& [attempt, part] : node->parts()) {
+        for (const auto& [rank, peer] : part->peers()) edges.emplace_back(node->party(), peer.node->party());
+      }
+    }
+    return random_.among(edges);
+  }
+
+  void check_rework(const Job& job, Feature fault) {
+    const size_t depth = job.program.graph.loops.size();
+    const double interval = *job.options.checkpoint_every;
+    const double iteration = to_seconds(job.iteration_time);
+    // Workers go on until they notice that their scheduler is silent, and what they save meanwhile isn't recorded.
+    const double unnoticed =
+        fault >= scheduler_crash ? (kSilentPeriods + 1) * to_seconds(protocol::kHeartbeatPeriod) : 0;
+    const double allowed = depth * interval * kIntervalsPerLevel + iteration + unnoticed;
+    const double redone = job.iterations_redone * iteration;
+    expect(redone <= allowed,
+           "rework: {:.2f} s is done twice, with {} levels, iterations of {:.2f} s and an interval of {} s", redone,
+           depth, iteration, interval);
+    const double outer_trips = job.truth.instances[0].at(0).trips;
+    outcome_.coverage.note(long_flat_loop, depth == 1 && iteration > interval);
+    outcome_.coverage.note(long_outer_loop, depth > 1 && outer_trips <= 5);
+  }
+
+  Outcome outcome_;
+  Stage stage_;
+  Random& random_ = stage_.random;
+};
+
+}  // namespace
+
+Outcome run_trial(uint64_t seed) { return Trial(seed).run(); }
+
+}  // namespace loomsplit::sim::cluster

@@ -85,7 +85,7 @@ MUTANTS = [
     Mutant("start_before_durable", SCHEDULER + "run.cpp", {
         "context_.registry.when_durable(in_this_phase([this, attempt": "std::invoke(in_this_phase([this, attempt"},
         cluster=True),
-    Mutant("keep_damaged_checkpoint", SCHEDULER + "run_messages.cpp", {"kept.name == failed.checkpoint": "false"},
+    Mutant("keep_damaged_checkpoint", SCHEDULER + "run_messages.cpp", {"kept.name == name": "false"},
            cluster=True),
     Mutant("ignore_complaints", SCHEDULER + "attempt.cpp", {"now >= verdict_at_": "false"}, cluster=True),
     Mutant("log_again_after_restart", SCHEDULER + "log_order.cpp", {"value.path <= latest->second": "false"},

@@ -3,7 +3,7 @@
 An iteration of the main job is a few hops of small packets, so the cost of one hop, and of waiting for it, sets the
 rate. Figures are from `transport_bench` (`bench/transport/`) on a virtual machine with 32 AMD EPYC cores and Linux 7.3,
 in microseconds a round. **The machine was shared throughout**, so each figure comes with the number of other runnable
-threads. Only large ratios mean anything here. Nothing below was compared with MPI back to back.
+threads. Only large ratios mean anything here.
 
 | Command | Others | Round |
 | --- | --- | --- |
@@ -11,6 +11,11 @@ threads. Only large ratios mean anything here. Nothing below was compared with M
 | `tcp 2 ring` | about 7 | 11.3 (10.9-11.5) |
 | `shm 64 tree4` | about 7 | 45 (37-89), 50 (35-61) |
 | `tcp 64 tree4 48 0 300` | about 6 | 229 (201-258), 282 (252-344) |
+
+Whole runs on 64 workers, with 13-23 others, as seconds of execution in three runs: `barrier` with one iteration,
+0.011-0.016; with 5,000, 0.30-0.34; with 2,000 over TCP, 0.50-0.59; `tidewell steps=1`, 0.40-0.49. Open MPI's `barrier`,
+run once straight after, took 0.47 and 3.7. That is no fair comparison: its ranks were unbound, it copes badly with other
+load, and the load had risen to about 80 by the end of its TCP run.
 
 ## Who does the I/O
 
@@ -68,8 +73,11 @@ Medians of 3 or 4 runs, with 60-180 other runnable threads. The last column is f
 | Case | Always poll | Always sleep | Avoid, then sleep | Final (its control) |
 | --- | --- | --- | --- | --- |
 | 8 workers, load from other sessions only | 45 | 169 | 277 | 45 (polling: 34) |
-| 16 workers and 2 busy loops of their session, on 8 cores | over 1,200 | 450 | 527 | 197 (sleeping: 326) |
-| 4 workers and 4 busy loops of their session, on 2 cores | over 1,200 | 177 | 236 | 275 (sleeping: 193) |
+| 16 workers and 2 busy loops of their session, on 8 cores | over 1,100 | 450 | 527 | 197 (sleeping: 326) |
+| 4 workers and 4 busy loops of their session, on 2 cores | over 1,100 | 177 | 236 | 275 (sleeping: 193) |
+
+With all 32 cores and 6-14 others, `shm 64 tree4 48 3 800` took 57-79 by the final rule, and 76-130 beside four busy
+loops of its session (four runs each). Always polling took 76-152 beside them, so at that size the rule showed no gain.
 
 Asking for a time slice of 100 us (`sched_setattr`) made no difference that showed above the noise. The polling times,
 5 ms with a core to itself and 1 ms otherwise, are reasoned and not tuned.

@@ -1,160 +1,230 @@
-#include <absl/container/flat_hash_map.h>
+#include <algorithm>
+#include <deque>
 
-#include <cstring>
-#include <map>
-#include <utility>
-
-#include "base/error.h"
-#include "tape/tape.h"
+#include "kernels/sum_order.h"
+#include "tape/grouping.h"
+#include "tape/interpreter.h"
+#include "tape/loop_writer.h"
 
 namespace loomsplit::tape {
 namespace {
 
-constexpr uint64_t kAlignment = 64;
-
-/// Hands out ranges of the scratch. A freed range serves the next request of its size, while it is still in cache.
-class Scratch {
- public:
-  uint64_t take(uint64_t bytes) {
-    std::vector<uint64_t>& unused = unused_[rounded(bytes)];
-    if (unused.empty()) return std::exchange(size_, size_ + rounded(bytes));
-    const uint64_t offset = unused.back();
-    unused.pop_back();
-    return offset;
-  }
-  void give_back(uint64_t offset, uint64_t bytes) { unused_[rounded(bytes)].push_back(offset); }
-  uint64_t size() const { return size_; }
-
- private:
-  static uint64_t rounded(uint64_t bytes) { return (bytes + kAlignment - 1) / kAlignment * kAlignment; }
-
-  std::map<uint64_t, std::vector<uint64_t>> unused_;
-  uint64_t size_ = 0;
-};
-
-/// The memory of one value and of its reshaped views.
-struct Storage {
-  std::optional<Location> location;
-  NodeId value = 0;
-  NodeId last_reader = 0;
-  bool read = false;
-  bool released = false;
-};
+/// Every third (or second) attribute from `first` on, as one number for each axis of a view.
+Extents per_axis(const Attrs& attrs, size_t first, size_t step) {
+  Extents numbers{};
+  const size_t rank = attrs.size() / step;
+  for (size_t axis = 0; axis < rank; ++axis) numbers[kViewRank - rank + axis] = attrs[first + axis * step];
+  return numbers;
+}
 
 class Lowering {
  public:
-  Lowering(const Graph& graph, const Block& block) : graph_(graph), block_(block) {}
+  Lowering(const Graph& graph, const Block& block) : graph_(graph), values_(graph, block), states_(values_.size()) {
+    for (ValueId input = 0; input < block.inputs.size(); ++input) {
+      const bool disposable = input < block.disposable.size() && block.disposable[input];
+      states_[input].storage = memory_.add_input(type_of(input).bytes(), disposable);
+    }
+    for (const ValueId output : values_.outputs())
+      states_[output].storage = memory_.add_output(type_of(output).bytes());
+  }
 
   Tape finish() && {
-    uint64_t buffer = 0;
-    for (const NodeId input : block_.inputs) add_storage(input, Location{Space::buffer, buffer++});
-    for (const NodeId output : block_.outputs) add_storage(output, Location{Space::buffer, buffer++});
-    tape_.overwrites.resize(block_.outputs.size());
-    for (const NodeId op : find_lifetimes()) add_call(op);
-    tape_.scratch_bytes = scratch_.size();
+    for (ValueId value = 0; value < values_.size(); ++value) {
+      switch (values_[value].role) {
+        case Role::given:
+          embed_if_constant(value);
+          break;
+        case Role::view:
+          add_view(value);
+          break;
+        case Role::fused:
+          if (values_[value].root == value) add_group(value);
+          break;
+        case Role::call:
+          add_call(value);
+      }
+    }
+    reserve_workspace();
+    std::move(memory_).place(tape_);
     return std::move(tape_);
   }
 
  private:
-  void add_storage(NodeId value, std::optional<Location> location) {
-    const bool fresh = storage_index_.emplace(value, storages_.size()).second;
-    ensure(fresh, "a block names value {} twice", value);
-    storages_.push_back({.location = location, .value = value});
+  /// A value is a view, or else lies densely in a storage.
+  struct State {
+    const View* view = nullptr;
+    std::optional<StorageId> storage;
+    int64_t origin = 0;
+    ValueId term_group = Value::kNone;
+    LoopWriter::TermId term = 0;
+  };
+
+  const Type& type_of(ValueId value) const { return values_[value].node->type; }
+
+  void embed_if_constant(ValueId value) {
+    if (!states_[value].storage)
+      states_[value].storage = memory_.add_constant(graph_.constants[values_[value].node->attrs[0]]);
   }
 
-  Storage& storage_of(NodeId value) { return storages_[storage_index_.at(value)]; }
-
-  void embed(NodeId constant) {
-    ensure(graph_[constant].op == Op::constant, "a block reads value {}, which is not among its inputs", constant);
-    const Bytes& data = graph_.constants[graph_[constant].attrs[0]];
-    add_storage(constant, Location{Space::constant, tape_.constants.size()});
-    std::vector<uint64_t>& words = tape_.constants.emplace_back(data.size() / sizeof(uint64_t) + 1);
-    std::memcpy(words.data(), data.data(), data.size());
+  StorageId storage_for(ValueId value) {
+    if (!states_[value].storage) states_[value].storage = memory_.add_temporary(type_of(value).bytes());
+    return *states_[value].storage;
   }
 
-  /// Returns the operations that need a call.
-  std::vector<NodeId> find_lifetimes() {
-    std::vector<NodeId> called;
-    for (const NodeId op : block_.ops) {
-      const Node& node = graph_[op];
-      for (const NodeId operand : node.operands) {
-        if (!storage_index_.contains(operand)) embed(operand);
-      }
-      const bool is_output = storage_index_.contains(op);
-      if (node.op == Op::reshape && !is_output) {
-        const size_t viewed = storage_index_.at(node.operands[0]);
-        storage_index_[op] = viewed;
-        continue;
-      }
-      for (const NodeId operand : node.operands) {
-        storage_of(operand).last_reader = op;
-        storage_of(operand).read = true;
-      }
-      if (!is_output) add_storage(op, std::nullopt);
-      called.push_back(op);
+  View view_of(ValueId value) const {
+    const State& state = states_[value];
+    return state.view ? *state.view : View::dense(extents_of(type_of(value).shape), *state.storage, state.origin);
+  }
+
+  void copy_to_storage(ValueId value, View view) {
+    loops_.begin(view.shape);
+    loops_.load(type_of(value).dtype, std::move(view));
+    loops_.store(storage_for(value));
+    loops_.join_rows();
+    loops_.finish();
+    states_[value].view = nullptr;
+  }
+
+  void make_dense(ValueId value) {
+    if (states_[value].view) copy_to_storage(value, *states_[value].view);
+  }
+
+  View view_through(ValueId value) {
+    const Node& node = *values_[value].node;
+    const auto operands = values_.operands(value);
+    const Extents shape = extents_of(node.type.shape);
+    if (node.op == Op::reshape) {
+      make_dense(operands[0]);
+      return View::dense(shape, *states_[operands[0]].storage, states_[operands[0]].origin);
     }
-    return called;
+    View view = view_of(operands[0]);
+    if (node.op == Op::broadcast) view.broadcast(shape);
+    if (node.op == Op::slice) view.slice(per_axis(node.attrs, 0, 3), shape);
+    if (node.op == Op::pad) view.pad(per_axis(node.attrs, 0, 2), per_axis(node.attrs, 1, 2), view_of(operands[1]));
+    if (node.op == Op::concatenate) {
+      for (const ValueId part : operands.subspan(1))
+        view.append(view_of(part), kViewRank - node.type.shape.size() + node.attrs[0]);
+    }
+    return view;
   }
 
-  /// Whether the call may write its result over this operand, in every position in which it reads it.
-  bool can_take(const Call& call, const Storage& operand) {
-    const Type& type = graph_[operand.value].type;
-    const Type& result = call.signature.result;
-    if (operand.last_reader != call.node || type.bytes() != result.bytes()) return false;
-    if (size_of(type.dtype) < size_of(result.dtype)) return false;
-    const auto& operands = graph_[call.node].operands;
+  void add_view(ValueId value) {
+    if (values_.operands(value).size() > View::kMostPieces) return add_call(value);
+    View view = view_through(value);
+    State& state = states_[value];
+    const bool is_output = state.storage.has_value();
+    if (is_output || view.pieces.size() > View::kMostPieces) {
+      copy_to_storage(value, std::move(view));
+    } else if (view.is_dense()) {
+      state = {.storage = view.pieces[0].storage, .origin = view.pieces[0].origin};
+    } else {
+      state.view = &views_.emplace_back(std::move(view));
+    }
+  }
+
+  void add_call(NodeId node, kernels::Signature signature, StorageId result, std::span<const Location> operands) {
+    StorageIds overwritable, intact;
     for (size_t k = 0; k < operands.size(); ++k) {
-      if (&storage_of(operands[k]) == &operand && !kernels::may_overwrite(call.signature, k)) return false;
+      memory_.read(operands[k].base);
+      const bool may = operands[k].offset == 0 && kernels::may_overwrite(signature, k);
+      (may ? overwritable : intact).push_back(operands[k].base);
     }
-    return true;
+    std::ranges::sort(intact);
+    overwritable.erase(std::remove_if(overwritable.begin(), overwritable.end(),
+                                      [&](StorageId id) { return std::ranges::binary_search(intact, id); }),
+                       overwritable.end());
+    memory_.write(result, std::move(overwritable));
+    memory_.end_stage();
+    tape_.steps.push_back(
+        {Step::Kind::call, static_cast<uint32_t>(tape_.calls.size()), static_cast<uint32_t>(operands.size() + 1)});
+    tape_.calls.push_back({node, std::move(signature)});
+    tape_.arguments.push_back({result});
+    tape_.arguments.insert(tape_.arguments.end(), operands.begin(), operands.end());
   }
 
-  Location place_result(const Call& call) {
-    std::optional<Location>& result = storage_of(call.node).location;
-    for (const NodeId value : graph_[call.node].operands) {
-      Storage& operand = storage_of(value);
-      const auto [space, at] = *operand.location;
-      const bool spare = result ? space == Space::buffer && at < block_.disposable.size() && block_.disposable[at]
-                                : space == Space::scratch;
-      if (!spare || !can_take(call, operand)) continue;
-      operand.released = true;
-      if (result) {
-        tape_.overwrites[result->at - block_.inputs.size()] = at;
-      } else {
-        result = operand.location;
-      }
-      break;
+  void add_call(ValueId value) {
+    absl::InlinedVector<Location, 8> operands;
+    for (const ValueId operand : values_.operands(value)) {
+      make_dense(operand);
+      const uint64_t offset = states_[operand].origin * size_of(type_of(operand).dtype);
+      operands.push_back({*states_[operand].storage, offset});
     }
-    if (!result) result = Location{Space::scratch, scratch_.take(call.signature.result.bytes())};
-    return *result;
+    const NodeId node = values_[value].id;
+    add_call(node, kernels::signature_of(graph_, node), storage_for(value), operands);
   }
 
-  void release(Storage& storage) {
-    if (storage.location->space != Space::scratch || std::exchange(storage.released, true)) return;
-    scratch_.give_back(storage.location->at, graph_[storage.value].type.bytes());
+  LoopWriter::TermId term_for(ValueId value, ValueId root) {
+    State& state = states_[value];
+    if (std::exchange(state.term_group, root) != root) state.term = loops_.load(type_of(value).dtype, view_of(value));
+    return state.term;
   }
 
-  void add_call(NodeId op) {
-    Call call{.node = op, .signature = kernels::signature_of(graph_, op)};
-    for (const NodeId operand : graph_[op].operands) call.operands.push_back(*storage_of(operand).location);
-    call.result = place_result(call);
-    if (const size_t bytes = kernels::workspace_bytes(call.signature)) {
-      call.workspace = scratch_.take(bytes);
-      scratch_.give_back(call.workspace, bytes);
+  void add_member(ValueId member, ValueId root) {
+    const Node& node = *values_[member].node;
+    absl::InlinedVector<LoopWriter::TermId, 3> operands;
+    for (const ValueId operand : values_.operands(member)) operands.push_back(term_for(operand, root));
+    states_[member].term = loops_.apply(node.op, node.type.dtype, operands);
+    states_[member].term_group = root;
+    if (values_[member].stored) loops_.store(storage_for(member));
+  }
+
+  void add_group(ValueId root) {
+    const bool sums = values_[root].node->op == Op::sum;
+    const ValueId last = sums ? values_.operands(root)[0] : root;
+    if (values_[last].root != root && !states_[last].view) return add_call(root);
+    loops_.begin(extents_of(type_of(last).shape));
+    for (ValueId member = values_[root].first_member; member <= last; member = values_[member].next_member)
+      add_member(member, root);
+    term_for(last, root);
+    if (sums) return finish_with_sum(root, last);
+    loops_.join_rows();
+    loops_.finish();
+  }
+
+  /// The loop sums leaves, and calls then sum those by row, and the rows: the order of the `sum` kernel.
+  void finish_with_sum(ValueId sum, ValueId terms) {
+    const Type& type = type_of(terms);
+    const int64_t row = kernels::summed_row_length(std::span(type.shape).subspan(type_of(sum).shape.size()));
+    if (loops_.join_rows(row) != row) {
+      loops_.store(storage_for(terms));
+      loops_.finish();
+      states_[terms].view = nullptr;
+      return add_call(sum);
     }
-    for (const NodeId operand : graph_[op].operands) {
-      if (storage_of(operand).last_reader == op) release(storage_of(operand));
+    const int64_t results = type_of(sum).elements(), rows = type.elements() / row;
+    const auto storage_of = [&](int64_t count) {
+      return count == results ? storage_for(sum) : memory_.add_temporary(count * size_of(type.dtype));
+    };
+    int64_t count = rows * kernels::leaves_of(row);
+    Location partial{storage_of(count)};
+    loops_.sum(partial.base);
+    loops_.finish();
+    for (const int64_t fewer : {rows, results}) {
+      if (fewer == count) continue;
+      const StorageId next = storage_of(fewer);
+      add_call(values_[sum].id, {Op::sum, {1}, {{type.dtype, {fewer, count / fewer}}}, {type.dtype, {fewer}}}, next,
+               {&partial, 1});
+      partial = {next};
+      count = fewer;
     }
-    if (!storage_of(op).read) release(storage_of(op));
-    tape_.calls.push_back(std::move(call));
+  }
+
+  void reserve_workspace() {
+    uint64_t pointers = 0, bytes = 0;
+    for (const Step& step : tape_.steps) pointers = std::max<uint64_t>(pointers, step.arguments);
+    for (const Call& call : tape_.calls) bytes = std::max(bytes, kernels::workspace_bytes(call.signature));
+    for (const Formula& formula : tape_.formulas) bytes = std::max(bytes, Interpreter::workspace_bytes(formula));
+    tape_.workspace = cache_lines_of(pointers * sizeof(char*));
+    tape_.scratch_bytes = tape_.workspace + cache_lines_of(bytes);
   }
 
   const Graph& graph_;
-  const Block& block_;
-  absl::flat_hash_map<NodeId, size_t> storage_index_;
-  std::vector<Storage> storages_;
-  Scratch scratch_;
+  const Values values_;
+  std::vector<State> states_;
+  std::deque<View> views_;
   Tape tape_;
+  Memory memory_;
+  LoopWriter loops_{tape_, memory_};
 };
 
 }  // namespace

@@ -1,12 +1,14 @@
-// A block's operations as a flat list of kernel calls over planned memory.
+// A block's operations as a flat list of kernel calls and fused loops over planned memory.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
 
 #include "graph/graph.h"
 #include "kernels/kernel.h"
+#include "tape/formula.h"
 
 namespace loomsplit::tape {
 
@@ -19,37 +21,66 @@ struct Block {
   std::vector<bool> disposable;  ///< For each input: nothing is expected to read it after this block.
 };
 
-enum class Space : uint8_t { buffer, scratch, constant };
-
-/// Where a value lies while the tape runs.
+/// Where some bytes lie while the tape runs.
 struct Location {
-  Space space = Space::buffer;
-  uint64_t at = 0;  ///< An index in the block's buffers or the tape's constants, or an offset in the scratch.
+  static constexpr uint32_t kScratch = 0, kConstants = 1, kFirstBuffer = 2;
 
-  void serialize(auto& archive) { archive(space, at); }
+  uint32_t base = kScratch;
+  uint64_t offset = 0;
+
+  void serialize(auto& archive) { archive(base, offset); }
 };
 
+/// One operation by its kernel. The arguments are the result, then the operands.
 struct Call {
   NodeId node = 0;
   kernels::Signature signature;
-  std::vector<Location> operands;
-  Location result;
-  uint64_t workspace = 0;  ///< An offset in the scratch.
 
-  void serialize(auto& archive) { archive(node, signature, operands, result, workspace); }
+  void serialize(auto& archive) { archive(node, signature); }
 };
 
-/// Plain data: the partitioner makes it, and a worker turns it into a `Program`.
+/// A number for each of the axes over which a formula is repeated, outermost first.
+using PerRowAxis = std::array<int64_t, 3>;
+
+/// A formula is applied to a box of rows.
+struct Rows {
+  PerRowAxis counts{};
+  std::vector<PerRowAxis> strides;  ///< For each argument, in bytes.
+
+  void serialize(auto& archive) { archive(counts, strides); }
+};
+
+struct Step {
+  enum class Kind : uint8_t { call, formula };
+
+  Kind kind = Kind::call;
+  uint32_t target = 0;           ///< An index in `Tape::calls` or `Tape::formulas`.
+  uint32_t arguments = 0;        ///< How many of `Tape::arguments` it takes, after those of the steps before.
+  std::optional<uint32_t> rows;  ///< An index in `Tape::rows`, if there is more than one row.
+
+  void serialize(auto& archive) { archive(kind, target, arguments, rows); }
+};
+
+/// Plain data, the same for every processor: the partitioner makes it, and a worker turns it into a `Program`.
 struct Tape {
+  std::vector<Step> steps;
+  std::vector<Location> arguments;
   std::vector<Call> calls;
-  std::vector<std::vector<uint64_t>> constants;  ///< In words, for their alignment.
+  std::vector<Formula> formulas;  ///< Alike steps share one.
+  std::vector<Rows> rows;
+  std::vector<uint64_t> constants;  ///< In words, for their alignment.
+
+  /// The scratch opens with the running step's pointers. Its workspace follows at this offset, and then the values.
+  uint64_t workspace = 0;
   uint64_t scratch_bytes = 0;
 
   /// For each output, a disposable input of the same size whose buffer it may take. No input is named twice.
   /// The tape is right both if the two are one buffer and if they are apart.
   std::vector<std::optional<uint32_t>> overwrites;
 
-  void serialize(auto& archive) { archive(calls, constants, scratch_bytes, overwrites); }
+  void serialize(auto& archive) {
+    archive(steps, arguments, calls, formulas, rows, constants, workspace, scratch_bytes, overwrites);
+  }
 };
 
 /// Takes time in proportion to the block, not the graph. Safe to call from several threads.

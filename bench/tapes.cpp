@@ -1,0 +1,195 @@
+// Times blocks as tapes, on each engine: `ninja -C build/release tape_bench && build/release/tape_bench [name]`.
+// Each figure is the best of many batches, in microseconds. Outputs overwrite inputs wherever the tape allows.
+#include <algorithm>
+#include <cstdlib>
+#include <functional>
+
+#include "base/error.h"
+#include "base/time.h"
+#include "graph/builder.h"
+#include "tape/program.h"
+
+namespace loomsplit {
+namespace {
+
+/// Records the one block that is being built.
+struct Recorder {
+  GraphBuilder builder;
+  tape::Block block;
+  DType dtype = DType::float64;
+} recorder;
+
+struct Array {
+  Array(NodeId node) : id(node) {}
+  Array(double value)
+      : id(recorder.dtype == DType::float64 ? recorder.builder.scalar(value) : recorder.builder.scalar(float(value))) {}
+  NodeId id;
+};
+
+Array input(const Shape& shape, bool disposable = false) {
+  recorder.block.disposable.push_back(disposable);
+  const std::string name = fmt::format("x{}", recorder.block.inputs.size());
+  return recorder.block.inputs.emplace_back(recorder.builder.input(name, {recorder.dtype, shape}));
+}
+
+Array output(Array x) { return recorder.block.outputs.emplace_back(x.id); }
+
+Array op(Op op, const std::vector<Array>& arrays, const Attrs& attrs = {}) {
+  Operands operands;
+  for (const Array array : arrays) operands.push_back(array.id);
+  return recorder.block.ops.emplace_back(recorder.builder.op(op, operands, attrs));
+}
+
+Array operator+(Array a, Array b) { return op(Op::add, {a, b}); }
+Array operator-(Array a, Array b) { return op(Op::sub, {a, b}); }
+Array operator*(Array a, Array b) { return op(Op::mul, {a, b}); }
+Array operator/(Array a, Array b) { return op(Op::div, {a, b}); }
+
+Array window(Array x, const Shape& start, const Shape& shape) {
+  Attrs attrs;
+  for (size_t axis = 0; axis < shape.size(); ++axis) attrs.insert(attrs.end(), {start[axis], 1, shape[axis]});
+  return op(Op::slice, {x}, attrs);
+}
+
+/// The vector updates of one conjugate gradient iteration, given `q = A p`.
+void update(const Shape& shape, const std::vector<Array>& p, const std::vector<Array>& q) {
+  const Attrs axes = shape.size() == 1 ? Attrs{0} : Attrs{0, 1};
+  const auto dot = [&](const std::vector<Array>& a, const std::vector<Array>& b) {
+    std::vector<Array> parts;
+    for (size_t i = 0; i < a.size(); ++i) parts.push_back(op(Op::sum, {a[i] * b[i]}, axes));
+    return output(op(Op::add_n, parts));
+  };
+  // The factors are tiny but not constant, so the values stay ordinary however often the block runs.
+  const Array alpha = dot(p, q) * 1e-30;
+  std::vector<Array> r;
+  for (const Array row : p) output(input(shape, true) + alpha * row);
+  for (const Array row : q) r.push_back(output(input(shape, true) - alpha * row));
+  const Array beta = dot(r, r) * 1e-30;
+  for (size_t i = 0; i < p.size(); ++i) output(r[i] + beta * p[i]);
+}
+
+void tidewell(int64_t n) {
+  std::vector<Array> p, q;
+  for (int i = 0; i < 34; ++i) p.push_back(input({n}, true));
+  for (int i = 1; i <= 32; ++i) {
+    const Array wide = op(Op::pad, {p[i], 0.0}, {1, 1});
+    const Array around = window(wide, {0}, {n}) + window(wide, {2}, {n}) + p[i - 1] + p[i + 1];
+    q.push_back(input({n}) * p[i] - 1000.0 * around);
+  }
+  update({n}, {p.begin() + 1, p.end() - 1}, q);
+}
+
+void cg() {
+  const Shape shape = {16, 1024};
+  const Array p = input(shape, true), wide = op(Op::pad, {p, 0.0}, {0, 0, 1, 1});
+  const Array tall = op(Op::concatenate, {input({1, 1024}), p, input({1, 1024})}, {0});
+  const Array sides = window(wide, {0, 0}, shape) + window(wide, {0, 2}, shape);
+  update(shape, {p}, {4.0 * p - (sides + window(tall, {0, 0}, shape) + window(tall, {2, 0}, shape))});
+}
+
+void refine() {
+  const Array target = 0.25 * (input({64}) + input({64}) + input({64}) + input({64})) + input({64});
+  Array y = input({64}, true);
+  for (int round = 0; round < 124; ++round) y = y + 4e-6 * (target - y * y * y);
+  output(y);
+}
+
+void nested() { output(0.25 * (input({64}) + input({64})) + 0.5 * input({64}, true) + input({64})); }
+
+void heat_3d() {
+  const Shape shape = {20, 30, 50};
+  const Array u = input(shape), wide = op(Op::pad, {u, 0.0}, {1, 1, 1, 1, 1, 1});
+  Array around = -6.0 * u;
+  for (const Shape& at : {Shape{0, 1, 1}, {2, 1, 1}, {1, 0, 1}, {1, 2, 1}, {1, 1, 0}, {1, 1, 2}})
+    around = around + window(wide, at, shape);
+  output(u + 0.1 * around);
+}
+
+void adam_float32() {
+  recorder.dtype = DType::float32;
+  const Shape shape = {1'000'003};
+  const Array g = input(shape), m = output(0.9 * input(shape, true) + 0.1 * g);
+  const Array v = output(0.999 * input(shape, true) + 0.001 * g * g);
+  output(input(shape, true) - 1e-3 * m / (op(Op::sqrt, {v}) + 1e-8));
+}
+
+void softmax() {
+  const Array x = input({37, 333});
+  const Array e = op(Op::exp, {x - op(Op::reshape, {op(Op::max, {x}, {1})}, {37, 1})});
+  output(e / op(Op::reshape, {op(Op::sum, {e}, {1})}, {37, 1}));
+}
+
+void short_rows() {
+  const Array d = input({1000, 3}) - input({3});
+  output(op(Op::sum, {d * d}, {1}));
+}
+
+void scalars() {
+  Array x = input({});
+  for (int i = 0; i < 20; ++i) x = output(x * 0.5 + input({}));
+}
+
+double best_microseconds(const std::function<void()>& work) {
+  double best = 1e30;
+  int64_t repeats = 1;
+  for (const Instant end = Clock::now() + std::chrono::milliseconds(150); Clock::now() < end;) {
+    const Instant start = Clock::now();
+    for (int64_t i = 0; i < repeats; ++i) work();
+    const double taken = to_seconds(Clock::now() - start) * 1e6;
+    best = std::min(best, taken / repeats);
+    if (taken < 200) repeats *= 2;
+  }
+  return best;
+}
+
+void measure(std::string_view name) {
+  recorder.builder.output("first", recorder.block.outputs[0]);
+  const Graph graph = recorder.builder.finish();
+  const tape::Block& block = recorder.block;
+  const tape::Tape tape = tape::lower(graph, block);
+  std::vector<std::unique_ptr<char, decltype(&std::free)>> memory;
+  const auto allocate = [&](size_t bytes) {
+    const size_t size = (bytes / 64 + 1) * 64;
+    char* data = memory.emplace_back(static_cast<char*>(std::aligned_alloc(64, size)), std::free).get();
+    std::fill_n(data, size, 0x3f);  // An ordinary number in both float types.
+    return data;
+  };
+  std::vector<char*> buffers;
+  for (const NodeId input : block.inputs) buffers.push_back(allocate(graph[input].type.bytes()));
+  for (size_t k = 0; k < block.outputs.size(); ++k) {
+    buffers.push_back(tape.overwrites[k] ? buffers[*tape.overwrites[k]]
+                                         : allocate(graph[block.outputs[k]].type.bytes()));
+  }
+  char* scratch = allocate(tape.scratch_bytes);
+  fmt::print("{:14} {:5} {:8.1f} {:8.1f}", name, block.ops.size(),
+             best_microseconds([&] { tape::lower(graph, block); }), best_microseconds([&] { tape::Program{tape}; }));
+  for (const bool generates_code : {true, false}) {
+    const tape::Program program(tape, {.generates_code = generates_code});
+    fmt::print(" {:11.3f}", best_microseconds([&] { program.run(buffers.data(), scratch); }));
+  }
+  fmt::print("\n");
+}
+
+}  // namespace
+}  // namespace loomsplit
+
+int main(int argc, char** argv) {
+  using namespace loomsplit;
+  const std::pair<std::string_view, void (*)()> blocks[] = {{"tidewell", [] { tidewell(128); }},
+                                                            {"tidewell_2048", [] { tidewell(2048); }},
+                                                            {"cg", cg},
+                                                            {"refine", refine},
+                                                            {"nested", nested},
+                                                            {"heat_3d", heat_3d},
+                                                            {"adam_float32", adam_float32},
+                                                            {"softmax", softmax},
+                                                            {"short_rows", short_rows},
+                                                            {"scalars", scalars}};
+  fmt::print("{:14} {:>5} {:>8} {:>8} {:>11} {:>11}\n", "block", "ops", "lower", "bind", "generated", "interpreted");
+  for (const auto& [name, build] : blocks) {
+    if (argc > 1 && name != argv[1]) continue;
+    recorder = {};
+    build();
+    measure(name);
+  }
+}

@@ -1,0 +1,54 @@
+// What a fused loop does to one row: elementwise operations on registers, and perhaps a sum of the last result.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "graph/op.h"
+
+namespace loomsplit::tape {
+
+/// Columns `begin` to `end` of a row that is loaded. An argument points at the first of them.
+struct Segment {
+  int64_t begin = 0, end = 0;
+  uint16_t argument = 0;
+  bool repeated = false;  ///< One value stands for all these columns.
+
+  bool operator==(const Segment&) const = default;
+  void serialize(auto& archive) { archive(begin, end, argument, repeated); }
+};
+
+struct Instruction {
+  /// Reads segments `operands[0]` to `operands[1]`, which cover the row in order.
+  static constexpr Op kLoad = Op::input;
+  static constexpr uint16_t kNone = UINT16_MAX;
+
+  Op op = kLoad;
+  DType in = DType::float64;  ///< Of the last operand.
+  DType out = DType::float64;
+  uint8_t arity = 0;
+  /// Operands are registers, except for one at this position: that is an argument, which points at a single value.
+  uint16_t uniform = kNone;
+  std::array<uint16_t, 3> operands{};
+  uint16_t result = 0;     ///< A register. It is also an operand's only if their elements have one size.
+  uint16_t store = kNone;  ///< The argument to which the result is written as well.
+
+  bool operator==(const Instruction&) const = default;
+  void serialize(auto& archive) { archive(op, in, out, arity, uniform, operands, result, store); }
+};
+
+/// A row that is stored may be the very row that a load read, if no later instruction uses that load.
+struct Formula {
+  int64_t length = 0;
+  uint16_t registers = 0;
+  uint16_t sums = Instruction::kNone;  ///< The argument that gets the sum of each leaf (see `kernels/sum_order.h`).
+  std::vector<Instruction> instructions;
+  std::vector<Segment> segments;
+
+  bool has_sum() const { return sums != Instruction::kNone; }
+  bool operator==(const Formula&) const = default;
+  void serialize(auto& archive) { archive(length, registers, sums, instructions, segments); }
+};
+
+}  // namespace loomsplit::tape

@@ -1,0 +1,105 @@
+#include "tape/grouping.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "tape/view.h"
+
+namespace loomsplit::tape {
+namespace {
+
+bool fits_a_view(const Type& type) { return type.shape.size() <= kViewRank && type.elements() > 0; }
+
+bool has_unit_steps(const Node& slice) {
+  for (size_t i = 0; i < slice.attrs.size(); i += 3) {
+    if (slice.attrs[i + 1] != 1 && slice.attrs[i + 2] > 1) return false;
+  }
+  return true;
+}
+
+bool sums_trailing_axes(const Node& sum, const Type& terms) {
+  return is_float(terms.dtype) && terms.elements() > sum.type.elements() && sum.attrs[0] == std::ssize(sum.type.shape);
+}
+
+}  // namespace
+
+Values::Values(const Graph& graph, const Block& block) {
+  absl::flat_hash_map<NodeId, ValueId> known;
+  known.reserve(block.inputs.size() + block.ops.size());
+  values_.reserve(block.inputs.size() + block.ops.size() + 8);
+  operands_.reserve(2 * block.ops.size());
+  const auto add = [&](NodeId id) {
+    ensure(known.emplace(id, values_.size()).second, "a block names value {} twice", id);
+    values_.push_back({&graph[id], id});
+    return static_cast<ValueId>(values_.size() - 1);
+  };
+  const auto find_operand = [&](NodeId id) {
+    if (const auto found = known.find(id); found != known.end()) return found->second;
+    ensure(graph[id].op == Op::constant, "a block reads value {}, which is not among its inputs", id);
+    return add(id);
+  };
+  for (const NodeId input : block.inputs) add(input);
+  for (const NodeId op : block.ops) {
+    const uint32_t first_operand = operands_.size();
+    for (const NodeId operand : graph[op].operands) operands_.push_back(find_operand(operand));
+    const ValueId value = add(op);
+    values_[value].first_operand = first_operand;
+    values_[value].role = role_of(value);
+  }
+  for (const NodeId output : block.outputs) values_[outputs_.emplace_back(known.at(output))].stored = true;
+  form_groups();
+}
+
+Role Values::role_of(ValueId value) const {
+  const Node& node = *values_[value].node;
+  const auto type_of = [&](ValueId operand) -> const Type& { return values_[operand].node->type; };
+  if (!fits_a_view(node.type) || !std::ranges::all_of(operands(value), fits_a_view, type_of)) return Role::call;
+  switch (node.op) {
+    case Op::reshape:
+    case Op::broadcast:
+    case Op::pad:
+    case Op::concatenate:
+      return Role::view;
+    case Op::slice:
+      return has_unit_steps(node) ? Role::view : Role::call;
+    case Op::sum:
+      return sums_trailing_axes(node, type_of(operands(value)[0])) ? Role::fused : Role::call;
+    case Op::add_n:
+      return Role::call;
+    default:
+      return is_elementwise(node.op) && !can_fail(node.op, node.type.dtype) ? Role::fused : Role::call;
+  }
+}
+
+/// Going backwards, an operation joins the first group to read it, if that reads it element for element. All its
+/// other readers then run later, so groups form no cycle.
+void Values::form_groups() {
+  struct Readers {
+    ValueId first = Value::kNone;
+    bool fusable = false;
+    uint32_t members = 0;
+  };
+  std::vector<Readers> readers(values_.size());
+  for (ValueId id = values_.size(); id-- > 0;) {
+    Value& value = values_[id];
+    if (value.role == Role::given) continue;
+    const bool fused = value.role == Role::fused, is_sum = value.node->op == Op::sum;
+    const bool joins = fused && !is_sum && readers[id].fusable && readers[readers[id].first].members < kLargestGroup;
+    value.root = joins ? readers[id].first : id;
+    value.stored |= !joins;
+    value.next_member = std::exchange(values_[value.root].first_member, id);
+    ++readers[value.root].members;
+    for (const ValueId operand : operands(id)) {
+      Readers& others = readers[operand];
+      const bool fusable = fused && (is_sum || values_[operand].node->type.elements() == value.node->type.elements());
+      if (others.first != Value::kNone && others.first != value.root) values_[operand].stored = true;
+      if (value.root > others.first) continue;
+      others.fusable = fusable && (value.root < others.first || others.fusable);
+      others.first = value.root;
+    }
+  }
+}
+
+}  // namespace loomsplit::tape

@@ -1,0 +1,137 @@
+#include "tape/interpreter.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "kernels/scalar.h"
+#include "kernels/sum_order.h"
+
+// The workspace holds a tile for each register, then where each register's value really is, then a leaf to sum.
+namespace loomsplit::tape {
+namespace {
+
+using kernels::kLeafLength;
+
+constexpr int64_t kTileLength = 512;
+constexpr int64_t kLargestItem = 8;
+/// The extra line spreads the registers over the sets of the cache.
+constexpr int64_t kTileBytes = kTileLength * kLargestItem + 64;
+static_assert(kLeafLength % kTileLength == 0);
+
+size_t leaf_offset(const Formula& formula) { return formula.registers * (kTileBytes + sizeof(char*)); }
+
+void fill(DType dtype, char* to, const char* value, int64_t count) {
+  kernels::with_type(
+      dtype, [&]<class T>() { std::fill_n(reinterpret_cast<T*>(to), count, *reinterpret_cast<const T*>(value)); });
+}
+
+}  // namespace
+
+/// Some whole rows, or columns `begin` to `end` of one. Either way, what it stores is contiguous.
+struct Interpreter::Tile {
+  char* const* arguments;
+  const PerRowAxis* strides;
+  int64_t first_row, rows, begin, end;
+
+  int64_t columns() const { return end - begin; }
+  int64_t stride(uint16_t argument) const { return strides == nullptr ? 0 : strides[argument].back(); }
+  char* at(uint16_t argument, int64_t row = 0) const {
+    return arguments[argument] + (first_row + row) * stride(argument);
+  }
+
+  /// Gives where the tile's elements are. They are gathered in `spare` only if no argument has them in one run.
+  const char* load(const Segment* segment, DType dtype, char* spare) const {
+    const int64_t item = size_of(dtype), row_bytes = columns() * item;
+    while (segment->end <= begin) ++segment;
+    for (int64_t column = begin; column < end; column = segment++->end) {
+      const int64_t count = std::min(end, segment->end) - column, step = stride(segment->argument);
+      const bool spreads = segment->repeated && count > 1;
+      const char* from = at(segment->argument) + (segment->repeated ? 0 : (column - segment->begin) * item);
+      if (!spreads && count == columns() && (rows == 1 || step == row_bytes)) return from;
+      for (int64_t row = 0; row < rows; ++row) {
+        char* to = spare + row * row_bytes + (column - begin) * item;
+        spreads ? fill(dtype, to, from + row * step, count) : void(std::memcpy(to, from + row * step, count * item));
+      }
+    }
+    return spare;
+  }
+
+  void compute(const Instruction& step, kernels::MapLoop loop, char* out, const char* const* values) const {
+    const auto operand = [&](size_t k, int64_t row) -> const char* {
+      if (k == step.uniform) return at(step.operands[k], row);
+      const DType dtype = step.op == Op::where && k == 0 ? DType::boolean : step.in;
+      return k < step.arity ? values[step.operands[k]] + row * columns() * size_of(dtype) : nullptr;
+    };
+    if (rows == 1 || step.uniform == Instruction::kNone || stride(step.operands[step.uniform]) == 0) {
+      return loop(out, operand(0, 0), operand(1, 0), operand(2, 0), rows * columns());
+    }
+    for (int64_t row = 0; row < rows; ++row) {
+      loop(out + row * columns() * size_of(step.out), operand(0, row), operand(1, row), operand(2, row), columns());
+    }
+  }
+};
+
+size_t Interpreter::workspace_bytes(const Formula& formula) {
+  return leaf_offset(formula) + (formula.has_sum() && formula.length > kTileLength ? kLeafLength * kLargestItem : 0);
+}
+
+Interpreter::Interpreter(const Formula& formula, kernels::Isa isa)
+    : formula_(&formula), rows_in_tile_(kTileLength / formula.length) {
+  const kernels::Loops& loops = kernels::loops_for(isa);
+  sum_ = loops.reduce(Op::sum, formula.instructions.back().out);
+  loops_.reserve(formula.instructions.size());
+  for (const Instruction& step : formula.instructions) {
+    const unsigned repeated = step.uniform == Instruction::kNone ? 0 : 1U << step.uniform;
+    loops_.push_back(step.op == Instruction::kLoad ? nullptr : loops.map(step.op, step.in, step.out, repeated));
+  }
+}
+
+/// Gives where the last result is.
+const char* Interpreter::run_tile(const Tile& tile, char* workspace) const {
+  const auto** values = reinterpret_cast<const char**>(workspace + formula_->registers * kTileBytes);
+  const kernels::MapLoop* loop = loops_.data();
+  const char* value = nullptr;
+  for (const Instruction& step : formula_->instructions) {
+    const bool stores = step.store != Instruction::kNone;
+    char* out = stores ? tile.at(step.store) + tile.begin * size_of(step.out) : workspace + step.result * kTileBytes;
+    if (step.op == Instruction::kLoad) {
+      value = tile.load(&formula_->segments[step.operands[0]], step.out, out);
+      if (stores && value != out) std::memcpy(out, value, tile.rows * tile.columns() * size_of(step.out));
+    } else {
+      tile.compute(step, *loop, out, values);
+      value = out;
+    }
+    values[step.result] = value;
+    ++loop;
+  }
+  return value;
+}
+
+void Interpreter::run_long_row(Tile tile, char* workspace) const {
+  const int64_t length = formula_->length, item = size_of(formula_->instructions.back().out);
+  char* leaf = workspace + leaf_offset(*formula_);
+  for (; tile.begin < length; tile.begin = tile.end) {
+    tile.end = std::min(tile.begin + kTileLength, length);
+    const char* terms = run_tile(tile, workspace);
+    if (!formula_->has_sum()) continue;
+    const int64_t in_leaf = tile.begin % kLeafLength;
+    std::memcpy(leaf + in_leaf * item, terms, tile.columns() * item);
+    if (tile.end == length || tile.end % kLeafLength == 0) {
+      sum_(tile.at(formula_->sums) + tile.begin / kLeafLength * item, leaf, 1, in_leaf + tile.columns());
+    }
+  }
+}
+
+void Interpreter::run(char* const* arguments, const PerRowAxis* strides, int64_t rows, char* workspace) const {
+  for (Tile tile{arguments, strides, 0, 1, 0, formula_->length}; tile.first_row < rows; tile.first_row += tile.rows) {
+    if (rows_in_tile_ == 0) {
+      run_long_row(tile, workspace);
+      continue;
+    }
+    tile.rows = std::min(rows_in_tile_, rows - tile.first_row);
+    const char* terms = run_tile(tile, workspace);
+    if (formula_->has_sum()) sum_(tile.at(formula_->sums), terms, tile.rows, tile.columns());
+  }
+}
+
+}  // namespace loomsplit::tape

@@ -1,0 +1,216 @@
+#include "tape/loop_writer.h"
+
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+
+#include "kernels/sum_order.h"
+
+namespace loomsplit::tape {
+namespace {
+
+constexpr uint16_t kNone = Instruction::kNone;
+
+template <class T>
+std::string_view bytes_of(const std::vector<T>& items) {
+  static_assert(std::has_unique_object_representations_v<T>);
+  return {reinterpret_cast<const char*>(items.data()), items.size() * sizeof(T)};
+}
+
+bool holds_row(const Piece& piece, const Extents& row) {
+  for (size_t axis = 0; axis < kLastAxis; ++axis) {
+    if (row[axis] < piece.begin[axis] || row[axis] >= piece.end[axis]) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+void LoopWriter::begin(const Extents& shape) {
+  shape_ = shape;
+  terms_.clear();
+  views_.clear();
+  sums_.reset();
+}
+
+LoopWriter::TermId LoopWriter::load(DType dtype, View view) {
+  const TermId id = terms_.size();
+  terms_.push_back({.dtype = dtype, .last_use = id, .view = static_cast<uint16_t>(views_.size())});
+  views_.emplace_back(std::move(view)).broadcast(shape_);
+  return id;
+}
+
+LoopWriter::TermId LoopWriter::apply(Op op, DType dtype, std::span<const TermId> operands) {
+  const TermId id = terms_.size();
+  std::ranges::copy(operands,
+                    terms_.emplace_back(Term{op, dtype, static_cast<uint8_t>(operands.size())}).operands.begin());
+  for (const TermId operand : operands) terms_[operand].last_use = id;
+  return id;
+}
+
+int64_t LoopWriter::join_rows(int64_t length) {
+  while (shape_[kLastAxis] < length && shape_[0] * shape_[1] * shape_[2] > 1 &&
+         std::ranges::all_of(views_, &View::can_join_rows)) {
+    for (View& view : views_) view.join_rows();
+    shape_ = with_rows_joined(shape_);
+  }
+  return shape_[kLastAxis];
+}
+
+void LoopWriter::finish() {
+  note_reads_and_writes();
+  write_boxes(0);
+  memory_.end_stage();
+}
+
+/// A term may be stored over an array that is only read element for element, and not after that term.
+void LoopWriter::note_reads_and_writes() {
+  struct Read {
+    StorageId storage;
+    uint16_t last_use;
+    int64_t item;
+  };
+  absl::InlinedVector<Read, 16> reads;
+  for (const Term& term : terms_) {
+    if (term.op != Instruction::kLoad) continue;
+    const View& view = views_[term.view];
+    const bool aligned = view.pieces[0].origin == 0 && view.is_dense();
+    for (const Piece& piece : view.pieces) {
+      memory_.read(piece.storage);
+      auto read = std::ranges::find(reads, piece.storage, &Read::storage);
+      if (read == reads.end()) read = &reads.emplace_back(Read{piece.storage, 0, size_of(term.dtype)});
+      read->last_use = std::max(read->last_use, aligned ? term.last_use : kNone);
+    }
+  }
+  for (TermId id = 0; id < terms_.size(); ++id) {
+    if (!terms_[id].store) continue;
+    StorageIds overwritable;
+    for (const Read& read : reads) {
+      if (read.last_use <= id && read.item == size_of(terms_[id].dtype)) overwritable.push_back(read.storage);
+    }
+    memory_.write(*terms_[id].store, std::move(overwritable));
+  }
+  if (sums_) memory_.write(*sums_);
+}
+
+/// Cuts this axis and the next ones wherever a piece ends.
+void LoopWriter::write_boxes(size_t axis) {
+  if (axis == kLastAxis) return write_step();
+  for (begin_[axis] = 0; begin_[axis] < shape_[axis]; begin_[axis] = end_[axis]) {
+    end_[axis] = shape_[axis];
+    for (size_t v = 0; v < views_.size() && end_[axis] > begin_[axis] + 1; ++v) {
+      for (const Piece& piece : views_[v].pieces) {
+        if (piece.end[axis] > begin_[axis]) end_[axis] = std::min(end_[axis], piece.end[axis]);
+      }
+    }
+    write_boxes(axis + 1);
+  }
+}
+
+void LoopWriter::write_step() {
+  formula_.length = shape_[kLastAxis];
+  formula_.registers = 0;
+  formula_.sums = kNone;
+  formula_.instructions.clear();
+  formula_.segments.clear();
+  strides_.clear();
+  free_registers_.clear();
+  held_.assign(terms_.size(), {});
+  for (TermId id = 0; id < terms_.size(); ++id) {
+    terms_[id].op == Instruction::kLoad ? add_segments(id) : add_operation(id);
+  }
+  if (terms_.back().op == Instruction::kLoad) add_load(terms_.size() - 1);
+  if (sums_) {
+    Extents shape = shape_;
+    shape[kLastAxis] = kernels::leaves_of(shape[kLastAxis]);
+    formula_.sums = add_argument(View::dense(shape, *sums_).pieces[0], 0, terms_.back().dtype);
+  }
+  Step& step =
+      tape_.steps.emplace_back(Step{Step::Kind::formula, share_formula(), static_cast<uint32_t>(strides_.size())});
+  const PerRowAxis counts = {end_[0] - begin_[0], end_[1] - begin_[1], end_[2] - begin_[2]};
+  if (counts == PerRowAxis{1, 1, 1}) return;
+  step.rows = tape_.rows.size();
+  tape_.rows.push_back({counts, strides_});
+}
+
+void LoopWriter::add_segments(TermId id) {
+  std::vector<Segment>& segments = formula_.segments;
+  held_[id].first_segment = segments.size();
+  for (const Piece& piece : views_[terms_[id].view].pieces) {
+    if (!holds_row(piece, begin_)) continue;
+    const int64_t begin = piece.begin[kLastAxis], end = piece.end[kLastAxis];
+    segments.push_back(
+        {begin, end, add_argument(piece, begin, terms_[id].dtype), piece.strides[kLastAxis] == 0 || end == begin + 1});
+  }
+  held_[id].end_segment = segments.size();
+  std::ranges::sort(std::span(segments).subspan(held_[id].first_segment), {}, &Segment::begin);
+}
+
+void LoopWriter::add_load(TermId id) {
+  const DType dtype = terms_[id].dtype;
+  add_instruction(
+      id, {.in = dtype, .out = dtype, .operands = {held_[id].first_segment, held_[id].end_segment}, .result = kNone});
+}
+
+void LoopWriter::add_operation(TermId id) {
+  const Term& term = terms_[id];
+  const auto operands = std::span(term.operands).first(term.arity);
+  Instruction instruction{term.op, terms_[operands.back()].dtype, term.dtype, term.arity, kNone, {}, kNone};
+  for (size_t k = 0; k < operands.size(); ++k) {
+    const Held& held = held_[operands[k]];
+    if (held.reg == kNone) {
+      const Segment& segment = formula_.segments[held.first_segment];
+      if (segment.repeated && segment.end == formula_.length && term.arity > 1 && instruction.uniform == kNone) {
+        instruction.uniform = k;
+        instruction.operands[k] = segment.argument;
+        continue;
+      }
+      add_load(operands[k]);
+    }
+    instruction.operands[k] = held.reg;
+  }
+  absl::InlinedVector<uint16_t, 3> dying;
+  for (const TermId operand : operands) {
+    if (terms_[operand].last_use != id || held_[operand].reg == kNone) continue;
+    const uint16_t reg = std::exchange(held_[operand].reg, kNone);
+    if (instruction.result == kNone && size_of(terms_[operand].dtype) == size_of(term.dtype)) {
+      instruction.result = reg;
+    } else {
+      dying.push_back(reg);
+    }
+  }
+  add_instruction(id, instruction);
+  for (const uint16_t reg : dying) free_registers_.push_back(reg);
+}
+
+void LoopWriter::add_instruction(TermId id, Instruction instruction) {
+  if (instruction.result == kNone) {
+    if (free_registers_.empty()) free_registers_.push_back(formula_.registers++);
+    instruction.result = free_registers_.back();
+    free_registers_.pop_back();
+  }
+  held_[id].reg = instruction.result;
+  if (const auto store = terms_[id].store)
+    instruction.store = add_argument(View::dense(shape_, *store).pieces[0], 0, instruction.out);
+  formula_.instructions.push_back(instruction);
+}
+
+uint16_t LoopWriter::add_argument(const Piece& piece, int64_t column, DType dtype) {
+  const int64_t item = size_of(dtype), offset = piece.offset_of({begin_[0], begin_[1], begin_[2], column});
+  tape_.arguments.push_back({piece.storage, static_cast<uint64_t>(offset * item)});
+  strides_.push_back({piece.strides[0] * item, piece.strides[1] * item, piece.strides[2] * item});
+  return strides_.size() - 1;
+}
+
+uint32_t LoopWriter::share_formula() {
+  size_t hash = absl::HashOf(formula_.length, formula_.sums, bytes_of(formula_.instructions));
+  for (const Segment& segment : formula_.segments) hash = absl::HashOf(hash, segment.end, segment.repeated);
+  const auto [entry, is_new] = formulas_by_hash_.try_emplace(hash, 0);
+  if (is_new || tape_.formulas[entry->second] != formula_) {
+    entry->second = tape_.formulas.size();
+    tape_.formulas.push_back(formula_);
+  }
+  return entry->second;
+}
+
+}  // namespace loomsplit::tape

@@ -1,0 +1,74 @@
+// Turns a fused group into steps: a formula for each box of rows in which its operands read the same pieces.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "tape/view.h"
+
+namespace loomsplit::tape {
+
+/// Collects one group at a time. Every term has the group's shape.
+class LoopWriter {
+ public:
+  using TermId = uint16_t;
+
+  LoopWriter(Tape& tape, Memory& memory) : tape_(tape), memory_(memory) {}
+
+  void begin(const Extents& shape);
+  TermId load(DType dtype, View view);
+  TermId apply(Op op, DType dtype, std::span<const TermId> operands);
+  /// These two act on the latest term. `sums` gets the sum of each leaf of each row.
+  void store(StorageId storage) { terms_.back().store = storage; }
+  void sum(StorageId sums) { sums_ = sums; }
+
+  /// Makes rows longer while they are shorter than `length` and all loads allow it. Gives their length.
+  int64_t join_rows(int64_t length = INT64_MAX);
+
+  /// Writes the steps, as one stage.
+  void finish();
+
+ private:
+  struct Term {
+    Op op = Instruction::kLoad;
+    DType dtype = DType::float64;
+    uint8_t arity = 0;
+    std::array<TermId, 3> operands{};
+    TermId last_use = 0;
+    uint16_t view = 0;
+    std::optional<StorageId> store;
+  };
+  /// Where a term is, in the formula being written.
+  struct Held {
+    uint16_t reg = Instruction::kNone;
+    uint16_t first_segment = 0, end_segment = 0;
+  };
+
+  void note_reads_and_writes();
+  void write_boxes(size_t axis);
+  void write_step();
+  void add_segments(TermId term);
+  void add_load(TermId term);
+  void add_operation(TermId term);
+  void add_instruction(TermId term, Instruction instruction);
+  uint16_t add_argument(const Piece& piece, int64_t column, DType dtype);
+  uint32_t share_formula();
+
+  Tape& tape_;
+  Memory& memory_;
+  absl::flat_hash_map<size_t, uint32_t> formulas_by_hash_;
+
+  // The group.
+  Extents shape_{};
+  std::vector<Term> terms_;
+  std::vector<View> views_;
+  std::optional<StorageId> sums_;
+
+  // The step.
+  Extents begin_{}, end_{};
+  Formula formula_;
+  std::vector<PerRowAxis> strides_;
+  std::vector<Held> held_;
+  std::vector<uint16_t> free_registers_;
+};
+
+}  // namespace loomsplit::tape

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "kernels/isa.h"
+#include "tape/formula.h"
+
+namespace loomsplit::tape {
+
+/// Formulas as functions of this processor. Their memory is never writable and executable at once.
+class MachineCode {
+ public:
+  using Function = void (*)(char* const* arguments);
+
+  MachineCode(std::span<const Formula> formulas, kernels::Isa isa);
+
+  /// Null if the generator doesn't cover the formula or the processor, or the system allows no generated code.
+  Function function(size_t formula) const { return functions_[formula]; }
+
+ private:
+  std::shared_ptr<void> mapping_;
+  std::vector<Function> functions_;
+};
+
+}  // namespace loomsplit::tape

@@ -1,0 +1,203 @@
+#include "tape/x86_generator.h"
+
+#ifdef __x86_64__
+
+#include <algorithm>
+#include <bit>
+#include <memory>
+#include <optional>
+
+#include "kernels/sum_order.h"
+#include "tape/x86_vectors.h"
+
+namespace loomsplit::tape {
+namespace {
+
+using kernels::kLeafLength;
+
+/// A formula that needs more code than this is better interpreted.
+constexpr size_t kMostCodeBytes = 256 << 10;
+/// Enough independent vectors to hide the latency of a chain of operations.
+constexpr unsigned kMostChains = 8;
+/// Offsets within a row are 32-bit displacements.
+constexpr int64_t kLongestRow = 1 << 27;
+
+/// The one size of all the formula's numbers, if it has one and its booleans stay in registers.
+std::optional<int> lane_bytes(const Formula& formula) {
+  const int64_t item = size_of(formula.instructions[0].out);
+  const auto fits = [item](const Instruction& step) {
+    if (step.op != Instruction::kLoad && !X86Vectors::covers(step.op, step.in)) return false;
+    if (step.in != DType::boolean && size_of(step.in) != item) return false;
+    const bool uniform_is_boolean = step.uniform != Instruction::kNone &&
+                                    (step.in == DType::boolean || (step.op == Op::where && step.uniform == 0));
+    const bool touches_memory = step.op == Instruction::kLoad || step.store != Instruction::kNone;
+    return !uniform_is_boolean && !(touches_memory && step.out == DType::boolean);
+  };
+  if (!std::ranges::all_of(formula.instructions, fits)) return std::nullopt;
+  return item;
+}
+
+/// The row is done in strides of several vectors. Strides in which no segment ends share the code of a loop.
+/// `rdi` points at the arguments, `rcx` is the stride's first column, and `rsi` is where the next sum goes.
+class Generator : X86Vectors {
+ public:
+  Generator(const Formula& formula, uint8_t* buffer, bool avx512, int item)
+      : X86Vectors(buffer, kMostCodeBytes, avx512, item),
+        formula_(formula),
+        accumulators_(formula.has_sum() ? kernels::kLaneBytes / item / width() : 0),
+        chains_(std::bit_floor(
+            std::min<unsigned>(kMostChains, (registers() - kSpareRegisters - accumulators_) / formula.registers))),
+        stride_(std::max(chains_, accumulators_) * width()) {}
+
+  Bytes generate() {
+    if (chains_ == 0) return {};
+    xor_(ecx, ecx);
+    if (formula_.has_sum()) {
+      mov(rsi, argument(formula_.sums));
+      clear_sums();
+    }
+    for (int64_t column = 0; column < formula_.length;) {
+      const int64_t end = column + std::max<int64_t>((next_edge(column) - column) / stride_, 1) * stride_;
+      emit_strides(column, end);
+      column = end;
+    }
+    if (formula_.has_sum() && !(has_leaves() && round_up(formula_.length) % kLeafLength == 0)) finish_leaf();
+    vzeroupper();
+    ret();
+    return {getCode<const char*>(), getSize()};
+  }
+
+ private:
+  Xbyak::Address argument(int index) const { return ptr[rdi + index * sizeof(char*)]; }
+  Vector accumulator(int index) const { return vector(kSpareRegisters + index); }
+  Vector value(int reg, int chain) const { return vector(kSpareRegisters + accumulators_ + reg * chains_ + chain); }
+  bool has_leaves() const { return formula_.has_sum() && formula_.length > kLeafLength; }
+  int64_t round_up(int64_t columns) const { return (columns + stride_ - 1) / stride_ * stride_; }
+
+  int64_t next_edge(int64_t column) const {
+    int64_t edge = formula_.length;
+    for (const Segment& segment : formula_.segments) {
+      if (segment.end > column) edge = std::min(edge, segment.end);
+    }
+    return edge;
+  }
+
+  /// The lanes of the vector at `column` that lie from `begin` to `end`.
+  Lanes lanes_of(int64_t column, int64_t begin, int64_t end) const {
+    return {static_cast<int>(std::clamp<int64_t>(begin - column, 0, width())),
+            static_cast<int>(std::clamp<int64_t>(end - column, 0, width()))};
+  }
+
+  /// Where `column` is, in a row whose column `first` is at `rax`.
+  Place place(int64_t column, int64_t first = 0) const {
+    return rax + rcx * item() + static_cast<int>((column - stride_begin_ - first) * item());
+  }
+
+  void emit_strides(int64_t begin, int64_t end) {
+    Xbyak::Label again;
+    L(again);
+    stride_begin_ = begin;
+    for (int64_t column = begin; column < std::min(begin + stride_, formula_.length); column += chains_ * width())
+      emit_chains(column);
+    add(ecx, stride_);
+    if (has_leaves()) {
+      Xbyak::Label within_leaf;
+      test(ecx, kLeafLength - 1);
+      jnz(within_leaf, T_NEAR);
+      finish_leaf();
+      clear_sums();
+      L(within_leaf);
+    }
+    if (end == begin + stride_) return;
+    cmp(ecx, end);
+    jb(again);
+  }
+
+  void emit_chains(int64_t column) {
+    const int chains = std::min<int64_t>(chains_, (formula_.length - column + width() - 1) / width());
+    for (const Instruction& step : formula_.instructions) {
+      step.op == Instruction::kLoad ? emit_load(step, column, chains) : emit_operation(step, chains);
+      if (step.store != Instruction::kNone) emit_store(step, column, chains);
+    }
+    if (formula_.has_sum()) emit_sum(column, chains);
+  }
+
+  void emit_load(const Instruction& step, int64_t column, int chains) {
+    for (int index = step.operands[0]; index < step.operands[1]; ++index) {
+      const Segment& segment = formula_.segments[index];
+      if (segment.end <= column || segment.begin >= column + chains * width()) continue;
+      mov(rax, argument(segment.argument));
+      for (int chain = 0; chain < chains; ++chain) {
+        const int64_t at = column + chain * width();
+        const Lanes lanes = lanes_of(at, segment.begin, segment.end);
+        if (lanes.first == lanes.end) continue;
+        segment.repeated ? repeat(value(step.result, chain), rax, lanes)
+                         : load(value(step.result, chain), place(at, segment.begin), lanes);
+      }
+    }
+  }
+
+  void emit_operation(const Instruction& step, int chains) {
+    if (step.uniform != Instruction::kNone) {
+      mov(rax, argument(step.operands[step.uniform]));
+      repeat(spare(), rax, {0, width()});
+    }
+    for (int chain = 0; chain < chains; ++chain) {
+      const auto operand = [&](int k) { return k == step.uniform ? spare() : value(step.operands[k], chain); };
+      compute(step.op, value(step.result, chain), operand(0), operand(1), operand(2));
+    }
+  }
+
+  void emit_store(const Instruction& step, int64_t column, int chains) {
+    mov(rax, argument(step.store));
+    for (int chain = 0; chain < chains; ++chain, column += width()) {
+      store(place(column), value(step.result, chain), lanes_of(column, 0, formula_.length));
+    }
+  }
+
+  void emit_sum(int64_t column, int chains) {
+    for (int chain = 0; chain < chains; ++chain, column += width()) {
+      accumulate(accumulator(column / width() % accumulators_), value(formula_.instructions.back().result, chain),
+                 lanes_of(column, 0, formula_.length));
+    }
+  }
+
+  void clear_sums() {
+    for (int i = 0; i < accumulators_; ++i) vxorps(accumulator(i), accumulator(i), accumulator(i));
+  }
+
+  void finish_leaf() {
+    for (int half = accumulators_ / 2; half > 0; half /= 2) {
+      for (int i = 0; i < half; ++i) accumulate(accumulator(i), accumulator(i + half), {0, width()});
+    }
+    fold(accumulator(0));
+    store(rsi, accumulator(0), {0, 1});
+    add(rsi, item());
+  }
+
+  const Formula& formula_;
+  const int accumulators_, chains_, stride_;
+  int64_t stride_begin_ = 0;
+};
+
+}  // namespace
+
+Bytes generate_x86(const Formula& formula, kernels::Isa isa) {
+  const std::optional<int> item = lane_bytes(formula);
+  if (isa == kernels::Isa::baseline || !item || formula.length > kLongestRow) return {};
+  const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(kMostCodeBytes);
+  try {
+    return Generator(formula, buffer.get(), isa == kernels::Isa::avx512, *item).generate();
+  } catch (const Xbyak::Error& error) {
+    if (error != Xbyak::ERR_CODE_IS_TOO_BIG) throw;
+    return {};
+  }
+}
+
+}  // namespace loomsplit::tape
+
+#else
+
+loomsplit::Bytes loomsplit::tape::generate_x86(const Formula&, kernels::Isa) { return {}; }
+
+#endif

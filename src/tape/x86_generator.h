@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "kernels/isa.h"
+#include "tape/formula.h"
+
+namespace loomsplit::tape {
+
+/// A position-independent `MachineCode::Function` that keeps the formula's values in vector registers, or nothing.
+/// It covers AVX2 and AVX-512, and floating-point formulas of one width whose operations the processor has.
+Bytes generate_x86(const Formula& formula, kernels::Isa isa);
+
+}  // namespace loomsplit::tape

@@ -1,0 +1,156 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <fstream>
+
+#include "base/codec.h"
+#include "graph/text.h"
+#include "tape/program.h"
+#include "unit/tape/random_block.h"
+
+namespace loomsplit::tape {
+namespace {
+
+using ::testing::ElementsAre;
+using testing::GuardedBuffer;
+
+/// Every value of the graph, each from its own kernel.
+std::vector<Bytes> run_unfused(const Graph& graph, const Block& block, testing::Random& random) {
+  std::vector<Bytes> values(graph.nodes.size());
+  for (NodeId id = 0; id < graph.nodes.size(); ++id) {
+    if (graph[id].op == Op::constant) values[id] = graph.constants[graph[id].attrs[0]];
+  }
+  for (const NodeId input : block.inputs) values[input] = random.array(graph[input].type);
+  for (const NodeId op : block.ops) {
+    std::vector<Bytes> operands;
+    for (const NodeId operand : graph[op].operands) operands.push_back(values[operand]);
+    values[op] = testing::run_kernel(kernels::signature_of(graph, op), operands, kernels::best_isa());
+  }
+  return values;
+}
+
+void expect_values(const Graph& graph, const Block& block, const Tape& tape, Engine engine,
+                   const std::vector<Bytes>& values, testing::Random& random) {
+  std::deque<GuardedBuffer> memory;
+  std::vector<char*> buffers;
+  std::vector<bool> overwritten(block.inputs.size());
+  for (const NodeId input : block.inputs)
+    buffers.push_back(memory.emplace_back(values[input], !random.one_in(3)).data());
+  for (size_t k = 0; k < block.outputs.size(); ++k) {
+    if (const auto input = tape.overwrites[k]; input && !random.one_in(4)) {
+      ASSERT_TRUE(block.disposable[*input] && !overwritten[*input]);
+      ASSERT_EQ(values[block.inputs[*input]].size(), values[block.outputs[k]].size());
+      overwritten[*input] = true;
+      buffers.push_back(buffers[*input]);
+    } else {
+      buffers.push_back(memory.emplace_back(testing::garbage(values[block.outputs[k]].size())).data());
+    }
+  }
+  Program(tape, engine).run(buffers.data(), memory.emplace_back(testing::garbage(tape.scratch_bytes, 64)).data());
+  for (size_t k = 0; k < buffers.size(); ++k) {
+    const bool is_input = k < block.inputs.size();
+    if (is_input && overwritten[k]) continue;
+    const NodeId node = is_input ? block.inputs[k] : block.outputs[k - block.inputs.size()];
+    const Bytes found(buffers[k], values[node].size());
+    ASSERT_TRUE((is_input ? found : testing::canonical(graph[node].type.dtype, found)) == values[node])
+        << "value " << node << ", set " << static_cast<int>(engine.isa) << ", code " << engine.generates_code << "\n"
+        << to_string(graph);
+  }
+}
+
+TEST(Fusion, RandomBlocksKeepTheKernelsBits) {
+  const char* wanted = std::getenv("LOOMSPLIT_TEST_BLOCKS");
+  for (int seed = 0; seed < (wanted ? std::stoi(wanted) : 2000) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    testing::Random random(seed);
+    const auto [graph, block] = testing::RandomBlock(random).finish();
+    const std::vector<Bytes> values = run_unfused(graph, block, random);
+    const auto tape = codec::decode<Tape>(codec::encode(lower(graph, block)));
+    for (const kernels::Isa isa : kernels::supported_isas()) expect_values(graph, block, tape, {isa}, values, random);
+    expect_values(graph, block, tape, {.generates_code = false}, values, random);
+  }
+}
+
+class Lowered : public ::testing::Test {
+ protected:
+  NodeId input(const Shape& shape, DType dtype = DType::float64) {
+    block_.disposable.push_back(true);
+    return block_.inputs.emplace_back(builder_.input(fmt::format("x{}", block_.inputs.size()), {dtype, shape}));
+  }
+  NodeId op(Op op, Operands operands, const Attrs& attrs = {}) {
+    return block_.ops.emplace_back(builder_.op(op, operands, attrs));
+  }
+
+  Tape finish(const std::vector<NodeId>& outputs) {
+    block_.outputs = outputs;
+    builder_.output("first", outputs[0]);
+    graph_ = builder_.finish();
+    return lower(graph_, block_);
+  }
+
+  void expect_right(const Tape& tape) {
+    testing::Random random(1);
+    const std::vector<Bytes> values = run_unfused(graph_, block_, random);
+    for (const kernels::Isa isa : kernels::supported_isas()) expect_values(graph_, block_, tape, {isa}, values, random);
+  }
+
+  GraphBuilder builder_;
+  Block block_;
+  Graph graph_;
+};
+
+TEST_F(Lowered, AlikeStencilsAreOneStepEachAndShareTheirCode) {
+  std::vector<NodeId> sums;
+  for (int row = 0; row < 5; ++row) {
+    const NodeId x = input({128}), wide = op(Op::pad, {x, builder_.scalar(0.0)}, {1, 1});
+    const NodeId around = op(Op::add, {op(Op::slice, {wide}, {0, 1, 128}), op(Op::slice, {wide}, {2, 1, 128})});
+    sums.push_back(op(Op::sum, {op(Op::mul, {x, around})}, {0}));
+  }
+  const Tape tape = finish(sums);
+  EXPECT_EQ(tape.steps.size(), 5);
+  ASSERT_EQ(tape.formulas.size(), 1);
+  for (const kernels::Isa isa : kernels::supported_isas()) {
+    EXPECT_EQ(MachineCode(tape.formulas, isa).function(0) != nullptr, isa != kernels::Isa::baseline);
+  }
+  const Program program(tape);
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) EXPECT_THAT(line, ::testing::Not(::testing::HasSubstr(" rwx")));
+}
+
+TEST_F(Lowered, AChainOfUpdatesStaysInItsInput) {
+  const NodeId zero = builder_.scalar(int64_t{0});
+  NodeId x = input({100'000});
+  for (int i = 0; i < 3; ++i) x = op(Op::dynamic_update_slice, {op(Op::neg, {x}), input({2}), zero});
+  const Tape tape = finish({x});
+  EXPECT_THAT(tape.overwrites, ElementsAre(0));
+  EXPECT_LT(tape.scratch_bytes, 10'000);
+  expect_right(tape);
+}
+
+TEST_F(Lowered, LongChainsAndManyLiveValuesStillRun) {
+  std::vector<NodeId> chain = {input({77})};
+  for (int i = 0; i < 2500; ++i)
+    chain.push_back(op(i % 2 ? Op::add : Op::maximum, {chain.back(), builder_.scalar(i * 0.1)}));
+  NodeId total = chain.back();
+  for (int i = 1; i < 50; ++i) total = op(Op::sub, {total, chain[chain.size() - i]});
+  expect_right(finish({total}));
+}
+
+TEST_F(Lowered, AFailureNamesItsOperation) {
+  const NodeId index = op(Op::add, {input({}, DType::int64), builder_.scalar(int64_t{5})});
+  const NodeId taken = op(Op::take, {input({3}), index}, {0});
+  const Tape tape = finish({op(Op::neg, {taken})});
+  const GuardedBuffer zeros(Bytes(24, 0)), scratch(testing::garbage(tape.scratch_bytes, 64));
+  char* const buffers[] = {zeros.data(), zeros.data(), zeros.data()};
+  try {
+    Program(tape).run(buffers, scratch.data());
+    FAIL();
+  } catch (const Failure& failure) {
+    EXPECT_EQ(failure.node, taken);
+    EXPECT_EQ(failure.cause, "index 5 is out of range for an axis of size 3");
+  }
+}
+
+}  // namespace
+}  // namespace loomsplit::tape

@@ -1,0 +1,182 @@
+// Random straight-line graphs, rich in what fusion must get right: chains, shifted views, broadcasts and sums.
+#pragma once
+
+#include <algorithm>
+#include <numeric>
+
+#include "graph/builder.h"
+#include "tape/tape.h"
+#include "unit/kernels/arrays.h"
+
+namespace loomsplit::testing {
+
+class RandomBlock {
+ public:
+  explicit RandomBlock(Random& random) : random_(random), plain_floats_(random.one_in(2)) {
+    dtype_ = plain_floats_ ? random.pick({DType::float64, DType::float32}) : random.pick(kDTypes);
+    Shape shape(random.pick({0, 1, 1, 1, 2, 2, 2, 3, 4, 5}));
+    for (int64_t& extent : shape) extent = random.one_in(60) ? 0 : random.between(1, 4);
+    if (!shape.empty() && !random.one_in(5)) {
+      shape.back() = random.one_in(4) ? random.pick({64, 128, 2048, 4095, 4096})
+                                      : random.between(1, random.pick({20, 300, 300, 5000}));
+    }
+    if (shape.size() > 1 && shape.back() < 300 && random.one_in(4)) shape[shape.size() - 2] = random.between(1, 70);
+    input({dtype_, shape});
+    for (int64_t count = random.between(1, random.pick({5, 15, 60})); count > 0 || block_.ops.empty(); --count) {
+      try {
+        grow(recent());
+      } catch (const Error&) {  // The operation doesn't take these operands.
+      }
+    }
+  }
+
+  std::pair<Graph, tape::Block> finish() && {
+    for (const NodeId op : block_.ops) {
+      if (op == block_.ops.back() || random_.one_in(6)) block_.outputs.push_back(op);
+    }
+    builder_.output("last", block_.ops.back());
+    return {builder_.finish(), block_};
+  }
+
+ private:
+  static constexpr int64_t kMostElements = 100'000;
+
+  NodeId input(const Type& type) {
+    block_.inputs.push_back(builder_.input(fmt::format("x{}", block_.inputs.size()), type));
+    block_.disposable.push_back(!random_.one_in(4));
+    return values_.emplace_back(block_.inputs.back());
+  }
+
+  NodeId op(Op op, const std::vector<NodeId>& operands, const Attrs& attrs = {}) {
+    block_.ops.push_back(builder_.op(op, {operands.begin(), operands.end()}, attrs));
+    return values_.emplace_back(block_.ops.back());
+  }
+
+  NodeId recent() {
+    return values_[values_.size() - random_.between(1, std::min<int64_t>(values_.size(), random_.pick({1, 3, 100})))];
+  }
+
+  NodeId like(const Type& type) {
+    for (int attempt = 0; attempt < 4; ++attempt) {
+      if (const NodeId value = recent(); builder_.type_of(value) == type) return value;
+    }
+    return random_.one_in(3) ? builder_.constant(type, random_.array(type)) : input(type);
+  }
+
+  NodeId broadcasting_to(Type type) {
+    if (random_.one_in(3)) {
+      type.shape.erase(type.shape.begin(), type.shape.begin() + random_.between(0, type.shape.size()));
+      for (int64_t& extent : type.shape) extent = random_.one_in(3) ? 1 : extent;
+    }
+    return like(type);
+  }
+
+  NodeId slice(NodeId x, const Shape& counts) {
+    Attrs attrs;
+    const Shape shape = builder_.type_of(x).shape;
+    for (size_t axis = 0; axis < shape.size(); ++axis) {
+      const int64_t start = random_.between(0, shape[axis] - counts[axis]);
+      const bool reversed = counts[axis] > 0 && random_.one_in(20);
+      attrs.insert(attrs.end(), {reversed ? start + counts[axis] - 1 : start, reversed ? -1 : 1, counts[axis]});
+    }
+    return op(Op::slice, {x}, attrs);
+  }
+
+  NodeId enlarged(NodeId x, Type type) {
+    if (type.shape.empty() || random_.one_in(2)) {
+      Attrs widths(2 * type.shape.size());
+      for (int64_t& width : widths) width = random_.between(0, 2);
+      return op(Op::pad, {x, like({type.dtype, {}})}, widths);
+    }
+    const int64_t axis = random_.between(0, type.shape.size() - 1);
+    std::vector<NodeId> parts = {x};
+    for (int64_t count = random_.pick({1, 1, 2, 2, 17}); count > 0; --count) {
+      type.shape[axis] = random_.between(1, 3);
+      parts.insert(parts.begin() + random_.between(0, parts.size()), like(type));
+    }
+    return op(Op::concatenate, parts, {axis});
+  }
+
+  void elementwise(NodeId x, const Type& type) {
+    const Op plain = random_.pick({Op::add, Op::add, Op::sub, Op::mul, Op::mul, Op::div, Op::minimum, Op::maximum,
+                                   Op::neg, Op::abs, Op::floor, Op::sqrt});
+    const Op chosen = plain_floats_ ? plain : static_cast<Op>(random_.between(int(Op::neg), int(Op::not_equal)));
+    if (can_fail(chosen, type.dtype)) return;
+    if (chosen == Op::cast) {
+      op(chosen, {x}, {static_cast<int64_t>(random_.pick(kDTypes))});
+    } else if (chosen < Op::add) {
+      op(chosen, {x});
+    } else {
+      const NodeId y = broadcasting_to(type);
+      random_.one_in(2) ? op(chosen, {x, y}) : op(chosen, {y, x});
+    }
+  }
+
+  NodeId condition(NodeId x, const Type& type) {
+    switch (random_.between(0, 7)) {
+      case 0:
+        return op(Op::bit_not, {condition(x, type)});
+      case 1:
+        return op(random_.pick({Op::bit_and, Op::bit_or, Op::bit_xor}), {condition(x, type), condition(x, type)});
+      case 2:
+        return random_.one_in(2) ? op(Op::is_nan, {x}) : broadcasting_to({DType::boolean, type.shape});
+      default:
+        return op(static_cast<Op>(random_.between(int(Op::less), int(Op::not_equal))), {x, broadcasting_to(type)});
+    }
+  }
+
+  void move_data(NodeId x, const Type& type) {
+    Shape shape = type.shape;
+    switch (random_.between(0, 4)) {
+      case 0:
+        for (int64_t& extent : shape)
+          extent = random_.one_in(2) ? extent : random_.between(std::min<int64_t>(extent, 1), extent);
+        slice(x, shape);
+        break;
+      case 1:
+        std::ranges::reverse(shape);
+        op(Op::reshape, {x}, random_.one_in(2) ? shape : Shape{type.elements(), 1});
+        break;
+      case 2:
+        op(Op::broadcast, {broadcasting_to(type)}, shape);
+        break;
+      case 3:
+        enlarged(x, type);
+        break;
+      default: {
+        std::vector<NodeId> operands = {x, like({type.dtype, Shape(shape.size(), 1)})};
+        operands.resize(2 + shape.size(), builder_.scalar(int64_t{0}));
+        if (type.elements() > 0) op(Op::dynamic_update_slice, operands);
+      }
+    }
+  }
+
+  void grow(NodeId x) {
+    const Type type = builder_.type_of(x);
+    const int64_t rank = type.shape.size();
+    const int64_t choice = random_.between(0, 19);
+    if (choice < 10 || type.elements() > kMostElements) return elementwise(x, type);
+    if (choice < 13) {
+      slice(enlarged(x, type), type.shape);
+    } else if (choice < 15) {
+      move_data(x, type);
+    } else if (choice < 17) {
+      Attrs axes(random_.between(std::min<int64_t>(rank, 1), rank));
+      std::iota(axes.begin(), axes.end(), random_.one_in(6) ? 0 : rank - axes.size());
+      op(Op::sum, {x}, axes);
+    } else if (choice < 19) {
+      op(Op::where, {condition(x, type), broadcasting_to(type), broadcasting_to(type)});
+    } else {
+      random_.one_in(2) ? op(Op::cumsum, {x}, {0}) : op(Op::add_n, {x, like(type), like(type)});
+    }
+  }
+
+  Random& random_;
+  const bool plain_floats_;  ///< Such blocks mostly become machine code.
+  DType dtype_;
+  GraphBuilder builder_;
+  tape::Block block_;
+  std::vector<NodeId> values_;
+};
+
+}  // namespace loomsplit::testing

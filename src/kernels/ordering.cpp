@@ -1,4 +1,4 @@
-// Sorting. Values become unsigned keys with their index attached, so every correct algorithm gives the same order.
+// Sorting. Values become unsigned keys with their index attached, and the keys are sorted stably.
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -12,8 +12,6 @@ namespace {
 struct Entry {
   uint64_t key;
   int64_t index;
-
-  bool operator<(const Entry& other) const { return key != other.key ? key < other.key : index < other.index; }
 };
 
 /// Both zeros have one key, and all NaNs the greatest.
@@ -76,26 +74,27 @@ KernelPtr make_sort(AroundAxis shape, bool gives_indices) {
   });
 }
 
-/// Keeps the best `k` so far in a heap whose top is the worst of them, so most elements cost one comparison.
+/// Collects what beats the k-th best so far, and sorts whenever it holds 2k, so most elements cost one comparison.
 template <class T>
 KernelPtr make_top_k(AroundAxis shape, int64_t k) {
   return kernel_from([=](void* result, Operands operands, void* workspace) {
-    const std::span best(static_cast<Entry*>(workspace), k);
+    auto* best = static_cast<Entry*>(workspace);
     auto* out = static_cast<int64_t*>(result);
     const T* in = static_cast<const T*>(operands[0]);
-    for (int64_t row = 0; row < shape.outer; ++row, in += shape.length) {
-      for (int64_t i = 0; i < k; ++i) best[i] = {~key_of(in[i]), i};
-      std::make_heap(best.begin(), best.end());
-      T worst = in[best[0].index];
-      for (int64_t i = k; i < shape.length && worst == worst; ++i) {
-        if (in[i] <= worst) continue;
-        std::pop_heap(best.begin(), best.end());
-        best.back() = {~key_of(in[i]), i};
-        std::push_heap(best.begin(), best.end());
-        worst = in[best[0].index];
+    const int64_t length = shape.length, room = std::min(2 * k, length);
+    for (int64_t row = 0; row < shape.outer; ++row, in += length) {
+      int64_t i = 0;
+      for (; i < room; ++i) best[i] = {~key_of(in[i]), i};
+      sort_entries(best, best + room, room);
+      while (i < length) {
+        const T worst = in[best[k - 1].index];
+        int64_t count = k;
+        for (; i < length && count < room; ++i) {
+          if (!(in[i] <= worst)) best[count++] = {~key_of(in[i]), i};
+        }
+        sort_entries(best, best + room, count);
       }
-      std::sort_heap(best.begin(), best.end());
-      for (const Entry& entry : best) *out++ = entry.index;
+      for (const Entry& entry : std::span(best, k)) *out++ = entry.index;
     }
   });
 }
@@ -104,7 +103,8 @@ KernelPtr make_top_k(AroundAxis shape, int64_t k) {
 
 size_t ordering_workspace(const Signature& signature) {
   const int64_t attr = signature.attrs[0];
-  return sizeof(Entry) * (signature.op == Op::top_k ? attr : 2 * signature.operands[0].shape[attr]);
+  const Shape& shape = signature.operands[0].shape;
+  return 2 * sizeof(Entry) * (signature.op == Op::top_k ? std::min(2 * attr, shape.back()) : shape[attr]);
 }
 
 KernelPtr make_ordering(const Signature& signature) {

@@ -92,6 +92,7 @@ void Values::form_groups() {
     value.next_member = std::exchange(values_[value.root].first_member, id);
     ++readers[value.root].members;
     for (const ValueId operand : operands(id)) {
+      ++values_[operand].uses;
       Readers& others = readers[operand];
       const bool fusable = fused && (is_sum || values_[operand].node->type.elements() == value.node->type.elements());
       if (others.first != Value::kNone && others.first != value.root) values_[operand].stored = true;

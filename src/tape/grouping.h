@@ -29,6 +29,7 @@ struct Value {
   ValueId first_member = kNone;  ///< Set on a root.
   ValueId next_member = kNone;
   uint32_t first_operand = 0;
+  uint32_t uses = 0;
 };
 
 /// The block's inputs in order, then its operations and constants, each after its operands.

@@ -93,16 +93,31 @@ void LoopWriter::note_reads_and_writes() {
   if (sums_) memory_.write(*sums_);
 }
 
-/// Cuts this axis and the next ones wherever a piece ends.
+/// Each row axis is cut wherever a piece ends.
+int64_t LoopWriter::next_cut(size_t axis, int64_t after) const {
+  int64_t cut = shape_[axis];
+  for (size_t v = 0; v < views_.size() && cut > after + 1; ++v) {
+    for (const Piece& piece : views_[v].pieces) {
+      if (piece.end[axis] > after) cut = std::min(cut, piece.end[axis]);
+    }
+  }
+  return cut;
+}
+
+int64_t LoopWriter::boxes() const {
+  int64_t boxes = 1;
+  for (size_t axis = 0; axis < kLastAxis; ++axis) {
+    int64_t parts = 0;
+    for (int64_t at = 0; at < shape_[axis]; at = next_cut(axis, at)) ++parts;
+    boxes *= parts;
+  }
+  return boxes;
+}
+
 void LoopWriter::write_boxes(size_t axis) {
   if (axis == kLastAxis) return write_step();
   for (begin_[axis] = 0; begin_[axis] < shape_[axis]; begin_[axis] = end_[axis]) {
-    end_[axis] = shape_[axis];
-    for (size_t v = 0; v < views_.size() && end_[axis] > begin_[axis] + 1; ++v) {
-      for (const Piece& piece : views_[v].pieces) {
-        if (piece.end[axis] > begin_[axis]) end_[axis] = std::min(end_[axis], piece.end[axis]);
-      }
-    }
+    end_[axis] = next_cut(axis, begin_[axis]);
     write_boxes(axis + 1);
   }
 }

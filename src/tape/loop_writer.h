@@ -24,6 +24,9 @@ class LoopWriter {
   /// Makes rows longer while they are shorter than `length` and all loads allow it. Gives their length.
   int64_t join_rows(int64_t length = INT64_MAX);
 
+  /// How many steps the group would take.
+  int64_t boxes() const;
+
   /// Writes the steps, as one stage.
   void finish();
 
@@ -44,6 +47,7 @@ class LoopWriter {
   };
 
   void note_reads_and_writes();
+  int64_t next_cut(size_t axis, int64_t after) const;
   void write_boxes(size_t axis);
   void write_step();
   void add_segments(TermId term);

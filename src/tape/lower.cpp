@@ -9,6 +9,11 @@
 namespace loomsplit::tape {
 namespace {
 
+// Past these limits, arrays are copied rather than read through, which keeps a tape in proportion to its block.
+constexpr size_t kMostPieces = 12;
+constexpr uint32_t kMostUsesOfPieces = 32;
+constexpr int64_t kMostBoxes = 64;
+
 /// Every third (or second) attribute from `first` on, as one number for each axis of a view.
 Extents per_axis(const Attrs& attrs, size_t first, size_t step) {
   Extents numbers{};
@@ -55,7 +60,7 @@ class Lowering {
     const View* view = nullptr;
     std::optional<StorageId> storage;
     int64_t origin = 0;
-    ValueId term_group = Value::kNone;
+    uint32_t collection = 0;  ///< The last one in which the value was a term.
     LoopWriter::TermId term = 0;
   };
 
@@ -109,11 +114,14 @@ class Lowering {
   }
 
   void add_view(ValueId value) {
-    if (values_.operands(value).size() > View::kMostPieces) return add_call(value);
+    size_t pieces = 0;
+    for (const ValueId part : values_.operands(value))
+      pieces += states_[part].view ? states_[part].view->pieces.size() : 1;
+    if (pieces > kMostPieces) return add_call(value);
     View view = view_through(value);
     State& state = states_[value];
     const bool is_output = state.storage.has_value();
-    if (is_output || view.pieces.size() > View::kMostPieces) {
+    if (is_output || (view.pieces.size() > 1 && values_[value].uses > kMostUsesOfPieces)) {
       copy_to_storage(value, std::move(view));
     } else if (view.is_dense()) {
       state = {.storage = view.pieces[0].storage, .origin = view.pieces[0].origin};
@@ -153,29 +161,47 @@ class Lowering {
     add_call(node, kernels::signature_of(graph_, node), storage_for(value), operands);
   }
 
-  LoopWriter::TermId term_for(ValueId value, ValueId root) {
+  LoopWriter::TermId term_for(ValueId value) {
     State& state = states_[value];
-    if (std::exchange(state.term_group, root) != root) state.term = loops_.load(type_of(value).dtype, view_of(value));
+    if (std::exchange(state.collection, collection_) != collection_)
+      state.term = loops_.load(type_of(value).dtype, view_of(value));
     return state.term;
   }
 
-  void add_member(ValueId member, ValueId root) {
+  void add_member(ValueId member) {
     const Node& node = *values_[member].node;
     absl::InlinedVector<LoopWriter::TermId, 3> operands;
-    for (const ValueId operand : values_.operands(member)) operands.push_back(term_for(operand, root));
+    for (const ValueId operand : values_.operands(member)) operands.push_back(term_for(operand));
     states_[member].term = loops_.apply(node.op, node.type.dtype, operands);
-    states_[member].term_group = root;
+    states_[member].collection = collection_;
     if (values_[member].stored) loops_.store(storage_for(member));
+  }
+
+  void for_each_member(ValueId root, auto visit) {
+    for (ValueId member = values_[root].first_member; member != Value::kNone; member = values_[member].next_member)
+      visit(member);
+  }
+
+  void collect_terms(ValueId root, ValueId last) {
+    loops_.begin(extents_of(type_of(last).shape));
+    ++collection_;
+    for_each_member(root, [&](ValueId member) {
+      if (member <= last) add_member(member);
+    });
+    term_for(last);
   }
 
   void add_group(ValueId root) {
     const bool sums = values_[root].node->op == Op::sum;
     const ValueId last = sums ? values_.operands(root)[0] : root;
     if (values_[last].root != root && !states_[last].view) return add_call(root);
-    loops_.begin(extents_of(type_of(last).shape));
-    for (ValueId member = values_[root].first_member; member <= last; member = values_[member].next_member)
-      add_member(member, root);
-    term_for(last, root);
+    collect_terms(root, last);
+    if (loops_.boxes() > kMostBoxes) {
+      for_each_member(root, [&](ValueId member) {
+        for (const ValueId operand : values_.operands(member)) make_dense(operand);
+      });
+      collect_terms(root, last);
+    }
     if (sums) return finish_with_sum(root, last);
     loops_.join_rows();
     loops_.finish();
@@ -222,6 +248,7 @@ class Lowering {
   const Values values_;
   std::vector<State> states_;
   std::deque<View> views_;
+  uint32_t collection_ = 0;
   Tape tape_;
   Memory memory_;
   LoopWriter loops_{tape_, memory_};

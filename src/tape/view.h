@@ -24,8 +24,6 @@ struct Piece {
 
 /// An array with elements, cut into pieces.
 struct View {
-  static constexpr size_t kMostPieces = 16;
-
   static View dense(const Extents& shape, StorageId storage, int64_t origin = 0);
 
   bool is_dense() const;

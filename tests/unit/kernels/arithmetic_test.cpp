@@ -121,6 +121,10 @@ TEST(Order, SortsAreStable) {
   std::iota(expected.begin(), expected.end(), 0);
   std::ranges::stable_sort(expected, {}, [&](int64_t i) { return x[i]; });
   EXPECT_EQ(compute<int64_t>(Op::argsort, {x}, {0}), expected);
+  std::ranges::stable_sort(expected, std::greater{}, [&](int64_t i) { return x[i]; });
+  for (const int64_t k : {1, 8, 100, 9000, 20'000}) {
+    EXPECT_EQ(compute<int64_t>(Op::top_k, {x}, {k}), Ints(expected.begin(), expected.begin() + k));
+  }
 }
 
 TEST(Corners, NanIsGreatestAndSpreads) {

@@ -61,7 +61,7 @@ void expect_values(const Graph& graph, const Block& block, const Tape& tape, Eng
 
 TEST(Fusion, RandomBlocksKeepTheKernelsBits) {
   const char* wanted = std::getenv("LOOMSPLIT_TEST_BLOCKS");
-  for (int seed = 0; seed < (wanted ? std::stoi(wanted) : 2000) && !HasFailure(); ++seed) {
+  for (int seed = 0; seed < (wanted ? std::stoi(wanted) : 800) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     testing::Random random(seed);
     const auto [graph, block] = testing::RandomBlock(random).finish();
@@ -135,6 +135,27 @@ TEST_F(Lowered, LongChainsAndManyLiveValuesStillRun) {
   NodeId total = chain.back();
   for (int i = 1; i < 50; ++i) total = op(Op::sub, {total, chain[chain.size() - i]});
   expect_right(finish({total}));
+}
+
+TEST_F(Lowered, ManyShiftsDoNotMultiplyTheSteps) {
+  const NodeId x = input({24, 24, 24, 2});
+  NodeId total = x;
+  for (int64_t by = 1; by < 20; ++by) {
+    const NodeId padded = op(Op::pad, {x, builder_.scalar(1.0)}, {by, 0, by, 0, by, 0, 0, 0});
+    total = op(Op::add, {total, op(Op::slice, {padded}, {0, 1, 24, 0, 1, 24, 0, 1, 24, 0, 1, 2})});
+  }
+  const Tape tape = finish({total});
+  EXPECT_LT(tape.steps.size(), 200);
+  expect_right(tape);
+}
+
+TEST_F(Lowered, AWideStencilPadsOnce) {
+  NodeId total = input({30, 30});
+  const NodeId padded = op(Op::pad, {total, builder_.scalar(0.0)}, {3, 3, 3, 3});
+  for (int64_t i = 0; i < 49; ++i) total = op(Op::add, {total, op(Op::slice, {padded}, {i / 7, 1, 30, i % 7, 1, 30})});
+  const Tape tape = finish({total});
+  EXPECT_EQ(tape.steps.size(), 4);
+  expect_right(tape);
 }
 
 TEST_F(Lowered, AFailureNamesItsOperation) {

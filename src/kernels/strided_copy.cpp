@@ -37,15 +37,15 @@ void copy_elements(char* to, const char* from, const Axis& rows_in, const Axis& 
   }
 }
 
-/// For a transposition: both sides of a tile stay in the cache.
+/// For a transposition: a tile writes whole cache lines, and reads a few long runs.
 template <class T>
 void copy_tiles(char* to, const char* from, const Axis& rows, const Axis& columns) {
-  constexpr int64_t kTile = 32;
-  for (int64_t r = 0; r < rows.extent; r += kTile) {
-    for (int64_t c = 0; c < columns.extent; c += kTile) {
+  constexpr int64_t kRows = 256, kColumns = 64 / sizeof(T);
+  for (int64_t r = 0; r < rows.extent; r += kRows) {
+    for (int64_t c = 0; c < columns.extent; c += kColumns) {
       copy_elements<T>(
           to + r * rows.strides[0] + c * columns.strides[0], from + r * rows.strides[1] + c * columns.strides[1],
-          {std::min(kTile, rows.extent - r), rows.strides}, {std::min(kTile, columns.extent - c), columns.strides});
+          {std::min(kRows, rows.extent - r), rows.strides}, {std::min(kColumns, columns.extent - c), columns.strides});
     }
   }
 }

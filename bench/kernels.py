@@ -3,12 +3,13 @@
     python bench/kernels.py [name ...]
 
 A kernel runs in a loop of `run_local`, and the loop's own time is taken off. NumPy's time includes its call and the
-allocation of its result, as it does for its users. Each figure is the best of five, in microseconds.
+allocation of its result, as it does for its users. Each figure is the best of nine, in microseconds of CPU.
 """
 
 from __future__ import annotations
 
 import sys
+import time
 import timeit
 from collections.abc import Callable
 from types import SimpleNamespace
@@ -20,6 +21,8 @@ import scipy.sparse
 import loomsplit as ls
 
 SIZES = {"128": (8, 16), "1M": (1000, 1000)}
+RESOLUTION = 0.01  # microseconds
+Run = Callable[[int], float]  # repeats -> seconds, with some fixed cost
 Case = Callable[[Any, Any], Any]  # (the module, the arrays) -> an array
 
 
@@ -86,8 +89,9 @@ def arrays_of(rows: int, columns: int) -> dict[str, Any]:
     x, y = rng.uniform(0.1, 10, (2, rows, columns))
     index = rng.integers(0, columns, (rows, columns))
     return dict(
-        x=x, y=y, flat=x.ravel(), pairs=x.reshape(-1, 2), row=y[0], single=x.astype(np.float32), mask=x < y, never=x < 0,
-        square=rng.random((columns, columns)), index=index, ids=index.ravel(), indptr=np.arange(rows + 1) * columns,
+        x=x, y=y, flat=x.ravel(), pairs=x.reshape(-1, 2), row=y[0], single=x.astype(np.float32), mask=x < y,
+        never=x < 0, square=rng.random((columns, columns)), index=index, ids=index.ravel(),
+        indptr=np.arange(rows + 1) * columns,
         one=np.asarray(1),
     )
 
@@ -119,16 +123,20 @@ def numpy_module(a: Any) -> Any:
     )
 
 
-def microseconds_each(run: Callable[[int], float]) -> float:
-    """`run(n)` gives the seconds that `n` repeats take, with some fixed cost."""
-    fixed = min(run(0) for _ in range(5))
-    repeats = 1
-    while run(repeats) < 2 * fixed + 0.005:
-        repeats *= 2
-    return (min(run(repeats) for _ in range(5)) - fixed) / repeats * 1e6
+def microseconds_each(*runs: Run) -> list[float]:
+    """The runs take turns, so that a busy spell of the machine falls on all alike."""
+    counts = []
+    for run in runs:
+        enough, repeats = 4 * min(run(0), run(0), run(0)) + 0.005, 1
+        while min(run(repeats), run(repeats)) < enough:
+            repeats *= 2
+        counts.append(repeats)
+    times = np.min([[(run(0), run(n)) for run, n in zip(runs, counts)] for _ in range(9)], axis=0)
+    return [(whole - fixed) / n * 1e6 for (fixed, whole), n in zip(times, counts)]
 
 
-def time_loomsplit(case: Case, arrays: dict[str, Any]) -> float:
+def in_loomsplit(case: Case, arrays: dict[str, Any]) -> Run:
+    arrays = used_by(case, arrays)
     module = SimpleNamespace(**{name: getattr(ls, name) for name in ls.__all__}, dense=lambda x: x)
 
     def fn(trips: Any, **traced: Any) -> dict[str, Any]:
@@ -139,18 +147,20 @@ def time_loomsplit(case: Case, arrays: dict[str, Any]) -> float:
         return {"first": ls.fori_loop(0, trips, body, 0.0)}
 
     graph = ls.trace(fn, trips=np.asarray(0), **arrays)
-    return microseconds_each(lambda n: timeit.timeit(lambda: ls.run_local(graph, {"trips": np.asarray(n), **arrays}), number=1))
+    return lambda n: timeit.timeit(
+        lambda: ls.run_local(graph, {"trips": np.asarray(n), **arrays}), timer=time.process_time, number=1
+    )
 
 
-def time_numpy(case: Case, arrays: dict[str, Any]) -> float:
+def in_numpy(case: Case, arrays: dict[str, Any]) -> Run:
     a = SimpleNamespace(**arrays)
     module = numpy_module(a)
-    return microseconds_each(timeit.Timer(lambda: case(module, a)).timeit)
+    return timeit.Timer(lambda: case(module, a), timer=time.process_time).timeit
 
 
 def used_by(case: Case, arrays: dict[str, Any]) -> dict[str, Any]:
     """Only the arrays that the case reads, since `run_local` copies its inputs."""
-    used = {}
+    used: dict[str, Any] = {}
 
     class Watcher:
         def __getattr__(self, name: str) -> Any:
@@ -162,15 +172,15 @@ def used_by(case: Case, arrays: dict[str, Any]) -> dict[str, Any]:
 
 def main() -> None:
     sized = [arrays_of(*shape) for shape in SIZES.values()]
-    loop = time_loomsplit(lambda m, a: a.x, used_by(lambda m, a: a.x, sized[0]))
+    (loop,) = microseconds_each(in_loomsplit(lambda m, a: a.x, sized[0]))
     print("| Kernel |", " ".join(f"{size} | NumPy | Ratio |" for size in SIZES))
     print("| --- |" + " ---: |" * 3 * len(SIZES))
     for name in sys.argv[1:] or CASES:
         cells = []
         for arrays in sized:
-            ours = max(time_loomsplit(CASES[name], used_by(CASES[name], arrays)) - loop, 0.01)
-            theirs = time_numpy(CASES[name], arrays)
-            cells += [f"{time:.2f}" if time < 100 else f"{time:.0f}" for time in (ours, theirs)] + [f"{theirs / ours:.1f}"]
+            ours, theirs = microseconds_each(in_loomsplit(CASES[name], arrays), in_numpy(CASES[name], arrays))
+            ours = max(ours - loop, RESOLUTION)
+            cells += [f"{us:.2f}" if us < 100 else f"{us:.0f}" for us in (ours, theirs)] + [f"{theirs / ours:.1f}"]
         print(f"| {name} |", " | ".join(cells), "|", flush=True)
 
 

@@ -1,6 +1,7 @@
 #include "kernels/kernel.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "base/error.h"
@@ -21,7 +22,7 @@ KernelPtr make_check(int64_t count) {
 template <class T>
 void replace_nans(void* data, size_t elements) {
   for (T& x : std::span(static_cast<T*>(data), elements)) {
-    if (x != x) x = std::numeric_limits<T>::quiet_NaN();
+    if (std::isnan(x)) x = std::numeric_limits<T>::quiet_NaN();
   }
 }
 

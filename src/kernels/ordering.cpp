@@ -20,7 +20,7 @@ uint64_t key_of(T x) {
   if constexpr (Float<T>) {
     using Bits = std::conditional_t<sizeof(T) == 8, uint64_t, uint32_t>;
     constexpr Bits kSign = Bits{1} << (8 * sizeof(T) - 1);
-    if (x != x) return static_cast<Bits>(-1);
+    if (scalar::is_nan(x)) return static_cast<Bits>(-1);
     const Bits bits = std::bit_cast<Bits>(x + T{0});
     return bits ^ (bits & kSign ? static_cast<Bits>(-1) : kSign);
   } else {

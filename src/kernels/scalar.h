@@ -48,6 +48,16 @@ constexpr int64_t lesser(int64_t a, int64_t b) { return a < b ? a : b; }
 
 namespace scalar {
 
+/// Works on vectors too.
+auto unordered(auto x) {
+  return x != x;  // NOLINT(misc-redundant-expression): only NaN differs from itself.
+}
+
+template <class T>
+Bool is_nan(T x) {
+  return unordered(x);
+}
+
 /// Integers are computed unsigned, where overflow wraps.
 template <class T>
 auto wrapping(T x) {
@@ -84,11 +94,11 @@ T div(T a, T b) {
 }
 template <class T>
 T minimum(T a, T b) {
-  return a != a ? a : a < b ? a : b;
+  return unordered(a) ? a : a < b ? a : b;
 }
 template <class T>
 T maximum(T a, T b) {
-  return a != a ? a : a > b ? a : b;
+  return unordered(a) ? a : a > b ? a : b;
 }
 template <class T>
 T sign(T x) {
@@ -133,10 +143,6 @@ Bool equal(T a, T b) {
 template <class T>
 Bool not_equal(T a, T b) {
   return a != b;
-}
-template <class T>
-Bool is_nan(T x) {
-  return x != x;
 }
 template <class T>
 T where(Bool condition, T a, T b) {

@@ -82,7 +82,7 @@ void LoopWriter::note_reads_and_writes() {
       read->last_use = std::max(read->last_use, aligned ? term.last_use : kNone);
     }
   }
-  for (TermId id = 0; id < terms_.size(); ++id) {
+  for (size_t id = 0; id < terms_.size(); ++id) {
     if (!terms_[id].store) continue;
     StorageIds overwritable;
     for (const Read& read : reads) {
@@ -131,7 +131,7 @@ void LoopWriter::write_step() {
   strides_.clear();
   free_registers_.clear();
   held_.assign(terms_.size(), {});
-  for (TermId id = 0; id < terms_.size(); ++id) {
+  for (size_t id = 0; id < terms_.size(); ++id) {
     terms_[id].op == Instruction::kLoad ? add_segments(id) : add_operation(id);
   }
   if (terms_.back().op == Instruction::kLoad) add_load(terms_.size() - 1);

@@ -6,9 +6,9 @@
 namespace loomsplit::kernels {
 namespace {
 
-constexpr int kTileRows = 4;
-constexpr int kTileVectors = kVectorBytes == 64 ? 4 : 2;
-constexpr int64_t kPanelDepth = kMatmulWorkspaceBytes / (kTileVectors * kVectorBytes);
+inline constexpr int kTileRows = 4;
+inline constexpr int kTileVectors = kVectorBytes == 64 ? 4 : 2;
+inline constexpr int64_t kPanelDepth = kMatmulWorkspaceBytes / (kTileVectors * kVectorBytes);
 
 template <class T>
 Vector<T> times(Vector<T> a, Vector<T> b) {

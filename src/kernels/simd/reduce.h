@@ -7,7 +7,7 @@
 namespace loomsplit::kernels {
 namespace {
 
-constexpr int kLaneVectors = kLaneBytes / kVectorBytes;
+inline constexpr int kLaneVectors = kLaneBytes / kVectorBytes;
 
 /// Combines the vectors `term(i)`. In the last round, which may pass `length`, it takes `last_term(i)`.
 template <class T>
@@ -68,7 +68,7 @@ T extreme_row(const T* x, int64_t length) {
   // NaNs are collected apart, to keep the test off the chain of comparisons.
   Vector<T> nans{};
   const auto noting = [&nans](Vector<T> v) {
-    if constexpr (Float<T>) nans = (Vector<T>)((Vector<int>)nans | (Vector<int>)(v != v));
+    if constexpr (Float<T>) nans = (Vector<T>)((Vector<int>)nans | (Vector<int>)scalar::unordered(v));
     return v;
   };
   const T extreme = reduce_lanes<T>(
@@ -76,7 +76,7 @@ T extreme_row(const T* x, int64_t length) {
       [&](int64_t i) { return noting(load_until(x, i, length, kStart)); },
       [](auto a, auto b) { return (kMax ? a > b : a < b) ? a : b; });
   const T nan = Float<T> ? fold<T>(nans, kAdd<T>) : 0;
-  return nan != nan ? nan : extreme;
+  return scalar::unordered(nan) ? nan : extreme;
 }
 
 /// `any` and `all`, which stop once they know.
@@ -92,7 +92,7 @@ Bool quantify_row(const Bool* x, int64_t length) {
 /// Whether `x` replaces the `best` of the elements before it: the first NaN wins, or else the first extreme.
 template <bool kMax, class T>
 bool beats(T x, T best) {
-  return !(kMax ? x <= best : x >= best) & (best == best);
+  return !(kMax ? x <= best : x >= best) & !scalar::unordered(best);
 }
 
 /// Finds the chunk that holds the answer, and then searches only that.
@@ -109,7 +109,7 @@ int64_t arg_extreme_row(const T* x, int64_t length) {
   }
   int64_t found = INT64_MAX;
   for (int64_t i = at, end = lesser(at + kChunk, length); i < end; ++i) {
-    found = lesser(found, i | ((x[i] == best) | (x[i] != x[i]) ? 0 : INT64_MAX));
+    found = lesser(found, i | ((x[i] == best) | scalar::unordered(x[i]) ? 0 : INT64_MAX));
   }
   return found;
 }

@@ -12,11 +12,11 @@ namespace loomsplit::kernels {
 namespace {
 
 #if defined(__AVX512BW__)
-constexpr int kVectorBytes = 64;
+inline constexpr int kVectorBytes = 64;
 #elif defined(__AVX2__)
-constexpr int kVectorBytes = 32;
+inline constexpr int kVectorBytes = 32;
 #else
-constexpr int kVectorBytes = 16;
+inline constexpr int kVectorBytes = 16;
 #endif
 
 template <class T, int kBytes>

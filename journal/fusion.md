@@ -61,7 +61,8 @@ it the only engine.
 ## Wrong guesses
 
 - I expected the interpreter to get most of the gain on large arrays. It gets 1.4 to 1.7 times on the stencils, by not copying
-  views, and nothing on Adam. I didn't find out why.
+  views, and nothing on Adam. Its profile there is mostly the operations that first touch each array, so I suspect that
+  it waits for one stream of memory at a time.
 - The first interpreter took one row at a time. On rows of 3 that was 37 to 52 microseconds, against 15 unfused. It now packs
   short rows into one tile.
 - Reading through every view is not linear: 19 different pads of one array of four axes would make 8,000 boxes. Past 64 boxes,

@@ -151,7 +151,7 @@ T where(Bool condition, T a, T b) {
 
 template <class T>
 T abs(T x) {
-  if constexpr (Float<T>) return sizeof(T) == 4 ? __builtin_fabsf(x) : __builtin_fabs(x);
+  if constexpr (Float<T>) return static_cast<T>(__builtin_fabs(double{x}));
   return x >= T{1} ? x : neg(x);
 }
 

@@ -67,7 +67,7 @@ T extreme_row(const T* x, int64_t length) {
   constexpr T kStart = kMax ? kLeast<T> : kGreatest<T>;
   // NaNs are collected apart, to keep the test off the chain of comparisons.
   Vector<T> nans{};
-  const auto noting = [&nans](Vector<T> v) {
+  const auto noting = [&](Vector<T> v) {
     if constexpr (Float<T>) nans = (Vector<T>)((Vector<int>)nans | (Vector<int>)scalar::unordered(v));
     return v;
   };
@@ -109,7 +109,8 @@ int64_t arg_extreme_row(const T* x, int64_t length) {
   }
   int64_t found = INT64_MAX;
   for (int64_t i = at, end = lesser(at + kChunk, length); i < end; ++i) {
-    found = lesser(found, i | ((x[i] == best) | scalar::unordered(x[i]) ? 0 : INT64_MAX));
+    const bool is_best = (x[i] == best) | scalar::unordered(x[i]);
+    found = lesser(found, i | (is_best ? 0 : INT64_MAX));
   }
   return found;
 }

@@ -71,7 +71,7 @@ it the only engine.
 ## Checks
 
 Random blocks run against the unfused kernels on every engine, between guard pages, with overwrites taken and refused at random.
-4,000 pass, also under the address and undefined-behaviour sanitizers. Five deliberate bugs (two in the rule for overwriting, an
+20,000 pass, and 4,000 under the address and undefined-behaviour sanitizers. Five deliberate bugs (two in the rule for overwriting, an
 early reuse of scratch, a dropped NaN in `maximum`, the wrong lane in a sum) were each caught within the first 114 blocks.
 
 ## Not done

@@ -132,7 +132,8 @@ std::optional<Term> Election::claim(Revision last_beat, Revision last_epoch) {
 
 void Election::lead(const Term& term) {
   const Transaction beat{.when = {term.fence}, .then = {Operation::put(beat_key_, "")}};
-  const Transaction check{.when = {term.fence}};
+  // Without the read, one member would answer this alone, even when cut off from the majority.
+  const Transaction check{.when = {term.fence}, .then = {Operation::get(leader_key_)}};
   Instant confirmed_at = Clock::now();
   Instant next_beat = confirmed_at + options_.beat_every;
   Duration beat_timeout = kCallTimeout;

@@ -79,6 +79,16 @@ TEST(Election, ALeaderThatIsCutOffStandsDownAndIsFenced) {
   EXPECT_TRUE(b.term());
 }
 
+TEST(Election, ALeaderStandsDownThoughItsOwnMemberStillAnswers) {
+  EtcdServer server(3);
+  Etcd etcd(server.options());
+  const Election a(etcd, candidate("a"));
+  ASSERT_TRUE(eventually([&] { return a.term().has_value(); }));
+  server.kill(1);
+  server.kill(2);
+  EXPECT_TRUE(eventually([&] { return !a.term(); }));
+}
+
 TEST(Election, AStallOfEtcdDeposesNobody) {
   EtcdServer server;
   Etcd etcd_a(server.options()), etcd_b(server.options());

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "api/stored_record.h"
+#include "coordinator/service/record_table.h"
 #include "graph/validate.h"
 
 namespace loomsplit::api {
@@ -11,8 +12,6 @@ namespace {
 constexpr size_t kMaxArraysPerUser = 10'000;
 constexpr double kDaySeconds = 24 * 3600;
 constexpr double kMaxKeepSeconds = 3650 * kDaySeconds;
-/// An expired array stays this much longer, so that a coordinator whose clock is ahead destroys nothing.
-constexpr double kClockMarginSeconds = kDaySeconds;
 constexpr size_t kCacheBytes = size_t{64} << 20;
 constexpr size_t kCacheEntryBytes = 256;
 constexpr size_t kIdDigits = 32;
@@ -24,7 +23,16 @@ double now() { return std::chrono::duration<double>(std::chrono::system_clock::n
 
 double expiry_of(const Json& record) { return field<double>(record, "expires_at"); }
 
+/// The cluster's age by which it expires, give or take how stale the recorded age is.
+double final_age_of(const Json& record) { return field<double>(record, "final_age"); }
+
+/// The date is exact if the clocks are right. The cluster's age keeps a wrong one from ending an array early.
+bool has_expired(const Json& record, double age) {
+  return expiry_of(record) <= now() && final_age_of(record) <= age + to_seconds(coordinator::kAgeSavedEvery);
+}
+
 Json description_of(Json record) {
+  record.erase("final_age");
   record.erase("chunk_list");
   return record;
 }
@@ -49,10 +57,12 @@ Json Uploads::add(const std::string& user, const coordinator::StoredArray& array
 
   Json record = to_json(array.type);
   record.update({{"id", id}, {"name", name}, {"bytes", array.type.bytes()}, {"expires_at", now() + keep}});
+  record["final_age"] = coordinator::recorded_age(etcd_) + keep;
   record["chunk_list"] = to_json(store_.put(contents));
   if (old) {
     const Json before = decode_record(old->value);
     record["expires_at"] = std::max(expiry_of(record), expiry_of(before));
+    record["final_age"] = std::max(final_age_of(record), final_age_of(before));
     if (name.empty()) record["name"] = before.at("name");
   }
   const state::Outcome outcome =
@@ -69,7 +79,7 @@ void Uploads::remove(const std::string& user, const std::string& id) {
 Json Uploads::find(const std::string& user, const std::string& id) {
   if (const auto entry = id.size() == kIdDigits ? etcd_.get(key_of(user, id)) : std::nullopt) {
     Json record = decode_record(entry->value);
-    if (expiry_of(record) > now()) return record;
+    if (!has_expired(record, coordinator::recorded_age(etcd_))) return record;
   }
   fail(ErrorKind::not_found, "there is no uploaded array `{:.64}`: it may have expired or been deleted", id);
 }
@@ -95,18 +105,20 @@ coordinator::StoredArray Uploads::get(const std::string& user, const std::string
 
 Json Uploads::list(const std::string& user) {
   Json arrays = Json::array();
+  const double age = coordinator::recorded_age(etcd_);
   for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(key_of(user, ""))).entries) {
     Json record = decode_record(entry.value);
-    if (expiry_of(record) > now()) arrays.push_back(description_of(std::move(record)));
+    if (!has_expired(record, age)) arrays.push_back(description_of(std::move(record)));
   }
   return arrays;
 }
 
 std::vector<store::ChunkRef> Uploads::live_chunks() {
   std::vector<store::ChunkRef> live;
+  const double age = coordinator::recorded_age(etcd_);
   for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(Bytes(kPrefix))).entries) {
     const Json record = decode_record(entry.value);
-    if (expiry_of(record) + kClockMarginSeconds < now()) {
+    if (has_expired(record, age) && final_age_of(record) + kDaySeconds < age) {
       // If it has just been added again, its chunks are within their grace.
       etcd_.commit({.when = {state::Compare::modified_at(entry.key, entry.modified)},
                     .then = {state::Operation::erase(entry.key)}});

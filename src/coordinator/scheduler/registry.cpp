@@ -71,14 +71,15 @@ RunRecord& Registry::end(RunId id, RunState state) {
   ensure(!has_ended(record.state), "run {} ends twice", id);
   record.state = state;
   record.ended_at = std::max(host_.date(), record.submitted_at);
-  ended_.emplace(record.ended_at, id);
+  record.ended_age = age();
+  ended_.emplace(record.ended_age, id);
   --users_.at(record.user).unfinished;
   return record;
 }
 
 RunRecord& Registry::reopen(RunId id) {
   RunRecord& record = edit(id);
-  ended_.erase({record.ended_at, id});
+  ended_.erase({record.ended_age, id});
   record.state = RunState::queued;
   record.ended_at = 0;
   ++users_.at(record.user).unfinished;
@@ -86,10 +87,11 @@ RunRecord& Registry::reopen(RunId id) {
 }
 
 void Registry::expire(const Policy& policy, const std::function<bool(RunId)>& in_use) {
-  const double horizon = host_.date() - to_seconds(policy.retention);
+  if (age() - cluster_.age >= to_seconds(kAgeSavedEvery)) edit_cluster().age = age();
+  const double horizon = age() - to_seconds(policy.retention);
   while (!ended_.empty() && changed_.size() < kMaxExpiredAtOnce) {
-    const auto [ended_at, id] = *ended_.begin();
-    if ((ended_at > horizon && ended_.size() <= policy.max_ended_runs) || in_use(id)) return;
+    const auto [ended_age, id] = *ended_.begin();
+    if ((ended_age > horizon && ended_.size() <= policy.max_ended_runs) || in_use(id)) return;
     ended_.erase(ended_.begin());
     erase(id);
   }
@@ -125,7 +127,8 @@ const RunRecord& Registry::insert(RunRecord record) {
   user.runs.insert(id);
   if (!record.key.empty()) user.keys[record.key] = std::max(user.keys[record.key], id);
   if (has_ended(record.state)) {
-    ended_.emplace(record.ended_at, id);
+    ended_.emplace(record.ended_age, id);
+    first_age_ = std::max(first_age_, record.ended_age);
   } else {
     ++user.unfinished;
   }

@@ -53,12 +53,15 @@ class Registry {
 
   const RunRecord& insert(RunRecord record);
   void erase(RunId id);
+  double age() const { return first_age_ + to_seconds(host_.now() - began_); }
 
   Host& host_;
   ClusterRecord cluster_;
+  const Instant began_ = host_.now();
+  double first_age_ = cluster_.age;
   std::map<RunId, RunRecord> runs_;
   std::map<std::string, User> users_;
-  std::set<std::pair<double, RunId>> ended_;
+  std::set<std::pair<double, RunId>> ended_;  ///< By `ended_age`.
 
   std::set<RunId> changed_;
   bool cluster_changed_ = false;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "coordinator/records.h"
 #include "protocol/common.h"
 #include "runtime/records.h"
@@ -116,7 +117,7 @@ struct Seconds {
   void serialize(auto& archive) { archive(queued, compile, execute); }
 };
 
-/// Dates are seconds since 1970. They are for people and for retention; no timeout depends on them.
+/// Dates are seconds since 1970. They are for people: nothing is timed or erased by them.
 struct RunRecord {
   RunId id = 0;
   std::string user;
@@ -132,6 +133,7 @@ struct RunRecord {
   std::vector<Failure> failures;
   double submitted_at = 0;
   double ended_at = 0;
+  double ended_age = 0;  ///< The cluster's age at that time.
   Seconds seconds;
   double time_limit = 0;
   double limit_from = 0;  ///< What `seconds.execute` was when the time limit began.
@@ -141,16 +143,21 @@ struct RunRecord {
   bool may_execute() const { return !has_ended(state) || resumable; }
   void serialize(auto& archive) {
     archive(id, user, key, fingerprint, priority, state, error, resumable, attempts, strikes, workers, failures,
-            submitted_at, ended_at, seconds, time_limit, limit_from, logged, detail);
+            submitted_at, ended_at, ended_age, seconds, time_limit, limit_from, logged, detail);
   }
 };
+
+constexpr Duration kAgeSavedEvery = std::chrono::minutes(1);
 
 struct ClusterRecord {
   RunId next_run = 1;             ///< No run below this is ever made again, even after its record is gone.
   std::set<std::string> drained;  ///< Workers and machines.
   std::map<std::string, UserLimits> limits;
+  /// Seconds for which the cluster has had a scheduler, by monotonic clocks. Retention counts in these, so that a wrong
+  /// date erases nothing. It is written once each `kAgeSavedEvery`.
+  double age = 0;
 
-  void serialize(auto& archive) { archive(next_run, drained, limits); }
+  void serialize(auto& archive) { archive(next_run, drained, limits, age); }
 };
 
 /// All that a new scheduler starts from.

@@ -95,6 +95,11 @@ void RecordTable::confirm_fence() {
   if (!persist([&] { return etcd_.commit(transaction, Clock::now() + kTryFor); }).succeeded) deposed();
 }
 
+double recorded_age(state::Etcd& etcd) {
+  const std::optional<state::Entry> cluster = etcd.get(kClusterKey);
+  return cluster ? from_stored<ClusterRecord>(cluster->value).age : 0;
+}
+
 state::Revision current_revision(state::Etcd& etcd) { return etcd.range({kSequenceKey, {}}).revision; }
 
 }  // namespace loomsplit::coordinator

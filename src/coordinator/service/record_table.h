@@ -35,6 +35,9 @@ class RecordTable {
   state::Revision sequence_ = 0;
 };
 
+/// Reads `ClusterRecord::age`, on any coordinator.
+double recorded_age(state::Etcd& etcd);
+
 /// Reads etcd's current revision.
 state::Revision current_revision(state::Etcd& etcd);
 

@@ -58,6 +58,15 @@ TEST_F(UploadsTest, AnArraySurvivesCollectionUntilItsLastOwnerDeletesIt) {
   EXPECT_THROW(store.read(array.blob), Error);
 }
 
+TEST_F(UploadsTest, AWrongDateEndsNoArray) {
+  const std::string id = uploads.add("ada", send("ada", "abcd"), "", {}).at("id"), key = "api/arrays/ada/" + id;
+  Json record = decode_record(etcd.get(key).value().value);
+  record["expires_at"] = 3600.0;  // As a coordinator would write it whose clock says 1970.
+  etcd.put(key, encode_record(record));
+  collect();
+  EXPECT_EQ(store.read(uploads.get("ada", id).blob), "abcd");
+}
+
 TEST_F(UploadsTest, AnExpiredArrayIsHiddenAtOnceAndCollectedADayLater) {
   const auto array = send("ada", "abcd");
   const std::string key = "api/arrays/ada/" + uploads.add("ada", array, "", 1e-6).at("id").get<std::string>();
@@ -66,7 +75,7 @@ TEST_F(UploadsTest, AnExpiredArrayIsHiddenAtOnceAndCollectedADayLater) {
   EXPECT_EQ(store.read(array.blob), "abcd");
 
   Json record = decode_record(etcd.get(key).value().value);
-  record["expires_at"] = field<double>(record, "expires_at") - 25 * 3600;
+  record["final_age"] = field<double>(record, "final_age") - 25 * 3600;
   etcd.put(key, encode_record(record));
   collect();
   EXPECT_FALSE(etcd.get(key));

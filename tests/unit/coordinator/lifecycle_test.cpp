@@ -250,6 +250,19 @@ TEST(Retention, BoundsTheRecordsAndNeverReusesAnId) {
   EXPECT_EQ(world.submit({.key = "0"}), 6);
 }
 
+TEST(Retention, IgnoresTheDateAndCountsOnAcrossSchedulers) {
+  World world(2, {.retention = 10min});
+  world.set_date_error(-1000h);
+  world.finish(world.submit());
+  world.set_date_error(1000h);
+  world.pass(8min);
+  world.replace_scheduler();
+  world.pass(1min);
+  EXPECT_EQ(world.records.size(), 1);
+  world.pass(3min);
+  EXPECT_THAT(world.records, IsEmpty());
+}
+
 TEST(Roots, CoverWhatAnAttemptHasStoredButNotYetRecorded) {
   World world(2);
   const RunId run = world.submit();

@@ -53,6 +53,7 @@ class World : public Host {
   /// Finishes all work that isn't held, without moving the clock.
   void settle();
   void pass(Duration duration);
+  void set_date_error(Duration error) { date_error_ = error; }
   void pause_scheduler(Duration duration) { now_ += duration; }
 
   std::shared_ptr<std::optional<Reply>> start_call(Request request);
@@ -93,7 +94,7 @@ class World : public Host {
 
  private:
   Instant now() override { return now_; }
-  double date() override { return to_seconds(now_.time_since_epoch()); }
+  double date() override { return to_seconds(now_.time_since_epoch() + date_error_); }
   void send(ChannelId channel, protocol::ToWorker message) override;
   void disconnect(ChannelId channel) override;
   void commit(Changes changes, std::function<void()> done) override;
@@ -106,6 +107,7 @@ class World : public Host {
   using Queue = std::deque<std::function<void()>>;
 
   Instant now_ = Instant() + 1h;
+  Duration date_error_{};
   ChannelId last_channel_ = 0;
   std::map<store::Digest, Bytes> blobs_;
   std::map<store::Digest, Job> jobs_;

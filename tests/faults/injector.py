@@ -235,6 +235,27 @@ def everything_crashes(scene):
     yield from _killed(*scene.cluster.machines)
 
 
+def _wrongly_dated(machines, offset):
+    for machine in machines:
+        machine.kill()
+        machine.start(offset)
+    yield f"{_names(machines)} by {offset}"
+    for machine in machines:
+        machine.kill()
+        machine.start()
+
+
+@fault("coordinator", 5)
+def clocks_ahead(scene):
+    """By more than runs and uploads are kept for. All coordinators, so that the scheduler is among them."""
+    yield from _wrongly_dated(scene.cluster.coordinators, "+400d")
+
+
+@fault("coordinator", 5)
+def clocks_behind(scene):
+    yield from _wrongly_dated(scene.cluster.coordinators, "-400d")
+
+
 @fault("coordinator", 1)
 def empty_disk(scene):
     yield from _killed(scene.bad_disk, meanwhile=scene.bad_disk.erase_disk)

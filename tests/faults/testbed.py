@@ -79,13 +79,14 @@ class Machine:
     def inside(self, *command):
         return ["nsenter", f"--net=/run/netns/{self.host}", *command]
 
-    def start(self):
+    def start(self, clock_offset=None):
         if not self.data.exists():
             self.data.mkdir(mode=0o700)
             (self.data / "logs").symlink_to(self.logs)  # They outlive the disk.
         with open(self.logs / "node.log", "a") as log:
             command = self.inside(find_program(), "node", "--config", self.config, "--dir", self.data)
-            self.process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+            environment = {**os.environ, **(_wrong_clock(clock_offset) if clock_offset else {})}
+            self.process = subprocess.Popen(command, env=environment, stdout=log, stderr=log, start_new_session=True)
 
     def is_running(self):
         return self.process is not None and self.process.poll() is None
@@ -188,6 +189,12 @@ class Cluster:
             and len(self.ready_workers()) == sum(machine.workers for machine in self.machines)
             and all(map(_votes, self.coordinators))
         )
+
+
+def _wrong_clock(offset):
+    """Moves the date by an offset such as "+3d", for all but etcd, which doesn't ask the C library."""
+    (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    return {"LD_PRELOAD": str(library), "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
 
 
 def _votes(machine):

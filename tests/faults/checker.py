@@ -188,7 +188,8 @@ def stalls(history, run):
     for key, group in itertools.groupby((e for e in history.by_run[run] if e["op"] == "status"), position):
         if key is not None:
             events = list(group)
-            yield events[0]["end"], events[-1]["start"]
+            # The call that first shows a restart has waited out the failover, which is part of the timeout.
+            yield events[0]["start" if key == "starting" else "end"], events[-1]["start"]
 
 
 def no_hang(history):

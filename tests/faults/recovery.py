@@ -128,10 +128,13 @@ def seconds_until_error(watched):
 
 
 def seconds_until_idle(workers):
+    def computed():
+        return sum(thread.user_time + thread.system_time for thread in (worker.threads()[0] for worker in workers))
+
     def is_idle():
-        before = sum(sum(worker.cpu_times()[:2]) for worker in workers)
+        before = computed()
         time.sleep(1)
-        return sum(sum(worker.cpu_times()[:2]) for worker in workers) - before < 0.5
+        return computed() - before < 0.2
 
     start = time.monotonic()
     return time.monotonic() - start if wait_until(is_idle, 60) else math.inf

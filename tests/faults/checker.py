@@ -189,7 +189,10 @@ def stalls(history, run):
         if key is not None:
             events = list(group)
             # The call that first shows a restart has waited out the failover, which is part of the timeout.
-            yield events[0]["start" if key == "starting" else "end"], events[-1]["start"]
+            start, end = events[0]["start" if key == "starting" else "end"], events[-1]["start"]
+            # Each fault has its own timeout.
+            faults = [fault["start"] for fault in history.faults if start < fault["start"] < end]
+            yield from itertools.pairwise([start, *faults, end])
 
 
 def no_hang(history):

@@ -218,7 +218,7 @@ def scheduler_cut(scene):
     yield from _cut(scene.cluster.scheduler())
 
 
-@fault("coordinator", 11)
+@fault("coordinator", 15)
 def scheduler_parted(scene):
     """Workers and clients still reach it, while the other two replace it."""
     scheduler = scene.cluster.scheduler()

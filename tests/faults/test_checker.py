@@ -142,5 +142,5 @@ def test_every_check_has_a_doctoring():
 )
 def test_a_stall_may_last_for_the_timeout_of_its_fault(scope, seconds, passes):
     stall(record := true_record(), seconds)
-    record["fault"].update(scope=scope, start=100)
+    record["fault"].update(scope=scope, start=50)
     assert broken_checks(record) == (set() if passes else {"no_hang"})

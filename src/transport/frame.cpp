@@ -17,6 +17,15 @@ FrameHeader read_header(ByteView bytes) {
   return header;
 }
 
+/// A header alone earns at most 16 MiB. The buffer then grows in steps that end on the frame's size, so that the last
+/// step copies only a sixteenth of it.
+size_t room_for(size_t frame_bytes, size_t arrived) {
+  constexpr size_t kGrowth = 16;
+  constexpr size_t kLeast = 1 << 20;
+  while (frame_bytes / kGrowth > std::max(arrived, kLeast)) frame_bytes /= kGrowth;
+  return frame_bytes;
+}
+
 /// Moves bytes over until `to` has `size`. Returns whether it has.
 bool fill(Bytes& to, size_t size, ByteView& from) {
   const size_t count = std::min(from.size(), size - std::min(size, to.size()));
@@ -41,7 +50,7 @@ void FrameParser::feed(ByteView bytes, FrameSink sink) {
 void FrameParser::complete_partial(ByteView& bytes, FrameSink sink) {
   if (!fill(partial_, sizeof(FrameHeader), bytes)) return;
   const FrameHeader header = read_header(partial_);
-  partial_.reserve(sizeof header + header.bytes);
+  partial_.reserve(room_for(sizeof header + header.bytes, partial_.size() + bytes.size()));
   if (!fill(partial_, sizeof header + header.bytes, bytes)) return;
   sink(header, ByteView(partial_).substr(sizeof header));
   partial_.clear();

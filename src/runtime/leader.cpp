@@ -44,8 +44,10 @@ const wire::Decision& Leader::decide(bool predicate, uint64_t progress, Instant 
 
 void Leader::mark_if_due(bool exits, Instant now) {
   if (saving_ || decision_.released == saved_iteration_) return;
+  // The next chance to mark is an iteration away.
+  const bool due = now + iteration_time_ - saved_at_ >= *checkpoint_every_;
   // A long instance also saves its end, or a restart would redo its tail as well as that of the next.
-  if (now - saved_at_ < *checkpoint_every_ && !(exits && has_saved_)) return;
+  if (!due && !(exits && has_saved_)) return;
   decision_.mark = saved_iteration_ = decision_.released;
   saved_at_ = now;
   has_saved_ = saving_ = true;
@@ -55,10 +57,9 @@ void Leader::mark_if_due(bool exits, Instant now) {
 // Iterations that are longer than that go one at a time, and each can be marked.
 void Leader::pace(uint64_t progress, Instant now) {
   if (progress <= newer_.progress) return;
-  const Duration elapsed = now - older_.at;
+  iteration_time_ = (now - older_.at) / static_cast<int64_t>(progress - older_.progress);
   const Duration ahead = *checkpoint_every_ / 2;
-  const double iterations =
-      static_cast<double>(progress - older_.progress) * to_seconds(ahead) / to_seconds(elapsed + Duration{1});
+  const double iterations = to_seconds(ahead) / to_seconds(iteration_time_ + Duration{1});
   limit_ = static_cast<uint32_t>(std::min<double>(window_, std::ceil(iterations)));
   if (now - newer_.at >= ahead) older_ = std::exchange(newer_, {now, progress});
 }

@@ -42,6 +42,7 @@ class Leader {
   };
   /// Speed is measured from the older one: over a moment, two reports that arrive together would look very fast.
   Reading older_, newer_;
+  Duration iteration_time_{};
 
   Instant saved_at_;
   int64_t saved_iteration_ = 0;

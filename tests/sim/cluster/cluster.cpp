@@ -11,6 +11,8 @@ using namespace coordinator;
 
 /// From the loss of the elected coordinator to the next election.
 constexpr Duration kElectionTime = 5s;
+/// For a coordinator that wakes up to find that its term is over.
+constexpr Duration kNoticeTime = 1s;
 constexpr Duration kCollectEvery = 2s;
 
 }  // namespace
@@ -127,8 +129,10 @@ void Cluster::harm_scheduler(Feature fault, Duration lasting) {
       term.end(/*closes_connections=*/stage_.random.chance(0.5));
       return elect_after(std::min(lasting, kElectionTime));
     case Feature::scheduler_pause:
-      if (lasting > kElectionTime) elect_after(kElectionTime);
-      return term.pause(lasting);
+      term.pause(lasting);
+      if (lasting <= kElectionTime) return;
+      elect_after(kElectionTime);
+      return stage_.world.after(lasting + kNoticeTime, [&term] { term.end(/*closes_connections=*/true); });
     case Feature::scheduler_deposed:
       elect_after(0s);
       return stage_.world.after(std::min(lasting, kElectionTime), [&term] { term.end(/*closes_connections=*/true); });

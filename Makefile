@@ -3,6 +3,7 @@
 # make test      unit tests, the simulator and its mutants, and the Python and cluster tests
 # make lint      clang-format, clang-tidy, flake8 and mypy
 # make sanitize  a quick subset under the address, undefined-behaviour and thread sanitizers
+# make fuzz      fuzzes each parser for FUZZ_SECONDS; choose some with FUZZ="graph packets"
 # make bench     the benchmarks; pass options as BENCH="tidewell --peers mpi"
 
 ifndef JOBS
@@ -11,6 +12,7 @@ endif
 # A cluster test is many processes.
 PYTEST_JOBS ?= $(shell echo $$((($(JOBS) + 7) / 8)))
 INSTALL ?= tools/install-packages
+FUZZ_SECONDS ?= 60
 PYTHON := .venv/bin/python
 SOURCES = $(shell find src tests bench python -name '*.cpp' -o -name '*.h')
 
@@ -25,7 +27,7 @@ endif
 export LOOMSPLIT_BIN := $(CURDIR)/build/release/loomsplit
 
 .PHONY: all packages demo test lint clang-format flake8 mypy clang-tidy format bench clean
-.PHONY: sanitize sanitize-address sanitize-thread
+.PHONY: sanitize sanitize-address sanitize-thread fuzz
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
@@ -81,6 +83,13 @@ sanitize-address sanitize-thread: sanitize-%: all
 	cmake -S . -B build/$* $(CMAKE_FLAGS) -DLOOMSPLIT_SANITIZE=$(SANITIZERS) -DCMAKE_CXX_FLAGS_RELEASE="-O1 -w"
 	cmake --build build/$* -j $(JOBS)
 	JOBS=$(JOBS) tools/run-sanitized build/$*
+
+fuzz: packages
+	@$(INSTALL) fuzz
+	cmake -S . -B build/fuzz $(CMAKE_FLAGS) -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19 \
+	  -DLOOMSPLIT_SANITIZE=address,undefined,fuzzer-no-link
+	cmake --build build/fuzz -j $(JOBS) --target fuzzer
+	tests/fuzz/run build/fuzz $(FUZZ_SECONDS) $(JOBS) $(FUZZ)
 
 bench: all
 	@$(INSTALL) bench

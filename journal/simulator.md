@@ -33,3 +33,47 @@ records. Real sockets on one machine deliver in order and promptly, so they woul
 
 30,000 programs (120,000 attempts, 72 million events) took 18 s on 12 threads of a shared machine, or 5.8 ms of
 processor time for each program.
+
+## A cluster around the real scheduler
+
+The scheduler's unit tests script one fault at a time against workers that compute nothing. Nothing tried faults that
+overlap, and nothing checked how promptly leaders mark checkpoints.
+
+- **Real decisions, modelled plumbing.** The scheduler, partitioner and executors are state machines and run as they
+  are. The worker process, the election and the store have threads and sockets, so they are modelled. The price showed at
+  once: the fault suite found a scheduler that never stood down when cut from etcd, which a modelled election can't have.
+- **Storms and drills.** Overlapping faults have no documented time limit, so storms check only results. A drill has one
+  fault, and checks time and work done twice.
+- **A grace of 10 s, not a minute or an hour.** Otherwise hardly a chunk would be old enough to collect in a short run.
+
+### What it found
+
+Nothing in the scheduler. Three things in the leader's pacing, all of which cost time and no bits:
+
+| Cause | Seen | Fix |
+| --- | --- | --- |
+| Speed was measured since the last reading, which could be a moment ago. Two reports together made a slow loop look fast, and the leader released its whole window. | 15 s done twice, with iterations of 0.62 s and an interval of 2 s. With the next cause, 39 of 1,623 seeds. | Measure from the reading before last. |
+| At least two iterations were in flight. The second was released while the first one's checkpoint was unsettled, so only every other one could be marked. | 16.7 s done twice, with iterations of 8.3 s. 40 of 4,468 seeds. | Round half an interval up to whole iterations, which may be one. None of the same seeds fails. |
+| A mark was due only after a whole interval, and the next chance could be an iteration later. | 4.4 s against an allowed 3.6 s. 9 of 56,657 seeds. | Mark if the next chance would be late. |
+
+The second fix is a trade: a pipeline whose iterations take over half an interval had two in flight and now has one, so
+it can be up to twice as slow. That is by reasoning, not measured. A longer `checkpoint_every` gives the overlap back.
+The other way is to allow two open marks, which changes the protocol and doubles the checkpoints' memory; it wasn't built.
+
+The first cause didn't show in 500 seeds until the model gave long tasks a long estimate, and stopped holding a worker's
+messages until its task was over. Two other failures were the model's own: a client that
+resumed twice after a lost answer, and a paused scheduler that never learned of its successor.
+
+2,000 seeds (7,596 attempts, 13 million events) take 17 s of processor time.
+
+## Fuzzing
+
+Clang 19 builds it. Three bugs came up in the plain test's first run, within 5,000 damaged copies of a seed, before
+libFuzzer had started:
+
+- A graph file could pin a node that only gives structure. It passed validation, and the partitioner threw `out_of_range`.
+- A store request of an unknown kind threw cereal's exception instead of an `Error`.
+- A frame's header made the receiver reserve whatever it claimed, up to 1 TiB.
+
+A changed attribute seldom leaves a node's stored type right, so a damaged graph file hardly reaches the kernels. The
+target `operation` lets the builder infer the type instead.

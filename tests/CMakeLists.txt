@@ -13,3 +13,4 @@ endforeach()
 target_link_libraries(worker_test PRIVATE loomsplit_partition)
 
 add_subdirectory(sim)
+add_subdirectory(fuzz)

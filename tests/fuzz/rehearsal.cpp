@@ -1,0 +1,69 @@
+#include "fuzz/rehearsal.h"
+
+#include "partition/partition.h"
+#include "partition/verify.h"
+
+namespace loomsplit::fuzz {
+
+Split::Split(const Graph& graph) {
+  const plan::Plan plan = partition::partition(graph, {.machines = {0, 0, 1}});
+  partition::verify(plan);
+  for (const plan::WorkerPlan& worker : plan.workers) workers.push_back(runtime::link(worker));
+}
+
+class Rehearsal::Player : public runtime::Host {
+ public:
+  Player(Rehearsal& rehearsal, plan::Rank rank) : rehearsal_(rehearsal), rank_(rank) {}
+
+  void send(plan::Rank peer, ByteView packet) override { rehearsal_.in_flight.push_back({rank_, peer, Bytes(packet)}); }
+  Instant now() override { return now_ += std::chrono::milliseconds(1); }
+  void save_piece(const runtime::CheckpointName& name, uint32_t piece, ByteView data) override {
+    rehearsal_.checkpoints[name][piece] = data;
+  }
+  void checkpoint_reached(const runtime::CheckpointName& /*name*/) override {}
+  void emit(uint32_t /*name*/, const Path& /*path*/, ByteView /*data*/) override {}
+
+  std::optional<runtime::Executor> executor;
+
+ private:
+  Rehearsal& rehearsal_;
+  plan::Rank rank_;
+  Instant now_;
+};
+
+Rehearsal::Rehearsal(const Split& split, const std::vector<Bytes>& inputs,
+                     const std::vector<runtime::Resume>& resumes) {
+  for (const auto& linked : split.workers) {
+    const plan::WorkerPlan& plan = runtime::plan_of(*linked);
+    runtime::Start start{.resumes = resumes, .checkpoint_every = std::chrono::milliseconds(3)};
+    for (const plan::ArrayRange& range : plan.inputs) {
+      start.inputs.push_back(ByteView(inputs.at(range.array)).substr(range.offset, range.bytes));
+    }
+    Player& player = *players_.emplace_back(std::make_unique<Player>(*this, plan.rank));
+    player.executor.emplace(linked, std::move(start), player);
+  }
+}
+
+Rehearsal::~Rehearsal() = default;
+
+bool Rehearsal::play(size_t rounds) {
+  for (; rounds > 0; --rounds) {
+    for (const Packet& packet : std::exchange(in_flight, {})) deliver(packet);
+    bool finished = true;
+    bool busy = false;
+    for (const auto& player : players_) {
+      busy |= player->executor->run(Duration::zero());
+      finished &= player->executor->finished();
+    }
+    if (finished || (!busy && in_flight.empty())) return finished;
+  }
+  return false;
+}
+
+void Rehearsal::deliver(const Packet& packet) {
+  players_[packet.to % players_.size()]->executor->receive(packet.from, packet.bytes);
+}
+
+const runtime::Executor& Rehearsal::executor(plan::Rank rank) const { return *players_.at(rank)->executor; }
+
+}  // namespace loomsplit::fuzz

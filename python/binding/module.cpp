@@ -10,6 +10,7 @@
 #include "graph/prune.h"
 #include "graph/text.h"
 #include "graph/validate.h"
+#include "partition/balanced_cut.h"
 #include "reference/interpreter.h"
 
 namespace py = pybind11;
@@ -113,6 +114,36 @@ py::dict run(const Graph& traced, const std::map<std::string, std::pair<Type, py
   return outputs;
 }
 
+template <class T>
+std::vector<T> vector_of(const py::buffer& buffer) {
+  const py::buffer_info info = buffer.request();
+  require(info.itemsize == sizeof(T) && PyBuffer_IsContiguous(info.view(), 'C') != 0, "an array has the wrong form");
+  return {static_cast<const T*>(info.ptr), static_cast<const T*>(info.ptr) + info.size};
+}
+
+py::bytes balanced_cut(const py::buffer& starts, const py::buffer& neighbours, const py::buffer& work, int32_t parts) {
+  partition::WeightedGraph graph{vector_of<int32_t>(starts), vector_of<int32_t>(neighbours), vector_of<double>(work)};
+  std::vector<int32_t> part;
+  {
+    const py::gil_scoped_release unlocked;
+    part = partition::balanced_cut(std::move(graph), parts);
+  }
+  return {reinterpret_cast<const char*>(part.data()), part.size() * sizeof(int32_t)};
+}
+
+Type result_type(std::string_view name, const std::vector<Type>& operands, const Attrs& attrs) {
+  std::vector<const Type*> types;
+  types.reserve(operands.size());
+  for (const Type& type : operands) types.push_back(&type);
+  return infer_type(parse_op(name), types, attrs);
+}
+
+void bind_sharding(py::module_& module) {
+  module.def("balanced_cut", &balanced_cut);
+  module.def("result_type", &result_type);
+  module.def("is_elementwise", [](std::string_view name) { return is_elementwise(parse_op(name)); });
+}
+
 void bind_graph(py::module_& module) {
   py::class_<Graph>(module, "Graph")
       .def("count_ops", &count_ops)
@@ -138,6 +169,12 @@ void bind_builder(py::module_& module) {
              const NodeId node = builder.op(parse_op(name), std::move(operands), std::move(attrs));
              return std::pair(node, builder.type_of(node));
            })
+      .def("sees", &GraphBuilder::sees)
+      .def("constant_data",
+           [](const GraphBuilder& builder, NodeId value) -> py::object {
+             const auto data = builder.constant_data(value);
+             return data ? py::object(py::bytes(data->data(), data->size())) : py::none();
+           })
       .def("check", &GraphBuilder::check)
       .def("emit", &GraphBuilder::emit)
       .def("begin_loop", &GraphBuilder::begin_loop)
@@ -159,4 +196,5 @@ PYBIND11_MODULE(_core, module) {
   module.attr("MAX_DEVICES") = loomsplit::limits::kMaxDevices;
   loomsplit::bind_graph(module);
   loomsplit::bind_builder(module);
+  loomsplit::bind_sharding(module);
 }

@@ -17,6 +17,7 @@ from ._shapes import (
     arange, broadcast_to, concatenate, expand_dims, full, full_like, ones, ones_like, pad, ravel, reshape, roll,
     squeeze, stack, transpose, zeros, zeros_like,
 )
+from ._sharding import shard
 from ._tracing import device
 from .cluster import Client, LocalCluster, LoggedValue, Run, RunOutput, SweepRefused, UploadedArray, connect
 from .errors import (
@@ -34,7 +35,7 @@ __all__ = [
     "expand_dims", "floor", "floor_divide", "fori_loop", "full", "full_like", "greater", "greater_equal", "invert",
     "isfinite", "isnan", "less", "less_equal", "load", "log", "log1p", "logical_and", "logical_not", "logical_or",
     "logsumexp", "matmul", "max", "maximum", "mean", "min", "minimum", "mod", "multiply", "negative", "not_equal",
-    "ones", "ones_like", "pad", "power", "ravel", "reshape", "roll", "run_local", "segment_max", "segment_sum", "sign",
-    "sin", "sort", "spmv", "sqrt", "square", "squeeze", "stack", "subtract", "sum", "take", "take_along_axis", "tanh",
-    "top_k", "trace", "transpose", "where", "while_loop", "zeros", "zeros_like",
+    "ones", "ones_like", "pad", "power", "ravel", "reshape", "roll", "run_local", "segment_max", "segment_sum", "shard",
+    "sign", "sin", "sort", "spmv", "sqrt", "square", "squeeze", "stack", "subtract", "sum", "take", "take_along_axis",
+    "tanh", "top_k", "trace", "transpose", "where", "while_loop", "zeros", "zeros_like",
 ]

@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import math
+import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any, NoReturn, TypeAlias
+from typing import TYPE_CHECKING, Any, NoReturn, TypeAlias
 
 import numpy as np
 import numpy.typing as npt
@@ -15,6 +16,9 @@ from ._arguments import Shape
 from ._dtypes import CODES, DTYPES, PYTHON_SCALARS, DType, promote, supported
 from ._tracing import Trace, current_trace
 from .errors import Invalid, InvalidType
+
+if TYPE_CHECKING:
+    from ._sharding import Layout
 
 ArrayLike: TypeAlias = "Array | npt.ArrayLike | Sequence[Any]"
 Operand: TypeAlias = Any  # what `operand` gives: an Array, a NumPy array or a Python scalar
@@ -47,12 +51,17 @@ class Array:
 
     __slots__ = ("trace", "node", "dtype", "shape", "weak")
     __array_ufunc__ = None  # NumPy then leaves `ndarray + Array` to this class
+    layout: Layout | None = None  # how a sharded array is split
 
     def __init__(self, trace: Trace, node: int, dtype: DType, shape: Shape, weak: bool = False) -> None:
         self.trace, self.node, self.dtype, self.shape, self.weak = trace, node, dtype, shape, weak
 
     def with_weakness(self, weak: bool) -> Array:
         return self if weak == self.weak else Array(self.trace, self.node, self.dtype, self.shape, weak)
+
+    def expect_trace(self, trace: Trace) -> None:
+        if self.trace is not trace:
+            raise Invalid(f"{self!r} belongs to another call of ls.trace")
 
     @property
     def ndim(self) -> int:
@@ -122,7 +131,10 @@ class Array:
 
     __int__ = __float__ = __index__
 
-    def __array__(self, *args: Any, **options: Any) -> NoReturn:
+    def __array__(self, *args: Any, **options: Any) -> npt.NDArray[Any]:
+        # SciPy leaves `matrix @ x` to `x` only if NumPy makes one opaque object of it.
+        if sys._getframe(1).f_globals.get("__name__", "").startswith("scipy.sparse._base"):
+            return np.empty((), object)
         raise InvalidType(f"{self!r} has no value while tracing, so NumPy can't use it; call the function in ls")
 
     def __repr__(self) -> str:
@@ -143,7 +155,7 @@ def _holds_arrays(value: Any) -> bool:
 
 def operand(value: Any) -> Operand:
     """Keeps constants out of the graph until the dtype that they are needed in is known."""
-    if type(value) is Array or type(value) in PYTHON_SCALARS:
+    if isinstance(value, Array) or type(value) in PYTHON_SCALARS:
         return value
     if _holds_arrays(value):
         return ls.stack(value)
@@ -173,13 +185,13 @@ def fits(number: int, dtype: DType) -> bool:
 def convert(value: Operand, dtype: DType) -> Array:
     """The operand as a node of this dtype."""
     trace = current_trace()
-    if type(value) is not Array:
+    if not isinstance(value, Array):
         if type(value) is int and not fits(value, dtype):
             raise Invalid(f"the Python integer {value} is out of range for {dtype}")
         data = np.asarray(value, dtype, order="C")
         return Array(trace, trace.here().constant((CODES[dtype], data.shape), data), dtype, data.shape)
     if value.dtype == dtype:
-        node_of(value, trace)
+        value.expect_trace(trace)
         return value.with_weakness(False)
     if value.weak and dtype.itemsize == 4:
         trace.narrowings += 1
@@ -201,13 +213,15 @@ def promoted(values: Iterable[ArrayLike]) -> list[Array]:
 
 
 def node_of(array: Array, trace: Trace) -> int:
-    if array.trace is not trace:
-        raise Invalid(f"{array!r} belongs to another call of ls.trace")
+    array.expect_trace(trace)
     return array.node
 
 
-def apply(op: str, operands: Iterable[Array], attrs: Sequence[int] = ()) -> Array:
+def apply(op: str, operands: Sequence[Array], attrs: Sequence[int] = ()) -> Array:
     """Adds one operation of src/graph/op.h, whose rule checks the operands and gives the result's type."""
+    for array in operands:
+        if array.layout is not None:
+            return ls._sharding.expand(op, operands, attrs)
     trace = current_trace()
     node, (code, shape) = trace.here().op(op, [node_of(array, trace) for array in operands], attrs)
     return Array(trace, node, DTYPES[code], shape)

@@ -1,7 +1,8 @@
 """Loops and branches.
 
-A Python scalar in a loop's state, or in a branch's results, takes its dtype from the other side. When that shows a
-guess to have been wrong, the half-built loop or branch is abandoned and traced again.
+A Python scalar in a loop's state, or in a branch's results, takes its dtype from the other side, and a plain array
+is sharded if the other side is. When that shows a guess to have been wrong, the half-built loop or branch is
+abandoned and traced again.
 """
 
 import contextlib
@@ -13,6 +14,7 @@ from ._array import Array, ArrayLike, Operand, asarray, convert, dtype_of, is_we
 from ._dtypes import KIND_ORDER, DType, promote
 from ._elementwise import less
 from ._nest import leaves, rebuild
+from ._sharding import Layout, Sharded, cut, finer
 from ._tracing import Trace, current_trace
 from .errors import InvalidType
 
@@ -23,10 +25,11 @@ class _Slot(NamedTuple):
     dtype: DType
     shape: Shape
     weak: bool
+    layout: Layout | None = None
 
     @staticmethod
     def of(value: Operand) -> "_Slot":
-        return _Slot(dtype_of(value), shape_of(value), is_weak(value))
+        return _Slot(dtype_of(value), shape_of(value), is_weak(value), getattr(value, "layout", None))
 
     def join(self, other: "_Slot", path: str) -> "_Slot":
         """The type that holds both. Only a weak side may give way."""
@@ -34,7 +37,18 @@ class _Slot(NamedTuple):
         if self.shape != other.shape or any(not side.weak and side.dtype != dtype for side in (self, other)):
             first, second = type_name(self.dtype, self.shape), type_name(other.dtype, other.shape)
             raise InvalidType(f"{path} must keep its shape and dtype, but is {first} and then {second}")
-        return _Slot(dtype, self.shape, self.weak and other.weak)
+        return _Slot(dtype, self.shape, self.weak and other.weak, finer(self.layout, other.layout))
+
+    def nodes(self, value: Operand) -> list[int]:
+        """One for each shard."""
+        array = convert(value, self.dtype)
+        return [array.node] if self.layout is None else [part.node for part in cut(array, self.layout)]
+
+    def array(self, trace: Trace, nodes: Iterator[int]) -> Array:
+        """Takes as many nodes as `self.nodes` gives."""
+        if self.layout is None:
+            return Array(trace, next(nodes), self.dtype, self.shape, self.weak)
+        return Sharded.of_nodes(nodes, self.dtype, self.shape, self.layout)
 
 
 class _Retrace(Exception):
@@ -60,11 +74,16 @@ def _joined(slots: Sequence[_Slot], values: Sequence[tuple[str, Operand]]) -> li
 
 
 def _nodes(values: Sequence[tuple[str, Operand]], slots: Sequence[_Slot]) -> list[int]:
-    return [convert(value, slot.dtype).node for (_, value), slot in zip(values, slots)]
+    return [node for (_, value), slot in zip(values, slots) for node in slot.nodes(value)]
 
 
 def _arrays(trace: Trace, nodes: Sequence[int], slots: Sequence[_Slot]) -> list[Array]:
-    return [Array(trace, node, *slot) for node, slot in zip(nodes, slots)]
+    remaining = iter(nodes)
+    return [slot.array(trace, remaining) for slot in slots]
+
+
+def _stored_differently(before: Sequence[_Slot], after: Sequence[_Slot]) -> bool:
+    return any(old.dtype != new.dtype or old.layout != new.layout for old, new in zip(before, after))
 
 
 def _must_retrace(before: Sequence[_Slot], after: Sequence[_Slot], narrowed: bool) -> bool:
@@ -72,7 +91,7 @@ def _must_retrace(before: Sequence[_Slot], after: Sequence[_Slot], narrowed: boo
     changed = [(old, new) for old, new in zip(before, after) if old != new]
     if not changed:
         return False
-    if narrowed or any(old.dtype != new.dtype for old, new in changed):
+    if narrowed or _stored_differently(before, after):
         return True
     # A value that still seems weak may have been computed from one that no longer is, if that is of no higher kind.
     lowest = min(KIND_ORDER[new.dtype.kind] or len(KIND_ORDER) for _, new in changed)
@@ -152,7 +171,7 @@ def cond(pred: ArrayLike, if_true: Callable[..., Any], if_false: Callable[..., A
             trace.builder.begin_else(_nodes(first, traced_with))
             second = _operands(if_false(*operands), like, path)
             slots = _joined(traced_with, second)
-            if any(old.dtype != new.dtype for old, new in zip(traced_with, slots)):
+            if _stored_differently(traced_with, slots):
                 raise _Retrace
             nodes = _nodes(second, slots)
             return rebuild(like, _arrays(trace, trace.here().end_branch(nodes), slots))

@@ -11,7 +11,8 @@ from .errors import InvalidType
 
 def check(condition: ArrayLike, message: str) -> None:
     """Fails the run with `message`, the line and the iteration, unless every element of `condition` is true."""
-    node = asarray(condition).node
+    array = asarray(condition)
+    node = (array.all() if array.layout and array.dtype == bool else array).node
     current_trace().here().check(node, text(message, "the message of ls.check"))
 
 

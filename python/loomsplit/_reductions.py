@@ -1,10 +1,12 @@
 """Reductions, products and orderings."""
 
 import math
+from typing import Any, cast
 
 import numpy as np
 import numpy.typing as npt
 
+from . import _sharding
 from ._arguments import Ints, integer, many_axes
 from ._array import Array, ArrayLike, apply, asarray, promoted
 from ._dtypes import BOOL, FLOAT64, INT64, inexact
@@ -102,6 +104,8 @@ def argsort(x: ArrayLike, axis: int | None = -1) -> Array:
 def top_k(x: ArrayLike, k: int) -> tuple[Array, Array]:
     """The `k` greatest values along the last axis, greatest first, and their indices. A tie goes to the lower index."""
     array = asarray(x)
+    if isinstance(array, _sharding.Sharded):
+        return _sharding.top_k(array, integer(k, "k"))
     indices = apply("top_k", [array], [integer(k, "k")])
     return take_along_axis(array, indices, -1), indices
 
@@ -112,6 +116,11 @@ def _expect_inner_sizes(function: str, a: Array, b: Array) -> None:
 
 
 def matmul(a: ArrayLike, b: ArrayLike) -> Array:
+    """One of the two may be a SciPy sparse matrix."""
+    if _sharding.is_sparse(a):
+        return _sharding.sparse_product(a, asarray(b))
+    if _sharding.is_sparse(b):
+        return matmul(cast(Any, b).T, transpose(a)).T
     x, y = promoted((a, b))
     _expect_inner_sizes("matmul", x, y)
     if x.dtype == BOOL:

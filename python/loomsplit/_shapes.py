@@ -7,6 +7,8 @@ from typing import Any
 import numpy as np
 import numpy.typing as npt
 
+import loomsplit as ls
+
 from ._arguments import Ints, integer, integers, many_axes, one_axis
 from ._array import Array, ArrayLike, apply, asarray, dtype_of, operand, promoted, shape_of
 from ._dtypes import FLOAT64
@@ -27,6 +29,8 @@ def ones(shape: Ints, dtype: npt.DTypeLike = FLOAT64) -> Array:
 
 def full_like(x: ArrayLike, fill_value: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
     like = operand(x)
+    if isinstance(like, ls._sharding.Sharded) and not shape_of(fill := operand(fill_value)):
+        return ls._sharding.map_parts(lambda part: full_like(part, fill, dtype), like.layout, like.parts)
     return full(shape_of(like), fill_value, dtype_of(like) if dtype is None else dtype)
 
 
@@ -123,7 +127,7 @@ def stack(arrays: Iterable[ArrayLike], axis: int = 0) -> Array:
         if part.shape != shape:
             raise Invalid(f"stack needs arrays of one shape, but got {parts[0]!r} and {part!r}")
     axis = one_axis(axis, len(shape) + 1)
-    if axis == len(shape):
+    if axis == len(shape) or any(part.layout for part in parts):
         parts = [expand_dims(part, axis) for part in parts]
     return reshape(concatenate(parts, axis), (*shape[:axis], len(parts), *shape[axis:]))
 

@@ -4,10 +4,10 @@ import contextlib
 import functools
 import os
 import sys
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 from contextvars import ContextVar
 from types import FrameType
-from typing import SupportsIndex
+from typing import Any, SupportsIndex
 
 from . import _core
 from ._arguments import integer
@@ -24,6 +24,7 @@ class Trace:
     def __init__(self) -> None:
         self.builder = _core.Builder()
         self.narrowings = 0  # how often a weak array has given way to a 32-bit dtype
+        self.memo: dict[Hashable, Any] = {}  # what sharded arrays have worked out so far
         self._device = _UNPINNED
         self._place = ""
 
@@ -44,6 +45,10 @@ def current_trace() -> Trace:
     if trace is None:
         raise Invalid("Loomsplit's operations work only inside a function that ls.trace is calling")
     return trace
+
+
+def current_device() -> int | None:
+    return None if _device.get() == _UNPINNED else _device.get()
 
 
 @contextlib.contextmanager

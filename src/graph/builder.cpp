@@ -143,11 +143,20 @@ void GraphBuilder::output(std::string_view name, NodeId value) {
   graph_.outputs.push_back({std::string(name), value});
 }
 
-void GraphBuilder::expect_visible(NodeId value) const {
+bool GraphBuilder::sees(NodeId value) const {
   require(value < graph_.nodes.size() && has_value(graph_[value].op), "there is no value number {}", value);
   const Node& node = graph_[value];
-  if (is_open_[node.region] || (node.op == Op::param && is_open_[graph_.loops[node.attrs[0]].body])) return;
-  const bool from_loop = graph_[graph_.regions[node.region].owner].op == Op::loop;
+  return is_open_[node.region] || (node.op == Op::param && is_open_[graph_.loops[node.attrs[0]].body]);
+}
+
+std::optional<ByteView> GraphBuilder::constant_data(NodeId value) const {
+  if (!sees(value) || graph_[value].op != Op::constant) return std::nullopt;
+  return graph_.constants[graph_[value].attrs[0]];
+}
+
+void GraphBuilder::expect_visible(NodeId value) const {
+  if (sees(value)) return;
+  const bool from_loop = graph_[graph_.regions[graph_[value].region].owner].op == Op::loop;
   fail(ErrorKind::invalid, "{} has leaked out of {}", describe(graph_, value),
        from_loop ? "a loop; pass it on in the loop's state" : "a branch; return it from both arms");
 }

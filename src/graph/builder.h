@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -58,6 +59,10 @@ class GraphBuilder {
   /// Throws unless `value` may be used here.
   void expect_visible(NodeId value) const;
   Type type_of(NodeId value) const { return graph_.nodes.at(value).type; }
+  /// Whether the next operation may read the value.
+  bool sees(NodeId value) const;
+  /// Good until the next node is added. Nothing unless the value is a constant.
+  std::optional<ByteView> constant_data(NodeId value) const;
 
   /// Leaves the builder empty.
   Graph finish();

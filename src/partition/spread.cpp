@@ -1,13 +1,8 @@
 #include "partition/spread.h"
 
-#include <metis.h>
-
 #include <algorithm>
-#include <array>
-#include <mutex>
-#include <numeric>
 
-#include "base/error.h"
+#include "partition/balanced_cut.h"
 #include "partition/cost.h"
 #include "partition/structure.h"
 
@@ -18,53 +13,35 @@ namespace {
 constexpr double kLeastNanosecondsAWorker = 8000;
 constexpr uint32_t kMostDefaultWorkers = 64;
 
-/// METIS adds weights up in 32 bits.
-std::vector<idx_t> scaled(const std::vector<double>& weights, idx_t least) {
-  const double scale = 1e8 / (std::accumulate(weights.begin(), weights.end(), 0.0) + 1);
-  std::vector<idx_t> result;
-  result.reserve(weights.size());
-  for (const double weight : weights) result.push_back(least + static_cast<idx_t>(weight * scale));
-  return result;
-}
-
-/// A vertex heavier than a part's share fills one part all the same, but would make METIS leave others empty.
-void cap_at_a_share(std::vector<double>& work, size_t parts) {
-  std::vector<double> heaviest(parts);
-  std::ranges::partial_sort_copy(work, heaviest, std::greater{});
-  double rest = std::accumulate(work.begin(), work.end(), 0.0);
-  for (auto next = heaviest.begin(); parts > 1 && *next > rest / static_cast<double>(parts); --parts) rest -= *next++;
-  for (double& weight : work) weight = std::min(weight, rest / static_cast<double>(parts));
-}
-
 /// The pinned nodes of rank `r` together are vertex `r`. Each unpinned node is a vertex of its own.
 struct Vertices {
-  std::vector<idx_t> of_node;
+  std::vector<int32_t> of_node;
   std::vector<std::vector<NodeId>> members;
 };
 
 Vertices number_vertices(const Graph& graph, const Affinity& affinity, uint32_t workers) {
-  Vertices vertices{std::vector<idx_t>(graph.nodes.size()), std::vector<std::vector<NodeId>>(workers)};
+  Vertices vertices{std::vector<int32_t>(graph.nodes.size()), std::vector<std::vector<NodeId>>(workers)};
   for (const NodeId id : affinity.nodes()) {
     const bool pinned = graph[id].device != kUnpinned;
-    vertices.of_node[id] = pinned ? graph[id].device : static_cast<idx_t>(vertices.members.size());
+    vertices.of_node[id] = pinned ? graph[id].device : static_cast<int32_t>(vertices.members.size());
     (pinned ? vertices.members[graph[id].device] : vertices.members.emplace_back()).push_back(id);
   }
   return vertices;
 }
 
-std::vector<idx_t> cut(const Graph& graph, const Affinity& affinity, const Vertices& vertices, idx_t parts) {
-  auto count = static_cast<idx_t>(vertices.members.size());
-  std::vector<idx_t> starts{0};
-  std::vector<idx_t> neighbours;
+std::vector<int32_t> cut(const Graph& graph, const Affinity& affinity, const Vertices& vertices, int32_t parts) {
+  auto count = static_cast<int32_t>(vertices.members.size());
+  std::vector<int32_t> starts{0};
+  std::vector<int32_t> neighbours;
   std::vector<double> work;
   std::vector<double> ties;
   std::vector<size_t> listed_at(count, SIZE_MAX);
-  for (idx_t vertex = 0; vertex < count; ++vertex) {
+  for (int32_t vertex = 0; vertex < count; ++vertex) {
     work.push_back(0);
     for (const NodeId id : vertices.members[vertex]) {
       work.back() += weighted_work(graph, id);
       for (const Affinity::Tie& tie : affinity.ties(id)) {
-        const idx_t other = vertices.of_node[tie.node];
+        const int32_t other = vertices.of_node[tie.node];
         if (other == vertex) continue;
         size_t& at = listed_at[other];
         if (at == SIZE_MAX || at < static_cast<size_t>(starts.back())) {
@@ -75,25 +52,10 @@ std::vector<idx_t> cut(const Graph& graph, const Affinity& affinity, const Verti
         ties[at] += tie.weight;
       }
     }
-    starts.push_back(static_cast<idx_t>(neighbours.size()));
+    starts.push_back(static_cast<int32_t>(neighbours.size()));
   }
 
-  cap_at_a_share(work, parts);
-  std::vector<idx_t> vertex_weights = scaled(work, 1);
-  std::vector<idx_t> edge_weights = scaled(ties, 1);
-  std::vector<idx_t> part(count);
-  idx_t constraints = 1;
-  idx_t cut_weight = 0;
-  std::array<idx_t, METIS_NOPTIONS> options{};
-  METIS_SetDefaultOptions(options.data());
-  options[METIS_OPTION_UFACTOR] = 50;
-  static std::mutex metis;  // Its random state is global.
-  const std::lock_guard lock(metis);
-  const int status =
-      METIS_PartGraphKway(&count, &constraints, starts.data(), neighbours.data(), vertex_weights.data(), nullptr,
-                          edge_weights.data(), &parts, nullptr, nullptr, options.data(), &cut_weight, part.data());
-  ensure(status == METIS_OK, "METIS failed with status {}", status);
-  return part;
+  return balanced_cut({std::move(starts), std::move(neighbours), std::move(work), std::move(ties)}, parts);
 }
 
 }  // namespace
@@ -120,7 +82,7 @@ uint32_t useful_workers(const Graph& graph) {
 
 void spread(Graph& graph, const Affinity& affinity, uint32_t workers) {
   const Vertices vertices = number_vertices(graph, affinity, workers);
-  const std::vector<idx_t> part = cut(graph, affinity, vertices, static_cast<idx_t>(workers));
+  const std::vector<int32_t> part = cut(graph, affinity, vertices, static_cast<int32_t>(workers));
 
   // METIS can't pin, so a part goes to a rank whose pinned nodes it holds. The rest go in program order.
   std::vector<int32_t> rank_of_part(workers, kUnpinned);

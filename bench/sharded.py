@@ -1,0 +1,85 @@
+"""Workloads written with `ls.shard` and no `ls.device`. Two are the twins of ones that workloads.py pins by hand."""
+
+import math
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from .workloads import Array, Data, Outputs, Workload, uniform
+
+
+def _solve(ls: Any, apply: Callable[[Array], Array], b: Array, tol: float, limit: Array, window: int) -> Outputs:
+    def body(state: Any) -> Any:
+        k, rr, x, r, p = state
+        q = apply(p)
+        alpha = rr / ls.sum(p * q)
+        x, r = x + alpha * p, r - alpha * q
+        rr_new = ls.sum(r * r)
+        return k + 1, rr_new, x, r, r + rr_new / rr * p
+
+    bb = ls.sum(b * b)
+    goal, init = tol**2 * bb, (0, bb, ls.zeros_like(b), b, b)
+    k, _, x, _, _ = ls.while_loop(lambda s: (s[1] > goal) & (s[0] < limit), body, init, window=window, name="cg")
+    return {"x": x, "iterations": k}
+
+
+def cg(ls: Any, devices: int, *, n: int = 1024, tol: float = 1e-8, limit: int = 5000, window: int = 32) -> Workload:
+    """The twin of `workloads.cg`."""
+
+    def apply(p: Array) -> Array:
+        wide = ls.pad(p, 1)
+        return 4.0 * p - (wide[1:-1, :-2] + wide[1:-1, 2:] + wide[:-2, 1:-1] + wide[2:, 1:-1])
+
+    def fn(b: Array, limit: Array) -> Outputs:
+        return _solve(ls, apply, ls.shard(b, devices), tol, limit, window)
+
+    return fn, {"b": uniform(2, n, n), "limit": np.asarray(limit, np.int64)}
+
+
+def nested(
+    ls: Any, devices: int, *, width: int = 64, sweeps: int = 50, limit: int = 5000, window: int = 32
+) -> Workload:
+    """The twin of `workloads.nested`."""
+
+    def fn(x0: Array, source: Array, limit: Array) -> Outputs:
+        b = ls.shard(source, devices)
+
+        def sweep(_: Array, state: Any) -> Any:
+            trips, x = state
+            return trips + 1, 0.25 * (ls.roll(x, 1, 0) + ls.roll(x, -1, 0)) + 0.5 * x + b
+
+        def body(state: Any) -> Any:
+            k, _, total, old = state
+            trips, x = ls.fori_loop(0, sweeps, sweep, (0, old), window=window, name="sweep")
+            return k + 1, ls.sum((x - old) ** 2), total + trips, x
+
+        k, residual, total, x = ls.while_loop(
+            lambda s: (s[1] > 1e-12) & (s[0] < limit), body, (0, math.inf, 0, ls.shard(x0, devices)), window=window,
+            name="outer",
+        )
+        return {"x": x, "iterations": total, "outer": k, "residual": residual}
+
+    x0, source = uniform(3, devices, width), 1e-3 * uniform(4, devices, width)
+    return fn, {"x0": x0, "source": source, "limit": np.asarray(limit, np.int64)}
+
+
+def shuffled_poisson(n: int) -> Any:
+    """The 5-point matrix of n x n points, numbered at random, so that no run of rows makes a good shard."""
+    import scipy.sparse
+
+    line = scipy.sparse.diags([-1.0, 2.0, -1.0], [-1, 0, 1], (n, n))
+    order: Data = np.argsort(uniform(30, n * n))
+    return scipy.sparse.kronsum(line, line, "csr")[order][:, order]
+
+
+def matrix_cg(
+    ls: Any, devices: int, *, n: int = 512, tol: float = 1e-8, limit: int = 5000, window: int = 32
+) -> Workload:
+    """Conjugate gradient with a SciPy matrix."""
+    matrix = shuffled_poisson(n)
+
+    def fn(b: Array, limit: Array) -> Outputs:
+        return _solve(ls, lambda p: matrix @ p, ls.shard(b, devices), tol, limit, window)
+
+    return fn, {"b": uniform(31, n * n), "limit": np.asarray(limit, np.int64)}

@@ -1,0 +1,21 @@
+// The one place that calls METIS.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace loomsplit::partition {
+
+/// An undirected graph without self-loops. Each edge is listed once at both of its ends.
+struct WeightedGraph {
+  std::vector<int32_t> starts{0};  ///< Where each vertex's neighbours begin, and where the last one's end.
+  std::vector<int32_t> neighbours;
+  std::vector<double> work;  ///< For each vertex.
+  std::vector<double> ties;  ///< For each entry of `neighbours`. Empty if all weigh the same.
+};
+
+/// Gives each vertex one of two or more parts, with about equal work in each and little weight between them.
+/// Equal graphs give equal answers.
+std::vector<int32_t> balanced_cut(WeightedGraph graph, int32_t parts);
+
+}  // namespace loomsplit::partition

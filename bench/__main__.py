@@ -15,7 +15,7 @@ from .catalog import Problem, WrongAnswer
 from .measure import Measurement
 from .peers import runners
 
-GROUPS = {"main": catalog.MAIN, "held-out": catalog.HELD_OUT, "all": catalog.ALL}
+GROUPS = {"main": catalog.MAIN, "held-out": catalog.HELD_OUT, "sharded": catalog.SHARDED, "all": catalog.ALL}
 
 
 def positive(text: str) -> int:

@@ -3,10 +3,10 @@
 import inspect
 import math
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
-from . import held_out, workloads
+from . import held_out, sharded, workloads
 from .workloads import Data, Workload, checksum
 
 FULL_DEVICES = 64
@@ -47,7 +47,12 @@ HELD_OUT = {
     "powerlaw": Entry(held_out.powerlaw, {"vertices": 2, "limit": 40}, {"iterations": 2000}, 654.889399768),
     "unpinned": Entry(held_out.unpinned, {"cells": 2, "width": 8, "limit": 40}, {"iterations": 2000}, 605.638605048),
 }
-ALL = MAIN | HELD_OUT
+SHARDED = {
+    "cg-sharded": replace(MAIN["cg"], build=sharded.cg),
+    "nested-sharded": replace(MAIN["nested"], build=sharded.nested),
+    "matrix-cg": Entry(sharded.matrix_cg, {"n": 32}, {"iterations": 1504}, 609182576.913),
+}
+ALL = MAIN | HELD_OUT | SHARDED
 
 
 def default_size(name: str) -> Size:

@@ -15,6 +15,9 @@ A = scipy.sparse.kronsum(line, line, "csr")[order][:, order] + scipy.sparse.diag
 
 
 def solve(b: ls.Array) -> dict[str, ls.Array]:
+    def keep_going(state: Any) -> Any:
+        return (state[1] > 1e-20) & (state[0] < 1000)
+
     def step(state: Any) -> Any:
         k, rz, x, r, p = state
         q = A @ p
@@ -26,7 +29,7 @@ def solve(b: ls.Array) -> dict[str, ls.Array]:
 
     r = ls.shard(b, 4)
     z = r / A.diagonal()
-    k, _, x, _, _ = ls.while_loop(lambda s: (s[1] > 1e-20) & (s[0] < 1000), step, (0, r @ z, 0 * r, r, z), name="cg")
+    k, _, x, _, _ = ls.while_loop(keep_going, step, (0, r @ z, ls.zeros_like(r), r, z), name="cg")
     return {"x": x, "iterations": k}
 
 

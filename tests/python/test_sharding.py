@@ -95,7 +95,8 @@ def test_top_k_is_as_unsharded_with_ties_and_nans(data, which):
 @many
 @given(st.data(), hnp.mutually_broadcastable_shapes(signature=np.matmul.signature, max_dims=2, max_side=6))
 def test_matmul(data, shapes):
-    a, b = (draw_array(data, values=summable, shapes=st.just(shape)) for shape in shapes.input_shapes)
+    dtype = data.draw(st.sampled_from(DTYPES))
+    a, b = (data.draw(summable(dtype, shape)) for shape in shapes.input_shapes)
     agree(data, lambda m, a, b: a @ b, a, b, signed_zeros=False)
 
 

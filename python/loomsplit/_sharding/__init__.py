@@ -1,12 +1,9 @@
 """Arrays that are split over devices. Each operation on one is traced as pinned operations on its parts."""
 
 from .array import Sharded, cut, map_parts
-from .entry import ShardedMatrix, expand, shard
+from .entry import expand, shard
 from .lookups import top_k
 from .sparse import is_sparse, sparse_product
 from .split import Layout, finer
 
-__all__ = [
-    "Layout", "Sharded", "ShardedMatrix", "cut", "expand", "finer", "is_sparse", "map_parts", "shard", "sparse_product",
-    "top_k",
-]
+__all__ = ["Layout", "Sharded", "cut", "expand", "finer", "is_sparse", "map_parts", "shard", "sparse_product", "top_k"]

@@ -13,8 +13,8 @@ from .._tracing import current_device, current_trace, device
 from .moves import constant_of, join, remembered, resized, row_range, select
 from .split import Layout, Split
 
-# Renumbering takes an operation for each pair of parts. With more pairs than this, it goes through one device.
-_MOST_PAIRS = 64 * 64
+# Renumbering takes a message for each pair of parts that share rows. Past this many a part, it goes through one device.
+_MOST_PARTNERS = 16
 
 
 class Sharded(Array):
@@ -127,6 +127,7 @@ def _cut_again(x: Sharded, axis: int, split: Split) -> list[Array]:
             x.assemble([select(part, axis, split.rows(start, stop), owner) for part, owner in owners], place)
             for start, stop, place in split.spans()
         ]
-    if len(split.devices) * len(x.split.devices) > _MOST_PAIRS:
+    parts = len(split.devices)
+    if len(np.unique(x.split.owners() * parts + split.owners())) > _MOST_PARTNERS * parts:
         return _cut_plain(plain(x), axis, split)
     return [x.pick(split.rows(start, stop), place) for start, stop, place in split.spans()]

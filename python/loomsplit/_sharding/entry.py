@@ -1,11 +1,7 @@
 """`ls.shard`, and the table that gives each operation its rule."""
 
-from __future__ import annotations
-
 from collections.abc import Callable, Sequence
-from typing import Any, SupportsIndex, overload
-
-import numpy as np
+from typing import Any, overload
 
 from .. import _core
 from .._arguments import Ints, integer, integers, one_axis
@@ -16,7 +12,7 @@ from .._tracing import current_trace
 from ..errors import Invalid
 from . import lookups, rules
 from .array import Sharded, cut, cut_data, plain
-from .sparse import is_sparse, sparse_product
+from .sparse import ShardedMatrix, is_sparse
 from .split import Layout, Split
 
 _RULES: dict[str, Callable[[rules.Call], Array | None]] = {
@@ -50,30 +46,8 @@ def expand(op: str, operands: Sequence[Array], attrs: Sequence[int]) -> Array:
     return apply(op, [plain(x) for x in operands], attrs) if result is None else result
 
 
-class ShardedMatrix:
-    """A SciPy matrix whose products are split over devices, even if the other operand is a plain array."""
-
-    __array_ufunc__ = None
-
-    def __init__(self, matrix: Any, devices: Sequence[int]) -> None:
-        self.matrix, self.devices = matrix, devices
-        self.shape, self.dtype = matrix.shape, matrix.dtype
-
-    @property
-    def T(self) -> ShardedMatrix:
-        return ShardedMatrix(self.matrix.T, self.devices)
-
-    def __matmul__(self, other: ArrayLike) -> Array:
-        x = asarray(other)
-        fits = not x.shape or (isinstance(x, Sharded) and set(x.split.anchor.devices) == set(self.devices))
-        return sparse_product(self.matrix, x if fits else shard(x, self.devices))
-
-    def __rmatmul__(self, other: ArrayLike) -> Array:
-        return (self.T @ asarray(other).T).T
-
-
 def _devices(devices: Ints) -> Sequence[int]:
-    if isinstance(devices, SupportsIndex) and np.ndim(devices) == 0:
+    if not isinstance(devices, Sequence) and not shape_of(devices):
         count = integer(devices, "the number of devices")
         if not 1 <= count <= _core.MAX_DEVICES:
             raise Invalid(f"ls.shard needs from 1 to {_core.MAX_DEVICES} devices, not {count}")

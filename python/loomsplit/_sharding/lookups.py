@@ -4,7 +4,7 @@ import numpy as np
 
 from .._array import Array, apply, asarray
 from .._dtypes import INT64, NDArray
-from .._elementwise import clip, isnan, where
+from .._elementwise import clip, equal, isnan, where
 from .._shapes import broadcast_to, concatenate, ravel, reshape, stack
 from .._tracing import device
 from .array import Sharded, cut
@@ -31,7 +31,7 @@ def locate(call: Call) -> Array:
             rows.append(_users_rows(apply(call.op, [part], call.attrs), x.split, start, stop))
     with device(x.home):
         winners = stack(values)
-        best = (winners == apply(extreme, [winners], [0])) | isnan(winners)
+        best = equal(winners, apply(extreme, [winners], [0])) | isnan(winners)
         return where(best, stack(rows), x.split.length).min(0)
 
 
@@ -131,7 +131,8 @@ def _take_few(call: Call, x: Sharded, indices: Array) -> Array:
 
 
 def segments(call: Call) -> Array:
-    (data, ids), lead = call.operands, call.lead(call.operands[:1] if call.operands[0].layout else None)
+    data, ids = call.operands
+    lead = data if isinstance(data, Sharded) else call.lead()
     if lead is data and lead.axis > 0:
         return call.partwise(lead.split, [lead.axis], lead.axis)
     known = _known(ids, 0, call.attrs[0])

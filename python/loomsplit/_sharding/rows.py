@@ -22,7 +22,7 @@ def split_square(matrix: Any, present: Split) -> Split:
     if present.order is not None or not _can_cut(matrix.shape[0], devices):
         return present
     work = np.diff(matrix.indptr) + float(_ROW)
-    to_beat = (1 - _LEAST_GAIN) * _cost(matrix, work, np.repeat(*_parts_and_sizes(present)), len(present.devices))
+    to_beat = (1 - _LEAST_GAIN) * _cost(matrix, work, present.owners(), len(present.devices))
     if to_beat <= work.sum():
         return present
     pattern = _pattern(matrix)
@@ -47,10 +47,6 @@ def _can_cut(rows: int, devices: tuple[int, ...]) -> bool:
     return len(devices) > 1 and rows >= _LEAST_ROWS * len(devices)
 
 
-def _parts_and_sizes(split: Split) -> tuple[NDArray, NDArray]:
-    return np.arange(len(split.devices)), np.diff(split.bounds)
-
-
 def _pattern(matrix: Any) -> Any:
     pattern = type(matrix)((np.ones(matrix.nnz, bool), matrix.indices, matrix.indptr), matrix.shape, copy=True)
     pattern.sum_duplicates()
@@ -67,7 +63,8 @@ def _cut(symmetric: Any, work: NDArray, parts: int) -> NDArray:
 def _cost(matrix: Any, work: NDArray, owners: NDArray, parts: int) -> float:
     readers = np.repeat(owners, np.diff(matrix.indptr))
     crossing = readers != owners[matrix.indices]
-    columns, readers = np.divmod(np.unique(matrix.indices[crossing].astype(np.int64) * parts + readers[crossing]), parts)
+    sent = np.unique(matrix.indices[crossing].astype(np.int64) * parts + readers[crossing])
+    columns, readers = np.divmod(sent, parts)
     messages = len(np.unique(readers * parts + owners[columns]))
     return float(np.bincount(owners, work).max() * parts + _CROSSING_ENTRY * len(columns) + _MESSAGE * messages)
 

@@ -138,7 +138,7 @@ def broadcast(call: Call) -> Array | None:
     )
 
 
-def _slice(x: Sharded, spans: list[tuple[int, ...]]) -> Array:
+def _slice(x: Sharded, spans: list[tuple[int, ...]]) -> Sharded:
     axis = x.axis
     if spans[axis] != (0, 1, x.shape[axis]):
         return Sliced(x, spans) if spans[axis][1] == 1 else strided(x, spans)
@@ -169,7 +169,7 @@ def _starts_within(x: Sharded, start: Array, size: int) -> int | None:
     return int(value) if value is not None and size > 0 and 0 <= value <= x.shape[x.axis] - size else None
 
 
-def _rows(x: Sharded, start: int, stop: int) -> Array:
+def _rows(x: Sharded, start: int, stop: int) -> Sharded:
     spans = whole_spans(x.shape)
     spans[x.axis] = (start, 1, stop - start)
     return _slice(x, spans)
@@ -185,16 +185,17 @@ def dynamic_slice(call: Call) -> Array | None:
 
 
 def dynamic_update_slice(call: Call) -> Array | None:
-    (x, update, *starts), lead = call.operands, call.lead()
+    x, update, *starts = call.operands
+    lead = x if isinstance(x, Sharded) else call.lead()
     axis = lead.axis
     if update.shape[axis] == x.shape[axis]:
         return call.partwise(lead.split, [axis, axis], axis)
-    if not isinstance(x, Sharded) or (first := _starts_within(x, starts[x.axis], update.shape[x.axis])) is None:
+    if not isinstance(x, Sharded) or (first := _starts_within(x, starts[axis], update.shape[axis])) is None:
         return None
-    axis, last = x.axis, first + update.shape[x.axis]
-    starts[axis] = asarray(0)
+    last, starts[axis] = first + update.shape[axis], asarray(0)
     middle = _rows(x, first, last)
     covered = middle.shape == update.shape and all(constant_of(start) == 0 for start in starts)
-    middle = update if covered else apply(call.op, [middle, update, *starts])
+    if not covered:
+        update = call._replace(operands=[middle, update, *starts]).partwise(middle.split, [axis, axis], axis)
     before, after = ([_rows(x, a, b)] if a < b else [] for a, b in ((0, first), (last, x.shape[axis])))
-    return Joined(x, [*before, middle, *after])
+    return Joined(x, [*before, update, *after])

@@ -2,12 +2,12 @@
 
 import hashlib
 import sys
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Sequence
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
-from .._array import Array, apply, asarray, convert
+from .._array import Array, ArrayLike, apply, asarray, convert
 from .._dtypes import BOOL, INT32, INT64, DType, NDArray, supported
 from .._indexing import segment_sum
 from .._tracing import current_trace, device
@@ -19,9 +19,35 @@ from .split import Layout, Split
 T = TypeVar("T")
 
 
+class ShardedMatrix:
+    """A SciPy matrix whose products are split over devices, even if the other operand is a plain array."""
+
+    def __init__(self, matrix: Any, devices: Sequence[int]) -> None:
+        self.matrix = matrix.matrix if isinstance(matrix, ShardedMatrix) else matrix
+        self.devices, self.shape, self.dtype = devices, matrix.shape, matrix.dtype
+
+    @property
+    def T(self) -> "ShardedMatrix":
+        return ShardedMatrix(self.matrix.T, self.devices)
+
+    def diagonal(self) -> NDArray:
+        return np.asarray(self.matrix.diagonal())
+
+    def __matmul__(self, x: ArrayLike) -> Array:
+        return sparse_product(self, asarray(x))
+
+    def spread(self, x: Array) -> Array:
+        """`x` on this matrix's devices."""
+        if x.size == 0 or (isinstance(x, Sharded) and set(x.split.anchor.devices) == set(self.devices)):
+            return x
+        layout = Layout(0, Split.even(len(x), self.devices))
+        return Sharded.of(cut(x, layout), layout)
+
+
 def is_sparse(value: Any) -> bool:
     """SciPy is optional. Whoever has one of its matrices has imported it."""
-    return "scipy.sparse" in sys.modules and bool(sys.modules["scipy.sparse"].issparse(value))
+    scipy_sparse = sys.modules.get("scipy.sparse")
+    return scipy_sparse is not None and (isinstance(value, ShardedMatrix) or scipy_sparse.issparse(value))
 
 
 def _once(key: Hashable, make: Callable[[], T]) -> T:
@@ -101,6 +127,8 @@ def sparse_product(matrix: Any, x: Array) -> Array:
     """`matrix @ x`. Each row's products are added in their stored order, so the split doesn't change the bits."""
     if len(matrix.shape) != 2 or x.ndim not in (1, 2) or matrix.shape[1] != x.shape[0]:
         raise Invalid(f"matmul can't multiply a sparse matrix of shape {matrix.shape} by {x!r}")
+    if isinstance(matrix, ShardedMatrix):
+        return sparse_product(matrix.matrix, matrix.spread(x))
     dtype = supported(np.promote_types(matrix.dtype, x.dtype))
     if dtype == BOOL:
         return sparse_product(matrix, x.astype(INT64)).astype(BOOL)

@@ -80,6 +80,10 @@ class Split:
     def positions(self, rows: NDArray) -> NDArray:
         return rows if self.order is None else self.order.positions[rows]
 
+    def owners(self) -> NDArray:
+        """The part that holds each row."""
+        return np.repeat(np.arange(len(self.devices)), np.diff(self.bounds))[self.positions(np.arange(self.length))]
+
     def sizes(self) -> list[tuple[int, int]]:
         return [(stop - start, device) for start, stop, device in self.spans()]
 

@@ -1,0 +1,44 @@
+"""Sharded graphs on real workers."""
+
+import re
+
+import numpy as np
+import pytest
+
+import loomsplit as ls
+from bench.reference import digest
+from bench.sharded import shuffled_poisson
+from bench.workloads import uniform
+
+MATRIX = shuffled_poisson(30)
+
+
+def mixed(u, weights, table, ids):
+    def body(i, state):
+        u, v, total = state
+        u = ls.concatenate([u[:1], 0.5 * (u[2:] + u[:-2]), u[-1:]]) @ ls.shard(weights, [5, 1], axis=1)
+        v = ls.cond(i % 2 == 0, lambda: MATRIX @ v / 8, lambda: ls.roll(v, 7))
+        best, rows = ls.top_k(v, 3)
+        grouped = ls.segment_sum(u, ids, 4) + ls.take(ls.shard(table, 3), rows, 0).sum(0)
+        return u, v, total + ls.logsumexp(u) + ls.argmax(v) + best @ best + ls.sum(grouped)
+
+    u, v, total = ls.fori_loop(0, 9, body, (ls.shard(u, 7), ls.shard(table[:, 0], 6), 0))
+    return {"u": u, "v": v, "total": total}
+
+
+@pytest.mark.parametrize("workers", [1, 2, 3, 4])
+def test_any_number_of_workers_gives_the_local_bits(cluster, workers):
+    inputs = dict(u=uniform(1, 23, 5), weights=uniform(2, 5, 5), table=uniform(3, 900, 5), ids=np.arange(23) % 4)
+    graph = ls.trace(mixed, **inputs)
+    assert digest(cluster.submit(graph, inputs, workers=workers).result(120)) == digest(ls.run_local(graph, inputs))
+
+
+def test_an_input_is_put_in_the_matrixs_order_once_and_not_in_each_iteration(cli, tmp_path):
+    def traffic(step):
+        def fn(x, d):
+            return {"x": ls.fori_loop(0, 9, lambda _, x: step(MATRIX @ x, d), ls.shard(x, 4))}
+
+        ls.trace(fn, x=np.ones(900), d=np.ones(900)).save(tmp_path / "graph")
+        return re.search(r"each iteration: \d+ blocks, (.*)", cli("explain", "graph", "--workers", 4).stdout)[1]
+
+    assert traffic(lambda y, d: y * (1 / d) + ls.shard(d, 4)) == traffic(lambda y, d: y)

@@ -23,7 +23,7 @@ class ShardedMatrix:
     """A SciPy matrix whose products are split over devices, even if the other operand is a plain array."""
 
     def __init__(self, matrix: Any, devices: Sequence[int]) -> None:
-        self.matrix = matrix.matrix if isinstance(matrix, ShardedMatrix) else matrix
+        self.matrix: Any = matrix.matrix if isinstance(matrix, ShardedMatrix) else matrix
         self.devices, self.shape, self.dtype = devices, matrix.shape, matrix.dtype
 
     @property

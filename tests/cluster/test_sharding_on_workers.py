@@ -42,3 +42,14 @@ def test_an_input_is_put_in_the_matrixs_order_once_and_not_in_each_iteration(cli
         return re.search(r"each iteration: \d+ blocks, (.*)", cli("explain", "graph", "--workers", 4).stdout)[1]
 
     assert traffic(lambda y, d: y * (1 / d) + ls.shard(d, 4)) == traffic(lambda y, d: y)
+
+
+@pytest.mark.parametrize("index", [3, -4])
+def test_a_take_that_would_fail_stays_in_its_loop(cluster, index):
+    def fn(x, trips):
+        return {"y": ls.fori_loop(0, trips, lambda _, y: y + ls.take(x, [0, index]), ls.zeros(2))}
+
+    graph = ls.trace(fn, x=np.ones(3), trips=0)
+    assert cluster.submit(graph, {"x": np.ones(3), "trips": 0}).result(120)["y"].tolist() == [0, 0]
+    with pytest.raises(ls.RunFailed, match="iteration 0"):
+        cluster.submit(graph, {"x": np.ones(3), "trips": 1}).result(120)

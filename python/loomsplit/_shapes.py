@@ -95,7 +95,12 @@ def transpose(x: ArrayLike, axes: Ints | None = None) -> Array:
 
 def broadcast_to(x: ArrayLike, shape: Ints) -> Array:
     array, sizes = asarray(x), integers(shape, "a size")
-    return array if sizes == array.shape else apply("broadcast", [array], sizes)
+    if sizes == array.shape:
+        return array
+    result = apply("broadcast", [array], sizes)
+    if array.layout is None and array.size == 1:
+        result.trace.fills[result.node] = array
+    return result
 
 
 def flat_if_no_axis(x: ArrayLike, axis: int | None) -> tuple[Array, int]:

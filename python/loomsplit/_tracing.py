@@ -25,6 +25,7 @@ class Trace:
         self.builder = _core.Builder()
         self.narrowings = 0  # how often a weak array has given way to a 32-bit dtype
         self.memo: dict[Hashable, Any] = {}  # what sharded arrays have worked out so far
+        self.fills: dict[int, Any] = {}  # for each node that repeats one element, that element
         self._device = _UNPINNED
         self._place = ""
 

@@ -108,6 +108,12 @@ def test_a_tall_matrix_and_its_transpose_share_one_cut():
     np.testing.assert_allclose(ls.run_local(graph, {"x": x})["x"], expected)
 
 
+def test_zeros_are_made_shard_by_shard():
+    graph = ls.trace(lambda: {"y": ls.sum(ls.shard(ls.ones(10**6), 4) + ls.full(10**6, 2.0))})
+    assert " = slice " not in str(graph)
+    assert ls.run_local(graph)["y"] == 3e6
+
+
 def test_scipy_is_not_imported():
     program = """if True:
         import sys, numpy as np, loomsplit as ls

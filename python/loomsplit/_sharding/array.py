@@ -10,7 +10,7 @@ from .._arguments import Shape
 from .._array import Array, asarray, type_name
 from .._dtypes import DType, NDArray
 from .._tracing import current_device, current_trace, device
-from .moves import constant_of, join, remembered, resized, row_range, select
+from .moves import constant_of, join, move, remembered, resized, row_range, select
 from .split import Layout, Split
 
 # Renumbering takes a message for each pair of parts that share rows. Past this many a part, it goes through one device.
@@ -111,6 +111,8 @@ def cut_data(data: NDArray, axis: int, split: Split) -> list[Array]:
 
 
 def _cut_plain(x: Array, axis: int, split: Split) -> list[Array]:
+    if (fill := x.trace.fills.get(x.node)) is not None:
+        return [move(place, "broadcast", [fill], resized(x.shape, axis, rows)) for rows, place in split.sizes()]
     if split.order is None:
         return [row_range(x, axis, *span) for span in split.spans()]
     if (data := constant_of(x)) is not None:

@@ -6,6 +6,7 @@
 #include "partition/invariants.h"
 #include "partition/lowering.h"
 #include "partition/memory.h"
+#include "partition/mirrors.h"
 #include "partition/placement.h"
 #include "partition/routes.h"
 #include "partition/slices.h"
@@ -44,6 +45,7 @@ plan::Plan partition(Graph graph, const Target& target) {
   place(graph, workers);
   slice_at_producers(graph);
   split_sums(graph, target);
+  mirror_halos(graph);
 
   // From graph to plan.
   const Participants participants = find_participants(graph);

@@ -32,7 +32,7 @@ void Editor::finish() {
   if (before_.empty() && first_.empty() && last_.empty() && replacements_.empty()) return;
   for (RegionId region = 0; region < graph_.regions.size(); ++region) relist(region);
   if (!replacements_.empty()) apply_replacements();
-  sweep();
+  unlist_unread(graph_);
 }
 
 void Editor::relist(RegionId region) {
@@ -60,23 +60,23 @@ void Editor::apply_replacements() {
   for (NamedValue& output : graph_.outputs) output.node = current(output.node);
 }
 
-void Editor::sweep() {
-  std::vector<bool> read(graph_.nodes.size());
-  for (const NamedValue& output : graph_.outputs) read[output.node] = true;
-  for (const Region& region : graph_.regions) {
+void unlist_unread(Graph& graph) {
+  std::vector<bool> read(graph.nodes.size());
+  for (const NamedValue& output : graph.outputs) read[output.node] = true;
+  for (const Region& region : graph.regions) {
     for (const NodeId result : region.results) read[result] = true;
   }
   const auto is_dead = [&](NodeId id) {
-    const Node& node = graph_[id];
+    const Node& node = graph[id];
     return !read[id] && has_kernel(node.op) && !can_fail(node.op, node.type.dtype);
   };
   std::vector<NodeId> order;
-  for_each_node(graph_, [&](NodeId id) { order.push_back(id); });
+  for_each_node(graph, [&](NodeId id) { order.push_back(id); });
   for (const NodeId id : order | std::views::reverse) {
     if (is_dead(id)) continue;
-    for (const NodeId operand : graph_[id].operands) read[operand] = true;
+    for (const NodeId operand : graph[id].operands) read[operand] = true;
   }
-  for (Region& region : graph_.regions) std::erase_if(region.nodes, is_dead);
+  for (Region& region : graph.regions) std::erase_if(region.nodes, is_dead);
 }
 
 }  // namespace loomsplit::partition

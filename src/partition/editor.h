@@ -22,14 +22,13 @@ class Editor {
   void replace(NodeId old, NodeId with) { replacements_[old] = with; }
   NodeId current(NodeId node) const;
 
-  /// Also unlists the operations that nothing reads any more. Ids never change.
+  /// Also calls `unlist_unread`. Ids never change.
   void finish();
 
  private:
   NodeId add(RegionId region, Node node);
   void relist(RegionId region);
   void apply_replacements();
-  void sweep();
 
   Graph& graph_;
   absl::flat_hash_map<NodeId, std::vector<NodeId>> before_;
@@ -37,5 +36,8 @@ class Editor {
   absl::flat_hash_map<RegionId, std::vector<NodeId>> last_;
   absl::flat_hash_map<NodeId, NodeId> replacements_;
 };
+
+/// Takes the operations that nothing reads out of their regions, unless they can fail.
+void unlist_unread(Graph& graph);
 
 }  // namespace loomsplit::partition

@@ -3,10 +3,12 @@
 #include "base/error.h"
 #include "partition/blocks.h"
 #include "partition/control.h"
+#include "partition/exchanges.h"
 #include "partition/invariants.h"
 #include "partition/lowering.h"
 #include "partition/memory.h"
 #include "partition/mirrors.h"
+#include "partition/outputs.h"
 #include "partition/placement.h"
 #include "partition/routes.h"
 #include "partition/slices.h"
@@ -39,6 +41,7 @@ plan::Plan partition(Graph graph, const Target& target) {
   require(workers >= 1 && workers <= kMaxWorkers, "a run uses 1 to {} workers, not {}", kMaxWorkers, workers);
 
   // From graph to graph. Each pass keeps the bits and the failures.
+  const OutputParts outputs(graph, target.most_gathered_bytes);
   drop_unchanging_state(graph);
   narrow_loads(graph);
   hoist_invariants(graph);
@@ -46,6 +49,7 @@ plan::Plan partition(Graph graph, const Target& target) {
   slice_at_producers(graph);
   split_sums(graph, target);
   mirror_halos(graph);
+  exchange_among_machines(graph, target);
 
   // From graph to plan.
   const Participants participants = find_participants(graph);
@@ -63,6 +67,7 @@ plan::Plan partition(Graph graph, const Target& target) {
     worker.plan.peers = peers_of(worker.plan);
     plan.workers.push_back(std::move(worker.plan));
   }
+  outputs.rejoin(plan);
   plan_memory(plan, target.memory_bytes);
   verify(plan);
   return plan;

@@ -29,6 +29,8 @@ struct Target {
   LinkCost between_machines{.latency_us = 100, .message_us = 10};
   /// For each worker. Windows shrink until the plan fits; `Memory::total` tells if even a window of 1 doesn't.
   uint64_t memory_bytes = std::numeric_limits<uint64_t>::max();
+  /// Up to this size, gathering an output on one worker is quicker than each worker syncing a part to disk.
+  uint64_t most_gathered_bytes = uint64_t{16} << 20;
 
   bool operator==(const Target&) const = default;
 };

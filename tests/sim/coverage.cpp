@@ -33,15 +33,15 @@ void note_loop(const Graph& graph, const Loop& loop, Coverage& coverage) {
   }
 }
 
+bool has_mirror(const plan::Frame& frame) { return std::ranges::any_of(frame.carried, &plan::Carried::mirror); }
+
 void note_frame(const plan::Frame& frame, Coverage& coverage) {
   for (const plan::Slot& slot : frame.slots) coverage.note(relayed_value, slot.sender && !slot.sends.empty());
   for (const plan::ControlLink& link : frame.control.decisions_to) {
     coverage.note(relayed_decision, !frame.control.leads());
     coverage.note(carried_control, link.carrier.has_value());
   }
-  for (const plan::Carried& carried : frame.carried) {
-    coverage.note(carried_value_sent, !frame.slots[carried.param].sends.empty());
-  }
+  coverage.note(mirror, has_mirror(frame));
 }
 
 }  // namespace
@@ -75,24 +75,38 @@ void note_plan(const plan::Plan& plan, const partition::Target& target, Coverage
     coverage.note(spread_unpinned, coverage.has(unpinned) && plan.loops[loop].participants.size() > 1);
     coverage.note(shrunk_window, plan.loops[loop].window < plan.graph.loops[loop].window);
   }
+  // The generator divides a carried value once, for the step of conjugate gradient. An exchange copies that.
+  std::set<NodeId> dividends;
+  for (const Node& node : plan.graph.nodes) {
+    if (node.op != Op::div || plan.graph[node.operands[0]].op != Op::param) continue;
+    coverage.note(exchange, !dividends.insert(node.operands[0]).second);
+  }
   for (const plan::WorkerPlan& worker : plan.workers) {
     for (const plan::Frame& frame : worker.frames) note_frame(frame, coverage);
     for (const plan::ArrayRange& range : worker.inputs) coverage.note(sliced_input, range.offset > 0);
+    for (const plan::ArrayRange& range : worker.outputs) coverage.note(output_in_parts, range.offset > 0);
     for (const tape::Tape& tape : worker.tapes) {
       for (const auto& input : tape.overwrites) coverage.note(overwrite, input.has_value());
     }
   }
 }
 
-void note_instances(const Truth& truth, Coverage& coverage) {
-  for (const std::vector<Instance>& instances : truth.instances) {
-    for (const Instance& instance : instances) {
+void note_instances(const plan::Plan& plan, const Truth& truth, Coverage& coverage) {
+  std::set<plan::FrameId> resumed_frames;
+  for (LoopId loop = 0; loop < truth.instances.size(); ++loop) {
+    for (const Instance& instance : truth.instances[loop]) {
       coverage.note(three_deep, instance.path.size() == 2 && instance.trips > 0);
       coverage.note(zero_trips, instance.trips == 0);
       if (instance.first == 0) continue;
+      resumed_frames.insert(plan::frame_of(loop));
       coverage.note(resumed);
       coverage.note(resumed_nested, !instance.path.empty());
       coverage.note(resumed_at_exit, instance.first == instance.trips);
+    }
+  }
+  for (const plan::WorkerPlan& worker : plan.workers) {
+    for (const plan::Frame& frame : worker.frames) {
+      coverage.note(resumed_mirror, resumed_frames.contains(frame.id) && has_mirror(frame));
     }
   }
 }

@@ -31,10 +31,11 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(partly_pinned)                                                                                                   \
   /* Of a plan. */                                                                                                   \
   X(one_worker) X(sixteen_workers) X(several_machines) X(relayed_value) X(relayed_decision) X(carried_control)       \
-  X(carried_value_sent) X(sliced_input) X(overwrite) X(shrunk_window) X(spread_unpinned)                             \
+  X(exchange) X(output_in_parts) \
+  X(mirror) X(sliced_input) X(overwrite) X(shrunk_window) X(spread_unpinned)                                         \
   /* Of a run. */                                                                                                    \
   X(zero_trips) X(logged) X(fault) X(repeated_packet) X(window_full) X(wide_window_full) X(over_window_plus_one)     \
-  X(checkpoint) X(failed_save) X(crash) X(resumed) X(resumed_nested) X(resumed_at_exit)
+  X(checkpoint) X(failed_save) X(crash) X(resumed) X(resumed_nested) X(resumed_at_exit) X(resumed_mirror)
 
 #define LOOMSPLIT_SIM_CLUSTER_FEATURES(X)                                                                            \
   /* Faults, from `worker_crash` to `etcd_fails`. Those of the scheduler come last. */                               \

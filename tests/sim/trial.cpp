@@ -67,6 +67,7 @@ class Trial {
       target.machines.push_back(target.machines.back() + random_.chance(new_machine));
     }
     if (plan_ && random_.chance(0.15)) target.memory_bytes = plan_->workers[0].memory.total() * random_.fraction();
+    if (random_.chance(0.5)) target.most_gathered_bytes = 0;
     return target;
   }
 
@@ -105,7 +106,7 @@ class Trial {
       attempt.check_so_far();
     } else {
       attempt.check_end();
-      note_instances(after_resuming(truth_, orders.resumes), outcome_.coverage);
+      note_instances(*plan_, after_resuming(truth_, orders.resumes), outcome_.coverage);
     }
     return events;
   }

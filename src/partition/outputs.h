@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "graph/graph.h"
+#include "plan/plan.h"
+
+namespace loomsplit::partition {
+
+/// Lets workers store their own parts of a large output that is only a concatenation, so that none must hold it all.
+/// The other passes see each part as an output of its own.
+class OutputParts {
+ public:
+  OutputParts(Graph& graph, uint64_t most_gathered_bytes);
+
+  /// Gives the plan the original outputs again, with each part as a range of one.
+  void rejoin(plan::Plan& plan) const;
+
+ private:
+  struct Part {
+    uint32_t output = 0;
+    uint64_t offset = 0;
+  };
+
+  std::vector<NamedValue> originals_;
+  std::vector<Part> parts_;
+};
+
+}  // namespace loomsplit::partition

@@ -70,7 +70,7 @@ plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker) {
       (is_ambient(plan.graph[slot.value]) ? memory.inputs : step) += slot.bytes;
       step += kBytesASlot;
     }
-    memory.slots += kBytesAFrame + step * frame.max_steps;
+    memory.slots += kBytesAFrame * frame.lanes + step * (frame.max_steps + frame.lanes - 1);
     // One copy that was restored, and one that is being saved.
     for (const plan::Carried& carried : frame.carried) memory.checkpoints += 2 * frame.slots[carried.param].bytes;
   }
@@ -86,6 +86,7 @@ uint64_t apply_windows(plan::Plan& plan) {
     for (plan::Frame& frame : worker.frames) {
       if (frame.id == plan::kRootFrame) continue;
       frame.window = plan.loops[plan::loop_of(frame.id)].window;
+      frame.lanes = plan.loops[plan::loop_of(frame.id)].lanes;
       frame.max_steps = max_steps(plan, plan::loop_of(frame.id));
     }
     worker.memory = bound(plan, worker);
@@ -100,7 +101,10 @@ void plan_memory(plan::Plan& plan, uint64_t limit) {
   while (apply_windows(plan) > limit && !plan.loops.empty()) {
     const uint32_t widest = std::ranges::max(plan.loops, {}, &plan::LoopSummary::window).window;
     if (widest == 1) return;
-    for (plan::LoopSummary& loop : plan.loops) loop.window = std::min(loop.window, widest / 2);
+    for (plan::LoopSummary& loop : plan.loops) {
+      loop.window = std::min(loop.window, widest / 2);
+      loop.lanes = std::max(loop.lanes / 2, 1U);
+    }
   }
 }
 

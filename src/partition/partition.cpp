@@ -5,6 +5,7 @@
 #include "partition/control.h"
 #include "partition/exchanges.h"
 #include "partition/invariants.h"
+#include "partition/lanes.h"
 #include "partition/lowering.h"
 #include "partition/memory.h"
 #include "partition/mirrors.h"
@@ -54,6 +55,7 @@ plan::Plan partition(Graph graph, const Target& target) {
   // From graph to plan.
   const Participants participants = find_participants(graph);
   const Blocks blocks = cut_blocks(graph, participants);
+  const std::vector<uint32_t> lanes = count_lanes(graph, participants, blocks);
   std::vector<LoweredWorker> lowered = lower(graph, participants, blocks, workers);
   add_routes(graph, participants, target, lowered);
   add_control(graph, participants, blocks, target, lowered);
@@ -61,7 +63,7 @@ plan::Plan partition(Graph graph, const Target& target) {
   plan::Plan plan{.graph = std::move(graph)};
   for (LoopId loop = 0; loop < plan.graph.loops.size(); ++loop) {
     plan.loops.push_back(
-        {participants.leaders[loop], ranks_in(participants.of_loop[loop]), plan.graph.loops[loop].window});
+        {participants.leaders[loop], ranks_in(participants.of_loop[loop]), plan.graph.loops[loop].window, lanes[loop]});
   }
   for (LoweredWorker& worker : lowered) {
     worker.plan.peers = peers_of(worker.plan);

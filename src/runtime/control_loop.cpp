@@ -23,16 +23,17 @@ bool merge(auto& decisions, const wire::Decision& decision) {
 
 }  // namespace
 
-ControlLoop::ControlLoop(const plan::Frame& frame)
+ControlLoop::ControlLoop(const plan::Frame& frame, uint32_t lane)
     : frame_(frame),
       below_(frame.control.progress_from.size()),
       runs_(frame.tasks.size()),
+      instance_(lane),
       finished_below_(below_.empty() ? UINT64_MAX : 0) {
   for (const plan::ControlLink& link : frame.control.decisions_to) children_.push_back({.link = link});
 }
 
 void ControlLoop::hear(const wire::Decision& decision) {
-  if (decision.instance < instances_left_ || !merge(decisions_, decision)) return;
+  if (decision.instance < instance_ || !merge(decisions_, decision)) return;
   gos_heard_ = std::max(gos_heard_, decision.gos);
   wanted_ = std::max(wanted_, decision.wanted);
   for (Child& child : children_) merge(child.unsent, decision);
@@ -48,13 +49,13 @@ void ControlLoop::hear(plan::Rank from, const wire::Progress& progress) {
 }
 
 const wire::Decision* ControlLoop::decision() const {
-  const auto known = std::ranges::find(decisions_, instances_left_, &wire::Decision::instance);
+  const auto known = std::ranges::find(decisions_, instance_, &wire::Decision::instance);
   return known == decisions_.end() ? nullptr : &*known;
 }
 
 void ControlLoop::leave_instance() {
   decisions_.erase(decision());
-  ++instances_left_;
+  instance_ += frame_.lanes;
 }
 
 uint64_t ControlLoop::progress() const { return std::min(finished_, finished_below_); }
@@ -75,7 +76,8 @@ void ControlLoop::relay(Child& child, Outbox& outbox) {
 
 void ControlLoop::report(Outbox& outbox) {
   reported_ = progress();
-  outbox.add_control(frame_.control.progress_to->peer, wire::Progress{.frame = frame_.id, .finished = reported_});
+  outbox.add_control(frame_.control.progress_to->peer,
+                     wire::Progress{.frame = frame_.id, .instance = instance_, .finished = reported_});
 }
 
 void ControlLoop::send_due(Outbox& outbox) {

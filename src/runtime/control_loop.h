@@ -15,16 +15,17 @@ namespace loomsplit::runtime {
 
 class ControlLoop {
  public:
-  explicit ControlLoop(const plan::Frame& frame);
+  ControlLoop(const plan::Frame& frame, uint32_t lane);
 
   /// From the parent in the tree or, on the leader, from itself. Repeats and stale ones change nothing.
   void hear(const wire::Decision& decision);
   void hear(plan::Rank from, const wire::Progress& progress);
 
-  /// The latest decision about the instance that this worker is in, or will enter next.
+  /// The instance that this lane is in, or will enter next.
+  uint64_t instance() const { return instance_; }
+  /// The latest decision about it.
   const wire::Decision* decision() const;
   void leave_instance();
-  uint64_t instances_left() const { return instances_left_; }
 
   void finish_iteration() { ++finished_; }
   uint64_t finished() const { return finished_; }
@@ -58,7 +59,7 @@ class ControlLoop {
   std::vector<uint64_t> below_;  ///< For each of `Control::progress_from`.
   std::vector<uint64_t> runs_;   ///< For each task.
   Decisions decisions_;          ///< The latest for each instance not yet left.
-  uint64_t instances_left_ = 0;
+  uint64_t instance_;
   uint64_t gos_heard_ = 0;
   uint64_t wanted_ = 0;
   uint64_t finished_ = 0;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "kernels/kernel.h"
-#include "runtime/frame_runner.h"
+#include "runtime/lanes.h"
 
 namespace loomsplit::runtime {
 
@@ -12,9 +12,9 @@ class Executor::Engine {
   Engine(std::shared_ptr<const LinkedPlan> plan, Start start, Host& host)
       : plan_(std::move(plan)), context_{.plan = *plan_, .host = host, .start = std::move(start)} {
     for (const LinkedFrame& frame : plan_->frames) {
-      context_.frames.push_back(std::make_unique<FrameRunner>(context_, frame));
+      context_.frames.push_back(std::make_unique<Lanes>(context_, frame));
     }
-    root_ = &context_.frames.front()->start_root();
+    root_ = &context_.frames.front()->lane_of(0).start_root();
   }
 
   void receive(plan::Rank from, ByteView packet) {
@@ -22,7 +22,7 @@ class Executor::Engine {
     wire::parse(packet, [&](const auto& record, auto... data) {
       const std::optional<uint32_t> index = plan_->find(record.frame);
       require(index.has_value(), "a packet names frame {}, in which this worker has no part", record.frame);
-      context_.frames[*index]->receive(from, record, data...);
+      context_.frames[*index]->lane_of(record.instance).receive(from, record, data...);
     });
   }
 

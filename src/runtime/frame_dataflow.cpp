@@ -1,5 +1,6 @@
 // Within a step: values fill slots, which makes tasks ready, whose outputs fill more slots.
 #include "runtime/frame_runner.h"
+#include "runtime/lanes.h"
 
 namespace loomsplit::runtime {
 

@@ -5,13 +5,19 @@
 #include <algorithm>
 
 #include "runtime/frame_runner.h"
+#include "runtime/lanes.h"
 
 namespace loomsplit::runtime {
 
-FrameRunner::FrameRunner(Context& context, const LinkedFrame& linked)
-    : context_(context), linked_(linked), frame_(*linked.plan), control_(frame_) {
-  if (frame_.id != plan::kRootFrame && frame_.control.leads()) leader_.emplace(frame_, context.start.checkpoint_every);
+FrameRunner::FrameRunner(Context& context, const LinkedFrame& linked, uint32_t lane, bool& saving)
+    : context_(context), linked_(linked), frame_(*linked.plan), control_(frame_, lane) {
+  if (frame_.id != plan::kRootFrame && frame_.control.leads()) {
+    leader_.emplace(frame_, context.start.checkpoint_every, saving);
+  }
 }
+
+// A frame that contains a loop has one lane.
+FrameRunner& FrameRunner::parent() const { return context_.frames[linked_.parent]->lane_of(0); }
 
 const Step& FrameRunner::start_root() {
   Step& step = reach({}, instances_.emplace_back());
@@ -38,10 +44,6 @@ void FrameRunner::receive(plan::Rank from, const wire::Progress& progress) {
   wake();
 }
 
-void FrameRunner::checkpoint_settled() {
-  if (leader_) leader_->checkpoint_settled();
-}
-
 void FrameRunner::wake() {
   if (frame_.id != plan::kRootFrame && !std::exchange(awake_, true)) context_.awake.push_back(this);
 }
@@ -56,32 +58,27 @@ void FrameRunner::advance() {
   if (!std::exchange(talking_, true)) context_.talking.push_back(this);
 }
 
-void FrameRunner::resolve_site(uint64_t parent_ordinal, Step* parent) {
-  const size_t index = parent_ordinal - first_site_;
-  if (index >= sites_.size()) sites_.resize(index + 1);
-  sites_[index] = {.known = true, .parent = parent};
+void FrameRunner::admit(Step& parent) {
+  admitted_.push_back(&parent);
   wake();
 }
 
-// An instance's number is right only once every earlier step of the parent is known to contain one or not.
 bool FrameRunner::enter_instance() {
-  Step* parent_step = nullptr;
-  for (; parent_step == nullptr; sites_.pop_front(), ++first_site_) {
-    if (sites_.empty() || !sites_.front().known) return false;
-    parent_step = sites_.front().parent;
-  }
+  if (admitted_.empty()) return false;
+  Step* parent_step = admitted_.front();
+  admitted_.pop_front();
   Instance& instance = instances_.emplace_back(Instance{.parent = parent_step, .path = parent().path_of(*parent_step)});
   const std::span<const plan::Operand> inputs = entry_task().inputs;
   for (const plan::Operand capture : inputs.subspan(frame_.carried.size())) {
     instance.captures.push_back(buffer_of(*parent_step, capture));
   }
 
-  const auto& resumes = context_.start.resumes;
+  auto& resumes = context_.start.resumes;
   const auto resume = std::ranges::find_if(resumes, [&](const Resume& candidate) {
     return candidate.name.loop == plan::loop_of(frame_.id) && candidate.name.path == instance.path;
   });
   const bool resumed = resume != resumes.end();
-  const Tag first{control_.instances_left(), resumed ? resume->name.iteration : 0};
+  const Tag first{control_.instance(), resumed ? resume->name.iteration : 0};
   if (leader_) leader_->enter(first, resumed, context_.host.now());
   Step& step = reach(first, instance);
   for (size_t index = 0; index < frame_.carried.size(); ++index) {
@@ -89,6 +86,7 @@ bool FrameRunner::enter_instance() {
     Buffer* initial = resumed ? restore(*resume, carried) : BufferPool::share(buffer_of(*parent_step, inputs[index]));
     fill(step, carried.param, initial);
   }
+  if (resumed) resumes.erase(resume);
   return true;
 }
 
@@ -147,7 +145,7 @@ bool FrameRunner::pass_gate() {
     open_scope(step, plan::kBodyScope);
   } else {
     kill_scope(step, plan::kBodyScope);
-    digest_ = XXH3_64bits_withSeed(&step.tag.iteration, sizeof step.tag.iteration, digest_);
+    digest_ += XXH3_64bits_withSeed(&step.tag.iteration, sizeof step.tag.iteration, step.tag.instance);
     control_.leave_instance();
     at_gate_ = nullptr;
   }
@@ -198,7 +196,7 @@ CheckpointName FrameRunner::checkpoint_name(const Step& step) const {
 
 LoopStats FrameRunner::stats() const {
   return {.loop = plan::loop_of(frame_.id),
-          .instances = control_.instances_left(),
+          .instances = control_.instance() / frame_.lanes,
           .iterations = control_.finished(),
           .digest = digest_,
           .iteration = latest_iteration_,

@@ -1,5 +1,5 @@
-// Runs one frame on one worker. frame_dataflow.cpp has what happens within a step, and frame_lifecycle.cpp how
-// instances are entered, and steps gated and retired.
+// Runs one lane of one frame on one worker. frame_dataflow.cpp has what happens within a step, and frame_lifecycle.cpp
+// how instances are entered, and steps gated and retired.
 #pragma once
 
 #include <cstdint>
@@ -17,6 +17,8 @@
 
 namespace loomsplit::runtime {
 
+class Lanes;
+
 /// What the frames of one executor share.
 struct Context {
   const LinkedPlan& plan;
@@ -27,7 +29,7 @@ struct Context {
   ReadyQueue ready;
   AlignedBytes scratch = allocate_aligned(plan.scratch_bytes);
   std::vector<char*> block_buffers = std::vector<char*>(plan.max_block_buffers);
-  std::vector<std::unique_ptr<FrameRunner>> frames;
+  std::vector<std::unique_ptr<Lanes>> frames;
   std::vector<FrameRunner*> awake;    ///< Frames that may be able to enter, gate or retire.
   std::vector<FrameRunner*> talking;  ///< Frames that may have control records to send.
   uint64_t steps_reached = 0;
@@ -35,7 +37,7 @@ struct Context {
 
 class FrameRunner {
  public:
-  FrameRunner(Context& context, const LinkedFrame& linked);
+  FrameRunner(Context& context, const LinkedFrame& linked, uint32_t lane, bool& saving);
 
   /// For the root frame, whose only step is never retired.
   const Step& start_root();
@@ -43,7 +45,9 @@ class FrameRunner {
   void receive(plan::Rank from, const wire::Value& header, ByteView data);
   void receive(plan::Rank from, const wire::Decision& decision);
   void receive(plan::Rank from, const wire::Progress& progress);
-  void checkpoint_settled();
+
+  /// Queues an instance in this step of the parent frame.
+  void admit(Step& parent);
 
   void run(Step& step, const plan::Task& task);
 
@@ -57,12 +61,6 @@ class FrameRunner {
   LoopStats stats() const;
 
  private:
-  /// Whether one step of the parent frame contains an instance of this one.
-  struct Site {
-    bool known = false;
-    Step* parent = nullptr;  ///< Null if its region is dead.
-  };
-
   // Within a step.
   void open_scope(Step& step, plan::ScopeId scope);
   void kill_scope(const Step& step, plan::ScopeId scope);
@@ -81,7 +79,6 @@ class FrameRunner {
 
   // From step to step.
   void wake();
-  void resolve_site(uint64_t parent_ordinal, Step* parent);
   bool enter_instance();
   Buffer* restore(const Resume& resume, const plan::Carried& carried);
   Step& find_or_add(Tag tag);
@@ -92,7 +89,7 @@ class FrameRunner {
   void retire_steps();
   void retire(Step& step);
   CheckpointName checkpoint_name(const Step& step) const;
-  FrameRunner& parent() const { return *context_.frames[linked_.parent]; }
+  FrameRunner& parent() const;
   const plan::Task& entry_task() const { return parent().frame_.tasks[linked_.entry]; }
 
   Context& context_;
@@ -102,8 +99,7 @@ class FrameRunner {
   std::optional<Leader> leader_;
   std::optional<bool> verdict_;  ///< On the leader: the predicate of the step at the gate.
 
-  std::deque<Site> sites_;
-  uint64_t first_site_ = 0;
+  std::deque<Step*> admitted_;
   std::deque<Instance> instances_;
   std::vector<std::unique_ptr<Step>> steps_;  ///< By tag.
   std::vector<std::unique_ptr<Step>> spare_steps_;

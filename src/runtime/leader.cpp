@@ -6,11 +6,12 @@
 
 namespace loomsplit::runtime {
 
-Leader::Leader(const plan::Frame& frame, std::optional<Duration> checkpoint_every)
-    : window_(frame.window),
+Leader::Leader(const plan::Frame& frame, std::optional<Duration> checkpoint_every, bool& saving)
+    : window_(frame.window / frame.lanes),
       checkpoint_every_(checkpoint_every),
       decision_{.frame = frame.id},
-      limit_(checkpoint_every ? 1 : window_) {}
+      limit_(checkpoint_every ? 1 : window_),
+      saving_(saving) {}
 
 void Leader::enter(Tag first, bool resumed, Instant now) {
   // `gos` and `wanted` run on, which is what makes the window hold across instances.

@@ -13,7 +13,8 @@ namespace loomsplit::runtime {
 
 class Leader {
  public:
-  Leader(const plan::Frame& frame, std::optional<Duration> checkpoint_every);
+  /// The lanes of a frame share `saving`: whether a checkpoint is marked and not yet settled.
+  Leader(const plan::Frame& frame, std::optional<Duration> checkpoint_every, bool& saving);
 
   void enter(Tag first, bool resumed, Instant now);
 
@@ -23,7 +24,6 @@ class Leader {
   /// Decides the next round: `go` if the predicate holds, else `exit`.
   const wire::Decision& decide(bool predicate, uint64_t progress, Instant now);
 
-  void checkpoint_settled() { saving_ = false; }
   uint32_t max_in_flight() const { return max_in_flight_; }
 
  private:
@@ -47,7 +47,7 @@ class Leader {
   Instant saved_at_;
   int64_t saved_iteration_ = 0;
   bool has_saved_ = false;
-  bool saving_ = false;
+  bool& saving_;
 };
 
 }  // namespace loomsplit::runtime

@@ -73,6 +73,7 @@ void note_plan(const plan::Plan& plan, const partition::Target& target, Coverage
   for (LoopId loop = 0; loop < plan.loops.size(); ++loop) {
     coverage.note(sixteen_workers, plan.loops[loop].participants.size() >= 16);
     coverage.note(spread_unpinned, coverage.has(unpinned) && plan.loops[loop].participants.size() > 1);
+    coverage.note(lanes, plan.loops[loop].lanes > 1);
     coverage.note(shrunk_window, plan.loops[loop].window < plan.graph.loops[loop].window);
   }
   // The generator divides a carried value once, for the step of conjugate gradient. An exchange copies that.

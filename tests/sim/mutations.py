@@ -18,15 +18,15 @@ SCHEDULER = "coordinator/scheduler/"
 
 MUTANTS = [
     # Order and agreement.
-    Mutant("enter_in_any_order", LIFECYCLE, {"parent_ordinal - first_site_": "sites_.size()"}),
+    Mutant("enter_in_any_order", "runtime/lanes.cpp", {"parent_ordinal - first_site_": "sites_.size()"}),
     Mutant("decisions_merge_across", CONTROL, {
         "std::ranges::find(decisions, decision.instance, &wire::Decision::instance)": "decisions.begin()"}),
     Mutant("go_of_any_instance", CONTROL, {
-        "std::ranges::find(decisions_, instances_left_, &wire::Decision::instance)": "decisions_.begin()"}),
+        "std::ranges::find(decisions_, instance_, &wire::Decision::instance)": "decisions_.begin()"}),
     Mutant("stale_decision_wins", CONTROL, {"decision.closed) <= std::tie(": "decision.closed) == std::tie("}),
     Mutant("exit_without_decision", LIFECYCLE, {"if (!goes && decision->closed == 0) return false;": ""}),
     Mutant("dead_arm_untold", DATAFLOW, {"kill_scope(step, predicate() ? if_false : if_true);": ""}),
-    Mutant("digest_ignores_trips", LIFECYCLE, {"sizeof step.tag.iteration, digest_": "0, digest_"}),
+    Mutant("digest_ignores_trips", LIFECYCLE, {"sizeof step.tag.iteration,": "0,"}),
     # Tags.
     Mutant("no_watermark", DATAFLOW, {"if (retired_ && tag <= *retired_) return;": ""}),
     Mutant("repeat_is_filed", DATAFLOW, {"if (step.slots[id].filled) return;": ""}),
@@ -35,6 +35,8 @@ MUTANTS = [
         "if (scope.open) {": "if (false) {"}),
     # The window.
     Mutant("window_per_instance", LEADER, {"decision_.closed = 0;": "decision_.closed = decision_.wanted = 0;"}),
+    Mutant("window_per_lane", LEADER, {
+        "frame.window / frame.lanes": "frame.window", "(max_in_flight_, in_flight)": "(max_in_flight_, 0)"}),
     Mutant("window_one_too_wide", LEADER, {
         "if (in_flight >= limit_)": "if (in_flight > limit_)", "(max_in_flight_, in_flight)": "(max_in_flight_, 0)"}),
     Mutant("finished_at_the_gate", LIFECYCLE, {
@@ -68,6 +70,7 @@ MUTANTS = [
         "editor.current(next[position]) == param": "graph[editor.current(next[position])].op == Op::param"}),
     Mutant("sum_in_another_order", "partition/sums.cpp", {"std::bit_floor(terms.size() - 1)": "terms.size() / 2"}),
     Mutant("load_from_the_start", "partition/slices.cpp", {"part.attrs[1] += static_cast<int64_t>(offset);": ""}),
+    Mutant("mirror_resumes_from_the_start", "partition/mirrors.cpp", {".piece, halo.offset}": ".piece, 0}"}),
     Mutant("blocks_ignore_hops", "partition/stages.cpp", {"remote || broadcast_[operand]": "broadcast_[operand]"}),
     Mutant("parent_lacks_participants", "partition/participants.cpp", {"in_region[node.region] |= members;": ""}),
     Mutant("one_live_instance", "partition/memory.cpp", {"if (region == kRootRegion) return 1;": "return 1;"}),

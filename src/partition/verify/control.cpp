@@ -50,6 +50,9 @@ void check_participant(const FramePart& part, const FramePart& leader, const pla
   expect(part->parent == leader->parent && part->window == loop.window && loop.window > 0, part,
          "its parent or window is not the loop's");
   expect(part->max_steps > part->window, part, "it has too few steps for its window");
+  const bool contains_loop = std::ranges::count(part->tasks, plan::TaskKind::enter, &plan::Task::kind) > 0;
+  expect(part->lanes == loop.lanes && loop.lanes >= 1 && loop.lanes <= (contains_loop ? 1 : loop.window), part,
+         "it can't have {} lanes", part->lanes);
   uint32_t decides = 0;
   for (const plan::Task& task : part->tasks) {
     if (task.kind != plan::TaskKind::decide) continue;

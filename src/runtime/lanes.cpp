@@ -1,0 +1,35 @@
+#include "runtime/lanes.h"
+
+#include <algorithm>
+
+namespace loomsplit::runtime {
+
+Lanes::Lanes(Context& context, const LinkedFrame& linked) {
+  for (uint32_t lane = 0; lane < linked.plan->lanes; ++lane) lanes_.emplace_back(context, linked, lane, saving_);
+}
+
+// An instance's number is right only once every earlier step of the parent is known to contain one or not.
+void Lanes::resolve_site(uint64_t parent_ordinal, Step* parent) {
+  const size_t index = parent_ordinal - first_site_;
+  if (index >= sites_.size()) sites_.resize(index + 1);
+  sites_[index] = {.known = true, .parent = parent};
+  for (; !sites_.empty() && sites_.front().known; sites_.pop_front(), ++first_site_) {
+    if (sites_.front().parent != nullptr) lane_of(instances_++).admit(*sites_.front().parent);
+  }
+}
+
+LoopStats Lanes::stats() const {
+  LoopStats total;
+  for (const FrameRunner& lane : lanes_) {
+    const LoopStats part = lane.stats();
+    total.loop = part.loop;
+    total.instances += part.instances;
+    total.iterations += part.iterations;
+    total.digest += part.digest;
+    total.iteration = std::max(total.iteration, part.iteration);
+    total.max_in_flight += part.max_in_flight;
+  }
+  return total;
+}
+
+}  // namespace loomsplit::runtime

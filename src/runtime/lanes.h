@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "runtime/frame_runner.h"
+
+namespace loomsplit::runtime {
+
+/// One frame on one worker. It numbers the frame's instances, and deals them out in turn to its lanes. A lane runs
+/// one instance after another within its own share of the window; most frames have a single lane.
+class Lanes {
+ public:
+  Lanes(Context& context, const LinkedFrame& linked);
+
+  /// Says whether a step of the parent frame contains an instance: it doesn't if `parent` is null.
+  void resolve_site(uint64_t parent_ordinal, Step* parent);
+
+  FrameRunner& lane_of(uint64_t instance) { return lanes_[instance % lanes_.size()]; }
+
+  void checkpoint_settled() { saving_ = false; }
+  LoopStats stats() const;
+
+ private:
+  struct Site {
+    bool known = false;
+    Step* parent = nullptr;
+  };
+
+  std::deque<FrameRunner> lanes_;
+  std::deque<Site> sites_;
+  uint64_t first_site_ = 0;
+  uint64_t instances_ = 0;
+  bool saving_ = false;  ///< On the leader: a checkpoint is marked, and not yet settled.
+};
+
+}  // namespace loomsplit::runtime

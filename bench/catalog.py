@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Any
 
-from . import held_out, sharded, workloads
+from . import held_out, sharded, solves, workloads
 from .workloads import Data, Workload, checksum
 
 FULL_DEVICES = 64
@@ -52,7 +52,8 @@ SHARDED = {
     "nested-sharded": replace(MAIN["nested"], build=sharded.nested),
     "matrix-cg": Entry(sharded.matrix_cg, {"n": 32}, {"iterations": 1504}, 609182576.913),
 }
-ALL = MAIN | HELD_OUT | SHARDED
+OTHERS = {"solves": Entry(solves.solves, {"width": 4, "count": 10}, {"iterations": 948}, 165464.325585)}
+ALL = MAIN | HELD_OUT | SHARDED | OTHERS
 
 
 def default_size(name: str) -> Size:

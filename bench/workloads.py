@@ -71,7 +71,7 @@ def counted(ls: Any, trips: Array, body: Callable[[Array, Any], Any], init: Any,
         return ls.fori_loop(0, trips, step, (0, init), window=window, name=name)
 
 
-def _solve(
+def solve(
     blocks: Blocks, apply: Callable[[list[Array]], list[Array]], b: list[Array], bb: Array, goal: Array, limit: Array,
     window: int,
 ) -> tuple[Array, list[Array]]:
@@ -137,7 +137,7 @@ def tidewell(
                 ff = blocks.dot(f, f)
                 with ls.device(0):
                     goal = ls.where(ff > converged, cg_tol**2 * ff, ff)
-                trips, du = _solve(
+                trips, du = solve(
                     blocks, lambda p: blocks.map(lambda i: stencil(diagonal[i], p, i)), f, ff, goal, limit, window
                 )
                 u_new = blocks.map(lambda i: u[i] + du[i])
@@ -178,7 +178,7 @@ def cg(ls: Any, devices: int, *, n: int = 1024, tol: float = 1e-8, limit: int = 
         bb = blocks.dot(strips, strips)
         with ls.device(0):
             goal = tol**2 * bb
-        k, x = _solve(blocks, apply, strips, bb, goal, limit, window)
+        k, x = solve(blocks, apply, strips, bb, goal, limit, window)
         with ls.device(0):
             return {"x": ls.concatenate(x), "iterations": k}
 

@@ -85,8 +85,10 @@ uint64_t apply_windows(plan::Plan& plan) {
   for (plan::WorkerPlan& worker : plan.workers) {
     for (plan::Frame& frame : worker.frames) {
       if (frame.id == plan::kRootFrame) continue;
-      frame.window = plan.loops[plan::loop_of(frame.id)].window;
-      frame.lanes = plan.loops[plan::loop_of(frame.id)].lanes;
+      const plan::LoopSummary& loop = plan.loops[plan::loop_of(frame.id)];
+      frame.window = loop.window;
+      frame.lanes = loop.lanes;
+      frame.depth = std::min(loop.depth, loop.window);
       frame.max_steps = max_steps(plan, plan::loop_of(frame.id));
     }
     worker.memory = bound(plan, worker);

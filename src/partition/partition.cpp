@@ -5,11 +5,11 @@
 #include "partition/control.h"
 #include "partition/exchanges.h"
 #include "partition/invariants.h"
-#include "partition/lanes.h"
 #include "partition/lowering.h"
 #include "partition/memory.h"
 #include "partition/mirrors.h"
 #include "partition/outputs.h"
+#include "partition/overlap.h"
 #include "partition/placement.h"
 #include "partition/routes.h"
 #include "partition/slices.h"
@@ -55,16 +55,12 @@ plan::Plan partition(Graph graph, const Target& target) {
   // From graph to plan.
   const Participants participants = find_participants(graph);
   const Blocks blocks = cut_blocks(graph, participants);
-  const std::vector<uint32_t> lanes = count_lanes(graph, participants, blocks);
   std::vector<LoweredWorker> lowered = lower(graph, participants, blocks, workers);
   add_routes(graph, participants, target, lowered);
   add_control(graph, participants, blocks, target, lowered);
 
-  plan::Plan plan{.graph = std::move(graph)};
-  for (LoopId loop = 0; loop < plan.graph.loops.size(); ++loop) {
-    plan.loops.push_back(
-        {participants.leaders[loop], ranks_in(participants.of_loop[loop]), plan.graph.loops[loop].window, lanes[loop]});
-  }
+  plan::Plan plan{.loops = summarize_loops(graph, participants, blocks)};
+  plan.graph = std::move(graph);
   for (LoweredWorker& worker : lowered) {
     worker.plan.peers = peers_of(worker.plan);
     plan.workers.push_back(std::move(worker.plan));

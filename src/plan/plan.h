@@ -127,6 +127,7 @@ struct Frame {
   FrameId parent = kRootFrame;
   uint32_t window = 1;
   uint32_t lanes = 1;      ///< Instances that may iterate side by side, each with an equal share of the window.
+  uint32_t depth = 1;      ///< Iterations that take hardly longer together than one does alone, as in a pipeline.
   uint32_t max_steps = 1;  ///< The most sets of slots that can be in use at once.
   uint32_t scopes = 1;
   std::vector<Slot> slots;
@@ -136,7 +137,7 @@ struct Frame {
   Control control;
 
   void serialize(auto& archive) {
-    archive(id, parent, window, lanes, max_steps, scopes, slots, tasks, branches, carried, control);
+    archive(id, parent, window, lanes, depth, max_steps, scopes, slots, tasks, branches, carried, control);
   }
 };
 
@@ -188,6 +189,7 @@ struct LoopSummary {
   std::vector<Rank> participants;  ///< Ascending.
   uint32_t window = 1;             ///< The graph's, or less if memory is short.
   uint32_t lanes = 1;
+  uint32_t depth = 1;
 };
 
 struct Plan {

@@ -8,9 +8,10 @@ namespace loomsplit::runtime {
 
 Leader::Leader(const plan::Frame& frame, std::optional<Duration> checkpoint_every, bool& saving)
     : window_(frame.window / frame.lanes),
+      depth_(frame.depth),
       checkpoint_every_(checkpoint_every),
       decision_{.frame = frame.id},
-      limit_(checkpoint_every ? 1 : window_),
+      limit_(checkpoint_every ? depth_ : window_),
       saving_(saving) {}
 
 void Leader::enter(Tag first, bool resumed, Instant now) {
@@ -55,13 +56,13 @@ void Leader::mark_if_due(bool exits, Instant now) {
 }
 
 // Only an unreleased iteration can be marked, so no more than half an interval of work is released ahead.
-// Iterations that are longer than that go one at a time, and each can be marked.
+// Iterations that are longer than that go one at a time, and each can be marked, unless that would empty a pipeline.
 void Leader::pace(uint64_t progress, Instant now) {
   if (progress <= newer_.progress) return;
   iteration_time_ = (now - older_.at) / static_cast<int64_t>(progress - older_.progress);
   const Duration ahead = *checkpoint_every_ / 2;
   const double iterations = to_seconds(ahead) / to_seconds(iteration_time_ + Duration{1});
-  limit_ = static_cast<uint32_t>(std::min<double>(window_, std::ceil(iterations)));
+  limit_ = static_cast<uint32_t>(std::clamp<double>(std::ceil(iterations), depth_, window_));
   if (now - newer_.at >= ahead) older_ = std::exchange(newer_, {now, progress});
 }
 

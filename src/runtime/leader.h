@@ -31,6 +31,7 @@ class Leader {
   void pace(uint64_t progress, Instant now);
 
   uint32_t window_;
+  uint32_t depth_;
   std::optional<Duration> checkpoint_every_;
   wire::Decision decision_;
   uint32_t limit_;  ///< The window, or less while iterations are long.

@@ -1,0 +1,179 @@
+// What the passes achieve. That they keep the bits is the simulator's concern.
+#include "partition/partition.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "graph/builder.h"
+#include "graph/prune.h"
+#include "partition/tree.h"
+
+namespace loomsplit::partition {
+namespace {
+
+using ::testing::Each;
+using ::testing::ElementsAre;
+using Values = GraphBuilder::Values;
+
+constexpr int64_t kWidth = 1024;
+
+Target one_machine(size_t workers) { return {.machines = std::vector<uint32_t>(workers)}; }
+
+Target distant_machines(size_t workers) {
+  Target target{.machines = std::vector<uint32_t>(workers), .between_machines{.latency_us = 1000, .message_us = 10}};
+  std::iota(target.machines.begin(), target.machines.end(), 0);
+  return target;
+}
+
+/// Writes graphs over one strip of an input for each device.
+class Strips : public GraphBuilder {
+ public:
+  explicit Strips(int devices, bool pinned = true) : devices_(devices), pinned_(pinned) {
+    const NodeId whole = input("x", {DType::float64, {devices * kWidth}});
+    initial = map([&](int d) { return op(Op::slice, {whole}, {d * kWidth, 1, kWidth}); });
+  }
+
+  Values map(const std::function<NodeId(int)>& make) {
+    Values values;
+    for (int d = 0; d < devices_; ++d) {
+      if (pinned_) set_device(d);
+      values.push_back(make(d));
+    }
+    if (pinned_) set_device(0);
+    return values;
+  }
+
+  NodeId norm(const Values& parts) {
+    const Values sums = map([&](int d) { return op(Op::sum, {op(Op::mul, {parts[d], parts[d]})}, {0}); });
+    return op(Op::add_n, {sums.begin(), sums.end()});
+  }
+
+  /// Ten iterations of `body`.
+  Graph counted(const std::function<Values(const Values&)>& body) {
+    Values state = initial;
+    state.push_back(scalar(int64_t{0}));
+    state = begin_loop(state);
+    begin_body(op(Op::less, {state.back(), scalar(int64_t{10})}));
+    Values next = body(state);
+    next.push_back(op(Op::add, {state.back(), scalar(int64_t{1})}));
+    const Values results = end_loop(next);
+    output("x", op(Op::concatenate, {results.begin(), results.end() - 1}, {0}));
+    return prune(finish());
+  }
+
+  Values initial;
+
+ private:
+  int devices_;
+  bool pinned_;
+};
+
+/// Each strip reads an end of the one before, and is then scaled by a global sum.
+Graph scaled_stencil(int devices) {
+  Strips b(devices);
+  return b.counted([&](const Values& p) {
+    const Values r = b.map([&](int d) {
+      return b.op(Op::sin,
+                  {b.op(Op::add, {p[d], b.op(Op::slice, {p[(d + devices - 1) % devices]}, {kWidth - 1, 1, 1})})});
+    });
+    const NodeId scale = b.op(Op::sqrt, {b.norm(r)});
+    return b.map([&](int d) { return b.op(Op::add, {r[d], b.op(Op::div, {p[d], scale})}); });
+  });
+}
+
+/// Each strip needs the new value of the one before. In a ring, the first needs the old value of the last.
+Graph chain(int devices, bool ring) {
+  Strips b(devices);
+  return b.counted([&](const Values& x) {
+    NodeId value = ring ? x[devices - 1] : x[0];
+    return b.map([&](int d) { return value = b.op(Op::sin, {b.op(Op::add, {x[d], value})}); });
+  });
+}
+
+std::vector<uint64_t> arrivals(const plan::Frame& frame) {
+  std::vector<uint64_t> sizes;
+  for (const plan::Slot& slot : frame.slots) {
+    if (slot.sender) sizes.push_back(slot.bytes);
+  }
+  return sizes;
+}
+
+size_t depth_of(const Tree& tree) {
+  std::vector<size_t> depth(kMaxWorkers);
+  for (const auto [from, to] : tree) depth[to] = depth[from] + 1;
+  return std::ranges::max(depth);
+}
+
+TEST(Partition, FoldsNeighbouringDevicesEvenly) {
+  const plan::Plan plan = partition(scaled_stencil(12), one_machine(4));
+  for (const plan::WorkerPlan& worker : plan.workers) {
+    std::vector<uint64_t> strips;
+    for (const plan::ArrayRange& range : worker.inputs) {
+      if (range.bytes == kWidth * 8) strips.push_back(range.offset / range.bytes);
+    }
+    const uint64_t first = uint64_t{3} * worker.rank;
+    EXPECT_THAT(strips, ::testing::UnorderedElementsAre(first, first + 1, first + 2));
+  }
+}
+
+TEST(Partition, SendsOnlyTheHaloAndMirrorsIt) {
+  const plan::Plan plan = partition(scaled_stencil(8), one_machine(8));
+  for (const plan::WorkerPlan& worker : plan.workers) {
+    const plan::Frame& loop = worker.frames.at(1);
+    EXPECT_THAT(arrivals(loop), Each(8));
+    EXPECT_EQ(std::ranges::count_if(loop.carried, &plan::Carried::mirror), 1);
+  }
+}
+
+TEST(Partition, ExchangesASumOnlyAmongDistantMachines) {
+  EXPECT_EQ(partition(scaled_stencil(8), distant_machines(8)).workers[4].peers.size(), 7);
+  EXPECT_THAT(partition(scaled_stencil(8), one_machine(8)).workers[4].peers, ElementsAre(0, 3, 5));
+}
+
+TEST(Partition, TellsAPipelineFromARing) {
+  EXPECT_EQ(partition(chain(8, false), one_machine(8)).loops[0].depth, 8);
+  EXPECT_EQ(partition(chain(8, true), one_machine(8)).loops[0].depth, 1);
+  EXPECT_EQ(partition(scaled_stencil(8), one_machine(8)).loops[0].depth, 1);
+}
+
+TEST(Partition, SpreadsUnpinnedStripsWithoutCuttingThem) {
+  Strips b(32, false);
+  const Graph graph = b.counted([&](const Values& x) {
+    return b.map([&](int d) { return b.op(Op::exp, {b.op(Op::sin, {b.op(Op::cos, {x[d]})})}); });
+  });
+  ASSERT_GE(default_workers(graph), 8);
+  for (const plan::WorkerPlan& worker : partition(graph, one_machine(8)).workers) {
+    EXPECT_THAT(arrivals(worker.frames.at(1)), ElementsAre());
+    EXPECT_NEAR(worker.frames.at(1).carried.size(), 4, 1);
+  }
+}
+
+TEST(Partition, StoresALargeOutputInParts) {
+  Target target = one_machine(4);
+  EXPECT_THAT(partition(chain(4, false), target).workers[3].outputs, ::testing::IsEmpty());
+  target.most_gathered_bytes = kWidth;
+  EXPECT_EQ(partition(chain(4, false), target).workers[3].outputs.at(0).offset, 3 * kWidth * 8);
+}
+
+TEST(Partition, ShrinksWindowsToFitMemory) {
+  Target target = one_machine(4);
+  target.memory_bytes = partition(chain(4, false), target).workers[1].memory.total() / 2;
+  const plan::Plan plan = partition(chain(4, false), target);
+  EXPECT_LT(plan.loops[0].window, 32);
+  for (const plan::WorkerPlan& worker : plan.workers) EXPECT_LE(worker.memory.total(), target.memory_bytes);
+}
+
+TEST(Span, IsNarrowWhereMessagesCostAndWideWhereHopsDo) {
+  const RankSet all = ~RankSet{} >> (kMaxWorkers - 64);
+  Target loopback = one_machine(64);
+  loopback.within_machine = kLoopbackTcp;
+  EXPECT_GT(depth_of(span(loopback, 5, all, 8)), 1);
+  EXPECT_EQ(depth_of(span(distant_machines(64), 5, all, 8)), 1);
+  EXPECT_GT(depth_of(span(distant_machines(64), 5, all, 100'000'000)), 3);
+  EXPECT_EQ(span(loopback, 5, all, 8).size(), 63);
+}
+
+}  // namespace
+}  // namespace loomsplit::partition

@@ -50,6 +50,7 @@ plan::Plan partition(Graph graph, const Target& target) {
   slice_at_producers(graph);
   split_sums(graph, target);
   mirror_halos(graph);
+  narrow_loads(graph);  // A mirror may start from a slice of an input.
   exchange_among_machines(graph, target);
 
   // From graph to plan.

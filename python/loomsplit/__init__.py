@@ -1,18 +1,26 @@
 """Trace a looping computation, then run it here or on a cluster with the same bits. See docs/python.md."""
 
+from . import linalg, random
 from ._array import Array, asarray
+from ._composed import (
+    ceil, diag, diagonal, diff, eye, flip, hstack, isclose, isinf, log_softmax, logaddexp, logical_xor, moveaxis, outer,
+    prod, round, softmax, split, std, swapaxes, tril, triu, trunc, var, vdot, vstack,
+)
 from ._control import cond, fori_loop, while_loop
 from ._effects import check, log
+from ._einsum import einsum
 from ._elementwise import (
-    abs, add, add_n, bitwise_and, bitwise_or, bitwise_xor, clip, cos, divide, equal, exp, floor, floor_divide, greater,
-    greater_equal, invert, isfinite, isnan, less, less_equal, log1p, logical_and, logical_not, logical_or, maximum,
-    minimum, mod, multiply, negative, not_equal, power, sign, sin, sqrt, square, subtract, tanh, where,
+    abs, add, add_n, bitwise_and, bitwise_or, bitwise_xor, clip, cos, divide, equal, exp, expm1, floor, floor_divide,
+    greater, greater_equal, invert, isfinite, isnan, left_shift, less, less_equal, log10, log1p, log2, logical_and,
+    logical_not, logical_or, maximum, minimum, mod, multiply, negative, not_equal, power, right_shift, sign, sin, sqrt,
+    square, subtract, tanh, where,
 )
 from ._graph import ArrayType, Graph, load, run_local, trace
 from ._indexing import dynamic_slice, dynamic_update_slice, segment_max, segment_sum, spmv, take, take_along_axis
 from ._reductions import (
     all, any, argmax, argmin, argsort, cumsum, dot, logsumexp, matmul, max, mean, min, sort, sum, top_k,
 )
+from ._scan import scan
 from ._shapes import (
     arange, broadcast_to, concatenate, expand_dims, full, full_like, ones, ones_like, pad, ravel, reshape, roll,
     squeeze, stack, transpose, zeros, zeros_like,
@@ -23,6 +31,7 @@ from .cluster import Client, LocalCluster, LoggedValue, Run, RunOutput, SweepRef
 from .errors import (
     Denied, Invalid, InvalidIndex, InvalidType, LoomsplitError, NotFound, Refused, RunFailed, Unavailable,
 )
+from .linalg import cholesky, norm, solve, solve_triangular
 
 __version__ = "0.1.0"
 
@@ -30,12 +39,16 @@ __all__ = [
     "Array", "ArrayType", "Client", "Denied", "Graph", "Invalid", "InvalidIndex", "InvalidType", "LocalCluster",
     "LoggedValue", "LoomsplitError", "NotFound", "Refused", "Run", "RunFailed", "RunOutput", "SweepRefused",
     "Unavailable", "UploadedArray", "abs", "add", "add_n", "all", "any", "arange", "argmax", "argmin", "argsort",
-    "asarray", "bitwise_and", "bitwise_or", "bitwise_xor", "broadcast_to", "check", "clip", "concatenate", "cond",
-    "connect", "cos", "cumsum", "device", "divide", "dot", "dynamic_slice", "dynamic_update_slice", "equal", "exp",
-    "expand_dims", "floor", "floor_divide", "fori_loop", "full", "full_like", "greater", "greater_equal", "invert",
-    "isfinite", "isnan", "less", "less_equal", "load", "log", "log1p", "logical_and", "logical_not", "logical_or",
-    "logsumexp", "matmul", "max", "maximum", "mean", "min", "minimum", "mod", "multiply", "negative", "not_equal",
-    "ones", "ones_like", "pad", "power", "ravel", "reshape", "roll", "run_local", "segment_max", "segment_sum", "shard",
-    "sign", "sin", "sort", "spmv", "sqrt", "square", "squeeze", "stack", "subtract", "sum", "take", "take_along_axis",
-    "tanh", "top_k", "trace", "transpose", "where", "while_loop", "zeros", "zeros_like",
+    "asarray", "bitwise_and", "bitwise_or", "bitwise_xor", "broadcast_to", "ceil", "check", "cholesky", "clip",
+    "concatenate", "cond", "connect", "cos", "cumsum", "device", "diag", "diagonal", "diff", "divide", "dot",
+    "dynamic_slice", "dynamic_update_slice", "einsum", "equal", "exp", "expand_dims", "expm1", "eye", "flip", "floor",
+    "floor_divide", "fori_loop", "full", "full_like", "greater", "greater_equal", "hstack", "invert", "isclose",
+    "isfinite", "isinf", "isnan", "left_shift", "less", "less_equal", "linalg", "load", "log", "log10", "log1p", "log2",
+    "log_softmax", "logaddexp", "logical_and", "logical_not", "logical_or", "logical_xor", "logsumexp", "matmul", "max",
+    "maximum", "mean", "min", "minimum", "mod", "moveaxis", "multiply", "negative", "norm", "not_equal", "ones",
+    "ones_like", "outer", "pad", "power", "prod", "random", "ravel", "reshape", "right_shift", "roll", "round",
+    "run_local", "scan", "segment_max", "segment_sum", "shard", "sign", "sin", "softmax", "solve", "solve_triangular",
+    "sort", "split", "spmv", "sqrt", "square", "squeeze", "stack", "std", "subtract", "sum", "swapaxes", "take",
+    "take_along_axis", "tanh", "top_k", "trace", "transpose", "tril", "triu", "trunc", "var", "vdot", "vstack", "where",
+    "while_loop", "zeros", "zeros_like",
 ]

@@ -12,6 +12,7 @@ import numpy.typing as npt
 
 import loomsplit as ls
 
+from . import _numpy_calls
 from ._arguments import Shape
 from ._dtypes import CODES, DTYPES, PYTHON_SCALARS, DType, promote, supported
 from ._tracing import Trace, current_trace
@@ -19,6 +20,7 @@ from .errors import Invalid, InvalidType
 
 if TYPE_CHECKING:
     from ._sharding import Layout
+    from ._updates import Indexer
 
 ArrayLike: TypeAlias = "Array | npt.ArrayLike | Sequence[Any]"
 Operand: TypeAlias = Any  # what `operand` gives: an Array, a NumPy array or a Python scalar
@@ -50,7 +52,6 @@ class Array:
     """
 
     __slots__ = ("trace", "node", "dtype", "shape", "weak")
-    __array_ufunc__ = None  # NumPy then leaves `ndarray + Array` to this class
     layout: Layout | None = None  # how a sharded array is split
 
     def __init__(self, trace: Trace, node: int, dtype: DType, shape: Shape, weak: bool = False) -> None:
@@ -75,6 +76,17 @@ class Array:
     def T(self) -> Array:
         return ls.transpose(self)
 
+    @property
+    def mT(self) -> Array:
+        return ls.swapaxes(self, -1, -2)
+
+    @property
+    def at(self) -> Indexer:
+        """For `x.at[key].set(value)`, and likewise `add`, `subtract`, `multiply`, `min` and `max`."""
+        from ._updates import Indexer  # It needs this module.
+
+        return Indexer(self)
+
     def astype(self, dtype: npt.DTypeLike) -> Array:
         return convert(self.with_weakness(False), supported(dtype))
 
@@ -88,6 +100,8 @@ class Array:
     argmax, argmin, any, all = _method("argmax"), _method("argmin"), _method("any"), _method("all")
     cumsum, dot, clip, take = _method("cumsum"), _method("dot"), _method("clip"), _method("take")
     ravel, flatten, squeeze, argsort = _method("ravel"), _method("ravel"), _method("squeeze"), _method("argsort")
+    prod, var, std, round = _method("prod"), _method("var"), _method("std"), _method("round")
+    swapaxes, diagonal, copy = _method("swapaxes"), _method("diagonal"), _method("asarray")
 
     __neg__, __pos__ = _operator("negative"), _operator("asarray")
     __abs__, __invert__ = _operator("abs"), _operator("invert")
@@ -102,6 +116,8 @@ class Array:
     __and__, __rand__ = _operator("bitwise_and"), _operator("bitwise_and", True)
     __or__, __ror__ = _operator("bitwise_or"), _operator("bitwise_or", True)
     __xor__, __rxor__ = _operator("bitwise_xor"), _operator("bitwise_xor", True)
+    __lshift__, __rlshift__ = _operator("left_shift"), _operator("left_shift", True)
+    __rshift__, __rrshift__ = _operator("right_shift"), _operator("right_shift", True)
     __lt__, __le__ = _operator("less"), _operator("less_equal")
     __gt__, __ge__ = _operator("greater"), _operator("greater_equal")
     __eq__, __ne__ = _operator("equal"), _operator("not_equal")  # type: ignore[assignment]
@@ -110,7 +126,7 @@ class Array:
         return ls._indexing.index(self, key)
 
     def __setitem__(self, key: Any, value: Any) -> NoReturn:
-        raise InvalidType("an array can't be changed in place; use ls.dynamic_update_slice or ls.where")
+        raise InvalidType("an array can't be changed in place; write x = x.at[key].set(value)")
 
     def __len__(self) -> int:
         if not self.shape:
@@ -136,6 +152,13 @@ class Array:
         if sys._getframe(1).f_globals.get("__name__", "").startswith("scipy.sparse._base"):
             return np.empty((), object)
         raise InvalidType(f"{self!r} has no value while tracing, so NumPy can't use it; call the function in ls")
+
+    def __array_ufunc__(self, ufunc: np.ufunc, method: str, *args: Any, **options: Any) -> Any:
+        name = ufunc.__name__ if method == "__call__" else f"{ufunc.__name__}.{method}"
+        return _numpy_calls.call("numpy", name, args, options)
+
+    def __array_function__(self, function: Any, types: Any, args: Any, options: Any) -> Any:
+        return _numpy_calls.call(function.__module__, function.__name__, args, options)
 
     def __repr__(self) -> str:
         return f"Array({type_name(self.dtype, self.shape)})"

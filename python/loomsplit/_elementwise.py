@@ -215,3 +215,23 @@ def log1p(x: ArrayLike) -> Array:
 
 def logarithm(x: ArrayLike) -> Array:
     return _on_floats("log", x)
+
+
+def expm1(x: ArrayLike) -> Array:
+    return _on_floats("expm1", x)
+
+
+def log2(x: ArrayLike) -> Array:
+    return _on_floats("log2", x)
+
+
+def log10(x: ArrayLike) -> Array:
+    return _on_floats("log10", x)
+
+
+def left_shift(x: ArrayLike, count: ArrayLike) -> Array:
+    return _on_numbers("shift_left", x, count)
+
+
+def right_shift(x: ArrayLike, count: ArrayLike) -> Array:
+    return _on_numbers("shift_right", x, count)

@@ -6,8 +6,9 @@ from typing import Any
 import numpy as np
 
 from ._arguments import Ints, integer, integers
-from ._array import Array, ArrayLike, apply, asarray, convert, dtype_of, operand, promoted, shape_of
+from ._array import Array, ArrayLike, apply, asarray, convert, dtype_of, operand, promoted
 from ._dtypes import INT32, INT64
+from ._places import find_places, gather, picks_are_apart
 from ._shapes import broadcast_to, flat_if_no_axis, reshape
 from .errors import Invalid, InvalidIndex, InvalidType
 
@@ -29,10 +30,6 @@ def _parse(key: Any, x: Array) -> list[Any]:
         item if item is None or item is ... or isinstance(item, slice) or _is_integer(item) else _indices(item)
         for item in (key if isinstance(key, tuple) else (key,))
     ]
-    if any(isinstance(item, Array) and item.shape for item in items):
-        picks = [i for i, item in enumerate(items) if isinstance(item, Array) or _is_integer(item)]
-        if sum(bool(shape_of(items[i])) for i in picks) > 1 or picks[-1] - picks[0] >= len(picks):
-            raise InvalidIndex("a subscript may hold one array of indices, with any integers next to it; use ls.take")
     ellipses = [i for i, item in enumerate(items) if item is ...]
     missing = x.ndim - sum(item is not None and item is not ... for item in items)
     if missing < 0 or len(ellipses) > 1:
@@ -55,12 +52,31 @@ def _span(item: Any, size: int, axis: int) -> tuple[int, int, int]:
     return picked.start if picked else 0, picked.step if len(picked) > 1 else 1, len(picked)
 
 
+def _resolve(items: list[Any], x: Array) -> list[Any]:
+    axes, resolved = enumerate(x.shape), list(items)
+    for i, item in enumerate(items):
+        axis, size = (0, 0) if item is None else next(axes)
+        if item is not None and not isinstance(item, Array):
+            start, step, count = _span(item, size, axis)
+            resolved[i] = range(start, start + step * count, step) if isinstance(item, slice) else start
+    return resolved
+
+
+def resolve(key: Any, x: Array) -> list[Any]:
+    """An integer from 0, a range or an Array for each axis, and `None` for each new one."""
+    return _resolve(_parse(key, x), x)
+
+
 def index(x: Array, key: Any) -> Array:
-    """`x[key]`: a `take` for each computed index, then at most one `slice` and one `reshape`."""
+    """`x[key]`: mostly a `take` for each computed index, then at most one `slice` and one `reshape`."""
+    items = _parse(key, x)
+    index_arrays = sum(isinstance(item, Array) and item.ndim > 0 for item in items)
+    if index_arrays > 1 or (index_arrays == 1 and picks_are_apart(key)):
+        return gather(x, find_places(x, _resolve(items, x), picks_are_apart(key)))
     spans: list[tuple[int, int, int]] = []
     shape: list[int] = []
     axis, result = 0, x
-    for item in _parse(key, x):
+    for item in items:
         if item is None:
             shape.append(1)
             continue

@@ -27,9 +27,10 @@ enum class Op : uint8_t {
   emit,      ///< (value) [name, in Graph::strings] Logs a value. Has no value of its own, and is never pruned.
 
   // Elementwise. Operands broadcast as in NumPy.
-  neg, abs, sign, sqrt, exp, log, log1p, tanh, sin, cos, floor, is_nan, is_finite, bit_not,
+  neg, abs, sign, sqrt, exp, expm1, log, log1p, log2, log10, tanh, sin, cos, floor, is_nan, is_finite, bit_not,
   cast,  ///< (x) [dtype]
-  add, sub, mul, div, floor_div, mod, pow, minimum, maximum, bit_and, bit_or, bit_xor,
+  add, sub, mul, div, floor_div, mod, pow, minimum, maximum, bit_and, bit_or, bit_xor, shift_left, shift_right,
+  threefry,  ///< (key, counter) 64 random bits, by Threefry-2x32 with 20 rounds. An int64's high half is its first word.
   less, less_equal, greater, greater_equal, equal, not_equal,
   where,  ///< (condition, if true, if false)
   add_n,  ///< (terms of one type...) Neighbours are added in pairs, level by level; an odd one is carried up.
@@ -62,6 +63,16 @@ enum class Op : uint8_t {
   sort, argsort,  ///< (x) [axis]
   top_k,          ///< (x) [k] The indices of the greatest along the last axis; a tie goes to the lower index.
 
+  // As for `take`, an index out of range fails the run, and a negative one counts from the end.
+  ravel_index,  ///< (indices of one shape, for each axis...) [sizes...] Their places in row-major order.
+  /// (x, places[p...], updates[p..., rest...]) [how many of x's axes come before `rest`] In the order of `places`.
+  scatter, scatter_add, scatter_mul, scatter_min, scatter_max,
+
+  // Square matrices, after any batch axes. None fails: a singular or indefinite matrix gives infinities or NaN.
+  lu,                ///< (a) Both factors in [n, n], and one more column: the row of `a` that each row came from.
+  cholesky,          ///< (a) The lower factor, from the lower triangle.
+  solve_triangular,  ///< (a[batch..., n, n], b[batch..., n, k]) [lower, unit diagonal]
+
   check,  ///< (booleans) [message, in Graph::strings] Fails the run unless all hold. Gives bool[0]; never pruned.
   // clang-format on
 };
@@ -74,6 +85,7 @@ Op parse_op(std::string_view name);
 /// Whether the operation is computed by a kernel, as opposed to giving the graph its structure.
 constexpr bool has_kernel(Op op) { return op > Op::emit; }
 constexpr bool is_elementwise(Op op) { return op >= Op::neg && op <= Op::add_n; }
+constexpr bool is_scatter(Op op) { return op >= Op::scatter && op <= Op::scatter_max; }
 constexpr bool has_value(Op op) { return op != Op::loop && op != Op::branch && op != Op::emit; }
 
 /// Whether some operand values make the kernel fail the run. Such an operation is never moved or copied.

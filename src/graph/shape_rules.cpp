@@ -254,6 +254,46 @@ Type spmv(Types operands, const Attrs& attrs) {
   return {data.dtype, {indptr.shape[0] - 1}};
 }
 
+Type ravel_index(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, operands.size());
+  validate(Type{DType::boolean, attrs});
+  for (const Type* indices : operands) require(*indices == *operands[0], "the indices must have one shape and dtype");
+  return *operands[0];
+}
+
+Type scatter(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  const Type &x = *operands[0], &places = *operands[1];
+  expect_indices(places);
+  require(attrs[0] >= 0 && attrs[0] <= std::ssize(x.shape), "it can't index {} axes", attrs[0]);
+  Type updates{x.dtype, places.shape};
+  updates.shape.insert(updates.shape.end(), x.shape.begin() + attrs[0], x.shape.end());
+  require(*operands[2] == updates, "the updates must be {}", to_string(updates));
+  return x;
+}
+
+Type cholesky(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 0);
+  const Shape& shape = operands[0]->shape;
+  require(shape.size() >= 2 && shape.back() == shape[shape.size() - 2], "the matrix must be square");
+  return *operands[0];
+}
+
+Type lu(Types operands, const Attrs& attrs) {
+  Type result = cholesky(operands, attrs);
+  ++result.shape.back();
+  return result;
+}
+
+Type solve_triangular(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 2);
+  for (const int64_t flag : attrs) require(flag == 0 || flag == 1, "a flag must be 0 or 1, but is {}", flag);
+  expect_one_dtype(operands);
+  const Type a = cholesky(operands.first(1), {});
+  expect_same_but_for(a.shape.size() - 1, a.shape, operands[1]->shape);
+  return *operands[1];
+}
+
 Type check(Types /*operands*/, const Attrs& attrs) {
   expect_attrs(attrs, 1);
   return {DType::boolean, {0}};

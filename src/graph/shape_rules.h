@@ -14,5 +14,6 @@ Rule elementwise, predicate, cast, where, add_n;
 Rule reduce, reduce_nonempty, arg_reduce, along_axis, argsort, top_k, matmul;
 Rule reshape, transpose, broadcast, slice, concatenate, pad, iota;
 Rule take, take_along_axis, dynamic_slice, dynamic_update_slice, segments, spmv, check;
+Rule ravel_index, scatter, lu, cholesky, solve_triangular;
 
 }  // namespace loomsplit::shape_rules

@@ -3,7 +3,8 @@ loomsplit_library(kernels loomsplit_graph ${SLEEF_LIBRARY})
 
 # These options let loops vectorise, and change no result: nothing reads errno or the exception flags.
 target_compile_options(loomsplit_kernels PRIVATE -fno-math-errno -fno-trapping-math)
-set_property(SOURCE simd/baseline.cpp simd/avx2.cpp simd/avx512.cpp strided_copy.cpp PROPERTY COMPILE_OPTIONS -O3)
+set_property(SOURCE simd/baseline.cpp simd/avx2.cpp simd/avx512.cpp strided_copy.cpp linear_algebra.cpp
+             PROPERTY COMPILE_OPTIONS -O3)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_property(SOURCE simd/avx2.cpp APPEND PROPERTY COMPILE_OPTIONS -mavx2)
   set_property(SOURCE simd/avx512.cpp APPEND PROPERTY COMPILE_OPTIONS

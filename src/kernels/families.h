@@ -53,6 +53,9 @@ KernelPtr make_matmul(const Signature& signature, const Loops& loops);
 KernelPtr make_movement(const Signature& signature);
 KernelPtr make_indexing(const Signature& signature, const Loops& loops);
 KernelPtr make_ordering(const Signature& signature);
+KernelPtr make_ravel_index(const Signature& signature);
+KernelPtr make_scatter(const Signature& signature, const Loops& loops);
+KernelPtr make_linear_algebra(const Signature& signature);
 
 size_t add_n_workspace(const Signature& signature);
 size_t reduction_workspace(const Signature& signature);

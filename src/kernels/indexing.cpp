@@ -4,30 +4,12 @@
 
 #include "base/error.h"
 #include "kernels/families.h"
+#include "kernels/indices.h"
 #include "kernels/scalar.h"
 #include "kernels/strided_copy.h"
 
 namespace loomsplit::kernels {
 namespace {
-
-[[noreturn]] void out_of_range(int64_t index, int64_t size) {
-  fail(ErrorKind::run_failed, "index {} is out of range for an axis of size {}", index, size);
-}
-
-int64_t checked(int64_t index, int64_t size) {
-  if (static_cast<uint64_t>(index) >= static_cast<uint64_t>(size)) out_of_range(index, size);
-  return index;
-}
-
-int64_t checked_from_either_end(int64_t index, int64_t size) {
-  const int64_t position = index < 0 ? index + size : index;
-  if (static_cast<uint64_t>(position) >= static_cast<uint64_t>(size)) out_of_range(index, size);
-  return position;
-}
-
-std::span<const int64_t> indices_at(const void* data, int64_t count) {
-  return {static_cast<const int64_t*>(data), static_cast<size_t>(count)};
-}
 
 template <class T>
 KernelPtr make_take(const Signature& signature) {

@@ -42,6 +42,8 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
   ensure(has_kernel(op), "{} has no kernel", name_of(op));
   if (op == Op::check) return make_check(signature.operands[0].elements());
   if (has_computed_indices(op)) return make_indexing(signature, loops);
+  if (op == Op::ravel_index) return make_ravel_index(signature);
+  if (is_scatter(op)) return make_scatter(signature, loops);
   if (signature.result.elements() == 0) return kernel_from([](void*, Operands, void*) {});
   if (op == Op::add_n) return make_add_n(signature, loops);
   if (is_elementwise(op)) return make_elementwise(signature, loops);
@@ -63,6 +65,10 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
     case Op::argsort:
     case Op::top_k:
       return make_ordering(signature);
+    case Op::lu:
+    case Op::cholesky:
+    case Op::solve_triangular:
+      return make_linear_algebra(signature);
     default:
       return make_movement(signature);
   }
@@ -95,7 +101,7 @@ bool may_overwrite(const Signature& signature, size_t operand) {
   const Type& type = signature.operands[operand];
   if (type.elements() != signature.result.elements() || type.bytes() != signature.result.bytes()) return false;
   return is_elementwise(op) ||
-         (operand == 0 && (op == Op::reshape || op == Op::cumsum || op == Op::dynamic_update_slice));
+         (operand == 0 && (op == Op::reshape || op == Op::cumsum || op == Op::dynamic_update_slice || is_scatter(op)));
 }
 
 void canonicalize_nans(DType dtype, void* data, size_t elements) {

@@ -216,6 +216,33 @@ T pow(T base, T exponent) {
   return product;
 }
 
+/// A negative count is a very large one, as in NumPy.
+template <Integer T>
+T shift_left(T x, T count) {
+  return wrapping(count) < 8 * sizeof(T) ? wrapping(x) << count : 0;
+}
+template <Integer T>
+T shift_right(T x, T count) {
+  return x >> (wrapping(count) < 8 * sizeof(T) ? count : T{8 * sizeof(T) - 1});
+}
+
+/// From Salmon et al., "Parallel random numbers: as easy as 1, 2, 3" (2011).
+[[gnu::always_inline]] inline int64_t threefry(int64_t key, int64_t counter) {
+  constexpr int kRotations[8] = {13, 15, 26, 6, 17, 29, 16, 24};
+  const uint32_t high = key >> 32, low = key, keys[3] = {high, low, high ^ low ^ 0x1BD11BDA};
+  uint32_t a = static_cast<uint32_t>(counter >> 32) + high, b = static_cast<uint32_t>(counter) + low;
+#pragma GCC unroll 20
+  for (uint32_t round = 1; round <= 20; ++round) {
+    const int rotation = kRotations[(round - 1) % 8];
+    a += b;
+    b = (b << rotation | b >> (32 - rotation)) ^ a;
+    if (round % 4 != 0) continue;
+    a += keys[round / 4 % 3];
+    b += keys[(round / 4 + 1) % 3] + round / 4;
+  }
+  return static_cast<int64_t>(uint64_t{a} << 32 | b);
+}
+
 template <class To, class From>
 To cast(From x) {
   if constexpr (Boolean<To>) {

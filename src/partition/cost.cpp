@@ -14,6 +14,10 @@ double nanoseconds_an_element(Op op) {
     case Op::exp:
     case Op::log:
     case Op::log1p:
+    case Op::expm1:
+    case Op::log2:
+    case Op::log10:
+    case Op::threefry:
     case Op::tanh:
     case Op::sin:
     case Op::cos:
@@ -39,7 +43,12 @@ double estimate_nanoseconds(const Graph& graph, NodeId id) {
     return static_cast<double>(graph[node.operands[operand]].type.elements());
   };
   const auto elements = static_cast<double>(node.type.elements());
+  if (is_scatter(node.op)) return kCall + elements_of(2);
   switch (node.op) {
+    case Op::lu:
+    case Op::cholesky:
+    case Op::solve_triangular:
+      return kCall + elements * (1 + kLightElement * static_cast<double>(graph[node.operands[0]].type.shape.back()));
     case Op::matmul:
       return kCall + kLightElement * elements * static_cast<double>(graph[node.operands[0]].type.shape.back());
     case Op::add_n:

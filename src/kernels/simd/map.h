@@ -125,6 +125,12 @@ MapLoop map_of_kind(Op op, unsigned repeated) {
       return transcendental<T, vector::log<T>>;
     case Op::log1p:
       return transcendental<T, vector::log1p<T>>;
+    case Op::expm1:
+      return transcendental<T, vector::expm1<T>>;
+    case Op::log2:
+      return transcendental<T, vector::log2<T>>;
+    case Op::log10:
+      return transcendental<T, vector::log10<T>>;
     case Op::tanh:
       return transcendental<T, vector::tanh<T>>;
     case Op::sin:
@@ -144,6 +150,11 @@ template <class T>
 MapLoop map_of_kind(Op op, unsigned repeated) {
   if constexpr (Integer<T>) {
     if (op == Op::pow) return arithmetic<T, scalar::pow<T>>(repeated);
+    if (op == Op::shift_left) return arithmetic<T, scalar::shift_left<T>>(repeated);
+    if (op == Op::shift_right) return arithmetic<T, scalar::shift_right<T>>(repeated);
+  }
+  if constexpr (std::is_same_v<T, int64_t>) {
+    if (op == Op::threefry) return arithmetic<T, scalar::threefry>(repeated);
   }
   switch (op) {
     case Op::bit_not:

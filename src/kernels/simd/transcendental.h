@@ -40,6 +40,18 @@ Vector<T> log(Vector<T> x) {
   LOOMSPLIT_SLEEF(log, x);
 }
 template <class T>
+Vector<T> expm1(Vector<T> x) {
+  LOOMSPLIT_SLEEF(expm1, x);
+}
+template <class T>
+Vector<T> log2(Vector<T> x) {
+  LOOMSPLIT_SLEEF(log2, x);
+}
+template <class T>
+Vector<T> log10(Vector<T> x) {
+  LOOMSPLIT_SLEEF(log10, x);
+}
+template <class T>
 Vector<T> tanh(Vector<T> x) {
   LOOMSPLIT_SLEEF(tanh, x);
 }

@@ -1,0 +1,36 @@
+"""NumPy hands a call such as `np.exp(x)` to the function of the same name here, if `x` is being traced."""
+
+import inspect
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+import loomsplit as ls
+
+from .errors import InvalidType
+
+_ALIASES = {
+    "absolute": "abs", "amax": "max", "amin": "min", "around": "round", "fabs": "abs", "remainder": "mod",
+    "rint": "round", "round_": "round", "true_divide": "divide",
+}
+_OTHER_MEANINGS = {"load", "trace"}
+
+
+def _counterpart(module: str, name: str) -> Callable[..., Any] | None:
+    namespace = ls if module == "numpy" else ls.linalg if module == "numpy.linalg" else None
+    name = _ALIASES.get(name, name)
+    return getattr(namespace, name) if namespace and name in namespace.__all__ and name not in _OTHER_MEANINGS else None
+
+
+def call(module: str, name: str, arguments: Sequence[Any], options: Mapping[str, Any]) -> Any:
+    if module == "numpy" and name in ("shape", "ndim", "size") and len(arguments) == 1 and not options:
+        return getattr(arguments[0], name)
+    function = _counterpart(module, name)
+    if function is None:
+        raise InvalidType(f"{module}.{name} can't be used on a traced array, and Loomsplit has nothing of that name")
+    if "out" in options:
+        raise InvalidType(f"{module}.{name} can't write a traced value into an array; for `a += x`, write `a = a + x`")
+    try:
+        inspect.signature(function).bind(*arguments, **options)
+    except TypeError as error:
+        raise InvalidType(f"{module}.{name} on a traced array is ls.{function.__name__}: {error}") from None
+    return function(*arguments, **options)

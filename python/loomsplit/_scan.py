@@ -1,0 +1,62 @@
+"""A loop over the leading axis of arrays, which stacks what each step gives."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from ._arguments import integer
+from ._array import Array, asarray, convert
+from ._control import fori_loop
+from ._nest import leaves, rebuild
+from ._shapes import zeros
+from ._tracing import current_trace
+from .errors import Invalid, InvalidType
+
+
+def _arrays(nest: Any, path: str) -> list[Array]:
+    return [asarray(leaf) for _, leaf in leaves(nest, nest, path)]
+
+
+def _length(xs: Sequence[Array], length: int | None) -> int:
+    if any(not x.shape for x in xs):
+        raise Invalid("scan goes along the leading axis of xs, and a scalar has none")
+    lengths = {x.shape[0] for x in xs} | (set() if length is None else {integer(length, "the length of scan")})
+    if len(lengths) != 1 or min(lengths) < 0:
+        raise Invalid(f"scan needs one length from xs or `length`, but got {sorted(lengths) or 'none'}")
+    return lengths.pop()
+
+
+def scan(
+    f: Callable[[Any, Any], tuple[Any, Any]], init: Any, xs: Any = None, length: int | None = None,
+    reverse: bool = False, *, window: int = 32, name: str | None = None,
+) -> tuple[Any, Any]:
+    """As `jax.lax.scan`: `carry, y = f(carry, x)` for each row `x` of `xs`. Gives the last carry and the stacked `y`.
+
+    The carry, `xs` and `y` are nests, and may be `None`. The enclosing `ls.device`, if any, counts and leads the loop.
+    """
+    trace, inputs, name = current_trace(), _arrays(xs, "xs"), "scan" if name is None else name
+    count = _length(inputs, length)
+    last_y: Any = None
+    ys: list[Array] = []
+
+    def step(i: Array, state: tuple[Any, list[Array]]) -> tuple[Any, list[Array]]:
+        nonlocal last_y, ys
+        carry, stacks = state
+        row = count - 1 - i if reverse else i
+        pair = f(carry, rebuild(xs, [x[row] for x in inputs]))
+        if not isinstance(pair, tuple | list) or len(pair) != 2:
+            raise InvalidType("the function of scan must return a pair: the carry and an output, which may be None")
+        carry, last_y = pair
+        ys = _arrays(last_y, "y")
+        return carry, [stack.at[row].set(convert(y, stack.dtype)) for stack, y in zip(stacks, ys)]
+
+    def loop(stacks: list[Array]) -> Any:
+        return fori_loop(0, count, step, (init, stacks), window=window, name=name)
+
+    # The stacks must exist before the loop, but only tracing it shows their types. So it is traced once to be dropped.
+    trace.here().begin_branch(asarray(True).node)
+    try:
+        loop([])
+    finally:
+        trace.builder.abandon()
+    carry, stacks = loop([zeros((count, *y.shape), y.dtype) for y in ys])
+    return carry, rebuild(last_y, stacks)

@@ -1,0 +1,73 @@
+"""`x.at[key].set(value)` and its like."""
+
+from typing import Any
+
+from ._array import Array, ArrayLike, apply, asarray, convert, dtype_of, operand
+from ._dtypes import KIND_ORDER
+from ._elementwise import add, maximum, minimum, multiply
+from ._indexing import dynamic_update_slice, index, resolve
+from ._places import find_places, picks_are_apart
+from ._shapes import broadcast_to, reshape
+from .errors import InvalidType
+
+_COMBINE = {"scatter_add": add, "scatter_mul": multiply, "scatter_min": minimum, "scatter_max": maximum}
+
+
+class Indexer:
+    """`x.at`"""
+
+    def __init__(self, x: Array) -> None:
+        self._x = x
+
+    def __getitem__(self, key: Any) -> "Selection":
+        return Selection(asarray(self._x), key)
+
+
+class Selection:
+    """`x.at[key]`. Each update gives a new array. Where an index is repeated, updates apply in the indices' order."""
+
+    def __init__(self, x: Array, key: Any) -> None:
+        self._x, self._key = x, key
+
+    def get(self) -> Array:
+        return index(self._x, self._key)
+
+    def set(self, value: ArrayLike) -> Array:
+        return self._update("scatter", value)
+
+    def add(self, value: ArrayLike) -> Array:
+        return self._update("scatter_add", value)
+
+    def subtract(self, value: ArrayLike) -> Array:
+        return self.add(-self._converted(value))
+
+    def multiply(self, value: ArrayLike) -> Array:
+        return self._update("scatter_mul", value)
+
+    def min(self, value: ArrayLike) -> Array:
+        return self._update("scatter_min", value)
+
+    def max(self, value: ArrayLike) -> Array:
+        return self._update("scatter_max", value)
+
+    def _converted(self, value: ArrayLike) -> Array:
+        given = operand(value)
+        if KIND_ORDER[dtype_of(given).kind] > KIND_ORDER[self._x.dtype.kind]:
+            raise InvalidType(f"{self._x!r} can't hold {dtype_of(given)} values; convert one side with astype")
+        return convert(given, self._x.dtype)
+
+    def _update(self, op: str, value: ArrayLike) -> Array:
+        x, items, updates = self._x, resolve(self._key, self._x), self._converted(value)
+        if any(isinstance(item, Array) or (isinstance(item, range) and item.step != 1) for item in items):
+            places = find_places(x, items, picks_are_apart(self._key))
+            updates = reshape(broadcast_to(updates, places.shape), places.indices.shape + x.shape[places.axes:])
+            return apply(op, [x, places.indices, updates], [places.axes])
+        # A box needs no array of places.
+        if op in _COMBINE:
+            shape = (old := self.get()).shape
+            updates = _COMBINE[op](old, updates)
+        else:
+            shape = tuple(1 if item is None else len(item) for item in items if not isinstance(item, int))
+        box = [item if isinstance(item, range) else range(item, item + 1) for item in items if item is not None]
+        updates = reshape(broadcast_to(updates, shape), [len(side) for side in box])
+        return dynamic_update_slice(x, updates, [side.start for side in box])

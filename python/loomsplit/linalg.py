@@ -1,0 +1,131 @@
+"""Norms, and dense solvers for small square matrices, which may have leading batch axes.
+
+As in JAX, nothing here fails a run: a singular matrix gives infinities or NaN, and an indefinite one NaN.
+"""
+
+import math
+
+import numpy as np
+
+from ._arguments import Ints, many_axes
+from ._array import Array, ArrayLike, apply, promoted
+from ._composed import diagonal, eye, floats, prod, swapaxes, triu
+from ._dtypes import INT64
+from ._elementwise import abs, logarithm, sign, sqrt
+from ._indexing import take, take_along_axis
+from ._reductions import max, min, sum
+from ._shapes import broadcast_to, expand_dims, squeeze
+from .errors import Invalid
+
+__all__ = ["cho_solve", "cholesky", "det", "inv", "lu_factor", "lu_solve", "norm", "slogdet", "solve",
+           "solve_triangular"]
+
+
+def norm(x: ArrayLike, ord: float | str | None = None, axis: Ints | None = None, keepdims: bool = False) -> Array:
+    """As NumPy's, without the matrix norms that need singular values."""
+    array = floats(x)
+    axes = many_axes(axis, array.ndim)
+    if ord is None or (ord, len(axes)) in [(2, 1), ("fro", 2)]:
+        return sqrt(sum(array * array, axes, keepdims=keepdims))
+    if len(axes) == 2 and ord in (1, -1, math.inf, -math.inf):
+        sums = sum(abs(array), axes[0] if ord in (1, -1) else axes[1], keepdims=True)
+        return (max if float(ord) > 0 else min)(sums, axes, keepdims=keepdims)
+    if len(axes) != 1 or isinstance(ord, str):
+        raise Invalid(f"there is no norm of order {ord!r} over {len(axes)} axes; a matrix has 'fro', 1 and inf")
+    if math.isinf(ord):
+        return (max if ord > 0 else min)(abs(array), axes, keepdims=keepdims)
+    if ord in (0, 1):
+        return sum(abs(array) if ord == 1 else array != 0, axes, array.dtype, keepdims=keepdims)
+    return sum(abs(array) ** float(ord), axes, keepdims=keepdims) ** (1 / float(ord))
+
+
+def cholesky(a: ArrayLike, *, upper: bool = False) -> Array:
+    """The lower factor `L` of `a = L @ L.T`, or its transpose. Only that triangle of `a` is read."""
+    return swapaxes(cholesky(swapaxes(a, -1, -2)), -1, -2) if upper else apply("cholesky", [floats(a)])
+
+
+def _system(function: str, a: ArrayLike, b: ArrayLike) -> tuple[Array, Array, bool]:
+    """`a` and `b` as matrices of one dtype and one batch shape, and whether `b` was a vector."""
+    matrix, sides = map(floats, promoted((a, b)))
+    columns = expand_dims(sides, -1) if sides.ndim == 1 else sides
+    mismatch = Invalid(f"{function} needs shapes [..., n, n] and [n] or [..., n, k], but got {matrix!r} and {sides!r}")
+    if columns.ndim < 2 or matrix.shape[-2:] != (columns.shape[-2],) * 2:
+        raise mismatch
+    try:
+        batch = np.broadcast_shapes(matrix.shape[:-2], columns.shape[:-2])
+    except ValueError:
+        raise mismatch from None
+    matrix, columns = (broadcast_to(x, batch + x.shape[-2:]) for x in (matrix, columns))
+    return matrix, columns, sides.ndim == 1
+
+
+def solve_triangular(
+    a: ArrayLike, b: ArrayLike, trans: int | str = 0, lower: bool = False, unit_diagonal: bool = False
+) -> Array:
+    """As SciPy's. Only the named triangle of `a` is read. With `trans=1` or `"T"`, it solves `a.T @ x = b`."""
+    matrix, columns, is_vector = _system("solve_triangular", a, b)
+    if trans in (1, 2, "T", "C"):
+        matrix, lower = swapaxes(matrix, -1, -2), not lower
+    elif trans not in (0, "N"):
+        raise Invalid(f"trans must be 0, 1, 'N' or 'T', but is {trans!r}")
+    x = apply("solve_triangular", [matrix, columns], [bool(lower), bool(unit_diagonal)])
+    return squeeze(x, -1) if is_vector else x
+
+
+def cho_solve(c_and_lower: tuple[ArrayLike, bool], b: ArrayLike) -> Array:
+    """As SciPy's: `cho_solve((cholesky(a), True), b)` solves `a @ x = b`."""
+    factor, lower = c_and_lower
+    factor, columns, is_vector = _system("cho_solve", factor, b)
+    x = solve_triangular(factor, solve_triangular(factor, columns, int(not lower), lower), int(lower), lower)
+    return squeeze(x, -1) if is_vector else x
+
+
+def lu_factor(a: ArrayLike) -> tuple[Array, Array]:
+    """`lu` and `order`, such that `a[order] = L @ U`. `L` has a unit diagonal, and lies below `U` in `lu`.
+
+    SciPy's second result is a list of swaps instead.
+    """
+    both = apply("lu", [floats(a)])
+    return both[..., :-1], both[..., -1].astype(INT64)
+
+
+def lu_solve(lu_and_order: tuple[ArrayLike, ArrayLike], b: ArrayLike) -> Array:
+    """`lu_solve(lu_factor(a), b)` solves `a @ x = b`."""
+    lu, order = lu_and_order
+    lu, columns, is_vector = _system("lu_solve", lu, b)
+    if lu.ndim == 2:
+        columns = take(columns, order, 0)
+    else:
+        columns = take_along_axis(columns, broadcast_to(expand_dims(order, -1), columns.shape), -2)
+    x = solve_triangular(lu, solve_triangular(lu, columns, lower=True, unit_diagonal=True))
+    return squeeze(x, -1) if is_vector else x
+
+
+def solve(a: ArrayLike, b: ArrayLike) -> Array:
+    """The `x` of `a @ x = b`, by elimination with partial pivoting. `b` is a vector only if it has one axis."""
+    matrix, sides = promoted((a, b))
+    _system("solve", matrix, sides)
+    return lu_solve(lu_factor(matrix), sides)
+
+
+def inv(a: ArrayLike) -> Array:
+    lu, order = lu_factor(a)
+    return lu_solve((lu, order), eye(lu.shape[-1], dtype=lu.dtype))
+
+
+def _pivots(a: ArrayLike) -> tuple[Array, Array]:
+    """The diagonal of `U`, and the sign of the permutation."""
+    lu, order = lu_factor(a)
+    inversions = sum(triu(order[..., :, None] > order[..., None, :]), (-2, -1))
+    return diagonal(lu, 0, -2, -1), (1 - inversions % 2 * 2).astype(lu.dtype)
+
+
+def det(a: ArrayLike) -> Array:
+    pivots, parity = _pivots(a)
+    return parity * prod(pivots, -1)
+
+
+def slogdet(a: ArrayLike) -> tuple[Array, Array]:
+    """The determinant's sign, and the logarithm of its magnitude."""
+    pivots, parity = _pivots(a)
+    return parity * prod(sign(pivots), -1), sum(logarithm(abs(pivots)), -1)

@@ -1,0 +1,103 @@
+"""Random numbers that depend only on a key and a position, and so are the same on any worker and after a restart.
+
+A key is an int64 scalar. Use each once, and make more with `split` or `fold_in`.
+"""
+
+import math
+
+import numpy as np
+import numpy.typing as npt
+
+from ._arguments import Ints, integers
+from ._array import Array, ArrayLike, apply, asarray
+from ._dtypes import FLOAT32, FLOAT64, INT64, DType, supported
+from ._effects import check
+from ._elementwise import cos, log1p, maximum, sqrt
+from ._reductions import argsort
+from ._shapes import arange, broadcast_to, reshape
+from .errors import InvalidType
+
+__all__ = ["bernoulli", "bits", "fold_in", "key", "normal", "permutation", "randint", "split", "uniform"]
+
+
+def _integer_scalar(value: ArrayLike, what: str) -> Array:
+    array = asarray(value)
+    if array.shape or array.dtype.kind != "i":
+        raise InvalidType(f"{what} must be an integer scalar, but is {array!r}")
+    return array.astype(INT64)
+
+
+def _of_kind(dtype: npt.DTypeLike, kind: str, function: str) -> DType:
+    if supported(dtype).kind != kind:
+        raise InvalidType(f"{function} can't give {supported(dtype)}")
+    return supported(dtype)
+
+
+def key(seed: ArrayLike) -> Array:
+    """The seed may be an input of the graph."""
+    return _integer_scalar(seed, "a seed")
+
+
+def fold_in(key: ArrayLike, data: ArrayLike) -> Array:
+    """A new key for each value of `data`, such as a loop's counter."""
+    return apply("threefry", [_integer_scalar(key, "a key"), _integer_scalar(data, "the data of fold_in")])
+
+
+def bits(key: ArrayLike, shape: Ints = ()) -> Array:
+    """int64 values with 64 random bits each."""
+    sizes = integers(shape, "a size")
+    return apply("threefry", [_integer_scalar(key, "a key"), reshape(arange(math.prod(sizes)), sizes)])
+
+
+def split(key: ArrayLike, num: Ints = 2) -> Array:
+    """An array of new keys."""
+    return bits(key, num)
+
+
+def _unit(key: ArrayLike, shape: Ints, dtype: DType) -> Array:
+    """From 0 up to 1, in equal steps of the dtype's epsilon."""
+    random, digits = bits(key, shape), int(np.finfo(dtype).nmant)
+    if dtype == FLOAT32:
+        random = random ^ (random << 32)
+    return asarray((random >> (64 - digits)) & (2**digits - 1), dtype) * 2.0**-digits
+
+
+def uniform(
+    key: ArrayLike, shape: Ints = (), dtype: npt.DTypeLike = FLOAT64, minval: ArrayLike = 0.0, maxval: ArrayLike = 1.0
+) -> Array:
+    unit = _unit(key, shape, _of_kind(dtype, "f", "uniform"))
+    low, high = asarray(minval, dtype), asarray(maxval, dtype)
+    return broadcast_to(maximum(low, unit * (high - low) + low), shape)
+
+
+def normal(key: ArrayLike, shape: Ints = (), dtype: npt.DTypeLike = FLOAT64) -> Array:
+    """Standard normal values, by the Box-Muller transform."""
+    radius, angle = (_unit(part, shape, FLOAT64) for part in split(key))
+    return (sqrt(-2 * log1p(-radius)) * cos(2 * math.pi * angle)).astype(_of_kind(dtype, "f", "normal"))
+
+
+def bernoulli(key: ArrayLike, p: ArrayLike = 0.5, shape: Ints | None = None) -> Array:
+    chance = asarray(p, FLOAT64)
+    sizes = chance.shape if shape is None else shape
+    return broadcast_to(_unit(key, sizes, FLOAT64) < chance, sizes)
+
+
+def randint(key: ArrayLike, shape: Ints, minval: ArrayLike, maxval: ArrayLike, dtype: npt.DTypeLike = INT64) -> Array:
+    """From `minval` up to, but not including, `maxval`. The bias is at most their difference over 2**63."""
+    low, high = asarray(minval), asarray(maxval)
+    if low.dtype.kind != "i" or high.dtype.kind != "i":
+        raise InvalidType(f"the bounds of randint must be integers, but are {low!r} and {high!r}")
+    limits, span = np.iinfo(_of_kind(dtype, "i", "randint")), high.astype(INT64) - low
+    check(
+        (low < high) & (span > 0) & (low >= limits.min) & (high - 1 <= limits.max),
+        f"randint needs minval < maxval, less than 2**63 apart, and values that fit {limits.dtype}",
+    )
+    return broadcast_to(low + (bits(key, shape) & (2**63 - 1)) % span, shape).astype(dtype)
+
+
+def permutation(key: ArrayLike, x: ArrayLike) -> Array:
+    """The rows of an array, or the numbers below an integer, in a random order."""
+    if isinstance(x, int | np.integer):
+        return argsort(bits(key, x))
+    array = asarray(x)
+    return array[argsort(bits(key, len(array)))]

@@ -23,8 +23,11 @@ def digest(arrays: Mapping[str, Data]) -> str:
 
 
 def check_bits(graph: ls.Graph, inputs: Mapping[str, Data], outputs: Mapping[str, Data]) -> None:
+    check_digest(graph, inputs, digest(outputs))
+
+
+def check_digest(graph: ls.Graph, inputs: Mapping[str, Data], found: str) -> None:
     path = CACHE / f"{hashlib.sha256(graph.to_bytes() + digest(inputs).encode()).hexdigest()}.sha256"
-    found = digest(outputs)
     if path.exists() and path.read_text() == found:
         return
     # A kept answer may be from an older build, so only a fresh one can show that the outputs are wrong.

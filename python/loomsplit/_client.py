@@ -1,5 +1,6 @@
 from __future__ import annotations
 
+import hashlib
 import os
 import secrets
 import weakref
@@ -176,6 +177,21 @@ class Client:
         """For admins. What is not given goes back to the cluster's default."""
         limits = {"share": share, "max_queued": max_queued, "max_workers": max_workers}
         self._session.call("PUT", f"/v1/users/{segment(user)}/limits", limits)
+
+    def add_user(self, name: str, *, admin: bool = False, replace: bool = False) -> str:
+        """For admins. Gives the user's token, of which the cluster keeps only a hash."""
+        token = "loomsplit_" + secrets.token_urlsafe(32)
+        body = {"token_hash": hashlib.sha256(token.encode()).hexdigest(), "admin": admin, "replace": replace}
+        self._session.call("PUT", f"/v1/users/{segment(name)}", body)
+        return token
+
+    def remove_user(self, name: str) -> None:
+        """For admins. The user's token stops working, and their runs and uploads stay until they expire."""
+        self._session.call("DELETE", f"/v1/users/{segment(name)}")
+
+    def metrics(self) -> str:
+        """One coordinator's metrics, in Prometheus's text format."""
+        return self._session.exchange("GET", "/metrics", [], "application/json", {}).decode()
 
     def health(self) -> dict[str, Any]:
         """The scheduler's name and the number of workers, or `Unavailable` if the cluster can't take runs."""

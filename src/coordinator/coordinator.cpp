@@ -37,7 +37,7 @@ struct Coordinator::Parts {
         election(std::in_place, etcd, election_options(options, peers.address(), driver)),
         router(driver, *election, options.credentials),
         janitor(std::in_place, router, etcd, store),
-        front(router, store, *janitor) {}
+        front(router, etcd, store, *janitor) {}
 
   /// Ending the term lets forwarded calls return, and keeps the workers' leaving from being recorded as their failure.
   ~Parts() {

@@ -41,7 +41,8 @@ class RunService {
   virtual JsonText status(const Caller& caller, RunId run, Duration wait) = 0;
 
   /// `status`, where `workers` lists ids and `loops` is {name: {window, max_in_flight, workers: {id: {instances,
-  /// iterations, digest}}}}; with messages {data, control} and peak_memory_bytes {id: bytes}. In any state.
+  /// iterations, digest}}}}; with messages {data, control}, messages_by_worker {id: {data, control}} and
+  /// peak_memory_bytes {id: bytes}. In any state.
   virtual JsonText report(const Caller& caller, RunId run) = 0;
 
   /// Throws `run_failed` with the cause if the run failed or was cancelled, and `invalid` if it hasn't ended.

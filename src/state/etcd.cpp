@@ -181,4 +181,9 @@ void Etcd::compact(Revision revision, Deadline deadline) {
   gateway_->write("/v3/kv/compaction", {{"revision", revision}}, resolve(deadline));
 }
 
+DatabaseSize Etcd::size(Deadline deadline) {
+  const Json reply = gateway_->read("/v3/maintenance/status", Json::object(), resolve(deadline));
+  return {static_cast<uint64_t>(integer_at(reply, "dbSize")), static_cast<uint64_t>(integer_at(reply, "dbSizeInUse"))};
+}
+
 }  // namespace loomsplit::state

@@ -46,6 +46,11 @@ struct Listing {
   bool more = false;      ///< Whether `limit` left some out.
 };
 
+struct DatabaseSize {
+  uint64_t file_bytes = 0;  ///< It never shrinks, and etcd's quota applies to it.
+  uint64_t used_bytes = 0;
+};
+
 /// Thread-safe. Reads are linearizable. Calls move on to another member when one doesn't answer, but a write that may
 /// have arrived is never sent twice. Throws `unavailable` at the deadline, `refused` when etcd is overloaded, and
 /// `invalid` for a request that is too large or a revision that is compacted.
@@ -75,6 +80,8 @@ class Etcd {
 
   /// Forgets the history before `revision`.
   void compact(Revision revision, Deadline deadline = {});
+  /// That of whichever member answers.
+  DatabaseSize size(Deadline deadline = {});
 
  private:
   Instant resolve(Deadline deadline) const { return deadline.value_or(Clock::now() + options_.timeout); }

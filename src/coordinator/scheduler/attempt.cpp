@@ -137,8 +137,7 @@ Report Attempt::report() const {
   for (const Member& member : members_) {
     report.workers.push_back(member.worker->hello.id);
     report.peak_memory_bytes.push_back(member.stats.peak_memory_bytes);
-    report.data_messages += member.stats.data_messages;
-    report.control_messages += member.stats.control_messages;
+    report.messages.push_back({member.stats.data_messages, member.stats.control_messages});
   }
   for (const Checkpoint& checkpoint : resumes_) {
     const auto& [loop, path, iteration] = checkpoint.name;

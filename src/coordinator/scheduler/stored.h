@@ -61,18 +61,23 @@ struct ResumedFrom {
   void serialize(auto& archive) { archive(loop, path, iteration); }
 };
 
+/// The packets that one worker wrote.
+struct Messages {
+  uint64_t data = 0;
+  uint64_t control = 0;
+
+  void serialize(auto& archive) { archive(data, control); }
+};
+
 /// About one attempt.
 struct Report {
-  std::vector<protocol::WorkerId> workers;  ///< By rank, as is `peak_memory_bytes`.
+  std::vector<protocol::WorkerId> workers;  ///< By rank, as are `peak_memory_bytes` and `messages`.
   std::vector<uint64_t> peak_memory_bytes;
   std::vector<ResumedFrom> resumed_from;
   std::vector<LoopReport> loops;
-  uint64_t data_messages = 0;
-  uint64_t control_messages = 0;
+  std::vector<Messages> messages;
 
-  void serialize(auto& archive) {
-    archive(workers, peak_memory_bytes, resumed_from, loops, data_messages, control_messages);
-  }
+  void serialize(auto& archive) { archive(workers, peak_memory_bytes, resumed_from, loops, messages); }
 };
 
 /// The part of a run whose size has no small bound. It is replaced as a whole, so its parts always fit together.

@@ -105,11 +105,14 @@ UserLimits Front::limits(const Caller& caller, const std::string& user) {
 
 std::string Front::metrics() {
   try {
-    if (router_.elected()) return metrics_text(router_.call({}, call::Count{}, kProbeTimeout), janitor_.last_report());
+    if (router_.elected()) {
+      return metrics_text(ClusterFigures{router_.call({}, call::Count{}, kProbeTimeout),
+                                         etcd_.size(Clock::now() + kProbeTimeout), janitor_.last_report()});
+    }
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::unavailable) throw;
   }
-  return metrics_text(std::nullopt, std::nullopt);
+  return metrics_text(std::nullopt);
 }
 
 Health Front::health() {

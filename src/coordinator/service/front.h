@@ -9,8 +9,8 @@ namespace loomsplit::coordinator {
 /// Does on the caller's thread and machine all that needn't be the scheduler's: hashing, store calls and JSON.
 class Front : public RunService {
  public:
-  Front(Router& router, store::Client& store, const Janitor& janitor)
-      : router_(router), store_(store), janitor_(janitor) {}
+  Front(Router& router, state::Etcd& etcd, store::Client& store, const Janitor& janitor)
+      : router_(router), etcd_(etcd), store_(store), janitor_(janitor) {}
 
   std::vector<Receipt> submit_batch(const Caller& caller, std::vector<Submission> submissions) override;
   JsonText status(const Caller& caller, RunId run, Duration wait) override;
@@ -32,6 +32,7 @@ class Front : public RunService {
   RunView with_report(RunView view);
 
   Router& router_;
+  state::Etcd& etcd_;
   store::Client& store_;
   const Janitor& janitor_;
 };

@@ -40,6 +40,8 @@ Json resumed_from(const Report& report) {
   return list;
 }
 
+Json counts(const Messages& messages) { return {{"data", messages.data}, {"control", messages.control}}; }
+
 Json common(const RunView& view) {
   Json json = summary(view.record);
   json["seconds"] = seconds(view);
@@ -85,10 +87,17 @@ JsonText report_json(const RunView& view) {
     json["loops"][loop.name] = {
         {"window", loop.window}, {"max_in_flight", loop.leader.max_in_flight}, {"workers", std::move(workers)}};
   }
-  json["messages"] = {{"data", report.data_messages}, {"control", report.control_messages}};
-  Json& memory = json["peak_memory_bytes"] = Json::object();
-  for (size_t rank = 0; rank < report.workers.size(); ++rank)
+  Messages total;
+  Json sent = Json::object(), memory = Json::object();
+  for (size_t rank = 0; rank < report.workers.size(); ++rank) {
+    total.data += report.messages[rank].data;
+    total.control += report.messages[rank].control;
+    sent[report.workers[rank]] = counts(report.messages[rank]);
     memory[report.workers[rank]] = report.peak_memory_bytes[rank];
+  }
+  json["messages"] = counts(total);
+  json["messages_by_worker"] = std::move(sent);
+  json["peak_memory_bytes"] = std::move(memory);
   return text_of(json);
 }
 

@@ -4,6 +4,10 @@
 #include <prometheus/gauge.h>
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
 
 namespace loomsplit::coordinator {
 namespace {
@@ -58,13 +62,25 @@ void add_store(Sheet& sheet, const store::MaintenanceReport& report) {
   sheet.gauge("store_nodes_unreachable", "Storage nodes that missed the last pass", report.unreachable_nodes.size());
 }
 
+void add_process(Sheet& sheet) {
+  uint64_t mapped_pages = 0, resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  sheet.gauge("coordinator_memory_bytes", "This coordinator's resident memory", resident_pages * getpagesize());
+  sheet.counter("coordinator_cpu_seconds", "This coordinator's processor time",
+                static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+}
+
 }  // namespace
 
-std::string metrics_text(const std::optional<Census>& census, const std::optional<store::MaintenanceReport>& store) {
+std::string metrics_text(const std::optional<ClusterFigures>& cluster) {
   Sheet sheet;
-  sheet.gauge("scheduler", "1 on the elected coordinator, while it reaches a majority", census.has_value());
-  if (census) add_census(sheet, *census);
-  if (census && store) add_store(sheet, *store);
+  add_process(sheet);
+  sheet.gauge("scheduler", "1 on the elected coordinator, while it reaches a majority", cluster.has_value());
+  if (!cluster) return sheet.text();
+  add_census(sheet, cluster->census);
+  sheet.gauge("etcd_file_bytes", "The size of etcd's database, to which its quota applies", cluster->etcd.file_bytes);
+  sheet.gauge("etcd_used_bytes", "The part of etcd's database that is in use", cluster->etcd.used_bytes);
+  if (cluster->store) add_store(sheet, *cluster->store);
   return sheet.text();
 }
 

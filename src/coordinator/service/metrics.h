@@ -1,11 +1,19 @@
 #pragma once
 
 #include "coordinator/scheduler/calls.h"
+#include "state/etcd.h"
 #include "store/maintenance.h"
 
 namespace loomsplit::coordinator {
 
-/// In Prometheus's text format. Only the elected coordinator has a census.
-std::string metrics_text(const std::optional<Census>& census, const std::optional<store::MaintenanceReport>& store);
+/// What only the elected coordinator reports.
+struct ClusterFigures {
+  Census census;
+  state::DatabaseSize etcd;
+  std::optional<store::MaintenanceReport> store;
+};
+
+/// In Prometheus's text format, with this process's own figures.
+std::string metrics_text(const std::optional<ClusterFigures>& cluster);
 
 }  // namespace loomsplit::coordinator

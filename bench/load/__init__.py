@@ -1,0 +1,1 @@
+"""Traffic from many users, against a whole cluster. See docs/capacity.md."""

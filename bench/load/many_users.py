@@ -1,0 +1,120 @@
+"""Scenarios in which users compete."""
+
+import time
+from argparse import Namespace
+
+from ..reference import digest
+from . import traffic
+from .background import Faults, Meter, Sampler, every, watched
+from .clients import Played, play
+from .cluster import MIB, Cluster
+from .figures import Figures, percentile, spread_of
+from .programs import everyday, sized
+from .traffic import Job
+
+
+def _mixed_jobs(cluster: Cluster, options: Namespace) -> list[Job]:
+    return traffic.mixed(options.seed, options.runs, options.users, cluster.workers, options.trips)
+
+
+def mixed(cluster: Cluster, options: Namespace, figures: Figures) -> None:
+    """Mixed runs from many users, as fast as the cluster takes them."""
+    jobs = _mixed_jobs(cluster, options)
+    meter, sampler = Meter(cluster), Sampler(cluster)
+    played = play(cluster, jobs, options.clients, meanwhile=watched(meter, sampler, options.sample_every))
+    figures.check(f"{len({job.user for job in jobs})} users, {options.clients} clients", played)
+    accepted, submitted = len(played.accepted), meter["runs_submitted"]
+    executed = meter["attempts"] - meter["attempts_failed"]
+    figures.require(accepted == submitted == executed, f"{accepted} accepted, {submitted} made, {executed} executed")
+    figures.say(
+        f"largest sweep {max(len(job.variants) for job in jobs)}, widest run {max(j.program.devices for j in jobs)}, "
+        f"{meter['compiles']:.0f} plans, {meter['workers_lost']:.0f} workers lost; {meter}",
+        f"single runs, to acknowledgement: {spread_of(each.acknowledged for each in _singles(played).accepted)}",
+        f"single runs, to result: {spread_of(_latencies(_singles(played)))}",
+        "highest in each eighth of the time (MiB):",
+        *sampler.lines(),
+    )
+
+
+def _singles(played: Played) -> Played:
+    outcomes = [each for each in played.outcomes if len(played.jobs[each.job].variants) == 1]
+    return Played(played.jobs, outcomes, played.seconds)
+
+
+def _latencies(played: Played) -> list[float]:
+    return [outcome.done for outcome in played.outcomes if outcome.digest]
+
+
+def steady(cluster: Cluster, options: Namespace, figures: Figures) -> None:
+    """The mixed traffic at a part of the cluster's capacity, without faults and then with."""
+    jobs = _mixed_jobs(cluster, options)
+    play(cluster, traffic.once_each(jobs), clients=4)
+    if not (seconds := options.seconds):
+        saturated = play(cluster, jobs, options.clients)
+        figures.check("capacity", saturated)
+        seconds = saturated.seconds / options.load
+    jobs = traffic.spread(jobs, seconds, options.seed)
+    plays = {"no faults" if cluster.local else "steady": play(cluster, jobs, options.clients)}
+    if cluster.local:
+        faults = Faults(cluster, options.seed, scheduler_after=seconds / 2 - options.kill_every)
+        faulty = play(cluster, jobs, options.clients, meanwhile=every(options.kill_every, faults.strike))
+        plays[str(faults)] = faulty
+    figures.say(f"arrivals over --seconds {seconds:.0f}")
+    for name, played in plays.items():
+        figures.check(name, played)
+        figures.say(f"  all runs: {spread_of(_latencies(played))}")
+        figures.say(f"  single runs: {spread_of(_latencies(_singles(played)))}")
+    if cluster.local:
+        calm, shaken = plays.values()
+        for name, before, after in (("all", calm, shaken), ("single", _singles(calm), _singles(shaken))):
+            growth = percentile(_latencies(after), 99) - percentile(_latencies(before), 99)
+            figures.target(growth <= 5, f"p99 of {name} runs grows by {growth:.2f} s (at most 5)")
+
+
+def burst(cluster: Cluster, options: Namespace, figures: Figures) -> None:
+    """One user's separate submissions, each up to 64 workers wide, and meanwhile another user's small runs."""
+    wide = sized("nested", min(cluster.workers, 64), limit=max(1, options.trips // 50), width=16)
+    small = everyday(min(cluster.workers, 4), trips=25)[1]
+    senders = min(options.clients, options.runs)
+    flood = [Job(0, wide, range(first, options.runs, senders), one_by_one=True) for first in range(senders)]
+    probes = [Job(1, small, [variant], due=variant / 10) for variant in range(round(10 * options.seconds))]
+    played = play(cluster, flood + probes, senders + 16)
+    figures.check("both users", played)
+    flooded = [each for each in played.outcomes if each.job < senders]
+    probed = [each for each in played.outcomes if each.job >= senders and each.digest]
+    acks = [each.acknowledged for each in flooded]
+    dates = [each.status["submitted_at"] for each in flooded if each.status]
+    waits = [each.done - each.status["seconds"]["execute"] for each in probed]
+    figures.say(
+        f"{options.runs} submissions from {senders} clients took {max(dates) - min(dates):.2f} s; "
+        f"{len(probed)} small runs over the first {options.seconds:g} s, to result: {spread_of(e.done for e in probed)}"
+    )
+    figures.target(percentile(acks, 99) <= 0.1, f"acknowledged in {spread_of(acks)} (p99 within 0.1)")
+    figures.target(percentile(waits, 99) <= 1, f"a small run, all but executing: {spread_of(waits)} (p99 within 1)")
+
+
+def election(cluster: Cluster, options: Namespace, figures: Figures) -> None:
+    """Fills the cluster with the records of ended runs, and then kills the scheduler a few times."""
+    program = sized("barrier", 1, limit=1)
+    before = cluster.metrics()
+    for first in range(0, options.runs, 1000):
+        cases = [program.inputs(0)] * min(1000, options.runs - first)
+        runs = cluster.admin.sweep(program.graph, cases, progress=False)
+        runs[0].wait()
+    figures.require(program.is_right(0, digest(runs[-1].result())), "a run has wrong bits")
+    sampler = Sampler(cluster)
+    sampler.take()
+    pauses = []
+    for _ in range(options.repeats if cluster.local else 0):
+        time.sleep(options.seconds)
+        sampler.take()
+        cluster.kill_scheduler()
+        killed = time.monotonic()
+        outputs = cluster.admin.submit(program.graph, program.inputs(1)).result()
+        pauses.append(time.monotonic() - killed)
+        figures.require(program.is_right(1, digest(outputs)), "a run has wrong bits")
+    kept = cluster.metrics()["runs_retained"] - before["runs_retained"]
+    figures.require(kept == options.runs + len(pauses), f"{kept:.0f} runs are on record")
+    figures.say(f"once filled, and before each kill (MiB); the scheduler began with "
+                f"{before['coordinator_memory_bytes'] / MIB:.0f}:", *sampler.lines())
+    figures.target(max(pauses, default=0) <= 10, f"from a kill to a new run's result: {spread_of(pauses)} (within 10)")

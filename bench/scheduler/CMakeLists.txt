@@ -1,0 +1,3 @@
+add_executable(scheduler_bench EXCLUDE_FROM_ALL scheduler_bench.cpp)
+target_include_directories(scheduler_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(scheduler_bench PRIVATE loomsplit_coordinator)

@@ -57,12 +57,16 @@ Nothing in the scheduler. Three things in the leader's pacing, all of which cost
 | A mark was due only after a whole interval, and the next chance could be an iteration later. | 4.4 s against an allowed 3.6 s. 9 of 56,657 seeds. | Mark if the next chance would be late. |
 
 The second fix is a trade: a pipeline whose iterations take over half an interval had two in flight and now has one, so
-it can be up to twice as slow. That is by reasoning, not measured. A longer `checkpoint_every` gives the overlap back.
-The other way is to allow two open marks, which changes the protocol and doubles the checkpoints' memory; it wasn't built.
+it can be up to twice as slow. That is by reasoning, not measured. Loops that the partitioner knows to be pipelines
+have since been exempted. The other way is to allow two open marks, which changes the protocol and doubles the checkpoints' memory; it wasn't built.
 
 The first cause didn't show in 500 seeds until the model gave long tasks a long estimate, and stopped holding a worker's
 messages until its task was over. Two other failures were the model's own: a client that
 resumed twice after a lost answer, and a paused scheduler that never learned of its successor.
+
+Still open: 4 of 100,000 seeds (56900, 78297, 81202 and 90322 at the time) go over the bound on work done twice, by up
+to 0.6 s. Each is a cut. The likely cause is that workers finish released iterations after the cut, which keeps the last
+checkpoint from completing; that wasn't confirmed. The bound was left as it is.
 
 2,000 seeds (7,596 attempts, 13 million events) take 17 s of processor time.
 
@@ -77,3 +81,8 @@ libFuzzer had started:
 
 A changed attribute seldom leaves a node's stored type right, so a damaged graph file hardly reaches the kernels. The
 target `operation` lets the builder infer the type instead.
+
+libFuzzer then ran `graph` (598,000 inputs), `operation` (2.2 million), `packets` (89,000), `resume` (1.0 million), `npy`
+and `npz` for 4 minutes each, `protocol` and `records` for 150 s, and the rest for less, on a busy machine. It found one
+more thing: a `.npy` header alone reserved address space for its whole array. Clang's check of indirect calls faults on
+generated machine code, and is off for `src/tape`.

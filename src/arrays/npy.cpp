@@ -29,15 +29,19 @@ struct Header {
   bool fortran_order = false;
 };
 
-/// Touches memory only as bytes arrive, so a header that lies about the size costs nothing.
-Bytes read_exactly(const ByteSource& source, size_t count) {
-  Bytes bytes;
+void reserve(Bytes& bytes, size_t count) {
   try {
     bytes.reserve(count);
   } catch (const std::bad_alloc&) {
     fail(ErrorKind::invalid, "its {} bytes don't fit in this machine's memory", count);
   }
+}
+
+/// Touches memory only as bytes arrive, so a header that lies about the size costs nothing.
+Bytes read_exactly(const ByteSource& source, size_t count) {
+  Bytes bytes;
   for (size_t filled = 0; filled < count;) {
+    if (filled == kReadBytes) reserve(bytes, count);
     if (filled == bytes.size()) bytes.resize(std::min(count, filled + kReadBytes));
     const size_t got = source(std::span(bytes).subspan(filled));
     require(got > 0, "the file is cut short");

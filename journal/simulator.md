@@ -64,6 +64,10 @@ The first cause didn't show in 500 seeds until the model gave long tasks a long 
 messages until its task was over. Two other failures were the model's own: a client that
 resumed twice after a lost answer, and a paused scheduler that never learned of its successor.
 
+Minutes after lanes were added, 1 of 2,000 seeds lost logged values. The scheduler releases a value once a window of
+later ones has come, and drops any earlier one as a repeat; but one lane can run any distance ahead of another. A loop
+that logs now has one lane.
+
 Still open: 4 of 100,000 seeds (56900, 78297, 81202 and 90322 at the time) go over the bound on work done twice, by up
 to 0.6 s. Each is a cut. The likely cause is that workers finish released iterations after the cut, which keeps the last
 checkpoint from completing; that wasn't confirmed. The bound was left as it is.

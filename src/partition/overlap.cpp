@@ -45,9 +45,7 @@ class Schedule {
 
   uint32_t hops_of(NodeId id) const { return blocks_.keys[id].stage.hops; }
 
-  static double busiest(const Work& work) {
-    return work.empty() ? 0 : std::ranges::max(work | std::views::values);
-  }
+  static double busiest(const Work& work) { return work.empty() ? 0 : std::ranges::max(work | std::views::values); }
 
   double time_between(uint32_t first, uint32_t last) const {
     double time = 0;
@@ -99,13 +97,14 @@ uint32_t count_lanes(const Graph& graph, const Blocks& blocks, LoopId id) {
   const Loop& loop = graph.loops[id];
   const plan::FrameId parent = frame_of_region(graph, graph[loop.node].region);
   if (parent == plan::kRootFrame || blocks.counted[id] || !blocks.counted[plan::loop_of(parent)]) return 1;
-  bool contains_loop = false;
+  // The scheduler puts logged values in order by relying on a loop's steps to retire in order, which lanes don't.
+  bool needs_order = false;
   for (const RegionId region : regions_of(graph, loop.node)) {
     for_each_node(
-        graph, [&](NodeId node) { contains_loop |= graph[node].op == Op::loop; }, region);
+        graph, [&](NodeId node) { needs_order |= graph[node].op == Op::loop || graph[node].op == Op::emit; }, region);
   }
   const uint32_t most = std::min(graph.loops[plan::loop_of(parent)].window, kMostLanes);
-  return contains_loop ? 1 : std::clamp(loop.window / kWindowALane, 1U, most);
+  return needs_order ? 1 : std::clamp(loop.window / kWindowALane, 1U, most);
 }
 
 }  // namespace

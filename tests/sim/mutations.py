@@ -93,6 +93,7 @@ MUTANTS = [
     Mutant("ignore_complaints", SCHEDULER + "attempt.cpp", {"now >= verdict_at_": "false"}, cluster=True),
     Mutant("log_again_after_restart", SCHEDULER + "log_order.cpp", {"value.path <= latest->second": "false"},
            cluster=True),
+    Mutant("log_in_lanes", "partition/overlap.cpp", {"|| graph[node].op == Op::emit": ""}, cluster=True),
     Mutant("checkpoints_are_no_roots", SCHEDULER + "stored.cpp", {"append_chunks(part.blob, chunks);": "{}"},
            cluster=True),
     Mutant("outputs_are_no_roots", SCHEDULER + "attempt.cpp", {"coordinator::append_chunks(output, chunks);": "{}"},

@@ -1,6 +1,7 @@
 # make           the program (build/release/loomsplit) and a Python environment with the client (.venv)
 # make demo      runs the main job on a real cluster, and checks its bits
 # make test      unit tests, the simulator and its mutants, and the Python and cluster tests
+# make test-frameworks  the tests against JAX and TensorFlow; FRAMEWORKS_PYTHON may name a Python that has them
 # make lint      clang-format, clang-tidy, flake8 and mypy
 # make sanitize  a quick subset under the address, undefined-behaviour and thread sanitizers
 # make fuzz      fuzzes each parser for FUZZ_SECONDS; choose some with FUZZ="graph packets"
@@ -14,6 +15,7 @@ PYTEST_JOBS ?= $(shell echo $$((($(JOBS) + 7) / 8)))
 INSTALL ?= tools/install-packages
 FUZZ_SECONDS ?= 60
 PYTHON := .venv/bin/python
+FRAMEWORKS_PYTHON ?= build/frameworks/bin/python
 SOURCES = $(shell find src tests bench python -name '*.cpp' -o -name '*.h')
 
 CMAKE_FLAGS := -G Ninja -DCMAKE_BUILD_TYPE=Release --log-level=WARNING
@@ -27,7 +29,7 @@ endif
 export LOOMSPLIT_BIN := $(CURDIR)/build/release/loomsplit
 
 .PHONY: all packages demo test lint clang-format flake8 mypy clang-tidy format bench clean
-.PHONY: sanitize sanitize-address sanitize-thread fuzz
+.PHONY: sanitize sanitize-address sanitize-thread fuzz test-frameworks
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
@@ -54,6 +56,18 @@ test: all
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure
 	$(PYTHON) tests/sim/mutants.py --jobs $(JOBS)
 	$(PYTHON) -m pytest -q -n $(PYTEST_JOBS) --dist loadfile
+
+test-frameworks: all $(filter build/frameworks/bin/python,$(FRAMEWORKS_PYTHON))
+	$(FRAMEWORKS_PYTHON) -c 'import jax, tensorflow'
+	$(FRAMEWORKS_PYTHON) -m pytest -q tests/frameworks
+
+# The binding is built for one minor version of Python.
+build/frameworks/bin/python: | .venv/bin/loomsplit
+	@command -v micromamba > /dev/null || \
+	  { echo "Install micromamba, or set FRAMEWORKS_PYTHON to a Python with JAX, TensorFlow and pytest"; exit 1; }
+	micromamba create -y -q -p $(CURDIR)/build/frameworks --override-channels -c conda-forge \
+	  python=$$($(PYTHON) -c 'import sysconfig; print(sysconfig.get_python_version())') \
+	  jax=0.9 'jaxlib=*=cpu*' tensorflow-cpu=2.19 pytest pytest-timeout tqdm urllib3
 
 lint:
 	@$(INSTALL) lint

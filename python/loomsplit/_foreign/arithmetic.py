@@ -1,0 +1,96 @@
+"""Functions that both frameworks have as operations, and that Loomsplit composes from others."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, TypeAlias
+
+import numpy as np
+
+import loomsplit as ls
+
+from .._array import Array
+
+Combine: TypeAlias = Callable[[Array, Array], Array]
+
+
+def along(x: Array, axis: int, start: int | None, stop: int | None = None, step: int = 1) -> Array:
+    return x[(*[slice(None)] * (axis % x.ndim), slice(start, stop, step))]
+
+
+def split(x: Array, sizes: Sequence[int], axis: int) -> list[Array]:
+    return ls.split(x, np.cumsum(sizes[:-1]).tolist(), axis)
+
+
+def tile(x: Array, counts: Sequence[int]) -> Array:
+    spaced = x.reshape([size for each in x.shape for size in (1, each)])
+    repeated = ls.broadcast_to(spaced, [size for pair in zip(counts, x.shape) for size in pair])
+    return repeated.reshape([count * size for count, size in zip(counts, x.shape)])
+
+
+def swap_last_axes(x: Array) -> Array:
+    return ls.swapaxes(x, -1, -2)
+
+
+def _rounded_down(a: Array, b: Array, remainder: Array) -> Array:
+    """Where `//` and C's division differ."""
+    return (remainder != 0) & ((a < 0) ^ (b < 0))
+
+
+def truncated_divide(a: Array, b: Array) -> Array:
+    """C's `/`."""
+    return a / b if a.dtype.kind == "f" else a // b + _rounded_down(a, b, a % b).astype(a.dtype)
+
+
+def truncated_remainder(a: Array, b: Array) -> Array:
+    """C's `%` and `fmod`."""
+    if a.dtype.kind == "f":
+        return abs(a) % abs(b) * ls.sign(a)
+    remainder = a % b
+    return ls.where(_rounded_down(a, b, remainder), remainder - b, remainder)
+
+
+def product(x: Array, axes: Sequence[int]) -> Array:
+    return ls.prod(x, axes, x.dtype)
+
+
+def running(combine: Combine, x: Array, axis: int, reverse: bool) -> Array:
+    """As `cumsum`, for any associative function: each step doubles the distance that the elements have looked back."""
+    if reverse:
+        return ls.flip(running(combine, ls.flip(x, axis), axis, False), axis)
+    if combine is ls.add:
+        return ls.cumsum(x, axis, x.dtype)
+    distance = 1
+    while distance < x.shape[axis]:
+        later = combine(along(x, axis, 0, -distance), along(x, axis, distance))
+        x, distance = ls.concatenate([along(x, axis, 0, distance), later], axis), 2 * distance
+    return x
+
+
+def positions(shape: Sequence[int], axis: int) -> Array:
+    """Each element's index along `axis`, with the other axes left to broadcast."""
+    return ls.arange(shape[axis]).reshape([size if i == axis else 1 for i, size in enumerate(shape)])
+
+
+def flat_index(indices: Sequence[Any], shape: Sequence[int]) -> Array:
+    """The row-major position of int64 indices."""
+    flat: Array = ls.asarray(indices[0])
+    for index, size in zip(indices[1:], shape[1:]):
+        flat = flat * size + index
+    return flat
+
+
+def _sinh(x: Array) -> Array:
+    return ls.tanh(x) * _cosh(x)
+
+
+def _cosh(x: Array) -> Array:
+    root = ls.exp(abs(x) / 2)  # Halved, so that it overflows no sooner than the result.
+    return root * (root / 2) + 0.5 / root / root
+
+
+# Under the names that JAX gives them. TensorFlow's are the same, capitalised.
+FUNCTIONS: dict[str, Callable[[Array], Array]] = {
+    "abs": ls.abs, "sign": ls.sign, "square": ls.square, "sqrt": ls.sqrt, "rsqrt": lambda x: 1 / ls.sqrt(x),
+    "exp": ls.exp, "expm1": ls.expm1, "log": ls.log, "log1p": ls.log1p, "logistic": lambda x: 1 / (1 + ls.exp(-x)),
+    "sin": ls.sin, "cos": ls.cos, "tan": lambda x: ls.sin(x) / ls.cos(x), "sinh": _sinh, "cosh": _cosh,
+    "tanh": ls.tanh, "floor": ls.floor, "ceil": ls.ceil,
+}

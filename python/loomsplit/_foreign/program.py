@@ -1,0 +1,137 @@
+"""Another framework's graph as nested blocks, with its calls inlined. Shapes are settled later, by tracing."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple, TypeAlias
+
+from ..errors import Invalid
+
+DEFAULT_WINDOW = 32
+
+
+class Value:
+    """`data` is a NumPy array for a constant. For any other value, tracing sets it."""
+
+    __slots__ = ("data",)
+
+    def __init__(self, data: Any = None) -> None:
+        self.data = data
+
+
+def values(count: int) -> list[Value]:
+    return [Value() for _ in range(count)]
+
+
+class Rule(NamedTuple):
+    """`function(*operands, **options)` gives a result, or a list of them.
+
+    Operands are Arrays, except that at the positions in `raw` a constant stays a NumPy array.
+    """
+
+    function: Callable[..., Any]
+    raw: Container[int] = ()
+
+
+@dataclass(slots=True, eq=False)
+class Op:
+    kind: str
+    rule: Rule | None  # None if it is unsupported, which is an error only if the operation is needed
+    inputs: Sequence[Value]
+    outputs: Sequence[Value]
+    place: str
+    options: dict[str, Any] = field(default_factory=dict)
+    device: Any = None  # the framework's own name for it
+    has_effect: bool = False
+
+
+class Block(NamedTuple):
+    """Its steps may use the values of the enclosing blocks."""
+
+    steps: list[Step]
+    results: list[Value]
+
+
+@dataclass(slots=True, eq=False)
+class Loop:
+    name: str
+    window: int
+    place: str
+    inputs: list[Value]
+    params: list[Value]
+    outputs: list[Value]
+    condition: Block
+    body: Block
+
+    def blocks(self) -> tuple[Block, Block]:
+        return self.condition, self.body
+
+
+@dataclass(slots=True, eq=False)
+class Branch:
+    place: str
+    inputs: list[Value]  # the predicate alone
+    outputs: list[Value]
+    if_true: Block
+    if_false: Block
+
+    def blocks(self) -> tuple[Block, Block]:
+        return self.if_true, self.if_false
+
+
+Step: TypeAlias = Op | Loop | Branch
+Needed: TypeAlias = set[Step | Value]
+
+
+def walk(steps: Iterable[Step]) -> Iterator[Step]:
+    """The steps, and all those inside them."""
+    for step in steps:
+        yield step
+        if not isinstance(step, Op):
+            for block in step.blocks():
+                yield from walk(block.steps)
+
+
+def has_effect(step: Step) -> bool:
+    return any(isinstance(each, Op) and each.has_effect for each in walk([step]))
+
+
+def needed_by(program: Block) -> Needed:
+    """The steps and values that the results and effects depend on. Each variable of a loop counts on its own."""
+    needs: dict[Step | Value, Sequence[Step | Value]] = {}
+    pending: list[Step | Value] = [*program.results]
+    for step in walk(program.steps):
+        if isinstance(step, Op):
+            needs[step] = step.inputs
+            for output in step.outputs:
+                needs[output] = (step,)
+        elif isinstance(step, Loop):
+            needs[step] = step.condition.results
+            for start, param, following, output in zip(step.inputs, step.params, step.body.results, step.outputs):
+                needs[output], needs[param] = (step, param), (start, following)
+        else:
+            needs[step] = step.inputs
+            for output, *results in zip(step.outputs, step.if_true.results, step.if_false.results):
+                needs[output] = (step, *results)
+        if step.has_effect if isinstance(step, Op) else has_effect(step):
+            pending.append(step)
+    needed: Needed = set()
+    while pending:
+        if (item := pending.pop()) not in needed:
+            needed.add(item)
+            pending += needs.get(item, ())
+    return needed
+
+
+def refuse_unsupported(operations: Iterable[Op], framework: str) -> None:
+    places: dict[str, list[str]] = {}
+    for op in operations:
+        if op.rule is None:
+            places.setdefault(op.kind, []).append(op.place)
+    lines = [
+        f"\n  {kind} at {first}" + (f" and {len(others)} more" if others else "")
+        for kind, (first, *others) in sorted(places.items())
+    ]
+    if lines:
+        raise Invalid(f"Loomsplit doesn't support these {framework} operations:{''.join(lines)}")

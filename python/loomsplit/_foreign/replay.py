@@ -1,0 +1,200 @@
+"""Traces a program with Loomsplit's own functions, folding what is constant on the way."""
+
+import contextlib
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+import loomsplit as ls
+
+from .._dtypes import DType, NDArray
+from .._tracing import current_trace
+from ..errors import Invalid, RunFailed
+from .program import Block, Branch, Loop, Op, Rule, Step, Value, needed_by, refuse_unsupported, walk
+
+# Enough for any shape or list of axes. A larger array is cheaper to compute than to store in the graph.
+_FOLDED_ELEMENTS = 64
+
+
+class Unshaped(NamedTuple):
+    """A stack of zeros whose rows take the shape of the first one that is written."""
+
+    rows: int
+    dtype: DType
+
+
+class _Reshaped(Exception):
+    """A loop's body has shown the shapes of its Unshaped variables, so the loop must be traced again."""
+
+
+def static(operand: Any) -> Any:
+    """A raw operand that decides a shape, as Python numbers."""
+    if not isinstance(operand, np.ndarray):
+        raise Invalid("a size or axis depends on the data, but Loomsplit's arrays have static shapes")
+    return operand.tolist()
+
+
+def to_graph(
+    program: Block, inputs: Mapping[str, tuple[Value, ls.ArrayType]], outputs: Sequence[str], framework: str,
+    number_devices: Callable[[set[Any]], Mapping[Any, int]] = lambda _: {},
+) -> ls.Graph:
+    """`outputs` names the program's results."""
+    needed = needed_by(program)
+    operations = [step for step in walk(program.steps) if isinstance(step, Op) and step in needed]
+    refuse_unsupported(operations, framework)
+    replay = _Replay(needed, number_devices({op.device for op in operations} - {None}))
+
+    def traced(**arrays: ls.Array) -> dict[str, Any]:
+        for name, array in arrays.items():
+            inputs[name][0].data = array
+        replay.steps(program.steps)
+        return {name: value.data for name, value in zip(outputs, program.results)}
+
+    return ls.trace(traced, **{name: like for name, (_, like) in inputs.items()})
+
+
+def _call(rule: Rule, operands: Sequence[Any], options: Mapping[str, Any]) -> list[Any]:
+    arrays = [x if type(x) is ls.Array or i in rule.raw else ls.asarray(x) for i, x in enumerate(operands)]
+    result = rule.function(*arrays, **options)
+    return result if type(result) is list else [result]
+
+
+def _folded(rule: Rule, operands: Sequence[NDArray], options: Mapping[str, Any]) -> list[Any] | None:
+    """Runs one operation as a graph of its own, so that folding has the arithmetic of a run."""
+    results: list[Any] = []
+
+    def alone() -> dict[str, ls.Array]:
+        results.extend(_call(rule, operands, options))
+        return {str(i): result for i, result in enumerate(results) if isinstance(result, ls.Array)}
+
+    graph = ls.trace(alone)
+    if any(isinstance(result, ls.Array) and result.size > _FOLDED_ELEMENTS for result in results):
+        return None
+    try:
+        computed = ls.run_local(graph)
+    except RunFailed:
+        return None  # It may lie in an arm that is never taken.
+    return [computed.get(str(i), result) for i, result in enumerate(results)]
+
+
+def _whole(data: Any) -> Any:
+    """A rule may give a vector as a tuple of scalars, which control flow would take for a nest."""
+    return ls.stack(data) if type(data) is tuple else data
+
+
+def _set_place(place: str) -> None:
+    # The tracer replaces this only when the user's own line changes, and that stays the same throughout an import.
+    current_trace().here().set_source(place)
+
+
+@contextlib.contextmanager
+def _blamed_on(kind: str, place: str) -> Iterator[None]:
+    """For control flow, which must leave the errors of the steps inside it as they are."""
+    _set_place(place)
+    try:
+        yield
+    except Invalid as error:
+        raise error if isinstance(error, _StepError) else _StepError(f"{kind} at {place}: {error}") from None
+
+
+class _StepError(Invalid):
+    """Already names its step."""
+
+
+class _Replay:
+    def __init__(self, needed: set[Step | Value], devices: Mapping[Any, int]) -> None:
+        self.needed, self.devices = needed, devices
+
+    def steps(self, steps: Sequence[Step]) -> None:
+        for step in steps:
+            if step not in self.needed:
+                continue
+            if isinstance(step, Op):
+                self.op(step)
+            elif isinstance(step, Loop):
+                with _blamed_on("the loop", step.place):
+                    self.loop(step)
+            else:
+                with _blamed_on("the branch", step.place):
+                    self.branch(step)
+
+    def results(self, block: Block, positions: Sequence[int], place: str) -> list[Any]:
+        self.steps(block.steps)
+        _set_place(place)
+        return [_whole(block.results[i].data) for i in positions]
+
+    def op(self, op: Op) -> None:
+        assert op.rule is not None
+        operands, results = [value.data for value in op.inputs], None
+        try:
+            if all(isinstance(x, np.ndarray) and x.size <= _FOLDED_ELEMENTS for x in operands):
+                results = _folded(op.rule, operands, op.options)
+            if results is None:
+                _set_place(op.place)
+                with ls.device(self.devices.get(op.device)):
+                    results = _call(op.rule, operands, op.options)
+            if len(results) < len(op.outputs):
+                raise Invalid(f"it has no output {len(op.outputs) - 1}")
+        except Invalid as error:
+            raise _StepError(f"{op.kind} at {op.place}: {error}") from None
+        for output, result in zip(op.outputs, results):
+            output.data = result
+
+    def loop(self, loop: Loop) -> None:
+        # Frameworks pass what a body captures as variables that never change. Here those are plain outer values.
+        carried = []
+        for i, (start, param) in enumerate(zip(loop.inputs, loop.params)):
+            param.data = loop.outputs[i].data = start.data
+            if param in self.needed and loop.body.results[i] is not param:
+                carried.append(i)
+        state = {i: _whole(loop.inputs[i].data) for i in carried}
+        try:
+            final = self.iterate(loop, state)
+        except _Reshaped:
+            final = self.iterate(loop, state)
+        for i, array in final.items():
+            loop.outputs[i].data = array
+
+    def iterate(self, loop: Loop, initial: dict[int, Any]) -> dict[int, ls.Array]:
+        """If it raises `_Reshaped`, it has replaced what was Unshaped in `initial`."""
+        unshaped = [i for i, x in initial.items() if isinstance(x, Unshaped)]
+        shaped = {i: x for i, x in initial.items() if not isinstance(x, Unshaped)}
+
+        def condition(state: dict[int, ls.Array]) -> Any:
+            for i, array in state.items():
+                loop.params[i].data = array
+            return self.results(loop.condition, [0], loop.place)[0]
+
+        def body(_: object) -> dict[int, Any]:
+            following = dict(zip(initial, self.results(loop.body, list(initial), loop.place)))
+            if unshaped:
+                raise _Reshaped(following)
+            return following
+
+        try:
+            final: dict[int, ls.Array] = ls.while_loop(condition, body, shaped, window=loop.window, name=loop.name)
+            return final
+        except _Reshaped as found:
+            for i in unshaped:
+                if isinstance(written := found.args[0][i], Unshaped):
+                    raise Invalid("it carries a TensorArray of unknown shape; give that an element_shape") from None
+                initial[i] = ls.zeros(written.shape, written.dtype)
+            raise
+
+    def branch(self, branch: Branch) -> None:
+        positions = [i for i, output in enumerate(branch.outputs) if output in self.needed]
+
+        def arm(taken: bool) -> list[Any]:
+            results = self.results(branch.if_true if taken else branch.if_false, positions, branch.place)
+            if any(isinstance(result, Unshaped) for result in results):
+                raise Invalid("it gives a TensorArray of unknown shape; give that an element_shape")
+            return results
+
+        # The arm that a constant rules out may not even have valid shapes.
+        if isinstance(predicate := branch.inputs[0].data, np.ndarray):
+            results = arm(bool(predicate))
+        else:
+            results = ls.cond(predicate, lambda: arm(True), lambda: arm(False))
+        for i, result in zip(positions, results):
+            branch.outputs[i].data = result

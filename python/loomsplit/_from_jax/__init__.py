@@ -1,0 +1,16 @@
+"""`ls.from_jax`. The other modules here import JAX, so they are loaded only when it is called."""
+
+from collections.abc import Callable, Mapping
+from typing import Any
+
+from .._graph import Graph
+
+
+def from_jax(fn: Callable[..., Mapping[str, Any]], /, **arrays: Any) -> Graph:
+    """As `ls.trace`, for a function written with `jax.numpy` and `jax.lax`. See docs/frameworks.md.
+
+    A float64 input turns JAX's x64 mode on while `fn` is traced, so that it isn't narrowed.
+    """
+    from .function import import_function
+
+    return import_function(fn, arrays)

@@ -1,0 +1,57 @@
+"""Has JAX trace a function, with the dtypes that its inputs really have."""
+
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import jax
+import numpy as np
+
+import loomsplit as ls
+
+from .._arguments import text
+from .._dtypes import CODES, DTYPES, FLOAT64, INT32, INT64, PYTHON_SCALARS
+from .._foreign.program import Block, Op, Rule, Step, Value, values
+from .._foreign.replay import to_graph
+from .._graph import _type_of
+from ..errors import InvalidType
+from .jaxpr import inline
+
+
+def import_function(fn: Callable[..., Mapping[str, Any]], arrays: Mapping[str, Any]) -> ls.Graph:
+    declared = {}
+    for name, value in arrays.items():
+        if type(value) not in PYTHON_SCALARS:
+            code, shape = _type_of(name, value)
+            declared[name] = ls.ArrayType(shape, DTYPES[code])
+    names: list[str] = []
+
+    def flat(*tracers: Any) -> list[Any]:
+        outputs = fn(**dict(zip(arrays, tracers)))
+        if not isinstance(outputs, Mapping):
+            raise InvalidType(f"a traced function must return a dict of outputs, not {type(outputs).__name__}")
+        names.extend(text(name, "an output's name") for name in outputs)
+        return [jax.numpy.asarray(value) for value in outputs.values()]
+
+    with jax.enable_x64(jax.config.jax_enable_x64 or any(like.dtype == FLOAT64 for like in declared.values())):
+        examples = [jax.ShapeDtypeStruct(*declared[name]) if name in declared else x for name, x in arrays.items()]
+        traced = jax.make_jaxpr(flat)(*examples)
+
+    steps: list[Step] = []
+    inputs, arguments = {}, values(len(arrays))
+    for name, seen, argument in zip(arrays, traced.in_avals, arguments):
+        like = declared.get(name, ls.ArrayType((), seen.dtype))
+        inputs[name] = argument, like
+        if like.dtype == INT64 and seen.dtype == INT32:
+            inputs[name] = (wide := Value()), like
+            steps.append(Op("input", Rule(_narrowed), [wide], [argument], f"input {name!r}", {"name": name}))
+    results = inline(traced, arguments, steps, None)
+    for name, seen, result in zip(names, traced.out_avals, results):
+        if seen.dtype not in CODES:
+            steps.append(Op(f"output of {seen.dtype}", None, [result], [], repr(name), has_effect=True))
+    return to_graph(Block(steps, results), inputs, names, "JAX")
+
+
+def _narrowed(x: ls.Array, name: str) -> ls.Array:
+    narrow = x.astype(np.int32)
+    ls.check(ls.equal(narrow, x), f"the input {name!r} doesn't fit the int32 of JAX; turn on jax_enable_x64")
+    return narrow

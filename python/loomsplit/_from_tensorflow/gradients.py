@@ -1,0 +1,46 @@
+"""The operations that only gradients use."""
+
+import numpy as np
+
+import loomsplit as ls
+
+from .._array import Array, Operand
+from .._dtypes import NDArray
+from .._foreign.program import Rule
+from .._foreign.replay import static
+from .indexing import static_subscript
+from .nodes import Node
+from .shapes import EVERY
+
+
+def _broadcast_axes(a: Operand, b: Operand, node: Node) -> list[NDArray]:
+    """The axes that each side's gradient is summed over."""
+    shapes = static(a), static(b)
+    rank = max(map(len, shapes))
+    padded = [[1] * (rank - len(shape)) + shape for shape in shapes]
+    return [np.flatnonzero((np.array(shape) == 1) & (shapes[0] != shapes[1])).astype(node["T"]) for shape in padded]
+
+
+def _concat_offsets(axis: Operand, *shapes: Operand, node: Node) -> list[NDArray]:
+    sizes = np.array([static(shape) for shape in shapes], shapes[0].dtype)
+    offsets = np.zeros_like(sizes)
+    offsets[1:, static(axis)] = np.cumsum(sizes[:-1, static(axis)])
+    return list(offsets)
+
+
+def _strided_slice(shape: Operand, begin: Operand, end: Operand, strides: Operand, dy: Array, node: Node) -> Array:
+    return ls.zeros(static(shape), dy.dtype).at[static_subscript(begin, end, strides, node)].set(dy)
+
+
+RULES: dict[str, Rule] = {
+    "BroadcastGradientArgs": Rule(_broadcast_axes, EVERY),
+    "ConcatOffset": Rule(_concat_offsets, EVERY),
+    "InvertPermutation": Rule(lambda order, node: ls.argsort(order).astype(order.dtype)),
+    "StridedSliceGrad": Rule(_strided_slice, range(4)),
+    "ReciprocalGrad": Rule(lambda y, dy, node: -dy * y * y),
+    "ReluGrad": Rule(lambda dy, x, node: ls.where(x > 0, dy, 0)),
+    "RsqrtGrad": Rule(lambda y, dy, node: -0.5 * dy * y * y * y),
+    "SigmoidGrad": Rule(lambda y, dy, node: dy * y * (1 - y)),
+    "SqrtGrad": Rule(lambda y, dy, node: 0.5 * dy / y),
+    "TanhGrad": Rule(lambda y, dy, node: dy * (1 - y * y)),
+}

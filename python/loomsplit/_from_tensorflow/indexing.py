@@ -1,0 +1,135 @@
+"""Slices, gathers and scatters. As in TensorFlow on a processor, an index out of range fails the run."""
+
+import functools
+import math
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+import loomsplit as ls
+
+from .._array import Array, Operand
+from .._foreign.program import Rule
+from .._foreign.replay import static
+from ..errors import Invalid
+from .nodes import Node
+
+
+def not_wrapped(indices: Operand, size: int) -> Array:
+    """Loomsplit counts a negative index from the end, and TensorFlow refuses it. So it is moved out of range."""
+    if isinstance(indices, np.ndarray) and (indices >= 0).all():
+        return ls.asarray(indices)
+    wide = ls.asarray(indices, np.int64)
+    return ls.where(wide < 0, wide - size, wide)
+
+
+def _scalars(vector: Operand) -> list[Any]:
+    """Python integers where they are constant, and Arrays elsewhere."""
+    return [item if isinstance(item, Array) else int(item) for item in vector]
+
+
+def _subscript(begin: Operand, end: Operand, strides: Operand, node: Node) -> tuple[Any, ...]:
+    """The NumPy subscript that a StridedSlice's masks stand for."""
+    masks = [node[f"{name}_mask"] for name in ("ellipsis", "new_axis", "shrink_axis", "begin", "end")]
+    items: list[Any] = []
+    for i, (start, stop, step) in enumerate(zip(_scalars(begin), _scalars(end), _scalars(strides))):
+        ellipsis, new_axis, shrink, no_start, no_stop = (mask >> i & 1 for mask in masks)
+        span = slice(None if no_start else start, None if no_stop else stop, step)
+        items.append(... if ellipsis else None if new_axis else start if shrink else span)
+    return tuple(items)
+
+
+def _is_computed(item: Any) -> bool:
+    return isinstance(item, slice) and any(isinstance(bound, Array) for bound in (item.start, item.stop, item.step))
+
+
+def static_subscript(begin: Operand, end: Operand, strides: Operand, node: Node) -> tuple[Any, ...]:
+    """One that picks the same number of elements whatever the data."""
+    subscript = _subscript(begin, end, strides, node)
+    if any(map(_is_computed, subscript)):
+        raise Invalid("the slice's size depends on the data; for a computed start, use tf.slice with a constant size")
+    return subscript
+
+
+def _strided_update(x: Array, begin: Operand, end: Operand, strides: Operand, value: Array, node: Node) -> Array:
+    subscript = _subscript(begin, end, strides, node)
+    if not any(map(_is_computed, subscript)):
+        return x.at[subscript].set(value)
+    if value.ndim != x.ndim or not all(isinstance(s, slice) and type(s.step) is int and s.step == 1 for s in subscript):
+        raise Invalid("with computed bounds, only a block with as many axes as the array can be updated")
+    spans = [*subscript, *[slice(None)] * (x.ndim - len(subscript))]
+    starts = [_from_the_end(span.start, 0, size) for span, size in zip(spans, x.shape)]
+    stops = [_from_the_end(span.stop, size, size) for span, size in zip(spans, x.shape)]
+    ls.check(ls.stack(stops) - ls.stack(starts) == np.array(value.shape), "the slice doesn't have the value's shape")
+    return ls.dynamic_update_slice(x, value, starts)
+
+
+def _from_the_end(bound: Any, default: int, size: int) -> Array:
+    place = ls.asarray(default if bound is None else bound, np.int64)
+    return ls.clip(ls.where(place < 0, place + size, place), 0, size)
+
+
+def _slice(x: Array, begin: Operand, size: Operand, node: Node) -> Array:
+    starts = _scalars(begin)
+    sizes = [full - start if count == -1 else count for full, start, count in zip(x.shape, starts, static(size))]
+    if any(isinstance(start, Array) for start in starts):
+        return ls.dynamic_slice(x, starts, sizes)
+    if any(start < 0 or start + count > full for full, start, count in zip(x.shape, starts, sizes)):
+        raise Invalid(f"a block of shape {sizes} at {starts} doesn't lie inside {x!r}")
+    return x[tuple(slice(start, start + count) for start, count in zip(starts, sizes))]
+
+
+def _gather(x: Array, indices: Operand, axis: Operand, node: Node) -> Array:
+    number, batch = static(axis) % x.ndim, node["batch_dims"]
+    picks = not_wrapped(indices, x.shape[number])
+    batch += picks.ndim if batch < 0 else 0
+    if batch == 0:
+        return ls.take(x, picks, number)
+    lined_up = [*x.shape[:batch], *[1] * (number - batch), math.prod(picks.shape[batch:]), *[1] * (x.ndim - number - 1)]
+    taken = ls.take_along_axis(x, picks.reshape(lined_up), number)
+    return taken.reshape([*x.shape[:number], *picks.shape[batch:], *x.shape[number + 1 :]])
+
+
+def _columns(indices: Array, shape: Sequence[int]) -> tuple[Array, ...]:
+    return tuple(not_wrapped(indices[..., k], size) for k, size in enumerate(shape[: indices.shape[-1]]))
+
+
+def _gather_nd(x: Array, indices: Array, node: Node) -> Array:
+    return ls.broadcast_to(x[_columns(indices, x.shape)], indices.shape[:-1] + x.shape[indices.shape[-1] :])
+
+
+def _scatter(method: str, x: Array, indices: Array, updates: Array, node: Node) -> Array:
+    updated: Array = getattr(x.at[_columns(indices, x.shape)], method)(updates)
+    return updated
+
+
+def _scatter_nd(indices: Array, updates: Array, shape: Operand, node: Node) -> Array:
+    return _scatter("add", ls.zeros(static(shape), updates.dtype), indices, updates, node)
+
+
+def _segments(data: Array, ids: Array, count: Operand, node: Node) -> Array:
+    """Rows with a negative id are left out, and a segment with no rows has the least finite number as its maximum."""
+    rows, flat = data.reshape([ids.size, *data.shape[ids.ndim :]]), ls.ravel(ids)
+    present = (flat >= 0).reshape([ids.size, *[1] * (rows.ndim - 1)])
+    if node.kind == "UnsortedSegmentSum":
+        return ls.segment_sum(ls.where(present, rows, 0), ls.maximum(flat, 0), static(count))
+    least: Any = np.finfo(data.dtype).min if data.dtype.kind == "f" else np.iinfo(data.dtype).min
+    return ls.maximum(ls.segment_max(ls.where(present, rows, least), ls.maximum(flat, 0), static(count)), least)
+
+
+RULES: dict[str, Rule] = {
+    "StridedSlice": Rule(lambda x, begin, end, step, node: x[static_subscript(begin, end, step, node)], [1, 2, 3]),
+    "TensorStridedSliceUpdate": Rule(_strided_update, [1, 2, 3]),
+    "Slice": Rule(_slice, [1, 2]),
+    "GatherV2": Rule(_gather, [1, 2]),
+    "GatherNd": Rule(_gather_nd),
+    "ScatterNd": Rule(_scatter_nd, [2]),
+    "TensorScatterUpdate": Rule(functools.partial(_scatter, "set")),
+    "TensorScatterAdd": Rule(functools.partial(_scatter, "add")),
+    "TensorScatterSub": Rule(lambda x, indices, updates, node: _scatter("add", x, indices, -updates, node)),
+    "TensorScatterMin": Rule(functools.partial(_scatter, "min")),
+    "TensorScatterMax": Rule(functools.partial(_scatter, "max")),
+    "UnsortedSegmentSum": Rule(_segments, [2]),
+    "UnsortedSegmentMax": Rule(_segments, [2]),
+}

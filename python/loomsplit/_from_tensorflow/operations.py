@@ -1,0 +1,175 @@
+"""TensorFlow's operations. A rule gets the node as the keyword `node`, for its attributes."""
+
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+import loomsplit as ls
+
+from .._arguments import one_axis
+from .._array import Array, Operand
+from .._dtypes import CODES
+from .._foreign import arithmetic
+from .._foreign.arithmetic import along, swap_last_axes
+from .._foreign.program import Rule
+from .._foreign.replay import static
+from . import gradients, indexing, shapes, tensor_arrays
+from .nodes import Node
+
+
+def rule_for(node: Node) -> tuple[str, Rule | None]:
+    """The rule, if there is one, and what to call the node in an error."""
+    if node.kind == "Placeholder":
+        return "Placeholder that isn't one of the inputs", None
+    if node.kind in ("VarHandleOp", "VariableV2"):
+        return f"{node.kind} (freeze variables into constants)", None
+    if node.kind == "Const":
+        return f"Const of {node.dtype_name('dtype')}", None
+    if node.kind not in _RULES:
+        return node.kind, None
+    if node.kind == "TensorArrayV3" and node["dynamic_size"]:
+        return "TensorArrayV3 with dynamic_size", None
+    if node.kind == "BiasAdd" and node["data_format"] != b"NHWC":
+        return "BiasAdd with channels first", None
+    for name in node.type_attributes():
+        if node[name] not in CODES:
+            return f"{node.kind} on {node.dtype_name(name)}", None
+    return node.kind, _RULES[node.kind]
+
+
+def _without_attributes(function: Callable[..., Array]) -> Rule:
+    return Rule(lambda *operands, node: function(*operands))
+
+
+def _select(condition: Array, x: Array, y: Array) -> Array:
+    """The old form, where a vector chooses rows."""
+    return ls.where(ls.expand_dims(condition, range(1, x.ndim)) if condition.ndim == 1 else condition, x, y)
+
+
+def _division(function: arithmetic.Combine) -> Rule:
+    """As in TensorFlow, an integer division by zero fails."""
+
+    def divide(a: Array, b: Operand, node: Node) -> Array:
+        if a.dtype.kind == "i" and not (isinstance(b, np.ndarray) and b.all()):
+            ls.check(ls.not_equal(b, 0), "integer division by zero")
+        return function(a, ls.asarray(b))
+
+    return Rule(divide, [1])
+
+
+def _reduction(function: Callable[[Array, Sequence[int]], Array]) -> Rule:
+    def reduce(x: Array, axis: Operand, node: Node) -> Array:
+        axes = sorted({one_axis(number, x.ndim) for number in np.ravel(static(axis))})
+        return ls.expand_dims(function(x, axes), axes) if node["keep_dims"] else function(x, axes)
+
+    return Rule(reduce, [1])
+
+
+def _mean(x: Array, axes: Sequence[int]) -> Array:
+    if x.dtype.kind == "f":
+        return ls.mean(x, axes)
+    count = ls.asarray(np.prod([x.shape[axis] for axis in axes]), np.int64)
+    return arithmetic.truncated_divide(ls.sum(x, axes), count).astype(x.dtype)
+
+
+def _locating(function: Callable[[Array, int], Array]) -> Rule:
+    return Rule(lambda x, axis, node: function(x, static(axis)).astype(node["output_type"]), [1])
+
+
+def _running(combine: arithmetic.Combine, identity: int) -> Rule:
+    def run(x: Array, axis: Operand, node: Node) -> Array:
+        number, reverse = one_axis(static(axis), x.ndim), node["reverse"]
+        if node["exclusive"]:
+            widths = [((0, 1) if reverse else (1, 0)) if i == number else (0, 0) for i in range(x.ndim)]
+            padded = ls.pad(x, widths, constant_values=identity)
+            x = along(padded, number, 1) if reverse else along(padded, number, 0, -1)
+        return arithmetic.running(combine, x, number, reverse)
+
+    return Rule(run, [1])
+
+
+def _matmul(*flags: str) -> Rule:
+    def multiply(*operands: Array, node: Node) -> Array:
+        return ls.matmul(*(swap_last_axes(x) if node[flag] else x for x, flag in zip(operands, flags)))
+
+    return Rule(multiply)
+
+
+def _top_k(x: Array, k: Operand, node: Node) -> list[Array]:
+    best, indices = ls.top_k(x, static(k))
+    return [best, indices.astype(node["index_type"])]
+
+
+def _triangular_solve(a: Array, b: Array, node: Node) -> Array:
+    return ls.solve_triangular(swap_last_axes(a) if node["adjoint"] else a, b, lower=node["lower"] != node["adjoint"])
+
+
+def _check_numerics(x: Array, node: Node) -> Array:
+    ls.check(ls.isfinite(x), f"a value is not finite: {ascii(node['message'].decode(errors='replace')[:200])}")
+    return x
+
+
+def _assert(condition: Array, node: Node) -> list[Array]:
+    ls.check(condition, "an assertion failed")
+    return []
+
+
+_ELEMENTWISE: dict[str, Callable[..., Array]] = {
+    **{name.capitalize(): function for name, function in arithmetic.FUNCTIONS.items()},
+    "Add": ls.add, "AddV2": ls.add, "BiasAdd": ls.add, "AddN": lambda *terms: ls.add_n(terms), "Sub": ls.subtract,
+    "Mul": ls.multiply, "RealDiv": arithmetic.truncated_divide, "Neg": ls.negative, "Pow": ls.power,
+    "Reciprocal": lambda x: arithmetic.truncated_divide(ls.asarray(1, x.dtype), x),
+    "SquaredDifference": lambda a, b: ls.square(a - b), "DivNoNan": lambda a, b: ls.where(b == 0, 0, a / b),
+    "MulNoNan": lambda a, b: ls.where(b == 0, 0, a * b), "Xlogy": lambda a, b: ls.where(a == 0, 0, a * ls.log(b)),
+    "Maximum": ls.maximum, "Minimum": ls.minimum,
+    "ClipByValue": lambda x, low, high: ls.maximum(ls.minimum(x, high), low),
+    "Round": ls.round, "Rint": ls.round,
+    "Sigmoid": arithmetic.FUNCTIONS["logistic"], "Relu": lambda x: ls.maximum(x, 0),
+    "Relu6": lambda x: ls.clip(x, 0, 6),
+    "Softplus": lambda x: ls.logaddexp(x, 0.0), "Softmax": ls.softmax, "LogSoftmax": ls.log_softmax,
+    "L2Loss": lambda x: ls.sum(x * x) / 2,
+    "IsNan": ls.isnan, "IsFinite": ls.isfinite, "IsInf": ls.isinf,
+    "Less": ls.less, "LessEqual": ls.less_equal, "Greater": ls.greater, "GreaterEqual": ls.greater_equal,
+    "Equal": ls.equal, "NotEqual": ls.not_equal, "Select": _select, "SelectV2": ls.where,
+    "LogicalAnd": ls.bitwise_and, "LogicalOr": ls.bitwise_or, "LogicalNot": ls.invert,
+    "BitwiseAnd": ls.bitwise_and, "BitwiseOr": ls.bitwise_or, "BitwiseXor": ls.bitwise_xor, "Invert": ls.invert,
+    "LeftShift": lambda x, count: ls.left_shift(x, ls.clip(count, 0, 8 * x.dtype.itemsize - 1)),
+    "RightShift": lambda x, count: ls.right_shift(x, ls.clip(count, 0, 8 * x.dtype.itemsize - 1)),
+    "ZerosLike": ls.zeros_like, "OnesLike": ls.ones_like, "Cholesky": ls.cholesky, "MatrixDeterminant": ls.linalg.det,
+}
+
+_RULES: dict[str, Rule] = {
+    **{name: _without_attributes(function) for name, function in _ELEMENTWISE.items()},
+    "Cast": Rule(lambda x, node: x.astype(node["DstT"])),
+    "LeakyRelu": Rule(lambda x, node: ls.where(x > 0, x, x * node["alpha"])),
+    "Div": _division(arithmetic.truncated_divide),
+    "TruncateDiv": _division(lambda a, b: ls.trunc(arithmetic.truncated_divide(a, b))),
+    "FloorDiv": _division(lambda a, b: ls.floor(a / b) if a.dtype.kind == "f" else a // b),
+    "FloorMod": _division(ls.mod),
+    "Mod": _division(arithmetic.truncated_remainder),
+    "TruncateMod": _division(arithmetic.truncated_remainder),
+    "Sum": _reduction(lambda x, axes: ls.sum(x, axes, x.dtype)),
+    "Mean": _reduction(_mean),
+    "Prod": _reduction(arithmetic.product),
+    "Max": _reduction(ls.max),
+    "Min": _reduction(ls.min),
+    "All": _reduction(ls.all),
+    "Any": _reduction(ls.any),
+    "ArgMax": _locating(ls.argmax),
+    "ArgMin": _locating(ls.argmin),
+    "Cumsum": _running(ls.add, 0),
+    "Cumprod": _running(ls.multiply, 1),
+    "TopKV2": Rule(_top_k, [1]),
+    "MatMul": _matmul("transpose_a", "transpose_b"),
+    **dict.fromkeys(["BatchMatMul", "BatchMatMulV2"], _matmul("adj_x", "adj_y")),
+    "Einsum": Rule(lambda *operands, node: ls.einsum(node["equation"].decode(), *operands)),
+    "MatrixSolve": Rule(lambda a, b, node: ls.solve(swap_last_axes(a) if node["adjoint"] else a, b)),
+    "MatrixInverse": Rule(lambda a, node: ls.linalg.inv(swap_last_axes(a) if node["adjoint"] else a)),
+    "MatrixTriangularSolve": Rule(_triangular_solve),
+    "CheckNumerics": Rule(_check_numerics),
+    "Assert": Rule(_assert),
+    **shapes.RULES,
+    **gradients.RULES,
+    **indexing.RULES,
+    **tensor_arrays.RULES,
+}

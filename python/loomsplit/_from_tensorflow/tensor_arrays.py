@@ -1,0 +1,81 @@
+"""`tf.TensorArray` of a fixed size, as `tf.scan` and `tf.map_fn` use it. It becomes one array, of its rows.
+
+The old operations pass a handle and a flow. Here the flow is the array, and the handle means nothing.
+"""
+
+from typing import Any
+
+import numpy as np
+
+import loomsplit as ls
+
+from .._array import Array, Operand
+from .._dtypes import DType
+from .._foreign.program import Rule
+from .._foreign.replay import Unshaped, static
+from ..errors import Invalid
+from .indexing import not_wrapped
+from .nodes import Node
+
+
+def _new(rows: int, shape: Any, dtype: DType) -> Array | Unshaped:
+    """`shape` is a list, in which an unknown size is -1, or else isn't known at all."""
+    return ls.zeros([rows, *shape], dtype) if isinstance(shape, list) and -1 not in shape else Unshaped(rows, dtype)
+
+
+def _with_rows_like(stack: Operand, shape: Any) -> Array:
+    array = _new(stack.rows, shape, stack.dtype) if isinstance(stack, Unshaped) else ls.asarray(stack)
+    if isinstance(array, Unshaped):
+        raise Invalid("the TensorArray is read before its shape is known; give it an element_shape")
+    return array
+
+
+def _declared_shape(node: Node) -> list[int] | None:
+    shape = node["element_shape"]
+    return None if shape.unknown_rank else [axis.size for axis in shape.dim]
+
+
+def _length(stack: Operand) -> Any:
+    return np.asarray(stack.rows if isinstance(stack, Unshaped) else stack.shape[0], np.int32)
+
+
+def _read(stack: Operand, indices: Operand, shape: Any) -> Array:
+    array = _with_rows_like(stack, shape)
+    return array if _is_all_rows(indices, array) else ls.take(array, not_wrapped(indices, len(array)), 0)
+
+
+def _write(stack: Operand, index: Array, row: Array) -> Array:
+    array = _with_rows_like(stack, list(row.shape))
+    if row.shape != array.shape[1:]:
+        raise Invalid(f"the elements of a TensorArray must have one shape, but {row!r} is written to {array!r}")
+    return ls.dynamic_update_slice(array, row[None], [index, *[0] * row.ndim])
+
+
+def _is_all_rows(indices: Operand, array: Array) -> bool:
+    return isinstance(indices, np.ndarray) and np.array_equal(indices, np.arange(len(array)))
+
+
+def _scatter(handle: Operand, indices: Operand, rows: Array, flow: Operand, node: Node) -> Array:
+    array = _with_rows_like(flow, list(rows.shape[1:]))
+    return rows if _is_all_rows(indices, array) else array.at[not_wrapped(indices, len(array))].set(rows)
+
+
+def _old_new(size: Operand, node: Node) -> list[Any]:
+    return [np.zeros(()), _new(static(size), _declared_shape(node), node["dtype"])]
+
+
+RULES: dict[str, Rule] = {
+    "TensorListReserve": Rule(lambda shape, n, node: _new(static(n), static(shape), node["element_dtype"]), [0, 1]),
+    "TensorListFromTensor": Rule(lambda x, shape, node: x),
+    "TensorListStack": Rule(lambda stack, shape, node: _with_rows_like(stack, static(shape)), [0, 1]),
+    "TensorListLength": Rule(lambda stack, node: _length(stack), [0]),
+    "TensorListGetItem": Rule(lambda stack, i, shape, node: _read(stack, i, static(shape)), [0, 1, 2]),
+    "TensorListGather": Rule(lambda stack, i, shape, node: _read(stack, i, static(shape)), [0, 1, 2]),
+    "TensorListSetItem": Rule(lambda stack, i, row, node: _write(stack, i, row), [0]),
+    "TensorArrayV3": Rule(_old_new, [0]),
+    "TensorArraySizeV3": Rule(lambda handle, flow, node: _length(flow), [0, 1]),
+    "TensorArrayReadV3": Rule(lambda handle, i, flow, node: _read(flow, i, None), [0, 1, 2]),
+    "TensorArrayGatherV3": Rule(lambda handle, i, flow, node: _read(flow, i, _declared_shape(node)), [0, 1, 2]),
+    "TensorArrayWriteV3": Rule(lambda handle, i, row, flow, node: _write(flow, i, row), [0, 3]),
+    "TensorArrayScatterV3": Rule(_scatter, [0, 1, 3]),
+}

@@ -1,0 +1,19 @@
+"""These tests need JAX and TensorFlow: see `make test-frameworks`. Without one, its tests are left out."""
+
+import importlib.util
+import os
+
+import pytest
+
+import loomsplit as ls
+
+os.environ.setdefault("TF_CPP_MIN_LOG_LEVEL", "2")
+os.environ.setdefault("JAX_PLATFORMS", "cpu")
+
+collect_ignore_glob = [f"test_{name}*.py" for name in ("jax", "tensorflow") if importlib.util.find_spec(name) is None]
+
+
+@pytest.fixture(scope="session")
+def cluster():
+    with ls.LocalCluster(workers=4) as started:
+        yield started

@@ -65,7 +65,7 @@ MUTANTS = [
         " context_.host.checkpoint_reached(checkpoint_name(*early)); }"}),
     Mutant("mark_while_saving", LEADER, {"saving_ || ": ""}),
     # The partitioner.
-    Mutant("hoist_what_can_fail", "partition/invariants.cpp", {" || can_fail(node.op, node.type.dtype)": ""}),
+    Mutant("hoist_what_can_fail", "partition/invariants.cpp", {"!can_fail(node.op, node.type.dtype)": "true"}),
     Mutant("drop_swapped_state", "partition/invariants.cpp", {
         "editor.current(next[position]) == param": "graph[editor.current(next[position])].op == Op::param"}),
     Mutant("sum_in_another_order", "partition/sums.cpp", {"std::bit_floor(terms.size() - 1)": "terms.size() / 2"}),

@@ -214,6 +214,20 @@ def test_sharded_state_in_loops_and_branches(data):
     agree(data, traced, u, v, want=np.stack(state))
 
 
+@many
+@given(st.data(), st.sampled_from([
+    lambda x: x.at[1:].multiply(x[:-1]),
+    lambda x: x.at[[0, -1, 0]].add(x[0]),
+    lambda x: x.at[..., -1].set(2.0) + x.var(0) + ls.linalg.norm(x.ravel()) + x.prod(-1, keepdims=True),
+    lambda x: ls.scan(lambda carry, row: (carry * 0.5 + row, carry - row), x, x)[1],
+    lambda x: ls.linalg.solve(x[..., None] * x[..., None, :] + np.eye(x.shape[-1]), x[..., None]),
+    lambda x: ls.linalg.cholesky(x[..., None] * x[..., None, :] + np.eye(x.shape[-1])),
+]))
+def test_composed_functions_are_as_unsharded(data, fn):
+    x = 1.5 + np.sin(numbered(data.draw(SHAPES)))
+    agree(data, lambda m, x: fn(x), x, want=run(fn, x), ulps=16)
+
+
 def test_a_view_serves_inside_and_after_a_loop():
     def fn(x):
         shifted = ls.roll(ls.shard(x, 3), 1)

@@ -43,6 +43,8 @@ def laplacian(u):
     (lambda u: ls.pad(u[2:] + u[:-2] - 2 * u[1:-1], ((1, 1), (0, 0))), 6),
     (lambda u: ls.concatenate([u[:1], 0.5 * u[2:] + 0.5 * u[:-2], u[-1:]]), 6),
     (lambda u: ls.dynamic_update_slice(u, u[2:] + u[:-2], (1, 0)), 6),
+    (lambda u: u.at[1:-1, 1:-1].add(u[2:, 1:-1] + u[:-2, 1:-1]) / ls.linalg.norm(u), 6),
+    (lambda u: ls.linalg.solve(u[:, None] * u[..., None] + np.eye(5), u[..., None])[..., 0], 0),
     (lambda u: u - ls.pad(u, ((1, 0), (0, 0)))[:-1], 3),
     (lambda u: ls.roll(u, 1, 0) + ls.roll(u, -1, 0) + ls.roll(u, 2, 1), 8),
     (laplacian, 6),

@@ -20,6 +20,7 @@ _RULES: dict[str, Callable[[rules.Call], Array | None]] = {
     **dict.fromkeys(["cumsum", "sort", "argsort", "take_along_axis"], rules.along_axis),
     **dict.fromkeys(["argmax", "argmin"], lookups.locate),
     **dict.fromkeys(["segment_sum", "segment_max"], lookups.segments),
+    **dict.fromkeys(["lu", "cholesky", "solve_triangular"], rules.batched),
     "broadcast": rules.broadcast,
     "concatenate": rules.concatenate,
     "dynamic_slice": rules.dynamic_slice,

@@ -90,13 +90,21 @@ def matmul(call: Call) -> Array | None:
     (a, b), lead, rank = call.operands, call.lead(), len(call.shape)
     from_end = lead.axis - lead.ndim
     if from_end < -2:
-        stretched = lead.shape[from_end] != call.shape[from_end]
-        return None if stretched else call.partwise(lead.split, call.aligned(rank + from_end), rank + from_end)
+        return batched(call)
     if lead is a and from_end == -2:
         return call.partwise(lead.split, [lead.axis, None], rank - 2)
     if lead is b and from_end == -1:
         return call.partwise(lead.split, [None, lead.axis], rank - 1)
     return combine("sum", call.each(lead.split, [a.ndim - 1, b.ndim - 2]), lead.home)
+
+
+def batched(call: Call) -> Array | None:
+    """An operation on whole matrices, which are the last two axes of each operand."""
+    x = call.lead()
+    axis = x.axis + len(call.shape) - x.ndim
+    if x.axis >= x.ndim - 2 or x.shape[x.axis] != call.shape[axis]:
+        return None
+    return call.partwise(x.split, call.aligned(axis), axis)
 
 
 def transpose(call: Call) -> Array:

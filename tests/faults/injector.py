@@ -283,7 +283,7 @@ def corrupt_chunks(scene):
 def _filled(machines, spare):
     for machine in machines:
         # A shrinking tmpfs is refused if it holds more by then.
-        wait_until(lambda: _shrink(machine, spare), 10)
+        assert wait_until(lambda: _shrink(machine, spare), 10), "the disk can't be shrunk"
     yield _names(machines)
     for machine in machines:
         machine.resize_disk()

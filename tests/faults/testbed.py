@@ -121,7 +121,7 @@ class Machine:
         run(*self.inside("nft", "flush ruleset"))
 
     def resize_disk(self, size=DISK_BYTES):
-        run("mount", "-o", f"remount,size={size}", self.disk)
+        run("mount", "--options-mode=ignore", "-o", f"remount,size={size}", self.disk)
 
     def erase_disk(self):
         shutil.rmtree(self.data)

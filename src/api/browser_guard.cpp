@@ -21,12 +21,23 @@ bool names_loopback(const std::string& host) {
   }
 }
 
+bool comes_from_another_site(const net::HttpRequest& request) {
+  const std::string site = header(request, "sec-fetch-site");
+  if (!site.empty() && site != "none" && site != "same-origin") return true;
+  const std::string origin = header(request, "origin"), host = header(request, "host");
+  return request.headers.contains("origin") && origin != "http://" + host && origin != "https://" + host;
+}
+
+/// Any site may link to the page, which holds no data and changes nothing by being opened.
+bool follows_link_to_page(const net::HttpRequest& request) {
+  return request.method == "GET" && request.path == "/" && header(request, "sec-fetch-dest") == "document";
+}
+
 }  // namespace
 
 void reject_web_pages(const net::HttpRequest& request, bool has_tokens) {
-  const std::string site = header(request, "sec-fetch-site");
-  if (request.headers.contains("origin") || !(site.empty() || site == "none")) {
-    fail(ErrorKind::denied, "web pages may not use this API");
+  if (comes_from_another_site(request) && !follows_link_to_page(request)) {
+    fail(ErrorKind::denied, "other sites' web pages may not use this API");
   }
   // A site can point its own name at 127.0.0.1, and its pages then count as the same origin.
   if (!has_tokens && !names_loopback(header(request, "host"))) {

@@ -37,6 +37,7 @@ std::span<const Route> submission_routes();
 std::span<const Route> run_routes();
 std::span<const Route> data_routes();
 std::span<const Route> cluster_routes();
+std::span<const Route> page_routes();
 const std::vector<Route>& all_routes();
 
 /// Throws `not_found` if there is none. Sets `name` to what stood for its `{...}`.

@@ -24,6 +24,12 @@ net::HttpResponse report(const Call& call) {
   return reply_with_text(call.services.runs.report(call.caller, run_of(call)));
 }
 
+net::HttpResponse partition(const Call& call) {
+  return reply_with_text(call.services.runs.partition(call.caller, run_of(call)));
+}
+
+net::HttpResponse queue(const Call& call) { return reply_with_text(call.services.runs.queue(call.caller)); }
+
 auto result_key(const Call& call) { return std::tuple(call.caller.user, call.caller.admin, run_of(call)); }
 
 std::shared_ptr<const store::Blob> remember_result(const Call& call, const coordinator::NamedArrays& arrays) {
@@ -98,6 +104,8 @@ constexpr Route kRoutes[] = {
     {"GET /v1/runs/{id}", Access::user, status},
     {"GET /v1/runs", Access::user, list},
     {"GET /v1/runs/{id}/report", Access::user, report},
+    {"GET /v1/runs/{id}/partition", Access::user, partition},
+    {"GET /v1/queue", Access::user, queue},
     {"GET /v1/runs/{id}/outputs", Access::user, outputs},
     {"GET /v1/runs/{id}/outputs/data", Access::user, output_data},
     {"GET /v1/runs/{id}/logs", Access::user, logs},

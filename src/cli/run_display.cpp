@@ -53,6 +53,14 @@ Table summarize(const Json& status) {
   for (const Json& checkpoint : status.value("resumed_from", Json::array())) {
     rows.push_back({"resumed from", format_resumption(checkpoint)});
   }
+  if (const Json checkpoints = status.value("checkpoints", Json::array()); !checkpoints.empty()) {
+    rows.push_back({"last checkpoint", format_resumption(checkpoints.back())});
+  }
+  if (const Json* worker = api::find_field(status, "waiting_for")) {
+    const double share = status.at("computing").at(worker->get<std::string>());
+    rows.push_back(
+        {"others wait for", fmt::format("{}, which computes {:.0f}% of the time", cell(*worker), 100 * share)});
+  }
   if (const Json* error = api::find_field(status, "error")) rows.push_back({"error", cell(*error)});
   if (status.value("resumable", false)) rows.push_back({"to carry on", "loomsplit resume " + cell(status.at("id"))});
   return rows;

@@ -36,6 +36,8 @@ class RunService {
   ///   resumable   whether `resume` would take it
   ///   failures    [{attempt, worker (or null), cause, at}], the latest few
   ///   resumed_from  [{loop, path: [{loop, iteration}], iteration}]
+  ///   checkpoints   the same, with attempt, bytes and at: the latest few that became durable
+  ///   computing   {worker: the share of its time}, and `waiting_for`: the one that holds up the others, or null
   ///   queue       while queued: {place (from 1, among the user's runs), reason}
   ///   loops       while running: {name: {iteration, iterations, instances}}
   virtual JsonText status(const Caller& caller, RunId run, Duration wait) = 0;
@@ -44,6 +46,14 @@ class RunService {
   /// iterations, digest}}}}; with messages {data, control}, messages_by_worker {id: {data, control}} and
   /// peak_memory_bytes {id: bytes}. In any state.
   virtual JsonText report(const Caller& caller, RunId run) = 0;
+
+  /// Of the latest attempt, and empty before the first: {workers: [{id, operations}], loops: [{name, parent, leader,
+  /// participants, links: [[from, to, bytes]]}], links (outside loops), links_left_out}
+  virtual JsonText partition(const Caller& caller, RunId run) = 0;
+
+  /// {runs, total}: the front of the caller's queue or, for an admin, of everyone's. A run is as in `list`, with
+  /// `queue`.
+  virtual JsonText queue(const Caller& caller) = 0;
 
   /// Throws `run_failed` with the cause if the run failed or was cancelled, and `invalid` if it hasn't ended.
   virtual NamedArrays outputs(const Caller& caller, RunId run) = 0;

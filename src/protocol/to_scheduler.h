@@ -26,14 +26,23 @@ struct Hello {
   void serialize(auto& archive) { archive(id, incarnation, machine, pid, address, memory_bytes, shared_memory); }
 };
 
+/// Seconds since the attempt started on a worker, by its own clock, and how many of them it has spent computing.
+struct Effort {
+  double computing = 0;
+  double elapsed = 0;
+
+  void serialize(auto& archive) { archive(computing, elapsed); }
+};
+
 struct AttemptPulse {
   AttemptId attempt;
   /// It is loading, storing, in a kernel that uses the processor, or moving bytes to or from a peer.
   /// An attempt in which no worker is working and no count moves is stuck.
   bool working = false;
   runtime::Stats stats;
+  Effort effort;
 
-  void serialize(auto& archive) { archive(attempt, working, stats); }
+  void serialize(auto& archive) { archive(attempt, working, stats, effort); }
 };
 
 struct WorkerHeartbeat {
@@ -81,8 +90,9 @@ struct AttemptFinished {
   std::vector<store::Blob> outputs;  ///< Durable. For each of `WorkerPlan::outputs`.
   runtime::Stats stats;
   store::Blob timeline;  ///< If asked for: Chrome trace events, each followed by a comma.
+  Effort effort;
 
-  void serialize(auto& archive) { archive(attempt, outputs, stats, timeline); }
+  void serialize(auto& archive) { archive(attempt, outputs, stats, timeline, effort); }
 };
 
 enum class FailureKind : uint8_t {

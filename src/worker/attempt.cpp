@@ -106,11 +106,13 @@ void Attempt::end() {
 
 protocol::AttemptPulse Attempt::pulse() const {
   const std::lock_guard lock(stats_mutex_);
-  return {id_, !over_ && (loading_ || storing_outputs_ || throttled_ || session_->receiving()), stats_};
+  return {id_, !over_ && (loading_ || storing_outputs_ || throttled_ || session_->receiving()), stats_,
+          effort_.read(Clock::now())};
 }
 
 void Attempt::start() {
   loading_ = false;
+  effort_.start(Clock::now());
   session_->start(*this);
 }
 
@@ -197,7 +199,7 @@ void Attempt::finish() {
 
 void Attempt::store_outputs() {
   guarded(kStoreFailure, [&] {
-    protocol::AttemptFinished result{.attempt = id_, .stats = executor_->stats()};
+    protocol::AttemptFinished result{.attempt = id_, .stats = executor_->stats(), .effort = effort_.read(Clock::now())};
     result.outputs.resize(runtime::plan_of(*plan_).outputs.size());
     overlap(result.outputs.size(), [&](size_t index) {
       if (!over_) result.outputs[index] = context_.store.put(executor_->output(index));

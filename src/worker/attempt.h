@@ -9,6 +9,7 @@
 #include "net/thread_pool.h"
 #include "protocol/to_scheduler.h"
 #include "transport/mesh.h"
+#include "worker/effort_meter.h"
 #include "worker/loader.h"
 #include "worker/timeline.h"
 
@@ -49,6 +50,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   /// It waits for the scheduler to take its logged values, and only `report` notices when that has happened.
   bool throttled() const { return throttled_.load(std::memory_order_relaxed); }
   void run(Duration budget);
+  EffortMeter& effort() { return effort_; }
   void checkpoint_settled(LoopId loop);
   /// Publishes its counts and sends its logged values. Returns how soon to call it again.
   Duration report();
@@ -86,6 +88,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   std::atomic<bool> throttled_ = false;
   mutable std::mutex stats_mutex_;
   runtime::Stats stats_;
+  EffortMeter effort_;
 
   std::shared_ptr<const runtime::LinkedPlan> plan_;
   Inputs inputs_;

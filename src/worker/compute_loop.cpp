@@ -93,12 +93,15 @@ ComputeLoop::Share* ComputeLoop::next_share() {
 
 void ComputeLoop::run_slice(Share& share, Instant now) {
   vitals_.set_computing(true);
+  share.attempt->effort().resume(now);
   share.attempt->run(kSlice);
+  const Instant end = Clock::now();
+  share.attempt->effort().pause(end);
   vitals_.set_computing(false);
   if (shares_.size() == 1) return;
   share.used = std::max(share.used, front_ - kMaxCredit);
   front_ = std::max(front_, share.used);
-  share.used += Clock::now() - now;
+  share.used += end - now;
 }
 
 }  // namespace loomsplit::worker

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kGatherClosed = std::chrono::milliseconds(200);
 /// Peers notice one silence up to a heartbeat apart.
 constexpr Duration kGatherSilent = protocol::kHeartbeatPeriod;
+constexpr size_t kCheckpointNotesKept = 8;
 
 runtime::LoopStats stats_of(const runtime::Stats& stats, LoopId loop) {
   const auto found = std::ranges::find(stats.loops, loop, &runtime::LoopStats::loop);
@@ -80,6 +81,7 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
       pulse.stats.tasks != member.stats.tasks || pulse.stats.received_messages != member.stats.received_messages;
   if (pulse.working || moved) last_work_ = context_.now();
   member.stats = pulse.stats;
+  member.effort.update(pulse.effort);
 }
 
 std::optional<CheckpointLedger::Gathered> Attempt::add_part(plan::Rank rank, protocol::CheckpointPart part) {
@@ -100,6 +102,7 @@ bool Attempt::finish(plan::Rank rank, protocol::AttemptFinished finished) {
   Member& member = members_[rank];
   if (!member.finished) ++finished_;
   member.stats = finished.stats;
+  member.effort.update(finished.effort);
   member.finished = std::move(finished);
   last_work_ = context_.now();
   return finished_ == members_.size();
@@ -133,8 +136,9 @@ Setback Attempt::weigh_complaints() {
 }
 
 Report Attempt::report() const {
-  Report report;
+  Report report{.activity = {.checkpoints = detail_.report.activity.checkpoints}};
   for (const Member& member : members_) {
+    report.activity.computing.push_back(member.finished ? 0 : member.effort.recent_share());
     report.workers.push_back(member.worker->hello.id);
     report.peak_memory_bytes.push_back(member.stats.peak_memory_bytes);
     report.messages.push_back({member.stats.data_messages, member.stats.control_messages});
@@ -152,6 +156,25 @@ Report Attempt::report() const {
     report.loops.push_back(std::move(entry));
   }
   return report;
+}
+
+std::vector<float> Attempt::computing_overall() const {
+  double longest = 0;
+  for (const Member& member : members_) longest = std::max(longest, member.effort.total().elapsed);
+  std::vector<float> shares;
+  for (const Member& member : members_) {
+    const protocol::Effort& total = member.effort.total();
+    // One that finished early has been idle since. Of the others, only what they last said is known.
+    shares.push_back(EffortHistory::share_of({total.computing, member.finished ? longest : total.elapsed}));
+  }
+  return shares;
+}
+
+void Attempt::note_checkpoint(const runtime::CheckpointName& name, uint64_t bytes) {
+  std::vector<CheckpointNote>& notes = detail_.report.activity.checkpoints;
+  if (notes.size() >= kCheckpointNotesKept) notes.erase(notes.begin());
+  const ResumedFrom point{plan_->graph.loops[name.loop].name, plan_->named(name.path), name.iteration};
+  notes.push_back({id_.number, point, bytes, context_.host.date()});
 }
 
 void Attempt::collect_result() {

@@ -2,6 +2,7 @@
 
 #include "coordinator/scheduler/checkpoints.h"
 #include "coordinator/scheduler/context.h"
+#include "coordinator/scheduler/effort.h"
 #include "coordinator/scheduler/log_order.h"
 
 namespace loomsplit::coordinator {
@@ -40,6 +41,10 @@ class Attempt {
   std::optional<Setback> judge();
 
   Report report() const;
+  /// Each worker's share of the whole attempt, where `report` gives its share of recent time.
+  std::vector<float> computing_overall() const;
+  /// Lists a checkpoint that has become durable in the reports from now on.
+  void note_checkpoint(const runtime::CheckpointName& name, uint64_t bytes);
   /// Once all have finished, puts the outputs and the timeline into the detail. Throws `internal`, and puts nothing,
   /// unless all participants of each loop agree on its trip counts and the outputs are whole.
   void collect_result();
@@ -49,6 +54,7 @@ class Attempt {
   struct Member {
     Worker* worker = nullptr;
     runtime::Stats stats;
+    EffortHistory effort;
     std::optional<protocol::AttemptFinished> finished;
   };
   struct Complaint {

@@ -33,8 +33,9 @@ struct RunView {
   std::optional<Report> report;  ///< If the scheduler has it at hand. Otherwise it is in `record.detail`.
   bool at_rest = false;          ///< The run has ended, and its detail is final.
   double date = 0;
+  std::optional<Layout> layout;  ///< With `report`, for `call::Outline`.
 
-  void serialize(auto& archive) { archive(record, waiting, report, at_rest, date); }
+  void serialize(auto& archive) { archive(record, waiting, report, at_rest, date, layout); }
 };
 
 struct RunPage {
@@ -42,6 +43,13 @@ struct RunPage {
   std::optional<RunId> next;
 
   void serialize(auto& archive) { archive(runs, next); }
+};
+
+struct QueueView {
+  std::vector<std::pair<RunRecord, Waiting>> runs;
+  uint64_t total = 0;
+
+  void serialize(auto& archive) { archive(runs, total); }
 };
 
 struct WorkerView {
@@ -178,19 +186,33 @@ struct FindRoots {
   void serialize(auto& /*archive*/) {}
 };
 
+/// The run's view, with its layout.
+struct Outline {
+  using Answer = RunView;
+  RunId run = 0;
+
+  void serialize(auto& archive) { archive(run); }
+};
+
+struct Queue {
+  using Answer = QueueView;
+
+  void serialize(auto& /*archive*/) {}
+};
+
 }  // namespace call
 
 struct Request {
   Caller caller;
   std::variant<call::Submit, call::Watch, call::Cancel, call::Resume, call::List, call::Workers, call::Drain,
-               call::Limits, call::Count, call::FindRoots>
+               call::Limits, call::Count, call::FindRoots, call::Outline, call::Queue>
       call;
 
   void serialize(auto& archive) { archive(caller, call); }
 };
 
 using Reply = std::variant<Problem, std::vector<Receipt>, RunView, RunPage, std::vector<WorkerView>, std::monostate,
-                           UserLimits, Census, Roots>;
+                           UserLimits, Census, Roots, QueueView>;
 
 /// Checks the submission's options, and gives it an inline document. Throws `invalid`.
 NewRun make_new_run(Submission submission);

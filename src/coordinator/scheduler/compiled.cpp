@@ -74,11 +74,12 @@ GraphPtr prepare_graph(ByteView graph_file) {
 PlanPtr make_compiled(plan::Plan plan) {
   auto compiled = std::make_shared<CompiledPlan>();
   compiled->logged = logged_streams(plan);
+  compiled->layout = layout_of(plan);
   compiled->graph = std::move(plan.graph);
   compiled->loops = std::move(plan.loops);
   // From here on the graph only gives names to things. The constants are in the workers' plans.
   compiled->graph.constants.clear();
-  compiled->footprint = footprint_of(compiled->graph);
+  compiled->footprint = footprint_of(compiled->graph) + compiled->layout.links.size() * sizeof(Link);
   for (const plan::WorkerPlan& worker : plan.workers) {
     compiled->footprint += compiled->ranks.emplace_back(make_rank(worker)).encoded.size();
   }

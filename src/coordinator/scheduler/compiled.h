@@ -36,6 +36,7 @@ struct CompiledPlan {
   std::vector<plan::LoopSummary> loops;
   std::vector<RankPlan> ranks;
   std::map<LogStream, LoggedStream> logged;
+  Layout layout;
   uint64_t footprint = 0;
 
   uint64_t most_memory_bytes() const;

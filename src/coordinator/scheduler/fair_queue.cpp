@@ -43,6 +43,15 @@ std::optional<RunId> FairQueue::head(const std::string& user) const {
   return waiting.begin()->second;
 }
 
+std::vector<RunId> FairQueue::first(const std::string& user, size_t count) const {
+  std::vector<RunId> runs;
+  for (const auto& [order, run] : user_named(user).waiting) {
+    if (runs.size() == count) break;
+    runs.push_back(run);
+  }
+  return runs;
+}
+
 uint32_t FairQueue::place(const RunRecord& run) const {
   const std::set<Ticket>& waiting = user_named(run.user).waiting;
   return std::distance(waiting.begin(), waiting.lower_bound(ticket(run))) + 1;

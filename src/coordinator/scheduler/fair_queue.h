@@ -15,10 +15,13 @@ class FairQueue {
   void remove(const RunRecord& run);
   bool contains(const RunRecord& run) const;
   size_t size() const { return size_; }
+  size_t size(const std::string& user) const { return user_named(user).waiting.size(); }
 
   std::vector<std::string> waiting_users() const;
   /// The user's highest priority, and within that the oldest.
   std::optional<RunId> head(const std::string& user) const;
+  /// Up to `count` of the user's runs, from the head on.
+  std::vector<RunId> first(const std::string& user, size_t count) const;
   /// From 1, among the user's runs.
   uint32_t place(const RunRecord& run) const;
 

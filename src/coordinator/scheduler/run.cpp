@@ -138,6 +138,8 @@ void Run::use_plan(const PlanPtr& plan) {
 void Run::release_workers() {
   if (attempt_) {
     detail_->get().report = attempt_->report();
+    detail_->get().report.activity.computing = attempt_->computing_overall();
+    detail_->get().layout = attempt_->plan().layout;
     attempt_->send_end();
     attempt_.reset();
   }
@@ -258,6 +260,11 @@ void Run::describe(RunView& view) const {
   } else if (phase_ <= Phase::compiling && !reason_.empty()) {
     view.waiting = Waiting{.reason = reason_};
   }
+}
+
+std::optional<Layout> Run::layout() const {
+  if (attempt_) return attempt_->plan().layout;
+  return detail_ ? std::optional(detail_->get().layout) : std::nullopt;
 }
 
 void Run::append_chunks(std::vector<store::ChunkRef>& chunks) const {

@@ -49,6 +49,8 @@ class Run : public std::enable_shared_from_this<Run> {
   void resume(std::optional<double> time_limit);
 
   void describe(RunView& view) const;
+  /// Of the attempt that `describe` reports on.
+  std::optional<Layout> layout() const;
   void append_chunks(std::vector<store::ChunkRef>& chunks) const;
 
  private:

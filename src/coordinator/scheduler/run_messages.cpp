@@ -26,14 +26,20 @@ void Run::receive(plan::Rank rank, protocol::CheckpointPart part) {
   const LoopId loop = part.name.loop;
   auto gathered = attempt_->add_part(rank, std::move(part));
   if (!gathered) return;
+  const runtime::CheckpointName name = gathered->checkpoint.name;
+  uint64_t bytes = 0;
+  for (const protocol::SavedPieces& saved : gathered->checkpoint.parts) bytes += saved.blob.bytes();
   if (!gathered->stored || !record_checkpoint(detail_->get().checkpoints, std::move(gathered->checkpoint))) {
     return attempt_->send_settled(loop);
   }
-  detail_->save(in_this_phase([this, loop](bool saved) {
+  detail_->save(in_this_phase([this, loop, name, bytes](bool saved) {
     if (!saved) return attempt_->send_settled(loop);
     ++context_.counters.checkpoints;
     context_.registry.edit(id_).strikes = 0;
-    context_.registry.when_durable(in_this_phase([this, loop] { attempt_->send_settled(loop); }));
+    context_.registry.when_durable(in_this_phase([this, loop, name, bytes] {
+      attempt_->note_checkpoint(name, bytes);
+      attempt_->send_settled(loop);
+    }));
   }));
 }
 

@@ -51,6 +51,8 @@ class Scheduler {
   RunView answer(const Caller& caller, const call::Cancel& cancel);
   RunView answer(const Caller& caller, const call::Resume& resume);
   RunPage answer(const Caller& caller, call::List& list);
+  RunView answer(const Caller& caller, const call::Outline& outline);
+  QueueView answer(const Caller& caller, const call::Queue& queue);
   std::vector<WorkerView> answer(const Caller& caller, const call::Workers& workers);
   std::monostate answer(const Caller& caller, const call::Drain& drain);
   UserLimits answer(const Caller& caller, const call::Limits& limits);

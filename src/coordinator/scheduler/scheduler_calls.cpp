@@ -100,7 +100,8 @@ RunView Scheduler::view(RunId id) {
   if (const auto live = runs_.find(id); live != runs_.end()) live->second->describe(view);
   if (view.record.state != RunState::queued) return view;
   const uint32_t place = context_.queue.contains(view.record) ? context_.queue.place(view.record) : 1;
-  if (place > 1) view.waiting = {place, fmt::format("{} of its user's runs are ahead of it", place - 1)};
+  if (place > 1)
+    view.waiting = {place, fmt::format("{} of its user's runs {} ahead of it", place - 1, place == 2 ? "is" : "are")};
   if (!view.waiting) view.waiting = {place, "it is next among its user's runs"};
   return view;
 }
@@ -134,6 +135,28 @@ RunPage Scheduler::answer(const Caller& caller, call::List& list) {
   RunPage page = context_.registry.list(list.query);
   for (RunRecord& record : page.runs) record.detail = {};
   return page;
+}
+
+RunView Scheduler::answer(const Caller& caller, const call::Outline& outline) {
+  RunView found = view(visible_run(caller, outline.run).id);
+  if (const auto live = runs_.find(outline.run); live != runs_.end()) found.layout = live->second->layout();
+  return found;
+}
+
+QueueView Scheduler::answer(const Caller& caller, const call::Queue& /*queue*/) {
+  constexpr size_t kShown = 100;
+  std::vector<std::string> users = caller.admin ? context_.queue.waiting_users() : std::vector{caller.user};
+  QueueView queue{.total = caller.admin ? context_.queue.size() : context_.queue.size(caller.user)};
+  users.resize(std::min(users.size(), kShown));
+  for (const std::string& user : users) {
+    for (const RunId id : context_.queue.first(user, kShown / users.size())) {
+      RunView waiter = view(id);
+      waiter.record.detail = {};
+      if (waiter.waiting) queue.runs.emplace_back(std::move(waiter.record), std::move(*waiter.waiting));
+    }
+  }
+  std::ranges::sort(queue.runs, {}, [](const auto& run) { return std::pair(run.second.place, run.first.id); });
+  return queue;
 }
 
 std::vector<WorkerView> Scheduler::answer(const Caller& /*caller*/, const call::Workers& /*workers*/) {

@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "coordinator/records.h"
+#include "coordinator/scheduler/layout.h"
 #include "protocol/common.h"
 #include "runtime/records.h"
 
@@ -69,6 +70,24 @@ struct Messages {
   void serialize(auto& archive) { archive(data, control); }
 };
 
+/// A checkpoint that became durable. This is for people to read: it may have been replaced since.
+struct CheckpointNote {
+  uint32_t attempt = 0;
+  ResumedFrom point;
+  uint64_t bytes = 0;
+  double date = 0;
+
+  void serialize(auto& archive) { archive(attempt, point, bytes, date); }
+};
+
+/// What shows how a run is going, beside its report.
+struct Activity {
+  std::vector<float> computing;             ///< By rank: the share of its time that the worker computes.
+  std::vector<CheckpointNote> checkpoints;  ///< The latest few, over all attempts.
+
+  void serialize(auto& archive) { archive(computing, checkpoints); }
+};
+
 /// About one attempt.
 struct Report {
   std::vector<protocol::WorkerId> workers;  ///< By rank, as are `peak_memory_bytes` and `messages`.
@@ -76,8 +95,9 @@ struct Report {
   std::vector<ResumedFrom> resumed_from;
   std::vector<LoopReport> loops;
   std::vector<Messages> messages;
+  Activity activity;
 
-  void serialize(auto& archive) { archive(workers, peak_memory_bytes, resumed_from, loops, messages); }
+  void serialize(auto& archive) { archive(workers, peak_memory_bytes, resumed_from, loops, messages, activity); }
 };
 
 /// The part of a run whose size has no small bound. It is replaced as a whole, so its parts always fit together.
@@ -88,8 +108,9 @@ struct RunDetail {
   Report report;
   NamedArrays outputs;
   store::Blob timeline;
+  Layout layout;  ///< Of the same attempt as `report`.
 
-  void serialize(auto& archive) { archive(submission, checkpoints, log, report, outputs, timeline); }
+  void serialize(auto& archive) { archive(submission, checkpoints, log, report, outputs, timeline, layout); }
 };
 
 /// An encoded `RunDetail`: here if it is that of a small submission, or else a range of a blob that a batch shares.

@@ -49,6 +49,15 @@ JsonText Front::report(const Caller& caller, RunId run) {
   return report_json(with_report(router_.call(caller, call::Watch{run})));
 }
 
+JsonText Front::partition(const Caller& caller, RunId run) {
+  const RunView view = router_.call(caller, call::Outline{run});
+  if (view.layout && view.report) return partition_json(*view.layout, *view.report);
+  const RunDetail detail = view.record.attempts > 0 ? read_detail(store_, view.record.detail) : RunDetail{};
+  return partition_json(detail.layout, detail.report);
+}
+
+JsonText Front::queue(const Caller& caller) { return to_json(router_.call(caller, call::Queue{})); }
+
 NamedArrays Front::outputs(const Caller& caller, RunId run) {
   const RunRecord record = router_.call(caller, call::Watch{run}).record;
   require(has_ended(record.state), "run {} has no result yet: it is {}", run, name_of(record.state));

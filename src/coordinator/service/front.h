@@ -15,6 +15,8 @@ class Front : public RunService {
   std::vector<Receipt> submit_batch(const Caller& caller, std::vector<Submission> submissions) override;
   JsonText status(const Caller& caller, RunId run, Duration wait) override;
   JsonText report(const Caller& caller, RunId run) override;
+  JsonText partition(const Caller& caller, RunId run) override;
+  JsonText queue(const Caller& caller) override;
   NamedArrays outputs(const Caller& caller, RunId run) override;
   LogPage logged(const Caller& caller, RunId run, uint64_t from, Duration wait) override;
   store::Blob timeline(const Caller& caller, RunId run) override;

@@ -1,6 +1,9 @@
 #include "coordinator/service/json.h"
 
+#include <cmath>
 #include <nlohmann/json.hpp>
+
+#include "coordinator/scheduler/effort.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -30,17 +33,38 @@ Json seconds(const RunView& view) {
           {"total", total}};
 }
 
+Json point_of(const ResumedFrom& point) {
+  Json path = Json::array();
+  for (const auto& [loop, iteration] : point.path) path.push_back({{"loop", loop}, {"iteration", iteration}});
+  return {{"loop", point.loop}, {"path", path}, {"iteration", point.iteration}};
+}
+
 Json resumed_from(const Report& report) {
   Json list = Json::array();
-  for (const ResumedFrom& point : report.resumed_from) {
-    Json path = Json::array();
-    for (const auto& [loop, iteration] : point.path) path.push_back({{"loop", loop}, {"iteration", iteration}});
-    list.push_back({{"loop", point.loop}, {"path", path}, {"iteration", point.iteration}});
-  }
+  for (const ResumedFrom& point : report.resumed_from) list.push_back(point_of(point));
   return list;
 }
 
 Json counts(const Messages& messages) { return {{"data", messages.data}, {"control", messages.control}}; }
+
+Json place_of(const Waiting& waiting) { return {{"place", waiting.place}, {"reason", waiting.reason}}; }
+
+Json activity(const Report& report) {
+  const auto& [shares, notes] = report.activity;
+  Json checkpoints = Json::array();
+  for (const CheckpointNote& note : notes) {
+    checkpoints.push_back(point_of(note.point));
+    checkpoints.back().update({{"attempt", note.attempt}, {"bytes", note.bytes}, {"at", note.date}});
+  }
+  Json computing = Json::object();
+  for (size_t rank = 0; rank < shares.size(); ++rank) {
+    computing[report.workers.at(rank)] = std::round(shares[rank] * 1000.0) / 1000;
+  }
+  const std::optional<size_t> bottleneck = find_bottleneck(shares);
+  return {{"checkpoints", std::move(checkpoints)},
+          {"computing", std::move(computing)},
+          {"waiting_for", bottleneck ? Json(report.workers[*bottleneck]) : Json()}};
+}
 
 Json common(const RunView& view) {
   Json json = summary(view.record);
@@ -54,7 +78,8 @@ Json common(const RunView& view) {
                                 {"at", failure.date}});
   }
   json["resumed_from"] = resumed_from(*view.report);
-  if (view.waiting) json["queue"] = {{"place", view.waiting->place}, {"reason", view.waiting->reason}};
+  json.update(activity(*view.report));
+  if (view.waiting) json["queue"] = place_of(*view.waiting);
   return json;
 }
 
@@ -99,6 +124,37 @@ JsonText report_json(const RunView& view) {
   json["messages_by_worker"] = std::move(sent);
   json["peak_memory_bytes"] = std::move(memory);
   return text_of(json);
+}
+
+JsonText partition_json(const Layout& layout, const Report& report) {
+  Json workers = Json::array();
+  for (size_t rank = 0; rank < layout.operations.size(); ++rank) {
+    workers.push_back({{"id", report.workers.at(rank)}, {"operations", layout.operations[rank]}});
+  }
+  std::vector<Json> links(1 + layout.loops.size(), Json::array());
+  for (const Link& link : layout.links) links.at(link.frame).push_back({link.from, link.to, link.bytes});
+  Json loops = Json::array();
+  for (const LoopLayout& loop : layout.loops) {
+    const bool nested = loop.parent != plan::kRootFrame;
+    loops.push_back({{"name", loop.name},
+                     {"parent", nested ? Json(layout.loops.at(plan::loop_of(loop.parent)).name) : Json()},
+                     {"leader", loop.leader},
+                     {"participants", loop.participants},
+                     {"links", std::move(links[plan::frame_of(loops.size())])}});
+  }
+  return text_of({{"workers", std::move(workers)},
+                  {"loops", std::move(loops)},
+                  {"links", std::move(links[plan::kRootFrame])},
+                  {"links_left_out", layout.links_left_out}});
+}
+
+JsonText to_json(const QueueView& queue) {
+  Json runs = Json::array();
+  for (const auto& [run, waiting] : queue.runs) {
+    runs.push_back(summary(run));
+    runs.back()["queue"] = place_of(waiting);
+  }
+  return text_of({{"runs", std::move(runs)}, {"total", queue.total}});
 }
 
 JsonText to_json(const RunPage& page) {

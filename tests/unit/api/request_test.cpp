@@ -22,12 +22,13 @@ TEST(Routes, AreExactlyThoseThatOpenApiDescribes) {
   EXPECT_THAT(served, testing::UnorderedElementsAreArray(described));
 }
 
-TEST(Routes, OnlyHealthAndTheDescriptionNeedNoToken) {
+TEST(Routes, OnlyHealthTheDescriptionAndThePageNeedNoToken) {
   std::vector<std::string_view> open;
   for (const Route& route : all_routes()) {
     if (route.access == Access::anyone) open.push_back(route.pattern);
   }
-  EXPECT_THAT(open, testing::UnorderedElementsAre("GET /v1/health", "GET /v1/openapi.json"));
+  EXPECT_THAT(open,
+              testing::UnorderedElementsAre("GET /v1/health", "GET /v1/openapi.json", "GET /", "GET /web/{file}"));
 }
 
 TEST(Routes, MatchTheMethodAndEverySegment) {
@@ -36,7 +37,7 @@ TEST(Routes, MatchTheMethodAndEverySegment) {
             "GET /v1/runs/{id}/report");
   EXPECT_EQ(name, "7");
   EXPECT_THROW(find_route({.method = "GET", .segments = {"v1", "runs", "7", "cancel"}}, name), Error);
-  EXPECT_THROW(find_route({.method = "GET"}, name), Error);
+  EXPECT_THROW(find_route({.method = "POST"}, name), Error);
 }
 
 TEST(BrowserGuard, TurnsAwayWhatAPageCouldSend) {
@@ -49,6 +50,11 @@ TEST(BrowserGuard, TurnsAwayWhatAPageCouldSend) {
   EXPECT_NO_THROW(post({{"host", "cluster.example"}}, true)());
   EXPECT_THAT(post({{"host", "localhost.example"}}), fails_with("loopback"));
   EXPECT_THAT(post({{"host", "127.0.0.1.example:7070"}}), fails_with("loopback"));
+  EXPECT_NO_THROW(post({{"origin", "http://localhost:7070"}, {"sec-fetch-site", "same-origin"}})());
+  EXPECT_THAT(post({{"origin", "http://localhost:8080"}}), fails_with("web pages"));
+  EXPECT_THAT(post({{"sec-fetch-site", "same-site"}}), fails_with("web pages"));
+  EXPECT_THAT(post({{"sec-fetch-site", "cross-site"}, {"sec-fetch-dest", "document"}}), fails_with("web pages"));
+  EXPECT_THAT(post({{"host", "pages.example"}, {"origin", "http://pages.example"}}), fails_with("loopback"));
   EXPECT_THAT(post({{"origin", "null"}}), fails_with("web pages"));
   EXPECT_THAT(post({{"sec-fetch-site", "cross-site"}}), fails_with("web pages"));
   EXPECT_THAT(post({{"content-type", "text/plain; application/json"}}), fails_with("Content-Type"));

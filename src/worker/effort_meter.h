@@ -1,0 +1,35 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/time.h"
+#include "protocol/to_scheduler.h"
+
+namespace loomsplit::worker {
+
+/// Adds up the time that an attempt spends computing. The compute thread writes, and any thread may read, also in the
+/// middle of a long kernel.
+class EffortMeter {
+ public:
+  void start(Instant now) { started_.store(now, std::memory_order_relaxed); }
+  void resume(Instant now) { add(1 - 2 * now.time_since_epoch().count()); }
+  void pause(Instant now) { add(2 * now.time_since_epoch().count() - 1); }
+
+  protocol::Effort read(Instant now) const {
+    const Instant started = started_.load(std::memory_order_relaxed);
+    if (started == Instant{}) return {};
+    const Duration::rep word = word_.load(std::memory_order_relaxed);
+    const Duration computing = Duration(word >> 1) + ((word & 1) != 0 ? now.time_since_epoch() : Duration{});
+    return {to_seconds(computing), to_seconds(now - started)};
+  }
+
+ private:
+  void add(Duration::rep step) { word_.store(word_.load(std::memory_order_relaxed) + step, std::memory_order_relaxed); }
+
+  std::atomic<Instant> started_{};
+  /// One word, so that a reader needs no lock. The lowest bit is set while computing, and the rest is the total, less
+  /// the time at which the current slice began.
+  std::atomic<Duration::rep> word_ = 0;
+};
+
+}  // namespace loomsplit::worker

@@ -1,0 +1,33 @@
+export const whole = (value) => Math.round(value).toLocaleString("en");
+export const count = (amount, noun) => `${whole(amount)} ${noun}${amount === 1 ? "" : "s"}`;
+export const percent = (share) => `${Math.round(100 * share)}%`;
+export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
+
+export function number(value, digits = 4) {
+  if (!Number.isFinite(value)) return String(value);
+  const rounded = Number(value.toPrecision(digits));
+  const size = Math.abs(rounded);
+  return size === 0 || (size >= 1e-3 && size < 1e6) ? String(rounded) : rounded.toExponential().replace("+", "");
+}
+
+export function bytes(amount) {
+  const units = ["B", "KiB", "MiB", "GiB", "TiB"];
+  const unit = Math.min(Math.floor(Math.log2(Math.max(amount, 1)) / 10), units.length - 1);
+  return `${Number((amount / 1024 ** unit).toFixed(1))} ${units[unit]}`;
+}
+
+export function duration(seconds) {
+  if (seconds < 1) return `${Math.round(1000 * seconds)} ms`;
+  if (seconds < 60) return `${seconds.toFixed(1)} s`;
+  if (seconds < 3600) return `${Math.floor(seconds / 60)} min ${Math.floor(seconds % 60)} s`;
+  return `${Math.floor(seconds / 3600)} h ${Math.floor((seconds / 60) % 60)} min`;
+}
+
+export function date(secondsSince1970) {
+  const moment = new Date(1000 * secondsSince1970);
+  const today = moment.toDateString() === new Date().toDateString();
+  return moment.toLocaleString(undefined, { timeStyle: "medium", dateStyle: today ? undefined : "medium" });
+}
+
+/** Such as "time 2 › newton 0 › cg 118". */
+export const position = (path) => path.map(({ loop, iteration }) => `${loop} ${whole(iteration)}`).join(" › ");

@@ -86,13 +86,13 @@ export class Plot {
     const y = (scaled) => MARGIN.top + down * ((high / 2 - scaled / 2) / (high / 2 - low / 2));
 
     const digits = Math.max(3, Math.ceil(Math.log10(Math.max(high, -low) / padding)));
-    for (const tick of ticks(low, high, 5, isLog && high - low > 2 ? 1 : 0)) {
+    for (const tick of ticks(low, high, 8, isLog && high - low > 2 ? 1 : 0)) {
       context.fillStyle = color("rule");
       context.fillRect(MARGIN.left, Math.round(y(tick)), across, 1);
       context.fillStyle = color("muted");
       write(context, isLog ? number(10 ** tick, 3) : number(tick, digits), MARGIN.left - 8, y(tick), "right");
     }
-    for (const tick of ticks(0, last, across / 90, 1)) write(context, whole(tick), x(tick), height - 8, "center");
+    for (const tick of ticks(0, last, across / 60, 1)) write(context, whole(tick), x(tick), height - 8, "center");
     this.#lines.forEach(({ values }, i) => {
       context.strokeStyle = color(`line-${i}`);
       strokeLine(context, values, x, (value) => y(scale(value)));

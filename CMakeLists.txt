@@ -34,6 +34,8 @@ if(LOOMSPLIT_PYTHON AND NOT LOOMSPLIT_SANITIZE)
   add_subdirectory(python/binding)
 endif()
 
+include(cmake/Package.cmake)
+
 if(LOOMSPLIT_TESTS)
   enable_testing()
   add_subdirectory(tests)

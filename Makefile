@@ -5,6 +5,7 @@
 # make lint      clang-format, clang-tidy, flake8 and mypy
 # make sanitize  a quick subset under the address, undefined-behaviour and thread sanitizers
 # make fuzz      fuzzes each parser for FUZZ_SECONDS; choose some with FUZZ="graph packets"
+# make wheel     the Python package with the program, in dist/; `make deb` builds a cluster machine's package
 # make bench     the benchmarks; pass options as BENCH="tidewell --peers mpi"
 
 ifndef JOBS
@@ -30,6 +31,7 @@ export LOOMSPLIT_BIN := $(CURDIR)/build/release/loomsplit
 
 .PHONY: all packages demo test lint clang-format flake8 mypy clang-tidy format bench clean
 .PHONY: sanitize sanitize-address sanitize-thread fuzz test-frameworks
+.PHONY: wheel deb check-packages
 .NOTPARALLEL:
 .DELETE_ON_ERROR:
 
@@ -109,5 +111,21 @@ bench: all
 	@$(INSTALL) bench
 	$(PYTHON) -m bench $(BENCH)
 
+# setuptools never removes a stale file from its folders.
+wheel: all
+	@$(INSTALL) package
+	rm -rf dist/*.whl build/lib.* build/bdist.* python/*.egg-info
+	LOOMSPLIT_BUILD_DIR=build/release CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) \
+	  $(PYTHON) -m pip wheel --no-index --no-build-isolation --no-deps --wheel-dir dist .
+
+deb: all
+	@$(INSTALL) package
+	rm -f dist/*.deb
+	cpack --config build/release/CPackConfig.cmake -B build/deb
+	mkdir -p dist && mv build/deb/*.deb dist/
+
+check-packages: wheel deb
+	$(PYTHON) -m pytest -q tests/install/check.py
+
 clean:
-	rm -rf build .venv python/loomsplit/_core*.so
+	rm -rf build dist .venv python/loomsplit/_core*.so

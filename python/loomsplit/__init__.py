@@ -1,5 +1,6 @@
 """Trace a looping computation, then run it here or on a cluster with the same bits. See docs/python.md."""
 
+from . import _load_core  # noqa: F401
 from . import linalg, random
 from ._array import Array, asarray
 from ._composed import (

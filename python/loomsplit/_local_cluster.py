@@ -10,6 +10,8 @@ import weakref
 from pathlib import Path
 from typing import IO, Any
 
+from loomsplit_native import PROGRAM, advice_on_libraries
+
 from ._client import Client
 from .errors import LoomsplitError, Unavailable
 
@@ -18,13 +20,13 @@ _STOP_SECONDS = 30.0
 
 
 def find_program() -> str:
-    """The path of `loomsplit`: LOOMSPLIT_BIN, or on PATH, or else built in the checkout that holds this package."""
+    """The path of `loomsplit`: LOOMSPLIT_BIN, or the one from this package's wheel or checkout, or else on PATH."""
     if given := os.environ.get("LOOMSPLIT_BIN"):
         if program := shutil.which(given):
             return program
         raise LoomsplitError(f"LOOMSPLIT_BIN is {given!r}, which is not a program")
     built = Path(__file__).resolve().parents[2] / "build" / "release" / "loomsplit"
-    if program := shutil.which("loomsplit") or shutil.which(str(built)):
+    if program := shutil.which(PROGRAM) or shutil.which(str(built)) or shutil.which("loomsplit"):
         return program
     raise LoomsplitError("can't find the program `loomsplit`: run `make`, put it on PATH, or set LOOMSPLIT_BIN")
 
@@ -97,7 +99,7 @@ class LocalCluster(Client):
         if poll.poll(1000 * _START_SECONDS) and (line := self._process.stdout.readline()):
             return json.loads(line)
         self._messages.seek(0)
-        cause = self._messages.read().decode(errors="replace").strip()[-2000:]
+        cause = advice_on_libraries() or self._messages.read().decode(errors="replace").strip()[-2000:]
         raise Unavailable(f"the local cluster didn't start: {cause or f'it was not ready in {_START_SECONDS:.0f} s'}")
 
     def close(self) -> None:

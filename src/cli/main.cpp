@@ -4,6 +4,7 @@
 
 #include "cli/client_commands.h"
 #include "cli/cluster_commands.h"
+#include "cli/completion.h"
 
 int main(int argc, char** argv) {
   CLI::App app("Runs one looping computation graph across many machines.", "loomsplit");
@@ -12,6 +13,7 @@ int main(int argc, char** argv) {
     app.require_subcommand(0, 1);
     loomsplit::cli::add_cluster_commands(app);
     loomsplit::cli::add_client_commands(app);
+    loomsplit::cli::add_completion_commands(app);
     app.parse(argc, argv);
     if (!app.get_subcommands().empty()) return EXIT_SUCCESS;
     fmt::print(stderr, "{}", app.help());

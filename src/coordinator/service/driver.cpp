@@ -22,9 +22,12 @@ size_t compile_threads() { return std::clamp(std::thread::hardware_concurrency()
 class Driver::Impl {
  public:
   Impl(const Policy& policy, state::Etcd& etcd, store::Client& store)
-      : policy_(policy),
-        backstage_{etcd, store, net::ThreadPool(kEtcdThreads), net::ThreadPool(kStoreThreads),
-                   net::ThreadPool(compile_threads())} {}
+      : policy_(policy), backstage_{{},
+                                    etcd,
+                                    store,
+                                    net::ThreadPool(kEtcdThreads),
+                                    net::ThreadPool(kStoreThreads),
+                                    net::ThreadPool(compile_threads())} {}
 
   ~Impl() { set_term(std::nullopt); }
 

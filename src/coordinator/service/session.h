@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "coordinator/scheduler/scheduler.h"
+#include "coordinator/service/hearing_clock.h"
 #include "coordinator/service/mailbox.h"
 #include "coordinator/service/record_table.h"
 #include "net/channel.h"
@@ -16,6 +17,7 @@ namespace loomsplit::coordinator {
 
 /// Threads that outlive any one scheduler, so that ending a term waits for no slow job.
 struct Backstage {
+  HearingClock clock;
   state::Etcd& etcd;
   store::Client& store;
   net::ThreadPool for_etcd;
@@ -39,7 +41,7 @@ class Session : public Host, public std::enable_shared_from_this<Session> {
  private:
   using Event = std::function<void(Scheduler&)>;
 
-  Instant now() override { return Clock::now(); }
+  Instant now() override { return backstage_.clock.now(); }
   double date() override;
   void send(ChannelId channel, protocol::ToWorker message) override;
   void disconnect(ChannelId channel) override;

@@ -4,6 +4,7 @@
 
 #include "coordinator/service/sleep.h"
 #include "net/credentials.h"
+#include "store/batches.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -18,6 +19,9 @@ const Bytes kRunsPrefix = "scheduler/runs/";
 /// A member that has stalled shouldn't hold a write for longer than the others take to replace it.
 constexpr Duration kTryFor = std::chrono::seconds(2);
 constexpr Duration kRetryAfter = std::chrono::milliseconds(100);
+constexpr size_t kIdsInPage = 1000;
+constexpr size_t kPagesInRound = 64;
+constexpr size_t kPagesAtOnce = 8;
 constexpr size_t kTokenBytes = 16;
 constexpr size_t kMaxBatchBytes = state::max_transaction_bytes / 8;
 
@@ -47,9 +51,28 @@ Snapshot RecordTable::open() {
   if (const auto cluster = persist([&] { return etcd_.get(kClusterKey); })) {
     snapshot.cluster = from_stored<ClusterRecord>(cluster->value);
   }
-  const state::Listing runs = persist([&] { return etcd_.range(state::KeyRange::with_prefix(kRunsPrefix)); });
-  for (const state::Entry& entry : runs.entries) snapshot.runs.push_back(from_stored<RunRecord>(entry.value));
+  snapshot.runs = read_runs();
   return snapshot;
+}
+
+/// Pages are bounded by ids, and not by a limit, for which etcd would go through all the later keys each time. They
+/// needn't be of one revision: only a later scheduler can change them, and then this one never answers.
+std::vector<RunRecord> RecordTable::read_runs() {
+  std::vector<RunRecord> runs;
+  state::KeyRange rest = state::KeyRange::with_prefix(kRunsPrefix);
+  while (true) {
+    const state::Listing next = persist([&] { return etcd_.range(rest, {.limit = 1}); });
+    if (next.entries.empty()) return runs;
+    const RunId first = from_stored<RunRecord>(next.entries.front().value).id;
+    std::vector<std::vector<RunRecord>> pages(kPagesInRound);
+    store::for_each_in_parallel(pages.size(), kPagesAtOnce, [&](size_t page) {
+      const state::KeyRange keys{key_of(first + page * kIdsInPage), key_of(first + (page + 1) * kIdsInPage)};
+      const state::Listing listing = persist([&] { return etcd_.range(keys); });
+      for (const state::Entry& entry : listing.entries) pages[page].push_back(from_stored<RunRecord>(entry.value));
+    });
+    for (std::vector<RunRecord>& page : pages) std::ranges::move(page, std::back_inserter(runs));
+    rest.begin = key_of(first + kPagesInRound * kIdsInPage);
+  }
 }
 
 void RecordTable::commit(const Changes& changes) {

@@ -24,6 +24,7 @@ class RecordTable {
   void commit(const Changes& changes);
 
  private:
+  std::vector<RunRecord> read_runs();
   void write(std::vector<state::Operation> operations);
   void confirm_fence();
   template <class Action>

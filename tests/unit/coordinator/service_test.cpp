@@ -34,6 +34,16 @@ TEST_F(Records, KeepMoreChangesThanOneTransactionHolds) {
   EXPECT_THAT(snapshot.cluster.drained, ElementsAre("m0"));
 }
 
+TEST_F(Records, AreAllReadHoweverFarApartTheirIdsAre) {
+  const std::vector<RunId> ids{7, 1006, 1007, 64'006, 64'007, 5'000'000'000};
+  RecordTable table = new_term();
+  table.open();
+  for (const RunId id : ids) table.commit({.runs = {{.id = id}}});
+  std::vector<RunId> found;
+  for (const RunRecord& run : new_term().open().runs) found.push_back(run.id);
+  EXPECT_EQ(found, ids);
+}
+
 TEST_F(Records, ADeposedSchedulerCanNeitherWriteNorConfirm) {
   RecordTable old = new_term();
   old.open();

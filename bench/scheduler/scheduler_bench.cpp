@@ -160,7 +160,7 @@ void bench(int count) {
                            .etcd = etcd.options(),
                            .storage_nodes = storage.refs,
                            .policy = {.expected_workers = kWorkers}});
-  coordinator.set_extra_roots([] { return std::vector<store::ChunkRef>(); });
+  coordinator.set_extra_roots([] { return ChunksByUser(); });
   RunService& runs = coordinator.runs();
   runs.workers({});
 

@@ -1,5 +1,6 @@
 from __future__ import annotations
 
+import base64
 import hashlib
 import os
 import secrets
@@ -21,6 +22,9 @@ from .errors import Invalid, InvalidType, Refused
 
 DEFAULT_URL = "http://127.0.0.1:7070"
 _RUNS_PER_REQUEST = 100
+# A run's small inputs travel in its submission, which saves two round trips. Each counts as at least the least.
+_ENCLOSED_BYTES = 64 << 10
+_LEAST_ENCLOSED_BYTES = 512
 
 Inputs = Mapping[str, Any]
 Self = TypeVar("Self", bound="Client")
@@ -168,14 +172,20 @@ class Client:
         self._session.call("POST", "/v1/drain", {"name": name, "drained": drained})
 
     def limits(self, user: str) -> dict[str, Any]:
-        """The user's `share`, `max_queued` and `max_workers`."""
+        """The user's `share`, `max_queued`, `max_workers` and `max_bytes`, and the `stored_bytes` that count."""
         return dict(self._session.call("GET", f"/v1/users/{segment(user)}/limits"))
 
     def set_limits(
-        self, user: str, *, share: float | None = None, max_queued: int | None = None, max_workers: int | None = None
+        self,
+        user: str,
+        *,
+        share: float | None = None,
+        max_queued: int | None = None,
+        max_workers: int | None = None,
+        max_bytes: int | None = None,
     ) -> None:
         """For admins. What is not given goes back to the cluster's default."""
-        limits = {"share": share, "max_queued": max_queued, "max_workers": max_workers}
+        limits = {"share": share, "max_queued": max_queued, "max_workers": max_workers, "max_bytes": max_bytes}
         self._session.call("PUT", f"/v1/users/{segment(user)}/limits", limits)
 
     def add_user(self, name: str, *, admin: bool = False, replace: bool = False) -> str:
@@ -270,11 +280,14 @@ def _request(
 
 
 def _describe(outbox: Outbox, inputs: Inputs, skip: Iterable[str] = ()) -> Json:
-    described = {}
-    for name in inputs.keys() - skip:
+    described, room = {}, _ENCLOSED_BYTES
+    for name in sorted(inputs.keys() - skip):
         value = inputs[name]
         if isinstance(value, (UploadedArray, RunOutput)):
             described[name] = value._as_input()
+        elif isinstance(value, np.ndarray) and (cost := max(value.nbytes, _LEAST_ENCLOSED_BYTES)) <= room:
+            data = base64.b64encode(value.tobytes()).decode()
+            described[name], room = {"dtype": value.dtype.name, "shape": value.shape, "data": data}, room - cost
         elif isinstance(value, np.ndarray):
             described[name] = outbox.add_array(value)
         else:

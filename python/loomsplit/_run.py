@@ -89,6 +89,11 @@ class Run:
         """Does nothing to a run that has ended. Gives the status."""
         return dict(self._session.call("POST", f"{self._path}/cancel"))
 
+    def delete(self) -> None:
+        """Forgets a run that has ended, with its key, and frees its outputs' space."""
+        self._session.call("DELETE", self._path)
+        self._known_outputs = None
+
     def resume(self, *, time_limit: float | None = None) -> Run:
         """Carries on from the checkpoints of a run that was cancelled, timed out or ran out of attempts."""
         self._session.call("POST", f"{self._path}/resume", {"time_limit": time_limit})

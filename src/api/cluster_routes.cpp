@@ -61,16 +61,18 @@ net::HttpResponse limits(const Call& call) {
   const coordinator::UserLimits limits = call.services.runs.limits(call.caller, call.name);
   return reply({{"share", or_null(limits.share)},
                 {"max_queued", or_null(limits.max_queued)},
-                {"max_workers", or_null(limits.max_workers)}});
+                {"max_workers", or_null(limits.max_workers)},
+                {"max_bytes", or_null(limits.max_bytes)},
+                {"stored_bytes", call.services.runs.stored_bytes(call.caller, call.name)}});
 }
 
 net::HttpResponse set_limits(const Call& call) {
   validate_user_name(call.name);
   const Json body = call.body();
-  allow_only(body, {"share", "max_queued", "max_workers"});
-  const coordinator::UserLimits wanted{optional_field<double>(body, "share"),
-                                       optional_field<uint32_t>(body, "max_queued"),
-                                       optional_field<uint32_t>(body, "max_workers")};
+  allow_only(body, {"share", "max_queued", "max_workers", "max_bytes"});
+  const coordinator::UserLimits wanted{
+      optional_field<double>(body, "share"), optional_field<uint32_t>(body, "max_queued"),
+      optional_field<uint32_t>(body, "max_workers"), optional_field<uint64_t>(body, "max_bytes")};
   require(wanted.share.value_or(1) > 0, "`share` must be more than 0");
   call.services.runs.set_limits(call.caller, call.name, wanted);
   return limits(call);

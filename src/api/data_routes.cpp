@@ -32,7 +32,8 @@ net::HttpResponse add_array(const Call& call) {
   const auto keep_for = optional_field<double>(body, "keep_for");
   Claim claim;
   claim.add(array);
-  call.services.chunks.verify(call.caller.user, claim);
+  verify(call, claim);
+  call.services.runs.check_quota(call.caller, 0);
   return reply(call.services.uploads.add(call.caller.user, array, name, keep_for));
 }
 
@@ -60,6 +61,14 @@ constexpr Route kRoutes[] = {
 };
 
 }  // namespace
+
+void verify(const Call& call, const Claim& claim) {
+  store::Blob missing{call.services.chunks.missing(call.caller.user, claim)};
+  if (missing.chunks.empty()) return;
+  // Less isn't worth a call to the scheduler, which in any case takes nothing from a user who is over the quota.
+  if (missing.bytes() >= store::kMaxChunkBytes) call.services.runs.check_quota(call.caller, missing.bytes());
+  throw MissingChunks(std::move(missing.chunks));
+}
 
 std::span<const Route> data_routes() { return kRoutes; }
 

@@ -43,6 +43,9 @@ const std::vector<Route>& all_routes();
 /// Throws `not_found` if there is none. Sets `name` to what stood for its `{...}`.
 const Route& find_route(const net::HttpRequest& request, std::string& name);
 
+/// Throws `MissingChunks` if some have yet to be uploaded, or `refused` if the caller's quota has no room for those.
+void verify(const Call& call, const Claim& claim);
+
 net::HttpResponse reply_with_text(std::string body, std::string content_type = "application/json");
 inline net::HttpResponse reply(const Json& body) { return reply_with_text(to_text(body)); }
 

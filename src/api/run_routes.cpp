@@ -100,6 +100,11 @@ net::HttpResponse resume(const Call& call) {
   return reply_with_text(call.services.runs.resume(call.caller, run_of(call), time_limit));
 }
 
+net::HttpResponse erase(const Call& call) {
+  call.services.runs.erase(call.caller, run_of(call));
+  return reply(Json::object());
+}
+
 constexpr Route kRoutes[] = {
     {"GET /v1/runs/{id}", Access::user, status},
     {"GET /v1/runs", Access::user, list},
@@ -112,6 +117,7 @@ constexpr Route kRoutes[] = {
     {"GET /v1/runs/{id}/timeline", Access::user, timeline},
     {"POST /v1/runs/{id}/cancel", Access::user, cancel},
     {"POST /v1/runs/{id}/resume", Access::user, resume},
+    {"DELETE /v1/runs/{id}", Access::user, erase},
 };
 
 }  // namespace

@@ -1,5 +1,10 @@
 // Turns requests into submissions that the coordinator can trust.
+#include <absl/strings/escaping.h>
+
+#include "api/parallel.h"
 #include "api/routes.h"
+#include "graph/validate.h"
+#include "store/digest.h"
 
 namespace loomsplit::api {
 namespace {
@@ -11,6 +16,10 @@ using coordinator::Submission;
 constexpr size_t kMaxKeyBytes = 256;
 /// Over all the runs of a request, each of which gets its own copy of the shared inputs' lists.
 constexpr size_t kMaxListedChunks = 2'000'000;
+/// Inputs that come with their data.
+constexpr size_t kMaxEnclosedBytes = size_t{64} << 10;
+constexpr size_t kMaxEnclosedInputs = 16'384;
+constexpr size_t kParallelPuts = 32;
 
 coordinator::RunOptions options_from(const Json& body) {
   const coordinator::RunOptions options{.workers = optional_field<uint32_t>(body, "workers"),
@@ -53,9 +62,11 @@ class Batch {
 
   /// Nothing is read from the store before the caller has proved that it is theirs.
   std::vector<Submission> check() && {
-    services_.chunks.verify(call_.caller.user, claim_);
+    verify(call_, claim_);
     for (const Submission& submission : submissions_) services_.graphs.check(submission.graph, submission.inputs);
     services_.chunks.keep(borrowed_);
+    const std::vector<ByteView> pieces(enclosed_.begin(), enclosed_.end());
+    in_parallel(pieces.size(), kParallelPuts, [&](size_t i) { services_.store.put_chunk(pieces[i]); });
     return std::move(submissions_);
   }
 
@@ -86,9 +97,23 @@ class Batch {
       if (output == outputs.end()) fail(ErrorKind::not_found, "run {} has no output `{:.256}`", *run, name);
       return borrow(output->second);
     }
+    if (const auto text = optional_field<std::string>(input, "data")) return enclose(type_from(input), *text);
     StoredArray array = array_from(input);
     claim_.add(array);
     return array;
+  }
+
+  StoredArray enclose(const Type& type, const std::string& base64) {
+    Bytes data;
+    require(absl::Base64Unescape(base64, &data), "`data` is not base64");
+    require(data.size() <= kMaxEnclosedBytes, "`data` holds at most {} bytes: upload more as chunks",
+            kMaxEnclosedBytes);
+    validate(type, data);
+    if (data.empty()) return {type, {}};
+    const store::ChunkRef chunk = store::chunk_of(data);
+    enclosed_.insert(std::move(data));
+    require(enclosed_.size() <= kMaxEnclosedInputs, "one request may have {} inputs with `data`", kMaxEnclosedInputs);
+    return {type, {{chunk}}};
   }
 
   StoredArray borrow(StoredArray array) {
@@ -102,6 +127,7 @@ class Batch {
   std::vector<Submission> submissions_;
   Claim claim_;
   std::set<store::ChunkRef> borrowed_;  ///< From uploads and outputs, which may be deleted at any moment.
+  std::set<Bytes> enclosed_;
   size_t listed_chunks_ = 0;
 };
 

@@ -19,6 +19,8 @@ constexpr std::string_view kPrefix = "api/arrays/";
 
 Bytes key_of(const std::string& user, const std::string& id) { return fmt::format("{}{}/{}", kPrefix, user, id); }
 
+std::string user_in(const Bytes& key) { return key.substr(kPrefix.size(), key.rfind('/') - kPrefix.size()); }
+
 double now() { return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count(); }
 
 double expiry_of(const Json& record) { return field<double>(record, "expires_at"); }
@@ -113,8 +115,8 @@ Json Uploads::list(const std::string& user) {
   return arrays;
 }
 
-std::vector<store::ChunkRef> Uploads::live_chunks() {
-  std::vector<store::ChunkRef> live;
+coordinator::ChunksByUser Uploads::live_chunks() {
+  coordinator::ChunksByUser by_user;
   const double age = coordinator::recorded_age(etcd_);
   for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(Bytes(kPrefix))).entries) {
     const Json record = decode_record(entry.value);
@@ -124,6 +126,8 @@ std::vector<store::ChunkRef> Uploads::live_chunks() {
                     .then = {state::Operation::erase(entry.key)}});
       continue;
     }
+    // An expired array is kept in case the clocks are wrong, and at nobody's cost.
+    std::vector<store::ChunkRef>& live = by_user[has_expired(record, age) ? "" : user_in(entry.key)];
     std::ranges::copy(blob_from(list_field(record, "chunk_list")).chunks, std::back_inserter(live));
     try {
       std::ranges::copy(chunks_of(record)->chunks, std::back_inserter(live));
@@ -132,7 +136,7 @@ std::vector<store::ChunkRef> Uploads::live_chunks() {
       spdlog::error("the list of chunks of {} is lost", entry.key);  // It must not stop collection for ever.
     }
   }
-  return live;
+  return by_user;
 }
 
 }  // namespace loomsplit::api

@@ -31,7 +31,7 @@ class Uploads {
   Json list(const std::string& user);
 
   /// For the store's collector. It also forgets what has expired.
-  std::vector<store::ChunkRef> live_chunks();
+  coordinator::ChunksByUser live_chunks();
 
  private:
   Json find(const std::string& user, const std::string& id);

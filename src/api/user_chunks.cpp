@@ -1,10 +1,10 @@
 #include "api/user_chunks.h"
 
 #include <algorithm>
-#include <map>
 
 #include "api/parallel.h"
-#include "api/stored_record.h"
+#include "net/credentials.h"
+#include "store/digest.h"
 
 namespace loomsplit::api {
 namespace {
@@ -12,29 +12,18 @@ namespace {
 using state::Operation;
 using store::ChunkRef;
 
-/// After its last use, a chunk counts as its sender's for this long. Forgetting costs only another upload.
-constexpr std::chrono::hours kMemory{48};
-/// Records share a lease, which is replaced this often.
-constexpr std::chrono::hours kLeasePeriod{6};
 constexpr size_t kParallelPuts = 16;
+constexpr size_t kSecretBytes = 32;
+const Bytes kSecretKey = "api/receipts";
 
-Bytes key_of(const std::string& user, const ChunkRef& chunk) {
-  return fmt::format("api/sent/{}/{}", user, store::to_hex(chunk.digest));
+/// Nobody can upload a receipt without the secret, nor read one, having no receipt for it. It says whether the chunk
+/// holds only 0 and 1, so that no submission has to read its boolean inputs.
+Bytes receipt(const Bytes& secret, const std::string& user, const ChunkRef& chunk, bool booleans) {
+  return fmt::format("{} {} {} {}", secret, store::to_hex(chunk.digest), booleans, user);
 }
 
 bool holds_only_booleans(ByteView bytes) {
   return std::ranges::all_of(bytes, [](char byte) { return byte == 0 || byte == 1; });
-}
-
-/// Does the operations in as few transactions as etcd allows, and gives what they read.
-std::vector<std::optional<state::Entry>> commit_all(state::Etcd& etcd, std::span<const Operation> operations) {
-  std::vector<std::optional<state::Entry>> reads;
-  while (!operations.empty()) {
-    const auto batch = operations.first(std::min(operations.size(), state::max_transaction_operations));
-    std::ranges::move(etcd.commit({.then = {batch.begin(), batch.end()}}).reads, std::back_inserter(reads));
-    operations = operations.subspan(batch.size());
-  }
-  return reads;
 }
 
 }  // namespace
@@ -44,64 +33,47 @@ void Claim::add(const coordinator::StoredArray& array) {
   if (array.type.dtype == DType::boolean) booleans.insert(array.blob.chunks.begin(), array.blob.chunks.end());
 }
 
-state::LeaseId UserChunks::current_lease() {
+Bytes UserChunks::secret() {
   std::unique_lock lock(mutex_);
-  if (lease_ != 0 && Clock::now() - lease_granted_ < kLeasePeriod) return lease_;
+  if (!secret_.empty()) return secret_;
   lock.unlock();  // Otherwise requests would wait out etcd's timeout one after another.
-  const state::LeaseId lease = etcd_.grant_lease(kMemory + kLeasePeriod);
+  const Bytes fresh = net::random_bytes(kSecretBytes);
+  const state::Outcome outcome = etcd_.commit({.when = {state::Compare::modified_at(kSecretKey, 0)},
+                                               .then = {Operation::put(kSecretKey, fresh)},
+                                               .otherwise = {Operation::get(kSecretKey)}});
   lock.lock();
-  lease_granted_ = Clock::now();
-  return lease_ = lease;
-}
-
-void UserChunks::remember(std::span<const Operation> puts) {
-  try {
-    commit_all(etcd_, puts);
-  } catch (const Error& error) {
-    if (error.kind() == ErrorKind::unavailable || error.kind() == ErrorKind::refused) throw;
-    const std::lock_guard lock(mutex_);
-    lease_ = 0;  // etcd may have been restored from a backup that is older than the lease.
-    fail(ErrorKind::unavailable, "can't record an upload: {}", error.what());
-  }
+  return secret_ = outcome.succeeded ? fresh : outcome.reads.at(0).value().value;
 }
 
 store::Blob UserChunks::put(const std::string& user, std::span<const ByteView> pieces) {
+  const Bytes key = secret();
   store::Blob blob{std::vector<ChunkRef>(pieces.size())};
-  in_parallel(pieces.size(), kParallelPuts, [&](size_t i) { blob.chunks[i] = store_.put_chunk(pieces[i]); });
-
-  const state::LeaseId lease = current_lease();
-  std::set<ChunkRef> seen;
-  std::vector<Operation> puts;
-  for (size_t i = 0; i < pieces.size(); ++i) {
-    if (!seen.insert(blob.chunks[i]).second) continue;
-    // Noted now, while the bytes are at hand, so that no submission has to read its boolean inputs.
-    const Bytes record = encode_record({{"booleans", holds_only_booleans(pieces[i])}});
-    puts.push_back(Operation::put(key_of(user, blob.chunks[i]), record, lease));
-  }
-  remember(puts);
+  in_parallel(pieces.size(), kParallelPuts, [&](size_t i) {
+    blob.chunks[i] = store_.put_chunk(pieces[i]);
+    store_.put_chunk(receipt(key, user, blob.chunks[i], holds_only_booleans(pieces[i])), store::Grace::extended);
+  });
   return blob;
 }
 
-void UserChunks::verify(const std::string& user, const Claim& claim) {
-  std::vector<Operation> gets;
-  for (const ChunkRef& chunk : claim.chunks) gets.push_back(Operation::get(key_of(user, chunk)));
-  const auto records = commit_all(etcd_, gets);
+std::vector<ChunkRef> UserChunks::missing(const std::string& user, const Claim& claim) {
+  const Bytes key = secret();
+  std::vector<ChunkRef> receipts;
+  for (const ChunkRef& chunk : claim.chunks) {
+    for (const bool booleans : {false, true}) {
+      receipts.push_back(store::chunk_of(receipt(key, user, chunk, booleans)));
+    }
+  }
+  const std::vector<ChunkRef> not_held = store_.missing(receipts, store::Grace::extended);
+  const std::set<ChunkRef> absent(not_held.begin(), not_held.end());
 
-  const state::LeaseId lease = current_lease();
   std::vector<ChunkRef> sent, missing;
-  std::vector<Operation> renewals;
-  for (size_t index = 0; const ChunkRef& chunk : claim.chunks) {
-    const auto& record = records[index++];
-    (record ? sent : missing).push_back(chunk);
-    if (!record) continue;
-    require(!claim.booleans.contains(chunk) || field<bool>(decode_record(record->value), "booleans"),
-            "a boolean array has a byte that is neither 0 nor 1");
-    const bool renewed = !renewals.empty() && renewals.back().keys.begin == record->key;
-    if (record->lease != lease && !renewed) renewals.push_back(Operation::put(record->key, record->value, lease));
+  for (auto next = receipts.begin(); const ChunkRef& chunk : claim.chunks) {
+    const bool as_bytes = !absent.contains(*next++), as_booleans = !absent.contains(*next++);
+    (as_bytes || as_booleans ? sent : missing).push_back(chunk);
+    require(!as_bytes || !claim.booleans.contains(chunk), "a boolean array has a byte that is neither 0 nor 1");
   }
   std::ranges::copy(store_.missing(sent), std::back_inserter(missing));
-  if (!missing.empty()) throw MissingChunks(std::move(missing));
-  remember(renewals);
+  return missing;
 }
 
 void UserChunks::keep(const std::set<ChunkRef>& chunks) {

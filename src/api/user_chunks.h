@@ -32,7 +32,8 @@ struct Claim {
 };
 
 /// The store as one user sees it. All users share the store's chunks, but each may name only those that they have sent
-/// themselves: knowing a hash neither gives the data nor shows that it is there. etcd remembers who sent what.
+/// themselves: knowing a hash neither gives the data nor shows that it is there. The proof is a **receipt**, a tiny
+/// chunk that holds a secret, the user's name and the hash.
 class UserChunks {
  public:
   UserChunks(store::Client& store, state::Etcd& etcd) : store_(store), etcd_(etcd) {}
@@ -40,21 +41,19 @@ class UserChunks {
   /// Returns once the pieces are durable, with their chunks in order.
   store::Blob put(const std::string& user, std::span<const ByteView> pieces);
 
-  /// Throws `MissingChunks` unless the user has sent them all and they are still there. Their grace starts again.
-  void verify(const std::string& user, const Claim& claim);
+  /// The chunks that the user hasn't sent, or that are no longer there. The others' grace starts again.
+  std::vector<store::ChunkRef> missing(const std::string& user, const Claim& claim);
 
   /// Starts the grace again of chunks that the caller may use for another reason. Throws `not_found` if one is gone.
   void keep(const std::set<store::ChunkRef>& chunks);
 
  private:
-  state::LeaseId current_lease();
-  void remember(std::span<const state::Operation> puts);
+  Bytes secret();
 
   store::Client& store_;
   state::Etcd& etcd_;
   std::mutex mutex_;
-  state::LeaseId lease_ = 0;
-  Instant lease_granted_;
+  Bytes secret_;
 };
 
 }  // namespace loomsplit::api

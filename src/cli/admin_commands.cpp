@@ -14,7 +14,7 @@ struct Arguments {
   coordinator::UserLimits limits;
 
   std::string user_path() const { return "/v1/users/" + net::url_encode(name); }
-  bool has_limits() const { return limits.share || limits.max_queued || limits.max_workers; }
+  bool has_limits() const { return limits != coordinator::UserLimits{}; }
 };
 
 std::string format_workers(const Json& workers) {
@@ -50,7 +50,8 @@ Json put_limits(client::Session& session, const Arguments& arguments) {
   return session.send("PUT", arguments.user_path() + "/limits",
                       {{"share", api::or_null(arguments.limits.share)},
                        {"max_queued", api::or_null(arguments.limits.max_queued)},
-                       {"max_workers", api::or_null(arguments.limits.max_workers)}});
+                       {"max_workers", api::or_null(arguments.limits.max_workers)},
+                       {"max_bytes", api::or_null(arguments.limits.max_bytes)}});
 }
 
 /// The token is made here, so that it never reaches the cluster's disks, and a repeated request means the same.
@@ -98,6 +99,8 @@ void add_limit_options(CLI::App& command, coordinator::UserLimits& limits) {
   command.add_option("--share", limits.share, "The user's weight when workers are scarce")->check(CLI::PositiveNumber);
   command.add_option("--max-queued", limits.max_queued, "The most runs that haven't ended");
   command.add_option("--max-workers", limits.max_workers, "The most workers, over all running runs");
+  command.add_option("--max-bytes", limits.max_bytes, "The most that runs and uploads may keep in the store")
+      ->transform(CLI::AsSizeValue(false));
 }
 
 }  // namespace

@@ -48,6 +48,12 @@ void cancel(const Context& context, const Arguments& arguments) {
   context.print(context.session.send("POST", arguments.path("/cancel")), format_state);
 }
 
+void erase(const Context& context, const Arguments& arguments) {
+  context.session.get(arguments.path(""));  // Deleting alone wouldn't tell of a mistyped id.
+  context.session.send("DELETE", arguments.path(""));
+  context.print({{"id", arguments.run}}, [&](const Json&) { return "deleted run " + arguments.run + "\n"; });
+}
+
 void resume(const Context& context, const Arguments& arguments) {
   const Json body{{"time_limit", api::or_null(arguments.seconds)}};
   context.print(context.session.send("POST", arguments.path("/resume"), body), format_state);
@@ -153,6 +159,7 @@ void add_run_commands(CLI::App& app) {
   command->add_option("--timeout", arguments->seconds, "Seconds to wait at most");
 
   add("cancel", "Stop a run", cancel);
+  add("delete", "Forget a run that has ended, and free its outputs' space", erase);
   add("resume", "Carry on a cancelled or timed-out run from its checkpoints", resume)
       ->add_option("--time-limit", arguments->seconds, "A new limit, in seconds");
   add("report", "Show a run's times, trip counts, messages and memory", report);

@@ -64,6 +64,6 @@ RunService& Coordinator::runs() { return parts_->front; }
 store::Client& Coordinator::store() { return parts_->store; }
 state::Etcd& Coordinator::etcd() { return parts_->etcd; }
 net::Address Coordinator::address() const { return parts_->workers.address(); }
-void Coordinator::set_extra_roots(store::LiveChunks roots) { parts_->janitor->set_extra_roots(std::move(roots)); }
+void Coordinator::set_extra_roots(UsersLiveChunks roots) { parts_->janitor->set_extra_roots(std::move(roots)); }
 
 }  // namespace loomsplit::coordinator

@@ -10,7 +10,6 @@
 #include "net/credentials.h"
 #include "state/etcd.h"
 #include "store/client.h"
-#include "store/maintenance.h"
 
 namespace loomsplit::coordinator {
 
@@ -42,7 +41,7 @@ class Coordinator {
   /// Names the chunks that something other than a run keeps, such as users' uploads. Call it on every coordinator:
   /// nothing is collected before that. `roots` is called from another thread; an empty one withdraws it, and returns
   /// once no call is in progress.
-  void set_extra_roots(store::LiveChunks roots);
+  void set_extra_roots(UsersLiveChunks roots);
 
  private:
   struct Parts;

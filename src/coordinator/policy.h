@@ -22,6 +22,9 @@ struct Policy {
   uint32_t max_queued = 20'000;
   uint32_t max_queued_per_user = 2'000;
 
+  /// A user whose runs and uploads keep more than this in the store can add no more.
+  uint64_t max_bytes_per_user = uint64_t{256} << 30;
+
   Duration checkpoint_every = std::chrono::seconds(2);
   Duration time_limit = std::chrono::hours(24);
   /// A run fails once this many attempts have failed with no new checkpoint.

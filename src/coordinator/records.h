@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -115,9 +116,15 @@ struct UserLimits {
   std::optional<double> share;          ///< The user's weight when workers are scarce. The default is 1.
   std::optional<uint32_t> max_queued;   ///< Runs that haven't ended. Further submissions are refused.
   std::optional<uint32_t> max_workers;  ///< Summed over the user's running runs.
+  std::optional<uint64_t> max_bytes;    ///< What the user's runs and uploads keep in the store, counting one copy.
 
-  void serialize(auto& archive) { archive(share, max_queued, max_workers); }
+  bool operator==(const UserLimits&) const = default;
+  void serialize(auto& archive) { archive(share, max_queued, max_workers, max_bytes); }
 };
+
+using ChunksByUser = std::map<std::string, std::vector<store::ChunkRef>>;
+/// Promises what `store::LiveChunks` does.
+using UsersLiveChunks = std::function<ChunksByUser()>;
 
 struct Health {
   bool ok = false;        ///< An elected scheduler answers, and it can reach a majority.

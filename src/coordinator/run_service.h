@@ -71,6 +71,9 @@ class RunService {
   /// its time limit starts afresh. Does nothing to a run that hasn't ended. Gives the status.
   virtual JsonText resume(const Caller& caller, RunId run, std::optional<double> time_limit) = 0;
 
+  /// Forgets a run that has ended, with its key and its outputs. Does nothing if the caller has no such run.
+  virtual void erase(const Caller& caller, RunId run) = 0;
+
   /// {runs: [{id, user, state, priority, attempts, workers, submitted_at, ended_at, error}], next: id or null}
   virtual JsonText list(const Caller& caller, const RunQuery& query) = 0;
 
@@ -86,6 +89,12 @@ class RunService {
 
   /// The limits in force, defaults filled in. Users may ask for their own.
   virtual UserLimits limits(const Caller& caller, const std::string& user) = 0;
+
+  /// What the user's runs and uploads kept in the store at the last pass over it. Users may ask for their own.
+  virtual uint64_t stored_bytes(const Caller& caller, const std::string& user) = 0;
+
+  /// Throws `refused` unless the caller's quota has room for `more` bytes.
+  virtual void check_quota(const Caller& caller, uint64_t more) = 0;
 
   /// Prometheus text. The cluster's figures come from the elected coordinator only, so that sums are right.
   virtual std::string metrics() = 0;

@@ -19,7 +19,7 @@ Client::~Client() = default;
 
 ChunkRef Client::put_chunk(ByteView bytes, Grace grace) {
   require(bytes.size() <= kMaxChunkBytes, "a chunk of {} bytes is over the limit of {}", bytes.size(), kMaxChunkBytes);
-  const ChunkRef chunk{digest_of(bytes), bytes.size()};
+  const ChunkRef chunk = chunk_of(bytes);
   write_copies(*nodes_, chunk.digest, bytes, grace);
   return chunk;
 }

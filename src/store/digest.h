@@ -18,4 +18,6 @@ bool is_hex_digest(std::string_view text);
 /// Throws `invalid` if it is not.
 Digest digest_from_hex(std::string_view text);
 
+inline ChunkRef chunk_of(ByteView bytes) { return {digest_of(bytes), bytes.size()}; }
+
 }  // namespace loomsplit::store

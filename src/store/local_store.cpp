@@ -28,7 +28,7 @@ class LocalStore::Turn {
 };
 
 LocalStore::LocalStore(const NodeOptions& options) : options_(options), files_(options), cache_(options.cache_bytes) {
-  // The graces that the last process granted are forgotten, so assume the longest.
+  // The graces that the last process granted are forgotten, so assume the longest that safety rests on.
   for (uint32_t shard = 0; shard < kShards; ++shard) {
     for (const Digest& digest : files_.list(shard)) protect(digest, Grace::lasting);
   }
@@ -111,7 +111,10 @@ bool LocalStore::has_good_copy(const Digest& digest) {
 }
 
 void LocalStore::protect(const Digest& digest, Grace grace) {
-  guard_.protect(digest, Clock::now() + (grace == Grace::brief ? options_.brief_grace : options_.lasting_grace));
+  const Duration time = grace == Grace::brief      ? options_.brief_grace
+                        : grace == Grace::extended ? options_.extended_grace
+                                                   : options_.lasting_grace;
+  guard_.protect(digest, Clock::now() + time);
 }
 
 void LocalStore::set_unreadable(const Digest& digest, bool unreadable) {

@@ -22,6 +22,7 @@ struct NodeOptions {
   Duration scrub_pause = std::chrono::minutes(10);  ///< Before each pass of the scrubber.
   Duration brief_grace = std::chrono::minutes(1);
   Duration lasting_grace = std::chrono::hours(1);
+  Duration extended_grace = std::chrono::hours(48);
 };
 
 /// Serves one directory of chunks, from construction to destruction. It knows nothing of other nodes.

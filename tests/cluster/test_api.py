@@ -62,6 +62,18 @@ def test_the_server_names_the_chunks_that_it_lacks(api, job):
     assert (status, answer["error"]["missing"]) == (409, [hashlib.sha256(fresh).hexdigest()])
 
 
+@pytest.mark.parametrize(
+    "dtype, shape, data, cause",
+    [("int64", [], "!", "not base64"), ("int64", [], "AAAA", "bytes"), ("bool", [1], "Ag==", "0 or 1"),
+     ("bool", [90_000], "A" * 120_000, "at most 65536")],
+    ids=["text", "size", "boolean", "long"],
+)
+def test_enclosed_data_is_checked(api, job, dtype, shape, data, cause):
+    body = submission(api, job)
+    body["inputs"]["trips"] = {"dtype": dtype, "shape": shape, "data": data}
+    assert_error(api("POST", "/v1/runs", body), 400, cause)
+
+
 def test_a_chunk_cannot_be_given_another_size(api, job):
     body = submission(api, job)
     first, second = body["inputs"]["x"]["chunks"]

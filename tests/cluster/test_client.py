@@ -5,6 +5,7 @@ import os
 import re
 import subprocess
 import sys
+import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -73,6 +74,31 @@ def test_an_upload_expires(cluster, job):
     handle = cluster.upload(job.x, keep_for=1e-6)
     with pytest.raises(ls.NotFound, match="expired"):
         handle.read()
+
+
+def test_a_user_past_their_quota_is_refused_until_they_delete_a_run(cluster):
+    def wait_until_stored(condition):
+        deadline = time.monotonic() + 120
+        while not condition(cluster.limits("hoarder")["stored_bytes"]):
+            assert time.monotonic() < deadline
+            time.sleep(0.2)
+
+    graph = ls.trace(lambda x: {"y": x + ls.arange(200_000)}, x=0.0)
+    cluster.set_limits("hoarder", max_bytes=1_000_000)
+    with ls.connect(cluster.url, user="hoarder") as client:
+        with pytest.raises(ls.Refused, match="before these 8.0 MiB"):
+            client.upload(np.random.default_rng().random(1 << 20))
+        run = client.submit(graph, {"x": 1.0})
+        run.wait()
+        wait_until_stored(lambda size: size >= 1_600_000)
+        for refused in (lambda: client.submit(graph, {"x": 2.0}), lambda: client.upload(np.zeros(1))):
+            with pytest.raises(ls.Refused, match="may keep 1.0 MiB"):
+                refused()
+        run.delete()
+        with pytest.raises(ls.NotFound):
+            run.result()
+        wait_until_stored(lambda size: size == 0)
+        assert client.submit(graph, {"x": 2.0}).result()["y"][1] == 3
 
 
 def test_an_output_is_the_next_input(cluster, job):

@@ -54,7 +54,7 @@ std::vector<Bytes> protocol_seeds() {
   seeds.push_back('\2' + encode(Request{{"ann"}, call::Submit{{make_new_run(kSubmission)}}}));
   seeds.push_back('\2' + encode(Request{{"ann"}, call::List{{.user = "ann", .state = RunState::failed}}}));
   seeds.push_back('\3' + encode(Reply{RunView{.record = {.id = 7, .user = "ann"}, .report = Report{{"m/1"}}}}));
-  seeds.push_back('\3' + encode(Reply{Roots{kBlob.chunks, {{7, Document::whole(kBlob)}}}}));
+  seeds.push_back('\3' + encode(Reply{Roots{kBlob.chunks, {{7, "ada", Document::whole(kBlob)}}}}));
   return seeds;
 }
 

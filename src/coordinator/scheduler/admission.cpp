@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace loomsplit::coordinator {
-namespace {
-
-std::string in_mebibytes(uint64_t bytes) { return fmt::format("{:.1f} MiB", static_cast<double>(bytes) / (1 << 20)); }
-
-}  // namespace
 
 void Admission::pass(const std::vector<Run*>& restarts) {
   const Instant now = context_.now();

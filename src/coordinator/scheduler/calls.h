@@ -95,11 +95,12 @@ struct Census {
 
 struct RootDocument {
   RunId run = 0;
+  std::string user;
   Document document;
   bool may_execute = true;
 
   bool operator==(const RootDocument&) const = default;
-  void serialize(auto& archive) { archive(run, document, may_execute); }
+  void serialize(auto& archive) { archive(run, user, document, may_execute); }
 };
 
 /// What collection must keep: these chunks, these documents, and all that the documents refer to.
@@ -145,6 +146,13 @@ struct Resume {
   void serialize(auto& archive) { archive(run, time_limit); }
 };
 
+struct Erase {
+  using Answer = std::monostate;
+  RunId run = 0;
+
+  void serialize(auto& archive) { archive(run); }
+};
+
 struct List {
   using Answer = RunPage;
   RunQuery query;
@@ -172,6 +180,23 @@ struct Limits {
   std::optional<UserLimits> replacement;
 
   void serialize(auto& archive) { archive(user, replacement); }
+};
+
+/// Gives what the user has in the store. Given `more` bytes, it refuses unless their quota has room for those.
+struct Storage {
+  using Answer = uint64_t;
+  std::string user;
+  std::optional<uint64_t> more;
+
+  void serialize(auto& archive) { archive(user, more); }
+};
+
+/// What a pass over the store found each user to have.
+struct ReportStorage {
+  using Answer = std::monostate;
+  std::map<std::string, uint64_t> bytes;
+
+  void serialize(auto& archive) { archive(bytes); }
 };
 
 struct Count {
@@ -205,14 +230,15 @@ struct Queue {
 struct Request {
   Caller caller;
   std::variant<call::Submit, call::Watch, call::Cancel, call::Resume, call::List, call::Workers, call::Drain,
-               call::Limits, call::Count, call::FindRoots, call::Outline, call::Queue>
+               call::Limits, call::Count, call::FindRoots, call::Outline, call::Queue, call::Erase, call::Storage,
+               call::ReportStorage>
       call;
 
   void serialize(auto& archive) { archive(caller, call); }
 };
 
 using Reply = std::variant<Problem, std::vector<Receipt>, RunView, RunPage, std::vector<WorkerView>, std::monostate,
-                           UserLimits, Census, Roots, QueueView>;
+                           UserLimits, Census, Roots, QueueView, uint64_t>;
 
 /// Checks the submission's options, and gives it an inline document. Throws `invalid`.
 NewRun make_new_run(Submission submission);

@@ -12,6 +12,10 @@ namespace loomsplit::coordinator {
 /// The longest that the host may leave between calls of `Scheduler::advance`.
 constexpr Duration kTick = std::chrono::milliseconds(100);
 
+inline std::string in_mebibytes(uint64_t bytes) {
+  return fmt::format("{:.1f} MiB", static_cast<double>(bytes) / (1 << 20));
+}
+
 /// Stands still while the scheduler does, so that its own pause isn't taken for the workers' silence.
 class AwakeClock {
  public:
@@ -51,7 +55,8 @@ struct Context {
     const auto& all = registry.cluster().limits;
     const UserLimits own = all.contains(user) ? all.at(user) : UserLimits{};
     return {own.share.value_or(1), own.max_queued.value_or(policy.max_queued_per_user),
-            own.max_workers.value_or(std::numeric_limits<uint32_t>::max())};
+            own.max_workers.value_or(std::numeric_limits<uint32_t>::max()),
+            own.max_bytes.value_or(policy.max_bytes_per_user)};
   }
 
   Host& host;

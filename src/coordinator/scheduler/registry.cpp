@@ -92,7 +92,6 @@ void Registry::expire(const Policy& policy, const std::function<bool(RunId)>& in
   while (!ended_.empty() && changed_.size() < kMaxExpiredAtOnce) {
     const auto [ended_age, id] = *ended_.begin();
     if ((ended_age > horizon && ended_.size() <= policy.max_ended_runs) || in_use(id)) return;
-    ended_.erase(ended_.begin());
     erase(id);
   }
 }
@@ -137,6 +136,7 @@ const RunRecord& Registry::insert(RunRecord record) {
 
 void Registry::erase(RunId id) {
   const RunRecord& record = at(id);
+  ended_.erase({record.ended_age, id});
   User& user = users_.at(record.user);
   user.runs.erase(id);
   if (find(record.user, record.key) == &record) user.keys.erase(record.key);

@@ -33,6 +33,8 @@ class Registry {
   Seconds& seconds(RunId id) { return runs_.at(id).seconds; }
   RunRecord& end(RunId id, RunState state);
   RunRecord& reopen(RunId id);
+  /// The run has ended.
+  void erase(RunId id);
   /// Erases the runs that have been kept for long enough, up to the first that is in use.
   void expire(const Policy& policy, const std::function<bool(RunId)>& in_use);
 
@@ -52,7 +54,6 @@ class Registry {
   };
 
   const RunRecord& insert(RunRecord record);
-  void erase(RunId id);
   double age() const { return first_age_ + to_seconds(host_.now() - began_); }
 
   Host& host_;

@@ -115,9 +115,11 @@ void Scheduler::tick() {
     if (now >= watcher.deadline) context_.touched.insert(id);
   }
   context_.queue.forget_idle_users(now);
-  context_.registry.expire(context_.policy, [&](RunId id) {
-    return runs_.contains(id) || watchers_.contains(id) || context_.touched.contains(id);
-  });
+  context_.registry.expire(context_.policy, [this](RunId id) { return is_in_use(id); });
+}
+
+bool Scheduler::is_in_use(RunId id) const {
+  return runs_.contains(id) || watchers_.contains(id) || context_.touched.contains(id);
 }
 
 void Scheduler::tend_workers() {

@@ -43,6 +43,7 @@ class Scheduler {
   void tend_workers();
   void admit();
   void answer_watchers(RunId id);
+  bool is_in_use(RunId id) const;
   Run& run(RunId id);
 
   // These are in scheduler_calls.cpp.
@@ -50,16 +51,21 @@ class Scheduler {
   RunView answer(const Caller& caller, const call::Watch& watch);
   RunView answer(const Caller& caller, const call::Cancel& cancel);
   RunView answer(const Caller& caller, const call::Resume& resume);
+  std::monostate answer(const Caller& caller, const call::Erase& erase);
   RunPage answer(const Caller& caller, call::List& list);
   RunView answer(const Caller& caller, const call::Outline& outline);
   QueueView answer(const Caller& caller, const call::Queue& queue);
   std::vector<WorkerView> answer(const Caller& caller, const call::Workers& workers);
   std::monostate answer(const Caller& caller, const call::Drain& drain);
   UserLimits answer(const Caller& caller, const call::Limits& limits);
+  uint64_t answer(const Caller& caller, const call::Storage& storage);
+  std::monostate answer(const Caller& caller, call::ReportStorage& report);
   Census answer(const Caller& caller, const call::Count& count);
   Roots answer(const Caller& caller, const call::FindRoots& find);
   RunId accept(const std::string& user, NewRun submission);
   void check_room_in_queue(const std::string& user);
+  uint64_t stored_bytes(const std::string& user) const;
+  void check_quota(const std::string& user, uint64_t more) const;
   const RunRecord& visible_run(const Caller& caller, RunId id) const;
   bool is_at_rest(RunId id) const;
   bool is_satisfied(const call::Watch& watch) const;
@@ -72,6 +78,7 @@ class Scheduler {
   /// Those at the head of a queue, under way, or not yet at rest. The others are just records.
   std::map<RunId, std::shared_ptr<Run>> runs_;
   std::multimap<RunId, Watcher> watchers_;
+  std::map<std::string, uint64_t> stored_bytes_;  ///< By user, as of the last pass over the store in this term.
   Instant next_tick_;
   Instant next_heartbeat_;
 };

@@ -10,6 +10,8 @@ void require_admin(const Caller& caller, std::string_view action) {
   if (!caller.admin) fail(ErrorKind::denied, "only an admin may {}", action);
 }
 
+bool may_see(const Caller& caller, const RunRecord& run) { return caller.admin || run.user == caller.user; }
+
 }  // namespace
 
 void Scheduler::call(Request request, Respond respond) {
@@ -54,6 +56,7 @@ RunId Scheduler::accept(const std::string& user, NewRun submission) {
          submission.key, earlier->id);
   }
   check_room_in_queue(user);
+  check_quota(user, 0);
   const RunRecord& record =
       context_.registry.add({.user = user,
                              .key = std::move(submission.key),
@@ -77,9 +80,21 @@ void Scheduler::check_room_in_queue(const std::string& user) {
   }
 }
 
+uint64_t Scheduler::stored_bytes(const std::string& user) const {
+  const auto found = stored_bytes_.find(user);
+  return found == stored_bytes_.end() ? 0 : found->second;
+}
+
+void Scheduler::check_quota(const std::string& user, uint64_t more) const {
+  const uint64_t quota = *context_.limits_of(user).max_bytes, stored = stored_bytes(user);
+  if (stored + more <= quota) return;
+  fail(ErrorKind::refused, "user '{}' may keep {} in the store, and has {}{}: delete uploads or ended runs", user,
+       in_mebibytes(quota), in_mebibytes(stored), more > 0 ? fmt::format(" before these {}", in_mebibytes(more)) : "");
+}
+
 const RunRecord& Scheduler::visible_run(const Caller& caller, RunId id) const {
   const RunRecord* record = context_.registry.find(id);
-  if (record == nullptr || (!caller.admin && record->user != caller.user)) {
+  if (record == nullptr || !may_see(caller, *record)) {
     fail(ErrorKind::not_found, "there is no run {}", id);
   }
   return *record;
@@ -127,6 +142,16 @@ RunView Scheduler::answer(const Caller& caller, const call::Resume& resume) {
     run(record.id).resume(resume.time_limit);
   }
   return view(record.id);
+}
+
+/// A run that isn't there is no error, since the call may be a repeat.
+std::monostate Scheduler::answer(const Caller& caller, const call::Erase& erase) {
+  const RunRecord* record = context_.registry.find(erase.run);
+  if (record == nullptr || !may_see(caller, *record)) return {};
+  require(has_ended(record->state), "run {} is {}: cancel it first", record->id, name_of(record->state));
+  if (is_in_use(record->id)) fail(ErrorKind::unavailable, "run {} is still being put away", record->id);
+  context_.registry.erase(record->id);
+  return {};
 }
 
 RunPage Scheduler::answer(const Caller& caller, call::List& list) {
@@ -202,12 +227,24 @@ UserLimits Scheduler::answer(const Caller& caller, const call::Limits& limits) {
     require(replacement->max_workers != 0U, "max_workers must be at least 1; to stop submissions set max_queued to 0");
     auto& all = context_.registry.edit_cluster().limits;
     all[limits.user] = *replacement;
-    if (!replacement->share && !replacement->max_queued && !replacement->max_workers) all.erase(limits.user);
+    if (*replacement == UserLimits{}) all.erase(limits.user);
     context_.admission_due = true;
   }
   UserLimits in_force = context_.limits_of(limits.user);
   if (in_force.max_workers == std::numeric_limits<uint32_t>::max()) in_force.max_workers.reset();
   return in_force;
+}
+
+uint64_t Scheduler::answer(const Caller& caller, const call::Storage& storage) {
+  if (storage.user != caller.user) require_admin(caller, "see what another user has stored");
+  if (storage.more) check_quota(storage.user, *storage.more);
+  return stored_bytes(storage.user);
+}
+
+std::monostate Scheduler::answer(const Caller& caller, call::ReportStorage& report) {
+  require_admin(caller, "say what users have stored");
+  stored_bytes_ = std::move(report.bytes);
+  return {};
 }
 
 Census Scheduler::answer(const Caller& /*caller*/, const call::Count& /*count*/) {
@@ -227,7 +264,7 @@ Roots Scheduler::answer(const Caller& caller, const call::FindRoots& /*find*/) {
   for (const auto& [id, run] : runs_) run->append_chunks(roots.chunks);
   roots.documents.reserve(context_.registry.runs().size());
   for (const auto& [id, record] : context_.registry.runs()) {
-    roots.documents.push_back({id, record.detail, record.may_execute()});
+    roots.documents.push_back({id, record.user, record.detail, record.may_execute()});
   }
   return roots;
 }

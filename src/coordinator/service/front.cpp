@@ -94,6 +94,8 @@ JsonText Front::resume(const Caller& caller, RunId run, std::optional<double> ti
   return status_json(with_report(router_.call(caller, call::Resume{run, time_limit})));
 }
 
+void Front::erase(const Caller& caller, RunId run) { router_.call(caller, call::Erase{run}); }
+
 JsonText Front::list(const Caller& caller, const RunQuery& query) {
   return to_json(router_.call(caller, call::List{query}));
 }
@@ -111,6 +113,12 @@ void Front::set_limits(const Caller& caller, const std::string& user, const User
 UserLimits Front::limits(const Caller& caller, const std::string& user) {
   return router_.call(caller, call::Limits{user});
 }
+
+uint64_t Front::stored_bytes(const Caller& caller, const std::string& user) {
+  return router_.call(caller, call::Storage{user});
+}
+
+void Front::check_quota(const Caller& caller, uint64_t more) { router_.call(caller, call::Storage{caller.user, more}); }
 
 std::string Front::metrics() {
   try {

@@ -22,11 +22,14 @@ class Front : public RunService {
   store::Blob timeline(const Caller& caller, RunId run) override;
   JsonText cancel(const Caller& caller, RunId run) override;
   JsonText resume(const Caller& caller, RunId run, std::optional<double> time_limit) override;
+  void erase(const Caller& caller, RunId run) override;
   JsonText list(const Caller& caller, const RunQuery& query) override;
   JsonText workers(const Caller& caller) override;
   void set_drained(const Caller& caller, const std::string& name, bool drained) override;
   void set_limits(const Caller& caller, const std::string& user, const UserLimits& limits) override;
   UserLimits limits(const Caller& caller, const std::string& user) override;
+  uint64_t stored_bytes(const Caller& caller, const std::string& user) override;
+  void check_quota(const Caller& caller, uint64_t more) override;
   std::string metrics() override;
   Health health() override;
 

@@ -5,6 +5,7 @@
 #include "coordinator/service/documents.h"
 #include "coordinator/service/record_table.h"
 #include "coordinator/service/sleep.h"
+#include "store/batches.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -15,10 +16,12 @@ constexpr Duration kMaintainEvery = std::chrono::seconds(15);
 /// A large store is passed over less often, so that passes take a small part of the time.
 constexpr int kRestPerWork = 10;
 constexpr Duration kLongestRest = std::chrono::minutes(5);
+/// A new scheduler reads every run's detail before it can repair anything.
+constexpr size_t kDetailsAtOnce = 8;
 
 }  // namespace
 
-void Janitor::set_extra_roots(store::LiveChunks roots) {
+void Janitor::set_extra_roots(UsersLiveChunks roots) {
   const std::lock_guard lock(roots_mutex_);
   extra_roots_ = std::move(roots);
 }
@@ -66,16 +69,35 @@ std::vector<store::ChunkRef> Janitor::live_chunks(const std::stop_token& stop) {
   std::erase_if(known_, [&](const auto& entry) {
     return !std::ranges::binary_search(roots.documents, entry.first, {}, &RootDocument::run);
   });
-  for (RootDocument& root : roots.documents) {
-    if (stop.stop_requested()) fail(ErrorKind::unavailable, "the coordinator is stopping");
-    Known& known = known_[root.run];
-    if (known.root != root) known = read(std::move(root));
-    roots.chunks.insert(roots.chunks.end(), known.chunks.begin(), known.chunks.end());
+  std::vector<std::pair<Known*, const RootDocument*>> changed;
+  for (const RootDocument& root : roots.documents) {
+    if (Known& known = known_[root.run]; known.root != root) changed.emplace_back(&known, &root);
   }
+  store::for_each_in_parallel(changed.size(), kDetailsAtOnce, [&](size_t i) {
+    if (stop.stop_requested()) fail(ErrorKind::unavailable, "the coordinator is stopping");
+    *changed[i].first = read(*changed[i].second);
+  });
+
+  ChunksByUser by_user = uploaded_chunks();
+  for (const RootDocument& root : roots.documents) {
+    std::ranges::copy(known_.at(root.run).chunks, std::back_inserter(by_user[root.user]));
+  }
+  call::ReportStorage usage;
+  for (auto& [user, chunks] : by_user) {
+    std::ranges::sort(chunks);
+    chunks.erase(std::unique(chunks.begin(), chunks.end()), chunks.end());
+    const store::Blob distinct{std::move(chunks)};
+    usage.bytes[user] = distinct.bytes();
+    append_chunks(distinct, roots.chunks);
+  }
+  router_.call({.admin = true}, std::move(usage));
+  return std::move(roots.chunks);
+}
+
+ChunksByUser Janitor::uploaded_chunks() {
   const std::lock_guard lock(roots_mutex_);
   if (!extra_roots_) fail(ErrorKind::unavailable, "the API hasn't said which uploads to keep");
-  append_chunks(store::Blob{extra_roots_()}, roots.chunks);
-  return std::move(roots.chunks);
+  return extra_roots_();
 }
 
 Janitor::Known Janitor::read(RootDocument root) {

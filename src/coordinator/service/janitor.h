@@ -9,12 +9,13 @@
 
 namespace loomsplit::coordinator {
 
-/// While this coordinator is elected: compacts etcd's history, and repairs and collects the store. Thread-safe.
+/// While this coordinator is elected: compacts etcd's history, repairs and collects the store, and tells the scheduler
+/// how much of it each user has. Thread-safe.
 class Janitor {
  public:
   Janitor(Router& router, state::Etcd& etcd, store::Client& store) : router_(router), etcd_(etcd), store_(store) {}
 
-  void set_extra_roots(store::LiveChunks roots);
+  void set_extra_roots(UsersLiveChunks roots);
   std::optional<store::MaintenanceReport> last_report() const;
 
  private:
@@ -26,6 +27,7 @@ class Janitor {
   void compact(const std::stop_token& stop);
   void maintain(const std::stop_token& stop);
   std::vector<store::ChunkRef> live_chunks(const std::stop_token& stop);
+  ChunksByUser uploaded_chunks();
   Known read(RootDocument root);
 
   Router& router_;
@@ -35,7 +37,7 @@ class Janitor {
   std::map<RunId, Known> known_;
 
   std::mutex roots_mutex_;
-  store::LiveChunks extra_roots_;
+  UsersLiveChunks extra_roots_;
   mutable std::mutex report_mutex_;
   std::optional<store::MaintenanceReport> last_report_;
 

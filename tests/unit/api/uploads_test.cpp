@@ -17,15 +17,20 @@ class UploadsTest : public testing::Test {
     return {{dtype, {static_cast<int64_t>(data.size()) / size_of(dtype)}}, chunks.put(user, {&data, 1})};
   }
 
-  void verify(const std::string& user, const coordinator::StoredArray& array) {
+  bool may_name(const std::string& user, const coordinator::StoredArray& array) {
     Claim claim;
     claim.add(array);
     // As on another coordinator, which has seen none of the uploads.
-    UserChunks(store, etcd).verify(user, claim);
+    return UserChunks(store, etcd).missing(user, claim).empty();
   }
 
   void collect() {
-    store::Maintenance(store).run([&] { return Uploads(store, etcd, {}).live_chunks(); });
+    store::Maintenance(store).run([&] {
+      std::vector<store::ChunkRef> live;
+      for (const auto& [user, own] : Uploads(store, etcd, {}).live_chunks())
+        live.insert(live.end(), own.begin(), own.end());
+      return live;
+    });
   }
 
   state::EtcdServer etcd_server;
@@ -38,12 +43,23 @@ class UploadsTest : public testing::Test {
 
 TEST_F(UploadsTest, OnlyTheSenderMayNameAChunkAndOnlyWhileItIsThere) {
   const auto array = send("ada", "abcd");
-  EXPECT_NO_THROW(verify("ada", array));
-  EXPECT_THROW(verify("grace", array), MissingChunks);
-  EXPECT_NO_THROW(verify("ada", send("ada", "\1\1", DType::boolean)));
-  EXPECT_THROW(verify("ada", {{DType::boolean, {4}}, array.blob}), Error);
+  EXPECT_TRUE(may_name("ada", array));
+  EXPECT_FALSE(may_name("grace", array));
+  EXPECT_TRUE(may_name("ada", send("ada", "\1\1", DType::boolean)));
+  EXPECT_THROW(may_name("ada", {{DType::boolean, {4}}, array.blob}), Error);
   collect();
-  EXPECT_THROW(verify("ada", array), MissingChunks);
+  EXPECT_FALSE(may_name("ada", array));
+}
+
+TEST_F(UploadsTest, SendingChunksAddsNothingToEtcdAndAnUploadsOwnerIsRemembered) {
+  const auto array = send("ada", "abcd");
+  const size_t keys = etcd.count(state::KeyRange::with_prefix(""));
+  send("grace", "efgh");
+  EXPECT_EQ(etcd.count(state::KeyRange::with_prefix("")), keys);
+  uploads.add("ada", array, "", {});
+  collect();
+  EXPECT_TRUE(may_name("ada", array));
+  EXPECT_THAT(uploads.live_chunks(), testing::ElementsAre(testing::Key("ada")));
 }
 
 TEST_F(UploadsTest, AnArraySurvivesCollectionUntilItsLastOwnerDeletesIt) {

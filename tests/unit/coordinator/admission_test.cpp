@@ -50,6 +50,33 @@ TEST(Placement, PrefersIdleWorkersThenFewMachinesInRankOrder) {
   EXPECT_THAT(world.crew(world.submit({.devices = 3})), ElementsAre(8, 14, 15));
 }
 
+TEST(Quota, StopsNewRunsOfAUserWhoIsOverItButNotARepeatedKey) {
+  World world(4, {.max_bytes_per_user = 1000});
+  const RunId run = world.submit({.user = "bob", .key = "first"});
+  world.ask(call::ReportStorage{{{"bob", 1001}, {"eve", 900}}});
+  EXPECT_THAT(world.try_submit({.user = "bob"}).problem.value().message, HasSubstr("delete uploads or ended runs"));
+  EXPECT_EQ(world.submit({.user = "bob", .key = "first"}), run);
+  EXPECT_EQ(world.ask(call::Storage{"eve", 100}, {"eve"}), 900);
+  EXPECT_EQ(kind_thrown([&] { world.ask(call::Storage{"eve", 101}, {"eve"}); }), ErrorKind::refused);
+  EXPECT_EQ(kind_thrown([&] { world.ask(call::Storage{"bob"}, {"eve"}); }), ErrorKind::denied);
+  world.ask(call::Limits{"bob", UserLimits{.max_bytes = 2000}});
+  EXPECT_FALSE(world.try_submit({.user = "bob"}).problem);
+}
+
+TEST(Quota, OnlyItsOwnerErasesARunAndOnlyOnceItHasEnded) {
+  World world(4);
+  const RunId run = world.submit({.user = "bob"});
+  EXPECT_EQ(kind_thrown([&] { world.ask(call::Erase{run}, {"bob"}); }), ErrorKind::invalid);
+  world.finish(run);
+  world.ask(call::Erase{run}, {"eve"});
+  EXPECT_TRUE(world.records.contains(run));
+  for (int repeat = 0; repeat < 2; ++repeat) world.ask(call::Erase{run}, {"bob"});
+  EXPECT_THAT(world.records, testing::IsEmpty());
+  EXPECT_EQ(world.ask(call::Count{}).unfinished, 0);
+  world.replace_scheduler();
+  EXPECT_GT(world.submit(), run);
+}
+
 TEST(Plans, AreCompiledOnceAndSentOnce) {
   World world(4, {}, /*per_machine=*/2);
   world.hold_compiles = true;

@@ -21,7 +21,7 @@ from .traffic import Job
 RUN_SECONDS = 7200
 _SET_UP_SECONDS = 600
 _THREADS_PER_PROCESS = 20  # More would mostly measure the wait for Python's lock.
-_COLLECTORS_PER_SWEEP = 8
+_COLLECTORS_PER_SWEEP = 32
 _PROCESSES = multiprocessing.get_context("spawn")
 
 
@@ -122,8 +122,9 @@ def _do(index: int, job: Job, cases: list[Any], client: ls.Client, clock: Callab
     def collect(outcome: Outcome, run: ls.Run | None) -> None:
         try:
             if run:
-                outputs = run.result(RUN_SECONDS, progress=False)
-                outcome.done, outcome.digest, outcome.status = clock(), digest(outputs), run.status()
+                outcome.status = run.wait(RUN_SECONDS, progress=False)
+                outputs = run.result(progress=False)
+                outcome.done, outcome.digest = clock(), digest(outputs)
         except (ls.LoomsplitError, TimeoutError) as error:
             outcome.problem = f"run {outcome.run}: {error!r}"
 

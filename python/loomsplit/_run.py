@@ -33,6 +33,7 @@ class Run:
         self.id = run_id
         self._session = session
         self._path = f"/v1/runs/{segment(run_id)}"
+        self._has_succeeded = False
         self._known_outputs: list[Json] | None = None
 
     def status(self) -> dict[str, Any]:
@@ -48,6 +49,7 @@ class Run:
                 wait = round(max(0.0, min(period, deadline - time.monotonic())), 3)
                 status: dict[str, Any] = self._session.call("GET", self._path, wait=wait)
                 if status["state"] in _ENDED:
+                    self._has_succeeded = status["state"] == "succeeded"
                     return status
                 if time.monotonic() >= deadline:
                     raise TimeoutError(f"run {self.id} is still {status['state']} after {timeout} s")
@@ -101,7 +103,8 @@ class Run:
 
     def _outputs(self, timeout: float | None = None, progress: bool | None = None) -> list[Json]:
         if self._known_outputs is None:
-            self.wait(timeout, progress=progress)
+            if not self._has_succeeded:
+                self.wait(timeout, progress=progress)
             self._known_outputs = self._session.call("GET", f"{self._path}/outputs")["outputs"]
         return self._known_outputs
 

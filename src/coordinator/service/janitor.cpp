@@ -11,7 +11,9 @@ namespace loomsplit::coordinator {
 namespace {
 
 /// Each compaction goes up to where the last one looked, so a paged read has this long to finish.
-constexpr Duration kCompactEvery = std::chrono::seconds(30);
+constexpr Duration kCompactEvery = std::chrono::seconds(10);
+/// A compaction goes through all keys, however little it frees.
+constexpr state::Revision kLeastToCompact = 500;
 constexpr Duration kMaintainEvery = std::chrono::seconds(15);
 /// A large store is passed over less often, so that passes take a small part of the time.
 constexpr int kRestPerWork = 10;
@@ -33,12 +35,15 @@ std::optional<store::MaintenanceReport> Janitor::last_report() const {
 
 void Janitor::compact(const std::stop_token& stop) {
   std::optional<state::Revision> seen;
+  state::Revision compacted = 0;
   while (sleep_for(kCompactEvery, stop)) {
     const std::optional<state::Revision> old = std::exchange(seen, std::nullopt);
     if (!router_.elected()) continue;
     try {
       seen = current_revision(etcd_);
-      if (old) etcd_.compact(*old);
+      if (!old || *old - compacted < kLeastToCompact) continue;
+      compacted = *old;
+      etcd_.compact(compacted);
     } catch (const Error& error) {
       spdlog::warn("etcd's history wasn't compacted this time: {}", error.what());
     }

@@ -26,7 +26,8 @@ def configure(folder: Path) -> None:
     command += ["-DLOOMSPLIT_TESTS=OFF", f"-DPython_EXECUTABLE={sys.executable}"]
     if not shutil.which("cmake") or subprocess.run(command).returncode != 0:
         group = (ROOT / "packages.txt").read_text().partition("# group: build")[2].partition("#")[0]
-        sys.exit(f"Loomsplit can't be built here. On Debian 12, first run:\n  sudo apt install {' '.join(group.split())}")
+        packages = " ".join(group.split())
+        sys.exit(f"Loomsplit can't be built here. On Debian 12, first run:\n  sudo apt install {packages}")
 
 
 def debian_packages(program: Path) -> dict[str, str]:

@@ -35,7 +35,8 @@ class Terminal:
 def on_terminal(command, **options):
     ours, theirs = os.openpty()
     fcntl.ioctl(theirs, termios.TIOCSWINSZ, struct.pack("4H", 50, 160, 0, 0))
-    with subprocess.Popen(["setsid", "--ctty", *command], stdin=theirs, stdout=theirs, stderr=theirs, **options) as child:
+    command = ["setsid", "--ctty", *command]
+    with subprocess.Popen(command, stdin=theirs, stdout=theirs, stderr=theirs, **options) as child:
         try:
             yield Terminal(ours)
         finally:

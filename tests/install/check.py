@@ -54,7 +54,7 @@ def test_the_wheel_says_to_install_etcd(venv):
 
 @pytest.mark.parametrize("library, package", [("libsleef.so.3", "libsleef3"), ("libmetis.so.5", "libmetis5")])
 def test_the_wheel_says_which_library_to_install(venv, library, package):
-    """The library is renamed in the installed files. The binding needs the first too, and only the program the other."""
+    """The library is renamed in the installed files. The program needs both, and the binding only the first."""
     for file in [*venv.glob("lib/*/*/loomsplit/_core*.so"), *venv.glob("lib/*/*/loomsplit_native/l*")]:
         file.write_bytes(file.read_bytes().replace(library.encode(), library.upper().encode()))
     assert f"apt install {package}" in run(venv / "bin/loomsplit", "--version", code=1)

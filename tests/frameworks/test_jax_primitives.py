@@ -94,7 +94,8 @@ CASES = {
     "scatters drop": lambda x, m, t, unique, k, far: (
         x.at[unique].set(x[:5]), x.at[k].set(1), x.at[far].set(1), m.at[:, unique].set(m[:, :5] + 1),
         m.at[k, far].add(1), m.at[1:3, ::2].set(0), t.at[k, :, unique].set(2), m.at[far].set(3, mode="clip"),
-        x.at[np.array([1, 70])].set(5), (x > 0).at[unique].set(True), x.at[:0].set(1),
+        x.at[np.array([1, 70])].set(5), (x > 0).at[unique].set(True), x.at[:0].set(1), m.at[unique + far].set(1),
+        x.at[jnp.stack([unique, unique + far])].set(x[:5]),
     ),
     "scatters combine": lambda x, y, m, t, i, j: (
         x.at[i].add(y), x.at[i].subtract(y), x.at[i].multiply(y), x.at[i].min(y), x.at[i].max(y), m.at[j, i].add(y),

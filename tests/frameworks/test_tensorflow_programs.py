@@ -227,3 +227,26 @@ def test_inputs_of_unknown_shape_and_inner_tensors():
 def test_shapes_that_are_not_static_are_refused(fn, message, style):
     with pytest.raises(ls.Invalid, match=message):
         Model(fn, style, **INPUTS).imported()
+
+
+def test_switches_and_merges_made_by_hand():
+    def fn(x, n):
+        small, large = tf.raw_ops.Switch(data=x, pred=n > 0)
+        middle, huge = tf.raw_ops.Switch(data=large, pred=n > 3)
+        return list(tf.raw_ops.Merge(inputs=[huge * x, small - 1, -middle]))
+
+    model = Model(fn, "frames", **INPUTS)
+    for n in np.int32([0, 1, 6]):
+        assert_close(ls.run_local(model.imported(), {**INPUTS, "n": n}), model.run(x=INPUTS["x"], n=n))
+
+
+@pytest.mark.parametrize("fn, message", [
+    (lambda x, n: tf.raw_ops.Switch(data=x, pred=n > 0)[0], "inside a loop or cond"),
+    (lambda x, n: tf.add(*tf.raw_ops.Switch(data=x, pred=n > 0)), "different loops or arms"),
+    (lambda x, n: tf.raw_ops.Merge(inputs=[x, -x])[0], "alive together"),
+    (lambda x, n: tf.raw_ops.Merge(inputs=[x, tf.raw_ops.Switch(data=x, pred=n > 0)[0]])[0], "exactly one input"),
+    (lambda x, n: tf.raw_ops.Exit(data=x), "doesn't end a loop variable"),
+])
+def test_control_flow_without_structure_is_refused(fn, message):
+    with pytest.raises(ls.Invalid, match=message):
+        Model(fn, "frames", **INPUTS).imported()

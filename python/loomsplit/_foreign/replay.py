@@ -1,6 +1,7 @@
 """Traces a program with Loomsplit's own functions, folding what is constant on the way."""
 
 import contextlib
+import gc
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -35,6 +36,18 @@ def static(operand: Any) -> Any:
     return operand.tolist()
 
 
+@contextlib.contextmanager
+def collector_paused() -> Iterator[None]:
+    """An import makes millions of objects that all stay alive, and looking them over again and again is slow."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
 def to_graph(
     program: Block, inputs: Mapping[str, tuple[Value, ls.ArrayType]], outputs: Sequence[str], framework: str,
     number_devices: Callable[[set[Any]], Mapping[Any, int]] = lambda _: {},
@@ -46,6 +59,8 @@ def to_graph(
     replay = _Replay(needed, number_devices({op.device for op in operations} - {None}))
 
     def traced(**arrays: ls.Array) -> dict[str, Any]:
+        # The tracer sets the source again only when the user's line changes, so from now on `_set_place` decides.
+        current_trace().here()
         for name, array in arrays.items():
             inputs[name][0].data = array
         replay.steps(program.steps)
@@ -58,6 +73,10 @@ def _call(rule: Rule, operands: Sequence[Any], options: Mapping[str, Any]) -> li
     arrays = [x if type(x) is ls.Array or i in rule.raw else ls.asarray(x) for i, x in enumerate(operands)]
     result = rule.function(*arrays, **options)
     return result if type(result) is list else [result]
+
+
+def _is_small_constant(data: Any) -> bool:
+    return isinstance(data, np.ndarray) and data.size <= _FOLDED_ELEMENTS
 
 
 def _folded(rule: Rule, operands: Sequence[NDArray], options: Mapping[str, Any]) -> list[Any] | None:
@@ -84,8 +103,7 @@ def _whole(data: Any) -> Any:
 
 
 def _set_place(place: str) -> None:
-    # The tracer replaces this only when the user's own line changes, and that stays the same throughout an import.
-    current_trace().here().set_source(place)
+    current_trace().builder.set_source(place)
 
 
 @contextlib.contextmanager
@@ -128,7 +146,7 @@ class _Replay:
         assert op.rule is not None
         operands, results = [value.data for value in op.inputs], None
         try:
-            if all(isinstance(x, np.ndarray) and x.size <= _FOLDED_ELEMENTS for x in operands):
+            if all(map(_is_small_constant, operands)):
                 results = _folded(op.rule, operands, op.options)
             if results is None:
                 _set_place(op.place)

@@ -11,7 +11,7 @@ import loomsplit as ls
 from .._arguments import text
 from .._dtypes import CODES, DTYPES, FLOAT64, INT32, INT64, PYTHON_SCALARS
 from .._foreign.program import Block, Op, Rule, Step, Value, values
-from .._foreign.replay import to_graph
+from .._foreign.replay import collector_paused, to_graph
 from .._graph import _type_of
 from ..errors import InvalidType
 from .jaxpr import inline
@@ -35,10 +35,14 @@ def import_function(fn: Callable[..., Mapping[str, Any]], arrays: Mapping[str, A
     with jax.enable_x64(jax.config.jax_enable_x64 or any(like.dtype == FLOAT64 for like in declared.values())):
         examples = [jax.ShapeDtypeStruct(*declared[name]) if name in declared else x for name, x in arrays.items()]
         traced = jax.make_jaxpr(flat)(*examples)
+    return _converted(traced, list(arrays), declared, names)
 
+
+@collector_paused()
+def _converted(traced: Any, input_names: list[str], declared: Mapping[str, ls.ArrayType], names: list[str]) -> ls.Graph:
     steps: list[Step] = []
-    inputs, arguments = {}, values(len(arrays))
-    for name, seen, argument in zip(arrays, traced.in_avals, arguments):
+    inputs, arguments = {}, values(len(input_names))
+    for name, seen, argument in zip(input_names, traced.in_avals, arguments):
         like = declared.get(name, ls.ArrayType((), seen.dtype))
         inputs[name] = argument, like
         if like.dtype == INT64 and seen.dtype == INT32:

@@ -129,11 +129,19 @@ def _scatter(
     blocks = blocks.reshape([*places.shape, *rows.shape[1:]])
     if windows.inside is not None and method != "set":
         blocks = windows.keep_inside(blocks, _neutral(method, x))
-    elif windows.inside is not None:  # What is dropped goes to a spare row.
-        spare = ls.concatenate([rows, rows[:1]])
-        return spare.at[windows.keep_inside(places, len(rows))].set(blocks)[:-1].reshape(x.shape)
+    elif windows.inside is not None:
+        places, blocks = _without_dropped(rows, places, blocks, windows.inside)
     updated: Array = getattr(rows.at[places], method)(blocks)
     return updated.reshape(x.shape)
+
+
+def _without_dropped(rows: Array, places: Array, blocks: Array, inside: Array) -> tuple[Array, Array]:
+    """A dropped block repeats the last one that is kept, or else rewrites what is there. So `rows` needs no copy."""
+    own = ls.arange(inside.size)
+    last_kept = ls.max(ls.where(ls.ravel(inside), own, -1))
+    sources = ls.where(ls.ravel(inside), own, last_kept)
+    places, blocks = (x.reshape([inside.size, *x.shape[inside.ndim :]])[sources] for x in (places, blocks))
+    return places, ls.where(last_kept >= 0, blocks, rows[places])
 
 
 def _neutral(method: str, x: Array) -> Any:

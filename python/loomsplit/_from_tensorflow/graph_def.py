@@ -10,13 +10,14 @@ import loomsplit as ls
 from .._arguments import text
 from .._dtypes import DTYPES
 from .._foreign.program import Block, Step, Value
-from .._foreign.replay import to_graph
+from .._foreign.replay import collector_paused, to_graph
 from .._graph import _type_of
 from ..errors import Invalid, InvalidType
 from .dataflow import Dataflow
 from .nodes import Library, Node, Tensor, numpy_dtype, parse_tensor, reachable
 
 
+@collector_paused()
 def import_graph(
     graph_def: Any, inputs: Mapping[str, str], outputs: Mapping[str, str], types: Mapping[str, Any]
 ) -> ls.Graph:

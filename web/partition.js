@@ -27,9 +27,9 @@ export class Partition {
     this.#workers = workers;
     this.#leftOut = leftOut;
     this.#scopes = [...loops, { name: null, links }];
-    update(this.#select, this.#scopes.map(({ name }) => h("option", name === null ? "Outside loops" : `Loop ${name}`)));
+    update(this.#select, this.#scopes.map(({ name }) => h("option", name === null ? "Outside loops" : `In ${name}`)));
     if (isFirst) this.#select.selectedIndex = this.#innermost(loops);
-    this.#select.hidden = this.#drawing.element.hidden = !workers.length;
+    this.#select.hidden = this.#drawing.element.hidden = workers.length < 2;
     this.#refresh();
   }
 
@@ -51,6 +51,9 @@ export class Partition {
     const [least, most] = [Math.min(...sizes), Math.max(...sizes)];
     const traffic = `${bytes(sumOfBytes(links))} over ${count(links.length, "link")}`;
     const operations = this.#workers.reduce((sum, worker) => sum + worker.operations, 0);
+    if (this.#workers.length === 1) {
+      return update(this.#summary, empty(`One worker has all ${count(operations, "operation")}.`));
+    }
     update(
       this.#summary,
       least < most && h("div.legend.ramp", bytes(least), h("i"), bytes(most)),

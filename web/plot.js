@@ -4,9 +4,10 @@ import { drawing, write } from "./canvas.js";
 import { h } from "./dom.js";
 import { count, number, position, whole } from "./format.js";
 
-const MARGIN = { left: 54, right: 14, top: 8, bottom: 22 };
+const MARGIN = { left: 46, right: 14, top: 8, bottom: 22 };
 /** Positive values that span more than this factor get a log scale. */
 const LOG_SPAN = 100;
+const MOST_DOTS = 32;
 
 /** Round values from `low` to `high`, about `wanted` of them, at least `least` apart. */
 function ticks(low, high, wanted, least = 0) {
@@ -73,24 +74,34 @@ export class Plot {
     return high * stride > 0.7 * values.length;
   }
 
-  #draw(context, { width, height, color, pointer }) {
+  /** The vertical axis. Its ends and its marks are logarithms on a log scale. */
+  #axis() {
     const isLog = this.#isLog;
     const scale = isLog ? Math.log10 : (value) => value;
     let [low, high] = [isLog ? this.#range.lowestPositive : this.#range.low, this.#range.high].map(scale);
     if (!(low <= high)) [low, high] = [0, 0];
-    const padding = Math.max(high / 25 - low / 25, Math.abs(high) * 1e-12) || 1;
+    const size = Math.max(high, -low);
+    const wanted = low === high ? size / 2 : Math.max(high / 25 - low / 25, size * 1e-14);
+    const padding = wanted > 1e-320 ? wanted : 1;
     [low, high] = [Math.max(low - padding, -Number.MAX_VALUE), Math.min(high + padding, Number.MAX_VALUE)];
-    const [across, down] = [width - MARGIN.left - MARGIN.right, height - MARGIN.top - MARGIN.bottom];
+    const digits = Math.max(3, Math.ceil(Math.log10(size / padding)));
+    const mark = (at) => ({ at, label: number(isLog ? 10 ** at : at, digits) });
+    return { scale, low, high, marks: ticks(low, high, 8, isLog && high - low > 2 ? 1 : 0).map(mark) };
+  }
+
+  #draw(context, { width, height, color, pointer }) {
+    const { scale, low, high, marks } = this.#axis();
+    const left = Math.max(MARGIN.left, ...marks.map(({ label }) => context.measureText(label).width + 9));
+    const [across, down] = [width - left - MARGIN.right, height - MARGIN.top - MARGIN.bottom];
     const last = Math.max(1, this.#paths.length - 1);
-    const x = (index) => MARGIN.left + (across * index) / last;
+    const x = (index) => left + (across * index) / last;
     const y = (scaled) => MARGIN.top + down * ((high / 2 - scaled / 2) / (high / 2 - low / 2));
 
-    const digits = Math.max(3, Math.ceil(Math.log10(Math.max(high, -low) / padding)));
-    for (const tick of ticks(low, high, 8, isLog && high - low > 2 ? 1 : 0)) {
+    for (const { at, label } of marks) {
       context.fillStyle = color("rule");
-      context.fillRect(MARGIN.left, Math.round(y(tick)), across, 1);
+      context.fillRect(left, Math.round(y(at)), across, 1);
       context.fillStyle = color("muted");
-      write(context, isLog ? number(10 ** tick, 3) : number(tick, digits), MARGIN.left - 8, y(tick), "right");
+      write(context, label, left - 8, y(at), "right");
     }
     for (const tick of ticks(0, last, across / 60, 1)) write(context, whole(tick), x(tick), height - 8, "center");
     this.#lines.forEach(({ values }, i) => {
@@ -99,7 +110,7 @@ export class Plot {
     });
 
     if (!pointer) return null;
-    const index = Math.max(0, Math.min(this.#paths.length - 1, Math.round(((pointer.x - MARGIN.left) / across) * last)));
+    const index = Math.max(0, Math.min(this.#paths.length - 1, Math.round(((pointer.x - left) / across) * last)));
     context.fillRect(Math.round(x(index)), MARGIN.top, 1, down);
     const readings = this.#lines.map(({ label, values }) => `${label} ${number(values[index], 7)}`.trim());
     return [position(this.#paths[index]), ...readings].filter(Boolean).join("\n");
@@ -128,4 +139,6 @@ function strokeLine(context, values, x, y) {
     }
   }
   context.stroke();
+  if (values.length > MOST_DOTS) return;
+  values.forEach((value, i) => context.strokeRect(x(i) - 1, y(value) - 1, 2, 2));
 }

@@ -64,7 +64,8 @@ function verdict({ computing, waiting_for: slowest, state }) {
   const [wait, computes] = state === "running" ? ["wait", "computes"] : ["waited", "computed"];
   const median = percent(shares[(shares.length - 1) >> 1]);
   if (shares.length === 1) return `The only worker ${computes} ${median} of the time.`;
-  if (!slowest) return `No worker stands out. The median worker ${computes} ${median} of the time.`;
+  const busiest = `the busiest ${computes} ${percent(shares.at(-1))} of the time, and the median ${median}`;
+  if (!slowest) return `No one worker ${state === "running" ? "holds" : "held"} up the others: ${busiest}.`;
   const rest = `, which ${computes} ${percent(computing[slowest])} of the time. The median is ${median}.`;
   return [`The others ${wait} for `, h("strong.slowest", slowest), rest];
 }

@@ -2,6 +2,7 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
+#include "arrays/inputs.h"
 #include "base/error.h"
 #include "base/time.h"
 #include "graph/builder.h"
@@ -47,6 +48,8 @@ void raise_in_python(std::exception_ptr thrown) {
   } catch (const Error& error) {
     const char* name = error.kind() == ErrorKind::invalid      ? "Invalid"
                        : error.kind() == ErrorKind::run_failed ? "RunFailed"
+                       : error.kind() == ErrorKind::not_found  ? "NotFound"
+                       : error.kind() == ErrorKind::denied     ? "Denied"
                                                                : "LoomsplitError";
     PyErr_SetString(py::module_::import("loomsplit.errors").attr(name).ptr(), error.what());
   }
@@ -144,6 +147,28 @@ void bind_sharding(py::module_& module) {
   module.def("is_elementwise", [](std::string_view name) { return is_elementwise(parse_op(name)); });
 }
 
+template <class Work>
+auto without_gil(const Work& work) {
+  const py::gil_scoped_release unlocked;
+  return work();
+}
+
+void bind_files(py::module_& module) {
+  module.def("read_array", [](const std::string& path, std::optional<uint8_t> dtype, std::optional<Shape> shape) {
+    const arrays::Wanted wanted{dtype ? std::optional(DType{*dtype}) : std::nullopt, std::move(shape)};
+    const arrays::Array array = without_gil([&] { return arrays::read_array(path, wanted); });
+    return to_python(array.type, array.data);
+  });
+  module.def("read_inputs",
+             [](const std::string& path, const std::optional<std::string>& name, const arrays::InputTypes& types) {
+               py::dict inputs;
+               for (const auto& [key, array] : without_gil([&] { return arrays::read_inputs(path, name, types); })) {
+                 inputs[py::str(key)] = to_python(array.type, array.data);
+               }
+               return inputs;
+             });
+}
+
 void bind_graph(py::module_& module) {
   py::class_<Graph>(module, "Graph")
       .def("count_ops", &count_ops)
@@ -194,6 +219,7 @@ void bind_builder(py::module_& module) {
 PYBIND11_MODULE(_core, module) {
   py::register_local_exception_translator(loomsplit::raise_in_python);
   module.attr("MAX_DEVICES") = loomsplit::limits::kMaxDevices;
+  loomsplit::bind_files(module);
   loomsplit::bind_graph(module);
   loomsplit::bind_builder(module);
   loomsplit::bind_sharding(module);

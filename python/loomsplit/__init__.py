@@ -16,6 +16,7 @@ from ._elementwise import (
     logical_not, logical_or, maximum, minimum, mod, multiply, negative, not_equal, power, right_shift, sign, sin, sqrt,
     square, subtract, tanh, where,
 )
+from ._files import read_array, read_inputs
 from ._from_jax import from_jax
 from ._from_tensorflow import from_tensorflow
 from ._graph import ArrayType, Graph, load, run_local, trace
@@ -45,14 +46,14 @@ __all__ = [
     "asarray", "bitwise_and", "bitwise_or", "bitwise_xor", "broadcast_to", "ceil", "check", "cholesky", "clip",
     "concatenate", "cond", "connect", "cos", "cumsum", "device", "diag", "diagonal", "diff", "divide", "dot",
     "dynamic_slice", "dynamic_update_slice", "einsum", "equal", "exp", "expand_dims", "expm1", "eye", "flip", "floor",
-    "floor_divide", "fori_loop", "from_jax", "from_tensorflow",
-    "full", "full_like", "greater", "greater_equal", "hstack", "invert", "isclose",
-    "isfinite", "isinf", "isnan", "left_shift", "less", "less_equal", "linalg", "load", "log", "log10", "log1p", "log2",
-    "log_softmax", "logaddexp", "logical_and", "logical_not", "logical_or", "logical_xor", "logsumexp", "matmul", "max",
-    "maximum", "mean", "min", "minimum", "mod", "moveaxis", "multiply", "negative", "norm", "not_equal", "ones",
-    "ones_like", "outer", "pad", "power", "prod", "random", "ravel", "reshape", "right_shift", "roll", "round",
-    "run_local", "scan", "segment_max", "segment_sum", "shard", "sign", "sin", "softmax", "solve", "solve_triangular",
-    "sort", "split", "spmv", "sqrt", "square", "squeeze", "stack", "std", "subtract", "sum", "swapaxes", "take",
-    "take_along_axis", "tanh", "top_k", "trace", "transpose", "tril", "triu", "trunc", "var", "vdot", "vstack", "where",
-    "while_loop", "zeros", "zeros_like",
+    "floor_divide", "fori_loop", "from_jax", "from_tensorflow", "full", "full_like", "greater", "greater_equal",
+    "hstack", "invert", "isclose", "isfinite", "isinf", "isnan", "left_shift", "less", "less_equal", "linalg", "load",
+    "log", "log10", "log1p", "log2", "log_softmax", "logaddexp", "logical_and", "logical_not", "logical_or",
+    "logical_xor", "logsumexp", "matmul", "max", "maximum", "mean", "min", "minimum", "mod", "moveaxis", "multiply",
+    "negative", "norm", "not_equal", "ones", "ones_like", "outer", "pad", "power", "prod", "random", "ravel",
+    "read_array", "read_inputs", "reshape", "right_shift", "roll", "round", "run_local", "scan", "segment_max",
+    "segment_sum", "shard", "sign", "sin", "softmax", "solve", "solve_triangular", "sort", "split", "spmv", "sqrt",
+    "square", "squeeze", "stack", "std", "subtract", "sum", "swapaxes", "take", "take_along_axis", "tanh", "top_k",
+    "trace", "transpose", "tril", "triu", "trunc", "var", "vdot", "vstack", "where", "while_loop", "zeros",
+    "zeros_like",
 ]

@@ -16,7 +16,6 @@
 namespace loomsplit::arrays {
 namespace {
 
-constexpr std::string_view kMagic = "\x93NUMPY";
 constexpr size_t kMaxHeaderBytes = 4096;
 constexpr size_t kHeaderAlignment = 64;
 constexpr size_t kReadBytes = size_t{4} << 20;
@@ -58,9 +57,9 @@ std::string header_value(const std::string& text, std::string_view key, std::str
 }
 
 Header read_header(const ByteSource& source) {
-  const Bytes start = read_exactly(source, kMagic.size() + 2);
-  require(start.starts_with(kMagic), "it is not a .npy file");
-  const int version = static_cast<uint8_t>(start[kMagic.size()]);
+  const Bytes start = read_exactly(source, kNpyMagic.size() + 2);
+  require(start.starts_with(kNpyMagic), "it is not a .npy file");
+  const int version = static_cast<uint8_t>(start[kNpyMagic.size()]);
   require(version >= 1 && version <= 3, "it has version {} of the .npy format, and only 1 to 3 can be read", version);
   const Bytes length_bytes = read_exactly(source, version == 1 ? 2 : 4);
   uint32_t length = 0;
@@ -140,7 +139,7 @@ Bytes npy_header(const Type& type) {
   std::string text = fmt::format("{{'descr': '{}{}', 'fortran_order': False, 'shape': ({}{}), }}",
                                  type.dtype == DType::boolean ? '|' : '<', kTypeCodes[static_cast<size_t>(type.dtype)],
                                  fmt::join(type.shape, ", "), type.shape.size() == 1 ? "," : "");
-  Bytes header = Bytes(kMagic) + Bytes{1, 0, 0, 0};
+  Bytes header = Bytes(kNpyMagic) + Bytes{1, 0, 0, 0};
   text.append(kHeaderAlignment - 1 - (header.size() + text.size()) % kHeaderAlignment, ' ').push_back('\n');
   const auto length = static_cast<uint16_t>(text.size());
   std::memcpy(&header[header.size() - sizeof length], &length, sizeof length);

@@ -12,6 +12,8 @@ namespace loomsplit::arrays {
 using reference::Array;
 using reference::Arrays;
 
+constexpr std::string_view kNpyMagic = "\x93NUMPY";
+
 /// Fills some of the buffer and says how much: 0 only at the end.
 using ByteSource = std::function<size_t(std::span<char> buffer)>;
 

@@ -19,10 +19,12 @@ namespace {
 namespace fs = std::filesystem;
 
 using Archive = std::unique_ptr<zip_t, decltype(&zip_discard)>;
+using Member = std::unique_ptr<zip_file_t, decltype(&zip_fclose)>;
 
 constexpr std::string_view kSuffix = ".npy";
 
 Archive open_archive(const fs::path& path, int flags) {
+  if (flags == ZIP_RDONLY) open_file(path, O_RDONLY);  // For the usual error if it is absent or forbidden.
   int code = 0;
   Archive archive(zip_open(path.c_str(), flags, &code), zip_discard);
   if (archive) return archive;
@@ -33,7 +35,7 @@ Archive open_archive(const fs::path& path, int flags) {
 }
 
 Array read_member(zip_t* archive, zip_uint64_t index) {
-  const std::unique_ptr<zip_file_t, decltype(&zip_fclose)> member(zip_fopen_index(archive, index, 0), zip_fclose);
+  const Member member(zip_fopen_index(archive, index, 0), zip_fclose);
   if (!member) fail(ErrorKind::invalid, "{}", zip_strerror(archive));
   return read_npy([&](std::span<char> buffer) {
     const zip_int64_t got = zip_fread(member.get(), buffer.data(), buffer.size());
@@ -73,12 +75,22 @@ fs::path directory_of(const fs::path& path) { return fs::absolute(path).parent_p
 
 }  // namespace
 
-Arrays load_npz(const fs::path& path) {
+std::optional<std::string> sparse_format_of(const fs::path& path) {
+  const Archive archive = open_archive(path, ZIP_RDONLY);
+  const Member member(zip_fopen(archive.get(), kSparseFormatMember.data(), 0), zip_fclose);
+  Bytes file(256, '\0');
+  file.resize(member ? std::max<zip_int64_t>(0, zip_fread(member.get(), file.data(), file.size())) : 0);
+  if (file.find("'|S3'") == file.npos) return std::nullopt;
+  return file.substr(file.size() - 3);
+}
+
+Arrays load_npz(const fs::path& path, std::string_view skipped_member) {
   const Archive archive = open_archive(path, ZIP_RDONLY);
   Arrays arrays;
   for (zip_int64_t index = 0; index < zip_get_num_entries(archive.get(), 0); ++index) {
     const char* stored_name = zip_get_name(archive.get(), index, 0);
     const std::string name = stored_name ? stored_name : "";
+    if (name == skipped_member) continue;
     try {
       require(name.ends_with(kSuffix), "it is not a .npy file");
       const bool added = arrays.emplace(name.substr(0, name.rfind(kSuffix)), read_member(archive.get(), index)).second;

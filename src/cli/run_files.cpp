@@ -1,5 +1,6 @@
 #include "cli/run_files.h"
 
+#include "arrays/inputs.h"
 #include "arrays/npz.h"
 #include "base/file.h"
 #include "cli/run_display.h"
@@ -20,6 +21,17 @@ std::optional<Json> parse_handle(std::string_view text) {
   return Json{{"run", text.substr(0, slash)}, {"output", text.substr(slash + 1)}};
 }
 
+arrays::Array scalar_input(const std::string& name, std::string_view number, const arrays::InputTypes& types) {
+  arrays::Array array{{types.contains(name) ? types.at(name).dtype : DType::float64}};
+  try {
+    require(number.find(',') == number.npos, "write one number, with no comma");
+    arrays::append_number(array, number);
+  } catch (const Error& error) {
+    fail(error.kind(), "the input '{}': {}", name, error.what());
+  }
+  return array;
+}
+
 }  // namespace
 
 GraphFile read_graph_file(const std::filesystem::path& path) {
@@ -33,26 +45,27 @@ GraphFile read_graph_file(const std::filesystem::path& path) {
   return file;
 }
 
-Inputs read_inputs(const std::vector<std::string>& specifications) {
+Inputs read_inputs(const std::vector<std::string>& specifications, const Graph& graph) {
   Inputs inputs;
   const auto fresh = [&](const std::string& name) {
     require(!inputs.arrays.contains(name) && !inputs.handles.contains(name), "the input `{}` is given twice", name);
     return name;
   };
+  arrays::InputTypes types;
+  for (const auto& [name, node] : graph.inputs) types.emplace(name, graph[node].type);
   for (const std::string& text : specifications) {
     // A file's own name may hold a `=`, as in "dt=0.1.npz".
     const size_t equals = std::filesystem::exists(text) ? text.npos : text.find('=');
-    if (equals != text.npos) {
-      const std::string name = fresh(text.substr(0, equals)), source = text.substr(equals + 1);
-      if (auto handle = parse_handle(source)) {
-        inputs.handles[name] = *std::move(handle);
-      } else {
-        inputs.arrays.emplace(name, arrays::load_npy(source));
-      }
-    } else if (text.ends_with(".npy")) {
-      inputs.arrays.emplace(fresh(std::filesystem::path(text).stem()), arrays::load_npy(text));
+    const auto name = equals == text.npos ? std::nullopt : std::optional(text.substr(0, equals));
+    const std::string source = name ? text.substr(equals + 1) : text;
+    if (auto handle = name ? parse_handle(source) : std::nullopt) {
+      inputs.handles[fresh(*name)] = *std::move(handle);
+    } else if (name && arrays::is_number(source)) {
+      inputs.arrays.emplace(fresh(*name), scalar_input(*name, source, types));
     } else {
-      for (auto& [name, array] : arrays::load_npz(text)) inputs.arrays.emplace(fresh(name), std::move(array));
+      for (auto& [key, array] : arrays::read_inputs(source, name, types)) {
+        inputs.arrays.emplace(fresh(key), std::move(array));
+      }
     }
   }
   return inputs;

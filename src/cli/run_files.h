@@ -24,8 +24,8 @@ struct Inputs {
   Json handles = Json::object();  ///< For those that are in the cluster already.
 };
 
-/// Each is FILE.npz, NAME.npy, NAME=FILE.npy, NAME=upload:ID or NAME=run:ID/OUTPUT.
-Inputs read_inputs(const std::vector<std::string>& specifications);
+/// Each is FILE, NAME=FILE, NAME=NUMBER, NAME=upload:ID or NAME=run:ID/OUTPUT.
+Inputs read_inputs(const std::vector<std::string>& specifications, const Graph& graph);
 
 /// Shows progress, and gives the status once the run has ended. After `timeout` seconds, it ends the command.
 Json wait_for_run(client::Session& session, const std::string& run, std::optional<double> timeout,

@@ -25,7 +25,7 @@ void add_arguments(CLI::App& command, Arguments& arguments) {
   command.add_option("graph", arguments.graph, "A file that `graph.save` wrote")->required()->type_name("FILE");
   command
       .add_option("-i,--input", arguments.inputs,
-                  "FILE.npz, NAME=FILE.npy, NAME=upload:ID or NAME=run:ID/OUTPUT; may be repeated")
+                  "[NAME=]FILE (.npy, .npz, .mtx, .csv), NAME=NUMBER, NAME=upload:ID or NAME=run:ID/OUTPUT; repeatable")
       ->allow_extra_args(false);
   coordinator::RunOptions& options = arguments.options;
   command.add_option("--workers", options.workers, "The most workers to use; by default, one for each device");
@@ -96,7 +96,7 @@ void cancel_after_interrupt(client::Session& session, const std::string& run) {
 void run(const Context& context, const Arguments& arguments) {
   arrays::check_can_save(arguments.out);
   const GraphFile file = read_graph_file(arguments.graph);
-  Inputs inputs = read_inputs(arguments.inputs);
+  Inputs inputs = read_inputs(arguments.inputs, file.graph);
   const InterruptWatch interrupts;
   if (arguments.local) return run_here(context, arguments, file.graph, inputs, interrupts.token());
 
@@ -126,7 +126,7 @@ void add_submit_commands(CLI::App& app) {
 
   const auto submit_only = [=](const Context& context) {
     const GraphFile file = read_graph_file(arguments->graph);
-    const std::string id = submit(context.session, *arguments, file, read_inputs(arguments->inputs), {});
+    const std::string id = submit(context.session, *arguments, file, read_inputs(arguments->inputs, file.graph), {});
     context.print({{"id", id}}, [&](const Json&) { return id + "\n"; });
   };
   add_arguments(add_cluster_command(app, "submit", "Queue a run and print its id", submit_only), *arguments);

@@ -1,4 +1,5 @@
 // `upload` and `uploads`.
+#include "arrays/inputs.h"
 #include "cli/client_command.h"
 #include "cli/run_display.h"
 
@@ -9,14 +10,16 @@ struct Arguments {
   std::filesystem::path file;
   std::string name;
   std::optional<double> keep_for;
+  std::string dtype;
   std::vector<std::string> doomed;
 };
 
 void upload(const Context& context, const Arguments& arguments) {
-  const arrays::Array array = arrays::load_npy(arguments.file);
+  const arrays::Array array = arrays::read_array(
+      arguments.file, {arguments.dtype.empty() ? std::nullopt : std::optional(parse_dtype(arguments.dtype))});
   client::Outbox outbox;
   Json body = outbox.add(array);
-  body["name"] = arguments.name.empty() ? arguments.file.stem().string() : arguments.name;
+  body["name"] = arguments.name.empty() ? arrays::input_name(arguments.file) : arguments.name;
   body["keep_for"] = api::or_null(arguments.keep_for);
   const Json stored = outbox.post(context.session, "/v1/arrays", body, ProgressLine().follow("uploading", {}));
   context.print(stored, [&](const Json&) { return fmt::format("upload:{}\n", cell(stored.at("id"))); });
@@ -46,7 +49,8 @@ void add_upload_commands(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = add_cluster_command(app, "upload", "Store an array once, for use as --input NAME=upload:ID",
                                           [=](const Context& context) { upload(context, *arguments); });
-  command.add_option("file", arguments->file, "The array")->required()->type_name("FILE.npy");
+  command.add_option("file", arguments->file, "The array")->required()->type_name("FILE");
+  command.add_option("--dtype", arguments->dtype, "For the numbers of a text file, such as float32");
   command.add_option("--name", arguments->name, "A label; by default, the file's name");
   command.add_option("--keep-for", arguments->keep_for, "Seconds to keep it; by default, 30 days");
 

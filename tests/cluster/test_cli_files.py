@@ -67,3 +67,16 @@ def test_explain_and_show(cli, files):
     assert "halve" in cli("explain", "job.graph", "--machines", 2).stdout
     assert cli("explain", "job.graph", "--dot").stdout.startswith("digraph")
     assert cli("show", "job.graph").stdout.count("halve") >= 1
+
+
+def test_text_files_and_a_number(cli, tmp_path):
+    def program(A_indptr, A_indices, A_data, x, scale):
+        return {"y": ls.spmv(A_indptr, A_indices, A_data, x) * scale}
+
+    (tmp_path / "A.mtx").write_text("%%MatrixMarket matrix coordinate real symmetric\n2 2 2\n1 1 2\n2 1 3\n")
+    (tmp_path / "sheet.csv").write_bytes(b"\xef\xbb\xbf;x\r\n0;0,5\r\n1;4\r\n")
+    ls.trace(program, **ls.read_inputs(tmp_path / "A.mtx"), x=np.zeros(2, "float32"), scale=0).save(tmp_path / "g")
+    command = "run g --local -o out.npz -i A.mtx -i x=sheet.csv -i".split()
+    cli(*command, "scale=1e1")
+    assert np.load(tmp_path / "out.npz")["y"].tolist() == [130, 15]
+    assert "'scale': int64 can't hold \"0.5\"" in cli(*command, "scale=0.5", code=2).stderr

@@ -1,0 +1,94 @@
+#include "arrays/cells.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <csv.h>
+
+#include <algorithm>
+#include <array>
+
+#include "arrays/text.h"
+
+namespace loomsplit::arrays {
+namespace {
+
+constexpr std::array<std::string_view, 13> kMissing{"NA",   "N/A",     "NULL",  "None",  "<NA>",   "missing", "\\N",
+                                                    "#N/A", "#DIV/0!", "#NUM!", "#REF!", "#NAME?", "#VALUE!"};
+
+bool is_comment(std::string_view line) {
+  line = trimmed(line);
+  return line.starts_with('#') && std::ranges::none_of(kMissing, [&](auto mark) { return line.starts_with(mark); });
+}
+
+/// The first cell may be a label.
+bool is_numeric(const Cells& cells, const Cells::Row& row) {
+  if (cells.delimiter() == kNoDelimiter) return is_number(cells.at(row, 0));
+  for (size_t column = 1; column < row.size; ++column) {
+    if (!is_number(cells.at(row, column)) && !is_missing(cells.at(row, column))) return false;
+  }
+  return row.size > 1;
+}
+
+}  // namespace
+
+Cells::Cells(std::string_view text, char delimiter, size_t most_rows) : delimiter_(delimiter) {
+  csv_parser parser{};
+  csv_init(&parser, 0);
+  const absl::Cleanup release = [&] { csv_free(&parser); };
+  csv_set_delim(&parser, delimiter);
+  csv_set_blk_size(&parser, size_t{1} << 16);
+  if (most_rows == SIZE_MAX) contents_.reserve(text.size());
+
+  struct Progress {
+    Cells& cells;
+    Row row;
+  } progress{*this, {}};
+  const auto on_cell = [](void* data, size_t size, void* context) {
+    auto& [cells, row] = *static_cast<Progress*>(context);
+    const auto cell = trimmed({static_cast<const char*>(data), size});
+    if (cell.empty() && cells.delimiter_ == ' ') return;
+    cells.bounds_.push_back(cells.contents_.append(cell.data(), cell.size()).size());
+    ++row.size;
+  };
+  const auto on_row = [](int /*end*/, void* context) {
+    auto& [cells, row] = *static_cast<Progress*>(context);
+    if (row.size > 0) cells.rows_.push_back(row);
+    row = {.first = row.first + row.size};
+  };
+  for (size_t number = 1; !text.empty() && rows_.size() < most_rows; ++number) {
+    const std::string_view line = take_line(text);
+    if (progress.row.line == 0) {
+      if (line.find_first_not_of(delimiter == '\t' ? " " : " \t") == line.npos || is_comment(line)) continue;
+      progress.row.line = number;
+    }
+    for (const std::string_view piece : {line, std::string_view("\n")}) {
+      if (csv_parse(&parser, piece.data(), piece.size(), on_cell, on_row, &progress) != piece.size()) {
+        throw std::bad_alloc();
+      }
+    }
+  }
+  unclosed_line_ = progress.row.line;
+}
+
+char find_delimiter(std::string_view text) {
+  constexpr size_t kSampleRows = 40, kSampleBytes = size_t{1} << 18;
+  char best = kNoDelimiter, first_that_splits = kNoDelimiter;
+  int64_t best_score = 0;
+  for (const char delimiter : {'\t', ';', '|', ',', ' ', kNoDelimiter}) {
+    const Cells sample(text.substr(0, kSampleBytes), delimiter, kSampleRows);
+    const int64_t score = std::ranges::count_if(sample.rows(), [&](const auto& row) {
+      // Unquoted, "1,5" is two cells unless the wanted shape says otherwise.
+      const bool has_comma = delimiter == kNoDelimiter && best == ',' && std::ranges::count(sample.at(row, 0), ',') > 0;
+      return is_numeric(sample, row) && !has_comma;
+    });
+    if (score > best_score) best = delimiter, best_score = score;
+    const bool splits = !sample.rows().empty() && sample.rows().back().size > 1;
+    if (splits && first_that_splits == kNoDelimiter) first_that_splits = delimiter;
+  }
+  return best_score > 0 ? best : first_that_splits;
+}
+
+bool is_missing(std::string_view cell) {
+  return cell.empty() || std::ranges::any_of(kMissing, [&](auto mark) { return equal_ignoring_case(cell, mark); });
+}
+
+}  // namespace loomsplit::arrays

@@ -1,0 +1,130 @@
+#include "arrays/inputs.h"
+
+#include <variant>
+
+#include "arrays/matrix_market.h"
+#include "arrays/npz.h"
+#include "arrays/table.h"
+#include "base/error.h"
+
+namespace loomsplit::arrays {
+namespace {
+
+namespace fs = std::filesystem;
+
+using Contents = std::variant<Array, Arrays, Sparse>;
+
+fs::path without_gz(const fs::path& path) { return path.extension() == ".gz" ? path.stem() : path.filename(); }
+
+/// Runs `read`, and gives its errors the file's name.
+auto reading(const fs::path& path, const auto& read) {
+  try {
+    return read();
+  } catch (const Error& error) {
+    if (std::string_view(error.what()).starts_with("can't ")) throw;
+    fail(error.kind(), "can't read {}: {}", path.string(), error.what());
+  } catch (const std::bad_alloc&) {
+    fail(ErrorKind::invalid, "can't read {}: it doesn't fit in this machine's memory", path.string());
+  }
+}
+
+Contents read_archive(const fs::path& path) {
+  if (const auto format = sparse_format_of(path)) return from_scipy(*format, load_npz(path, kSparseFormatMember));
+  return load_npz(path);
+}
+
+Contents read_contents(const fs::path& path, const Wanted& wanted) {
+  require(!fs::is_directory(path), "it is a directory");
+  if (path.extension() == ".npy") return load_npy(path);
+  if (path.extension() == ".npz") return read_archive(path);
+  const Bytes bytes = read_unpacked(path);
+  std::string_view rest = bytes;
+  if (rest.starts_with("PK\3\4")) return read_archive(path);
+  if (rest.starts_with(kNpyMagic)) {
+    return read_npy([&](std::span<char> buffer) {
+      const size_t count = rest.copy(buffer.data(), buffer.size());
+      rest.remove_prefix(count);
+      return count;
+    });
+  }
+  require(!rest.starts_with("\xff\xfe") && !rest.starts_with("\xfe\xff"), "its text is UTF-16; save it as UTF-8");
+  require(rest.find('\0') == rest.npos, "it is neither .npy, .npz nor UTF-8 text; if it is an archive, unpack it");
+  if (constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf"; rest.starts_with(kByteOrderMark)) {
+    rest.remove_prefix(kByteOrderMark.size());
+  }
+  if (!is_matrix_market(rest)) {
+    require(without_gz(path).extension() != ".mtx", "its first line must begin with %%MatrixMarket");
+    return parse_table(rest, wanted);
+  }
+  auto [matrix, is_dense] = parse_matrix_market(rest, wanted.dtype);
+  if (is_dense) return to_dense(matrix, wanted);
+  return std::move(matrix);
+}
+
+Array one_array(Contents contents, const Wanted& wanted) {
+  if (const auto* matrix = std::get_if<Sparse>(&contents)) return to_dense(*matrix, wanted);
+  if (auto* arrays = std::get_if<Arrays>(&contents)) {
+    require(arrays->size() == 1, "it holds {} arrays, where one is needed", arrays->size());
+    return std::move(arrays->begin()->second);
+  }
+  return std::get<Array>(std::move(contents));
+}
+
+Wanted wanted_for(const std::string& name, const InputTypes& types) {
+  const auto found = types.find(name);
+  return found == types.end() ? Wanted{} : Wanted{found->second.dtype, found->second.shape};
+}
+
+Arrays one_input(const std::string& name, Array array) {
+  Arrays inputs;
+  inputs.emplace(name, std::move(array));
+  return inputs;
+}
+
+Arrays sparse_inputs(Sparse matrix, const std::string& prefix, const InputTypes& types) {
+  const int64_t count = std::ssize(matrix.indices);
+  const Wanted indptr = wanted_for(prefix + "indptr", types), indices = wanted_for(prefix + "indices", types);
+  const auto length = [](const Wanted& wanted, int64_t found) {
+    return wanted.shape ? Type{{}, *wanted.shape}.elements() : found;
+  };
+  const int64_t rows = length(indptr, matrix.rows + 1) - 1, entries = length(indices, count);
+  require(rows == matrix.rows && entries == count,
+          "its matrix has {} rows and {} entries, but the graph's has {} and {}", matrix.rows, count, rows, entries);
+  Arrays inputs = one_input(prefix + "data", std::move(matrix.data));
+  inputs[prefix + "indptr"] = index_array(matrix.indptr, indptr.dtype, std::max(count, matrix.columns));
+  inputs[prefix + "indices"] = index_array(matrix.indices, indices.dtype, std::max(count, matrix.columns));
+  return inputs;
+}
+
+}  // namespace
+
+std::string input_name(const fs::path& path) { return without_gz(path).stem(); }
+
+Array read_array(const fs::path& path, const Wanted& wanted) {
+  return reading(path, [&] {
+    Array array = one_array(read_contents(path, wanted), wanted);
+    const Type type{wanted.dtype.value_or(array.type.dtype), wanted.shape.value_or(array.type.shape)};
+    require(array.type == type, "it holds {}, not {}", to_string(array.type), to_string(type));
+    return array;
+  });
+}
+
+Arrays read_inputs(const fs::path& path, const std::optional<std::string>& given_name, const InputTypes& types) {
+  const std::string name = given_name.value_or(input_name(path));
+  const bool is_input = types.contains(name);
+  const bool unprefixed = !types.contains(name + "_indptr") && types.contains("indptr");
+  const std::string prefix = unprefixed ? "" : name + "_";
+  const Wanted wanted = is_input ? wanted_for(name, types) : Wanted{wanted_for(prefix + "data", types).dtype};
+  return reading(path, [&] {
+    Contents contents = read_contents(path, wanted);
+    if (auto* arrays = std::get_if<Arrays>(&contents); arrays != nullptr && !given_name) return std::move(*arrays);
+    if (auto* matrix = std::get_if<Sparse>(&contents); matrix != nullptr && !is_input) {
+      return sparse_inputs(std::move(*matrix), prefix, types);
+    }
+    Array array = one_array(std::move(contents), wanted);
+    if (!is_input && types.contains(name + "_indptr")) return sparse_inputs(without_zeros(array), prefix, types);
+    return one_input(name, std::move(array));
+  });
+}
+
+}  // namespace loomsplit::arrays

@@ -1,0 +1,21 @@
+// A graph's inputs, from files of any kind. docs/files.md gives the rules.
+#pragma once
+
+#include "arrays/text.h"
+
+namespace loomsplit::arrays {
+
+/// A graph's inputs by name, or none if there is no graph yet.
+using InputTypes = std::map<std::string, Type>;
+
+/// The one array in a file. A sparse matrix becomes dense.
+Array read_array(const std::filesystem::path& path, const Wanted& wanted = {});
+
+/// The inputs that a file gives: each array of an archive, a sparse matrix's three, or else one.
+/// Without a `name`, the file's own is used.
+Arrays read_inputs(const std::filesystem::path& path, const std::optional<std::string>& name, const InputTypes& types);
+
+/// The file's name, without extensions.
+std::string input_name(const std::filesystem::path& path);
+
+}  // namespace loomsplit::arrays

@@ -1,0 +1,39 @@
+// Sparse matrices on their way from a file to a graph's inputs.
+#pragma once
+
+#include <vector>
+
+#include "arrays/text.h"
+
+namespace loomsplit::arrays {
+
+/// Compressed sparse rows.
+struct Sparse {
+  int64_t rows = 0, columns = 0;
+  std::vector<int64_t> indptr, indices;
+  Array data;
+};
+
+/// Entries in any order, counted from 0 and within the matrix.
+struct Entries {
+  int64_t rows = 0, columns = 0;
+  std::vector<int64_t> row, column;
+  Array data;
+};
+
+/// Throws `invalid` for a size that no graph could take.
+void validate_matrix_size(int64_t rows, int64_t columns);
+
+/// Sorts each row by column, and adds up repeated entries in their order. Zeros stay.
+Sparse compress(const Entries& entries);
+
+/// From the arrays that `scipy.sparse.save_npz` wrote in this format. CSR stays exactly as it is.
+Sparse from_scipy(std::string_view format, const Arrays& arrays);
+
+Sparse without_zeros(const Array& matrix);
+Array to_dense(const Sparse& matrix, const Wanted& wanted);
+
+/// In `dtype`, or if none is given, in the narrowest that holds numbers up to `bound`.
+Array index_array(const std::vector<int64_t>& values, std::optional<DType> dtype, int64_t bound);
+
+}  // namespace loomsplit::arrays

@@ -1,0 +1,229 @@
+#include "arrays/table.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <regex>
+#include <span>
+
+#include "arrays/cells.h"
+#include "base/error.h"
+
+namespace loomsplit::arrays {
+namespace {
+
+using Row = Cells::Row;
+
+bool is_label(std::string_view cell) { return !is_number(cell) && !is_missing(cell); }
+bool has(std::string_view cell, char letter) { return cell.find(letter) != cell.npos; }
+
+/// The block of cells that holds the numbers. It shrinks as headers and an index are recognised.
+class Table {
+ public:
+  explicit Table(const Cells& cells) : cells_(cells), rows_(cells.rows()) {
+    require(cells.unclosed_line() == 0, "line {}: a quote is never closed", cells.unclosed_line());
+    while (!rows_.empty() && is_padding(rows_.back())) rows_ = rows_.first(rows_.size() - 1);
+    while (!rows_.empty() && (is_padding(rows_[0]) || is_heading(rows_[0]))) {
+      is_padding(rows_[0]) ? void(rows_ = rows_.subspan(1)) : drop_header();
+    }
+    require(!rows_.empty(), "it has no line of numbers");
+    for (const Row& row : rows_) end_ = std::max(end_, filled(row));
+    // A last column that has a name but no values is missing, and not just a delimiter too many.
+    if (header_ != nullptr && header_->size == rows_[0].size) end_ = std::max(end_, filled(*header_));
+    end_ = std::max<size_t>(end_, 1);
+  }
+
+  void expect_rectangle() const {
+    const size_t expected = std::min(rows_[0].size, end_);
+    for (const Row& row : rows_) {
+      require(std::min(row.size, end_) == expected, "line {} has {} cells, but line {} has {}", row.line, row.size,
+              rows_[0].line, rows_[0].size);
+    }
+  }
+
+  /// Drops what the file itself marks as names of rows and columns.
+  void drop_names() {
+    if (header_ == nullptr && end_ > 1 && rows_.size() > 1 && cell(rows_[0], 0).empty()) {
+      Table rest = *this;
+      rest.drop_header();
+      if (rest.first_column_is_index() || counts_columns(1)) drop_header();
+    }
+    if (header_ == nullptr || end_ == 1) return;
+    const std::string_view corner = cells_.at(*header_, 0);
+    const bool unnamed = header_->size >= end_ && (corner.empty() || corner == "Unnamed: 0");
+    const bool as_in_r = header_->size + 1 == end_ && cells_.delimiter() != ',' && first_column_is_index();
+    const bool title_only = filled(*header_) == 1 && end_ > 2;
+    if (unnamed || (as_in_r && !title_only) || first_column_is_labels()) first_ = 1;
+  }
+
+  /// Drops a row or a column that only counts, if that gives the wanted shape.
+  void fit(const Wanted& wanted) {
+    for (const bool header : {false, true}) {
+      for (const bool index : {false, true}) {
+        Table smaller = *this;
+        if (header && (header_ != nullptr || rows_.size() == 1 || !counts_columns(0))) continue;
+        if (header) smaller.drop_header();
+        if (index && (first_ > 0 || end_ == 1 || !smaller.first_column_is_index())) continue;
+        smaller.first_ += index;
+        if (!smaller.shape(wanted)) continue;
+        rows_ = smaller.rows_, first_ = smaller.first_;
+        return;
+      }
+    }
+    fail(ErrorKind::invalid, "it has {} rows and {} columns of numbers, but the shape must be [{}]", rows_.size(),
+         columns(), fmt::join(*wanted.shape, ","));
+  }
+
+  void expect_no_column_numbers() const {
+    if (header_ != nullptr || rows_.size() == 1 || !counts_columns(0)) return;
+    Table rest = *this;
+    rest.drop_header();
+    require(rest.any_cell([](auto cell) { return parse_integer(cell).has_value(); }),
+            "line {} may be data, or the columns' numbers as pandas writes them; give the shape", rows_[0].line);
+  }
+
+  /// A comma in a cell is a decimal comma only if it can't be a separator of thousands.
+  void expect_plain_commas() const {
+    std::string_view example;
+    if (!any_cell([&](auto cell) { return has(example = cell, ','); })) return;
+    require(!any_cell([](auto cell) { return has(cell, '.'); }),
+            "it has numbers with points, and with commas as in {}; save it without separators of thousands",
+            excerpt(example));
+    const std::regex grouped(R"([-+]?[1-9]\d{0,2}(,\d{3})+)");
+    const auto is_decimal = [&](std::string_view cell) {
+      return has(cell, ',') && (cell.size() > 32 || !std::regex_match(cell.begin(), cell.end(), grouped));
+    };
+    require(cells_.delimiter() == ';' || any_cell(is_decimal),
+            "the comma in {} may mark decimals or thousands; save it with decimal points and no other separators",
+            excerpt(example));
+  }
+
+  /// Whether these may be lines such as "1,5", each of which is one number.
+  bool may_be_decimals() const {
+    const auto is_decimal = [&](const Row& row) {
+      return row.size <= 2 && parse_integer(cell(row, 0)) &&
+             (row.size == 1 ||
+              (!cell(row, 1).empty() && absl::ascii_isdigit(cell(row, 1)[0]) && !has(cell(row, 1), '.')));
+    };
+    return cells_.delimiter() == ',' && end_ == 2 && (header_ == nullptr || header_->size == 1) &&
+           std::ranges::all_of(rows_, is_decimal);
+  }
+
+  bool first_column_is_index() const {
+    const int64_t start = parse_integer(cell(rows_[0], 0)).value_or(-1);
+    int64_t next = start;
+    const auto counts = [&](const Row& row) { return parse_integer(cell(row, 0)) == next++; };
+    return first_column_is_labels() || ((start == 0 || start == 1) && std::ranges::all_of(rows_, counts));
+  }
+
+  int64_t rows() const { return std::ssize(rows_); }
+  std::optional<Shape> shape(const Wanted& wanted) const { return fitting_shape(rows(), columns(), wanted); }
+
+  Array read(const Wanted& wanted) const {
+    Array array{{wanted.dtype ? *wanted.dtype : natural_dtype(), *shape(wanted)}};
+    array.data.reserve(array.type.bytes());
+    for (const Row& row : rows_) {
+      for (size_t column = first_; column < end_; ++column) {
+        try {
+          append_number(array, cell(row, column));
+        } catch (const Error& error) {
+          fail(error.kind(), "line {}, column {}: {}", row.line, column + 1,
+               is_missing(cell(row, column)) ? "the value is missing; write nan for NaN" : error.what());
+        }
+      }
+    }
+    return array;
+  }
+
+ private:
+  std::string_view cell(const Row& row, size_t column) const { return cells_.at(row, column); }
+  int64_t columns() const { return static_cast<int64_t>(end_ - first_); }
+
+  size_t filled(const Row& row) const {
+    size_t size = row.size;
+    while (size > 0 && cell(row, size - 1).empty()) --size;
+    return size;
+  }
+
+  bool is_padding(const Row& row) const { return row.size > 1 && filled(row) == 0; }
+
+  /// A line with no numbers, and a word that can't be a damaged one.
+  bool is_heading(const Row& row) const {
+    bool worded = false;
+    for (size_t column = 0; column < row.size; ++column) {
+      const std::string_view text = cell(row, column);
+      // Spaces also cut up a title, which may well have a number in it.
+      if (is_number(text) && !(cells_.delimiter() == ' ' && column > 0 && !is_number(cell(row, row.size - 1)))) {
+        return false;
+      }
+      worded = worded || (is_label(text) && !has("0123456789+-.", text[0]) && !has_digit_after_symbol(text));
+    }
+    return worded;
+  }
+
+  /// As in "$5", or "-5" with a typeset minus.
+  static bool has_digit_after_symbol(std::string_view text) {
+    const auto first = std::ranges::find_if(text, absl::ascii_isalnum);
+    return first != text.end() && absl::ascii_isdigit(*first);
+  }
+
+  void drop_header() {
+    header_ = rows_.data();
+    rows_ = rows_.subspan(1);
+  }
+
+  /// Whether the first row goes 0, 1, 2... from this column on.
+  bool counts_columns(size_t first) const {
+    for (size_t column = first; column < end_; ++column) {
+      if (parse_integer(cell(rows_[0], column)) != static_cast<int64_t>(column - first)) return false;
+    }
+    return true;
+  }
+
+  bool first_column_is_labels() const {
+    return std::ranges::all_of(rows_, [&](const Row& row) { return is_label(cell(row, 0)); });
+  }
+
+  bool any_cell(const auto& test) const {
+    for (const Row& row : rows_) {
+      for (size_t column = first_; column < end_; ++column) {
+        if (test(cell(row, column))) return true;
+      }
+    }
+    return false;
+  }
+
+  DType natural_dtype() const {
+    if (!any_cell([](auto cell) { return !parse_bool(cell); })) return DType::boolean;
+    return any_cell([](auto cell) { return !parse_integer(cell); }) ? DType::float64 : DType::int64;
+  }
+
+  const Cells& cells_;
+  std::span<const Row> rows_;
+  const Row* header_ = nullptr;  ///< The last line before the numbers.
+  size_t first_ = 0, end_ = 0;   ///< Columns.
+};
+
+Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
+  const Cells cells(text, delimiter);
+  Table table(cells);
+  const bool wants_floats = wanted.shape && is_float(wanted.dtype.value_or(DType::float64));
+  if (wants_floats && fitting_shape(table.rows(), 1, wanted) && table.may_be_decimals()) {
+    require(!table.first_column_is_index(), "its lines may be an index and a value, or decimal commas; add a header");
+    return parse_with(text, kNoDelimiter, wanted);
+  }
+  table.expect_rectangle();
+  table.drop_names();
+  wanted.shape ? table.fit(wanted) : table.expect_no_column_numbers();
+  table.expect_plain_commas();
+  return table.read(wanted);
+}
+
+}  // namespace
+
+Array parse_table(std::string_view text, const Wanted& wanted) {
+  return parse_with(text, find_delimiter(text), wanted);
+}
+
+}  // namespace loomsplit::arrays

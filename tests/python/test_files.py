@@ -1,0 +1,203 @@
+"""Files as people save them give the clean file's numbers, or an error that names the cause."""
+
+import gzip
+import io
+
+import hypothesis.strategies as st
+import numpy as np
+import pytest
+import scipy.io
+import scipy.sparse
+from hypothesis import given
+from numpy_oracle import DTYPES, arrays, assert_same
+
+import loomsplit as ls
+
+TABLE = [[1.5, -2, 3e-5], [4, 0.25, 6000]]
+BANNER = "%%MatrixMarket matrix "
+
+
+@pytest.fixture(scope="module")
+def file(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("files")
+
+    def write(contents, name="A.csv"):
+        (folder / name).write_bytes(contents.encode() if isinstance(contents, str) else contents)
+        return folder / name
+
+    return write
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "1.5,-2,3e-5\n4,0.25,6000",
+        "\ufeff1.5,-2,3e-5\r\n4,0.25,6000\r\n\r\n",
+        "a,b,c\r1.5, -2 ,3E-05\r+4,.25,6000.\r",
+        "sep=;\na;b;c\n1,5;-2;3e-5\n4;0,25;6000\n;;\n",
+        "a b\tc\td\n1,5\t-2\t3e-5\t\n4\t0,25\t6000\t\n",
+        "# made by savetxt, 2 rows\n  1.5  -2.0  3D-5\n  4     0.25 6.0d3\n# end\n",
+        "1,5 -2 3e-5\n4 0,25 6000\n",
+        "1.5|-2|3e-5\n4|0.25|6000\n",
+        '"1,5","-2","3e-5"\n"4","0,25","6000"\n',
+        'Results of run 7,,\n,,\n"x, in m","y\n(s)","z ""raw"""\n1.5,-2,3e-5\n4,0.25,6000\n',
+        ",0,1,2\n0,1.5,-2,3e-5\n1,4,0.25,6000\n",
+        ",a,b,c\n17,1.5,-2,3e-5\n3,4,0.25,6000\n",
+        ",2020,2021,2022\nnorth,1.5,-2,3e-5\nsouth,4,0.25,6000\n",
+        '"V1" "V2" "V3"\n"1" 1.5 -2 3e-5\n"2" 4 0.25 6000\n',
+        "day,a,b,c\n2024-01-01,1.5,-2,3e-5\n2024-01-02,4,0.25,6000\n",
+        "Größe,b,c\n1.5,-2,3e-5\n4,0.25,6000\n".encode("cp1252"),
+        gzip.compress(b"1.5,-2,3e-5\n4,0.25,6000\n", mtime=0),
+        BANNER + "array real general\r\n% note\r\n\r\n2 3\r\n1.5\r\n4\r\n-2\r\n.25\r\n3D-5\r\n6000",
+    ],
+)
+@pytest.mark.parametrize("shape", [None, (2, 3)])
+def test_every_spelling_of_one_table(file, text, shape):
+    assert_same(ls.read_array(file(text), shape=shape), TABLE)
+
+
+@pytest.mark.parametrize(
+    "text, shape, want",
+    [
+        ("0,1\n2.5,3.5\n", (2,), [2.5, 3.5]),
+        ("0,1\n2.5,3.5\n", (2, 2), [[0, 1], [2.5, 3.5]]),
+        ("id,x\n1,5\n2,7\n", (2,), [5, 7]),
+        ("id,x\n1,5\n2,7\n", (2, 2), [[1, 5], [2, 7]]),
+        ("x\n3,5\n-2\n0,25\n", (3,), [3.5, -2, 0.25]),
+        ("3\n4\n5\n0,05\n", (4, 1), [[3], [4], [5], [0.05]]),
+        ("3,5\n", (2,), [3, 5]),
+        ("tolerance\n1e-8\n", (), 1e-8),
+    ],
+)
+def test_the_shape_settles_what_the_file_leaves_open(file, text, shape, want):
+    assert_same(ls.read_array(file(text), "float64", shape), np.array(want, "float64"))
+
+
+@given(st.data(), st.sampled_from(DTYPES), st.sampled_from(["{!s}", "{:.18e}"]))
+def test_text_gives_back_the_bits(file, data, dtype, form):
+    x = data.draw(arrays(dtype, (5, 4)))
+    form = form if x.dtype.kind == "f" else "{}"
+    assert_same(ls.read_array(file("\n".join(",".join(map(form.format, row)) for row in x)), dtype, x.shape), x)
+
+
+def test_text_takes_a_dtype_that_loses_nothing(file):
+    assert_same(ls.read_array(file("3.0 1e3 -7"), "int32"), np.array([3, 1000, -7], "int32"))
+    assert_same(ls.read_array(file("0.1 0.100000001"), "float32"), np.full(2, 0.1, "float32"))
+    assert_same(ls.read_array(file("TRUE,false")), [True, False])
+    assert_same(ls.read_array(file("9007199254740993")), 2**53 + 1)
+    for text, dtype in [("1.5", "int64"), ("3000000000", "int32"), ("2", "bool"), ("0.123456789012", "float32"),
+                        ("1e39", "float32"), ("16777217", "float32"), ("9007199254740993", "float64"),
+                        ("1e999", "float64"), ("nan", "int64")]:
+        with pytest.raises(ls.Invalid, match=f'line 1, column 1: {dtype} can\'t hold "{text}" without loss'):
+            ls.read_array(file(text), dtype)
+
+
+@pytest.mark.parametrize(
+    "text, shape, cause",
+    [
+        ("", None, "no line of numbers"),
+        ("1,2,3\n4,5\n", None, "line 2 has 2 cells, but line 1 has 3"),
+        ("1,2\n3\n4\n", None, "line 2 has 1 cells"),
+        ("1,2\n3,4,5\n", None, "line 2 has 3 cells"),
+        ("a,b\n1,2\n3,\n", None, "line 3, column 2: the value is missing"),
+        ("a,b\n1,\n3,\n", None, "line 2, column 2: the value is missing"),
+        ("a,b\n1,2\n,\n3,4\n", None, "line 3, column 1: the value is missing"),
+        ("NA,NA\n1,2\n", None, "line 1, column 1: the value is missing"),
+        ("1,2\n#N/A,4\n", None, "line 2, column 1: the value is missing"),
+        ('x\n1\n""\n', None, "line 3, column 1: the value is missing"),
+        ("1.5x\n2\n", None, '"1.5x" is not a plain number'),
+        ("\u22121.5\n2\n", None, "line 1, column 1"),
+        ("a,b\n1,2\nTotal,2\n", None, 'line 3, column 1: "Total"'),
+        ('1,2\n"3,4\n5,6\n', None, "line 2: a quote is never closed"),
+        ('"1,234",5\n"2,000",6\n', None, "decimals or thousands"),
+        ("1.234;0,5\n", None, "separators of thousands"),
+        ("0,1\n2.5,3.5\n", None, "pandas"),
+        ("0,5\n1,7\n", (2,), "an index and a value, or decimal commas"),
+        ("5,6,7\n8,9,10\n", (3, 2), r"2 rows and 3 columns of numbers, but the shape must be \[3,2\]"),
+        ("5,6,7\n8,9,10\n", (2, 2), "2 rows and 3 columns"),
+        ("1,2".encode("utf-16"), None, "UTF-16"),
+        (b"\x89HDF\r\n\x1a\n\0", None, "neither"),
+        (gzip.compress(b"1,2\n" * 50, mtime=0)[:-6], None, "cut short"),
+        (BANNER + "coordinate complex general\n1 1 1\n1 1 1 0\n", None, 'line 1: .*"complex"'),
+        (BANNER + "coordinate real general\n2 2 2\n1 1 1\n", None, "ends after 1 of its 2 entries"),
+        (BANNER + "coordinate real general\n2 2 1\n1 1 1\n2 2 1\n", None, "line 4: there are more entries"),
+        (BANNER + "coordinate real general\n2 2 1\n0 1 1\n", None, "line 3: .* counted from 1"),
+        (BANNER + "coordinate real general\n2 2 1\n1 1\n", None, "line 3: the value is missing"),
+        (BANNER + "coordinate pattern general\n2 2 1\n1 1 5\n", None, "more than the line should hold"),
+        (BANNER + "coordinate real symmetric\n2 2 2\n2 1 5\n1 2 5\n", None, "entries in both"),
+        (BANNER + "coordinate real skew-symmetric\n2 2 1\n1 1 5\n", None, "diagonal"),
+        (BANNER + "coordinate real general\n50000 50000 0\n", None, "would take 19073 MiB"),
+        (BANNER + "array real general\n2000000000 2000000000\n1\n", None, "ends after 1 of"),
+        (BANNER + "array real general\n1 2\n1\n2\n", (3,), "1 by 2"),
+    ],
+)
+def test_a_bad_or_ambiguous_file_names_the_cause(file, text, shape, cause):
+    with pytest.raises(ls.Invalid, match=f"^can't read .*A.csv: .*{cause}"):
+        ls.read_array(file(text), shape=shape)
+
+
+def test_an_absent_file(tmp_path):
+    for name in ("a.csv", "a.npy", "a.npz"):
+        with pytest.raises(ls.NotFound, match=name):
+            ls.read_array(tmp_path / name)
+
+
+def assert_csr(inputs, matrix, prefix="A_"):
+    for part in ("indptr", "indices", "data"):
+        assert_same(inputs[prefix + part], getattr(matrix, part))
+
+
+@pytest.mark.parametrize("symmetry", ["general", "symmetric", "skew-symmetric"])
+@pytest.mark.parametrize("field", ["real", "integer", "pattern", "array"])
+def test_matrix_market_as_scipy_reads_it(file, symmetry, field):
+    a = np.random.default_rng(0).integers(1, 9, (7, 7)) * (np.arange(49).reshape(7, 7) % 5 == 0)
+    a = {"general": a[:5], "symmetric": a + a.T, "skew-symmetric": a - a.T}[symmetry] * (1 if field == "integer" else 0.1)
+    saved = io.BytesIO()
+    if field == "array":
+        scipy.io.mmwrite(saved, a, symmetry=symmetry)
+    else:
+        scipy.io.mmwrite(saved, scipy.sparse.coo_matrix(a), field=field, symmetry=symmetry)
+    path = file(gzip.compress(saved.getvalue()), "A.mtx.gz")
+    want = scipy.sparse.csr_matrix(scipy.io.mmread(str(path)))
+    assert_same(ls.read_array(path), want.toarray(), signed_zeros=False)
+    graph = ls.trace(lambda **given: given, A_indptr=want.indptr, A_indices=want.indices, A_data=want.data)
+    assert_csr(ls.read_inputs(graph, path), want)
+
+
+def test_a_sparse_matrix_feeds_spmv_or_a_dense_input(file):
+    path = file(BANNER + "coordinate integer general\n3 3 4\n3 2 5\n1 3 1\n1 1 2\n1 3 3\n", "A.mtx")
+    x, matrix = file("x\n1\n10\n100\n", "x.csv"), scipy.sparse.csr_matrix([[2, 0, 4], [0, 0, 0], [0, 5, 0]])
+    assert_csr(ls.read_inputs(path), matrix)
+    vector, wide = np.zeros(3, "float32"), np.zeros(4, "int64")
+    sparse = ls.trace(lambda indptr, indices, data, x: {"y": ls.spmv(indptr, indices, data, x)},
+                      indptr=wide, indices=wide[:3], data=vector, x=vector)
+    dense = ls.trace(lambda A, x: {"y": A @ x}, A=np.zeros((3, 3), "float32"), x=vector)
+    for graph in (sparse, dense):
+        assert_same(ls.run_local(graph, ls.read_inputs(graph, x, A=path))["y"], np.array([402, 0, 50], "float32"))
+    with pytest.raises(ls.Invalid, match="3 rows and 1 entries, but the graph's has 3 and 3"):
+        ls.read_inputs(sparse, file(BANNER + "coordinate real general\n3 3 1\n1 1 1\n", "B.mtx"))
+    with pytest.raises(ls.Invalid, match="given twice"):
+        ls.read_inputs(x, x=x)
+
+
+@pytest.mark.parametrize("format", ["csr", "csc", "coo"])
+def test_scipys_own_files(tmp_path, format):
+    matrix = scipy.sparse.random(6, 9, 0.3, "csr", random_state=0)
+    scipy.sparse.save_npz(tmp_path / "A.npz", matrix.asformat(format))
+    assert_csr(ls.read_inputs(tmp_path / "A.npz"), matrix)
+    assert_same(ls.read_array(tmp_path / "A.npz"), matrix.toarray())
+    np.savez(tmp_path / "B.npz", **{**np.load(tmp_path / "A.npz"), "shape": [2, 2]})
+    with pytest.raises(ls.Invalid, match="must be .* integers from 0 to"):
+        ls.read_array(tmp_path / "B.npz")
+
+
+def test_numpys_files(file, tmp_path):
+    x = np.asfortranarray(TABLE, ">f4")
+    np.save(tmp_path / "x.npy", x)
+    np.savez(tmp_path / "both.npz", x=x, format=3)
+    assert_same(ls.read_array(file(gzip.compress((tmp_path / "x.npy").read_bytes()), "x.npy.gz")), x.astype("float32"))
+    assert sorted(ls.read_inputs(tmp_path / "both.npz", y=tmp_path / "x.npy")) == ["format", "x", "y"]
+    with pytest.raises(ls.Invalid, match=r"holds float32\[2,3\], not float64\[2,3\]"):
+        ls.read_array(tmp_path / "x.npy", "float64")
+    with pytest.raises(ls.Invalid, match="holds 2 arrays"):
+        ls.read_array(tmp_path / "both.npz")

@@ -74,12 +74,11 @@ char find_delimiter(std::string_view text) {
   char best = kNoDelimiter, first_that_splits = kNoDelimiter;
   int64_t best_score = 0;
   for (const char delimiter : {'\t', ';', '|', ',', ' ', kNoDelimiter}) {
+    // Unquoted, "1,5" is two cells unless the wanted shape says otherwise.
+    if (delimiter == kNoDelimiter && best == ',') break;
     const Cells sample(text.substr(0, kSampleBytes), delimiter, kSampleRows);
-    const int64_t score = std::ranges::count_if(sample.rows(), [&](const auto& row) {
-      // Unquoted, "1,5" is two cells unless the wanted shape says otherwise.
-      const bool has_comma = delimiter == kNoDelimiter && best == ',' && std::ranges::count(sample.at(row, 0), ',') > 0;
-      return is_numeric(sample, row) && !has_comma;
-    });
+    const int64_t score =
+        std::ranges::count_if(sample.rows(), [&](const auto& row) { return is_numeric(sample, row); });
     if (score > best_score) best = delimiter, best_score = score;
     const bool splits = !sample.rows().empty() && sample.rows().back().size > 1;
     if (splits && first_that_splits == kNoDelimiter) first_that_splits = delimiter;

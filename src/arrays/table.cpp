@@ -24,9 +24,7 @@ class Table {
   explicit Table(const Cells& cells) : cells_(cells), rows_(cells.rows()) {
     require(cells.unclosed_line() == 0, "line {}: a quote is never closed", cells.unclosed_line());
     while (!rows_.empty() && is_padding(rows_.back())) rows_ = rows_.first(rows_.size() - 1);
-    while (!rows_.empty() && (is_padding(rows_[0]) || is_heading(rows_[0]))) {
-      is_padding(rows_[0]) ? void(rows_ = rows_.subspan(1)) : drop_header();
-    }
+    drop_headings();
     require(!rows_.empty(), "it has no line of numbers");
     for (const Row& row : rows_) end_ = std::max(end_, filled(row));
     // A last column that has a name but no values is missing, and not just a delimiter too many.
@@ -75,7 +73,14 @@ class Table {
          columns(), fmt::join(*wanted.shape, ","));
   }
 
-  void expect_no_column_numbers() const {
+  /// With no shape to count the rows against, the first of them must be beyond doubt.
+  void expect_clear_start() const {
+    if (end_ == 1 && header_ != nullptr && header_ != cells_.rows().data()) {
+      const Row& before = header_[-1];
+      require(filled(before) == 0 || before.line + 1 < header_->line,
+              "line {}: {} may be a second header or a damaged number; give the shape", header_->line,
+              excerpt(cell(*header_, 0)));
+    }
     if (header_ != nullptr || rows_.size() == 1 || !counts_columns(0)) return;
     Table rest = *this;
     rest.drop_header();
@@ -102,9 +107,10 @@ class Table {
   /// Whether these may be lines such as "1,5", each of which is one number.
   bool may_be_decimals() const {
     const auto is_decimal = [&](const Row& row) {
-      return row.size <= 2 && parse_integer(cell(row, 0)) &&
-             (row.size == 1 ||
-              (!cell(row, 1).empty() && absl::ascii_isdigit(cell(row, 1)[0]) && !has(cell(row, 1), '.')));
+      if (row.size != 2) return row.size == 1;
+      const std::string_view fraction = cell(row, 1);
+      return parse_integer(cell(row, 0)) && !fraction.empty() && absl::ascii_isdigit(fraction[0]) &&
+             !has(fraction, '.');
     };
     return cells_.delimiter() == ',' && end_ == 2 && (header_ == nullptr || header_->size == 1) &&
            std::ranges::all_of(rows_, is_decimal);
@@ -168,6 +174,15 @@ class Table {
     return first != text.end() && absl::ascii_isdigit(*first);
   }
 
+  /// An empty row that comes between the header and the numbers stays: that is how pandas writes a row of NaN.
+  void drop_headings() {
+    const std::span<const Row> all = rows_;
+    for (size_t i = 0; i < all.size() && (filled(all[i]) == 0 || is_heading(all[i])); ++i) {
+      if (filled(all[i]) > 0) header_ = &all[i];
+      if (header_ == nullptr ? is_padding(all[i]) : header_ == &all[i]) rows_ = all.subspan(i + 1);
+    }
+  }
+
   void drop_header() {
     header_ = rows_.data();
     rows_ = rows_.subspan(1);
@@ -215,7 +230,7 @@ Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
   }
   table.expect_rectangle();
   table.drop_names();
-  wanted.shape ? table.fit(wanted) : table.expect_no_column_numbers();
+  wanted.shape ? table.fit(wanted) : table.expect_clear_start();
   table.expect_plain_commas();
   return table.read(wanted);
 }

@@ -141,7 +141,7 @@ class Lowerer {
         const Node& node = graph_[id];
         if (node.op == Op::loop) lower_loop(id, scope);
         if (node.op == Op::branch) lower_branch(id, scope);
-        if (node.op == Op::emit) add_task(TaskKind::emit, scope, node.attrs[0], node.operands);
+        if (node.op == Op::emit) add_task(TaskKind::emit, scope, id, node.operands);
       }
       rest = rest.subspan(group.size());
     }

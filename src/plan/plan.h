@@ -66,7 +66,7 @@ enum class TaskKind : uint8_t {
   decide,   ///< On the leader: its input is the loop's predicate.
   branch,   ///< Its input is the predicate of `Frame::branches[target]`.
   enter,    ///< Runs an instance of frame `target`. Inputs: one for each carried value, then the captures.
-  emit,     ///< Logs its input under the name `Graph::strings[target]`.
+  emit,     ///< Logs its input, for the graph's node `target`.
 };
 
 /// Runs once in each step in which its scope opens, when all its inputs are there.

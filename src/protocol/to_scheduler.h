@@ -71,11 +71,11 @@ struct CheckpointPart {
 };
 
 struct LoggedValue {
-  uint32_t name = 0;
+  NodeId node = 0;  ///< An `emit`.
   Path path;
   Bytes data;
 
-  void serialize(auto& archive) { archive(name, path, data); }
+  void serialize(auto& archive) { archive(node, path, data); }
 };
 
 struct Logged {

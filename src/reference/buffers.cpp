@@ -2,7 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <limits>
+#include <numeric>
 #include <span>
 
 namespace loomsplit::reference {
@@ -19,11 +21,15 @@ std::vector<RegionId> regions_of(const Graph& graph, const Node& node) {
 class Planner {
  public:
   explicit Planner(const Graph& graph)
-      : graph_(graph), last_user_(graph.nodes.size(), kNever), running_(graph.regions.size()) {}
+      : graph_(graph),
+        last_user_(graph.nodes.size(), kNever),
+        last_in_body_(last_user_),
+        running_(graph.regions.size()) {}
 
   Buffers plan() && {
     find_last_users(kRootRegion);
     for (const NamedValue& output : graph_.outputs) last_user_[output.node] = kNever;
+    find_updates_in_place();
     dying_.resize(graph_.nodes.size());
     buffers_.offsets.resize(graph_.nodes.size());
     for (NodeId id = 0; id < graph_.nodes.size(); ++id) {
@@ -37,8 +43,38 @@ class Planner {
  private:
   /// A use inside a loop or branch counts as a use by the whole of it.
   void use(NodeId value) {
-    if (has_value(graph_[value].op) && graph_[value].op != Op::param)
-      last_user_[value] = running_[graph_[value].region];
+    const Node& node = graph_[value];
+    if (node.op == Op::param) {
+      last_in_body_[value] = running_[graph_.loops[node.attrs[0]].body];
+    } else if (has_value(node.op)) {
+      last_user_[value] = running_[node.region];
+    }
+  }
+
+  bool may_update_in_place(NodeId id) const {
+    const Node& node = graph_[id];
+    if (node.op != Op::dynamic_update_slice && !is_scatter(node.op)) return false;
+    const NodeId old = node.operands[0];
+    const Op source = graph_[old].op;
+    if (source == Op::input || source == Op::constant || std::ranges::count(node.operands, old) > 1) return false;
+    return (source == Op::param ? last_in_body_[old] : last_user_[old]) == id;
+  }
+
+  void find_updates_in_place() {
+    std::vector<NodeId>& owners = buffers_.owners;
+    owners.resize(graph_.nodes.size());
+    std::iota(owners.begin(), owners.end(), 0);
+    std::vector<NodeId> updates;
+    for (const Region& region : graph_.regions) {
+      std::ranges::copy_if(region.nodes, std::back_inserter(updates),
+                           [&](NodeId id) { return may_update_in_place(id); });
+    }
+    for (const NodeId id : updates) {
+      const NodeId old = graph_[id].operands[0];
+      owners[id] = owners[old];
+      // One value frees the buffer: the param at its loop's end, or else the last update.
+      last_user_[graph_[owners[id]].op == Op::param ? id : old] = kNever;
+    }
   }
 
   void find_last_users(RegionId id) {
@@ -57,7 +93,9 @@ class Planner {
 
   void allocate(NodeId id) {
     std::vector<size_t>& free = free_[padded_bytes(id)];
-    if (free.empty()) {
+    if (buffers_.owners[id] != id) {
+      buffers_.offsets[id] = buffers_.offsets[buffers_.owners[id]];
+    } else if (free.empty()) {
       buffers_.offsets[id] = buffers_.bytes;
       buffers_.bytes += padded_bytes(id);
     } else {
@@ -81,6 +119,7 @@ class Planner {
 
   const Graph& graph_;
   std::vector<NodeId> last_user_;
+  std::vector<NodeId> last_in_body_;                       ///< By param: its last user in the loop's body.
   std::vector<NodeId> running_;                            ///< By region: the node that the walk is at, or inside.
   std::vector<absl::InlinedVector<NodeId, 4>> dying_;      ///< By last user.
   absl::flat_hash_map<size_t, std::vector<size_t>> free_;  ///< Offsets by size.

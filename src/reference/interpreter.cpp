@@ -160,12 +160,13 @@ class Interpreter {
   /// All params change at once, so one that moves to another position waits in a `spare` buffer.
   void carry(const Loop& loop, Nodes spare) {
     const Nodes next = graph_.regions[loop.body].results;
-    const auto is_param = [&](size_t i) { return graph_[next[i]].region == loop.condition; };
+    const auto is_param = [&](size_t i) { return graph_[buffers_.owners[next[i]]].region == loop.condition; };
+    const auto moves = [&](size_t i) { return buffers_.owners[next[i]] != loop.params[i]; };
     for (size_t i = 0; i < next.size(); ++i) {
-      if (next[i] != loop.params[i] && is_param(i)) copy(next[i], spare[i]);
+      if (moves(i) && is_param(i)) copy(next[i], spare[i]);
     }
     for (size_t i = 0; i < next.size(); ++i) {
-      if (next[i] != loop.params[i]) copy(is_param(i) ? spare[i] : next[i], loop.params[i]);
+      if (moves(i)) copy(is_param(i) ? spare[i] : next[i], loop.params[i]);
     }
   }
 

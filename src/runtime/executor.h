@@ -31,8 +31,8 @@ class Host {
   /// A checkpoint counts once every participant of the loop has said so and the pieces are stored.
   virtual void checkpoint_reached(const CheckpointName& name) = 0;
 
-  /// A logged value. `name` is an index in `Graph::strings`.
-  virtual void emit(uint32_t name, const Path& path, ByteView data) = 0;
+  /// The value of an `emit` node, with its NaNs as they are.
+  virtual void emit(NodeId node, const Path& path, ByteView data) = 0;
 };
 
 /// Watches blocks run, for timelines and tests.

@@ -151,8 +151,8 @@ void Attempt::send(plan::Rank peer, ByteView packet) {
   session_->send(peer, packet);
 }
 
-void Attempt::emit(uint32_t name, const Path& path, ByteView data) {
-  log_.push_back({name, path, Bytes(data)});
+void Attempt::emit(NodeId node, const Path& path, ByteView data) {
+  log_.push_back({node, path, Bytes(data)});
   log_bytes_ += sizeof(protocol::LoggedValue) + data.size();
   if (log_bytes_ >= kLogBatchBytes) flush_log();
 }

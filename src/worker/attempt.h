@@ -65,7 +65,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   Instant now() override { return Clock::now(); }
   void save_piece(const runtime::CheckpointName& name, uint32_t piece, ByteView data) override;
   void checkpoint_reached(const runtime::CheckpointName& name) override;
-  void emit(uint32_t name, const Path& path, ByteView data) override;
+  void emit(NodeId node, const Path& path, ByteView data) override;
   void receive(transport::Rank from, ByteView packet) noexcept override;
 
   /// Fails the attempt if `work` throws. An `Error` is reported as `failure`.

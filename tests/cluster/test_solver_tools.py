@@ -1,5 +1,6 @@
 """`log`, `check`, `scan`, indexed updates, dense solvers and random numbers, on a cluster."""
 
+import itertools
 import os
 import signal
 
@@ -31,7 +32,7 @@ def sampler(seed):
         with ls.device(1):
             x = ls.solve(a, ls.solve_triangular(ls.cholesky(a), counts.sum(0), lower=True))
             rows, columns = ls.random.randint(ls.random.fold_in(key, 1), (2, 30), 0, 20)
-            counts = counts.at[rows, columns].add(ls.expm1(x[rows])).at[rows[0]].min(1).at[::3, 2].multiply(0.5)
+            counts = counts.at[rows, columns].add(ls.expm1(-abs(x[rows]))).at[rows[0]].min(1).at[::3, 2].multiply(0.5)
         return counts, (ls.norm(x), x)
 
     counts, (norms, xs) = ls.scan(step, ls.ones((20, 20)), ls.random.split(ls.random.key(seed), 50))
@@ -59,6 +60,25 @@ def test_logged_nans_are_canonical(cluster, cli):
     want = [(dtype, np.array([np.nan, np.inf, np.nan, -np.inf], dtype), {}) for dtype in ("float64", "float32")]
     assert streams(run.logs(follow=True)) == streams(local_run(graph, inputs)[1]) == streams(want)
     assert cli("logs", run.id, url=cluster.url).stdout.count("nan inf nan -inf") == 2
+
+
+@pytest.mark.parametrize("devices", [(0, 0), (1, 0)])
+def test_one_name_from_several_places_is_live_typed_and_in_program_order(cluster, devices):
+    def body(i, x):
+        with ls.device(devices[0]):
+            x = ls.sin(x + 1)
+            ls.log("value", x.sum())
+        with ls.device(devices[1]):
+            ls.log("value", i + 1)
+        return x
+
+    inputs = {"x": np.zeros(50000), "steps": 2**62}
+    graph = ls.trace(lambda x, steps: {"x": ls.fori_loop(0, steps, body, x)}, **inputs)
+    run = cluster.submit(graph, inputs, checkpoint_every=0, time_limit=30)
+    got = list(itertools.islice(run.logs(follow=True), 100))
+    assert run.status()["state"] == "running"
+    run.cancel()
+    assert streams(got) == streams(local_run(graph, {**inputs, "steps": 50})[1])
 
 
 def test_a_failed_check_is_the_same_everywhere_and_keeps_the_log(cluster):

@@ -65,6 +65,7 @@ def test_every_spelling_of_one_table(file, text, shape):
         ("id,x\n1,5\n2,7\n", (2, 2), [[1, 5], [2, 7]]),
         ("x\n3,5\n-2\n0,25\n", (3,), [3.5, -2, 0.25]),
         ("3\n4\n5\n0,05\n", (4, 1), [[3], [4], [5], [0.05]]),
+        ('Report\n""\nx\n1\n2\n', None, [1, 2]),
         ("3,5\n", (2,), [3, 5]),
         ("tolerance\n1e-8\n", (), 1e-8),
     ],
@@ -105,6 +106,8 @@ def test_text_takes_a_dtype_that_loses_nothing(file):
         ("NA,NA\n1,2\n", None, "line 1, column 1: the value is missing"),
         ("1,2\n#N/A,4\n", None, "line 2, column 1: the value is missing"),
         ('x\n1\n""\n', None, "line 3, column 1: the value is missing"),
+        ("a,b\n,\n3,4\n", None, "line 2, column 1: the value is missing"),
+        ("x\nabout 1.5\n2\n3\n", None, "line 2: .* a second header or a damaged number"),
         ("1.5x\n2\n", None, '"1.5x" is not a plain number'),
         ("\u22121.5\n2\n", None, "line 1, column 1"),
         ("a,b\n1,2\nTotal,2\n", None, 'line 3, column 1: "Total"'),
@@ -151,7 +154,8 @@ def assert_csr(inputs, matrix, prefix="A_"):
 @pytest.mark.parametrize("field", ["real", "integer", "pattern", "array"])
 def test_matrix_market_as_scipy_reads_it(file, symmetry, field):
     a = np.random.default_rng(0).integers(1, 9, (7, 7)) * (np.arange(49).reshape(7, 7) % 5 == 0)
-    a = {"general": a[:5], "symmetric": a + a.T, "skew-symmetric": a - a.T}[symmetry] * (1 if field == "integer" else 0.1)
+    a = {"general": a[:5], "symmetric": a + a.T, "skew-symmetric": a - a.T}[symmetry]
+    a = a if field == "integer" else a / 10
     saved = io.BytesIO()
     if field == "array":
         scipy.io.mmwrite(saved, a, symmetry=symmetry)

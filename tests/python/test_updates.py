@@ -104,3 +104,39 @@ def test_scans_nest_and_log_once_a_step():
     out = ls.run_local(graph, {"x": x}, on_log=lambda *entry: logged.append(entry))
     assert (out["y"].ravel().tolist(), out["n"]) == (np.cumsum(x).tolist(), 4)
     assert logged == [("total", 0, {"scan": 0}), ("total", 3, {"scan": 1})]
+
+
+@settings(max_examples=200)
+@given(st.lists(st.tuples(st.integers(0, 99), st.integers(0, 99), st.integers(0, 4)), max_size=7),
+       st.lists(st.integers(0, 99), min_size=3, max_size=3))
+def test_an_update_in_place_never_changes_an_array_that_is_still_read(steps, carried):
+    def program(x, loop, update):
+        outside = x + 1
+
+        def body(i, state):
+            values = [outside, *state]
+            for target, source, kind in steps:
+                a, b = values[target % len(values)], values[source % len(values)]
+                if kind == 0:
+                    values.append(a + b)
+                elif kind == 1:
+                    values.append(loop(0, 2, lambda j, c: update(c, j, a[j + 1] + b[0]), a))
+                else:
+                    values.append(update(a, *[(i, b[2] + 1), (1, b[0] * 2), ([2, 0, 1], b)][kind - 2]))
+            return [values[-1 - k % len(values)] for k in carried]
+
+        return [outside, *loop(0, 3, body, [x, x * 2, update(x * 3, 0, 5)])]
+
+    def python_loop(lo, hi, body, state):
+        for i in range(lo, hi):
+            state = body(i, state)
+        return state
+
+    def copy_and_set(a, key, value):
+        a = a.copy()
+        a[key] = value
+        return a
+
+    x = np.array([1, 10, 100])
+    got = run(lambda x: ls.stack(program(x, ls.fori_loop, lambda a, key, value: a.at[key].set(value))), x)
+    assert_same(got, program(x, python_loop, copy_and_set))

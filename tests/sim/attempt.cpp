@@ -92,7 +92,8 @@ void Attempt::settle(const CheckpointName& name) {
   if (collector_.settle(name)) workers_[plan_.loops[name.loop].leader]->checkpoint_settled(name.loop);
 }
 
-void Attempt::emit(uint32_t name, const Path& path, ByteView data) {
+void Attempt::emit(NodeId node, const Path& path, ByteView data) {
+  const uint32_t name = plan_.graph[node].attrs[0];
   const Logged log{name, path, Bytes(data)};
   expect(logs_.insert(log).second && (truth_.fault || truth_.logs.contains(log)),
          "logs: '{}' at '{}' is repeated or wrong", plan_.graph.strings.at(name), describe(plan_.graph, path));

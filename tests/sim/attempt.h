@@ -34,7 +34,7 @@ class Attempt : private Surroundings {
   void send(plan::Rank from, plan::Rank to, ByteView packet) override;
   void save_piece(plan::Rank rank, const runtime::CheckpointName& name, uint32_t piece, ByteView data) override;
   void checkpoint_reached(plan::Rank rank, const runtime::CheckpointName& name) override;
-  void emit(uint32_t name, const Path& path, ByteView data) override;
+  void emit(NodeId node, const Path& path, ByteView data) override;
   void block_started(plan::Rank rank, plan::FrameId frame, plan::TaskId task, const Path& path) override;
   void failed(const runtime::Fault& fault) override;
 

@@ -78,9 +78,9 @@ void Worker::checkpoint_reached(const runtime::CheckpointName& name) {
   surroundings_.checkpoint_reached(rank_, name);
 }
 
-void Worker::emit(uint32_t name, const Path& path, ByteView data) {
+void Worker::emit(NodeId node, const Path& path, ByteView data) {
   const ChargeTo nobody(nullptr);
-  surroundings_.emit(name, path, data);
+  surroundings_.emit(node, path, data);
 }
 
 void Worker::block_started(plan::FrameId frame, plan::TaskId task, const Path& path) {

@@ -27,11 +27,13 @@ std::optional<LoopId> loop_around(const Graph& graph, RegionId region) {
 
 std::map<LogStream, LoggedStream> logged_streams(const plan::Plan& plan) {
   std::map<LogStream, LoggedStream> streams;
-  for (const Node& node : plan.graph.nodes) {
+  for (NodeId id = 0; id < plan.graph.nodes.size(); ++id) {
+    const Node& node = plan.graph[id];
     if (node.op != Op::emit) continue;
     const std::optional<LoopId> loop = loop_around(plan.graph, node.region);
     LoggedStream& stream = streams[{static_cast<uint32_t>(node.attrs[0]), loop}];
-    stream.types.push_back(plan.graph[node.operands[0]].type);
+    stream.types.emplace(id, plan.graph[node.operands[0]].type);
+    if (node.device != plan.graph[stream.types.begin()->first].device) stream.on_one_worker = false;
     for (const plan::Frame& frame : plan.workers.at(node.device).frames) {
       if (loop && frame.id == plan::frame_of(*loop)) stream.max_steps = frame.max_steps;
     }

@@ -27,8 +27,9 @@ struct RankPlan {
 };
 
 struct LoggedStream {
-  std::vector<Type> types;  ///< One for each operation that logs to it.
-  uint32_t max_steps = 1;   ///< How many of its loop's iterations a worker can have unfinished.
+  std::map<NodeId, Type> types;  ///< For each operation that logs to it.
+  bool on_one_worker = true;
+  uint32_t max_steps = 1;  ///< How many of its loop's iterations a worker can have unfinished.
 };
 
 struct CompiledPlan {

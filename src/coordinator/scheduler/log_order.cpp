@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "kernels/kernel.h"
+
 namespace loomsplit::coordinator {
 
 uint64_t footprint_of(const LogEntry& entry) {
@@ -11,16 +13,20 @@ uint64_t footprint_of(const LogEntry& entry) {
 }
 
 void LogOrder::add(protocol::LoggedValue value) {
-  const LogStream stream{value.name, value.path.empty() ? std::nullopt : std::optional(value.path.back().loop)};
+  const Graph& graph = plan_->graph;
+  require(value.node < graph.nodes.size() && graph[value.node].op == Op::emit, "a worker logged for the wrong node");
+  const LogStream stream{graph[value.node].attrs[0],
+                         value.path.empty() ? std::nullopt : std::optional(value.path.back().loop)};
   const auto known = plan_->logged.find(stream);
-  require(known != plan_->logged.end(), "a worker logged a value that the graph doesn't have");
-  const std::vector<Type>& types = known->second.types;
-  const auto type = std::ranges::find(types, std::ssize(value.data), &Type::bytes);
-  require(type != types.end(), "a logged value has the wrong size");
+  require(known != plan_->logged.end() && known->second.types.contains(value.node),
+          "a worker logged a value that the graph doesn't have");
+  const Type& type = known->second.types.at(value.node);
+  require(type.bytes() == std::ssize(value.data), "a logged value has the wrong size");
+  kernels::canonicalize_nans(type.dtype, value.data.data(), type.elements());
   const auto latest = log_.latest.find(stream);
   if (log_.truncated || (latest != log_.latest.end() && value.path <= latest->second)) return;
 
-  LogEntry entry{plan_->graph.strings[value.name], plan_->named(value.path), *type, std::move(value.data)};
+  LogEntry entry{graph.strings[stream.first], plan_->named(value.path), type, std::move(value.data)};
   if (log_.bytes + held_bytes_ + footprint_of(entry) > max_bytes_) {
     release_all();
     log_.truncated = true;
@@ -28,13 +34,17 @@ void LogOrder::add(protocol::LoggedValue value) {
   }
   held_bytes_ += footprint_of(entry);
   Held& held = held_[stream];
-  held[std::move(value.path)].push_back(std::move(entry));
+  held[std::move(value.path)].emplace(value.node, std::move(entry));
+  while (!held.empty() && first_is_ready(stream, held)) release_first(stream, held);
+}
 
-  // Several operations may be on several workers, whose messages don't keep step.
-  if (types.size() > 1) return;
-  while (!held.empty() && (held.size() >= known->second.max_steps || is_next(stream, held.begin()->first))) {
-    release_first(stream, held);
-  }
+bool LogOrder::first_is_ready(const LogStream& stream, const Held& held) const {
+  const LoggedStream& known = plan_->logged.at(stream);
+  const auto& [path, entries] = *held.begin();
+  const bool whole = entries.size() == known.types.size();
+  if (whole && is_next(stream, path)) return true;
+  // A worker that has logged for so many later iterations has finished those before. Several workers don't keep step.
+  return known.on_one_worker && held.size() >= known.max_steps + (whole ? 0 : 1);
 }
 
 void LogOrder::release_before(const runtime::CheckpointName& checkpoint) {
@@ -65,7 +75,7 @@ bool LogOrder::is_next(const LogStream& stream, const Path& path) const {
 void LogOrder::release_first(const LogStream& stream, Held& held) {
   auto first = held.extract(held.begin());
   log_.latest[stream] = std::move(first.key());
-  for (LogEntry& entry : first.mapped()) {
+  for (auto& [node, entry] : first.mapped()) {
     held_bytes_ -= footprint_of(entry);
     log_.bytes += footprint_of(entry);
     ++log_.entries;

@@ -22,8 +22,10 @@ class LogOrder {
   void release_all();
 
  private:
-  using Held = std::map<Path, std::vector<LogEntry>>;
+  /// Within an iteration, nodes are in program order.
+  using Held = std::map<Path, std::map<NodeId, LogEntry>>;
 
+  bool first_is_ready(const LogStream& stream, const Held& held) const;
   bool is_next(const LogStream& stream, const Path& path) const;
   void release_first(const LogStream& stream, Held& held);
 

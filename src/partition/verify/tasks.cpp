@@ -172,7 +172,9 @@ class PartCheck {
       case TaskKind::enter:
         return check_enter(task, std::move(inputs));
       case TaskKind::emit:
-        return expect(inputs.size() == 1 && task.target < plan_.graph.strings.size(), part_, "a log is malformed");
+        return expect(
+            inputs.size() == 1 && task.target < plan_.graph.nodes.size() && plan_.graph[task.target].op == Op::emit,
+            part_, "a log is malformed");
     }
   }
 

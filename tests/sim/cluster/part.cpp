@@ -126,8 +126,8 @@ void Part::checkpoint_settled(LoopId loop) {
   wake();
 }
 
-void Part::emit(uint32_t name, const Path& path, ByteView data) {
-  effects_.emplace_back([this, value = protocol::LoggedValue{name, path, Bytes(data)}] {
+void Part::emit(NodeId node, const Path& path, ByteView data) {
+  effects_.emplace_back([this, value = protocol::LoggedValue{node, path, Bytes(data)}] {
     if (job_.iteration_time > 0s && !job_.iterations_done.insert(value.path).second) ++job_.iterations_redone;
     node_.tell(protocol::Logged{order_.attempt, {value}});
   });

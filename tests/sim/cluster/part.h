@@ -44,7 +44,7 @@ class Part : private runtime::Host, private runtime::Observer {
   Instant now() override { return stage_.world.now() + busy_; }
   void save_piece(const runtime::CheckpointName& name, uint32_t piece, ByteView data) override;
   void checkpoint_reached(const runtime::CheckpointName& name) override;
-  void emit(uint32_t name, const Path& path, ByteView data) override;
+  void emit(NodeId node, const Path& path, ByteView data) override;
   void block_started(plan::FrameId frame, plan::TaskId task, const Path& path) override;
   void block_ended() override {}
 

@@ -16,11 +16,12 @@ size_t rank_in(const protocol::StartAttempt& start) {
 PlanPtr fake_plan(size_t ranks, uint64_t bytes) {
   auto plan = std::make_shared<CompiledPlan>();
   plan->graph.nodes = {{.op = Op::take, .source = 2, .type = {DType::boolean, {static_cast<int64_t>(ranks)}}}};
+  plan->graph.nodes.push_back({.op = Op::emit, .attrs = {1}});
   plan->graph.strings = {"", "loss", "solver.py:12"};
   plan->graph.loops = {{.name = "outer"}, {.name = "inner"}};
   plan->graph.inputs = {{"x", 0}};
   plan->graph.outputs = {{"y", 0}};
-  plan->logged[{kLoss, kInner}] = {.types = {{DType::boolean, {}}}, .max_steps = 4};
+  plan->logged[{1, kInner}] = {.types = {{kLoss, {DType::boolean, {}}}}, .max_steps = 4};
   plan->loops.resize(2);
   for (plan::Rank rank = 0; rank < ranks; ++rank) {
     for (plan::LoopSummary& loop : plan->loops) loop.participants.push_back(rank);

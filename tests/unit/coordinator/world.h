@@ -128,8 +128,8 @@ inline ErrorKind kind_thrown(const std::function<void()>& action) {
 /// With one slot a worker and no express lane, the order of starts is plain to see.
 inline Policy exclusive() { return {.runs_per_worker = 1, .express_workers = 0}; }
 
-/// `loss` is logged in the inner loop, under the name `kLoss`.
+/// `loss` is logged in the inner loop, by the node `kLoss`.
 PlanPtr fake_plan(size_t ranks, uint64_t bytes);
-constexpr uint32_t kLoss = 1;
+constexpr NodeId kLoss = 1;
 
 }  // namespace loomsplit::coordinator

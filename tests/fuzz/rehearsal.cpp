@@ -21,7 +21,7 @@ class Rehearsal::Player : public runtime::Host {
     rehearsal_.checkpoints[name][piece] = data;
   }
   void checkpoint_reached(const runtime::CheckpointName& /*name*/) override {}
-  void emit(uint32_t /*name*/, const Path& /*path*/, ByteView /*data*/) override {}
+  void emit(NodeId /*node*/, const Path& /*path*/, ByteView /*data*/) override {}
 
   std::optional<runtime::Executor> executor;
 

@@ -161,7 +161,10 @@ def test_users_text_stays_text(browser, cluster):
         def body(i, x):
             ls.log(MARKUP, x)
             ls.check(i < 3, MARKUP)
-            return x + 1
+            for d in (1, 0):
+                with ls.device(d):
+                    x = x + 1
+            return x
 
         return {"x": ls.fori_loop(0, 9, body, x, name=MARKUP, window=1)}
 

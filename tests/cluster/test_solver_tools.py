@@ -62,14 +62,17 @@ def test_logged_nans_are_canonical(cluster, cli):
     assert cli("logs", run.id, url=cluster.url).stdout.count("nan inf nan -inf") == 2
 
 
-@pytest.mark.parametrize("devices", [(0, 0), (1, 0)])
-def test_one_name_from_several_places_is_live_typed_and_in_program_order(cluster, devices):
+@pytest.mark.parametrize("devices, branches", [((0, 0), False), ((0, 0), True), ((1, 0), False)])
+def test_one_name_from_several_places_is_live_typed_and_in_program_order(cluster, devices, branches):
     def body(i, x):
         with ls.device(devices[0]):
             x = ls.sin(x + 1)
             ls.log("value", x.sum())
         with ls.device(devices[1]):
-            ls.log("value", i + 1)
+            if branches:
+                ls.cond(i % 3 == 0, lambda: ls.log("value", i + 1), lambda: ls.log("value", x[:2]))
+            else:
+                ls.log("value", i + 1)
         return x
 
     inputs = {"x": np.zeros(50000), "steps": 2**62}

@@ -35,21 +35,24 @@ struct Settings {
 
 class Player final : transport::Receiver {
  public:
-  Player(const Settings& settings, int rank, std::atomic<uint16_t>* ports)
+  Player(const Settings& settings, int rank, std::atomic<uint16_t>* ports, const Descriptor& board)
       : settings_(settings),
+        board_(board, rank),
         mesh_({.incarnation = uint64_t(getppid()) << 16 | (rank + 1),
                .credentials = net::Credentials("transport bench"),
-               .shared_memory = settings.shared_memory}),
-        waiter_(mesh_, settings.workers),
+               .shared_memory = settings.shared_memory,
+               .board = &board_}),
+        waiter_(mesh_, board_, settings.workers),
         packet_(settings.bytes, 'x'),
         inbox_(settings.workers) {
+    waiter_.take_seat({uint32_t(rank), uint32_t(settings.workers)});
     choose_peers(rank);
     ports[rank] = mesh_.address().port;
     std::vector<transport::Peer> peers;
     for (const auto* group : {&children_, &parents_}) {
       for (const Rank peer : *group) {
         while (ports[peer] == 0) std::this_thread::sleep_for(1ms);
-        peers.push_back({peer, uint64_t(getppid()) << 16 | (peer + 1), {"127.0.0.1", ports[peer]}, true});
+        peers.push_back({peer, uint64_t(getppid()) << 16 | (peer + 1), {"127.0.0.1", ports[peer]}, true, peer});
       }
     }
     session_ = mesh_.open({1, 1}, peers, [](const transport::PeerFailure& failure) {
@@ -116,6 +119,7 @@ class Player final : transport::Receiver {
   }
 
   const Settings settings_;
+  transport::Board board_;
   transport::Mesh mesh_;
   transport::Waiter waiter_;
   const std::atomic<bool> never_ = false;
@@ -144,9 +148,10 @@ int main(int argc, char** argv) try {
   const Settings settings = parse({argv + 1, argv + argc});
   auto* ports = static_cast<std::atomic<uint16_t>*>(
       mmap(nullptr, settings.workers * sizeof(uint16_t), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+  const Descriptor board = transport::Board::make_memory();
   for (int rank = 0; rank < settings.workers; ++rank) {
     if (fork() != 0) continue;
-    const std::vector<double> times = Player(settings, rank, ports).play();
+    const std::vector<double> times = Player(settings, rank, ports, board).play();
     if (rank == 0) fmt::print("{:.1f} us a round ({:.1f}-{:.1f})\n", times[kRepeats / 2], times.front(), times.back());
     return 0;
   }

@@ -5,6 +5,7 @@
 #include "launch/config_file.h"
 #include "launch/host.h"
 #include "launch/roles.h"
+#include "transport/board.h"
 
 namespace loomsplit::launch {
 namespace {
@@ -63,11 +64,14 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
   config = with_defaults_filled_in(std::move(config));
   config.member_credentials();
   const fs::path file = freeze(config);
+  const auto board = std::make_shared<const Descriptor>(transport::Board::make_memory());
   const auto start = [&](const std::string& role, const std::string& name, StopOrder order, uint32_t index = 0) {
     // Through /proc, a restarted child is the same version as its siblings, even if the file has been replaced.
     const Command command{"/proc/self/exe",
                           {program_invocation_name, kRoleCommand, role, file, std::to_string(index)},
-                          supervisor.log_of(name)};
+                          supervisor.log_of(name),
+                          true,
+                          board};
     supervisor.start({name, command, order});
   };
   const bool workers_first = leaving == Leaving::workers_first;

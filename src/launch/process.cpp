@@ -45,7 +45,7 @@ Process::Process(const Command& command) : log_(command.log) {
   for (const std::string& argument : command.arguments) arguments.push_back(const_cast<char*>(argument.c_str()));
   arguments.push_back(nullptr);
   char* no_variables[] = {nullptr};
-  const Descriptor input = open_file("/dev/null", O_RDONLY), output = open_log(log_);
+  const Descriptor nothing = open_file("/dev/null", O_RDONLY), output = open_log(log_);
   const pid_t parent = getpid();
 
   pid_ = fork();
@@ -54,7 +54,7 @@ Process::Process(const Command& command) : log_(command.log) {
   // Other threads may have held locks at the fork, so only system calls may follow.
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(EXIT_FAILURE);
-  dup2(input.get(), STDIN_FILENO);
+  dup2(command.input ? command.input->get() : nothing.get(), STDIN_FILENO);
   dup2(output.get(), STDOUT_FILENO);
   dup2(output.get(), STDERR_FILENO);
   close_range(STDERR_FILENO + 1, ~0U, 0);

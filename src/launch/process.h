@@ -4,10 +4,12 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/file.h"
 #include "base/time.h"
 
 namespace loomsplit::launch {
@@ -17,6 +19,7 @@ struct Command {
   std::vector<std::string> arguments;  ///< With the program's name first.
   std::filesystem::path log;           ///< Both output streams are appended here.
   bool inherit_environment = true;
+  std::shared_ptr<const Descriptor> input;  ///< Its standard input. By default there is none.
 };
 
 struct Exit {

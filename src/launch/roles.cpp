@@ -88,7 +88,8 @@ void run_worker(const Config& config, uint32_t index) {
                           .memory_bytes = workers.memory_bytes,
                           .shared_memory = workers.shared_memory,
                           .index = index,
-                          .count = workers.count.value()};
+                          .count = workers.count.value(),
+                          .board = Descriptor(STDIN_FILENO)};
   for (const CoordinatorRef& each : config.coordinators) options.coordinators.push_back(each.at(&Ports::workers));
   const std::stop_source stop;
   std::thread([stop]() mutable {

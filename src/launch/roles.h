@@ -7,7 +7,8 @@ namespace loomsplit::launch {
 
 inline constexpr char kRoleCommand[] = "process";
 
-/// Works as a "coordinator", "store" or "worker" until SIGTERM. `index` is the worker's.
+/// Works as a "coordinator", "store" or "worker" until SIGTERM. A worker has an `index`, and its machine's
+/// `transport::Board` as its standard input.
 void run_role(const std::string& role, const Config& config, uint32_t index);
 
 }  // namespace loomsplit::launch

@@ -22,8 +22,9 @@ struct Hello {
   net::Address address;  ///< Where peers reach it.
   uint64_t memory_bytes = 0;
   bool shared_memory = true;  ///< Whether it reaches the workers of its machine without sockets.
+  uint32_t place = 0;         ///< Its index among the workers of its machine.
 
-  void serialize(auto& archive) { archive(id, incarnation, machine, pid, address, memory_bytes, shared_memory); }
+  void serialize(auto& archive) { archive(id, incarnation, machine, pid, address, memory_bytes, shared_memory, place); }
 };
 
 /// Seconds since the attempt started on a worker, by its own clock, and how many of them it has spent computing.

@@ -31,8 +31,9 @@ struct Peer {
   uint64_t incarnation = 0;
   std::string machine;
   net::Address address;
+  uint32_t place = 0;
 
-  void serialize(auto& archive) { archive(rank, id, incarnation, machine, address); }
+  void serialize(auto& archive) { archive(rank, id, incarnation, machine, address, place); }
 };
 
 struct ResumePoint {
@@ -45,16 +46,18 @@ struct ResumePoint {
 /// The worker starts at once. Peers' packets may reach it before this does.
 struct StartAttempt {
   AttemptId attempt;
-  store::Digest plan_key{};  ///< Names the worker's plan, for its cache.
-  Bytes plan;                ///< Left out if the worker probably has it; it answers `NeedPlan` if not.
-  std::vector<Peer> peers;   ///< For each of `WorkerPlan::peers`.
+  store::Digest plan_key{};         ///< Names the worker's plan, for its cache.
+  Bytes plan;                       ///< Left out if the worker probably has it; it answers `NeedPlan` if not.
+  std::vector<Peer> peers;          ///< For each of `WorkerPlan::peers`.
   std::vector<store::Blob> inputs;  ///< For each of `Graph::inputs`; empty if this worker reads none of it.
   std::vector<ResumePoint> resumes;
   std::optional<Duration> checkpoint_every;
   bool timeline = false;
+  uint32_t seat = 0;  ///< Among the attempt's `seats` workers on this worker's machine.
+  uint32_t seats = 1;
 
   void serialize(auto& archive) {
-    archive(attempt, plan_key, plan, peers, inputs, resumes, checkpoint_every, timeline);
+    archive(attempt, plan_key, plan, peers, inputs, resumes, checkpoint_every, timeline, seat, seats);
   }
 };
 

@@ -31,6 +31,7 @@ std::unique_ptr<Session> Mesh::open(Tag tag, const std::vector<Peer>& peers, Fai
 
 bool Mesh::poll() { return switchboard_->poll(); }
 void Mesh::sleep(Duration timeout) { switchboard_->sleep(timeout); }
+bool Mesh::uses_only_rings() const { return switchboard_->uses_only_rings(); }
 void Mesh::wake() { switchboard_->wake(); }
 std::optional<Duration> Mesh::round_trip() const { return switchboard_->round_trip(); }
 

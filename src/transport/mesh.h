@@ -14,6 +14,7 @@
 
 #include "base/time.h"
 #include "net/credentials.h"
+#include "transport/board.h"
 #include "transport/frame.h"
 
 namespace loomsplit::transport {
@@ -26,6 +27,7 @@ struct Peer {
   uint64_t incarnation = 0;
   net::Address address;
   bool same_machine = false;
+  uint32_t place = 0;  ///< On its machine's board.
 };
 
 struct PeerFailure {
@@ -50,6 +52,7 @@ struct MeshOptions {
   net::Address listen{"127.0.0.1", 0};
   bool shared_memory = true;
   Duration silence_timeout = std::chrono::seconds(3);
+  const Board* board = nullptr;  ///< Told of packets for this machine's workers.
   /// How long packets wait for their session to be opened. If that happens later still, the session fails.
   Duration early_packet_timeout = std::chrono::seconds(60);
 };
@@ -101,6 +104,9 @@ class Mesh {
 
   /// Compute thread. Like `poll`, but waits for bytes, for `wake`, or for the timeout. It may return sooner.
   void sleep(Duration timeout);
+
+  /// Compute thread. Whether, as of the last `poll`, all input comes from workers that tell the board.
+  bool uses_only_rings() const;
 
   /// Any thread. Ends the current `sleep`, or else the next. Takes no lock.
   void wake();

@@ -1,10 +1,7 @@
 #include "transport/shared_stream.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <array>
 
@@ -21,27 +18,13 @@ struct SharedStream::Memory {
   Side sides[2];
 };
 
-Descriptor SharedStream::make_memory() {
-  Descriptor memory(checked(memfd_create("loomsplit-rings", MFD_CLOEXEC | MFD_ALLOW_SEALING), "make shared memory"));
-  checked(ftruncate(memory.get(), sizeof(Memory)), "size shared memory");
-  checked(fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL), "seal shared memory");
-  return memory;
-}
-
-SharedStream::Memory* SharedStream::map(const Descriptor& memory) {
-  struct stat status {};
-  checked(fstat(memory.get(), &status), "inspect shared memory");
-  require(status.st_size == sizeof(Memory), "the peer's shared memory has the wrong size");
-  void* address = mmap(nullptr, sizeof(Memory), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
-  if (address == MAP_FAILED) fail_with_errno("map shared memory");
-  return static_cast<Memory*>(address);
-}
+Descriptor SharedStream::make_memory() { return make_shared_memory("loomsplit-rings", sizeof(Memory)); }
 
 void SharedStream::Unmap::operator()(Memory* memory) const { munmap(memory, sizeof(Memory)); }
 
 SharedStream::SharedStream(Descriptor socket, const Descriptor& memory, bool dialed)
     : socket_(std::move(socket)),
-      memory_(map(memory)),
+      memory_(static_cast<Memory*>(map_shared_memory(memory, sizeof(Memory)))),
       mine_(memory_->sides[dialed ? 0 : 1]),
       theirs_(memory_->sides[dialed ? 1 : 0]),
       reader_(mine_.input),

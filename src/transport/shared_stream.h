@@ -36,7 +36,6 @@ class SharedStream final : public Stream {
     void operator()(Memory* memory) const;
   };
 
-  static Memory* map(const Descriptor& memory);
   void ring_bell();
 
   Descriptor socket_;

@@ -43,6 +43,7 @@ void Switchboard::open(SessionState& session, const std::vector<Peer>& peers) {
     if (session.peers.size() <= peer.rank) session.peers.resize(peer.rank + 1);
     session.peers[peer.rank] = other;
     other->destination = {peer.incarnation, peer.address, peer.same_machine};
+    other->place = peer.place;
     other->users.push_back({&session, peer.rank});
     // The higher of a pair dials only after a tick, which spares most pairs a second handshake.
     if (!other->link.connected() && options_.incarnation < peer.incarnation) connector_->dial(other->destination);
@@ -66,7 +67,9 @@ void Switchboard::send(SessionState& session, Rank peer, ByteView packet) {
   const Lock lock(mutex_);
   if (session.finished) return;
   ensure(peer < session.peers.size() && session.peers[peer], "rank {} is not among this worker's peers", peer);
-  session.peers[peer]->link.send(session.tag, FrameKind::packet, packet);
+  Neighbour& other = *session.peers[peer];
+  other.link.send(session.tag, FrameKind::packet, packet);
+  if (options_.board != nullptr && other.link.rings() != nullptr) options_.board->note_work_for(other.place);
 }
 
 void Switchboard::finish(SessionState& session) {
@@ -133,7 +136,7 @@ void Switchboard::list_busy_links() {
   for (const auto& [incarnation, other] : neighbours_) {
     if (other->users.empty() && !other->link.has_backlog()) continue;
     if (other->link.rings() != nullptr) busy_rings_.push_back(other);
-    busy_sockets_ |= other->link.rings() == nullptr;
+    if (other->link.rings() == nullptr) busy_sockets_ = true;
   }
 }
 

@@ -28,6 +28,7 @@ struct Neighbour {
   Link link;
   Destination destination;  ///< Only its incarnation is known until a session names the neighbour.
   std::vector<User> users;  ///< A session leaves once the neighbour has said goodbye to it.
+  uint32_t place = 0;
   int silent_ticks = 0;
 };
 
@@ -61,6 +62,7 @@ class Switchboard {
   void close(SessionState& session);
   bool poll();
   void sleep(Duration timeout);
+  bool uses_only_rings() const { return !busy_sockets_.load(std::memory_order_relaxed); }
   void wake();
   std::optional<Duration> round_trip() const;
 
@@ -103,7 +105,7 @@ class Switchboard {
   EarlyFrames early_;
   /// The shared-memory links that sessions use, which `poll` looks at directly. The others ring their bells.
   std::vector<std::shared_ptr<Neighbour>> busy_rings_;
-  bool busy_sockets_ = false;
+  std::atomic<bool> busy_sockets_ = false;
   bool busy_links_changed_ = false;
   bool bells_wanted_ = true;
   bool holding_ = false;

@@ -1,8 +1,12 @@
 #include "transport/system.h"
 
+#include <fcntl.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/un.h>
+#include <unistd.h>
 
 #include <cstring>
 #include <system_error>
@@ -35,6 +39,22 @@ struct Envelope {
 
 void fail_with_errno(const char* action) {
   fail(ErrorKind::unavailable, "can't {}: {}", action, std::generic_category().message(errno));
+}
+
+Descriptor make_shared_memory(const char* name, size_t bytes) {
+  Descriptor memory(checked(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING), "make shared memory"));
+  checked(ftruncate(memory.get(), static_cast<off_t>(bytes)), "size shared memory");
+  checked(fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL), "seal shared memory");
+  return memory;
+}
+
+void* map_shared_memory(const Descriptor& memory, size_t bytes) {
+  struct stat status {};
+  checked(fstat(memory.get(), &status), "inspect shared memory");
+  require(std::cmp_equal(status.st_size, bytes), "the shared memory has the wrong size");
+  void* address = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
+  if (address == MAP_FAILED) fail_with_errno("map shared memory");
+  return address;
 }
 
 Descriptor make_event() { return Descriptor(checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "make an event")); }

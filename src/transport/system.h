@@ -17,6 +17,10 @@ inline int checked(int result, const char* action) {
 
 inline bool would_block() { return errno == EAGAIN || errno == EINTR; }
 
+/// Anonymous and of a fixed size, so nothing is left behind and no mapping can lose its pages.
+Descriptor make_shared_memory(const char* name, size_t bytes);
+void* map_shared_memory(const Descriptor& memory, size_t bytes);
+
 Descriptor make_event();
 void raise_event(const Descriptor& event);
 

@@ -1,12 +1,14 @@
 #pragma once
 
-#include <sched.h>
-
 #include <atomic>
 #include <deque>
+#include <optional>
+#include <vector>
 
 #include "base/time.h"
+#include "transport/board.h"
 #include "transport/mesh.h"
+#include "transport/seat.h"
 
 namespace loomsplit::transport {
 
@@ -19,10 +21,12 @@ class Crowding {
  public:
   explicit Crowding(size_t cores) : max_avoided_(cores / 2) {}
 
-  /// These two return whether `avoided` has changed. `yields` counts since the last loss.
+  /// These two return whether `avoided` or `is_calm` has changed. `yields` counts since the last loss.
   bool lost_core(int core, uint64_t yields, Instant now);
   bool expire(Instant now);
 
+  /// Whether no core has been lost lately.
+  bool is_calm() const { return avoided_.empty() && !pausing_; }
   bool may_poll(Instant now) const { return !yields_lose_ || now >= pause_until_; }
 
   struct Avoided {
@@ -35,16 +39,21 @@ class Crowding {
   size_t max_avoided_;
   std::deque<Avoided> avoided_;  ///< Oldest first.
   Instant pause_until_;
+  bool pausing_ = false;
   bool yields_lose_ = false;
   Duration pause_{};
 };
 
 /// How the compute thread waits for packets. Waking a sleeper costs far more than a hop through shared memory, so it
-/// polls for a moment first, yielding its core between looks. Make it on that thread.
+/// polls for a moment first, giving way to others between looks. Make it on that thread.
 class Waiter {
  public:
   /// `workers` is how many there are on this machine.
-  Waiter(Mesh& mesh, uint32_t workers);
+  Waiter(Mesh& mesh, Board& board, uint32_t workers);
+
+  /// The workers of an attempt that fills the machine keep to one core each, neighbours together, since the system
+  /// spreads pollers unevenly. They leave a core that another program takes.
+  void take_seat(Seat seat);
 
   /// Returns once bytes have moved, `interrupt` is set, or `deadline` has passed, and perhaps sooner.
   /// Whoever sets `interrupt` must then wake the mesh.
@@ -52,14 +61,22 @@ class Waiter {
 
  private:
   bool poll(Instant start, const std::atomic<bool>& interrupt);
-  void keep_off_crowded_cores() const;
+  void give_way(int core);
+  void note_gap(int core, Duration gap);
+  void choose_cores() const;
 
   Mesh& mesh_;
-  const cpu_set_t allowed_;
-  const Duration poll_for_;
+  Board& board_;
+  const std::vector<int> cores_;  ///< Those that it may use.
+  const bool oversubscribed_;
+  Seat seat_;
+  std::optional<int> home_;
   Crowding crowding_;
   uint64_t yields_ = 0;
   Instant last_look_;
+  Instant last_yield_;
+  Instant last_gap_;
+  Duration lost_lately_{};
   Duration longest_burst_{};  ///< Of work between two waits, lately.
 };
 

@@ -26,7 +26,7 @@ const AttemptFailed kStoreFailure{.kind = FailureKind::store};
 std::vector<transport::Peer> peers_of(const protocol::StartAttempt& order, const std::string& machine) {
   std::vector<transport::Peer> peers;
   for (const protocol::Peer& peer : order.peers) {
-    peers.push_back({peer.rank, peer.incarnation, peer.address, peer.machine == machine});
+    peers.push_back({peer.rank, peer.incarnation, peer.address, peer.machine == machine, peer.place});
   }
   return peers;
 }
@@ -34,7 +34,7 @@ std::vector<transport::Peer> peers_of(const protocol::StartAttempt& order, const
 }  // namespace
 
 Attempt::Attempt(const Context& context, const protocol::StartAttempt& order, std::shared_ptr<net::Channel> scheduler)
-    : context_(context), id_(order.attempt), scheduler_(std::move(scheduler)) {
+    : context_(context), id_(order.attempt), seat_{order.seat, order.seats}, scheduler_(std::move(scheduler)) {
   session_ = context.mesh.open(
       {id_.run, id_.number}, peers_of(order, context.machine), [this](const transport::PeerFailure& failure) {
         const FailureKind kind = failure.silent ? FailureKind::peer_silent : FailureKind::peer_closed;

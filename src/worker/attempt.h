@@ -9,6 +9,7 @@
 #include "net/thread_pool.h"
 #include "protocol/to_scheduler.h"
 #include "transport/mesh.h"
+#include "transport/seat.h"
 #include "worker/effort_meter.h"
 #include "worker/loader.h"
 #include "worker/timeline.h"
@@ -50,6 +51,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   /// It waits for the scheduler to take its logged values, and only `report` notices when that has happened.
   bool throttled() const { return throttled_.load(std::memory_order_relaxed); }
   void run(Duration budget);
+  transport::Seat seat() const { return seat_; }
   EffortMeter& effort() { return effort_; }
   void checkpoint_settled(LoopId loop);
   /// Publishes its counts and sends its logged values. Returns how soon to call it again.
@@ -80,6 +82,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
 
   const Context context_;
   const protocol::AttemptId id_;
+  const transport::Seat seat_;
   const std::shared_ptr<net::Channel> scheduler_;
 
   std::atomic<bool> over_ = false;

@@ -75,12 +75,21 @@ void ComputeLoop::run_posted() {
 /// Drops the attempts that have stopped, and lets the others report. Returns when it is next due.
 Instant ComputeLoop::tidy(Instant now) {
   std::erase_if(shares_, [](const Share& share) { return !share.attempt->running(); });
+  waiter_.take_seat(widest_seat());
   Instant due = now + Vitals::kMaxSleep;
   for (Share& share : shares_) {
     if (now >= share.next_report || share.attempt->throttled()) share.next_report = now + share.attempt->report();
     due = std::min(due, share.next_report);
   }
   return due;
+}
+
+transport::Seat ComputeLoop::widest_seat() const {
+  transport::Seat widest;
+  for (const Share& share : shares_) {
+    if (share.attempt->seat().count > widest.count) widest = share.attempt->seat();
+  }
+  return widest;
 }
 
 ComputeLoop::Share* ComputeLoop::next_share() {

@@ -15,8 +15,8 @@ namespace loomsplit::worker {
 /// What the compute thread does: it runs attempts in small slices, moves their packets, and waits.
 class ComputeLoop {
  public:
-  ComputeLoop(transport::Mesh& mesh, Vitals& vitals, uint32_t workers)
-      : mesh_(mesh), vitals_(vitals), waiter_(mesh, workers) {}
+  ComputeLoop(transport::Mesh& mesh, transport::Board& board, Vitals& vitals, uint32_t workers)
+      : mesh_(mesh), vitals_(vitals), waiter_(mesh, board, workers) {}
 
   void run(const std::stop_token& stop);
 
@@ -38,6 +38,7 @@ class ComputeLoop {
   void post(std::function<void()> job);
   void run_posted();
   Instant tidy(Instant now);
+  transport::Seat widest_seat() const;
   Share* next_share();
   void run_slice(Share& share, Instant now);
 

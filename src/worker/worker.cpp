@@ -31,14 +31,16 @@ uint64_t new_incarnation() {
 class Worker {
  public:
   explicit Worker(const Options& options)
-      : mesh_({incarnation_, options.credentials, options.listen, options.shared_memory, protocol::kSilenceTimeout}),
+      : board_(options.board, options.index),
+        mesh_({incarnation_, options.credentials, options.listen, options.shared_memory, protocol::kSilenceTimeout,
+               &board_}),
         store_(options.storage_nodes, options.credentials),
         loader_(store_, options.memory_bytes),
-        compute_(mesh_, vitals_, options.count),
+        compute_(mesh_, board_, vitals_, options.count),
         context_{options.machine, mesh_, store_, loader_, background_},
         link_(options.coordinators, options.credentials,
               {options.id, incarnation_, options.machine, getpid(), mesh_.address(), options.memory_bytes,
-               options.shared_memory},
+               options.shared_memory, options.index},
               {std::bind_front(&Worker::queue_order, this), [this] { orders_.submit([this] { end_all(); }); },
                [this] { return heartbeat(); }}) {}
 
@@ -127,6 +129,7 @@ class Worker {
   }
 
   const uint64_t incarnation_ = new_incarnation();
+  transport::Board board_;
   transport::Mesh mesh_;
   store::Client store_;
   Loader loader_;

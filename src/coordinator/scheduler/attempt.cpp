@@ -52,8 +52,13 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
   if (with_plan) start.plan = part.encoded;
   for (const plan::Rank peer : part.peers) {
     const protocol::Hello& hello = members_[peer].worker->hello;
-    start.peers.push_back({peer, hello.id, hello.incarnation, hello.machine, hello.address});
+    start.peers.push_back({peer, hello.id, hello.incarnation, hello.machine, hello.address, hello.place});
   }
+  const auto is_beside = [&](const Member& other) {
+    return other.worker->hello.machine == members_[rank].worker->hello.machine;
+  };
+  start.seat = std::count_if(members_.begin(), members_.begin() + rank, is_beside);
+  start.seats = std::ranges::count_if(members_, is_beside);
   start.inputs.resize(plan_->graph.inputs.size());
   for (const uint32_t input : part.inputs) {
     start.inputs[input] = submission.inputs.at(plan_->graph.inputs[input].name).blob;

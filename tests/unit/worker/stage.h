@@ -79,14 +79,14 @@ class Stage : public testing::Test {
 
   void add_workers(size_t count, bool shared_memory = true) {
     while (count-- > 0) {
-      const Options options{.id = fmt::format("test/{}", lines_.size()),
-                            .machine = "test",
-                            .credentials = credentials(),
-                            .coordinators = {second_.address(), first_.address()},
-                            .storage_nodes = store_.nodes(),
-                            .memory_bytes = 1 << 30,
-                            .shared_memory = shared_memory};
-      workers_.emplace_back([options](const std::stop_token& stop) { run(options, stop); });
+      Options options{.id = fmt::format("test/{}", lines_.size()),
+                      .machine = "test",
+                      .credentials = credentials(),
+                      .coordinators = {second_.address(), first_.address()},
+                      .storage_nodes = store_.nodes(),
+                      .memory_bytes = 1 << 30,
+                      .shared_memory = shared_memory};
+      workers_.emplace_back([options = std::move(options)](const std::stop_token& stop) { run(options, stop); });
       lines_.push_back(first_.joined.take());
     }
   }

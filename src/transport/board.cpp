@@ -1,0 +1,61 @@
+#include "transport/board.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "transport/system.h"
+
+namespace loomsplit::transport {
+namespace {
+
+constexpr uint32_t kPlaces = 1024;
+
+}  // namespace
+
+/// All zeros at first.
+struct Board::Memory {
+  struct alignas(128) Flag {
+    std::atomic<bool> has_work;
+  };
+
+  Flag flags[kPlaces];
+  std::atomic<uint64_t> moves;
+  std::atomic<int> core_plus_one[kPlaces];
+};
+
+Descriptor Board::make_memory() { return make_shared_memory("loomsplit-board", sizeof(Memory)); }
+
+Board::Board(const Descriptor& memory, uint32_t place)
+    : memory_(static_cast<Memory*>(map_shared_memory(memory, sizeof(Memory)))), place_(place % kPlaces) {}
+
+void Board::Unmap::operator()(Memory* memory) const { munmap(memory, sizeof(Memory)); }
+
+void Board::note_work_for(uint32_t place) const {
+  memory_->flags[place % kPlaces].has_work.store(true, std::memory_order_release);
+}
+
+void Board::note_idle() const {
+  std::atomic<bool>& mine = memory_->flags[place_].has_work;
+  if (mine.load(std::memory_order_relaxed)) mine.exchange(false);
+}
+
+void Board::note_core(int core) {
+  if (std::exchange(core_, core) == core) return;
+  memory_->core_plus_one[place_] = core + 1;
+  ++memory_->moves;
+}
+
+bool Board::core_is_wanted() {
+  if (const uint64_t moves = memory_->moves; std::exchange(moves_seen_, moves) != moves) {
+    mates_.clear();
+    for (uint32_t place = 0; place < kPlaces; ++place) {
+      if (place != place_ && memory_->core_plus_one[place].load(std::memory_order_relaxed) == core_ + 1) {
+        mates_.push_back(&memory_->flags[place].has_work);
+      }
+    }
+  }
+  return std::ranges::any_of(mates_, [](const auto* has_work) { return has_work->load(std::memory_order_relaxed); });
+}
+
+}  // namespace loomsplit::transport

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/file.h"
+
+namespace loomsplit::transport {
+
+/// Memory that all workers of a machine share, in which each says what core it is on and whether it has work. Two
+/// pollers on one core then switch when the other has something to do, instead of all the time.
+/// Everything here is a hint: a wrong or stale entry costs microseconds.
+class Board {
+ public:
+  static Descriptor make_memory();
+
+  /// `place` is this worker's index on the machine.
+  Board(const Descriptor& memory, uint32_t place);
+
+  /// Any thread. Call it after the bytes are in the ring.
+  void note_work_for(uint32_t place) const;
+
+  // The compute thread.
+
+  /// Look for input after this, not before.
+  void note_idle() const;
+  void note_busy() const { note_work_for(place_); }
+  void note_core(int core);
+  /// Whether another worker on this core has work.
+  bool core_is_wanted();
+
+ private:
+  struct Memory;
+  struct Unmap {
+    void operator()(Memory* memory) const;
+  };
+
+  std::unique_ptr<Memory, Unmap> memory_;
+  uint32_t place_;
+  int core_ = -1;
+  uint64_t moves_seen_ = 0;
+  std::vector<const std::atomic<bool>*> mates_;
+};
+
+}  // namespace loomsplit::transport

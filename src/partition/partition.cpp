@@ -1,5 +1,7 @@
 #include "partition/partition.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "partition/blocks.h"
 #include "partition/control.h"
@@ -19,6 +21,8 @@
 namespace loomsplit::partition {
 namespace {
 
+constexpr double kMessagesALinger = 4;
+
 std::vector<plan::Rank> peers_of(const plan::WorkerPlan& worker) {
   RankSet peers;
   for (const plan::Frame& frame : worker.frames) {
@@ -33,6 +37,13 @@ std::vector<plan::Rank> peers_of(const plan::WorkerPlan& worker) {
     for (const plan::Rank child : control.progress_from) peers.set(child);
   }
   return ranks_in(peers);
+}
+
+/// A few times what the worker's dearest message costs.
+Duration linger_of(const plan::WorkerPlan& worker, const Target& target) {
+  const auto is_near = [&](plan::Rank peer) { return target.machines[peer] == target.machines[worker.rank]; };
+  const LinkCost& link = std::ranges::all_of(worker.peers, is_near) ? target.within_machine : target.between_machines;
+  return from_seconds(kMessagesALinger * link.message_us * 1e-6);
 }
 
 }  // namespace
@@ -64,6 +75,7 @@ plan::Plan partition(Graph graph, const Target& target) {
   plan.graph = std::move(graph);
   for (LoweredWorker& worker : lowered) {
     worker.plan.peers = peers_of(worker.plan);
+    worker.plan.linger = linger_of(worker.plan, target);
     plan.workers.push_back(std::move(worker.plan));
   }
   outputs.rejoin(plan);

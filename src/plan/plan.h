@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "graph/graph.h"
 #include "tape/tape.h"
 
@@ -180,8 +181,9 @@ struct WorkerPlan {
   std::vector<ArrayRange> outputs;  ///< Over all workers, these cover each output once.
   std::vector<Rank> peers;          ///< Those it sends to or hears from, ascending.
   Memory memory;
+  Duration linger{};  ///< How much quick work a value may wait for, in the hope of sharing its packet.
 
-  void serialize(auto& archive) { archive(rank, frames, tapes, inputs, constants, outputs, peers, memory); }
+  void serialize(auto& archive) { archive(rank, frames, tapes, inputs, constants, outputs, peers, memory, linger); }
 };
 
 struct LoopSummary {

@@ -30,9 +30,11 @@ class Executor::Engine {
     advance_frames();
     for (bool first = true; !context_.ready.empty() && (first || budget > Duration::zero()); first = false) {
       const ReadyTask ready = context_.ready.pop();
-      if (!ReadyQueue::is_quick(*ready.task)) flush();
+      if (!ReadyQueue::is_quick(*ready.task) || unflushed_ > plan_->plan.linger) flush();
       ready.frame->run(*ready.step, *ready.task);
-      budget -= kTaskOverhead + std::chrono::nanoseconds(ready.task->nanoseconds);
+      const Duration cost = kTaskOverhead + std::chrono::nanoseconds(ready.task->nanoseconds);
+      budget -= cost;
+      if (!context_.outbox.empty()) unflushed_ += cost;
       ++tasks_;
       advance_frames();
     }
@@ -79,6 +81,7 @@ class Executor::Engine {
   }
 
   void flush() {
+    unflushed_ = {};
     for (FrameRunner* frame : context_.talking) frame->send_due_control();
     std::erase_if(context_.talking, [](FrameRunner* frame) { return !frame->send_riding_control(); });
     context_.outbox.flush();
@@ -87,6 +90,7 @@ class Executor::Engine {
   std::shared_ptr<const LinkedPlan> plan_;
   Context context_;
   const Step* root_ = nullptr;
+  Duration unflushed_{};  ///< The work done since the oldest value in the outbox was made.
   uint64_t received_ = 0;
   uint64_t tasks_ = 0;
   bool finished_ = false;

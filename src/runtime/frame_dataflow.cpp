@@ -17,7 +17,7 @@ void FrameRunner::receive(plan::Rank from, const wire::Value& header, ByteView d
   const Tag tag{header.instance, header.iteration};
   if (retired_ && tag <= *retired_) return;
   Step& step = find_or_add(tag);
-  if (step.slots[id].filled) return;
+  if (std::exchange(step.slots[id].arrived, true)) return;
   fill(step, id, copy_for(id, data));
   ScopeState& scope = step.scopes[slot.scope];
   if (scope.open) {
@@ -30,7 +30,7 @@ void FrameRunner::receive(plan::Rank from, const wire::Value& header, ByteView d
 void FrameRunner::open_scope(Step& step, ScopeId scope) {
   step.scopes[scope].open = true;
   step.todo += step.scopes[scope].awaited;
-  for (const TaskId task : linked_.scopes[scope].tasks) satisfy(step, task);
+  for (const TaskId task : linked_.scopes[scope].tasks) satisfy(step, task, 1);
 }
 
 // Nobody sends or waits for anything in a dead scope. Only its loops must learn that they get no instance.
@@ -38,33 +38,37 @@ void FrameRunner::kill_scope(const Step& step, ScopeId scope) {
   for (const uint32_t loop : linked_.scopes[scope].loops) context_.frames[loop]->resolve_site(step.ordinal, nullptr);
 }
 
-void FrameRunner::satisfy(Step& step, TaskId task) {
-  if (--step.missing[task] == 0) context_.ready.push({this, &step, &frame_.tasks[task]});
+void FrameRunner::satisfy(Step& step, TaskId task, uint32_t count) {
+  if ((step.missing[task] -= count) == 0) context_.ready.push({this, &step, &frame_.tasks[task]});
 }
 
 void FrameRunner::fill(Step& step, SlotId slot, Buffer* buffer) {
   step.slots[slot].buffer = buffer;
-  publish(step, slot);
+  publish(step, linked_.publications[linked_.slots[slot].alone]);
 }
 
-void FrameRunner::publish(Step& step, SlotId slot) {
-  SlotState& state = step.slots[slot];
-  const LinkedSlot& linked = linked_.slots[slot];
-  state.filled = true;
-  ++step.held;
-  for (const plan::Send& send : linked.sends) {
+void FrameRunner::publish(Step& step, const Publication& publication) {
+  step.held += publication.slots.size();
+  for (const SlotId slot : publication.sent) send(step, slot);
+  for (const auto [task, inputs] : publication.readers) satisfy(step, task, inputs);
+  if (step.marked || step.gate == Gate::exit) [[unlikely]] {
+    for (const SlotId slot : publication.slots) {
+      const uint32_t carried = linked_.slots[slot].carried;
+      if (carried != LinkedSlot::kNotCarried) hand_over(step, frame_.carried[carried]);
+    }
+  }
+  for (const SlotId slot : publication.unread) release(step, step.slots[slot]);
+}
+
+void FrameRunner::send(const Step& step, SlotId slot) {
+  for (const plan::Send& send : frame_.slots[slot].sends) {
     const wire::Value header{.frame = frame_.id,
                              .instance = step.tag.instance,
                              .iteration = step.tag.iteration,
                              .slot = send.slot,
                              .bytes = frame_.slots[slot].bytes};
-    context_.outbox.add_value(send.peer, header, state.buffer->data);
+    context_.outbox.add_value(send.peer, header, step.slots[slot].buffer->data);
   }
-  for (const TaskId reader : linked.readers) satisfy(step, reader);
-  if ((step.marked || step.gate == Gate::exit) && linked.carried != LinkedSlot::kNotCarried) [[unlikely]] {
-    hand_over(step, frame_.carried[linked.carried]);
-  }
-  if (state.uses == 0) release(step, state);
 }
 
 void FrameRunner::release(Step& step, SlotState& slot) {
@@ -115,7 +119,7 @@ void FrameRunner::run(Step& step, const plan::Task& task) {
       return;
   }
   release_inputs(step, task);
-  control_.task_ran(&task - frame_.tasks.data());
+  control_.task_ran(id_of(task));
   count_done(step);
 }
 
@@ -135,20 +139,21 @@ void FrameRunner::compute(Step& step, const plan::Task& task) {
   }
 
   Observer* observer = context_.start.observer;
-  if (observer != nullptr) observer->block_started(frame_.id, &task - frame_.tasks.data(), path_of(step));
+  if (observer != nullptr) observer->block_started(frame_.id, id_of(task), path_of(step));
   try {
     context_.plan.programs[task.target].run(context_.block_buffers.data(), context_.scratch.get());
   } catch (const tape::Failure& failure) {
     throw Fault{failure.node, path_of(step), failure.cause};
   }
   if (observer != nullptr) observer->block_ended();
-  for (const SlotId output : task.outputs) publish(step, output);
+  publish(step, linked_.publications[id_of(task)]);
 }
 
 void FrameRunner::pass_on(Step& step, const plan::Task& task, Step& target) {
   for (size_t index = 0; index < task.inputs.size(); ++index) {
-    fill(target, task.outputs[index], BufferPool::share(buffer_of(step, task.inputs[index])));
+    target.slots[task.outputs[index]].buffer = BufferPool::share(buffer_of(step, task.inputs[index]));
   }
+  publish(target, linked_.publications[id_of(task)]);
 }
 
 Buffer* FrameRunner::copy_for(SlotId slot, ByteView data) {

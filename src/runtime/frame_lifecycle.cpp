@@ -137,7 +137,7 @@ bool FrameRunner::pass_gate() {
   step.marked = step.tag.iteration == decision->mark;
   if (step.marked || !goes) {
     for (const plan::Carried& carried : frame_.carried) {
-      if (step.slots[carried.param].filled) hand_over(step, carried);
+      if (step.slots[carried.param].buffer != nullptr) hand_over(step, carried);
     }
   }
   if (goes) {

@@ -64,9 +64,10 @@ class FrameRunner {
   // Within a step.
   void open_scope(Step& step, plan::ScopeId scope);
   void kill_scope(const Step& step, plan::ScopeId scope);
-  void satisfy(Step& step, plan::TaskId task);
+  void satisfy(Step& step, plan::TaskId task, uint32_t count);
   void fill(Step& step, plan::SlotId slot, Buffer* buffer);
-  void publish(Step& step, plan::SlotId slot);
+  void publish(Step& step, const Publication& publication);
+  void send(const Step& step, plan::SlotId slot);
   void release(Step& step, SlotState& slot);
   void release_inputs(Step& step, const plan::Task& task);
   void count_done(Step& step);
@@ -75,6 +76,7 @@ class FrameRunner {
   Buffer* copy_for(plan::SlotId slot, ByteView data);
   ByteView view(const Step& step, plan::SlotId slot) const;
   static Buffer* buffer_of(const Step& step, plan::Operand operand);
+  plan::TaskId id_of(const plan::Task& task) const { return &task - frame_.tasks.data(); }
   Path path_of(const Step& step) const;
 
   // From step to step.

@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <map>
 #include <numeric>
+#include <span>
 
 #include "runtime/executor.h"
 
@@ -26,24 +28,47 @@ std::vector<ScopeId> enclosing_scopes(const plan::Frame& frame) {
   return enclosing;
 }
 
-void link_readers(LinkedFrame& linked) {
+/// For each slot, the tasks that read it, once for each time that they do.
+using Readers = std::vector<absl::InlinedVector<TaskId, 4>>;
+
+Readers count_readers(LinkedFrame& linked) {
   const plan::Frame& frame = *linked.plan;
-  std::vector<std::vector<TaskId>> readers(frame.slots.size());
+  Readers readers(frame.slots.size());
   linked.counters.missing.assign(frame.tasks.size(), 1);
   for (TaskId id = 0; id < frame.tasks.size(); ++id) {
     for (const plan::Operand input : frame.tasks[id].inputs) {
       if (input.captured) continue;
       readers[input.index].push_back(id);
+      ++linked.counters.slots[input.index].uses;
       ++linked.counters.missing[id];
     }
   }
-  for (const auto& tasks : readers) linked.readers.insert(linked.readers.end(), tasks.begin(), tasks.end());
-  std::span<const TaskId> rest = linked.readers;
+  return readers;
+}
+
+Publication publication_of(std::span<const SlotId> slots, const LinkedFrame& linked, const Readers& readers) {
+  Publication publication{.slots{slots.begin(), slots.end()}};
+  std::map<TaskId, uint32_t> inputs;
+  for (const SlotId slot : slots) {
+    if (!linked.plan->slots[slot].sends.empty()) publication.sent.push_back(slot);
+    if (linked.counters.slots[slot].uses == 0) publication.unread.push_back(slot);
+    for (const TaskId reader : readers[slot]) ++inputs[reader];
+  }
+  for (const auto& [task, count] : inputs) publication.readers.push_back({task, count});
+  return publication;
+}
+
+void link_publications(LinkedFrame& linked, const Readers& readers) {
+  const plan::Frame& frame = *linked.plan;
+  std::vector<bool> computed(frame.slots.size());
+  for (const plan::Task& task : frame.tasks) {
+    linked.publications.push_back(publication_of(task.outputs, linked, readers));
+    for (const SlotId output : task.outputs) computed[output] = task.kind == TaskKind::compute;
+  }
   for (SlotId slot = 0; slot < frame.slots.size(); ++slot) {
-    linked.slots[slot].readers = rest.first(readers[slot].size());
-    linked.slots[slot].sends = frame.slots[slot].sends;
-    linked.counters.slots[slot].uses = readers[slot].size();
-    rest = rest.subspan(readers[slot].size());
+    if (computed[slot]) continue;
+    linked.slots[slot].alone = linked.publications.size();
+    linked.publications.push_back(publication_of({&slot, 1}, linked, readers));
   }
 }
 
@@ -70,7 +95,7 @@ void link_scopes(LinkedPlan& plan, uint32_t index, const std::vector<ScopeId>& e
 }
 
 /// The gate may need a param, for the loop's result or a checkpoint. A reader in the body keeps it until then.
-void link_carried(LinkedFrame& linked, const std::vector<ScopeId>& enclosing) {
+void link_carried(LinkedFrame& linked, const Readers& readers, const std::vector<ScopeId>& enclosing) {
   const plan::Frame& frame = *linked.plan;
   const auto in_body = [&](TaskId task) {
     ScopeId scope = frame.tasks[task].scope;
@@ -80,7 +105,7 @@ void link_carried(LinkedFrame& linked, const std::vector<ScopeId>& enclosing) {
   for (uint32_t index = 0; index < frame.carried.size(); ++index) {
     const SlotId param = frame.carried[index].param;
     linked.slots[param].carried = index;
-    if (std::ranges::none_of(linked.slots[param].readers, in_body)) ++linked.counters.slots[param].uses;
+    if (std::ranges::none_of(readers[param], in_body)) ++linked.counters.slots[param].uses;
   }
 }
 
@@ -107,11 +132,14 @@ LinkedPlan::LinkedPlan(plan::WorkerPlan worker_plan) : plan(std::move(worker_pla
       linked.slots[slot].size_class = entry->second;
     }
     const std::vector<ScopeId> enclosing = enclosing_scopes(frame);
-    link_readers(linked);
+    const Readers readers = count_readers(linked);
     link_scopes(*this, index, enclosing);
-    link_carried(linked, enclosing);
+    link_carried(linked, readers, enclosing);
+    if (frame.id == plan::kRootFrame) {
+      for (const plan::ArrayRange& output : plan.outputs) ++linked.counters.slots[output.slot].uses;
+    }
+    link_publications(linked, readers);
   }
-  for (const plan::ArrayRange& output : plan.outputs) ++frames.front().counters.slots[output.slot].uses;
   for (const tape::Tape& tape : plan.tapes) {
     programs.emplace_back(tape);
     scratch_bytes = std::max(scratch_bytes, tape.scratch_bytes);

@@ -1,10 +1,11 @@
 // Tables that are derived from a plan once, so that running a step needs no search.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <deque>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "plan/plan.h"
@@ -13,13 +14,25 @@
 
 namespace loomsplit::runtime {
 
+/// What follows when some slots are filled together, as a block's outputs are.
+struct Publication {
+  struct Reader {
+    plan::TaskId task = 0;
+    uint32_t inputs = 0;  ///< How many of its inputs are among the slots.
+  };
+
+  absl::InlinedVector<plan::SlotId, 2> slots;
+  absl::InlinedVector<plan::SlotId, 2> sent;
+  absl::InlinedVector<plan::SlotId, 2> unread;
+  absl::InlinedVector<Reader, 2> readers;
+};
+
 struct LinkedSlot {
   static constexpr uint32_t kNotCarried = UINT32_MAX;
 
-  std::span<const plan::TaskId> readers;
-  std::span<const plan::Send> sends;
   uint32_t size_class = 0;
   uint32_t carried = kNotCarried;  ///< For a param at its home: the index in `Frame::carried`.
+  uint32_t alone = 0;              ///< If it can be filled by itself: the index in `LinkedFrame::publications`.
 };
 
 struct LinkedScope {
@@ -33,7 +46,7 @@ struct LinkedFrame {
   plan::TaskId entry = 0;  ///< The parent's `enter` task.
   std::vector<LinkedSlot> slots;
   std::vector<LinkedScope> scopes;
-  std::vector<plan::TaskId> readers;  ///< What `LinkedSlot::readers` points into.
+  std::vector<Publication> publications;  ///< One for each task's outputs, and then those of single slots.
   Counters counters;
 };
 

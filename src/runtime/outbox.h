@@ -22,6 +22,7 @@ class Outbox {
 
   void add_control(plan::Rank peer, const auto& record) { wire::append(open(peer).bytes, record); }
 
+  bool empty() const { return leaving_.empty(); }
   bool is_leaving(plan::Rank peer) const { return packets_[peer].listed; }
 
   void flush() {

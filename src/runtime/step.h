@@ -18,8 +18,8 @@ struct Tag {
 
 struct SlotState {
   Buffer* buffer = nullptr;
-  uint32_t uses = 0;    ///< Readers yet to run. The buffer is released with the last.
-  bool filled = false;  ///< Stays set after that, so a repeated message leaves no trace.
+  uint32_t uses = 0;     ///< Readers yet to run. The buffer is released with the last.
+  bool arrived = false;  ///< Stays set after that, so a repeated message leaves no trace.
 };
 
 struct ScopeState {

@@ -29,7 +29,7 @@ MUTANTS = [
     Mutant("digest_ignores_trips", LIFECYCLE, {"sizeof step.tag.iteration,": "0,"}),
     # Tags.
     Mutant("no_watermark", DATAFLOW, {"if (retired_ && tag <= *retired_) return;": ""}),
-    Mutant("repeat_is_filed", DATAFLOW, {"if (step.slots[id].filled) return;": ""}),
+    Mutant("repeat_is_filed", DATAFLOW, {"if (std::exchange(step.slots[id].arrived, true)) return;": ""}),
     Mutant("skip_unused_values", DATAFLOW, {
         "step.todo += step.scopes[scope].awaited;": "step.todo += linked_.scopes[scope].tasks.size();",
         "if (scope.open) {": "if (false) {"}),

@@ -29,7 +29,8 @@ def solves(
             with ls.device(0):
                 return state[0] + trips, total
 
-        _, (trips, total) = counted(ls, count, body, (0, blocks.map(lambda d: ls.zeros_like(strips[d]))), window, "shift")
+        zero = blocks.map(lambda d: ls.zeros_like(strips[d]))
+        _, (trips, total) = counted(ls, count, body, (0, zero), window, "shift")
         with ls.device(0):
             return {"x": ls.stack(total), "iterations": trips}
 

@@ -151,7 +151,7 @@ TEST_F(Workers, SendEveryLoggedValueBeforeTheyFinish) {
 
 TEST_F(Workers, RecordABoundedTimeline) {
   add_workers(2);
-  start(plan_for(counting_graph(2)), {1, 1}, 8000, [](StartAttempt& order) { order.timeline = true; });
+  start(plan_for(counting_graph(2)), {1, 1}, 25'000, [](StartAttempt& order) { order.timeline = true; });
   total();
   Bytes text = "[" + store_.read(results_[1].timeline);
   text.back() = ']';

@@ -1,7 +1,6 @@
 #include "partition/affinity.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 
 #include "partition/cost.h"
@@ -20,7 +19,11 @@ struct Edge {
 
 }  // namespace
 
-double repeats(const Graph& graph, RegionId region) { return std::pow(kAssumedTrips, loop_depth(graph, region)); }
+double repeats(const Graph& graph, RegionId region) {
+  double times = 1;
+  for (uint32_t depth = loop_depth(graph, region); depth > 0; --depth) times *= kAssumedTrips;
+  return times;
+}
 
 double weighted_work(const Graph& graph, NodeId node) {
   return estimate_nanoseconds(graph, node) * repeats(graph, graph[node].region);
@@ -32,8 +35,9 @@ Affinity::Affinity(const Graph& graph) : starts_(graph.nodes.size() + 1) {
   const auto add_edges = [&](NodeId reader, const auto& values) {
     for (const NodeId value : values) {
       if (is_ambient(graph[value]) || value == reader) continue;
-      edges.push_back({value, reader});
       ++readers[value];
+      if (graph[value].device != kUnpinned && graph[reader].device != kUnpinned) continue;
+      edges.push_back({value, reader});
       ++starts_[value];
       ++starts_[reader];
     }
@@ -50,9 +54,11 @@ Affinity::Affinity(const Graph& graph) : starts_(graph.nodes.size() + 1) {
 
   std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
   ties_.resize(starts_.back());
+  std::vector<double> repeated(graph.regions.size());
+  for (RegionId region = 0; region < repeated.size(); ++region) repeated[region] = repeats(graph, region);
   for (const auto [value, reader] : edges) {
     const Node& sent = graph[graph[reader].op == Op::slice ? reader : value];
-    const double times = std::min(repeats(graph, graph[value].region), repeats(graph, graph[reader].region));
+    const double times = std::min(repeated[graph[value].region], repeated[graph[reader].region]);
     // A value crosses to a worker once, however many of its readers are there.
     const double weight = times * (kBytesAMessage + static_cast<double>(sent.type.bytes())) / readers[value];
     ties_[--starts_[value]] = {reader, weight};

@@ -9,7 +9,7 @@
 namespace loomsplit::partition {
 
 /// A graph as placement sees it: how much work each node is, and what it costs to put two nodes apart.
-/// Both count for more in deeper loops.
+/// Both count for more in deeper loops. Two pinned nodes have no tie, since nothing can move them.
 class Affinity {
  public:
   struct Tie {

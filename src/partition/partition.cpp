@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/huge_pages.h"
 #include "partition/blocks.h"
 #include "partition/control.h"
 #include "partition/exchanges.h"
@@ -46,13 +47,22 @@ Duration linger_of(const plan::WorkerPlan& worker, const Target& target) {
   return from_seconds(kMessagesALinger * link.message_us * 1e-6);
 }
 
+/// The passes add nodes, and moving all of them to a larger buffer would cost as much as several passes.
+Graph copy_with_room(const Graph& source) {
+  Graph graph;
+  reserve_in_huge_pages(graph.nodes, source.nodes.size() + source.nodes.size() / 4);
+  graph = source;
+  return graph;
+}
+
 }  // namespace
 
-plan::Plan partition(Graph graph, const Target& target) {
+plan::Plan partition(const Graph& source, const Target& target) {
   const size_t workers = target.machines.size();
   require(workers >= 1 && workers <= kMaxWorkers, "a run uses 1 to {} workers, not {}", kMaxWorkers, workers);
 
   // From graph to graph. Each pass keeps the bits and the failures.
+  Graph graph = copy_with_room(source);
   const OutputParts outputs(graph, target.most_gathered_bytes);
   drop_unchanging_state(graph);
   narrow_loads(graph);

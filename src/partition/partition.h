@@ -39,6 +39,6 @@ struct Target {
 uint32_t default_workers(const Graph& graph);
 
 /// Splits a valid, pruned graph. The same arguments give the same plan.
-plan::Plan partition(Graph graph, const Target& target);
+plan::Plan partition(const Graph& source, const Target& target);
 
 }  // namespace loomsplit::partition

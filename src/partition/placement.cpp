@@ -69,7 +69,7 @@ class Attacher {
   Attacher(Graph& graph, const Affinity& affinity) : graph_(graph), affinity_(affinity) {}
 
   void run() {
-    for (const NodeId id : affinity_.nodes()) offer_neighbours(id);
+    for (const NodeId id : affinity_.nodes()) offer_best_tie(id);
     drain();
     // What is tied to nothing placed, such as a counter, joins a worker that its region has anyway.
     std::vector<int32_t> resident(graph_.regions.size(), kUnpinned);
@@ -112,6 +112,16 @@ class Attacher {
     for (const Affinity::Tie& tie : affinity_.ties(id)) {
       if (graph_[tie.node].device == kUnpinned) offers_.push({tie.weight, graph_[id].device, tie.node});
     }
+  }
+
+  void offer_best_tie(NodeId id) {
+    if (graph_[id].device != kUnpinned) return;
+    std::optional<Offer> best;
+    for (const Affinity::Tie& tie : affinity_.ties(id)) {
+      const Offer offer{tie.weight, graph_[tie.node].device, id};
+      if (offer.rank != kUnpinned && (!best || *best < offer)) best = offer;
+    }
+    if (best) offers_.push(*best);
   }
 
   void drain() {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/parallel.h"
 #include "graph/file.h"
 #include "graph/prune.h"
 #include "partition/partition.h"
@@ -9,6 +10,8 @@
 
 namespace loomsplit::coordinator {
 namespace {
+
+constexpr size_t kNodesAThread = 10'000;
 
 uint64_t footprint_of(const Graph& graph) {
   uint64_t bytes = graph.nodes.capacity() * (sizeof(Node) + sizeof(NodeId));
@@ -82,9 +85,10 @@ PlanPtr make_compiled(plan::Plan plan) {
   // From here on the graph only gives names to things. The constants are in the workers' plans.
   compiled->graph.constants.clear();
   compiled->footprint = footprint_of(compiled->graph) + compiled->layout.links.size() * sizeof(Link);
-  for (const plan::WorkerPlan& worker : plan.workers) {
-    compiled->footprint += compiled->ranks.emplace_back(make_rank(worker)).encoded.size();
-  }
+  compiled->ranks.resize(plan.workers.size());
+  parallel_for(plan.workers.size(), compiled->graph.nodes.size() / kNodesAThread,
+               [&](size_t rank) { compiled->ranks[rank] = make_rank(std::exchange(plan.workers[rank], {})); });
+  for (const RankPlan& rank : compiled->ranks) compiled->footprint += rank.encoded.size();
   return compiled;
 }
 

@@ -72,7 +72,7 @@ void explain(const Arguments& arguments) {
   for (uint32_t rank = 0; rank < workers; ++rank) target.machines[rank] = rank * arguments.machines / workers;
   if (arguments.transport == "tcp") target.within_machine = partition::kLoopbackTcp;
 
-  const plan::Plan plan = partition::partition(std::move(graph), target);
+  const plan::Plan plan = partition::partition(graph, target);
   fmt::print("{}", arguments.json  ? api::to_text(to_json(partition::explain(plan))) + "\n"
                    : arguments.dot ? partition::explain_graphviz(plan)
                                    : partition::explain_text(plan));

@@ -7,6 +7,8 @@
 #include <numeric>
 #include <span>
 
+#include "kernels/kernel.h"
+
 namespace loomsplit::reference {
 namespace {
 
@@ -24,12 +26,13 @@ class Planner {
       : graph_(graph),
         last_user_(graph.nodes.size(), kNever),
         last_in_body_(last_user_),
-        running_(graph.regions.size()) {}
+        running_(graph.regions.size(), kNever) {}
 
   Buffers plan() && {
     find_last_users(kRootRegion);
     for (const NamedValue& output : graph_.outputs) last_user_[output.node] = kNever;
     find_updates_in_place();
+    for (const Loop& loop : graph_.loops) find_successors(loop);
     dying_.resize(graph_.nodes.size());
     buffers_.offsets.resize(graph_.nodes.size());
     for (NodeId id = 0; id < graph_.nodes.size(); ++id) {
@@ -87,6 +90,30 @@ class Planner {
     }
     running_[id] = region.owner;
     for (const NodeId result : region.results) use(result);
+  }
+
+  /// A param's next value can be computed in the param's own buffer if nothing later in the body reads the param.
+  void find_successors(const Loop& loop) {
+    const Region& body = graph_.regions[loop.body];
+    absl::flat_hash_map<NodeId, int64_t> place{{kNever, -1}, {loop.node, std::ssize(body.nodes)}};
+    for (int64_t i = 0; i < std::ssize(body.nodes); ++i) place[body.nodes[i]] = i;
+    for (size_t i = 0; i < loop.params.size(); ++i) {
+      const NodeId param = loop.params[i], next = body.results[i], reader = last_in_body_[param];
+      if (graph_[next].region != loop.body || !has_kernel(graph_[next].op)) continue;
+      const bool is_updated = reader != kNever && buffers_.owners[reader] == param && may_update_in_place(reader);
+      if (is_updated || buffers_.owners[next] != next) continue;
+      if (reader == next ? !may_overwrite(next, param) : place.at(reader) > place.at(next)) continue;
+      buffers_.owners[next] = param;
+      last_user_[next] = kNever;
+    }
+  }
+
+  bool may_overwrite(NodeId id, NodeId value) const {
+    const kernels::Signature signature = kernels::signature_of(graph_, id);
+    for (size_t k = 0; k < signature.operands.size(); ++k) {
+      if (graph_[id].operands[k] == value && !kernels::may_overwrite(signature, k)) return false;
+    }
+    return true;
   }
 
   size_t padded_bytes(NodeId id) const { return (graph_[id].type.bytes() + kAlignment - 1) / kAlignment * kAlignment; }

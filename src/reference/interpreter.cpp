@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "base/error.h"
+#include "base/huge_pages.h"
 #include "graph/text.h"
 #include "graph/validate.h"
 #include "kernels/kernel.h"
@@ -26,6 +27,7 @@ using Memory = std::unique_ptr<char, decltype(&std::free)>;
 Memory allocate(size_t bytes) {
   Memory memory(static_cast<char*>(std::aligned_alloc(kAlignment, (bytes / kAlignment + 1) * kAlignment)), &std::free);
   if (!memory) fail(ErrorKind::run_failed, "the run needs {} MiB of memory, which isn't available", bytes >> 20);
+  prefer_huge_pages(memory.get(), bytes);
   return memory;
 }
 
@@ -88,6 +90,7 @@ class Interpreter {
   }
 
   void copy(NodeId from, NodeId to) {
+    if (data(to) == data(from)) return;
     std::memcpy(data(to), data(from), graph_[to].type.bytes());
     count_work(graph_[to].type.bytes());
   }

@@ -5,6 +5,10 @@ loomsplit_library(kernels loomsplit_graph ${SLEEF_LIBRARY})
 target_compile_options(loomsplit_kernels PRIVATE -fno-math-errno -fno-trapping-math)
 set_property(SOURCE simd/baseline.cpp simd/avx2.cpp simd/avx512.cpp strided_copy.cpp linear_algebra.cpp
              PROPERTY COMPILE_OPTIONS -O3)
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  set_property(SOURCE simd/baseline.cpp simd/avx2.cpp simd/avx512.cpp APPEND PROPERTY COMPILE_OPTIONS
+               -fschedule-insns -fsched-pressure)
+endif()
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   set_property(SOURCE simd/avx2.cpp APPEND PROPERTY COMPILE_OPTIONS -mavx2)
   set_property(SOURCE simd/avx512.cpp APPEND PROPERTY COMPILE_OPTIONS

@@ -64,7 +64,7 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
     case Op::sort:
     case Op::argsort:
     case Op::top_k:
-      return make_ordering(signature);
+      return make_ordering(signature, loops);
     case Op::lu:
     case Op::cholesky:
     case Op::solve_triangular:

@@ -18,6 +18,9 @@ using ReduceLoop = void (*)(void* out, const void* in, int64_t rows, int64_t len
 using MatmulLoop = void (*)(void* out, const void* a, const void* b, int64_t m, int64_t k, int64_t n, void* workspace);
 constexpr int64_t kMatmulWorkspaceBytes = 32 * 1024;
 
+/// `top_k` of one row, or false if this row is not one that it is quick for.
+using TopLoop = bool (*)(int64_t* out, const void* row, int64_t length, int64_t k);
+
 /// Each member finds a loop, or gives null if the operation doesn't take the dtype.
 struct Loops {
   /// `in` is the dtype of the last operand. If bit i of `repeated` is set, operand i is one value for all elements.
@@ -27,6 +30,7 @@ struct Loops {
   /// `argmax` or `argmin` of each column, in place of each row.
   ReduceLoop (*arg_columns)(Op op, DType dtype);
   MatmulLoop (*matmul)(DType dtype);
+  TopLoop (*top_few)(DType dtype);
 };
 
 extern const Loops kBaselineLoops;

@@ -76,13 +76,14 @@ KernelPtr make_sort(AroundAxis shape, bool gives_indices) {
 
 /// Collects what beats the k-th best so far, and sorts whenever it holds 2k, so most elements cost one comparison.
 template <class T>
-KernelPtr make_top_k(AroundAxis shape, int64_t k) {
+KernelPtr make_top_k(AroundAxis shape, int64_t k, TopLoop top_few) {
   return kernel_from([=](void* result, Operands operands, void* workspace) {
     auto* best = static_cast<Entry*>(workspace);
     auto* out = static_cast<int64_t*>(result);
     const T* in = static_cast<const T*>(operands[0]);
     const int64_t length = shape.length, room = std::min(2 * k, length);
-    for (int64_t row = 0; row < shape.outer; ++row, in += length) {
+    for (int64_t row = 0; row < shape.outer; ++row, in += length, out += k) {
+      if (top_few != nullptr && top_few(out, in, length, k)) continue;
       int64_t i = 0;
       for (; i < room; ++i) best[i] = {~key_of(in[i]), i};
       sort_entries(best, best + room, room);
@@ -94,7 +95,7 @@ KernelPtr make_top_k(AroundAxis shape, int64_t k) {
         }
         sort_entries(best, best + room, count);
       }
-      for (const Entry& entry : std::span(best, k)) *out++ = entry.index;
+      std::ranges::transform(best, best + k, out, &Entry::index);
     }
   });
 }
@@ -107,10 +108,11 @@ size_t ordering_workspace(const Signature& signature) {
   return 2 * sizeof(Entry) * (signature.op == Op::top_k ? std::min(2 * attr, shape.back()) : shape[attr]);
 }
 
-KernelPtr make_ordering(const Signature& signature) {
+KernelPtr make_ordering(const Signature& signature, const Loops& loops) {
   const Type& x = signature.operands[0];
   return with_type(x.dtype, [&]<class T>() {
-    if (signature.op == Op::top_k) return make_top_k<T>(around_axis(x.shape, x.shape.size() - 1), signature.attrs[0]);
+    if (signature.op == Op::top_k)
+      return make_top_k<T>(around_axis(x.shape, x.shape.size() - 1), signature.attrs[0], loops.top_few(x.dtype));
     return make_sort<T>(around_axis(x.shape, signature.attrs[0]), signature.op == Op::argsort);
   });
 }

@@ -53,13 +53,40 @@ void select(void* result, const void* a, const void* b, const void* c, int64_t l
   for (int64_t i = 0; i < length; ++i) out[i] = scalar::where(condition[i], x[i], y[i]);
 }
 
-template <class T, auto kFunction>
+/// Stores `kFunction` of some vectors. Where that is NaN, a slower `kThorough` may have the last word.
+template <class T, int kChains, auto kFunction, auto kThorough>
+[[gnu::always_inline]] inline void apply_to_vectors(T* out, const T* x, int64_t length) {
+  Vector<T> results[kChains], total{};
+  const auto operand = [&](int chain) {
+    return kChains > 1 ? load(x + chain * kWidth<T>) : load_until(x, 0, length, T{1});
+  };
+#pragma GCC unroll 4
+  for (int chain = 0; chain < kChains; ++chain) total += results[chain] = kFunction(operand(chain));
+  if constexpr (!std::is_null_pointer_v<decltype(kThorough)>) {
+    if (scalar::is_nan(fold<T>(total, [](auto a, auto b) { return a + b; }))) {
+#pragma GCC unroll 4
+      for (int chain = 0; chain < kChains; ++chain) {
+        const Vector<T> quick = results[chain], thorough = kThorough(operand(chain));
+        results[chain] = quick == quick ? quick : thorough;
+      }
+    }
+  }
+  if constexpr (kChains == 1) return store_until(out, 0, length, results[0]);
+#pragma GCC unroll 4
+  for (int chain = 0; chain < kChains; ++chain) store(out + chain * kWidth<T>, results[chain]);
+}
+
+template <class T, auto kFunction, auto kThorough = nullptr>
 void transcendental(void* result, const void* a, const void*, const void*, int64_t length) {
   T* out = static_cast<T*>(result);
   const T* x = static_cast<const T*>(a);
+  // One vector's chain of operations is longer than the processor looks ahead, so the compiler interleaves several.
+  constexpr int kChains = 4;
   int64_t i = 0;
-  for (; i + kWidth<T> <= length; i += kWidth<T>) store(out + i, kFunction(load(x + i)));
-  if (i < length) store_until(out, i, length, kFunction(load_until(x, i, length, T{1})));
+  for (; i + kChains * kWidth<T> <= length; i += kChains * kWidth<T>) {
+    apply_to_vectors<T, kChains, kFunction, kThorough>(out + i, x + i, length - i);
+  }
+  for (; i < length; i += kWidth<T>) apply_to_vectors<T, 1, kFunction, kThorough>(out + i, x + i, length - i);
 }
 
 template <class T, unsigned kRepeated>
@@ -134,9 +161,9 @@ MapLoop map_of_kind(Op op, unsigned repeated) {
     case Op::tanh:
       return transcendental<T, vector::tanh<T>>;
     case Op::sin:
-      return transcendental<T, vector::sin<T>>;
+      return transcendental<T, vector::shifted_sin<T, 0>, vector::sleef_sin<T>>;
     case Op::cos:
-      return transcendental<T, vector::cos<T>>;
+      return transcendental<T, vector::shifted_sin<T, 1>, vector::sleef_cos<T>>;
     case Op::div:
       return arithmetic<T, scalar::div<T>>(repeated);
     case Op::pow:

@@ -1,9 +1,9 @@
-// SLEEF's `cinz` functions give the same bits on every processor. Three of them overflow early, which is mended here.
+// SLEEF's `cinz` functions give the same bits on every processor. Its `pow` overflows early, which is mended here.
 #pragma once
 
 #include <sleef.h>
 
-#include "kernels/simd/vector.h"
+#include "kernels/simd/elementary.h"
 
 namespace loomsplit::kernels {
 namespace {
@@ -36,14 +36,6 @@ namespace vector {
 #endif
 
 template <class T>
-Vector<T> log(Vector<T> x) {
-  LOOMSPLIT_SLEEF(log, x);
-}
-template <class T>
-Vector<T> expm1(Vector<T> x) {
-  LOOMSPLIT_SLEEF(expm1, x);
-}
-template <class T>
 Vector<T> log2(Vector<T> x) {
   LOOMSPLIT_SLEEF(log2, x);
 }
@@ -52,24 +44,12 @@ Vector<T> log10(Vector<T> x) {
   LOOMSPLIT_SLEEF(log10, x);
 }
 template <class T>
-Vector<T> tanh(Vector<T> x) {
-  LOOMSPLIT_SLEEF(tanh, x);
-}
-template <class T>
-Vector<T> sin(Vector<T> x) {
+Vector<T> sleef_sin(Vector<T> x) {
   LOOMSPLIT_SLEEF(sin, x);
 }
 template <class T>
-Vector<T> cos(Vector<T> x) {
+Vector<T> sleef_cos(Vector<T> x) {
   LOOMSPLIT_SLEEF(cos, x);
-}
-template <class T>
-Vector<T> sleef_exp(Vector<T> x) {
-  LOOMSPLIT_SLEEF(exp, x);
-}
-template <class T>
-Vector<T> sleef_log1p(Vector<T> x) {
-  LOOMSPLIT_SLEEF(log1p, x);
 }
 template <class T>
 Vector<T> sleef_pow(Vector<T> x, Vector<T> y) {
@@ -80,23 +60,7 @@ Vector<T> sleef_pow(Vector<T> x, Vector<T> y) {
 
 template <class T>
 bool any_infinite(Vector<T> x) {
-  const Vector<T> magnitude = x < 0 ? -x : x;
-  return fold<T>(magnitude == kGreatest<T> ? magnitude : 0, [](auto a, auto b) { return a + b; }) != 0;
-}
-
-template <class T>
-Vector<T> exp(Vector<T> x) {
-  if constexpr (sizeof(T) == 4) return sleef_exp<T>(x);
-  const auto near_overflow = x > T(709.78);
-  const Vector<T> y = sleef_exp<T>(near_overflow ? x - 1 : x);
-  return near_overflow ? y * T(2.718281828459045) : y;
-}
-
-template <class T>
-Vector<T> log1p(Vector<T> x) {
-  const Vector<T> y = sleef_log1p<T>(x);
-  if (!any_infinite<T>(y)) return y;
-  return y == kGreatest<T> ? log<T>(x) : y;
+  return fold<T>(magnitude<T>(x) == kGreatest<T> ? splat(T{1}) : 0, [](auto a, auto b) { return a + b; }) != 0;
 }
 
 template <class T>

@@ -127,6 +127,59 @@ TEST(Order, SortsAreStable) {
   }
 }
 
+TEST(Order, TopKAgreesWithAStableSort) {
+  testing::Random random(1);
+  for (int trial = 0; trial < 2000; ++trial) {
+    const int64_t length = random.between(20, 700), k = random.between(1, 18);
+    const Type row{testing::kDTypes[trial % 5], {length}};
+    const Bytes x = random.array(row);
+    Ints expected(length);
+    std::iota(expected.begin(), expected.end(), 0);
+    with_type(row.dtype, [&]<class T>() {
+      const T* values = reinterpret_cast<const T*>(x.data());
+      std::ranges::stable_sort(expected, std::greater{}, [&](int64_t i) {
+        return scalar::is_nan(values[i]) ? std::pair(true, T{}) : std::pair(false, values[i]);
+      });
+    });
+    for (const Isa isa : supported_isas()) {
+      ASSERT_EQ(testing::run_kernel({Op::top_k, {k}, {row}, {DType::int64, {k}}}, {x}, isa),
+                ByteView(reinterpret_cast<const char*>(expected.data()), k * sizeof(int64_t)))
+          << "trial " << trial;
+    }
+  }
+}
+
+template <class T>
+void expect_accurate(Op op, long double (*exact)(long double)) {
+  using Limits = std::numeric_limits<T>;
+  testing::Random random(2);
+  std::vector<T> x = {0, -T{0}, 1, -1, Limits::infinity(), -Limits::infinity(), Limits::quiet_NaN(), Limits::max()};
+  for (int i = 0; i < 10'000; ++i) {
+    const T fraction = std::ldexp(random.between(-(1LL << 53), 1LL << 53), -53);
+    x.push_back(std::ldexp(fraction, random.between(-2, 10)));
+    x.push_back(std::ldexp(fraction, random.between(Limits::min_exponent - Limits::digits, Limits::max_exponent)));
+    x.push_back(i * M_PI_2);
+  }
+  const std::vector<T> y = compute<T>(op, {x});
+  for (size_t i = 0; i < x.size(); ++i) {
+    const long double wanted = exact(x[i]);
+    const T rounded = wanted, ulp = std::nextafter(std::abs(rounded), Limits::infinity()) - std::abs(rounded);
+    const bool close = std::signbit(y[i]) == std::signbit(rounded) &&
+                       (y[i] == rounded || (std::isfinite(rounded) && std::abs(y[i] - wanted) <= 1.5L * ulp));
+    ASSERT_TRUE(std::isnan(rounded) ? std::isnan(y[i]) : close) << fmt::format("{}({}) = {}", name_of(op), x[i], y[i]);
+  }
+}
+
+TEST(Functions, AreWithinOneAndAHalfUlp) {
+  const std::pair<Op, long double (*)(long double)> functions[] = {
+      {Op::exp, expl},   {Op::expm1, expm1l}, {Op::log, logl}, {Op::log1p, log1pl},
+      {Op::tanh, tanhl}, {Op::sin, sinl},     {Op::cos, cosl}};
+  for (const auto& [op, exact] : functions) {
+    expect_accurate<double>(op, exact);
+    expect_accurate<float>(op, exact);
+  }
+}
+
 TEST(Corners, NanIsGreatestAndSpreads) {
   const Doubles x = {1, kNan, kInf, -kNan, 0.0, -0.0, kInf};
   EXPECT_THAT(compute<int64_t>(Op::argsort, {x}, {0}), ElementsAre(4, 5, 0, 2, 6, 1, 3));

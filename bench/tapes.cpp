@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <functional>
+#include <random>
 
 #include "base/error.h"
 #include "base/time.h"
@@ -119,6 +120,43 @@ void softmax() {
   output(e / op(Op::reshape, {op(Op::sum, {e}, {1})}, {37, 1}));
 }
 
+Array log_sum_exp(Array x, int64_t axis, const Shape& kept) {
+  const Array top = op(Op::max, {x}, {axis}), shift = op(Op::where, {op(Op::is_finite, {top}), top, 0.0});
+  return op(Op::log, {op(Op::sum, {op(Op::exp, {x - op(Op::reshape, {shift}, kept)})}, {axis})}) + shift;
+}
+
+Array top_eight(Array x, int64_t axis) {
+  return output(op(Op::take_along_axis, {x, output(op(Op::top_k, {x}, {8}))}, {axis}));
+}
+
+void beam_worker() {
+  const Array logits = op(Op::matmul, {input({8, 64}), input({64, 512})});
+  top_eight(logits, 1);
+  output(log_sum_exp(logits, 1, {8, 1}));
+}
+
+void beam_leader() {
+  std::vector<Array> best, norms;
+  for (int i = 0; i < 64; ++i) best.push_back(input({8, 8}));
+  for (int i = 0; i < 64; ++i) norms.push_back(op(Op::reshape, {input({8})}, {1, 8}));
+  const Array norm = log_sum_exp(op(Op::concatenate, norms, {0}), 0, {1, 8});
+  const Array total = input({8, 1}) + (op(Op::concatenate, best, {1}) - op(Op::reshape, {norm}, {8, 1}));
+  top_eight(op(Op::reshape, {total}, {4096}), 0);
+  output(op(Op::tanh, {op(Op::matmul, {input({8, 64}), input({64, 64})}) + input({8, 64})}));
+}
+
+void gelu(int64_t n) {
+  const Array x = input({n});
+  output(0.5 * x * (1.0 + op(Op::tanh, {0.8 * (x + 0.045 * x * x * x)})));
+}
+
+void reaction() {
+  const Array u = input({16384}), wide = op(Op::pad, {u, 0.0}, {1, 1});
+  const Array around = window(wide, {0}, {16384}) + window(wide, {2}, {16384});
+  const Array change = output(around - 2.0 * u + 0.01 * op(Op::exp, {u}));
+  output(op(Op::sum, {change * change}, {0}));
+}
+
 void short_rows() {
   const Array d = input({1000, 3}) - input({3});
   output(op(Op::sum, {d * d}, {1}));
@@ -148,10 +186,12 @@ void measure(std::string_view name) {
   const tape::Block& block = recorder.block;
   const tape::Tape tape = tape::lower(graph, block);
   std::vector<std::unique_ptr<char, decltype(&std::free)>> memory;
+  std::mt19937 random;
   const auto allocate = [&](size_t bytes) {
     const size_t size = (bytes / 64 + 1) * 64;
     char* data = memory.emplace_back(static_cast<char*>(std::aligned_alloc(64, size)), std::free).get();
-    std::fill_n(data, size, 0x3f);  // An ordinary number in both float types.
+    // Ordinary numbers in both float types, which differ so that orderings have work to do.
+    std::generate_n(reinterpret_cast<uint32_t*>(data), size / 4, [&] { return 0x3f800000 | random() >> 9; });
     return data;
   };
   std::vector<char*> buffers;
@@ -183,6 +223,11 @@ int main(int argc, char** argv) {
                                                             {"heat_3d", heat_3d},
                                                             {"adam_float32", adam_float32},
                                                             {"softmax", softmax},
+                                                            {"beam_worker", beam_worker},
+                                                            {"beam_leader", beam_leader},
+                                                            {"gelu", [] { gelu(128); }},
+                                                            {"gelu_16384", [] { gelu(16384); }},
+                                                            {"reaction", reaction},
                                                             {"short_rows", short_rows},
                                                             {"scalars", scalars}};
   fmt::print("{:14} {:>5} {:>8} {:>8} {:>11} {:>11}\n", "block", "ops", "lower", "bind", "generated", "interpreted");

@@ -6,7 +6,9 @@
 #include <bit>
 #include <memory>
 #include <optional>
+#include <span>
 
+#include "kernels/loops.h"
 #include "kernels/sum_order.h"
 #include "tape/x86_vectors.h"
 
@@ -22,12 +24,20 @@ constexpr unsigned kMostChains = 8;
 /// Offsets within a row are 32-bit displacements.
 constexpr int64_t kLongestRow = 1 << 27;
 
+/// A call must have this many elements to work on. The interpreter gives it more, by packing short rows together.
+constexpr int64_t kFewestInACall = 16;
+/// A calling function's frame has a place for each vector register, and then for three general ones.
+constexpr int kSpilledVectorBytes = 32 * 64;
+
+bool needs_call(const Instruction& step) { return step.op != Instruction::kLoad && !X86Vectors::covers(step); }
+
 /// The one size of all the formula's numbers, if it has one and its booleans stay in registers.
 std::optional<int> lane_bytes(const Formula& formula) {
   const int64_t item = size_of(formula.instructions[0].out);
   const auto fits = [item](const Instruction& step) {
-    if (step.op != Instruction::kLoad && !X86Vectors::covers(step.op, step.in)) return false;
-    if (step.in != DType::boolean && size_of(step.in) != item) return false;
+    for (const DType dtype : {step.in, step.out}) {
+      if (dtype == DType::boolean ? needs_call(step) : size_of(dtype) != item) return false;
+    }
     const bool uniform_is_boolean = step.uniform != Instruction::kNone &&
                                     (step.in == DType::boolean || (step.op == Op::where && step.uniform == 0));
     const bool touches_memory = step.op == Instruction::kLoad || step.store != Instruction::kNone;
@@ -41,9 +51,10 @@ std::optional<int> lane_bytes(const Formula& formula) {
 /// `rdi` points at the arguments, `rcx` is the stride's first column, and `rsi` is where the next sum goes.
 class Generator : X86Vectors {
  public:
-  Generator(const Formula& formula, uint8_t* buffer, bool avx512, int item)
-      : X86Vectors(buffer, kMostCodeBytes, avx512, item),
+  Generator(const Formula& formula, uint8_t* buffer, kernels::Isa isa, int item)
+      : X86Vectors(buffer, kMostCodeBytes, isa == kernels::Isa::avx512, item),
         formula_(formula),
+        loops_(kernels::loops_for(isa)),
         accumulators_(formula.has_sum() ? kernels::kLaneBytes / item / width() : 0),
         chains_(std::bit_floor(
             std::min<unsigned>(kMostChains, (registers() - kSpareRegisters - accumulators_) / formula.registers))),
@@ -51,6 +62,15 @@ class Generator : X86Vectors {
 
   Bytes generate() {
     if (chains_ == 0) return {};
+    const auto calls = std::ranges::count_if(formula_.instructions, needs_call);
+    if (calls > 0) {
+      const int64_t elements = std::min<int64_t>(chains_ * width(), formula_.length);
+      if (elements < kFewestInACall || 3 * calls > std::ssize(formula_.instructions)) return {};
+      push(rbp);
+      mov(rbp, rsp);
+      sub(rsp, kSpilledVectorBytes + 64);
+      and_(rsp, -64);
+    }
     xor_(ecx, ecx);
     if (formula_.has_sum()) {
       mov(rsi, argument(formula_.sums));
@@ -63,6 +83,7 @@ class Generator : X86Vectors {
     }
     if (formula_.has_sum() && !(has_leaves() && round_up(formula_.length) % kLeafLength == 0)) finish_leaf();
     vzeroupper();
+    if (calls > 0) leave();
     ret();
     return {getCode<const char*>(), getSize()};
   }
@@ -116,7 +137,11 @@ class Generator : X86Vectors {
   void emit_chains(int64_t column) {
     const int chains = std::min<int64_t>(chains_, (formula_.length - column + width() - 1) / width());
     for (const Instruction& step : formula_.instructions) {
-      step.op == Instruction::kLoad ? emit_load(step, column, chains) : emit_operation(step, chains);
+      if (step.op == Instruction::kLoad) {
+        emit_load(step, column, chains);
+      } else {
+        needs_call(step) ? emit_call(step, column, chains) : emit_operation(step, chains);
+      }
       if (step.store != Instruction::kNone) emit_store(step, column, chains);
     }
     if (formula_.has_sum()) emit_sum(column, chains);
@@ -144,8 +169,48 @@ class Generator : X86Vectors {
     }
     for (int chain = 0; chain < chains; ++chain) {
       const auto operand = [&](int k) { return k == step.uniform ? spare() : value(step.operands[k], chain); };
-      compute(step.op, value(step.result, chain), operand(0), operand(1), operand(2));
+      compute(step, value(step.result, chain), operand(0), operand(1), operand(2));
     }
+  }
+
+  /// Whether an instruction from `next` on reads what the register holds before it.
+  bool is_live(int reg, const Instruction* next) const {
+    for (const Instruction& step : std::span(next, std::to_address(formula_.instructions.end()))) {
+      for (int k = 0; k < step.arity && step.op != Instruction::kLoad; ++k) {
+        if (k != step.uniform && step.operands[k] == reg) return true;
+      }
+      if (step.result == reg) break;
+    }
+    return false;
+  }
+
+  Place spilled(const Vector& reg) const { return rsp + reg.getIdx() * width() * item(); }
+
+  /// A register's chains are neighbours in the frame, so the kernel's loop takes them as one array.
+  void emit_call(const Instruction& step, int64_t column, int chains) {
+    const auto for_each_held = [&](auto is_held, auto visit) {
+      for (int i = 0; i < accumulators_; ++i) visit(accumulator(i));
+      for (int reg = 0; reg < formula_.registers; ++reg) {
+        if (!is_held(reg)) continue;
+        for (int chain = 0; chain < chains; ++chain) visit(value(reg, chain));
+      }
+    };
+    const Xbyak::Reg64 general[] = {rdi, rsi, rcx}, operands[] = {rsi, rdx};
+    for_each_held([&](int reg) { return is_live(reg, &step); },
+                  [&](const Vector& reg) { vmovaps(ptr[spilled(reg)], reg); });
+    for (int i = 0; i < 3; ++i) mov(ptr[rsp + kSpilledVectorBytes + 8 * i], general[i]);
+    for (int k = 0; k < step.arity; ++k) {
+      k == step.uniform ? mov(operands[k], argument(step.operands[k]))
+                        : lea(operands[k], ptr[spilled(value(step.operands[k], 0))]);
+    }
+    lea(rdi, ptr[spilled(value(step.result, 0))]);
+    mov(r8d, std::min<int64_t>(chains * width(), formula_.length - column));
+    const unsigned repeated = step.uniform == Instruction::kNone ? 0 : 1U << step.uniform;
+    mov(rax, reinterpret_cast<uintptr_t>(loops_.map(step.op, step.in, step.out, repeated)));
+    call(rax);
+    for (int i = 0; i < 3; ++i) mov(general[i], ptr[rsp + kSpilledVectorBytes + 8 * i]);
+    for_each_held([&](int reg) { return reg == step.result || is_live(reg, &step + 1); },
+                  [&](const Vector& reg) { vmovaps(reg, ptr[spilled(reg)]); });
   }
 
   void emit_store(const Instruction& step, int64_t column, int chains) {
@@ -176,6 +241,7 @@ class Generator : X86Vectors {
   }
 
   const Formula& formula_;
+  const kernels::Loops& loops_;
   const int accumulators_, chains_, stride_;
   int64_t stride_begin_ = 0;
 };
@@ -187,7 +253,7 @@ Bytes generate_x86(const Formula& formula, kernels::Isa isa) {
   if (isa == kernels::Isa::baseline || !item || formula.length > kLongestRow) return {};
   const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(kMostCodeBytes);
   try {
-    return Generator(formula, buffer.get(), isa == kernels::Isa::avx512, *item).generate();
+    return Generator(formula, buffer.get(), isa, *item).generate();
   } catch (const Xbyak::Error& error) {
     if (error != Xbyak::ERR_CODE_IS_TOO_BIG) throw;
     return {};

@@ -3,6 +3,7 @@
 #include "tape/x86_vectors.h"
 
 #include <array>
+#include <bit>
 
 namespace loomsplit::tape {
 namespace {
@@ -25,7 +26,11 @@ alignas(32) constexpr auto kMasks = [] {
 
 }  // namespace
 
-bool X86Vectors::covers(Op op, DType operand) {
+bool X86Vectors::covers(const Instruction& step) {
+  const Op op = step.op;
+  const DType operand = step.in;
+  if (op == Op::cast) return operand == DType::boolean;
+  if (op == Op::add || op == Op::sub) return operand != DType::boolean;
   if (op == Op::where || (op >= Op::bit_and && op <= Op::bit_xor) || op == Op::bit_not) return true;
   if (op >= Op::less && op <= Op::not_equal) return is_float(operand);
   switch (op) {
@@ -34,8 +39,7 @@ bool X86Vectors::covers(Op op, DType operand) {
     case Op::sqrt:
     case Op::floor:
     case Op::is_nan:
-    case Op::add:
-    case Op::sub:
+    case Op::is_finite:
     case Op::mul:
     case Op::div:
     case Op::minimum:
@@ -120,7 +124,15 @@ void X86Vectors::extreme(Op op, const Vector& to, const Vector& a, const Vector&
   vorps(to, to, temporary());
 }
 
-void X86Vectors::compute(Op op, const Vector& to, const Vector& a, const Vector& b, const Vector& c) {
+void X86Vectors::compute_integers(Op op, const Vector& to, const Vector& a, const Vector& b) {
+  if (op == Op::add) return is_double() ? vpaddq(to, a, b) : vpaddd(to, a, b);
+  is_double() ? vpsubq(to, a, b) : vpsubd(to, a, b);
+}
+
+void X86Vectors::compute(const Instruction& step, const Vector& to, const Vector& a, const Vector& b, const Vector& c) {
+  const Op op = step.op;
+  if ((op == Op::add || op == Op::sub) && !is_float(step.in)) return compute_integers(op, to, a, b);
+  const uint64_t one = is_double() ? std::bit_cast<uint64_t>(1.0) : std::bit_cast<uint32_t>(1.0F);
   const uint64_t sign = uint64_t{1} << (8 * item_ - 1);
   switch (op) {
     case Op::add:
@@ -148,6 +160,11 @@ void X86Vectors::compute(Op op, const Vector& to, const Vector& a, const Vector&
       return vorps(to, a, b);
     case Op::bit_xor:
       return vxorps(to, a, b);
+    case Op::cast:
+      return vandps(to, a, constant(is_float(step.out) ? one : step.out == DType::boolean ? UINT64_MAX : 1));
+    case Op::is_finite:
+      is_double() ? vsubpd(to, a, a) : vsubps(to, a, a);
+      return compare(to, to, to, kEqual);
     case Op::is_nan:
       return compare(to, a, a, kUnordered);
     case Op::less:

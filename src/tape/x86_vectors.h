@@ -1,9 +1,9 @@
-// Vector operations on float32 or float64 lanes, spelled for AVX2 or AVX-512.
+// Vector operations on lanes of 4 or 8 bytes, spelled for AVX2 or AVX-512.
 #pragma once
 
 #include <xbyak/xbyak.h>
 
-#include "graph/op.h"
+#include "tape/formula.h"
 
 namespace loomsplit::tape {
 
@@ -19,7 +19,7 @@ class X86Vectors : public Xbyak::CodeGenerator {
   using Place = Xbyak::RegExp;
   static constexpr int kSpareRegisters = 2;
 
-  static bool covers(Op op, DType operand);
+  static bool covers(const Instruction& step);
 
   X86Vectors(uint8_t* buffer, size_t size, bool avx512, int item)
       : CodeGenerator(size, buffer), avx512_(avx512), item_(item) {}
@@ -36,7 +36,7 @@ class X86Vectors : public Xbyak::CodeGenerator {
   void repeat(const Vector& to, const Place& from, Lanes lanes);
   void store(const Place& to, const Vector& from, Lanes lanes);
 
-  void compute(Op op, const Vector& to, const Vector& a, const Vector& b, const Vector& c);
+  void compute(const Instruction& step, const Vector& to, const Vector& a, const Vector& b, const Vector& c);
   void accumulate(const Vector& sums, const Vector& terms, Lanes lanes);
   /// Adds the upper half to the lower until lane 0 has the sum. The register is one of the first 16.
   void fold(const Vector& sums);
@@ -55,6 +55,7 @@ class X86Vectors : public Xbyak::CodeGenerator {
   Vector constant(uint64_t bits);
   void compare(const Vector& to, const Vector& a, const Vector& b, uint8_t predicate);
   void select(const Vector& to, const Vector& condition, const Vector& a, const Vector& b);
+  void compute_integers(Op op, const Vector& to, const Vector& a, const Vector& b);
   void extreme(Op op, const Vector& to, const Vector& a, const Vector& b);
 
   bool avx512_;

@@ -99,11 +99,13 @@ class RandomBlock {
 
   void elementwise(NodeId x, const Type& type) {
     const Op plain = random_.pick({Op::add, Op::add, Op::sub, Op::mul, Op::mul, Op::div, Op::minimum, Op::maximum,
-                                   Op::neg, Op::abs, Op::floor, Op::sqrt});
+                                   Op::neg, Op::abs, Op::floor, Op::sqrt, Op::tanh, Op::mod});
     const Op chosen = plain_floats_ ? plain : static_cast<Op>(random_.between(int(Op::neg), int(Op::not_equal)));
     if (can_fail(chosen, type.dtype)) return;
     if (chosen == Op::cast) {
       op(chosen, {x}, {static_cast<int64_t>(random_.pick(kDTypes))});
+    } else if (chosen == Op::abs && random_.one_in(2)) {
+      op(Op::add, {x, op(Op::cast, {condition(x, type)}, {static_cast<int64_t>(type.dtype)})});
     } else if (chosen < Op::add) {
       op(chosen, {x});
     } else {
@@ -119,7 +121,8 @@ class RandomBlock {
       case 1:
         return op(random_.pick({Op::bit_and, Op::bit_or, Op::bit_xor}), {condition(x, type), condition(x, type)});
       case 2:
-        return random_.one_in(2) ? op(Op::is_nan, {x}) : broadcasting_to({DType::boolean, type.shape});
+        return random_.one_in(2) ? op(random_.pick({Op::is_nan, Op::is_finite}), {x})
+                                 : broadcasting_to({DType::boolean, type.shape});
       default:
         return op(static_cast<Op>(random_.between(int(Op::less), int(Op::not_equal))), {x, broadcasting_to(type)});
     }

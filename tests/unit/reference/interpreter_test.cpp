@@ -79,6 +79,20 @@ TEST(Interpreter, CarriesAllValuesAtOnce) {
             (Arrays{{"1", integer(20)}, {"2", integer(30)}, {"3", integer(10)}, {"4", integer(3)}}));
 }
 
+TEST(Buffers, ANextValueTakesItsParamsUnlessThatIsReadLater) {
+  GraphBuilder b;
+  const auto constant = [&](int64_t value) { return b.scalar(value); };
+  const auto s = b.begin_loop({constant(0), constant(0)});
+  b.begin_body(b.op(Op::less, {s[0], constant(4)}));
+  const NodeId count = b.op(Op::add, {s[0], constant(1)}), total = b.op(Op::add, {s[1], s[0]});
+  b.output("total", b.end_loop({count, total})[1]);
+  const Graph graph = b.finish();
+  const Buffers buffers = plan_buffers(graph);
+  EXPECT_NE(buffers.offsets[count], buffers.offsets[s[0]]);
+  EXPECT_EQ(buffers.offsets[total], buffers.offsets[s[1]]);
+  EXPECT_EQ(run_local(graph, {}), (Arrays{{"total", integer(6)}}));
+}
+
 TEST(Interpreter, PollsEvenInALoopThatComputesNothing) {
   GraphBuilder b;
   b.begin_loop({});

@@ -66,7 +66,7 @@ class History:
     def under(self, scopes, start, end):
         """Whether a fault of one of these scopes was in force, or being recovered from, at some time in between."""
         return any(
-            fault["scope"] in scopes and fault["start"] <= end and start <= fault["end"] + SCHEDULER_TIMEOUT
+            fault["scope"] in scopes and fault["start"] < end and start <= fault["end"] + SCHEDULER_TIMEOUT
             for fault in self.faults
         )
 
@@ -205,7 +205,7 @@ def no_hang(history):
             yield f"run {run} never ended: {views[-1]['got']}"
         for start, end in stalls(history, run):
             limit = SCHEDULER_TIMEOUT if history.under(["coordinator"], start, end) else WORKER_TIMEOUT
-            if end - start > limit and not history.under(["majority", "space"], start, end):
+            if end - start > limit and not history.under(["majority", "space"], end, end):
                 yield f"run {run} stood still for {end - start:.1f} s, from {start:.1f}"
 
 

@@ -26,7 +26,7 @@ from loomsplit.cluster import find_program
 from programs import Job
 from testbed import Cluster, enter_namespaces, run, wait_until
 
-LOOPS = ("outer", "middle", "inner")
+MAIN_LOOPS, SMALL_LOOPS = ("time", "newton", "cg"), ("outer", "middle", "inner")
 TIMED = [name for name in KINDS if name.startswith(("worker", "leader", "relay", "scheduler"))]
 
 
@@ -40,8 +40,9 @@ class Sample(NamedTuple):
 
 def sample_of(status):
     loops = status.get("loops", {})
-    iterations = loops["inner"]["iterations"] if "inner" in loops and "queue" not in status else 0
-    position = tuple(loops[name]["iteration"] for name in LOOPS) if iterations else ()
+    names = MAIN_LOOPS if MAIN_LOOPS[0] in loops else SMALL_LOOPS
+    iterations = loops[names[-1]]["iterations"] if loops and "queue" not in status else 0
+    position = tuple(loops[name]["iteration"] for name in names) if iterations else ()
     points = [(*(step["iteration"] for step in each["path"]), each["iteration"]) for each in status["resumed_from"]]
     return Sample(time.monotonic(), status["attempts"], iterations, position, max(points, default=()))
 
@@ -81,22 +82,22 @@ class Observer:
 class RelayScene(Scene):
     """Finds a relay in the plan, rather than by rule of thumb."""
 
-    def find_relays(self, job):
+    def find_relays(self, graph):
         with tempfile.NamedTemporaryFile() as file:
-            job.graph.save(file.name)
+            graph.save(file.name)
             machines = len(self.cluster.worker_machines)
             plan = json.loads(run(find_program(), "explain", file.name, "--machines", machines, "--json"))
-        inner = next(loop for loop in plan["loops"] if loop["name"] == "inner")
+        inner = next(loop for loop in plan["loops"] if loop["name"] in (MAIN_LOOPS[-1], SMALL_LOOPS[-1]))
         self.relays = [p["rank"] for p in inner["participants"] if p["decisions_to"] and p["rank"] != inner["leader"]]
 
     def relay(self):
         return self.team()[self.rng.choice(self.relays)]
 
 
-def measure(scene, job, name):
+def measure(scene, graph, inputs, name):
     """Gives the seconds until the run iterates again, and the seconds of work that it does twice."""
     cluster = scene.cluster
-    watched = cluster.admin.submit(job.graph, job.inputs)
+    watched = cluster.admin.submit(graph, inputs)
     observer = Observer(cluster, watched.id)
     wait_until(lambda: sample_of(watched.status()).iterations, 60)
     time.sleep(scene.rng.uniform(4, 7))
@@ -140,6 +141,19 @@ def seconds_until_idle(workers):
     return time.monotonic() - start if wait_until(is_idle, 60) else math.inf
 
 
+def small_job():
+    """Its counted outer loop has few iterations, of which even the first never ends."""
+    job = Job("nested", devices=64, window=32, trips=2**50, seed=1)
+    return job.graph, job.inputs
+
+
+def main_job():
+    from bench.workloads import tidewell
+
+    function, inputs = tidewell(ls, 64, steps=1000)
+    return ls.trace(function, **inputs), inputs
+
+
 def spread(values):
     return f"{statistics.median(values):.2f} ({min(values):.2f} to {max(values):.2f})"
 
@@ -149,17 +163,17 @@ def main():
     parser.add_argument("folder", type=Path, help="a new folder for the logs")
     parser.add_argument("--machines", type=int, default=16, help="that share the 64 workers")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--trips", type=int, default=2**50, help="50 times the middle loop's; the outer loop has 5")
+    parser.add_argument("--main-job", action="store_true", help="run `tidewell`; needs the checkout on PYTHONPATH")
     parser.add_argument("--kinds", nargs="+", choices=TIMED + ["no_majority"], default=TIMED + ["no_majority"])
     options = parser.parse_args()
     enter_namespaces()
 
-    job = Job("nested", devices=64, window=32, trips=options.trips, seed=1)
+    graph, inputs = main_job() if options.main_job else small_job()
     scene = RelayScene(Cluster(options.folder, [64 // options.machines] * options.machines), random.Random(1))
-    scene.find_relays(job)
+    scene.find_relays(graph)
     print("| Fault | Iterating again, s | Work done twice, s |\n| --- | --- | --- |")
     for name in options.kinds:
-        again, redone = zip(*(measure(scene, job, name) for _ in range(options.repeats)))
+        again, redone = zip(*(measure(scene, graph, inputs, name) for _ in range(options.repeats)))
         print(f"| {name} | {spread(again)} | {spread(redone)} |", flush=True)
 
 

@@ -144,3 +144,9 @@ def test_a_stall_may_last_for_the_timeout_of_its_fault(scope, seconds, passes):
     stall(record := true_record(), seconds)
     record["fault"].update(scope=scope, start=50)
     assert broken_checks(record) == (set() if passes else {"no_hang"})
+
+
+def test_an_outage_excuses_no_stall_long_after_its_end():
+    stall(record := true_record(), 40)
+    record["fault"].update(scope="majority", start=50, end=92)
+    assert broken_checks(record) == {"no_hang"}

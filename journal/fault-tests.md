@@ -1,0 +1,71 @@
+# Testing with faults
+
+The suite was written from the promises and the docs, by someone who wrote none of the system.
+
+## Choices
+
+- **Three parts that share only files.** The load knows a URL, the checker a record, and the injector a cluster. The
+  first two ran unchanged on separate machines.
+- **A job is five numbers**, so the checker rebuilds the answer itself, and the record stays small.
+- **A chaotic map.** A converging solver can reach the same bits after one iteration too many.
+- **Faults outlast their timeouts.** Otherwise a system that only waits for the fault to end would pass.
+- **One bad disk for each cluster.** The scrubber starts after 10 minutes, so damage that moved among the coordinators
+  could destroy all three copies, which nothing promises to survive.
+- **Supervisors' logs are searched for crashes**, since a restart after 50 ms hides one from clients.
+
+## What it found
+
+| Found by | Fault | Cause | Now |
+| --- | --- | --- | --- |
+| The first start | The Python client couldn't reach `https://` at an IP address. | urllib3 1.26 gives no name to a context that checks names. | Its author had just fixed it. |
+| `recovery.py` | A scheduler cut from the other coordinators, but not from the workers, hung its run for over 60 s. | It confirmed its place by a transaction with no operations, which its own etcd member answers alone. It never stood down, so the workers never left. | Fixed; 5.5 s. |
+| Reading, then `clocks_ahead` and `clocks_behind` | With the coordinators' dates 400 days off, 22 acknowledged runs were erased. | Retention compared dates. Uploads had the same flaw. | Fixed: both count in the cluster's age, by monotonic clocks. Time for which it is down no longer counts. |
+| `recovery.py` | While an attempt's number is being recorded, `status` shows that number with the last attempt's counts. | The stored report stands in. | Open; it lasts for one commit. |
+
+**My checker passed the hang twice.** The cut lasted 11 s, and I counted the stall from the first answer after the
+failover, which gave 7.7 and 8.9 s. I took those for a slow recovery, but they were just the rest of the cut. The stall
+now includes the failover, which makes one of those two records fail (11.9 s), and that cut lasts 15 s. The first
+version also missed a run that restarts without ever iterating.
+
+Two wrong measurements: 6 s of "work done twice" came from the stale status above. And workers without a majority seemed
+never to go idle, until I counted only their compute threads. The 64 processes then still used over half a core in all;
+I suppose on looking for a scheduler, and didn't check.
+
+## Runs on one machine
+
+Clusters ran side by side on 10 cores of a shared 32-core AMD EPYC virtual machine, whose load average was 17 to 125.
+
+| Run | Faults | Submissions | Runs | Restarted | From checkpoints | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seeds 1 and 2, before the fixes | 48 | 868 | 577 | 55 | 36 | 0 then; 2 by today's checker |
+| Wrong clocks, before that fix | 4 | 60 | | | | 44 |
+| Seeds 11 to 15, with the first fix and no clock faults | 240 | 3,360 | 2,372 | 217 | 141 | 0 |
+| **The long run:** seeds 21 to 24, `--faults 78`, four clusters, 9 minutes | 312 | 4,262 | 2,984 | 276 | 165 | 0 |
+
+Submissions include retries and refusals. The long run had each of the 26 kinds 12 times. Of its runs, 2,709 succeeded,
+248 failed as their graphs must, and 27 were left cancelled. Every cluster was whole within 5.5 s of each fault's end.
+The short run passed in 231 s on two cores, without root. Its first try there failed in the suite itself, which
+couldn't resize a tmpfs in a user namespace.
+
+## On separate machines
+
+Nine virtual machines of 2 cores: three coordinators, five with two workers each, and one for `load.py --seed 31
+--think 1.5`. A power cut killed the processes and dropped unsynced writes. In 9 minutes there were **2,075 submissions,
+1,614 runs and 164 uploads, and no violation**: everything acknowledged was read back.
+
+| Fault | Longest stall seen |
+| --- | --- |
+| Power cut on the scheduler; on a worker machine | 3.5 s; 0.4 s |
+| Power cut on two coordinators, for 10 s | 12.0 s |
+| Power cut on all eight at once, for 3 s, twice | 4.3 s |
+| Partitions of 13 s: a coordinator from the other two; one with two worker machines from the rest; one way from the scheduler | 0.4 s; 1.5 s; 3.3 s |
+| Two worker machines parted for 8 s | 2.8 s |
+| A coordinator's disk of 160 s earlier put back; it voted again after 1.5 s | 0.4 s |
+| One coordinator's disk at 20 operations a second; all disks at 100 | 0.4 s |
+| All eight clocks moved by 40 to 320 days, in both directions | 0.4 s |
+| A coordinator destroyed, and replaced 200 s later; it voted after 2.8 s | 0.4 s |
+
+A stall is a lower bound, from polls; 0.4 s is what a healthy run shows. No fresh machine could be had for the
+replacement, so it ran on a worker machine, with an empty directory and the old host name pointed there. The destroyed
+coordinator wasn't the scheduler. I didn't wait for its chunks to be repaired: it had 1,155 after 20 s, and another
+coordinator had 26,002, garbage included. The load found no `Unavailable`, since no outage reached 25 s.

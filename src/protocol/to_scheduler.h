@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "net/address.h"
 #include "plan/plan.h"
+#include "protocol/build.h"
 #include "protocol/common.h"
 #include "runtime/records.h"
 
@@ -23,8 +24,11 @@ struct Hello {
   uint64_t memory_bytes = 0;
   bool shared_memory = true;  ///< Whether it reaches the workers of its machine without sockets.
   uint32_t place = 0;         ///< Its index among the workers of its machine.
+  std::string build = this_build();
 
-  void serialize(auto& archive) { archive(id, incarnation, machine, pid, address, memory_bytes, shared_memory, place); }
+  void serialize(auto& archive) {
+    archive(build, id, incarnation, machine, pid, address, memory_bytes, shared_memory, place);
+  }
 };
 
 /// Seconds since the attempt started on a worker, by its own clock, and how many of them it has spent computing.

@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "net/address.h"
 #include "plan/plan.h"
+#include "protocol/build.h"
 #include "protocol/common.h"
 #include "runtime/records.h"
 
@@ -16,9 +17,10 @@ namespace loomsplit::protocol {
 
 /// The elected scheduler's answer to `Hello`. Any other coordinator closes the channel instead.
 struct Welcome {
-  uint64_t epoch = 0;  ///< Grows with each election.
+  uint64_t epoch = 0;                ///< Grows with each election.
+  std::string build = this_build();  ///< If the worker's differs, it hasn't joined.
 
-  void serialize(auto& archive) { archive(epoch); }
+  void serialize(auto& archive) { archive(epoch, build); }
 };
 
 struct SchedulerHeartbeat {

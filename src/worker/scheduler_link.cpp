@@ -133,20 +133,25 @@ void SchedulerLink::on_message(Coordinator& from, ByteView bytes) {
   protocol::ToWorker message = protocol::decode_to_worker(bytes);
   const std::lock_guard lock(mutex_);
   if (from.closing) return;
-  if (const auto* welcome = std::get_if<protocol::Welcome>(&message)) return on_welcome(from, welcome->epoch);
+  if (const auto* welcome = std::get_if<protocol::Welcome>(&message)) return on_welcome(from, *welcome);
   if (&from != scheduler_) return;
   silent_periods_ = 0;
   if (!std::holds_alternative<protocol::SchedulerHeartbeat>(message))
     handlers_.on_order(std::move(message), from.channel);
 }
 
-void SchedulerLink::on_welcome(Coordinator& from, uint64_t epoch) {
+void SchedulerLink::on_welcome(Coordinator& from, const protocol::Welcome& welcome) {
   if (&from == scheduler_) return;
-  if (scheduler_ != nullptr && epoch <= epoch_) return hang_up(from);
+  if (welcome.build != protocol::this_build()) {
+    if (std::exchange(from.denial_logged, true)) return;
+    return spdlog::error("can't join: the scheduler runs Loomsplit {}, and this is {}", welcome.build,
+                         protocol::this_build());
+  }
+  if (scheduler_ != nullptr && welcome.epoch <= epoch_) return hang_up(from);
   if (scheduler_ != nullptr) lose_scheduler("another has been elected");
   spdlog::debug("joined the scheduler at {}", net::to_string(from.address));
   scheduler_ = &from;
-  epoch_ = epoch;
+  epoch_ = welcome.epoch;
   silent_periods_ = 0;
   newly_welcomed_ = true;
   changed_.notify_all();

@@ -46,7 +46,7 @@ class SchedulerLink {
   void call(Coordinator& coordinator, Instant now);
   void hang_up(Coordinator& coordinator);
   void on_message(Coordinator& from, ByteView bytes);
-  void on_welcome(Coordinator& from, uint64_t epoch);
+  void on_welcome(Coordinator& from, const protocol::Welcome& welcome);
   void on_close(Coordinator& from, const Error& why);
   void lose_scheduler(std::string_view why);
 

@@ -131,7 +131,10 @@ void Run::use_plan(const PlanPtr& plan) {
   ++context_.counters.attempts;
   context_.registry.when_durable(in_this_phase([this, attempt, plan] {
     enter(Phase::executing);
-    attempt_ = std::make_unique<Attempt>(context_, attempt, plan, workers_, detail_->get());
+    // Another build may number loops and pieces differently, or round differently.
+    RunDetail& detail = detail_->get();
+    if (std::exchange(detail.build, protocol::this_build()) != protocol::this_build()) detail.checkpoints.clear();
+    attempt_ = std::make_unique<Attempt>(context_, attempt, plan, workers_, detail);
   }));
 }
 

@@ -55,6 +55,13 @@ void Scheduler::closed(ChannelId channel) {
 
 void Scheduler::join(ChannelId channel, protocol::Hello hello) {
   if (hello.id.empty()) return context_.host.disconnect(channel);
+  if (hello.build != protocol::this_build()) {
+    if (other_builds_.insert(hello.build).second) {
+      context_.host.note(fmt::format("worker {} and any like it can't join: it runs Loomsplit {}, and this is {}",
+                                     hello.id, hello.build, protocol::this_build()));
+    }
+    return context_.host.send(channel, protocol::Welcome{epoch_});
+  }
   if (Worker* old = context_.pool.find(hello.id); old != nullptr && old->connected()) {
     lose(*old, old->hello.incarnation == hello.incarnation ? "lost its connection" : "was restarted");
   }

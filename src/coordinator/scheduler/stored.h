@@ -108,9 +108,10 @@ struct RunDetail {
   Report report;
   NamedArrays outputs;
   store::Blob timeline;
-  Layout layout;  ///< Of the same attempt as `report`.
+  Layout layout;      ///< Of the same attempt as `report`.
+  std::string build;  ///< The one that wrote `checkpoints`.
 
-  void serialize(auto& archive) { archive(submission, checkpoints, log, report, outputs, timeline, layout); }
+  void serialize(auto& archive) { archive(submission, checkpoints, log, report, outputs, timeline, layout, build); }
 };
 
 /// An encoded `RunDetail`: here if it is that of a small submission, or else a range of a blob that a batch shares.

@@ -172,5 +172,22 @@ TEST(Log, MovesToTheStoreInSegmentsAndStopsAtItsBound) {
   EXPECT_GT(entries, 7000);
 }
 
+TEST(Checkpoint, OfAnotherBuildIsNotResumedFrom) {
+  World world(2);
+  const RunId run = world.submit();
+  world.checkpoint(run, outer(4));
+  RunDetail detail = world.durable_detail(run);
+  detail.build = "another";
+  world.records.at(run).detail = {.text = to_stored(detail)};
+  world.replace_scheduler();
+  world.join(0);
+  world.join(1);
+  EXPECT_THAT(world.order(run).resumes, IsEmpty());
+
+  world.checkpoint(run, outer(2));
+  EXPECT_THAT(names(world.durable_detail(run).checkpoints), ElementsAre(outer(2)));
+  EXPECT_EQ(world.durable_detail(run).build, protocol::this_build());
+}
+
 }  // namespace
 }  // namespace loomsplit::coordinator

@@ -217,5 +217,16 @@ TEST(Cut, IsNotAssumedForACrashOrASingleReset) {
   EXPECT_THAT(world.crew(run), ElementsAre(0));
 }
 
+TEST(Failure, AWorkerOfAnotherBuildGetsNoRuns) {
+  World world(2);
+  world.replace_scheduler();
+  world.workers[1].hello.build = "another";
+  world.join(0);
+  world.join(1);
+  const RunId run = world.submit();
+  world.pass(30s);
+  EXPECT_THAT(world.crew(run), ElementsAre(0));
+}
+
 }  // namespace
 }  // namespace loomsplit::coordinator

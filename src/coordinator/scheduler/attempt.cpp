@@ -99,6 +99,8 @@ std::optional<CheckpointLedger::Gathered> Attempt::add_part(plan::Rank rank, pro
 
 void Attempt::complain(plan::Rank rank, plan::Rank peer, bool closed) {
   require(peer < members_.size() && peer != rank, "a worker complains of a peer that it doesn't have");
+  // It needs nothing more, and a peer that still needs something from it complains by itself.
+  if (members_[rank].finished) return;
   complaints_.push_back({rank, peer, closed});
   verdict_at_ = std::min(verdict_at_, context_.now() + (closed ? kGatherClosed : kGatherSilent));
 }

@@ -228,5 +228,16 @@ TEST(Failure, AWorkerOfAnotherBuildGetsNoRuns) {
   EXPECT_THAT(world.crew(run), ElementsAre(0));
 }
 
+TEST(Failure, AComplaintFromAWorkerThatHasFinishedRestartsNothing) {
+  World world(2);
+  const RunId run = world.submit();
+  world.say(0, world.result_of(run, 0));
+  world.complain(run, 0, 1, protocol::FailureKind::peer_closed);
+  world.pass(1s);
+  world.say(1, world.result_of(run, 1));
+  EXPECT_EQ(world.record(run).state, RunState::succeeded);
+  EXPECT_EQ(world.record(run).attempts, 1);
+}
+
 }  // namespace
 }  // namespace loomsplit::coordinator

@@ -4,6 +4,7 @@
 
 #include "arrays/inputs.h"
 #include "base/error.h"
+#include "base/float_environment.h"
 #include "base/time.h"
 #include "graph/builder.h"
 #include "graph/file.h"
@@ -77,6 +78,7 @@ class LogForwarder : public reference::Observer {
 
   void on_emit(NodeId id, const Path& path, ByteView value) override {
     const py::gil_scoped_acquire gil;
+    const StandardFloatEnvironment restored_afterwards;
     py::dict iterations;
     for (const auto& [loop, iteration] : path) iterations[py::str(graph_.loops[loop].name)] = iteration;
     const Node& node = graph_[id];
@@ -93,6 +95,7 @@ std::function<void()> signal_poller() {
   return [last = Clock::now()]() mutable {
     if (Clock::now() - last < std::chrono::milliseconds(50)) return;
     const py::gil_scoped_acquire gil;
+    const StandardFloatEnvironment restored_afterwards;
     if (PyErr_CheckSignals() != 0) throw py::error_already_set();
     last = Clock::now();
   };

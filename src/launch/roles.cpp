@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "api/server.h"
+#include "base/float_environment.h"
 #include "coordinator/coordinator.h"
 #include "launch/host.h"
 #include "store/node.h"
@@ -104,6 +105,7 @@ void run_worker(const Config& config, uint32_t index) {
 void run_role(const std::string& role, const Config& config, uint32_t index) {
   const sigset_t signals = termination();
   sigprocmask(SIG_BLOCK, &signals, nullptr);
+  const StandardFloatEnvironment environment;
   prctl(PR_SET_NAME, "loomsplit");  // It was started as /proc/self/exe.
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
   if (role == "coordinator") return run_coordinator(config);

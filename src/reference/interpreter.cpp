@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "base/error.h"
+#include "base/float_environment.h"
 #include "base/huge_pages.h"
 #include "graph/text.h"
 #include "graph/validate.h"
@@ -192,6 +193,7 @@ Arrays run_local(const Graph& graph, const Arrays& inputs, const Options& option
   for (const auto& [name, array] : inputs) types[name] = array.type;
   check_inputs(graph, types);
   for (const auto& [name, array] : inputs) validate(array.type, array.data);
+  const StandardFloatEnvironment environment;
   return Interpreter(graph, options).run(inputs);
 }
 

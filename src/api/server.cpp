@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "api/browser_guard.h"
 #include "api/routes.h"
@@ -79,6 +80,12 @@ void check_is_safe(const ServerOptions& options) {
           net::to_string(options.listen));
 }
 
+void reject_other_users(const net::HttpRequest& request) {
+  if (request.local_user() == ::geteuid()) return;
+  fail(ErrorKind::denied,
+       "this cluster has no tokens, so only the user who started it may use it; to share one, see `loomsplit init`");
+}
+
 std::string normal_hash(const std::string& hash) {
   return hash.empty() ? hash : store::to_hex(store::digest_from_hex(hash));
 }
@@ -122,6 +129,7 @@ struct Server::Parts {
       const Route& route = find_route(request, call.name);
       pattern = route.pattern;
       if (route.access != Access::anyone || stage == Stage::headers) {
+        if (!has_tokens) reject_other_users(request);
         call.caller = services.users.authenticate(request.headers);
       }
       if (route.access == Access::admin && !call.caller.admin) fail(ErrorKind::denied, "only an admin may do this");

@@ -20,7 +20,8 @@ struct ServerOptions {
   /// PEM files. Without them the server speaks plain HTTP.
   std::filesystem::path certificate;
   std::filesystem::path private_key;
-  /// `hash_token` of the token of the user "admin". Without it there are no tokens, and clients name their user.
+  /// `hash_token` of the token of the user "admin". Without it there are no tokens: only this process's Unix user is
+  /// served, under any name that it gives.
   std::string admin_token_hash;
   /// How long an uploaded array is kept, unless its owner asks for another time.
   std::chrono::seconds upload_retention = std::chrono::hours(30 * 24);

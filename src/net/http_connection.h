@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "net/http.h"
+#include "net/local_user.h"
 #include "net/socket.h"
 
 namespace loomsplit::net {
@@ -49,6 +50,7 @@ class HttpConnection {
   bool is_quiet() const;
   bool has_hung_up() const;
   Address peer() const { return stream_.peer(); }
+  std::optional<uid_t> local_user() const { return user_at_other_end(stream_.fd()); }
   /// Thread-safe. Makes the call in progress, and all later ones, fail.
   void cut() const;
 

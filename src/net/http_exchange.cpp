@@ -65,10 +65,11 @@ void HttpExchange::read_head() {
     connection_.set_timeout(options_.io_timeout);
     head_ = connection_.read_head(HttpConnection::Expect::request, options_.max_header_bytes);
     request_consumed_ = !head_.has_body;
-    request_ = {
-        .method = head_.method, .headers = std::move(head_.headers), .peer = connection_.peer(), .abandoned = [this] {
-          return connection_.has_hung_up();
-        }};
+    request_ = {.method = head_.method,
+                .headers = std::move(head_.headers),
+                .peer = connection_.peer(),
+                .abandoned = [this] { return connection_.has_hung_up(); },
+                .local_user = [this] { return connection_.local_user(); }};
     parse_target(head_.target, request_);
   } catch (const Error& error) {
     throw Rejection{error.kind() == ErrorKind::refused ? 431 : 400, error.what()};

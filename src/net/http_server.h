@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <memory>
 #include <optional>
 #include <vector>
@@ -21,6 +23,8 @@ struct HttpRequest {
   Address peer;
   /// True once the client has left or the server is stopping. A long poll should ask several times a second.
   std::function<bool()> abandoned;
+  /// See `user_at_other_end`.
+  std::function<std::optional<uid_t>()> local_user;
 };
 
 struct HttpResponse {

@@ -104,6 +104,14 @@ def test_results_survive_a_kill_even_without_a_given_directory(up, tmp_path, coo
     assert ls.connect(up().url).run(run.id).result(timeout=60)["y"].tolist() == (x * 2).tolist()
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+def test_only_its_owner_may_use_it(up):
+    url = up("--temporary").url + "/v1/runs"
+    fetch = ["/usr/bin/python3", "-I", "-c", "import sys, urllib.request as r; r.urlopen(sys.argv[1])", url]
+    assert subprocess.run(fetch, env={}, timeout=60).returncode == 0
+    assert b"HTTP Error 401" in subprocess.run(fetch, user="nobody", env={}, capture_output=True, timeout=60).stderr
+
+
 def test_a_directory_serves_one_cluster_of_one_size(up, tmp_path):
     cluster = up("--dir", tmp_path / "d")
     again = ["up", "--workers", 1, "--port", 0, "--dir", cluster.dir]

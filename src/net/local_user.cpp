@@ -1,0 +1,67 @@
+#include "net/local_user.h"
+
+#include <linux/inet_diag.h>
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <cstring>
+
+#include "base/error.h"
+#include "base/file.h"
+
+namespace loomsplit::net {
+namespace {
+
+/// Returns the address's family, or `AF_UNSPEC` if the connection is gone.
+uint8_t read_name(int socket, decltype(&::getsockname) get_name, __be32 (&host)[4], __be16& port) {
+  union {
+    sockaddr any;
+    sockaddr_in v4;
+    sockaddr_in6 v6;
+  } name{};
+  socklen_t size = sizeof name;
+  if (get_name(socket, &name.any, &size) != 0) return AF_UNSPEC;
+  if (name.any.sa_family == AF_INET) {
+    host[0] = name.v4.sin_addr.s_addr;
+    port = name.v4.sin_port;
+  } else {
+    std::memcpy(host, &name.v6.sin6_addr, sizeof host);
+    port = name.v6.sin6_port;
+  }
+  return name.any.sa_family;
+}
+
+}  // namespace
+
+std::optional<uid_t> user_at_other_end(int socket) {
+  struct {
+    nlmsghdr header;
+    inet_diag_req_v2 body;
+  } question{{.nlmsg_len = sizeof question, .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST},
+             {.sdiag_protocol = IPPROTO_TCP, .id = {.idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
+  inet_diag_sockid& wanted = question.body.id;
+  read_name(socket, ::getsockname, wanted.idiag_dst, wanted.idiag_dport);
+  question.body.sdiag_family = read_name(socket, ::getpeername, wanted.idiag_src, wanted.idiag_sport);
+  if (question.body.sdiag_family == AF_UNSPEC) return std::nullopt;
+
+  struct {
+    nlmsghdr header;
+    inet_diag_msg body;
+  } answer{};
+  // The kernel has answered by the time that `send` returns.
+  const Descriptor kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  if (!kernel || ::send(kernel.get(), &question, sizeof question, 0) < 0 ||
+      ::recv(kernel.get(), &answer, sizeof answer, 0) < 0) {
+    fail(ErrorKind::unavailable, "can't ask the kernel whose connection this is: {}", std::strerror(errno));
+  }
+  // A closed socket has no inode and passes for root's. For one that is gone, a listener on its port is described.
+  const inet_diag_msg& found = answer.body;
+  if (answer.header.nlmsg_type != SOCK_DIAG_BY_FAMILY || found.idiag_inode == 0 || found.idiag_state == TCP_LISTEN) {
+    return std::nullopt;
+  }
+  return found.idiag_uid;
+}
+
+}  // namespace loomsplit::net

@@ -1,0 +1,24 @@
+#include "net/local_user.h"
+
+#include <unistd.h>
+
+#include "net/socket.h"
+#include "unit/net/helpers.h"
+
+namespace loomsplit::net {
+namespace {
+
+TEST(LocalUser, IsKnownOnlyWhileTheOtherEndIsOpen) {
+  const Listener listener = listen_on({"127.0.0.1", 0});
+  std::optional<Descriptor> client = start_connecting(*resolve_at_once(listener.address));
+  Descriptor served;
+  ASSERT_TRUE(eventually([&] { return static_cast<bool>(served = accept_from(listener)); }));
+  EXPECT_EQ(user_at_other_end(served.get()), ::geteuid());
+  ::shutdown(client->get(), SHUT_WR);
+  EXPECT_EQ(user_at_other_end(served.get()), ::geteuid());
+  client.reset();
+  EXPECT_EQ(user_at_other_end(served.get()), std::nullopt);
+}
+
+}  // namespace
+}  // namespace loomsplit::net

@@ -32,10 +32,12 @@ struct Coordinator::Parts {
         store(options.storage_nodes, options.credentials),
         driver(checked(options.policy), etcd, store),
         workers(options.listen, options.credentials, [this](const auto& channel) { return driver.accept(channel); }),
-        peers({.address = options.peer_listen, .credentials = options.credentials, .max_threads = kMaxForwardedCalls},
+        peers({.address = options.peer_listen,
+               .credentials = options.credentials.among_coordinators(),
+               .max_threads = kMaxForwardedCalls},
               [this](ByteView request) { return answer_forwarded(driver, request); }),
         election(std::in_place, etcd, election_options(options, peers.address(), driver)),
-        router(driver, *election, options.credentials),
+        router(driver, *election, options.credentials.among_coordinators()),
         janitor(std::in_place, router, etcd, store),
         front(router, etcd, store, *janitor) {}
 

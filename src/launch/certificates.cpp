@@ -90,7 +90,7 @@ Identity issue(const Identity& authority, const std::string& name, const std::st
   Draft draft(name);
   draft.extend(NID_basic_constraints, "critical,CA:FALSE");
   draft.extend(NID_key_usage, "critical,digitalSignature");
-  draft.extend(NID_ext_key_usage, "serverAuth,clientAuth");
+  draft.extend(NID_ext_key_usage, host.empty() ? "serverAuth" : "serverAuth,clientAuth");
   draft.extend(NID_subject_alt_name, host.empty() ? "DNS:member.loomsplit.invalid"
                                                   : fmt::format("DNS:{},{}:{}", kCoordinatorName,
                                                                 is_numeric_host(host) ? "IP" : "DNS", host));

@@ -18,7 +18,8 @@ struct Identity {
 
 Identity make_authority();
 
-/// For both ends of a connection. A coordinator gives its `host`; a certificate without one can't pose as the API.
+/// For both ends of a connection. A coordinator gives its `host`; a certificate without one can't pose as the API,
+/// and lacks the client usage that etcd and `TlsRole::coordinator` ask for.
 Identity issue(const Identity& authority, const std::string& name, const std::string& host = {});
 
 /// Writes the three files that a machine needs. The authority's key is not among them.

@@ -61,7 +61,7 @@ Command etcd_command(const Config& config, const InitialCluster& initial, const 
       fmt::format("--max-request-bytes={}", state::max_transaction_bytes),
       "--client-cert-auth",
       "--peer-client-cert-auth",
-      // The same check on clients would lock out etcd's own JSON gateway, so any member may be a client.
+      // The same check on clients would lock out etcd's own JSON gateway, so workers are kept out by their key usage.
       fmt::format("--peer-cert-allowed-hostname={}", kCoordinatorName),
       // The name above identifies a coordinator. Its source address needn't be the one that it listens on.
       "--experimental-peer-skip-client-san-verification",

@@ -47,7 +47,7 @@ Standing load(const Config& config, ByteView saved) {
 }  // namespace
 
 Witness::Witness(const Config& config)
-    : config_(config), credentials_(config.member_credentials()), saved_(read_saved(config)) {
+    : config_(config), credentials_(config.member_credentials().among_coordinators()), saved_(read_saved(config)) {
   standing_ = load(config, saved_);
   remember();
   const net::RpcServerOptions options{.address = config.listen_address(config.own_coordinator()->at(&Ports::keeper)),

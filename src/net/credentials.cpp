@@ -25,6 +25,12 @@ Credentials::Credentials(std::string secret, std::optional<TlsFiles> tls)
   if (tls_) context_ = make_tls_context(*tls_, TlsRole::member);
 }
 
+Credentials Credentials::among_coordinators() const {
+  Credentials narrowed = *this;
+  if (tls_) narrowed.context_ = make_tls_context(*tls_, TlsRole::coordinator);
+  return narrowed;
+}
+
 void Credentials::check_may_listen(const Address& address) const {
   require(!secret_.empty(), "can't listen on {} without the cluster's secret", to_string(address));
   require(tls_ || is_loopback(address), "can't listen on {} without TLS: it is beyond loopback", to_string(address));

@@ -29,6 +29,9 @@ class Credentials {
   /// Throws `invalid` if the secret is empty or a file can't be used.
   explicit Credentials(std::string secret, std::optional<TlsFiles> tls = std::nullopt);
 
+  /// The same, for connections on which the other end must be a coordinator.
+  Credentials among_coordinators() const;
+
   const std::string& secret() const { return secret_; }
   const std::optional<TlsFiles>& tls() const { return tls_; }
 

@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <system_error>
 
@@ -28,7 +29,9 @@ TlsContext make_tls_context(const TlsFiles& files, TlsRole role) {
   const TlsContext owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
   ensure(context != nullptr, "OpenSSL didn't start");
-  SSL_CTX_set_min_proto_version(context, role == TlsRole::member ? TLS1_3_VERSION : TLS1_2_VERSION);
+  const bool mutual = role == TlsRole::member || role == TlsRole::coordinator;
+  SSL_CTX_set_min_proto_version(context, mutual ? TLS1_3_VERSION : TLS1_2_VERSION);
+  if (mutual) SSL_CTX_set_purpose(context, role == TlsRole::member ? X509_PURPOSE_SSL_SERVER : X509_PURPOSE_SSL_CLIENT);
   // Every protocol above this has its own framing, which notices a stream that was cut short.
   SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF | SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_mode(context,

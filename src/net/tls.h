@@ -18,6 +18,7 @@ using TlsContext = std::shared_ptr<ssl_ctx_st>;
 
 enum class TlsRole {
   member,       ///< Either end of mutual TLS 1.3. Needs all three files.
+  coordinator,  ///< The same, but the other end's certificate must allow client use, as only coordinators' do.
   http_server,  ///< Asks for no client certificate, and ignores `ca`.
   http_client,  ///< The certificate and key are optional. With no `ca`, it trusts the system's authorities.
 };

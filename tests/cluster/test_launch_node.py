@@ -28,8 +28,8 @@ def test_machines_join_and_leave(tmp_path):
         eventually(lambda: coordinator.health()["workers"] == 2)
 
 
-def test_the_api_needs_a_token_and_etcd_a_members_certificate(tmp_path):
-    with machines(tmp_path, 1) as (coordinator,), machines(tmp_path / "other", 1) as (stranger,):
+def test_the_api_needs_a_token_and_etcd_a_coordinators_certificate(tmp_path):
+    with machines(tmp_path, 1, 1) as (coordinator, worker), machines(tmp_path / "other", 1) as (stranger,):
         coordinator.start()
         eventually(coordinator.health)
         ca, url = tmp_path / "ca.pem", f"https://{coordinator.host}:{API_PORT}/v1/workers"
@@ -38,8 +38,9 @@ def test_the_api_needs_a_token_and_etcd_a_members_certificate(tmp_path):
         assert http("GET", url, verify=ca, headers={"Authorization": f"Bearer {token}"}).status_code == 200
 
         assert coordinator.etcd("kv/range", key="AA==")
-        with pytest.raises(requests.ConnectionError):
-            coordinator.etcd("kv/range", identity=stranger.folder, key="AA==")
+        for other in (stranger, worker):
+            with pytest.raises(requests.ConnectionError):
+                coordinator.etcd("kv/range", identity=other.folder, key="AA==")
         with pytest.raises(requests.ConnectionError):
             http("POST", f"https://{coordinator.host}:{ETCD_PORT}/v3/kv/range", json={"key": "AA=="}, verify=ca)
 

@@ -43,6 +43,9 @@ class Registry {
 
   /// Runs `action` once all changes so far are durable, and this scheduler has since been seen to be the elected one.
   void when_durable(std::function<void()> action) { waiting_.push_back(std::move(action)); }
+  /// A commit with no changes only reads, and etcd before 3.4.42 can answer a read with old data after a pause or a
+  /// change of its leader. This makes the next commit a write, which a deposed scheduler can't get through.
+  void confirm_by_writing() { edit_cluster().age = age(); }
   /// Starts a commit of all that has gathered, unless one is under way.
   void flush();
 

@@ -101,7 +101,10 @@ void Scheduler::evict(Worker& worker, const Setback& setback) {
 
 void Scheduler::advance() {
   const Instant now = context_.now();
-  if (context_.clock.overslept()) context_.pool.expect_rejoining(now);
+  if (context_.clock.overslept()) {
+    context_.pool.expect_rejoining(now);
+    context_.registry.confirm_by_writing();
+  }
   if (now >= next_tick_) {
     next_tick_ = now + kTick / 2;
     tick();

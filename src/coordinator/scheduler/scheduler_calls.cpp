@@ -260,6 +260,7 @@ Census Scheduler::answer(const Caller& /*caller*/, const call::Count& /*count*/)
 
 Roots Scheduler::answer(const Caller& caller, const call::FindRoots& /*find*/) {
   require_admin(caller, "list what the store must keep");
+  context_.registry.confirm_by_writing();
   Roots roots;
   for (const auto& [id, run] : runs_) run->append_chunks(roots.chunks);
   roots.documents.reserve(context_.registry.runs().size());

@@ -239,5 +239,19 @@ TEST(Failure, AComplaintFromAWorkerThatHasFinishedRestartsNothing) {
   EXPECT_EQ(world.record(run).attempts, 1);
 }
 
+TEST(Failure, TheSchedulerProvesItsPlaceByAWriteAfterAPauseAndBeforeACollection) {
+  World world(1);
+  world.pass(1s);
+  const double at_first = world.cluster.age;
+  world.ask(call::Count{});
+  EXPECT_EQ(world.cluster.age, at_first);
+  world.ask(call::FindRoots{});
+  const double at_collection = world.cluster.age;
+  EXPECT_GT(at_collection, at_first);
+  world.pause_scheduler(5s);
+  world.ask(call::Count{});
+  EXPECT_GT(world.cluster.age, at_collection);
+}
+
 }  // namespace
 }  // namespace loomsplit::coordinator

@@ -153,6 +153,7 @@ struct NodeArguments {
       if (config.own_storage_node()) config.name += "-workers";  // It holds a worker's certificate only.
       config.data /= config.name;
     }
+    config.started_note = fs::absolute(file).replace_extension(".started");
     if (!directory.empty()) config.data = fs::absolute(directory);
     if (workers) config.workers.count = workers;
     if (first_port) config.workers.first_port = *first_port;

@@ -66,6 +66,8 @@ struct Config {
   WorkersConfig workers;
   ApiConfig api;
   Settings settings;
+  /// Kept apart from `data`, and written once a coordinator has some. It tells a lost disk from a first start.
+  std::filesystem::path started_note;
 
   /// Null on a machine that isn't one.
   const CoordinatorRef* own_coordinator() const;

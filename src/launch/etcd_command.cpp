@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "launch/certificates.h"
 
 namespace loomsplit::launch {
@@ -18,6 +20,13 @@ std::string url(const net::Address& address) { return "https://" + net::to_strin
 }  // namespace
 
 fs::path etcd_data(const Config& config) { return config.data / "etcd" / "data"; }
+
+/// The same test as etcd's own.
+bool has_log(const Config& config) {
+  std::error_code missing;
+  return std::ranges::any_of(fs::directory_iterator(etcd_data(config) / "member" / "wal", missing),
+                             [](const fs::path& file) { return file.extension() == ".wal"; });
+}
 
 std::string etcd_peer_url(const CoordinatorRef& coordinator) { return url(coordinator.at(&Ports::etcd_peers)); }
 

@@ -14,6 +14,7 @@ struct InitialCluster {
 };
 
 std::filesystem::path etcd_data(const Config& config);
+bool has_log(const Config& config);
 std::string etcd_peer_url(const CoordinatorRef& coordinator);
 
 /// Throws `not_found` if etcd isn't installed.

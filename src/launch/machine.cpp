@@ -47,7 +47,20 @@ void start_etcd(Supervisor& supervisor, const Config& config, const std::string&
   // This also finds out early whether etcd is installed.
   const Command alone = etcd_command(config, {.members = config.coordinators}, supervisor.log_of(name));
   if (config.coordinators.size() > 1) return supervisor.adopt(std::make_unique<EtcdKeeper>(config, alone.log));
+  require(has_log(config) || !fs::exists(config.started_note), "{}: {}", config.data.string(), kAllDataIsGone);
   supervisor.start({name, alone, agreement});
+}
+
+/// Returns false while there is no data yet.
+bool note_start(const Config& config) {
+  if (!has_log(config)) return false;
+  try {
+    if (fs::exists(config.started_note)) return true;
+    write_file_durably(config.started_note, "While this file is here, an empty disk doesn't start a new cluster.\n");
+  } catch (const Error& error) {
+    spdlog::warn("{}; without that file, the loss of all disks looks like a first start", error.what());
+  }
+  return true;
 }
 
 /// Saves what the children read, so that an edit to the original takes effect for all of them or none.
@@ -88,8 +101,10 @@ void run_node(const Config& config) {
   const std::vector<PortReservation> ports = reserve_ports(config);
   start_machine(supervisor, config, "", Leaving::workers_first);
   spdlog::info("{} has started; its logs are in {}", config.name, supervisor.log_of("any").parent_path().string());
+  bool noted = !config.own_coordinator();
   // Later on, a process that keeps dying is no reason to take the others down.
   for (const Instant started = Clock::now(); supervisor.tend();) {
+    noted = noted || note_start(config);
     if (Clock::now() - started < kStartingTime) supervisor.check_health();
   }
 }

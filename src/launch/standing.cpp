@@ -7,7 +7,8 @@
 
 namespace loomsplit::launch {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, disk, founders, marks, old, learner, recovering, has_log, running)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, disk, founders, marks, old, learner, recovering, has_log, running,
+                                   has_started)
 
 namespace {
 
@@ -58,8 +59,12 @@ std::optional<Founders> founders_to_start_with(const Situation& now) {
 }
 
 Decision decide_without_usable_data(const Situation& now) {
+  const bool all_blank = is_blank(now.self) && count(now.peers, is_blank) == now.peers.size();
+  if (all_blank && (now.self.has_started || count(now.peers, &Standing::has_started) > 0)) {
+    return {Decision::wait, kAllDataIsGone};
+  }
   if (std::optional<Founders> founders = founders_to_start_with(now)) return {Decision::found, "", *founders};
-  if (is_blank(now.self) && count(now.peers, is_blank) == now.peers.size()) {
+  if (all_blank) {
     return {Decision::wait, fmt::format("a new cluster starts once all {} coordinators answer, since a silent one may "
                                         "hold data; {} do",
                                         now.coordinators, now.peers.size() + 1)};

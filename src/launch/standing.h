@@ -18,6 +18,10 @@ constexpr uint64_t kRejoinLeap = uint64_t{1} << 20;
 /// Added to all marks in a recovery, so that all other disks become old.
 constexpr uint64_t kRecoveryLeap = uint64_t{1} << 40;
 
+inline constexpr char kAllDataIsGone[] =
+    "this cluster has run before, but no coordinator that answers has data. Are the disks mounted? To begin again with "
+    "nothing, delete the .started file beside each coordinator's configuration";
+
 /// What a coordinator keeps beside its etcd data, and tells the others.
 struct Standing {
   std::string name;
@@ -29,8 +33,9 @@ struct Standing {
   uint64_t learner = 0;     ///< The member's id, until it is promoted.
   bool recovering = false;  ///< An operator has declared this the only data left.
 
-  bool has_log = false;  ///< These two describe the moment.
+  bool has_log = false;  ///< These three describe the moment.
   bool running = false;
+  bool has_started = false;  ///< The machine has had data, on whatever disk.
 
   uint64_t mark_of(const std::string& coordinator) const;
   /// Takes over a witness's marks for the others, and learns from it whether this disk is old.

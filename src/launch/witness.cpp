@@ -18,13 +18,6 @@ const net::ChannelLimits kLimits{.max_message_bytes = 64 << 10, .max_queued_byte
 
 fs::path standing_file(const Config& config) { return config.data / "etcd" / "standing.json"; }
 
-/// The same test as etcd's own.
-bool has_log(const Config& config) {
-  std::error_code missing;
-  return std::ranges::any_of(fs::directory_iterator(etcd_data(config) / "member" / "wal", missing),
-                             [](const fs::path& file) { return file.extension() == ".wal"; });
-}
-
 Bytes read_saved(const Config& config) {
   return fs::exists(standing_file(config)) ? read_file(standing_file(config)) : Bytes();
 }
@@ -62,10 +55,11 @@ Witness::Witness(const Config& config)
 }
 
 Standing Witness::standing() const {
-  const bool log = has_log(config_);
+  const bool started = fs::exists(config_.started_note), log = has_log(config_);
   const std::lock_guard lock(mutex_);
   Standing standing = standing_;
   standing.has_log = log;
+  standing.has_started = started;
   return standing;
 }
 

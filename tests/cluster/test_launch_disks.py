@@ -54,6 +54,27 @@ def test_a_new_cluster_waits_for_every_coordinator(tmp_path):
         assert c.has("key")
 
 
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_a_cluster_without_its_disks_begins_again_only_when_told_to(tmp_path, coordinators):
+    with machines(tmp_path, coordinators) as group:
+        notes = [machine.folder / "node.started" for machine in group]
+        start(*group)
+        group[0].put("first")
+        eventually(lambda: all(note.exists() for note in notes))
+        kill(*group)
+        for machine in group:
+            machine.empty_disk()
+        start(*group)
+        eventually(lambda: all(machine.said("Are the disks mounted?") for machine in group))
+        assert not any(list(machine.data.rglob("*.wal")) for machine in group)
+
+        kill(*group)
+        for note in notes:
+            note.unlink()
+        start(*group)
+        assert not group[0].has("first")
+
+
 def test_an_intact_disk_keeps_its_member(cluster):
     a, b, _ = cluster
     member = a.member_id()

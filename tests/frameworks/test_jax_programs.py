@@ -159,6 +159,8 @@ def test_bad_arguments():
         ls.from_jax(lambda x: x, x=normal(2))
     with pytest.raises(ls.Invalid, match="'x'.*complex128"):
         ls.from_jax(lambda x: {"y": x}, x=np.ones(2, complex))
+    with pytest.raises(ls.Invalid, match="apply at"):
+        ls.from_jax(lambda x: {"y": x.at[1].apply(jnp.sin)}, x=normal(2))
     with pytest.raises(ls.Invalid, match="random_bits"):
         ls.from_jax(lambda x: {"y": jax.random.normal(jax.random.key(0)) + x}, x=normal(2))
     with pytest.raises(ls.Invalid, match="debug_print"):

@@ -114,6 +114,8 @@ def test_agrees_with_tensorflow(name, dtype):
     lambda x, k: tf.gather_nd(x, [[k + 4]]),
     lambda x, k: tf.tensor_scatter_nd_add(x, [[k - 3]], x[:1]),
     lambda x, k: k // (k - 2),
+    lambda x, k: tf.linalg.inv(tf.stack([x[:2], x[:2] * 2])),
+    lambda x, k: tf.linalg.solve(tf.stack([x[:2], x[:2] * 2]), x[:2, None]),
     lambda x, k: tf.debugging.check_numerics(x / 0, "overflow"),
 ])
 def test_what_fails_in_tensorflow_fails_the_run(fn):

@@ -229,6 +229,11 @@ def test_shapes_that_are_not_static_are_refused(fn, message, style):
         Model(fn, style, **INPUTS).imported()
 
 
+def test_a_cast_that_truncates_is_refused():
+    with pytest.raises(ls.Invalid, match="Cast with Truncate"):
+        Model(lambda x, n: tf.raw_ops.Cast(x=x, DstT=tf.float32, Truncate=True), "functional", **INPUTS).imported()
+
+
 def test_switches_and_merges_made_by_hand():
     def fn(x, n):
         small, large = tf.raw_ops.Switch(data=x, pred=n > 0)

@@ -266,6 +266,8 @@ def rule_for(equation: Any) -> tuple[str, Rule | None]:
         return kind, None
     if others := [like.dtype for like in types if like.dtype not in CODES]:
         return f"{kind} on {others[0]}", _UINT32_RULES.get((kind, *(str(like.dtype) for like in types)))
+    if kind == "scatter" and equation.params["update_jaxpr"] is not None:
+        return "x.at[...].apply", None
     if kind == "lu" and types[0].shape[-2] != types[0].shape[-1]:
         return "lu of a matrix that isn't square", None
     return kind, _RULES[kind]

@@ -29,6 +29,8 @@ def rule_for(node: Node) -> tuple[str, Rule | None]:
         return node.kind, None
     if node.kind == "TensorArrayV3" and node["dynamic_size"]:
         return "TensorArrayV3 with dynamic_size", None
+    if node.kind == "Cast" and node["Truncate"] and (node["SrcT"], node["DstT"]) == (np.float64, np.float32):
+        return "Cast with Truncate", None
     if node.kind == "BiasAdd" and node["data_format"] != b"NHWC":
         return "BiasAdd with channels first", None
     for name in node.type_attributes():
@@ -104,6 +106,19 @@ def _triangular_solve(a: Array, b: Array, node: Node) -> Array:
     return ls.solve_triangular(swap_last_axes(a) if node["adjoint"] else a, b, lower=node["lower"] != node["adjoint"])
 
 
+def _inverting(function: Callable[..., Array]) -> Rule:
+    """As in TensorFlow, a singular matrix fails. It shows as a result that isn't finite, although the operands are."""
+
+    def invert(a: Array, *others: Array, node: Node) -> Array:
+        fine = ls.all(ls.isfinite(result := function(swap_last_axes(a) if node["adjoint"] else a, *others)))
+        for operand in (a, *others):
+            fine = fine | ls.any(~ls.isfinite(operand))
+        ls.check(fine, "the matrix is not invertible")
+        return result
+
+    return Rule(invert)
+
+
 def _check_numerics(x: Array, node: Node) -> Array:
     ls.check(ls.isfinite(x), f"a value is not finite: {ascii(node['message'].decode(errors='replace')[:200])}")
     return x
@@ -163,8 +178,8 @@ _RULES: dict[str, Rule] = {
     "MatMul": _matmul("transpose_a", "transpose_b"),
     **dict.fromkeys(["BatchMatMul", "BatchMatMulV2"], _matmul("adj_x", "adj_y")),
     "Einsum": Rule(lambda *operands, node: ls.einsum(node["equation"].decode(), *operands)),
-    "MatrixSolve": Rule(lambda a, b, node: ls.solve(swap_last_axes(a) if node["adjoint"] else a, b)),
-    "MatrixInverse": Rule(lambda a, node: ls.linalg.inv(swap_last_axes(a) if node["adjoint"] else a)),
+    "MatrixSolve": _inverting(ls.solve),
+    "MatrixInverse": _inverting(ls.linalg.inv),
     "MatrixTriangularSolve": Rule(_triangular_solve),
     "CheckNumerics": Rule(_check_numerics),
     "Assert": Rule(_assert),

@@ -5,7 +5,6 @@
 #include <openssl/x509v3.h>
 
 #include "base/file.h"
-#include "launch/config.h"
 
 namespace loomsplit::launch {
 namespace {
@@ -74,12 +73,22 @@ class Draft {
   Certificate certificate_;
 };
 
+std::string permitted_name(const std::string& host) {
+  if (!is_numeric_host(host)) return "permitted;DNS:" + host;
+  const bool v6 = host.find(':') != std::string::npos;
+  return fmt::format("permitted;IP:{}/{}", host, v6 ? "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff" : "255.255.255.255");
+}
+
 }  // namespace
 
-Identity make_authority() {
+Identity make_authority(const std::vector<CoordinatorRef>& coordinators) {
   Draft draft("Loomsplit cluster authority");
   draft.extend(NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   draft.extend(NID_key_usage, "critical,keyCertSign,cRLSign");
+  // A kind of name that isn't listed at all is unrestricted.
+  std::string names = fmt::format("critical,{},{}", permitted_name("loomsplit.invalid"), permitted_name("127.0.0.1"));
+  for (const CoordinatorRef& coordinator : coordinators) names += "," + permitted_name(coordinator.host);
+  draft.extend(NID_name_constraints, names);
   return draft.sign_itself();
 }
 

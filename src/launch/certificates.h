@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "launch/config.h"
 #include "net/tls.h"
 
 namespace loomsplit::launch {
@@ -16,7 +17,8 @@ struct Identity {
   std::string key;
 };
 
-Identity make_authority();
+/// It can vouch for no host but the coordinators', so a browser that trusts it can't be fooled about other sites.
+Identity make_authority(const std::vector<CoordinatorRef>& coordinators);
 
 /// For both ends of a connection. A coordinator gives its `host`; a certificate without one can't pose as the API,
 /// and lacks the client usage that etcd and `TlsRole::coordinator` ask for.

@@ -104,7 +104,7 @@ std::string init_cluster(const ClusterFiles& files, const InitOptions& options) 
   create_directories_durably(files.root);
   const Descriptor lock = lock_directory(files.root);
   for (const fs::path& path : {files.admin(), files.machines(), files.ca()}) require_absent(path);
-  const Secrets secrets{make_authority(), absl::BytesToHexString(net::random_bytes(32))};
+  const Secrets secrets{make_authority(common.coordinators), absl::BytesToHexString(net::random_bytes(32))};
   create_directories_durably(files.admin(), 0700);
   write_file_durably(files.ca(), secrets.authority.certificate);
   write_file_durably(authority_key(files), secrets.authority.key, 0600);

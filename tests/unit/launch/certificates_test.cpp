@@ -22,7 +22,7 @@ class Certificates : public testing::Test {
 
  private:
   ScratchDirectory scratch_;
-  Identity authority_ = make_authority();
+  Identity authority_ = make_authority({{"a", "127.0.0.1"}, {"b", "Node_1.example"}, {"c", "fd00::1"}});
 };
 
 TEST_F(Certificates, LetAWorkerReachMembersButNotThePortsBetweenCoordinators) {
@@ -34,6 +34,14 @@ TEST_F(Certificates, LetAWorkerReachMembersButNotThePortsBetweenCoordinators) {
   EXPECT_TRUE(reaches(inner, inner));
   EXPECT_FALSE(reaches(worker, inner));
   EXPECT_FALSE(reaches(inner, worker));
+}
+
+TEST_F(Certificates, AreValidOnlyForTheCoordinatorsHosts) {
+  const net::Credentials worker = machine("w");
+  for (const char* host : {"Node_1.example", "fd00::1"}) EXPECT_TRUE(reaches(worker, machine("c", host))) << host;
+  for (const char* host : {"other.example", "192.0.2.1", "fd00::2"}) {
+    EXPECT_FALSE(reaches(worker, machine("c", host))) << host;
+  }
 }
 
 }  // namespace

@@ -23,15 +23,17 @@ Graph only_inputs(const Graph& graph) {
 
 }  // namespace
 
-GraphChecker::GraphChecker(store::Client& store) : store_(store), known_(kCachedItems) {}
+GraphChecker::GraphChecker(coordinator::Coordinator& owner) : owner_(owner), known_(kCachedItems) {}
 
 std::shared_ptr<const Graph> GraphChecker::inputs_of(const store::Blob& file) {
   if (auto known = known_.find(file.chunks)) return known;
   if (!loaders_.try_acquire_for(kLoaderWait)) fail(ErrorKind::unavailable, "too many new graphs are being checked");
   const absl::Cleanup release = [this] { loaders_.release(); };
   if (auto known = known_.find(file.chunks)) return known;
-  const Graph graph = load_graph(store_.read(file));
-  return known_.insert(file.chunks, only_inputs(graph), 1 + file.chunks.size() + graph.inputs.size());
+  Graph graph = load_graph(owner_.store().read(file));
+  auto inputs = known_.insert(file.chunks, only_inputs(graph), 1 + file.chunks.size() + graph.inputs.size());
+  owner_.offer_graph(file, std::move(graph));
+  return inputs;
 }
 
 void GraphChecker::check(const store::Blob& file, const coordinator::NamedArrays& inputs) {

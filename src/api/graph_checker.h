@@ -3,9 +3,8 @@
 #include <semaphore>
 
 #include "api/lru_cache.h"
-#include "coordinator/records.h"
+#include "coordinator/coordinator.h"
 #include "graph/graph.h"
-#include "store/client.h"
 
 namespace loomsplit::api {
 
@@ -14,7 +13,7 @@ constexpr uint64_t kMaxGraphBytes = uint64_t{256} << 20;
 /// Validates stored graph files, each only once while it is in use.
 class GraphChecker {
  public:
-  explicit GraphChecker(store::Client& store);
+  explicit GraphChecker(coordinator::Coordinator& owner);
 
   /// Throws `invalid` unless the file is a valid graph that takes exactly these inputs.
   void check(const store::Blob& file, const coordinator::NamedArrays& inputs);
@@ -22,7 +21,7 @@ class GraphChecker {
  private:
   std::shared_ptr<const Graph> inputs_of(const store::Blob& file);
 
-  store::Client& store_;
+  coordinator::Coordinator& owner_;
   LruCache<std::vector<store::ChunkRef>, Graph> known_;  ///< Only the graphs' inputs are kept.
   std::counting_semaphore<> loaders_{4};                 ///< Bounds the memory that whole graphs take.
 };

@@ -101,7 +101,7 @@ struct Server::Parts {
                  .users = Users(owner.etcd(), normal_hash(options.admin_token_hash)),
                  .chunks = UserChunks(owner.store(), owner.etcd()),
                  .uploads = Uploads(owner.store(), owner.etcd(), options.upload_retention),
-                 .graphs = GraphChecker(owner.store())},
+                 .graphs = GraphChecker(owner)},
         http(http_options(options), [this](net::HttpRequest& request) { return *serve(request, Stage::whole); }) {}
 
   enum class Stage : uint8_t { headers, whole };

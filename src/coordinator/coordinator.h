@@ -7,6 +7,7 @@
 
 #include "coordinator/policy.h"
 #include "coordinator/run_service.h"
+#include "graph/graph.h"
 #include "net/credentials.h"
 #include "state/etcd.h"
 #include "store/client.h"
@@ -32,6 +33,8 @@ class Coordinator {
   ~Coordinator();
 
   RunService& runs();
+  /// `graph` is what `load_graph` made of the file. A scheduler here then needn't load it again.
+  void offer_graph(const store::Blob& file, Graph graph);
   store::Client& store();
   state::Etcd& etcd();
 

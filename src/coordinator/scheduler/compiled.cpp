@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/parallel.h"
-#include "graph/file.h"
 #include "graph/prune.h"
 #include "partition/partition.h"
 #include "store/digest.h"
@@ -69,8 +68,8 @@ NamedPath CompiledPlan::named(const Path& path) const {
   return names;
 }
 
-GraphPtr prepare_graph(ByteView graph_file) {
-  auto prepared = std::make_shared<PreparedGraph>(PreparedGraph{.graph = prune(load_graph(graph_file))});
+GraphPtr prepare_graph(const Graph& graph) {
+  auto prepared = std::make_shared<PreparedGraph>(PreparedGraph{.graph = prune(graph)});
   prepared->default_workers = partition::default_workers(prepared->graph);
   prepared->footprint = footprint_of(prepared->graph);
   return prepared;

@@ -47,7 +47,7 @@ struct CompiledPlan {
 using GraphPtr = std::shared_ptr<const PreparedGraph>;
 using PlanPtr = std::shared_ptr<const CompiledPlan>;
 
-GraphPtr prepare_graph(ByteView graph_file);
+GraphPtr prepare_graph(const Graph& graph);
 PlanPtr make_compiled(plan::Plan plan);
 
 }  // namespace loomsplit::coordinator

@@ -39,7 +39,7 @@ class Host {
   virtual void save(Bytes bytes, Done<store::Blob> done) = 0;
   /// The document is not inline.
   virtual void load_detail(Document document, Done<RunDetail> done) = 0;
-  /// Reads the blob and calls `prepare_graph`.
+  /// Loads the graph and calls `prepare_graph`.
   virtual void load_graph(store::Blob blob, Done<GraphPtr> done) = 0;
   /// Calls `partition::partition` and `make_compiled`.
   virtual void compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) = 0;

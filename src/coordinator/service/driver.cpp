@@ -22,12 +22,14 @@ size_t compile_threads() { return std::clamp(std::thread::hardware_concurrency()
 class Driver::Impl {
  public:
   Impl(const Policy& policy, state::Etcd& etcd, store::Client& store)
-      : policy_(policy), backstage_{{},
-                                    etcd,
-                                    store,
-                                    net::ThreadPool(kEtcdThreads),
-                                    net::ThreadPool(kStoreThreads),
-                                    net::ThreadPool(compile_threads())} {}
+      : policy_(policy),
+        backstage_{{},
+                   etcd,
+                   store,
+                   GraphLoader(store),
+                   net::ThreadPool(kEtcdThreads),
+                   net::ThreadPool(kStoreThreads),
+                   net::ThreadPool(compile_threads())} {}
 
   ~Impl() { set_term(std::nullopt); }
 
@@ -41,6 +43,8 @@ class Driver::Impl {
     const std::lock_guard lock(mutex_);
     return session_;
   }
+
+  GraphLoader& graphs() { return backstage_.graphs; }
 
  private:
   void replace_session() {
@@ -85,6 +89,10 @@ void Driver::begin_term(const state::Term& term) { impl_->set_term(term); }
 void Driver::end_term() { impl_->set_term(std::nullopt); }
 
 bool Driver::elected() const { return impl_->session() != nullptr; }
+
+void Driver::offer_graph(const store::Blob& file, Graph graph) {
+  if (elected()) impl_->graphs().offer(file, std::move(graph));
+}
 
 net::ChannelHandlers Driver::accept(const std::shared_ptr<net::Channel>& channel) {
   if (const auto session = impl_->session()) return session->accept(channel);

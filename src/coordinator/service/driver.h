@@ -6,6 +6,7 @@
 
 #include "coordinator/policy.h"
 #include "coordinator/scheduler/calls.h"
+#include "graph/graph.h"
 #include "net/channel.h"
 #include "state/election.h"
 #include "store/client.h"
@@ -21,6 +22,9 @@ class Driver {
   void begin_term(const state::Term& term);
   void end_term();
   bool elected() const;
+
+  /// Spares the scheduler, if it is here, from loading the file again.
+  void offer_graph(const store::Blob& file, Graph graph);
 
   /// Takes a worker's channel, or closes it if there is no scheduler here.
   net::ChannelHandlers accept(const std::shared_ptr<net::Channel>& channel);

@@ -119,7 +119,7 @@ void Session::load_detail(Document document, Done<RunDetail> done) {
 
 void Session::load_graph(store::Blob blob, Done<GraphPtr> done) {
   offload<GraphPtr>(
-      backstage_.for_store, [this, blob = std::move(blob)] { return prepare_graph(backstage_.store.read(blob)); },
+      backstage_.for_store, [this, blob = std::move(blob)] { return prepare_graph(backstage_.graphs.load(blob)); },
       std::move(done));
 }
 

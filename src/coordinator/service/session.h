@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "coordinator/scheduler/scheduler.h"
+#include "coordinator/service/graph_loader.h"
 #include "coordinator/service/hearing_clock.h"
 #include "coordinator/service/mailbox.h"
 #include "coordinator/service/record_table.h"
@@ -20,6 +21,7 @@ struct Backstage {
   HearingClock clock;
   state::Etcd& etcd;
   store::Client& store;
+  GraphLoader graphs;
   net::ThreadPool for_etcd;
   net::ThreadPool for_store;
   net::ThreadPool for_compiling;

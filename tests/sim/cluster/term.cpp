@@ -1,5 +1,6 @@
 #include "sim/cluster/term.h"
 
+#include "graph/file.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/node.h"
 
@@ -133,7 +134,8 @@ void Term::load_detail(Document document, Done<RunDetail> done) {
 }
 
 void Term::load_graph(store::Blob blob, Done<GraphPtr> done) {
-  use_store<GraphPtr>([=, this] { return prepare_graph(stage_.store.read(blob)); }, std::move(done));
+  use_store<GraphPtr>([=, this] { return prepare_graph(loomsplit::load_graph(stage_.store.read(blob))); },
+                      std::move(done));
 }
 
 void Term::compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) {

@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "base/error.h"
-#include "base/huge_pages.h"
 #include "graph/limits.h"
 #include "graph/validate.h"
 
@@ -100,12 +99,6 @@ class Decoder {
     items.clear();
     items.resize(length(limit));
     for (auto& item : items) each(item);
-  }
-
-  void list(std::vector<Node>& nodes, size_t limit, auto each) {
-    const size_t count = length(limit);
-    reserve_in_huge_pages(nodes, count);
-    while (nodes.size() < count) each(nodes.emplace_back());
   }
 
   void op(Op& op) {

@@ -2,8 +2,6 @@
 
 #include <span>
 
-#include "base/huge_pages.h"
-
 namespace loomsplit {
 namespace {
 
@@ -66,7 +64,7 @@ class Copier {
   Copier(const Graph& from, std::vector<bool> live) : from_(from), live_(std::move(live)), ids_(from.nodes.size()) {}
 
   Graph copy() && {
-    reserve_in_huge_pages(to_.nodes, std::ranges::count(live_, true));
+    to_.nodes.reserve(std::ranges::count(live_, true));
     to_.strings = from_.strings;
     copy_nodes(from_.regions[kRootRegion].nodes, kRootRegion);
     for (const auto& [name, node] : from_.inputs) to_.inputs.push_back({name, ids_[node]});

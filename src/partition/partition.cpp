@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/huge_pages.h"
 #include "partition/blocks.h"
 #include "partition/control.h"
 #include "partition/exchanges.h"
@@ -50,7 +49,7 @@ Duration linger_of(const plan::WorkerPlan& worker, const Target& target) {
 /// The passes add nodes, and moving all of them to a larger buffer would cost as much as several passes.
 Graph copy_with_room(const Graph& source) {
   Graph graph;
-  reserve_in_huge_pages(graph.nodes, source.nodes.size() + source.nodes.size() / 4);
+  graph.nodes.reserve(source.nodes.size() + source.nodes.size() / 4);
   graph = source;
   return graph;
 }

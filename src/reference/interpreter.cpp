@@ -10,7 +10,6 @@
 
 #include "base/error.h"
 #include "base/float_environment.h"
-#include "base/huge_pages.h"
 #include "graph/text.h"
 #include "graph/validate.h"
 #include "kernels/kernel.h"
@@ -28,7 +27,6 @@ using Memory = std::unique_ptr<char, decltype(&std::free)>;
 Memory allocate(size_t bytes) {
   Memory memory(static_cast<char*>(std::aligned_alloc(kAlignment, (bytes / kAlignment + 1) * kAlignment)), &std::free);
   if (!memory) fail(ErrorKind::run_failed, "the run needs {} MiB of memory, which isn't available", bytes >> 20);
-  prefer_huge_pages(memory.get(), bytes);
   return memory;
 }
 

@@ -20,12 +20,19 @@ The suite was written from the promises and the docs, by someone who wrote none 
 | The first start | The Python client couldn't reach `https://` at an IP address. | urllib3 1.26 gives no name to a context that checks names. | Its author had just fixed it. |
 | `recovery.py` | A scheduler cut from the other coordinators, but not from the workers, hung its run for over 60 s. | It confirmed its place by a transaction with no operations, which its own etcd member answers alone. It never stood down, so the workers never left. | Fixed; 5.5 s. |
 | Reading, then `clocks_ahead` and `clocks_behind` | With the coordinators' dates 400 days off, 22 acknowledged runs were erased. | Retention compared dates. Uploads had the same flaw. | Fixed: both count in the cluster's age, by monotonic clocks. Time for which it is down no longer counts. |
+| One odd stall in the long run | After a cut of 13.5 s that left no majority, runs stood still for 12 s more: 12 violations in 3 of 6 such cuts. | Connections to the store sat in TCP's back-off, which had reached 13 s. | Fixed: calls' connections end after 4 s unacknowledged. The same seeds then gave at most 2.1 s. `majority_cut` repeats it. |
 | `recovery.py` | While an attempt's number is being recorded, `status` shows that number with the last attempt's counts. | The stored report stands in. | Open; it lasts for one commit. |
 
 **My checker passed the hang twice.** The cut lasted 11 s, and I counted the stall from the first answer after the
 failover, which gave 7.7 and 8.9 s. I took those for a slow recovery, but they were just the rest of the cut. The stall
 now includes the failover, which makes one of those two records fail (11.9 s), and that cut lasts 15 s. The first
 version also missed a run that restarts without ever iterating.
+
+**The long run passed with the back-off in it.** The next fault, a second or two later, gave each slow recovery a new
+timeout, and the checker excused any stall that began near an outage, however long. It now excuses only those that end
+within 10 s of it; all earlier records but the hang's still pass. `majority_cut` is followed by 14 s of quiet. The other
+kinds aren't, so a slow recovery *after* they end can still hide. The long run and the one on separate machines came
+before this fix.
 
 Two wrong measurements: 6 s of "work done twice" came from the stale status above. And workers without a majority seemed
 never to go idle, until I counted only their compute threads. The 64 processes then still used over half a core in all;

@@ -14,7 +14,9 @@ class RpcClient::Impl {
   using Done = std::function<void(RpcResult)>;
 
   Impl(Address address, Credentials credentials, const ChannelLimits& limits)
-      : address_(std::move(address)), credentials_(std::move(credentials)), limits_(limits) {}
+      : address_(std::move(address)), credentials_(std::move(credentials)), limits_(limits) {
+    limits_.impatient = true;
+  }
 
   const Address& address() const { return address_; }
 
@@ -89,7 +91,7 @@ class RpcClient::Impl {
 
   const Address address_;
   const Credentials credentials_;
-  const ChannelLimits limits_;
+  ChannelLimits limits_;
   std::set<std::shared_ptr<Link>> links_;
   Link* current_ = nullptr;
   uint64_t next_call_ = 0;

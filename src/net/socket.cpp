@@ -117,6 +117,13 @@ Descriptor accept_from(const Listener& listener) {
   return socket;
 }
 
+void end_if_unreachable(const Descriptor& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 4000);
+  // For when it is the answer that was lost.
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 2);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+}
+
 Descriptor start_connecting(const Endpoint& endpoint) {
   Descriptor socket = open_socket(endpoint);
   tune(socket);

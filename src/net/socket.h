@@ -39,6 +39,10 @@ Descriptor accept_from(const Listener& listener);
 /// Starts to connect. `Stream::handshake` finishes it.
 Descriptor start_connecting(const Endpoint& endpoint);
 
+/// Makes the connection fail once the other machine has taken nothing for 4 s. TCP would double its pauses, and so stay
+/// silent after a cut for as long as the cut lasted. Only for peers that always read.
+void end_if_unreachable(const Descriptor& socket);
+
 /// What `poll` must report before a call that made no progress is worth repeating.
 enum class Wait : uint8_t { none, readable, writable };
 

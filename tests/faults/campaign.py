@@ -36,6 +36,7 @@ def inject(scene, recorder, name, seconds):
     problems = scene.cluster.new_crashes() + ([] if healed else [f"it wasn't whole after {HEALING_SECONDS} s"])
     fields = {"kind": name, "scope": KINDS[name].scope, "victim": victim, "problems": problems}
     recorder.write("fault", start, end=undone, healed=time.time(), **fields)
+    time.sleep(KINDS[name].quiet_after)
     return healed
 
 

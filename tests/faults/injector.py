@@ -23,14 +23,15 @@ class Kind(NamedTuple):
     inject: Callable
     scope: str  # Which timeout applies: "worker", "coordinator", or none for "majority" and "space".
     seconds: float  # Past that timeout, where the run must not wait for the fault to end.
+    quiet_after: float  # So that the next fault doesn't excuse a slow recovery.
 
 
 KINDS = {}
 
 
-def fault(scope, seconds):
+def fault(scope, seconds, quiet_after=0):
     def register(function):
-        KINDS[function.__name__] = Kind(contextlib.contextmanager(function), scope, seconds)
+        KINDS[function.__name__] = Kind(contextlib.contextmanager(function), scope, seconds, quiet_after)
         return function
 
     return register
@@ -228,6 +229,12 @@ def scheduler_parted(scene):
 @fault("majority", 31)
 def no_majority(scene):
     yield from scene.rng.choice([_cut, _killed])(*scene.majority())
+
+
+@fault("majority", 13.5, quiet_after=14)
+def majority_cut(scene):
+    """It ends just after TCP's sixth try to send again. The seventh comes 13 s later."""
+    yield from _cut(*scene.majority())
 
 
 @fault("majority", 1)

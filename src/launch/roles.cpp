@@ -1,5 +1,6 @@
 #include "launch/roles.h"
 
+#include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
@@ -30,7 +31,11 @@ void wait_for_termination() {
   sigwait(&signals, &received);
 }
 
+/// Each of the allocator's arenas keeps the most that it ever held, and by default there are 8 for each core.
+void limit_arenas() { mallopt(M_ARENA_MAX, 4); }
+
 void run_store(const Config& config) {
+  limit_arenas();
   const store::StoreNode node({.address = config.listen_address(config.own_storage_node().value().address),
                                .directory = config.data / "store",
                                .credentials = config.member_credentials()});
@@ -47,6 +52,7 @@ api::ServerOptions api_options(const Config& config) {
 }
 
 void run_coordinator(const Config& config) {
+  limit_arenas();
   const CoordinatorRef* self = config.own_coordinator();
   require(self != nullptr, "{} is not a coordinator", config.name);
   coordinator::Coordinator coordinator({.name = self->name,

@@ -6,7 +6,9 @@
 namespace loomsplit::store {
 namespace {
 
-constexpr size_t kChunksAtOnce = 8;
+constexpr size_t kPutsAtOnce = 8;
+/// A run's workers all read at the same moment, and a node holds each answer until the network has taken it.
+constexpr size_t kReadsAtOnce = 2;
 /// A blob that takes longer than this to store has used a good part of its first chunks' grace.
 constexpr auto kLongPut = std::chrono::seconds(10);
 
@@ -29,7 +31,7 @@ Blob Client::put(ByteView bytes, Grace grace) {
   Blob blob;
   blob.chunks.resize((bytes.size() + kMaxChunkBytes - 1) / kMaxChunkBytes);
   const auto put_one = [&](size_t i) { return put_chunk(bytes.substr(i * kMaxChunkBytes, kMaxChunkBytes), grace); };
-  for_each_in_parallel(blob.chunks.size(), kChunksAtOnce, [&](size_t i) { blob.chunks[i] = put_one(i); });
+  for_each_in_parallel(blob.chunks.size(), kPutsAtOnce, [&](size_t i) { blob.chunks[i] = put_one(i); });
   if (Clock::now() - start > kLongPut) {
     for (const ChunkRef& chunk : missing(blob.chunks, grace)) {
       put_one(static_cast<size_t>(std::ranges::find(blob.chunks, chunk) - blob.chunks.begin()));
@@ -63,7 +65,7 @@ void Client::read(const Blob& blob, uint64_t offset, std::span<char> out) {
     offset -= skipped;
     out = out.subspan(taken);
   }
-  for_each_in_parallel(parts.size(), kChunksAtOnce, [&](size_t i) {
+  for_each_in_parallel(parts.size(), kReadsAtOnce, [&](size_t i) {
     const Part& part = parts[i];
     read_any_copy(*nodes_, part.chunk, part.offset, part.out.size()).copy(part.out.data(), part.out.size());
   });

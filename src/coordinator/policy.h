@@ -14,7 +14,7 @@ struct Policy {
   uint32_t expected_workers = 0;
 
   /// Runs that may share a worker, so that one computes while another waits for the network.
-  uint32_t runs_per_worker = 2;
+  uint32_t runs_per_worker = 8;
   /// A user with nothing running may start a run of up to this many workers in an extra slot. 0 turns that off.
   uint32_t express_workers = 8;
 

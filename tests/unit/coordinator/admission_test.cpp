@@ -128,7 +128,7 @@ TEST(Queue, DividesTheClusterByShares) {
 }
 
 TEST(Queue, ASmallRunOfAnotherUserStartsAtOnceInAFullCluster) {
-  World world(16);
+  World world(16, {.runs_per_worker = 2});
   for (int i = 0; i < 100; ++i) world.submit({.devices = 16});
   EXPECT_EQ(world.workers[0].attempts.size(), 2);
   EXPECT_TRUE(world.executing(world.submit({.user = "bob"})));
@@ -149,7 +149,7 @@ TEST(Queue, AStreamOfNewcomersDoesNotStarveAWideRun) {
 }
 
 TEST(Queue, AReservationHoldsOneSlotAndNoMore) {
-  World world(2, {.express_workers = 0});
+  World world(2, {.runs_per_worker = 2, .express_workers = 0});
   const RunId stays = world.submit({.devices = 1});
   const RunId leaves = world.submit({.devices = 1});
   world.submit({.devices = 1});

@@ -91,4 +91,4 @@ With real workers, `tidewell` on 64:
 With three coordinators and a small graph, after the scheduler's processes were killed the run was iterating again in 0.8
 to 2.0 s (the supervisor restarts them), and after they were paused in 3.5 to 3.7 s. A pause of 1.5 s cost no attempt.
 
-Not measured: the best `runs_per_worker` (2 is a guess), etcd's size over days, and an election with 200,000 records.
+[scale.md](scale.md) has `runs_per_worker`, etcd's size and elections with many records, with real workers.

@@ -9,7 +9,7 @@ only etcd and the store, and across client processes.
 
 ## Options
 
-Only the last was built. The others were turned down on paper.
+Only the last was built at first; [scale.md](scale.md) tells why marker chunks replaced it. The others were turned down on paper.
 
 | Option | Why not |
 | --- | --- |

@@ -92,8 +92,7 @@ def main(arguments: list[str] | None = None) -> int:
             options.scenario(cluster, options, figures)
     except ls.LoomsplitError as error:
         figures.problems.append(str(error))
-    finally:
-        print(figures)
+    figures.say(*(f"FAILED: {problem:.300}" for problem in figures.problems[:3]))
     return 1 if figures.problems else 0
 
 

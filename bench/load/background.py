@@ -53,7 +53,7 @@ class Sampler:
                 sizes["store on disk"] = self._cluster.stored_bytes()
                 for role in ("etcd", "store", "worker"):
                     sizes[f"largest {role} memory"] = max(self._cluster.resident_bytes(role), default=0)
-            sample = {name: size / MIB for name, size in sizes.items()}
+            sample = {name: round(size / MIB, 1) for name, size in sizes.items()}
             self.samples.append({"runs retained": metrics["runs_retained"], **sample})
 
     def lines(self, parts: int = 8) -> list[str]:
@@ -61,7 +61,7 @@ class Sampler:
         count = len(self.samples)
         spans = [self.samples[count * part // parts : count * (part + 1) // parts] for part in range(parts)]
         return [
-            f"  {name:22}" + "".join(f"{max(sample[name] for sample in span):8.1f}" for span in spans if span)
+            f"  {name:22}" + "".join(f" {max(sample[name] for sample in span):7.6g}" for span in spans if span)
             for name in (self.samples[0] if self.samples else ())
         ]
 

@@ -19,11 +19,11 @@ def spread_of(seconds: Iterable[float]) -> str:
 
 @dataclass
 class Figures:
-    lines: list[str] = field(default_factory=list)
     problems: list[str] = field(default_factory=list)  # A broken promise, which no slowness excuses.
 
     def say(self, *lines: str) -> None:
-        self.lines += lines
+        for line in lines:
+            print(line, flush=True)
 
     def target(self, met: bool, text: str) -> None:
         self.say(f"{'met' if met else 'MISSED'}: {text}")
@@ -41,6 +41,3 @@ class Figures:
             f"{name}: {runs} runs in {played.seconds:.1f} s ({runs / played.seconds:.2f}/s), "
             f"{refused} refused, {played.restarted} restarted, {len(problems)} lost or wrong"
         )
-
-    def __str__(self) -> str:
-        return "\n".join([*self.lines, *(f"FAILED: {problem:.300}" for problem in self.problems[:3])])

@@ -75,6 +75,7 @@ def inputs(cluster: Cluster, options: Namespace, figures: Figures) -> None:
     x = np.random.default_rng(options.seed).integers(1 << 30, size=shape)
     graph = ls.trace(lambda x: {"sums": ls.stack(blocks.map(lambda d: ls.sum(x[d])))}, x=x)
     disk = _disk_rate(cluster.local.dir, x[: max(1, cluster.workers // 4)]) if cluster.local else None
+    figures.say(f"the disk alone writes {disk / 1e6:.0f} MB/s" if disk else "compare with the slowest link or disk")
     rates, sent = [], []
     with cluster.new_users([0])[0].connect() as client:
         for name in ("first", "second"):

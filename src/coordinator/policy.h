@@ -31,8 +31,9 @@ struct Policy {
   uint32_t max_fruitless_attempts = 30;
   uint64_t max_logged_bytes = uint64_t{64} << 20;  ///< For one run.
 
-  /// An ended run, its outputs and its key are kept for this long, unless `max_ended_runs` have ended since.
+  /// An ended run, its outputs and its key are kept for this long.
   Duration retention = std::chrono::hours(7 * 24);
+  /// With this many kept, users who have an equal share of it or more can't submit.
   uint32_t max_ended_runs = 200'000;
 
   uint64_t plan_cache_bytes = uint64_t{512} << 20;

@@ -23,7 +23,7 @@ const Setting kSettings[] = {
      &Policy::max_fruitless_attempts},
     {"max_logged_bytes", "What one run may log", 0, &Policy::max_logged_bytes},
     {"retention", "Seconds for which an ended run and its outputs are kept", 1, &Policy::retention},
-    {"max_ended_runs", "Ended runs that are kept", 1, &Policy::max_ended_runs},
+    {"max_ended_runs", "Ended runs past which the users with the most are refused", 1, &Policy::max_ended_runs},
     {"plan_cache_bytes", "Memory for compiled plans", 0, &Policy::plan_cache_bytes},
 };
 

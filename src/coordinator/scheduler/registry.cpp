@@ -55,6 +55,12 @@ size_t Registry::unfinished(const std::string& user) const {
   return owner == users_.end() ? 0 : owner->second.unfinished;
 }
 
+bool Registry::exceeds_share(const std::string& user, size_t max_ended) const {
+  const auto owner = users_.find(user);
+  if (ended_.size() < max_ended || owner == users_.end()) return false;
+  return (owner->second.runs.size() - owner->second.unfinished) * users_.size() >= max_ended;
+}
+
 const RunRecord& Registry::add(RunRecord record) {
   record.id = cluster_.next_run;
   changed_.insert(record.id);
@@ -91,7 +97,7 @@ void Registry::expire(const Policy& policy, const std::function<bool(RunId)>& in
   const double horizon = age() - to_seconds(policy.retention);
   while (!ended_.empty() && changed_.size() < kMaxExpiredAtOnce) {
     const auto [ended_age, id] = *ended_.begin();
-    if ((ended_age > horizon && ended_.size() <= policy.max_ended_runs) || in_use(id)) return;
+    if (ended_age > horizon || in_use(id)) return;
     erase(id);
   }
 }

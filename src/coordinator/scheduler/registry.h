@@ -24,6 +24,8 @@ class Registry {
 
   size_t unfinished() const { return runs_.size() - ended_.size(); }
   size_t unfinished(const std::string& user) const;
+  /// Whether `max_ended` runs have ended, and the user has an equal share of that or more.
+  bool exceeds_share(const std::string& user, size_t max_ended) const;
 
   /// Gives the record its id.
   const RunRecord& add(RunRecord record);

@@ -57,6 +57,10 @@ RunId Scheduler::accept(const std::string& user, NewRun submission) {
   }
   check_room_in_queue(user);
   check_quota(user, 0);
+  if (const uint32_t bound = context_.policy.max_ended_runs; context_.registry.exceeds_share(user, bound)) {
+    fail(ErrorKind::refused, "the cluster keeps {} ended runs, and user '{}' has a full share of them: delete some",
+         bound, user);
+  }
   const RunRecord& record =
       context_.registry.add({.user = user,
                              .key = std::move(submission.key),

@@ -240,14 +240,16 @@ TEST(TimeLimit, CountsAllAttemptsButNotQueueingAndStartsAfreshOnResume) {
 
 TEST(Retention, BoundsTheRecordsAndNeverReusesAnId) {
   World world(2, {.retention = 60s, .max_ended_runs = 2});
-  for (int i = 0; i < 5; ++i) world.finish(world.submit({.key = std::to_string(i)}));
+  for (int i = 0; i < 2; ++i) world.finish(world.submit({.key = std::to_string(i)}));
+  EXPECT_THAT(world.try_submit({}).problem.value().message, HasSubstr("delete some"));
+  world.finish(world.submit({.user = "bob"}));
   world.pass(1s);
-  EXPECT_EQ(world.records.size(), 2);
-  EXPECT_EQ(kind_thrown([&] { world.view(1); }), ErrorKind::not_found);
+  EXPECT_EQ(world.records.size(), 3);
   world.pass(60s);
   EXPECT_THAT(world.records, IsEmpty());
+  EXPECT_EQ(kind_thrown([&] { world.view(1); }), ErrorKind::not_found);
   world.replace_scheduler();
-  EXPECT_EQ(world.submit({.key = "0"}), 6);
+  EXPECT_EQ(world.submit({.key = "0"}), 4);
 }
 
 TEST(Retention, IgnoresTheDateAndCountsOnAcrossSchedulers) {

@@ -28,6 +28,7 @@ TERMS = range(30)
 FITS = {
     "kExp": ([Fraction(1, math.factorial(n + 2)) for n in TERMS], -0.3466, 0.3466, 11, 6),
     "kLog": ([Fraction(2, 2 * n + 3) for n in TERMS], 0, 0.02944, 7, 4),
+    "kFineLog": ([Fraction(3, 2 * n + 5) for n in TERMS], 0, 0.02944, 8, 0),
     "kTanh": (tanh_series(31)[1:], 0, 0.625**2, 12, 6),
     "kSin": ([Fraction((-1) ** (n + 1), math.factorial(2 * n + 3)) for n in TERMS], 0, 0.618, 7, 4),
     "kCos": ([Fraction((-1) ** n, math.factorial(2 * n + 4)) for n in TERMS], 0, 0.618, 6, 3),
@@ -36,4 +37,5 @@ FITS = {
 if __name__ == "__main__":
     for kind, column in (("double", 0), ("float", 1)):
         for name, (series, low, high, *counts) in FITS.items():
-            print(f"  static constexpr {kind} {name}[] = {{{fit(series, low, high, counts[column])}}};")
+            if counts[column]:
+                print(f"  {kind} {name}[] = {{{fit(series, low, high, counts[column])}}};")

@@ -34,6 +34,14 @@ struct Format<double> {
                                     2.0914685161418067e-09};
   static constexpr double kLog[] = {0.666666666666667,   0.3999999999989945,  0.28571428626001427, 0.22222211130560726,
                                     0.18182889433757515, 0.15331711346672997, 0.14616576421644387};
+  static constexpr double kFineLog[] = {0.6,
+                                        0.4285714285714405,
+                                        0.3333333333248386,
+                                        0.272727275030814,
+                                        0.23076892444611202,
+                                        0.20002206995436506,
+                                        0.1755935572322456,
+                                        0.1758475524119861};
   static constexpr double kTanh[] = {-0.3333333333333333,    0.13333333333333042,    -0.05396825396789699,
                                      0.021869488519008305,   -0.008863235103240878,  0.0035921217511549627,
                                      -0.0014557754120478074, 0.000589660657775715,   -0.00023759064960559304,
@@ -96,16 +104,16 @@ template <class T, int kCount>
   return terms[0];
 }
 
-/// e^x = 2^k (1 + head + tail).
+/// e^(x + extra) = 2^k (1 + head + tail), for a tiny `extra`.
 template <class T>
 struct Exponential {
-  [[gnu::always_inline]] Exponential(Vector<T> x, T least, T greatest, int offset) {
+  [[gnu::always_inline]] Exponential(Vector<T> x, T least, T greatest, int offset, Vector<T> extra = Vector<T>{}) {
     using F = Format<T>;
     x = x < least ? least : x;
     x = x > greatest ? greatest : x;
     const T rounder = kRounder<T> + offset;
     const Vector<T> rounded = x * T(1.4426950408889634) + rounder, k = rounded - rounder;
-    const Vector<T> rest = k * F::kLn2[1];
+    const Vector<T> rest = k * F::kLn2[1] - extra;
     head = x - k * F::kLn2[0];
     const Vector<T> r = head - rest;
     tail = r * r * polynomial(r, F::kExp) - rest;
@@ -146,16 +154,28 @@ template <class T>
   return (Vector<T>)((Bits<T>)(a < T(0.625) ? small : large) | ((Bits<T>)x & kSignBit<T>));
 }
 
-/// log(x) + correction. With x = 2^k (1 + f) and s = f / (2 + f), that is k log(2) + 2 atanh(s).
+/// A positive x as 2^k (1 + f), with 1 + f between the roots of 1/2 and 2. With s = f / (2 + f), its logarithm is
+/// k log(2) + 2 atanh(s).
+template <class T>
+struct Split {
+  [[gnu::always_inline]] explicit Split(Vector<T> x) {
+    using F = Format<T>;
+    const auto subnormal = x < F::kLeastNormal;
+    const Bits<T> bits = (Bits<T>)(subnormal ? x * T(0x1p60) : x), one = (Bits<T>)splat(T{1});
+    const Bits<T> exponent = (bits + (one - (Bits<T>)splat(T(0.7071067811865476)))) >> F::kFraction;
+    const Vector<T> rounder = splat(kRounder<T>);
+    k = (Vector<T>)((Bits<T>)rounder + exponent) - (subnormal ? rounder + 60 : rounder) - F::kBias;
+    f = (Vector<T>)(bits + one - (exponent << F::kFraction)) - 1;
+  }
+
+  Vector<T> k, f;
+};
+
+/// log(x) + correction.
 template <class T>
 [[gnu::always_inline]] inline Vector<T> corrected_log(Vector<T> x, Vector<T> correction) {
   using F = Format<T>;
-  const auto subnormal = x < F::kLeastNormal;
-  const Bits<T> bits = (Bits<T>)(subnormal ? x * T(0x1p60) : x), one = (Bits<T>)splat(T{1});
-  const Bits<T> exponent = (bits + (one - (Bits<T>)splat(T(0.7071067811865476)))) >> F::kFraction;
-  const Vector<T> f = (Vector<T>)(bits + one - (exponent << F::kFraction)) - 1;
-  const Vector<T> rounder = splat(kRounder<T>);
-  const Vector<T> k = (Vector<T>)((Bits<T>)rounder + exponent) - (subnormal ? rounder + 60 : rounder) - F::kBias;
+  const auto [k, f] = Split<T>(x);
   const Vector<T> s = f / (2 + f), square = s * s, half_square = T(0.5) * f * f;
   const Vector<T> tail = s * (half_square + square * polynomial(square, F::kLog)) + (k * F::kLn2[1] + correction);
   const Vector<T> y = k * F::kLn2[0] + (f - (half_square - tail));
@@ -172,6 +192,52 @@ template <class T>
 [[gnu::always_inline]] inline Vector<T> log1p(Vector<T> x) {
   const Vector<T> sum = 1 + x;
   return sum == 1 ? x : corrected_log<T>(sum, (x - (sum - 1)) / sum);
+}
+
+/// The first `kBits` bits of each number, so that products of a few are exact.
+template <int kBits>
+Vector<double> leading(Vector<double> x) {
+  return (Vector<double>)((Bits<double>)x & ~uint64_t{0} << (53 - kBits));
+}
+
+struct TwoParts {
+  Vector<double> high, low;  ///< The first has 26 bits.
+};
+
+/// To about 64 bits, since a power magnifies the error up to 700 times.
+[[gnu::always_inline]] inline TwoParts fine_log(Vector<double> x) {
+  using F = Format<double>;
+  using V = Vector<double>;
+  constexpr double kTwoThirds[] = {0x1.555555p-1, 0x1.5555555555555p-27};
+  const auto [k, f] = Split<double>(x);
+  const V inverse = 1 / (2 + f), s = f * inverse, square = s * s;
+  const V divisor = leading<26>(2 + f), s_high = leading<17>(s), square_high = s_high * s_high;
+  const V s_low = inverse * ((f - s_high * divisor) - s_high * (f - (divisor - 2)));
+  // 3 atanh(s) = 3 s + s^3 + ..., where the terms of `s_high` are exact.
+  const V first = 3 * s_high, second = square_high * s_high;
+  const V rest =
+      s_low * (3 + (square + s * s_high + square_high)) + square * square * s * polynomial(square, F::kFineLog);
+  const V series = leading<26>(first + second + rest), series_low = ((first - series) + second) + rest;
+  const V whole = k * F::kLn2[0], part = series * kTwoThirds[0];
+  const V small = series * kTwoThirds[1] + series_low * (2.0 / 3) + k * F::kLn2[1];
+  const V high = leading<26>(whole + part + small);
+  return {high, ((whole - high) + part) + small};
+}
+
+/// NaN unless the operands are finite, `x` isn't 0, and the result is far from the ends of the range.
+[[gnu::always_inline]] inline Vector<double> quick_pow(Vector<double> x, Vector<double> y) {
+  using V = Vector<double>;
+  const V base = magnitude<double>(x), y_high = leading<26>(y), nan = splat(__builtin_nan(""));
+  const auto [high, low] = fine_log(base);
+  const V product = y_high * high;
+  const Exponential<double> e(product, -700, 700, Format<double>::kBias, (y - y_high) * high + y * low);
+  // Rounded only once, so that powers of small whole numbers are exact.
+  const V sum = 1 + e.head, z = (sum + ((1 - sum + e.head) + e.tail)) * power_of_two<double>(e.exponent);
+  const V rounded = y + kRounder<double>, whole = magnitude<double>(y) < 0x1p50 ? rounded - kRounder<double> : nan;
+  const V of_negative = whole == y ? (V)((Bits<double>)z | (Bits<double>)rounded << 63) : nan;
+  const V of_finite = x > 0 ? z : x < 0 ? of_negative : nan;
+  const V general = magnitude<double>(product) + (base - base) < 700 ? of_finite : nan;
+  return y == 2 ? x * x : y == 1 ? x : general;
 }
 
 /// sin(x + kQuarters pi / 2). Lanes that are large or very near a multiple of pi / 2 need more digits of pi than

@@ -20,6 +20,7 @@ struct Operand {
 
   explicit Operand(const void* from) : data(static_cast<const T*>(from)), value(kOneValue ? *data : T{}) {}
   T operator[](int64_t i) const { return kOneValue ? value : data[i]; }
+  Vector<T> vector(int64_t at) const { return kOneValue ? splat(value) : load(data + at); }
   Vector<T> vector(int64_t at, int64_t end) const { return kOneValue ? splat(value) : load_until(data, at, end, T{1}); }
 
   const T* data;
@@ -53,40 +54,44 @@ void select(void* result, const void* a, const void* b, const void* c, int64_t l
   for (int64_t i = 0; i < length; ++i) out[i] = scalar::where(condition[i], x[i], y[i]);
 }
 
-/// Stores `kFunction` of some vectors. Where that is NaN, a slower `kThorough` may have the last word.
+/// Stores `kFunction` of the vectors from `at` on. Where that is NaN, a slower `kThorough` may have the last word.
 template <class T, int kChains, auto kFunction, auto kThorough>
-[[gnu::always_inline]] inline void apply_to_vectors(T* out, const T* x, int64_t length) {
+[[gnu::always_inline]] inline void apply_to_vectors(T* out, int64_t at, int64_t end, const auto&... operands) {
   Vector<T> results[kChains], total{};
-  const auto operand = [&](int chain) {
-    return kChains > 1 ? load(x + chain * kWidth<T>) : load_until(x, 0, length, T{1});
-  };
 #pragma GCC unroll 4
-  for (int chain = 0; chain < kChains; ++chain) total += results[chain] = kFunction(operand(chain));
+  for (int chain = 0; chain < kChains; ++chain) {
+    total += results[chain] =
+        kFunction((kChains > 1 ? operands.vector(at + chain * kWidth<T>) : operands.vector(at, end))...);
+  }
   if constexpr (!std::is_null_pointer_v<decltype(kThorough)>) {
     if (scalar::is_nan(fold<T>(total, [](auto a, auto b) { return a + b; }))) {
 #pragma GCC unroll 4
       for (int chain = 0; chain < kChains; ++chain) {
-        const Vector<T> quick = results[chain], thorough = kThorough(operand(chain));
+        const Vector<T> quick = results[chain], thorough = kThorough(operands.vector(at + chain * kWidth<T>, end)...);
         results[chain] = quick == quick ? quick : thorough;
       }
     }
   }
-  if constexpr (kChains == 1) return store_until(out, 0, length, results[0]);
+  if constexpr (kChains == 1) return store_until(out, at, end, results[0]);
 #pragma GCC unroll 4
-  for (int chain = 0; chain < kChains; ++chain) store(out + chain * kWidth<T>, results[chain]);
+  for (int chain = 0; chain < kChains; ++chain) store(out + at + chain * kWidth<T>, results[chain]);
+}
+
+/// One vector's chain of operations is longer than the processor looks ahead, so the compiler interleaves several.
+template <class T, auto kFunction, auto kThorough>
+void apply_to_all(void* result, int64_t length, const auto... operands) {
+  constexpr int kChains = 4;
+  T* out = static_cast<T*>(result);
+  int64_t i = 0;
+  for (; i + kChains * kWidth<T> <= length; i += kChains * kWidth<T>) {
+    apply_to_vectors<T, kChains, kFunction, kThorough>(out, i, length, operands...);
+  }
+  for (; i < length; i += kWidth<T>) apply_to_vectors<T, 1, kFunction, kThorough>(out, i, length, operands...);
 }
 
 template <class T, auto kFunction, auto kThorough = nullptr>
 void transcendental(void* result, const void* a, const void*, const void*, int64_t length) {
-  T* out = static_cast<T*>(result);
-  const T* x = static_cast<const T*>(a);
-  // One vector's chain of operations is longer than the processor looks ahead, so the compiler interleaves several.
-  constexpr int kChains = 4;
-  int64_t i = 0;
-  for (; i + kChains * kWidth<T> <= length; i += kChains * kWidth<T>) {
-    apply_to_vectors<T, kChains, kFunction, kThorough>(out + i, x + i, length - i);
-  }
-  for (; i < length; i += kWidth<T>) apply_to_vectors<T, 1, kFunction, kThorough>(out + i, x + i, length - i);
+  apply_to_all<T, kFunction, kThorough>(result, length, Operand<T, 0, 0>(a));
 }
 
 template <class T, unsigned kRepeated>
@@ -94,8 +99,10 @@ void power(void* result, const void* a, const void* b, const void*, int64_t leng
   const Operand<T, kRepeated, 0> x(a);
   const Operand<T, kRepeated, 1> y(b);
   if (y.kOneValue && y.value == 2) return binary<T, scalar::mul<T>, 0>(result, a, a, nullptr, length);
-  for (int64_t i = 0; i < length; i += kWidth<T>) {
-    store_until(static_cast<T*>(result), i, length, vector::pow<T>(x.vector(i, length), y.vector(i, length)));
+  if constexpr (sizeof(T) == 8) {
+    apply_to_all<T, vector::quick_pow, vector::pow<T>>(result, length, x, y);
+  } else {
+    apply_to_all<T, vector::pow<T>, nullptr>(result, length, x, y);
   }
 }
 

@@ -180,6 +180,30 @@ TEST(Functions, AreWithinOneAndAHalfUlp) {
   }
 }
 
+TEST(Functions, PowersAreAccurateAndExactWhereTheyCanBe) {
+  testing::Random random(3);
+  const auto fraction = [&] { return std::ldexp(random.between(1, 1LL << 53), -53); };
+  Doubles x, y;
+  for (int i = 0; i < 20'000; ++i) {
+    x.push_back(std::ldexp(fraction(), i % 2 == 0 ? 1 : random.between(-1000, 1000)));
+    y.push_back((2 * fraction() - 1) * 705 / std::log(x.back()));
+  }
+  const size_t first_exact = x.size();
+  for (int base = -300; base <= 300; ++base) {
+    for (int exponent = 0; exponent < 53 && std::abs(std::pow(base, exponent)) < 0x1p53; ++exponent) {
+      x.insert(x.end(), {1.0 * base, 1.0 * base * base});
+      y.insert(y.end(), {1.0 * exponent, 0.5 * exponent});
+    }
+  }
+  const Doubles z = compute(Op::pow, {x, y});
+  for (size_t i = 0; i < z.size(); ++i) {
+    const double allowed = i < first_exact ? 1.5 * (std::nextafter(z[i], kInf) - z[i]) : 0;
+    ASSERT_LE(std::abs(z[i] - powl(x[i], y[i])), allowed) << fmt::format("{} ** {}", x[i], y[i]);
+  }
+  EXPECT_THAT(compute(Op::pow, {Doubles{-2, -1, 1, kNan}, Doubles{0.5, 0x1p60, kNan, 0}}),
+              ElementsAre(IsNan(), 1, 1, 1));
+}
+
 TEST(Corners, NanIsGreatestAndSpreads) {
   const Doubles x = {1, kNan, kInf, -kNan, 0.0, -0.0, kInf};
   EXPECT_THAT(compute<int64_t>(Op::argsort, {x}, {0}), ElementsAre(4, 5, 0, 2, 6, 1, 3));

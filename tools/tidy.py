@@ -5,10 +5,12 @@ import json
 import re
 import subprocess
 import sys
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 CLANG_TIDY = "clang-tidy-16"  # Debian's default, 14, can't parse the standard library's ranges.
+GCC_ONLY_FLAGS = r" -f(schedule-insns|sched-pressure)"
 
 
 def findings(build: Path, source: Path) -> list[str]:
@@ -27,14 +29,17 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=1)
     options = parser.parse_args()
     build = options.build.resolve()
-    compiled = {Path(entry["file"]) for entry in json.loads((build / "compile_commands.json").read_text())}
+    commands = re.sub(GCC_ONLY_FLAGS, "", (build / "compile_commands.json").read_text())
+    compiled = {Path(entry["file"]) for entry in json.loads(commands)}
     sources = [
         source
         for source in sorted(compiled)
         if not source.is_relative_to(build) and any(source.is_relative_to(path.resolve()) for path in options.paths)
     ]
-    with ThreadPoolExecutor(options.jobs) as pool:
-        found = sorted({text for each in pool.map(lambda source: findings(build, source), sources) for text in each})
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(options.jobs) as pool:
+        database = Path(folder)
+        (database / "compile_commands.json").write_text(commands)
+        found = sorted(set().union(*pool.map(lambda source: findings(database, source), sources)))
     print(*found, f"clang-tidy: {len(found)} findings in {len(sources)} files", sep="")
     return 1 if found else 0
 

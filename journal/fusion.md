@@ -68,6 +68,25 @@ it the only engine.
 - Reading through every view is not linear: 19 different pads of one array of four axes would make 8,000 boxes. Past 64 boxes,
   the operands are copied.
 
+## Calls from generated code
+
+One `exp` used to send its whole group to the interpreter. The generator now spills the live registers, calls the kernel's own loop on
+up to eight vectors, and reloads. So there is still one source for each function's bits. It also has integer `+` and `-`, `is_finite`
+and casts of booleans. The interpreter keeps rows under 16 elements, which it packs, and formulas in which over a third of the
+instructions are calls; I didn't tune those two limits. Microseconds, taken by turns:
+
+| Block | Before | New functions and `top_k`, interpreted | **Generated** |
+| --- | ---: | ---: | ---: |
+| Stencil, `exp` and a sum, 16,384 | 35.2 | 28.8 | **20.7** |
+| GELU, 128 | 0.85 | 0.35 | **0.29** |
+| GELU, 16,384 | 104 | 38.6 | **36.4** |
+| Softmax, 37 x 333 | 24.1 | 19.1 | 19.4 |
+| A worker's block of `beam` | 26.5 | 20.6 | **20.5** |
+| Most of the leader's block of `beam`, 64 workers | 13.4 | 8.0 | **7.7** |
+
+Calls pay where there is arithmetic around them; most of the gain elsewhere is the functions'. Binding a tape with such a formula takes 15 to 35
+microseconds. Two thirds of the `beam` worker's block is its `matmul`, and on a busier machine the block took 24.
+
 ## Checks
 
 Random blocks run against the unfused kernels on every engine, between guard pages, with overwrites taken and refused at random.
@@ -76,5 +95,5 @@ early reuse of scratch, a dropped NaN in `maximum`, the wrong lane in a sum) wer
 
 ## Not done
 
-One `exp`, integer operation or cast sends its whole group to the interpreter. Strided slices, transposes, `add_n` and reductions
+A cast between widths, or a comparison of integers, sends its whole group to the interpreter. Strided slices, transposes, `add_n` and reductions
 other than `sum` are not fused. Groups that only share an input are not joined. There is no generator for ARM.

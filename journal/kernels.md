@@ -31,12 +31,39 @@ The second row would match NumPy's speed on this machine. I kept the accuracy, s
 change later. So these functions are 2 to 4 times slower than NumPy on large arrays (`float32` `tanh`: 7), and that goal is missed.
 The other variants differ only in the suffixes in `simd/transcendental.h`; `exp`, `log1p` and `pow` have no 3.5 ULP form.
 
+**Our own functions, later.** Nothing had been released, so the bits could still change. SLEEF reaches 1 ULP by carrying pairs of
+doubles, which is dear without FMA. `simd/elementary.h` keeps only the one or two rounding errors that matter, and leaves rare
+lanes (huge angles, powers near overflow) to SLEEF. `alternatives/fit_polynomials.py` made its coefficients. Nanoseconds an
+element for a million of them; the error is the worst of 1.5 million arguments (12 million for `pow`), against a wider type.
+
+| Function | SLEEF | **Ours** | NumPy | Worst error, ULP |
+| --- | ---: | ---: | ---: | ---: |
+| `exp` | 1.49 | **1.03** | 0.93 | 0.89 |
+| `log` | 2.28 | **1.27** | 0.92 | 0.80 |
+| `log1p` | 3.60 | **1.40** | 1.01 | 0.82 |
+| `tanh` | 6.16 | **1.86** | 1.89 | 1.29 |
+| `sin` | 2.19 | **1.48** | 0.90 | 1.01 |
+| `cos` | 2.40 | **1.43** | 0.97 | 0.99 |
+| `pow` | 9.95 | **3.60** | 2.23 | 1.62 |
+| `exp`, `float32` | 0.42 | **0.38** | 0.56 | 0.86 |
+| `log`, `float32` | 1.08 | **0.49** | 0.49 | 0.80 |
+| `tanh`, `float32` | 2.95 | **0.63** | 0.41 | 1.29 |
+| `sin`, `float32` | 1.05 | **0.60** | 0.45 | 1.00 |
+
+The worst gap to NumPy went from 7 to 1.6. `log2`, `log10` and `float32` `pow` are still SLEEF's. I expected 0.35 ns for `exp`, from
+its count of operations. The first version was hardly quicker than SLEEF: interleaving four vectors, with GCC's
+`-fschedule-insns`, took a softmax from 21.8 to 19.4 microseconds. The first `sin` tested each vector for hard lanes, and was
+slower than SLEEF (3.2 ns). It now marks them as NaN, and the loop tests four vectors at once.
+
+**`top_k` without branches.** For k up to 16, the maxima of 32 interleaved columns give a threshold that few elements reach, and
+those are ranked by counting. Rows with NaN or many ties take the old way. The large case went from 1,851 to 441 microseconds.
+
 **Early overflow.** My first mend of `pow` squared `pow(x, y / 2)`. Property tests found two faults in it: the least subnormal
 halves to 0, and the greatest double to the power 1 overflowed. Both are now cases in the unit tests or exact by rule.
 
 ## Against NumPy 1.24
 
-`bench/kernels.py`, in microseconds of CPU, on an AMD EPYC with AVX-512 and three runnable processes a core. A ratio over 1
+This table is from before our own functions and the new `top_k`. `bench/kernels.py`, in microseconds of CPU, on an AMD EPYC with AVX-512 and three runnable processes a core. A ratio over 1
 means we are faster. Small times have the loop's own taken off and are good to about 0.04, so the large ratios only say that
 NumPy's call costs more than the work. This NumPy has the reference BLAS: a tuned one would beat our `matmul`
 (29 GFLOP/s here, with no FMA).

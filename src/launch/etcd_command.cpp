@@ -2,10 +2,14 @@
 
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
+#include <thread>
 
+#include "base/file.h"
 #include "launch/certificates.h"
 
 namespace loomsplit::launch {
@@ -37,6 +41,21 @@ fs::path find_etcd() {
     if (access((folder / "etcd").c_str(), X_OK) == 0) return folder / "etcd";
   }
   fail(ErrorKind::not_found, "a coordinator needs the program etcd on PATH; on Debian, install etcd-server");
+}
+
+void check_etcd_version() {
+  using namespace std::chrono_literals;
+  const Descriptor memory(memfd_create("etcd-version", MFD_CLOEXEC));  // The disk may be full.
+  const fs::path program = find_etcd(), output = fmt::format("/proc/self/fd/{}", memory.get());
+  Process etcd({program, {"etcd", "--version"}, output, /*inherit_environment=*/false});
+  while (!etcd.exit() && etcd.age() < 30s) std::this_thread::sleep_for(1ms);
+  using Version = std::array<int, 3>;
+  Version found{};
+  require(std::sscanf(read_file(output).c_str(), "etcd Version: %d.%d.%d", &found[0], &found[1], &found[2]) == 3,
+          "{} doesn't say which version of etcd it is", program.string());
+  require(found >= Version{3, 5, 5} || (found >= Version{3, 4, 21} && found < Version{3, 5, 0}),
+          "{} is etcd {}.{}.{}, which can lose confirmed writes: use 3.4.21 or later, but not 3.5.0 to 3.5.4",
+          program.string(), found[0], found[1], found[2]);
 }
 
 Command etcd_command(const Config& config, const InitialCluster& initial, const fs::path& log) {

@@ -15,6 +15,9 @@ struct InitialCluster {
 
 std::filesystem::path etcd_data(const Config& config);
 bool has_log(const Config& config);
+
+/// Throws unless the etcd on `PATH` is of a version that keeps what it has confirmed.
+void check_etcd_version();
 std::string etcd_peer_url(const CoordinatorRef& coordinator);
 
 /// Throws `not_found` if etcd isn't installed.

@@ -44,7 +44,7 @@ std::vector<PortReservation> reserve_ports(const Config& config) {
 
 void start_etcd(Supervisor& supervisor, const Config& config, const std::string& name) {
   create_directories_durably(etcd_data(config).parent_path(), 0700);
-  // This also finds out early whether etcd is installed.
+  check_etcd_version();
   const Command alone = etcd_command(config, {.members = config.coordinators}, supervisor.log_of(name));
   if (config.coordinators.size() > 1) return supervisor.adopt(std::make_unique<EtcdKeeper>(config, alone.log));
   require(has_log(config) || !fs::exists(config.started_note), "{}: {}", config.data.string(), kAllDataIsGone);

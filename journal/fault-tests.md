@@ -30,7 +30,7 @@ version also missed a run that restarts without ever iterating.
 
 **The long run passed with the back-off in it.** The next fault, a second or two later, gave each slow recovery a new
 timeout, and the checker excused any stall that began near an outage, however long. It now excuses only those that end
-within 10 s of it; all earlier records but the hang's still pass. `majority_cut` is followed by 14 s of quiet. The other
+within 10 s of it; the long runs' records still pass. `majority_cut` is followed by 14 s of quiet. The other
 kinds aren't, so a slow recovery *after* they end can still hide. The long run and the one on separate machines came
 before this fix.
 
@@ -48,8 +48,9 @@ Clusters ran side by side on 10 cores of a shared 32-core AMD EPYC virtual machi
 | Wrong clocks, before that fix | 4 | 60 | | | | 44 |
 | Seeds 11 to 15, with the first fix and no clock faults | 240 | 3,360 | 2,372 | 217 | 141 | 0 |
 | **The long run:** seeds 21 to 24, `--faults 78`, four clusters, 9 minutes | 312 | 4,262 | 2,984 | 276 | 165 | 0 |
+| After the back-off fix: seeds 1 and 32 to 34, each of 27 kinds once | 108 | 2,108 | 1,405 | 125 | 85 | 0 |
 
-Submissions include retries and refusals. The long run had each of the 26 kinds 12 times. Of its runs, 2,709 succeeded,
+Submissions include retries and refusals. The long run had each of the 26 kinds of that time 12 times. Of its runs, 2,709 succeeded,
 248 failed as their graphs must, and 27 were left cancelled. Every cluster was whole within 5.5 s of each fault's end.
 The short run passed in 231 s on two cores, without root. Its first try there failed in the suite itself, which
 couldn't resize a tmpfs in a user namespace.

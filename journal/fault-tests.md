@@ -25,7 +25,7 @@ The suite was written from the promises and the docs, by someone who wrote none 
 
 **My checker passed the hang twice.** The cut lasted 11 s, and I counted the stall from the first answer after the
 failover, which gave 7.7 and 8.9 s. I took those for a slow recovery, but they were just the rest of the cut. The stall
-now includes the failover, which makes one of those two records fail (11.9 s), and that cut lasts 15 s. The first
+now includes the failover, both records fail (11.4 to 11.9 s), and that cut lasts 15 s. The first
 version also missed a run that restarts without ever iterating.
 
 **The long run passed with the back-off in it.** The next fault, a second or two later, gave each slow recovery a new
@@ -44,7 +44,7 @@ Clusters ran side by side on 10 cores of a shared 32-core AMD EPYC virtual machi
 
 | Run | Faults | Submissions | Runs | Restarted | From checkpoints | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
-| Seeds 1 and 2, before the fixes | 48 | 868 | 577 | 55 | 36 | 0 then; 2 by today's checker |
+| Seeds 1 and 2, before the fixes | 48 | 868 | 577 | 55 | 36 | 0 then; 5 by today's checker |
 | Wrong clocks, before that fix | 4 | 60 | | | | 44 |
 | Seeds 11 to 15, with the first fix and no clock faults | 240 | 3,360 | 2,372 | 217 | 141 | 0 |
 | **The long run:** seeds 21 to 24, `--faults 78`, four clusters, 9 minutes | 312 | 4,262 | 2,984 | 276 | 165 | 0 |

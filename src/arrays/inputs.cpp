@@ -33,7 +33,8 @@ Contents read_archive(const fs::path& path) {
   return load_npz(path);
 }
 
-Contents read_contents(const fs::path& path, const Wanted& wanted) {
+/// With `columns`, a table gives those of its columns.
+Contents read_contents(const fs::path& path, const Wanted& wanted, const InputTypes* columns = nullptr) {
   require(!fs::is_directory(path), "it is a directory");
   if (path.extension() == ".npy") return load_npy(path);
   if (path.extension() == ".npz") return read_archive(path);
@@ -54,6 +55,7 @@ Contents read_contents(const fs::path& path, const Wanted& wanted) {
   }
   if (!is_matrix_market(rest)) {
     require(without_gz(path).extension() != ".mtx", "its first line must begin with %%MatrixMarket");
+    if (columns != nullptr) return parse_columns(rest, *columns);
     return parse_table(rest, wanted);
   }
   auto [matrix, is_dense] = parse_matrix_market(rest, wanted.dtype);
@@ -72,7 +74,7 @@ Array one_array(Contents contents, const Wanted& wanted) {
 
 Wanted wanted_for(const std::string& name, const InputTypes& types) {
   const auto found = types.find(name);
-  return found == types.end() ? Wanted{} : Wanted{found->second.dtype, found->second.shape};
+  return found == types.end() ? Wanted{} : Wanted{found->second.dtype, found->second.shape, name};
 }
 
 Arrays one_input(const std::string& name, Array array) {
@@ -109,14 +111,24 @@ Array read_array(const fs::path& path, const Wanted& wanted) {
   });
 }
 
+Arrays read_columns(const fs::path& path) {
+  return reading(path, [&] {
+    const InputTypes all;
+    Contents contents = read_contents(path, {}, &all);
+    require(std::holds_alternative<Arrays>(contents), "it has no named columns");
+    return std::get<Arrays>(std::move(contents));
+  });
+}
+
 Arrays read_inputs(const fs::path& path, const std::optional<std::string>& given_name, const InputTypes& types) {
   const std::string name = given_name.value_or(input_name(path));
   const bool is_input = types.contains(name);
   const bool unprefixed = !types.contains(name + "_indptr") && types.contains("indptr");
   const std::string prefix = unprefixed ? "" : name + "_";
   const Wanted wanted = is_input ? wanted_for(name, types) : Wanted{wanted_for(prefix + "data", types).dtype};
+  const bool by_columns = !given_name && !types.empty() && !is_input && !types.contains(name + "_indptr");
   return reading(path, [&] {
-    Contents contents = read_contents(path, wanted);
+    Contents contents = read_contents(path, wanted, by_columns ? &types : nullptr);
     if (auto* arrays = std::get_if<Arrays>(&contents); arrays != nullptr && !given_name) return std::move(*arrays);
     if (auto* matrix = std::get_if<Sparse>(&contents); matrix != nullptr && !is_input) {
       return sparse_inputs(std::move(*matrix), prefix, types);

@@ -5,13 +5,13 @@
 
 namespace loomsplit::arrays {
 
-/// A graph's inputs by name, or none if there is no graph yet.
-using InputTypes = std::map<std::string, Type>;
-
 /// The one array in a file. A sparse matrix becomes dense.
 Array read_array(const std::filesystem::path& path, const Wanted& wanted = {});
 
-/// The inputs that a file gives: each array of an archive, a sparse matrix's three, or else one.
+/// A table's columns of numbers, by the names in its header.
+Arrays read_columns(const std::filesystem::path& path);
+
+/// The inputs that a file gives: each array of an archive, a sparse matrix's three, a table's columns, or else one.
 /// Without a `name`, the file's own is used.
 Arrays read_inputs(const std::filesystem::path& path, const std::optional<std::string>& name, const InputTypes& types);
 

@@ -15,6 +15,8 @@ namespace {
 
 using Row = Cells::Row;
 
+constexpr std::string_view kPandasIndex = "Unnamed: 0";
+
 bool is_label(std::string_view cell) { return !is_number(cell) && !is_missing(cell); }
 bool has(std::string_view cell, char letter) { return cell.find(letter) != cell.npos; }
 
@@ -49,10 +51,40 @@ class Table {
     }
     if (header_ == nullptr || end_ == 1) return;
     const std::string_view corner = cells_.at(*header_, 0);
-    const bool unnamed = header_->size >= end_ && (corner.empty() || corner == "Unnamed: 0");
+    const bool unnamed = header_->size >= end_ && (corner.empty() || corner == kPandasIndex);
     const bool as_in_r = header_->size + 1 == end_ && cells_.delimiter() != ',' && first_column_is_index();
     const bool title_only = filled(*header_) == 1 && end_ > 2;
     if (unnamed || (as_in_r && !title_only) || first_column_is_labels()) first_ = 1;
+  }
+
+  /// One for each column, or none if the header is only a title.
+  std::vector<std::string> names() const {
+    const size_t count = header_ == nullptr ? 0 : filled(*header_);
+    const bool as_in_r = first_ == 1 && count + 1 == end_ && header_->size < rows_[0].size;
+    if (count != end_ && !as_in_r) return {};
+    std::vector<std::string> names(as_in_r);
+    for (size_t column = 0; column < count; ++column) names.emplace_back(cell(*header_, column));
+    return names;
+  }
+
+  /// The column of that name. Failing one, the case of letters is ignored.
+  std::optional<Table> column(const std::string& name) const {
+    const std::vector<std::string> all = names();
+    const bool exact = std::ranges::count(all, name) > 0;
+    const auto matches = [&](const std::string& each) {
+      return exact ? each == name : equal_ignoring_case(each, name);
+    };
+    const auto found = std::ranges::find_if(all, matches);
+    if (name.empty() || found == all.end()) return std::nullopt;
+    require(std::ranges::count_if(all, matches) == 1, "several columns are named {}", excerpt(name));
+    Table one = *this;
+    one.first_ = found - all.begin();
+    one.end_ = one.first_ + 1;
+    return one;
+  }
+
+  bool is_words() const {
+    return !any_cell([](auto cell) { return is_number(cell); }) && any_cell(is_label);
   }
 
   /// Drops a row or a column that only counts, if that gives the wanted shape.
@@ -220,6 +252,13 @@ class Table {
   size_t first_ = 0, end_ = 0;   ///< Columns.
 };
 
+Array read_column(const Table& column, const Wanted& wanted) {
+  require(column.shape(wanted).has_value(), "its column {} has {} rows, but the shape must be [{}]",
+          excerpt(wanted.name), column.rows(), fmt::join(wanted.shape.value_or(Shape{}), ","));
+  column.expect_plain_commas();
+  return column.read(wanted);
+}
+
 Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
   const Cells cells(text, delimiter);
   Table table(cells);
@@ -230,6 +269,9 @@ Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
   }
   table.expect_rectangle();
   table.drop_names();
+  if (wanted.shape && !table.shape(wanted) && fitting_shape(table.rows(), 1, wanted)) {
+    if (const auto column = table.column(wanted.name)) return read_column(*column, wanted);
+  }
   wanted.shape ? table.fit(wanted) : table.expect_clear_start();
   table.expect_plain_commas();
   return table.read(wanted);
@@ -239,6 +281,26 @@ Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
 
 Array parse_table(std::string_view text, const Wanted& wanted) {
   return parse_with(text, find_delimiter(text), wanted);
+}
+
+Arrays parse_columns(std::string_view text, const InputTypes& types) {
+  const Cells cells(text, find_delimiter(text));
+  Table table(cells);
+  table.expect_rectangle();
+  table.drop_names();
+  const std::vector<std::string> names = table.names();
+  Arrays columns;
+  for (const std::string& name : names) {
+    if (!types.empty() && !types.contains(name)) continue;
+    const auto column = table.column(name);
+    if (!column || (types.empty() && (column->is_words() || name == kPandasIndex))) continue;
+    const Wanted wanted = types.empty() ? Wanted{{}, Shape{table.rows()}, name}
+                                        : Wanted{types.at(name).dtype, types.at(name).shape, name};
+    columns.emplace(name, read_column(*column, wanted));
+  }
+  require(!columns.empty() || !types.empty(), "it has no header that names its columns of numbers");
+  require(!columns.empty(), "neither it nor a column of it is named after an input; give it as NAME=FILE");
+  return columns;
 }
 
 }  // namespace loomsplit::arrays

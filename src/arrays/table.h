@@ -8,4 +8,7 @@ namespace loomsplit::arrays {
 /// Throws `invalid`, naming the line, for anything that is damaged or could be read in two ways.
 Array parse_table(std::string_view text, const Wanted& wanted);
 
+/// The columns that are named after inputs. With no `types`, all that have a name and aren't words.
+Arrays parse_columns(std::string_view text, const InputTypes& types);
+
 }  // namespace loomsplit::arrays

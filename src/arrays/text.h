@@ -13,7 +13,11 @@ namespace loomsplit::arrays {
 struct Wanted {
   std::optional<DType> dtype;
   std::optional<Shape> shape;
+  std::string name{};  ///< Picks one column of a table, if the header has it and the shape is a column's.
 };
+
+/// A graph's inputs by name, or none if there is no graph yet.
+using InputTypes = std::map<std::string, Type>;
 
 /// The shape for a table of this size: the wanted one if it differs only by axes of size 1, and else none.
 /// If no shape is wanted, a single row or column is a vector.

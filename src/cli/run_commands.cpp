@@ -1,19 +1,15 @@
 // The subcommands for runs that have been submitted.
-#include <absl/strings/escaping.h>
-
-#include <cstring>
-
 #include "arrays/npz.h"
 #include "base/file.h"
 #include "cli/interrupt_watch.h"
 #include "cli/run_display.h"
 #include "cli/run_files.h"
+#include "cli/run_logs.h"
 
 namespace loomsplit::cli {
 namespace {
 
 constexpr std::chrono::minutes kTimelineTime{2};
-constexpr int64_t kShownElements = 8;
 
 struct Arguments {
   std::string run;
@@ -34,7 +30,7 @@ void status(const Context& context, const Arguments& arguments) {
 }
 
 void result(const Context& context, const Arguments& arguments) {
-  arrays::check_can_save(arguments.out);
+  check_result_path(arguments.out);
   const InterruptWatch interrupts;
   const Json status = wait_for_run(context.session, arguments.run, arguments.seconds, interrupts.token());
   save_result(context, status, arguments.out, interrupts.token());
@@ -73,45 +69,8 @@ void timeline(const Context& context, const Arguments& arguments) {
   });
 }
 
-std::string format_element(DType dtype, const char* place) {
-  const auto as = [&]<class T>(T value) {
-    std::memcpy(&value, place, sizeof value);
-    return fmt::format("{}", value);
-  };
-  if (dtype == DType::boolean) return as(false);
-  if (is_float(dtype)) return dtype == DType::float64 ? as(0.0) : as(0.0F);
-  return dtype == DType::int64 ? as(int64_t{0}) : as(int32_t{0});
-}
-
-std::string format_log_entry(const Json& entry) {
-  const Type type = api::type_from(entry);
-  Bytes data;
-  ensure(absl::Base64Unescape(api::field<std::string>(entry, "data"), &data), "a logged value is not base64");
-  validate(type, data);
-  std::string text;
-  for (const Json& step : entry.at("path")) {
-    text += fmt::format("{} {}  ", cell(step.at("loop")), cell(step.at("iteration")));
-  }
-  text += cell(entry.at("name")) + " =";
-  for (int64_t i = 0; i < std::min(type.elements(), kShownElements); ++i) {
-    text += " " + format_element(type.dtype, &data[i * size_of(type.dtype)]);
-  }
-  return text + (type.elements() > kShownElements ? " ... " + to_string(type) : "") + "\n";
-}
-
 void logs(const Context& context, const Arguments& arguments) {
-  const std::chrono::seconds wait = arguments.wait ? client::kPollPeriod : std::chrono::seconds(0);
-  for (uint64_t position = 0;;) {
-    const std::string target = arguments.path(fmt::format("/logs?first={}&wait={}", position, wait.count()));
-    const Json page = api::parse_object(context.session.exchange({.target = target, .extra_time = wait}));
-    for (const Json& entry : page.at("entries")) context.print(entry, format_log_entry);
-    std::fflush(stdout);
-    position = page.at("next");
-    if (page.at("complete") || (page.at("entries").empty() && !arguments.wait)) {
-      if (page.at("truncated")) fmt::print(stderr, "loomsplit: the run logged more than the cluster keeps\n");
-      return;
-    }
-  }
+  print_logs(context, arguments.run, arguments.wait, {});
 }
 
 std::string format_runs(const Json& runs) {

@@ -4,6 +4,7 @@
 #include "arrays/npz.h"
 #include "base/file.h"
 #include "cli/run_display.h"
+#include "cli/run_logs.h"
 #include "graph/file.h"
 
 namespace loomsplit::cli {
@@ -94,6 +95,15 @@ Json wait_for_run(client::Session& session, const std::string& run, std::optiona
   }
 }
 
+void check_result_path(const std::filesystem::path& path) {
+  for (const char* other : {".npy", ".csv", ".tsv", ".txt", ".mtx", ".mat", ".json", ".h5", ".gz"}) {
+    require(!arrays::equal_ignoring_case(path.extension().string(), other),
+            "can't save to {}: a result is NumPy's archive of all outputs, so name it {}.npz", path.string(),
+            path.stem().string());
+  }
+  arrays::check_can_save(path);
+}
+
 void save_outputs(const Context& context, const arrays::Arrays& outputs, const std::filesystem::path& path,
                   Json summary) {
   arrays::save_npz(path, outputs);
@@ -102,7 +112,9 @@ void save_outputs(const Context& context, const arrays::Arrays& outputs, const s
   summary["outputs"] = Json::object();
   for (const auto& [name, array] : outputs) {
     summary["outputs"][name] = api::to_json(array.type);
-    text += fmt::format("  {}: {}\n", cell(name), to_string(array.type));
+    const std::string value =
+        array.type.shape.empty() ? " = " + format_element(array.type.dtype, array.data.data()) : "";
+    text += fmt::format("  {}: {}{}\n", cell(name), to_string(array.type), value);
   }
   context.print(summary, [&](const Json&) { return text; });
 }

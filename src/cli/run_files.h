@@ -31,6 +31,9 @@ Inputs read_inputs(const std::vector<std::string>& specifications, const Graph& 
 Json wait_for_run(client::Session& session, const std::string& run, std::optional<double> timeout,
                   const std::stop_token& stop);
 
+/// Throws if the result couldn't be saved there, or if the name promises another format.
+void check_result_path(const std::filesystem::path& path);
+
 /// Saves the outputs, and tells the reader. `summary` is what a script is told besides.
 void save_outputs(const Context& context, const arrays::Arrays& outputs, const std::filesystem::path& path,
                   Json summary);

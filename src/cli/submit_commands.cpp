@@ -1,10 +1,10 @@
 // `run` and `submit`.
 #include <absl/strings/escaping.h>
 
-#include "arrays/npz.h"
 #include "cli/interrupt_watch.h"
 #include "cli/run_display.h"
 #include "cli/run_files.h"
+#include "cli/run_logs.h"
 #include "graph/prune.h"
 #include "graph/validate.h"
 #include "net/credentials.h"
@@ -19,6 +19,7 @@ struct Arguments {
   std::string key;
   std::filesystem::path out;
   bool local = false;
+  bool follow = false;
 };
 
 void add_arguments(CLI::App& command, Arguments& arguments) {
@@ -80,7 +81,10 @@ void run_here(const Context& context, const Arguments& arguments, const Graph& g
       fail(ErrorKind::run_failed, "the run reached its time limit of {} s", *limit);
     }
   };
-  const arrays::Arrays outputs = reference::run_local(prune(graph), inputs.arrays, {.poll = poll});
+  const Graph pruned = prune(graph);
+  LogPrinter printer(context, pruned);
+  const arrays::Arrays outputs =
+      reference::run_local(pruned, inputs.arrays, {.observer = arguments.follow ? &printer : nullptr, .poll = poll});
   save_outputs(context, outputs, arguments.out, {{"state", "succeeded"}, {"seconds", {{"total", seconds()}}}});
 }
 
@@ -94,7 +98,7 @@ void cancel_after_interrupt(client::Session& session, const std::string& run) {
 }
 
 void run(const Context& context, const Arguments& arguments) {
-  arrays::check_can_save(arguments.out);
+  check_result_path(arguments.out);
   const GraphFile file = read_graph_file(arguments.graph);
   Inputs inputs = read_inputs(arguments.inputs, file.graph);
   const InterruptWatch interrupts;
@@ -103,6 +107,7 @@ void run(const Context& context, const Arguments& arguments) {
   const std::string id = submit(context.session, arguments, file, std::move(inputs), interrupts.token());
   if (!context.json) fmt::print(stderr, "submitted run {}\n", id);
   try {
+    if (arguments.follow) print_logs(context, id, true, interrupts.token());
     const Json status = wait_for_run(context.session, id, std::nullopt, interrupts.token());
     save_result(context, status, arguments.out, interrupts.token());
   } catch (const client::Stopped&) {
@@ -123,6 +128,7 @@ void add_submit_commands(CLI::App& app) {
   add_arguments(run_command, *arguments);
   run_command.add_option("-o,--out", arguments->out, "Where to save the result")->required()->type_name("FILE.npz");
   run_command.add_flag("--local", arguments->local, "Run in this process, with no cluster");
+  run_command.add_flag("-f,--follow", arguments->follow, "Print the values of `ls.log` as they come");
 
   const auto submit_only = [=](const Context& context) {
     const GraphFile file = read_graph_file(arguments->graph);

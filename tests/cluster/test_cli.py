@@ -10,6 +10,8 @@ import subprocess
 import numpy as np
 import pytest
 
+import loomsplit as ls
+
 
 @pytest.fixture
 def cli(cli, cluster, job, tmp_path):
@@ -91,3 +93,13 @@ def test_a_terminal_shows_progress_and_an_interrupt_cancels_the_run(cli, program
     assert process.returncode == 130
     assert [run["state"] for run in cluster.runs(user=stop.name)] == ["cancelled"]
     assert not list(tmp_path.glob("out.npz*"))
+
+
+@pytest.mark.parametrize("where", [[], ["--local"]])
+def test_run_follows_the_log_and_shows_scalars(cli, tmp_path, where):
+    def count(x):
+        return {"x": ls.fori_loop(0, 2, lambda _, x: ls.log("x", x) or x / 2, x, name="halve")}
+
+    ls.trace(count, x=0.0).save(tmp_path / "count.graph")
+    lines = cli("run", "count.graph", "-i", "x=6", "-o", "out.npz", "--follow", *where).stdout.splitlines()
+    assert lines[:2] + lines[-1:] == ["halve 0  x = 6", "halve 1  x = 3", "  x: float64[] = 1.5"]

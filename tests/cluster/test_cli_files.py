@@ -53,6 +53,7 @@ def test_a_local_run(cli, files, job, tmp_path):
         ("job.graph -o out.npz -i x.npy -i endless.npz", 2, "twice"),
         ("job.graph -o out.npz -i x=absent.npy", 7, "absent.npy"),
         ("job.graph -o absent/out.npz -i endless.npz", 7, "absent"),
+        ("job.graph -o out.csv -i endless.npz", 2, "name it out.npz"),
         ("job.graph -o out.npz -i endless.npz --time-limit 0.1", 3, "time limit"),
     ],
 )

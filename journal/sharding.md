@@ -73,7 +73,7 @@ to SciPy alone, and its clear error to everyone else. Seen to work with SciPy 1.
 
 - A halo of a renumbered vector is a `take`, not a slice, so it isn't mirrored. On 8 workers, `matrix-cg` takes 2.6 times as long as
   the matrix-free stencil of the same size; I didn't separate the kernel's share from that of the halos.
-- A matrix is constants, so the limit on a graph file bounds it.
+- A matrix that is an input ([first-use.md](first-use.md)) is split in consecutive rows, without METIS.
 - `cumsum` and `sort` along the split axis, and scatters, gather.
 
 The property tests, at 15 times their usual examples, found one bug: `dynamic_update_slice` recursed for ever when the array

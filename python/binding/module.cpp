@@ -156,19 +156,24 @@ auto without_gil(const Work& work) {
   return work();
 }
 
+py::dict to_python(const arrays::Arrays& arrays) {
+  py::dict named;
+  for (const auto& [name, array] : arrays) named[py::str(name)] = to_python(array.type, array.data);
+  return named;
+}
+
 void bind_files(py::module_& module) {
   module.def("read_array", [](const std::string& path, std::optional<uint8_t> dtype, std::optional<Shape> shape) {
     const arrays::Wanted wanted{dtype ? std::optional(DType{*dtype}) : std::nullopt, std::move(shape)};
     const arrays::Array array = without_gil([&] { return arrays::read_array(path, wanted); });
     return to_python(array.type, array.data);
   });
+  module.def("read_columns", [](const std::string& path) {
+    return to_python(without_gil([&] { return arrays::read_columns(path); }));
+  });
   module.def("read_inputs",
              [](const std::string& path, const std::optional<std::string>& name, const arrays::InputTypes& types) {
-               py::dict inputs;
-               for (const auto& [key, array] : without_gil([&] { return arrays::read_inputs(path, name, types); })) {
-                 inputs[py::str(key)] = to_python(array.type, array.data);
-               }
-               return inputs;
+               return to_python(without_gil([&] { return arrays::read_inputs(path, name, types); }));
              });
 }
 
@@ -212,6 +217,7 @@ void bind_builder(py::module_& module) {
       .def("begin_else", &GraphBuilder::begin_else)
       .def("end_branch", &GraphBuilder::end_branch)
       .def("abandon", &GraphBuilder::abandon)
+      .def("add_outside", [](GraphBuilder& builder, const py::function& add) { builder.add_outside([&] { add(); }); })
       .def("output", &GraphBuilder::output)
       .def("finish", &GraphBuilder::finish);
 }

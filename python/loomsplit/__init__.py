@@ -3,6 +3,7 @@
 from . import _load_core  # noqa: F401
 from . import linalg, random
 from ._array import Array, asarray
+from ._array import asarray as array
 from ._composed import (
     ceil, diag, diagonal, diff, eye, flip, hstack, isclose, isinf, log_softmax, logaddexp, logical_xor, moveaxis, outer,
     prod, round, softmax, split, std, swapaxes, tril, triu, trunc, var, vdot, vstack,
@@ -16,7 +17,11 @@ from ._elementwise import (
     logical_not, logical_or, maximum, minimum, mod, multiply, negative, not_equal, power, right_shift, sign, sin, sqrt,
     square, subtract, tanh, where,
 )
-from ._files import read_array, read_inputs
+from ._everyday import (
+    allclose, append, arctanh, column_stack, cosh, count_nonzero, divmod, inner, nan_to_num, one_hot, relu, repeat,
+    sigmoid, sinh, tensordot, tile, unravel_index,
+)
+from ._files import read_array, read_columns, read_inputs
 from ._from_jax import from_jax
 from ._from_tensorflow import from_tensorflow
 from ._graph import ArrayType, Graph, load, run_local, trace
@@ -42,18 +47,19 @@ __version__ = "0.1.0"
 __all__ = [
     "Array", "ArrayType", "Client", "Denied", "Graph", "Invalid", "InvalidIndex", "InvalidType", "LocalCluster",
     "LoggedValue", "LoomsplitError", "NotFound", "Refused", "Run", "RunFailed", "RunOutput", "SweepRefused",
-    "Unavailable", "UploadedArray", "abs", "add", "add_n", "all", "any", "arange", "argmax", "argmin", "argsort",
-    "asarray", "bitwise_and", "bitwise_or", "bitwise_xor", "broadcast_to", "ceil", "check", "cholesky", "clip",
-    "concatenate", "cond", "connect", "cos", "cumsum", "device", "diag", "diagonal", "diff", "divide", "dot",
-    "dynamic_slice", "dynamic_update_slice", "einsum", "equal", "exp", "expand_dims", "expm1", "eye", "flip", "floor",
-    "floor_divide", "fori_loop", "from_jax", "from_tensorflow", "full", "full_like", "greater", "greater_equal",
-    "hstack", "invert", "isclose", "isfinite", "isinf", "isnan", "left_shift", "less", "less_equal", "linalg", "load",
-    "log", "log10", "log1p", "log2", "log_softmax", "logaddexp", "logical_and", "logical_not", "logical_or",
-    "logical_xor", "logsumexp", "matmul", "max", "maximum", "mean", "min", "minimum", "mod", "moveaxis", "multiply",
-    "negative", "norm", "not_equal", "ones", "ones_like", "outer", "pad", "power", "prod", "random", "ravel",
-    "read_array", "read_inputs", "reshape", "right_shift", "roll", "round", "run_local", "scan", "segment_max",
-    "segment_sum", "shard", "sign", "sin", "softmax", "solve", "solve_triangular", "sort", "split", "spmv", "sqrt",
-    "square", "squeeze", "stack", "std", "subtract", "sum", "swapaxes", "take", "take_along_axis", "tanh", "top_k",
-    "trace", "transpose", "tril", "triu", "trunc", "var", "vdot", "vstack", "where", "while_loop", "zeros",
-    "zeros_like",
+    "Unavailable", "UploadedArray", "abs", "add", "add_n", "all", "allclose", "any", "append", "arange", "arctanh",
+    "argmax", "argmin", "argsort", "array", "asarray", "bitwise_and", "bitwise_or", "bitwise_xor", "broadcast_to",
+    "ceil", "check", "cholesky", "clip", "column_stack", "concatenate", "cond", "connect", "cos", "cosh",
+    "count_nonzero", "cumsum", "device", "diag", "diagonal", "diff", "divide", "divmod", "dot", "dynamic_slice",
+    "dynamic_update_slice", "einsum", "equal", "exp", "expand_dims", "expm1", "eye", "flip", "floor", "floor_divide",
+    "fori_loop", "from_jax", "from_tensorflow", "full", "full_like", "greater", "greater_equal", "hstack", "inner",
+    "invert", "isclose", "isfinite", "isinf", "isnan", "left_shift", "less", "less_equal", "linalg", "load", "log",
+    "log10", "log1p", "log2", "log_softmax", "logaddexp", "logical_and", "logical_not", "logical_or", "logical_xor",
+    "logsumexp", "matmul", "max", "maximum", "mean", "min", "minimum", "mod", "moveaxis", "multiply", "nan_to_num",
+    "negative", "norm", "not_equal", "one_hot", "ones", "ones_like", "outer", "pad", "power", "prod", "random", "ravel",
+    "read_array", "read_columns", "read_inputs", "relu", "repeat", "reshape", "right_shift", "roll", "round",
+    "run_local", "scan", "segment_max", "segment_sum", "shard", "sigmoid", "sign", "sin", "sinh", "softmax", "solve",
+    "solve_triangular", "sort", "split", "spmv", "sqrt", "square", "squeeze", "stack", "std", "subtract", "sum",
+    "swapaxes", "take", "take_along_axis", "tanh", "tensordot", "tile", "top_k", "trace", "transpose", "tril", "triu",
+    "trunc", "unravel_index", "var", "vdot", "vstack", "where", "while_loop", "zeros", "zeros_like",
 ]

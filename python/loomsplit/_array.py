@@ -102,6 +102,7 @@ class Array:
     ravel, flatten, squeeze, argsort = _method("ravel"), _method("ravel"), _method("squeeze"), _method("argsort")
     prod, var, std, round = _method("prod"), _method("var"), _method("std"), _method("round")
     swapaxes, diagonal, copy = _method("swapaxes"), _method("diagonal"), _method("asarray")
+    repeat, conj = _method("repeat"), _method("asarray")
 
     __neg__, __pos__ = _operator("negative"), _operator("asarray")
     __abs__, __invert__ = _operator("abs"), _operator("invert")
@@ -121,6 +122,12 @@ class Array:
     __lt__, __le__ = _operator("less"), _operator("less_equal")
     __gt__, __ge__ = _operator("greater"), _operator("greater_equal")
     __eq__, __ne__ = _operator("equal"), _operator("not_equal")  # type: ignore[assignment]
+
+    def __divmod__(self, other: ArrayLike) -> tuple[Array, Array]:
+        return self // other, self % other
+
+    def __rdivmod__(self, other: ArrayLike) -> tuple[Array, Array]:
+        return self.__rfloordiv__(other), self.__rmod__(other)
 
     def __getitem__(self, key: Any) -> Array:
         return ls._indexing.index(self, key)
@@ -145,13 +152,21 @@ class Array:
     def __index__(self) -> NoReturn:
         raise InvalidType(f"{self!r} has no value while tracing, so it can't become a Python number")
 
-    __int__ = __float__ = __index__
+    __int__ = __float__ = item = __index__
+
+    def __format__(self, spec: str) -> str:
+        if spec:
+            raise InvalidType(f"{self!r} has no value while tracing; to see it during the run, use ls.log(name, value)")
+        return repr(self)
 
     def __array__(self, *args: Any, **options: Any) -> npt.NDArray[Any]:
         # SciPy leaves `matrix @ x` to `x` only if NumPy makes one opaque object of it.
         if sys._getframe(1).f_globals.get("__name__", "").startswith("scipy.sparse._base"):
             return np.empty((), object)
-        raise InvalidType(f"{self!r} has no value while tracing, so NumPy can't use it; call the function in ls")
+        raise InvalidType(
+            f"{self!r} has no value while tracing, so NumPy can't use it; "
+            "call the function in ls, and index a NumPy array as ls.asarray(a)[i]"
+        )
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *args: Any, **options: Any) -> Any:
         name = ufunc.__name__ if method == "__call__" else f"{ufunc.__name__}.{method}"
@@ -182,8 +197,12 @@ def operand(value: Any) -> Operand:
         return value
     if _holds_arrays(value):
         return ls.stack(value)
+    if type(value).__module__.startswith("jax") and type(value).__name__.endswith("Tracer"):
+        raise InvalidType("Loomsplit's operations can't take a value that JAX is tracing; to use them, call ls.trace")
     data = np.asarray(value)
     if data.dtype == object:
+        if ls._sharding.is_sparse(value):
+            raise InvalidType("a sparse matrix can only multiply an array, as in A @ x")
         raise InvalidType(f"expected an array or a number, but got {type(value).__name__}")
     return data.astype(supported(data.dtype), copy=False)
 

@@ -102,7 +102,7 @@ class Client:
         outbox = Outbox(self._session, progress)
         with _refusing():
             body = _request(outbox, graph, workers, checkpoint_every, time_limit, priority, False)
-            base = dict(shared or {})
+            base = graph._flat(shared or {})
             checked = [_check_case(graph, base, case, index) for index, case in enumerate(cases)]
             common = {name: value for name, value in checked[0].items() if _is_shared(name, checked)} if checked else {}
             body["inputs"] = _describe(outbox, common)
@@ -147,6 +147,8 @@ class Client:
 
     def run(self, run_id: str | int) -> Run:
         """An existing run. If there is none, using it raises `NotFound`."""
+        if isinstance(run_id, Graph):
+            raise InvalidType("client.run finds a run by its id; to start one, call client.submit(graph, inputs)")
         return Run(self._session, str(run_id))
 
     def runs(
@@ -297,6 +299,7 @@ def _describe(outbox: Outbox, inputs: Inputs, skip: Iterable[str] = ()) -> Json:
 
 def _check_case(graph: Graph, shared: dict[str, Any], case: Inputs, index: int) -> Inputs:
     try:
+        case = graph._flat(case)
         checked = graph.check_inputs({**shared, **case})
     except Invalid as error:
         raise Invalid(f"case {index}: {error}") from None

@@ -32,6 +32,6 @@ def log(x: Any, value: Any = None, /) -> Array | None:
         if isinstance(x, str):
             raise InvalidType(f"ls.log({x!r}, value) needs the value to record")
         return logarithm(x)
-    node = asarray(value).node
-    current_trace().here().emit(text(x, "the name in ls.log(name, value)"), node)
+    name, node = text(x, "the name in ls.log(name, value)"), asarray(value).node
+    current_trace().here().emit(name, node)
     return None

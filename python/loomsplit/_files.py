@@ -21,11 +21,16 @@ def read_array(path: File, dtype: npt.DTypeLike = None, shape: Ints | None = Non
     return _to_numpy(_core.read_array(os.fsencode(path), code, sizes))
 
 
+def read_columns(path: File) -> dict[str, NDArray]:
+    """A table's columns of numbers, by the names in its header."""
+    return {name: _to_numpy(array) for name, array in _core.read_columns(os.fsencode(path)).items()}
+
+
 def read_inputs(*sources: Graph | File, **named: File) -> dict[str, NDArray]:
     """Inputs by name, for `ls.trace` or for a run. If a `Graph` comes first, they are read to fit it.
 
-    A file without a keyword is named after itself, or after the arrays in it. A sparse matrix `A` gives `A_indptr`,
-    `A_indices` and `A_data`, unless the graph has a dense input `A`.
+    A file without a keyword is named after itself, or after the arrays or columns in it. A sparse matrix `A` gives
+    `A_indptr`, `A_indices` and `A_data`, unless the graph has a dense input `A`.
     """
     types = {name: type for x in sources if isinstance(x, Graph) for name, type in x._core.inputs().items()}
     files: list[tuple[str | None, File]] = [(None, x) for x in sources if not isinstance(x, Graph)]

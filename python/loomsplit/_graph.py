@@ -4,7 +4,7 @@ import functools
 import os
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 
@@ -12,7 +12,9 @@ from . import _core
 from ._arguments import Shape, integers, text
 from ._array import Array, asarray, fits
 from ._dtypes import CODES, DTYPES, PYTHON_SCALARS, DType, NDArray, promote, supported
-from ._tracing import new_trace
+from ._inputs import csr_inputs, flat_inputs, map_arguments
+from ._sharding import Rows, ShardedMatrix, SparseInput, as_csr, is_sparse
+from ._tracing import current_trace, new_trace
 from .errors import Invalid, InvalidType
 
 
@@ -62,12 +64,15 @@ class Graph:
 
         A Python scalar takes the graph's dtype. A handle, which has only `shape` and `dtype`, passes through.
         """
-        if not isinstance(inputs, Mapping):
-            raise InvalidType(f"the inputs must be a dict of arrays by name, but are {type(inputs).__name__}")
         expected = self.inputs
-        arrays = {name: _as_input(name, value, expected.get(name)) for name, value in inputs.items()}
+        arrays = {name: _as_input(name, value, expected.get(name)) for name, value in self._flat(inputs).items()}
         self._core.check_inputs({name: _type_of(name, value) for name, value in arrays.items()})
         return arrays
+
+    def _flat(self, inputs: Mapping[str, Any]) -> dict[str, Any]:
+        if not isinstance(inputs, Mapping):
+            raise InvalidType(f"the inputs must be a dict of arrays by name, but are {type(inputs).__name__}")
+        return flat_inputs(inputs, {name: like.dtype for name, like in self.inputs.items()})
 
     def __reduce__(self) -> tuple[Callable[[bytes], "Graph"], tuple[bytes]]:
         return Graph.from_bytes, (self.to_bytes(),)
@@ -92,7 +97,6 @@ def _type_of(name: str, value: Any) -> tuple[int, Shape]:
 
 
 def _as_input(name: str, value: Any, expected: ArrayType | None) -> Any:
-    text(name, "an input's name")
     if expected is not None and type(value) in PYTHON_SCALARS:
         dtype = promote([(expected.dtype, False), (PYTHON_SCALARS[type(value)], True)])
         if fits(value, dtype):
@@ -108,14 +112,26 @@ def _to_numpy(array: tuple[tuple[int, Shape], bytearray]) -> NDArray:
     return np.ndarray(shape, DTYPES[code], data)
 
 
-def trace(fn: Callable[..., Mapping[str, Any]], /, **arrays: Any) -> Graph:
-    """Calls `fn` with symbolic arrays of the shapes and dtypes of `arrays`. It must return a dict of named outputs."""
+def _symbol(name: str, value: Any) -> Any:
+    """What the traced function gets for an argument."""
+    if isinstance(value, ShardedMatrix):
+        return ShardedMatrix(_symbol(name, value.matrix), value.devices)
+    if is_sparse(value):
+        csr = as_csr(value, supported(value.dtype))
+        return SparseInput(name, csr, Rows(*(_symbol(*part) for part in csr_inputs(name, csr, {}).items())))
+    tracing, (code, shape) = current_trace(), _type_of(name, value)
+    return Array(tracing, tracing.builder.input(name, (code, shape)), DTYPES[code], shape)
+
+
+def trace(fn: Callable[..., Mapping[str, Any]], /, *unnamed: NoReturn, **arrays: Any) -> Graph:
+    """Calls `fn` with symbolic arrays of the shapes and dtypes of `arrays`. It must return a dict of named outputs.
+
+    An argument may also be a SciPy sparse matrix, or a dict of arguments.
+    """
+    if unnamed:
+        raise InvalidType("inputs need names: write ls.trace(fn, x=x), or ls.trace(fn, **inputs)")
     with new_trace() as tracing:
-        symbols = {}
-        for name, value in arrays.items():
-            code, shape = _type_of(name, value)
-            symbols[name] = Array(tracing, tracing.builder.input(name, (code, shape)), DTYPES[code], shape)
-        outputs = fn(**symbols)
+        outputs = fn(**map_arguments(_symbol, arrays))
         if not isinstance(outputs, Mapping):
             raise InvalidType(f"a traced function must return a dict of outputs, not {type(outputs).__name__}")
         for name, value in outputs.items():

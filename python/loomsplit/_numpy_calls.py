@@ -9,8 +9,17 @@ import loomsplit as ls
 from .errors import InvalidType
 
 _ALIASES = {
-    "absolute": "abs", "amax": "max", "amin": "min", "around": "round", "fabs": "abs", "remainder": "mod",
-    "rint": "round", "round_": "round", "true_divide": "divide",
+    "absolute": "abs", "amax": "max", "amin": "min", "around": "round", "conjugate": "asarray", "copy": "asarray",
+    "empty_like": "zeros_like", "expit": "sigmoid", "fabs": "abs", "remainder": "mod", "rint": "round",
+    "round_": "round", "true_divide": "divide",
+}
+_ADVICE = {
+    "add.at": "write x = x.at[indices].add(values)",
+    "argpartition": "use ls.top_k",
+    "bincount": "use ls.segment_sum",
+    "logaddexp.reduce": "use ls.logsumexp",
+    "partition": "use ls.top_k",
+    "trace": "use ls.diagonal(x).sum()",
 }
 _OTHER_MEANINGS = {"load", "trace"}
 
@@ -26,7 +35,8 @@ def call(module: str, name: str, arguments: Sequence[Any], options: Mapping[str,
         return getattr(arguments[0], name)
     function = _counterpart(module, name)
     if function is None:
-        raise InvalidType(f"{module}.{name} can't be used on a traced array, and Loomsplit has nothing of that name")
+        advice = f"so {_ADVICE[name]}" if name in _ADVICE else "and Loomsplit has nothing of that name"
+        raise InvalidType(f"{module}.{name} can't be used on a traced array, {advice}")
     if "out" in options:
         raise InvalidType(f"{module}.{name} can't write a traced value into an array; for `a += x`, write `a = a + x`")
     try:

@@ -133,6 +133,8 @@ def matmul(a: ArrayLike, b: ArrayLike) -> Array:
 
 
 def dot(a: ArrayLike, b: ArrayLike) -> Array:
+    if _sharding.is_sparse(a) or _sharding.is_sparse(b):
+        return matmul(a, b)
     x, y = promoted((asarray(a), asarray(b)))
     if not x.shape or not y.shape:
         return x * y

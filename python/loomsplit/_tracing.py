@@ -14,6 +14,7 @@ from ._arguments import integer
 from .errors import Invalid
 
 _UNPINNED = -1
+_CALLERS = ("numpy", "scipy")
 _PACKAGE_FOLDER = os.path.dirname(__file__) + os.sep
 
 _trace: ContextVar["Trace | None"] = ContextVar("loomsplit.trace", default=None)
@@ -88,7 +89,9 @@ def _place(file: str, line: int) -> str:
 
 @functools.lru_cache(maxsize=4096)
 def _is_library(file: str) -> bool:
-    return file.startswith((_PACKAGE_FOLDER, contextlib.__file__))
+    """NumPy and SciPy count, since they hand calls on to traced arrays."""
+    folders = [os.path.dirname(sys.modules[name].__file__ or "") + os.sep for name in _CALLERS if name in sys.modules]
+    return file.startswith((_PACKAGE_FOLDER, contextlib.__file__, "<__array_function__", *folders))
 
 
 def _user_place(frame: FrameType | None) -> str:

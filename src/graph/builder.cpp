@@ -1,5 +1,6 @@
 #include "graph/builder.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/hash/hash.h>
 
 #include <utility>
@@ -134,6 +135,20 @@ void GraphBuilder::abandon() {
   }
   last_suffix_.clear();
   has_garbage_ = true;
+}
+
+void GraphBuilder::add_outside(const std::function<void()>& add) {
+  if (open_.size() == 1) return add();
+  const std::vector<RegionId> open = std::exchange(open_, {kRootRegion});
+  for (const RegionId region : open) is_open_[region] = region == kRootRegion;
+  graph_.regions[kRootRegion].nodes.pop_back();
+  has_garbage_ = true;  // The nodes' numbers are out of order.
+  const absl::Cleanup reopen = [&] {
+    graph_.regions[kRootRegion].nodes.push_back(graph_.regions[open[1]].owner);
+    for (const RegionId region : open) is_open_[region] = true;
+    open_ = open;
+  };
+  add();
 }
 
 void GraphBuilder::output(std::string_view name, NodeId value) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -51,8 +52,11 @@ class GraphBuilder {
   void begin_else(const Values& results_if_true);
   Values end_branch(const Values& results_if_false);
 
-  /// Discards the innermost open loop or branch. `finish` will then renumber the nodes, as it otherwise never does.
+  /// Discards the innermost open loop or branch. Only after this or `add_outside` does `finish` renumber the nodes.
   void abandon();
+
+  /// Calls `add`, whose nodes go before the open loops and branches. So they run once, and see only outer values.
+  void add_outside(const std::function<void()>& add);
 
   void output(std::string_view name, NodeId value);
 

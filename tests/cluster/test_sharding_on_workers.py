@@ -53,3 +53,14 @@ def test_a_take_that_would_fail_stays_in_its_loop(cluster, index):
     assert cluster.submit(graph, {"x": np.ones(3), "trips": 0}).result(120)["y"].tolist() == [0, 0]
     with pytest.raises(ls.RunFailed, match="iteration 0"):
         cluster.submit(graph, {"x": np.ones(3), "trips": 1}).result(120)
+
+
+def test_a_sweep_over_a_matrix_that_is_an_input(cluster):
+    def smooth(A, b):
+        A = ls.shard(A, 4)
+        return {"x": ls.fori_loop(0, 9, lambda _, x: x + (b - A @ x) / A.diagonal(), A.T @ b)}
+
+    b = np.cos(np.arange(MATRIX.shape[0]))
+    graph, cases = ls.trace(smooth, A=MATRIX, b=b), [{"b": b}, {"b": b, "A": 2 * MATRIX}]
+    for run, case in zip(cluster.sweep(graph, cases, shared={"A": MATRIX}), cases):
+        assert run.result()["x"].tobytes() == ls.run_local(graph, {"A": MATRIX, **case})["x"].tobytes()

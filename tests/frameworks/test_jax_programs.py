@@ -165,3 +165,14 @@ def test_bad_arguments():
         ls.from_jax(lambda x: {"y": jax.random.normal(jax.random.key(0)) + x}, x=normal(2))
     with pytest.raises(ls.Invalid, match="debug_print"):
         ls.from_jax(lambda x: jax.debug.print("{}", x) or {"y": x}, x=normal(2))
+
+
+def test_a_dict_of_parameters():
+    inputs = {"params": {"w": np.array([0.1, -0.5]), "scale": 2.0}}
+    graph = ls.from_jax(lambda params: {"y": jnp.arctanh(params["w"]) * params["scale"]}, **inputs)
+    np.testing.assert_allclose(ls.run_local(graph, inputs)["y"], 2 * np.arctanh([0.1, -0.5]))
+
+
+def test_loomsplits_operations_are_refused_inside_jax():
+    with pytest.raises(ls.Invalid, match="that JAX is tracing"):
+        ls.from_jax(lambda x: {"y": ls.shard(x, 2)}, x=np.ones(4))

@@ -205,3 +205,40 @@ def test_numpys_files(file, tmp_path):
         ls.read_array(tmp_path / "x.npy", "float64")
     with pytest.raises(ls.Invalid, match="holds 2 arrays"):
         ls.read_array(tmp_path / "both.npz")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "y,x\n1,10\n2,20\n3,30\n",
+        ",x,note,y\n0,10,good,1\n1,20,,2\n2,30,bad,3\n",
+        'Run 7\n"y";"x"\n1,0;10\n2;20\n3;30\n',
+        '"x" "y"\n"1" 10 1\n"2" 20 2\n"3" 30 3\n',
+    ],
+)
+def test_columns_go_by_their_names(file, text):
+    path = file(text, "observed.csv")
+    graph = ls.trace(lambda x, y, tol: {"z": x - y}, x=np.ones(3), y=np.ones(3), tol=0.0)
+    for inputs in (ls.read_columns(path), ls.read_inputs(graph, path), ls.read_inputs(graph, x=path, y=path)):
+        assert {name: column.tolist() for name, column in inputs.items()} == {"x": [10, 20, 30], "y": [1, 2, 3]}
+
+
+def test_a_name_picks_a_column_only_for_a_vector(file):
+    graph = ls.trace(lambda x, y: {"z": x + y}, x=np.ones((2, 2)), y=np.ones(2))
+    path = file("Y,x\n1,10\n2,20\n")
+    inputs = ls.read_inputs(graph, x=path, y=path)
+    assert (inputs["x"].tolist(), inputs["y"].tolist()) == ([[1, 10], [2, 20]], [1, 2])
+
+
+@pytest.mark.parametrize(
+    "text, cause",
+    [
+        ("x,x\n1,2\n3,4\n", "several columns are named"),
+        ("x,y\n1,2\n", "has 1 rows, but the shape must be"),
+        ("x,y\n1,2\n,4\n", "line 3, column 1: the value is missing"),
+        ("a,b\n1,2\n3,4\n", "named after an input"),
+    ],
+)
+def test_a_bad_column_names_the_cause(file, text, cause):
+    with pytest.raises(ls.Invalid, match=cause):
+        ls.read_inputs(ls.trace(lambda x: {"x": x}, x=np.ones(2)), file(text))

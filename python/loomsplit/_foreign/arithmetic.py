@@ -78,19 +78,10 @@ def flat_index(indices: Sequence[Any], shape: Sequence[int]) -> Array:
     return flat
 
 
-def _sinh(x: Array) -> Array:
-    return ls.tanh(x) * _cosh(x)
-
-
-def _cosh(x: Array) -> Array:
-    root = ls.exp(abs(x) / 2)  # Halved, so that it overflows no sooner than the result.
-    return root * (root / 2) + 0.5 / root / root
-
-
 # Under the names that JAX gives them. TensorFlow's are the same, capitalised.
 FUNCTIONS: dict[str, Callable[[Array], Array]] = {
     "abs": ls.abs, "sign": ls.sign, "square": ls.square, "sqrt": ls.sqrt, "rsqrt": lambda x: 1 / ls.sqrt(x),
-    "exp": ls.exp, "expm1": ls.expm1, "log": ls.log, "log1p": ls.log1p, "logistic": lambda x: 1 / (1 + ls.exp(-x)),
-    "sin": ls.sin, "cos": ls.cos, "tan": lambda x: ls.sin(x) / ls.cos(x), "sinh": _sinh, "cosh": _cosh,
-    "tanh": ls.tanh, "floor": ls.floor, "ceil": ls.ceil,
+    "exp": ls.exp, "expm1": ls.expm1, "log": ls.log, "log1p": ls.log1p, "logistic": ls.sigmoid,
+    "sin": ls.sin, "cos": ls.cos, "tan": lambda x: ls.sin(x) / ls.cos(x), "sinh": ls.sinh, "cosh": ls.cosh,
+    "tanh": ls.tanh, "floor": ls.floor, "ceil": ls.ceil, "atanh": ls.arctanh,
 }

@@ -13,12 +13,20 @@ from .._dtypes import CODES, DTYPES, FLOAT64, INT32, INT64, PYTHON_SCALARS
 from .._foreign.program import Block, Op, Rule, Step, Value, values
 from .._foreign.replay import collector_paused, to_graph
 from .._graph import _type_of
+from .._inputs import flat_inputs, map_arguments
+from .._sharding import is_sparse
 from ..errors import InvalidType
 from .jaxpr import inline
 
 
-def import_function(fn: Callable[..., Mapping[str, Any]], arrays: Mapping[str, Any]) -> ls.Graph:
-    declared = {}
+def _refuse_sparse(name: str, value: Any) -> None:
+    if is_sparse(value):
+        raise InvalidType(f"the input {name!r}: JAX can't take a SciPy matrix; use ls.trace, or a BCOO in the function")
+
+
+def import_function(fn: Callable[..., Mapping[str, Any]], arguments: Mapping[str, Any]) -> ls.Graph:
+    map_arguments(_refuse_sparse, arguments)
+    arrays, declared = flat_inputs(arguments, {}), {}
     for name, value in arrays.items():
         if type(value) not in PYTHON_SCALARS:
             code, shape = _type_of(name, value)
@@ -26,7 +34,8 @@ def import_function(fn: Callable[..., Mapping[str, Any]], arrays: Mapping[str, A
     names: list[str] = []
 
     def flat(*tracers: Any) -> list[Any]:
-        outputs = fn(**dict(zip(arrays, tracers)))
+        by_name = dict(zip(arrays, tracers))
+        outputs = fn(**map_arguments(lambda name, _: by_name[name], arguments))
         if not isinstance(outputs, Mapping):
             raise InvalidType(f"a traced function must return a dict of outputs, not {type(outputs).__name__}")
         names.extend(text(name, "an output's name") for name in outputs)

@@ -1,4 +1,4 @@
-"""SciPy's sparse matrices times arrays. The matrix becomes constants of the graph."""
+"""SciPy's sparse matrices times arrays. Unless it is an input, the matrix becomes constants of the graph."""
 
 import hashlib
 import sys
@@ -7,13 +7,13 @@ from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
-from .._array import Array, ArrayLike, apply, asarray, convert
+from .._array import Array, ArrayLike, asarray, convert
 from .._dtypes import BOOL, INT32, INT64, DType, NDArray, supported
-from .._indexing import segment_sum
 from .._tracing import current_trace, device
 from ..errors import Invalid
 from .array import Sharded, cut, plain
 from .rows import split_square, split_tall
+from .sparse_input import Rows, SparseInput, multiply
 from .split import Layout, Split
 
 T = TypeVar("T")
@@ -30,11 +30,15 @@ class ShardedMatrix:
     def T(self) -> "ShardedMatrix":
         return ShardedMatrix(self.matrix.T, self.devices)
 
-    def diagonal(self) -> NDArray:
+    def diagonal(self) -> NDArray | Array:
+        if isinstance(self.matrix, SparseInput):
+            return self.matrix.diagonal(Split.even(self.shape[0], self.devices) if min(self.shape) else None)
         return np.asarray(self.matrix.diagonal())
 
     def __matmul__(self, x: ArrayLike) -> Array:
         return sparse_product(self, asarray(x))
+
+    dot = __matmul__
 
     def spread(self, x: Array) -> Array:
         """`x` on this matrix's devices."""
@@ -47,7 +51,7 @@ class ShardedMatrix:
 def is_sparse(value: Any) -> bool:
     """SciPy is optional. Whoever has one of its matrices has imported it."""
     scipy_sparse = sys.modules.get("scipy.sparse")
-    return scipy_sparse is not None and (isinstance(value, ShardedMatrix) or scipy_sparse.issparse(value))
+    return scipy_sparse is not None and (isinstance(value, ShardedMatrix | SparseInput) or scipy_sparse.issparse(value))
 
 
 def _once(key: Hashable, make: Callable[[], T]) -> T:
@@ -67,7 +71,7 @@ def _pattern_key(matrix: Any) -> Hashable:
     return matrix.shape, _digest(matrix.indptr, matrix.indices)
 
 
-def _as_csr(matrix: Any, dtype: DType) -> Any:
+def as_csr(matrix: Any, dtype: DType) -> Any:
     try:
         csr = sys.modules["scipy.sparse"].csr_matrix(matrix, dtype=dtype)
         csr.check_format()
@@ -89,11 +93,9 @@ class _Rows(NamedTuple):
         return _Rows(matrix.indptr.astype(index), asarray(columns, index), asarray(matrix.data))
 
     def times(self, x: Array) -> Array:
-        if x.ndim == 1:
-            return apply("spmv", [asarray(self.starts), self.columns, self.data, x])
-        count = len(self.starts) - 1
-        ids = np.repeat(np.arange(count), np.diff(self.starts))
-        return segment_sum(self.data[:, None] * x.take(self.columns, 0), ids, count)
+        counts = np.diff(self.starts)
+        rows = Rows(asarray(self.starts), self.columns, self.data)
+        return multiply(rows, x, lambda: asarray(np.repeat(np.arange(len(counts)), counts)))
 
 
 def _splits(matrix: Any, pattern: Hashable, x: Sharded) -> tuple[Split, Split]:
@@ -132,7 +134,9 @@ def sparse_product(matrix: Any, x: Array) -> Array:
     dtype = supported(np.promote_types(matrix.dtype, x.dtype))
     if dtype == BOOL:
         return sparse_product(matrix, x.astype(INT64)).astype(BOOL)
-    matrix, x = _as_csr(matrix, dtype), convert(x, dtype)
+    if isinstance(matrix, SparseInput):
+        return matrix.times(convert(x, dtype))
+    matrix, x = as_csr(matrix, dtype), convert(x, dtype)
     if not isinstance(x, Sharded) or matrix.shape[0] == 0:
         return _Rows.of(matrix, matrix.indices).times(plain(x))
 

@@ -1,5 +1,7 @@
 """Trace a looping computation, then run it here or on a cluster with the same bits. See docs/python.md."""
 
+from numpy import float32, float64, inf, int32, int64, nan, newaxis, pi
+
 from . import _load_core  # noqa: F401
 from . import linalg, random
 from ._array import Array, asarray
@@ -51,15 +53,16 @@ __all__ = [
     "argmax", "argmin", "argsort", "array", "asarray", "bitwise_and", "bitwise_or", "bitwise_xor", "broadcast_to",
     "ceil", "check", "cholesky", "clip", "column_stack", "concatenate", "cond", "connect", "cos", "cosh",
     "count_nonzero", "cumsum", "device", "diag", "diagonal", "diff", "divide", "divmod", "dot", "dynamic_slice",
-    "dynamic_update_slice", "einsum", "equal", "exp", "expand_dims", "expm1", "eye", "flip", "floor", "floor_divide",
-    "fori_loop", "from_jax", "from_tensorflow", "full", "full_like", "greater", "greater_equal", "hstack", "inner",
-    "invert", "isclose", "isfinite", "isinf", "isnan", "left_shift", "less", "less_equal", "linalg", "load", "log",
-    "log10", "log1p", "log2", "log_softmax", "logaddexp", "logical_and", "logical_not", "logical_or", "logical_xor",
-    "logsumexp", "matmul", "max", "maximum", "mean", "min", "minimum", "mod", "moveaxis", "multiply", "nan_to_num",
-    "negative", "norm", "not_equal", "one_hot", "ones", "ones_like", "outer", "pad", "power", "prod", "random", "ravel",
-    "read_array", "read_columns", "read_inputs", "relu", "repeat", "reshape", "right_shift", "roll", "round",
-    "run_local", "scan", "segment_max", "segment_sum", "shard", "sigmoid", "sign", "sin", "sinh", "softmax", "solve",
-    "solve_triangular", "sort", "split", "spmv", "sqrt", "square", "squeeze", "stack", "std", "subtract", "sum",
-    "swapaxes", "take", "take_along_axis", "tanh", "tensordot", "tile", "top_k", "trace", "transpose", "tril", "triu",
-    "trunc", "unravel_index", "var", "vdot", "vstack", "where", "while_loop", "zeros", "zeros_like",
+    "dynamic_update_slice", "einsum", "equal", "exp", "expand_dims", "expm1", "eye", "flip", "float32", "float64",
+    "floor", "floor_divide", "fori_loop", "from_jax", "from_tensorflow", "full", "full_like", "greater",
+    "greater_equal", "hstack", "inf", "inner", "int32", "int64", "invert", "isclose", "isfinite", "isinf", "isnan",
+    "left_shift", "less", "less_equal", "linalg", "load", "log", "log10", "log1p", "log2", "log_softmax", "logaddexp",
+    "logical_and", "logical_not", "logical_or", "logical_xor", "logsumexp", "matmul", "max", "maximum", "mean", "min",
+    "minimum", "mod", "moveaxis", "multiply", "nan", "nan_to_num", "negative", "newaxis", "norm", "not_equal",
+    "one_hot", "ones", "ones_like", "outer", "pad", "pi", "power", "prod", "random", "ravel", "read_array",
+    "read_columns", "read_inputs", "relu", "repeat", "reshape", "right_shift", "roll", "round", "run_local", "scan",
+    "segment_max", "segment_sum", "shard", "sigmoid", "sign", "sin", "sinh", "softmax", "solve", "solve_triangular",
+    "sort", "split", "spmv", "sqrt", "square", "squeeze", "stack", "std", "subtract", "sum", "swapaxes", "take",
+    "take_along_axis", "tanh", "tensordot", "tile", "top_k", "trace", "transpose", "tril", "triu", "trunc",
+    "unravel_index", "var", "vdot", "vstack", "where", "while_loop", "zeros", "zeros_like",
 ]

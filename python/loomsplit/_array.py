@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import dataclasses
 import math
 import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -203,6 +204,8 @@ def operand(value: Any) -> Operand:
     if data.dtype == object:
         if ls._sharding.is_sparse(value):
             raise InvalidType("a sparse matrix can only multiply an array, as in A @ x")
+        if dataclasses.is_dataclass(value):
+            raise InvalidType(f"{type(value).__name__} is a dataclass; keep arrays in a NamedTuple or a dict")
         raise InvalidType(f"expected an array or a number, but got {type(value).__name__}")
     return data.astype(supported(data.dtype), copy=False)
 

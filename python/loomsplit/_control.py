@@ -6,6 +6,7 @@ abandoned and traced again.
 """
 
 import contextlib
+import inspect
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
@@ -122,6 +123,15 @@ def _loop(
             return rebuild(init, _arrays(trace, trace.here().end_loop(nodes), slots)[counters:])
 
 
+def _expect_arguments(function: Callable[..., Any], what: str, *names: str) -> None:
+    try:
+        inspect.signature(function, follow_wrapped=False).bind(*names)
+    except ValueError:
+        pass  # A built-in function may have no signature.
+    except TypeError:
+        raise InvalidType(f"{what} must be a function of ({', '.join(names)}); unpack the state inside it") from None
+
+
 def while_loop(
     cond: Callable[[Any], ArrayLike], body: Callable[[Any], Any], init: Any, *, window: int = 32,
     name: str | None = None,
@@ -131,6 +141,8 @@ def while_loop(
     The state is any nest of tuples, lists and dicts of arrays or Python scalars, and keeps its shapes and dtypes.
     `window` bounds the iterations in flight. The device of the condition's last operation leads the loop.
     """
+    _expect_arguments(cond, "the condition of while_loop", "state")
+    _expect_arguments(body, "the body of while_loop", "state")
     return _loop(cond, body, init, [], window, name)
 
 
@@ -142,6 +154,7 @@ def fori_loop(
 
     The bounds may be computed. The enclosing `ls.device`, if any, counts and leads the loop.
     """
+    _expect_arguments(body, "the body of fori_loop", "i", "state")
     start, stop = operand(lo), operand(hi)
     for bound in (start, stop):
         if dtype_of(bound).kind != "i" or shape_of(bound):

@@ -23,7 +23,7 @@ bool has(std::string_view cell, char letter) { return cell.find(letter) != cell.
 /// The block of cells that holds the numbers. It shrinks as headers and an index are recognised.
 class Table {
  public:
-  explicit Table(const Cells& cells) : cells_(cells), rows_(cells.rows()) {
+  Table(const Cells& cells, std::string_view text) : cells_(cells), text_(text), rows_(cells.rows()) {
     require(cells.unclosed_line() == 0, "line {}: a quote is never closed", cells.unclosed_line());
     while (!rows_.empty() && is_padding(rows_.back())) rows_ = rows_.first(rows_.size() - 1);
     drop_headings();
@@ -59,7 +59,8 @@ class Table {
 
   /// One for each column, or none if the header is only a title.
   std::vector<std::string> names() const {
-    const size_t count = header_ == nullptr ? 0 : filled(*header_);
+    if (header_ == nullptr) return names_in_comment();
+    const size_t count = filled(*header_);
     const bool as_in_r = first_ == 1 && count + 1 == end_ && header_->size < rows_[0].size;
     if (count != end_ && !as_in_r) return {};
     std::vector<std::string> names(as_in_r);
@@ -184,6 +185,18 @@ class Table {
     return size;
   }
 
+  /// `numpy.savetxt` writes its header as a comment, just above the numbers.
+  std::vector<std::string> names_in_comment() const {
+    std::string_view rest = text_, above;
+    for (size_t line = 1; line < rows_[0].line; ++line) above = trimmed(take_line(rest));
+    if (!above.starts_with('#')) return {};
+    const Cells comment(trimmed(above.substr(1)), cells_.delimiter());
+    std::vector<std::string> names;
+    if (comment.rows().empty() || comment.rows()[0].size != end_) return names;
+    for (size_t column = 0; column < end_; ++column) names.emplace_back(comment.at(comment.rows()[0], column));
+    return names;
+  }
+
   bool is_padding(const Row& row) const { return row.size > 1 && filled(row) == 0; }
 
   /// A line with no numbers, and a word that can't be a damaged one.
@@ -247,6 +260,7 @@ class Table {
   }
 
   const Cells& cells_;
+  std::string_view text_;
   std::span<const Row> rows_;
   const Row* header_ = nullptr;  ///< The last line before the numbers.
   size_t first_ = 0, end_ = 0;   ///< Columns.
@@ -261,7 +275,7 @@ Array read_column(const Table& column, const Wanted& wanted) {
 
 Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
   const Cells cells(text, delimiter);
-  Table table(cells);
+  Table table(cells, text);
   const bool wants_floats = wanted.shape && is_float(wanted.dtype.value_or(DType::float64));
   if (wants_floats && fitting_shape(table.rows(), 1, wanted) && table.may_be_decimals()) {
     require(!table.first_column_is_index(), "its lines may be an index and a value, or decimal commas; add a header");
@@ -285,7 +299,7 @@ Array parse_table(std::string_view text, const Wanted& wanted) {
 
 Arrays parse_columns(std::string_view text, const InputTypes& types) {
   const Cells cells(text, find_delimiter(text));
-  Table table(cells);
+  Table table(cells, text);
   table.expect_rectangle();
   table.drop_names();
   const std::vector<std::string> names = table.names();

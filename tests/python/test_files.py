@@ -211,6 +211,7 @@ def test_numpys_files(file, tmp_path):
     "text",
     [
         "y,x\n1,10\n2,20\n3,30\n",
+        "# from savetxt\n# y x\n1 10\n2 20\n3 30\n",
         ",x,note,y\n0,10,good,1\n1,20,,2\n2,30,bad,3\n",
         'Run 7\n"y";"x"\n1,0;10\n2;20\n3;30\n',
         '"x" "y"\n"1" 10 1\n"2" 20 2\n"3" 30 3\n',

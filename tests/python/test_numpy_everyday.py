@@ -1,5 +1,7 @@
 """What a first attempt reaches for, and what it is told if that isn't there."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 import scipy.sparse
@@ -48,7 +50,7 @@ def test_functions_of_floats(dtype):
 
 
 def test_layers():
-    assert_same(run(ls.relu, np.array([-1.0, 2])), [0.0, 2])
+    assert_same(run(ls.relu, np.array([-ls.inf, 2], ls.float64)), [0.0, 2])
     assert_same(run(lambda x: ls.one_hot(x, 3), np.array([2, 0, 3])), [[0.0, 0, 1], [1, 0, 0], [0, 0, 0]])
 
 
@@ -67,6 +69,9 @@ def test_unravelling_an_index_out_of_range():
         (lambda x: f"{x[0]:.3e}", "ls.log"),
         (lambda x: x[0].item(), "no value while tracing"),
         (lambda x: ls.log(x, "x"), "the name in ls.log"),
+        (lambda x: ls.while_loop(lambda k, x: k < 3, lambda k, x: (k + 1, x), (0, x)), r"function of \(state\)"),
+        (lambda x: ls.fori_loop(0, 3, lambda x: x, x), r"function of \(i, state\)"),
+        (lambda x: ls.fori_loop(0, 3, lambda i, s: s, dataclasses.make_dataclass("State", ["x"])(x)), "NamedTuple"),
         (lambda x: ls.trace(np.sum, x), "inputs need names"),
     ],
 )

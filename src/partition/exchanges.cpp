@@ -13,6 +13,8 @@ namespace loomsplit::partition {
 namespace {
 
 constexpr int64_t kLargestCopiedBytes = 256;
+/// Messages grow with the square of this, and all wait for the slowest.
+constexpr size_t kMostMachines = 16;
 constexpr size_t kMostCopiedOperations = 2 * kMaxWorkers;
 
 class Exchanger {
@@ -86,7 +88,8 @@ class Exchanger {
   /// A sum that decides the next iteration gains nothing: the `go` would still take the second hop.
   bool pays(size_t other_machines, const std::vector<NodeId>& operations) const {
     const LinkCost& link = target_.between_machines;
-    if (other_machines < 2 || 2 * static_cast<double>(other_machines) * link.message_us > link.latency_us) return false;
+    if (other_machines < 2 || other_machines >= kMostMachines) return false;
+    if (2 * static_cast<double>(other_machines) * link.message_us > link.latency_us) return false;
     return operations.size() <= kMostCopiedOperations &&
            std::ranges::none_of(operations, [&](NodeId id) { return deciding_.contains(id); });
   }

@@ -1,8 +1,8 @@
 // Turns requests into submissions that the coordinator can trust.
 #include <absl/strings/escaping.h>
 
-#include "api/parallel.h"
 #include "api/routes.h"
+#include "base/parallel.h"
 #include "graph/validate.h"
 #include "store/digest.h"
 
@@ -66,7 +66,7 @@ class Batch {
     for (const Submission& submission : submissions_) services_.graphs.check(submission.graph, submission.inputs);
     services_.chunks.keep(borrowed_);
     const std::vector<ByteView> pieces(enclosed_.begin(), enclosed_.end());
-    in_parallel(pieces.size(), kParallelPuts, [&](size_t i) { services_.store.put_chunk(pieces[i]); });
+    parallel_for(pieces.size(), kParallelPuts, [&](size_t i) { services_.store.put_chunk(pieces[i]); });
     return std::move(submissions_);
   }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "api/parallel.h"
+#include "base/parallel.h"
 #include "net/credentials.h"
 #include "store/digest.h"
 
@@ -48,7 +48,7 @@ Bytes UserChunks::secret() {
 store::Blob UserChunks::put(const std::string& user, std::span<const ByteView> pieces) {
   const Bytes key = secret();
   store::Blob blob{std::vector<ChunkRef>(pieces.size())};
-  in_parallel(pieces.size(), kParallelPuts, [&](size_t i) {
+  parallel_for(pieces.size(), kParallelPuts, [&](size_t i) {
     blob.chunks[i] = store_.put_chunk(pieces[i]);
     store_.put_chunk(receipt(key, user, blob.chunks[i], holds_only_booleans(pieces[i])), store::Grace::extended);
   });

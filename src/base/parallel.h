@@ -9,16 +9,28 @@
 
 namespace loomsplit {
 
-/// Calls `work(index)` for each index below `count`, on the calling thread and at most `extra_threads` more.
-void parallel_for(size_t count, size_t extra_threads, auto&& work) {
+/// Calls `work(i)` for each `i` below `count`, on up to `threads` threads, of which the caller's is one. After an
+/// exception it starts no more, and passes one on.
+void parallel_for(size_t count, size_t threads, const auto& work) {
   std::atomic<size_t> next = 0;
   const auto drain = [&] {
-    for (size_t index = next++; index < count; index = next++) work(index);
+    try {
+      for (size_t i = next++; i < count; i = next++) work(i);
+    } catch (...) {
+      next = count;
+      throw;
+    }
   };
-  std::vector<std::future<void>> threads(std::min<size_t>({extra_threads, count, std::thread::hardware_concurrency()}));
-  for (auto& thread : threads) thread = std::async(std::launch::async, drain);
+  std::vector<std::future<void>> others;
+  for (size_t i = 1; i < std::min(count, threads); ++i) others.push_back(std::async(std::launch::async, drain));
   drain();
-  for (auto& thread : threads) thread.get();
+  for (std::future<void>& other : others) other.get();
+}
+
+/// The threads for work that computes instead of waiting: the caller's, and one for each whole `share` of the `total`,
+/// as far as there are processors.
+inline size_t threads_for(size_t total, size_t share) {
+  return 1 + std::min<size_t>(total / share, std::thread::hardware_concurrency());
 }
 
 }  // namespace loomsplit

@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-#include "api/parallel.h"
+#include "base/parallel.h"
 #include "store/digest.h"
 
 namespace loomsplit::client {
@@ -37,7 +37,7 @@ void move_in_groups(const store::Blob& blob, const TransferOptions& options,
   std::mutex mutex;
   uint64_t done = 0;
   const uint64_t total = blob.bytes();
-  api::in_parallel(groups.size(), kParallel, [&](size_t i) {
+  parallel_for(groups.size(), kParallel, [&](size_t i) {
     if (options.stop.stop_requested()) throw Stopped();
     move(groups[i]);
     const std::lock_guard lock(mutex);
@@ -50,7 +50,7 @@ void move_in_groups(const store::Blob& blob, const TransferOptions& options,
 Json Outbox::add(ByteView bytes) {
   const auto piece = [&](size_t i) { return bytes.substr(i * store::kMaxChunkBytes, store::kMaxChunkBytes); };
   store::Blob blob{std::vector<ChunkRef>((bytes.size() + store::kMaxChunkBytes - 1) / store::kMaxChunkBytes)};
-  api::in_parallel(blob.chunks.size(), kParallel, [&](size_t i) {
+  parallel_for(blob.chunks.size(), kParallel, [&](size_t i) {
     blob.chunks[i] = {store::digest_of(piece(i)), piece(i).size()};
   });
   for (size_t i = 0; i < blob.chunks.size(); ++i) chunks_.emplace(blob.chunks[i].digest, piece(i));

@@ -250,7 +250,7 @@ std::vector<LoweredWorker> lower(const Graph& graph, const Participants& partici
                                  size_t workers) {
   std::vector<Share> shares = deal(graph, participants, workers);
   std::vector<LoweredWorker> lowered(workers);
-  parallel_for(workers, graph.nodes.size() / kNodesAThread, [&](size_t rank) {
+  parallel_for(workers, threads_for(graph.nodes.size(), kNodesAThread), [&](size_t rank) {
     lowered[rank] = Lowerer(graph, participants, blocks, std::move(shares[rank]), rank).run();
   });
   return lowered;

@@ -1,5 +1,6 @@
 #include "store/client.h"
 
+#include "base/parallel.h"
 #include "store/batches.h"
 #include "store/replicas.h"
 
@@ -31,7 +32,7 @@ Blob Client::put(ByteView bytes, Grace grace) {
   Blob blob;
   blob.chunks.resize((bytes.size() + kMaxChunkBytes - 1) / kMaxChunkBytes);
   const auto put_one = [&](size_t i) { return put_chunk(bytes.substr(i * kMaxChunkBytes, kMaxChunkBytes), grace); };
-  for_each_in_parallel(blob.chunks.size(), kPutsAtOnce, [&](size_t i) { blob.chunks[i] = put_one(i); });
+  parallel_for(blob.chunks.size(), kPutsAtOnce, [&](size_t i) { blob.chunks[i] = put_one(i); });
   if (Clock::now() - start > kLongPut) {
     for (const ChunkRef& chunk : missing(blob.chunks, grace)) {
       put_one(static_cast<size_t>(std::ranges::find(blob.chunks, chunk) - blob.chunks.begin()));
@@ -65,7 +66,7 @@ void Client::read(const Blob& blob, uint64_t offset, std::span<char> out) {
     offset -= skipped;
     out = out.subspan(taken);
   }
-  for_each_in_parallel(parts.size(), kReadsAtOnce, [&](size_t i) {
+  parallel_for(parts.size(), kReadsAtOnce, [&](size_t i) {
     const Part& part = parts[i];
     read_any_copy(*nodes_, part.chunk, part.offset, part.out.size()).copy(part.out.data(), part.out.size());
   });

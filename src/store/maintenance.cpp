@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/codec.h"
+#include "base/parallel.h"
 #include "store/batches.h"
 #include "store/replicas.h"
 
@@ -67,7 +68,7 @@ class Pass {
   }
 
   void on_each_node(const std::function<void(size_t node)>& work) {
-    for_each_in_parallel(views_.size(), views_.size(), [&](size_t node) {
+    parallel_for(views_.size(), views_.size(), [&](size_t node) {
       try {
         if (views_[node].reachable) work(node);
       } catch (const Error& error) {
@@ -134,7 +135,7 @@ class Pass {
   void repair() {
     std::ranges::stable_sort(shortages_, {}, &Shortage::copies);
     const Instant deadline = Clock::now() + kRepairTime;
-    for_each_in_parallel(shortages_.size(), kRepairsAtOnce, [&](size_t i) {
+    parallel_for(shortages_.size(), kRepairsAtOnce, [&](size_t i) {
       const size_t made = Clock::now() < deadline ? copy_home(shortages_[i]) : 0;
       count(report_.copies_made, made);
       count(report_.short_of_copies, made < shortages_[i].lacking_homes.size() ? 1 : 0);

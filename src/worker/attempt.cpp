@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "base/parallel.h"
 #include "protocol/encoding.h"
-#include "worker/overlap.h"
 
 namespace loomsplit::worker {
 namespace {
@@ -201,7 +201,7 @@ void Attempt::store_outputs() {
   guarded(kStoreFailure, [&] {
     protocol::AttemptFinished result{.attempt = id_, .stats = executor_->stats(), .effort = effort_.read(Clock::now())};
     result.outputs.resize(runtime::plan_of(*plan_).outputs.size());
-    overlap(result.outputs.size(), [&](size_t index) {
+    parallel_for(result.outputs.size(), kStoreCallsAtOnce, [&](size_t index) {
       if (!over_) result.outputs[index] = context_.store.put(executor_->output(index));
     });
     if (timeline_ && !over_) result.timeline = context_.store.put(timeline_->render());

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/error.h"
-#include "worker/overlap.h"
+#include "base/parallel.h"
 
 namespace loomsplit::worker {
 namespace {
@@ -85,7 +85,7 @@ Inputs Loader::inputs(const plan::WorkerPlan& plan, std::span<const store::Blob>
     }
     inputs.buffers.push_back(std::move(buffer));
   }
-  overlap(misses.size(), [&](size_t index) {
+  parallel_for(misses.size(), kStoreCallsAtOnce, [&](size_t index) {
     const auto& [key, buffer] = misses[index];
     const auto& [chunks, offset, bytes] = key;
     store_.read({chunks}, offset, {buffer.get(), bytes});
@@ -113,7 +113,7 @@ runtime::Resume Loader::resume(const plan::WorkerPlan& plan, const protocol::Res
   }
   if (!missing.empty()) fail(ErrorKind::not_found, "the checkpoint has no piece {}", *missing.begin());
   const std::vector<Extent> extents = merge_ranges(ranges);
-  overlap(extents.size(), [&](size_t position) {
+  parallel_for(extents.size(), kStoreCallsAtOnce, [&](size_t position) {
     const Extent& extent = extents[position];
     Bytes bytes(extent.bytes, '\0');
     store_.read(point.parts[extent.array].blob, extent.offset, bytes);

@@ -12,6 +12,9 @@
 
 namespace loomsplit::worker {
 
+/// For one attempt's reads or writes, which mostly wait.
+constexpr size_t kStoreCallsAtOnce = 8;
+
 /// A stretch of one input that covers one or more of a plan's ranges.
 struct Extent {
   uint32_t array = 0;

@@ -85,7 +85,7 @@ PlanPtr make_compiled(plan::Plan plan) {
   compiled->graph.constants.clear();
   compiled->footprint = footprint_of(compiled->graph) + compiled->layout.links.size() * sizeof(Link);
   compiled->ranks.resize(plan.workers.size());
-  parallel_for(plan.workers.size(), compiled->graph.nodes.size() / kNodesAThread,
+  parallel_for(plan.workers.size(), threads_for(compiled->graph.nodes.size(), kNodesAThread),
                [&](size_t rank) { compiled->ranks[rank] = make_rank(std::exchange(plan.workers[rank], {})); });
   for (const RankPlan& rank : compiled->ranks) compiled->footprint += rank.encoded.size();
   return compiled;

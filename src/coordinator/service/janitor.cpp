@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/parallel.h"
 #include "coordinator/service/documents.h"
 #include "coordinator/service/record_table.h"
 #include "coordinator/service/sleep.h"
-#include "store/batches.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -78,7 +78,7 @@ std::vector<store::ChunkRef> Janitor::live_chunks(const std::stop_token& stop) {
   for (const RootDocument& root : roots.documents) {
     if (Known& known = known_[root.run]; known.root != root) changed.emplace_back(&known, &root);
   }
-  store::for_each_in_parallel(changed.size(), kDetailsAtOnce, [&](size_t i) {
+  parallel_for(changed.size(), kDetailsAtOnce, [&](size_t i) {
     if (stop.stop_requested()) fail(ErrorKind::unavailable, "the coordinator is stopping");
     *changed[i].first = read(*changed[i].second);
   });

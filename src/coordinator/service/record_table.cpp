@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/parallel.h"
 #include "coordinator/service/sleep.h"
 #include "net/credentials.h"
-#include "store/batches.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -65,7 +65,7 @@ std::vector<RunRecord> RecordTable::read_runs() {
     if (next.entries.empty()) return runs;
     const RunId first = from_stored<RunRecord>(next.entries.front().value).id;
     std::vector<std::vector<RunRecord>> pages(kPagesInRound);
-    store::for_each_in_parallel(pages.size(), kPagesAtOnce, [&](size_t page) {
+    parallel_for(pages.size(), kPagesAtOnce, [&](size_t page) {
       const state::KeyRange keys{key_of(first + page * kIdsInPage), key_of(first + (page + 1) * kIdsInPage)};
       const state::Listing listing = persist([&] { return etcd_.range(keys); });
       for (const state::Entry& entry : listing.entries) pages[page].push_back(from_stored<RunRecord>(entry.value));

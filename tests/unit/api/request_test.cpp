@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "api/browser_guard.h"
-#include "api/parallel.h"
 #include "api/routes.h"
 #include "api/stored_record.h"
 #include "api/token.h"
@@ -96,25 +95,6 @@ TEST(Token, IsFreshAndStoredAsItsSha256) {
 TEST(Users, NamesCannotReachIntoAnotherUsersKeys) {
   EXPECT_NO_THROW(validate_user_name("ada.l@lab-1"));
   for (const char* name : {"", "a/b", "..", "a b", "a\n", "\xc3\xa9"}) EXPECT_THROW(validate_user_name(name), Error);
-}
-
-TEST(LruCache, DropsTheLeastRecentlyUsed) {
-  LruCache<int, int> cache(2);
-  cache.insert(1, 10, 1);
-  cache.insert(2, 20, 1);
-  EXPECT_EQ(*cache.find(1), 10);
-  cache.insert(3, 30, 1);
-  EXPECT_EQ(cache.find(2), nullptr);
-  EXPECT_NE(cache.find(1), nullptr);
-  EXPECT_EQ(*cache.insert(4, 40, 3), 40);
-  EXPECT_EQ(cache.find(4), nullptr);
-}
-
-TEST(InParallel, DoesEachOnceAndPassesOnAFailure) {
-  std::vector<int> done(100);
-  in_parallel(done.size(), 4, [&](size_t i) { ++done[i]; });
-  EXPECT_THAT(done, testing::Each(1));
-  EXPECT_THAT([] { in_parallel(100, 4, [](size_t i) { require(i != 57, "at {}", i); }); }, fails_with("at 57"));
 }
 
 }  // namespace

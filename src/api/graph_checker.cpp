@@ -31,7 +31,8 @@ std::shared_ptr<const Graph> GraphChecker::inputs_of(const store::Blob& file) {
   const absl::Cleanup release = [this] { loaders_.release(); };
   if (auto known = known_.find(file.chunks)) return known;
   Graph graph = load_graph(owner_.store().read(file));
-  auto inputs = known_.insert(file.chunks, only_inputs(graph), 1 + file.chunks.size() + graph.inputs.size());
+  auto inputs = known_.insert(file.chunks, std::make_shared<Graph>(only_inputs(graph)),
+                              1 + file.chunks.size() + graph.inputs.size());
   owner_.offer_graph(file, std::move(graph));
   return inputs;
 }

@@ -2,7 +2,7 @@
 
 #include <semaphore>
 
-#include "api/lru_cache.h"
+#include "base/lru_cache.h"
 #include "coordinator/coordinator.h"
 #include "graph/graph.h"
 

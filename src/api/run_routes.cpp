@@ -37,7 +37,7 @@ std::shared_ptr<const store::Blob> remember_result(const Call& call, const coord
   store::Blob all;
   for (const auto& [name, array] : arrays) std::ranges::copy(array.blob.chunks, std::back_inserter(all.chunks));
   const size_t cost = kEntryCost + all.chunks.size();
-  return call.services.results.insert(result_key(call), std::move(all), cost);
+  return call.services.results.insert(result_key(call), std::make_shared<store::Blob>(std::move(all)), cost);
 }
 
 net::HttpResponse outputs(const Call& call) {

@@ -91,7 +91,7 @@ std::shared_ptr<const store::Blob> Uploads::chunks_of(const Json& record) {
   if (auto cached = chunk_lists_.find(list.chunks)) return cached;
   store::Blob blob = array_from(decode_record(store_.read(list))).blob;
   const size_t cost = kCacheEntryBytes + blob.chunks.size() * sizeof(store::ChunkRef);
-  return chunk_lists_.insert(list.chunks, std::move(blob), cost);
+  return chunk_lists_.insert(list.chunks, std::make_shared<store::Blob>(std::move(blob)), cost);
 }
 
 Json Uploads::describe(const std::string& user, const std::string& id) {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "api/json.h"
-#include "api/lru_cache.h"
+#include "base/lru_cache.h"
 #include "state/etcd.h"
 #include "store/client.h"
 

@@ -51,7 +51,7 @@ SharedBytes LocalStore::read(const ChunkRef& chunk) {
     const Turn turn(*this, chunk.digest);
     bytes = cache_.find(chunk.digest);
     if (!bytes) bytes = load(chunk.digest);
-    if (bytes) cache_.insert(chunk.digest, bytes);
+    if (bytes) cache_.insert(chunk.digest, bytes, bytes->capacity());
   }
   if (!bytes || bytes->size() != chunk.bytes) fail(ErrorKind::not_found, "no copy");
   return bytes;

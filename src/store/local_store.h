@@ -4,12 +4,14 @@
 
 #include <condition_variable>
 
-#include "store/chunk_cache.h"
+#include "base/lru_cache.h"
 #include "store/chunk_files.h"
 #include "store/grace.h"
 #include "store/sweep_guard.h"
 
 namespace loomsplit::store {
+
+using SharedBytes = std::shared_ptr<const Bytes>;
 
 /// One node's copies. Thread-safe: operations on one chunk take turns, so none sees a file that is not yet durable,
 /// and no removal falls between finding a chunk and protecting it.
@@ -42,7 +44,8 @@ class LocalStore {
 
   const NodeOptions options_;
   ChunkFiles files_;
-  ChunkCache cache_;
+  /// The verified chunks that were read last, so that many readers of one chunk cost one hash.
+  LruCache<Digest, Bytes> cache_;
   SweepGuard guard_;
 
   std::mutex mutex_;

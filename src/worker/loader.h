@@ -5,10 +5,10 @@
 #include <span>
 #include <vector>
 
+#include "base/lru_cache.h"
 #include "protocol/to_worker.h"
 #include "runtime/executor.h"
 #include "store/client.h"
-#include "worker/cache.h"
 
 namespace loomsplit::worker {
 
@@ -49,8 +49,8 @@ class Loader {
   using ExtentKey = std::tuple<std::vector<store::ChunkRef>, uint64_t, uint64_t>;
 
   store::Client& store_;
-  Cache<store::Digest, runtime::LinkedPlan> plans_;
-  Cache<ExtentKey, char[]> extents_;
+  LruCache<store::Digest, runtime::LinkedPlan> plans_;
+  LruCache<ExtentKey, char[]> extents_;
 };
 
 }  // namespace loomsplit::worker

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "worker/cache.h"
 #include "worker/loader.h"
 #include "worker/watchdog.h"
 
@@ -21,17 +20,6 @@ TEST(MergeRanges, JoinsNeighboursWithinOneArrayOnly) {
   EXPECT_THAT(merge_ranges(ranges),
               ElementsAre(FieldsAre(0, 0, 200, ElementsAre(3, 4, 2)), FieldsAre(0, 1 << 20, 8, ElementsAre(0)),
                           FieldsAre(1, 0, 8, ElementsAre(1))));
-}
-
-TEST(Cache, EvictsWhatWasUsedLongestAgoAndRefusesWhatCannotFit) {
-  Cache<int, int> cache(10);
-  cache.insert(1, std::make_shared<int>(1), 4);
-  cache.insert(2, std::make_shared<int>(2), 4);
-  cache.find(1);
-  cache.insert(3, std::make_shared<int>(3), 4);
-  cache.insert(4, std::make_shared<int>(4), 11);
-  EXPECT_TRUE(cache.find(1) && cache.find(3));
-  EXPECT_FALSE(cache.find(2) || cache.find(4));
 }
 
 Verdict after(int periods, const auto& sample_at) {

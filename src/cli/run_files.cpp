@@ -6,6 +6,7 @@
 #include "cli/run_display.h"
 #include "cli/run_logs.h"
 #include "graph/file.h"
+#include "graph/text.h"
 
 namespace loomsplit::cli {
 namespace {

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "cli/run_display.h"
+#include "graph/text.h"
 
 namespace loomsplit::cli {
 namespace {
@@ -28,16 +29,6 @@ std::string format_log_entry(const Json& entry) {
 }
 
 }  // namespace
-
-std::string format_element(DType dtype, const char* place) {
-  const auto as = [&]<class T>(T value) {
-    std::memcpy(&value, place, sizeof value);
-    return fmt::format("{}", value);
-  };
-  if (dtype == DType::boolean) return as(false);
-  if (is_float(dtype)) return dtype == DType::float64 ? as(0.0) : as(0.0F);
-  return dtype == DType::int64 ? as(int64_t{0}) : as(int32_t{0});
-}
 
 void print_logs(const Context& context, const std::string& run, bool follow, const std::stop_token& stop) {
   const std::chrono::seconds wait = follow ? client::kPollPeriod : std::chrono::seconds(0);

@@ -6,8 +6,6 @@
 
 namespace loomsplit::cli {
 
-std::string format_element(DType dtype, const char* place);
-
 /// Prints what the run has logged, and with `follow`, goes on until it ends.
 void print_logs(const Context& context, const std::string& run, bool follow, const std::stop_token& stop);
 

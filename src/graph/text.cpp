@@ -8,20 +8,6 @@
 namespace loomsplit {
 namespace {
 
-template <class T>
-std::string format_element(const char* data) {
-  T value;
-  std::memcpy(&value, data, sizeof value);
-  return fmt::to_string(value);
-}
-
-std::string format_element(DType dtype, const char* data) {
-  if (dtype == DType::float64) return format_element<double>(data);
-  if (dtype == DType::float32) return format_element<float>(data);
-  if (dtype == DType::int64) return format_element<int64_t>(data);
-  return dtype == DType::int32 ? format_element<int32_t>(data) : format_element<bool>(data);
-}
-
 std::string format_constant(const Type& type, const Bytes& data) {
   constexpr int64_t kShown = 4;
   std::vector<std::string> words;
@@ -82,6 +68,16 @@ void write_nodes(const Graph& graph, RegionId region, const std::string& indent,
 }
 
 }  // namespace
+
+std::string format_element(DType dtype, const char* place) {
+  const auto as = [&]<class T>(T value) {
+    std::memcpy(&value, place, sizeof value);
+    return fmt::format("{}", value);
+  };
+  if (dtype == DType::boolean) return as(false);
+  if (is_float(dtype)) return dtype == DType::float64 ? as(0.0) : as(0.0F);
+  return dtype == DType::int64 ? as(int64_t{0}) : as(int32_t{0});
+}
 
 std::string to_string(const Graph& graph) {
   std::string out;

@@ -8,6 +8,9 @@
 
 namespace loomsplit {
 
+/// The number or boolean at `place`, which needn't be aligned.
+std::string format_element(DType dtype, const char* place);
+
 /// One line for each node, with regions indented.
 std::string to_string(const Graph& graph);
 

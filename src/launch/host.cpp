@@ -2,7 +2,6 @@
 
 #include <netdb.h>
 #include <sched.h>
-#include <sys/resource.h>
 #include <sys/un.h>
 #include <unistd.h>
 
@@ -68,13 +67,6 @@ uint64_t memory_limit() {
     }
   }
   return limit;
-}
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 std::string address_towards(const net::Address& remote) {

@@ -18,9 +18,6 @@ uint32_t processor_count();
 /// The physical memory, or the control group's limit if that is less.
 uint64_t memory_limit();
 
-/// As far as is allowed. Children inherit it.
-void raise_descriptor_limit();
-
 /// This machine's address on the route to `remote`. Sends nothing.
 std::string address_towards(const net::Address& remote);
 

@@ -12,6 +12,7 @@
 #include <set>
 #include <thread>
 
+#include "base/system.h"
 #include "launch/host.h"
 
 namespace loomsplit::launch {

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/file.h"
+#include "base/system.h"
 
 namespace loomsplit::net {
 namespace {
@@ -54,7 +55,7 @@ std::optional<uid_t> user_at_other_end(int socket) {
   const Descriptor kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
   if (!kernel || ::send(kernel.get(), &question, sizeof question, 0) < 0 ||
       ::recv(kernel.get(), &answer, sizeof answer, 0) < 0) {
-    fail(ErrorKind::unavailable, "can't ask the kernel whose connection this is: {}", std::strerror(errno));
+    fail_with_errno("ask the kernel whose connection this is");
   }
   // A closed socket has no inode and passes for root's. For one that is gone, a listener on its port is described.
   const inet_diag_msg& found = answer.body;

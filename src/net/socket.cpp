@@ -3,13 +3,13 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <sys/resource.h>
 
 #include <cstring>
 #include <future>
 #include <thread>
 
 #include "base/error.h"
+#include "base/system.h"
 
 namespace loomsplit::net {
 namespace {
@@ -31,7 +31,7 @@ void tune(const Descriptor& socket) {
 
 Descriptor open_socket(const Endpoint& endpoint) {
   Descriptor socket(::socket(endpoint.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!socket) fail(ErrorKind::unavailable, "can't open a socket: {}", std::strerror(errno));
+  if (!socket) fail_with_errno("open a socket");
   return socket;
 }
 
@@ -60,14 +60,6 @@ Address address_of(int fd, int (*get_name)(int, sockaddr*, socklen_t*)) {
     return {};
   }
   return {host, static_cast<uint16_t>(std::stoi(port))};
-}
-
-/// The usual soft limit, 1,024, is fewer descriptors than a cluster has workers.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace
@@ -112,7 +104,7 @@ Descriptor accept_from(const Listener& listener) {
   if (socket) {
     tune(socket);
   } else if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
-    fail(ErrorKind::unavailable, "can't accept a connection: {}", std::strerror(errno));
+    fail_with_errno("accept a connection");
   }
   return socket;
 }
@@ -130,7 +122,7 @@ Descriptor start_connecting(const Endpoint& endpoint) {
   // Without this, a connection that happened to get a restarting server's port would keep the server from listening.
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   if (::connect(socket.get(), raw(endpoint), endpoint.size) != 0 && errno != EINPROGRESS) {
-    fail(ErrorKind::unavailable, "can't connect: {}", std::strerror(errno));
+    fail_with_errno("connect");
   }
   return socket;
 }

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/codec.h"
+#include "base/sleep.h"
 #include "net/rpc.h"
 #include "store/local_store.h"
 #include "store/requests.h"
@@ -18,14 +19,6 @@ constexpr size_t kThreads = 64;
 constexpr size_t kListingChunks = 100'000;
 /// What opening a file costs the scrubber, in bytes.
 constexpr uint64_t kScrubOverheadBytes = uint64_t{64} << 10;
-
-/// Returns false if it was stopped.
-bool sleep_for(Duration duration, const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_for(lock, stop, duration, [] { return false; });
-  return !stop.stop_requested();
-}
 
 }  // namespace
 

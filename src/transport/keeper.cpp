@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/sleep.h"
 #include "transport/switchboard.h"
 
 namespace loomsplit::transport {
@@ -18,9 +19,6 @@ constexpr uint64_t kTicksPerSample = 8;
 }  // namespace
 
 void Switchboard::keep(const std::stop_token& stop) {
-  std::mutex nap_mutex;
-  std::unique_lock nap_lock(nap_mutex);
-  std::condition_variable_any nap;
   uint64_t polls_seen = 0;
   while (!stop.stop_requested()) {
     const Instant next = Clock::now() + options_.silence_timeout / kTicksPerTimeout;
@@ -31,7 +29,7 @@ void Switchboard::keep(const std::stop_token& stop) {
       spdlog::warn("there was no memory for a round of heartbeats");
     }
     polls_seen = (Lock(mutex_), polls_);
-    nap.wait_until(nap_lock, stop, next, [] { return false; });
+    sleep_for(next - Clock::now(), stop);
   }
 }
 

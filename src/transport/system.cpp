@@ -9,7 +9,6 @@
 #include <unistd.h>
 
 #include <cstring>
-#include <system_error>
 
 #include "base/error.h"
 
@@ -36,10 +35,6 @@ struct Envelope {
 };
 
 }  // namespace
-
-void fail_with_errno(const char* action) {
-  fail(ErrorKind::unavailable, "can't {}: {}", action, std::generic_category().message(errno));
-}
 
 Descriptor make_shared_memory(const char* name, size_t bytes) {
   Descriptor memory(checked(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING), "make shared memory"));

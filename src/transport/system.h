@@ -5,10 +5,9 @@
 #include <cstdint>
 
 #include "base/file.h"
+#include "base/system.h"
 
 namespace loomsplit::transport {
-
-[[noreturn]] void fail_with_errno(const char* action);
 
 inline int checked(int result, const char* action) {
   if (result < 0) fail_with_errno(action);

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
+#include "runtime/buffer_pool.h"
 
 namespace loomsplit::worker {
 namespace {
@@ -17,11 +18,6 @@ constexpr size_t kPlanOverheadBytes = 64 << 10;
 constexpr size_t kExtentOverheadBytes = 512;
 /// A gap this small is cheaper to read than to skip, and adds little to the planned memory.
 constexpr uint64_t kMaxGapBytes = 1024;
-constexpr std::align_val_t kAlignment{64};
-
-std::shared_ptr<char[]> allocate(size_t bytes) {
-  return {new (kAlignment) char[bytes], [](char* buffer) { operator delete[](buffer, kAlignment); }};
-}
 
 /// The chunks that the extent touches. Makes `offset` count from the first of them.
 store::Blob narrow(const store::Blob& array, uint64_t& offset, uint64_t bytes) {
@@ -78,7 +74,7 @@ Inputs Loader::inputs(const plan::WorkerPlan& plan, std::span<const store::Blob>
     store::Blob touched = narrow(arrays[extent.array], offset, extent.bytes);
     ExtentKey key(std::move(touched.chunks), offset, extent.bytes);
     std::shared_ptr<const char[]> buffer = extents_.find(key);
-    if (!buffer) buffer = misses.emplace_back(std::move(key), allocate(extent.bytes)).second;
+    if (!buffer) buffer = misses.emplace_back(std::move(key), runtime::allocate_aligned(extent.bytes)).second;
     for (const size_t index : extent.ranges) {
       const plan::ArrayRange& range = plan.inputs[index];
       inputs.views[index] = {buffer.get() + (range.offset - extent.offset), range.bytes};

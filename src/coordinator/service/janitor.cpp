@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
+#include "base/sleep.h"
 #include "coordinator/service/documents.h"
 #include "coordinator/service/record_table.h"
-#include "coordinator/service/sleep.h"
 
 namespace loomsplit::coordinator {
 namespace {

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
-#include "coordinator/service/sleep.h"
+#include "base/sleep.h"
 #include "net/credentials.h"
 
 namespace loomsplit::coordinator {

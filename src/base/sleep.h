@@ -6,7 +6,7 @@
 
 #include "base/time.h"
 
-namespace loomsplit::coordinator {
+namespace loomsplit {
 
 /// Returns false, early, if a stop is requested.
 inline bool sleep_for(Duration duration, const std::stop_token& stop) {
@@ -16,4 +16,4 @@ inline bool sleep_for(Duration duration, const std::stop_token& stop) {
   return !stop.stop_requested();
 }
 
-}  // namespace loomsplit::coordinator
+}  // namespace loomsplit

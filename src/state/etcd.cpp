@@ -25,29 +25,21 @@ Json encode(const KeyRange& keys) {
 }
 
 Json encode(const Compare& compare) {
-  const std::string key = absl::Base64Escape(compare.key);
-  switch (compare.kind) {
-    case Compare::Kind::modified_at:
-      return {{"key", key}, {"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", compare.revision}};
-    case Compare::Kind::exists:
-      return {{"key", key}, {"target", "MOD"}, {"result", "GREATER"}, {"mod_revision", 0}};
-    case Compare::Kind::value_is:
-      return {{"key", key}, {"target", "VALUE"}, {"result", "EQUAL"}, {"value", absl::Base64Escape(compare.value)}};
-  }
-  fail(ErrorKind::internal, "unknown kind of compare");
+  return {{"key", absl::Base64Escape(compare.key)},
+          {"target", "MOD"},
+          {"result", "EQUAL"},
+          {"mod_revision", compare.revision}};
 }
 
 Json encode(const Operation& operation) {
+  const std::string key = absl::Base64Escape(operation.key);
   switch (operation.kind) {
     case Operation::Kind::get:
-      return {{"request_range", encode(operation.keys)}};
+      return {{"request_range", {{"key", key}}}};
     case Operation::Kind::erase:
-      return {{"request_delete_range", encode(operation.keys)}};
+      return {{"request_delete_range", {{"key", key}}}};
     case Operation::Kind::put:
-      return {{"request_put",
-               {{"key", absl::Base64Escape(operation.keys.begin)},
-                {"value", absl::Base64Escape(operation.value)},
-                {"lease", std::to_string(operation.lease)}}}};
+      return {{"request_put", {{"key", key}, {"value", absl::Base64Escape(operation.value)}}}};
   }
   fail(ErrorKind::internal, "unknown kind of operation");
 }
@@ -65,9 +57,7 @@ std::vector<Entry> entries_of(const Json& range) {
   for (const Json& entry : range["kvs"]) {
     entries.push_back({.key = bytes_at(entry, "key"),
                        .value = bytes_at(entry, "value"),
-                       .created = static_cast<Revision>(integer_at(entry, "create_revision")),
-                       .modified = static_cast<Revision>(integer_at(entry, "mod_revision")),
-                       .lease = static_cast<LeaseId>(integer_at(entry, "lease"))});
+                       .modified = static_cast<Revision>(integer_at(entry, "mod_revision"))});
   }
   return entries;
 }
@@ -80,10 +70,10 @@ std::optional<Entry> first_of(const Json& range) {
 
 size_t size_of(const Transaction& transaction) {
   size_t bytes = 0;
-  for (const Compare& compare : transaction.when) bytes += compare.key.size() + compare.value.size() + kFramingBytes;
+  for (const Compare& compare : transaction.when) bytes += compare.key.size() + kFramingBytes;
   for (const auto* list : {&transaction.then, &transaction.otherwise}) {
     for (const Operation& step : *list) {
-      bytes += step.keys.begin.size() + step.keys.end.size() + step.value.size() + kFramingBytes;
+      bytes += step.key.size() + step.value.size() + kFramingBytes;
     }
   }
   return bytes;
@@ -118,19 +108,13 @@ Listing Etcd::range(const KeyRange& keys, const RangeOptions& options, Deadline 
     Json request = encode(rest);
     request["limit"] = std::min(kPageEntries, limit - listing.entries.size());
     request["revision"] = listing.revision;
-    request["keys_only"] = options.keys_only;
-    if (options.descending) request["sort_order"] = "DESCEND";
     const Json page = gateway_->read("/v3/kv/range", request, resolve(deadline));
 
     if (listing.revision == 0) listing.revision = revision_of(page);
     std::ranges::move(entries_of(page), std::back_inserter(listing.entries));
     listing.more = page.value("more", false);
     if (!listing.more || listing.entries.size() == limit) return listing;
-    if (options.descending) {
-      rest.end = listing.entries.back().key;
-    } else {
-      rest.begin = listing.entries.back().key + '\0';
-    }
+    rest.begin = listing.entries.back().key + '\0';
   }
 }
 
@@ -158,23 +142,6 @@ Outcome Etcd::commit(const Transaction& transaction, Deadline deadline) {
 
 Revision Etcd::put(Bytes key, Bytes value, Deadline deadline) {
   return commit({.then = {Operation::put(std::move(key), std::move(value))}}, deadline).revision;
-}
-
-LeaseId Etcd::grant_lease(std::chrono::seconds time_to_live, Deadline deadline) {
-  return integer_at(gateway_->write("/v3/lease/grant", {{"TTL", time_to_live.count()}}, resolve(deadline)), "ID");
-}
-
-bool Etcd::renew_lease(LeaseId lease, Deadline deadline) {
-  const Json reply = gateway_->read("/v3/lease/keepalive", {{"ID", std::to_string(lease)}}, resolve(deadline));
-  return integer_at(reply, "TTL") > 0;
-}
-
-void Etcd::revoke_lease(LeaseId lease, Deadline deadline) {
-  try {
-    gateway_->write("/v3/lease/revoke", {{"ID", std::to_string(lease)}}, resolve(deadline));
-  } catch (const Error& error) {
-    if (error.kind() != ErrorKind::not_found) throw;
-  }
 }
 
 void Etcd::compact(Revision revision, Deadline deadline) {

@@ -35,9 +35,7 @@ struct EtcdOptions {
 
 struct RangeOptions {
   size_t limit = 0;  ///< The most entries to return; 0 means all.
-  bool keys_only = false;
-  bool descending = false;  ///< By key. etcd then sorts the whole range for each page, so keep the range short.
-  Revision at = 0;          ///< 0 means now.
+  Revision at = 0;   ///< 0 means now.
 };
 
 struct Listing {
@@ -71,12 +69,6 @@ class Etcd {
   /// Durable on a majority once it returns. Throws `OutcomeUnknown` if the answer is lost.
   Outcome commit(const Transaction& transaction, Deadline deadline = {});
   Revision put(Bytes key, Bytes value, Deadline deadline = {});
-
-  /// A lease may outlive its time by much, since a change of etcd's leader renews it: use it to tidy up, not to time.
-  LeaseId grant_lease(std::chrono::seconds time_to_live, Deadline deadline = {});
-  /// Returns false if the lease has ended.
-  bool renew_lease(LeaseId lease, Deadline deadline = {});
-  void revoke_lease(LeaseId lease, Deadline deadline = {});
 
   /// Forgets the history before `revision`.
   void compact(Revision revision, Deadline deadline = {});

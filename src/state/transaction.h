@@ -13,7 +13,6 @@ namespace loomsplit::state {
 
 /// Counts the changes to the whole key space. Each transaction that writes has its own.
 using Revision = int64_t;
-using LeaseId = int64_t;
 
 /// The bounds on one transaction that `loomsplit` gives its etcd: on each of its three lists, and on its bytes.
 inline constexpr size_t max_transaction_operations = 1024;
@@ -22,9 +21,7 @@ inline constexpr size_t max_transaction_bytes = 8 << 20;
 struct Entry {
   Bytes key;
   Bytes value;
-  Revision created = 0;
   Revision modified = 0;
-  LeaseId lease = 0;
 };
 
 /// The keys from `begin` up to but not including `end`. An empty `end` means the one key `begin`.
@@ -35,34 +32,24 @@ struct KeyRange {
   static KeyRange with_prefix(Bytes prefix);
 };
 
-/// A condition on one key.
+/// The condition that a key was last written at `revision`; 0 stands for a key that is absent.
 struct Compare {
-  enum class Kind : uint8_t { modified_at, exists, value_is };
-  Kind kind = Kind::exists;
   Bytes key;
   Revision revision = 0;
-  Bytes value;
 
-  /// The key was last written at `revision`; 0 stands for a key that is absent.
-  static Compare modified_at(Bytes key, Revision revision) { return {Kind::modified_at, std::move(key), revision, {}}; }
+  static Compare modified_at(Bytes key, Revision revision) { return {std::move(key), revision}; }
   static Compare absent(Bytes key) { return modified_at(std::move(key), 0); }
-  static Compare exists(Bytes key) { return {Kind::exists, std::move(key), 0, {}}; }
-  static Compare value_is(Bytes key, Bytes value) { return {Kind::value_is, std::move(key), 0, std::move(value)}; }
 };
 
 struct Operation {
   enum class Kind : uint8_t { get, put, erase };
   Kind kind = Kind::get;
-  KeyRange keys;
+  Bytes key;
   Bytes value;
-  LeaseId lease = 0;
 
-  static Operation get(Bytes key) { return {Kind::get, {std::move(key), {}}, {}, 0}; }
-  static Operation put(Bytes key, Bytes value, LeaseId lease = 0) {
-    return {Kind::put, {std::move(key), {}}, std::move(value), lease};
-  }
-  static Operation erase(Bytes key) { return {Kind::erase, {std::move(key), {}}, {}, 0}; }
-  static Operation erase_range(KeyRange keys) { return {Kind::erase, std::move(keys), {}, 0}; }
+  static Operation get(Bytes key) { return {Kind::get, std::move(key), {}}; }
+  static Operation put(Bytes key, Bytes value) { return {Kind::put, std::move(key), std::move(value)}; }
+  static Operation erase(Bytes key) { return {Kind::erase, std::move(key), {}}; }
 };
 
 /// Atomically does `then` if all of `when` hold, and `otherwise` if not. A list may write each key only once.

@@ -84,7 +84,7 @@ void RecordTable::commit(const Changes& changes) {
       write(std::exchange(batch, {}));
       bytes = 0;
     }
-    bytes += operation.keys.begin.size() + operation.value.size();
+    bytes += operation.key.size() + operation.value.size();
     batch.push_back(std::move(operation));
   };
   if (changes.cluster) add(Operation::put(kClusterKey, to_stored(*changes.cluster)));

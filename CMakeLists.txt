@@ -23,9 +23,9 @@ endif()
 
 include(cmake/Library.cmake)
 
-# A folder may use only those before it.
-foreach(folder base graph kernels reference tape plan partition runtime
-               net transport store state protocol worker coordinator api arrays client launch cli)
+# A folder may use only those before it; `make lint` checks that. docs/architecture.md says what each is for.
+foreach(folder base graph kernels reference arrays tape plan partition runtime
+               net transport store state protocol worker coordinator api launch client cli)
   add_subdirectory(src/${folder})
 endforeach()
 

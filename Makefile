@@ -2,7 +2,7 @@
 # make demo      runs the main job on a real cluster, and checks its bits
 # make test      unit tests, the simulator and its mutants, and the Python and cluster tests
 # make test-frameworks  the tests against JAX and TensorFlow; FRAMEWORKS_PYTHON may name a Python that has them
-# make lint      clang-format, clang-tidy, flake8 and mypy
+# make lint      the direction of includes, clang-format, clang-tidy, flake8 and mypy
 # make sanitize  a quick subset under the address, undefined-behaviour and thread sanitizers
 # make fuzz      fuzzes each parser for FUZZ_SECONDS; choose some with FUZZ="graph packets"
 # make wheel     the Python package with the program, in dist/; `make deb` builds a cluster machine's package
@@ -29,7 +29,7 @@ endif
 
 export LOOMSPLIT_BIN := $(CURDIR)/build/release/loomsplit
 
-.PHONY: all packages demo test lint clang-format flake8 mypy clang-tidy format bench clean
+.PHONY: all packages demo test lint includes clang-format flake8 mypy clang-tidy format bench clean
 .PHONY: sanitize sanitize-address sanitize-thread fuzz test-frameworks
 .PHONY: wheel deb check-packages
 .NOTPARALLEL:
@@ -73,7 +73,10 @@ build/frameworks/bin/python: | .venv/bin/loomsplit
 
 lint:
 	@$(INSTALL) lint
-	@$(MAKE) --no-print-directory --keep-going clang-format flake8 mypy clang-tidy
+	@$(MAKE) --no-print-directory --keep-going includes clang-format flake8 mypy clang-tidy
+
+includes: .venv/bin/loomsplit
+	@$(PYTHON) tools/check_includes.py
 
 clang-format:
 	@clang-format --dry-run -Werror $(SOURCES)

@@ -1,7 +1,7 @@
 // `workers`, `health`, `drain` and `user`.
 #include "api/token.h"
-#include "cli/client_command.h"
 #include "cli/run_display.h"
+#include "cli/subcommand.h"
 
 namespace loomsplit::cli {
 namespace {
@@ -110,7 +110,7 @@ void add_admin_commands(CLI::App& app) {
   const auto add = [&](CLI::App& parent, const char* name, const char* help,
                        void (*action)(const Context&, const Arguments&), const char* whom = nullptr) {
     CLI::App* command =
-        &add_cluster_command(parent, name, help, [=](const Context& context) { action(context, *arguments); });
+        &add_remote_command(parent, name, help, [=](const Context& context) { action(context, *arguments); });
     if (whom != nullptr) command->add_option("name", arguments->name, whom)->required();
     return command;
   };

@@ -1,6 +1,6 @@
 #include "cli/client_commands.h"
 
-#include "cli/client_command.h"
+#include "cli/subcommand.h"
 
 namespace loomsplit::cli {
 namespace {
@@ -55,8 +55,8 @@ void Context::print(const Json& value, const std::function<std::string(const Jso
   fmt::print("{}", json ? api::to_text(value) + "\n" : text(value));
 }
 
-CLI::App& add_cluster_command(CLI::App& parent, const std::string& name, const std::string& description,
-                              std::function<void(const Context&)> action) {
+CLI::App& add_remote_command(CLI::App& parent, const std::string& name, const std::string& description,
+                             std::function<void(const Context&)> action) {
   struct Options : client::SessionOptions {
     bool json = false;
   };

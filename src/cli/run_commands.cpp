@@ -104,7 +104,7 @@ void add_run_commands(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   const auto add = [&](const char* name, const char* help, void (*action)(const Context&, const Arguments&)) {
     CLI::App* command =
-        &add_cluster_command(app, name, help, [=](const Context& context) { action(context, *arguments); });
+        &add_remote_command(app, name, help, [=](const Context& context) { action(context, *arguments); });
     if (action != list) command->add_option("run", arguments->run, "The run's id")->required();
     return command;
   };

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "arrays/npy.h"
-#include "cli/client_command.h"
+#include "cli/subcommand.h"
 #include "graph/graph.h"
 
 namespace loomsplit::cli {

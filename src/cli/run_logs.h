@@ -1,7 +1,7 @@
 // Printing the values of `ls.log`.
 #pragma once
 
-#include "cli/client_command.h"
+#include "cli/subcommand.h"
 #include "reference/interpreter.h"
 
 namespace loomsplit::cli {

@@ -123,8 +123,8 @@ void run(const Context& context, const Arguments& arguments) {
 
 void add_submit_commands(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App& run_command = add_cluster_command(app, "run", "Run a graph, show its progress and save its result",
-                                              [=](const Context& context) { run(context, *arguments); });
+  CLI::App& run_command = add_remote_command(app, "run", "Run a graph, show its progress and save its result",
+                                             [=](const Context& context) { run(context, *arguments); });
   add_arguments(run_command, *arguments);
   run_command.add_option("-o,--out", arguments->out, "Where to save the result")->required()->type_name("FILE.npz");
   run_command.add_flag("--local", arguments->local, "Run in this process, with no cluster");
@@ -135,7 +135,7 @@ void add_submit_commands(CLI::App& app) {
     const std::string id = submit(context.session, *arguments, file, read_inputs(arguments->inputs, file.graph), {});
     context.print({{"id", id}}, [&](const Json&) { return id + "\n"; });
   };
-  add_arguments(add_cluster_command(app, "submit", "Queue a run and print its id", submit_only), *arguments);
+  add_arguments(add_remote_command(app, "submit", "Queue a run and print its id", submit_only), *arguments);
 }
 
 }  // namespace loomsplit::cli

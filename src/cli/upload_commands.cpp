@@ -1,7 +1,7 @@
 // `upload` and `uploads`.
 #include "arrays/inputs.h"
-#include "cli/client_command.h"
 #include "cli/run_display.h"
+#include "cli/subcommand.h"
 
 namespace loomsplit::cli {
 namespace {
@@ -47,15 +47,15 @@ void uploads(const Context& context, const Arguments& arguments) {
 
 void add_upload_commands(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
-  CLI::App& command = add_cluster_command(app, "upload", "Store an array once, for use as --input NAME=upload:ID",
-                                          [=](const Context& context) { upload(context, *arguments); });
+  CLI::App& command = add_remote_command(app, "upload", "Store an array once, for use as --input NAME=upload:ID",
+                                         [=](const Context& context) { upload(context, *arguments); });
   command.add_option("file", arguments->file, "The array")->required()->type_name("FILE");
   command.add_option("--dtype", arguments->dtype, "For the numbers of a text file, such as float32");
   command.add_option("--name", arguments->name, "A label; by default, the file's name");
   command.add_option("--keep-for", arguments->keep_for, "Seconds to keep it; by default, 30 days");
 
-  add_cluster_command(app, "uploads", "List or delete your uploaded arrays",
-                      [=](const Context& context) { uploads(context, *arguments); })
+  add_remote_command(app, "uploads", "List or delete your uploaded arrays",
+                     [=](const Context& context) { uploads(context, *arguments); })
       .add_option("--delete", arguments->doomed, "First delete these")
       ->type_name("ID");
 }

@@ -1,4 +1,2 @@
+# It comes after the API because it reads and writes the same JSON forms, in api/json.h.
 loomsplit_library(client loomsplit_api loomsplit_arrays)
-
-# The command line reaches this library through the API's.
-target_link_libraries(loomsplit_api INTERFACE loomsplit_client)

@@ -37,8 +37,8 @@ struct Context {
 };
 
 /// Adds a subcommand with the options that reach a cluster, and `--json`.
-CLI::App& add_cluster_command(CLI::App& parent, const std::string& name, const std::string& description,
-                              std::function<void(const Context&)> action);
+CLI::App& add_remote_command(CLI::App& parent, const std::string& name, const std::string& description,
+                             std::function<void(const Context&)> action);
 
 void add_submit_commands(CLI::App& app);
 void add_run_commands(CLI::App& app);

@@ -2,33 +2,19 @@
 
 import os
 import subprocess
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from launch_support import PROGRAM, admin_login, free_ports
 
 import loomsplit as ls
-from loomsplit.cluster import find_program
-
-
-@pytest.fixture(scope="session", autouse=True)
-def no_outside_cluster():
-    """A developer's own settings must never point a test at a real cluster."""
-    with pytest.MonkeyPatch.context() as patch:
-        for name in ("URL", "TOKEN", "CA", "USER"):
-            patch.delenv(f"LOOMSPLIT_{name}", raising=False)
-        yield
+from bench.reference import digest
 
 
 @pytest.fixture(scope="session")
 def program():
-    return find_program()
-
-
-@pytest.fixture(scope="session")
-def cluster():
-    """Four workers, shared by the tests that do them no harm."""
-    with ls.LocalCluster(workers=4) as started:
-        yield started
+    return PROGRAM
 
 
 @pytest.fixture
@@ -44,6 +30,31 @@ def cli(program, tmp_path):
         return done
 
     return run
+
+
+@pytest.fixture(scope="module")
+def secure(program, tmp_path_factory):
+    """One machine with TLS and tokens, on the address that a browser may reach."""
+    root, machine = tmp_path_factory.mktemp("secure"), f"127.0.0.1:{free_ports()}"
+    subprocess.run([program, "init", root, "--coordinators", machine, "--workers", machine], check=True)
+    (config,) = root.glob("machines/*/node.toml")
+    admin = admin_login(root, machine)
+    with subprocess.Popen([program, "node", "--config", config, "--dir", root / "data", "--workers", "2"]) as node:
+        try:
+            ls.connect(**admin).health()
+            yield SimpleNamespace(admin=admin, data=root / "data")
+        finally:
+            node.terminate()
+
+
+@pytest.fixture
+def add_user(secure, cli):
+    """Gives the arguments of `ls.connect` for a new user."""
+
+    def add(name, *options):
+        return {**secure.admin, "token": cli("user", "add", name, *options, **secure.admin).stdout.strip()}
+
+    return add
 
 
 def _halve(x, trips):
@@ -68,9 +79,7 @@ class Job:
 
     def check(self, outputs, **changed):
         """Asserts that the outputs have the bits of the single-machine run."""
-        expected = ls.run_local(self.graph, {**self.inputs, **changed})
-        bits = [{name: (a.dtype, a.shape, a.tobytes()) for name, a in each.items()} for each in (outputs, expected)]
-        assert bits[0] == bits[1]
+        assert digest(outputs) == digest(ls.run_local(self.graph, {**self.inputs, **changed}))
 
 
 @pytest.fixture

@@ -7,22 +7,43 @@ import os
 import random
 import shutil
 import signal
+import socket
 import subprocess
 import time
-from pathlib import Path
 
 import psutil
 import requests
 
-PROGRAM = os.environ.get("LOOMSPLIT_BIN") or str(Path(__file__).parents[2] / "build" / "release" / "loomsplit")
+from loomsplit.cluster import find_program
+
+PROGRAM = find_program()
 API_PORT, ETCD_PORT = 7070, 7074
+PORTS_PER_MACHINE = 120
 
 
 def run_program(*arguments, **options):
     return subprocess.run([PROGRAM, *map(str, arguments)], capture_output=True, text=True, timeout=60, **options)
 
 
-def eventually(condition, seconds=60):
+def free_ports():
+    """The first of a row of free ports, below those that the system hands out."""
+    while True:
+        first = random.SystemRandom().randrange(10_000, 30_000)
+        try:
+            for port in range(first, first + PORTS_PER_MACHINE):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+        except OSError:
+            continue
+
+
+def admin_login(root, *addresses):
+    """The arguments of `ls.connect` for the administrator of the cluster that `loomsplit init` wrote to `root`."""
+    url = ",".join(f"https://{address}" for address in addresses)
+    return {"url": url, "ca": root / "ca.pem", "token": (root / "admin/token").read_text().strip()}
+
+
+def eventually(condition, seconds=60, pause=0.05):
     """Returns the condition's first true value. A failed request counts as false."""
     deadline = time.monotonic() + seconds
     while True:
@@ -30,7 +51,7 @@ def eventually(condition, seconds=60):
             if value := condition():
                 return value
         assert time.monotonic() < deadline, "it never happened"
-        time.sleep(0.05)
+        time.sleep(pause)
 
 
 def alive(processes):

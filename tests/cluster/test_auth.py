@@ -2,53 +2,12 @@
 
 import hashlib
 import json
-import random
 import socket
-import subprocess
-from types import SimpleNamespace
 
 import pytest
 
 import loomsplit as ls
 from loomsplit._http import MissingChunks
-
-PORTS_PER_MACHINE = 120
-
-
-def free_ports():
-    """The first of a row of free ports, below those that the system hands out."""
-    while True:
-        first = random.SystemRandom().randrange(10_000, 30_000)
-        try:
-            for port in range(first, first + PORTS_PER_MACHINE):
-                socket.create_server(("127.0.0.1", port)).close()
-            return first
-        except OSError:
-            continue
-
-
-@pytest.fixture(scope="module")
-def secure(program, tmp_path_factory):
-    root, machine = tmp_path_factory.mktemp("secure"), f"127.0.0.1:{free_ports()}"
-    subprocess.run([program, "init", root, "--coordinators", machine, "--workers", machine], check=True)
-    (config,) = root.glob("machines/*/node.toml")
-    admin = {"url": f"https://{machine}", "ca": root / "ca.pem", "token": (root / "admin/token").read_text().strip()}
-    with subprocess.Popen([program, "node", "--config", config, "--dir", root / "data", "--workers", "2"]) as node:
-        try:
-            ls.connect(**admin).health()
-            yield SimpleNamespace(admin=admin, data=root / "data")
-        finally:
-            node.terminate()
-
-
-@pytest.fixture
-def add_user(secure, cli):
-    """Gives the arguments of `ls.connect` for a new user."""
-
-    def add(name, *options):
-        return {**secure.admin, "token": cli("user", "add", name, *options, **secure.admin).stdout.strip()}
-
-    return add
 
 
 def test_a_token_and_the_clusters_authority_are_needed(secure, cli):

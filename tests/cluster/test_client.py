@@ -5,7 +5,6 @@ import os
 import re
 import subprocess
 import sys
-import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -13,6 +12,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 import pytest
+from launch_support import eventually
 
 import loomsplit as ls
 
@@ -78,10 +78,7 @@ def test_an_upload_expires(cluster, job):
 
 def test_a_user_past_their_quota_is_refused_until_they_delete_a_run(cluster):
     def wait_until_stored(condition):
-        deadline = time.monotonic() + 120
-        while not condition(cluster.limits("hoarder")["stored_bytes"]):
-            assert time.monotonic() < deadline
-            time.sleep(0.2)
+        eventually(lambda: condition(cluster.limits("hoarder")["stored_bytes"]), 120, pause=0.2)
 
     graph = ls.trace(lambda x: {"y": x + ls.arange(200_000)}, x=0.0)
     cluster.set_limits("hoarder", max_bytes=1_000_000)

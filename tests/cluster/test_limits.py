@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 import pytest
+from launch_support import eventually
 from workload_support import Case
 
 import loomsplit as ls
@@ -20,10 +21,7 @@ TRANSPORTS = ["auto", "tcp"]
 
 
 def wait_for(condition):
-    deadline = time.monotonic() + PATIENCE
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
+    eventually(condition, PATIENCE, pause=0.02)
 
 
 def iterations_of(run, loop):

@@ -1,8 +1,7 @@
 """Real answers against the OpenAPI description. A unit test checks that it lists exactly the routes."""
 
-import time
-
 import requests
+from launch_support import eventually
 
 TYPES = {"object": dict, "array": list, "string": str, "integer": int, "number": (int, float), "boolean": bool}
 
@@ -39,9 +38,7 @@ def test_every_field_of_an_answer_is_described(cluster, job):
     ended = cluster.submit(job.graph, job.inputs, timeline=True)
     ended.result()
     running = cluster.submit(job.graph, job.endless, checkpoint_every=0.1)
-    deadline = time.monotonic() + 60
-    while not running.status()["checkpoints"] and time.monotonic() < deadline:
-        time.sleep(0.05)
+    eventually(lambda: running.status()["checkpoints"])
 
     found = set()
     for path, methods in description["paths"].items():

@@ -10,7 +10,6 @@ import pytest
 import requests
 from browser_support import open_browser
 from selenium.webdriver import ActionChains
-from test_auth import add_user, secure  # noqa: F401
 
 import loomsplit as ls
 
@@ -176,7 +175,7 @@ def test_users_text_stays_text(browser, cluster):
     assert "default-src 'none'" in requests.get(cluster.url, timeout=30).headers["Content-Security-Policy"]
 
 
-def test_a_token_is_needed_and_shows_only_its_users_runs(browser, secure, add_user, job, cli):  # noqa: F811
+def test_a_token_is_needed_and_shows_only_its_users_runs(browser, secure, add_user, job, cli):
     ada = add_user("ada")
     hidden, own = (ls.connect(**who).submit(job.graph, job.inputs) for who in (secure.admin, ada))
     browser.get(ada["url"])

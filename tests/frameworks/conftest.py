@@ -3,17 +3,7 @@
 import importlib.util
 import os
 
-import pytest
-
-import loomsplit as ls
-
 os.environ.setdefault("TF_CPP_MIN_LOG_LEVEL", "2")
 os.environ.setdefault("JAX_PLATFORMS", "cpu")
 
 collect_ignore_glob = [f"test_{name}*.py" for name in ("jax", "tensorflow") if importlib.util.find_spec(name) is None]
-
-
-@pytest.fixture(scope="session")
-def cluster():
-    with ls.LocalCluster(workers=4) as started:
-        yield started

@@ -23,6 +23,10 @@ def shapes(min_dims=0, min_side=0):
     return hnp.array_shapes(min_dims=min_dims, max_dims=4, min_side=min_side, max_side=4) | long_last_axis
 
 
+def draw_axis(data, ndim):
+    return data.draw(st.integers(-ndim, ndim - 1))
+
+
 def corners(dtype):
     if dtype in FLOATS:
         info = np.finfo(dtype)

@@ -3,7 +3,7 @@ import hypothesis.strategies as st
 import numpy as np
 import pytest
 from hypothesis import given
-from numpy_oracle import DTYPES, agree, arrays, assert_same, run, shapes
+from numpy_oracle import DTYPES, agree, arrays, assert_same, draw_axis, run, shapes
 
 import loomsplit as ls
 
@@ -18,10 +18,6 @@ def distinct(dtype, shape):
 
 def draw(data, dtype, **limits):
     return distinct(dtype, data.draw(shapes(**limits)))
-
-
-def draw_axis(data, ndim):
-    return data.draw(st.integers(-ndim, ndim - 1))
 
 
 def draw_indices(data, size, shape):

@@ -7,7 +7,7 @@ import pytest
 import scipy.sparse
 import scipy.special
 from hypothesis import given, settings
-from numpy_oracle import DTYPES, NUMBERS, arrays, assert_same, numpy_2_promotion, run, summable
+from numpy_oracle import DTYPES, NUMBERS, arrays, assert_same, draw_axis, numpy_2_promotion, run, summable
 
 import loomsplit as ls
 from loomsplit._sharding import Layout, Sharded, cut
@@ -50,10 +50,6 @@ def numbered(shape):
     return np.arange(1.0, 1 + np.prod(shape)).reshape(shape)
 
 
-def draw_axis(data, x):
-    return data.draw(st.integers(-x.ndim, x.ndim - 1))
-
-
 @many
 @given(st.data(), hnp.mutually_broadcastable_shapes(num_shapes=3, max_dims=3, min_side=0, max_side=6))
 def test_elementwise_operations_broadcast(data, shapes):
@@ -73,14 +69,14 @@ def test_reductions(data, name, keepdims):
 @given(st.data(), st.sampled_from(["argmax", "argmin", "cumsum", "sort"]))
 def test_functions_along_an_axis(data, name):
     x = draw_array(data, values=summable)
-    axis = data.draw(st.none() | st.just(draw_axis(data, x)))
+    axis = data.draw(st.none() | st.just(draw_axis(data, x.ndim)))
     agree(data, lambda m, x: getattr(m, name)(x, axis), x, signed_zeros=False)
 
 
 @given(st.data())
 def test_logsumexp(data):
     x = np.sin(numbered(data.draw(SHAPES))) + 1000
-    axis = draw_axis(data, x)
+    axis = draw_axis(data, x.ndim)
     agree(data, lambda m, x: m.logsumexp(x, axis), x, want=scipy.special.logsumexp(x, axis), ulps=4)
 
 
@@ -144,7 +140,7 @@ def test_chains_of_slices_pads_rolls_and_reshapes(data):
 @given(st.data(), st.booleans())
 def test_take(data, known):
     x = draw_array(data)
-    axis = draw_axis(data, x)
+    axis = draw_axis(data, x.ndim)
     shape = data.draw(hnp.array_shapes(min_dims=0, max_dims=2, min_side=0, max_side=8))
     indices = data.draw(hnp.arrays("int64", shape, elements=st.integers(-x.shape[axis], x.shape[axis] - 1)))
     if known:

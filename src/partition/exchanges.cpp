@@ -14,7 +14,7 @@ namespace {
 
 constexpr int64_t kLargestCopiedBytes = 256;
 /// Messages grow with the square of this, and all wait for the slowest.
-constexpr size_t kMostMachines = 16;
+constexpr size_t kMostMachines = 12;
 constexpr size_t kMostCopiedOperations = 2 * kMaxWorkers;
 
 class Exchanger {

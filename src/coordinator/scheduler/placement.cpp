@@ -19,6 +19,17 @@ Machine& next_machine(std::vector<Machine>& machines, size_t wanted) {
   });
 }
 
+/// Rank 0 usually gathers a run's sums, at a message for each machine. So runs that share machines start at
+/// different ones. `machines` are largest first, and stay so.
+void start_at_least_led(std::vector<Machine>& machines) {
+  const auto largest = std::ranges::equal_range(machines, machines.front().taken.size(), std::greater{},
+                                                [](const Machine& machine) { return machine.taken.size(); });
+  std::ranges::rotate(largest, std::ranges::min_element(largest, {}, [](const Machine& machine) {
+                        return std::ranges::count_if(machine.taken.front()->seats,
+                                                     [](const auto& seat) { return seat.second.rank == 0; });
+                      }));
+}
+
 /// `candidates` are in rank order, and at least `width` many.
 std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width) {
   std::vector<size_t> loads;
@@ -48,6 +59,7 @@ std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width) 
 
   // Largest first, so that equal shapes give equal targets, and share a plan.
   std::ranges::stable_sort(machines, std::greater{}, [](const Machine& machine) { return machine.taken.size(); });
+  start_at_least_led(machines);
   std::vector<Worker*> chosen;
   for (const Machine& machine : machines) chosen.insert(chosen.end(), machine.taken.begin(), machine.taken.end());
   return chosen;

@@ -50,6 +50,13 @@ TEST(Placement, PrefersIdleWorkersThenFewMachinesInRankOrder) {
   EXPECT_THAT(world.crew(world.submit({.devices = 3})), ElementsAre(8, 14, 15));
 }
 
+TEST(Placement, RunsThatShareMachinesStartAtDifferentOnes) {
+  World world(6, {}, /*per_machine=*/2);
+  EXPECT_THAT(world.crew(world.submit({.devices = 6})), ElementsAre(0, 1, 2, 3, 4, 5));
+  EXPECT_THAT(world.crew(world.submit({.devices = 6})), ElementsAre(2, 3, 4, 5, 0, 1));
+  EXPECT_EQ(world.compiled.size(), 1);
+}
+
 TEST(Quota, StopsNewRunsOfAUserWhoIsOverItButNotARepeatedKey) {
   World world(4, {.max_bytes_per_user = 1000});
   const RunId run = world.submit({.user = "bob", .key = "first"});

@@ -1,5 +1,6 @@
 // The cluster as a whole: its workers, its users, and how it is doing.
 #include "api/routes.h"
+#include "protocol/build.h"
 
 namespace loomsplit::api {
 namespace {
@@ -10,7 +11,8 @@ net::HttpResponse health(const Call& call) {
             {"elected", health.elected},
             {"scheduler", health.scheduler},
             {"workers", health.workers},
-            {"version", LOOMSPLIT_VERSION}};
+            {"version", LOOMSPLIT_VERSION},
+            {"build", protocol::this_build()}};
   if (!health.ok) body["error"] = to_json(Error(ErrorKind::unavailable, health.problem));
   net::HttpResponse response = reply(body);
   response.status = health.ok ? 200 : 503;

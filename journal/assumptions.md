@@ -1,6 +1,6 @@
 # Assumptions and defaults: an independent reading
 
-I wrote none of the code. "Read" means that I compared it with the source named; "ran" that I saw it happen.
+This is by a model that had written none of the code. "Read" means that I compared it with the source named; "ran" that I saw it happen.
 The last section says what is left.
 
 ## etcd

@@ -1,6 +1,6 @@
 # Testing with faults
 
-The suite was written from the promises and the docs, by someone who wrote none of the system.
+The suite was written from the promises and the docs, by a model that had written none of the system.
 
 ## Choices
 
@@ -17,7 +17,7 @@ The suite was written from the promises and the docs, by someone who wrote none 
 
 | Found by | Fault | Cause | Now |
 | --- | --- | --- | --- |
-| The first start | The Python client couldn't reach `https://` at an IP address. | urllib3 1.26 gives no name to a context that checks names. | Its author had just fixed it. |
+| The first start | The Python client couldn't reach `https://` at an IP address. | urllib3 1.26 gives no name to a context that checks names. | It had just been fixed. |
 | `recovery.py` | A scheduler cut from the other coordinators, but not from the workers, hung its run for over 60 s. | It confirmed its place by a transaction with no operations, which its own etcd member answers alone. It never stood down, so the workers never left. | Fixed; 5.5 s. |
 | Reading, then `clocks_ahead` and `clocks_behind` | With the coordinators' dates 400 days off, 22 acknowledged runs were erased. | Retention compared dates. Uploads had the same flaw. | Fixed: both count in the cluster's age, by monotonic clocks. Time for which it is down no longer counts. |
 | One odd stall in the long run | After a cut of 13.5 s that left no majority, runs stood still for 12 s more: 12 violations in 3 of 6 such cuts. | Connections to the store sat in TCP's back-off, which had reached 13 s. | Fixed: calls' connections end after 4 s unacknowledged. The same seeds then gave at most 2.1 s. `majority_cut` repeats it. |

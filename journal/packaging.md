@@ -24,6 +24,9 @@ command is a small launcher that asks the loader first. It lives outside the pac
 
 systemd wasn't running there, so the unit itself and the maintainer scripts' calls to systemd are untried.
 
+`make demo` also ran from a fresh clone in a minimal Debian 12 with only git and make added. With 8 jobs it installed,
+built and checked the main job's bits in 3 minutes, so `packages.txt` lacked nothing for it.
+
 ## Completion
 
 A generated script would go stale in a user's home folder after an upgrade. The scripts ask the program instead, which

@@ -1,6 +1,6 @@
 # The scheduler
 
-All figures are from one 32-core machine that was running many other builds and tests (load average 70 to 160), so they
+All figures are from one 32-core machine that was busy with compilers and tests (load average 70 to 160), so they
 are pessimistic and noisy. Where an option below has no numbers, it was reasoned about and not built.
 
 ## How answers become durable and current

@@ -1,7 +1,7 @@
 # The store and the network layer
 
-All figures are from 2027-01-05, on a 32-core virtual machine with ext4, at a load average of 28 to 56 from other
-builds. They are good for factors of two and no finer. `alternatives/store_bench.cpp` makes them; there were four runs,
+All figures are from 2027-01-05, on a 32-core virtual machine with ext4, at a load average of 28 to 56 from
+compilers. They are good for factors of two and no finer. `alternatives/store_bench.cpp` makes them; there were four runs,
 the last with TLS.
 
 ## Group commit: not used

@@ -39,7 +39,7 @@ them, took one attempt. An idle worker used 0.05-0.08% of a core.
 
 The first idea was one word for each worker, in which senders set a bit. That makes a hop three cache misses (the bell,
 the ring's head, the data), and the bell is contended. Instead the length of a segment lies in its first cache line, and
-the reader looks at the next such word of each ring that a session uses. Those lines stay in its cache until a packet
+the reader looks at the next such word of each ring that a `Session` uses. Those lines stay in its cache until a packet
 comes. Other rings, and all of them while it sleeps, ring a bell over the local socket, which also closes when the peer
 dies. The doorbell wasn't built, so this choice rests on that count and on the 1.1 us above. In a profile of `tidewell`
 on 64 workers, looking at rings was 1.7% of the samples, and `sched_yield` with the switches that it causes 35%.
@@ -64,7 +64,7 @@ So workers are not bound. Whether binding would gain something on a machine with
 **Other busy programs.** A yield to one of them costs a time slice, about 4 ms here. The first guess was to stop
 polling whenever a yield is long. That alone would break the goal of falling at most 4x, given what sleeping costs. The
 second was to keep off that core for a second, and to sleep once half the cores are avoided. That was worse than plain
-polling in the first row below. There the other programs are in other scheduling groups (other sessions), where a
+polling in the first row below. There the other programs are in other scheduling groups, where a
 yield gives them nothing: they take their turn in any case. The two cases differ in how many yields lie between two long
 ones, so the final rule sleeps only if there were at most 8.
 
@@ -72,12 +72,12 @@ Medians of 3 or 4 runs, with 60-180 other runnable threads. The last column is f
 
 | Case | Always poll | Always sleep | Avoid, then sleep | Final (its control) |
 | --- | --- | --- | --- | --- |
-| 8 workers, load from other sessions only | 45 | 169 | 277 | 45 (polling: 34) |
-| 16 workers and 2 busy loops of their session, on 8 cores | over 1,100 | 450 | 527 | 197 (sleeping: 326) |
-| 4 workers and 4 busy loops of their session, on 2 cores | over 1,100 | 177 | 236 | 275 (sleeping: 193) |
+| 8 workers, load only from other scheduling groups | 45 | 169 | 277 | 45 (polling: 34) |
+| 16 workers and 2 busy loops of their scheduling group, on 8 cores | over 1,100 | 450 | 527 | 197 (sleeping: 326) |
+| 4 workers and 4 busy loops of their scheduling group, on 2 cores | over 1,100 | 177 | 236 | 275 (sleeping: 193) |
 
 With all 32 cores and 6-14 others, `shm 64 tree4 48 3 800` took 57-79 by the final rule, and 76-130 beside four busy
-loops of its session (four runs each). Always polling took 76-152 beside them, so at that size the rule showed no gain.
+loops of its scheduling group (four runs each). Always polling took 76-152 beside them, so at that size the rule showed no gain.
 
 Asking for a time slice of 100 us (`sched_setattr`) made no difference that showed above the noise. The polling times,
 5 ms with a core to itself and 1 ms otherwise, are reasoned and not tuned.

@@ -36,8 +36,8 @@ working cases through on paper:
 - With progress riding on data, the window opens one iteration at a time, and the leader would send a decision an
   iteration down every edge that has no data. Waiting for `wanted` keeps decisions in batches of half a window.
 - A loop whose condition needs a global sum never fills its window, so it never needs a report of its own.
-- Checkpoints need the leader to release less than an interval of work ahead. The design ties that to loops that contain
-  loops, but a flat loop of one-second kernels has the same problem: 32 s released, nothing left to mark. With `wanted`, the
+- Checkpoints need the leader to release less than an interval of work ahead. The starting design ties that to loops that
+  contain loops, but a flat loop of one-second kernels has the same problem: 32 s released, nothing left to mark. With `wanted`, the
   leader can shrink its window at any time and nobody else needs to know why.
 
 ## Windows shrink to fit memory

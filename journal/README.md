@@ -1,0 +1,32 @@
+# The journal
+
+Each entry has one decision: the problem, the options with their numbers, and the wrong guesses. Figures are those of
+the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) keeps the code of options that lost.
+
+| Entry | Subject |
+| --- | --- |
+| [assumptions.md](assumptions.md) | The code against etcd's and the libraries' sources, and the defaults that were unsafe |
+| [blocks.md](blocks.md) | Cutting a worker's operations into blocks by hop count, over pooled buffers |
+| [checkpoints.md](checkpoints.md) | Why a checkpoint is a fact about one loop, and names no worker |
+| [dead-regions.md](dead-regions.md) | Why an untaken region is dead as a whole |
+| [etcd.md](etcd.md) | The election, and disks that come back empty or old |
+| [fault-tests.md](fault-tests.md) | How the fault suite is built, and what it found |
+| [first-use.md](first-use.md) | Three tasks written from the docs alone, and what got in the way |
+| [frameworks.md](frameworks.md) | One program form between JAX, TensorFlow and the tracer |
+| [fusion.md](fusion.md) | Generated machine code, with an interpreter behind it |
+| [graph-file.md](graph-file.md) | The graph file's encoding, against the general codec |
+| [input-files.md](input-files.md) | Reading CSV and Matrix Market |
+| [kernels.md](kernels.md) | Fixed lanes, three instruction sets, and SLEEF |
+| [overhead.md](overhead.md) | All of a run that isn't iterating |
+| [packaging.md](packaging.md) | The wheel and the `.deb` |
+| [routes.md](routes.md) | Routing sums and broadcasts by the costs of links |
+| [scheduler.md](scheduler.md) | Durable answers, turns and restarts |
+| [sharding.md](sharding.md) | Whole arrays, expanded while tracing |
+| [simulator.md](simulator.md) | Random programs in virtual time, and the mutants that check the checks |
+| [store.md](store.md) | The store and the network layer |
+| [transport.md](transport.md) | Rings, sockets and waiting, between workers |
+| [updates-in-place.md](updates-in-place.md) | Indexed updates without a copy |
+| [uploads.md](uploads.md) | Shared chunks for separate users |
+| [weak-state.md](weak-state.md) | Python scalars in a loop's state |
+| [web.md](web.md) | Showing a run, and finding the worker that others wait for |
+| [window.md](window.md) | Why the window counts across all workers and all instances |

@@ -6,10 +6,14 @@ from . import _load_core  # noqa: F401
 from . import linalg, random
 from ._array import Array, asarray
 from ._array import asarray as array
-from ._composed import (
-    ceil, diag, diagonal, diff, eye, flip, hstack, isclose, isinf, log_softmax, logaddexp, logical_xor, moveaxis, outer,
-    prod, round, softmax, split, std, swapaxes, tril, triu, trunc, var, vdot, vstack,
+from ._composed.elementwise import (
+    arctanh, ceil, cosh, divmod, isclose, isinf, logaddexp, logical_xor, nan_to_num, relu, round, sigmoid, sinh, trunc,
 )
+from ._composed.matrices import diag, diagonal, eye, inner, outer, tensordot, tril, triu, vdot
+from ._composed.movement import (
+    append, column_stack, flip, hstack, moveaxis, one_hot, repeat, split, swapaxes, tile, unravel_index, vstack,
+)
+from ._composed.reductions import allclose, count_nonzero, diff, log_softmax, prod, softmax, std, var
 from ._control import cond, fori_loop, while_loop
 from ._effects import check, log
 from ._einsum import einsum
@@ -18,10 +22,6 @@ from ._elementwise import (
     greater, greater_equal, invert, isfinite, isnan, left_shift, less, less_equal, log10, log1p, log2, logical_and,
     logical_not, logical_or, maximum, minimum, mod, multiply, negative, not_equal, power, right_shift, sign, sin, sqrt,
     square, subtract, tanh, where,
-)
-from ._everyday import (
-    allclose, append, arctanh, column_stack, cosh, count_nonzero, divmod, inner, nan_to_num, one_hot, relu, repeat,
-    sigmoid, sinh, tensordot, tile, unravel_index,
 )
 from ._files import read_array, read_columns, read_inputs
 from ._from_jax import from_jax

@@ -1,3 +1,5 @@
+"""The client: submitting runs, and all that concerns the cluster as a whole."""
+
 from __future__ import annotations
 
 import base64

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 
 from ._arguments import text
 from ._array import Array, ArrayLike, promoted
-from ._composed import diagonal
+from ._composed.matrices import diagonal
 from ._dtypes import BOOL, INT64
 from ._reductions import matmul, sum
 from ._shapes import broadcast_to, reshape, transpose

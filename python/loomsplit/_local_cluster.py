@@ -1,3 +1,5 @@
+"""A cluster on this machine that lives as long as its client."""
+
 from __future__ import annotations
 
 import json

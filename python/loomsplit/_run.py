@@ -1,3 +1,5 @@
+"""One run on a cluster: its status, result and log."""
+
 from __future__ import annotations
 
 import base64

@@ -9,7 +9,10 @@ import numpy as np
 
 from ._arguments import Ints, many_axes
 from ._array import Array, ArrayLike, apply, promoted
-from ._composed import diagonal, eye, floats, prod, swapaxes, triu
+from ._composed.elementwise import floats
+from ._composed.matrices import diagonal, eye, triu
+from ._composed.movement import swapaxes
+from ._composed.reductions import prod
 from ._dtypes import INT64
 from ._elementwise import abs, logarithm, sign, sqrt
 from ._indexing import take, take_along_axis

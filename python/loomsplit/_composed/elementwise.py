@@ -1,0 +1,99 @@
+"""Functions of single elements."""
+
+import math
+
+import numpy as np
+
+from .._arguments import integer
+from .._array import Array, ArrayLike, asarray, promoted
+from .._dtypes import BOOL, FLOAT64, inexact
+from .._elementwise import (
+    abs, clip, equal, exp, floor, floor_divide, isfinite, isnan, log1p, maximum, mod, sign, tanh, where,
+)
+
+
+def floats(x: ArrayLike) -> Array:
+    array = asarray(x)
+    return array.astype(inexact(array.dtype))
+
+
+def ceil(x: ArrayLike) -> Array:
+    array = asarray(x)
+    return -floor(-array) if array.dtype.kind == "f" else array
+
+
+def trunc(x: ArrayLike) -> Array:
+    array = asarray(x)
+    return where(array < 0, ceil(array), floor(array))
+
+
+def round(x: ArrayLike, decimals: int = 0) -> Array:
+    """A half goes to the even neighbour."""
+    array, decimals = asarray(x), integer(decimals, "decimals")
+    if array.dtype.kind != "f":
+        return array if decimals >= 0 else round(array.astype(FLOAT64), decimals).astype(array.dtype)
+    if decimals > 0:
+        return round(array * 10.0**decimals) / 10.0**decimals
+    if decimals < 0:
+        return round(array / 10.0**-decimals) * 10.0**-decimals
+    # From `whole` on, floats are integers, so adding it rounds.
+    whole, size = 2.0 ** np.finfo(array.dtype).nmant, abs(array)
+    rounded = (size + whole) - whole
+    return where((size < whole) & (size > 0), where(array < 0, -rounded, rounded), array)
+
+
+def divmod(a: ArrayLike, b: ArrayLike) -> tuple[Array, Array]:
+    return floor_divide(a, b), mod(a, b)
+
+
+def isinf(x: ArrayLike) -> Array:
+    return equal(abs(x), math.inf)
+
+
+def nan_to_num(x: ArrayLike, *, nan: float = 0.0, posinf: float | None = None, neginf: float | None = None) -> Array:
+    array = asarray(x)
+    if array.dtype.kind != "f":
+        return array
+    most = float(np.finfo(array.dtype).max)
+    finite = clip(array, -most, most)
+    for infinity, value in ((math.inf, posinf), (-math.inf, neginf)):
+        finite = finite if value is None else where(equal(array, infinity), value, finite)
+    return where(isnan(array), nan, finite)
+
+
+def logical_xor(a: ArrayLike, b: ArrayLike) -> Array:
+    return asarray(a, BOOL) ^ asarray(b, BOOL)
+
+
+def isclose(a: ArrayLike, b: ArrayLike, rtol: ArrayLike = 1e-5, atol: ArrayLike = 1e-8) -> Array:
+    x, y = map(floats, promoted((a, b)))
+    return equal(x, y) | (isfinite(y) & (abs(x - y) <= abs(y) * rtol + atol))
+
+
+def logaddexp(a: ArrayLike, b: ArrayLike) -> Array:
+    """`log(exp(a) + exp(b))`, without overflow."""
+    x, y = map(floats, promoted((a, b)))
+    return where(equal(x, y), x + math.log(2), maximum(x, y) + log1p(exp(-abs(x - y))))
+
+
+def cosh(x: ArrayLike) -> Array:
+    root = exp(abs(floats(x)) / 2)  # Halved, so that it overflows no sooner than the result.
+    return root * (root / 2) + 0.5 / root / root
+
+
+def sinh(x: ArrayLike) -> Array:
+    return tanh(x) * cosh(x)
+
+
+def arctanh(x: ArrayLike) -> Array:
+    array = floats(x)
+    size = abs(array)
+    return where(equal(array, 0), array, sign(array) * 0.5 * log1p(2 * size / (1 - size)))
+
+
+def sigmoid(x: ArrayLike) -> Array:
+    return 1 / (1 + exp(-floats(x)))
+
+
+def relu(x: ArrayLike) -> Array:
+    return maximum(x, 0)

@@ -1,0 +1,64 @@
+"""Functions along axes: statistics, products and differences."""
+
+import math
+
+import numpy.typing as npt
+
+from .._arguments import Ints, integer, many_axes, one_axis
+from .._array import Array, ArrayLike, asarray
+from .._dtypes import BOOL, INT64
+from .._elementwise import exp, not_equal, sqrt
+from .._reductions import all, logsumexp, max, mean, sum
+from .._shapes import ones, reshape, transpose, zeros
+from .elementwise import floats, isclose
+
+
+def prod(x: ArrayLike, axis: Ints | None = None, dtype: npt.DTypeLike = None, *, keepdims: bool = False) -> Array:
+    """Multiplies in index order."""
+    array = asarray(x, dtype)
+    array = array if dtype is not None or array.dtype.kind == "f" else array.astype(INT64)
+    axes = sorted(many_axes(axis, array.ndim))
+    others = [i for i in range(array.ndim) if i not in axes]
+    count, shape = math.prod(array.shape[i] for i in axes), [array.shape[i] for i in others]
+    factors = reshape(transpose(array, axes + others), (count, *shape))
+    product = ones((1, *shape), array.dtype).at[zeros(count, INT64)].multiply(factors)
+    return reshape(product, [1 if i in axes else size for i, size in enumerate(array.shape)] if keepdims else shape)
+
+
+def var(x: ArrayLike, axis: Ints | None = None, *, ddof: int = 0, keepdims: bool = False) -> Array:
+    array = asarray(x)
+    count = math.prod(array.shape[i] for i in many_axes(axis, array.ndim))
+    return sum((array - mean(array, axis, keepdims=True)) ** 2, axis, keepdims=keepdims) / (count - ddof)
+
+
+def std(x: ArrayLike, axis: Ints | None = None, *, ddof: int = 0, keepdims: bool = False) -> Array:
+    return sqrt(var(x, axis, ddof=ddof, keepdims=keepdims))
+
+
+def count_nonzero(x: ArrayLike, axis: Ints | None = None, *, keepdims: bool = False) -> Array:
+    return sum(not_equal(x, 0), axis, keepdims=keepdims)
+
+
+def allclose(a: ArrayLike, b: ArrayLike, rtol: ArrayLike = 1e-5, atol: ArrayLike = 1e-8) -> Array:
+    return all(isclose(a, b, rtol, atol))
+
+
+def softmax(x: ArrayLike, axis: Ints | None = -1) -> Array:
+    array = floats(x)
+    weights = exp(array - max(array, axis, keepdims=True))
+    return weights / sum(weights, axis, keepdims=True)
+
+
+def log_softmax(x: ArrayLike, axis: Ints | None = -1) -> Array:
+    array = floats(x)
+    shifted = array - max(array, axis, keepdims=True)
+    return shifted - logsumexp(shifted, axis, keepdims=True)
+
+
+def diff(x: ArrayLike, n: int = 1, axis: int = -1) -> Array:
+    array = asarray(x)
+    before = (slice(None),) * one_axis(axis, array.ndim)
+    for _ in range(integer(n, "n")):
+        later, earlier = array[(*before, slice(1, None))], array[(*before, slice(-1))]
+        array = not_equal(later, earlier) if array.dtype == BOOL else later - earlier
+    return array

@@ -9,7 +9,6 @@ namespace {
 constexpr size_t kMaxForwardedCalls = 4096;
 
 const Policy& checked(const Policy& policy) {
-  require(policy.runs_per_worker >= 1, "runs_per_worker must be at least 1");
   require(policy.max_fruitless_attempts >= 1, "max_fruitless_attempts must be at least 1");
   require(policy.time_limit > Duration{}, "the default time limit must be above 0");
   require(policy.retention > Duration{} && policy.max_ended_runs > 0, "results must be kept for some time");

@@ -13,8 +13,9 @@ struct Policy {
   /// for until that many have joined, or none has joined for two seconds.
   uint32_t expected_workers = 0;
 
-  /// Runs that may share a worker, so that one computes while another waits for the network.
-  uint32_t runs_per_worker = 8;
+  /// Runs that may share a worker, so that one computes while another waits for the network. 0 chooses by
+  /// whether the workers are on several machines.
+  uint32_t runs_per_worker = 0;
   /// A user with nothing running may start a run of up to this many workers in an extra slot. 0 turns that off.
   uint32_t express_workers = 8;
 

@@ -3,10 +3,21 @@
 #include <algorithm>
 
 namespace loomsplit::coordinator {
+namespace {
+
+/// On one machine a run hardly waits, and many at once only slow each other. `usable` is in rank order.
+uint32_t slots_for(const Policy& policy, const std::vector<Worker*>& usable) {
+  constexpr uint32_t kOnOneMachine = 3, kOnSeveral = 8;
+  if (policy.runs_per_worker > 0) return policy.runs_per_worker;
+  return usable.empty() || usable.front()->hello.machine == usable.back()->hello.machine ? kOnOneMachine : kOnSeveral;
+}
+
+}  // namespace
 
 void Admission::pass(const std::vector<Run*>& restarts) {
   const Instant now = context_.now();
-  Placement placement(context_.pool.usable(now), context_.policy.runs_per_worker);
+  const std::vector<Worker*> usable = context_.pool.usable(now);
+  Placement placement(usable, slots_for(context_.policy, usable));
   for (Run* run : restarts) {
     const Try result = try_to_start(*run, placement);
     if (result.outcome == Outcome::waits_for_room) placement.reserve(result.demand);

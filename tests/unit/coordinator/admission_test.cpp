@@ -57,6 +57,14 @@ TEST(Placement, RunsThatShareMachinesStartAtDifferentOnes) {
   EXPECT_EQ(world.compiled.size(), 1);
 }
 
+TEST(Slots, AreMoreWhenWorkersAreOnSeveralMachines) {
+  for (const auto& [per_machine, slots] : {std::pair{2, 3}, {1, 8}}) {
+    World world(2, {}, per_machine);
+    for (int i = 0; i < 10; ++i) world.submit();
+    EXPECT_EQ(world.workers[0].attempts.size(), slots);
+  }
+}
+
 TEST(Quota, StopsNewRunsOfAUserWhoIsOverItButNotARepeatedKey) {
   World world(4, {.max_bytes_per_user = 1000});
   const RunId run = world.submit({.user = "bob", .key = "first"});

@@ -20,6 +20,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [overhead.md](overhead.md) | All of a run that isn't iterating |
 | [packaging.md](packaging.md) | The wheel and the `.deb` |
 | [routes.md](routes.md) | Routing sums and broadcasts by the costs of links |
+| [scale.md](scale.md) | What broke under ten times the load, and what would limit 10,000 workers |
 | [scheduler.md](scheduler.md) | Durable answers, turns and restarts |
 | [sharding.md](sharding.md) | Whole arrays, expanded while tracing |
 | [simulator.md](simulator.md) | Random programs in virtual time, and the mutants that check the checks |

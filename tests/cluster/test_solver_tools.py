@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import loomsplit as ls
+from bench.reference import digest
 
 
 def local_run(graph, inputs):
@@ -44,7 +45,7 @@ def test_a_cluster_gives_the_bits_of_a_local_run(cluster, workers):
     graph = ls.trace(sampler, seed=0)
     got, want = cluster.submit(graph, {"seed": 7}, workers=workers).result(), ls.run_local(graph, {"seed": 7})
     assert np.isfinite(want["counts"]).all()
-    assert {name: x.tobytes() for name, x in got.items()} == {name: x.tobytes() for name, x in want.items()}
+    assert digest(got) == digest(want)
 
 
 def test_logged_nans_are_canonical(cluster, cli):

@@ -1,6 +1,7 @@
 import numpy as np
 
 import loomsplit as ls
+from bench.reference import digest
 
 
 def normal(*shape, seed=0):
@@ -28,5 +29,5 @@ def run_on(cluster, graph, inputs):
     """Asserts that the cluster gives the bits of the local run."""
     run = cluster.submit(graph, inputs)
     found, expected = run.result(timeout=240), ls.run_local(graph, inputs)
-    assert {name: a.tobytes() for name, a in found.items()} == {name: a.tobytes() for name, a in expected.items()}
+    assert digest(found) == digest(expected)
     return found, run.report()

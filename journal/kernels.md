@@ -31,7 +31,7 @@ The second row would match NumPy's speed on this machine. I kept the accuracy, s
 change later. So these functions are 2 to 4 times slower than NumPy on large arrays (`float32` `tanh`: 7), and that goal is missed.
 The other variants differ only in the suffixes in `simd/transcendental.h`; `exp`, `log1p` and `pow` have no 3.5 ULP form.
 
-**Our own functions, later.** Nothing had been released, so the bits could still change. SLEEF reaches 1 ULP by carrying pairs of
+**Functions of its own, later.** Nothing had been released, so the bits could still change. SLEEF reaches 1 ULP by carrying pairs of
 doubles, which is dear without FMA. `simd/elementary.h` keeps only the one or two rounding errors that matter, and leaves rare
 lanes (huge angles, powers near overflow) to SLEEF. `alternatives/fit_polynomials.py` made its coefficients. Nanoseconds an
 element for a million of them; the error is the worst of 1.5 million arguments (12 million for `pow`), against a wider type.
@@ -63,9 +63,9 @@ halves to 0, and the greatest double to the power 1 overflowed. Both are now cas
 
 ## Against NumPy 1.24
 
-This table is from before our own functions and the new `top_k`. `bench/kernels.py`, in microseconds of CPU, on an AMD EPYC with AVX-512 and three runnable processes a core. A ratio over 1
-means we are faster. Small times have the loop's own taken off and are good to about 0.04, so the large ratios only say that
-NumPy's call costs more than the work. This NumPy has the reference BLAS: a tuned one would beat our `matmul`
+This table is from before those functions and the new `top_k`. `bench/kernels.py`, in microseconds of CPU, on an AMD EPYC with AVX-512 and three runnable processes a core. A ratio over 1
+means that Loomsplit is faster. Small times have the loop's own taken off and are good to about 0.04, so the large ratios only say that
+NumPy's call costs more than the work. This NumPy has the reference BLAS: a tuned one would beat this `matmul`
 (29 GFLOP/s here, with no FMA).
 
 The first timing showed these as the worst, which were then rewritten: `argmax` along rows (0.5) and columns (0.7), `all` (0.4),

@@ -14,7 +14,8 @@ namespace loomsplit {
 using Attrs = absl::InlinedVector<int64_t, 4>;
 
 /// Comments give (operands) and [attributes]. Operands of arithmetic have one dtype: tracing inserts the casts.
-/// Graph files store operations by name, so the order here is free.
+/// Graph files store operations by name, so one may be inserted anywhere. Its place decides which of the families
+/// below it belongs to, and `check` stays last.
 enum class Op : uint8_t {
   // clang-format off
   // Structure. These have no kernel.
@@ -85,6 +86,11 @@ Op parse_op(std::string_view name);
 /// Whether the operation is computed by a kernel, as opposed to giving the graph its structure.
 constexpr bool has_kernel(Op op) { return op > Op::emit; }
 constexpr bool is_elementwise(Op op) { return op >= Op::neg && op <= Op::add_n; }
+constexpr bool is_comparison(Op op) { return op >= Op::less && op <= Op::not_equal; }
+/// Those that reduce any set of axes to values, which leaves out `argmax` and `argmin`.
+constexpr bool is_reduction(Op op) { return op >= Op::sum && op <= Op::all; }
+constexpr bool is_movement(Op op) { return op >= Op::reshape && op <= Op::iota; }
+constexpr bool has_computed_indices(Op op) { return op >= Op::take && op <= Op::spmv; }
 constexpr bool is_scatter(Op op) { return op >= Op::scatter && op <= Op::scatter_max; }
 constexpr bool has_value(Op op) { return op != Op::loop && op != Op::branch && op != Op::emit; }
 

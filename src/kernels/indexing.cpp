@@ -152,9 +152,11 @@ KernelPtr make_indexing(const Signature& signature, const Loops& loops) {
         return make_segment<T, scalar::add<T>>(signature, map_loop(loops, Op::add, dtype), 0);
       case Op::segment_max:
         return make_segment<T, scalar::maximum<T>>(signature, map_loop(loops, Op::maximum, dtype), kLeast<T>);
-      default:
+      case Op::spmv:
         return signature.operands[0].dtype == DType::int32 ? make_spmv<T, int32_t>(signature)
                                                            : make_spmv<T, int64_t>(signature);
+      default:
+        fail(ErrorKind::internal, "{} has no kernel", name_of(signature.op));
     }
   });
 }

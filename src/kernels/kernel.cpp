@@ -10,8 +10,6 @@
 namespace loomsplit::kernels {
 namespace {
 
-bool has_computed_indices(Op op) { return op >= Op::take && op <= Op::spmv; }
-
 KernelPtr make_check(int64_t count) {
   return kernel_from([count](void*, Operands in, void*) {
     const std::span holds(bytes(in[0]), count);
@@ -47,13 +45,9 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
   if (signature.result.elements() == 0) return kernel_from([](void*, Operands, void*) {});
   if (op == Op::add_n) return make_add_n(signature, loops);
   if (is_elementwise(op)) return make_elementwise(signature, loops);
+  if (is_reduction(op)) return make_reduction(signature, loops);
+  if (is_movement(op)) return make_movement(signature);
   switch (op) {
-    case Op::sum:
-    case Op::max:
-    case Op::min:
-    case Op::any:
-    case Op::all:
-      return make_reduction(signature, loops);
     case Op::argmax:
     case Op::argmin:
       return make_arg_reduction(signature, loops);
@@ -70,21 +64,16 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
     case Op::solve_triangular:
       return make_linear_algebra(signature);
     default:
-      return make_movement(signature);
+      fail(ErrorKind::internal, "{} has no kernel", name_of(op));
   }
 }
 
 size_t workspace_bytes(const Signature& signature) {
   if (signature.result.elements() == 0) return 0;
+  if (is_reduction(signature.op)) return reduction_workspace(signature);
   switch (signature.op) {
     case Op::add_n:
       return add_n_workspace(signature);
-    case Op::sum:
-    case Op::max:
-    case Op::min:
-    case Op::any:
-    case Op::all:
-      return reduction_workspace(signature);
     case Op::matmul:
       return signature.result.shape.back() == 1 ? 0 : kMatmulWorkspaceBytes;
     case Op::sort:

@@ -2,6 +2,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "base/error.h"
 #include "kernels/families.h"
 #include "kernels/strided_copy.h"
 
@@ -110,8 +111,11 @@ KernelPtr make_movement(const Signature& signature) {
     case Op::concatenate:
       add_concatenated(signature, pieces);
       break;
-    default:
+    case Op::pad:
       add_padded(signature, pieces);
+      break;
+    default:
+      fail(ErrorKind::internal, "{} has no kernel", name_of(signature.op));
   }
   return std::move(pieces).kernel();
 }

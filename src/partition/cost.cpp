@@ -26,9 +26,7 @@ double nanoseconds_an_element(Op op) {
     case Op::mod:
       return 3;
     default:
-      return is_elementwise(op) || (op >= Op::sum && op <= Op::all) || (op >= Op::reshape && op <= Op::iota)
-                 ? kLightElement
-                 : 1;
+      return is_elementwise(op) || is_reduction(op) || is_movement(op) ? kLightElement : 1;
   }
 }
 

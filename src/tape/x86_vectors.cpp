@@ -31,8 +31,8 @@ bool X86Vectors::covers(const Instruction& step) {
   const DType operand = step.in;
   if (op == Op::cast) return operand == DType::boolean;
   if (op == Op::add || op == Op::sub) return operand != DType::boolean;
-  if (op == Op::where || (op >= Op::bit_and && op <= Op::bit_xor) || op == Op::bit_not) return true;
-  if (op >= Op::less && op <= Op::not_equal) return is_float(operand);
+  if (op == Op::where || op == Op::bit_and || op == Op::bit_or || op == Op::bit_xor || op == Op::bit_not) return true;
+  if (is_comparison(op)) return is_float(operand);
   switch (op) {
     case Op::neg:
     case Op::abs:

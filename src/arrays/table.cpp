@@ -267,8 +267,9 @@ class Table {
 };
 
 Array read_column(const Table& column, const Wanted& wanted) {
+  const std::string extents = wanted.shape ? fmt::to_string(fmt::join(*wanted.shape, ",")) : "";
   require(column.shape(wanted).has_value(), "its column {} has {} rows, but the shape must be [{}]",
-          excerpt(wanted.name), column.rows(), fmt::join(wanted.shape.value_or(Shape{}), ","));
+          excerpt(wanted.name), column.rows(), extents);
   column.expect_plain_commas();
   return column.read(wanted);
 }

@@ -151,12 +151,9 @@ Json Gateway::call(size_t member, const char* path, const Json& request, Duratio
         {.method = "POST", .target = path, .body = body, .timeout = timeout, .stop = std::move(stop)});
     Json answer = Json::parse(reply.body, nullptr, false);
     if (!answer.is_object()) fail(ErrorKind::unavailable, "status {}: {:.200}", reply.status, reply.body);
-    // A streaming call wraps its result or its error.
-    if (answer.contains("result")) answer = Json(answer["result"]);
     if (reply.status != 200 || answer.contains("error")) {
-      const Json& error = answer["error"].is_object() ? answer["error"] : answer;
-      const std::string message = error.value("message", "no cause given");
-      throw Error(kind_of(error.value("code", 0), message), message);
+      const std::string message = answer.value("message", "no cause given");
+      throw Error(kind_of(answer.value("code", 0), message), message);
     }
     note_answer(member, integer_at(answer.value("header", Json::object()), "raft_term"));
     return answer;

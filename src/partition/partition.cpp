@@ -21,7 +21,7 @@
 namespace loomsplit::partition {
 namespace {
 
-constexpr double kMessagesALinger = 4;
+constexpr double kMessagesALinger = 2;
 
 std::vector<plan::Rank> peers_of(const plan::WorkerPlan& worker) {
   RankSet peers;

@@ -19,7 +19,7 @@ struct LinkCost {
 };
 
 constexpr LinkCost kLoopbackTcp{.latency_us = 10, .message_us = 6};
-constexpr LinkCost kSharedMemory{.latency_us = 2, .message_us = 0.2};
+constexpr LinkCost kSharedMemory{.latency_us = 1, .message_us = 0.3};
 
 /// The workers that a plan is for. Nothing here affects a run's bits.
 struct Target {

@@ -25,6 +25,13 @@ constexpr Duration kAvoidFor = 1s;
 constexpr Duration kShortestPause = 50ms;
 constexpr Duration kLongestPause = 2s;
 
+/// Leaves the core to its other hardware thread for a moment.
+void relax() {
+#ifdef __x86_64__
+  __builtin_ia32_pause();
+#endif
+}
+
 std::vector<int> allowed_cores() {
   cpu_set_t allowed{};
   sched_getaffinity(0, sizeof allowed, &allowed);
@@ -105,7 +112,7 @@ bool Waiter::poll(Instant start, const std::atomic<bool>& interrupt) {
 void Waiter::give_way(int core) {
   if (home_) {
     board_.note_core(core);
-    if (!board_.core_is_wanted() && last_look_ - last_yield_ < kLongestTurn) return;
+    if (!board_.core_is_wanted() && last_look_ - last_yield_ < kLongestTurn) return relax();
   }
   sched_yield();
   ++yields_;

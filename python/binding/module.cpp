@@ -56,6 +56,12 @@ void raise_in_python(std::exception_ptr thrown) {
   }
 }
 
+template <class Work>
+auto without_gil(const Work& work) {
+  const py::gil_scoped_release unlocked;
+  return work();
+}
+
 Bytes copy_of(const py::buffer& buffer) {
   const py::buffer_info info = buffer.request();
   require(PyBuffer_IsContiguous(info.view(), 'C') != 0, "an array is not contiguous");
@@ -108,10 +114,7 @@ py::dict run(const Graph& traced, const std::map<std::string, std::pair<Type, py
   const Graph graph = prune(traced);
   LogForwarder forwarder(graph, on_log);
   const reference::Options options{on_log.is_none() ? nullptr : &forwarder, signal_poller()};
-  {
-    const py::gil_scoped_release unlocked;
-    arrays = reference::run_local(graph, arrays, options);
-  }
+  arrays = without_gil([&] { return reference::run_local(graph, arrays, options); });
   py::dict outputs;
   for (const NamedValue& output : graph.outputs) {
     const reference::Array array = std::move(arrays.at(output.name));
@@ -129,11 +132,7 @@ std::vector<T> vector_of(const py::buffer& buffer) {
 
 py::bytes balanced_cut(const py::buffer& starts, const py::buffer& neighbours, const py::buffer& work, int32_t parts) {
   partition::WeightedGraph graph{vector_of<int32_t>(starts), vector_of<int32_t>(neighbours), vector_of<double>(work)};
-  std::vector<int32_t> part;
-  {
-    const py::gil_scoped_release unlocked;
-    part = partition::balanced_cut(std::move(graph), parts);
-  }
+  const std::vector<int32_t> part = without_gil([&] { return partition::balanced_cut(std::move(graph), parts); });
   return {reinterpret_cast<const char*>(part.data()), part.size() * sizeof(int32_t)};
 }
 
@@ -148,12 +147,6 @@ void bind_sharding(py::module_& module) {
   module.def("balanced_cut", &balanced_cut);
   module.def("result_type", &result_type);
   module.def("is_elementwise", [](std::string_view name) { return is_elementwise(parse_op(name)); });
-}
-
-template <class Work>
-auto without_gil(const Work& work) {
-  const py::gil_scoped_release unlocked;
-  return work();
 }
 
 py::dict to_python(const arrays::Arrays& arrays) {

@@ -9,6 +9,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [blocks.md](blocks.md) | Cutting a worker's operations into blocks by hop count, over pooled buffers |
 | [checkpoints.md](checkpoints.md) | Why a checkpoint is a fact about one loop, and names no worker |
 | [dead-regions.md](dead-regions.md) | Why an untaken region is dead as a whole |
+| [design-review.md](design-review.md) | What was written twice or never used in the C++, and what was left |
 | [etcd.md](etcd.md) | The election, and disks that come back empty or old |
 | [fault-tests.md](fault-tests.md) | How the fault suite is built, and what it found |
 | [first-use.md](first-use.md) | Three tasks written from the docs alone, and what got in the way |

@@ -8,6 +8,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [assumptions.md](assumptions.md) | The code against etcd's and the libraries' sources, and the defaults that were unsafe |
 | [blocks.md](blocks.md) | Cutting a worker's operations into blocks by hop count, over pooled buffers |
 | [checkpoints.md](checkpoints.md) | Why a checkpoint is a fact about one loop, and names no worker |
+| [cores.md](cores.md) | 64 workers on 32 cores: binding, yielding, the radix, and the gap that is left |
 | [dead-regions.md](dead-regions.md) | Why an untaken region is dead as a whole |
 | [design-review.md](design-review.md) | What was written twice or never used in the C++, and what was left |
 | [etcd.md](etcd.md) | The election, and disks that come back empty or old |
@@ -16,6 +17,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [frameworks.md](frameworks.md) | One program form between JAX, TensorFlow and the tracer |
 | [fusion.md](fusion.md) | Generated machine code, with an interpreter behind it |
 | [graph-file.md](graph-file.md) | The graph file's encoding, against the general codec |
+| [hops.md](hops.md) | Fewer hops an iteration: mirrored halos, exchanged sums and lanes |
 | [input-files.md](input-files.md) | Reading CSV and Matrix Market |
 | [kernels.md](kernels.md) | Fixed lanes, three instruction sets, and SLEEF |
 | [overhead.md](overhead.md) | All of a run that isn't iterating |

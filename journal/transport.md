@@ -59,7 +59,7 @@ busy threads, because a bound worker can't leave a core that one of them takes, 
 | `shm 64 ring 1024 3` | 9-16 | 48 | 857 | 616 |
 | `tcp 64 tree4 48 0 300` | 5-7 | 231 | 4,175 | 4,480 |
 
-So workers are not bound. Whether binding would gain something on a machine with nothing else running is not known.
+That ruled out binding at all times. On a quiet machine it gains a great deal: see [cores.md](cores.md).
 
 **Other busy programs.** A yield to one of them costs a time slice, about 4 ms here. The first guess was to stop
 polling whenever a yield is long. That alone would break the goal of falling at most 4x, given what sleeping costs. The

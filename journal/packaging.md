@@ -25,7 +25,9 @@ command is a small launcher that asks the loader first. It lives outside the pac
 systemd wasn't running there, so the unit itself and the maintainer scripts' calls to systemd are untried.
 
 `make demo` also ran from a fresh clone in a minimal Debian 12 with only git and make added. With 8 jobs it installed,
-built and checked the main job's bits in 3 minutes, so `packages.txt` lacked nothing for it.
+built and checked the main job's bits in 3 minutes, and `make test` then passed its C++ tests,
+its mutants, `tests/python` and most of `tests/cluster`. The fault suite and the workloads' and load tests weren't run there.
+`packages.txt` lacked nothing.
 
 ## Completion
 

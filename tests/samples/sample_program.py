@@ -1,0 +1,52 @@
+"""The program in the samples. Its arithmetic is exact, so no release may give it another answer."""
+
+import numpy as np
+
+import loomsplit as ls
+
+MODULUS = 2**31 - 1
+MULTIPLIER = 48271
+STEPS = 100
+USER, SHARE = "ada", 2
+
+INPUTS = {"seeds": np.arange(1, 17).reshape(2, 8), "mask": np.arange(8) % 3 == 0}
+# The first logs enough to fill a segment of its own. The second lasts long enough to be cancelled.
+SHORT_ROUNDS, LONG_ROUNDS = 1500, 10_000
+
+
+def generators(seeds, mask, rounds):
+    """Steps Lehmer's generator on two devices. It has nested loops, a branch, a check, a log and every dtype."""
+
+    def step(_, parts):
+        new = []
+        for d, part in enumerate(reversed(parts)):
+            with ls.device(d):
+                new.append(part * MULTIPLIER % MODULUS)
+        return new
+
+    def one_round(i, parts):
+        ls.log("first", parts[0][0])
+        return ls.fori_loop(0, STEPS, step, parts, name="step")
+
+    ls.check(rounds > 0, "there must be a round")
+    state = ls.stack(ls.fori_loop(0, rounds, one_round, [seeds[0], seeds[1]], name="round"))
+    return _views_of(ls.cond(rounds % 2 == 0, lambda x: x, lambda x: -x, state), mask)
+
+
+def _views_of(state, mask):
+    return {
+        "int64": state,
+        "int32": np.where(mask, state, 0).astype(np.int32),
+        "float64": state.astype(np.float64) / 4,
+        "float32": (state % 1000).astype(np.float32),
+        "bool": state % 2 == 0,
+    }
+
+
+def answer(rounds):
+    """The outputs after an even number of rounds, worked out without Loomsplit."""
+    return _views_of(INPUTS["seeds"] * pow(MULTIPLIER, STEPS * rounds, MODULUS) % MODULUS, INPUTS["mask"])
+
+
+def logged(rounds):
+    return [pow(MULTIPLIER, STEPS * i, MODULUS) for i in range(rounds)]

@@ -1,0 +1,93 @@
+"""What any release has stored opens whole. If this fails, migrate the data: never make a released sample again."""
+
+import json
+import subprocess
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import sample_program as program
+from launch_support import eventually, run_program
+from sample_clusters import KINDS
+
+import loomsplit as ls
+from bench.reference import digest
+
+RELEASES = sorted(path.parent for path in Path(__file__).parent.glob("*/program.graph"))
+PATIENCE = 200
+
+
+@pytest.fixture(scope="module", params=RELEASES, ids=lambda folder: folder.name)
+def release(request):
+    return request.param
+
+
+@pytest.fixture(scope="module", params=KINDS)
+def sample(request, release, tmp_path_factory):
+    """A running copy of a stored cluster, with its admin, its user, and what `make_samples.py` noted."""
+    kind, scratch = request.param, tmp_path_factory.mktemp("sample")
+    subprocess.run(["tar", "-xf", release / f"{kind}.tar.xz", "--no-same-owner", "-C", scratch], check=True)
+    contents = json.loads((release / f"{kind}.json").read_text())
+    with KINDS[kind](scratch / kind) as login:
+        with ls.connect(**login) as admin, ls.connect(**{**login, **contents["login"]}) as client:
+            eventually(lambda: admin.health()["workers"] == 2)
+            yield SimpleNamespace(admin=admin, client=client, **contents)
+    for log in scratch.rglob("*.wal"):
+        log.unlink()  # Each takes 64 MB.
+
+
+def assert_whole(run, rounds):
+    assert digest(run.result(timeout=PATIENCE)) == digest(program.answer(rounds))
+    assert [int(value) for _, value, _ in run.logs()] == program.logged(rounds)
+
+
+def test_there_are_samples():
+    assert RELEASES
+
+
+def test_the_graph_file_gives_the_saved_result(release, tmp_path):
+    expected = digest(program.answer(program.SHORT_ROUNDS))
+    assert digest(np.load(release / "result.npz")) == digest(ls.read_inputs(release / "result.npz")) == expected
+    assert digest(ls.run_local(ls.load(release / "program.graph"), dict(np.load(release / "inputs.npz")))) == expected
+    done = run_program("show", release / "program.graph")
+    assert "'there must be a round'" in done.stdout and "sample_program.py:" in done.stdout
+
+
+def test_a_finished_run_has_its_result_log_and_report(sample):
+    run = sample.client.run(sample.finished)
+    assert_whole(run, program.SHORT_ROUNDS)
+    assert run.status()["attempts"] == 1
+    trips = [each["iterations"] for each in run.report()["loops"]["round"]["workers"].values()]
+    assert trips == [program.SHORT_ROUNDS] * 2
+
+
+def test_a_timeline_is_kept(sample, tmp_path):
+    sample.client.run(sample.traced).save_timeline(tmp_path / "timeline.json")
+    assert json.loads((tmp_path / "timeline.json").read_text())["traceEvents"]
+
+
+def test_limits_uploads_and_keys_are_kept(sample, release):
+    assert sample.admin.limits(program.USER)["share"] == program.SHARE
+    upload = sample.client.uploaded(sample.upload)
+    assert upload.name == "seeds" and np.array_equal(upload.read(), program.INPUTS["seeds"])
+
+    graph = ls.load(release / "program.graph")
+    inputs = {**program.INPUTS, "seeds": upload, "rounds": program.SHORT_ROUNDS}
+    assert sample.client.submit(graph, inputs, key="finished").id == sample.finished
+    new = sample.client.submit(graph, {**inputs, "rounds": 2})
+    assert int(new.id) > int(sample.cancelled)
+    assert_whole(new, 2)
+
+
+def test_a_cancelled_run_resumes_to_the_right_result(sample):
+    """From its checkpoint under the build that wrote it, and from its beginning under any other."""
+    run = sample.client.run(sample.cancelled)
+    status = run.status()
+    assert status["state"] == "cancelled" and status["resumable"] and status["checkpoints"]
+    run.resume()
+    assert_whole(run, program.LONG_ROUNDS)
+    if sample.build == sample.admin.health()["build"]:
+        assert run.status()["resumed_from"]
+    elif run.status()["attempts"] == status["attempts"] + 1:
+        assert not run.status()["resumed_from"]

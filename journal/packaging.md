@@ -27,7 +27,7 @@ systemd wasn't running there, so the unit itself and the maintainer scripts' cal
 `make demo` also ran from a fresh clone in a minimal Debian 12 with only git and make added. With 8 jobs it installed,
 built and checked the main job's bits in 3 minutes, and `make test` then passed its C++ tests,
 its mutants, `tests/python` and most of `tests/cluster`. The fault suite and the workloads' and load tests weren't run there.
-`packages.txt` lacked nothing.
+`packages.txt` lacked only `xz-utils`, for the stored samples.
 
 ## Completion
 

@@ -35,7 +35,7 @@ def show(path):
     for name, figures in document["results"].items():
         keys = ("execute_rate", "mpi_rate", "tensorflow_rate")
         rates = [n for key in keys for n in figures.get(key, {}).get("samples", [])]
-        keys = ("new_seconds", "seen_seconds", "new_overhead", "seen_overhead", "control_per_iteration", "trace_seconds")
+        keys = "new_seconds", "seen_seconds", "new_overhead", "seen_overhead", "control_per_iteration", "trace_seconds"
         rest = [f"{figures[key]['median']:.3f}" for key in keys]
         print(name, *map(round, rates), "|", *rest, *(int(figures[key]["median"]) for key in ("iterations", "workers")))
     for name, cause in document["failures"].items():

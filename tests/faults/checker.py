@@ -15,6 +15,7 @@ from record import describe_logs, describe_outputs, read_record
 
 # The stated timeouts, in seconds.
 WORKER_TIMEOUT, SCHEDULER_TIMEOUT, ERROR_TIMEOUT = 5, 10, 30
+ANSWER_TIMEOUT = SCHEDULER_TIMEOUT + 5  # With a majority. A client may wait for 5 s on a silent coordinator.
 REQUESTS_IN_CALL = {"submit": 3, "upload": 3, "result": 3, "download": 3, "logs": 2}
 
 
@@ -172,15 +173,25 @@ def ends_rightly(history):
                 yield f"run {run} succeeded, but fails on a single machine"
 
 
+def resumes(history):
+    for run in history.submissions:
+        views = history.views(run)
+        if any(view["got"]["state"] == "cancelled" and not view["got"]["resumable"] for view in views):
+            yield f"run {run} was cancelled, and can't be resumed"
+        resumed = any(event["op"] == "resume" and "got" in event for event in history.by_run[run])
+        if resumed and views[-1]["got"]["resumable"]:
+            yield f"run {run} was resumed, and is still {views[-1]['got']['state']}"
+
+
 def stalls(history, run):
     """Yields the times between which a running run was seen at the same iterations, or at none.
 
-    Waiting for other runs to free a slot is not a stall. Starting one attempt after another is.
+    Starting one attempt after another is a stall too.
     """
 
     def position(event):
         status = event.get("got", {})
-        if status.get("state") != "running" or "free slot" in status.get("queue", {}).get("reason", ""):
+        if status.get("state") != "running":
             return None
         iterating = "queue" not in status and any(loop["iterations"] for loop in status["loops"].values())
         return (status["attempts"], status["loops"]) if iterating else "starting"
@@ -197,7 +208,8 @@ def stalls(history, run):
 
 def no_hang(history):
     for event in history.calls:
-        if event["end"] - event["start"] > ERROR_TIMEOUT * REQUESTS_IN_CALL.get(event["op"], 1):
+        limit = ERROR_TIMEOUT if history.under(["majority", "space"], event["start"], event["end"]) else ANSWER_TIMEOUT
+        if event["end"] - event["start"] > limit * REQUESTS_IN_CALL.get(event["op"], 1):
             yield f"a call of {event['op']} took {event['end'] - event['start']:.1f} s, from {event['start']:.1f}"
     for run in history.submissions:
         views = history.views(run)
@@ -252,8 +264,8 @@ def heals(history):
             yield f"{fault['kind']} at {fault['start']:.1f}: {problem}"
 
 
-CHECKS = [exact, logged_once, agreement, window, one_run_per_key, durable, no_going_back, ends_rightly, no_hang]
-CHECKS += [explicit_errors, isolated, heals]
+CHECKS = [exact, logged_once, agreement, window, one_run_per_key, durable, no_going_back, ends_rightly, resumes]
+CHECKS += [no_hang, explicit_errors, isolated, heals]
 
 
 def violations(events):

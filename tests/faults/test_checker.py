@@ -64,10 +64,15 @@ def stall(record, seconds):
     record["further"].update(start=102.7, got=record["running"]["got"])
 
 
-def restart_for_long(record):
+def restart_for_long(record, reason="no worker is available"):
     stall(record, 5.1)
     record["running"]["got"] = status("running", loops={})
-    record["further"]["got"] = status("running", loops={}, queue={"reason": "no worker is available"})
+    record["further"]["got"] = status("running", loops={}, queue={"reason": reason})
+
+
+def resume_in_vain(record):
+    record["failed"]["got"].update(state="cancelled", resumable=True)
+    record["resume"] = {**record["doomed"], "op": "resume", "run": "2"}
 
 
 def inner(record):
@@ -107,10 +112,13 @@ DOCTORINGS = {
     "cancelled by no one": ("ends_rightly", lambda r: r["failed"]["got"].update(state="cancelled")),
     "failed by a fault": ("ends_rightly", lambda r: r["failed"]["got"].update(error="a worker died")),
     "doomed run succeeds": ("ends_rightly", lambda r: r["failed"]["got"].update(state="succeeded")),
+    "cancelled for good": ("resumes", lambda r: r["failed"]["got"].update(state="cancelled")),
+    "resume does nothing": ("resumes", resume_in_vain),
     "slow call": ("no_hang", lambda r: r["last"].update(end=r["last"]["start"] + 31)),
     "endless run": ("no_hang", lambda r: r["failed"]["got"].update(state="queued")),
     "stall": ("no_hang", lambda r: stall(r, 5.1)),
     "slow restart": ("no_hang", restart_for_long),
+    "restart waits for a slot": ("no_hang", lambda r: restart_for_long(r, "it needs a free slot on 2 workers")),
     "unavailable with a majority": ("explicit_errors", lambda r: fail(r["retry"], "Unavailable")),
     "retry refused": ("explicit_errors", lambda r: fail(r["retry"], "Refused", "the key belongs to run 1")),
     "refusal without a reason": ("explicit_errors", lambda r: r["conflict"].update(message="")),
@@ -150,3 +158,14 @@ def test_an_outage_excuses_no_stall_long_after_its_end():
     stall(record := true_record(), 40)
     record["fault"].update(scope="majority", start=50, end=92)
     assert broken_checks(record) == {"no_hang"}
+
+
+@pytest.mark.parametrize(
+    "scope, seconds, passes",
+    [("coordinator", 14.9, True), ("coordinator", 15.1, False), ("majority", 29.9, True), ("majority", 30.1, False)],
+)
+def test_a_call_may_take_long_only_without_a_majority(scope, seconds, passes):
+    record = true_record()
+    record["last"].update(end=record["last"]["start"] + seconds)
+    record["fault"].update(scope=scope, start=50)
+    assert broken_checks(record) == (set() if passes else {"no_hang"})

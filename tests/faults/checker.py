@@ -16,7 +16,7 @@ from record import describe_logs, describe_outputs, read_record
 # The stated timeouts, in seconds.
 WORKER_TIMEOUT, SCHEDULER_TIMEOUT, ERROR_TIMEOUT = 5, 10, 30
 ANSWER_TIMEOUT = SCHEDULER_TIMEOUT + 5  # With a majority. A client may wait for 5 s on a silent coordinator.
-REQUESTS_IN_CALL = {"submit": 3, "upload": 3, "result": 3, "download": 3, "logs": 2}
+REQUESTS_IN_CALL = {"submit": 3, "sweep": 3, "upload": 3, "result": 3, "download": 3, "logs": 2}
 
 
 class Answer(NamedTuple):
@@ -130,7 +130,7 @@ def one_run_per_key(history):
 
 def durable(history):
     listed = {run["id"] for event in history.answered("list") for run in event["got"]}
-    for run in history.submissions:
+    for run in history.submissions.keys() - {event["run"] for event in history.of("delete")}:
         last = {event["op"]: event["got"] for event in history.by_run[run] if event.get("last") and "got" in event}
         if run not in listed or "status" not in last:
             yield f"run {run} was acknowledged, and wasn't found at the end"
@@ -140,6 +140,14 @@ def durable(history):
     for event in history.answered("upload"):
         if read.get((event["user"], event["got"])) != event["sent"]:
             yield f"the upload {event['got']} was missing or different at the end"
+
+
+def stays_deleted(history):
+    listed = {run["id"] for event in history.answered("list") for run in event["got"]}
+    for event in history.of("delete"):
+        run, gone = event["run"], event.get("error") in (None, "NotFound")
+        if gone and (run in listed or any(view["start"] >= event["end"] for view in history.views(run))):
+            yield f"run {run} was deleted, and then seen again"
 
 
 def no_going_back(history):
@@ -241,6 +249,8 @@ def explicit_errors(history):
             return state_after(event) in ("failed", "cancelled")
         if (event["op"], error) == ("resume", "Invalid"):  # Its first try got through, and the run has ended since.
             return state_after(event) in ("succeeded", "failed")
+        if error == "NotFound" and "run" in event:  # A deletion's own first try may have got through.
+            return history.sent("delete", event["run"], event["end"])
         return event["op"] == "pry"
 
     for event in history.calls:
@@ -264,8 +274,8 @@ def heals(history):
             yield f"{fault['kind']} at {fault['start']:.1f}: {problem}"
 
 
-CHECKS = [exact, logged_once, agreement, window, one_run_per_key, durable, no_going_back, ends_rightly, resumes]
-CHECKS += [no_hang, explicit_errors, isolated, heals]
+CHECKS = [exact, logged_once, agreement, window, one_run_per_key, durable, stays_deleted, no_going_back]
+CHECKS += [ends_rightly, resumes, no_hang, explicit_errors, isolated, heals]
 
 
 def violations(events):
@@ -284,6 +294,8 @@ def summary(events):
         "restarted": sum(bool(report["failures"]) for report in reports),
         "resumed_from_checkpoints": sum(bool(report["resumed_from"]) for report in reports),
         "uploads": len(history.answered("upload")),
+        "sweeps": len(history.answered("sweep")),
+        "deletions": len(history.answered("delete")),
         "errors": dict(Counter(event["error"] for event in history.calls if "error" in event)),
     }
 

@@ -130,6 +130,27 @@ class Person:
             if handle:
                 self.plain(job, x=handle[0], **options)
 
+    def swept(self, job, **options):
+        """Twice with one key, through two clients. Each case is also recorded as a submission of its own."""
+        key, jobs, ids = next(self.keys), [job._replace(seed=job.seed + offset) for offset in range(3)], []
+
+        def send(client):
+            return [run.id for run in client.sweep(job.graph, [each.inputs for each in jobs], key=key, **options)]
+
+        for client in (self.client, self.second_client):
+            ids = self.insist("sweep", lambda: send(client), key=key) or []
+            for index, (case, run_id) in enumerate(zip(jobs, ids)):
+                sent = {"user": self.user, "key": f"{key}/{index}", "job": case, "options": options}
+                self.recorder.write("submit", time.time(), **sent, got=run_id)
+        for run in map(self.client.run, ids):
+            self.finish(run)
+
+    def deleted(self, job, **options):
+        if run := self.submit(job, next(self.keys), **options):
+            self.finish(run)
+            self.insist("delete", run.delete, run=run.id)
+            self.insist("status", self.second_client.run(run.id).status, run=run.id)
+
     def spied_on(self, job, **options):
         if run := self.submit(job, next(self.keys), **options):
             self.pry(lambda client: client.run(run.id).cancel(), f"cancel run {run.id}")
@@ -148,6 +169,7 @@ class Person:
 
     def work(self, long, think_seconds):
         habits = [self.plain] * 4 + [self.repeated_key, self.cancelled, self.timed_out, self.uploaded, self.spied_on]
+        habits += [] if long else [self.swept, self.deleted]
         while not self.ending.asked.wait(0 if long else self.rng.uniform(0, 2 * think_seconds)):
             habit = self.burst if self.user == LIMITED_USER else self.rng.choice(habits)
             job = draw_job(self.rng, long)

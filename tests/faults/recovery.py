@@ -27,7 +27,8 @@ from programs import Job
 from testbed import Cluster, enter_namespaces, run, wait_until
 
 MAIN_LOOPS, SMALL_LOOPS = ("time", "newton", "cg"), ("outer", "middle", "inner")
-TIMED = [name for name in KINDS if name.startswith(("worker", "leader", "relay", "scheduler"))]
+TIMED = [name for name in KINDS if name.startswith(("worker", "leader", "relay", "scheduler", "machine"))]
+TIMED += ["no_majority", "everything_crashes"]
 
 
 class Sample(NamedTuple):
@@ -109,7 +110,8 @@ def measure(scene, graph, inputs, name):
             with ThreadPoolExecutor() as pool:
                 error, idle = pool.submit(seconds_until_error, watched), pool.submit(seconds_until_idle, workers)
             print(f"error after {error.result():.1f} s, workers idle by {idle.result():.1f} s", file=sys.stderr)
-            began = time.monotonic()  # This one counts from the fault's end.
+        if KINDS[name].scope == "majority":
+            began = time.monotonic()  # These count from the fault's end.
         else:
             observer.iterating(before)
     again = observer.iterating(before)
@@ -164,7 +166,7 @@ def main():
     parser.add_argument("--machines", type=int, default=16, help="that share the 64 workers")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--main-job", action="store_true", help="run `tidewell`; needs the checkout on PYTHONPATH")
-    parser.add_argument("--kinds", nargs="+", choices=TIMED + ["no_majority"], default=TIMED + ["no_majority"])
+    parser.add_argument("--kinds", nargs="+", choices=TIMED, default=TIMED)
     options = parser.parse_args()
     enter_namespaces()
 

@@ -107,6 +107,8 @@ DOCTORINGS = {
     "run unlisted": ("durable", lambda r: r["list"]["got"].pop()),
     "result lost": ("durable", lambda r: fail(r["result"], "Unavailable")),
     "upload changed": ("durable", lambda r: r["download"].update(got="other")),
+    "deletion undone": ("stays_deleted", lambda r: r["pry"].update(op="delete", run="1", error=None, got=None)),
+    "not found, and not deleted": ("explicit_errors", lambda r: fail(r["ended"], "NotFound")),
     "success undone": ("no_going_back", lambda r: r["last"].update(got=status("running", loops={}))),
     "attempts rolled back": ("no_going_back", lambda r: r["running"]["got"].update(attempts=2)),
     "cancelled by no one": ("ends_rightly", lambda r: r["failed"]["got"].update(state="cancelled")),

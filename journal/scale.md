@@ -26,8 +26,8 @@ answers the objection in uploads.md. They cost a second synced file. Small input
 p50 went from 28 to 20 ms, but its p99 from 62 to 84, so that is no clear gain in the tail. The old design is at c87d67f.
 
 **Results expired before they were fetched.** With `max_ended_runs=2000`, busy, 1,183 runs were gone before their sweeps'
-clients reached them. That is the setting doing its job, and the reason that the figures use 5,000. One heavy user can still
-shorten everyone's retention that way.
+clients reached them. That is the setting doing its job, and the reason that the figures use 5,000. One heavy user could
+shorten everyone's retention that way, so the bound now refuses that user's runs instead; see [assumptions.md](assumptions.md).
 
 ## How many runs should share a worker
 
@@ -54,3 +54,14 @@ it sums that by user. The price is a lag of one pass, and that chunks which noth
 | Retention | At 200,000 runs a day, `max_ended_runs` keeps one day. Seven would be 1.7 GiB in the scheduler, and elections of over 10 s. | Move ended runs to the store. |
 
 Iterations don't enter into it: a run has at most 256 workers, and no coordinator is on its path.
+
+## One machine, more workers
+
+`scaling --seconds 1` on 32 cores, with 8 slots. The iteration's time includes the run's set-up.
+
+| Workers | One run: µs an iteration | Cores busy | Runs at once, on 256 workers | Runs an hour | Cores busy |
+| --- | --- | --- | --- | --- | --- |
+| 8 | 152 | 6.3 | 64 | 13,321 | 29.1 |
+| 16 | 119 | 11.2 | 32 | 11,376 | 27.7 |
+| 32 | 102 | 19.9 | 16 | 10,667 | 30.3 |
+| 64 | 162 | 22.7 | 8 | 13,110 | 30.7 |

@@ -42,7 +42,7 @@ def show(path):
         print(name, "FAILED", cause[:100])
 
 
-def costs(round_number, steps="200"):
+def costs(round_number, steps="32"):
     """An idle cluster's CPU, and a long run with checkpoints every second and with none."""
     import loomsplit as ls
     import numpy
@@ -52,7 +52,7 @@ def costs(round_number, steps="200"):
     def cpu():
         return sum(sum(each.cpu_times()[:2]) for each in psutil.Process().children(recursive=True))
 
-    fn, inputs = Problem("tidewell", 64, {"steps": int(steps)}).build(ls)
+    fn, inputs = Problem("tidewell", 64, {"steps": int(steps), "newton_limit": 5, "newton_tol": 0.0}).build(ls)
     graph, digests = ls.trace(fn, **inputs), set()
     with ls.LocalCluster(64) as client:
         warm_up = {**inputs, "u0": numpy.zeros_like(inputs["u0"])}

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "partition/structure.h"
 
@@ -77,11 +78,27 @@ Tree hubs_and_chains(const Target& target, Rank leader, RankSet free, const Edge
   return tree;
 }
 
+/// The sizes of what a frame sends and receives. Large values take narrower trees than control would by itself.
+std::set<uint64_t> message_sizes(const plan::Frame& frame) {
+  std::set<uint64_t> sizes{0};
+  for (const plan::Slot& slot : frame.slots) {
+    if (slot.sender || !slot.sends.empty()) sizes.insert(slot.bytes);
+  }
+  return sizes;
+}
+
 /// The tree of the loop's own sums and broadcasts, unless it has none and there is time to go by way of its data.
-Tree control_tree(const Target& target, Rank leader, const RankSet& members, const Edges& edges, uint32_t chain) {
-  Tree direct = span(target, leader, members, 0);
-  const size_t with_data = std::ranges::count_if(direct, [&](Hop hop) { return edges[hop.from][hop.to]; });
-  return chain == 0 || 2 * with_data >= direct.size() ? direct : hubs_and_chains(target, leader, members, edges, chain);
+Tree control_tree(const Target& target, Rank leader, const RankSet& members, const Edges& edges,
+                  const std::set<uint64_t>& sizes, uint32_t chain) {
+  const auto with_data = [&](const Tree& tree) {
+    return std::ranges::count_if(tree, [&](Hop hop) { return edges[hop.from][hop.to]; });
+  };
+  std::vector<Tree> trees;
+  trees.reserve(sizes.size());
+  for (const uint64_t bytes : sizes) trees.push_back(span(target, leader, members, static_cast<int64_t>(bytes)));
+  const Tree& best = *std::ranges::max_element(trees, {}, with_data);
+  if (2 * with_data(best) >= std::ssize(best)) return best;
+  return chain == 0 ? trees.front() : hubs_and_chains(target, leader, members, edges, chain);
 }
 
 plan::ControlLink link_to(const plan::Frame& frame, Rank peer) {
@@ -108,15 +125,17 @@ void add_control(const Graph& graph, const Participants& participants, const Blo
     const RankSet& members = participants.of_loop[loop];
     const uint32_t chain =
         blocks.counted[loop] ? std::min(graph.loops[loop].window / kWindowAChainEdge, kLongestChain) : 0;
+    const std::set<uint64_t> sizes = message_sizes(workers[leader].frame(id));
     const Edges sends = steady_sends(id, members, workers);
 
-    const Tree down = inner_trees.contains(id) ? inner_trees[id] : control_tree(target, leader, members, sends, chain);
+    const Tree down =
+        inner_trees.contains(id) ? inner_trees[id] : control_tree(target, leader, members, sends, sizes, chain);
     for (const auto [parent, child] : down) {
       plan::Frame& frame = workers[parent].frame(id);
       frame.control.decisions_to.push_back(link_to(frame, child));
       workers[child].frame(id).control.decisions_from = parent;
     }
-    for (const auto [parent, child] : control_tree(target, leader, members, reversed(sends), chain)) {
+    for (const auto [parent, child] : control_tree(target, leader, members, reversed(sends), sizes, chain)) {
       plan::Frame& frame = workers[child].frame(id);
       frame.control.progress_to = link_to(frame, parent);
       workers[parent].frame(id).control.progress_from.push_back(child);

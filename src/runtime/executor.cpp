@@ -30,11 +30,13 @@ class Executor::Engine {
     advance_frames();
     for (bool first = true; !context_.ready.empty() && (first || budget > Duration::zero()); first = false) {
       const ReadyTask ready = context_.ready.pop();
-      if (!ReadyQueue::is_quick(*ready.task) || unflushed_ > plan_->plan.linger) flush();
+      if (!ReadyQueue::is_quick(*ready.task)) flush();
+      if (unflushed_ > plan_->plan.linger) flush_values();
+      const bool values_wait = !context_.outbox.empty();
       ready.frame->run(*ready.step, *ready.task);
       const Duration cost = kTaskOverhead + std::chrono::nanoseconds(ready.task->nanoseconds);
       budget -= cost;
-      if (!context_.outbox.empty()) unflushed_ += cost;
+      if (values_wait) unflushed_ += cost;
       ++tasks_;
       advance_frames();
     }
@@ -81,8 +83,13 @@ class Executor::Engine {
   }
 
   void flush() {
-    unflushed_ = {};
     for (FrameRunner* frame : context_.talking) frame->send_due_control();
+    flush_values();
+  }
+
+  /// Control leaves only where it can ride, since the quick tasks that are left may add to it.
+  void flush_values() {
+    unflushed_ = {};
     std::erase_if(context_.talking, [](FrameRunner* frame) { return !frame->send_riding_control(); });
     context_.outbox.flush();
   }

@@ -132,6 +132,19 @@ TEST(Partition, ExchangesASumOnlyAmongDistantMachines) {
   EXPECT_THAT(partition(scaled_stencil(8), one_machine(8)).workers[4].peers, ElementsAre(0, 3, 5));
 }
 
+TEST(Partition, SendsDecisionsDownTheTreeOfALargeBroadcast) {
+  Strips b(64);
+  const Graph graph = b.counted([&](const Values& x) {
+    return b.map([&](int d) { return b.op(Op::add, {x[d], x[0]}); });
+  });
+  for (const plan::WorkerPlan& worker : partition(graph, one_machine(64)).workers) {
+    const plan::Frame& loop = worker.frames.at(1);
+    for (const plan::Slot& slot : loop.slots) {
+      EXPECT_THAT(slot.sender, ::testing::AnyOf(std::nullopt, loop.control.decisions_from));
+    }
+  }
+}
+
 TEST(Partition, TellsAPipelineFromARing) {
   EXPECT_EQ(partition(chain(8, false), one_machine(8)).loops[0].depth, 8);
   EXPECT_EQ(partition(chain(8, true), one_machine(8)).loops[0].depth, 1);

@@ -29,6 +29,9 @@ would free the routes altogether, but its dot product is reported 4x slower.
 Sums, broadcasts, decisions and progress all call the same function with the same arguments, so control lands on edges that
 carry data.
 
+That was not quite true. A large value takes a narrower tree than control's, and `beam`, which broadcasts 4 KiB, sent 32 control messages
+an iteration by themselves. The control tree is now whichever of the trees for the frame's message sizes has the most edges with data: 2.8.
+
 ## A loop with no sum
 
 `nested`'s inner loop is a counted ring exchange. One decision an iteration to each peer would be 63 messages an iteration.

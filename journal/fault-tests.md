@@ -77,3 +77,66 @@ A stall is a lower bound, from polls; 0.4 s is what a healthy run shows. No fres
 replacement, so it ran on a worker machine, with an empty directory and the old host name pointed there. The destroyed
 coordinator wasn't the scheduler. I didn't wait for its chunks to be repaired: it had 1,155 after 20 s, and another
 coordinator had 26,002, garbage included. The load found no `Unavailable`, since no outage reached 25 s.
+
+## The second check
+
+Another model, which had written neither the system nor the suite, repeated the check after the last fixes.
+**It found no fault in the system.**
+
+### The checker
+
+The change that excused fewer stalls (923f596) is no looser: whatever it excuses, the old rule excused too. An earlier one
+(7558032) *is* looser, since it starts a stall's time again at each fault. That fits the promise, but could hide a slow recovery. So I
+also checked the first two long runs below without it, and no stall was too long.
+
+| It would have passed | Now |
+| --- | --- |
+| A cancelled run that can't be resumed, or a resume that does nothing. | `resumes` |
+| A restart that waits for a slot, for any time. Restarts need none. | That is a stall. |
+| A call of 30 s while there is a majority. | The limit is then 15 s. |
+| Any fault in sweeps or deletions, which the load never made. | It makes both; `stays_deleted`. |
+
+### On one machine
+
+The machine was shared, with a load average of up to 112. All records were checked by the stricter checker.
+
+| Run | Commit | Faults | Submissions | Runs | Restarted | From checkpoints | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Seeds 41 to 44, `--faults 81`, 10 cores, with the earlier load | 1569937 | 324 | 6,152 | 4,210 | 348 | 221 | 0 |
+| Seeds 51 to 56, `--faults 54`, 10 cores | f4dd23b | 324 | 7,348 | 4,843 | 382 | 206 | 0 |
+| Seeds 71 to 82, `--faults 27`, 32 cores | cb7bf2b | 324 | 9,220 | 5,937 | 453 | 262 | 0 |
+
+Each had all 27 kinds 12 times. Each case of a sweep counts as a submission. The first two commits have the same C++. After
+them, 33a2b51 changed which packets carry control, hence the third run. **The recovery times and the run on separate machines
+are from f4dd23b, and weren't repeated.** The times are in [docs/faults.md](../docs/faults.md). All are within their limits,
+but one crash of the leader took 0.99 s of the 1 s, with up to 0.5 s of that in the heartbeat that shows it.
+
+### On separate machines
+
+Ten virtual machines: three coordinators and six machines of two workers, with 2 cores each, and one for `load.py --seed 61
+--think 1.5`. In 14 minutes there were **4,655 submissions, 3,222 runs, 218 uploads and 213 deletions, and no violation.**
+A watcher asked each coordinator twice a second whether it answered and voted, and counted the workers.
+
+| Fault, in order | Longest stall seen | Whole again, after its end |
+| --- | --- | --- |
+| The scheduler's machine destroyed; a fresh one started 77 s later | 3.7 s | 1.5 s; chunks repaired by 6.5 s |
+| Power cut on the scheduler; on a worker machine | 3.5 s; 0.7 s | 0.6 s |
+| Power cut on two coordinators, for 33 s; clients had their error after 25.2 s | Until 1.7 s after | 1.9 s |
+| Power cut on all nine at once, for 3 s | 4.7 s | 1.6 s |
+| The scheduler cut from the other coordinators for 15 s, three times | 5.2 s | 1.5 s |
+| Cuts of 13 s: a coordinator and two worker machines from the rest; one way from the scheduler | 2.5 s; 3.6 s | 1.1 s |
+| All three coordinators parted, for 13.5 s | Until 1.5 s after | 1.8 s |
+| Two worker machines parted for 8 s | 3.0 s | 0.6 s |
+| A coordinator's disk of 440 s earlier put back | 0.4 s | 0.5 s |
+| One coordinator's disk at 20 operations a second; not the scheduler's | 0.5 s | 0.8 s |
+| All disks at 100 operations a second for 20 s, and then power cut on all for 5 s | 6.5 s | 1.6 s |
+| All nine clocks moved by 40 to 360 days, both ways; power cut on all; clocks moved back | 0.4 s; 5.3 s; 0.4 s | 1.3 s |
+| The other two coordinators' disks emptied, 97 s apart | 0.4 s | 0.4 s; 7.2 s |
+
+So none of the three original disks was left when everything acknowledged was read back.
+
+### Seen, and left
+
+- A coordinator that is elected a second time shows the store's metrics from its earlier term until its next pass ends.
+  Once they said that all nodes were reachable while one was cut off.
+- By reading: a deletion that is repeated after a lost answer gives `NotFound`, though it worked. The checker allows that.

@@ -108,7 +108,8 @@ The machine was shared, with a load average of up to 112. All records were check
 
 Each had all 27 kinds 12 times. Each case of a sweep counts as a submission. The first two commits have the same C++. After
 them, 33a2b51 changed which packets carry control, hence the third run. **The recovery times and the run on separate machines
-are from f4dd23b, and weren't repeated.** The times are in [docs/faults.md](../docs/faults.md). All are within their limits,
+are from f4dd23b.** Only the three kinds of worker crash were timed again, on cb7bf2b: 0.30 to 0.73 s.
+The times are in [docs/faults.md](../docs/faults.md). All are within their limits,
 but one crash of the leader took 0.99 s of the 1 s, with up to 0.5 s of that in the heartbeat that shows it.
 
 ### On separate machines

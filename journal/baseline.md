@@ -26,7 +26,8 @@ MPI ran right after each pair. Every answer had `run_local`'s bits, and at full 
 | `nested limit=500`, TCP | 14,371 (13,501–16,246) | 9,983 (9,423–10,148) | 1.44 | 1.81 (1.74–1.88) | 1.67 (1.55–1.87) | 36 (31–39) | 10 (9–18) | 1.53 |
 
 Tracing `tidewell` took 0.60 (0.58–0.61) s. Over TCP it ran at 24 times TensorFlow's 49.6 iterations a second; the first goal was 10.
-`nested` was cut to 500 of its 5,000 outer trips for time. `tests/cluster/test_limits.py` also checks its control messages.
+`nested` was cut to 500 of its 5,000 outer trips for time. `tests/cluster/test_workloads_full.py` checks its answer at full size, and
+`test_limits.py` its control messages on 40 trips.
 
 The 479 for `tidewell` over TCP came in the first turn, when the machine's processors waited 23 s in all for the host's, against 1 to
 3 s in the other turns. It is kept.
@@ -38,3 +39,5 @@ commit; the scripts are in `journal/survey/` at commit `c858424`.
 
 To time checkpoints I asked for 200 time steps, expecting 5 s. The field reaches its steady state after about 17,800 iterations, and
 later steps make none, so the runs took 2 s: 1.72 to 2.43 with checkpoints and 1.76 to 2.16 without, which shows nothing.
+With `steps=32 newton_limit=5 newton_tol=0` it makes 59,332 iterations. Four such runs took 6.593, 6.010, 6.542 and 6.126 s with
+checkpoints, and 6.017, 6.007, 5.549 and 6.220 without. Telling 3% from 5% would take many more.

@@ -208,10 +208,7 @@ def stalls(history, run):
         if key is not None:
             events = list(group)
             # The call that first shows a restart has waited out the failover, which is part of the timeout.
-            start, end = events[0]["start" if key == "starting" else "end"], events[-1]["start"]
-            # Each fault has its own timeout.
-            faults = [fault["start"] for fault in history.faults if start < fault["start"] < end]
-            yield from itertools.pairwise([start, *faults, end])
+            yield events[0]["start" if key == "starting" else "end"], events[-1]["start"]
 
 
 def no_hang(history):

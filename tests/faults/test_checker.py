@@ -156,6 +156,12 @@ def test_a_stall_may_last_for_the_timeout_of_its_fault(scope, seconds, passes):
     assert broken_checks(record) == (set() if passes else {"no_hang"})
 
 
+def test_a_fault_during_a_stall_gives_it_no_more_time():
+    stall(record := true_record(), 9)
+    record["fault"].update(scope="worker", start=98)
+    assert broken_checks(record) == {"no_hang"}
+
+
 def test_an_outage_excuses_no_stall_long_after_its_end():
     stall(record := true_record(), 40)
     record["fault"].update(scope="majority", start=50, end=92)

@@ -21,7 +21,7 @@ On one machine, messages cost most and narrow trees win. Between machines, hops 
 
 ## The choice
 
-`span` (`src/partition/tree.cpp`) builds a tree among machines and one within each, and picks each radix from that link's
+`span` (`src/partition/common/tree.cpp`) builds a tree among machines and one within each, and picks each radix from that link's
 latency and cost a message. Radices are powers of two and subtrees are aligned runs, so they coincide with the pairs of
 `add_n`, whose order is fixed by the graph: any route gives the same bits. Summing in an order-independent way (ReproBLAS)
 would free the routes altogether, but its dot product is reported 4x slower.

@@ -12,7 +12,7 @@
 #include "graph/prune.h"
 #include "graph/text.h"
 #include "graph/validate.h"
-#include "partition/balanced_cut.h"
+#include "partition/place/balanced_cut.h"
 #include "reference/interpreter.h"
 
 namespace py = pybind11;

@@ -65,15 +65,19 @@ MUTANTS = [
         " context_.host.checkpoint_reached(checkpoint_name(*early)); }"}),
     Mutant("mark_while_saving", LEADER, {"saving_ || ": ""}),
     # The partitioner.
-    Mutant("hoist_what_can_fail", "partition/invariants.cpp", {"!can_fail(node.op, node.type.dtype)": "true"}),
-    Mutant("drop_swapped_state", "partition/invariants.cpp", {
+    Mutant("hoist_what_can_fail", "partition/simplify/invariants.cpp", {"!can_fail(node.op, node.type.dtype)": "true"}),
+    Mutant("drop_swapped_state", "partition/simplify/invariants.cpp", {
         "editor.current(next[position]) == param": "graph[editor.current(next[position])].op == Op::param"}),
-    Mutant("sum_in_another_order", "partition/sums.cpp", {"std::bit_floor(terms.size() - 1)": "terms.size() / 2"}),
-    Mutant("load_from_the_start", "partition/slices.cpp", {"part.attrs[1] += static_cast<int64_t>(offset);": ""}),
-    Mutant("mirror_resumes_from_the_start", "partition/mirrors.cpp", {".piece, halo.offset}": ".piece, 0}"}),
-    Mutant("blocks_ignore_hops", "partition/stages.cpp", {"remote || broadcast_[operand]": "broadcast_[operand]"}),
-    Mutant("parent_lacks_participants", "partition/participants.cpp", {"in_region[node.region] |= members;": ""}),
-    Mutant("one_live_instance", "partition/memory.cpp", {"if (region == kRootRegion) return 1;": "return 1;"}),
+    Mutant("sum_in_another_order", "partition/traffic/sums.cpp", {
+        "std::bit_floor(terms.size() - 1)": "terms.size() / 2"}),
+    Mutant("load_from_the_start", "partition/simplify/loads.cpp", {
+        "part.attrs[1] += static_cast<int64_t>(offset);": ""}),
+    Mutant("mirror_resumes_from_the_start", "partition/traffic/mirrors.cpp", {".piece, halo.offset}": ".piece, 0}"}),
+    Mutant("blocks_ignore_hops", "partition/common/stages.cpp", {
+        "remote || broadcast_[operand]": "broadcast_[operand]"}),
+    Mutant("parent_lacks_participants", "partition/common/participants.cpp", {
+        "in_region[node.region] |= members;": ""}),
+    Mutant("one_live_instance", "partition/lower/memory.cpp", {"if (region == kRootRegion) return 1;": "return 1;"}),
     # The scheduler, and the pace of checkpoints.
     Mutant("hear_old_attempts", SCHEDULER + "scheduler.cpp", {
         "addressee.is_executing(message.attempt)":
@@ -93,7 +97,7 @@ MUTANTS = [
     Mutant("ignore_complaints", SCHEDULER + "attempt.cpp", {"now >= verdict_at_": "false"}, cluster=True),
     Mutant("log_again_after_restart", SCHEDULER + "log_order.cpp", {"value.path <= latest->second": "false"},
            cluster=True),
-    Mutant("log_in_lanes", "partition/overlap.cpp", {"|| graph[node].op == Op::emit": ""}, cluster=True),
+    Mutant("log_in_lanes", "partition/lower/overlap.cpp", {"|| graph[node].op == Op::emit": ""}, cluster=True),
     Mutant("checkpoints_are_no_roots", SCHEDULER + "stored.cpp", {"append_chunks(part.blob, chunks);": "{}"},
            cluster=True),
     Mutant("outputs_are_no_roots", SCHEDULER + "attempt.cpp", {"coordinator::append_chunks(output, chunks);": "{}"},

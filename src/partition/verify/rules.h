@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
-#include "partition/frame_index.h"
+#include "partition/common/frame_index.h"
 #include "plan/plan.h"
 
 namespace loomsplit::partition::rules {

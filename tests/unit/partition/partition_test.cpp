@@ -8,7 +8,7 @@
 
 #include "graph/builder.h"
 #include "graph/prune.h"
-#include "partition/tree.h"
+#include "partition/common/tree.h"
 
 namespace loomsplit::partition {
 namespace {

@@ -1,0 +1,82 @@
+#include "partition/common/editor.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition {
+
+NodeId Editor::add(RegionId region, Node node) {
+  node.region = region;
+  graph_.nodes.push_back(std::move(node));
+  return graph_.nodes.size() - 1;
+}
+
+NodeId Editor::insert_before(NodeId anchor, Node node) {
+  return before_[anchor].emplace_back(add(graph_[anchor].region, std::move(node)));
+}
+
+NodeId Editor::append(RegionId region, Node node) { return last_[region].emplace_back(add(region, std::move(node))); }
+
+NodeId Editor::prepend(RegionId region, Node node) { return first_[region].emplace_back(add(region, std::move(node))); }
+
+NodeId Editor::current(NodeId node) const {
+  for (auto next = replacements_.find(node); next != replacements_.end(); next = replacements_.find(node)) {
+    node = next->second;
+  }
+  return node;
+}
+
+void Editor::finish() {
+  if (before_.empty() && first_.empty() && last_.empty() && replacements_.empty()) return;
+  for (RegionId region = 0; region < graph_.regions.size(); ++region) relist(region);
+  if (!replacements_.empty()) apply_replacements();
+  unlist_unread(graph_);
+}
+
+void Editor::relist(RegionId region) {
+  std::vector<NodeId> nodes;
+  const auto add_all = [&](const auto& lists, auto key) {
+    const auto list = lists.find(key);
+    if (list != lists.end()) nodes.insert(nodes.end(), list->second.begin(), list->second.end());
+  };
+  add_all(first_, region);
+  for (const NodeId id : graph_.regions[region].nodes) {
+    add_all(before_, id);
+    if (!replacements_.contains(id)) nodes.push_back(id);
+  }
+  add_all(last_, region);
+  graph_.regions[region].nodes = std::move(nodes);
+}
+
+void Editor::apply_replacements() {
+  for (Region& region : graph_.regions) {
+    for (NodeId& result : region.results) result = current(result);
+    for (const NodeId id : region.nodes) {
+      for (NodeId& operand : graph_[id].operands) operand = current(operand);
+    }
+  }
+  for (NamedValue& output : graph_.outputs) output.node = current(output.node);
+}
+
+void unlist_unread(Graph& graph) {
+  std::vector<bool> read(graph.nodes.size());
+  for (const NamedValue& output : graph.outputs) read[output.node] = true;
+  for (const Region& region : graph.regions) {
+    for (const NodeId result : region.results) read[result] = true;
+  }
+  const auto is_dead = [&](NodeId id) {
+    const Node& node = graph[id];
+    return !read[id] && has_kernel(node.op) && !can_fail(node.op, node.type.dtype);
+  };
+  std::vector<NodeId> order;
+  for_each_node(graph, [&](NodeId id) { order.push_back(id); });
+  for (const NodeId id : order | std::views::reverse) {
+    if (is_dead(id)) continue;
+    for (const NodeId operand : graph[id].operands) read[operand] = true;
+  }
+  for (Region& region : graph.regions) std::erase_if(region.nodes, is_dead);
+}
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,85 @@
+#include "partition/common/stages.h"
+
+#include <algorithm>
+
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition {
+namespace {
+
+/// A value with this many remote readers leaves before its own worker goes on with it.
+constexpr size_t kBroadcastReaders = 3;
+
+void raise(Stage& stage, Stage at_least) {
+  stage = {std::max(stage.hops, at_least.hops), std::max(stage.after, at_least.after)};
+}
+
+class Stager {
+ public:
+  Stager(const Graph& graph, const Participants& participants)
+      : graph_(graph), stages_(graph.nodes.size()), read_within_(graph.regions.size()), broadcast_(graph.nodes.size()) {
+    for (const auto& [value, readers] : participants.remote_readers) {
+      broadcast_[value] = has_kernel(graph[value].op) && readers.count() >= kBroadcastReaders;
+    }
+  }
+
+  std::vector<Stage> run() && {
+    visit(kRootRegion);
+    return std::move(stages_);
+  }
+
+ private:
+  void visit(RegionId region) {
+    for (const NodeId id : graph_.regions[region].nodes) {
+      const Node& node = graph_[id];
+      if (is_work(node)) {
+        for (const NodeId operand : node.operands) raise(stages_[id], stage_of_reader(node, operand));
+      } else if (is_control(node)) {
+        visit_control(id);
+      } else if (node.op == Op::result) {
+        stages_[id] = stages_[node.operands[0]];
+        ++stages_[id].hops;
+      }
+    }
+  }
+
+  Stage stage_of_reader(const Node& reader, NodeId operand) {
+    const Node& value = graph_[operand];
+    if (is_ambient(value)) return {};
+    const bool remote = value.device != reader.device;
+    if (value.region == reader.region) {
+      return {stages_[operand].hops + (remote || broadcast_[operand] ? 1 : 0), stages_[operand].after};
+    }
+    note_read(operand);
+    return {.hops =
+                remote && frame_of_region(graph_, value.region) == frame_of_region(graph_, reader.region) ? 1U : 0U};
+  }
+
+  void note_read(NodeId value) { raise(read_within_[graph_[value].region], stages_[value]); }
+
+  void visit_control(NodeId id) {
+    const Node& node = graph_[id];
+    read_within_[node.region] = {};
+    for (const NodeId operand : node.operands) note_read(operand);
+    for (const RegionId inner : regions_of(graph_, id)) {
+      visit(inner);
+      for (const NodeId result : graph_.regions[inner].results) note_read(result);
+    }
+    stages_[id] = {read_within_[node.region].hops + 1, ++controls_};
+  }
+
+  const Graph& graph_;
+  std::vector<Stage> stages_;
+  /// For each region: the latest of its values that its current loop or branch reads.
+  std::vector<Stage> read_within_;
+  std::vector<bool> broadcast_;
+  uint32_t controls_ = 0;
+};
+
+}  // namespace
+
+std::vector<Stage> find_stages(const Graph& graph, const Participants& participants) {
+  return Stager(graph, participants).run();
+}
+
+}  // namespace loomsplit::partition

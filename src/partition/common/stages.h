@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "graph/graph.h"
+#include "partition/common/participants.h"
+
+namespace loomsplit::partition {
+
+/// What a node waits for within its region. Neither number ever falls along an edge, and `hops` rises along every
+/// edge between workers, so the nodes of one worker and stage can run as a unit without forming a cycle.
+struct Stage {
+  uint32_t hops = 0;   ///< Messages, one after another.
+  uint32_t after = 0;  ///< The latest loop or branch, counting from 1 in program order.
+
+  auto operator<=>(const Stage&) const = default;
+};
+
+/// For each node. A loop or branch has a stage of its own, later than all that it reads at any depth.
+std::vector<Stage> find_stages(const Graph& graph, const Participants& participants);
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,62 @@
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition {
+
+std::array<RegionId, 2> regions_of(const Graph& graph, NodeId control) {
+  if (graph[control].op == Op::branch) return branch_at(graph, control).arms;
+  const Loop& loop = loop_at(graph, control);
+  return {loop.condition, loop.body};
+}
+
+absl::InlinedVector<NodeId, 2> sources_of(const Graph& graph, NodeId node) {
+  const Attrs& attrs = graph[node].attrs;
+  if (graph[node].op == Op::param) {
+    const Loop& loop = graph.loops[attrs[0]];
+    return {graph.regions[loop.body].results[attrs[1]], graph[loop.node].operands[attrs[1]]};
+  }
+  const NodeId owner = graph[node].operands[0];
+  if (graph[owner].op == Op::loop) return {loop_at(graph, owner).params[attrs[0]]};
+  const auto [if_false, if_true] = branch_at(graph, owner).arms;
+  return {graph.regions[if_true].results[attrs[0]], graph.regions[if_false].results[attrs[0]]};
+}
+
+plan::FrameId frame_of_region(const Graph& graph, RegionId region) {
+  while (region != kRootRegion) {
+    const Node& owner = graph[graph.regions[region].owner];
+    if (owner.op == Op::loop) return plan::frame_of(owner.attrs[0]);
+    region = owner.region;
+  }
+  return plan::kRootFrame;
+}
+
+uint32_t loop_depth(const Graph& graph, RegionId region) {
+  const plan::FrameId frame = frame_of_region(graph, region);
+  return frame == plan::kRootFrame ? 0 : 1 + loop_depth(graph, graph[graph.loops[plan::loop_of(frame)].node].region);
+}
+
+std::optional<uint64_t> contiguous_offset(const Type& whole, const Attrs& slice) {
+  int64_t offset = 0;
+  bool spans_rows = false;  // Once an axis gives several rows, the later axes must be whole.
+  for (size_t axis = 0; axis < whole.shape.size(); ++axis) {
+    const int64_t start = slice[3 * axis];
+    const int64_t step = slice[3 * axis + 1];
+    const int64_t count = slice[3 * axis + 2];
+    if (count == 0) return 0;
+    if ((count > 1 && step != 1) || (spans_rows && count != whole.shape[axis])) return std::nullopt;
+    spans_rows |= count > 1;
+    offset = offset * whole.shape[axis] + start;
+  }
+  return offset * size_of(whole.dtype);
+}
+
+PieceOfState piece_of(const Node& param) {
+  if (param.attrs.size() == 4) return {static_cast<uint32_t>(param.attrs[2]), param.attrs[3]};
+  return {static_cast<uint32_t>(param.attrs.back())};
+}
+
+void set_piece(Node& param, LoopId loop, size_t position, const PieceOfState& piece) {
+  param.attrs = {loop, static_cast<int64_t>(position), piece.piece};
+  if (piece.mirror_offset) param.attrs.push_back(static_cast<int64_t>(*piece.mirror_offset));
+}
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,57 @@
+// Questions about a graph's nesting that several passes ask.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "graph/graph.h"
+#include "plan/plan.h"
+
+namespace loomsplit::partition {
+
+/// Inputs and constants have no home: whoever reads one loads it.
+inline bool is_ambient(const Node& node) { return node.op == Op::input || node.op == Op::constant; }
+inline bool is_control(const Node& node) { return node.op == Op::loop || node.op == Op::branch; }
+/// Whether the node is work that a worker must be chosen for.
+inline bool is_work(const Node& node) { return has_kernel(node.op) || node.op == Op::emit; }
+
+inline const Loop& loop_at(const Graph& graph, NodeId node) { return graph.loops[graph[node].attrs[0]]; }
+inline const Branch& branch_at(const Graph& graph, NodeId node) { return graph.branches[graph[node].attrs[0]]; }
+inline NodeId predicate_of(const Graph& graph, const Loop& loop) { return graph.regions[loop.condition].results[0]; }
+inline bool is_directly_in(const Node& node, const Loop& loop) {
+  return node.region == loop.condition || node.region == loop.body;
+}
+
+/// A loop's condition and body, or a branch's arms.
+std::array<RegionId, 2> regions_of(const Graph& graph, NodeId control);
+
+/// The values that a param or result stands for. A param's next value comes first, as does a true arm's result.
+absl::InlinedVector<NodeId, 2> sources_of(const Graph& graph, NodeId node);
+
+/// Calls `visit(node)` in program order. A loop or branch comes after all that it contains.
+void for_each_node(const Graph& graph, auto&& visit, RegionId region = kRootRegion) {
+  for (const NodeId id : graph.regions[region].nodes) {
+    if (is_control(graph[id])) {
+      for (const RegionId inner : regions_of(graph, id)) for_each_node(graph, visit, inner);
+    }
+    visit(id);
+  }
+}
+
+/// The innermost loop around a region.
+plan::FrameId frame_of_region(const Graph& graph, RegionId region);
+uint32_t loop_depth(const Graph& graph, RegionId region);
+
+/// Where a slice starts in its operand, in bytes, if it is one unbroken range.
+std::optional<uint64_t> contiguous_offset(const Type& whole, const Attrs& slice);
+
+/// Which bytes of a loop's state, as the user wrote it, a param holds. The passes append this to its attributes.
+struct PieceOfState {
+  uint32_t piece = 0;
+  std::optional<uint64_t> mirror_offset;
+};
+PieceOfState piece_of(const Node& param);
+void set_piece(Node& param, LoopId loop, size_t position, const PieceOfState& piece);
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,78 @@
+#include "partition/common/tree.h"
+
+#include <algorithm>
+#include <map>
+#include <span>
+
+namespace loomsplit::partition {
+namespace {
+
+using plan::Rank;
+
+constexpr size_t kWidestRadix = 64;
+constexpr double kMicrosecondsAByte = 0.0003;
+/// Sizes below this all get one tree.
+constexpr int64_t kSmallMessage = 1024;
+
+size_t best_radix(size_t members, const LinkCost& link, int64_t bytes) {
+  const double message_us =
+      link.message_us + (bytes > kSmallMessage ? kMicrosecondsAByte * static_cast<double>(bytes) : 0);
+  const auto time_us = [&](size_t radix) {
+    double total = 0;
+    for (size_t left = members; left > 1; left = (left + radix - 1) / radix) {
+      total += link.latency_us + message_us * static_cast<double>(std::min(left, radix) - 1);
+    }
+    return total;
+  };
+  size_t best = 2;
+  for (size_t radix = 4; radix <= kWidestRadix; radix *= 2) {
+    if (time_us(radix) <= time_us(best)) best = radix;
+  }
+  return best;
+}
+
+Rank head_of(std::span<const Rank> group, Rank root) { return std::ranges::count(group, root) > 0 ? root : group[0]; }
+
+void connect(std::span<const Rank> members, Rank root, size_t radix, Tree& tree) {
+  if (members.size() == 1) return;
+  size_t run = 1;
+  while (run * radix < members.size()) run *= radix;
+  const auto for_each_run = [&](auto visit) {
+    for (size_t start = 0; start < members.size(); start += run) {
+      const auto group = members.subspan(start, std::min(run, members.size() - start));
+      visit(group, head_of(group, root));
+    }
+  };
+  for_each_run([&](auto /*group*/, Rank head) {
+    if (head != root) tree.push_back({root, head});
+  });
+  for_each_run([&](auto group, Rank head) { connect(group, head, radix, tree); });
+}
+
+}  // namespace
+
+std::vector<Rank> ranks_in(const RankSet& set) {
+  std::vector<Rank> ranks;
+  for (size_t rank = 0; rank < set.size(); ++rank) {
+    if (set[rank]) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+Tree span(const Target& target, Rank root, RankSet members, int64_t bytes) {
+  std::map<uint32_t, std::vector<Rank>> machines;
+  for (const Rank rank : ranks_in(members.set(root))) machines[target.machines[rank]].push_back(rank);
+  std::vector<Rank> heads;
+  heads.reserve(machines.size());
+  for (const auto& [machine, ranks] : machines) heads.push_back(head_of(ranks, root));
+  std::ranges::sort(heads);
+
+  Tree tree;
+  connect(heads, root, best_radix(heads.size(), target.between_machines, bytes), tree);
+  for (const auto& [machine, ranks] : machines) {
+    connect(ranks, head_of(ranks, root), best_radix(ranks.size(), target.within_machine, bytes), tree);
+  }
+  return tree;
+}
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,118 @@
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "partition/common/frame_index.h"
+#include "partition/explain.h"
+
+namespace loomsplit::partition {
+namespace {
+
+uint64_t count_blocks(const plan::Frame& frame) {
+  return std::ranges::count(frame.tasks, plan::TaskKind::compute, &plan::Task::kind);
+}
+
+struct Traffic {
+  uint64_t values = 0;
+  uint64_t bytes = 0;
+  uint64_t messages = 0;
+};
+
+/// The values that one task makes for one peer share a packet.
+void add_traffic(const plan::Frame& frame, Traffic& traffic) {
+  std::vector<size_t> batch(frame.slots.size());
+  for (size_t id = 0; id < batch.size(); ++id) batch[id] = frame.tasks.size() + id;
+  for (size_t id = 0; id < frame.tasks.size(); ++id) {
+    for (const plan::SlotId output : frame.tasks[id].outputs) batch[output] = id;
+  }
+  absl::flat_hash_set<std::pair<size_t, plan::Rank>> packets;
+  for (size_t id = 0; id < batch.size(); ++id) {
+    for (const plan::Send& send : frame.slots[id].sends) {
+      ++traffic.values;
+      traffic.bytes += frame.slots[id].bytes;
+      packets.emplace(batch[id], send.peer);
+    }
+  }
+  traffic.messages += packets.size();
+}
+
+Traffic traffic_of(std::span<const FramePart> parts) {
+  Traffic traffic;
+  for (const FramePart& part : parts) add_traffic(*part.frame, traffic);
+  return traffic;
+}
+
+ParticipantFigures participant_figures(const FramePart& part) {
+  const plan::Control& control = part->control;
+  ParticipantFigures figures{.rank = part.rank,
+                             .decisions_from = control.decisions_from,
+                             .progress_from = control.progress_from,
+                             .blocks = count_blocks(*part.frame)};
+  for (const plan::ControlLink& link : control.decisions_to) figures.decisions_to.push_back(link.peer);
+  if (control.progress_to) figures.progress_to = control.progress_to->peer;
+  figures.gated_tasks = std::ranges::count(part->tasks, plan::kBodyScope, &plan::Task::scope);
+  return figures;
+}
+
+uint32_t tree_depth(const std::vector<ParticipantFigures>& participants,
+                    std::optional<plan::Rank> ParticipantFigures::*parent) {
+  uint32_t deepest = 0;
+  for (const ParticipantFigures& start : participants) {
+    uint32_t depth = 0;
+    for (const ParticipantFigures* at = &start; at->*parent; ++depth) {
+      at = &*std::ranges::lower_bound(participants, *(at->*parent), {}, &ParticipantFigures::rank);
+    }
+    deepest = std::max(deepest, depth);
+  }
+  return deepest;
+}
+
+LoopFigures loop_figures(const plan::Plan& plan, LoopId loop, std::span<const FramePart> parts) {
+  const Traffic traffic = traffic_of(parts);
+  LoopFigures figures{.name = plan.graph.loops[loop].name,
+                      .window = plan.loops[loop].window,
+                      .leader = plan.loops[loop].leader,
+                      .values_per_iteration = traffic.values,
+                      .messages_per_iteration = traffic.messages,
+                      .bytes_per_iteration = traffic.bytes};
+  if (parts[0]->parent != plan::kRootFrame) figures.parent = plan.graph.loops[plan::loop_of(parts[0]->parent)].name;
+  const auto count_edge = [&](const plan::ControlLink& link) {
+    ++figures.control_edges;
+    figures.control_edges_on_data += link.carrier.has_value();
+  };
+  for (const FramePart& part : parts) {
+    figures.participants.push_back(participant_figures(part));
+    figures.blocks += figures.participants.back().blocks;
+    std::ranges::for_each(part->control.decisions_to, count_edge);
+    if (part->control.progress_to) count_edge(*part->control.progress_to);
+  }
+  figures.decision_hops = tree_depth(figures.participants, &ParticipantFigures::decisions_from);
+  figures.progress_hops = tree_depth(figures.participants, &ParticipantFigures::progress_to);
+  return figures;
+}
+
+}  // namespace
+
+Explanation explain(const plan::Plan& plan) {
+  const FrameIndex index(plan);
+  const Traffic outside = traffic_of(index.parts_of(plan::kRootFrame));
+  Explanation figures{.values_outside_loops = outside.values, .bytes_outside_loops = outside.bytes};
+  for (const plan::WorkerPlan& worker : plan.workers) {
+    figures.workers.push_back({.rank = worker.rank, .peers = worker.peers.size(), .memory = worker.memory});
+    for (const plan::Frame& frame : worker.frames) figures.workers.back().blocks += count_blocks(frame);
+  }
+  for (const Region& region : plan.graph.regions) {
+    for (const NodeId id : region.nodes) {
+      const Node& node = plan.graph[id];
+      if (!has_kernel(node.op) || node.device == kUnpinned) continue;
+      ++figures.operations;
+      ++figures.workers.at(node.device).operations;
+    }
+  }
+  for (LoopId loop = 0; loop < plan.loops.size(); ++loop) {
+    figures.loops.push_back(loop_figures(plan, loop, index.parts_of(plan::frame_of(loop))));
+  }
+  return figures;
+}
+
+}  // namespace loomsplit::partition

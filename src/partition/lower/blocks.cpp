@@ -1,0 +1,148 @@
+#include "partition/lower/blocks.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "partition/common/cost.h"
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition {
+namespace {
+
+constexpr double kMostCounterNanoseconds = 200;
+/// A longer chain of operations is worth running while its reader's other operands are on their way.
+constexpr uint8_t kLongestSunkChain = 8;
+
+/// All that the predicate depends on over the iterations, if that is a little work on the leader alone.
+std::optional<absl::flat_hash_set<NodeId>> find_counter(const Graph& graph, const Loop& loop, plan::Rank leader) {
+  absl::flat_hash_set<NodeId> counter;
+  double cost = 0;
+  for (std::vector<NodeId> pending{predicate_of(graph, loop)}; !pending.empty();) {
+    const NodeId id = pending.back();
+    pending.pop_back();
+    const Node& node = graph[id];
+    if (!is_directly_in(node, loop) || !counter.insert(id).second) continue;
+    cost += estimate_nanoseconds(graph, id);
+    if (node.device != leader || node.op == Op::result || cost > kMostCounterNanoseconds) return std::nullopt;
+    if (node.op == Op::param) pending.push_back(sources_of(graph, id).front());
+    pending.insert(pending.end(), node.operands.begin(), node.operands.end());
+  }
+  return counter;
+}
+
+class Cutter {
+ public:
+  Cutter(const Graph& graph, const Participants& participants)
+      : graph_(graph),
+        participants_(participants),
+        blocks_{.escapes = std::vector<bool>(graph.nodes.size()), .counted = std::vector<bool>(graph.loops.size())} {
+    for (const Stage stage : find_stages(graph, participants)) blocks_.keys.push_back({stage});
+    for_each_node(graph, [&](NodeId id) { order_.push_back(id); });
+  }
+
+  Blocks run() && {
+    for (const auto& [value, readers] : participants_.remote_readers) blocks_.keys[value].can_wait = false;
+    for (LoopId loop = 0; loop < graph_.loops.size(); ++loop) {
+      if (participants_.of_loop[loop].count() > 1) mark_control(loop);
+    }
+    spread_urgency();
+    mark_structural_reads();
+    sink_and_find_escapes();
+    return std::move(blocks_);
+  }
+
+ private:
+  void mark_control(LoopId id) {
+    const Loop& loop = graph_.loops[id];
+    const NodeId predicate = predicate_of(graph_, loop);
+    if (is_directly_in(graph_[predicate], loop)) blocks_.keys[predicate].can_wait = false;
+    const auto counter = find_counter(graph_, loop, participants_.leaders[id]);
+    blocks_.counted[id] = counter.has_value();
+    if (!counter) return;
+    for (const NodeId node : *counter) blocks_.keys[node].can_wait = blocks_.keys[node].is_data = false;
+  }
+
+  /// Urgency passes back to operands of the same stage. Two passes take it round a loop, from a param to its next
+  /// value.
+  void spread_urgency() {
+    for (int pass = 0; pass < 2; ++pass) {
+      for (const NodeId id : order_ | std::views::reverse) {
+        if (blocks_.keys[id].can_wait) continue;
+        const Node& node = graph_[id];
+        if (node.op == Op::param && pass == 0) {
+          const NodeId next = sources_of(graph_, id).front();
+          if (graph_[next].region == graph_.loops[node.attrs[0]].body) blocks_.keys[next].can_wait = false;
+        }
+        if (!has_kernel(node.op)) continue;
+        for (const NodeId operand : node.operands) {
+          const bool in_reach = graph_[operand].region == node.region || graph_[operand].op == Op::param;
+          if (in_reach && blocks_.keys[operand].stage == blocks_.keys[id].stage) blocks_.keys[operand].can_wait = false;
+        }
+      }
+    }
+  }
+
+  void mark_structural_reads() {
+    for (const NamedValue& output : graph_.outputs) blocks_.escapes[output.node] = true;
+    for (const Region& region : graph_.regions) {
+      for (const NodeId result : region.results) blocks_.escapes[result] = true;
+    }
+    for (const NodeId id : order_) {
+      const Node& reader = graph_[id];
+      for (const NodeId operand : reader.operands) {
+        const Node& value = graph_[operand];
+        if (!has_kernel(reader.op) || reader.region != value.region || reader.device != value.device) {
+          blocks_.escapes[operand] = true;
+        }
+      }
+    }
+  }
+
+  /// For each node, the length of the chain of light operations that ends in it within its block; the maximum if
+  /// the chain starts from something that must stay.
+  std::vector<uint8_t> chain_lengths() const {
+    std::vector<uint8_t> lengths(graph_.nodes.size());
+    for (const NodeId id : order_) {
+      const Node& node = graph_[id];
+      if (!has_kernel(node.op)) continue;
+      const bool shrinks = node.op == Op::add_n || is_reduction(node.op);
+      uint8_t length = is_light(node.op) && !shrinks ? 0 : kLongestSunkChain;
+      for (const NodeId operand : node.operands) {
+        if (graph_[operand].region == node.region && blocks_.keys[operand].stage == blocks_.keys[id].stage) {
+          length = std::max(length, lengths[operand]);
+        }
+      }
+      lengths[id] = std::min(length, kLongestSunkChain) + 1;
+    }
+    return lengths;
+  }
+
+  /// A light operation that only one block reads joins that block, where its value need never be stored.
+  void sink_and_find_escapes() {
+    const std::vector<uint8_t> lengths = chain_lengths();
+    std::vector<std::optional<BlockKey>> read_by(graph_.nodes.size());
+    for (const NodeId id : order_ | std::views::reverse) {
+      if (!has_kernel(graph_[id].op)) continue;
+      BlockKey& key = blocks_.keys[id];
+      if (read_by[id] && !blocks_.escapes[id] && lengths[id] <= kLongestSunkChain) key = *read_by[id];
+      if (read_by[id] && key != read_by[id]) blocks_.escapes[id] = true;
+      for (const NodeId operand : graph_[id].operands) {
+        if (read_by[operand] && read_by[operand] != key) blocks_.escapes[operand] = true;
+        read_by[operand] = key;
+      }
+    }
+  }
+
+  const Graph& graph_;
+  const Participants& participants_;
+  Blocks blocks_;
+  std::vector<NodeId> order_;
+};
+
+}  // namespace
+
+Blocks cut_blocks(const Graph& graph, const Participants& participants) { return Cutter(graph, participants).run(); }
+
+}  // namespace loomsplit::partition

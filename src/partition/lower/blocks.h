@@ -1,0 +1,29 @@
+#pragma once
+
+#include <vector>
+
+#include "graph/graph.h"
+#include "partition/common/participants.h"
+#include "partition/common/stages.h"
+
+namespace loomsplit::partition {
+
+/// The nodes of one worker and region that have the same key are a block. Blocks sorted by key are in a valid order.
+struct BlockKey {
+  Stage stage;
+  bool can_wait = true;  ///< No other worker, and no decision, waits for it.
+  bool is_data = true;   ///< It isn't part of a loop's counter.
+
+  auto operator<=>(const BlockKey&) const = default;
+};
+
+struct Blocks {
+  std::vector<BlockKey> keys;  ///< For each node.
+  std::vector<bool> escapes;   ///< For each node: its value is read outside its block.
+  std::vector<bool> counted;   ///< For each loop: its condition needs so little that the leader can run ahead.
+};
+
+/// Groups the operations into blocks, so that what another worker or a decision waits for runs first.
+Blocks cut_blocks(const Graph& graph, const Participants& participants);
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,42 @@
+#include "partition/lower/peers.h"
+
+#include <algorithm>
+
+#include "partition/common/tree.h"
+
+namespace loomsplit::partition {
+namespace {
+
+constexpr double kMessagesALinger = 2;
+
+std::vector<plan::Rank> peers_of(const plan::WorkerPlan& worker) {
+  RankSet peers;
+  for (const plan::Frame& frame : worker.frames) {
+    for (const plan::Slot& slot : frame.slots) {
+      if (slot.sender) peers.set(*slot.sender);
+      for (const plan::Send& send : slot.sends) peers.set(send.peer);
+    }
+    const plan::Control& control = frame.control;
+    if (control.decisions_from) peers.set(*control.decisions_from);
+    if (control.progress_to) peers.set(control.progress_to->peer);
+    for (const plan::ControlLink& link : control.decisions_to) peers.set(link.peer);
+    for (const plan::Rank child : control.progress_from) peers.set(child);
+  }
+  return ranks_in(peers);
+}
+
+/// A few times what the worker's dearest message costs.
+Duration linger_of(const plan::WorkerPlan& worker, const Target& target) {
+  const auto is_near = [&](plan::Rank peer) { return target.machines[peer] == target.machines[worker.rank]; };
+  const LinkCost& link = std::ranges::all_of(worker.peers, is_near) ? target.within_machine : target.between_machines;
+  return from_seconds(kMessagesALinger * link.message_us * 1e-6);
+}
+
+}  // namespace
+
+void list_peers(plan::WorkerPlan& worker, const Target& target) {
+  worker.peers = peers_of(worker);
+  worker.linger = linger_of(worker, target);
+}
+
+}  // namespace loomsplit::partition

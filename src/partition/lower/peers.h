@@ -1,0 +1,11 @@
+#pragma once
+
+#include "partition/target.h"
+#include "plan/plan.h"
+
+namespace loomsplit::partition {
+
+/// Sets `peers` and `linger`, from the worker's routes and control.
+void list_peers(plan::WorkerPlan& worker, const Target& target);
+
+}  // namespace loomsplit::partition

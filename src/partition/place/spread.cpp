@@ -1,0 +1,105 @@
+#include "partition/place/spread.h"
+
+#include <algorithm>
+
+#include "partition/common/cost.h"
+#include "partition/common/structure.h"
+#include "partition/place/balanced_cut.h"
+
+namespace loomsplit::partition {
+namespace {
+
+/// Less work than this for a worker, in one pass over a region, is lost in the cost of a message.
+constexpr double kLeastNanosecondsAWorker = 8000;
+constexpr uint32_t kMostDefaultWorkers = 64;
+
+/// The pinned nodes of rank `r` together are vertex `r`. Each unpinned node is a vertex of its own.
+struct Vertices {
+  std::vector<int32_t> of_node;
+  std::vector<std::vector<NodeId>> members;
+};
+
+Vertices number_vertices(const Graph& graph, const Affinity& affinity, uint32_t workers) {
+  Vertices vertices{std::vector<int32_t>(graph.nodes.size()), std::vector<std::vector<NodeId>>(workers)};
+  for (const NodeId id : affinity.nodes()) {
+    const bool pinned = graph[id].device != kUnpinned;
+    vertices.of_node[id] = pinned ? graph[id].device : static_cast<int32_t>(vertices.members.size());
+    (pinned ? vertices.members[graph[id].device] : vertices.members.emplace_back()).push_back(id);
+  }
+  return vertices;
+}
+
+std::vector<int32_t> cut(const Graph& graph, const Affinity& affinity, const Vertices& vertices, int32_t parts) {
+  auto count = static_cast<int32_t>(vertices.members.size());
+  WeightedGraph weighted;
+  auto& [starts, neighbours, work, ties] = weighted;
+  std::vector<size_t> listed_at(count, SIZE_MAX);
+  for (int32_t vertex = 0; vertex < count; ++vertex) {
+    work.push_back(0);
+    for (const NodeId id : vertices.members[vertex]) {
+      work.back() += weighted_work(graph, id);
+      for (const Affinity::Tie& tie : affinity.ties(id)) {
+        const int32_t other = vertices.of_node[tie.node];
+        if (other == vertex) continue;
+        size_t& at = listed_at[other];
+        if (at == SIZE_MAX || at < static_cast<size_t>(starts.back())) {
+          at = neighbours.size();
+          neighbours.push_back(other);
+          ties.push_back(0);
+        }
+        ties[at] += tie.weight;
+      }
+    }
+    starts.push_back(static_cast<int32_t>(neighbours.size()));
+  }
+
+  return balanced_cut(std::move(weighted), parts);
+}
+
+}  // namespace
+
+uint32_t useful_workers(const Graph& graph) {
+  std::vector<double> finish(graph.nodes.size());
+  double most = 1;
+  for (RegionId region = 0; region < graph.regions.size(); ++region) {
+    double work = 0;
+    double longest_chain = 1;
+    for (const NodeId id : graph.regions[region].nodes) {
+      if (graph[id].device != kUnpinned) continue;
+      for (const NodeId operand : graph[id].operands) {
+        if (graph[operand].region == region) finish[id] = std::max(finish[id], finish[operand]);
+      }
+      const double cost = estimate_nanoseconds(graph, id);
+      work += cost;
+      longest_chain = std::max(longest_chain, finish[id] += cost);
+    }
+    most = std::max(most, std::min(work / kLeastNanosecondsAWorker, work / longest_chain + 0.5));
+  }
+  return static_cast<uint32_t>(std::min<double>(most, kMostDefaultWorkers));
+}
+
+void spread(Graph& graph, const Affinity& affinity, uint32_t workers) {
+  const Vertices vertices = number_vertices(graph, affinity, workers);
+  const std::vector<int32_t> part = cut(graph, affinity, vertices, static_cast<int32_t>(workers));
+
+  // METIS can't pin, so a part goes to a rank whose pinned nodes it holds. The rest go in program order.
+  std::vector<int32_t> rank_of_part(workers, kUnpinned);
+  std::vector<int32_t> spare_ranks;
+  for (auto rank = static_cast<int32_t>(workers); rank-- > 0;) {
+    if (!vertices.members[rank].empty() && rank_of_part[part[rank]] == kUnpinned) {
+      rank_of_part[part[rank]] = rank;
+    } else {
+      spare_ranks.push_back(rank);
+    }
+  }
+  for (size_t vertex = workers; vertex < part.size(); ++vertex) {
+    int32_t& rank = rank_of_part[part[vertex]];
+    if (rank == kUnpinned) {
+      rank = spare_ranks.back();
+      spare_ranks.pop_back();
+    }
+    graph[vertices.members[vertex].front()].device = rank;
+  }
+}
+
+}  // namespace loomsplit::partition

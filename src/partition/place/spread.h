@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstdint>
+
+#include "graph/graph.h"
+#include "partition/place/affinity.h"
+
+namespace loomsplit::partition {
+
+/// How many workers the graph's unpinned work can keep busy enough to pay for their messages.
+uint32_t useful_workers(const Graph& graph);
+
+/// Deals the unpinned nodes out to ranks below `workers`, evening out the work while cutting few ties.
+void spread(Graph& graph, const Affinity& affinity, uint32_t workers);
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,103 @@
+#include "partition/simplify/invariants.h"
+
+#include <algorithm>
+
+#include "partition/common/editor.h"
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition {
+namespace {
+
+/// Gives, for each old position, the new one or the initial value that stands for it.
+struct Survivor {
+  std::optional<size_t> position;
+  NodeId initial = 0;
+};
+
+std::vector<Survivor> drop_from_loop(Graph& graph, LoopId id, Editor& editor) {
+  Loop& loop = graph.loops[id];
+  auto& initial = graph[loop.node].operands;
+  auto& next = graph.regions[loop.body].results;
+  std::vector<Survivor> survivors;
+  size_t kept = 0;
+  for (size_t position = 0; position < loop.params.size(); ++position) {
+    const NodeId param = loop.params[position];
+    if (editor.current(next[position]) == param) {
+      editor.replace(param, initial[position]);
+      survivors.push_back({.initial = initial[position]});
+      continue;
+    }
+    set_piece(graph[param], id, kept, piece_of(graph[param]));
+    loop.params[kept] = param;
+    initial[kept] = initial[position];
+    next[kept] = next[position];
+    survivors.push_back({.position = kept++});
+  }
+  loop.params.resize(kept);
+  initial.resize(kept);
+  next.resize(kept);
+  return survivors;
+}
+
+/// A `take` can't fail if its indices are a constant, and all in range.
+bool is_safe_take(const Graph& graph, const Node& node) {
+  if (node.op != Op::take || graph[node.operands[1]].op != Op::constant) return false;
+  const Node& indices = graph[node.operands[1]];
+  std::vector<int64_t> values(indices.type.elements());
+  std::ranges::copy(graph.constants[indices.attrs[0]], reinterpret_cast<char*>(values.data()));
+  const int64_t size = graph[node.operands[0]].type.shape[node.attrs[0]];
+  return std::ranges::all_of(values, [&](int64_t index) { return index >= -size && index < size; });
+}
+
+bool is_worth_hoisting(const Graph& graph, const Node& node, const Loop& loop) {
+  if (!has_kernel(node.op)) return false;
+  int64_t operand_elements = 0;
+  for (const NodeId operand : node.operands) {
+    if (is_directly_in(graph[operand], loop)) return false;
+    operand_elements += graph[operand].type.elements();
+  }
+  return node.type.elements() <= operand_elements && (!can_fail(node.op, node.type.dtype) || is_safe_take(graph, node));
+}
+
+void hoist_within(Graph& graph, RegionId region) {
+  std::vector<NodeId> nodes;
+  for (const NodeId id : graph.regions[region].nodes) {
+    if (is_control(graph[id])) {
+      for (const RegionId inner : regions_of(graph, id)) {
+        hoist_within(graph, inner);
+        if (graph[id].op != Op::loop) continue;
+        for (const NodeId candidate : graph.regions[inner].nodes) {
+          if (!is_worth_hoisting(graph, graph[candidate], loop_at(graph, id))) continue;
+          graph[candidate].region = region;
+          nodes.push_back(candidate);
+        }
+        std::erase_if(graph.regions[inner].nodes, [&](NodeId node) { return graph[node].region != inner; });
+      }
+    }
+    nodes.push_back(id);
+  }
+  graph.regions[region].nodes = std::move(nodes);
+}
+
+}  // namespace
+
+void drop_unchanging_state(Graph& graph) {
+  Editor editor(graph);
+  std::vector<Survivor> survivors;  // Of the loop whose results are being visited.
+  for_each_node(graph, [&](NodeId id) {
+    Node& node = graph[id];
+    if (node.op == Op::loop) survivors = drop_from_loop(graph, node.attrs[0], editor);
+    if (node.op != Op::result || graph[node.operands[0]].op != Op::loop) return;
+    const Survivor& survivor = survivors[node.attrs[0]];
+    if (survivor.position) {
+      node.attrs[0] = static_cast<int64_t>(*survivor.position);
+    } else {
+      editor.replace(id, survivor.initial);
+    }
+  });
+  editor.finish();
+}
+
+void hoist_invariants(Graph& graph) { hoist_within(graph, kRootRegion); }
+
+}  // namespace loomsplit::partition

@@ -26,7 +26,13 @@ fs::directory_iterator entries_of(const fs::path& directory) {
   return fs::exists(directory) ? fs::directory_iterator(directory) : fs::directory_iterator();
 }
 
+fs::path shard_in(const fs::path& directory, uint32_t shard) { return directory / fmt::format("chunks/{:02x}", shard); }
+
 }  // namespace
+
+fs::path chunk_path(const fs::path& directory, const Digest& digest) {
+  return shard_in(directory, digest[0]) / to_hex(digest);
+}
 
 ChunkFiles::ChunkFiles(const NodeOptions& options) : options_(options) {
   require(!options.directory.empty(), "the store has no directory");
@@ -132,10 +138,8 @@ void ChunkFiles::uncache(const Digest& digest) const {
   if (file) ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
-fs::path ChunkFiles::shard_path(uint32_t shard) const {
-  return options_.directory / fmt::format("chunks/{:02x}", shard);
-}
+fs::path ChunkFiles::shard_path(uint32_t shard) const { return shard_in(options_.directory, shard); }
 
-fs::path ChunkFiles::path_of(const Digest& digest) const { return shard_path(digest[0]) / to_hex(digest); }
+fs::path ChunkFiles::path_of(const Digest& digest) const { return chunk_path(options_.directory, digest); }
 
 }  // namespace loomsplit::store

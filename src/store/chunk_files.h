@@ -9,6 +9,9 @@
 
 namespace loomsplit::store {
 
+/// Where the node with that directory keeps the chunk.
+std::filesystem::path chunk_path(const std::filesystem::path& directory, const Digest& digest);
+
 /// A node's directory: `FORMAT`, and a file `chunks/<first two digits>/<digest>` for each chunk. It doesn't verify
 /// contents. Thread-safe, except that calls about one chunk must not overlap.
 class ChunkFiles {

@@ -80,6 +80,18 @@ std::vector<ChunkRef> Client::missing(std::span<const ChunkRef> chunks, Grace gr
   return missing;
 }
 
+std::vector<std::string> Client::directories() {
+  const Bytes request = encode_request(DirectoryRequest{});
+  Inquiry inquiry(*nodes_);
+  for (size_t node = 0; node < nodes().size(); ++node) inquiry.ask(node, request);
+  const Instant deadline = Clock::now() + nodes_->options().hedge_after;
+  std::vector<std::string> directories;
+  while (std::optional<Answer> answer = inquiry.next(deadline)) {
+    if (!answer->error) directories.push_back(std::move(answer->reply));
+  }
+  return directories;
+}
+
 const std::vector<NodeRef>& Client::nodes() const { return nodes_->refs(); }
 
 }  // namespace loomsplit::store

@@ -51,6 +51,9 @@ class Client {
   /// no upload: their grace starts again, as if they had just been put.
   std::vector<ChunkRef> missing(std::span<const ChunkRef> chunks, Grace grace = Grace::lasting);
 
+  /// The directories, each on its own machine, of the nodes that answer within `hedge_after`.
+  std::vector<std::string> directories();
+
   const std::vector<NodeRef>& nodes() const;
 
  private:

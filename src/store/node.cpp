@@ -77,6 +77,8 @@ class StoreNode::Impl {
     return codec::encode(removed);
   }
 
+  Bytes answer(const DirectoryRequest&, ByteView) { return std::filesystem::absolute(options_.directory); }
+
   void scrub(const std::stop_token& stop) {
     // From a random shard, so that a node that restarts often still covers them all.
     const uint32_t first = std::random_device()() % kShards;

@@ -60,7 +60,13 @@ struct RemoveRequest {
   void serialize(auto& archive) { archive(sweep, digests); }
 };
 
-using Request = std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest>;
+/// The reply is the absolute path of the node's directory.
+struct DirectoryRequest {
+  void serialize(auto&) {}
+};
+
+using Request =
+    std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest, DirectoryRequest>;
 
 Bytes encode_request(const Request& request, ByteView payload = {});
 

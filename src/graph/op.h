@@ -86,7 +86,6 @@ Op parse_op(std::string_view name);
 /// Whether the operation is computed by a kernel, as opposed to giving the graph its structure.
 constexpr bool has_kernel(Op op) { return op > Op::emit; }
 constexpr bool is_elementwise(Op op) { return op >= Op::neg && op <= Op::add_n; }
-constexpr bool is_comparison(Op op) { return op >= Op::less && op <= Op::not_equal; }
 /// Those that reduce any set of axes to values, which leaves out `argmax` and `argmin`.
 constexpr bool is_reduction(Op op) { return op >= Op::sum && op <= Op::all; }
 constexpr bool is_movement(Op op) { return op >= Op::reshape && op <= Op::iota; }

@@ -72,7 +72,9 @@ void expect_block(const Type& whole, const Shape& sizes, Types starts) {
 Type elementwise(Types operands, const Attrs& attrs) {
   expect_attrs(attrs, 0);
   expect_one_dtype(operands);
-  return {operands[0]->dtype, broadcast_shapes(operands.front()->shape, operands.back()->shape)};
+  Type result = *operands[0];
+  for (const Type* operand : operands.subspan(1)) result.shape = broadcast_shapes(result.shape, operand->shape);
+  return result;
 }
 
 Type predicate(Types operands, const Attrs& attrs) { return {DType::boolean, elementwise(operands, attrs).shape}; }

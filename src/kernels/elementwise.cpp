@@ -12,12 +12,6 @@ namespace {
 
 constexpr int64_t kTileBytes = 2048;
 
-MapLoop find_loop(const Loops& loops, Op op, DType in, DType out, unsigned repeated) {
-  const MapLoop loop = loops.map(op, in, out, repeated);
-  ensure(loop != nullptr, "{} has no kernel for {}", name_of(op), name_of(in));
-  return loop;
-}
-
 KernelPtr make_map(const Signature& signature, const Loops& loops) {
   const Shape& shape = signature.result.shape;
   const size_t last = signature.operands.size() - 1;
@@ -32,7 +26,7 @@ KernelPtr make_map(const Signature& signature, const Loops& loops) {
   const auto row = walk.take_innermost();
   unsigned repeated = 0;
   for (size_t i = 0; i <= last; ++i) repeated |= unsigned{row.extent > 1 && row.strides[i + 1] == 0} << i;
-  const MapLoop loop = find_loop(loops, signature.op, signature.operands[last].dtype, signature.result.dtype, repeated);
+  const MapLoop loop = map_loop(loops, signature.op, signature.operands[last].dtype, signature.result.dtype, repeated);
   const int64_t length = row.extent;
   if (walk.axes().empty()) {
     return kernel_from([=](void* result, Operands in, void*) { loop(result, in[0], in[second], in[last], length); });
@@ -85,7 +79,13 @@ struct TermTiles {
 
 }  // namespace
 
-MapLoop map_loop(const Loops& loops, Op op, DType dtype) { return find_loop(loops, op, dtype, dtype, 0); }
+MapLoop map_loop(const Loops& loops, Op op, DType in, DType out, unsigned repeated) {
+  const MapLoop loop = loops.map(op, in, out, repeated);
+  if (loop == nullptr) fail(ErrorKind::internal, "{} has no kernel for {}", name_of(op), name_of(in));
+  return loop;
+}
+
+MapLoop map_loop(const Loops& loops, Op op, DType dtype) { return map_loop(loops, op, dtype, dtype, 0); }
 
 KernelPtr make_elementwise(const Signature& signature, const Loops& loops) {
   KernelPtr kernel = make_map(signature, loops);

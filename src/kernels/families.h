@@ -4,6 +4,7 @@
 #include <span>
 #include <utility>
 
+#include "base/error.h"
 #include "kernels/kernel.h"
 #include "kernels/loops.h"
 
@@ -21,6 +22,9 @@ KernelPtr kernel_from(Function function) {
   };
   return std::make_unique<Wrapper>(std::move(function));
 }
+
+/// Ends each choice among operations, so that a new one can't run as its neighbour.
+[[noreturn]] inline void no_kernel(Op op) { fail(ErrorKind::internal, "{} has no kernel", name_of(op)); }
 
 inline char* bytes(void* data) { return static_cast<char*>(data); }
 inline const char* bytes(const void* data) { return static_cast<const char*>(data); }
@@ -43,7 +47,7 @@ inline AroundAxis around_axis(std::span<const int64_t> shape, int64_t axis) {
 /// The loop of an elementwise operation whose result has its operands' dtype.
 MapLoop map_loop(const Loops& loops, Op op, DType dtype);
 
-// An operation that cannot fail reaches its family only if its result has elements.
+// The result has elements, unless the operation has indices or a condition to check.
 KernelPtr make_elementwise(const Signature& signature, const Loops& loops);
 KernelPtr make_add_n(const Signature& signature, const Loops& loops);
 KernelPtr make_reduction(const Signature& signature, const Loops& loops);

@@ -156,7 +156,7 @@ KernelPtr make_indexing(const Signature& signature, const Loops& loops) {
         return signature.operands[0].dtype == DType::int32 ? make_spmv<T, int32_t>(signature)
                                                            : make_spmv<T, int64_t>(signature);
       default:
-        fail(ErrorKind::internal, "{} has no kernel", name_of(signature.op));
+        no_kernel(signature.op);
     }
   });
 }

@@ -17,6 +17,12 @@ KernelPtr make_check(int64_t count) {
   });
 }
 
+/// Indices and conditions are checked even for an empty result. An elementwise operation then reads no element.
+bool does_nothing(const Signature& signature) {
+  const Op op = signature.op;
+  return signature.result.elements() == 0 && (is_elementwise(op) || !can_fail(op, signature.result.dtype));
+}
+
 template <class T>
 void replace_nans(void* data, size_t elements) {
   for (T& x : std::span(static_cast<T*>(data), elements)) {
@@ -37,16 +43,14 @@ Signature signature_of(const Graph& graph, NodeId id) {
 std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
   const Op op = signature.op;
   const Loops& loops = loops_for(isa);
-  ensure(has_kernel(op), "{} has no kernel", name_of(op));
-  if (op == Op::check) return make_check(signature.operands[0].elements());
-  if (has_computed_indices(op)) return make_indexing(signature, loops);
-  if (op == Op::ravel_index) return make_ravel_index(signature);
-  if (is_scatter(op)) return make_scatter(signature, loops);
-  if (signature.result.elements() == 0) return kernel_from([](void*, Operands, void*) {});
+  if (!has_kernel(op)) no_kernel(op);
+  if (does_nothing(signature)) return kernel_from([](void*, Operands, void*) {});
   if (op == Op::add_n) return make_add_n(signature, loops);
   if (is_elementwise(op)) return make_elementwise(signature, loops);
   if (is_reduction(op)) return make_reduction(signature, loops);
   if (is_movement(op)) return make_movement(signature);
+  if (has_computed_indices(op)) return make_indexing(signature, loops);
+  if (is_scatter(op)) return make_scatter(signature, loops);
   switch (op) {
     case Op::argmax:
     case Op::argmin:
@@ -63,13 +67,17 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
     case Op::cholesky:
     case Op::solve_triangular:
       return make_linear_algebra(signature);
+    case Op::ravel_index:
+      return make_ravel_index(signature);
+    case Op::check:
+      return make_check(signature.operands[0].elements());
     default:
-      fail(ErrorKind::internal, "{} has no kernel", name_of(op));
+      no_kernel(op);
   }
 }
 
 size_t workspace_bytes(const Signature& signature) {
-  if (signature.result.elements() == 0) return 0;
+  if (does_nothing(signature)) return 0;
   if (is_reduction(signature.op)) return reduction_workspace(signature);
   switch (signature.op) {
     case Op::add_n:

@@ -33,6 +33,9 @@ struct Loops {
   TopLoop (*top_few)(DType dtype);
 };
 
+/// `loops.map`, but an internal error in place of null.
+MapLoop map_loop(const Loops& loops, Op op, DType in, DType out, unsigned repeated);
+
 extern const Loops kBaselineLoops;
 extern const Loops kAvx2Loops;
 extern const Loops kAvx512Loops;

@@ -2,7 +2,6 @@
 #include <cstring>
 #include <numeric>
 
-#include "base/error.h"
 #include "kernels/families.h"
 #include "kernels/strided_copy.h"
 
@@ -115,7 +114,7 @@ KernelPtr make_movement(const Signature& signature) {
       add_padded(signature, pieces);
       break;
     default:
-      fail(ErrorKind::internal, "{} has no kernel", name_of(signature.op));
+      no_kernel(signature.op);
   }
   return std::move(pieces).kernel();
 }

@@ -33,13 +33,18 @@ std::vector<AroundAxis> passes_of(const Signature& signature) {
 
 Op combining_op(Op op) {
   if (op == Op::sum) return Op::add;
-  return op == Op::max || op == Op::any ? Op::maximum : Op::minimum;
+  if (op == Op::max || op == Op::any) return Op::maximum;
+  if (op == Op::min || op == Op::all) return Op::minimum;
+  no_kernel(op);
 }
 
 template <class T>
-T identity_of(Op op) {
-  if (op == Op::sum) return 0;
-  return op == Op::max || op == Op::any ? kLeast<T> : kGreatest<T>;
+T identity_of(Op reduction) {
+  const Op op = combining_op(reduction);
+  if (op == Op::add) return 0;
+  if (op == Op::maximum) return kLeast<T>;
+  if (op == Op::minimum) return kGreatest<T>;
+  no_kernel(reduction);
 }
 
 template <class T>

@@ -64,8 +64,10 @@ KernelPtr make_scatter(const Signature& signature, const Loops& loops) {
         return make_combining<T, scalar::minimum<T>>(signature, map_loop(loops, Op::minimum, dtype));
       case Op::scatter_max:
         return make_combining<T, scalar::maximum<T>>(signature, map_loop(loops, Op::maximum, dtype));
-      default:
+      case Op::scatter:
         return make_combining<T, replace<T>>(signature, nullptr);
+      default:
+        no_kernel(signature.op);
     }
   });
 }

@@ -34,6 +34,9 @@ struct Instruction {
   uint16_t result = 0;     ///< A register. It is also an operand's only if their elements have one size.
   uint16_t store = kNone;  ///< The argument to which the result is written as well.
 
+  /// `uniform`, as `kernels::Loops::map` takes it.
+  unsigned repeated() const { return uniform == kNone ? 0 : 1U << uniform; }
+
   bool operator==(const Instruction&) const = default;
   void serialize(auto& archive) { archive(op, in, out, arity, uniform, operands, result, store); }
 };

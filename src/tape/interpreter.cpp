@@ -81,8 +81,9 @@ Interpreter::Interpreter(const Formula& formula, kernels::Isa isa)
   sum_ = loops.reduce(Op::sum, formula.instructions.back().out);
   loops_.reserve(formula.instructions.size());
   for (const Instruction& step : formula.instructions) {
-    const unsigned repeated = step.uniform == Instruction::kNone ? 0 : 1U << step.uniform;
-    loops_.push_back(step.op == Instruction::kLoad ? nullptr : loops.map(step.op, step.in, step.out, repeated));
+    loops_.push_back(step.op == Instruction::kLoad
+                         ? nullptr
+                         : kernels::map_loop(loops, step.op, step.in, step.out, step.repeated()));
   }
 }
 

@@ -195,7 +195,7 @@ class Generator : X86Vectors {
         for (int chain = 0; chain < chains; ++chain) visit(value(reg, chain));
       }
     };
-    const Xbyak::Reg64 general[] = {rdi, rsi, rcx}, operands[] = {rsi, rdx};
+    const Xbyak::Reg64 general[] = {rdi, rsi, rcx}, operands[] = {rsi, rdx, rcx};
     for_each_held([&](int reg) { return is_live(reg, &step); },
                   [&](const Vector& reg) { vmovaps(ptr[spilled(reg)], reg); });
     for (int i = 0; i < 3; ++i) mov(ptr[rsp + kSpilledVectorBytes + 8 * i], general[i]);
@@ -205,8 +205,7 @@ class Generator : X86Vectors {
     }
     lea(rdi, ptr[spilled(value(step.result, 0))]);
     mov(r8d, std::min<int64_t>(chains * width(), formula_.length - column));
-    const unsigned repeated = step.uniform == Instruction::kNone ? 0 : 1U << step.uniform;
-    mov(rax, reinterpret_cast<uintptr_t>(loops_.map(step.op, step.in, step.out, repeated)));
+    mov(rax, reinterpret_cast<uintptr_t>(kernels::map_loop(loops_, step.op, step.in, step.out, step.repeated())));
     call(rax);
     for (int i = 0; i < 3; ++i) mov(general[i], ptr[rsp + kSpilledVectorBytes + 8 * i]);
     for_each_held([&](int reg) { return reg == step.result || is_live(reg, &step + 1); },

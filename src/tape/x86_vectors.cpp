@@ -5,6 +5,8 @@
 #include <array>
 #include <bit>
 
+#include "base/error.h"
+
 namespace loomsplit::tape {
 namespace {
 
@@ -26,14 +28,19 @@ alignas(32) constexpr auto kMasks = [] {
 
 }  // namespace
 
+/// Names each operation that `compute` has a case for, so that a new one is left to its kernel.
 bool X86Vectors::covers(const Instruction& step) {
-  const Op op = step.op;
-  const DType operand = step.in;
-  if (op == Op::cast) return operand == DType::boolean;
-  if (op == Op::add || op == Op::sub) return operand != DType::boolean;
-  if (op == Op::where || op == Op::bit_and || op == Op::bit_or || op == Op::bit_xor || op == Op::bit_not) return true;
-  if (is_comparison(op)) return is_float(operand);
-  switch (op) {
+  switch (step.op) {
+    case Op::cast:
+      return step.in == DType::boolean;
+    case Op::add:
+    case Op::sub:
+    case Op::where:
+    case Op::bit_not:
+    case Op::bit_and:
+    case Op::bit_or:
+    case Op::bit_xor:
+      return true;
     case Op::neg:
     case Op::abs:
     case Op::sqrt:
@@ -44,7 +51,13 @@ bool X86Vectors::covers(const Instruction& step) {
     case Op::div:
     case Op::minimum:
     case Op::maximum:
-      return is_float(operand);
+    case Op::less:
+    case Op::less_equal:
+    case Op::greater:
+    case Op::greater_equal:
+    case Op::equal:
+    case Op::not_equal:
+      return is_float(step.in);
     default:
       return false;
   }
@@ -181,8 +194,11 @@ void X86Vectors::compute(const Instruction& step, const Vector& to, const Vector
       return compare(to, a, b, kNotEqual);
     case Op::where:
       return select(to, a, b, c);
-    default:
+    case Op::minimum:
+    case Op::maximum:
       return extreme(op, to, a, b);
+    default:
+      fail(ErrorKind::internal, "{} has no machine code", name_of(op));
   }
 }
 

@@ -106,8 +106,8 @@ void power(void* result, const void* a, const void* b, const void*, int64_t leng
   }
 }
 
-template <class T, T (*kFunction)(T, T)>
-MapLoop arithmetic(unsigned repeated) {
+template <class T, auto kFunction>
+MapLoop pairwise(unsigned repeated) {
   constexpr MapLoop kLoops[] = {binary<T, kFunction, 0>, binary<T, kFunction, 1>, binary<T, kFunction, 2>};
   return kLoops[repeated];
 }
@@ -132,13 +132,7 @@ MapLoop division(unsigned repeated) {
   if constexpr (Integer<T>) {
     if (repeated == 2) return divide_by_one_value<T, kFunction, kRemainder>;
   }
-  return arithmetic<T, kFunction>(repeated);
-}
-
-template <class T, Bool (*kFunction)(T, T)>
-MapLoop comparison(unsigned repeated) {
-  constexpr MapLoop kLoops[] = {binary<T, kFunction, 0>, binary<T, kFunction, 1>, binary<T, kFunction, 2>};
-  return kLoops[repeated];
+  return pairwise<T, kFunction>(repeated);
 }
 
 template <class T>
@@ -147,6 +141,8 @@ MapLoop selection(unsigned repeated) {
                                 select<T, 4>, select<T, 5>, select<T, 6>};
   return kLoops[repeated];
 }
+
+// An operation is looked for among those of every dtype, then those of numbers, then those of floats or of bits.
 
 template <Float T>
 MapLoop map_of_kind(Op op, unsigned repeated) {
@@ -172,7 +168,7 @@ MapLoop map_of_kind(Op op, unsigned repeated) {
     case Op::cos:
       return transcendental<T, vector::shifted_sin<T, 1>, vector::sleef_cos<T>>;
     case Op::div:
-      return arithmetic<T, scalar::div<T>>(repeated);
+      return pairwise<T, scalar::div<T>>(repeated);
     case Op::pow:
       return repeated == 0 ? power<T, 0> : repeated == 1 ? power<T, 1> : power<T, 2>;
     default:
@@ -183,22 +179,22 @@ MapLoop map_of_kind(Op op, unsigned repeated) {
 template <class T>
 MapLoop map_of_kind(Op op, unsigned repeated) {
   if constexpr (Integer<T>) {
-    if (op == Op::pow) return arithmetic<T, scalar::pow<T>>(repeated);
-    if (op == Op::shift_left) return arithmetic<T, scalar::shift_left<T>>(repeated);
-    if (op == Op::shift_right) return arithmetic<T, scalar::shift_right<T>>(repeated);
+    if (op == Op::pow) return pairwise<T, scalar::pow<T>>(repeated);
+    if (op == Op::shift_left) return pairwise<T, scalar::shift_left<T>>(repeated);
+    if (op == Op::shift_right) return pairwise<T, scalar::shift_right<T>>(repeated);
   }
   if constexpr (std::is_same_v<T, int64_t>) {
-    if (op == Op::threefry) return arithmetic<T, scalar::threefry>(repeated);
+    if (op == Op::threefry) return pairwise<T, scalar::threefry>(repeated);
   }
   switch (op) {
     case Op::bit_not:
       return unary<T, scalar::bit_not<T>>;
     case Op::bit_and:
-      return arithmetic<T, scalar::bit_and<T>>(repeated);
+      return pairwise<T, scalar::bit_and<T>>(repeated);
     case Op::bit_or:
-      return arithmetic<T, scalar::bit_or<T>>(repeated);
+      return pairwise<T, scalar::bit_or<T>>(repeated);
     case Op::bit_xor:
-      return arithmetic<T, scalar::bit_xor<T>>(repeated);
+      return pairwise<T, scalar::bit_xor<T>>(repeated);
     default:
       return nullptr;
   }
@@ -213,7 +209,7 @@ MapLoop map_of_number(Op op, unsigned repeated) {
       case Op::sign:
         return unary<T, scalar::sign<T>>;
       case Op::sub:
-        return arithmetic<T, scalar::sub<T>>(repeated);
+        return pairwise<T, scalar::sub<T>>(repeated);
       case Op::floor_div:
         return division<T, scalar::floor_div<T>, false>(repeated);
       case Op::mod:
@@ -239,25 +235,25 @@ MapLoop map_of(Op op, DType out, unsigned repeated) {
     case Op::is_finite:
       return unary<T, scalar::is_finite<T>>;
     case Op::add:
-      return arithmetic<T, scalar::add<T>>(repeated);
+      return pairwise<T, scalar::add<T>>(repeated);
     case Op::mul:
-      return arithmetic<T, scalar::mul<T>>(repeated);
+      return pairwise<T, scalar::mul<T>>(repeated);
     case Op::minimum:
-      return arithmetic<T, scalar::minimum<T>>(repeated);
+      return pairwise<T, scalar::minimum<T>>(repeated);
     case Op::maximum:
-      return arithmetic<T, scalar::maximum<T>>(repeated);
+      return pairwise<T, scalar::maximum<T>>(repeated);
     case Op::less:
-      return comparison<T, scalar::less<T>>(repeated);
+      return pairwise<T, scalar::less<T>>(repeated);
     case Op::less_equal:
-      return comparison<T, scalar::less_equal<T>>(repeated);
+      return pairwise<T, scalar::less_equal<T>>(repeated);
     case Op::greater:
-      return comparison<T, scalar::greater<T>>(repeated);
+      return pairwise<T, scalar::greater<T>>(repeated);
     case Op::greater_equal:
-      return comparison<T, scalar::greater_equal<T>>(repeated);
+      return pairwise<T, scalar::greater_equal<T>>(repeated);
     case Op::equal:
-      return comparison<T, scalar::equal<T>>(repeated);
+      return pairwise<T, scalar::equal<T>>(repeated);
     case Op::not_equal:
-      return comparison<T, scalar::not_equal<T>>(repeated);
+      return pairwise<T, scalar::not_equal<T>>(repeated);
     case Op::where:
       return selection<T>(repeated);
     default:

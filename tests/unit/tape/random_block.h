@@ -154,10 +154,37 @@ class RandomBlock {
     }
   }
 
+  NodeId indices(const Shape& shape, int64_t size) {
+    std::vector<int64_t> values(Type{{}, shape}.elements());
+    for (int64_t& value : values) value = random_.between(-size, size - 1);
+    return builder_.constant({DType::int64, shape},
+                             {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(int64_t)});
+  }
+
+  /// Operations that are left to their kernels, some of which work in place.
+  void call(NodeId x, const Type& type) {
+    const int64_t choice = type.shape.empty() || type.shape[0] == 0 ? 0 : random_.between(0, 5);
+    if (choice == 0) {
+      op(Op::add_n, {x, like(type), like(type)});
+    } else if (choice == 1) {
+      op(random_.pick({Op::cumsum, Op::cumsum, Op::sort, Op::max, Op::argmin}), {x},
+         {random_.between(0, type.shape.size() - 1)});
+    } else if (choice == 2) {
+      op(Op::take, {x, indices({type.shape[0]}, type.shape[0])}, {0});
+    } else if (choice == 3) {
+      Attrs axes(type.shape.size());
+      std::iota(axes.rbegin(), axes.rend(), 0);
+      op(Op::transpose, {x}, axes);
+    } else {
+      op(random_.pick({Op::scatter, Op::scatter_add, Op::scatter_max}),
+         {x, indices({type.shape[0]}, type.shape[0]), like(type)}, {1});
+    }
+  }
+
   void grow(NodeId x) {
     const Type type = builder_.type_of(x);
     const int64_t rank = type.shape.size();
-    const int64_t choice = random_.between(0, 19);
+    const int64_t choice = random_.between(0, 21);
     if (choice < 10 || type.elements() > kMostElements) return elementwise(x, type);
     if (choice < 13) {
       slice(enlarged(x, type), type.shape);
@@ -170,7 +197,7 @@ class RandomBlock {
     } else if (choice < 19) {
       op(Op::where, {condition(x, type), broadcasting_to(type), broadcasting_to(type)});
     } else {
-      random_.one_in(2) ? op(Op::cumsum, {x}, {0}) : op(Op::add_n, {x, like(type), like(type)});
+      call(x, type);
     }
   }
 

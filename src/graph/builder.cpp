@@ -15,6 +15,11 @@ namespace {
 
 Type no_value() { return {DType::boolean, {0}}; }
 
+bool is_within(const Graph& graph, NodeId node, NodeId owner) {
+  while (node != owner && graph[node].region != kRootRegion) node = graph.regions[graph[node].region].owner;
+  return node == owner;
+}
+
 }  // namespace
 
 void GraphBuilder::set_device(int64_t device) {
@@ -131,7 +136,8 @@ void GraphBuilder::abandon() {
   leave({});
   graph_.regions[open_.back()].nodes.pop_back();
   for (auto loop = graph_.loops.rbegin(); loop != graph_.loops.rend() && loop->node >= owner; ++loop) {
-    loop_names_.erase(std::exchange(loop->name, ""));
+    // A later loop may have come from `add_outside`.
+    if (is_within(graph_, loop->node, owner)) loop_names_.erase(std::exchange(loop->name, ""));
   }
   last_suffix_.clear();
   has_garbage_ = true;

@@ -33,7 +33,11 @@ const Entry& entry_of(const Node& node, const std::vector<Entry>& table) {
 class Validator {
  public:
   explicit Validator(const Graph& graph)
-      : graph_(graph), seen_(graph.nodes.size()), visible_(graph.nodes.size()), entered_(graph.regions.size()) {}
+      : graph_(graph),
+        seen_(graph.nodes.size()),
+        visible_(graph.nodes.size()),
+        entered_(graph.regions.size()),
+        constant_used_(graph.constants.size()) {}
 
   void run() {
     validate_node_count(graph_.nodes.size());
@@ -77,6 +81,7 @@ class Validator {
     require(node.device == kUnpinned || has_kernel(node.op) || node.op == Op::emit,
             "node {} is pinned, but only gives structure", id);
     validate(node.type);
+    require(has_value(node.op) || node.type == Type{DType::boolean, {0}}, "node {} has a type, but no value", id);
     return node;
   }
 
@@ -122,8 +127,16 @@ class Validator {
     }
     require((node.op == Op::input || node.op == Op::constant) && node.region == kRootRegion && node.operands.empty(),
             "the {} node {} is out of place", name_of(node.op), id);
-    if (node.op == Op::constant) return validate(node.type, entry_of(node, graph_.constants));
+    if (node.op == Op::constant) return check_constant(node);
     require(entry_of(node, graph_.inputs).node == id, "node {} is not the input that it names", id);
+  }
+
+  /// Later stages copy the data for each node, so sharing it would let a small file take any amount of memory.
+  void check_constant(const Node& node) {
+    const Bytes& data = entry_of(node, graph_.constants);
+    require(!constant_used_[node.attrs[0]], "two nodes share the data of constant {}", node.attrs[0]);
+    constant_used_[node.attrs[0]] = true;
+    validate(node.type, data);
   }
 
   void check_kernel(NodeId id) {
@@ -194,6 +207,7 @@ class Validator {
   std::vector<bool> seen_;
   std::vector<bool> visible_;
   std::vector<bool> entered_;
+  std::vector<bool> constant_used_;
   std::vector<const Type*> types_;
 };
 

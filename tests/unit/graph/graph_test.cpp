@@ -72,6 +72,18 @@ TEST(Builder, MakesLoopNamesUnique) {
   EXPECT_EQ(b.finish().loops[2].name, "cg_3");
 }
 
+TEST(Builder, AbandoningALoopKeepsOneThatWasAddedOutsideIt) {
+  GraphBuilder b;
+  b.begin_loop({}, "abandoned");
+  b.add_outside([&] {
+    b.begin_loop({}, "kept");
+    b.begin_body(b.scalar(false));
+    b.end_loop({});
+  });
+  b.abandon();
+  EXPECT_THAT(b.finish().loops, testing::ElementsAre(testing::Field(&Loop::name, "kept")));
+}
+
 TEST(Prune, DropsUnusedStateAndResultsButKeepsInputsAndEffects) {
   EXPECT_EQ(to_string(prune(example_graph())), R"(%0 = input 'x' : float64[3]
 %1 = input 'limit' : int64[]
@@ -128,6 +140,8 @@ TEST(Validate, NamesEachKindOfDamage) {
       {"in no region", [](Graph& g) { g.nodes.emplace_back(); }},
       {"all its results", [](Graph& g) { g.regions[kRootRegion].nodes.pop_back(); }},
       {"takes 8 bytes", [](Graph& g) { g.constants[0].pop_back(); }},
+      {"share the data", [](Graph& g) { g[first(g, Op::constant)].attrs = {1}; }},
+      {"no value", [](Graph& g) { g[first(g, Op::emit)].type.shape = {9}; }},
       {"two inputs", [](Graph& g) { g.inputs[1].name = "x"; }},
       {"UTF-8", [](Graph& g) { g.loops[0].name = "\xff"; }},
       {"has no node", [](Graph& g) { g.branches.emplace_back(); }},

@@ -6,6 +6,7 @@
 #include "arrays/npz.h"
 #include "arrays/table.h"
 #include "base/error.h"
+#include "base/float_environment.h"
 
 namespace loomsplit::arrays {
 namespace {
@@ -18,6 +19,7 @@ fs::path without_gz(const fs::path& path) { return path.extension() == ".gz" ? p
 
 /// Runs `read`, and gives its errors the file's name.
 auto reading(const fs::path& path, const auto& read) {
+  const StandardFloatEnvironment environment;  // Reading rounds numbers, adds them and tests them for zero.
   try {
     return read();
   } catch (const Error& error) {

@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "base/file.h"
+#include "kernels/strided_copy.h"
 
 namespace loomsplit::arrays {
 namespace {
@@ -92,19 +93,11 @@ void swap_bytes(Array& array) {
 Bytes to_row_major(const Array& array) {
   const Shape& shape = array.type.shape;
   const int64_t width = size_of(array.type.dtype);
-  Shape strides(shape.size(), width), index(shape.size(), 0);
-  for (size_t axis = shape.size() - 1; axis > 0; --axis) strides[axis - 1] = strides[axis] * shape[axis];
-
+  Shape strides = kernels::dense_strides(Shape(shape.rbegin(), shape.rend()), width);
+  std::ranges::reverse(strides);
+  const kernels::StridedCopy copy(array.type.dtype, shape, kernels::dense_strides(shape, width), strides);
   Bytes result(array.data.size(), '\0');
-  int64_t target = 0;
-  for (size_t source = 0; source < array.data.size(); source += width) {
-    std::memcpy(&result[target], &array.data[source], width);
-    for (size_t axis = 0; axis < shape.size(); ++axis) {
-      target += strides[axis];
-      if (++index[axis] < shape[axis]) break;
-      target -= strides[axis] * std::exchange(index[axis], 0);
-    }
-  }
+  copy(result.data(), array.data.data());
   return result;
 }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <regex>
+#include <set>
 #include <span>
 
 #include "arrays/cells.h"
@@ -19,6 +20,10 @@ constexpr std::string_view kPandasIndex = "Unnamed: 0";
 
 bool is_label(std::string_view cell) { return !is_number(cell) && !is_missing(cell); }
 bool has(std::string_view cell, char letter) { return cell.find(letter) != cell.npos; }
+
+void expect_one_column(size_t count, std::string_view name) {
+  require(count == 1, "several columns are named {}", excerpt(name));
+}
 
 /// The block of cells that holds the numbers. It shrinks as headers and an index are recognised.
 class Table {
@@ -77,10 +82,14 @@ class Table {
     };
     const auto found = std::ranges::find_if(all, matches);
     if (name.empty() || found == all.end()) return std::nullopt;
-    require(std::ranges::count_if(all, matches) == 1, "several columns are named {}", excerpt(name));
+    expect_one_column(std::ranges::count_if(all, matches), name);
+    return column_at(found - all.begin());
+  }
+
+  Table column_at(size_t index) const {
     Table one = *this;
-    one.first_ = found - all.begin();
-    one.end_ = one.first_ + 1;
+    one.first_ = index;
+    one.end_ = index + 1;
     return one;
   }
 
@@ -304,14 +313,17 @@ Arrays parse_columns(std::string_view text, const InputTypes& types) {
   table.expect_rectangle();
   table.drop_names();
   const std::vector<std::string> names = table.names();
+  const std::multiset<std::string_view> sorted_names(names.begin(), names.end());
   Arrays columns;
-  for (const std::string& name : names) {
-    if (!types.empty() && !types.contains(name)) continue;
-    const auto column = table.column(name);
-    if (!column || (types.empty() && (column->is_words() || name == kPandasIndex))) continue;
+  for (size_t index = 0; index < names.size(); ++index) {
+    const std::string& name = names[index];
+    if (name.empty() || (!types.empty() && !types.contains(name))) continue;
+    expect_one_column(sorted_names.count(name), name);
+    const Table column = table.column_at(index);
+    if (types.empty() && (column.is_words() || name == kPandasIndex)) continue;
     const Wanted wanted = types.empty() ? Wanted{{}, Shape{table.rows()}, name}
                                         : Wanted{types.at(name).dtype, types.at(name).shape, name};
-    columns.emplace(name, read_column(*column, wanted));
+    columns.emplace(name, read_column(column, wanted));
   }
   require(!columns.empty() || !types.empty(), "it has no header that names its columns of numbers");
   require(!columns.empty(), "neither it nor a column of it is named after an input; give it as NAME=FILE");

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <limits>
 #include <memory>
 
 #include "base/error.h"
@@ -53,6 +54,17 @@ bool prints_as(float single, double written) {
   return is_written(print(single, std::max(before_exponent - 2, 0)));
 }
 
+/// Given that the cell rounds to a whole `double`, whether it has a fraction all the same.
+bool hides_fraction(std::string_view cell) {
+  if (cell.size() <= std::numeric_limits<double>::digits10) return false;
+  const std::string_view digits = cell.substr(0, cell.find_first_of("eEdD"));
+  const size_t last = digits.find_last_of("123456789");
+  if (last == digits.npos) return false;
+  const size_t point = std::min(digits.find_first_of(".,"), digits.size());
+  const int64_t decimals = static_cast<int64_t>(last - point) + (last < point);
+  return decimals > (digits == cell ? 0 : parse_integer(cell.substr(digits.size() + 1)).value_or(0));
+}
+
 template <class T>
 bool append(Array& array, T value) {
   array.data.append(reinterpret_cast<const char*>(&value), sizeof value);
@@ -69,7 +81,7 @@ bool append_exactly(Array& array, std::string_view cell, double real) {
   const bool small = std::abs(real) < kAllIntegersBelow;
   const std::optional<int64_t> large = small ? std::nullopt : parse_integer(cell);
   if (dtype == DType::float64) return (!large || static_cast<__int128_t>(real) == *large) && append(array, real);
-  if (!large && !(small && real == std::trunc(real))) return false;
+  if (!large && (!small || real != std::trunc(real) || hides_fraction(cell))) return false;
   const int64_t whole = large ? *large : static_cast<int64_t>(real);
   if (dtype == DType::int64) return append(array, whole);
   if (dtype == DType::int32) return std::in_range<int32_t>(whole) && append(array, static_cast<int32_t>(whole));

@@ -9,7 +9,7 @@ import pytest
 import scipy.io
 import scipy.sparse
 from hypothesis import given
-from numpy_oracle import DTYPES, arrays, assert_same
+from numpy_oracle import DTYPES, arrays, assert_same, shapes
 
 import loomsplit as ls
 
@@ -83,12 +83,14 @@ def test_text_gives_back_the_bits(file, data, dtype, form):
 
 def test_text_takes_a_dtype_that_loses_nothing(file):
     assert_same(ls.read_array(file("3.0 1e3 -7"), "int32"), np.array([3, 1000, -7], "int32"))
+    assert_same(ls.read_array(file("-1.250000000000000000e+02 1200000000000000000D-17"), "int64"), [-125, 12])
     assert_same(ls.read_array(file("0.1 0.100000001"), "float32"), np.full(2, 0.1, "float32"))
     assert_same(ls.read_array(file("TRUE,false")), [True, False])
     assert_same(ls.read_array(file("9007199254740993")), 2**53 + 1)
     for text, dtype in [("1.5", "int64"), ("3000000000", "int32"), ("2", "bool"), ("0.123456789012", "float32"),
                         ("1e39", "float32"), ("16777217", "float32"), ("9007199254740993", "float64"),
-                        ("1e999", "float64"), ("nan", "int64")]:
+                        ("1e999", "float64"), ("nan", "int64"), ("4503599627370497.5", "int64"),
+                        ("0.99999999999999999999", "bool"), ("100000000000000000001e-20", "int32")]:
         with pytest.raises(ls.Invalid, match=f'line 1, column 1: {dtype} can\'t hold "{text}" without loss'):
             ls.read_array(file(text), dtype)
 
@@ -205,6 +207,13 @@ def test_numpys_files(file, tmp_path):
         ls.read_array(tmp_path / "x.npy", "float64")
     with pytest.raises(ls.Invalid, match="holds 2 arrays"):
         ls.read_array(tmp_path / "both.npz")
+
+
+@given(st.data(), st.sampled_from(DTYPES))
+def test_fortran_order(file, data, dtype):
+    x, saved = data.draw(arrays(dtype, shapes())), io.BytesIO()
+    np.save(saved, np.array(x, order="F"))
+    assert ls.read_array(file(saved.getvalue(), "x.npy")).tobytes() == x.tobytes()
 
 
 @pytest.mark.parametrize(

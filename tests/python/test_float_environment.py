@@ -39,3 +39,12 @@ def test_run_local_ignores_the_callers_mode_and_leaves_it_set(mode):
     with float_mode(MODES[mode]):
         assert (x / 3.0).tobytes() != expected
         assert ls.run_local(graph, {"x": x})["y"].tobytes() == expected
+
+
+@pytest.mark.parametrize("mode", MODES)
+def test_reading_a_file_ignores_the_callers_mode(mode, tmp_path):
+    path = tmp_path / "a.mtx"
+    path.write_text("%%MatrixMarket matrix coordinate real general\n1 2 4\n1 1 5e-320\n1 1 5e-320\n1 2 1\n1 2 1e-30\n")
+    expected = np.array([1e-319, 1.0]).tobytes()
+    with float_mode(MODES[mode]):
+        assert ls.read_array(path).tobytes() == expected

@@ -33,11 +33,10 @@ net::HttpResponse queue(const Call& call) { return reply_with_text(call.services
 auto result_key(const Call& call) { return std::tuple(call.caller.user, call.caller.admin, run_of(call)); }
 
 std::shared_ptr<const store::Blob> remember_result(const Call& call, const coordinator::NamedArrays& arrays) {
-  constexpr size_t kEntryCost = 8;  // An entry itself takes about as much memory as this many chunks.
-  store::Blob all;
-  for (const auto& [name, array] : arrays) std::ranges::copy(array.blob.chunks, std::back_inserter(all.chunks));
-  const size_t cost = kEntryCost + all.chunks.size();
-  return call.services.results.insert(result_key(call), std::make_shared<store::Blob>(std::move(all)), cost);
+  const auto all = std::make_shared<store::Blob>();
+  for (const auto& [name, array] : arrays) std::ranges::copy(array.blob.chunks, std::back_inserter(all->chunks));
+  call.services.results.add(result_key(call), all);
+  return all;
 }
 
 net::HttpResponse outputs(const Call& call) {
@@ -54,7 +53,7 @@ net::HttpResponse outputs(const Call& call) {
 net::HttpResponse output_data(const Call& call) {
   auto result = call.services.results.find(result_key(call));
   if (!result) result = remember_result(call, call.services.runs.outputs(call.caller, run_of(call)));
-  return reply_with_chunks(call, *result);
+  return reply_with_chunks(call, **result);
 }
 
 net::HttpResponse logs(const Call& call) {

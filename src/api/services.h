@@ -1,6 +1,7 @@
 #pragma once
 
 #include "api/graph_checker.h"
+#include "api/recent.h"
 #include "api/request_metrics.h"
 #include "api/uploads.h"
 #include "api/user_chunks.h"
@@ -8,8 +9,6 @@
 #include "coordinator/run_service.h"
 
 namespace loomsplit::api {
-
-constexpr size_t kCachedResultChunks = 500'000;
 
 /// What requests are served from. All are thread-safe.
 struct Services {
@@ -21,7 +20,7 @@ struct Services {
   GraphChecker graphs;
   RequestMetrics metrics;
   /// The chunks of results that users were allowed to list, so that a download's many requests needn't ask again.
-  LruCache<std::tuple<std::string, bool, coordinator::RunId>, store::Blob> results{kCachedResultChunks};
+  Recent<std::tuple<std::string, bool, coordinator::RunId>, std::shared_ptr<const store::Blob>> results{kRecently};
 };
 
 }  // namespace loomsplit::api

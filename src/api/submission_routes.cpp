@@ -2,7 +2,6 @@
 #include <absl/strings/escaping.h>
 
 #include "api/routes.h"
-#include "base/parallel.h"
 #include "graph/validate.h"
 #include "store/digest.h"
 
@@ -19,7 +18,6 @@ constexpr size_t kMaxListedChunks = 2'000'000;
 /// Inputs that come with their data.
 constexpr size_t kMaxEnclosedBytes = size_t{64} << 10;
 constexpr size_t kMaxEnclosedInputs = 16'384;
-constexpr size_t kParallelPuts = 32;
 
 coordinator::RunOptions options_from(const Json& body) {
   const coordinator::RunOptions options{.workers = optional_field<uint32_t>(body, "workers"),
@@ -64,9 +62,8 @@ class Batch {
   std::vector<Submission> check() && {
     verify(call_, claim_);
     for (const Submission& submission : submissions_) services_.graphs.check(submission.graph, submission.inputs);
-    services_.chunks.keep(borrowed_);
-    const std::vector<ByteView> pieces(enclosed_.begin(), enclosed_.end());
-    parallel_for(pieces.size(), kParallelPuts, [&](size_t i) { services_.store.put_chunk(pieces[i]); });
+    services_.chunks.keep(call_.caller.user, borrowed_);
+    services_.chunks.put_enclosed(call_.caller.user, enclosed_);
     return std::move(submissions_);
   }
 
@@ -88,11 +85,13 @@ class Batch {
 
   StoredArray resolve(const Json& input) {
     if (const auto id = optional_field<std::string>(input, "array")) {
-      return borrow(services_.uploads.get(call_.caller.user, *id));
+      if (!uploads_.contains(*id)) uploads_[*id] = services_.uploads.get(call_.caller.user, *id);
+      return borrow(uploads_[*id]);
     }
     if (const auto run = optional_field<std::string>(input, "run")) {
       const auto name = field<std::string>(input, "output");
-      const NamedArrays outputs = services_.runs.outputs(call_.caller, parse_run_id(*run));
+      if (!outputs_.contains(*run)) outputs_[*run] = services_.runs.outputs(call_.caller, parse_run_id(*run));
+      const NamedArrays& outputs = outputs_[*run];
       const auto output = outputs.find(name);
       if (output == outputs.end()) fail(ErrorKind::not_found, "run {} has no output `{:.256}`", *run, name);
       return borrow(output->second);
@@ -111,7 +110,7 @@ class Batch {
     validate(type, data);
     if (data.empty()) return {type, {}};
     const store::ChunkRef chunk = store::chunk_of(data);
-    enclosed_.insert(std::move(data));
+    enclosed_.emplace(chunk, std::move(data));
     require(enclosed_.size() <= kMaxEnclosedInputs, "one request may have {} inputs with `data`", kMaxEnclosedInputs);
     return {type, {{chunk}}};
   }
@@ -127,7 +126,10 @@ class Batch {
   std::vector<Submission> submissions_;
   Claim claim_;
   std::set<store::ChunkRef> borrowed_;  ///< From uploads and outputs, which may be deleted at any moment.
-  std::set<Bytes> enclosed_;
+  std::map<store::ChunkRef, Bytes> enclosed_;
+  // Many runs may name the same upload or earlier run, and looking one up takes round trips.
+  std::map<std::string, StoredArray> uploads_;
+  std::map<std::string, NamedArrays> outputs_;
   size_t listed_chunks_ = 0;
 };
 

@@ -41,8 +41,24 @@ Json description_of(Json record) {
 
 }  // namespace
 
-Uploads::Uploads(store::Client& store, state::Etcd& etcd, std::chrono::seconds default_retention)
-    : store_(store), etcd_(etcd), default_retention_(default_retention), chunk_lists_(kCacheBytes) {}
+Uploads::Uploads(store::Client& store, state::Etcd& etcd, std::chrono::seconds default_retention,
+                 uint64_t max_etcd_bytes)
+    : store_(store),
+      etcd_(etcd),
+      default_retention_(default_retention),
+      max_etcd_bytes_(max_etcd_bytes),
+      chunk_lists_(kCacheBytes) {}
+
+void Uploads::check_room_for_another(const std::string& user) {
+  if (etcd_.count(state::KeyRange::with_prefix(key_of(user, ""))) >= kMaxArraysPerUser) {
+    fail(ErrorKind::refused, "a user may keep {} uploaded arrays: delete some", kMaxArraysPerUser);
+  }
+  if (etcd_.size().used_bytes >= max_etcd_bytes_) {
+    fail(ErrorKind::refused,
+         "the cluster's records take over {} MiB, so it keeps no more arrays: delete arrays or ended runs",
+         max_etcd_bytes_ >> 20);
+  }
+}
 
 Json Uploads::add(const std::string& user, const coordinator::StoredArray& array, const std::string& name,
                   std::optional<double> keep_seconds) {
@@ -53,9 +69,7 @@ Json Uploads::add(const std::string& user, const coordinator::StoredArray& array
   const Bytes contents = encode_record(to_json(array));
   const std::string id = store::to_hex(store::digest_of(contents)).substr(0, kIdDigits);
   const auto old = etcd_.get(key_of(user, id));
-  if (!old && etcd_.count(state::KeyRange::with_prefix(key_of(user, ""))) >= kMaxArraysPerUser) {
-    fail(ErrorKind::refused, "a user may keep {} uploaded arrays: delete some", kMaxArraysPerUser);
-  }
+  if (!old) check_room_for_another(user);
 
   Json record = to_json(array.type);
   record.update({{"id", id}, {"name", name}, {"bytes", array.type.bytes()}, {"expires_at", now() + keep}});
@@ -81,7 +95,8 @@ void Uploads::remove(const std::string& user, const std::string& id) {
 Json Uploads::find(const std::string& user, const std::string& id) {
   if (const auto entry = id.size() == kIdDigits ? etcd_.get(key_of(user, id)) : std::nullopt) {
     Json record = decode_record(entry->value);
-    if (!has_expired(record, coordinator::recorded_age(etcd_))) return record;
+    // The date alone usually settles it, which saves a round trip.
+    if (expiry_of(record) > now() || !has_expired(record, coordinator::recorded_age(etcd_))) return record;
   }
   fail(ErrorKind::not_found, "there is no uploaded array `{:.64}`: it may have expired or been deleted", id);
 }
@@ -108,7 +123,7 @@ coordinator::StoredArray Uploads::get(const std::string& user, const std::string
 Json Uploads::list(const std::string& user) {
   Json arrays = Json::array();
   const double age = coordinator::recorded_age(etcd_);
-  for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(key_of(user, ""))).entries) {
+  for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(key_of(user, "")))) {
     Json record = decode_record(entry.value);
     if (!has_expired(record, age)) arrays.push_back(description_of(std::move(record)));
   }
@@ -118,7 +133,7 @@ Json Uploads::list(const std::string& user) {
 coordinator::ChunksByUser Uploads::live_chunks() {
   coordinator::ChunksByUser by_user;
   const double age = coordinator::recorded_age(etcd_);
-  for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(Bytes(kPrefix))).entries) {
+  for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(Bytes(kPrefix)))) {
     const Json record = decode_record(entry.value);
     if (has_expired(record, age) && final_age_of(record) + kDaySeconds < age) {
       // If it has just been added again, its chunks are within their grace.

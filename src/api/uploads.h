@@ -11,11 +11,17 @@
 
 namespace loomsplit::api {
 
+/// At its quota of 8 GiB, etcd would stop the whole cluster. Runs are bounded for the cluster and fit in the rest, but
+/// arrays only for each user.
+constexpr uint64_t kMaxEtcdBytesForUploads = uint64_t{2} << 30;
+
 /// The arrays that users keep in the cluster. Each has a small record in etcd, and its list of chunks in the store.
 /// Descriptions are {id, name, dtype, shape, bytes, expires_at}.
 class Uploads {
  public:
-  Uploads(store::Client& store, state::Etcd& etcd, std::chrono::seconds default_retention);
+  /// New arrays are refused while etcd has `max_etcd_bytes` in use.
+  Uploads(store::Client& store, state::Etcd& etcd, std::chrono::seconds default_retention,
+          uint64_t max_etcd_bytes = kMaxEtcdBytesForUploads);
 
   /// The array's chunks must be within their grace. Its id follows from its contents, so adding it again gives the same
   /// upload, which then lasts until the later of the two times.
@@ -34,12 +40,14 @@ class Uploads {
   coordinator::ChunksByUser live_chunks();
 
  private:
+  void check_room_for_another(const std::string& user);
   Json find(const std::string& user, const std::string& id);
   std::shared_ptr<const store::Blob> chunks_of(const Json& record);
 
   store::Client& store_;
   state::Etcd& etcd_;
   const std::chrono::seconds default_retention_;
+  const uint64_t max_etcd_bytes_;
   LruCache<std::vector<store::ChunkRef>, store::Blob> chunk_lists_;
 };
 

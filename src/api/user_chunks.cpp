@@ -13,6 +13,7 @@ using state::Operation;
 using store::ChunkRef;
 
 constexpr size_t kParallelPuts = 16;
+constexpr size_t kParallelSmallPuts = 32;
 constexpr size_t kSecretBytes = 32;
 const Bytes kSecretKey = "api/receipts";
 
@@ -24,6 +25,10 @@ Bytes receipt(const Bytes& secret, const std::string& user, const ChunkRef& chun
 
 bool holds_only_booleans(ByteView bytes) {
   return std::ranges::all_of(bytes, [](char byte) { return byte == 0 || byte == 1; });
+}
+
+void check_booleans(const Claim& claim, const ChunkRef& chunk, bool holds_booleans) {
+  require(holds_booleans || !claim.booleans.contains(chunk), "a boolean array has a byte that is neither 0 nor 1");
 }
 
 }  // namespace
@@ -50,38 +55,68 @@ store::Blob UserChunks::put(const std::string& user, std::span<const ByteView> p
   store::Blob blob{std::vector<ChunkRef>(pieces.size())};
   parallel_for(pieces.size(), kParallelPuts, [&](size_t i) {
     blob.chunks[i] = store_.put_chunk(pieces[i]);
-    store_.put_chunk(receipt(key, user, blob.chunks[i], holds_only_booleans(pieces[i])), store::Grace::extended);
+    const bool booleans = holds_only_booleans(pieces[i]);
+    store_.put_chunk(receipt(key, user, blob.chunks[i], booleans), store::Grace::extended);
+    sent_.add({user, blob.chunks[i]}, booleans);
   });
   return blob;
 }
 
-std::vector<ChunkRef> UserChunks::missing(const std::string& user, const Claim& claim) {
+void UserChunks::put_enclosed(const std::string& user, const std::map<ChunkRef, Bytes>& pieces) {
+  std::vector<ByteView> fresh;
+  for (const auto& [chunk, bytes] : pieces) {
+    if (!held_.find({user, chunk})) fresh.emplace_back(bytes);
+  }
+  parallel_for(fresh.size(), kParallelSmallPuts, [&](size_t i) { held_.add({user, store_.put_chunk(fresh[i])}, {}); });
+}
+
+std::map<ChunkRef, bool> UserChunks::read_receipts(const std::string& user, std::span<const ChunkRef> chunks) {
   const Bytes key = secret();
   std::vector<ChunkRef> receipts;
-  for (const ChunkRef& chunk : claim.chunks) {
-    for (const bool booleans : {false, true}) {
-      receipts.push_back(store::chunk_of(receipt(key, user, chunk, booleans)));
-    }
+  for (const ChunkRef& chunk : chunks) {
+    for (const bool booleans : {false, true}) receipts.push_back(store::chunk_of(receipt(key, user, chunk, booleans)));
   }
   const std::vector<ChunkRef> not_held = store_.missing(receipts, store::Grace::extended);
   const std::set<ChunkRef> absent(not_held.begin(), not_held.end());
 
-  std::vector<ChunkRef> sent, missing;
-  for (auto next = receipts.begin(); const ChunkRef& chunk : claim.chunks) {
-    const bool as_bytes = !absent.contains(*next++), as_booleans = !absent.contains(*next++);
-    (as_bytes || as_booleans ? sent : missing).push_back(chunk);
-    require(!as_bytes || !claim.booleans.contains(chunk), "a boolean array has a byte that is neither 0 nor 1");
+  std::map<ChunkRef, bool> found;
+  for (auto next = receipts.begin(); const ChunkRef& chunk : chunks) {
+    for (const bool booleans : {false, true}) {
+      if (!absent.contains(*next++)) found.emplace(chunk, booleans);
+    }
   }
-  std::ranges::copy(store_.missing(sent), std::back_inserter(missing));
-  return missing;
+  return found;
 }
 
-void UserChunks::keep(const std::set<ChunkRef>& chunks) {
-  if (chunks.empty()) return;
-  // Such a chunk is short of copies, as when one of its homes is down before repair has reached another.
-  for (const ChunkRef& chunk : store_.missing(std::vector(chunks.begin(), chunks.end()))) {
-    store_.put_chunk(store_.read_chunk(chunk));
+std::vector<ChunkRef> UserChunks::missing(const std::string& user, const Claim& claim) {
+  std::vector<ChunkRef> unknown;
+  for (const ChunkRef& chunk : claim.chunks) {
+    if (const std::optional<bool> booleans = sent_.find({user, chunk})) {
+      check_booleans(claim, chunk, *booleans);
+    } else {
+      unknown.push_back(chunk);
+    }
   }
+  std::map<ChunkRef, bool> receipts = read_receipts(user, unknown);
+  std::vector<ChunkRef> sent;
+  for (const auto& [chunk, booleans] : receipts) {
+    check_booleans(claim, chunk, booleans);
+    sent.push_back(chunk);
+  }
+  for (const ChunkRef& gone : store_.missing(sent)) receipts.erase(gone);
+  for (const auto& [chunk, booleans] : receipts) sent_.add({user, chunk}, booleans);
+  std::erase_if(unknown, [&](const ChunkRef& chunk) { return receipts.contains(chunk); });
+  return unknown;
+}
+
+void UserChunks::keep(const std::string& user, const std::set<ChunkRef>& chunks) {
+  std::vector<ChunkRef> unknown;
+  for (const ChunkRef& chunk : chunks) {
+    if (!held_.find({user, chunk})) unknown.push_back(chunk);
+  }
+  // Such a chunk is short of copies, as when one of its homes is down before repair has reached another.
+  for (const ChunkRef& chunk : store_.missing(unknown)) store_.put_chunk(store_.read_chunk(chunk));
+  for (const ChunkRef& chunk : unknown) held_.add({user, chunk}, {});
 }
 
 }  // namespace loomsplit::api

@@ -107,7 +107,7 @@ void Users::remove(const std::string& name) {
 
 std::vector<Caller> Users::list() const {
   std::vector<Caller> users{{std::string(kFirstAdmin), true}};
-  for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(user_key(""))).entries) {
+  for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(user_key("")))) {
     users.push_back(caller_in(entry));
   }
   return users;

@@ -167,12 +167,9 @@ void Election::resign(const Term& term) {
 }
 
 void Election::publish(const std::optional<Leader>& leader, const std::optional<Term>& term) {
-  {
-    const std::lock_guard lock(mutex_);
-    term_ = term;
-    if (std::exchange(leader_, leader) == leader) return;
-  }
-  if (options_.on_leader) options_.on_leader(leader);
+  const std::lock_guard lock(mutex_);
+  term_ = term;
+  leader_ = leader;
 }
 
 Duration Election::patience() const {

@@ -46,7 +46,6 @@ struct ElectionOptions {
   /// These are called one at a time from the election's thread, and must return quickly.
   std::function<void(const Term&)> on_elected;
   std::function<void()> on_deposed;  ///< Ends every term, except one that is ended by the destructor.
-  std::function<void(const std::optional<Leader>&)> on_leader;  ///< Whenever `leader()` changes.
 };
 
 /// Campaigns from construction to destruction, again after each lost term. Thread-safe.

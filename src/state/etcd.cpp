@@ -101,21 +101,20 @@ std::optional<Entry> Etcd::get(const Bytes& key, Deadline deadline) {
   return first_of(gateway_->read("/v3/kv/range", encode(KeyRange{key, {}}), resolve(deadline)));
 }
 
-Listing Etcd::range(const KeyRange& keys, const RangeOptions& options, Deadline deadline) {
-  Listing listing{.revision = options.at};
-  const size_t limit = options.limit == 0 ? SIZE_MAX : options.limit;
-  for (KeyRange rest = keys;;) {
+std::vector<Entry> Etcd::range(const KeyRange& keys, size_t limit) {
+  std::vector<Entry> entries;
+  for (KeyRange rest = keys; entries.size() < limit; rest.begin = entries.back().key + '\0') {
     Json request = encode(rest);
-    request["limit"] = std::min(kPageEntries, limit - listing.entries.size());
-    request["revision"] = listing.revision;
-    const Json page = gateway_->read("/v3/kv/range", request, resolve(deadline));
-
-    if (listing.revision == 0) listing.revision = revision_of(page);
-    std::ranges::move(entries_of(page), std::back_inserter(listing.entries));
-    listing.more = page.value("more", false);
-    if (!listing.more || listing.entries.size() == limit) return listing;
-    rest.begin = listing.entries.back().key + '\0';
+    request["limit"] = std::min(kPageEntries, limit - entries.size());
+    const Json page = gateway_->read("/v3/kv/range", request, resolve({}));
+    std::ranges::move(entries_of(page), std::back_inserter(entries));
+    if (!page.value("more", false)) break;
   }
+  return entries;
+}
+
+Revision Etcd::revision() {
+  return revision_of(gateway_->read("/v3/kv/range", encode(KeyRange{Bytes(1, '\0'), {}}), resolve({})));
 }
 
 size_t Etcd::count(const KeyRange& keys, Deadline deadline) {

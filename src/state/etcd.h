@@ -33,17 +33,6 @@ struct EtcdOptions {
   Duration timeout = std::chrono::seconds(10);          ///< For each call that is given no deadline.
 };
 
-struct RangeOptions {
-  size_t limit = 0;  ///< The most entries to return; 0 means all.
-  Revision at = 0;   ///< 0 means now.
-};
-
-struct Listing {
-  std::vector<Entry> entries;
-  Revision revision = 0;  ///< The entries are a snapshot of this revision.
-  bool more = false;      ///< Whether `limit` left some out.
-};
-
 struct DatabaseSize {
   uint64_t file_bytes = 0;  ///< It never shrinks, and etcd's quota applies to it.
   uint64_t used_bytes = 0;
@@ -51,7 +40,7 @@ struct DatabaseSize {
 
 /// Thread-safe. Reads are linearizable. Calls move on to another member when one doesn't answer, but a write that may
 /// have arrived is never sent twice. Throws `unavailable` at the deadline, `refused` when etcd is overloaded, and
-/// `invalid` for a request that is too large or a revision that is compacted.
+/// `invalid` for a request that is too large.
 class Etcd {
  public:
   using Deadline = std::optional<Instant>;
@@ -62,9 +51,11 @@ class Etcd {
   const EtcdOptions& options() const { return options_; }
 
   std::optional<Entry> get(const Bytes& key, Deadline deadline = {});
-  /// Reads a long range in pages, each with its own timeout unless a deadline is given.
-  Listing range(const KeyRange& keys, const RangeOptions& options = {}, Deadline deadline = {});
+  /// The first `limit` entries. A long range is read in pages, each with its own timeout, and isn't a snapshot, which
+  /// compaction could take away meanwhile. It has every key that is there throughout.
+  std::vector<Entry> range(const KeyRange& keys, size_t limit = SIZE_MAX);
   size_t count(const KeyRange& keys, Deadline deadline = {});
+  Revision revision();
 
   /// Durable on a majority once it returns. Throws `OutcomeUnknown` if the answer is lost.
   Outcome commit(const Transaction& transaction, Deadline deadline = {});

@@ -65,9 +65,24 @@ def test_an_upload_can_be_used_listed_read_and_deleted(cluster, job):
     assert np.array_equal(cluster.uploaded(handle.id).read(), job.x)
     run = cluster.submit(job.graph, {**job.inputs, "x": handle})
     handle.delete()
+    handle.delete()  # As after a lost answer.
     job.check(run.result())
     with pytest.raises(ls.NotFound, match="input `x`"):
         cluster.submit(job.graph, {**job.inputs, "x": handle})
+
+
+def test_a_deleted_result_is_not_served_from_a_coordinators_memory(cluster, job):
+    run = cluster.submit(job.graph, job.inputs)
+    job.check(run.result())
+    run.delete()
+
+    def is_gone():
+        try:
+            cluster._session.exchange("GET", f"/v1/runs/{run.id}/outputs/data", [], "application/json", {})
+        except ls.NotFound:
+            return True
+
+    eventually(is_gone, 30, pause=0.2)
 
 
 def test_an_upload_expires(cluster, job):

@@ -5,16 +5,15 @@
 #include "base/parallel.h"
 #include "base/sleep.h"
 #include "coordinator/service/documents.h"
-#include "coordinator/service/record_table.h"
 
 namespace loomsplit::coordinator {
 namespace {
 
-/// Each compaction goes up to where the last one looked, so a paged read has this long to finish.
+/// Each compaction goes up to where the last one looked. Before 3.4.32, a crash while etcd compacts its newest revision
+/// can set revisions back.
 constexpr Duration kCompactEvery = std::chrono::seconds(10);
 /// A compaction goes through all keys, however little it frees.
 constexpr state::Revision kLeastToCompact = 500;
-constexpr Duration kMaintainEvery = std::chrono::seconds(15);
 /// A large store is passed over less often, so that passes take a small part of the time.
 constexpr int kRestPerWork = 10;
 constexpr Duration kLongestRest = std::chrono::minutes(5);
@@ -30,7 +29,7 @@ void Janitor::set_extra_roots(UsersLiveChunks roots) {
 
 std::optional<store::MaintenanceReport> Janitor::last_report() const {
   const std::lock_guard lock(report_mutex_);
-  return last_report_;
+  return router_.leader() == reported_by_ ? last_report_ : std::nullopt;
 }
 
 void Janitor::compact(const std::stop_token& stop) {
@@ -40,7 +39,7 @@ void Janitor::compact(const std::stop_token& stop) {
     const std::optional<state::Revision> old = std::exchange(seen, std::nullopt);
     if (!router_.elected()) continue;
     try {
-      seen = current_revision(etcd_);
+      seen = etcd_.revision();
       if (!old || *old - compacted < kLeastToCompact) continue;
       compacted = *old;
       etcd_.compact(compacted);
@@ -51,21 +50,28 @@ void Janitor::compact(const std::stop_token& stop) {
 }
 
 void Janitor::maintain(const std::stop_token& stop) {
-  for (Duration rest = kMaintainEvery; sleep_for(rest, stop);) {
+  Instant next_pass;
+  for (std::optional<state::Leader> last_leader; sleep_for(maintain_every_, stop);) {
+    const std::optional<state::Leader> leader = router_.leader();
+    const bool is_new_term = std::exchange(last_leader, leader) != leader;
     if (!router_.elected()) {
       known_.clear();
-      continue;
+    } else if (const Instant began = Clock::now(); is_new_term || began >= next_pass) {
+      pass(leader, stop);
+      next_pass = Clock::now() + std::min(kRestPerWork * (Clock::now() - began), kLongestRest);
     }
-    const Instant began = Clock::now();
-    try {
-      store::MaintenanceReport report = store::Maintenance(store_).run([&] { return live_chunks(stop); }, stop);
-      if (!report.lost.empty()) spdlog::error("the store has lost {} chunks that are in use", report.lost.size());
-      const std::lock_guard lock(report_mutex_);
-      last_report_ = std::move(report);
-    } catch (const std::exception& error) {
-      spdlog::warn("the store wasn't repaired and collected this time: {}", error.what());
-    }
-    rest = std::clamp(kRestPerWork * (Clock::now() - began), kMaintainEvery, kLongestRest);
+  }
+}
+
+void Janitor::pass(const std::optional<state::Leader>& leader, const std::stop_token& stop) {
+  try {
+    store::MaintenanceReport report = store::Maintenance(store_).run([&] { return live_chunks(stop); }, stop);
+    if (!report.lost.empty()) spdlog::error("the store has lost {} chunks that are in use", report.lost.size());
+    const std::lock_guard lock(report_mutex_);
+    last_report_ = std::move(report);
+    reported_by_ = leader;
+  } catch (const std::exception& error) {
+    spdlog::warn("the store wasn't repaired and collected this time: {}", error.what());
   }
 }
 

@@ -61,14 +61,14 @@ std::vector<RunRecord> RecordTable::read_runs() {
   std::vector<RunRecord> runs;
   state::KeyRange rest = state::KeyRange::with_prefix(kRunsPrefix);
   while (true) {
-    const state::Listing next = persist([&] { return etcd_.range(rest, {.limit = 1}); });
-    if (next.entries.empty()) return runs;
-    const RunId first = from_stored<RunRecord>(next.entries.front().value).id;
+    const std::vector<state::Entry> next = persist([&] { return etcd_.range(rest, 1); });
+    if (next.empty()) return runs;
+    const RunId first = from_stored<RunRecord>(next.front().value).id;
     std::vector<std::vector<RunRecord>> pages(kPagesInRound);
     parallel_for(pages.size(), kPagesAtOnce, [&](size_t page) {
       const state::KeyRange keys{key_of(first + page * kIdsInPage), key_of(first + (page + 1) * kIdsInPage)};
-      const state::Listing listing = persist([&] { return etcd_.range(keys); });
-      for (const state::Entry& entry : listing.entries) pages[page].push_back(from_stored<RunRecord>(entry.value));
+      const std::vector<state::Entry> entries = persist([&] { return etcd_.range(keys); });
+      for (const state::Entry& entry : entries) pages[page].push_back(from_stored<RunRecord>(entry.value));
     });
     for (std::vector<RunRecord>& page : pages) std::ranges::move(page, std::back_inserter(runs));
     rest.begin = key_of(first + kPagesInRound * kIdsInPage);
@@ -122,7 +122,5 @@ double recorded_age(state::Etcd& etcd) {
   const std::optional<state::Entry> cluster = etcd.get(kClusterKey);
   return cluster ? from_stored<ClusterRecord>(cluster->value).age : 0;
 }
-
-state::Revision current_revision(state::Etcd& etcd) { return etcd.range({kSequenceKey, {}}).revision; }
 
 }  // namespace loomsplit::coordinator

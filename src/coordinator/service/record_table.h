@@ -39,7 +39,4 @@ class RecordTable {
 /// Reads `ClusterRecord::age`, on any coordinator.
 double recorded_age(state::Etcd& etcd);
 
-/// Reads etcd's current revision.
-state::Revision current_revision(state::Etcd& etcd);
-
 }  // namespace loomsplit::coordinator

@@ -62,6 +62,51 @@ TEST_F(UploadsTest, SendingChunksAddsNothingToEtcdAndAnUploadsOwnerIsRemembered)
   EXPECT_THAT(uploads.live_chunks(), testing::ElementsAre(testing::Key("ada")));
 }
 
+TEST_F(UploadsTest, WhatTheStoreHasJustConfirmedForAUserIsNotAskedAgain) {
+  const auto array = send("ada", "abcd"), borrowed = send("ada", "efgh");
+  const std::map<store::ChunkRef, Bytes> enclosed{{store::chunk_of("ijkl"), "ijkl"}};
+  Claim claim, as_booleans;
+  claim.add(array);
+  as_booleans.add({{DType::boolean, {4}}, array.blob});
+  const auto submit = [&](UserChunks& through) {
+    EXPECT_TRUE(through.missing("ada", claim).empty());
+    through.keep("ada", {borrowed.blob.chunks[0]});
+    through.put_enclosed("ada", enclosed);
+  };
+  UserChunks trusting(store, etcd, std::chrono::hours(1)), forgetful(store, etcd, {});
+  submit(trusting);
+  submit(forgetful);
+  EXPECT_EQ(trusting.missing("grace", claim), array.blob.chunks);
+  EXPECT_THROW(trusting.missing("ada", as_booleans), Error);
+
+  nodes.stop(0);
+  EXPECT_NO_THROW(submit(trusting));
+  EXPECT_THROW(trusting.put_enclosed("grace", enclosed), Error);
+  EXPECT_THROW(submit(forgetful), Error);
+}
+
+TEST_F(UploadsTest, AChunkThatIsGoneIsNotRememberedAsThere) {
+  Claim claim;
+  claim.add(send("ada", "abcd"));
+  collect();
+  UserChunks trusting(store, etcd, std::chrono::hours(1));
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(trusting.missing("ada", claim).size(), 1);
+    EXPECT_THROW(trusting.keep("ada", claim.chunks), Error);
+  }
+}
+
+TEST_F(UploadsTest, ACrowdedEtcdTakesNoNewArray) {
+  const auto old = send("ada", "abcd"), fresh = send("ada", "efgh");
+  const std::string id = uploads.add("ada", old, "", {}).at("id");
+  Uploads crowded(store, etcd, std::chrono::hours(1), /*max_etcd_bytes=*/1);
+  EXPECT_THAT([&] { crowded.add("ada", fresh, "", {}); },
+              testing::Throws<Error>(testing::Property(&Error::kind, ErrorKind::refused)));
+  EXPECT_EQ(crowded.add("ada", old, "", {}).at("id"), id);
+  crowded.remove("ada", id);
+  EXPECT_TRUE(crowded.list("ada").empty());
+}
+
 TEST_F(UploadsTest, AnArraySurvivesCollectionUntilItsLastOwnerDeletesIt) {
   const auto array = send("ada", "abcd");
   const std::string id = uploads.add("ada", array, "", {}).at("id");

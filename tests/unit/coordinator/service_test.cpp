@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "coordinator/coordinator.h"
+#include "coordinator/service/janitor.h"
 #include "coordinator/service/record_table.h"
 #include "graph/builder.h"
 #include "graph/file.h"
@@ -57,7 +58,7 @@ TEST_F(Records, ADeposedSchedulerCanNeitherWriteNorConfirm) {
 TEST_F(Records, AWriteWhoseAnswerIsLostTakesEffectOnce) {
   RecordTable table = new_term();
   table.open();
-  const state::Revision before = current_revision(etcd);
+  const state::Revision before = etcd.revision();
   server.pause();
   const std::jthread waker([&] {
     std::this_thread::sleep_for(3s);
@@ -65,7 +66,7 @@ TEST_F(Records, AWriteWhoseAnswerIsLostTakesEffectOnce) {
   });
   table.commit({.runs = {{.id = 1, .attempts = 1}}});
   table.commit({.runs = {{.id = 1, .attempts = 2}}});
-  EXPECT_EQ(current_revision(etcd), before + 2);
+  EXPECT_EQ(etcd.revision(), before + 2);
   EXPECT_EQ(new_term().open().runs.at(0).attempts, 2);
 }
 
@@ -113,6 +114,40 @@ TEST_F(Service, AnyCoordinatorAnswersAndASuccessorKnowsEverything) {
   EXPECT_TRUE(eventually([&] {
     return json::parse(runs.status(ann, receipts[2].run, {}))["queue"]["reason"] == "no worker is available";
   }));
+}
+
+TEST_F(Service, ADeletionMayBeRepeatedAlsoAtASuccessor) {
+  auto first = start("a");
+  const auto second = start("b");
+  RunService& runs = second->runs();
+  const RunId run = runs.submit(ann, submission(*second, 0, ""));
+  runs.cancel(ann, run);
+  runs.erase(ann, run);
+  EXPECT_NO_THROW(runs.erase(ann, run));
+  first.reset();
+  EXPECT_NO_THROW(runs.erase(ann, run));
+  EXPECT_EQ(kind_thrown([&] { runs.status(ann, run, {}); }), ErrorKind::not_found);
+}
+
+TEST_F(Service, AReportOnTheStoreEndsWithItsTerm) {
+  state::Etcd etcd(server.options());
+  store::Client store(storage.refs, storage.credentials);
+  Driver driver({}, etcd, store);
+  const state::Election election(etcd, {.name = "a",
+                                        .on_elected = [&](const state::Term& term) { driver.begin_term(term); },
+                                        .on_deposed = [&] { driver.end_term(); }});
+  Router router(driver, election, storage.credentials);
+  Janitor janitor(router, etcd, store, 50ms);
+  const auto no_uploads = [] { return ChunksByUser{}; };
+  janitor.set_extra_roots(no_uploads);
+  ASSERT_TRUE(eventually([&] { return janitor.last_report().has_value(); }));
+
+  janitor.set_extra_roots({});  // Passes now fail.
+  const state::Revision deposed_at = etcd.commit({.then = {state::Operation::erase("election/leader")}}).revision;
+  ASSERT_TRUE(eventually([&] { return std::cmp_greater(election.term().value_or(state::Term{}).epoch, deposed_at); }));
+  EXPECT_FALSE(janitor.last_report());
+  janitor.set_extra_roots(no_uploads);
+  EXPECT_TRUE(eventually([&] { return janitor.last_report().has_value(); }));
 }
 
 TEST_F(Service, WithoutEtcdItIsUnhealthyAndThenRecovers) {

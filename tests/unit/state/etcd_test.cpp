@@ -51,30 +51,26 @@ TEST_F(EtcdTest, TransactionTakesOneBranch) {
   EXPECT_FALSE(etcd.get("a"));
 }
 
-TEST_F(EtcdTest, ReadsLongRangesInPages) {
+TEST_F(EtcdTest, ReadsLongRangesInPagesWhileHistoryIsCompacted) {
   for (int batch = 0; batch < 5; ++batch) {
     Transaction fill;
     for (int i = 0; i < 500; ++i) fill.then.push_back(Operation::put(fmt::format("r/{:04}", batch * 500 + i), "v"));
     etcd.commit(fill);
   }
-  const Revision before = etcd.put("r0", "outside");
-  Transaction thin;
-  for (int i = 0; i < 100; ++i) thin.then.push_back(Operation::erase(fmt::format("r/{:04}", i)));
-  etcd.commit(thin);
+  etcd.put("r0", "outside");
   const KeyRange keys = KeyRange::with_prefix("r/");
+  const std::jthread compactor([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) etcd.compact(etcd.put("other", ""));
+  });
 
-  const Listing all = etcd.range(keys, {.at = before});
-  ASSERT_EQ(all.entries.size(), 2500);
-  for (int i = 0; i < 2500; ++i) ASSERT_EQ(all.entries[i].key, fmt::format("r/{:04}", i));
-  EXPECT_EQ(etcd.count(keys), 2400);
+  const std::vector<Entry> all = etcd.range(keys);
+  ASSERT_EQ(all.size(), 2500);
+  for (int i = 0; i < 2500; ++i) ASSERT_EQ(all[i].key, fmt::format("r/{:04}", i));
+  EXPECT_EQ(etcd.count(keys), 2500);
 
-  const Listing last = etcd.range(keys, {.limit = 1200});
-  EXPECT_TRUE(last.more);
-  EXPECT_EQ(last.entries.back().key, "r/1299");
-  EXPECT_EQ(last.entries.back().value, "v");
-
-  etcd.compact(last.revision);
-  EXPECT_THAT([&] { etcd.range(keys, {.at = before}); }, fails_as(ErrorKind::invalid));
+  const std::vector<Entry> some = etcd.range(keys, 1200);
+  EXPECT_EQ(some.back().key, "r/1199");
+  EXPECT_EQ(some.back().value, "v");
 }
 
 TEST_F(EtcdTest, RefusesAnOversizedTransaction) {

@@ -17,6 +17,7 @@
 #include "partition/simplify/outputs.h"
 #include "partition/traffic/exchanges.h"
 #include "partition/traffic/mirrors.h"
+#include "partition/traffic/shared_loads.h"
 #include "partition/traffic/slices.h"
 #include "partition/traffic/sums.h"
 #include "partition/verify.h"
@@ -44,6 +45,7 @@ void reduce_traffic(Graph& graph, const Target& target) {
   mirror_halos(graph);
   narrow_loads(graph);  // A mirror may start from a slice of an input.
   exchange_among_machines(graph, target);
+  share_loads(graph);
 }
 
 plan::Plan lower(Graph graph, const Target& target) {

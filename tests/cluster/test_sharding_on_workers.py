@@ -64,3 +64,21 @@ def test_a_sweep_over_a_matrix_that_is_an_input(cluster):
     graph, cases = ls.trace(smooth, A=MATRIX, b=b), [{"b": b}, {"b": b, "A": 2 * MATRIX}]
     for run, case in zip(cluster.sweep(graph, cases, shared={"A": MATRIX}), cases):
         assert run.result()["x"].tobytes() == ls.run_local(graph, {"A": MATRIX, **case})["x"].tobytes()
+
+
+@pytest.mark.parametrize("workers", [1, 3])
+def test_many_overlapping_slices_of_an_input_and_of_a_constant(cluster, workers):
+    rows, table = 30_000, uniform(4, 30_040, 3)
+
+    def filtered(x):
+        def body(_, y):
+            for tap in range(1, 40):
+                with ls.device(tap % 3):
+                    y = 0.5 * y + x[tap:rows + tap] * ls.asarray(table)[tap:rows + tap, 1:2] + x[tap, 2]
+            return y
+
+        return {"y": ls.fori_loop(0, 3, body, x[:rows])}
+
+    inputs = {"x": uniform(5, 30_040, 3)}
+    graph = ls.trace(filtered, **inputs)
+    assert digest(cluster.submit(graph, inputs, workers=workers).result(120)) == digest(ls.run_local(graph, inputs))

@@ -46,6 +46,14 @@ uint32_t loop_depth(const Graph& graph, RegionId region);
 /// Where a slice starts in its operand, in bytes, if it is one unbroken range.
 std::optional<uint64_t> contiguous_offset(const Type& whole, const Attrs& slice);
 
+/// Where an input or constant node starts in its array, in bytes. The passes append this to its attributes.
+inline int64_t load_offset(const Node& ambient) { return ambient.attrs.size() > 1 ? ambient.attrs[1] : 0; }
+inline ByteView constant_bytes(const Graph& graph, const Node& constant) {
+  return ByteView(graph.constants[constant.attrs[0]]).substr(load_offset(constant), constant.type.bytes());
+}
+/// A tape holds its own copy of a small constant. Larger ones get a slot, so that blocks share them.
+inline bool is_embedded(const Node& node) { return node.op == Op::constant && node.type.bytes() <= 64; }
+
 /// Which bytes of a loop's state, as the user wrote it, a param holds. The passes append this to its attributes.
 struct PieceOfState {
   uint32_t piece = 0;

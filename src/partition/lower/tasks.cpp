@@ -6,6 +6,7 @@
 #include <map>
 #include <span>
 
+#include "base/error.h"
 #include "base/parallel.h"
 #include "partition/common/cost.h"
 #include "partition/common/structure.h"
@@ -20,8 +21,8 @@ using plan::SlotId;
 using plan::Task;
 using plan::TaskKind;
 
-/// Larger constants get a slot, so that blocks share them.
-constexpr int64_t kLargestEmbeddedConstant = 64;
+/// Over all workers. The scheduler holds every worker's plan, so more could take all its memory.
+constexpr uint64_t kMostConstantBytes = uint64_t{8} << 30;
 constexpr size_t kNodesAThread = 4000;
 
 /// One worker's nodes, in program order.
@@ -114,10 +115,8 @@ class Lowerer {
     if (!added) return id;
     const Node& node = graph_[value];
     frame().slots.push_back({value, static_cast<uint64_t>(node.type.bytes()), scope_of_.at(node.region)});
-    if (node.op == Op::constant) worker_.plan.constants.push_back({id, graph_.constants[node.attrs[0]]});
-    if (node.op == Op::input) {
-      worker_.plan.inputs.push_back(range(value, node.attrs[0], node.attrs.size() > 1 ? node.attrs[1] : 0, id));
-    }
+    if (node.op == Op::constant) worker_.plan.constants.push_back({.slot = id});
+    if (node.op == Op::input) worker_.plan.inputs.push_back(range(value, node.attrs[0], load_offset(node), id));
     return id;
   }
 
@@ -162,9 +161,7 @@ class Lowerer {
     for (const NodeId id : group) {
       if (!has_kernel(graph_[id].op)) continue;
       for (const NodeId input : graph_[id].operands) {
-        const bool embedded =
-            graph_[input].op == Op::constant && graph_[input].type.bytes() <= kLargestEmbeddedConstant;
-        if (!embedded && known.insert(input).second) block.inputs.push_back(input);
+        if (!is_embedded(graph_[input]) && known.insert(input).second) block.inputs.push_back(input);
       }
       known.insert(id);
       block.ops.push_back(id);
@@ -244,6 +241,22 @@ class Lowerer {
   absl::flat_hash_map<RegionId, ScopeId> scope_of_;
 };
 
+void copy_constants(const Graph& graph, std::vector<LoweredWorker>& workers) {
+  const auto for_each_constant = [&](auto visit) {
+    for (LoweredWorker& worker : workers) {
+      const std::vector<plan::Slot>& slots = worker.frame(plan::kRootFrame).slots;
+      for (auto& [slot, data] : worker.plan.constants) visit(data, constant_bytes(graph, graph[slots[slot].value]));
+    }
+  };
+  uint64_t total = 0;
+  for_each_constant([&](Bytes& /*copy*/, ByteView source) { total += source.size(); });
+  require(total <= kMostConstantBytes,
+          "the workers' copies of the graph's constants would take {} MiB, and may take {}: pass large constants as "
+          "inputs",
+          total >> 20, kMostConstantBytes >> 20);
+  for_each_constant([](Bytes& copy, ByteView source) { copy = source; });
+}
+
 }  // namespace
 
 std::vector<LoweredWorker> make_tasks(const Graph& graph, const Participants& participants, const Blocks& blocks,
@@ -253,6 +266,7 @@ std::vector<LoweredWorker> make_tasks(const Graph& graph, const Participants& pa
   parallel_for(workers, threads_for(graph.nodes.size(), kNodesAThread), [&](size_t rank) {
     lowered[rank] = Lowerer(graph, participants, blocks, std::move(shares[rank]), rank).run();
   });
+  copy_constants(graph, lowered);
   return lowered;
 }
 

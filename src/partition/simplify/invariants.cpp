@@ -44,7 +44,7 @@ bool is_safe_take(const Graph& graph, const Node& node) {
   if (node.op != Op::take || graph[node.operands[1]].op != Op::constant) return false;
   const Node& indices = graph[node.operands[1]];
   std::vector<int64_t> values(indices.type.elements());
-  std::ranges::copy(graph.constants[indices.attrs[0]], reinterpret_cast<char*>(values.data()));
+  std::ranges::copy(constant_bytes(graph, indices), reinterpret_cast<char*>(values.data()));
   const int64_t size = graph[node.operands[0]].type.shape[node.attrs[0]];
   return std::ranges::all_of(values, [&](int64_t index) { return index >= -size && index < size; });
 }

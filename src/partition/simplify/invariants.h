@@ -7,7 +7,8 @@ namespace loomsplit::partition {
 /// State that a body passes on unchanged becomes a captured value, so it is neither sent again nor saved.
 void drop_unchanging_state(Graph& graph);
 
-/// Moves out of each loop what is the same in every iteration, unless it can fail or would take more memory.
+/// Moves out of each loop what is the same in every iteration, unless it can fail or has more elements than its
+/// operands.
 void hoist_invariants(Graph& graph);
 
 }  // namespace loomsplit::partition

@@ -9,12 +9,11 @@ namespace {
 NodeId load_range(Graph& graph, Editor& editor, NodeId whole, uint64_t offset, const Type& type) {
   Node part = graph[whole];
   part.type = type;
-  if (part.op == Op::input) {
-    part.attrs.resize(2);
-    part.attrs[1] += static_cast<int64_t>(offset);
-  } else if (type.bytes() != graph[whole].type.bytes()) {
-    graph.constants.push_back(graph.constants[part.attrs[0]].substr(offset, type.bytes()));
-    part.attrs[0] = static_cast<int64_t>(graph.constants.size() - 1);
+  part.attrs.resize(2);
+  part.attrs[1] += static_cast<int64_t>(offset);
+  if (is_embedded(part)) {  // A tape knows nothing of offsets.
+    graph.constants.push_back(Bytes(constant_bytes(graph, part)));
+    part.attrs = {std::ssize(graph.constants) - 1};
   }
   return editor.prepend(kRootRegion, std::move(part));
 }

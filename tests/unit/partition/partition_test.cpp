@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/error.h"
 #include "graph/builder.h"
 #include "graph/prune.h"
 #include "partition/common/tree.h"
@@ -176,6 +177,37 @@ TEST(Partition, ShrinksWindowsToFitMemory) {
   const plan::Plan plan = partition(chain(4, false), target);
   EXPECT_LT(plan.loops[0].window, 32);
   for (const plan::WorkerPlan& worker : plan.workers) EXPECT_LE(worker.memory.total(), target.memory_bytes);
+}
+
+TEST(Partition, LoadsOverlappingSlicesOnce) {
+  constexpr int64_t kLength = 100'000, kTaps = 50;
+  for (const bool is_constant : {false, true}) {
+    GraphBuilder b;
+    const Type type{DType::float64, {kLength + kTaps}};
+    const NodeId x = is_constant ? b.constant(type, Bytes(type.bytes(), 0)) : b.input("x", type);
+    const NodeId state = b.begin_loop({b.input("y", {DType::float64, {kLength}})})[0];
+    b.begin_body(b.input("go", {DType::boolean, {}}));
+    NodeId y = state;
+    for (int64_t tap = 0; tap < kTaps; ++tap) y = b.op(Op::add, {y, b.op(Op::slice, {x}, {tap, 1, kLength})});
+    b.output("y", b.end_loop({y})[0]);
+    const plan::WorkerPlan worker = partition(prune(b.finish()), one_machine(1)).workers[0];
+    EXPECT_LT(worker.memory.inputs, 3 * type.bytes());
+    EXPECT_LT(worker.memory.scratch, 3 * type.bytes());
+    EXPECT_EQ(worker.frames.at(1).slots.size(), 2);
+  }
+}
+
+TEST(Partition, RefusesToCopyALargeConstantToEveryWorker) {
+  GraphBuilder b;
+  const Type type{DType::float64, {5 << 20}};
+  const NodeId table = b.constant(type, Bytes(type.bytes(), 0));
+  for (uint32_t device = 0; device < kMaxWorkers; ++device) {
+    b.set_device(device);
+    b.output(std::to_string(device), b.op(Op::sum, {table}, {0}));
+  }
+  const Graph graph = prune(b.finish());
+  EXPECT_THAT([&] { partition(graph, one_machine(kMaxWorkers)); },
+              ::testing::ThrowsMessage<Error>(::testing::HasSubstr("pass large constants as inputs")));
 }
 
 TEST(Span, IsNarrowWhereMessagesCostAndWideWhereHopsDo) {

@@ -62,7 +62,7 @@ class Outbox:
     """The chunks that one request names. Only those that the cluster asks for are sent."""
 
     def __init__(self, session: Session, progress: bool | None) -> None:
-        self._session = session
+        self.session = session
         self._progress = progress
         self._chunks: dict[str, Chunk] = {}
 
@@ -77,7 +77,7 @@ class Outbox:
     def post(self, path: str, body: Json) -> Json:
         for _ in range(_UPLOAD_ROUNDS):
             try:
-                return self._session.call("POST", path, body)
+                return self.session.call("POST", path, body)
             except MissingChunks as missing:
                 self._upload([self._chunks[name] for name in missing.hashes])
         raise Unavailable("the cluster keeps losing what was uploaded to it")
@@ -88,7 +88,7 @@ class Outbox:
             def send(span: slice) -> None:
                 parts = [chunk.data for chunk in chunks[span]]
                 sizes = ",".join(str(len(part)) for part in parts)
-                answer = self._session.exchange(
+                answer = self.session.exchange(
                     "POST", "/v1/chunks", parts, "application/octet-stream", {"sizes": sizes}
                 )
                 if [each["sha256"] for each in json.loads(answer)["chunks"]] != [each.sha256 for each in chunks[span]]:

@@ -20,7 +20,7 @@ from ._graph import Graph
 from ._handles import RunOutput, UploadedArray
 from ._http import Json, Session, segment
 from ._run import Run
-from .errors import Invalid, InvalidType, Refused
+from .errors import Invalid, InvalidType, LoomsplitError, Refused, Unavailable
 
 DEFAULT_URL = "http://127.0.0.1:7070"
 _RUNS_PER_REQUEST = 100
@@ -113,13 +113,7 @@ class Client:
                 {"key": f"{prefix}/{index}", "inputs": _describe(outbox, case, skip=common)}
                 for index, case in enumerate(checked)
             ]
-            receipts: list[Json] = []
-            for first in range(0, len(runs), _RUNS_PER_REQUEST):
-                batch = runs[first : first + _RUNS_PER_REQUEST]
-                try:
-                    receipts += outbox.post("/v1/sweeps", {**body, "runs": batch})["runs"]
-                except Refused as error:
-                    receipts += [{"error": {"message": str(error)}}] * len(batch)
+            receipts = _post_sweep(outbox, body, runs)
         return self._runs_of(receipts)
 
     def _runs_of(self, receipts: list[Json]) -> list[Run]:
@@ -288,7 +282,7 @@ def _describe(outbox: Outbox, inputs: Inputs, skip: Iterable[str] = ()) -> Json:
     for name in sorted(inputs.keys() - skip):
         value = inputs[name]
         if isinstance(value, (UploadedArray, RunOutput)):
-            described[name] = value._as_input()
+            described[name] = value._as_input(outbox.session)
         elif isinstance(value, np.ndarray) and (cost := max(value.nbytes, _LEAST_ENCLOSED_BYTES)) <= room:
             data = base64.b64encode(value.tobytes()).decode()
             described[name], room = {"dtype": value.dtype.name, "shape": value.shape, "data": data}, room - cost
@@ -297,6 +291,26 @@ def _describe(outbox: Outbox, inputs: Inputs, skip: Iterable[str] = ()) -> Json:
         else:
             raise InvalidType(f"a run needs the data of the input {name!r}, but got {type(value).__name__}")
     return described
+
+
+def _post_sweep(outbox: Outbox, body: Json, runs: list[Json]) -> list[Json]:
+    """Gives an id or an error for each run. No exception may hide the runs that earlier requests have started."""
+    receipts: list[Json] = []
+    for first in range(0, len(runs), _RUNS_PER_REQUEST):
+        batch = runs[first : first + _RUNS_PER_REQUEST]
+        try:
+            receipts += outbox.post("/v1/sweeps", {**body, "runs": batch})["runs"]
+        except LoomsplitError as error:
+            accepted = sum("id" in receipt for receipt in receipts)
+            if isinstance(error, Unavailable):
+                key = batch[0]["key"].rpartition("/")[0]
+                raise Unavailable(
+                    f"{error}; {accepted} of {len(runs)} runs are known to exist, and key={key!r} submits only the rest"
+                ) from None
+            if not accepted and not isinstance(error, Refused):
+                raise
+            receipts += [{"error": {"message": str(error)}}] * len(batch)
+    return receipts
 
 
 def _check_case(graph: Graph, shared: dict[str, Any], case: Inputs, index: int) -> Inputs:

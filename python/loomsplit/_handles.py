@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from ._chunks import download
 from ._http import Json, Session, segment
-from .errors import NotFound
+from .errors import Invalid, NotFound
 
 if TYPE_CHECKING:
     from ._run import Run
@@ -38,7 +38,8 @@ class UploadedArray:
     def _path(self) -> str:
         return f"/v1/arrays/{segment(self.id)}"
 
-    def _as_input(self) -> Json:
+    def _as_input(self, session: Session) -> Json:
+        """Its id comes from its contents, so it means the same on any cluster."""
         return {"array": self.id}
 
     def __repr__(self) -> str:
@@ -76,9 +77,17 @@ class RunOutput:
         names = ", ".join(output["name"] for output in outputs)
         raise NotFound(f"run {self.run.id} has no output {self.name!r}; it has {names}")
 
-    def _as_input(self) -> Json:
-        self._locate()
+    def _as_input(self, session: Session) -> Json:
+        description, _ = self._locate()
+        if session is not self.run._session and description not in self._outputs_through(session):
+            raise Invalid(f"{self!r} is on another cluster; pass its data instead, from read()")
         return {"run": self.run.id, "output": self.name}
+
+    def _outputs_through(self, session: Session) -> Json:
+        """Each cluster numbers its own runs, so for another client the id may mean another run."""
+        if session.call("GET", self.run._path)["state"] != "succeeded":
+            return []
+        return session.call("GET", f"{self.run._path}/outputs")["outputs"]
 
     def __repr__(self) -> str:
         return f"RunOutput(run {self.run.id}, {self.name!r})"

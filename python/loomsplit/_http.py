@@ -79,7 +79,7 @@ def _checked_authority(ca: str | os.PathLike[str] | None) -> str | None:
     return os.path.abspath(ca)
 
 
-def _open_pool(url: str, has_token: bool, ca: str | os.PathLike[str] | None) -> urllib3.HTTPConnectionPool:
+def _open_pool(url: str, has_token: bool, ca: str | None) -> urllib3.HTTPConnectionPool:
     try:
         parts = urlsplit(url)
         host, port = parts.hostname, parts.port
@@ -89,7 +89,7 @@ def _open_pool(url: str, has_token: bool, ca: str | os.PathLike[str] | None) -> 
         raise Invalid(f"{url!r} is not a cluster's URL, such as https://host:7070")
     if parts.scheme == "https":
         return urllib3.HTTPSConnectionPool(
-            host, port, maxsize=_KEPT_CONNECTIONS, cert_reqs="CERT_REQUIRED", ca_certs=_checked_authority(ca)
+            host, port, maxsize=_KEPT_CONNECTIONS, cert_reqs="CERT_REQUIRED", ca_certs=ca
         )
     if has_token and not _is_loopback(host):
         raise Invalid(f"a token is never sent unencrypted beyond this machine: use https in place of {url}")
@@ -97,11 +97,13 @@ def _open_pool(url: str, has_token: bool, ca: str | os.PathLike[str] | None) -> 
 
 
 class Session:
-    """Thread-safe."""
+    """Threads may share it, and so may forked processes."""
 
     def __init__(self, url: str, token: str | None, ca: str | os.PathLike[str] | None, user: str | None) -> None:
         self._urls = [part.strip() for part in url.split(",")]
-        self._pools = [_open_pool(each, token is not None, ca) for each in self._urls]
+        is_secure = any(each.lower().startswith("https:") for each in self._urls)
+        self._has_token, self._ca = token is not None, _checked_authority(ca) if is_secure else None
+        self._open_pools()
         self._preferred = 0
         self._transfers_are_slow = False
         self._headers: dict[str, str] = {}
@@ -110,6 +112,10 @@ class Session:
         if user is not None:
             self._headers["Loomsplit-User"] = _header_word("user's name", user)
         self._closed = False
+
+    def _open_pools(self) -> None:
+        self._pools = [_open_pool(each, self._has_token, self._ca) for each in self._urls]
+        self._pools_owner = os.getpid()
 
     def close(self) -> None:
         self._closed = True
@@ -167,6 +173,8 @@ class Session:
     ) -> bytes:
         if self._closed:
             raise Invalid("this client has been closed")
+        if self._pools_owner != os.getpid():
+            self._open_pools()  # On inherited connections, processes would read each other's answers.
         try:
             pool: Any = self._pools[index]  # urllib3 1 has no annotations.
             response = pool.urlopen(

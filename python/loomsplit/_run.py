@@ -6,6 +6,7 @@ import base64
 import math
 import os
 import time
+import warnings
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -15,8 +16,9 @@ from numpy.typing import NDArray
 
 from ._chunks import download
 from ._handles import RunOutput
-from ._http import POLL_SECONDS, Json, Session, segment
+from ._http import GIVE_UP_SECONDS, POLL_SECONDS, Json, Session, segment
 from ._progress import is_shown, run_bar
+from .errors import Unavailable
 
 _ENDED = ("succeeded", "failed", "cancelled")
 _REDRAW_SECONDS = 0.25
@@ -72,17 +74,34 @@ class Run:
         return dict(self._session.call("GET", f"{self._path}/report"))
 
     def logs(self, *, follow: bool = False) -> Iterator[LoggedValue]:
-        """The values that the graph has logged so far or, with `follow`, until the run ends."""
+        """The values that the graph has logged so far or, with `follow`, until the run ends.
+
+        Warns at the end if the run logged more than the cluster keeps.
+        """
         position = 0
         while True:
-            page = self._session.call("GET", f"{self._path}/logs", first=position, wait=POLL_SECONDS if follow else 0)
+            page = self._log_page(position, POLL_SECONDS) if follow else self._settled_log_page(position)
             for entry in page["entries"]:
                 value = np.frombuffer(base64.b64decode(entry["data"]), entry["dtype"]).reshape(entry["shape"])
                 iterations = {step["loop"]: step["iteration"] for step in entry["path"]}
                 yield LoggedValue(entry["name"], value.copy(), iterations)
             if page["complete"] or not (follow or page["entries"]):
+                if page["truncated"]:
+                    warnings.warn(f"run {self.id} logged more than the cluster keeps: the rest is lost", stacklevel=2)
                 return
             position = page["next"]
+
+    def _log_page(self, position: int, wait: float) -> Json:
+        return self._session.call("GET", f"{self._path}/logs", first=position, wait=wait)
+
+    def _settled_log_page(self, position: int) -> Json:
+        """A run can end a moment before its last values are stored. Those are waited for."""
+        page, deadline = self._log_page(position, 0), time.monotonic() + GIVE_UP_SECONDS
+        while not (page["entries"] or page["complete"]) and self.status()["state"] in _ENDED:
+            if time.monotonic() >= deadline:
+                raise Unavailable(f"run {self.id} has ended, but the cluster has yet to store the end of its log")
+            page = self._log_page(position, POLL_SECONDS)
+        return page
 
     def save_timeline(self, path: str | os.PathLike[str]) -> None:
         """Waits for a run that was submitted with `timeline=True`, and writes its trace in Chrome's format."""

@@ -1,6 +1,7 @@
 """The Python client, on a healthy cluster."""
 
 import json
+import multiprocessing
 import os
 import re
 import subprocess
@@ -121,6 +122,32 @@ def test_an_output_is_the_next_input(cluster, job):
         first.output("y").read()
 
 
+def test_an_output_of_another_cluster_is_not_taken_for_that_of_a_run_with_its_id(job):
+    with ls.LocalCluster(workers=1) as first, ls.LocalCluster(workers=1) as second:
+        run, namesake = first.submit(job.graph, job.inputs), second.submit(job.graph, {**job.inputs, "trips": 1})
+        assert run.id == namesake.id
+        namesake.wait()
+        inputs = {**job.inputs, "x": run.output("x")}
+        with pytest.raises(ls.Refused, match="another cluster"):
+            second.submit(job.graph, inputs)
+        job.check(ls.connect(first.url).submit(job.graph, inputs).result(), x=run.result()["x"])
+
+
+def test_forked_processes_each_get_their_own_results(cluster, job):
+    def submit_some(first):
+        for trips in range(first, first + 5):
+            job.check(cluster.submit(job.graph, {**job.inputs, "trips": trips}).result(60), trips=trips)
+
+    submit_some(0)  # It leaves a connection open.
+    children = [multiprocessing.get_context("fork").Process(target=submit_some, args=[5 * i]) for i in range(4)]
+    for child in children:
+        child.start()
+    submit_some(20)
+    for child in children:
+        child.join()
+    assert [child.exitcode for child in children] == [0] * 4
+
+
 def test_a_key_gives_one_run_and_is_refused_with_other_contents(cluster, job):
     with ThreadPoolExecutor(8) as pool:
         ids = set(pool.map(lambda _: cluster.submit(job.graph, job.inputs, key="once").id, range(8)))
@@ -142,6 +169,16 @@ def test_a_bad_case_stops_a_sweep_before_any_run(cluster, job):
     with pytest.raises(ls.Refused, match="case 1"):
         client.sweep(job.graph, [job.inputs, {"x": job.x}])
     assert client.runs() == []
+
+
+def test_a_case_that_only_the_cluster_finds_bad_does_not_hide_the_runs_before_it(cluster, job):
+    client = ls.connect(cluster.url, user="forgetful")
+    gone = client.upload(job.x)
+    gone.delete()
+    with pytest.raises(ls.SweepRefused, match="1 of 101.*no uploaded array") as refusal:
+        client.sweep(job.graph, [{}] * 100 + [{"x": gone}], shared=job.inputs)
+    *started, last = refusal.value.runs
+    assert last is None and {run.id for run in started} == {run["id"] for run in client.runs(limit=None)}
 
 
 def test_a_sweep_past_the_users_limit_tells_which_runs_exist(cluster, job):
@@ -205,6 +242,17 @@ def test_logged_values_and_the_timeline(cluster, tmp_path):
     assert list(run.logs(follow=True)) == expected == list(run.logs())
     run.save_timeline(tmp_path / "trace.json")
     assert len(json.loads((tmp_path / "trace.json").read_text())["traceEvents"]) > 1
+
+
+def test_a_log_that_was_cut_short_says_so(cluster):
+    def body(i, x):
+        ls.log("x", x)
+        return x + 1
+
+    x = np.zeros(1 << 13)
+    run = cluster.submit(ls.trace(lambda x: {"y": ls.fori_loop(0, 1100, body, x)}, x=x), {"x": x})
+    with pytest.warns(UserWarning, match="logged more than the cluster keeps"):
+        assert 0 < sum(1 for _ in run.logs(follow=True)) < 1100
 
 
 def test_progress_is_drawn_only_on_a_terminal_or_on_request(cluster, job, capsys):

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import http.server
 import json
+import re
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -80,6 +81,42 @@ def test_a_submission_whose_answer_is_lost_is_one_run(cluster, run_job):
     with proxy(cluster.url, lose_the_first) as url:
         _, user = run_job(url)
     assert [run["id"] for run in cluster.runs(user=user)] == lost
+
+
+def test_a_sweep_that_is_cut_short_can_be_finished_without_repeats(cluster, job):
+    answered = []
+
+    def answer_only_the_first(path, status, body):
+        if answered:
+            return None
+        if path == "/v1/sweeps" and status == 200:
+            answered.append(path)
+            patch.setattr(ls._http, "GIVE_UP_SECONDS", 0.5)
+        return body
+
+    cases = [job.inputs] * 101
+    with proxy(cluster.url, answer_only_the_first) as url, pytest.MonkeyPatch.context() as patch:
+        with pytest.raises(ls.Unavailable, match="100 of 101") as cut:
+            ls.connect(url, user="interrupted").sweep(job.graph, cases)
+    client = ls.connect(cluster.url, user="interrupted")
+    runs = client.sweep(job.graph, cases, key=re.search(r"key='(\w+)'", str(cut.value))[1])
+    assert {run.id for run in runs} == {run["id"] for run in client.runs(limit=None)}
+
+
+def test_the_log_of_a_run_that_has_ended_is_whole_even_if_it_is_stored_late(cluster):
+    unstored = [json.dumps({"entries": [], "next": 0, "complete": False, "truncated": False}).encode()] * 2
+
+    def store_late(path, status, body):
+        return unstored.pop() if "/logs" in path and unstored else body
+
+    def fn(x):
+        ls.log("x", x)
+        return {"x": x}
+
+    with proxy(cluster.url, store_late) as url:
+        run = ls.connect(url).submit(ls.trace(fn, x=1.0), {"x": 1.0})
+        run.wait()
+        assert list(run.logs()) == [("x", 1.0, {})]
 
 
 def test_a_damaged_download_is_never_returned(cluster, run_job):

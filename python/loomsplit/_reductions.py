@@ -22,22 +22,23 @@ def _reduce(op: str, x: Array, axis: Ints | None, keepdims: bool) -> Array:
     return expand_dims(result, axes) if keepdims else result
 
 
-def _summand(x: ArrayLike, dtype: npt.DTypeLike) -> Array:
+def accumulable(x: ArrayLike, dtype: npt.DTypeLike) -> Array:
+    """In the dtype that sums and products are made in."""
     array = asarray(x, dtype)
     return array if dtype is not None or array.dtype.kind == "f" else array.astype(INT64)
 
 
-def _count(x: Array, axis: Ints | None) -> int:
+def count_along(x: Array, axis: Ints | None) -> int:
     return math.prod(x.shape[i] for i in many_axes(axis, x.ndim))
 
 
 def sum(x: ArrayLike, axis: Ints | None = None, dtype: npt.DTypeLike = None, *, keepdims: bool = False) -> Array:
-    return _reduce("sum", _summand(x, dtype), axis, keepdims)
+    return _reduce("sum", accumulable(x, dtype), axis, keepdims)
 
 
 def mean(x: ArrayLike, axis: Ints | None = None, *, keepdims: bool = False) -> Array:
     array = asarray(x)
-    return sum(array, axis, None if array.dtype.kind == "f" else FLOAT64, keepdims=keepdims) / _count(array, axis)
+    return sum(array, axis, None if array.dtype.kind == "f" else FLOAT64, keepdims=keepdims) / count_along(array, axis)
 
 
 def max(x: ArrayLike, axis: Ints | None = None, *, keepdims: bool = False) -> Array:
@@ -75,14 +76,14 @@ def argmin(x: ArrayLike, axis: int | None = None, *, keepdims: bool = False) -> 
 
 
 def cumsum(x: ArrayLike, axis: int | None = None, dtype: npt.DTypeLike = None) -> Array:
-    return _along_axis("cumsum", _summand(x, dtype), axis)
+    return _along_axis("cumsum", accumulable(x, dtype), axis)
 
 
 def logsumexp(x: ArrayLike, axis: Ints | None = None, *, keepdims: bool = False) -> Array:
     """`log(sum(exp(x)))`, without overflow."""
     array = asarray(x)
     array, axes = array.astype(inexact(array.dtype)), many_axes(axis, array.ndim)
-    if _count(array, axes) == 0:
+    if count_along(array, axes) == 0:
         result = full([size for i, size in enumerate(array.shape) if i not in axes], -np.inf, array.dtype)
     else:
         top = max(array, axes)

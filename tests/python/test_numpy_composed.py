@@ -71,6 +71,11 @@ def test_moments_and_decimals(dtype):
         agree(fn, x, ulps=4)
 
 
+def test_a_variance_of_too_few_values_is_never_negative():
+    x = np.array([1.0, 2.0])
+    assert ls.run_local(ls.trace(lambda x: {"y": x.var(ddof=3)}, x=x), {"x": x})["y"] == np.inf
+
+
 @pytest.mark.parametrize("dtype", DTYPES)
 @pytest.mark.parametrize(
     "formula",

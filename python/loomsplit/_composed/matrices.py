@@ -1,6 +1,7 @@
 """Products, diagonals and triangles."""
 
 import math
+from collections.abc import Sequence
 from typing import Any
 
 import numpy.typing as npt
@@ -44,7 +45,7 @@ def inner(a: ArrayLike, b: ArrayLike) -> Array:
     return tensordot(x, y, (-1, -1)) if x.shape and y.shape else x * y
 
 
-def _diagonals(shape: tuple[int, ...]) -> Array:
+def diagonal_numbers(shape: Sequence[int]) -> Array:
     """For each element of a matrix, how far it is above the main diagonal."""
     if len(shape) < 2:
         raise Invalid(f"a matrix needs two axes, but the shape is {shape}")
@@ -52,17 +53,17 @@ def _diagonals(shape: tuple[int, ...]) -> Array:
 
 
 def eye(N: int, M: int | None = None, k: int = 0, dtype: npt.DTypeLike = FLOAT64) -> Array:
-    return equal(_diagonals((N, N if M is None else M)), k).astype(dtype)
+    return equal(diagonal_numbers((N, N if M is None else M)), k).astype(dtype)
 
 
 def tril(x: ArrayLike, k: int = 0) -> Array:
     array = asarray(x)
-    return where(_diagonals(array.shape) <= k, array, False)
+    return where(diagonal_numbers(array.shape) <= k, array, False)
 
 
 def triu(x: ArrayLike, k: int = 0) -> Array:
     array = asarray(x)
-    return where(_diagonals(array.shape) >= k, array, False)
+    return where(diagonal_numbers(array.shape) >= k, array, False)
 
 
 def diagonal(x: ArrayLike, offset: int = 0, axis1: int = 0, axis2: int = 1) -> Array:

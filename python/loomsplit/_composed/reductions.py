@@ -1,5 +1,6 @@
 """Functions along axes: statistics, products and differences."""
 
+import builtins
 import math
 
 import numpy.typing as npt
@@ -8,15 +9,14 @@ from .._arguments import Ints, integer, many_axes, one_axis
 from .._array import Array, ArrayLike, asarray
 from .._dtypes import BOOL, INT64
 from .._elementwise import exp, not_equal, sqrt
-from .._reductions import all, logsumexp, max, mean, sum
+from .._reductions import accumulable, all, count_along, logsumexp, max, mean, sum
 from .._shapes import ones, reshape, transpose, zeros
 from .elementwise import floats, isclose
 
 
 def prod(x: ArrayLike, axis: Ints | None = None, dtype: npt.DTypeLike = None, *, keepdims: bool = False) -> Array:
     """Multiplies in index order."""
-    array = asarray(x, dtype)
-    array = array if dtype is not None or array.dtype.kind == "f" else array.astype(INT64)
+    array = accumulable(x, dtype)
     axes = sorted(many_axes(axis, array.ndim))
     others = [i for i in range(array.ndim) if i not in axes]
     count, shape = math.prod(array.shape[i] for i in axes), [array.shape[i] for i in others]
@@ -27,8 +27,8 @@ def prod(x: ArrayLike, axis: Ints | None = None, dtype: npt.DTypeLike = None, *,
 
 def var(x: ArrayLike, axis: Ints | None = None, *, ddof: int = 0, keepdims: bool = False) -> Array:
     array = asarray(x)
-    count = math.prod(array.shape[i] for i in many_axes(axis, array.ndim))
-    return sum((array - mean(array, axis, keepdims=True)) ** 2, axis, keepdims=keepdims) / (count - ddof)
+    freedom = builtins.max(count_along(array, axis) - ddof, 0)
+    return sum((array - mean(array, axis, keepdims=True)) ** 2, axis, keepdims=keepdims) / freedom
 
 
 def std(x: ArrayLike, axis: Ints | None = None, *, ddof: int = 0, keepdims: bool = False) -> Array:

@@ -20,16 +20,6 @@ def split(x: Array, sizes: Sequence[int], axis: int) -> list[Array]:
     return ls.split(x, np.cumsum(sizes[:-1]).tolist(), axis)
 
 
-def tile(x: Array, counts: Sequence[int]) -> Array:
-    spaced = x.reshape([size for each in x.shape for size in (1, each)])
-    repeated = ls.broadcast_to(spaced, [size for pair in zip(counts, x.shape) for size in pair])
-    return repeated.reshape([count * size for count, size in zip(counts, x.shape)])
-
-
-def swap_last_axes(x: Array) -> Array:
-    return ls.swapaxes(x, -1, -2)
-
-
 def _rounded_down(a: Array, b: Array, remainder: Array) -> Array:
     """Where `//` and C's division differ."""
     return (remainder != 0) & ((a < 0) ^ (b < 0))

@@ -12,7 +12,7 @@ import loomsplit as ls
 from .._array import Array
 from .._dtypes import CODES, INT64, DType
 from .._foreign import arithmetic
-from .._foreign.arithmetic import along, positions, swap_last_axes
+from .._foreign.arithmetic import along, positions
 from .._foreign.program import Rule
 from ..errors import Invalid
 from . import windows
@@ -175,9 +175,9 @@ def _triangular_solve(
     a: Array, b: Array, left_side: bool, lower: bool, transpose_a: bool, unit_diagonal: bool, **_: Any
 ) -> Array:
     if transpose_a == left_side:
-        a, lower = swap_last_axes(a), not lower
-    x = ls.solve_triangular(a, b if left_side else swap_last_axes(b), lower=lower, unit_diagonal=unit_diagonal)
-    return x if left_side else swap_last_axes(x)
+        a, lower = a.mT, not lower
+    x = ls.solve_triangular(a, b if left_side else b.mT, lower=lower, unit_diagonal=unit_diagonal)
+    return x if left_side else x.mT
 
 
 def _lu(a: Array) -> list[Array]:
@@ -232,7 +232,7 @@ _RULES: dict[str, Rule] = {
     "rev": Rule(lambda x, dimensions: ls.flip(x, dimensions)),
     "slice": Rule(_slice),
     "split": Rule(arithmetic.split),
-    "tile": Rule(lambda x, reps: arithmetic.tile(x, reps)),
+    "tile": Rule(lambda x, reps: ls.tile(x, reps)),
     "concatenate": Rule(lambda *parts, dimension: ls.concatenate(parts, dimension)),
     "pad": Rule(_pad),
     "iota": Rule(_iota),

@@ -10,7 +10,7 @@ from .._arguments import one_axis
 from .._array import Array, Operand
 from .._dtypes import CODES
 from .._foreign import arithmetic
-from .._foreign.arithmetic import along, swap_last_axes
+from .._foreign.arithmetic import along
 from .._foreign.program import Rule
 from .._foreign.replay import static
 from . import gradients, indexing, shapes, tensor_arrays
@@ -92,7 +92,7 @@ def _running(combine: arithmetic.Combine, identity: int) -> Rule:
 
 def _matmul(*flags: str) -> Rule:
     def multiply(*operands: Array, node: Node) -> Array:
-        return ls.matmul(*(swap_last_axes(x) if node[flag] else x for x, flag in zip(operands, flags)))
+        return ls.matmul(*(x.mT if node[flag] else x for x, flag in zip(operands, flags)))
 
     return Rule(multiply)
 
@@ -103,14 +103,14 @@ def _top_k(x: Array, k: Operand, node: Node) -> list[Array]:
 
 
 def _triangular_solve(a: Array, b: Array, node: Node) -> Array:
-    return ls.solve_triangular(swap_last_axes(a) if node["adjoint"] else a, b, lower=node["lower"] != node["adjoint"])
+    return ls.solve_triangular(a.mT if node["adjoint"] else a, b, lower=node["lower"] != node["adjoint"])
 
 
 def _inverting(function: Callable[..., Array]) -> Rule:
     """As in TensorFlow, a singular matrix fails. It shows as a result that isn't finite, although the operands are."""
 
     def invert(a: Array, *others: Array, node: Node) -> Array:
-        fine = ls.all(ls.isfinite(result := function(swap_last_axes(a) if node["adjoint"] else a, *others)))
+        fine = ls.all(ls.isfinite(result := function(a.mT if node["adjoint"] else a, *others)))
         for operand in (a, *others):
             fine = fine | ls.any(~ls.isfinite(operand))
         ls.check(fine, "the matrix is not invertible")
@@ -139,8 +139,7 @@ _ELEMENTWISE: dict[str, Callable[..., Array]] = {
     "Maximum": ls.maximum, "Minimum": ls.minimum,
     "ClipByValue": lambda x, low, high: ls.maximum(ls.minimum(x, high), low),
     "Round": ls.round, "Rint": ls.round,
-    "Sigmoid": arithmetic.FUNCTIONS["logistic"], "Relu": lambda x: ls.maximum(x, 0),
-    "Relu6": lambda x: ls.clip(x, 0, 6),
+    "Sigmoid": ls.sigmoid, "Relu": ls.relu, "Relu6": lambda x: ls.clip(x, 0, 6),
     "Softplus": lambda x: ls.logaddexp(x, 0.0), "Softmax": ls.softmax, "LogSoftmax": ls.log_softmax,
     "L2Loss": lambda x: ls.sum(x * x) / 2,
     "IsNan": ls.isnan, "IsFinite": ls.isfinite, "IsInf": ls.isinf,

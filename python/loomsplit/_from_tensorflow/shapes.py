@@ -1,6 +1,5 @@
 """Operations that make arrays or rearrange them. Those that give a shape give it as a constant."""
 
-from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -9,6 +8,7 @@ import tensorflow as tf
 import loomsplit as ls
 
 from .._array import Array, Operand
+from .._composed.matrices import diagonal_numbers
 from .._dtypes import NDArray
 from .._foreign import arithmetic
 from .._foreign.arithmetic import positions
@@ -71,13 +71,8 @@ def _one_hot(indices: Array, depth: Operand, on: Array, off: Array, node: Node) 
     return ls.where(ls.equal(ls.expand_dims(indices, axis), positions(shape, axis)), on, off)
 
 
-def _offsets(shape: Sequence[int]) -> Array:
-    """Column minus row."""
-    return positions(shape, len(shape) - 1) - positions(shape, len(shape) - 2)
-
-
 def _band(x: Array, below: Array, above: Array, node: Node) -> Array:
-    offsets = _offsets(x.shape)
+    offsets = diagonal_numbers(x.shape)
     return ls.where(((below < 0) | (-offsets <= below)) & ((above < 0) | (offsets <= above)), x, ls.zeros((), x.dtype))
 
 
@@ -89,7 +84,7 @@ def _expect_main_diagonal(k: Operand) -> None:
 def _diagonal_matrix(diagonal: Array, k: Operand, rows: Operand, columns: Operand, fill: Array, node: Node) -> Array:
     _expect_main_diagonal(k)
     size = diagonal.shape[-1]
-    square = ls.where(_offsets([size, size]) == 0, diagonal[..., None], fill)
+    square = ls.where(diagonal_numbers([size, size]) == 0, diagonal[..., None], fill)
     extra = [(0, max(static(wanted) - size, 0)) for wanted in (rows, columns)]
     return ls.pad(square, [(0, 0)] * (diagonal.ndim - 1) + extra, constant_values=fill)
 
@@ -101,7 +96,8 @@ def _diagonal_part(x: Array, k: Operand, fill: Array, node: Node) -> Array:
 
 def _set_diagonal(x: Array, diagonal: Array, k: Operand, node: Node) -> Array:
     _expect_main_diagonal(k)
-    return ls.where(_offsets(x.shape) == 0, ls.expand_dims(diagonal, -1 if x.shape[-2] <= x.shape[-1] else -2), x)
+    spread = ls.expand_dims(diagonal, -1 if x.shape[-2] <= x.shape[-1] else -2)
+    return ls.where(diagonal_numbers(x.shape) == 0, spread, x)
 
 
 def _ensure_shape(x: Array, node: Node) -> Array:
@@ -129,7 +125,7 @@ RULES: dict[str, Rule] = {
     "Squeeze": Rule(lambda x, node: ls.squeeze(x, node["squeeze_dims"] or None)),
     "Transpose": Rule(lambda x, order, node: ls.transpose(x, static(order)), [1]),
     "BroadcastTo": Rule(lambda x, shape, node: ls.broadcast_to(x, static(shape)), [1]),
-    "Tile": Rule(lambda x, counts, node: arithmetic.tile(x, static(counts)), [1]),
+    "Tile": Rule(lambda x, counts, node: ls.tile(x, static(counts)), [1]),
     "ReverseV2": Rule(lambda x, axes, node: ls.flip(x, static(axes)), [1]),
     "Roll": Rule(_roll, [1, 2]),
     "Pack": Rule(_pack, EVERY),

@@ -90,8 +90,7 @@ MUTANTS = [
             "void Scheduler::reply(Respond respond, Reply reply) { return respond(std::move(reply));"}, cluster=True),
     Mutant("ignore_keys", SCHEDULER + "scheduler_calls.cpp", {"find(user, submission.key)": "find(0)"}, cluster=True),
     Mutant("start_before_durable", SCHEDULER + "run.cpp", {
-        "context_.registry.when_durable(in_this_phase([this, attempt": "std::invoke(in_this_phase([this, attempt"},
-        cluster=True),
+        "context_.registry.when_durable(in_this_phase([this]": "std::invoke(in_this_phase([this]"}, cluster=True),
     Mutant("keep_damaged_checkpoint", SCHEDULER + "run_messages.cpp", {"kept.name == name": "false"},
            cluster=True),
     Mutant("ignore_complaints", SCHEDULER + "attempt.cpp", {"now >= verdict_at_": "false"}, cluster=True),

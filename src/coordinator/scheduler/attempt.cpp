@@ -30,18 +30,22 @@ protocol::ResumePoint resume_point(const Checkpoint& checkpoint, const RankPlan&
 
 }  // namespace
 
-Attempt::Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, std::vector<Worker*> workers,
+Attempt::Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, const std::vector<Worker*>& workers,
                  RunDetail& detail)
     : context_(context),
       id_(id),
       plan_(std::move(plan)),
       detail_(detail),
       resumes_(resume_list(detail.checkpoints)),
-      log_(plan_, detail.log, context.policy.max_logged_bytes),
-      last_work_(context.now()) {
+      log_(plan_, detail.log, context.policy.max_logged_bytes) {
   for (Worker* worker : workers) members_.push_back({.worker = worker});
-  for (size_t rank = 0; rank < workers.size(); ++rank) {
-    send_start(static_cast<plan::Rank>(rank), !workers[rank]->remember_plan(plan_->ranks[rank].key));
+}
+
+void Attempt::start() {
+  started_ = true;
+  last_work_ = context_.now();
+  for (size_t rank = 0; rank < members_.size(); ++rank) {
+    send_start(static_cast<plan::Rank>(rank), !members_[rank].worker->remember_plan(plan_->ranks[rank].key));
   }
 }
 
@@ -74,6 +78,7 @@ void Attempt::send_settled(LoopId loop) {
 }
 
 void Attempt::send_end() {
+  if (!started_) return;
   for (const Member& member : members_) {
     if (member.worker->connected()) context_.host.send(member.worker->channel, protocol::EndAttempt{id_});
   }
@@ -116,6 +121,7 @@ bool Attempt::finish(plan::Rank rank, protocol::AttemptFinished finished) {
 }
 
 std::optional<Setback> Attempt::judge() {
+  if (!started_) return std::nullopt;
   const Instant now = context_.now();
   for (const Complaint& complaint : complaints_) {
     const Worker& accused = *members_[complaint.accused].worker;

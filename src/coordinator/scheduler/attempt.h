@@ -17,15 +17,19 @@ struct Setback {
   uint32_t strikes = 1;  ///< Towards `Policy::max_fruitless_attempts`.
 };
 
-/// One attempt, from its start on the workers: what they have said, and what follows from it.
+/// One attempt, from when it gets its number: what its workers have said, and what follows from it.
 class Attempt {
  public:
-  /// Tells the workers to start. The attempt's number is durable. `detail` and the workers outlive this.
-  Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, std::vector<Worker*> workers, RunDetail& detail);
+  /// `detail` and the workers outlive this.
+  Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, const std::vector<Worker*>& workers,
+          RunDetail& detail);
 
   const protocol::AttemptId& id() const { return id_; }
   const CompiledPlan& plan() const { return *plan_; }
   LogOrder& log() { return log_; }
+
+  /// Once the attempt's number is durable. No worker hears of it before, since another scheduler could use it again.
+  void start();
 
   void send_start(plan::Rank rank, bool with_plan);
   void send_settled(LoopId loop);
@@ -75,6 +79,7 @@ class Attempt {
   const std::vector<Checkpoint> resumes_;
   CheckpointLedger ledger_;
   LogOrder log_;
+  bool started_ = false;
   size_t finished_ = 0;
   Instant last_work_;
   std::vector<Complaint> complaints_;

@@ -1,7 +1,6 @@
 #include "coordinator/scheduler/cuts.h"
 
 #include <algorithm>
-#include <vector>
 
 #include "coordinator/scheduler/blame.h"
 
@@ -25,11 +24,10 @@ void Cuts::report(const protocol::Hello& reporter, const protocol::Hello& accuse
   const bool is_repeat = !is_new && now > cut.reported + cut.span;
   if (is_repeat || (!closed && cut.span == Duration{})) cut.span = std::clamp(2 * cut.span, kFirstSpan, kLongestSpan);
   cut.reported = now;
-  update(now);
 }
 
-void Cuts::forget(const protocol::WorkerId& worker, Instant now) {
-  if (std::erase_if(cuts_, [&](const auto& cut) { return cut.second.workers.contains(worker); }) > 0) update(now);
+void Cuts::forget(const protocol::WorkerId& worker) {
+  std::erase_if(cuts_, [&](const auto& cut) { return cut.second.workers.contains(worker); });
 }
 
 bool Cuts::update(Instant now) {
@@ -38,6 +36,8 @@ bool Cuts::update(Instant now) {
   for (const auto& [pair, cut] : cuts_) {
     if (now < cut.reported + cut.span) open.push_back(pair);
   }
+  if (open == open_) return false;
+  open_ = open;
 
   // A greedy vertex cover.
   std::set<Party> shunned;

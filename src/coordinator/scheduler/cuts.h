@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
 #include "protocol/to_scheduler.h"
@@ -17,8 +18,9 @@ class Cuts {
   /// A connection that closed may have been reset just once, so only the second such report counts.
   void report(const protocol::Hello& reporter, const protocol::Hello& accused, bool closed, Instant now);
   /// A worker that has left explains the cuts that it was reported in.
-  void forget(const protocol::WorkerId& worker, Instant now);
-  /// Returns whether the answers of `shuns` changed.
+  void forget(const protocol::WorkerId& worker);
+  /// Reports and departures come by the hundred, and take effect together here. Returns whether the answers of `shuns`
+  /// changed.
   bool update(Instant now);
 
   bool shuns(const protocol::Hello& worker) const;
@@ -38,6 +40,7 @@ class Cuts {
   };
 
   std::map<Pair, Cut> cuts_;
+  std::vector<Pair> open_;  ///< Those that `shunned_` covers.
   std::set<Party> shunned_;
 };
 

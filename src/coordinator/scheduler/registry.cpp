@@ -34,18 +34,22 @@ RunPage Registry::list(const RunQuery& query) const {
   const RunId before = query.before.value_or(std::numeric_limits<RunId>::max());
   const size_t limit = std::clamp(query.limit, 1U, kMaxPage);
   const auto take = [&](const RunRecord& record) {
-    if (query.state && record.state != *query.state) return;
+    if ((query.state && record.state != *query.state) || (query.user && record.user != *query.user)) return;
     if (page.runs.size() == limit) {
       page.next = page.runs.back().id;
     } else {
       page.runs.push_back(record);
     }
   };
-  if (!query.user) {
+  const auto take_from = [&](const std::set<RunId>& ids) {
+    for (auto it = ids.lower_bound(before); it != ids.begin() && !page.next;) take(at(*--it));
+  };
+  if (query.state == RunState::running) {
+    take_from(running_);
+  } else if (!query.user) {
     for (auto it = runs_.lower_bound(before); it != runs_.begin() && !page.next;) take((--it)->second);
   } else if (const auto owner = users_.find(*query.user); owner != users_.end()) {
-    const std::set<RunId>& ids = owner->second.runs;
-    for (auto it = ids.lower_bound(before); it != ids.begin() && !page.next;) take(at(*--it));
+    take_from(owner->second.runs);
   }
   return page;
 }
@@ -72,10 +76,18 @@ RunRecord& Registry::edit(RunId id) {
   return runs_.at(id);
 }
 
+RunRecord& Registry::start(RunId id) {
+  RunRecord& record = edit(id);
+  record.state = RunState::running;
+  running_.insert(id);
+  return record;
+}
+
 RunRecord& Registry::end(RunId id, RunState state) {
   RunRecord& record = edit(id);
   ensure(!has_ended(record.state), "run {} ends twice", id);
   record.state = state;
+  running_.erase(id);
   record.ended_at = std::max(host_.date(), record.submitted_at);
   record.ended_age = age();
   ended_.emplace(record.ended_age, id);
@@ -131,6 +143,7 @@ const RunRecord& Registry::insert(RunRecord record) {
   User& user = users_[record.user];
   user.runs.insert(id);
   if (!record.key.empty()) user.keys[record.key] = std::max(user.keys[record.key], id);
+  if (record.state == RunState::running) running_.insert(id);
   if (has_ended(record.state)) {
     ended_.emplace(record.ended_age, id);
     first_age_ = std::max(first_age_, record.ended_age);

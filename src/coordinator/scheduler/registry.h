@@ -29,12 +29,13 @@ class Registry {
 
   /// Gives the record its id.
   const RunRecord& add(RunRecord record);
-  /// For all but ending a run and queueing it again.
+  /// For all but a change of state.
   RunRecord& edit(RunId id);
-  /// These are written with the run's next other change.
-  Seconds& seconds(RunId id) { return runs_.at(id).seconds; }
+  RunRecord& start(RunId id);
   RunRecord& end(RunId id, RunState state);
   RunRecord& reopen(RunId id);
+  /// These are written with the run's next other change.
+  Seconds& seconds(RunId id) { return runs_.at(id).seconds; }
   /// The run has ended.
   void erase(RunId id);
   /// Erases the runs that have been kept for long enough, up to the first that is in use.
@@ -68,6 +69,7 @@ class Registry {
   std::map<RunId, RunRecord> runs_;
   std::map<std::string, User> users_;
   std::set<std::pair<double, RunId>> ended_;  ///< By `ended_age`.
+  std::set<RunId> running_;                   ///< Every open web page keeps asking for these.
 
   std::set<RunId> changed_;
   bool cluster_changed_ = false;

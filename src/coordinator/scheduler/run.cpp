@@ -21,6 +21,12 @@ std::string in_words(const Failure& failure) {
   return failure.worker.empty() ? failure.cause : fmt::format("worker {} {}", failure.worker, failure.cause);
 }
 
+/// Only an attempt that ends in order leaves its figures, so those in the detail could be taken for a later one's.
+void forget_last_attempt(RunDetail& detail) {
+  detail.report = {.activity = {.checkpoints = std::move(detail.report.activity.checkpoints)}};
+  detail.layout = {};
+}
+
 }  // namespace
 
 Run::Run(Context& context, RunId id)
@@ -56,10 +62,10 @@ std::optional<uint32_t> Run::wanted_workers() {
 
 void Run::fetch_detail() {
   const auto keep = [this](const Result<RunDetail>& result) {
-    fetching_ = false;
+    end_fetch();
     if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "reading the submission");
     detail_ = std::make_shared<DetailKeeper>(context_, id_, std::get<RunDetail>(result));
-    context_.admission_due = true;
+    if (restarting()) forget_last_attempt(detail_->get());
   };
   const Document& document = record().detail;
   if (document.is_inline()) return keep(from_stored<RunDetail>(document.text));
@@ -69,21 +75,27 @@ void Run::fetch_detail() {
 }
 
 void Run::fetch_graph() {
+  const auto keep = [this](const Result<GraphPtr>& result) {
+    end_fetch();
+    if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "reading the graph");
+    default_workers_ = std::get<GraphPtr>(result)->default_workers;
+  };
+  context_.plans.graph(detail_->get().submission.graph, in_this_phase(keep));
+  if (default_workers_) return;
   fetching_ = true;
   reason_ = "its graph is being read";
-  context_.plans.graph(detail_->get().submission.graph, in_this_phase([this](const Result<GraphPtr>& result) {
-                         fetching_ = false;
-                         if (const auto* problem = std::get_if<Problem>(&result)) {
-                           return stumble(*problem, "reading the graph");
-                         }
-                         default_workers_ = std::get<GraphPtr>(result)->default_workers;
-                         context_.admission_due = true;
-                       }));
+}
+
+/// What was at hand is used by the pass over the queue that asked for it, and needs no other.
+void Run::end_fetch() {
+  if (std::exchange(fetching_, false)) context_.admission_due = true;
 }
 
 void Run::stumble(const Problem& problem, std::string_view doing) {
   const std::string message = fmt::format("{} failed: {}", doing, problem.message);
-  if (problem.kind != ErrorKind::unavailable) return end(RunState::failed, message, /*resumable=*/false);
+  // A lack of memory, or a bug that only some sets of workers meet, mustn't cost the run its checkpoints.
+  const bool resumable = problem.kind == ErrorKind::internal;
+  if (problem.kind != ErrorKind::unavailable) return end(RunState::failed, message, resumable);
   wait_again();
   not_before_ = context_.now() + kRetryFetchAfter;
   reason_ = message + "; it will be tried again";
@@ -124,17 +136,17 @@ void Run::use_plan(const PlanPtr& plan) {
     return wait_again();
   }
   enter(Phase::numbering);
-  RunRecord& record = context_.registry.edit(id_);
-  record.state = RunState::running;
+  RunRecord& record = context_.registry.start(id_);
   record.workers = workers_.size();
-  const protocol::AttemptId attempt{id_, ++record.attempts};
   ++context_.counters.attempts;
-  context_.registry.when_durable(in_this_phase([this, attempt, plan] {
+  RunDetail& detail = detail_->get();
+  forget_last_attempt(detail);
+  // Another build may number loops and pieces differently, or round differently.
+  if (std::exchange(detail.build, protocol::this_build()) != protocol::this_build()) detail.checkpoints.clear();
+  attempt_ = std::make_unique<Attempt>(context_, protocol::AttemptId{id_, ++record.attempts}, plan, workers_, detail);
+  context_.registry.when_durable(in_this_phase([this] {
     enter(Phase::executing);
-    // Another build may number loops and pieces differently, or round differently.
-    RunDetail& detail = detail_->get();
-    if (std::exchange(detail.build, protocol::this_build()) != protocol::this_build()) detail.checkpoints.clear();
-    attempt_ = std::make_unique<Attempt>(context_, attempt, plan, workers_, detail);
+    attempt_->start();
   }));
 }
 
@@ -257,6 +269,8 @@ void Run::describe(RunView& view) const {
     view.report = attempt_->report();
   } else if (detail_) {
     view.report = detail_->get().report;
+  } else if (restarting()) {
+    view.report = Report{};
   }
   if (phase_ == Phase::storing && !detail_->trouble().empty()) {
     view.waiting = Waiting{.reason = "its result can't be stored yet: " + detail_->trouble()};
@@ -267,7 +281,8 @@ void Run::describe(RunView& view) const {
 
 std::optional<Layout> Run::layout() const {
   if (attempt_) return attempt_->plan().layout;
-  return detail_ ? std::optional(detail_->get().layout) : std::nullopt;
+  if (detail_) return detail_->get().layout;
+  return restarting() ? std::optional(Layout{}) : std::nullopt;
 }
 
 void Run::append_chunks(std::vector<store::ChunkRef>& chunks) const {

@@ -38,7 +38,9 @@ class Run : public std::enable_shared_from_this<Run> {
   void receive(plan::Rank rank, protocol::Logged logged);
   void receive(plan::Rank rank, protocol::AttemptFinished finished);
   void receive(plan::Rank rank, const protocol::AttemptFailed& failed);
-  bool is_executing(const protocol::AttemptId& attempt) const { return attempt_ && attempt_->id() == attempt; }
+  bool is_executing(const protocol::AttemptId& attempt) const {
+    return phase_ == Phase::executing && attempt_->id() == attempt;
+  }
 
   /// Gives up the workers, and waits for others.
   void set_back(const Setback& setback);
@@ -69,6 +71,7 @@ class Run : public std::enable_shared_from_this<Run> {
   void count_time();
   void fetch_detail();
   void fetch_graph();
+  void end_fetch();
   void stumble(const Problem& problem, std::string_view doing);
   void use_plan(const PlanPtr& plan);
   void release_workers();
@@ -92,7 +95,7 @@ class Run : public std::enable_shared_from_this<Run> {
   Instant workers_seen_;
 
   std::vector<Worker*> workers_;
-  std::unique_ptr<Attempt> attempt_;
+  std::unique_ptr<Attempt> attempt_;  ///< While numbering or executing.
 };
 
 }  // namespace loomsplit::coordinator

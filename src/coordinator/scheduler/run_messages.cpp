@@ -93,8 +93,7 @@ void Run::if_store_works(std::function<void()> action) {
   fetching_ = true;
   detail_->save(in_this_phase([this, action = std::move(action)](bool saved) {
     if (saved) action();
-    fetching_ = false;
-    context_.admission_due = true;
+    end_fetch();
   }));
 }
 

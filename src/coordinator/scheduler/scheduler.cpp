@@ -152,6 +152,7 @@ void Scheduler::tend_workers() {
 }
 
 void Scheduler::admit() {
+  context_.pool.cuts().update(context_.now());
   std::vector<Run*> restarts;
   for (const auto& [id, run] : runs_) {
     if (run->restarting()) restarts.push_back(run.get());

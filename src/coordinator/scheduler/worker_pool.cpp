@@ -69,7 +69,7 @@ Worker& WorkerPool::join(ChannelId channel, protocol::Hello hello, Instant now) 
 void WorkerPool::lose(Worker& worker, Instant now) {
   channels_.erase(std::exchange(worker.channel, 0));
   worker.heard = now;
-  cuts_.forget(worker.hello.id, now);
+  cuts_.forget(worker.hello.id);
   if (channels_.empty()) expect_rejoining(now);
 }
 

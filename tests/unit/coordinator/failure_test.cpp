@@ -97,6 +97,74 @@ TEST(Failure, MessagesOfAnOldAttemptChangeNothing) {
   EXPECT_THAT(world.durable_detail(run).checkpoints, IsEmpty());
 }
 
+void report_iterations(World& world, RunId run, uint64_t iterations) {
+  const protocol::AttemptPulse pulse{world.order(run).attempt, true, {.loops = {{kOuter, 0, iterations}}}};
+  for (const size_t worker : world.crew(run)) world.say(worker, protocol::WorkerHeartbeat{{pulse}});
+}
+
+TEST(Status, ANewAttemptsNumberComesWithItsOwnCountsWorkersAndCheckpoint) {
+  World world(3);
+  const RunId run = world.submit({.devices = 3});
+  world.checkpoint(run, {kOuter, {}, 7});
+  report_iterations(world, run, 9);
+  EXPECT_EQ(world.view(run).report->loops.at(kOuter).leader.iterations, 9);
+
+  world.hold_commits = true;
+  world.crash(0);
+  const auto answer = world.start_call({{"ann"}, call::Outline{run}});
+  EXPECT_FALSE(world.executing(run));
+  world.hold_commits = false;
+  world.settle();
+  const RunView view = std::get<RunView>(answer->value());
+  EXPECT_EQ(view.record.attempts, 2);
+  EXPECT_EQ(view.report->loops.at(kOuter).leader.iterations, 0);
+  EXPECT_THAT(view.report->workers, ElementsAre("m0/1", "m0/2"));
+  EXPECT_EQ(view.report->resumed_from.at(0).iteration, 7);
+  EXPECT_EQ(view.report->activity.checkpoints.size(), 1);
+}
+
+TEST(Status, ANewSchedulerShowsNoCountsOfAnAttemptBeforeTheLast) {
+  World world(2);
+  const RunId run = world.submit();
+  report_iterations(world, run, 9);
+  world.ask(call::Cancel{run});
+  world.ask(call::Resume{run});
+  world.store_down = true;
+  world.replace_scheduler();
+  for (const bool store_down : {true, false}) {
+    world.store_down = store_down;
+    world.pass(1500ms);
+    const RunView view = world.view(run);
+    EXPECT_EQ(view.record.attempts, 2);
+    EXPECT_THAT(view.report.value().loops, IsEmpty());
+  }
+}
+
+TEST(Failure, NoWorkerHearsOfAnAttemptThatEndsBeforeItsNumberIsDurable) {
+  World world(3);
+  const RunId run = world.submit({.devices = 3});
+  world.hold_commits = true;
+  world.crash(0);
+  world.pass(kWatchdogTimeout + 1s);
+  world.crash(1);
+  world.hold_commits = false;
+  world.settle();
+  EXPECT_THAT(world.crew(run), ElementsAre(2));
+  EXPECT_EQ(world.record(run).attempts, 3);
+}
+
+TEST(Failure, ACompileThatBreaksDownKeepsTheCheckpoints) {
+  World world(2);
+  const RunId run = world.submit();
+  world.checkpoint(run, {kOuter, {}, 7});
+  world.compiler_broken = true;
+  world.crash(1);
+  EXPECT_THAT(world.record(run).error, HasSubstr("compiling failed"));
+  world.compiler_broken = false;
+  world.ask(call::Resume{run});
+  EXPECT_EQ(world.order(run).resumes.at(0).name.iteration, 7);
+}
+
 TEST(Failure, AProgramFaultEndsTheRunAndNamesThePlace) {
   World world(2);
   const RunId run = world.submit();
@@ -200,6 +268,15 @@ TEST(Cut, BetweenMachinesCostsOneAttempt) {
   world.complain(run, 1, 2);
   world.pass(600ms);
   EXPECT_THAT(world.crew(run), ElementsAre(0, 1, 4, 5));
+}
+
+TEST(Cut, ThroughTheMiddleOfAWideRunCostsOneAttempt) {
+  World world(256, {}, /*per_machine=*/1);
+  const RunId run = world.submit({.devices = 256});
+  for (size_t worker = 0; worker < 256; ++worker) world.complain(run, worker, (worker + 128) % 256);
+  world.pass(600ms);
+  EXPECT_EQ(world.crew(run).size(), 128);
+  EXPECT_EQ(world.record(run).attempts, 2);
 }
 
 TEST(Cut, IsNotAssumedForACrashOrASingleReset) {

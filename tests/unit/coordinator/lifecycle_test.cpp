@@ -101,6 +101,24 @@ TEST(Calls, ListPagesFromTheNewest) {
   EXPECT_THAT(ids(world.ask(call::List{{.state = RunState::cancelled}})), ElementsAre(4));
 }
 
+TEST(Calls, TheListOfRunningRunsFollowsStartsEndsAndElections) {
+  World world(4, {.runs_per_worker = 2, .express_workers = 0});
+  for (int i = 0; i < 5; ++i) world.submit({.user = i == 1 ? "bob" : "ann"});
+  const auto running = [&](RunQuery query) {
+    query.state = RunState::running;
+    std::vector<RunId> ids;
+    for (const RunRecord& run : world.ask(call::List{query}).runs) ids.push_back(run.id);
+    return ids;
+  };
+  EXPECT_THAT(running({}), ElementsAre(4, 3, 2, 1));
+  EXPECT_THAT(running({.user = "ann", .before = 4}), ElementsAre(3, 1));
+  world.finish(3);
+  world.ask(call::Erase{3});
+  EXPECT_THAT(running({.limit = 3}), ElementsAre(5, 4, 2));
+  world.replace_scheduler();
+  EXPECT_THAT(running({}), ElementsAre(5, 4, 2, 1));
+}
+
 TEST(Calls, AWatchReturnsAtTheEndOrAtItsDeadline) {
   World world(2);
   const RunId run = world.submit();

@@ -169,7 +169,10 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
     EXPECT_EQ(records.at(start->attempt.run).attempts, start->attempt.number) << "the number must be durable first";
     worker->attempts[start->attempt.run] = *start;
   }
-  if (const auto* end = std::get_if<protocol::EndAttempt>(&message)) worker->attempts.erase(end->attempt.run);
+  if (const auto* end = std::get_if<protocol::EndAttempt>(&message)) {
+    EXPECT_GE(records.at(end->attempt.run).attempts, end->attempt.number) << "the number must be durable first";
+    worker->attempts.erase(end->attempt.run);
+  }
   if (const auto* settled = std::get_if<protocol::CheckpointSettled>(&message))
     worker->settled.push_back(settled->loop);
 }
@@ -218,7 +221,10 @@ void World::load_graph(store::Blob blob, Done<GraphPtr> done) {
 
 void World::compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) {
   compiled.push_back(target);
-  compiles_.emplace_back([=] { done(fake_plan(target.machines.size(), std::stoull(graph->graph.constants[0]))); });
+  compiles_.emplace_back([=, this] {
+    if (compiler_broken) return done(Problem{ErrorKind::internal, "out of memory"});
+    done(fake_plan(target.machines.size(), std::stoull(graph->graph.constants[0])));
+  });
 }
 
 }  // namespace loomsplit::coordinator

@@ -91,6 +91,7 @@ class World : public Host {
   bool hold_commits = false;
   bool hold_compiles = false;
   bool store_down = false;
+  bool compiler_broken = false;
 
  private:
   Instant now() override { return now_; }

@@ -17,8 +17,8 @@ struct Job {
 
   uint32_t iterating = 0;                      ///< The latest attempt in which all workers have begun.
   std::map<uint32_t, uint32_t> workers_begun;  ///< By attempt.
-  std::set<Path> iterations_done;              ///< Of a timed job, as is the next.
-  int64_t iterations_redone = 0;
+  std::map<Path, Instant> first_done;          ///< Of a timed job: when each innermost iteration first ended.
+  std::vector<Instant> redone;                 ///< That time, for each repeat of one.
 };
 
 /// A random program, slowed down to take seconds.

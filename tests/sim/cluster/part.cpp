@@ -128,7 +128,10 @@ void Part::checkpoint_settled(LoopId loop) {
 
 void Part::emit(NodeId node, const Path& path, ByteView data) {
   effects_.emplace_back([this, value = protocol::LoggedValue{node, path, Bytes(data)}] {
-    if (job_.iteration_time > 0s && !job_.iterations_done.insert(value.path).second) ++job_.iterations_redone;
+    if (job_.iteration_time > 0s) {
+      const auto [first, is_new] = job_.first_done.try_emplace(value.path, stage_.world.now());
+      if (!is_new) job_.redone.push_back(first->second);
+    }
     node_.tell(protocol::Logged{order_.attempt, {value}});
   });
 }

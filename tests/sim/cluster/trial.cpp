@@ -1,5 +1,7 @@
 #include "sim/cluster/trial.h"
 
+#include <algorithm>
+
 #include "graph/text.h"
 #include "sim/cluster/cluster.h"
 
@@ -79,11 +81,12 @@ class Trial {
                                               : random_.among({worker_pause, worker_stuck, full_cut, one_way_cut,
                                                                pair_cut, scheduler_crash, scheduler_pause});
     const auto [victim, other] = random_edge();
+    const Instant struck = stage_.world.now();
     cluster.inflict(fault, victim, other, 12s);
     pass(recovery_limit(fault));
     expect(job.iterating > 1, "recovery: the run isn't iterating again after {} s", to_seconds(recovery_limit(fault)));
     finish(cluster);
-    check_rework(job, fault);
+    check_rework(job, fault, struck);
   }
 
   /// Two workers that exchange packets.
@@ -97,18 +100,27 @@ class Trial {
     return random_.among(edges);
   }
 
-  void check_rework(const Job& job, Feature fault) {
+  void check_rework(const Job& job, Feature fault, Instant struck) {
     const size_t depth = job.program.graph.loops.size();
     const double interval = *job.options.checkpoint_every;
     const double iteration = to_seconds(job.iteration_time);
+    const double intervals = depth * interval * kIntervalsPerLevel;
+    const auto limit = [&](std::string_view check, size_t iterations, double allowed) {
+      expect(iterations * iteration <= allowed,
+             "{}: {:.2f} s is done twice, with {} levels, iterations of {:.2f} s and an interval of {} s", check,
+             iterations * iteration, depth, iteration, interval);
+    };
+    // However long an iteration is, the run may have to do one again.
+    const double unsaved = std::max(intervals, iteration);
+    limit("undone", std::ranges::count_if(job.redone, [&](Instant first) { return first <= struck; }), unsaved);
+
     // Workers go on until they notice that their scheduler is silent, and what they save meanwhile isn't recorded.
     const double unnoticed =
         fault >= scheduler_crash ? (kSilentPeriods + 1) * to_seconds(protocol::kHeartbeatPeriod) : 0;
-    const double allowed = depth * interval * kIntervalsPerLevel + iteration + unnoticed;
-    const double redone = job.iterations_redone * iteration;
-    expect(redone <= allowed,
-           "rework: {:.2f} s is done twice, with {} levels, iterations of {:.2f} s and an interval of {} s", redone,
-           depth, iteration, interval);
+    // A worker that goes silent as it saves looks like a slow store, for which a loop must not wait. So the others may
+    // finish the iteration after that checkpoint, as well as the one before it.
+    const bool worker_silent = fault > worker_crash && fault < scheduler_crash;
+    limit("rework", job.redone.size(), (worker_silent ? unsaved : intervals) + iteration + unnoticed);
     const double outer_trips = job.truth.instances[0].at(0).trips;
     outcome_.coverage.note(long_flat_loop, depth == 1 && iteration > interval);
     outcome_.coverage.note(long_outer_loop, depth > 1 && outer_trips <= 5);

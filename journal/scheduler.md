@@ -92,3 +92,27 @@ With three coordinators and a small graph, after the scheduler's processes were 
 to 2.0 s (the supervisor restarts them), and after they were paused in 3.5 to 3.7 s. A pause of 1.5 s cost no attempt.
 
 [scale.md](scale.md) has `runs_per_worker`, etcd's size and elections with many records, with real workers.
+
+## What grew with the cluster
+
+Reading for work that grows with the queue or the cluster, I expected the pass over waiting users to be the worst. It was
+the mildest. These are processor times with the unit tests' scripted world, whose own cost is included, from one run each
+on a busy machine:
+
+| Case | Before | After | Cause |
+| --- | --- | --- | --- |
+| 1,024 machines of one worker, in four runs, each complain of a peer | 28.7 s | 0.09 s | The vertex cover was worked out again for each complaint. |
+| A tick while those cuts are remembered | 77 ms | 0.2 ms | And again in each tick. Now only when the open cuts change. |
+| Listing the running runs among 200,000 records, as the web page keeps doing | 27 ms | 0.002 ms | It scanned all records. Running runs now have an index. |
+| A run of 64 ends and the next starts, with 20,000 queued by 3,000 users on 1,024 workers | 15 ms | 9 ms | A graph that was in the cache asked for a second pass. |
+
+A pass still visits each waiting user: 4 ms for 3,000. I left that. It is what keeps each user's reason for waiting
+current, events that arrive together share a pass, and 20,000 runs a day need about one pass in two seconds.
+
+## Whose counts a status shows
+
+An attempt's number went into the record at once, but the attempt itself was made only once that was durable. In between,
+a status paired the new number with the last attempt's report. The first idea was to give a reason for waiting in that
+phase. But every answer waits for the same commit, so the attempt has begun by the time that anyone reads it. The attempt
+is now made with its number, and started later. A new scheduler had the same fault in another form: it showed the last
+report that had been stored, which could be several attempts old.

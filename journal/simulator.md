@@ -68,11 +68,42 @@ Minutes after lanes were added, 1 of 2,000 seeds lost logged values. The schedul
 later ones has come, and drops any earlier one as a repeat; but one lane can run any distance ahead of another. A loop
 that logs now has one lane.
 
-Still open: 4 of 100,000 seeds (56900, 78297, 81202 and 90322 at the time) go over the bound on work done twice, by up
-to 0.6 s. Each is a cut. The likely cause is that workers finish released iterations after the cut, which keeps the last
-checkpoint from completing; that wasn't confirmed. The bound was left as it is.
-
 2,000 seeds (7,596 attempts, 13 million events) take 17 s of processor time.
+
+### Four seeds that did too much twice
+
+4 of 100,000 seeds went over the bound on work done twice, by up to 0.6 s, each after a cut. The guess was that workers
+finish released iterations after the cut. That was the whole story for three seeds, and hid a fault of the leader in the
+fourth. To get more cases, I ran only the drills with one loop and iterations of 0.5 s or more among seeds 100,001 to
+1,000,000: 77,279 drills, of which 67 failed. Pauses and stuck workers were among them, so "only cuts" was wrong too.
+
+What a silent worker costs is the distance between two marks, plus what was released beyond the second. The bound
+of 1.5 intervals and an iteration is one interval for the first, and half an interval, rounded up, for the second.
+
+| Cause | Seen | Failing drills |
+| --- | --- | --- |
+| Marks were spaced by the leader's clock, but decisions run ahead of the work by a varying amount. | Seed 56900: marks 4 iterations of 0.625 s apart, with an interval of 2 s. | 20, with the next |
+| Speed was measured over as few as two iterations, from a reading that could be one iteration stale. | Seed 981505, with the first cause mended: iterations of 0.625 s were taken for 0.42 s, so marks were 4 apart. | 1 was left |
+| With iterations of over 1.5 intervals, both terms are one whole iteration. The bound had room for less than two. | Seeds 78297, 81202 and 90322: 2 iterations of 2.08 s, with an interval of 1 s. | 47 |
+
+The first two are in `Leader`, and still open.
+
+**The third is a fault of the test.** Take iterations of *T*, longer than 1.5 intervals and shorter than the silence
+timeout. All workers finish iteration *n*. One goes silent before its part of checkpoint *n* + 1 is stored. The others
+can't tell that from a slow store, for which a loop must not wait, so they finish iteration *n* + 1. The restart does both
+again, and 2*T* is over the bound. Any pacing has this case, unless it waits for the store. I weighed three changes, and
+built none:
+
+| Option | Why not |
+| --- | --- |
+| Hold the next `go` until the checkpoint is settled | It meets the bound, but every long iteration then waits for its state to be written. It saves no time after a fault: the extra iteration runs while the silence is being timed. |
+| Announce a mark one iteration early | In seed 90322 the worker that is cut off can't reach the store either. |
+| Have all acknowledge the mark before the `go` | It would pass the three seeds, where a worker never heard the mark. A worker can still go silent between its answer and its save. |
+
+So `rework` now allows two iterations where the old figure was less than two, and only for a silent worker. In all other
+cases it is as it was. A new check, `undone`, bounds what costs users time: the work from before the fault. It has no
+extra iteration and no allowance for a lost scheduler, and it fails a crash that the old check passed: 5 iterations of
+0.625 s, from the first cause.
 
 ## Fuzzing
 

@@ -11,8 +11,7 @@
 
 namespace loomsplit::api {
 
-/// At its quota of 8 GiB, etcd would stop the whole cluster. Runs are bounded for the cluster and fit in the rest, but
-/// arrays only for each user.
+/// Well below `JanitorOptions::max_etcd_bytes`, so that arrays can't leave etcd without room for runs.
 constexpr uint64_t kMaxEtcdBytesForUploads = uint64_t{2} << 30;
 
 /// The arrays that users keep in the cluster. Each has a small record in etcd, and its list of chunks in the store.

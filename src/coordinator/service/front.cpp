@@ -16,6 +16,7 @@ Duration capped(Duration wait) { return std::clamp<Duration>(wait, {}, kMaxWait)
 
 std::vector<Receipt> Front::submit_batch(const Caller& caller, std::vector<Submission> submissions) {
   require(submissions.size() <= kMaxBatch, "a batch may have at most {} runs, not {}", kMaxBatch, submissions.size());
+  janitor_.check_room_in_etcd();
   std::vector<Receipt> receipts(submissions.size());
   call::Submit submit;
   for (size_t i = 0; i < submissions.size(); ++i) {

@@ -9,9 +9,6 @@
 namespace loomsplit::coordinator {
 namespace {
 
-/// Each compaction goes up to where the last one looked. Before 3.4.32, a crash while etcd compacts its newest revision
-/// can set revisions back.
-constexpr Duration kCompactEvery = std::chrono::seconds(10);
 /// A compaction goes through all keys, however little it frees.
 constexpr state::Revision kLeastToCompact = 500;
 /// A large store is passed over less often, so that passes take a small part of the time.
@@ -32,26 +29,36 @@ std::optional<store::MaintenanceReport> Janitor::last_report() const {
   return router_.leader() == reported_by_ ? last_report_ : std::nullopt;
 }
 
+void Janitor::check_room_in_etcd() const {
+  if (etcd_bytes_ < options_.max_etcd_bytes) return;
+  fail(ErrorKind::unavailable,
+       "the cluster's records take over {} MiB, so it takes no runs until ended ones are deleted or expire",
+       options_.max_etcd_bytes >> 20);
+}
+
+/// Each compaction goes up to where the last one looked. Before etcd 3.4.32, a crash in a compaction of the newest
+/// revision can set revisions back.
 void Janitor::compact(const std::stop_token& stop) {
   std::optional<state::Revision> seen;
   state::Revision compacted = 0;
-  while (sleep_for(kCompactEvery, stop)) {
+  while (sleep_for(options_.compact_every, stop)) {
     const std::optional<state::Revision> old = std::exchange(seen, std::nullopt);
-    if (!router_.elected()) continue;
     try {
+      etcd_bytes_ = etcd_.size().used_bytes;
+      if (!router_.elected()) continue;
       seen = etcd_.revision();
       if (!old || *old - compacted < kLeastToCompact) continue;
       compacted = *old;
       etcd_.compact(compacted);
     } catch (const Error& error) {
-      spdlog::warn("etcd's history wasn't compacted this time: {}", error.what());
+      if (router_.elected()) spdlog::warn("etcd's history wasn't compacted this time: {}", error.what());
     }
   }
 }
 
 void Janitor::maintain(const std::stop_token& stop) {
   Instant next_pass;
-  for (std::optional<state::Leader> last_leader; sleep_for(maintain_every_, stop);) {
+  for (std::optional<state::Leader> last_leader; sleep_for(options_.maintain_every, stop);) {
     const std::optional<state::Leader> leader = router_.leader();
     const bool is_new_term = std::exchange(last_leader, leader) != leader;
     if (!router_.elected()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -9,13 +10,23 @@
 
 namespace loomsplit::coordinator {
 
+struct JanitorOptions {
+  Duration compact_every = std::chrono::seconds(10);
+  Duration maintain_every = std::chrono::seconds(15);
+  /// At its quota of 8 GiB, etcd would stop the whole cluster. This leaves room for the accepted runs to end.
+  uint64_t max_etcd_bytes = uint64_t{6} << 30;
+};
+
 /// While this coordinator is elected: compacts etcd's history, repairs and collects the store, and tells the scheduler
 /// how much of it each user has. Thread-safe.
 class Janitor {
  public:
-  Janitor(Router& router, state::Etcd& etcd, store::Client& store, Duration maintain_every = std::chrono::seconds(15))
-      : router_(router), etcd_(etcd), store_(store), maintain_every_(maintain_every) {}
+  Janitor(Router& router, state::Etcd& etcd, store::Client& store, const JanitorOptions& options = {})
+      : router_(router), etcd_(etcd), store_(store), options_(options) {}
 
+  /// On any coordinator: throws if etcd had too much in use when it was last asked. The error is `unavailable`, since
+  /// `refused` would be false of a repeated submission.
+  void check_room_in_etcd() const;
   void set_extra_roots(UsersLiveChunks roots);
   /// Of this term: an earlier one's says nothing about what the store has been through since.
   std::optional<store::MaintenanceReport> last_report() const;
@@ -36,7 +47,8 @@ class Janitor {
   Router& router_;
   state::Etcd& etcd_;
   store::Client& store_;
-  const Duration maintain_every_;
+  const JanitorOptions options_;
+  std::atomic<uint64_t> etcd_bytes_ = 0;
   /// What each run's detail refers to, so that a pass reads only those that have changed.
   std::map<RunId, Known> known_;
 

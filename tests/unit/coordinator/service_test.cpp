@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "coordinator/coordinator.h"
-#include "coordinator/service/janitor.h"
+#include "coordinator/service/front.h"
 #include "coordinator/service/record_table.h"
 #include "graph/builder.h"
 #include "graph/file.h"
@@ -129,15 +129,48 @@ TEST_F(Service, ADeletionMayBeRepeatedAlsoAtASuccessor) {
   EXPECT_EQ(kind_thrown([&] { runs.status(ann, run, {}); }), ErrorKind::not_found);
 }
 
-TEST_F(Service, AReportOnTheStoreEndsWithItsTerm) {
-  state::Etcd etcd(server.options());
-  store::Client store(storage.refs, storage.credentials);
-  Driver driver({}, etcd, store);
-  const state::Election election(etcd, {.name = "a",
-                                        .on_elected = [&](const state::Term& term) { driver.begin_term(term); },
-                                        .on_deposed = [&] { driver.end_term(); }});
-  Router router(driver, election, storage.credentials);
-  Janitor janitor(router, etcd, store, 50ms);
+TEST_F(Service, WithoutEtcdItIsUnhealthyAndThenRecovers) {
+  const auto coordinator = start("a");
+  const RunId run = coordinator->runs().submit(ann, submission(*coordinator, 0, ""));
+  server.kill();
+  EXPECT_THAT(coordinator->runs().health().problem, HasSubstr("majority"));
+  server.start();
+  EXPECT_TRUE(eventually([&] { return coordinator->runs().health().ok; }));
+  EXPECT_EQ(json::parse(coordinator->runs().status(ann, run, {}))["state"], "queued");
+}
+
+class Janitors : public Service {
+ protected:
+  state::Etcd etcd{server.options()};
+  store::Client store{storage.refs, storage.credentials};
+  Driver driver{{}, etcd, store};
+  state::Election election{etcd,
+                           {.name = "a",
+                            .on_elected = [this](const state::Term& term) { driver.begin_term(term); },
+                            .on_deposed = [this] { driver.end_term(); }}};
+  Router router{driver, election, storage.credentials};
+};
+
+TEST_F(Janitors, KeepNewRunsOutOfACrowdedEtcdUntilItHasRoom) {
+  const Janitor janitor(router, etcd, store, {.compact_every = 50ms, .max_etcd_bytes = 4 << 20});
+  Front runs(router, etcd, store, janitor);
+  const auto has_room = [&] {
+    etcd.compact(etcd.put("other", ""));
+    try {
+      return runs.submit_batch(ann, {}).empty();
+    } catch (const Error& error) {
+      return !std::string_view(error.what()).starts_with("the cluster's records take over 4 MiB");
+    }
+  };
+  EXPECT_TRUE(has_room());
+  etcd.put("ballast", Bytes(5 << 20, 'x'));
+  EXPECT_TRUE(eventually([&] { return !has_room(); }));
+  etcd.put("ballast", "");
+  EXPECT_TRUE(eventually(has_room));
+}
+
+TEST_F(Janitors, ReportOnTheStoreOnlyForThisTerm) {
+  Janitor janitor(router, etcd, store, {.maintain_every = 50ms});
   const auto no_uploads = [] { return ChunksByUser{}; };
   janitor.set_extra_roots(no_uploads);
   ASSERT_TRUE(eventually([&] { return janitor.last_report().has_value(); }));
@@ -148,16 +181,6 @@ TEST_F(Service, AReportOnTheStoreEndsWithItsTerm) {
   EXPECT_FALSE(janitor.last_report());
   janitor.set_extra_roots(no_uploads);
   EXPECT_TRUE(eventually([&] { return janitor.last_report().has_value(); }));
-}
-
-TEST_F(Service, WithoutEtcdItIsUnhealthyAndThenRecovers) {
-  const auto coordinator = start("a");
-  const RunId run = coordinator->runs().submit(ann, submission(*coordinator, 0, ""));
-  server.kill();
-  EXPECT_THAT(coordinator->runs().health().problem, HasSubstr("majority"));
-  server.start();
-  EXPECT_TRUE(eventually([&] { return coordinator->runs().health().ok; }));
-  EXPECT_EQ(json::parse(coordinator->runs().status(ann, run, {}))["state"], "queued");
 }
 
 }  // namespace

@@ -84,10 +84,12 @@ std::vector<std::string> Client::directories() {
   const Bytes request = encode_request(DirectoryRequest{});
   Inquiry inquiry(*nodes_);
   for (size_t node = 0; node < nodes().size(); ++node) inquiry.ask(node, request);
-  const Instant deadline = Clock::now() + nodes_->options().hedge_after;
+  Instant deadline = Instant::max();
   std::vector<std::string> directories;
   while (std::optional<Answer> answer = inquiry.next(deadline)) {
-    if (!answer->error) directories.push_back(std::move(answer->reply));
+    if (answer->error) continue;
+    directories.push_back(std::move(answer->reply));
+    deadline = std::min(deadline, Clock::now() + nodes_->options().hedge_after);
   }
   return directories;
 }

@@ -51,7 +51,7 @@ class Client {
   /// no upload: their grace starts again, as if they had just been put.
   std::vector<ChunkRef> missing(std::span<const ChunkRef> chunks, Grace grace = Grace::lasting);
 
-  /// The directories, each on its own machine, of the nodes that answer within `hedge_after`.
+  /// The directories, each on its own machine, of the nodes that answer within `hedge_after` of the first.
   std::vector<std::string> directories();
 
   const std::vector<NodeRef>& nodes() const;

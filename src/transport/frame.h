@@ -21,9 +21,10 @@ struct Tag {
 
 enum class FrameKind : uint32_t {
   packet = 1,
-  goodbye,  ///< The sender has sent all that it owes in this attempt, and needs nothing more.
-  ping,     ///< The body is the sender's clock.
-  pong,     ///< The body is the ping's.
+  goodbye,   ///< The sender has sent all that it owes in this attempt, and needs nothing more.
+  spanning,  ///< The attempt has workers on another machine.
+  ping,      ///< The body is the sender's clock.
+  pong,      ///< The body is the ping's.
 };
 
 struct FrameHeader {

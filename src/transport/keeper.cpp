@@ -58,6 +58,7 @@ void Switchboard::pump_for_compute_thread() {
 void Switchboard::tick() {
   const Lock lock(mutex_);
   ++ticks_;
+  end_batch();
   pump_for_compute_thread();
   for (SessionState* session : sessions_) session->receiving_ticks = std::max(session->receiving_ticks - 1, 0);
   for (auto next = neighbours_.begin(); next != neighbours_.end();) check(*std::shared_ptr((next++)->second));

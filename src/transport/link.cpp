@@ -13,6 +13,8 @@ namespace {
 
 /// Taken back to back on a new connection.
 constexpr size_t kFirstSamples = 3;
+/// One TLS record.
+constexpr size_t kGatherBytes = 16 << 10;
 
 }  // namespace
 
@@ -36,14 +38,35 @@ void Link::close() {
 }
 
 void Link::send(Tag tag, FrameKind kind, ByteView body) {
-  if (!writable_) return;
+  send_gathered();
   const FrameHeader header{tag.run, tag.attempt, kind, body.size()};
-  Gather frame{bytes_of(header), body};
   activity_.sent |= kind == FrameKind::packet;
+  write({bytes_of(header), body});
+}
+
+bool Link::can_gather(ByteView packet) const {
+  return rings_ == nullptr && gathered_.size() + sizeof(FrameHeader) + packet.size() <= kGatherBytes;
+}
+
+void Link::gather(Tag tag, ByteView packet) {
+  const FrameHeader header{tag.run, tag.attempt, FrameKind::packet, packet.size()};
+  gathered_.reserve(kGatherBytes);  // So a header is never left without its body.
+  gathered_.append(bytes_of(header)).append(packet);
+  activity_.sent = true;
+}
+
+void Link::send_gathered() {
+  if (gathered_.empty()) return;
+  write({.body = gathered_});
+  gathered_.clear();
+}
+
+void Link::write(Gather bytes) {
+  if (!writable_) return;
   try {
-    if (stream_ && backlog_.empty()) stream_->write(frame);
-    if (frame.size() == 0) return;
-    backlog_.append(frame);
+    if (stream_ && backlog_.empty()) stream_->write(bytes);
+    if (bytes.size() == 0) return;
+    backlog_.append(bytes);
     if (stream_) watch(EPOLL_CTL_MOD);
   } catch (const std::exception& error) {
     give_up_writing(error);
@@ -94,6 +117,7 @@ void Link::take_pong(ByteView body) {
 
 Link::Activity Link::take_activity() {
   if (!activity_.receiving) parser_.release();
+  if (!activity_.sent) gathered_.shrink_to_fit();
   return std::exchange(activity_, {});
 }
 

@@ -39,12 +39,18 @@ class Link {
   void send(Tag tag, FrameKind kind, ByteView body);
   void ping();
 
+  /// Gathered packets leave in one write: at `send_gathered`, or before the next frame that is sent.
+  bool can_gather(ByteView packet) const;
+  bool has_gathered() const { return !gathered_.empty(); }
+  void gather(Tag tag, ByteView packet);
+  void send_gathered();
+
   /// Both take input and send the backlog, and throw if the link is broken. `service` is for when the poller names
   /// the link. `service_rings` makes no system call, and returns whether any bytes moved.
   void service(FrameSink sink);
   bool service_rings(FrameSink sink) { return (rings_->has_input() || has_backlog()) && exchange_by_rings(sink); }
 
-  /// Also frees the buffer for long packets, if none has come.
+  /// Also frees the buffers that have had no use.
   Activity take_activity();
 
   /// The least of the latest samples: the others include time in which one side was busy.
@@ -54,6 +60,7 @@ class Link {
   bool exchange_by_rings(FrameSink sink);
   void take_input(ByteView bytes, FrameSink sink);
   void take_pong(ByteView body);
+  void write(Gather bytes);
   bool flush();
   void give_up_writing(const std::exception& error);
   void watch(int operation);
@@ -63,6 +70,7 @@ class Link {
   std::unique_ptr<Stream> stream_;
   SharedStream* rings_ = nullptr;
   FrameParser parser_;
+  Bytes gathered_;
   Backlog backlog_;
   Activity activity_;
   bool writable_ = true;

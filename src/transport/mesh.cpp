@@ -14,6 +14,7 @@ void Session::send(Rank peer, ByteView packet) { switchboard_.send(*state_, peer
 void Session::finish() { switchboard_.finish(*state_); }
 void Session::close() { switchboard_.close(*state_); }
 bool Session::receiving() const { return state_->receiving_ticks > 0; }
+bool Session::spans_machines() const { return state_->spans_machines.load(std::memory_order_relaxed); }
 
 Mesh::Mesh(const MeshOptions& options) : switchboard_(std::make_unique<Switchboard>(options)) {}
 
@@ -31,6 +32,8 @@ std::unique_ptr<Session> Mesh::open(Tag tag, const std::vector<Peer>& peers, Fai
 
 bool Mesh::poll() { return switchboard_->poll(); }
 void Mesh::sleep(Duration timeout) { switchboard_->sleep(timeout); }
+void Mesh::begin_batch() { switchboard_->begin_batch(); }
+void Mesh::end_batch() { switchboard_->end_batch(); }
 bool Mesh::uses_only_rings() const { return switchboard_->uses_only_rings(); }
 void Mesh::wake() { switchboard_->wake(); }
 std::optional<Duration> Mesh::round_trip() const { return switchboard_->round_trip(); }

@@ -5,7 +5,6 @@
 // is away in a long kernel. One lock covers both; the compute thread holds it only while it moves bytes.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -83,6 +82,9 @@ class Session {
   /// Whether a long packet is on its way in, and making progress. Takes no lock.
   bool receiving() const;
 
+  /// Whether a peer, or a peer's peer and so on, is known to be on another machine. Takes no lock.
+  bool spans_machines() const;
+
  private:
   Switchboard& switchboard_;
   std::unique_ptr<SessionState> state_;
@@ -104,6 +106,11 @@ class Mesh {
 
   /// Compute thread. Like `poll`, but waits for bytes, for `wake`, or for the timeout. It may return sooner.
   void sleep(Duration timeout);
+
+  /// Compute thread. Between these two, short packets for one socket are gathered, to leave in one write.
+  /// If the end is long in coming, the keeper sends them.
+  void begin_batch();
+  void end_batch();
 
   /// Compute thread. Whether, as of the last `poll`, all input comes from workers that tell the board.
   bool uses_only_rings() const;

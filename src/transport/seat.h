@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <tuple>
 
 namespace loomsplit::transport {
 
@@ -10,6 +11,8 @@ struct Seat {
   uint32_t count = 1;
 
   bool operator==(const Seat&) const = default;
+  /// By width. The index only breaks ties, so that the order in which attempts are listed doesn't matter.
+  bool operator<(const Seat& other) const { return std::tie(count, index) < std::tie(other.count, other.index); }
 };
 
 }  // namespace loomsplit::transport

@@ -12,6 +12,14 @@ constexpr uint64_t kWakeKey = 0;
 /// While sessions use only shared memory, sockets bring nothing urgent.
 constexpr uint64_t kPollsPerSocketCheck = 512;
 
+/// Word goes from peer to peer, to reach the workers whose own peers are all on their machine.
+void note_spanning(SessionState& session) {
+  if (session.spans_machines.exchange(true) || session.finished) return;
+  for (const auto& peer : session.peers) {
+    if (peer && peer->destination.same_machine) peer->link.send(session.tag, FrameKind::spanning, {});
+  }
+}
+
 void report(SessionState& session, const PeerFailure& failure) {
   if (const FailureHandler handler = std::exchange(session.on_failure, nullptr)) handler(failure);
 }
@@ -48,6 +56,7 @@ void Switchboard::open(SessionState& session, const std::vector<Peer>& peers) {
     // The higher of a pair dials only after a tick, which spares most pairs a second handshake.
     if (!other->link.connected() && options_.incarnation < peer.incarnation) connector_->dial(other->destination);
   }
+  if (!std::ranges::all_of(peers, &Peer::same_machine)) note_spanning(session);
   if (!peers.empty() && early_.ended(session.tag)) {
     report(session, {peers.front().rank, false, "packets came so long before the attempt that they were dropped"});
   }
@@ -68,8 +77,24 @@ void Switchboard::send(SessionState& session, Rank peer, ByteView packet) {
   if (session.finished) return;
   ensure(peer < session.peers.size() && session.peers[peer], "rank {} is not among this worker's peers", peer);
   Neighbour& other = *session.peers[peer];
+  if (batching_ && other.link.can_gather(packet)) {
+    if (!other.link.has_gathered()) batched_.push_back(session.peers[peer]);
+    return other.link.gather(session.tag, packet);
+  }
   other.link.send(session.tag, FrameKind::packet, packet);
   if (options_.board != nullptr && other.link.rings() != nullptr) options_.board->note_work_for(other.place);
+}
+
+void Switchboard::begin_batch() {
+  const Lock lock(mutex_);
+  batching_ = true;
+}
+
+void Switchboard::end_batch() {
+  const Lock lock(mutex_);
+  batching_ = false;
+  for (const auto& other : batched_) other->link.send_gathered();
+  batched_.clear();
 }
 
 void Switchboard::finish(SessionState& session) {
@@ -224,6 +249,8 @@ void Switchboard::route(Neighbour& from, const FrameHeader& header, ByteView bod
   SessionState& session = *user->session;
   if (header.kind == FrameKind::goodbye) {
     from.users.erase(user);
+  } else if (header.kind == FrameKind::spanning) {
+    note_spanning(session);
   } else if (session.finished) {
     return;
   } else if (delivery == Delivery::direct && session.receiver != nullptr) {

@@ -4,7 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <sys/epoll.h>
 
-#include <condition_variable>
+#include <atomic>
 #include <mutex>
 #include <span>
 #include <thread>
@@ -47,6 +47,7 @@ struct SessionState {
   std::vector<Held> held;  ///< Packets that came before `start`, or were read by another thread.
   bool finished = false;
   std::atomic<int> receiving_ticks = 0;
+  std::atomic<bool> spans_machines = false;
 };
 
 /// See `Mesh` and `Session` for the public members.
@@ -62,6 +63,8 @@ class Switchboard {
   void close(SessionState& session);
   bool poll();
   void sleep(Duration timeout);
+  void begin_batch();
+  void end_batch();
   bool uses_only_rings() const { return !busy_sockets_.load(std::memory_order_relaxed); }
   void wake();
   std::optional<Duration> round_trip() const;
@@ -106,6 +109,8 @@ class Switchboard {
   /// The shared-memory links that sessions use, which `poll` looks at directly. The others ring their bells.
   std::vector<std::shared_ptr<Neighbour>> busy_rings_;
   std::atomic<bool> busy_sockets_ = false;
+  std::vector<std::shared_ptr<Neighbour>> batched_;  ///< Those whose links have gathered packets.
+  bool batching_ = false;
   bool busy_links_changed_ = false;
   bool bells_wanted_ = true;
   bool holding_ = false;

@@ -86,7 +86,7 @@ void Waiter::take_seat(Seat seat) {
 void Waiter::wait(Instant now, Instant deadline, const std::atomic<bool>& interrupt) {
   longest_burst_ = std::max(now - std::exchange(last_look_, now), longest_burst_ / 2);
   if (crowding_.expire(now)) choose_cores();
-  if (!crowding_.may_poll(now) || !poll(now, interrupt)) {
+  if (!crowding_.may_poll(now) || !poll(now, deadline, interrupt)) {
     board_.note_idle();
     mesh_.sleep(deadline - last_look_);
     last_look_ = Clock::now();
@@ -95,11 +95,11 @@ void Waiter::wait(Instant now, Instant deadline, const std::atomic<bool>& interr
 }
 
 /// Returns whether the wait is over.
-bool Waiter::poll(Instant start, const std::atomic<bool>& interrupt) {
+bool Waiter::poll(Instant start, Instant deadline, const std::atomic<bool>& interrupt) {
   const Duration poll_for = oversubscribed_ && !home_ ? kPollCompeting : kPollSettled;
   while (true) {
     if (mesh_.uses_only_rings()) board_.note_idle();
-    if (mesh_.poll() || interrupt.load(std::memory_order_relaxed)) return true;
+    if (mesh_.poll() || interrupt.load(std::memory_order_relaxed) || last_look_ >= deadline) return true;
     if (last_look_ - start >= poll_for) return false;
     const int core = sched_getcpu();
     give_way(core);

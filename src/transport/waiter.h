@@ -60,7 +60,7 @@ class Waiter {
   void wait(Instant now, Instant deadline, const std::atomic<bool>& interrupt);
 
  private:
-  bool poll(Instant start, const std::atomic<bool>& interrupt);
+  bool poll(Instant start, Instant deadline, const std::atomic<bool>& interrupt);
   void give_way(int core);
   void note_gap(int core, Duration gap);
   void choose_cores() const;

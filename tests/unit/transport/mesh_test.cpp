@@ -55,6 +55,39 @@ TEST_P(Meshes, CarryPacketsOfAllSizes) {
   }
 }
 
+TEST_P(Meshes, KeepTheOrderOfABatchAndSendItBeforeAGoodbye) {
+  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
+  const std::vector<size_t> sizes = {0, 1, 9'000, 9'001, 5, 3'000'000, 6};
+  a_.mesh.begin_batch();
+  for (const size_t size : sizes) a.session->send(1, pattern(size));
+  a_.mesh.end_batch();
+  for (const size_t size : sizes) EXPECT_TRUE(b.packets.take().second == pattern(size)) << size;
+  a_.mesh.begin_batch();
+  a.session->send(1, "last");
+  a.session->finish();
+  EXPECT_EQ(b.packets.take().second, "last");
+}
+
+TEST_P(Meshes, SendABatchThatALongKernelHoldsUp) {
+  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
+  greet(a, b);
+  a_.mesh.begin_batch();
+  a.session->send(1, "held up");
+  EXPECT_EQ(b.packets.take().second, "held up");
+}
+
+TEST_P(Meshes, TellWorkersWithOnlyNearPeersThatTheirAttemptSpansMachines) {
+  Member c_(options()), far_(options());
+  Peer far = far_.as_peer(3);
+  far.same_machine = false;
+  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0), c_.as_peer(2)});
+  Endpoint near_a(a_, kNextTag, {b_->as_peer(1)}), near_b(*b_, kNextTag, {a_.as_peer(0)});
+  Endpoint c(c_, kTag, {b_->as_peer(1), far});
+  EXPECT_TRUE(eventually([&] { return a.session->spans_machines(); }));
+  greet(near_a, near_b);
+  EXPECT_FALSE(near_a.session->spans_machines());
+}
+
 TEST_P(Meshes, WakeASleeperForEveryPacket) {
   Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
   for (int round = 0; round < 500; ++round) greet(a, b);

@@ -59,12 +59,14 @@ class Executor::Engine {
     return bytes;
   }
 
+  uint64_t peak_memory_bytes() const { return context_.pool.bytes() + plan_->scratch_bytes; }
+
   Stats stats() const {
     Stats stats{.data_messages = context_.outbox.data_messages(),
                 .control_messages = context_.outbox.control_messages(),
                 .received_messages = received_,
                 .tasks = tasks_,
-                .peak_memory_bytes = context_.pool.bytes() + plan_->scratch_bytes};
+                .peak_memory_bytes = peak_memory_bytes()};
     for (size_t index = 1; index < context_.frames.size(); ++index) {
       stats.loops.push_back(context_.frames[index]->stats());
     }
@@ -114,5 +116,6 @@ void Executor::checkpoint_settled(LoopId loop) { engine_->checkpoint_settled(loo
 bool Executor::finished() const { return engine_->finished(); }
 Bytes Executor::output(size_t index) const { return engine_->output(index); }
 Stats Executor::stats() const { return engine_->stats(); }
+uint64_t Executor::peak_memory_bytes() const { return engine_->peak_memory_bytes(); }
 
 }  // namespace loomsplit::runtime

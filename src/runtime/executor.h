@@ -84,6 +84,8 @@ class Executor {
   Bytes output(size_t index) const;
 
   Stats stats() const;
+  /// As in `stats`, but quick.
+  uint64_t peak_memory_bytes() const;
 
  private:
   class Engine;

@@ -85,7 +85,7 @@ bool Attempt::load(const protocol::StartAttempt& order) {
   }
   const plan::WorkerPlan& plan = runtime::plan_of(*plan_);
   runtime::Start start{.checkpoint_every = order.checkpoint_every};
-  guarded(kStoreFailure, [&] { inputs_ = context_.loader.inputs(plan, order.inputs); });
+  guarded(kStoreFailure, [&] { inputs_ = context_.loader.inputs(plan, order.inputs, over_); });
   for (const protocol::ResumePoint& point : order.resumes) {
     if (over_) break;
     guarded({.kind = FailureKind::checkpoint_unreadable, .checkpoint = point.name},
@@ -106,11 +106,13 @@ void Attempt::end() {
 
 protocol::AttemptPulse Attempt::pulse() const {
   const std::lock_guard lock(stats_mutex_);
-  return {id_, !over_ && (loading_ || storing_outputs_ || throttled_ || session_->receiving()), stats_,
-          effort_.read(Clock::now())};
+  // An attempt with tasks ready hasn't stalled, however long it waits for its turn.
+  const bool working = loading_ || ready_ || storing_outputs_ || throttled_ || session_->receiving();
+  return {id_, !over_ && working, stats_, effort_.read(Clock::now())};
 }
 
 void Attempt::start() {
+  set_ready(true);
   loading_ = false;
   effort_.start(Clock::now());
   session_->start(*this);
@@ -119,14 +121,15 @@ void Attempt::start() {
 void Attempt::run(Duration budget) {
   guarded(kInternalFailure, [&] {
     if (timeline_) timeline_->wait_ended();
-    ready_ = executor_->run(budget);
+    set_ready(executor_->run(budget));
+    memory_bytes_ = executor_->peak_memory_bytes();
     if (executor_->finished()) return finish();
     if (timeline_ && !ready_) timeline_->wait_started();
   });
 }
 
 void Attempt::checkpoint_settled(LoopId loop) {
-  if (running()) ready_ = guarded(kInternalFailure, [&] { executor_->checkpoint_settled(loop); });
+  if (running()) set_ready(guarded(kInternalFailure, [&] { executor_->checkpoint_settled(loop); }));
 }
 
 Duration Attempt::report() {
@@ -143,7 +146,7 @@ Duration Attempt::report() {
 void Attempt::receive(transport::Rank from, ByteView packet) noexcept {
   if (!running()) return;
   if (timeline_) timeline_->received(from, packet.size());
-  ready_ = guarded(kInternalFailure, [&] { executor_->receive(from, packet); });
+  set_ready(guarded(kInternalFailure, [&] { executor_->receive(from, packet); }));
 }
 
 void Attempt::send(plan::Rank peer, ByteView packet) {

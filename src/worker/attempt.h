@@ -6,10 +6,10 @@
 #include <mutex>
 
 #include "net/channel.h"
-#include "net/thread_pool.h"
 #include "protocol/to_scheduler.h"
 #include "transport/mesh.h"
 #include "transport/seat.h"
+#include "worker/background.h"
 #include "worker/effort_meter.h"
 #include "worker/loader.h"
 #include "worker/timeline.h"
@@ -28,7 +28,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
     transport::Mesh& mesh;
     store::Client& store;
     Loader& loader;
-    net::ThreadPool& background;
+    Background& background;
   };
 
   /// Starts to connect to the peers. It reports only over `scheduler`, so a later scheduler never hears of it.
@@ -47,11 +47,14 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   void start();
   /// False once it has finished, failed or ended.
   bool running() const { return !over_.load(std::memory_order_relaxed) && !finished_; }
-  bool ready() const { return ready_ && !throttled(); }
+  bool ready() const { return ready_.load(std::memory_order_relaxed) && !throttled() && running(); }
   /// It waits for the scheduler to take its logged values, and only `report` notices when that has happened.
   bool throttled() const { return throttled_.load(std::memory_order_relaxed); }
   void run(Duration budget);
+  uint64_t run_id() const { return id_.run; }
   transport::Seat seat() const { return seat_; }
+  uint64_t memory_bytes() const { return memory_bytes_; }
+  bool spans_machines() const { return session_->spans_machines(); }
   EffortMeter& effort() { return effort_; }
   void checkpoint_settled(LoopId loop);
   /// Publishes its counts and sends its logged values. Returns how soon to call it again.
@@ -76,6 +79,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   void fail_attempt(protocol::AttemptFailed failure) noexcept;
   void tell(const protocol::ToScheduler& message);
 
+  void set_ready(bool ready) { ready_.store(ready, std::memory_order_relaxed); }
   void flush_log();
   void finish();
   void store_outputs();
@@ -89,6 +93,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   std::atomic<bool> loading_ = false;
   std::atomic<bool> storing_outputs_ = false;
   std::atomic<bool> throttled_ = false;
+  std::atomic<bool> ready_ = false;
   mutable std::mutex stats_mutex_;
   runtime::Stats stats_;
   EffortMeter effort_;
@@ -97,7 +102,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   Inputs inputs_;
   std::unique_ptr<Timeline> timeline_;
   std::unique_ptr<runtime::Executor> executor_;
-  bool ready_ = true;
+  uint64_t memory_bytes_ = 0;  ///< The most that the executor has held.
   bool finished_ = false;
   std::map<runtime::CheckpointName, Checkpoint> checkpoints_;
   std::vector<protocol::LoggedValue> log_;

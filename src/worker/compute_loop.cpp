@@ -9,8 +9,8 @@ using namespace std::chrono_literals;
 
 /// Packets that this worker must relay wait for the end of a slice.
 constexpr Duration kSlice = 100us;
-/// How far an attempt may fall behind the others by waiting, and so how long it may then run ahead of them.
-constexpr Duration kMaxCredit = 2ms;
+/// A packet may wait about this long for other attempts' packets to the same peer.
+constexpr Duration kBatch = 300us;
 
 }  // namespace
 
@@ -24,28 +24,27 @@ void ComputeLoop::run(const std::stop_token& stop) {
     }
     const Instant now = Clock::now();
     const Instant deadline = tidy(now);
-    if (Share* share = next_share()) {
-      run_slice(*share, now);
-      if (next_share() != nullptr) mesh_.poll();
-    } else if (shares_.empty()) {
+    if (const Attempts::Choice choice = rota_.choose(now); choice.share != nullptr) {
+      if (run_batch(choice, now)) mesh_.poll();
+    } else if (rota_.shares().empty()) {
       mesh_.sleep(deadline - now);
     } else {
-      waiter_.wait(now, deadline, interrupted_);
+      waiter_.wait(now, std::min(deadline, choice.look_again), interrupted_);
     }
   }
-  shares_.clear();
+  rota_.shares().clear();
 }
 
 void ComputeLoop::adopt(std::shared_ptr<Attempt> attempt) {
   post([this, attempt = std::move(attempt)] {
-    shares_.push_back({attempt});
+    rota_.add(attempt);
     attempt->start();
   });
 }
 
 void ComputeLoop::checkpoint_settled(std::shared_ptr<Attempt> attempt, LoopId loop) {
   post([this, attempt = std::move(attempt), loop] {
-    if (std::ranges::count(shares_, attempt, &Share::attempt) > 0) attempt->checkpoint_settled(loop);
+    if (std::ranges::count(rota_.shares(), attempt, &Share::job) > 0) attempt->checkpoint_settled(loop);
   });
 }
 
@@ -74,43 +73,43 @@ void ComputeLoop::run_posted() {
 
 /// Drops the attempts that have stopped, and lets the others report. Returns when it is next due.
 Instant ComputeLoop::tidy(Instant now) {
-  std::erase_if(shares_, [](const Share& share) { return !share.attempt->running(); });
-  waiter_.take_seat(widest_seat());
+  std::erase_if(rota_.shares(), [](const Share& share) { return !share.job->running(); });
   Instant due = now + Vitals::kMaxSleep;
-  for (Share& share : shares_) {
-    if (now >= share.next_report || share.attempt->throttled()) share.next_report = now + share.attempt->report();
+  transport::Seat widest;
+  for (Share& share : rota_.shares()) {
+    if (now >= share.next_report || share.job->throttled()) share.next_report = now + share.job->report();
     due = std::min(due, share.next_report);
+    if (widest < share.job->seat()) widest = share.job->seat();
   }
+  waiter_.take_seat(widest);
   return due;
 }
 
-transport::Seat ComputeLoop::widest_seat() const {
-  transport::Seat widest;
-  for (const Share& share : shares_) {
-    if (share.attempt->seat().count > widest.count) widest = share.attempt->seat();
-  }
-  return widest;
+/// Runs the chosen attempt. While several with quick slices are ready, they run one after another, and their packets
+/// share system calls. Returns whether any is still ready.
+bool ComputeLoop::run_batch(Attempts::Choice choice, Instant start) {
+  const auto is_quick = [](const Share& share) { return share.longest_slice < kBatch; };
+  const bool batching = choice.others_ready && !mesh_.uses_only_rings() && is_quick(*choice.share);
+  if (batching) mesh_.begin_batch();
+  Instant now = start;
+  do {
+    now = run_slice(*choice.share, now);
+    choice = rota_.choose(now);
+  } while (batching && choice.share != nullptr && is_quick(*choice.share) && now - start < kBatch);
+  if (batching) mesh_.end_batch();
+  return choice.share != nullptr;
 }
 
-ComputeLoop::Share* ComputeLoop::next_share() {
-  Share* next = nullptr;
-  for (Share& share : shares_) {
-    if (share.attempt->ready() && (next == nullptr || share.used < next->used)) next = &share;
-  }
-  return next;
-}
-
-void ComputeLoop::run_slice(Share& share, Instant now) {
+/// Returns when it ended.
+Instant ComputeLoop::run_slice(Share& share, Instant start) {
   vitals_.set_computing(true);
-  share.attempt->effort().resume(now);
-  share.attempt->run(kSlice);
+  share.job->effort().resume(start);
+  share.job->run(kSlice);
   const Instant end = Clock::now();
-  share.attempt->effort().pause(end);
+  share.job->effort().pause(end);
   vitals_.set_computing(false);
-  if (shares_.size() == 1) return;
-  share.used = std::max(share.used, front_ - kMaxCredit);
-  front_ = std::max(front_, share.used);
-  share.used += end - now;
+  rota_.ran(share, start, end);
+  return end;
 }
 
 }  // namespace loomsplit::worker

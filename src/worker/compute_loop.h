@@ -8,6 +8,7 @@
 
 #include "transport/waiter.h"
 #include "worker/attempt.h"
+#include "worker/rota.h"
 #include "worker/watchdog.h"
 
 namespace loomsplit::worker {
@@ -29,24 +30,19 @@ class ComputeLoop {
   void interrupt();
 
  private:
-  struct Share {
-    std::shared_ptr<Attempt> attempt;
-    Duration used{};
-    Instant next_report;
-  };
+  using Attempts = Rota<std::shared_ptr<Attempt>>;
+  using Share = Attempts::Share;
 
   void post(std::function<void()> job);
   void run_posted();
   Instant tidy(Instant now);
-  transport::Seat widest_seat() const;
-  Share* next_share();
-  void run_slice(Share& share, Instant now);
+  bool run_batch(Attempts::Choice choice, Instant start);
+  Instant run_slice(Share& share, Instant start);
 
   transport::Mesh& mesh_;
   Vitals& vitals_;
   transport::Waiter waiter_;
-  std::vector<Share> shares_;
-  Duration front_{};  ///< The use of the share that ran last, before it ran.
+  Attempts rota_;
 
   std::atomic<bool> interrupted_ = false;
   std::mutex mutex_;

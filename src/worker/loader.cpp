@@ -7,28 +7,27 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "runtime/buffer_pool.h"
+#include "worker/input_reader.h"
 
 namespace loomsplit::worker {
 namespace {
 
 constexpr size_t kPlanCacheBytes = 32 << 20;
-constexpr uint64_t kMaxInputCacheBytes = 64 << 20;
-/// Charged for each entry of a cache, so that tiny ones can't pile up.
+/// Charged for each cached plan, so that tiny ones can't pile up.
 constexpr size_t kPlanOverheadBytes = 64 << 10;
-constexpr size_t kExtentOverheadBytes = 512;
 /// A gap this small is cheaper to read than to skip, and adds little to the planned memory.
 constexpr uint64_t kMaxGapBytes = 1024;
 
-/// The chunks that the extent touches. Makes `offset` count from the first of them.
-store::Blob narrow(const store::Blob& array, uint64_t& offset, uint64_t bytes) {
+InputCache::Key key_of(const store::Blob& array, const Extent& extent) {
+  uint64_t offset = extent.offset;
   auto chunk = array.chunks.begin();
   for (; chunk != array.chunks.end() && chunk->bytes <= offset; ++chunk) offset -= chunk->bytes;
-  store::Blob touched;
-  for (uint64_t covered = 0; covered < offset + bytes; covered += chunk++->bytes) {
+  std::vector<store::ChunkRef> touched;
+  for (uint64_t covered = 0; covered < offset + extent.bytes; covered += chunk++->bytes) {
     require(chunk != array.chunks.end(), "an input is shorter than the plan expects");
-    touched.chunks.push_back(*chunk);
+    touched.push_back(*chunk);
   }
-  return touched;
+  return {std::move(touched), offset, extent.bytes};
 }
 
 }  // namespace
@@ -52,8 +51,7 @@ std::vector<Extent> merge_ranges(std::span<const plan::ArrayRange> ranges) {
   return extents;
 }
 
-Loader::Loader(store::Client& store, uint64_t memory_bytes)
-    : store_(store), plans_(kPlanCacheBytes), extents_(std::min(kMaxInputCacheBytes, memory_bytes / 32)) {}
+Loader::Loader(store::Client& store, InputCache& cache) : store_(store), cache_(cache), plans_(kPlanCacheBytes) {}
 
 std::shared_ptr<const runtime::LinkedPlan> Loader::plan(const protocol::StartAttempt& order) {
   auto linked = plans_.find(order.plan_key);
@@ -64,30 +62,34 @@ std::shared_ptr<const runtime::LinkedPlan> Loader::plan(const protocol::StartAtt
   return linked;
 }
 
-Inputs Loader::inputs(const plan::WorkerPlan& plan, std::span<const store::Blob> arrays) {
+Inputs Loader::inputs(const plan::WorkerPlan& plan, std::span<const store::Blob> arrays,
+                      const std::atomic<bool>& abandoned) {
   const std::vector<Extent> extents = merge_ranges(plan.inputs);
-  Inputs inputs{std::vector<ByteView>(plan.inputs.size(), ""), {}};
-  std::vector<std::pair<ExtentKey, std::shared_ptr<char[]>>> misses;
+  std::vector<InputCache::Key> keys;
   for (const Extent& extent : extents) {
     require(extent.array < arrays.size(), "the plan reads input {}, of {}", extent.array, arrays.size());
-    uint64_t offset = extent.offset;
-    store::Blob touched = narrow(arrays[extent.array], offset, extent.bytes);
-    ExtentKey key(std::move(touched.chunks), offset, extent.bytes);
-    std::shared_ptr<const char[]> buffer = extents_.find(key);
-    if (!buffer) buffer = misses.emplace_back(std::move(key), runtime::allocate_aligned(extent.bytes)).second;
-    for (const size_t index : extent.ranges) {
-      const plan::ArrayRange& range = plan.inputs[index];
-      inputs.views[index] = {buffer.get() + (range.offset - extent.offset), range.bytes};
-    }
-    inputs.buffers.push_back(std::move(buffer));
+    keys.push_back(key_of(arrays[extent.array], extent));
   }
-  parallel_for(misses.size(), kStoreCallsAtOnce, [&](size_t index) {
-    const auto& [key, buffer] = misses[index];
-    const auto& [chunks, offset, bytes] = key;
-    store_.read({chunks}, offset, {buffer.get(), bytes});
-    extents_.insert(key, buffer, bytes + kExtentOverheadBytes);
+  auto lease = std::make_unique<InputCache::Lease>(cache_, plan.memory.total(), std::move(keys));
+  std::vector<size_t> misses;
+  for (size_t index = 0; index < extents.size(); ++index) {
+    if (lease->data(index) == nullptr) misses.push_back(index);
+  }
+  InputReader reader(store_, abandoned);
+  parallel_for(misses.size(), kStoreCallsAtOnce, [&](size_t miss) {
+    const auto& [chunks, offset, bytes] = lease->key(misses[miss]);
+    runtime::AlignedBytes buffer = runtime::allocate_aligned(bytes);
+    reader.read(chunks, offset, {buffer.get(), bytes});
+    lease->fill(misses[miss], std::move(buffer));
   });
-  return inputs;
+  std::vector<ByteView> views(plan.inputs.size(), "");
+  for (size_t position = 0; position < extents.size(); ++position) {
+    for (const size_t index : extents[position].ranges) {
+      const plan::ArrayRange& range = plan.inputs[index];
+      views[index] = {lease->data(position) + (range.offset - extents[position].offset), range.bytes};
+    }
+  }
+  return {std::move(views), std::move(lease)};
 }
 
 runtime::Resume Loader::resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point) {

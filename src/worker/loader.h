@@ -1,6 +1,7 @@
 // Gathers what an attempt needs before it can run: its plan, its ranges of the inputs, and its checkpoints.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <span>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "protocol/to_worker.h"
 #include "runtime/executor.h"
 #include "store/client.h"
+#include "worker/input_cache.h"
 
 namespace loomsplit::worker {
 
@@ -28,29 +30,27 @@ std::vector<Extent> merge_ranges(std::span<const plan::ArrayRange> ranges);
 
 struct Inputs {
   std::vector<ByteView> views;  ///< For each of `WorkerPlan::inputs`.
-  std::vector<std::shared_ptr<const char[]>> buffers;
+  std::unique_ptr<InputCache::Lease> lease;
 };
 
 /// Blocking and thread-safe.
 class Loader {
  public:
-  /// The cache of inputs takes a small part of the worker's `memory_bytes`.
-  Loader(store::Client& store, uint64_t memory_bytes);
+  Loader(store::Client& store, InputCache& cache);
 
   /// Null if the order has no plan, and the cache hasn't either.
   std::shared_ptr<const runtime::LinkedPlan> plan(const protocol::StartAttempt& order);
 
-  Inputs inputs(const plan::WorkerPlan& plan, std::span<const store::Blob> arrays);
+  /// Also keeps the cache out of the plan's memory, for as long as the result lives. Throws soon after `abandoned` is
+  /// set.
+  Inputs inputs(const plan::WorkerPlan& plan, std::span<const store::Blob> arrays, const std::atomic<bool>& abandoned);
 
   runtime::Resume resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point);
 
  private:
-  /// By content, so that it holds across runs: the chunks that an extent touches, its offset in them, and its length.
-  using ExtentKey = std::tuple<std::vector<store::ChunkRef>, uint64_t, uint64_t>;
-
   store::Client& store_;
+  InputCache& cache_;
   LruCache<store::Digest, runtime::LinkedPlan> plans_;
-  LruCache<ExtentKey, char[]> extents_;
 };
 
 }  // namespace loomsplit::worker

@@ -20,7 +20,7 @@ namespace {
 
 using Scheduler = std::shared_ptr<net::Channel>;
 
-constexpr size_t kBackgroundThreads = 32;
+constexpr Duration kExpiryPeriod = std::chrono::minutes(1);
 
 uint64_t new_incarnation() {
   uint64_t incarnation = 0;
@@ -35,7 +35,8 @@ class Worker {
         mesh_({incarnation_, options.credentials, options.listen, options.shared_memory, protocol::kSilenceTimeout,
                &board_}),
         store_(options.storage_nodes, options.credentials),
-        loader_(store_, options.memory_bytes),
+        inputs_(options.memory_bytes),
+        loader_(store_, inputs_),
         compute_(mesh_, board_, vitals_, options.count),
         context_{options.machine, mesh_, store_, loader_, background_},
         link_(options.coordinators, options.credentials,
@@ -119,6 +120,7 @@ class Worker {
       heartbeat.attempts.emplace_back(attempt->pulse()).working |= verdict == Watchdog::Verdict::in_long_kernel;
     }
     return_memory();
+    expire_inputs();
     return heartbeat;
   }
 
@@ -128,10 +130,19 @@ class Worker {
     if (std::exchange(just_freed_, freed) || freed) background_.submit([] { malloc_trim(0); });
   }
 
+  void expire_inputs() {
+    if (Clock::now() < next_expiry_) return;
+    next_expiry_ = Clock::now() + kExpiryPeriod;
+    background_.submit([this] {
+      if (inputs_.expire(Clock::now())) malloc_trim(0);
+    });
+  }
+
   const uint64_t incarnation_ = new_incarnation();
   transport::Board board_;
   transport::Mesh mesh_;
   store::Client store_;
+  InputCache inputs_;
   Loader loader_;
   Vitals vitals_;
   Watchdog watchdog_;
@@ -141,8 +152,9 @@ class Worker {
   std::map<protocol::AttemptId, std::shared_ptr<Attempt>> attempts_;
   std::vector<std::weak_ptr<Attempt>> ended_;
   bool just_freed_ = false;
+  Instant next_expiry_ = Clock::now() + kExpiryPeriod;
 
-  net::ThreadPool background_{kBackgroundThreads};
+  Background background_;
   const Attempt::Context context_;
   net::ThreadPool orders_{1};
   SchedulerLink link_;

@@ -1,5 +1,9 @@
 #include <gmock/gmock.h>
 
+#include <future>
+#include <thread>
+
+#include "worker/background.h"
 #include "worker/loader.h"
 #include "worker/watchdog.h"
 
@@ -20,6 +24,24 @@ TEST(MergeRanges, JoinsNeighboursWithinOneArrayOnly) {
   EXPECT_THAT(merge_ranges(ranges),
               ElementsAre(FieldsAre(0, 0, 200, ElementsAre(3, 4, 2)), FieldsAre(0, 1 << 20, 8, ElementsAre(0)),
                           FieldsAre(1, 0, 8, ElementsAre(1))));
+}
+
+int allowed_cores() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return CPU_COUNT(&cores);
+}
+
+TEST(Background, UsesAllCoresForAJobFromABoundThread) {
+  std::promise<int> cores;
+  Background background;
+  std::jthread([&] {
+    cpu_set_t one{};
+    CPU_SET(sched_getcpu(), &one);
+    sched_setaffinity(0, sizeof one, &one);
+    background.submit([&] { cores.set_value(allowed_cores()); });
+  }).join();
+  EXPECT_EQ(cores.get_future().get(), allowed_cores());
 }
 
 Verdict after(int periods, const auto& sample_at) {

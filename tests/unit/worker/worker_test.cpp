@@ -101,6 +101,22 @@ TEST_F(Workers, ShareTheirTimeWithAnEndlessRunAndForgetItWhenTold) {
   }
 }
 
+TEST_F(Workers, RunManyAttemptsAtOnceOverTcp) {
+  constexpr uint64_t kRuns = 12;
+  add_workers(3, /*shared_memory=*/false);
+  const plan::Plan plan = plan_for(counting_graph(3));
+  for (uint64_t run = 1; run <= kRuns; ++run) start(plan, {run, 1}, 500);
+  std::vector<store::Blob> outputs;
+  for (const auto& line : lines_) {
+    for (uint64_t run = 1; run <= kRuns; ++run) {
+      std::ranges::copy(line->next<AttemptFinished>().outputs, std::back_inserter(outputs));
+    }
+  }
+  const int64_t expected = 1500;
+  const store::Blob right = store_.put({reinterpret_cast<const char*>(&expected), sizeof expected});
+  EXPECT_EQ(outputs, std::vector(kRuns, right));
+}
+
 TEST_F(Workers, ResumeFromTheCheckpointThatTheySaved) {
   add_workers(2);
   const plan::Plan plan = plan_for(counting_graph(2));

@@ -1,0 +1,76 @@
+#include "worker/input_cache.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace loomsplit::worker {
+namespace {
+
+uint64_t cost_of(const InputCache::Key& key) { return std::get<2>(key) + InputCache::kOverheadBytes; }
+
+}  // namespace
+
+InputCache::Lease::Lease(InputCache& cache, uint64_t planned_bytes, std::vector<Key> keys)
+    : cache_(cache), planned_bytes_(planned_bytes), keys_(std::move(keys)), buffers_(keys_.size()) {
+  const std::lock_guard lock(cache_.mutex_);
+  for (size_t index = 0; index < keys_.size(); ++index) {
+    const auto entry = cache_.entries_.find(keys_[index]);
+    if (entry != cache_.entries_.end()) buffers_[index] = cache_.use(entry);
+  }
+  cache_.promised_bytes_ += planned_bytes_;
+  cache_.make_room();
+}
+
+InputCache::Lease::~Lease() {
+  const std::lock_guard lock(cache_.mutex_);
+  for (size_t index = 0; index < keys_.size(); ++index) {
+    if (std::exchange(buffers_[index], nullptr)) cache_.stop_using(cache_.entries_.find(keys_[index]));
+  }
+  cache_.promised_bytes_ -= planned_bytes_;
+  cache_.make_room();
+}
+
+void InputCache::Lease::fill(size_t index, Buffer buffer) {
+  const std::lock_guard lock(cache_.mutex_);
+  std::list<Entries::iterator> position(1);  // First, so that running out of memory changes nothing.
+  const auto [entry, added] = cache_.entries_.try_emplace(keys_[index], Entry{buffer, position.begin()});
+  buffers_[index] = added ? std::move(buffer) : cache_.use(entry);
+  position.front() = entry;
+  if (added) cache_.used_.splice(cache_.used_.end(), position);
+}
+
+bool InputCache::expire(Instant now) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t before = idle_bytes_;
+  while (idle_bytes_ > kLastingBytes && now - idle_.front()->second.idle_since >= kKeepFor) evict_oldest();
+  return idle_bytes_ < before;
+}
+
+InputCache::Buffer InputCache::use(Entries::iterator entry) {
+  if (entry->second.users++ == 0) {
+    used_.splice(used_.end(), idle_, entry->second.position);
+    idle_bytes_ -= cost_of(entry->first);
+  }
+  return entry->second.buffer;
+}
+
+void InputCache::stop_using(Entries::iterator entry) {
+  if (--entry->second.users > 0) return;
+  idle_.splice(idle_.end(), used_, entry->second.position);
+  idle_bytes_ += cost_of(entry->first);
+  entry->second.idle_since = Clock::now();
+}
+
+/// Frees under the lock, so that no attempt starts to use memory which is still to be given back.
+void InputCache::make_room() {
+  const uint64_t room = std::min(memory_bytes_ / 2, memory_bytes_ - std::min(memory_bytes_, promised_bytes_));
+  while (idle_bytes_ > room) evict_oldest();
+}
+
+void InputCache::evict_oldest() {
+  idle_bytes_ -= cost_of(idle_.front()->first);
+  entries_.erase(idle_.front());
+  idle_.pop_front();
+}
+
+}  // namespace loomsplit::worker

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <tuple>
+#include <vector>
+
+#include "base/time.h"
+#include "store/blob.h"
+
+namespace loomsplit::worker {
+
+/// Keeps stretches of inputs for later attempts, in memory that is promised to no attempt. Thread-safe.
+///
+/// What an attempt uses is part of its plan's memory. The rest is idle, and the least recently used goes first.
+class InputCache {
+ public:
+  /// By content, so that it holds across runs: the chunks that a stretch touches, its offset in them, and its length.
+  using Key = std::tuple<std::vector<store::ChunkRef>, uint64_t, uint64_t>;
+  using Buffer = std::shared_ptr<const char[]>;
+
+  /// Up to `kLastingBytes` stay for as long as there is room. Anything more goes once it has been idle for `kKeepFor`.
+  static constexpr uint64_t kLastingBytes = 64 << 20;
+  static constexpr Duration kKeepFor = std::chrono::minutes(10);
+  /// Charged for each entry, so that tiny ones can't pile up.
+  static constexpr uint64_t kOverheadBytes = 512;
+
+  /// One attempt's memory and inputs. It must not outlive the cache.
+  class Lease {
+   public:
+    /// Takes what the cache has of `keys`, and only then makes room for `planned_bytes`.
+    Lease(InputCache& cache, uint64_t planned_bytes, std::vector<Key> keys);
+    Lease(const Lease&) = delete;
+    ~Lease();
+
+    const Key& key(size_t index) const { return keys_[index]; }
+    /// Null until it is filled, unless the cache had it.
+    const char* data(size_t index) const { return buffers_[index].get(); }
+    /// Different threads may fill different indices.
+    void fill(size_t index, Buffer buffer);
+
+   private:
+    InputCache& cache_;
+    const uint64_t planned_bytes_;
+    const std::vector<Key> keys_;
+    std::vector<Buffer> buffers_;
+  };
+
+  /// `memory_bytes` is what the scheduler may promise. At most half of it is ever idle.
+  explicit InputCache(uint64_t memory_bytes) : memory_bytes_(memory_bytes) {}
+
+  /// Frees what has been idle for too long, and returns whether there was any.
+  bool expire(Instant now);
+
+ private:
+  struct Entry;
+  using Entries = std::map<Key, Entry>;
+  using Position = std::list<Entries::iterator>::iterator;
+
+  struct Entry {
+    Buffer buffer;
+    Position position;  ///< In `idle_` if it has no users, and otherwise in `used_`.
+    uint32_t users = 1;
+    Instant idle_since;
+  };
+
+  Buffer use(Entries::iterator entry);
+  void stop_using(Entries::iterator entry);
+  void make_room();
+  void evict_oldest();
+
+  const uint64_t memory_bytes_;
+  std::mutex mutex_;
+  Entries entries_;
+  std::list<Entries::iterator> used_;
+  std::list<Entries::iterator> idle_;  ///< Oldest first.
+  uint64_t idle_bytes_ = 0;
+  uint64_t promised_bytes_ = 0;
+};
+
+}  // namespace loomsplit::worker

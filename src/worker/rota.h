@@ -1,0 +1,113 @@
+// Which of a worker's attempts computes next.
+#pragma once
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <tuple>
+#include <vector>
+
+#include "base/time.h"
+
+namespace loomsplit::worker {
+
+/// Of the ready jobs, the one that has computed least goes first.
+///
+/// Large jobs within one machine also take turns. They never wait for a network, so a few keep the cores busy, and any
+/// more would only push each other's values out of the caches. For each turn, the workers put the jobs of one width in
+/// the same order, with no message: it follows from the machine's clock and the runs' ids. A job rests while enough
+/// that come before it are active, so one that is held up elsewhere leaves its turn to the next.
+///
+/// `Job` points to something with `ready()`, `run_id()`, `seat()`, `memory_bytes()` and `spans_machines()`.
+template <class Job>
+class Rota {
+ public:
+  /// Enough is this many jobs, with this much memory between them: about a core's own cache.
+  static constexpr size_t kEnoughJobs = 3;
+  static constexpr uint64_t kEnoughBytes = 1 << 20;
+  /// Long beside the time that it takes to fill the caches again.
+  static constexpr Duration kTurn = std::chrono::milliseconds(50);
+  /// A job is active while it is ready, and for this long after it has computed.
+  static constexpr Duration kLately = std::chrono::milliseconds(3);
+
+  struct Share {
+    Job job;
+    Duration used{};
+    Duration longest_slice = kTurn;  ///< Lately. A new job has yet to show that it is quick.
+    Instant last_ran;
+    Instant next_report;
+  };
+
+  struct Choice {
+    Share* share = nullptr;
+    bool others_ready = false;
+    Instant look_again = Instant::max();  ///< When a ready job may have stopped resting.
+  };
+
+  /// Shares may be removed, but not added.
+  std::vector<Share>& shares() { return shares_; }
+
+  void add(Job job) {
+    shares_.push_back({std::move(job)});
+    turn_ends_ = {};
+  }
+
+  /// Pointers to shares last until the next call.
+  Choice choose(Instant now) {
+    if (shares_.size() > kEnoughJobs && now >= turn_ends_) begin_turn(now);
+    Choice choice;
+    Active active;
+    for (Share& share : shares_) {
+      const bool ready = share.job->ready();
+      if (!share.job->spans_machines()) {
+        if (active.width != share.job->seat().count) active = {.width = share.job->seat().count};
+        if (active.jobs >= kEnoughJobs && active.bytes >= kEnoughBytes) {
+          if (ready) choice.look_again = std::min(turn_ends_, now + kLately);
+          continue;
+        }
+        if (ready || now - share.last_ran < kLately) {
+          ++active.jobs;
+          active.bytes += share.job->memory_bytes();
+        }
+      }
+      if (!ready) continue;
+      choice.others_ready = choice.share != nullptr;
+      if (choice.share == nullptr || share.used < choice.share->used) choice.share = &share;
+    }
+    return choice;
+  }
+
+  void ran(Share& share, Instant start, Instant end) {
+    share.last_ran = end;
+    share.longest_slice = std::max(end - start, share.longest_slice * 7 / 8);
+    if (shares_.size() == 1) return;
+    share.used = std::max(share.used, front_ - kMaxCredit);
+    front_ = std::max(front_, share.used);
+    share.used += end - start;
+  }
+
+ private:
+  /// How far a job may fall behind the others by waiting, and so how long it may then run ahead of them.
+  static constexpr Duration kMaxCredit = std::chrono::milliseconds(2);
+
+  struct Active {
+    uint32_t width = 0;
+    size_t jobs = 0;
+    uint64_t bytes = 0;
+  };
+
+  void begin_turn(Instant now) {
+    const auto turn = now.time_since_epoch() / kTurn;
+    turn_ends_ = Instant((turn + 1) * kTurn);
+    std::ranges::sort(shares_, {}, [turn](const Share& share) {
+      const uint64_t run = share.job->run_id();
+      return std::tuple(share.job->seat().count, XXH3_64bits_withSeed(&run, sizeof run, turn));
+    });
+  }
+
+  std::vector<Share> shares_;
+  Duration front_{};  ///< The use of the share that ran last, before it ran.
+  Instant turn_ends_;
+};
+
+}  // namespace loomsplit::worker

@@ -33,7 +33,8 @@ void workers(const Context& context, const Arguments&) {
 
 void health(const Context& context, const Arguments&) {
   context.print(context.session.get("/v1/health"), [](const Json& health) {
-    return fmt::format("ok: {} schedules {} workers\n", cell(health.at("scheduler")), cell(health.at("workers")));
+    return fmt::format("ok: {} schedules {} workers\nbuild {}\n", cell(health.at("scheduler")),
+                       cell(health.at("workers")), cell(health.at("build")));
   });
 }
 
@@ -54,8 +55,26 @@ Json put_limits(client::Session& session, const Arguments& arguments) {
                        {"max_bytes", api::or_null(arguments.limits.max_bytes)}});
 }
 
+bool has_user(client::Session& session, const std::string& name) {
+  const Json users = session.get("/v1/users").at("users");
+  return std::ranges::any_of(users, [&](const Json& user) { return user.at("name") == name; });
+}
+
+/// Runs and uploads belong to a name, and a newcomer may happen to have that of a user who has left.
+void check_nothing_is_inherited(client::Session& session, const Arguments& arguments) {
+  if (has_user(session, arguments.name)) return;
+  if (session.get(arguments.user_path() + "/limits").at("stored_bytes") == 0 &&
+      session.get("/v1/runs?limit=1&user=" + net::url_encode(arguments.name)).at("runs").empty()) {
+    return;
+  }
+  fail(ErrorKind::refused,
+       "a removed user `{}` still has runs or uploads: choose another name, or hand them over with --replace",
+       arguments.name);
+}
+
 /// The token is made here, so that it never reaches the cluster's disks, and a repeated request means the same.
 void add_user(const Context& context, const Arguments& arguments) {
+  if (!arguments.replace) check_nothing_is_inherited(context.session, arguments);
   const std::string token = api::make_token();
   context.session.send(
       "PUT", arguments.user_path(),
@@ -69,10 +88,7 @@ void add_user(const Context& context, const Arguments& arguments) {
 
 void remove_user(const Context& context, const Arguments& arguments) {
   // Deleting alone wouldn't tell of a mistyped name, and the real user would keep their access.
-  const Json users = context.session.get("/v1/users").at("users");
-  if (std::ranges::none_of(users, [&](const Json& user) { return user.at("name") == arguments.name; })) {
-    fail(ErrorKind::not_found, "there is no user `{}`", arguments.name);
-  }
+  if (!has_user(context.session, arguments.name)) fail(ErrorKind::not_found, "there is no user `{}`", arguments.name);
   context.session.send("DELETE", arguments.user_path());
   context.print({{"name", arguments.name}}, [&](const Json&) { return "removed " + arguments.name + "\n"; });
 }
@@ -122,7 +138,7 @@ void add_admin_commands(CLI::App& app) {
   CLI::App& user = *app.add_subcommand("user", "Manage users, their tokens and their limits")->require_subcommand(1);
   CLI::App* command = add(user, "add", "Add a user and print their token", add_user, "The user's name");
   command->add_flag("--admin", arguments->admin, "Let them see all runs and manage the cluster");
-  command->add_flag("--replace", arguments->replace, "If the user exists, revoke their token and make a new one");
+  command->add_flag("--replace", arguments->replace, "Give a new token to a user who exists, or was removed");
   add_limit_options(*command, arguments->limits);
   add(user, "remove", "Revoke a user's token", remove_user, "The user's name");
   add(user, "list", "List the users", list_users);

@@ -11,7 +11,9 @@
 #include "launch/init.h"
 #include "launch/local_cluster.h"
 #include "launch/machine.h"
+#include "launch/recovery.h"
 #include "launch/roles.h"
+#include "launch/upkeep.h"
 
 namespace loomsplit::cli {
 namespace {
@@ -175,14 +177,50 @@ void add_node(CLI::App& app) {
 
 void add_recover(CLI::App& app) {
   const auto arguments = std::make_shared<NodeArguments>();
-  CLI::App& recover = add_command(app, "recover", "Rebuild a cluster from one coordinator, after losing most disks");
+  CLI::App& recover = add_command(app, "recover", "Rebuild a cluster from one coordinator's disk or backup");
   arguments->add_location(recover);
   recover.footer(
       "Stop all machines. Run this on the coordinator with the newest data, start it, and then start the others.\n"
       "Whatever that coordinator hadn't received is lost, so use this only if the other disks are gone for good.");
   recover.callback([arguments] {
-    launch::request_recovery(arguments->load());
-    fmt::print("The next `loomsplit node` here rebuilds the cluster from this machine's data.\n");
+    const launch::Recovery found = launch::recover(arguments->load());
+    fmt::print(
+        "This machine's data has {} runs, and new ones are numbered from {}.\n"
+        "The next `loomsplit node` here rebuilds the cluster from it.\n",
+        found.runs, found.next_run);
+  });
+}
+
+void add_await_repair(CLI::App& app) {
+  struct Arguments {
+    fs::path file;
+    double seconds = 3600;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& await = add_command(app, "await-repair", "Wait until a coordinator or storage node may be taken down");
+  await.add_option("--config", arguments->file, "Any coordinator's node.toml")->required();
+  await.add_option("--timeout", arguments->seconds, "Seconds to wait at most")
+      ->check(CLI::Range(0.0, 1e9).description(""))
+      ->capture_default_str();
+  await.callback([arguments] {
+    launch::await_repair(launch::read_config(arguments->file), from_seconds(arguments->seconds),
+                         [](const std::string& cause) { fmt::print(stderr, "waiting: {}\n", cause); });
+    fmt::print("Every coordinator votes, and the store has all its copies.\n");
+  });
+}
+
+void add_hold_store(CLI::App& app) {
+  struct Arguments {
+    fs::path file;
+    uint32_t seconds = 24 * 3600;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& hold = add_command(app, "hold-store", "Keep what is stored now from collection, for a backup");
+  hold.add_option("--config", arguments->file, "Any coordinator's node.toml")->required();
+  hold.add_option("--for", arguments->seconds, "Seconds that the copying may take")->capture_default_str();
+  hold.callback([arguments] {
+    launch::hold_store(launch::read_config(arguments->file), arguments->seconds);
+    fmt::print("The store is held for {} s. Stop a coordinator within two minutes.\n", arguments->seconds);
   });
 }
 
@@ -209,6 +247,8 @@ void add_cluster_commands(CLI::App& app) {
   add_add_machine(app);
   add_node(app);
   add_recover(app);
+  add_await_repair(app);
+  add_hold_store(app);
   add_role(app);
 }
 

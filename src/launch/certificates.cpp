@@ -10,7 +10,6 @@ namespace loomsplit::launch {
 namespace {
 
 constexpr int kValidDays = 20 * 365;
-constexpr size_t kLongestCommonName = 64;
 
 template <class T, auto release>
 using Owned = std::unique_ptr<T, std::integral_constant<decltype(release), release>>;
@@ -41,7 +40,7 @@ class Draft {
     // Valid from 1970, so that a machine whose clock is behind by any amount accepts it.
     check(ASN1_TIME_set(X509_getm_notBefore(certificate), 0) &&
           X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0, nullptr));
-    const std::string name = common_name.substr(0, kLongestCommonName);
+    const std::string name = common_name.substr(0, net::kLongestHolderName);
     check(X509_set_version(certificate, X509_VERSION_3) && X509_set_pubkey(certificate, key_.get()) &&
           X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_UTF8,
                                      reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0));

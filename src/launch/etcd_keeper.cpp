@@ -3,6 +3,8 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
+#include <ctime>
+
 #include "base/file.h"
 #include "state/membership.h"
 
@@ -14,18 +16,14 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTickPeriod = 1s;
 constexpr Duration kWitnessGrace = 3s;
-constexpr Duration kCallTimeout = 3s;
 constexpr Duration kStopGrace = 1s;  // Enough to hand over etcd's leadership. Killing it loses nothing.
 constexpr Duration kSettledAge = 30s;
 constexpr int kHopelessCrashes = 3;
 
-bool commits(const state::EtcdOptions& members) {
-  try {
-    state::Etcd(members).put("keeper/barrier", "");
-    return true;
-  } catch (const Error&) {
-    return false;
-  }
+state::EtcdOptions keeper_options(const Config& config, const std::vector<CoordinatorRef>& members) {
+  state::EtcdOptions options = config.etcd_options(members);
+  options.timeout = 3s;
+  return options;
 }
 
 /// Keeps the last replaced data for an operator's eyes.
@@ -44,6 +42,15 @@ uint64_t highest_mark(const std::string& name, const Standing& self, std::span<c
 }
 
 }  // namespace
+
+bool commits(const Config& config, const std::vector<CoordinatorRef>& members) {
+  try {
+    state::Etcd(keeper_options(config, members)).put("keeper/barrier", "");
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
 
 EtcdKeeper::EtcdKeeper(const Config& config, fs::path log)
     : config_(config), log_(std::move(log)), witness_(config), thread_([this](std::stop_token stop) { run(stop); }) {}
@@ -80,7 +87,7 @@ void EtcdKeeper::try_to_start() {
               .proposer = config_.name == std::ranges::min(config_.coordinators, {}, &CoordinatorRef::name).name,
               .waited = waited,
               .keeps_crashing = crashes_ >= kHopelessCrashes,
-              .others_commit = [&] { return commits(others(peers)); }});
+              .others_commit = [&] { return commits(config_, others(peers)); }});
   switch (decision.step) {
     case Decision::wait:
       witness_.remember();
@@ -111,7 +118,7 @@ void EtcdKeeper::found(const Decision& decision) {
 void EtcdKeeper::rejoin(const Decision& decision, std::span<const Standing> peers) {
   witness_.update([](Standing& self) { self.old = true; });
   const std::string own_url = etcd_peer_url(*config_.own_coordinator());
-  state::Membership membership(others(peers));
+  state::Membership membership(keeper_options(config_, others(peers)));
   for (const state::Member& member : membership.list()) {
     if (member.peer_url == own_url) membership.remove(member.id);
   }
@@ -135,9 +142,12 @@ void EtcdKeeper::rejoin(const Decision& decision, std::span<const Standing> peer
 }
 
 void EtcdKeeper::recover(std::span<const Standing> peers) {
+  // A backup knows nothing of the recoveries since it was taken, and the other disks do. Only the date can outrank
+  // them. If it is wrong, those disks stay the cluster's, and this one joins them.
+  const uint64_t least = std::clamp<int64_t>(std::time(nullptr), 0, UINT32_MAX) * kRecoveryMarksPerSecond;
   witness_.update([&](Standing& self) {
     for (const CoordinatorRef& member : config_.coordinators) {
-      self.marks[member.name] = highest_mark(member.name, self, peers) + kRecoveryLeap;
+      self.marks[member.name] = std::max(highest_mark(member.name, self, peers) + kRecoveryLeap, least);
     }
     self.old = false;
     self.learner = 0;
@@ -186,21 +196,19 @@ std::vector<Standing> EtcdKeeper::tick() {
 
 void EtcdKeeper::finish_joining(const Standing& self, std::span<const Standing> peers) {
   if (self.recovering) {
-    state::EtcdOptions own = config_.etcd_options({*config_.own_coordinator()});
-    own.timeout = kCallTimeout;
-    if (!commits(own)) return;
+    if (!commits(config_, {*config_.own_coordinator()})) return;
     witness_.update([](Standing& next) { next.recovering = false; });
     witness_.set_running(true);
     spdlog::info("{}: recovered; the other coordinators can now join", config_.name);
   }
   if (self.learner == 0 || std::ranges::none_of(peers, &Standing::running)) return;
-  state::Membership membership(others(peers));
+  state::Membership membership(keeper_options(config_, others(peers)));
   const std::vector<state::Member> members = membership.list();
   const auto own = std::ranges::find(members, self.learner, &state::Member::id);
   if (own == members.end()) return;
   if (own->learner) membership.promote(self.learner);
   // etcd saves its commit index only along with a later entry. Until then, a restart would undo the promotion.
-  if (!commits(others(peers))) return;
+  if (!commits(config_, others(peers))) return;
   witness_.update([](Standing& next) { next.learner = 0; });
   spdlog::info("{}: etcd has caught up, and votes again", config_.name);
 }
@@ -210,14 +218,12 @@ void EtcdKeeper::end_etcd() {
   witness_.set_running(false);
 }
 
-state::EtcdOptions EtcdKeeper::others(std::span<const Standing> peers) const {
+std::vector<CoordinatorRef> EtcdKeeper::others(std::span<const Standing> peers) const {
   std::vector<CoordinatorRef> members;
   std::ranges::copy_if(config_.coordinators, std::back_inserter(members), [&](const CoordinatorRef& member) {
     return std::ranges::any_of(peers, [&](const Standing& peer) { return peer.name == member.name && peer.running; });
   });
-  state::EtcdOptions options = config_.etcd_options(members);
-  options.timeout = kCallTimeout;
-  return options;
+  return members;
 }
 
 void EtcdKeeper::report(const std::string& message) {

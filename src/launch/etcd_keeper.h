@@ -8,6 +8,9 @@
 
 namespace loomsplit::launch {
 
+/// Whether a write through one of `members` succeeds within a few seconds. A learner takes none.
+bool commits(const Config& config, const std::vector<CoordinatorRef>& members);
+
 /// Works on its own thread from construction to destruction. `standing.h` has the rules; this carries them out.
 class EtcdKeeper {
  public:
@@ -28,7 +31,7 @@ class EtcdKeeper {
   void end_etcd();
 
   /// The running members among `peers`.
-  state::EtcdOptions others(std::span<const Standing> peers) const;
+  std::vector<CoordinatorRef> others(std::span<const Standing> peers) const;
   void report(const std::string& message);
 
   const Config config_;

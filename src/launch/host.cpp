@@ -1,6 +1,5 @@
 #include "launch/host.h"
 
-#include <netdb.h>
 #include <sched.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -21,17 +20,6 @@ namespace fs = std::filesystem;
 constexpr std::chrono::seconds kLookupTimeout{5};
 
 sockaddr* generic(auto& address) { return reinterpret_cast<sockaddr*>(&address); }
-
-net::Address local_address(const Descriptor& socket) {
-  sockaddr_storage address{};
-  socklen_t size = sizeof address;
-  char host[NI_MAXHOST], port[NI_MAXSERV];
-  ensure(getsockname(socket.get(), generic(address), &size) == 0 &&
-             getnameinfo(generic(address), size, host, sizeof host, port, sizeof port,
-                         NI_NUMERICHOST | NI_NUMERICSERV) == 0,
-         "can't tell a socket's address");
-  return {host, static_cast<uint16_t>(std::stoi(port))};
-}
 
 /// The least number in the files called `name` of a control group and its ancestors.
 uint64_t least_in_group(const fs::path& mount, fs::path group, const char* name) {
@@ -75,7 +63,7 @@ std::string address_towards(const net::Address& remote) {
   if (connect(probe.get(), generic(endpoint.storage), endpoint.size) != 0) {
     fail(ErrorKind::unavailable, "there is no route to {}: {}", remote.host, std::strerror(errno));
   }
-  return local_address(probe).host;
+  return net::local_address(probe).host;
 }
 
 PortReservation::PortReservation(const net::Address& address, Duration patience) {
@@ -93,7 +81,7 @@ PortReservation::PortReservation(const net::Address& address, Duration patience)
   const int on = 1;
   setsockopt(socket_.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   bind_patiently(socket_, generic(endpoint.storage), endpoint.size);
-  const net::Address bound = local_address(socket_);
+  const net::Address bound = net::local_address(socket_);
   port_ = bound.port;
 
   // Two reservations that name one port don't conflict by themselves. Abstract sockets of the same name do.

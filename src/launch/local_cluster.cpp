@@ -68,6 +68,14 @@ class TemporaryDirectory {
   fs::path path_;
 };
 
+/// They could put folders and secrets of their own in place of the cluster's. The supervisor closes an empty one.
+void check_others_cannot_write(const fs::path& directory) {
+  struct stat status {};
+  if (stat(directory.c_str(), &status) != 0 || (status.st_mode & S_IWOTH) == 0) return;
+  require(status.st_uid == geteuid() && fs::is_empty(directory),
+          "every user may write to {}: give --dir a folder of your own", directory.string());
+}
+
 /// etcd's members remember each other's addresses, so those must be free again at every start. Each cluster of several
 /// therefore has loopback addresses of its own.
 std::vector<CoordinatorRef> new_coordinators(uint32_t count) {
@@ -176,6 +184,7 @@ void run_local_cluster(const LocalOptions& options, const OnReady& on_ready) {
   fs::path directory = options.temporary ? temporary.emplace().path() : options.directory;
   directory = fs::weakly_canonical(fs::absolute(directory.empty() ? default_directory() : directory));
 
+  check_others_cannot_write(directory);
   Supervisor supervisor(directory);
   if (options.until_input_closes) supervisor.stop_when_input_closes();
   std::vector<PortReservation> ports;

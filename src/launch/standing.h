@@ -17,6 +17,8 @@ namespace loomsplit::launch {
 constexpr uint64_t kRejoinLeap = uint64_t{1} << 20;
 /// Added to all marks in a recovery, so that all other disks become old.
 constexpr uint64_t kRecoveryLeap = uint64_t{1} << 40;
+/// Far more than marks can grow in a second.
+constexpr int64_t kRecoveryMarksPerSecond = int64_t{1} << 31;
 
 inline constexpr char kAllDataIsGone[] =
     "this cluster has run before, but no coordinator that answers has data. Are the disks mounted? To begin again with "

@@ -121,14 +121,9 @@ std::vector<Standing> Witness::exchange() {
   return answers;
 }
 
-void request_recovery(const Config& config) {
-  require(config.own_coordinator() && config.coordinators.size() > 1, "{} is not one of several coordinators",
-          config.name);
-  require(has_log(config), "{} holds no etcd data to recover from", config.data.string());
-  const Descriptor lock = lock_directory(config.data);
+void edit_standing(const Config& config, const std::function<void(Standing&)>& change) {
   Standing standing = load(config, read_saved(config));
-  standing.recovering = true;
-  if (standing.founders.empty()) standing.founders[standing.name] = standing.disk;
+  change(standing);
   write_file_durably(standing_file(config), to_json(standing), 0600);
 }
 

@@ -40,7 +40,7 @@ class Witness {
   std::optional<net::RpcServer> server_;
 };
 
-/// Declares a stopped coordinator's data the only that is left. Its next start then rebuilds the cluster from it.
-void request_recovery(const Config& config);
+/// For a coordinator that is stopped. The caller holds its directory's lock.
+void edit_standing(const Config& config, const std::function<void(Standing&)>& change);
 
 }  // namespace loomsplit::launch

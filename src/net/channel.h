@@ -50,6 +50,8 @@ class Channel {
 
   virtual size_t queued_bytes() const = 0;
   virtual const Address& peer() const = 0;
+  /// Once it is open. Without TLS, all members are one user's processes on one machine, and count as coordinators.
+  virtual bool peer_is_coordinator() const = 0;
 };
 
 class ChannelServer {

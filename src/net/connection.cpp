@@ -1,8 +1,12 @@
 #include "net/connection.h"
 
+#include <unistd.h>
+
 #include <array>
 #include <limits>
 #include <thread>
+
+#include "net/local_user.h"
 
 namespace loomsplit::net {
 namespace {
@@ -155,12 +159,30 @@ void Connection::deliver(Bytes message) {
     if (handlers->on_message) handlers->on_message(std::move(message));
     return;
   }
+  if (handshake_.awaits_greeting()) identify_peer();
   Handshake::Step step = handshake_.receive(message);
   if (step.reply) send_in_handshake(std::move(*step.reply));
   if (step.failure) throw Error(*step.failure);
   if (!handshake_.succeeded()) return;
   deadline_.reset();
   if (handlers->on_open) handlers->on_open();
+}
+
+/// At its greeting: it then waits for an answer, and this side has proved nothing yet.
+void Connection::identify_peer() {
+  if (credentials_.tls()) {
+    const Holder holder = stream_->holder();
+    if (side_ == Side::connector && !credentials_.may_serve(holder)) {
+      fail(ErrorKind::denied, "it has the certificate of another machine, {}", holder.name);
+    }
+    peer_is_coordinator_ = holder.is_coordinator;
+    return;
+  }
+  // Nothing ties a proof to its connection, so a user who took a restarting member's port could pass it on.
+  const std::optional<uid_t> user = user_at_other_end(stream_->fd());
+  if (!user) fail(ErrorKind::unavailable, "it hung up during the handshake");
+  if (user != ::geteuid()) fail(ErrorKind::denied, "it is a process of another user, {}", *user);
+  peer_is_coordinator_ = true;
 }
 
 void Connection::send_in_handshake(Bytes message) {

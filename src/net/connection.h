@@ -28,6 +28,7 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   void close_and_wait() override;
   size_t queued_bytes() const override { return queued_bytes_; }
   const Address& peer() const override { return peer_; }
+  bool peer_is_coordinator() const override { return peer_is_coordinator_; }
 
  private:
   /// Runs `step` unless the channel is closed, and closes it if `step` throws.
@@ -37,6 +38,7 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   void advance();
   void read();
   void deliver(Bytes message);
+  void identify_peer();
   void send_in_handshake(Bytes message);
   void write();
   void close_soon(const Error& why);
@@ -49,6 +51,7 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
 
   // Used by any thread.
   std::atomic<bool> closing_ = false;
+  std::atomic<bool> peer_is_coordinator_ = false;
   std::atomic<size_t> queued_bytes_ = 0;
   std::mutex mutex_;
   Outbox sent_;  ///< Given to `send`, and not yet seen by the loop.

@@ -31,6 +31,12 @@ Credentials Credentials::among_coordinators() const {
   return narrowed;
 }
 
+Credentials Credentials::towards(const std::string& machine) const {
+  Credentials directed = *this;
+  directed.server_name_ = machine.substr(0, kLongestHolderName);
+  return directed;
+}
+
 void Credentials::check_may_listen(const Address& address) const {
   require(!secret_.empty(), "can't listen on {} without the cluster's secret", to_string(address));
   require(tls_ || is_loopback(address), "can't listen on {} without TLS: it is beyond loopback", to_string(address));

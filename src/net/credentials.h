@@ -21,7 +21,8 @@ Bytes random_bytes(size_t count);
 /// What makes a process a member of the cluster. Cheap to copy, and thread-safe.
 ///
 /// Members always prove the secret to each other. With TLS files they do so inside mutual TLS 1.3, in which any
-/// certificate from the cluster's authority is a member's, whatever host it names.
+/// certificate from the cluster's authority is a member's, whatever host it names. A channel's connector asks for more:
+/// see `may_serve`.
 class Credentials {
  public:
   /// No secret: a placeholder in options, with which nothing can listen or connect.
@@ -31,6 +32,12 @@ class Credentials {
 
   /// The same, for connections on which the other end must be a coordinator.
   Credentials among_coordinators() const;
+
+  /// The same, for channels to the machine of this name, which needn't be a coordinator.
+  Credentials towards(const std::string& machine) const;
+  /// Whether a channel may lead to `holder`: a coordinator, or the machine given to `towards`. So a worker machine
+  /// that takes another's address can pose neither as a scheduler nor as a storage node.
+  bool may_serve(const Holder& holder) const { return holder.is_coordinator || holder.name == server_name_; }
 
   const std::string& secret() const { return secret_; }
   const std::optional<TlsFiles>& tls() const { return tls_; }
@@ -51,6 +58,7 @@ class Credentials {
   std::string secret_;
   std::optional<TlsFiles> tls_;
   TlsContext context_;
+  std::optional<std::string> server_name_;
 };
 
 }  // namespace loomsplit::net

@@ -14,7 +14,7 @@ Bytes Handshake::greeting() const {
 }
 
 Handshake::Step Handshake::receive(ByteView message) {
-  return connector_nonce_.empty() || acceptor_nonce_.empty() ? receive_greeting(message) : receive_proof(message);
+  return awaits_greeting() ? receive_greeting(message) : receive_proof(message);
 }
 
 Handshake::Step Handshake::receive_greeting(ByteView message) {

@@ -25,6 +25,7 @@ class Handshake {
   /// The connector's first message.
   Bytes greeting() const;
   Step receive(ByteView message);
+  bool awaits_greeting() const { return connector_nonce_.empty() || acceptor_nonce_.empty(); }
   bool succeeded() const { return succeeded_; }
 
  private:

@@ -1,5 +1,7 @@
 #include "net/http_client.h"
 
+#include <unistd.h>
+
 #include <mutex>
 #include <vector>
 
@@ -34,6 +36,17 @@ bool send_request(HttpConnection& connection, const Bytes& head, ByteView body) 
   }
 }
 
+struct ForeignServer {
+  uid_t user;
+};
+
+/// Without TLS, only the kernel can tell who listens, and any user may take a port such as the default one.
+void check_local_server(const HttpConnection& connection) {
+  const std::optional<uid_t> user = connection.local_server();
+  if (!user) fail(ErrorKind::unavailable, "no process of this machine holds the other end");
+  if (*user != ::geteuid() && *user != 0) throw ForeignServer{*user};
+}
+
 }  // namespace
 
 class HttpClient::Impl {
@@ -49,6 +62,9 @@ class HttpClient::Impl {
     bool in_callers_sink = false;
     try {
       return exchange(call, head, in_callers_sink);
+    } catch (const ForeignServer& server) {
+      fail(ErrorKind::invalid, "another user ({}) listens on {}, so nothing was sent: give your own cluster's URL",
+           server.user, to_string(address()));
     } catch (const Error& error) {
       if (in_callers_sink) throw;
       fail(error.kind() == ErrorKind::denied ? ErrorKind::denied : ErrorKind::unavailable, "{}: {}",
@@ -66,7 +82,8 @@ class HttpClient::Impl {
     const Instant start = Clock::now();
     const Duration connect_timeout = std::min(options_.connect_timeout, call.timeout);
     std::unique_ptr<HttpConnection> connection = take_idle();
-    if (!connection) {
+    const bool is_new = !connection;
+    if (is_new) {
       connection = std::make_unique<HttpConnection>(
           Stream(start_connecting(resolve(address(), connect_timeout)), Side::connector, tls_.get(), address().host));
     }
@@ -76,6 +93,7 @@ class HttpClient::Impl {
       const std::stop_callback on_stop(call.stop, [&] { connection->cut(); });
       connection->set_timeout(connect_timeout - (Clock::now() - start));
       connection->handshake();
+      if (is_new && !tls_ && is_loopback(address())) check_local_server(*connection);
       connection->set_timeout(call.timeout - (Clock::now() - start));
       reusable = send_request(*connection, request_head, call.body);
       reusable &= read_reply(*connection, call, reply, in_callers_sink);

@@ -34,16 +34,16 @@ uint8_t read_name(int socket, decltype(&::getsockname) get_name, __be32 (&host)[
   return name.any.sa_family;
 }
 
-}  // namespace
+enum class Sought : uint8_t { other_end, listener };
 
-std::optional<uid_t> user_at_other_end(int socket) {
+std::optional<uid_t> owner_of(Sought sought, int socket) {
   struct {
     nlmsghdr header;
     inet_diag_req_v2 body;
   } question{{.nlmsg_len = sizeof question, .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST},
              {.sdiag_protocol = IPPROTO_TCP, .id = {.idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
   inet_diag_sockid& wanted = question.body.id;
-  read_name(socket, ::getsockname, wanted.idiag_dst, wanted.idiag_dport);
+  if (sought == Sought::other_end) read_name(socket, ::getsockname, wanted.idiag_dst, wanted.idiag_dport);
   question.body.sdiag_family = read_name(socket, ::getpeername, wanted.idiag_src, wanted.idiag_sport);
   if (question.body.sdiag_family == AF_UNSPEC) return std::nullopt;
 
@@ -59,10 +59,18 @@ std::optional<uid_t> user_at_other_end(int socket) {
   }
   // A closed socket has no inode and passes for root's. For one that is gone, a listener on its port is described.
   const inet_diag_msg& found = answer.body;
-  if (answer.header.nlmsg_type != SOCK_DIAG_BY_FAMILY || found.idiag_inode == 0 || found.idiag_state == TCP_LISTEN) {
-    return std::nullopt;
-  }
+  if (answer.header.nlmsg_type != SOCK_DIAG_BY_FAMILY || found.idiag_inode == 0) return std::nullopt;
+  if ((found.idiag_state == TCP_LISTEN) != (sought == Sought::listener)) return std::nullopt;
   return found.idiag_uid;
+}
+
+}  // namespace
+
+std::optional<uid_t> user_at_other_end(int socket) { return owner_of(Sought::other_end, socket); }
+
+std::optional<uid_t> user_who_serves(int socket) {
+  const std::optional<uid_t> acceptor = user_at_other_end(socket);
+  return acceptor ? acceptor : owner_of(Sought::listener, socket);
 }
 
 }  // namespace loomsplit::net

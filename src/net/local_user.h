@@ -10,4 +10,7 @@ namespace loomsplit::net {
 /// on another machine. Throws `unavailable` if the kernel won't say.
 std::optional<uid_t> user_at_other_end(int socket);
 
+/// The same for a connector, whose connection may still wait to be accepted.
+std::optional<uid_t> user_who_serves(int socket);
+
 }  // namespace loomsplit::net

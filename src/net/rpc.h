@@ -22,8 +22,11 @@ class RpcServer {
  public:
   /// Runs on many threads at once, and may block. An `Error` that it throws reaches the caller, kind and all.
   using Handler = std::function<Bytes(ByteView request)>;
+  /// The same, where coordinators may do more than other members.
+  using DiscerningHandler = std::function<Bytes(ByteView request, bool from_coordinator)>;
 
   RpcServer(const RpcServerOptions& options, Handler handler);
+  RpcServer(const RpcServerOptions& options, DiscerningHandler handler);
   /// Waits for the handlers that are running.
   ~RpcServer();
 

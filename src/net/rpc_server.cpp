@@ -16,7 +16,7 @@ void send_error(Channel& channel, uint64_t call, ErrorKind kind, Bytes message) 
 
 class RpcServer::Impl {
  public:
-  Impl(const RpcServerOptions& options, Handler handler)
+  Impl(const RpcServerOptions& options, DiscerningHandler handler)
       : options_(options),
         handler_(std::move(handler)),
         pool_(options.max_threads),
@@ -46,7 +46,7 @@ class RpcServer::Impl {
 
   void answer(Channel& channel, uint64_t call, ByteView request) const {
     try {
-      Bytes reply = handler_(request);
+      Bytes reply = handler_(request, channel.peer_is_coordinator());
       RpcTrailer{.call = call}.append_to(reply);
       if (reply.size() > options_.limits.max_message_bytes) {
         fail(ErrorKind::refused, "a reply of {} bytes is too large", reply.size());
@@ -60,7 +60,7 @@ class RpcServer::Impl {
   }
 
   const RpcServerOptions options_;
-  const Handler handler_;
+  const DiscerningHandler handler_;
   std::atomic<size_t> waiting_ = 0;
   std::atomic<size_t> waiting_bytes_ = 0;
   ThreadPool pool_;
@@ -68,6 +68,9 @@ class RpcServer::Impl {
 };
 
 RpcServer::RpcServer(const RpcServerOptions& options, Handler handler)
+    : RpcServer(options, [handler = std::move(handler)](ByteView request, bool) { return handler(request); }) {}
+
+RpcServer::RpcServer(const RpcServerOptions& options, DiscerningHandler handler)
     : impl_(std::make_unique<Impl>(options, std::move(handler))) {}
 
 RpcServer::~RpcServer() = default;

@@ -95,9 +95,11 @@ Listener listen_on(const Address& address) {
     const char* reason = std::strerror(errno);
     fail(ErrorKind::unavailable, "can't listen on {}: {}", to_string(address), reason);
   }
-  const uint16_t port = address_of(socket.get(), ::getsockname).port;
+  const uint16_t port = local_address(socket).port;
   return {std::move(socket), {address.host, port}};
 }
+
+Address local_address(const Descriptor& socket) { return address_of(socket.get(), ::getsockname); }
 
 Descriptor accept_from(const Listener& listener) {
   Descriptor socket(::accept4(listener.socket.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));

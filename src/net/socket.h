@@ -33,6 +33,9 @@ struct Listener {
 
 Listener listen_on(const Address& address);
 
+/// This end of a socket, or an empty host if the system won't say.
+Address local_address(const Descriptor& socket);
+
 /// The next waiting connection, or an empty descriptor if there is none. Throws if descriptors have run out.
 Descriptor accept_from(const Listener& listener);
 
@@ -63,6 +66,8 @@ class Stream {
 
   /// Finishes connecting, and the TLS handshake. Repeat until it returns `Wait::none`.
   Wait handshake();
+  /// After a handshake in mutual TLS.
+  Holder holder() const;
   /// TLS may hold bytes that `poll` can't see, so read until told to wait.
   Transfer read_some(std::span<char> buffer);
   /// After a wait, offer the same bytes again. They may have moved, and more may follow them.

@@ -1,5 +1,6 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 #include <poll.h>
 #include <unistd.h>
 
@@ -90,6 +91,14 @@ Wait Stream::handshake() {
   const Wait wait = outcome_of_tls(result, 0).wait;
   if (result != 1 && wait == Wait::none) fail(ErrorKind::unavailable, "it hung up during the TLS handshake");
   return wait;
+}
+
+Holder Stream::holder() const {
+  X509* const certificate = SSL_get0_peer_certificate(tls_.get());
+  ensure(certificate != nullptr, "the other end has shown no certificate");
+  char name[kLongestHolderName + 1] = {};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name, sizeof name);
+  return {name, X509_check_purpose(certificate, X509_PURPOSE_SSL_CLIENT, /*ca=*/0) == 1};
 }
 
 Transfer Stream::read_some(std::span<char> buffer) {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <string>
 
 struct ssl_ctx_st;  // OpenSSL's SSL_CTX
 
@@ -22,6 +23,14 @@ enum class TlsRole {
   http_server,  ///< Asks for no client certificate, and ignores `ca`.
   http_client,  ///< The certificate and key are optional. With no `ca`, it trusts the system's authorities.
 };
+
+/// What a member's verified certificate says of its holder.
+struct Holder {
+  std::string name;  ///< The machine's, cut to `kLongestHolderName`.
+  bool is_coordinator = false;
+};
+
+constexpr size_t kLongestHolderName = 64;
 
 /// Throws `invalid`, naming the file, if one can't be used.
 TlsContext make_tls_context(const TlsFiles& files, TlsRole role);

@@ -8,6 +8,9 @@
 
 namespace loomsplit::store {
 
+/// Long enough to stop a coordinator, and short enough that superseded checkpoints don't fill the disk.
+constexpr auto kHoldNewChunksFor = std::chrono::minutes(2);
+
 /// Exclusive use of one chunk.
 class LocalStore::Turn {
  public:
@@ -29,9 +32,7 @@ class LocalStore::Turn {
 
 LocalStore::LocalStore(const NodeOptions& options) : options_(options), files_(options), cache_(options.cache_bytes) {
   // The graces that the last process granted are forgotten, so assume the longest that safety rests on.
-  for (uint32_t shard = 0; shard < kShards; ++shard) {
-    for (const Digest& digest : files_.list(shard)) protect(digest, Grace::lasting);
-  }
+  protect_all(Clock::now() + options.lasting_grace);
 }
 
 void LocalStore::put(const Digest& digest, ByteView bytes, Grace grace) {
@@ -62,6 +63,17 @@ bool LocalStore::keep(const ChunkRef& chunk, Grace grace) {
   if (files_.size(chunk.digest) != chunk.bytes || is_unreadable(chunk.digest)) return false;
   protect(chunk.digest, grace);
   return true;
+}
+
+void LocalStore::hold(Duration time) {
+  const Instant now = Clock::now();
+  {
+    // First, so that no chunk falls between this and the listing.
+    const std::lock_guard lock(mutex_);
+    holding_new_until_ = now + kHoldNewChunksFor;
+    held_until_ = now + time;
+  }
+  protect_all(now + time);
 }
 
 std::vector<Digest> LocalStore::list(uint32_t shard) {
@@ -114,7 +126,15 @@ void LocalStore::protect(const Digest& digest, Grace grace) {
   const Duration time = grace == Grace::brief      ? options_.brief_grace
                         : grace == Grace::extended ? options_.extended_grace
                                                    : options_.lasting_grace;
-  guard_.protect(digest, Clock::now() + time);
+  const Instant now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  guard_.protect(digest, now < holding_new_until_ ? std::max(now + time, held_until_) : now + time);
+}
+
+void LocalStore::protect_all(Instant until) {
+  for (uint32_t shard = 0; shard < kShards; ++shard) {
+    for (const Digest& digest : files_.list(shard)) guard_.protect(digest, until);
+  }
 }
 
 void LocalStore::set_unreadable(const Digest& digest, bool unreadable) {

@@ -24,9 +24,12 @@ class LocalStore {
   SharedBytes read(const ChunkRef& chunk);
   /// Restarts the chunk's grace, if it is here.
   bool keep(const ChunkRef& chunk, Grace grace);
+  /// See `HoldRequest`.
+  void hold(Duration time);
 
   std::vector<Digest> list(uint32_t shard);
   uint64_t begin_sweep() { return guard_.begin_sweep(Clock::now()); }
+  bool is_latest(uint64_t sweep) const { return guard_.is_latest(sweep); }
   bool remove(uint64_t sweep, const Digest& digest);
 
   /// Verifies the copy on the disk. Returns how many bytes that took.
@@ -39,6 +42,7 @@ class LocalStore {
   SharedBytes load(const Digest& digest);
   bool has_good_copy(const Digest& digest);
   void protect(const Digest& digest, Grace grace);
+  void protect_all(Instant until);
   void set_unreadable(const Digest& digest, bool unreadable);
   bool is_unreadable(const Digest& digest);
 
@@ -49,6 +53,8 @@ class LocalStore {
   SweepGuard guard_;
 
   std::mutex mutex_;
+  Instant holding_new_until_;
+  Instant held_until_;
   std::condition_variable turn_ended_;
   absl::flat_hash_set<Digest> in_use_;
   /// Files whose last read failed. They count as missing, so that they are replaced, but the failure may pass.

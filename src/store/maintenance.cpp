@@ -37,6 +37,11 @@ class Pass {
     for (size_t node = 0; node < views_.size(); ++node) {
       if (!views_[node].reachable) report_.unreachable_nodes.push_back(nodes_.refs()[node].name);
     }
+    // No amount of waiting brings back a lost chunk.
+    if (report_.unreachable_nodes.empty() && report_.short_of_copies == report_.lost.size()) {
+      on_each_node(
+          [this](size_t node) { call(nodes_, node, encode_request(RepairedRequest{views_[node].sweep}), stop_); });
+    }
     return std::move(report_);
   }
 
@@ -221,6 +226,21 @@ MaintenanceReport Maintenance::run(const LiveChunks& live, const std::stop_token
     if (stop.stop_requested()) return {};
     throw;
   }
+}
+
+void Maintenance::hold(uint32_t seconds) {
+  const Bytes request = encode_request(HoldRequest{seconds});
+  Inquiry inquiry(*client_.nodes_);
+  for (size_t node = 0; node < client_.nodes().size(); ++node) inquiry.ask(node, request);
+  std::optional<Error> failure;
+  while (const std::optional<Answer> answer = inquiry.next()) {
+    if (answer->error) failure = answer->error;
+  }
+  if (failure) throw *failure;
+}
+
+bool Maintenance::was_repaired(size_t node) {
+  return codec::decode<bool>(call(*client_.nodes_, node, encode_request(WasRepairedRequest{}), {}));
 }
 
 }  // namespace loomsplit::store

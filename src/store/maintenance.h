@@ -31,6 +31,14 @@ class Maintenance {
   /// are skipped. If `live` throws, nothing is removed and the exception passes on. A stopped pass reports nothing.
   MaintenanceReport run(const LiveChunks& live, const std::stop_token& stop = {});
 
+  /// Whether any process has made a pass, wholly after this node started, that left every chunk on all its homes.
+  /// `node` is an index into the client's nodes. Throws if it doesn't answer.
+  bool was_repaired(size_t node);
+
+  /// For a backup: spares for `seconds` what is stored now or in the next two minutes. If a node doesn't answer, the
+  /// others still do so, and it throws.
+  void hold(uint32_t seconds);
+
  private:
   Client& client_;
 };

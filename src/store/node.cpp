@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <random>
 #include <thread>
 
@@ -32,14 +33,17 @@ class StoreNode::Impl {
                  .max_threads = kThreads,
                  .max_waiting = 65'536,
                  .max_waiting_bytes = size_t{1} << 30},
-                [this](ByteView message) { return handle(message); }),
+                [this](ByteView message, bool from_coordinator) { return handle(message, from_coordinator); }),
         scrubber_([this](const std::stop_token& stop) { scrub(stop); }) {}
 
   const net::Address& address() const { return server_.address(); }
 
  private:
-  Bytes handle(ByteView message) {
+  Bytes handle(ByteView message, bool from_coordinator) {
     const Request request = decode_request(message);
+    if (!from_coordinator && !is_for_any_member(request)) {
+      fail(ErrorKind::denied, "only a coordinator may list or maintain the store");
+    }
     return std::visit([&](const auto& alternative) { return answer(alternative, message); }, request);
   }
 
@@ -79,6 +83,18 @@ class StoreNode::Impl {
 
   Bytes answer(const DirectoryRequest&, ByteView) { return std::filesystem::absolute(options_.directory); }
 
+  Bytes answer(const RepairedRequest& request, ByteView) {
+    if (store_.is_latest(request.sweep)) repaired_ = true;
+    return {};
+  }
+
+  Bytes answer(const WasRepairedRequest&, ByteView) { return codec::encode(repaired_.load()); }
+
+  Bytes answer(const HoldRequest& request, ByteView) {
+    store_.hold(std::chrono::seconds(request.seconds));
+    return {};
+  }
+
   void scrub(const std::stop_token& stop) {
     // From a random shard, so that a node that restarts often still covers them all.
     const uint32_t first = std::random_device()() % kShards;
@@ -100,6 +116,7 @@ class StoreNode::Impl {
 
   const NodeOptions options_;
   LocalStore store_;
+  std::atomic<bool> repaired_ = false;
   net::RpcServer server_;
   std::jthread scrubber_;
 };

@@ -26,6 +26,7 @@ struct NodeOptions {
 };
 
 /// Serves one directory of chunks, from construction to destruction. It knows nothing of other nodes.
+/// Only a coordinator can make it list or remove chunks.
 class StoreNode {
  public:
   /// Creates the directory if need be. Throws if it is in use, or has a newer format.

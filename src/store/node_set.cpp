@@ -28,7 +28,7 @@ NodeSet::NodeSet(std::vector<NodeRef> nodes, const net::Credentials& credentials
     // One disk must not count as two copies.
     require(names.insert(node.name).second, "two storage nodes are named '{}'", node.name);
     require(addresses.insert(node.address).second, "two storage nodes are at {}", net::to_string(node.address));
-    clients_.emplace_back(node.address, credentials);
+    clients_.emplace_back(node.address, credentials.towards(node.name));
   }
 }
 

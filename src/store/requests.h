@@ -65,8 +65,32 @@ struct DirectoryRequest {
   void serialize(auto&) {}
 };
 
-using Request =
-    std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest, DirectoryRequest>;
+/// Gives this grace to all chunks that are here, and to those that are put or kept in the next two minutes. The reply
+/// is empty.
+struct HoldRequest {
+  uint32_t seconds = 0;
+  void serialize(auto& archive) { archive(seconds); }
+};
+
+/// Tells that the pass which began this sweep has left every chunk on all its homes. The reply is empty.
+struct RepairedRequest {
+  uint64_t sweep = 0;
+  void serialize(auto& archive) { archive(sweep); }
+};
+
+/// The reply is a `bool`: whether such a pass has begun and ended since the node started.
+struct WasRepairedRequest {
+  void serialize(auto&) {}
+};
+
+using Request = std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest,
+                             DirectoryRequest, RepairedRequest, WasRepairedRequest, HoldRequest>;
+
+/// Workers may add chunks, and read those whose digests they know. All else is for coordinators.
+inline bool is_for_any_member(const Request& request) {
+  return std::holds_alternative<PutRequest>(request) || std::holds_alternative<ReadRequest>(request) ||
+         std::holds_alternative<KeepRequest>(request) || std::holds_alternative<DirectoryRequest>(request);
+}
 
 Bytes encode_request(const Request& request, ByteView payload = {});
 

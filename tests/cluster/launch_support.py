@@ -21,8 +21,8 @@ API_PORT, ETCD_PORT = 7070, 7074
 PORTS_PER_MACHINE = 120
 
 
-def run_program(*arguments, **options):
-    return subprocess.run([PROGRAM, *map(str, arguments)], capture_output=True, text=True, timeout=60, **options)
+def run_program(*arguments, program=PROGRAM, timeout=60, **options):
+    return subprocess.run([program, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, **options)
 
 
 def free_ports():
@@ -80,9 +80,9 @@ class Machine:
         self.flags = flags
         self.process = None
 
-    def start(self):
+    def start(self, program=PROGRAM):
         with open(self.folder / "output", "a") as output:
-            command = [PROGRAM, "node", "--config", self.folder / "node.toml", *self.flags]
+            command = [program, "node", "--config", self.folder / "node.toml", *self.flags]
             self.process = subprocess.Popen(command, stdout=output, stderr=output, start_new_session=True)
 
     def children(self):
@@ -90,6 +90,10 @@ class Machine:
 
     def send(self, number):
         os.killpg(self.process.pid, number)
+
+    def stop(self):
+        self.process.terminate()
+        assert self.process.wait(60) == 0
 
     def kill(self):
         if self.process and self.process.poll() is None:
@@ -148,13 +152,15 @@ class Machine:
 
 
 @contextlib.contextmanager
-def machines(root, coordinators, workers=0):
-    """Yields the coordinators and then the worker machines, not yet started. Machines added to the list end too."""
+def machines(root, coordinators, workers=0, storage=0, program=PROGRAM):
+    """Yields the coordinators, worker machines and storage nodes, not yet started. Those added to the list end too."""
     network = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(256)}"
-    hosts = [f"{network}.{i + 1}" for i in range(coordinators + workers)]
-    flags = ["--coordinators", ",".join(hosts[:coordinators]), "--workers-per-machine", 2]
-    flags += ["--workers", ",".join(hosts[coordinators:])] if workers else []
-    done = run_program("init", root, *flags)
+    hosts, flags = [], ["--workers-per-machine", 2]
+    for flag, count in {"--coordinators": coordinators, "--workers": workers, "--storage": storage}.items():
+        group = [f"{network}.{len(hosts) + i + 1}" for i in range(count)]
+        flags += [flag, ",".join(group)] if group else []
+        hosts += group
+    done = run_program("init", root, *flags, program=program)
     assert done.returncode == 0, done.stderr
     everyone = [Machine(root, host) for host in hosts]
     try:

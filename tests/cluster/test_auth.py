@@ -49,6 +49,8 @@ def test_a_users_life(secure, add_user, cli, job):
     cli("user", "remove", "grace", **secure.admin)
     cli("list", code=6, **second)
     cli("user", "remove", "grace", code=7, **secure.admin)
+    assert "still has runs" in cli("user", "add", "grace", code=4, **secure.admin).stderr
+    assert len(ls.connect(**add_user("grace", "--replace")).runs()) == 1
 
 
 def test_only_admins_manage_the_cluster(add_user, cli):

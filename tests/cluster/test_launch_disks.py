@@ -156,16 +156,41 @@ def test_a_rollback_that_no_witness_can_see_is_repaired_too(cluster):
     assert a.has("later")
 
 
-def test_a_damaged_log_is_replaced(cluster):
-    a, b, c = cluster
-    a.kill()
-    for log in (a.data / "etcd" / "data" / "member" / "wal").glob("*.wal"):
+def damage_log(machine):
+    for log in (machine.data / "etcd" / "data" / "member" / "wal").glob("*.wal"):
         with open(log, "r+b") as file:
             file.seek(40)
             file.write(b"damage" * 20)
+
+
+def test_a_damaged_log_is_replaced(cluster):
+    a, b, c = cluster
+    a.kill()
+    damage_log(a)
     a.start()
     assert a.has("first")
     assert_votes(a, b, c)
+
+
+def test_a_recovery_from_a_damaged_disk_fails_and_spares_the_others(cluster):
+    a = cluster[0]
+    kill(*cluster)
+    damage_log(a)
+    done = run_program("recover", "--config", a.folder / "node.toml")
+    a.start()
+    eventually(lambda: a.said("waiting") or a.said("only source"))
+    start(*cluster[1:])
+    assert a.has("first")
+    assert done.returncode == 1 and "etcd can't use" in done.stderr
+
+
+def test_a_needless_recovery_loses_nothing(cluster):
+    a, b, _ = cluster
+    a.kill()
+    b.put("while away")
+    assert run_program("recover", "--config", a.folder / "node.toml").returncode == 0
+    a.start()
+    assert a.has("while away")
 
 
 def test_an_emptied_majority_waits_until_the_survivor_is_told_to_recover(cluster):

@@ -22,8 +22,7 @@ def test_machines_join_and_leave(tmp_path):
         eventually(lambda: coordinator.health()["workers"] == 4)
 
         workers = first.children()
-        first.process.terminate()
-        assert first.process.wait(30) == 0
+        first.stop()
         assert not alive(workers)
         eventually(lambda: coordinator.health()["workers"] == 2)
 

@@ -6,11 +6,13 @@ import signal
 import socket
 import stat
 import subprocess
+import tomllib
 from pathlib import Path
 
 import numpy as np
 import psutil
 import pytest
+import requests
 from launch_support import PROGRAM, alive, eventually, http, run_program
 
 import loomsplit as ls
@@ -110,6 +112,61 @@ def test_only_its_owner_may_use_it(up):
     fetch = ["/usr/bin/python3", "-I", "-c", "import sys, urllib.request as r; r.urlopen(sys.argv[1])", url]
     assert subprocess.run(fetch, env={}, timeout=60).returncode == 0
     assert b"HTTP Error 401" in subprocess.run(fetch, user="nobody", env={}, capture_output=True, timeout=60).stderr
+
+
+# Says the first words of a channel, and prints how many bytes come back.
+GREET = """
+import socket, struct, sys
+with socket.create_connection((sys.argv[1], int(sys.argv[2]))) as peer:
+    greeting = b"loomsplit channel\\1" + bytes(32)
+    peer.sendall(struct.pack("<I", len(greeting)) + greeting)
+    print(len(peer.recv(100)))
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+def test_members_dont_talk_to_another_user(up):
+    cluster = up("--temporary", "--coordinators", 3)
+    coordinator = tomllib.loads((cluster.dir / "coordinator-0/running.toml").read_text())["coordinators"][0]
+    for port in ("workers", "coordinators", "store", "keeper"):
+        greet = ["/usr/bin/python3", "-I", "-c", GREET, coordinator["host"], str(coordinator["ports"][port])]
+        assert int(subprocess.check_output(greet, env={}, timeout=60)) > 0
+        assert int(subprocess.check_output(greet, user="nobody", env={}, timeout=60)) == 0
+
+
+# Prints its port, and then what its first client sends.
+LISTEN = """
+import socket
+with socket.create_server(("127.0.0.1", 0)) as server:
+    print(server.getsockname()[1], flush=True)
+    print(server.accept()[0].recv(100))
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+def test_a_command_sends_nothing_to_another_users_port():
+    listen = ["/usr/bin/python3", "-I", "-c", LISTEN]
+    with subprocess.Popen(listen, user="nobody", env={}, stdout=subprocess.PIPE, text=True) as other:
+        done = run_program("list", "--url", f"http://127.0.0.1:{int(other.stdout.readline())}")
+        assert done.returncode == 2 and "another user" in done.stderr
+        assert other.stdout.read() == "b''\n"
+
+
+def test_its_etcd_needs_a_certificate_and_its_files_are_private(up, tmp_path):
+    (tmp_path / "notes").touch()
+    tmp_path.chmod(0o755)
+    up("--dir", tmp_path)
+    folder = tmp_path / "coordinator-0"
+    ports = tomllib.loads((folder / "running.toml").read_text())["coordinators"][0]["ports"]
+    for port in ("etcd", "etcd_peers"):
+        url, ca = f"https://127.0.0.1:{ports[port]}/version", folder / "ca.pem"
+        assert http("GET", url, verify=ca, cert=(folder / "certificate.pem", folder / "key.pem")).ok
+        with pytest.raises(requests.ConnectionError):
+            http("GET", url, verify=ca)
+    assert [path.name for path in tmp_path.iterdir() if path.stat().st_mode & 0o077] == ["notes"]
+
+    tmp_path.chmod(0o1777)
+    assert "every user may write" in run_program("up", "--port", 0, "--dir", tmp_path).stderr
 
 
 def test_a_directory_serves_one_cluster_of_one_size(up, tmp_path):

@@ -1,6 +1,9 @@
 #include "launch/certificates.h"
 
 #include "net/rpc.h"
+#include "store/maintenance.h"
+#include "store/node.h"
+#include "store/requests.h"
 #include "unit/net/helpers.h"
 
 namespace loomsplit::launch {
@@ -20,20 +23,52 @@ class Certificates : public testing::Test {
     return !error_of([&] { net::RpcClient(server.address(), from).call("", kPatience); });
   }
 
- private:
   ScratchDirectory scratch_;
+
+ private:
   Identity authority_ = make_authority({{"a", "127.0.0.1"}, {"b", "Node_1.example"}, {"c", "fd00::1"}});
 };
 
 TEST_F(Certificates, LetAWorkerReachMembersButNotThePortsBetweenCoordinators) {
   const net::Credentials worker = machine("w"), coordinator = machine("c", "127.0.0.1");
   const net::Credentials inner = coordinator.among_coordinators();
-  EXPECT_TRUE(reaches(worker, worker));
+  EXPECT_TRUE(reaches(worker.towards("w"), worker));
   EXPECT_TRUE(reaches(worker, coordinator));
-  EXPECT_TRUE(reaches(coordinator, worker));
+  EXPECT_TRUE(reaches(coordinator.towards("w"), worker));
   EXPECT_TRUE(reaches(inner, inner));
   EXPECT_FALSE(reaches(worker, inner));
-  EXPECT_FALSE(reaches(inner, worker));
+  EXPECT_FALSE(reaches(inner.towards("w"), worker));
+}
+
+TEST_F(Certificates, LetAWorkerPoseAsNeitherASchedulerNorAStorageNode) {
+  const std::string long_name(100, 's');
+  const net::Credentials worker = machine("w"), other = machine("other");
+  EXPECT_FALSE(reaches(other, worker));
+  EXPECT_FALSE(reaches(other.towards(long_name), worker));
+  EXPECT_TRUE(reaches(other.towards(long_name), machine(long_name)));
+}
+
+TEST_F(Certificates, LetOnlyCoordinatorsListAndRemoveChunks) {
+  const net::Credentials worker = machine("w"), coordinator = machine("c", "127.0.0.1");
+  const store::StoreNode node({.address = {"127.0.0.1", 0},
+                               .directory = scratch_.path() / "store",
+                               .credentials = machine("s"),
+                               .brief_grace = 0s});
+  store::Client as_worker({{"s", node.address()}}, worker), as_coordinator({{"s", node.address()}}, coordinator);
+  const store::ChunkRef chunk = as_worker.put_chunk("a result", store::Grace::brief);
+  EXPECT_TRUE(as_worker.missing({&chunk, 1}, store::Grace::brief).empty());
+
+  net::RpcClient direct(node.address(), worker.towards("s"));
+  const store::Request forbidden[] = {store::BeginSweepRequest{}, store::ListRequest{},
+                                      store::RemoveRequest{0, {chunk.digest}}, store::RepairedRequest{},
+                                      store::HoldRequest{}};
+  for (const store::Request& request : forbidden) {
+    EXPECT_EQ(error_of([&] { direct.call(store::encode_request(request), kPatience); }), ErrorKind::denied);
+  }
+  const auto nothing_is_live = [] { return std::vector<store::ChunkRef>(); };
+  EXPECT_EQ(store::Maintenance(as_worker).run(nothing_is_live).copies_removed, 0);
+  EXPECT_EQ(as_worker.read_chunk(chunk), "a result");
+  EXPECT_EQ(store::Maintenance(as_coordinator).run(nothing_is_live).copies_removed, 1);
 }
 
 TEST_F(Certificates, AreValidOnlyForTheCoordinatorsHosts) {

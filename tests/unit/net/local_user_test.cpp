@@ -20,5 +20,17 @@ TEST(LocalUser, IsKnownOnlyWhileTheOtherEndIsOpen) {
   EXPECT_EQ(user_at_other_end(served.get()), std::nullopt);
 }
 
+TEST(LocalUser, OfAServerIsKnownBeforeItAcceptsAndAfterItStopsListening) {
+  Listener listener = listen_on({"127.0.0.1", 0});
+  const Descriptor client = start_connecting(*resolve_at_once(listener.address));
+  ASSERT_TRUE(eventually([&] { return user_who_serves(client.get()) == ::geteuid(); }));
+  Descriptor served;
+  ASSERT_TRUE(eventually([&] { return static_cast<bool>(served = accept_from(listener)); }));
+  listener.socket = Descriptor();
+  EXPECT_EQ(user_who_serves(client.get()), ::geteuid());
+  served = Descriptor();
+  EXPECT_EQ(user_who_serves(client.get()), std::nullopt);
+}
+
 }  // namespace
 }  // namespace loomsplit::net

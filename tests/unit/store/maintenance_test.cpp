@@ -25,6 +25,51 @@ Chunks put_many(const TestCluster& cluster, Client& client, size_t count, Grace 
   return chunks;
 }
 
+TEST(Repair, CountsForANodeOnlyIfItIsWholeAndBeganAfterTheNodeStarted) {
+  TestCluster cluster(3);
+  Client client(cluster.refs, cluster.credentials);
+  const Chunks live = put_many(cluster, client, 3);
+  const auto was_repaired = [&] {
+    bool repaired = false;
+    EXPECT_TRUE(eventually([&] { return !error_of([&] { repaired = Maintenance(client).was_repaired(0); }); }));
+    return repaired;
+  };
+  Maintenance(client).run([&] {
+    cluster.start(0);
+    EXPECT_FALSE(was_repaired());
+    return live;
+  });
+  EXPECT_FALSE(was_repaired());
+
+  cluster.restart_empty(0);
+  cluster.start(0, /*capacity_bytes=*/1500);
+  EXPECT_FALSE(was_repaired());
+  EXPECT_EQ(maintain(client, live).short_of_copies, 2);
+  EXPECT_FALSE(was_repaired());
+
+  cluster.start(0);
+  EXPECT_FALSE(was_repaired());
+  maintain(client, live);
+  EXPECT_TRUE(was_repaired());
+}
+
+TEST(Collection, SparesWhatWasStoredBeforeOrJustAfterAHold) {
+  TestCluster cluster(3, kNoBriefGrace);
+  Client client(cluster.refs, cluster.credentials);
+  put_many(cluster, client, 1);
+  Maintenance(client).hold(0);
+  EXPECT_TRUE(eventually([&] { return maintain(client, {}).copies_removed > 0; }));
+
+  const ChunkRef before = put_many(cluster, client, 1).front();
+  Maintenance(client).hold(3600);
+  const ChunkRef after = put_many(cluster, client, 1).front();
+  maintain(client, {});
+  EXPECT_EQ(cluster.good_copies(before), 3);
+  EXPECT_EQ(cluster.good_copies(after), 3);
+  cluster.stop(0);
+  EXPECT_EQ(error_of([&] { Maintenance(client).hold(1); }), ErrorKind::unavailable);
+}
+
 TEST(SweepGuard, SparesWhatHadGraceAtAnyTimeInTheSweep) {
   SweepGuard guard;
   const Instant start;

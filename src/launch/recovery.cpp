@@ -1,0 +1,119 @@
+#include "launch/recovery.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <future>
+#include <random>
+
+#include "coordinator/service/record_table.h"
+#include "launch/certificates.h"
+#include "launch/etcd_keeper.h"
+#include "launch/host.h"
+
+namespace loomsplit::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr char kLoopback[] = "127.0.0.1";
+constexpr Duration kPatience = 5min;
+/// The runs of over ten years, at 20,000 a day.
+constexpr uint64_t kIdsInLeap = 100'000'000;
+
+void check_owner(const fs::path& data) {
+  struct stat status {};
+  if (stat(data.c_str(), &status) != 0) fail_on_file("examine", data);
+  require(status.st_uid == geteuid(), "{} belongs to the user {}: run this as that user, who must read what it writes",
+          data.string(), status.st_uid);
+}
+
+/// The same data under other ports and another authority, so that no machine that still runs can hear or reach it.
+Config in_isolation(Config config, const fs::path& folder, const Ports& ports) {
+  config.listen.clear();
+  config.coordinators = {{config.name, kLoopback, ports}};
+  config.tls = {folder / "ca.pem", folder / "certificate.pem", folder / "key.pem"};
+  const Identity authority = make_authority(config.coordinators);
+  create_directories_durably(folder, 0700);
+  write_tls_files(config.tls, authority, issue(authority, config.name, kLoopback));
+  return config;
+}
+
+void wait_until_it_commits(Process& etcd, const Config& config) {
+  while (!commits(config, config.coordinators)) {
+    if (const std::optional<Exit>& exit = etcd.exit()) {
+      fail(ErrorKind::invalid, "etcd can't use {}. It {}", etcd_data(config).string(), exit->description);
+    }
+    if (etcd.age() > kPatience) fail(ErrorKind::unavailable, "etcd didn't start on {}", etcd_data(config).string());
+  }
+}
+
+/// Users still hold the ids of the runs that are lost, and must not get other runs' results for them. The number of
+/// leaps is random, since the same backup may be restored again.
+Recovery skip_run_ids(const Config& config, const std::stop_token& stop) {
+  state::Etcd etcd(config.etcd_options(config.coordinators));
+  coordinator::RecordTable table(etcd, /*fence=*/state::Compare::absent("keeper/nothing"), stop);
+  auto [cluster, runs] = table.open();
+  if (!runs.empty()) cluster.next_run = std::max(cluster.next_run, runs.back().id + 1);
+  std::random_device random;
+  const uint64_t leaps = std::uniform_int_distribution<uint64_t>(2, 99'999)(random);
+  cluster.next_run = (cluster.next_run / kIdsInLeap + leaps) * kIdsInLeap;
+  table.commit({.cluster = cluster});
+  return {runs.size(), cluster.next_run};
+}
+
+/// Stops `work` if etcd ends or takes too long, since the scheduler's table would try for ever.
+Recovery while_it_runs(Process& etcd, const std::function<Recovery(const std::stop_token&)>& work) {
+  std::stop_source stop;
+  auto result = std::async(std::launch::async, work, stop.get_token());
+  while (result.wait_for(20ms) != std::future_status::ready) {
+    if (!etcd.exit() && etcd.age() < kPatience) continue;
+    stop.request_stop();
+    fail(ErrorKind::unavailable, "etcd {}", etcd.exit() ? etcd.exit()->description : "didn't answer in time");
+  }
+  return result.get();
+}
+
+/// Throws if the data is unusable.
+Recovery prepare_data(const Config& config) {
+  const fs::path scratch = config.data / "etcd" / "recovery";
+  const PortReservation clients({kLoopback, 0}), peers({kLoopback, 0});
+  const Config alone = in_isolation(config, scratch, {.etcd = clients.port(), .etcd_peers = peers.port()});
+  Command command = etcd_command(alone, {.members = alone.coordinators}, scratch / "etcd.log");
+  command.arguments.push_back("--force-new-cluster");
+  Process etcd(command);
+  wait_until_it_commits(etcd, alone);
+  const Recovery found = while_it_runs(etcd, std::bind_front(skip_run_ids, alone));
+  // etcd saves its commit index only along with a later entry, and a recovery drops what lies beyond that index.
+  wait_until_it_commits(etcd, alone);
+  fs::remove_all(scratch);
+  return found;
+}
+
+}  // namespace
+
+Recovery recover(const Config& config) {
+  require(config.own_coordinator() != nullptr, "{} is not a coordinator", config.name);
+  require(has_log(config), "{} holds no etcd data to recover from", config.data.string());
+  check_owner(etcd_data(config));
+  check_etcd_version();
+  umask(0077);
+  const Descriptor lock = lock_directory(config.data);
+  if (config.coordinators.size() == 1) return prepare_data(config);
+
+  // Data that has dropped its fellow members must never resume among them. Nor may it outrank their disks before it
+  // has proved usable.
+  edit_standing(config, [](Standing& self) {
+    self.old = true;
+    self.recovering = false;
+  });
+  const Recovery found = prepare_data(config);
+  edit_standing(config, [](Standing& self) {
+    self.recovering = true;
+    if (self.founders.empty()) self.founders[self.name] = self.disk;
+  });
+  return found;
+}
+
+}  // namespace loomsplit::launch

@@ -1,0 +1,16 @@
+// `loomsplit recover`: makes one coordinator's data, which may be from the past, the cluster's present.
+#pragma once
+
+#include "launch/config.h"
+
+namespace loomsplit::launch {
+
+struct Recovery {
+  size_t runs = 0;
+  uint64_t next_run = 0;  ///< Far beyond the ids of the runs that this data never saw.
+};
+
+/// For a stopped coordinator. Its next start then rebuilds the cluster. It may be cut short, and done again.
+Recovery recover(const Config& config);
+
+}  // namespace loomsplit::launch

@@ -1,0 +1,145 @@
+"""The procedures of docs/operating.md, step by step, with results stored and a run in progress."""
+
+import json
+import os
+import re
+import shutil
+
+import pytest
+from launch_support import PROGRAM, Machine, eventually, run_program
+from operating_support import copy_while_it_runs, site_in_use
+
+import loomsplit as ls
+
+# An earlier release makes the upgrade a real one.
+OLD_PROGRAM = os.environ.get("LOOMSPLIT_OLD_BIN", PROGRAM)
+TOKEN_HASH = re.compile("admin_token_hash.*")
+
+
+def back_up(site):
+    first, *others = site.coordinators
+    site.command("hold-store", "--config", first.folder / "node.toml")
+    first.stop()
+    shutil.copytree(first.data, site.root / "backup" / first.host)
+    first.start()
+    for machine in others + site.storage:
+        copy_while_it_runs(machine.data / "store", site.root / "backup" / machine.host / "store")
+    site.wait_for_workers()
+
+
+def restore(site, keep_the_others_etcd):
+    site.stop()
+    first = site.coordinators[0]
+    for machine in site.coordinators + site.storage:
+        shutil.rmtree(machine.data / "store" if keep_the_others_etcd and machine is not first else machine.data)
+        shutil.copytree(site.root / "backup" / machine.host, machine.data, dirs_exist_ok=True)
+    assert "has 2 runs" in site.command("recover", "--config", first.folder / "node.toml")
+    first.start()
+    eventually(first.health)
+    for machine in site.everyone[1:]:
+        machine.start()
+    site.wait_for_workers()
+
+
+@pytest.mark.parametrize("coordinators, keep_the_others_etcd", [(1, False), (3, False), (3, True)])
+def test_a_backup_can_be_restored_twice_and_no_id_is_used_again(tmp_path, coordinators, keep_the_others_etcd):
+    with site_in_use(tmp_path, coordinators) as site:
+        site.start_long_run()
+        back_up(site)
+        in_backup, lost = dict(site.trips), set()
+        for _ in range(2):
+            site.assert_nothing_is_lost()
+            lost |= site.trips.keys() - in_backup.keys()
+            restore(site, keep_the_others_etcd)
+            site.trips = dict(in_backup)
+        site.assert_nothing_is_lost()
+        assert len(lost) == 2
+        for run in lost:
+            with pytest.raises(ls.NotFound):
+                site.user().run(run).status()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act for another user")
+def test_recovery_leaves_no_file_that_the_service_cannot_read(tmp_path):
+    with site_in_use(tmp_path, coordinators=1, storage=0) as site:
+        site.stop()
+        (coordinator,) = site.coordinators
+        shutil.chown(coordinator.data / "etcd/data", "nobody")
+        done = run_program("recover", "--config", coordinator.folder / "node.toml")
+        assert done.returncode == 1 and "run this as that user" in done.stderr
+
+
+@pytest.mark.parametrize("all_at_once", [True, False])
+def test_an_upgrade(tmp_path, all_at_once):
+    """The .deb restarts each machine as it is installed, so machines may also change one by one."""
+    with site_in_use(tmp_path, program=OLD_PROGRAM) as site:
+        site.start_long_run()
+        if all_at_once:
+            site.stop()
+            site.start()
+        else:
+            for machine in site.everyone:
+                machine.stop()
+                machine.start()
+        site.assert_nothing_is_lost()
+        assert site.coordinators[0].health()["build"] in site.command("health")
+
+        # The old certificates still tell coordinators from workers.
+        config = site.coordinators[0].folder / "node.toml"
+        site.command("hold-store", "--config", config)
+        done = run_program("hold-store", "--config", shutil.copy(config, site.workers[0].folder / "borrowed.toml"))
+        assert done.returncode == 1 and "only a coordinator" in done.stderr
+
+
+def test_a_worker_machine_is_replaced(tmp_path):
+    with site_in_use(tmp_path, coordinators=1, storage=0) as site:
+        (old,) = site.workers
+        site.start_long_run()
+        new = Machine(tmp_path, old.host + "0")
+        site.command("add-machine", tmp_path, new.host, "--workers-per-machine", 2)
+        site.everyone.append(new)
+        new.start()
+        site.command("drain", old.host)
+
+        def states():
+            return {each["state"] for each in json.loads(site.command("workers", "--json")) if each["host"] == old.host}
+
+        eventually(lambda: states() == {"drained"})
+        old.stop()
+        site.assert_nothing_is_lost()
+
+
+def test_coordinators_and_storage_nodes_are_replaced_in_turn(tmp_path):
+    """In the end no disk of the first ones is left, so all that is read has been repaired."""
+    with site_in_use(tmp_path) as site:
+        for machine in site.storage + site.coordinators:
+            site.start_long_run()
+            machine.stop()
+            done = run_program("await-repair", "--config", site.coordinators[0].folder / "node.toml", "--timeout", 0)
+            assert done.returncode == 1 and machine.host in done.stderr
+            shutil.rmtree(machine.data)
+            (machine.folder / "node.started").unlink(missing_ok=True)
+            machine.start()
+            site.await_repair()
+        site.assert_nothing_is_lost()
+
+
+def test_the_keys_are_changed(tmp_path):
+    with site_in_use(tmp_path / "old", workers=2) as site:
+        site.start_long_run()
+        site.stop()
+        expelled = site.workers.pop()
+        roles = {"--coordinators": site.coordinators, "--workers": site.workers, "--storage": site.storage}
+        site.command("init", tmp_path / "new", *(f"{f}={','.join(m.host for m in ms)}" for f, ms in roles.items()))
+        site.root = tmp_path / "new"
+        for machine in site.coordinators + site.workers + site.storage:
+            for name in ("ca.pem", "certificate.pem", "key.pem", "secret"):
+                shutil.copy(site.root / "machines" / machine.host / name, machine.folder)
+        for machine in site.coordinators:
+            old, new = machine.folder / "node.toml", site.root / "machines" / machine.host / "node.toml"
+            old.write_text(TOKEN_HASH.sub(TOKEN_HASH.search(new.read_text())[0], old.read_text()))
+        expelled.start()
+        site.start()
+        site.assert_nothing_is_lost()
+        eventually(lambda: any("other credentials" in log.read_text() for log in expelled.data.glob("logs/worker-*")))
+        assert site.workers[0].host in (listed := site.command("workers")) and expelled.host not in listed

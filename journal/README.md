@@ -21,6 +21,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [hops.md](hops.md) | Fewer hops an iteration: mirrored halos, exchanged sums and lanes |
 | [input-files.md](input-files.md) | Reading CSV and Matrix Market |
 | [kernels.md](kernels.md) | Fixed lanes, three instruction sets, and SLEEF |
+| [operating.md](operating.md) | Rehearsing backup, restore, upgrade and replacement, and what a worker or a local user may do |
 | [overhead.md](overhead.md) | All of a run that isn't iterating |
 | [packaging.md](packaging.md) | The wheel and the `.deb` |
 | [routes.md](routes.md) | Routing sums and broadcasts by the costs of links |

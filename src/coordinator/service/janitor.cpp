@@ -1,5 +1,6 @@
 #include "coordinator/service/janitor.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
@@ -43,6 +44,8 @@ void Janitor::compact(const std::stop_token& stop) {
   state::Revision compacted = 0;
   while (sleep_for(options_.compact_every, stop)) {
     const std::optional<state::Revision> old = std::exchange(seen, std::nullopt);
+    // Records that stay lie among the buffers of past requests, and the allocator keeps the holes unless it is asked.
+    malloc_trim(0);
     try {
       etcd_bytes_ = etcd_.size().used_bytes;
       if (!router_.elected()) continue;

@@ -38,15 +38,17 @@ void Claim::add(const coordinator::StoredArray& array) {
   if (array.type.dtype == DType::boolean) booleans.insert(array.blob.chunks.begin(), array.blob.chunks.end());
 }
 
+/// The first request fetches it for the others. Their wait counts towards their deadline, or they would sit out etcd's
+/// timeout one after another.
 Bytes UserChunks::secret() {
-  std::unique_lock lock(mutex_);
+  const Instant deadline = Clock::now() + etcd_.options().timeout;
+  const std::lock_guard lock(mutex_);
   if (!secret_.empty()) return secret_;
-  lock.unlock();  // Otherwise requests would wait out etcd's timeout one after another.
   const Bytes fresh = net::random_bytes(kSecretBytes);
   const state::Outcome outcome = etcd_.commit({.when = {state::Compare::modified_at(kSecretKey, 0)},
                                                .then = {Operation::put(kSecretKey, fresh)},
-                                               .otherwise = {Operation::get(kSecretKey)}});
-  lock.lock();
+                                               .otherwise = {Operation::get(kSecretKey)}},
+                                              deadline);
   return secret_ = outcome.succeeded ? fresh : outcome.reads.at(0).value().value;
 }
 

@@ -5,6 +5,7 @@
 
 #include "api/stored_record.h"
 #include "api/user_chunks.h"
+#include "base/parallel.h"
 #include "unit/state/etcd_server.h"
 #include "unit/store/test_cluster.h"
 
@@ -83,6 +84,25 @@ TEST_F(UploadsTest, WhatTheStoreHasJustConfirmedForAUserIsNotAskedAgain) {
   EXPECT_NO_THROW(submit(trusting));
   EXPECT_THROW(trusting.put_enclosed("grace", enclosed), Error);
   EXPECT_THROW(submit(forgetful), Error);
+}
+
+TEST_F(UploadsTest, RequestsThatWaitForTheSecretAllFailWithoutEtcdAndLaterOnesSucceed) {
+  state::EtcdOptions options = etcd_server.options();
+  options.timeout = std::chrono::milliseconds(500);
+  state::Etcd impatient(options);
+  UserChunks fresh(store, impatient);
+  Claim claim;
+  claim.add(send("ada", "abcd"));
+  etcd_server.pause();
+  parallel_for(8, 8, [&](size_t) { EXPECT_THROW(fresh.missing("ada", claim), Error); });
+  etcd_server.resume();
+  EXPECT_TRUE(eventually([&] {
+    try {
+      return fresh.missing("ada", claim).empty();
+    } catch (const Error&) {
+      return false;
+    }
+  }));
 }
 
 TEST_F(UploadsTest, AChunkThatIsGoneIsNotRememberedAsThere) {

@@ -24,7 +24,7 @@ submissions are a client's first, which is more than 1%. Those often set the p99
 | --- | --- | --- |
 | Remember for 2 s which chunks the store confirmed for a user | Quiet, four runs each: p99 from 105 ms (92 to 121) to 80 (64 to 91), p50 from 33 to 24. With three coordinators, once, busy: p50 from 53 to 24. | Kept |
 | One request fetches the receipts' secret for all | Sixteen first requests each made their own call, of 15 to 20 ms. I have no separate figure for the gain. | Kept |
-| The store makes its 256 directories at its start, and its client wakes one thread (below) | A new store made each under a lock, with a sync. Three runs each: p99 from 57, 67 and 64 ms to 44, 47 and 52. | For the store |
+| The store makes its 256 directories at its start, and its client wakes one thread (below) | A new store made each under a lock, with a sync. Three runs each: p99 from 57, 67 and 64 ms to 44, 47 and 52. | Kept |
 | Workers at `nice 10` | p50 20 ms against 22 and 25; p99 53 and 115 | No gain |
 | Workers under `SCHED_IDLE` | p50 from 19 ms to 10, and p99 from 47 to 38 | Not kept: any other program on the machine could starve a worker into silence. |
 | Remember tokens | Not built. For a revocation to count at once, it would have to wait out the memory. | |

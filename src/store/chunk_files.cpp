@@ -54,7 +54,11 @@ void ChunkFiles::check_format() const {
 }
 
 void ChunkFiles::recover(uint32_t shard) {
-  if (!fs::exists(shard_path(shard))) return;
+  if (!fs::exists(shard_path(shard))) {
+    // Saves a writer from making it under the lock. On a full disk this fails, and the store still serves reads.
+    ::mkdir(shard_path(shard).c_str(), kPrivateDirectory);
+    return;
+  }
   for (const fs::directory_entry& entry : fs::directory_iterator(shard_path(shard))) {
     if (entry.path().extension() == kUnfinishedSuffix) {
       fs::remove(entry.path());

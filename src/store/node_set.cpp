@@ -64,17 +64,19 @@ std::optional<Answer> Inquiry::next(Instant until) {
   while (unanswered_ > 0) {
     if (stop_.stop_requested()) fail(ErrorKind::unavailable, "the store's client was told to stop");
     send_what_fits(lock);
-    if (!answers_->empty()) {
-      Answer answer = std::move(answers_->front());
-      answers_->pop_front();
+    if (!inbox_->answers.empty()) {
+      Answer answer = std::move(inbox_->answers.front());
+      inbox_->answers.pop_front();
       --unanswered_;
       return answer;
     }
     if (Clock::now() >= until) break;
     const Instant wake = unsent_.empty() ? Clock::now() + nodes_.options().timeout : unsent_.front().deadline;
-    nodes_.answered_.wait_until(lock, stop_, std::min(until, wake), [this] {
-      return !answers_->empty() || std::ranges::any_of(unsent_, std::bind_front(&Inquiry::has_room, this));
+    if (!unsent_.empty()) nodes_.waiting_for_room_.insert(&inbox_->changed);
+    inbox_->changed.wait_until(lock, stop_, std::min(until, wake), [this] {
+      return !inbox_->answers.empty() || std::ranges::any_of(unsent_, std::bind_front(&Inquiry::has_room, this));
     });
+    nodes_.waiting_for_room_.erase(&inbox_->changed);
   }
   return std::nullopt;
 }
@@ -86,7 +88,8 @@ bool Inquiry::has_room(const Unsent& unsent) const {
 void Inquiry::send_what_fits(std::unique_lock<std::mutex>& lock) {
   for (const Unsent& unsent : std::exchange(unsent_, {})) {
     if (Clock::now() >= unsent.deadline) {
-      answers_->push_back(failure(nodes_, unsent.node, ErrorKind::unavailable, "it hasn't answered earlier requests"));
+      inbox_->answers.push_back(
+          failure(nodes_, unsent.node, ErrorKind::unavailable, "it hasn't answered earlier requests"));
     } else if (has_room(unsent)) {
       nodes_.health_[unsent.node].unanswered_bytes += unsent.cost;
       lock.unlock();
@@ -99,15 +102,16 @@ void Inquiry::send_what_fits(std::unique_lock<std::mutex>& lock) {
 }
 
 void Inquiry::send(const Unsent& unsent) {
-  auto done = [&nodes = nodes_, answers = answers_, node = unsent.node, cost = unsent.cost](net::RpcResult result) {
+  auto done = [&nodes = nodes_, inbox = inbox_, node = unsent.node, cost = unsent.cost](net::RpcResult result) {
     const Error* error = std::get_if<Error>(&result);
     const bool silent = error && error->kind() == ErrorKind::unavailable;
     const std::lock_guard lock(nodes.mutex_);
     nodes.health_[node].unanswered_bytes -= cost;
     nodes.health_[node].avoid_until = silent ? Clock::now() + kAvoidFor : Instant();
-    answers->push_back(error ? failure(nodes, node, error->kind(), error->what())
-                             : Answer{.node = node, .reply = std::get<Bytes>(std::move(result))});
-    nodes.answered_.notify_all();
+    inbox->answers.push_back(error ? failure(nodes, node, error->kind(), error->what())
+                                   : Answer{.node = node, .reply = std::get<Bytes>(std::move(result))});
+    inbox->changed.notify_one();
+    for (std::condition_variable_any* waiter : nodes.waiting_for_room_) waiter->notify_one();
   };
   nodes_.clients_[unsent.node].start_call(unsent.request, unsent.deadline - Clock::now(), std::move(done));
 }

@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <set>
 #include <stop_token>
 
 #include "net/rpc.h"
@@ -37,7 +38,7 @@ class NodeSet {
   const std::vector<NodeRef> refs_;
   const ClientOptions options_;
   std::mutex mutex_;
-  std::condition_variable_any answered_;
+  std::set<std::condition_variable_any*> waiting_for_room_;
   std::vector<Health> health_;
   std::deque<net::RpcClient> clients_;  ///< Last, since destroying them runs callbacks that use the rest.
 };
@@ -72,6 +73,12 @@ class Inquiry {
     Instant deadline;
   };
 
+  /// Each inquiry has its own, since waking hundreds of threads for each answer would hold up the network thread.
+  struct Inbox {
+    std::deque<Answer> answers;
+    std::condition_variable_any changed;
+  };
+
   bool has_room(const Unsent& unsent) const;
   void send_what_fits(std::unique_lock<std::mutex>& lock);
   void send(const Unsent& unsent);
@@ -80,8 +87,7 @@ class Inquiry {
   const std::stop_token stop_;
   std::vector<Unsent> unsent_;  ///< Oldest first.
   size_t unanswered_ = 0;
-  const std::shared_ptr<std::deque<Answer>> answers_ =
-      std::make_shared<std::deque<Answer>>();  ///< Under the set's lock.
+  const std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();  ///< Under the set's lock.
 };
 
 /// One request to one node. Throws its error.

@@ -22,6 +22,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [hops.md](hops.md) | Fewer hops an iteration: mirrored halos, exchanged sums and lanes |
 | [input-files.md](input-files.md) | Reading CSV and Matrix Market |
 | [kernels.md](kernels.md) | Fixed lanes, three instruction sets, and SLEEF |
+| [loading.md](loading.md) | Large inputs: a nearby node's files, and a cache in memory that isn't promised |
 | [operating.md](operating.md) | Rehearsing backup, restore, upgrade and replacement, and what a worker or a local user may do |
 | [overhead.md](overhead.md) | All of a run that isn't iterating |
 | [packaging.md](packaging.md) | The wheel and the `.deb` |
@@ -29,6 +30,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [scale.md](scale.md) | What broke under ten times the load, and what would limit 10,000 workers |
 | [scheduler.md](scheduler.md) | Durable answers, turns and restarts |
 | [sharding.md](sharding.md) | Whole arrays, expanded while tracing |
+| [sharing.md](sharing.md) | Why many runs at once lost throughput: caches, turns and batched writes |
 | [simulator.md](simulator.md) | Random programs in virtual time, and the mutants that check the checks |
 | [store.md](store.md) | The store and the network layer |
 | [transport.md](transport.md) | Rings, sockets and waiting, between workers |

@@ -32,7 +32,8 @@ shorten everyone's retention that way, so the bound now refuses that user's runs
 ## How many runs should share a worker
 
 Wrong guess: with short runs, throughput only rose up to 8 at once (2.5x), so I made 8 the default. Full `tidewell` then
-gave 1.20x, 1.30x, 0.71x and 0.29x for 2, 4, 8 and 16, and the burst's p99 missed its target. I didn't find the cause. Past 4,
+gave 1.20x, 1.30x, 0.71x and 0.29x for 2, 4, 8 and 16, and the burst's p99 missed its target. I didn't find the cause then
+([sharing.md](sharing.md) has it). Past 4,
 runs last long enough to take checkpoints, and their buffers crowd the caches. So one machine gets 3 slots, between the two
 good measurements. Several machines get 8, by reasoning only: with a round trip of 2 ms an iteration computes for a few percent
 of its time, and 4x needs more than 4 slots. The kernel here has no netem, so I couldn't try that on one machine.

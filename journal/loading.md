@@ -1,0 +1,46 @@
+# Loading large inputs
+
+## The problem
+
+16 GiB of inputs took 15 to 18 s to reach 64 workers on a busy machine, and as long again the second time: a worker's 256 MiB
+didn't fit its cache of 64.
+
+## Where the time went
+
+4 GiB on 32 workers took 2.35 s, for 2.19 of which the storage node's one network thread was busy, nearly all in the kernel. Its
+other threads used 6 s to read, hash and copy, and the workers 9 s, but those ran side by side.
+
+## The first load
+
+| Option | Result |
+| --- | --- |
+| Fewer copies in the node | Not built: they aren't on the busy thread. |
+| Several network threads | Not built. It is the remedy for workers on other machines, where a node still sends about 1.9 GB/s at most, and less with TLS. |
+| **Read a nearby node's files directly** | Chosen. 4 GiB on 64 workers took 1.23 s (0.50-1.41), against 1.97 (1.82-1.98), in three runs on an idle machine. |
+| That, into huge pages (`MADV_HUGEPAGE` on each buffer) | 1.75 s (1.58-1.81). Page faults were a large part of a worker's profile, so this was expected to win. Dropped. |
+
+Chunks are named by their content, so a worker can check a file by itself, and needs no agreement with the node. A read of a file has
+no deadline, though, and a hung disk would hang the run where the client now asks another node. So the worker takes only what the
+system has cached (`RESOLVE_CACHED` and `RWF_NOWAIT`). For the rest the disk is the limit, and not the network thread.
+
+## The second load
+
+A larger fixed cache would be memory that admission doesn't know of. Having the scheduler count it would make runs wait for
+memory that could simply be freed. But every plan states its bound, so a worker knows what is promised: its cache gets the rest,
+up to half. An attempt takes its hits before it makes room, or a run that needs most of the memory would evict its own input.
+Large entries go after 10 idle minutes, so that an idle worker is small again.
+
+A second run over 4 GiB executes in 0.06 s. Runs that start together with a new input still each load it, and then keep one copy.
+
+## Together
+
+`bench.load inputs`, on 64 workers, in seconds from the submission to the result. That includes the client's own check of the sums,
+which is most of what is left of the second run. The host was noisy.
+
+| | First run | Second run |
+| --- | --- | --- |
+| 4 GiB before, twice | 2.5, 3.0 | 2.4, 3.0 |
+| 4 GiB after, twice | 0.6, 0.8 | 0.4, 0.3 |
+| 16 GiB after, once | 4.6 | 1.2 |
+
+The matching pass of 16 GiB before the change ran out of time, with no figure. The store's peak memory was 81 MiB, where it had been 1,167.

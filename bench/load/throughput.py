@@ -2,6 +2,7 @@
 
 import statistics
 from argparse import Namespace
+from collections import Counter
 
 from .background import Meter
 from .clients import Played, play
@@ -17,6 +18,11 @@ def _chosen(options: Namespace, devices: int) -> Program:
     if options.workload == "tidewell":
         return main_job(devices, options.small, **options.size)
     return sized(options.workload, devices, slow=True, **options.size)
+
+
+def _at_full_width(options: Namespace) -> Job:
+    """It names its workers, since a busy cluster might otherwise keep it to one machine."""
+    return Job(0, _chosen(options, options.devices), [0], workers=options.devices)
 
 
 def _execute_seconds(played: Played) -> list[float]:
@@ -37,14 +43,15 @@ def day(cluster: Cluster, options: Namespace, figures: Figures) -> None:
     played = play(cluster, jobs, options.clients, meanwhile=meter)
     figures.check(f"{program.graph.num_ops} operations, {options.inputs} inputs", played)
     figures.require(meter["attempts"] >= options.runs == len(played.accepted), "not every run was executed")
-    figures.say(f"executing: {spread_of(_execute_seconds(played))}; {meter}")
+    widths = Counter(len(each.status["workers"]) for each in played.outcomes if each.digest)
+    figures.say(f"executing: {spread_of(_execute_seconds(played))}; runs by their workers: {dict(widths)}; {meter}")
     minutes = played.seconds / 60 * 2000 / options.runs
     figures.target(minutes <= 30, f"2,000 runs take {minutes:.1f} minutes at this rate (within 30)")
 
 
 def sharing(cluster: Cluster, options: Namespace, figures: Figures) -> None:
     """Runs an hour, with several numbers of runs submitted at once. `runs_per_worker` bounds how many execute."""
-    job = Job(0, _chosen(options, options.devices), [0])
+    job = _at_full_width(options)
     play(cluster, [job], clients=1)
     rates = []
     for at_once in options.at_once:
@@ -61,7 +68,7 @@ def sharing(cluster: Cluster, options: Namespace, figures: Figures) -> None:
 def fleet(cluster: Cluster, options: Namespace, figures: Figures) -> None:
     """Keeps every worker in a run, and counts the failures that the scheduler believes it has seen."""
     at_once = max(1, cluster.workers // options.devices)
-    played, meter = _timed(cluster, Job(0, _chosen(options, options.devices), [0]), at_once, options.seconds)
+    played, meter = _timed(cluster, _at_full_width(options), at_once, options.seconds)
     figures.check(f"{cluster.workers} workers, {at_once} runs of {options.devices} at once", played)
     figures.say(f"executing: {spread_of(_execute_seconds(played))}; {meter['checkpoints']:.0f} checkpoints; {meter}")
     lost, failed = meter["workers_lost"], meter["attempts_failed"]

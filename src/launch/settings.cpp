@@ -14,7 +14,7 @@ const Setting kSettings[] = {
     {"max_queued", "Runs that may be waiting or running; more are refused", 1, &Policy::max_queued},
     {"max_queued_per_user", "The same bound for each user", 1, &Policy::max_queued_per_user},
     {"max_bytes_per_user", "What one user's runs and uploads may keep in the store", 0, &Policy::max_bytes_per_user},
-    {"runs_per_worker", "Runs that may share a worker; 0 gives 3 on one machine and 8 on several", 0,
+    {"runs_per_worker", "Runs that may share a worker; 0 gives 3 on one machine and 16 on several", 0,
      &Policy::runs_per_worker},
     {"express_workers", "The widest run that an idle user may start in an extra slot", 0, &Policy::express_workers},
     {"expected_workers", "Workers that a new scheduler waits briefly for", 0, &Policy::expected_workers},

@@ -5,11 +5,11 @@
 namespace loomsplit::coordinator {
 namespace {
 
-/// On one machine a run hardly waits, and many at once only slow each other. `usable` is in rank order.
-uint32_t slots_for(const Policy& policy, const std::vector<Worker*>& usable) {
-  constexpr uint32_t kOnOneMachine = 3, kOnSeveral = 8;
+/// On one machine a run hardly waits, so more at once would gain nothing.
+uint32_t slots_for(const Policy& policy, bool several_machines) {
+  constexpr uint32_t kOnOneMachine = 3, kOnSeveral = 16;
   if (policy.runs_per_worker > 0) return policy.runs_per_worker;
-  return usable.empty() || usable.front()->hello.machine == usable.back()->hello.machine ? kOnOneMachine : kOnSeveral;
+  return several_machines ? kOnSeveral : kOnOneMachine;
 }
 
 }  // namespace
@@ -17,7 +17,9 @@ uint32_t slots_for(const Policy& policy, const std::vector<Worker*>& usable) {
 void Admission::pass(const std::vector<Run*>& restarts) {
   const Instant now = context_.now();
   const std::vector<Worker*> usable = context_.pool.usable(now);
-  Placement placement(usable, slots_for(context_.policy, usable));
+  const bool several_machines = !usable.empty() && usable.front()->hello.machine != usable.back()->hello.machine;
+  round_trip_us_ = several_machines ? 2 * context_.pool.latency_between_machines() : 0;
+  Placement placement(usable, slots_for(context_.policy, several_machines));
   for (Run* run : restarts) {
     const Try result = try_to_start(*run, placement);
     if (result.outcome == Outcome::waits_for_room) placement.reserve(result.demand);
@@ -70,14 +72,29 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement) {
     return settle_too_large(run, demand, wanted, placement);
   }
   Lane lane = run.restarting() ? Lane::restart : Lane::normal;
-  std::vector<Worker*> workers = placement.choose(demand, lane);
-  if (workers.empty() && may_go_express(run, demand)) workers = placement.choose(demand, lane = Lane::express);
+  std::vector<Worker*> workers = find_workers(run, demand, lane, placement);
+  if (workers.empty() && may_go_express(run, demand))
+    workers = find_workers(run, demand, lane = Lane::express, placement);
   if (workers.empty()) {
     const std::string memory = demand.bytes > 0 ? " and " + in_mebibytes(demand.bytes) : "";
     return wait(fmt::format("it needs a free slot{} on {} workers", memory, width), {Outcome::waits_for_room, demand});
   }
   run.start(std::move(workers), lane, placement);
   return {Outcome::left_queue};
+}
+
+/// A run that would mostly wait for the network keeps to one machine. It gives up workers for that only if it left
+/// their number to the cluster, and would have had to share them.
+std::vector<Worker*> Admission::find_workers(const Run& run, const Demand& demand, Lane lane,
+                                             Placement& placement) const {
+  if (const std::optional<uint32_t> enough = run.workers_that_outrun(round_trip_us_);
+      enough && *enough <= demand.width) {
+    const bool may_narrow = !run.chose_its_width() && placement.idle() < demand.width;
+    std::vector<Worker*> workers =
+        placement.choose_on_one_machine(may_narrow ? *enough : demand.width, demand.width, lane);
+    if (!workers.empty()) return workers;
+  }
+  return placement.choose(demand, lane);
 }
 
 /// Workers that are away may bring the memory back. Otherwise waiting is of no use.

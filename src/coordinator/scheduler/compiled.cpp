@@ -5,6 +5,7 @@
 #include "base/parallel.h"
 #include "graph/prune.h"
 #include "partition/partition.h"
+#include "partition/place/granularity.h"
 #include "store/digest.h"
 
 namespace loomsplit::coordinator {
@@ -70,7 +71,8 @@ NamedPath CompiledPlan::named(const Path& path) const {
 
 GraphPtr prepare_graph(const Graph& graph) {
   auto prepared = std::make_shared<PreparedGraph>(PreparedGraph{.graph = prune(graph)});
-  prepared->default_workers = partition::default_workers(prepared->graph);
+  prepared->appetite = {partition::default_workers(prepared->graph),
+                        partition::work_between_round_trips(prepared->graph) / 1000};
   prepared->footprint = footprint_of(prepared->graph);
   return prepared;
 }

@@ -1,6 +1,7 @@
 // Graphs and plans, in the form in which the scheduler keeps them. Making them is slow, and happens off its thread.
 #pragma once
 
+#include <limits>
 #include <map>
 #include <memory>
 #include <set>
@@ -10,9 +11,15 @@
 
 namespace loomsplit::coordinator {
 
+/// What decides a run's workers, before there is a plan.
+struct Appetite {
+  uint32_t workers = 1;  ///< By default.
+  double work_between_round_trips_us = std::numeric_limits<double>::infinity();
+};
+
 struct PreparedGraph {
   Graph graph;  ///< Valid and pruned.
-  uint32_t default_workers = 1;
+  Appetite appetite;
   uint64_t footprint = 0;  ///< About how many bytes this takes.
 };
 

@@ -65,7 +65,17 @@ std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width) 
   return chosen;
 }
 
+/// In workers: a run goes at the pace of its share of the busiest.
+double speed_on(const std::vector<Worker*>& workers) {
+  const Worker* busiest = std::ranges::max(workers, {}, [](const Worker* worker) { return worker->seats.size(); });
+  return static_cast<double>(workers.size()) / static_cast<double>(busiest->seats.size() + 1);
+}
+
 }  // namespace
+
+size_t Placement::idle() const {
+  return std::ranges::count_if(usable_, [](const Worker* worker) { return worker->seats.empty(); });
+}
 
 size_t Placement::large_enough(uint64_t bytes) const {
   return std::ranges::count_if(usable_, [&](const Worker* worker) { return worker->hello.memory_bytes >= bytes; });
@@ -82,6 +92,28 @@ std::vector<Worker*> Placement::choose(const Demand& demand, Lane lane) {
   if (candidates.size() >= demand.width) return pack(candidates, demand.width);
   refused_[lane] = {static_cast<uint32_t>(candidates.size() + 1), demand.bytes};
   return {};
+}
+
+std::vector<Worker*> Placement::choose_on_one_machine(uint32_t fewest, uint32_t width, Lane lane) {
+  if (refused_on_one_machine_.contains({fewest, width, lane})) return {};
+  std::vector<Worker*> best;
+  double best_speed = 0;
+  for (auto first = usable_.begin(); first != usable_.end();) {
+    const auto end = std::find_if(
+        first, usable_.end(), [&](const Worker* worker) { return worker->hello.machine != (*first)->hello.machine; });
+    const size_t count = std::min<size_t>(width, end - first);
+    std::vector<Worker*> candidates;
+    std::copy_if(std::exchange(first, end), end, std::back_inserter(candidates),
+                 [&](const Worker* worker) { return has_room(*worker, 0, lane); });
+    if (count < fewest || candidates.size() < count) continue;
+    std::vector<Worker*> chosen = pack(candidates, count);
+    if (const double speed = speed_on(chosen); speed > best_speed) {
+      best = std::move(chosen);
+      best_speed = speed;
+    }
+  }
+  if (best.empty()) refused_on_one_machine_.emplace(fewest, width, lane);
+  return best;
 }
 
 void Placement::reserve(const Demand& demand) {

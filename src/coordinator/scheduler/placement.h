@@ -1,6 +1,7 @@
 // Which workers a run gets.
 #pragma once
 
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -26,11 +27,14 @@ class Placement {
       : usable_(std::move(usable)), runs_per_worker_(runs_per_worker) {}
 
   size_t usable() const { return usable_.size(); }
+  size_t idle() const;
   /// How many workers would have that much memory if they were idle.
   size_t large_enough(uint64_t bytes) const;
 
   /// In rank order, or none if too few have room. The least busy come first; among equals, the fewest machines.
   std::vector<Worker*> choose(const Demand& demand, Lane lane);
+  /// From the least busy machine that can seat `width`, or else all of its workers if those are `fewest` or more.
+  std::vector<Worker*> choose_on_one_machine(uint32_t fewest, uint32_t width, Lane lane);
 
   /// Holds a slot and memory on the workers nearest to having room, so that narrower runs can't starve this one.
   void reserve(const Demand& demand);
@@ -44,6 +48,7 @@ class Placement {
   std::unordered_map<const Worker*, uint64_t> reserved_bytes_;
   /// Room only shrinks during a pass, so thousands of waiting users cost a few scans.
   std::map<Lane, Demand> refused_;
+  std::set<std::tuple<uint32_t, uint32_t, Lane>> refused_on_one_machine_;
 };
 
 }  // namespace loomsplit::coordinator

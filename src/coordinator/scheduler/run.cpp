@@ -2,6 +2,7 @@
 #include "coordinator/scheduler/run.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace loomsplit::coordinator {
 namespace {
@@ -54,10 +55,17 @@ void Run::count_time() {
 std::optional<uint32_t> Run::wanted_workers() {
   const auto may_fetch = [&] { return phase_ == Phase::waiting && !fetching_ && !not_before_; };
   if (!detail_ && may_fetch()) fetch_detail();
-  if (detail_ && !default_workers_ && may_fetch()) fetch_graph();
-  if (!default_workers_ || !may_fetch()) return std::nullopt;
+  if (detail_ && !appetite_ && may_fetch()) fetch_graph();
+  if (!appetite_ || !may_fetch()) return std::nullopt;
   const uint32_t cap = detail_->get().submission.options.workers.value_or(partition::kMaxWorkers);
-  return std::min({*default_workers_, cap, partition::kMaxWorkers});
+  return std::min({appetite_->workers, cap, partition::kMaxWorkers});
+}
+
+std::optional<uint32_t> Run::workers_that_outrun(double round_trip_us) const {
+  const double workers = std::ceil(appetite_->work_between_round_trips_us / round_trip_us);
+  // A plan that lacked memory would lack more on fewer workers.
+  if (known_need_.bytes > 0 || !(workers <= partition::kMaxWorkers)) return std::nullopt;
+  return std::max(1U, static_cast<uint32_t>(workers));
 }
 
 void Run::fetch_detail() {
@@ -78,10 +86,10 @@ void Run::fetch_graph() {
   const auto keep = [this](const Result<GraphPtr>& result) {
     end_fetch();
     if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "reading the graph");
-    default_workers_ = std::get<GraphPtr>(result)->default_workers;
+    appetite_ = std::get<GraphPtr>(result)->appetite;
   };
   context_.plans.graph(detail_->get().submission.graph, in_this_phase(keep));
-  if (default_workers_) return;
+  if (appetite_) return;
   fetching_ = true;
   reason_ = "its graph is being read";
 }

@@ -27,6 +27,10 @@ class Run : public std::enable_shared_from_this<Run> {
 
   /// Fetches what is needed to say how many workers the run wants. Gives nothing while that, or a back-off, lasts.
   std::optional<uint32_t> wanted_workers();
+  /// These two are for once `wanted_workers` has given a number.
+  bool chose_its_width() const { return detail_->get().submission.options.workers.has_value(); }
+  /// How many workers of one machine would be as quick as any number on machines that are so far apart.
+  std::optional<uint32_t> workers_that_outrun(double round_trip_us) const;
   /// What a plan for that many workers was found to need on each, or 0.
   uint64_t needed_bytes(uint32_t width) const { return known_need_.width == width ? known_need_.bytes : 0; }
   void wait_because(std::string reason) { reason_ = std::move(reason); }
@@ -87,7 +91,7 @@ class Run : public std::enable_shared_from_this<Run> {
   Instant counted_until_;
 
   std::shared_ptr<DetailKeeper> detail_;
-  std::optional<uint32_t> default_workers_;
+  std::optional<Appetite> appetite_;
   bool fetching_ = false;
   std::optional<Instant> not_before_;
   Demand known_need_;

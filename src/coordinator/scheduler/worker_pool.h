@@ -76,10 +76,10 @@ class WorkerPool {
 
   /// The machines are numbered in the order given.
   partition::Target target_for(const std::vector<Worker*>& workers);
-
- private:
+  /// One way, in microseconds, or 0 if it isn't known.
   double latency_between_machines();
 
+ private:
   std::map<protocol::WorkerId, Worker> workers_;
   std::unordered_map<ChannelId, Worker*> channels_;
   std::vector<Worker*> ordered_;  ///< Empty when it is out of date.

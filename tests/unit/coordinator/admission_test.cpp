@@ -57,10 +57,56 @@ TEST(Placement, RunsThatShareMachinesStartAtDifferentOnes) {
   EXPECT_EQ(world.compiled.size(), 1);
 }
 
+/// Three machines of four workers, a round trip of 1,024 microseconds apart.
+class DistantMachines : public ::testing::Test {
+ protected:
+  DistantMachines() {
+    world.round_trip_us = 1024;
+    world.pass(1s);
+  }
+  std::vector<size_t> crew_of(const Job& job) { return world.crew(world.submit(job)); }
+
+  World world{12, {.runs_per_worker = 3, .express_workers = 0}, /*per_machine=*/4};
+};
+
+TEST_F(DistantMachines, ALightRunGetsEveryWorkerIfIdleAndOtherwiseTheLeastBusyMachine) {
+  const Job light{.devices = 12, .work_us = 4000};
+  EXPECT_EQ(crew_of(light).size(), 12);
+  EXPECT_THAT(crew_of(light), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(crew_of(light), ElementsAre(4, 5, 6, 7));
+  EXPECT_THAT(crew_of(light), ElementsAre(8, 9, 10, 11));
+  EXPECT_THAT(crew_of(light), ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(DistantMachines, ARunKeepsItsWidthIfItAskedForItOrOneMachineWouldBeSlower) {
+  world.submit({.devices = 1});
+  EXPECT_EQ(crew_of({.devices = 12, .work_us = 4200}).size(), 12);
+  EXPECT_EQ(crew_of({.devices = 12, .work_us = 10, .options = {.workers = 12}}).size(), 12);
+}
+
+TEST_F(DistantMachines, ALightRunSharesOneMachineRatherThanSpanIdleWorkers) {
+  for (int i = 0; i < 3; ++i) world.submit({.devices = 3});
+  EXPECT_THAT(crew_of({.devices = 3, .work_us = 10, .options = {.workers = 3}}), ElementsAre(0, 1, 3));
+}
+
+TEST_F(DistantMachines, ALightRunThatOneMachineLacksMemoryForIsSpread) {
+  world.submit({.devices = 1});
+  EXPECT_EQ(crew_of({.devices = 12, .bytes = 6 * kWorkerMemory, .work_us = 10}).size(), 12);
+}
+
+TEST_F(DistantMachines, ALightRunWaitsWhenNoMachineHasASlotAndTakesTheFirstThatHas) {
+  const Job light{.devices = 12, .work_us = 10};
+  std::vector<RunId> runs(8);
+  for (RunId& run : runs) run = world.submit(light);
+  EXPECT_FALSE(world.executing(runs.back()));
+  world.finish(runs[2]);
+  EXPECT_THAT(world.crew(runs.back()), ElementsAre(4, 5, 6, 7));
+}
+
 TEST(Slots, AreMoreWhenWorkersAreOnSeveralMachines) {
-  for (const auto& [per_machine, slots] : {std::pair{2, 3}, {1, 8}}) {
+  for (const auto& [per_machine, slots] : {std::pair{2, 3}, {1, 16}}) {
     World world(2, {}, per_machine);
-    for (int i = 0; i < 10; ++i) world.submit();
+    for (int i = 0; i < 20; ++i) world.submit();
     EXPECT_EQ(world.workers[0].attempts.size(), slots);
   }
 }

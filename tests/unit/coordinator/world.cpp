@@ -92,7 +92,7 @@ void World::pass(Duration duration) {
     now_ += kTick;
     for (const FakeWorker& worker : workers) {
       if (worker.channel == 0 || !worker.beating) continue;
-      protocol::WorkerHeartbeat heartbeat{.stuck = worker.stuck};
+      protocol::WorkerHeartbeat heartbeat{.stuck = worker.stuck, .round_trip_us = round_trip_us};
       for (const auto& [run, start] : worker.attempts) heartbeat.attempts.push_back({start.attempt, worker.working});
       scheduler_->receive(worker.channel, heartbeat);
     }
@@ -215,7 +215,7 @@ void World::load_graph(store::Blob blob, Done<GraphPtr> done) {
     if (store_down) return done(kStoreDown);
     const Job& job = jobs_.at(blob.chunks[0].digest);
     done(std::make_shared<PreparedGraph>(
-        PreparedGraph{.graph = {.constants = {std::to_string(job.bytes)}}, .default_workers = job.devices}));
+        PreparedGraph{.graph = {.constants = {std::to_string(job.bytes)}}, .appetite = {job.devices, job.work_us}}));
   });
 }
 

@@ -25,7 +25,8 @@ inline store::Blob blob_of(ByteView bytes) { return {{{store::digest_of(bytes), 
 /// Every graph is two nested loops that all ranks take part in, with one logged value and one output.
 struct Job {
   uint32_t devices = 2;
-  uint64_t bytes = 0;  ///< Split among the workers.
+  uint64_t bytes = 0;    ///< Split among the workers.
+  double work_us = 1e9;  ///< Between round trips.
   std::string user = "ann";
   RunOptions options;
   std::string key;
@@ -88,6 +89,7 @@ class World : public Host {
   std::map<RunId, RunRecord> records;
   std::vector<partition::Target> compiled;
   size_t commits = 0;
+  double round_trip_us = 0;  ///< What heartbeats report.
   bool hold_commits = false;
   bool hold_compiles = false;
   bool store_down = false;

@@ -10,6 +10,7 @@
 #include "graph/builder.h"
 #include "graph/prune.h"
 #include "partition/common/tree.h"
+#include "partition/place/granularity.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -105,6 +106,28 @@ size_t depth_of(const Tree& tree) {
   std::vector<size_t> depth(kMaxWorkers);
   for (const auto [from, to] : tree) depth[to] = depth[from] + 1;
   return std::ranges::max(depth);
+}
+
+/// Each strip is updated alone, until a sum over all strips, or over the first, is small.
+Graph converging(int devices, bool over_all) {
+  Strips b(devices);
+  Values state = b.initial;
+  state.push_back(b.scalar(1.0));
+  state = b.begin_loop(state);
+  b.begin_body(b.op(Op::less, {b.scalar(1e-9), state.back()}));
+  Values next = b.map([&](int d) { return b.op(Op::sin, {state[d]}); });
+  next.push_back(over_all ? b.norm(next) : b.op(Op::sum, {next[0]}, {0}));
+  const Values results = b.end_loop(next);
+  b.output("x", b.op(Op::concatenate, {results.begin(), results.end() - 1}, {0}));
+  return prune(b.finish());
+}
+
+TEST(Granularity, IsOneIterationUnderAGlobalConditionAndOtherwiseAWindow) {
+  const double sines = 8 * 3.0 * kWidth;
+  EXPECT_NEAR(work_between_round_trips(converging(8, true)), sines, 0.1 * sines);
+  EXPECT_NEAR(work_between_round_trips(converging(8, false)), 32 * sines, 3.2 * sines);
+  EXPECT_NEAR(work_between_round_trips(chain(8, false)), 32 * sines, 3.2 * sines);
+  EXPECT_EQ(work_between_round_trips(converging(1, true)), std::numeric_limits<double>::infinity());
 }
 
 TEST(Partition, FoldsNeighbouringDevicesEvenly) {

@@ -86,7 +86,15 @@ of 1.5 intervals and an iteration is one interval for the first, and half an int
 | Speed was measured over as few as two iterations, from a reading that could be one iteration stale. | Seed 981505, with the first cause mended: iterations of 0.625 s were taken for 0.42 s, so marks were 4 apart. | 1 was left |
 | With iterations of over 1.5 intervals, both terms are one whole iteration. The bound had room for less than two. | Seeds 78297, 81202 and 90322: 2 iterations of 2.08 s, with an interval of 1 s. | 47 |
 
-The first two are in `Leader`, and still open.
+The first two were in `Leader`. It now also counts the iterations released since its last mark, and keeps a reading for a
+whole interval. Among the drills with iterations of 0.625 s, an interval of 2 s and a fault of a worker, where the bound
+allows 5 iterations:
+
+| Leader | Did 4 again | 5 | 6 or 7 |
+| --- | --- | --- | --- |
+| As it was | 264 | 75 | 20 |
+| Counting iterations | 217 | 33 | 1 |
+| And measuring for longer | 154 | 11 | 0 |
 
 **The third is a fault of the test.** Take iterations of *T*, longer than 1.5 intervals and shorter than the silence
 timeout. All workers finish iteration *n*. One goes silent before its part of checkpoint *n* + 1 is stored. The others

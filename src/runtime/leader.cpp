@@ -46,8 +46,10 @@ const wire::Decision& Leader::decide(bool predicate, uint64_t progress, Instant 
 
 void Leader::mark_if_due(bool exits, Instant now) {
   if (saving_ || decision_.released == saved_iteration_) return;
+  // Decisions run ahead of the work by a varying amount, so the clock alone can put two marks too far apart.
+  const Duration unsaved = std::max(now - saved_at_, (decision_.released - saved_iteration_) * iteration_time_);
   // The next chance to mark is an iteration away.
-  const bool due = now + iteration_time_ - saved_at_ >= *checkpoint_every_;
+  const bool due = unsaved + iteration_time_ >= *checkpoint_every_;
   // A long instance also saves its end, or a restart would redo its tail as well as that of the next.
   if (!due && !(exits && has_saved_)) return;
   decision_.mark = saved_iteration_ = decision_.released;
@@ -63,7 +65,8 @@ void Leader::pace(uint64_t progress, Instant now) {
   const Duration ahead = *checkpoint_every_ / 2;
   const double iterations = to_seconds(ahead) / to_seconds(iteration_time_ + Duration{1});
   limit_ = static_cast<uint32_t>(std::clamp<double>(std::ceil(iterations), depth_, window_));
-  if (now - newer_.at >= ahead) older_ = std::exchange(newer_, {now, progress});
+  // A reading can be an iteration stale, so it takes a whole interval to tell the speed well enough.
+  if (now - newer_.at >= *checkpoint_every_) older_ = std::exchange(newer_, {now, progress});
 }
 
 }  // namespace loomsplit::runtime

@@ -6,6 +6,6 @@ target_link_libraries(simulate PRIVATE loomsplit_sim absl::strings)
 add_test(NAME simulate COMMAND simulate --seeds 1..10000 --require-coverage)
 add_test(NAME simulate_cluster COMMAND simulate --cluster --seeds 1..2000 --require-coverage)
 # Rare cases, which those seeds miss.
-foreach(seed 78297 90322)
+foreach(seed 56900 78297 90322)
   add_test(NAME simulate_cluster_${seed} COMMAND simulate --cluster --seeds ${seed})
 endforeach()

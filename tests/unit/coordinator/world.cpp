@@ -108,7 +108,7 @@ std::shared_ptr<std::optional<Reply>> World::start_call(Request request) {
 }
 
 Request World::submission(const Job& job) {
-  const store::Blob graph = blob_of(fmt::format("{} {}", job.devices, job.bytes));
+  const store::Blob graph = blob_of(fmt::format("{} {} {}", job.devices, job.bytes, job.work_us));
   jobs_[graph.chunks[0].digest] = job;
   const Submission submission{graph, {{"x", {.blob = blob_of("input")}}}, job.options, job.key};
   return {{job.user}, call::Submit{{make_new_run(submission)}}};

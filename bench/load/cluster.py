@@ -3,6 +3,7 @@
 import os
 import secrets
 from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
@@ -12,6 +13,7 @@ import psutil
 import loomsplit as ls
 
 MIB = 1 << 20
+_USERS_AT_ONCE = 64
 
 
 @dataclass(frozen=True)
@@ -28,21 +30,28 @@ class Cluster:
     def __init__(self, admin: ls.Client, stack: ExitStack) -> None:
         self.admin = admin
         self.local = admin if isinstance(admin, ls.LocalCluster) else None
-        self._stack = stack
         self._coordinators = [stack.enter_context(ls.connect(url)) for url in admin.url.split(",")]
+        self._added: list[str] = []
+        stack.callback(self._remove_users)
         self.workers: int = admin.health()["workers"]
 
     def new_users(self, numbers: Iterable[int]) -> dict[int, Login]:
         """They have no runs and no uploads, and are removed at the end."""
         prefix = f"load-{secrets.token_hex(3)}"
-        return {number: self._add_user(f"{prefix}-{number}") for number in set(numbers)}
+        names = {number: f"{prefix}-{number}" for number in numbers}
+        with ThreadPoolExecutor(_USERS_AT_ONCE) as pool:
+            return dict(zip(names, pool.map(self._add_user, names.values())))
 
     def _add_user(self, name: str) -> Login:
         if self.local or not os.environ.get("LOOMSPLIT_TOKEN"):
             return Login(self.admin.url, name, None)
         token = self.admin.add_user(name)
-        self._stack.callback(self.admin.remove_user, name)
+        self._added.append(name)
         return Login(self.admin.url, name, token)
+
+    def _remove_users(self) -> None:
+        with ThreadPoolExecutor(_USERS_AT_ONCE) as pool:
+            list(pool.map(self.admin.remove_user, self._added))
 
     def all_metrics(self) -> Iterator[dict[str, float]]:
         """Each coordinator's, by their names without `loomsplit_`. The one that was last seen elected is first."""

@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "api/stored_record.h"
 #include "api/token.h"
@@ -17,6 +18,10 @@ using state::Compare;
 using state::Operation;
 
 constexpr size_t kMaxNameBytes = 64;
+constexpr Duration kTrustedFor = std::chrono::milliseconds(250);
+
+/// A repeated request waits too, since the first may have taken effect only just now. Clocks' rates differ a little.
+void wait_out_trust() { std::this_thread::sleep_for(kTrustedFor + kTrustedFor / 5); }
 
 // The same record lies under both keys.
 Bytes user_key(const std::string& name) { return "api/users/" + name; }
@@ -50,7 +55,7 @@ void validate_user_name(std::string_view name) {
 }
 
 Users::Users(state::Etcd& etcd, std::string admin_token_hash)
-    : etcd_(etcd), admin_token_hash_(std::move(admin_token_hash)) {}
+    : etcd_(etcd), admin_token_hash_(std::move(admin_token_hash)), trusted_(kTrustedFor) {}
 
 Caller Users::authenticate(const net::HttpHeaders& headers) const {
   if (admin_token_hash_.empty()) {
@@ -62,9 +67,13 @@ Caller Users::authenticate(const net::HttpHeaders& headers) const {
   // The time that comparing hashes takes says nothing useful about the token.
   const std::string hash = hash_token(bearer_token(headers));
   if (hash == admin_token_hash_) return {std::string(kFirstAdmin), true};
+  const Instant asked = Clock::now();
+  if (const auto known = trusted_.find(hash); known && asked < known->second) return known->first;
   const auto entry = etcd_.get(token_key(hash));
   if (!entry) fail(ErrorKind::denied, "the token is wrong, or has been revoked");
-  return caller_in(*entry);
+  const Caller caller = caller_in(*entry);
+  trusted_.add(hash, {caller, asked + kTrustedFor});
+  return caller;
 }
 
 void Users::expect_changeable(const std::string& name) const {
@@ -78,7 +87,7 @@ void Users::add(const Caller& user, const std::string& token_hash, bool replace)
   const std::string hash = store::to_hex(store::digest_from_hex(token_hash));
   const Bytes record = encode_record({{"name", user.user}, {"admin", user.admin}, {"token_hash", hash}});
   const auto old = etcd_.get(user_key(user.user));
-  if (old && old->value == record) return;
+  if (old && old->value == record) return wait_out_trust();
   if (old && !replace) fail(ErrorKind::refused, "there is a user `{}` already", user.user);
 
   state::Transaction change{
@@ -90,6 +99,7 @@ void Users::add(const Caller& user, const std::string& token_hash, bool replace)
     if (old) change.then.push_back(Operation::erase(token_key(token_hash_in(*old))));
   }
   const state::Outcome outcome = etcd_.commit(change);
+  if (outcome.succeeded && old) wait_out_trust();
   if (outcome.succeeded) return;
   require(!outcome.reads[0] || caller_in(*outcome.reads[0]).user == user.user, "that token is another user's");
   fail(ErrorKind::unavailable, "the user `{}` was being changed at the same time", user.user);
@@ -98,11 +108,12 @@ void Users::add(const Caller& user, const std::string& token_hash, bool replace)
 void Users::remove(const std::string& name) {
   expect_changeable(name);
   const auto old = etcd_.get(user_key(name));
-  if (!old) return;
+  if (!old) return wait_out_trust();
   const state::Outcome outcome =
       etcd_.commit({.when = {Compare::modified_at(old->key, old->modified)},
                     .then = {Operation::erase(old->key), Operation::erase(token_key(token_hash_in(*old)))}});
   if (!outcome.succeeded) fail(ErrorKind::unavailable, "the user `{}` was being changed at the same time", name);
+  wait_out_trust();
 }
 
 std::vector<Caller> Users::list() const {

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "api/recent.h"
 #include "coordinator/records.h"
 #include "net/http.h"
 #include "state/etcd.h"
@@ -15,7 +16,8 @@ constexpr std::string_view kFirstAdmin = "admin";
 /// Names appear in keys, logs and metrics, so they are plain: letters, digits and `._@-`.
 void validate_user_name(std::string_view name);
 
-/// Who may use the cluster. Only tokens' hashes are stored, and nothing is cached, so a removal counts at once.
+/// Who may use the cluster. Only tokens' hashes are stored. A token that etcd has confirmed is trusted for a moment,
+/// and revoking it waits that moment out, so a revocation counts on every coordinator once it is answered.
 class Users {
  public:
   /// With no `admin_token_hash` there are no tokens, and a request names its own user.
@@ -35,6 +37,7 @@ class Users {
 
   state::Etcd& etcd_;
   const std::string admin_token_hash_;
+  mutable Recent<std::string, std::pair<coordinator::Caller, Instant>> trusted_;  ///< By hash, and until when.
 };
 
 }  // namespace loomsplit::api

@@ -2,8 +2,8 @@
 
 #include <unistd.h>
 
+#include <deque>
 #include <mutex>
-#include <vector>
 
 #include "base/error.h"
 #include "net/http_connection.h"
@@ -12,7 +12,8 @@ namespace loomsplit::net {
 namespace {
 
 constexpr size_t kMaxHeadBytes = size_t{64} << 10;
-constexpr size_t kMaxIdleConnections = 32;
+/// Enough for a crowd of callers, who would otherwise spend most of their time on handshakes.
+constexpr size_t kMaxIdleConnections = 256;
 /// Well below a server's idle timeout, so that a request doesn't cross the server's hanging up.
 constexpr auto kMaxIdleTime = std::chrono::seconds(20);
 constexpr size_t kJoinedBodyBytes = size_t{16} << 10;
@@ -78,6 +79,8 @@ class HttpClient::Impl {
     Instant since;
   };
 
+  static bool is_stale(const Idle& idle) { return Clock::now() - idle.since >= kMaxIdleTime; }
+
   HttpReply exchange(const HttpCall& call, const Bytes& request_head, bool& in_callers_sink) {
     const Instant start = Clock::now();
     const Duration connect_timeout = std::min(options_.connect_timeout, call.timeout);
@@ -131,21 +134,21 @@ class HttpClient::Impl {
     while (!idle_.empty()) {
       Idle idle = std::move(idle_.back());
       idle_.pop_back();
-      if (Clock::now() - idle.since < kMaxIdleTime && idle.connection->is_quiet()) return std::move(idle.connection);
+      if (!is_stale(idle) && idle.connection->is_quiet()) return std::move(idle.connection);
     }
     return nullptr;
   }
 
   void keep_idle(std::unique_ptr<HttpConnection> connection) {
     const std::lock_guard lock(mutex_);
-    if (idle_.size() == kMaxIdleConnections) idle_.erase(idle_.begin());
+    while (!idle_.empty() && (idle_.size() == kMaxIdleConnections || is_stale(idle_.front()))) idle_.pop_front();
     idle_.push_back({std::move(connection), Clock::now()});
   }
 
   const HttpClientOptions options_;
   const TlsContext tls_;
   std::mutex mutex_;
-  std::vector<Idle> idle_;  ///< Oldest first.
+  std::deque<Idle> idle_;  ///< Oldest first.
 };
 
 HttpClient::HttpClient(HttpClientOptions options) : impl_(std::make_unique<Impl>(std::move(options))) {}

@@ -53,6 +53,15 @@ def test_a_users_life(secure, add_user, cli, job):
     assert len(ls.connect(**add_user("grace", "--replace")).runs()) == 1
 
 
+@pytest.mark.parametrize("revoke", ["remove_user", "add_user"])
+def test_a_token_just_used_is_refused_once_its_revocation_is_answered(secure, add_user, revoke):
+    admin, user = ls.connect(**secure.admin), ls.connect(**add_user(revoke))
+    user.runs()
+    admin.remove_user(revoke) if revoke == "remove_user" else admin.add_user(revoke, replace=True)
+    with pytest.raises(ls.Denied):
+        user.runs()
+
+
 def test_only_admins_manage_the_cluster(add_user, cli):
     user = add_user("plain")
     for command in ("user add x", "user list", "user remove admin", "user limits plain --share 9", "drain any"):

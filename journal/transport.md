@@ -44,6 +44,30 @@ comes. Other rings, and all of them while it sleeps, ring a bell over the local 
 dies. The doorbell wasn't built, so this choice rests on that count and on the 1.1 us above. In a profile of `tidewell`
 on 64 workers, looking at rings was 1.7% of the samples, and `sched_yield` with the switches that it causes 35%.
 
+## Rings: giving pages back
+
+A worker's resident memory grew from 34 to 125 MiB over 80,000 runs of `bench.load mixed --set retention=20` on 256 workers.
+I suspected the caches of plans and inputs. Splitting the figure by `/proc/PID/status` showed otherwise: after 40,000 runs the
+largest worker had 8 MiB of its own and 69 shared. Links outlive runs, and even small packets go round a ring in the end, so
+each link came to hold its whole 512 KiB. That is bounded, but by 128 MiB a worker, or 16 GiB for all pairs.
+
+| Option | |
+| --- | --- |
+| Smaller rings | Not built: large packets would pay. |
+| Close idle links | Not built: a close can cross the start of the next run, and would then look like a crash. |
+| The writer discards the pages that the reader has freed | Kept. That space is the writer's alone, so the two needn't agree on anything. A link that no run uses has its turn every 5 s. |
+
+| The largest worker in each eighth of the time (MiB) | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before, 40,000 runs | 30 | 37 | 43 | 44 | 52 | 57 | 84 | 91 |
+| After, 80,000 runs | 30 | 35 | 44 | 55 | 43 | 54 | 45 | 50 |
+| 4 workers, 30,000 runs | 19 | 20 | 22 | 23 | 24 | 26 | 28 | 30 |
+| The same with `worker_memory` of 8 MB | 19 | 20 | 21 | 21 | 22 | 22 | 22 | 22 |
+
+Each row is one run on a shared machine. The median worker's shared memory stayed at 11 to 12 MiB over the last 45% of the
+second run. The last two rows show that what still grows is the cache of inputs, which stops at its bound. I didn't time
+the page faults of a run that follows a pause; a link's first run has the same ones.
+
 ## Waiting
 
 The options are in `alternatives/transport_waiting.patch`.

@@ -15,6 +15,8 @@ namespace {
 constexpr int kTicksPerTimeout = 12;
 /// Busy links need pings only to measure their round trip.
 constexpr uint64_t kTicksPerSample = 8;
+/// Seldom enough that runs which follow one another hardly pay for touching their rings' pages again.
+constexpr uint64_t kTicksPerReturn = 21;
 
 }  // namespace
 
@@ -76,6 +78,11 @@ void Switchboard::check(Neighbour& other) {
     return drop(other, true, fmt::format("nothing came from it for {:g} s", to_seconds(options_.silence_timeout)));
   }
   if (!other.link.connected()) return connector_->dial(other.destination);
+  // Links outlive sessions, and even short runs go round a ring in the end. Each link has its own turn.
+  if (!watched && other.link.rings() != nullptr &&
+      ticks_ % kTicksPerReturn == other.destination.incarnation % kTicksPerReturn) {
+    other.link.rings()->return_memory();
+  }
   if (activity.receiving) {
     for (const Neighbour::User& user : other.users) user.session->receiving_ticks = kTicksPerTimeout / 2;
   }

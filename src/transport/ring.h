@@ -5,8 +5,11 @@
 // having zeroed the following one. A writer that dies midway has thus published nothing.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
+#include <span>
+#include <utility>
 
 #include "base/error.h"
 #include "transport/stream.h"
@@ -53,10 +56,23 @@ class RingWriter {
     return position_ != start;
   }
 
+  /// The bytes that may be zeroed until the next write, in two stretches. Nothing if the reader has given back no space
+  /// since the last call.
+  std::array<std::span<char>, 2> take_free_space() {
+    const uint64_t freed = ring_.freed.load(std::memory_order_acquire);
+    if (std::exchange(taken_, freed) == freed) return {};
+    const std::span<char> all(reinterpret_cast<char*>(ring_.words), Ring::kBytes);
+    const std::span<char> to_end = all.subspan(position_ % Ring::kBytes);
+    const size_t count = Ring::kBytes - std::min<uint64_t>(position_ - freed, Ring::kBytes);
+    const size_t before_end = std::min(count, to_end.size());
+    return {to_end.first(before_end), all.first(count - before_end)};
+  }
+
  private:
   Ring& ring_;
   uint64_t position_ = 0;
   uint64_t limit_ = Ring::kBytes;
+  uint64_t taken_ = 0;
 };
 
 class RingReader {

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <array>
 
@@ -51,6 +52,15 @@ void SharedStream::want_bell(bool wanted) {
   bell_wanted_ = wanted;
   mine_.alert.exchange(wanted ? 0 : 1);
   if (wanted) std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+void SharedStream::return_memory() {
+  const auto page = static_cast<size_t>(getpagesize());
+  for (const std::span<char> stretch : writer_.take_free_space()) {
+    void* start = stretch.data();
+    size_t size = stretch.size();
+    if (std::align(page, page, start, size) != nullptr) madvise(start, size / page * page, MADV_REMOVE);
+  }
 }
 
 void SharedStream::ring_bell() {

@@ -29,6 +29,9 @@ class SharedStream final : public Stream {
   /// What happened before this call rings no bell, so look once more after it.
   void want_bell(bool wanted);
 
+  /// Gives the system back the pages of the outgoing ring that the peer has read. Bytes under way are kept.
+  void return_memory();
+
  private:
   struct Side;
   struct Memory;

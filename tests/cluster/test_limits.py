@@ -166,3 +166,21 @@ def test_a_full_queue_refuses_until_there_is_room(job):
         for run in runs:
             run.cancel()
         assert_workers_are_free(cluster, job)
+
+
+def test_idle_workers_give_back_the_memory_between_them():
+    def pass_round(x):
+        with ls.device(0):
+            x = x + 1
+        with ls.device(1):
+            x = x * 2
+        with ls.device(0):
+            return {"x": x + 1}
+
+    def shared_kib(worker):
+        return int(re.search(r"RssShmem:\s*(\d+)", Path(f"/proc/{worker['pid']}/status").read_text())[1])
+
+    x = np.zeros(1 << 18)
+    with ls.LocalCluster(workers=2) as cluster:
+        assert cluster.submit(ls.trace(pass_round, x=x), {"x": x}).result()["x"].min() == 3
+        eventually(lambda: max(map(shared_kib, cluster.workers())) < 256)

@@ -1,11 +1,14 @@
 #include "transport/ring.h"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <random>
 #include <thread>
 
 #include "transport/frame.h"
+#include "transport/shared_stream.h"
 
 namespace loomsplit::transport {
 namespace {
@@ -40,6 +43,35 @@ TEST(Ring, CarriesWritesOfAllSizesBetweenThreadsOverManyLaps) {
   }
   EXPECT_TRUE(received == sent);
   EXPECT_FALSE(reader.has_input());
+}
+
+TEST(SharedStream, ReturnsThePagesThatWereReadAndKeepsThoseThatWereNot) {
+  const Descriptor memory = SharedStream::make_memory();
+  SharedStream writer(Descriptor(), memory, true), reader(Descriptor(), memory, false);
+  const auto held_bytes = [&] {
+    struct stat status {};
+    fstat(memory.get(), &status);
+    return static_cast<size_t>(status.st_blocks) * 512;
+  };
+  const Bytes sent = noise(40 * Ring::kBytes);
+  Bytes received;
+  std::mt19937 random(1);
+  for (ByteView rest = sent; !rest.empty();) {
+    Gather bytes{.body = rest.substr(0, random() % (2 << random() % 19))};
+    const size_t offered = bytes.size();
+    writer.write(bytes);
+    rest.remove_prefix(offered - bytes.size());
+    writer.return_memory();
+    if (rest.empty() || random() % 2 == 0) reader.read_ring([&](ByteView piece) { received += piece; });
+  }
+  EXPECT_TRUE(received == sent);
+
+  Gather lap{.body = sent};
+  writer.write(lap);
+  EXPECT_GT(held_bytes(), Ring::kBytes / 2);
+  reader.read_ring([](ByteView) {});
+  writer.return_memory();
+  EXPECT_LE(held_bytes(), Ring::kStep + size_t{6} * getpagesize());
 }
 
 TEST(Ring, ShowsNothingOfAnUnfinishedWrite) {

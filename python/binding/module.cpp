@@ -12,6 +12,7 @@
 #include "graph/prune.h"
 #include "graph/text.h"
 #include "graph/validate.h"
+#include "net/local_user.h"
 #include "partition/place/balanced_cut.h"
 #include "reference/interpreter.h"
 
@@ -149,17 +150,26 @@ void bind_sharding(py::module_& module) {
   module.def("is_elementwise", [](std::string_view name) { return is_elementwise(parse_op(name)); });
 }
 
-py::dict to_python(const arrays::Arrays& arrays) {
+/// Lets NumPy use an array's bytes where they are.
+struct Storage {
+  Bytes bytes;
+};
+
+py::tuple to_python(arrays::Array array) { return py::make_tuple(array.type, Storage{std::move(array.data)}); }
+
+py::dict to_python(arrays::Arrays arrays) {
   py::dict named;
-  for (const auto& [name, array] : arrays) named[py::str(name)] = to_python(array.type, array.data);
+  for (auto& [name, array] : arrays) named[py::str(name)] = to_python(std::move(array));
   return named;
 }
 
 void bind_files(py::module_& module) {
+  py::class_<Storage>(module, "_Storage", py::buffer_protocol()).def_buffer([](Storage& storage) {
+    return py::buffer_info(reinterpret_cast<uint8_t*>(storage.bytes.data()), std::ssize(storage.bytes));
+  });
   module.def("read_array", [](const std::string& path, std::optional<uint8_t> dtype, std::optional<Shape> shape) {
     const arrays::Wanted wanted{dtype ? std::optional(DType{*dtype}) : std::nullopt, std::move(shape)};
-    const arrays::Array array = without_gil([&] { return arrays::read_array(path, wanted); });
-    return to_python(array.type, array.data);
+    return to_python(without_gil([&] { return arrays::read_array(path, wanted); }));
   });
   module.def("read_columns", [](const std::string& path) {
     return to_python(without_gil([&] { return arrays::read_columns(path); }));
@@ -221,6 +231,7 @@ void bind_builder(py::module_& module) {
 PYBIND11_MODULE(_core, module) {
   py::register_local_exception_translator(loomsplit::raise_in_python);
   module.attr("MAX_DEVICES") = loomsplit::limits::kMaxDevices;
+  module.def("check_local_server", &loomsplit::net::check_local_server);
   loomsplit::bind_files(module);
   loomsplit::bind_graph(module);
   loomsplit::bind_builder(module);

@@ -4,7 +4,7 @@ from typing import Any, TypeAlias
 import numpy.typing as npt
 
 _Type: TypeAlias = tuple[int, tuple[int, ...]]
-_Data: TypeAlias = tuple[_Type, bytearray]
+_Data: TypeAlias = tuple[_Type, bytearray]  # Or, from a file, another writable buffer.
 
 MAX_DEVICES: int
 
@@ -25,6 +25,7 @@ class Graph:
 def read_array(path: bytes, dtype: int | None, shape: Sequence[int] | None, /) -> _Data: ...
 def read_columns(path: bytes, /) -> dict[str, _Data]: ...
 def read_inputs(path: bytes, name: str | None, types: dict[str, _Type], /) -> dict[str, _Data]: ...
+def check_local_server(socket: int, address: str, /) -> None: ...
 def load(file: bytes, /) -> Graph: ...
 def balanced_cut(
     starts: npt.NDArray[Any], neighbours: npt.NDArray[Any], work: npt.NDArray[Any], parts: int, /

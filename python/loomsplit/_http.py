@@ -15,6 +15,7 @@ from urllib.parse import quote, urlencode, urlsplit
 import numpy as np
 import urllib3
 
+from . import _core
 from .errors import Denied, LoomsplitError, Invalid, NotFound, Refused, RunFailed, Unavailable
 
 Json = Any
@@ -79,6 +80,24 @@ def _checked_authority(ca: str | os.PathLike[str] | None) -> str | None:
     return os.path.abspath(ca)
 
 
+class _LoopbackConnection(urllib3.connection.HTTPConnection):
+    """Sends nothing to a port that another user of this machine holds."""
+
+    def connect(self) -> None:
+        connection: Any = super()  # urllib3 1 has no annotations.
+        connection.connect()
+        try:
+            _core.check_local_server(self.sock.fileno(), f"{self.host}:{self.port}")
+        except Invalid:
+            raise
+        except LoomsplitError as error:
+            raise ConnectionError(str(error)) from None
+
+
+class _LoopbackPool(urllib3.HTTPConnectionPool):
+    ConnectionCls = _LoopbackConnection
+
+
 def _open_pool(url: str, has_token: bool, ca: str | None) -> urllib3.HTTPConnectionPool:
     try:
         parts = urlsplit(url)
@@ -91,7 +110,9 @@ def _open_pool(url: str, has_token: bool, ca: str | None) -> urllib3.HTTPConnect
         return urllib3.HTTPSConnectionPool(
             host, port, maxsize=_KEPT_CONNECTIONS, cert_reqs="CERT_REQUIRED", ca_certs=ca
         )
-    if has_token and not _is_loopback(host):
+    if _is_loopback(host):
+        return _LoopbackPool(host, port, maxsize=_KEPT_CONNECTIONS)
+    if has_token:
         raise Invalid(f"a token is never sent unencrypted beyond this machine: use https in place of {url}")
     return urllib3.HTTPConnectionPool(host, port, maxsize=_KEPT_CONNECTIONS)
 

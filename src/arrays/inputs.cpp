@@ -86,7 +86,7 @@ Arrays one_input(const std::string& name, Array array) {
 }
 
 Arrays sparse_inputs(Sparse matrix, const std::string& prefix, const InputTypes& types) {
-  const int64_t count = std::ssize(matrix.indices);
+  const int64_t count = std::ssize(matrix.column);
   const Wanted indptr = wanted_for(prefix + "indptr", types), indices = wanted_for(prefix + "indices", types);
   const auto length = [](const Wanted& wanted, int64_t found) {
     return wanted.shape ? Type{{}, *wanted.shape}.elements() : found;
@@ -94,9 +94,9 @@ Arrays sparse_inputs(Sparse matrix, const std::string& prefix, const InputTypes&
   const int64_t rows = length(indptr, matrix.rows + 1) - 1, entries = length(indices, count);
   require(rows == matrix.rows && entries == count,
           "its matrix has {} rows and {} entries, but the graph's has {} and {}", matrix.rows, count, rows, entries);
-  Arrays inputs = one_input(prefix + "data", std::move(matrix.data));
-  inputs[prefix + "indptr"] = index_array(matrix.indptr, indptr.dtype, std::max(count, matrix.columns));
-  inputs[prefix + "indices"] = index_array(matrix.indices, indices.dtype, std::max(count, matrix.columns));
+  Arrays inputs = one_input(prefix + "indptr", row_starts(matrix, indptr.dtype));
+  inputs[prefix + "indices"] = column_indices(matrix, indices.dtype);
+  inputs[prefix + "data"] = std::move(matrix.data);
   return inputs;
 }
 

@@ -3,10 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 #include <span>
+#include <utility>
 
 #include "base/error.h"
+#include "base/system.h"
 #include "kernels/scalar.h"
 
 namespace loomsplit::arrays {
@@ -28,35 +31,65 @@ Array vector_of(DType dtype, const std::vector<T>& values) {
           Bytes(reinterpret_cast<const char*>(values.data()), values.size() * sizeof(T))};
 }
 
+/// For an array that may be far larger than its file. The system would grant too much, and then kill the process.
+Array zeros(const Type& type) {
+  const uint64_t bytes = type.bytes(), available = available_memory();
+  require(bytes <= available, "it doesn't fit in this machine's memory: {} takes {} MiB, and {} are available",
+          to_string(type), bytes >> 20, available >> 20);
+  return {type, Bytes(bytes, '\0')};
+}
+
+/// Each entry's place, which is its row and then its column, with its value. Equal places keep their order.
+template <class T>
+std::vector<std::pair<int64_t, T>> sorted(const Entries& entries) {
+  using Entry = std::pair<int64_t, T>;
+  std::vector<Entry> all(entries.row.size());
+  // A bucket is one row, or several if the rows outnumber the entries.
+  const auto shift = std::bit_width(static_cast<size_t>(entries.rows) / (all.size() + 1));
+  std::vector<int64_t> ends((entries.rows >> shift) + 2);
+  for (const int64_t row : entries.row) ++ends[(row >> shift) + 1];
+  std::partial_sum(ends.begin(), ends.end(), ends.begin());
+  const auto values = elements_of<T>(entries.data);
+  for (size_t i = 0; i < all.size(); ++i) {
+    all[ends[entries.row[i] >> shift]++] = {entries.row[i] << 32 | entries.column[i], values[i]};
+  }
+  for (int64_t start = 0; const int64_t end : ends) {
+    const std::span<Entry> bucket(all.begin() + std::exchange(start, end), all.begin() + end);
+    if (!std::ranges::is_sorted(bucket, {}, &Entry::first)) std::ranges::stable_sort(bucket, {}, &Entry::first);
+  }
+  return all;
+}
+
 template <class T>
 Sparse compress_as(const Entries& entries) {
-  std::vector<int64_t> ends(entries.rows + 1);
-  for (const int64_t row : entries.row) ++ends[row + 1];
-  std::partial_sum(ends.begin(), ends.end(), ends.begin());
-  using Entry = std::pair<int64_t, T>;
-  std::vector<Entry> by_row(entries.row.size());
-  const auto values = elements_of<T>(entries.data);
-  for (size_t i = 0; i < by_row.size(); ++i) by_row[ends[entries.row[i]]++] = {entries.column[i], values[i]};
-
-  Sparse matrix{entries.rows, entries.columns, {0}};
+  Sparse matrix{entries.rows, entries.columns};
   std::vector<T> data;
-  data.reserve(by_row.size());
-  matrix.indices.reserve(by_row.size());
-  for (int64_t r = 0; r < entries.rows; ++r) {
-    const std::span<Entry> row(by_row.begin() + (r == 0 ? 0 : ends[r - 1]), by_row.begin() + ends[r]);
-    if (!std::ranges::is_sorted(row, {}, &Entry::first)) std::ranges::stable_sort(row, {}, &Entry::first);
-    for (size_t i = 0; i < row.size(); ++i) {
-      if (i > 0 && row[i].first == row[i - 1].first) {
-        data.back() = kernels::scalar::add(data.back(), row[i].second);
-      } else {
-        matrix.indices.push_back(row[i].first);
-        data.push_back(row[i].second);
-      }
+  data.reserve(entries.row.size());
+  matrix.row.reserve(entries.row.size());
+  matrix.column.reserve(entries.row.size());
+  for (int64_t last = -1; const auto& [place, value] : sorted<T>(entries)) {
+    if (std::exchange(last, place) == place) {
+      data.back() = kernels::scalar::add(data.back(), value);
+    } else {
+      matrix.row.push_back(static_cast<int32_t>(place >> 32));
+      matrix.column.push_back(static_cast<int32_t>(place));
+      data.push_back(value);
     }
-    matrix.indptr.push_back(std::ssize(data));
   }
   matrix.data = vector_of(entries.data.type.dtype, data);
   return matrix;
+}
+
+/// `fill` gets the array's elements, which are zero.
+Array index_array(const Sparse& matrix, std::optional<DType> dtype, int64_t count, const auto& fill) {
+  const bool is_wide = dtype == DType::int64 || matrix.row.size() > INT32_MAX;
+  Array array = zeros({is_wide ? DType::int64 : DType::int32, {count}});
+  if (is_wide) {
+    fill(std::span(reinterpret_cast<int64_t*>(array.data.data()), count));
+  } else {
+    fill(std::span(reinterpret_cast<int32_t*>(array.data.data()), count));
+  }
+  return array;
 }
 
 const Array& member(const Arrays& arrays, const std::string& name) {
@@ -99,29 +132,29 @@ Sparse from_scipy(std::string_view format, const Arrays& arrays) {
         {rows, columns, integers(arrays, "row", count, rows - 1), integers(arrays, "col", count, columns - 1), data});
   }
   const bool by_rows = format == "csr";
-  std::vector<int64_t> indptr = integers(arrays, "indptr", size[!by_rows] + 1, count);
+  const std::vector<int64_t> indptr = integers(arrays, "indptr", size[!by_rows] + 1, count);
   std::vector<int64_t> indices = integers(arrays, "indices", count, size[by_rows] - 1);
   require(std::ranges::is_sorted(indptr) && indptr.front() == 0 && indptr.back() == count,
           "its `indptr` must rise from 0 to {}", count);
-  if (by_rows) return {rows, columns, std::move(indptr), std::move(indices), data};
-  Entries entries{rows, columns, std::move(indices), {}, data};
-  for (int64_t column = 0; column < columns; ++column) entries.column.resize(indptr[column + 1], column);
-  return compress(entries);
+  std::vector<int64_t> lines;
+  for (int64_t line = 0; line < size[!by_rows]; ++line) lines.resize(indptr[line + 1], line);
+  if (by_rows) return {rows, columns, {lines.begin(), lines.end()}, {indices.begin(), indices.end()}, data};
+  return compress({rows, columns, std::move(indices), std::move(lines), data});
 }
 
 Sparse without_zeros(const Array& dense) {
   require(dense.type.shape.size() == 2, "a matrix is needed, but it holds {}", to_string(dense.type));
-  Sparse matrix{dense.type.shape[0], dense.type.shape[1], {0}};
+  Sparse matrix{dense.type.shape[0], dense.type.shape[1]};
+  validate_matrix_size(matrix.rows, matrix.columns);
   with_type(dense.type.dtype, [&]<class T>() {
     std::vector<T> data;
-    const T* next = elements_of<T>(dense).data();
-    for (int64_t row = 0; row < matrix.rows; ++row) {
-      for (int64_t column = 0; column < matrix.columns; ++column, ++next) {
-        if (*next == 0) continue;
-        matrix.indices.push_back(column);
-        data.push_back(*next);
+    for (int64_t i = 0; const T value : elements_of<T>(dense)) {
+      if (value != 0) {
+        matrix.row.push_back(static_cast<int32_t>(i / matrix.columns));
+        matrix.column.push_back(static_cast<int32_t>(i % matrix.columns));
+        data.push_back(value);
       }
-      matrix.indptr.push_back(std::ssize(data));
+      ++i;
     }
     matrix.data = vector_of(dense.type.dtype, data);
   });
@@ -134,27 +167,32 @@ Array to_dense(const Sparse& matrix, const Wanted& wanted) {
     fail(ErrorKind::invalid, "its matrix is {} by {}, but the shape must be [{}]", matrix.rows, matrix.columns,
          fmt::join(*wanted.shape, ","));
   }
-  Array dense{{matrix.data.type.dtype, *shape}};
-  validate(dense.type);
-  require(wanted.shape || dense.type.bytes() <= kMaxUnaskedBytes,
+  const Type type{matrix.data.type.dtype, *shape};
+  validate(type);
+  require(wanted.shape || type.bytes() <= kMaxUnaskedBytes,
           "as a dense array its matrix would take {} MiB; read it as sparse inputs, or give the shape",
-          dense.type.bytes() >> 20);
-  dense.data.resize(dense.type.bytes());
-  with_type(dense.type.dtype, [&]<class T>() {
+          type.bytes() >> 20);
+  Array dense = zeros(type);
+  with_type(type.dtype, [&]<class T>() {
     const auto values = elements_of<T>(matrix.data);
-    for (int64_t row = 0; row < matrix.rows; ++row) {
-      for (int64_t i = matrix.indptr[row]; i < matrix.indptr[row + 1]; ++i) {
-        T& element = reinterpret_cast<T*>(dense.data.data())[row * matrix.columns + matrix.indices[i]];
-        element = element == 0 ? values[i] : kernels::scalar::add(element, values[i]);
-      }
+    for (size_t i = 0; i < values.size(); ++i) {
+      T& element = reinterpret_cast<T*>(dense.data.data())[matrix.row[i] * matrix.columns + matrix.column[i]];
+      element = element == 0 ? values[i] : kernels::scalar::add(element, values[i]);
     }
   });
   return dense;
 }
 
-Array index_array(const std::vector<int64_t>& values, std::optional<DType> dtype, int64_t bound) {
-  if (dtype == DType::int64 || bound > INT32_MAX) return vector_of(DType::int64, values);
-  return vector_of(DType::int32, std::vector<int32_t>(values.begin(), values.end()));
+Array row_starts(const Sparse& matrix, std::optional<DType> dtype) {
+  return index_array(matrix, dtype, matrix.rows + 1, [&](auto starts) {
+    for (const int32_t row : matrix.row) ++starts[row + 1];
+    std::partial_sum(starts.begin(), starts.end(), starts.begin());
+  });
+}
+
+Array column_indices(const Sparse& matrix, std::optional<DType> dtype) {
+  return index_array(matrix, dtype, std::ssize(matrix.column),
+                     [&](auto indices) { std::ranges::copy(matrix.column, indices.begin()); });
 }
 
 }  // namespace loomsplit::arrays

@@ -7,10 +7,10 @@
 
 namespace loomsplit::arrays {
 
-/// Compressed sparse rows.
+/// Entries in the order of their rows. Nothing is kept for each row, since a tiny file may declare billions.
 struct Sparse {
   int64_t rows = 0, columns = 0;
-  std::vector<int64_t> indptr, indices;
+  std::vector<int32_t> row, column;
   Array data;
 };
 
@@ -33,7 +33,8 @@ Sparse from_scipy(std::string_view format, const Arrays& arrays);
 Sparse without_zeros(const Array& matrix);
 Array to_dense(const Sparse& matrix, const Wanted& wanted);
 
-/// In `dtype`, or if none is given, in the narrowest that holds numbers up to `bound`.
-Array index_array(const std::vector<int64_t>& values, std::optional<DType> dtype, int64_t bound);
+// The `indptr` and `indices` of compressed sparse rows. They are int32, unless int64 is asked for or needed.
+Array row_starts(const Sparse& matrix, std::optional<DType> dtype);
+Array column_indices(const Sparse& matrix, std::optional<DType> dtype);
 
 }  // namespace loomsplit::arrays

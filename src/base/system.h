@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string_view>
 
 namespace loomsplit {
@@ -9,5 +10,11 @@ namespace loomsplit {
 
 /// As far as is allowed: the usual soft limit, 1,024, is fewer than a cluster has workers. Children inherit it.
 void raise_descriptor_limit();
+
+/// The physical memory, or the control group's limit if that is less.
+uint64_t memory_limit();
+
+/// The same, or what the machine can give now without swapping if that is less.
+uint64_t available_memory();
 
 }  // namespace loomsplit

@@ -6,7 +6,6 @@
 
 #include <climits>
 #include <cstring>
-#include <fstream>
 #include <thread>
 
 #include "base/error.h"
@@ -21,16 +20,6 @@ constexpr std::chrono::seconds kLookupTimeout{5};
 
 sockaddr* generic(auto& address) { return reinterpret_cast<sockaddr*>(&address); }
 
-/// The least number in the files called `name` of a control group and its ancestors.
-uint64_t least_in_group(const fs::path& mount, fs::path group, const char* name) {
-  uint64_t least = UINT64_MAX;
-  for (;; group = group.parent_path()) {
-    if (uint64_t limit = 0; std::ifstream(mount / group.relative_path() / name) >> limit)
-      least = std::min(least, limit);
-    if (!group.has_relative_path()) return least;
-  }
-}
-
 }  // namespace
 
 std::string host_name() {
@@ -42,19 +31,6 @@ std::string host_name() {
 uint32_t processor_count() {
   cpu_set_t allowed;
   return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : sysconf(_SC_NPROCESSORS_ONLN);
-}
-
-uint64_t memory_limit() {
-  uint64_t limit = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string id, controller, group;
-       std::getline(groups, id, ':') && std::getline(groups, controller, ':') && std::getline(groups, group);) {
-    if (controller.empty()) limit = std::min(limit, least_in_group("/sys/fs/cgroup", group, "memory.max"));
-    if (controller == "memory") {
-      limit = std::min(limit, least_in_group("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes"));
-    }
-  }
-  return limit;
 }
 
 std::string address_towards(const net::Address& remote) {

@@ -15,9 +15,6 @@ std::string host_name();
 /// Those that this process may run on.
 uint32_t processor_count();
 
-/// The physical memory, or the control group's limit if that is less.
-uint64_t memory_limit();
-
 /// This machine's address on the route to `remote`. Sends nothing.
 std::string address_towards(const net::Address& remote);
 

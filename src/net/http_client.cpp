@@ -1,7 +1,5 @@
 #include "net/http_client.h"
 
-#include <unistd.h>
-
 #include <deque>
 #include <mutex>
 
@@ -37,17 +35,6 @@ bool send_request(HttpConnection& connection, const Bytes& head, ByteView body) 
   }
 }
 
-struct ForeignServer {
-  uid_t user;
-};
-
-/// Without TLS, only the kernel can tell who listens, and any user may take a port such as the default one.
-void check_local_server(const HttpConnection& connection) {
-  const std::optional<uid_t> user = connection.local_server();
-  if (!user) fail(ErrorKind::unavailable, "no process of this machine holds the other end");
-  if (*user != ::geteuid() && *user != 0) throw ForeignServer{*user};
-}
-
 }  // namespace
 
 class HttpClient::Impl {
@@ -63,9 +50,8 @@ class HttpClient::Impl {
     bool in_callers_sink = false;
     try {
       return exchange(call, head, in_callers_sink);
-    } catch (const ForeignServer& server) {
-      fail(ErrorKind::invalid, "another user ({}) listens on {}, so nothing was sent: give your own cluster's URL",
-           server.user, to_string(address()));
+    } catch (const ForeignServer&) {
+      throw;
     } catch (const Error& error) {
       if (in_callers_sink) throw;
       fail(error.kind() == ErrorKind::denied ? ErrorKind::denied : ErrorKind::unavailable, "{}: {}",
@@ -96,7 +82,7 @@ class HttpClient::Impl {
       const std::stop_callback on_stop(call.stop, [&] { connection->cut(); });
       connection->set_timeout(connect_timeout - (Clock::now() - start));
       connection->handshake();
-      if (is_new && !tls_ && is_loopback(address())) check_local_server(*connection);
+      if (is_new && !tls_ && is_loopback(address())) connection->check_server(to_string(address()));
       connection->set_timeout(call.timeout - (Clock::now() - start));
       reusable = send_request(*connection, request_head, call.body);
       reusable &= read_reply(*connection, call, reply, in_callers_sink);

@@ -51,7 +51,7 @@ class HttpConnection {
   bool has_hung_up() const;
   Address peer() const { return stream_.peer(); }
   std::optional<uid_t> local_user() const { return user_at_other_end(stream_.fd()); }
-  std::optional<uid_t> local_server() const { return user_who_serves(stream_.fd()); }
+  void check_server(std::string_view address) const { check_local_server(stream_.fd(), address); }
   /// Thread-safe. Makes the call in progress, and all later ones, fail.
   void cut() const;
 

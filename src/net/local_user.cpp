@@ -5,6 +5,7 @@
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <unistd.h>
 
 #include <cstring>
 
@@ -71,6 +72,15 @@ std::optional<uid_t> user_at_other_end(int socket) { return owner_of(Sought::oth
 std::optional<uid_t> user_who_serves(int socket) {
   const std::optional<uid_t> acceptor = user_at_other_end(socket);
   return acceptor ? acceptor : owner_of(Sought::listener, socket);
+}
+
+void check_local_server(int socket, std::string_view address) {
+  const std::optional<uid_t> user = user_who_serves(socket);
+  if (!user) fail(ErrorKind::unavailable, "no process of this machine holds the other end");
+  if (*user == ::geteuid() || *user == 0) return;
+  throw ForeignServer(
+      ErrorKind::invalid,
+      fmt::format("another user ({}) listens on {}, so nothing was sent: give your own cluster's URL", *user, address));
 }
 
 }  // namespace loomsplit::net

@@ -3,6 +3,9 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <string_view>
+
+#include "base/error.h"
 
 namespace loomsplit::net {
 
@@ -12,5 +15,13 @@ std::optional<uid_t> user_at_other_end(int socket);
 
 /// The same for a connector, whose connection may still wait to be accepted.
 std::optional<uid_t> user_who_serves(int socket);
+
+struct ForeignServer : Error {
+  using Error::Error;
+};
+
+/// Without TLS, only the kernel can tell who listens, and any user may take a port such as the default one. Throws
+/// `ForeignServer`, which is `invalid`, unless it is this user or root, and `unavailable` if it is nobody.
+void check_local_server(int socket, std::string_view address);
 
 }  // namespace loomsplit::net

@@ -2,6 +2,8 @@
 
 import gzip
 import io
+import subprocess
+import sys
 
 import hypothesis.strategies as st
 import numpy as np
@@ -184,6 +186,43 @@ def test_a_sparse_matrix_feeds_spmv_or_a_dense_input(file):
         ls.read_inputs(sparse, file(BANNER + "coordinate real general\n3 3 1\n1 1 1\n", "B.mtx"))
     with pytest.raises(ls.Invalid, match="given twice"):
         ls.read_inputs(x, x=x)
+
+
+@pytest.mark.parametrize("rows", [1, 30, 100_000])
+def test_entries_in_any_order_however_many_rows_are_empty(file, rows):
+    rng = np.random.default_rng(rows)
+    row, column, value = rng.integers(0, rows, 40).repeat(5), rng.integers(0, 4, 200), rng.integers(1, 9, 200)
+    lines = rng.permutation([f"{r + 1} {c + 1} {v}\n" for r, c, v in zip(row, column, value)])
+    path = file(f"{BANNER}coordinate integer general\n{rows} 4 200\n" + "".join(lines), "A.mtx")
+    assert_csr(ls.read_inputs(path), scipy.sparse.csr_matrix((value, (row, column)), (rows, 4)))
+
+
+# Reads with 400 MiB to spare, and prints the outcome.
+READ_IN_LITTLE_MEMORY = """
+import resource, sys, psutil, numpy as np, loomsplit as ls
+path, small = sys.argv[1], np.zeros(1, "int32")
+graph = ls.trace(lambda **given: given, A_indptr=small, A_indices=small, A_data=small)
+resource.setrlimit(resource.RLIMIT_AS, [psutil.Process().memory_info().vms + (400 << 20)] * 2)
+try:
+    print(eval(sys.argv[2]))
+except ls.Invalid as error:
+    print(error)
+"""
+
+
+@pytest.mark.parametrize("name", ["A.mtx", "A.npz"])
+@pytest.mark.parametrize("rows, call, outcome", [
+    (2**26, "ls.read_inputs(path)['A_indptr'][-2:]", "[0 1]"),
+    (2**31 - 1, "ls.read_inputs(path)", "doesn't fit in this machine's memory"),
+    (2**31 - 1, "ls.read_inputs(graph, path)", "has 2147483647 rows and 1 entries, but the graph's has 0"),
+    (2**31 - 1, "ls.read_array(path)", "as a dense array its matrix would take"),
+    (2**31 - 1, "ls.read_array(path, shape=(2, 2))", "the shape must be [2,2]"),
+])
+def test_declared_rows_take_only_the_memory_of_the_result(file, name, rows, call, outcome):
+    path = file(f"{BANNER}coordinate integer general\n{rows} 2 1\n{rows} 1 7\n", name)
+    if name == "A.npz":
+        scipy.sparse.save_npz(path, scipy.sparse.coo_matrix(([7], ([rows - 1], [0])), (rows, 2)))
+    assert outcome in subprocess.check_output([sys.executable, "-c", READ_IN_LITTLE_MEMORY, path, call], text=True)
 
 
 @pytest.mark.parametrize("format", ["csr", "csc", "coo"])

@@ -187,7 +187,10 @@ class Client:
         self._session.call("PUT", f"/v1/users/{segment(user)}/limits", limits)
 
     def add_user(self, name: str, *, admin: bool = False, replace: bool = False) -> str:
-        """For admins. Gives the user's token, of which the cluster keeps only a hash."""
+        """For admins. Gives the user's token, of which the cluster keeps only a hash.
+
+        Only with `replace` may it be the name of a user who exists, or of a removed one who still has runs or uploads.
+        """
         token = "loomsplit_" + secrets.token_urlsafe(32)
         body = {"token_hash": hashlib.sha256(token.encode()).hexdigest(), "admin": admin, "replace": replace}
         self._session.call("PUT", f"/v1/users/{segment(name)}", body)

@@ -40,12 +40,18 @@ net::HttpResponse list_users(const Call& call) {
   return reply({{"users", std::move(users)}});
 }
 
+/// The user's stored bytes wouldn't do, since they are as old as the last pass over the store.
+bool has_data(const Call& call) {
+  const Json page = parse_object(call.services.runs.list(call.caller, {.user = call.name, .limit = 1}));
+  return !page.at("runs").empty() || !call.services.uploads.list(call.name).empty();
+}
+
 net::HttpResponse add_user(const Call& call) {
   const Json body = call.body();
   allow_only(body, {"token_hash", "admin", "replace"});
   call.services.users.add({call.name, optional_field<bool>(body, "admin").value_or(false)},
-                          field<std::string>(body, "token_hash"),
-                          optional_field<bool>(body, "replace").value_or(false));
+                          field<std::string>(body, "token_hash"), optional_field<bool>(body, "replace").value_or(false),
+                          [&] { return has_data(call); });
   return reply(Json::object());
 }
 

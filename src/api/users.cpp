@@ -82,13 +82,20 @@ void Users::expect_changeable(const std::string& name) const {
   require(name != kFirstAdmin, "the token of `{}` is set in the cluster's configuration", kFirstAdmin);
 }
 
-void Users::add(const Caller& user, const std::string& token_hash, bool replace) {
+void Users::add(const Caller& user, const std::string& token_hash, bool replace,
+                const std::function<bool()>& has_data) {
   expect_changeable(user.user);
   const std::string hash = store::to_hex(store::digest_from_hex(token_hash));
   const Bytes record = encode_record({{"name", user.user}, {"admin", user.admin}, {"token_hash", hash}});
   const auto old = etcd_.get(user_key(user.user));
   if (old && old->value == record) return wait_out_trust();
   if (old && !replace) fail(ErrorKind::refused, "there is a user `{}` already", user.user);
+  if (!replace && has_data()) {
+    fail(ErrorKind::refused,
+         "a removed user `{}` still has runs or uploads: choose another name, or hand them over with the option "
+         "`replace`",
+         user.user);
+  }
 
   state::Transaction change{
       .when = {Compare::modified_at(user_key(user.user), old ? old->modified : 0)},

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -26,8 +27,10 @@ class Users {
   /// Throws `denied`.
   coordinator::Caller authenticate(const net::HttpHeaders& headers) const;
 
-  /// May be repeated. Throws `refused` if the user has another token, unless that is to be replaced.
-  void add(const coordinator::Caller& user, const std::string& token_hash, bool replace);
+  /// May be repeated. Unless `replace`, it throws `refused` if the user has another token, or if the name is free but
+  /// `has_data`: runs and uploads belong to a name, and a newcomer may happen to have that of a user who has left.
+  void add(const coordinator::Caller& user, const std::string& token_hash, bool replace,
+           const std::function<bool()>& has_data);
   /// Revokes the token, if there is one. The user's runs and data stay until they expire.
   void remove(const std::string& name);
   std::vector<coordinator::Caller> list() const;

@@ -60,21 +60,8 @@ bool has_user(client::Session& session, const std::string& name) {
   return std::ranges::any_of(users, [&](const Json& user) { return user.at("name") == name; });
 }
 
-/// Runs and uploads belong to a name, and a newcomer may happen to have that of a user who has left.
-void check_nothing_is_inherited(client::Session& session, const Arguments& arguments) {
-  if (has_user(session, arguments.name)) return;
-  if (session.get(arguments.user_path() + "/limits").at("stored_bytes") == 0 &&
-      session.get("/v1/runs?limit=1&user=" + net::url_encode(arguments.name)).at("runs").empty()) {
-    return;
-  }
-  fail(ErrorKind::refused,
-       "a removed user `{}` still has runs or uploads: choose another name, or hand them over with --replace",
-       arguments.name);
-}
-
 /// The token is made here, so that it never reaches the cluster's disks, and a repeated request means the same.
 void add_user(const Context& context, const Arguments& arguments) {
-  if (!arguments.replace) check_nothing_is_inherited(context.session, arguments);
   const std::string token = api::make_token();
   context.session.send(
       "PUT", arguments.user_path(),

@@ -62,6 +62,23 @@ def test_a_token_just_used_is_refused_once_its_revocation_is_answered(secure, ad
         user.runs()
 
 
+@pytest.mark.parametrize("left", ["run", "upload"])
+def test_a_newcomer_gets_nothing_that_a_removed_user_left(secure, job, left):
+    admin, name = ls.connect(**secure.admin), f"left-{left}"
+    user = ls.connect(**{**secure.admin, "token": admin.add_user(name)})
+    user.upload(job.x) if left == "upload" else user.submit(job.graph, job.inputs).wait()
+    admin.remove_user(name)
+    with pytest.raises(ls.Refused, match="still has runs or uploads"):
+        admin.add_user(name)
+
+    heir = ls.connect(**{**secure.admin, "token": admin.add_user(name, replace=True)})
+    (found,) = heir.uploads() + [heir.run(run["id"]) for run in heir.runs()]
+    found.delete()
+    admin.remove_user(name)
+    newcomer = ls.connect(**{**secure.admin, "token": admin.add_user(name)})
+    assert newcomer.runs() == newcomer.uploads() == []
+
+
 def test_only_admins_manage_the_cluster(add_user, cli):
     user = add_user("plain")
     for command in ("user add x", "user list", "user remove admin", "user limits plain --share 9", "drain any"):

@@ -16,9 +16,8 @@ from numpy.typing import NDArray
 
 from ._chunks import download
 from ._handles import RunOutput
-from ._http import GIVE_UP_SECONDS, POLL_SECONDS, Json, Session, segment
+from ._http import POLL_SECONDS, Json, Session, segment
 from ._progress import is_shown, run_bar
-from .errors import Unavailable
 
 _ENDED = ("succeeded", "failed", "cancelled")
 _REDRAW_SECONDS = 0.25
@@ -80,7 +79,7 @@ class Run:
         """
         position = 0
         while True:
-            page = self._log_page(position, POLL_SECONDS) if follow else self._settled_log_page(position)
+            page = self._session.call("GET", f"{self._path}/logs", first=position, wait=POLL_SECONDS if follow else 0)
             for entry in page["entries"]:
                 value = np.frombuffer(base64.b64decode(entry["data"]), entry["dtype"]).reshape(entry["shape"])
                 iterations = {step["loop"]: step["iteration"] for step in entry["path"]}
@@ -90,18 +89,6 @@ class Run:
                     warnings.warn(f"run {self.id} logged more than the cluster keeps: the rest is lost", stacklevel=2)
                 return
             position = page["next"]
-
-    def _log_page(self, position: int, wait: float) -> Json:
-        return self._session.call("GET", f"{self._path}/logs", first=position, wait=wait)
-
-    def _settled_log_page(self, position: int) -> Json:
-        """A run can end a moment before its last values are stored. Those are waited for."""
-        page, deadline = self._log_page(position, 0), time.monotonic() + GIVE_UP_SECONDS
-        while not (page["entries"] or page["complete"]) and self.status()["state"] in _ENDED:
-            if time.monotonic() >= deadline:
-                raise Unavailable(f"run {self.id} has ended, but the cluster has yet to store the end of its log")
-            page = self._log_page(position, POLL_SECONDS)
-        return page
 
     def save_timeline(self, path: str | os.PathLike[str]) -> None:
         """Waits for a run that was submitted with `timeline=True`, and writes its trace in Chrome's format."""

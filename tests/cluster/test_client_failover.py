@@ -7,6 +7,7 @@ import json
 import re
 import socket
 import threading
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -103,20 +104,22 @@ def test_a_sweep_that_is_cut_short_can_be_finished_without_repeats(cluster, job)
     assert {run.id for run in runs} == {run["id"] for run in client.runs(limit=None)}
 
 
-def test_the_log_of_a_run_that_has_ended_is_whole_even_if_it_is_stored_late(cluster):
-    unstored = [json.dumps({"entries": [], "next": 0, "complete": False, "truncated": False}).encode()] * 2
-
-    def store_late(path, status, body):
-        return unstored.pop() if "/logs" in path and unstored else body
-
-    def fn(x):
+def test_the_log_of_a_run_that_has_ended_is_whole_even_if_it_is_stored_late(cli):
+    def body(i, x):
         ls.log("x", x)
-        return {"x": x}
+        return ls.fori_loop(0, 1_000_000, lambda _, x: x + 1, x)
 
-    with proxy(cluster.url, store_late) as url:
-        run = ls.connect(url).submit(ls.trace(fn, x=1.0), {"x": 1.0})
-        run.wait()
-        assert list(run.logs()) == [("x", 1.0, {})]
+    graph = ls.trace(lambda x: {"x": ls.fori_loop(0, 2**62, body, x)}, x=0.0)
+    with ls.LocalCluster(workers=1) as cluster, ThreadPoolExecutor() as pool:
+        run = cluster.submit(graph, {"x": 0.0})
+        next(run.logs(follow=True))
+        with paused([each for each in psutil.Process(cluster.pid).children() if "store" in each.cmdline()]):
+            assert run.cancel()["state"] == "cancelled"
+            printed = pool.submit(cli, "logs", run.id, url=cluster.url)
+            listed = pool.submit(lambda: list(run.logs()))
+            with pytest.raises(urllib.error.HTTPError, match="503"):
+                urllib.request.urlopen(f"{cluster.url}/v1/runs/{run.id}/logs?first={2**40}")
+        assert len(printed.result().stdout.splitlines()) == len(listed.result()) == len(list(run.logs(follow=True)))
 
 
 def test_a_damaged_download_is_never_returned(cluster, run_job):

@@ -8,6 +8,8 @@ namespace loomsplit::coordinator {
 namespace {
 
 constexpr Duration kProbeTimeout = std::chrono::seconds(2);
+/// Less than clients wait for a coordinator. They ask again if it wasn't enough.
+constexpr Duration kLogSettlingTime = std::chrono::seconds(2);
 constexpr size_t kRandomKeyBytes = 16;
 
 Duration capped(Duration wait) { return std::clamp<Duration>(wait, {}, kMaxWait); }
@@ -67,9 +69,15 @@ NamedArrays Front::outputs(const Caller& caller, RunId run) {
 }
 
 LogPage Front::logged(const Caller& caller, RunId run, uint64_t from, Duration wait) {
-  const RunView view = router_.call(caller, call::Watch{run, capped(wait), from});
+  RunView view = router_.call(caller, call::Watch{run, capped(wait), from});
+  const auto has_no_news = [&] { return view.record.logged <= from && !view.at_rest; };
+  // A run can end a moment before its last values are stored. A caller who doesn't wait stops at an empty page.
+  const auto would_mislead = [&] { return wait <= Duration{} && has_ended(view.record.state) && has_no_news(); };
+  if (would_mislead()) view = router_.call(caller, call::Watch{run, kLogSettlingTime, from});
+  if (would_mislead())
+    fail(ErrorKind::unavailable, "run {} has ended, but the end of its log has yet to be stored", run);
   LogPage page{.next = from};
-  if (view.record.logged <= from && !view.at_rest) return page;
+  if (has_no_news()) return page;
   Log log = read_detail(store_, view.record.detail).log;
   page.truncated = log.truncated;
   page.entries = read_log(store_, std::move(log), from);

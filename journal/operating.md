@@ -56,10 +56,29 @@ a proof isn't tied to its connection. By my reading, a user who took a restartin
 I didn't try that. TLS would cost every chunk, so each end asks the kernel whose the other end is, once. The command line
 does the same before it sends anything, since any user may hold port 7070.
 
+## Later: run ids after any restore
+
+`recover`'s leap missed every copy that is put back without it, such as `up`'s directory. Nothing on a disk can show that
+it is old, so the difference must come from outside. I built only the last option.
+
+| Option | Why not, or why |
+| --- | --- |
+| Recognise a copy by a file's inode or change time | `mv` and a file system's snapshots keep both. |
+| Keep a counter outside the directory | A home folder is restored as a whole, and a directory may move to another machine. |
+| Ids no lower than the date | It needs a right clock, and one jump forward would switch it off for as long. |
+| Random ids | Lists, pages and the queue rely on their order. |
+| Every scheduler but a cluster's first skips up to 10^12 ids, at random | It needs no clock, no stored format and no write of its own. Kept, and `recover`'s leap is gone. |
+
+Two histories of n and m runs from one copy overlap with a chance of (n + m) / 10^12. The price is ids of 12 or more digits
+after the first restart. Records are read at an election in rounds of 64 pages, which would have been one round for each
+earlier scheduler; after a gap, a round now starts with one page. A snapshot of a virtual machine's memory is not covered.
+
+In the same change, Python got the command line's check of the port, through the binding, and the API took over the refusal
+of a removed user's name. The command line had gone by stored bytes, which miss an upload until the next pass.
+
 ## Left
 
-- The Python client doesn't make that check.
-- Only the command line refuses to give a removed user's runs to a newcomer of the same name.
-- A copy of `up`'s directory that is put back gives out run ids again.
+- For an hour or so after a removed user last sent a chunk, a newcomer of that name who knows its hash could claim it, by my
+  reading. The name is free only once the user's runs and uploads are all gone.
 - A worker is trusted with the runs that it gets, and can fill the store.
 - `recover` drops entries beyond etcd's saved commit index, by my reading; a survivor that was killed may lose its last moment.

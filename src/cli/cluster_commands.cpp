@@ -185,9 +185,9 @@ void add_recover(CLI::App& app) {
   recover.callback([arguments] {
     const launch::Recovery found = launch::recover(arguments->load());
     fmt::print(
-        "This machine's data has {} runs, and new ones are numbered from {}.\n"
+        "This machine's data has {} runs.\n"
         "The next `loomsplit node` here rebuilds the cluster from it.\n",
-        found.runs, found.next_run);
+        found.runs);
   });
 }
 

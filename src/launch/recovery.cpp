@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <future>
-#include <random>
 
 #include "coordinator/service/record_table.h"
 #include "launch/certificates.h"
@@ -19,8 +18,6 @@ using namespace std::chrono_literals;
 
 constexpr char kLoopback[] = "127.0.0.1";
 constexpr Duration kPatience = 5min;
-/// The runs of over ten years, at 20,000 a day.
-constexpr uint64_t kIdsInLeap = 100'000'000;
 
 void check_owner(const fs::path& data) {
   struct stat status {};
@@ -49,18 +46,11 @@ void wait_until_it_commits(Process& etcd, const Config& config) {
   }
 }
 
-/// Users still hold the ids of the runs that are lost, and must not get other runs' results for them. The number of
-/// leaps is random, since the same backup may be restored again.
-Recovery skip_run_ids(const Config& config, const std::stop_token& stop) {
+/// Reads every record, as a scheduler will.
+Recovery count_runs(const Config& config, const std::stop_token& stop) {
   state::Etcd etcd(config.etcd_options(config.coordinators));
   coordinator::RecordTable table(etcd, /*fence=*/state::Compare::absent("keeper/nothing"), stop);
-  auto [cluster, runs] = table.open();
-  if (!runs.empty()) cluster.next_run = std::max(cluster.next_run, runs.back().id + 1);
-  std::random_device random;
-  const uint64_t leaps = std::uniform_int_distribution<uint64_t>(2, 99'999)(random);
-  cluster.next_run = (cluster.next_run / kIdsInLeap + leaps) * kIdsInLeap;
-  table.commit({.cluster = cluster});
-  return {runs.size(), cluster.next_run};
+  return {table.open().runs.size()};
 }
 
 /// Stops `work` if etcd ends or takes too long, since the scheduler's table would try for ever.
@@ -84,7 +74,7 @@ Recovery prepare_data(const Config& config) {
   command.arguments.push_back("--force-new-cluster");
   Process etcd(command);
   wait_until_it_commits(etcd, alone);
-  const Recovery found = while_it_runs(etcd, std::bind_front(skip_run_ids, alone));
+  const Recovery found = while_it_runs(etcd, std::bind_front(count_runs, alone));
   // etcd saves its commit index only along with a later entry, and a recovery drops what lies beyond that index.
   wait_until_it_commits(etcd, alone);
   fs::remove_all(scratch);

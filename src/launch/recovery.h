@@ -7,7 +7,6 @@ namespace loomsplit::launch {
 
 struct Recovery {
   size_t runs = 0;
-  uint64_t next_run = 0;  ///< Far beyond the ids of the runs that this data never saw.
 };
 
 /// For a stopped coordinator. Its next start then rebuilds the cluster. It may be cut short, and done again.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import socket
 import stat
@@ -106,6 +107,29 @@ def test_results_survive_a_kill_even_without_a_given_directory(up, tmp_path, coo
     assert ls.connect(up().url).run(run.id).result(timeout=60)["y"].tolist() == (x * 2).tolist()
 
 
+def test_a_copy_that_is_put_back_never_gives_out_an_id_again(up, tmp_path):
+    graph, folder, ids = ls.trace(lambda x: {"y": x}, x=0), tmp_path / "d", []
+
+    def stop(cluster):
+        cluster.process.terminate()
+        cluster.process.wait()
+
+    stop(up("--dir", folder))
+    shutil.copytree(folder, tmp_path / "copy")
+    for x in range(3):
+        cluster = up("--dir", folder)
+        client = ls.connect(cluster.url)
+        run = client.submit(graph, {"x": x})
+        assert run.result(timeout=60)["y"] == x
+        for lost in ids:
+            with pytest.raises(ls.NotFound):
+                client.run(lost).status()
+        ids.append(run.id)
+        stop(cluster)
+        shutil.rmtree(folder)
+        shutil.copytree(tmp_path / "copy", folder)
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
 def test_only_its_owner_may_use_it(up):
     url = up("--temporary").url + "/v1/runs"
@@ -144,11 +168,18 @@ with socket.create_server(("127.0.0.1", 0)) as server:
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
-def test_a_command_sends_nothing_to_another_users_port():
+@pytest.mark.parametrize("client", ["command line", "python"])
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_a_client_sends_nothing_to_another_users_port(client, host):
     listen = ["/usr/bin/python3", "-I", "-c", LISTEN]
     with subprocess.Popen(listen, user="nobody", env={}, stdout=subprocess.PIPE, text=True) as other:
-        done = run_program("list", "--url", f"http://127.0.0.1:{int(other.stdout.readline())}")
-        assert done.returncode == 2 and "another user" in done.stderr
+        url = f"http://{host}:{int(other.stdout.readline())}"
+        if client == "python":
+            with pytest.raises(ls.Invalid, match="another user"):
+                ls.connect(url).upload(np.arange(3))
+        else:
+            done = run_program("list", "--url", url)
+            assert done.returncode == 2 and "another user" in done.stderr
         assert other.stdout.read() == "b''\n"
 
 

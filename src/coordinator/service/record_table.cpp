@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <random>
+
 #include "base/parallel.h"
 #include "base/sleep.h"
 #include "net/credentials.h"
@@ -24,10 +26,21 @@ constexpr size_t kPagesInRound = 64;
 constexpr size_t kPagesAtOnce = 8;
 constexpr size_t kTokenBytes = 16;
 constexpr size_t kMaxBatchBytes = state::max_transaction_bytes / 8;
+/// Ids have room for 36 million leaps.
+constexpr RunId kLongestLeap = 1'000'000'000'000;
 
 Bytes key_of(RunId run) { return fmt::format("{}{:020}", kRunsPrefix, run); }
 
 [[noreturn]] void deposed() { fail(ErrorKind::unavailable, "this coordinator is no longer the scheduler"); }
+
+/// The records may be a copy that has been put back, and nothing in them can tell. Users then hold the ids of later
+/// runs, and must not get other runs' results for them. So each scheduler counts on from a random place far ahead.
+void skip_ids(Snapshot& snapshot) {
+  RunId& next = snapshot.cluster.next_run;
+  if (!snapshot.runs.empty()) next = std::max(next, snapshot.runs.back().id + 1);
+  std::random_device random;
+  next += std::uniform_int_distribution<RunId>(1, kLongestLeap)(random);
+}
 
 }  // namespace
 
@@ -52,6 +65,7 @@ Snapshot RecordTable::open() {
     snapshot.cluster = from_stored<ClusterRecord>(cluster->value);
   }
   snapshot.runs = read_runs();
+  if (sequence) skip_ids(snapshot);
   return snapshot;
 }
 
@@ -60,18 +74,21 @@ Snapshot RecordTable::open() {
 std::vector<RunRecord> RecordTable::read_runs() {
   std::vector<RunRecord> runs;
   state::KeyRange rest = state::KeyRange::with_prefix(kRunsPrefix);
-  while (true) {
+  for (size_t page_count = 1;;) {
     const std::vector<state::Entry> next = persist([&] { return etcd_.range(rest, 1); });
     if (next.empty()) return runs;
     const RunId first = from_stored<RunRecord>(next.front().value).id;
-    std::vector<std::vector<RunRecord>> pages(kPagesInRound);
+    std::vector<std::vector<RunRecord>> pages(page_count);
     parallel_for(pages.size(), kPagesAtOnce, [&](size_t page) {
       const state::KeyRange keys{key_of(first + page * kIdsInPage), key_of(first + (page + 1) * kIdsInPage)};
       const std::vector<state::Entry> entries = persist([&] { return etcd_.range(keys); });
       for (const state::Entry& entry : entries) pages[page].push_back(from_stored<RunRecord>(entry.value));
     });
     for (std::vector<RunRecord>& page : pages) std::ranges::move(page, std::back_inserter(runs));
-    rest.begin = key_of(first + kPagesInRound * kIdsInPage);
+    rest.begin = key_of(first + page_count * kIdsInPage);
+    // Each scheduler's ids lie far from the last one's, and most fit in a page.
+    const bool goes_on = runs.back().id >= first + page_count * kIdsInPage - kIdsInPage / 2;
+    page_count = goes_on ? kPagesInRound : 1;
   }
 }
 

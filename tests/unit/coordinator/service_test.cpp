@@ -45,6 +45,15 @@ TEST_F(Records, AreAllReadHoweverFarApartTheirIdsAre) {
   EXPECT_EQ(found, ids);
 }
 
+TEST_F(Records, ThatNeverSawALaterRunDontGiveItsIdAgain) {
+  RecordTable first = new_term();
+  EXPECT_EQ(first.open().cluster.next_run, 1);
+  first.commit({.runs = {{.id = 5'000'000'000'000}}});
+  const RunId lost = new_term().open().cluster.next_run, again = new_term().open().cluster.next_run;
+  EXPECT_GT(std::min(lost, again), 5'000'000'000'000);
+  EXPECT_NE(lost, again);
+}
+
 TEST_F(Records, ADeposedSchedulerCanNeitherWriteNorConfirm) {
   RecordTable old = new_term();
   old.open();

@@ -65,8 +65,10 @@ I read the rules for operations and control flow, and ran 62 corner cases agains
 
 ## Not fixed, or not checked
 
-- Nothing defragments etcd, or clears its alarm at the 8 GiB quota.
-- A worker machine can read and remove chunks, and no certificate can be revoked.
+- Nothing defragments etcd, or clears its alarm at the 8 GiB quota. The cluster now stays below that: it refuses new arrays
+  at 2 GiB in use, and new runs at 6 GiB (see `acknowledgements.md`).
+- A worker machine can read the chunks whose hashes it knows. Only a change of all keys revokes a certificate (see
+  `operating.md`).
 - If the configuration's folder is read-only, `node.started` can't be written, and there is only a warning.
 - The build's hash has the version of SLEEF's header, not of the library that is loaded.
 - A rollback that no running coordinator witnessed can't be told from a machine that is down (see `etcd.md`).

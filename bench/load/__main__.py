@@ -19,7 +19,7 @@ _TRAFFIC = {"users": 3000, "clients": 300}
 # Each scenario's options, with their defaults.
 SCENARIOS: dict[Scenario, dict[str, Any]] = {
     throughput.day: {"workers": 64, **_MAIN_JOB, "runs": 2000, "inputs": 50, "clients": 16},
-    many_users.burst: {"workers": 64, "runs": 1000, "clients": 16, "trips": 1000, "seconds": 10.0},
+    many_users.burst: {"workers": 64, "runs": 1000, "clients": 16, "collectors": 32, "trips": 1000, "seconds": 10.0},
     many_users.mixed: {"workers": 256, **_TRAFFIC, "runs": 20_000, "trips": 50, "sample_every": 2.0},
     many_users.steady: {
         "workers": 256, "coordinators": 3, **_TRAFFIC, "runs": 20_000, "trips": 50, "load": 0.7, "seconds": 0.0,
@@ -45,6 +45,7 @@ HELP = {
     "size": "of the workload, as in steps=1",
     "small": "make tidewell take a moment",
     "trips": "about how many iterations a run makes",
+    "collectors": "each client's threads and connections for fetching results",
     "load": "the part of the measured capacity that arrives",
     "seconds": "how long each phase lasts",
 }

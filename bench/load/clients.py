@@ -21,7 +21,6 @@ from .traffic import Job
 RUN_SECONDS = 7200
 _SET_UP_SECONDS = 600
 _THREADS_PER_PROCESS = 20  # More would mostly measure the wait for Python's lock.
-_COLLECTORS_PER_SWEEP = 32
 _PROCESSES = multiprocessing.get_context("spawn")
 
 
@@ -128,7 +127,7 @@ def _do(index: int, job: Job, cases: list[Any], client: ls.Client, clock: Callab
         except (ls.LoomsplitError, TimeoutError) as error:
             outcome.problem = f"run {outcome.run}: {error!r}"
 
-    with ThreadPoolExecutor(_COLLECTORS_PER_SWEEP) as pool:
+    with ThreadPoolExecutor(job.collectors) as pool:
         list(pool.map(collect, outcomes, runs))
     return outcomes
 

@@ -76,7 +76,8 @@ def burst(cluster: Cluster, options: Namespace, figures: Figures) -> None:
     wide = sized("nested", min(cluster.workers, 64), limit=max(1, options.trips // 50), width=16)
     small = everyday(min(cluster.workers, 4), trips=25)[1]
     senders = min(options.clients, options.runs)
-    flood = [Job(0, wide, range(first, options.runs, senders), one_by_one=True) for first in range(senders)]
+    parts = [range(first, options.runs, senders) for first in range(senders)]
+    flood = [Job(0, wide, part, one_by_one=True, collectors=options.collectors) for part in parts]
     probes = [Job(1, small, [variant], due=variant / 10) for variant in range(round(10 * options.seconds))]
     played = play(cluster, flood + probes, senders + 16)
     figures.check("both users", played)

@@ -43,7 +43,7 @@ def day(cluster: Cluster, options: Namespace, figures: Figures) -> None:
     played = play(cluster, jobs, options.clients, meanwhile=meter)
     figures.check(f"{program.graph.num_ops} operations, {options.inputs} inputs", played)
     figures.require(meter["attempts"] >= options.runs == len(played.accepted), "not every run was executed")
-    widths = Counter(len(each.status["workers"]) for each in played.outcomes if each.digest)
+    widths = Counter(each.status["workers"] for each in played.outcomes if each.digest)
     figures.say(f"executing: {spread_of(_execute_seconds(played))}; runs by their workers: {dict(widths)}; {meter}")
     minutes = played.seconds / 60 * 2000 / options.runs
     figures.target(minutes <= 30, f"2,000 runs take {minutes:.1f} minutes at this rate (within 30)")

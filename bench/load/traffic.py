@@ -25,6 +25,7 @@ class Job:
     repeated: bool = False  # Sent twice under one key, as after a lost answer.
     one_by_one: bool = False  # A call of `submit` for each variant, each timed by itself.
     workers: int | None = None
+    collectors: int = 32  # Threads that wait for its runs and fetch their results, each over a connection of its own.
 
 
 def mixed(seed: int, runs: int, users: int, widest: int, trips: int) -> list[Job]:

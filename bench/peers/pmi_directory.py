@@ -2,16 +2,18 @@
 
 It speaks PMI-1 and only stores addresses; it starts nothing. It ends when all ranks have finalized.
 
-    python3 pmi_directory.py RANKS PORT [LISTEN_ADDRESS] &            # on one machine
-    PMI_PORT=that-machine:PORT PMI_ID=RANK UCX_TLS=tcp,self ./mpi_peer ...   # once on each
+    python3 pmi_directory.py RANKS PORT [LISTEN_ADDRESS [RANKS_A_MACHINE]] &    # on one machine
+    PMI_PORT=that-machine:PORT PMI_ID=RANK UCX_TLS=tcp,self ./mpi_peer ...   # once for each rank
+
+Give neighbouring ranks the same machine. If there are several, add `sm` to UCX_TLS for shared memory among them.
 """
 
+import argparse
 import asyncio
-import sys
 
 
-async def serve(ranks: int, port: int, address: str) -> None:
-    table = {"PMI_process_mapping": f"(vector,(0,{ranks},1))"}
+async def serve(ranks: int, port: int, address: str, together: int) -> None:
+    table = {"PMI_process_mapping": f"(vector,(0,{ranks // together},{together}))"}
     barrier, finished = asyncio.Barrier(ranks), asyncio.Barrier(ranks + 1)
     fixed = {
         "init": "response_to_init pmi_version=1 pmi_subversion=1 rc=0",
@@ -49,4 +51,9 @@ async def serve(ranks: int, port: int, address: str) -> None:
 
 
 if __name__ == "__main__":
-    asyncio.run(serve(int(sys.argv[1]), int(sys.argv[2]), sys.argv[3] if len(sys.argv) > 3 else "127.0.0.1"))
+    parser = argparse.ArgumentParser()
+    parser.add_argument("ranks", type=int)
+    parser.add_argument("port", type=int)
+    parser.add_argument("address", nargs="?", default="127.0.0.1")
+    parser.add_argument("together", nargs="?", type=int, default=1, help="ranks on each machine")
+    asyncio.run(serve(**vars(parser.parse_args())))

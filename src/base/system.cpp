@@ -1,5 +1,6 @@
 #include "base/system.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -58,6 +59,13 @@ uint64_t available_memory() {
     if (uint64_t kib = 0; word == "MemAvailable:" && figures >> kib) return std::min(kib << 10, memory_limit());
   }
   return memory_limit();
+}
+
+void reserve_descriptors(int count) {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  const auto last = static_cast<int>(std::min<rlim_t>(count, limit.rlim_cur)) - 1;
+  if (const int copy = ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last); copy >= 0) ::close(copy);
 }
 
 }  // namespace loomsplit

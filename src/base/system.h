@@ -17,4 +17,8 @@ uint64_t memory_limit();
 /// The same, or what the machine can give now without swapping if that is less.
 uint64_t available_memory();
 
+/// Makes room for this many descriptors, as far as the limit allows. Call it before starting threads: once there are
+/// some, each doubling of the table stalls whoever opens a descriptor for tens of milliseconds.
+void reserve_descriptors(int count);
+
 }  // namespace loomsplit

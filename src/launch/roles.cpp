@@ -10,6 +10,7 @@
 
 #include "api/server.h"
 #include "base/float_environment.h"
+#include "base/system.h"
 #include "coordinator/coordinator.h"
 #include "launch/host.h"
 #include "store/node.h"
@@ -17,6 +18,9 @@
 
 namespace loomsplit::launch {
 namespace {
+
+/// A few for each worker of the largest cluster. The table takes 8 bytes for each.
+constexpr int kExpectedDescriptors = 4096;
 
 sigset_t termination() {
   sigset_t signals;
@@ -112,6 +116,7 @@ void run_role(const std::string& role, const Config& config, uint32_t index) {
   const sigset_t signals = termination();
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   const StandardFloatEnvironment environment;
+  reserve_descriptors(kExpectedDescriptors);
   prctl(PR_SET_NAME, "loomsplit");  // It was started as /proc/self/exe.
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
   if (role == "coordinator") return run_coordinator(config);

@@ -21,7 +21,9 @@ constexpr Duration kLossToLeaveHome = 10ms;
 
 constexpr Duration kLongYield = 1ms;
 constexpr uint64_t kFewYields = 8;
-constexpr Duration kAvoidFor = 1s;
+/// Most intruders are soon gone, and while a worker keeps off a core, the whole run waits for the one that it crowds.
+constexpr Duration kShortestAbsence = 25ms;
+constexpr Duration kLongestAbsence = 1s;
 constexpr Duration kShortestPause = 50ms;
 constexpr Duration kLongestPause = 2s;
 
@@ -49,7 +51,10 @@ bool Crowding::lost_core(int core, uint64_t yields, Instant now) {
   if (now < pause_until_) return false;
   const bool relapse = now < pause_until_ + kShortestPause;
   if (!relapse && avoided_.size() < max_avoided_) {
-    avoided_.push_back({core, now + kAvoidFor});
+    const bool persists = now < absent_until_ + kLongestAbsence;
+    absence_ = persists ? std::clamp(4 * absence_, kShortestAbsence, kLongestAbsence) : kShortestAbsence;
+    absent_until_ = now + absence_;
+    avoided_.push_back({core, absent_until_});
     return true;
   }
   pause_ = relapse ? std::clamp(2 * pause_, kShortestPause, kLongestPause) : kShortestPause;
@@ -62,7 +67,7 @@ bool Crowding::lost_core(int core, uint64_t yields, Instant now) {
 bool Crowding::expire(Instant now) {
   const bool due = !avoided_.empty() && avoided_.front().until <= now;
   if (due) avoided_.pop_front();
-  const bool calmed = pausing_ && now >= pause_until_ + kAvoidFor;
+  const bool calmed = pausing_ && now >= pause_until_ + kLongestAbsence;
   if (calmed) pausing_ = false;
   return due || calmed;
 }

@@ -14,7 +14,7 @@ namespace loomsplit::transport {
 
 /// Decides what a polling thread does about cores on which other programs are busy. A yield to another poller comes
 /// back in microseconds; a yield to such a program costs a whole time slice, and stalls every worker of the run.
-/// So the thread keeps off that core for a while. If most cores are like that, it gives up moving for a
+/// So the thread keeps off that core, for longer each time. If most cores are like that, it gives up moving for a
 /// while. It then sleeps instead of polling, but only if yielding is what loses the core: a program in another
 /// scheduling group takes its turn in any case.
 class Crowding {
@@ -38,6 +38,8 @@ class Crowding {
  private:
   size_t max_avoided_;
   std::deque<Avoided> avoided_;  ///< Oldest first.
+  Duration absence_{};           ///< The latest. It grows while losses follow one another.
+  Instant absent_until_;
   Instant pause_until_;
   bool pausing_ = false;
   bool yields_lose_ = false;

@@ -19,6 +19,24 @@ TEST(Crowding, KeepsOffABusyCoreForAWhileAndGoesOnPolling) {
   EXPECT_TRUE(crowding.avoided().empty());
 }
 
+TEST(Crowding, ComesBackSoonAtFirstAndLaterEachTimeThatTheCoreIsStillBusy) {
+  Crowding crowding(8);
+  Instant now = kStart;
+  const auto absence_after_loss = [&] {
+    const Instant lost = now;
+    crowding.lost_core(3, 1, now);
+    while (!crowding.expire(now)) now += 1ms;
+    return now - lost;
+  };
+  for (const Duration absence : {25ms, 100ms, 400ms, 1000ms, 1000ms}) {
+    EXPECT_EQ(absence_after_loss(), absence);
+    EXPECT_TRUE(crowding.is_calm());
+    now += 10ms;
+  }
+  now += 1s;
+  EXPECT_EQ(absence_after_loss(), 25ms);
+}
+
 TEST(Crowding, SleepsForEverLongerWhileMostCoresAreBusyAndThenRecovers) {
   Crowding crowding(2);
   crowding.lost_core(0, 1, kStart);

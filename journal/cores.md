@@ -66,4 +66,5 @@ With one worker a core the gap is wider: 14.5 against MPI's 31, and 0.45 against
 
 The likely cause, not confirmed: the MPI code makes two passes, the second backwards, so that it starts on rows that are still in
 cache. Ours makes four, all forwards, which is the worst order for a cache that drops the least recently used. Reversing the order
-of independent rows in every other block, and moving the update of x into the pass that updates p, are the next things to try.
+of independent rows in every other block, and moving the update of x into the pass that updates p, were tried later, and
+gained nothing clear: see [stalls.md](stalls.md).

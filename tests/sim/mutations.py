@@ -102,6 +102,8 @@ MUTANTS = [
     Mutant("outputs_are_no_roots", SCHEDULER + "attempt.cpp", {"coordinator::append_chunks(output, chunks);": "{}"},
            cluster=True),
     Mutant("release_whole_window", LEADER, {"std::ceil(iterations)": "window_"}, cluster=True),
+    Mutant("mark_every_other_iteration", LEADER, {"released == saved_iteration_": "released <= saved_iteration_ + 1"},
+           cluster=True),
     Mutant("speed_over_a_moment", LEADER, {"std::exchange(newer_, {now, progress})": "newer_ = {now, progress}"},
            cluster=True),
 ]

@@ -18,7 +18,9 @@ struct Job {
   uint32_t iterating = 0;                      ///< The latest attempt in which all workers have begun.
   std::map<uint32_t, uint32_t> workers_begun;  ///< By attempt.
   std::map<Path, Instant> first_done;          ///< Of a timed job: when each innermost iteration first ended.
-  std::vector<Instant> redone;                 ///< That time, for each repeat of one.
+  std::vector<Path> redone;                    ///< Each repeat of one.
+  /// The iteration whose checkpoint some worker of the first attempt began to save, if that was never settled.
+  std::optional<Path> unsettled;
 };
 
 /// A random program, slowed down to take seconds.

@@ -70,7 +70,8 @@ void Node::beat() {
   after(protocol::kHeartbeatPeriod, [this] { beat(); });
   if (++silent_periods_ > kSilentPeriods) lose_scheduler();
   stalled_periods_ = stuck() ? stalled_periods_ + 1 : 0;
-  protocol::WorkerHeartbeat heartbeat{.stuck = stalled_periods_ > kSilentPeriods, .round_trip_us = 200};
+  protocol::WorkerHeartbeat heartbeat{.stuck = stalled_periods_ > kSilentPeriods,
+                                      .round_trip_us = stage_.round_trip_us};
   for (const auto& [id, part] : parts_) {
     part->count_silence();
     heartbeat.attempts.push_back(part->pulse());

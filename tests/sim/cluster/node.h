@@ -12,6 +12,7 @@ class Node {
 
   Party party() const { return party_; }
   uint64_t incarnation() const { return hello_.incarnation; }
+  const std::string& machine() const { return hello_.machine; }
   bool alive() const { return alive_; }
   bool paused() const { return alive_ && pauses_ > 0; }
   bool stuck() const { return stalls_ > 0; }

@@ -19,6 +19,10 @@ Part::Part(Stage& stage, Node& node, protocol::StartAttempt order, std::shared_p
   for (const protocol::Peer& peer : order_.peers) {
     Node* process = stage.nodes[peer.address.port];
     peers_[peer.rank] = {process->incarnation() == peer.incarnation ? process : nullptr};
+    if (peer.machine == node.machine()) continue;
+    stage.coverage.note(Feature::spans_machines);
+    stage.coverage.note(Feature::spans_after_restart, order_.attempt.number > 1);
+    stage.coverage.note(Feature::spans_shared_workers, !node.parts().empty());
   }
   use_store([this](bool reached) { reached ? load() : give_up({.kind = FailureKind::store}); });
 }
@@ -122,15 +126,15 @@ void Part::send(plan::Rank peer, ByteView packet) {
 }
 
 void Part::checkpoint_settled(LoopId loop) {
+  if (order_.attempt.number == 1 && job_.unsettled && job_.unsettled->back().loop == loop) job_.unsettled.reset();
   inbox_.emplace_back([this, loop] { executor_->checkpoint_settled(loop); });
   wake();
 }
 
 void Part::emit(NodeId node, const Path& path, ByteView data) {
   effects_.emplace_back([this, value = protocol::LoggedValue{node, path, Bytes(data)}] {
-    if (job_.iteration_time > 0s) {
-      const auto [first, is_new] = job_.first_done.try_emplace(value.path, stage_.world.now());
-      if (!is_new) job_.redone.push_back(first->second);
+    if (job_.iteration_time > 0s && !job_.first_done.try_emplace(value.path, stage_.world.now()).second) {
+      job_.redone.push_back(value.path);
     }
     node_.tell(protocol::Logged{order_.attempt, {value}});
   });
@@ -144,6 +148,7 @@ void Part::save_piece(const CheckpointName& name, uint32_t piece, ByteView data)
 
 void Part::checkpoint_reached(const CheckpointName& name) {
   effects_.emplace_back([this, name] {
+    if (order_.attempt.number == 1) job_.unsettled.emplace(name.path).push_back({name.loop, name.iteration});
     use_store([this, name](bool reached) {
       const auto [bytes, ranges] = std::exchange(checkpoints_[name], {});
       protocol::CheckpointPart part{order_.attempt, name};

@@ -35,6 +35,7 @@ struct Stage {
   Coverage& coverage;
   Store store{world};
   Etcd etcd;
+  double round_trip_us = 200;  ///< Between machines, as workers report it.
   std::multiset<std::pair<Party, Party>> cuts;
   std::vector<Job> jobs;
   std::vector<Node*> nodes;                        ///< Each worker's latest process.

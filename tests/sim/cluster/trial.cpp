@@ -22,7 +22,7 @@ Duration recovery_limit(Feature fault) {
 
 class Trial {
  public:
-  explicit Trial(uint64_t seed) : stage_(seed, outcome_.coverage) {}
+  explicit Trial(uint64_t seed) : seed_(seed), stage_(seed, outcome_.coverage) {}
 
   Outcome run() && {
     try {
@@ -54,6 +54,8 @@ class Trial {
   }
 
   void storm() {
+    // The programs are all light, so only a scheduler that knows no round trip spreads them over busy machines.
+    if (seed_ % 3 != 0) stage_.round_trip_us = 0;
     const int workers = random_.between(2, 7);
     Cluster cluster(stage_, workers);
     for (int64_t jobs = random_.between(1, 4); jobs > 0; --jobs) {
@@ -111,21 +113,24 @@ class Trial {
              iterations * iteration, depth, iteration, interval);
     };
     // However long an iteration is, the run may have to do one again.
-    const double unsaved = std::max(intervals, iteration);
-    limit("undone", std::ranges::count_if(job.redone, [&](Instant first) { return first <= struck; }), unsaved);
+    const auto was_before_fault = [&](const Path& path) { return job.first_done.at(path) <= struck; };
+    limit("undone", std::ranges::count_if(job.redone, was_before_fault), std::max(intervals, iteration));
 
     // Workers go on until they notice that their scheduler is silent, and what they save meanwhile isn't recorded.
     const double unnoticed =
         fault >= scheduler_crash ? (kSilentPeriods + 1) * to_seconds(protocol::kHeartbeatPeriod) : 0;
     // A worker that goes silent as it saves looks like a slow store, for which a loop must not wait. So the others may
-    // finish the iteration after that checkpoint, as well as the one before it.
+    // finish the iteration after that checkpoint, as well as the one before it, even if the bound has room for only
+    // one.
     const bool worker_silent = fault > worker_crash && fault < scheduler_crash;
-    limit("rework", job.redone.size(), (worker_silent ? unsaved : intervals) + iteration + unnoticed);
+    const bool excused = worker_silent && iteration > intervals && std::ranges::count(job.redone, job.unsettled) > 0;
+    limit("rework", job.redone.size() - (excused ? 1 : 0), intervals + iteration + unnoticed);
     const double outer_trips = job.truth.instances[0].at(0).trips;
     outcome_.coverage.note(long_flat_loop, depth == 1 && iteration > interval);
     outcome_.coverage.note(long_outer_loop, depth > 1 && outer_trips <= 5);
   }
 
+  const uint64_t seed_;
   Outcome outcome_;
   Stage stage_;
   Random& random_ = stage_.random;

@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED)
-    loomsplit_library(launch loomsplit_api loomsplit_worker tomlplusplus::tomlplusplus OpenSSL::Crypto)
+loomsplit_library(launch loomsplit_api loomsplit_worker tomlplusplus::tomlplusplus OpenSSL::Crypto)

@@ -89,10 +89,12 @@ std::vector<Worker*> Admission::find_workers(const Run& run, const Demand& deman
                                              Placement& placement) const {
   if (const std::optional<uint32_t> enough = run.workers_that_outrun(round_trip_us_);
       enough && *enough <= demand.width) {
-    const bool may_narrow = !run.chose_its_width() && placement.idle() < demand.width;
+    const bool must_share = placement.idle() < demand.width;
+    const bool may_narrow = must_share && !run.chose_its_width();
     std::vector<Worker*> workers =
         placement.choose_on_one_machine(may_narrow ? *enough : demand.width, demand.width, lane);
-    if (!workers.empty()) return workers;
+    // Otherwise runs would pile up on the one machine that is large enough, beside idle ones.
+    if (!workers.empty() && (must_share || speed_on(workers) >= *enough)) return workers;
   }
   return placement.choose(demand, lane);
 }

@@ -65,13 +65,12 @@ std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width) 
   return chosen;
 }
 
-/// In workers: a run goes at the pace of its share of the busiest.
+}  // namespace
+
 double speed_on(const std::vector<Worker*>& workers) {
   const Worker* busiest = std::ranges::max(workers, {}, [](const Worker* worker) { return worker->seats.size(); });
   return static_cast<double>(workers.size()) / static_cast<double>(busiest->seats.size() + 1);
 }
-
-}  // namespace
 
 size_t Placement::idle() const {
   return std::ranges::count_if(usable_, [](const Worker* worker) { return worker->seats.empty(); });

@@ -20,6 +20,9 @@ enum class Lane : uint8_t {
   restart,  ///< Needs no free slot: the run had one, and its place in the queue was long ago.
 };
 
+/// How many idle workers these are worth to one more run, which goes at the pace of its share of the busiest.
+double speed_on(const std::vector<Worker*>& workers);
+
 /// Lives for one pass over the queue.
 class Placement {
  public:

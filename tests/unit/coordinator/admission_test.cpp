@@ -103,6 +103,21 @@ TEST_F(DistantMachines, ALightRunWaitsWhenNoMachineHasASlotAndTakesTheFirstThatH
   EXPECT_THAT(world.crew(runs.back()), ElementsAre(4, 5, 6, 7));
 }
 
+TEST(Placement, LightRunsDontPileUpOnTheOnlyLargeMachineWhileOthersAreIdle) {
+  World world(12, {}, /*per_machine=*/2);
+  for (size_t worker = 0; worker < 4; ++worker) {
+    world.crash(worker);
+    world.workers[worker].hello.machine = "m0";
+    world.join(worker);
+  }
+  world.round_trip_us = 1024;
+  world.pass(1s);
+  const Job light{.devices = 4, .work_us = 2000};
+  EXPECT_THAT(world.crew(world.submit(light)), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(world.crew(world.submit(light)), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(world.crew(world.submit(light)), ElementsAre(4, 5, 6, 7));
+}
+
 TEST(Slots, AreMoreWhenWorkersAreOnSeveralMachines) {
   for (const auto& [per_machine, slots] : {std::pair{2, 3}, {1, 16}}) {
     World world(2, {}, per_machine);

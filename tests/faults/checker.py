@@ -280,6 +280,10 @@ def violations(events):
     return [(check.__name__, text) for check in CHECKS for text in dict.fromkeys(check(history))]
 
 
+def spans_machines(report):
+    return len({worker.rpartition("/")[0] for worker in report["workers"]}) > 1
+
+
 def summary(events):
     """What the record exercised. One without restarts or refusals would prove little."""
     history = History(events)
@@ -289,6 +293,8 @@ def summary(events):
         "submissions": len(history.of("submit")),
         "runs": dict(Counter(report["state"] for report in reports)),
         "restarted": sum(bool(report["failures"]) for report in reports),
+        "across_machines": sum(map(spans_machines, reports)),
+        "restarted_across_machines": sum(bool(report["failures"]) and spans_machines(report) for report in reports),
         "resumed_from_checkpoints": sum(bool(report["resumed_from"]) for report in reports),
         "uploads": len(history.answered("upload")),
         "sweeps": len(history.answered("sweep")),

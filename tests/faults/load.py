@@ -173,7 +173,8 @@ class Person:
         while not self.ending.asked.wait(0 if long else self.rng.uniform(0, 2 * think_seconds)):
             habit = self.burst if self.user == LIMITED_USER else self.rng.choice(habits)
             job = draw_job(self.rng, long)
-            workers = None if long else self.rng.choice([None, None, 1, 2, 4])
+            # Left to itself, a busy cluster keeps such light runs to one machine, where no cut parts their workers.
+            workers = job.devices if long else self.rng.choice([job.devices, job.devices, None, 1, 2, 4])
             habit(job, workers=workers, checkpoint_every=self.rng.choice([None, 0.3, 0.3, 0.05]))
 
     def read_back(self, events):

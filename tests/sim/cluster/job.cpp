@@ -91,6 +91,27 @@ Job timed_job(Random& random) {
   return job;
 }
 
+Job solves_job() {
+  GraphBuilder builder;
+  const auto integer = [&](int64_t value) { return builder.scalar(value); };
+  builder.set_device(0);
+  const Values outer = builder.begin_loop({integer(0), integer(0)}, "cases", /*window=*/2);
+  builder.begin_body(builder.op(Op::less, {outer[0], integer(4)}));
+  const Values inner = builder.begin_loop({outer[0]}, "solve", /*window=*/8);
+  builder.begin_body(builder.op(Op::less, {inner[0], integer(40)}));
+  builder.set_device(1);
+  const NodeId step = builder.op(Op::add, {inner[0], integer(1)});
+  builder.emit("step", step);
+  const NodeId total = builder.op(Op::add, {outer[1], builder.end_loop({step})[0]});
+  builder.set_device(0);
+  builder.output("total", builder.end_loop({builder.op(Op::add, {outer[0], integer(1)}), total})[1]);
+
+  Job job{.program = {.graph = prune(builder.finish())}, .task_time = std::chrono::milliseconds(10)};
+  job.options.checkpoint_every = 0;  // Or the outer leader might release one iteration at a time.
+  job.truth = find_truth(job.program, UINT64_MAX).value();
+  return job;
+}
+
 bool is_heavy(const plan::Frame& frame, const plan::Task& task) {
   return task.kind == plan::TaskKind::compute && std::ranges::any_of(task.outputs, [&](plan::SlotId slot) {
            return std::cmp_equal(frame.slots[slot].bytes, kStripType.bytes());

@@ -29,6 +29,9 @@ Job random_job(Random& random);
 /// Counted loops, one to three deep, that take about 25 s. Each innermost iteration logs one value.
 Job timed_job(Random& random);
 
+/// A counted loop of independent solves that log, which could overlap in lanes. Random programs hardly ever are.
+Job solves_job();
+
 /// Whether this task of a timed job does the work of an innermost iteration.
 bool is_heavy(const plan::Frame& frame, const plan::Task& task);
 /// Gives them the estimate that real work would have. An executor sends what it has before it starts such a task.

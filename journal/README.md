@@ -12,7 +12,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [checkpoints.md](checkpoints.md) | Why a checkpoint is a fact about one loop, and names no worker |
 | [cores.md](cores.md) | 64 workers on 32 cores: binding, yielding, the radix, and the gap that is left |
 | [dead-regions.md](dead-regions.md) | Why an untaken region is dead as a whole |
-| [design-review.md](design-review.md) | What was written twice or never used in the C++, and what was left |
+| [design-review.md](design-review.md) | Two reviews of the code, a search and a reading of every line: what they mended, and what they left |
 | [etcd.md](etcd.md) | The election, and disks that come back empty or old |
 | [fault-tests.md](fault-tests.md) | How the fault suite is built, and what it found |
 | [first-use.md](first-use.md) | Three tasks written from the docs alone, and what got in the way |

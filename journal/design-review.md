@@ -1,4 +1,6 @@
-# A design review of the C++
+# Design reviews
+
+## The first: a search
 
 The review covered `src/` and `python/binding/`, about 38,000 lines, and was made by a model that wrote none of them. It
 was mostly a search, not a reading of every line: a duplicate finder, greps for common plumbing, a list of function names
@@ -8,7 +10,7 @@ The duplicate finder caught the parallel loops and two of the three caches, but 
 of names defined twice found the short twins. The search for unmentioned names missed most of etcd's unused options,
 since the client's own encoder mentions them; only looking for callers outside `state/` showed those.
 
-## Mended
+### Mended
 
 | Finding | Now |
 | --- | --- |
@@ -28,7 +30,7 @@ since the client's own encoder mentions them; only looking for callers outside `
 Hex, base64 and secret random bytes were already single library calls. clang-tidy and clang-format had no findings. One
 compiler warning is gone. No file is over 330 lines.
 
-## Left
+### Left
 
 - `client` stays after `api`, and so links the server: it shares `api/json.h`, which names the coordinator's
   `StoredArray`. A folder for the JSON forms would part them, but the only program holds both anyway.
@@ -39,7 +41,77 @@ compiler warning is gone. No file is over 330 lines.
   `dense_strides`, and sizes in MiB or in the best unit. `arrays/npz.cpp` repeats the write, sync and rename of
   `write_file_durably`, because libzip writes to a path.
 - `net::ThreadPool` is written by hand. Asio's has a fixed size, and this one grows and shrinks.
-- `RangeOptions::at` has no caller outside its test, which uses it to see that compaction works.
 - Names repeat across namespaces (`Host`, `Attempt`, `Session`, `placement.h`), so a search needs the folder.
 - The partitioner verifies only the finished plan. It doesn't check the graph between passes, so a fault's pass is not named.
 - `coordinator/service/json.cpp` writes JSON for the API, so the API's forms are in two folders.
+
+## The second: every line
+
+Each group of folders was read whole, with its docs, by a model that wrote none of it: about 46,000 lines of C++ and Python
+in all. Another such model then read every line of the changes that followed. Reading found what the search couldn't: faults
+of behaviour. The layout held everywhere but in `partition/`. The duplicate finder now shows only tables and declarations of
+like shape, and the longest source file has 333 lines. `make sanitize` found nothing.
+
+### Wrong results, lost data and access
+
+| Finding | Now |
+| --- | --- |
+| A trial comparison, `less_abs`, was right in `run_local` and wrong on a cluster: the x86 generator claimed it by its range in `Op`, and computed `maximum`. `tape_test` did catch it. By reading, a new reduction, scatter or third operand would have gone wrong too. | Each choice names its operations, or fails with "has no kernel". A second trial, with a three-operand `lerp` too, matched NumPy. |
+| `run.output(name)` from one cluster, given to another, stood for the local run with that id. | Refused |
+| A restore let run ids be used again. `recover` refused a lone coordinator, lost a second restore, and took good disks down when run on a damaged one. | Ids leap; `recover` checks the data first ([operating.md](operating.md)) |
+| Forked processes shared the client's connections: 15 of 16 calls failed on another's answer. | Each opens its own |
+| Another library's rounding or flushing changed what files gave. `4503599627370497.5` was read as an `int64`. | The standard mode; refused |
+| `var` was negative if `ddof` exceeded the count. | As NumPy |
+| A backup that took over a minute could lose the runs in progress. The sign that a new machine had caught up was up to 5 minutes old. | `hold-store`, `await-repair` |
+| An internal error in a compile ended a restarted run for good, with its checkpoints. | Resumable |
+| The log of a run that had just ended looked empty, in 46 of 800 runs. An error late in a sweep hid the runs already started. | The coordinator waits for the log; the error lists the runs |
+| A worker's certificate could list and remove chunks, and pose as a scheduler or a storage node. Without TLS, members and clients would talk to another local user. | Refused |
+| A newcomer got the runs of a removed user of that name. A cache served a deleted run's data. | It takes `replace`; the cache lasts 2 s |
+| A status paired a new attempt's number with the last one's counts. The store's figures outlived their term. | Each has its own |
+
+### Stalls and memory
+
+| Finding | Now |
+| --- | --- |
+| Long etcd ranges were snapshots, which compaction takes away. With enough uploads, nothing would be repaired or collected. | No snapshots |
+| Nothing kept etcd from its quota, at which no scheduler can be elected. | Arrays stop at 2 GiB, runs at 6 GiB |
+| Who sits out after a cut was worked out for each complaint: 28.7 s of stall for 1,024 machines. | 0.09 s |
+| Each slice of an input or constant was a copy: 100 shifted slices of 8 MiB needed 816 MiB. Copies of constants could take 64 GiB of the scheduler. | 24 MiB; over 8 GiB fails the run |
+| A small graph file or sparse matrix could declare any amount of memory. | Refused, or only the result's |
+| The input cache was outside admission's accounts, and an ended attempt went on loading. | It lives in what no plan is promised; loading stops |
+| Loading threads inherited the compute thread's one core. An attempt that waited for its turn didn't count as working. | `worker/background.h`; it counts |
+| The leader could put two marks over an interval apart. | See [simulator.md](simulator.md) |
+| Light runs piled up on the only machine that was large enough, while the others were idle. | They spread once that would be quicker |
+| `ls.read_columns` took 16.8 s for 20,000 columns. Listing running runs took 27 ms at 200,000 records. | 0.06 s; an index |
+
+### Structure and tests
+
+- `partition/` had 59 files in one folder. Each group of passes now has its own, and the 14 benchmark workloads kept their plans
+  byte for byte. Choosing a worker's next attempt is `worker/rota.h`, with no clock or thread.
+- Written twice, and now once: a strided copy, two tables of loops, the lookup of a fused step's loop, a socket's own
+  address, and five helpers in Python. Dead, and gone: `RangeOptions`, `Listing` and `ElectionOptions::on_leader`.
+- Nothing checked the reference's buffer sharing. 2,000 random programs now do, against a plain evaluation. Tapes matched the
+  reference on 60,000 random blocks.
+- The changes themselves had loosened one check of the simulator, kept most of the fault suite's runs to one machine, and
+  left one mutant alive. All three are mended: see [simulator.md](simulator.md#the-changed-check-checked).
+
+### Left
+
+These were found by reading, and not measured unless a figure is given.
+
+- **Scheduler.** A pass visits each waiting user (4 ms for 3,000). Listing by a state other than `running` visits every
+  record. `Placement` remembers one refusal a lane. A light run keeps its one machine when the cluster falls idle. Metrics
+  count a resumed run's earlier seconds again. The last window of a log that is truncated, or of a failed run, can have gaps.
+- **Service.** etcd's limits aren't enforced from a coordinator's start until its first look, 10 s later. Beyond about 220,000
+  uploads, each pass over the store reads their chunk lists one by one. A deleted run's owner can fetch its data for 2 s more.
+  Each connection has a thread.
+- **Operating.** A storage node that restarts keeps a hold for only an hour. A rollback that no running coordinator witnessed
+  looks like a machine that is down. "Missing" checks sizes; reads and the scrubber find damage.
+- **Worker.** Early frames and backlogs are bounded only by the plan's window, since a limit could deadlock. A packet that is
+  gathered just before an unexpectedly long kernel waits for the keeper, up to 250 ms. Reading a checkpoint isn't stopped midway.
+- **Partitioner.** Constants travel in plans, and not through the store. Overlapping slices of a *computed* array each get a
+  slot, so the cost is a refusal.
+- **Python.** `run.wait(timeout)` can overrun by 25 s while no coordinator answers. `sweep` keeps references to its cases'
+  arrays, so a generator must not refill one buffer. A weak counter wraps when it meets `int32`.
+- `Op` is listed in both `op.h` and `op.cpp`, tied by a `static_assert`. `url_encode` is by hand: Boost 1.74 and Abseil have
+  none. The ARM branch of `simd/transcendental.h` was read, but not compiled.

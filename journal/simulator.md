@@ -113,6 +113,47 @@ cases it is as it was. A new check, `undone`, bounds what costs users time: the 
 extra iteration and no allowance for a lost scheduler, and it fails a crash that the old check passed: 5 iterations of
 0.625 s, from the first cause.
 
+### The changed check, checked
+
+A model that wrote none of that change judged it, since a fault test may only be replaced by one as strict.
+
+**The old check was wrong for those three seeds, but not for asking more than the docs.** `docs/faults.md` then said "one
+iteration if that is longer", so the page was wrong too. It also said that a loop carries on when the store is slow, and
+both can't hold while a checkpoint is being saved. The product's promise is only to restart from the last *saved*
+checkpoint, and those seeds did. So an exception is right.
+
+**The replacement was looser than it had to be.** It allowed two iterations after any silent worker, whether or not a
+checkpoint was under way, and for iterations far longer than the silence timeout. `undone` doesn't make up for that, since
+the second iteration ends after the fault. I planted four faults, and counted failures of these checks in the 5,984 drills
+of seeds 1 to 20,000:
+
+| Planted fault | Old `rework` | Replacement, with `undone` | Of the old one's, it missed | Now |
+| --- | --- | --- | --- | --- |
+| Two long iterations in flight | 147 | 82 | 96 | 177 |
+| A mark only after a whole interval | 1 | 1 | 0 | 1 |
+| Only every other iteration is marked | 144 | 25 | 124 | 149 |
+| The last checkpoint is dropped after a silence | 178 | 56 | 124 | 180 |
+
+`rework` has its old bound again, and excuses exactly the case of the argument: one iteration, if a worker went silent, the
+bound has room for only one, and that very iteration follows a checkpoint that was begun and never settled. By the counts,
+it misses one of the 470 drills that the old check failed, and `undone` adds 38. The real code passes all 95,190 drills with
+iterations of 1 s or more among the first million seeds, of which the old check fails 50.
+
+I first tried excusing only iterations shorter than the silence timeout. That failed 14 of those 50, with iterations of
+3.12 s, and still missed 69 planted ones. The third fault is now the mutant `mark_every_other_iteration`.
+
+### Coverage that slipped
+
+- **Light runs.** Every program here is light, so a busy scheduler began to keep them to one machine. In 2,000 seeds, those
+  with a run across machines on shared workers fell from 426 to 319, and nothing counted them. Three features now do. Two
+  storms in three report no round trip, and ctest runs 3,000 seeds: 572. Drills were not affected.
+- **The fault suite** lost more, since its machines have two workers. In one campaign, 196 of 1,013 runs ended on several
+  machines, and 18 of the 38 that restarted. Its load now mostly gives `workers`: 365 of 664, and 48 of 49.
+- **`log_in_lanes` had come to survive** its 10,000 seeds. It needs independent inner loops that log, under a small outer
+  window, and only luck had supplied those. One storm in 50 now has such a program, and the mutant falls within each of four
+  stretches of 300 seeds. My first two versions of it had the default outer window, under which the scheduler holds back
+  more values than they logged.
+
 ## Fuzzing
 
 Clang 19 builds it. Three bugs came up in the plain test's first run, within 5,000 damaged copies of a seed, before

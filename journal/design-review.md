@@ -102,7 +102,7 @@ These were found by reading, and not measured unless a figure is given.
 - **Scheduler.** A pass visits each waiting user (4 ms for 3,000). Listing by a state other than `running` visits every
   record. `Placement` remembers one refusal a lane. A light run keeps its one machine when the cluster falls idle. Metrics
   count a resumed run's earlier seconds again. The last window of a log that is truncated, or of a failed run, can have gaps.
-- **Service.** etcd's limits aren't enforced from a coordinator's start until its first look, 10 s later. Beyond about 220,000
+- **Service.** Users' quotas aren't enforced from an election until the first pass, about 15 s later. Beyond about 220,000
   uploads, each pass over the store reads their chunk lists one by one. A deleted run's owner can fetch its data for 2 s more.
   Each connection has a thread.
 - **Operating.** A storage node that restarts keeps a hold for only an hour. A rollback that no running coordinator witnessed

@@ -152,7 +152,7 @@ I first tried excusing only iterations shorter than the silence timeout. That fa
 - **`log_in_lanes` had come to survive** its 10,000 seeds. It needs independent inner loops that log, under a small outer
   window, and only luck had supplied those. One storm in 50 now has such a program, and the mutant falls within each of four
   stretches of 300 seeds. My first two versions of it had the default outer window, under which the scheduler holds back
-  more values than they logged.
+  40 values, about all that one of its solves logs.
 
 ## Fuzzing
 

@@ -55,7 +55,8 @@ void NodeSet::avoid(size_t node) {
 
 void Inquiry::ask(size_t node, ByteView request, uint64_t reply_bytes) {
   const uint64_t cost = request.size() + reply_bytes + kRequestOverheadBytes;
-  unsent_.push_back({node, request, cost, Clock::now() + nodes_.options().timeout});
+  const uint64_t awaited = reply_bytes > kRequestOverheadBytes ? reply_bytes : 0;
+  unsent_.push_back({node, request, cost, awaited, Clock::now() + nodes_.options().timeout});
   ++unanswered_;
 }
 
@@ -82,7 +83,9 @@ std::optional<Answer> Inquiry::next(Instant until) {
 }
 
 bool Inquiry::has_room(const Unsent& unsent) const {
-  return nodes_.health_[unsent.node].unanswered_bytes < kMaxUnansweredBytes;
+  const NodeSet::Health& health = nodes_.health_[unsent.node];
+  return health.unanswered_bytes < kMaxUnansweredBytes &&
+         (unsent.awaited == 0 || health.awaited_bytes < nodes_.options().max_awaited_bytes);
 }
 
 void Inquiry::send_what_fits(std::unique_lock<std::mutex>& lock) {
@@ -92,6 +95,7 @@ void Inquiry::send_what_fits(std::unique_lock<std::mutex>& lock) {
           failure(nodes_, unsent.node, ErrorKind::unavailable, "it hasn't answered earlier requests"));
     } else if (has_room(unsent)) {
       nodes_.health_[unsent.node].unanswered_bytes += unsent.cost;
+      nodes_.health_[unsent.node].awaited_bytes += unsent.awaited;
       lock.unlock();
       send(unsent);
       lock.lock();
@@ -102,11 +106,13 @@ void Inquiry::send_what_fits(std::unique_lock<std::mutex>& lock) {
 }
 
 void Inquiry::send(const Unsent& unsent) {
-  auto done = [&nodes = nodes_, inbox = inbox_, node = unsent.node, cost = unsent.cost](net::RpcResult result) {
+  auto done = [&nodes = nodes_, inbox = inbox_, node = unsent.node, cost = unsent.cost,
+               awaited = unsent.awaited](net::RpcResult result) {
     const Error* error = std::get_if<Error>(&result);
     const bool silent = error && error->kind() == ErrorKind::unavailable;
     const std::lock_guard lock(nodes.mutex_);
     nodes.health_[node].unanswered_bytes -= cost;
+    nodes.health_[node].awaited_bytes -= awaited;
     nodes.health_[node].avoid_until = silent ? Clock::now() + kAvoidFor : Instant();
     inbox->answers.push_back(error ? failure(nodes, node, error->kind(), error->what())
                                    : Answer{.node = node, .reply = std::get<Bytes>(std::move(result))});

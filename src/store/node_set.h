@@ -32,6 +32,7 @@ class NodeSet {
 
   struct Health {
     uint64_t unanswered_bytes = 0;
+    uint64_t awaited_bytes = 0;  ///< The part of those that is large replies.
     Instant avoid_until;
   };
 
@@ -70,6 +71,7 @@ class Inquiry {
     size_t node;
     ByteView request;
     uint64_t cost;
+    uint64_t awaited;
     Instant deadline;
   };
 

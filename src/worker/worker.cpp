@@ -34,7 +34,8 @@ class Worker {
       : board_(options.board, options.index),
         mesh_({incarnation_, options.credentials, options.listen, options.shared_memory, protocol::kSilenceTimeout,
                &board_}),
-        store_(options.storage_nodes, options.credentials),
+        // A run's workers all read at the same moment.
+        store_(options.storage_nodes, options.credentials, {.max_awaited_bytes = 2 * store::kMaxChunkBytes}),
         inputs_(options.memory_bytes),
         loader_(store_, inputs_),
         compute_(mesh_, board_, vitals_, options.count),

@@ -1,6 +1,11 @@
 #include "store/client.h"
 
+#include <latch>
+#include <thread>
+
+#include "net/rpc.h"
 #include "store/placement.h"
+#include "store/requests.h"
 #include "unit/store/test_cluster.h"
 
 namespace loomsplit::store {
@@ -84,6 +89,30 @@ TEST(Client, DoesNotWaitForAPausedNode) {
   EXPECT_TRUE(client.read(blob) == bytes);
   EXPECT_EQ(client.missing(blob.chunks), Chunks{});
   EXPECT_LT(Clock::now() - start, 10 * kPatience);
+}
+
+TEST(Client, LeavesASlowNodeFewLargeRepliesToHold) {
+  const TestCluster cluster(0);
+  const Bytes large(kMaxChunkBytes, 'x'), small = "small";
+  const Bytes small_request = encode_request(ReadRequest{chunk_of(small), 0, small.size()});
+  std::atomic<int> held = 0;
+  std::latch released(1);
+  const net::RpcServer node({.address = {"127.0.0.1", 0}, .credentials = cluster.credentials}, [&](ByteView request) {
+    if (request == small_request) return small;
+    ++held;
+    released.wait();
+    return large;
+  });
+  Client client({{"node", node.address()}}, cluster.credentials, {.max_awaited_bytes = 2 * kMaxChunkBytes});
+  std::vector<std::jthread> readers(8);
+  for (std::jthread& reader : readers)
+    reader = std::jthread([&] { EXPECT_TRUE(client.read_chunk(chunk_of(large)) == large); });
+
+  EXPECT_TRUE(eventually([&] { return held >= 2; }));
+  EXPECT_EQ(client.read_chunk(chunk_of(small)), small);
+  std::this_thread::sleep_for(100ms);
+  EXPECT_EQ(held, 2);
+  released.count_down();
 }
 
 TEST(Client, TellsLostFromUnreachable) {

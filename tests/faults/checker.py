@@ -114,6 +114,13 @@ def window(history):
                 yield f"run {event['run']} had {loop['max_in_flight']} iterations of {name} in flight, over {bound}"
 
 
+def width(history):
+    for event in history.answered("report"):
+        used, bound = len(event["got"]["workers"]), history.submissions[event["run"]]["options"].get("workers")
+        if bound and used > bound:
+            yield f"run {event['run']} had {used} workers, over {bound}"
+
+
 def one_run_per_key(history):
     first = {}
     for event in history.answered("submit"):
@@ -144,9 +151,9 @@ def durable(history):
 
 def stays_deleted(history):
     listed = {run["id"] for event in history.answered("list") for run in event["got"]}
-    for event in history.of("delete"):
-        run, gone = event["run"], event.get("error") in (None, "NotFound")
-        if gone and (run in listed or any(view["start"] >= event["end"] for view in history.views(run))):
+    for event in history.answered("delete"):
+        run = event["run"]
+        if run in listed or any(view["start"] >= event["end"] for view in history.views(run)):
             yield f"run {run} was deleted, and then seen again"
 
 
@@ -246,7 +253,7 @@ def explicit_errors(history):
             return state_after(event) in ("failed", "cancelled")
         if (event["op"], error) == ("resume", "Invalid"):  # Its first try got through, and the run has ended since.
             return state_after(event) in ("succeeded", "failed")
-        if error == "NotFound" and "run" in event:  # A deletion's own first try may have got through.
+        if error == "NotFound" and "run" in event and event["op"] != "delete":
             return history.sent("delete", event["run"], event["end"])
         return event["op"] == "pry"
 
@@ -258,7 +265,7 @@ def explicit_errors(history):
 def isolated(history):
     for event in history.of("pry"):
         if event.get("error") not in (event["expected"], "Unavailable"):
-            yield f"a stranger tried to {event['what']}, and got {event.get('error') or event['got']}"
+            yield f"a stranger tried to {event['what']}, and got {event.get('error') or event['got']!r}"
     for event in history.answered("list"):
         for run in event["got"]:
             if {run["user"], history.submissions.get(run["id"], run)["user"]} != {event["user"]}:
@@ -271,7 +278,7 @@ def heals(history):
             yield f"{fault['kind']} at {fault['start']:.1f}: {problem}"
 
 
-CHECKS = [exact, logged_once, agreement, window, one_run_per_key, durable, stays_deleted, no_going_back]
+CHECKS = [exact, logged_once, agreement, window, width, one_run_per_key, durable, stays_deleted, no_going_back]
 CHECKS += [ends_rightly, resumes, no_hang, explicit_errors, isolated, heals]
 
 
@@ -280,8 +287,19 @@ def violations(events):
     return [(check.__name__, text) for check in CHECKS for text in dict.fromkeys(check(history))]
 
 
-def spans_machines(report):
-    return len({worker.rpartition("/")[0] for worker in report["workers"]}) > 1
+def interrupted_attempts(history):
+    """Counts the failed attempts that some client saw, by whether they spanned machines."""
+    counts = Counter()
+    for run in history.submissions:
+        views = [view["got"] for view in history.views(run)]
+        workers = {view["attempts"]: view["computing"] for view in views if view.get("computing")}
+        failed = {failure["attempt"] for view in views for failure in view["failures"]}
+        counts.update(spread(workers[attempt]) for attempt in failed & workers.keys())
+    return dict(counts)
+
+
+def spread(workers):
+    return "several machines" if len({worker.rpartition("/")[0] for worker in workers}) > 1 else "one machine"
 
 
 def summary(events):
@@ -292,13 +310,14 @@ def summary(events):
         "faults": dict(Counter(fault["kind"] for fault in history.faults)),
         "submissions": len(history.of("submit")),
         "runs": dict(Counter(report["state"] for report in reports)),
+        "placed_on": dict(Counter(spread(report["workers"]) for report in reports if report["workers"])),
+        "interrupted_on": interrupted_attempts(history),
         "restarted": sum(bool(report["failures"]) for report in reports),
-        "across_machines": sum(map(spans_machines, reports)),
-        "restarted_across_machines": sum(bool(report["failures"]) and spans_machines(report) for report in reports),
         "resumed_from_checkpoints": sum(bool(report["resumed_from"]) for report in reports),
         "uploads": len(history.answered("upload")),
         "sweeps": len(history.answered("sweep")),
-        "deletions": len(history.answered("delete")),
+        "deletions": len({event["run"] for event in history.answered("delete")}),
+        "revocations": len(history.answered("remove_user")),
         "errors": dict(Counter(event["error"] for event in history.calls if "error" in event)),
     }
 

@@ -12,6 +12,7 @@ from typing import Callable, NamedTuple
 
 import psutil
 
+import loomsplit as ls
 from testbed import run, wait_until
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
@@ -53,28 +54,29 @@ class Scene:
         run("cp", "--archive", "--sparse=always", self.bad_disk.data, self.old_data)
         self.bad_disk.send(signal.SIGCONT)
 
-    def team(self):
-        """The workers of the widest running run, by rank; all workers if no run is on two machines for long."""
+    def team(self, spread=True):
+        """The workers, by rank, of the widest run that spans machines, or that doesn't. All if none turns up."""
 
         def widest():
             admin, ready = self.cluster.admin, self.cluster.ready_workers()
-            newest_wide = max(admin.runs(state="running"), key=lambda run: run["workers"], default=None)
-            names = admin.run(newest_wide["id"]).report()["workers"] if newest_wide else []
-            workers = [ready[name] for name in names if name in ready]
-            return workers if len({worker["host"] for worker in workers}) > 1 else None
+            for each in sorted(admin.runs(state="running"), key=lambda run: -run["workers"]):
+                with contextlib.suppress(ls.NotFound):
+                    workers = [ready[name] for name in admin.run(each["id"]).report()["workers"] if name in ready]
+                    if workers and (len({worker["host"] for worker in workers}) > 1) == spread:
+                        return workers
 
         return wait_until(widest, 10) or list(self.cluster.ready_workers().values())
 
-    def worker(self):
-        return self.rng.choice(self.team())
+    def worker(self, spread=True):
+        return self.rng.choice(self.team(spread))
 
     def relay(self):
         """The leader's tree hands the upper half of the ranks to the first of them."""
         team = self.team()
         return team[len(team) // 2]
 
-    def worker_machine(self):
-        return self.cluster.machine(self.worker()["host"])
+    def worker_machine(self, spread=True):
+        return self.cluster.machine(self.worker(spread)["host"])
 
     def neighbours(self):
         """Two machines of which one sends to the other in every iteration."""
@@ -103,6 +105,12 @@ def _signal(worker, number):
 def _crashed(worker):
     _signal(worker, signal.SIGKILL)
     yield worker["id"]
+
+
+def _frozen(worker):
+    _signal(worker, signal.SIGSTOP)
+    yield worker["id"]
+    _signal(worker, signal.SIGCONT)
 
 
 def _killed(*machines, meanwhile=lambda: None):
@@ -164,10 +172,7 @@ def worker_machine_crash(scene):
 
 @fault("worker", 6)
 def worker_pause(scene):
-    worker = scene.worker()
-    _signal(worker, signal.SIGSTOP)
-    yield worker["id"]
-    _signal(worker, signal.SIGCONT)
+    yield from _frozen(scene.worker())
 
 
 @fault("worker", 6)
@@ -202,6 +207,23 @@ def worker_mute(scene):
 def workers_parted(scene):
     one, other = scene.neighbours()
     yield from _parted(one, [other])
+
+
+@fault("worker", 1)
+def folded_crash(scene):
+    """This and the next two hit a run that keeps to one machine, whose workers talk through shared memory."""
+    yield from _crashed(scene.worker(spread=False))
+
+
+@fault("worker", 6)
+def folded_pause(scene):
+    yield from _frozen(scene.worker(spread=False))
+
+
+@fault("worker", 6)
+def folded_cut(scene):
+    """The run loses no peer, so it could go on computing while its next attempt does."""
+    yield from _cut(scene.worker_machine(spread=False))
 
 
 @fault("coordinator", 11)

@@ -23,6 +23,8 @@ from record import Recorder, describe_array, describe_logs, describe_outputs, re
 ENDED = ("succeeded", "failed", "cancelled")
 POLL_SECONDS = 0.2
 FINISHING_SECONDS = 180  # What hasn't ended this long after the load stops is left for the checker to report.
+# A busy cluster keeps these light graphs to one machine, unless they ask for a number of workers.
+WIDTHS, LONG_WIDTHS = [None, None, 1, 2, 4, 8, 8], [8, None, 8]
 LIMITED_USER, LIMITED_QUEUE = "limited", 2
 
 
@@ -48,6 +50,12 @@ class Ending:
 def connect(token, rng):
     urls = os.environ["LOOMSPLIT_URL"].split(",")
     return ls.connect(",".join(rng.sample(urls, len(urls))), token)
+
+
+def connect_to_each(token):
+    """For each coordinator, a client that asks it first."""
+    urls = os.environ["LOOMSPLIT_URL"].split(",")
+    return [ls.connect(",".join(urls[first:] + urls[:first]), token) for first in range(len(urls))]
 
 
 class Person:
@@ -150,11 +158,30 @@ class Person:
             self.finish(run)
             self.insist("delete", run.delete, run=run.id)
             self.insist("status", self.second_client.run(run.id).status, run=run.id)
+            self.insist("delete", self.second_client.run(run.id).delete, run=run.id)
+
+    def revoked(self, *_, **__):
+        """A guest's token works at every coordinator, and then at none."""
+        guest = next(self.keys).replace("/", "-")
+        with ls.connect() as admin:
+            if token := self.insist("add_user", lambda: admin.add_user(guest, replace=True), guest=guest):
+                clients = connect_to_each(token)
+                for client in clients:
+                    self.insist("visit", client.runs, guest=guest)
+                self.insist("remove_user", lambda: admin.remove_user(guest), guest=guest)
+                self.be_denied(clients, guest)
+
+    def be_denied(self, clients, guest):
+        for client in clients:
+            with client:
+                self.insist("pry", client.runs, what=f"use the revoked token of {guest}", expected="Denied")
 
     def spied_on(self, job, **options):
         if run := self.submit(job, next(self.keys), **options):
             self.pry(lambda client: client.run(run.id).cancel(), f"cancel run {run.id}")
             self.finish(run)
+            # Like deleting a run that doesn't exist, this is no error. It must delete nothing.
+            self.insist("pry", self.strangers["NotFound"].run(run.id).delete, what=f"delete {run.id}", expected=None)
             method = self.rng.choice(["status", "report", "result", "logs", "resume"])
             self.pry(lambda client: repr(list(getattr(client.run(run.id), method)())), f"{method} of run {run.id}")
 
@@ -167,14 +194,12 @@ class Person:
         for run in filter(None, [self.submit(each, next(self.keys), **options) for each in jobs]):
             self.finish(run)
 
-    def work(self, long, think_seconds):
+    def work(self, long, think_seconds, widths):
         habits = [self.plain] * 4 + [self.repeated_key, self.cancelled, self.timed_out, self.uploaded, self.spied_on]
-        habits += [] if long else [self.swept, self.deleted]
+        habits += [] if long else [self.swept, self.deleted, self.revoked]
         while not self.ending.asked.wait(0 if long else self.rng.uniform(0, 2 * think_seconds)):
             habit = self.burst if self.user == LIMITED_USER else self.rng.choice(habits)
-            job = draw_job(self.rng, long)
-            # Left to itself, a busy cluster keeps such light runs to one machine, where no cut parts their workers.
-            workers = job.devices if long else self.rng.choice([job.devices, job.devices, None, 1, 2, 4])
+            job, workers = draw_job(self.rng, long), self.rng.choice(widths)
             habit(job, workers=workers, checkpoint_every=self.rng.choice([None, 0.3, 0.3, 0.05]))
 
     def read_back(self, events):
@@ -186,6 +211,8 @@ class Person:
                 self.collect(run, last=True)
         for array in {event["got"] for event in mine if event["op"] == "upload"}:
             self.insist("download", lambda: describe_array(self.client.uploaded(array).read()), array=array)
+        for event in (event for event in mine if event["op"] == "add_user"):
+            self.be_denied(connect_to_each(event["got"]), event["guest"])
 
 
 def add_user(name, *flags):
@@ -206,7 +233,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--users", type=int, default=4)
     parser.add_argument("--clients", type=int, default=8, help="clients with short runs")
-    parser.add_argument("--long-clients", type=int, default=2, help="clients with runs of several seconds")
+    parser.add_argument("--long-clients", type=int, default=3, help="clients with runs of several seconds")
     parser.add_argument("--think", type=float, default=3, help="a client's mean pause between short runs, in seconds")
     options = parser.parse_args()
     ending = Ending()
@@ -215,10 +242,12 @@ def main():
     users = [f"user{number}" for number in range(options.users)]
     tokens = {user: add_user(user) for user in users}
     tokens[LIMITED_USER] = add_user(LIMITED_USER, "--max-queued", str(LIMITED_QUEUE))
-    tasks = [(Person("bursts", LIMITED_USER, tokens, options, ending).work, False, 3 * options.think)]
+    tasks = [(Person("bursts", LIMITED_USER, tokens, options, ending).work, False, 3 * options.think, WIDTHS)]
     for number in range(options.long_clients + options.clients):
         person = Person(f"client{number}", users[number % len(users)], tokens, options, ending)
-        tasks.append((person.work, number < options.long_clients, options.think))
+        long = number < options.long_clients
+        widths = [LONG_WIDTHS[number % len(LONG_WIDTHS)]] if long else WIDTHS
+        tasks.append((person.work, long, options.think, widths))
     print("loading", flush=True)
     all_at_once(tasks)
 

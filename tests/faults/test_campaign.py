@@ -24,6 +24,6 @@ def test_every_promise_holds_under_every_fault(tmp_path):
     exercised = summary(read_record(tmp_path / "record"))
     assert exercised["faults"].keys() == KINDS.keys()
     assert exercised["restarted"] and exercised["resumed_from_checkpoints"] and exercised["uploads"]
-    assert exercised["restarted_across_machines"]
-    assert exercised["sweeps"] and exercised["deletions"]
+    assert exercised["interrupted_on"].keys() == {"one machine", "several machines"}
+    assert exercised["sweeps"] and exercised["deletions"] and exercised["revocations"]
     assert {"Refused", "Unavailable", "RunFailed", "NotFound", "Denied"} <= exercised["errors"].keys()

@@ -20,7 +20,7 @@ def report():
         }
         for name, count in reference(JOB).iterations.items()
     }
-    return status("succeeded", loops=loops)
+    return status("succeeded", loops=loops, workers=["w0", "w1"])
 
 
 def true_record():
@@ -99,6 +99,7 @@ DOCTORINGS = {
     "all workers too far": ("agreement", lambda r: one_more_iteration(*inner(r)["workers"].values())),
     "loop unreported": ("agreement", lambda r: r["report"]["got"]["loops"].clear()),
     "window exceeded": ("window", lambda r: inner(r).update(max_in_flight=5)),
+    "too many workers": ("width", lambda r: r["submit"].update(options={"workers": 1})),
     "key used for other contents": ("one_run_per_key", lambda r: r["doomed"].update(key="a")),
     "retry makes a run": ("one_run_per_key", lambda r: r["retry"].update(got="3")),
     "run id given twice": ("one_run_per_key", lambda r: r["retry"].update(key="c")),
@@ -108,6 +109,7 @@ DOCTORINGS = {
     "result lost": ("durable", lambda r: fail(r["result"], "Unavailable")),
     "upload changed": ("durable", lambda r: r["download"].update(got="other")),
     "deletion undone": ("stays_deleted", lambda r: r["pry"].update(op="delete", run="1", error=None, got=None)),
+    "deletion not found": ("explicit_errors", lambda r: r["pry"].update(op="delete", run="1")),
     "not found, and not deleted": ("explicit_errors", lambda r: fail(r["ended"], "NotFound")),
     "success undone": ("no_going_back", lambda r: r["last"].update(got=status("running", loops={}))),
     "attempts rolled back": ("no_going_back", lambda r: r["running"]["got"].update(attempts=2)),

@@ -6,6 +6,7 @@
 
 #include "api/browser_guard.h"
 #include "api/routes.h"
+#include "base/requester.h"
 #include "coordinator/coordinator.h"
 
 namespace loomsplit::api {
@@ -134,8 +135,8 @@ struct Server::Parts {
       }
       if (route.access == Access::admin && !call.caller.admin) fail(ErrorKind::denied, "only an admin may do this");
       if (stage == Stage::headers) return std::nullopt;
-      // After a pause, this may be an old request that its client has since sent elsewhere, and followed with others.
-      if (request.method != "GET" && request.abandoned()) fail(ErrorKind::unavailable, "the client has left");
+      const Requester requester([&] { return request.method != "GET" && request.abandoned(); });
+      Requester::expect_present();  // This process may have been paused.
       response = route.handle(call);
     } catch (const std::exception&) {
       response = answer_current_exception(!call.caller.user.empty());

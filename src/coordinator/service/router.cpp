@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "base/requester.h"
+
 namespace loomsplit::coordinator {
 namespace {
 
@@ -32,6 +34,7 @@ Reply Router::route(Request request, Duration timeout) {
   const Instant wait_until = Clock::now() + wait_of(request);
   Instant give_up = wait_until + timeout;
   while (true) {
+    Requester::expect_present();
     Reply reply;
     try {
       reply = ask(request, give_up);

@@ -22,6 +22,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [hops.md](hops.md) | Fewer hops an iteration: mirrored halos, exchanged sums and lanes |
 | [input-files.md](input-files.md) | Reading CSV and Matrix Market |
 | [kernels.md](kernels.md) | Fixed lanes, three instruction sets, and SLEEF |
+| [light-runs.md](light-runs.md) | Why a busy cluster gives a run one machine, and how that took a day from hours to minutes |
 | [loading.md](loading.md) | Large inputs: a nearby node's files, and a cache in memory that isn't promised |
 | [operating.md](operating.md) | Rehearsing backup, restore, upgrade and replacement, and what a worker or a local user may do |
 | [stalls.md](stalls.md) | Two stalls in the main job, and the options for its iterations that lost |

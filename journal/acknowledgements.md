@@ -103,3 +103,22 @@ What is in use could reach the quota, though. Each of 3,000 users may keep 10,00
 runs are bounded at about twice `max_ended_runs`, but a failed one's message can have over 8 KiB. The alarm then stays until
 someone clears it, and since an election is a write, nobody could even delete. So no new array is taken at 2 GiB in use, and no
 new run at 6 GiB. Both limits lift by themselves. The tests use small limits: I never filled 8 GiB.
+
+## On separate machines
+
+Three coordinators of 4 cores, with tokens and TLS, and a round trip of about 3 ms. `burst` missed both targets: acknowledgements took
+0.10 and 0.29 s at p99, and the other user's small run 1.4 and 1.5 s. Those runs had queued for under 4 ms. They were
+slow for just the two seconds in which the flood's 16 clients each opened 32 connections to fetch their results.
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| The small runs wait for a slot | Their `seconds.queued` | No |
+| Their client shares Python's lock with the flood's threads | A process for each client | No: 2.6 and 3.0 s. Dropped. |
+| Each request asks etcd about its token, and beyond 32 at once over a new connection | The coordinator had opened 2,781 connections | True, and mended: 88 in a burst. But the p99s were no better. |
+| The 512 handshakes themselves | A profile, and 1,000 handshakes in a row | 3.3 ms of processor each, three quarters of it in P-384, which these machines' OpenSSL settings prefer. With the requests they fill the coordinator's 4 cores. |
+
+A token is now trusted for 250 ms, and revoking it waits that out, so it still counts from its answer. The median acknowledgement
+was 43 to 49 ms before, 43 to 56 just after, and 34 to 42 half an hour later. That is drift, so the gain is only in connections.
+
+I left the choice of curve to the system's settings. With `--collectors 2` the burst meets both targets, except as a
+new cluster's first load. Untried: having clients start at a random coordinator, since all now ask the first, which also limits `mixed`.

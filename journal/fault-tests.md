@@ -141,3 +141,73 @@ So none of the three original disks was left when everything acknowledged was re
 - A coordinator that is elected a second time shows the store's metrics from its earlier term until its next pass ends.
   Once they said that all nodes were reachable while one was cut off.
 - By reading: a deletion that is repeated after a lost answer gives `NotFound`, though it worked. The checker allows that.
+
+## The third check
+
+A third model, which had written none of it, checked the final C++ (6a8a3cb). **The records on that commit have no violation.**
+It found two faults in the system, and one crash of the leader took longer than stated.
+
+### The checker and the load
+
+42712f8 takes back all that 7558032 had loosened. Every other change to the checker since is stricter, or is there for sweeps and
+deletions.
+
+| It would have passed | Now |
+| --- | --- |
+| A deletion that gives `NotFound`. | That is an error. Each deletion is repeated through a second client. |
+| A stranger's deletion that works. | The load tries one, and the run must still be there at the end. |
+| A token that is lost, or that outlives its revocation on one coordinator. | Guests come and go, and ask every coordinator. |
+| A run on more workers than it asked for. | `width` |
+| Nearly any fault between workers. Since light runs keep to one machine, only 60 of 244 long attempts spanned machines. | Two long clients ask for 8 workers, and a third leaves it open. |
+| A fault in a run on one machine, which was hit only by chance. | Three new kinds of fault aim at those. The test demands that both sorts are interrupted. |
+
+### What it found
+
+| Found by | Fault | Cause | Now |
+| --- | --- | --- | --- |
+| The first campaign with guests, seed 102 | A token was acknowledged, and then denied everywhere. | A request that its client had given up on waited for a majority inside a coordinator. It took effect 0.3 s after its successor. The server looked for a hang-up only on arrival. | Fixed in 0db4b39: it looks again before each write to etcd, and each try to reach the scheduler. `test_late_requests.py` fails on the old build, in both ways. A write that is already on its way can still be late. |
+| `await-repair` on separate machines | A replaced coordinator's store took 6.5 minutes to refill, with 33 MB live. Nothing was lost. | A pass repairs for 30 s, and the janitor then rests ten times as long, though work is left. The files' dates show 5 minutes with no repair. | Open in 6a8a3cb. The cure is not to rest while a pass makes copies and leaves some to make. |
+| `recovery.py` | One of three crashes of the leader took 1.03 s, and the docs say 1 s. | Up to 0.5 s of that is the heartbeat that shows it. The load average was about 40. The second check saw 0.99 s. | Open. I didn't repeat it. |
+| The runs' failures, on separate machines | Up to 6 s after a worker machine's cut had ended, attempts on it still failed with "lost contact". Each stalled for up to 3.3 s. | I suppose that old connections were in TCP's back-off, and didn't check. | Left; it is within the 5 s. |
+
+Closing the first fault's whole kind would need each change to name the version that it replaces, and so a change of the API.
+
+### On one machine
+
+| Run | Commit | Faults | Submissions | Runs | Restarted | From checkpoints | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Seeds 102 and 103 | Before the fix | 45 | 1,961 | 1,409 | 114 | 55 | 1 |
+| Seed 102 again; 104 and 105, with coordinators' faults only | 0db4b39 | 54 | 3,386 | 2,433 | 117 | 78 | 0 |
+| **Seeds 111 to 116, `--faults 60`**, 30 cores, load average up to 48 | 6a8a3cb | 360 | 13,510 | 9,405 | 701 | 455 | 0 |
+
+The two commits have the same C++. The long run had all 30 kinds 12 times, 826 uploads, 336 deletions and 374 revocations. Of its
+runs, 2,955 ended on several machines and 6,449 on one. Faults ended at least 756 attempts on several machines, and 223 on one.
+Every cluster was whole within 10.6 s of each fault's end. Seed 1 also passed on two cores. The recovery times in
+[docs/faults.md](../docs/faults.md) are from 6a8a3cb, at a load average of 27 to 74.
+
+### On separate machines
+
+Ten virtual machines, on 6a8a3cb: three coordinators of 2 cores, six machines of two workers with 8 cores, and one for `load.py
+--seed 121 --think 1.5`. In 17 minutes there were **28 faults, 8,499 submissions, 6,086 runs, 521 uploads, 263 deletions and 274
+revocations, and no violation.** 1,404 runs ended on several machines. Faults ended at least 58 attempts on several, but only 2 on one.
+
+| Fault, in order | Longest stall seen | Whole again, after its end |
+| --- | --- | --- |
+| A worker machine: power cut; paused for 8 s | 0.4 s; 2.9 s | 0.4 s |
+| For 8 s each: one cut off; one mute; one deaf; one parted from two others | 3.3 s | 1.2 s |
+| Power cut on a coordinator; on the scheduler | 0.4 s; 3.0 s | 0.5 s |
+| The scheduler paused for 12 s; another coordinator | 3.2 s; 0.5 s | 1.0 s |
+| The scheduler cut from the other coordinators for 15 s, three times | 5.4 s | 10.2 s |
+| For 13 s each: a coordinator mute; the scheduler deaf; it and two worker machines cut from the rest | 0.4 s; 3.9 s; 3.5 s | 1.4 s |
+| Power cut on two coordinators, for 33 s; clients had their error within 27.2 s | Until 1.4 s after | 1.3 s |
+| Power cut on all nine, within 1.3 s of each other, for 5 s | 7.7 s | 1.7 s |
+| All three coordinators parted, for 13.5 s | Until 1.8 s after | 2.1 s |
+| A coordinator's disk of 355 s earlier put back | 0.5 s | 0.6 s |
+| The coordinators' disks at 100 operations a second for 20 s, and then power cut on all three for 4 s | 6.8 s | 1.6 s |
+| Each coordinator's disk in turn at 20 operations a second for 20 s, the scheduler's too | 0.5 s | 0.7 s |
+| 2% of the workers' packets lost, 5% reordered and 5% repeated, for 15 s | 0.5 s | 0.4 s |
+| All nine clocks moved by 80 to 280 days, both ways, and back | 0.5 s | 0.4 s |
+| The scheduler's machine destroyed; a fresh one started 63 s later | 5.1 s | 7.6 s; chunks after 6.5 minutes |
+
+`await-repair` was slower than the 15 s that a small cluster should need at other times too: 17 s after the three were parted, over 18 s
+after the old disk, and 42 s from the last power cut. The store then had 56,000 files. No process of the cluster ended by itself.

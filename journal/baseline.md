@@ -32,8 +32,8 @@ Tracing `tidewell` took 0.60 (0.58–0.61) s. Over TCP it ran at 24 times Tensor
 The 479 for `tidewell` over TCP came in the first turn, when the machine's processors waited 23 s in all for the host's, against 1 to
 3 s in the other turns. It is kept.
 
-[samples.txt](samples.txt) has the samples. Each turn was `python -m bench` with `--peers mpi --repeats 1` in a checkout of one
-commit; the scripts are in `journal/survey/` at commit `c858424`.
+Each turn was `python -m bench` with `--peers mpi --repeats 1` in a checkout of one commit; the scripts and these samples are in
+`journal/survey/` at commit `c858424`. [samples.txt](samples.txt) has those of the latest comparison, for which the baseline ran again.
 
 ## A wrong guess
 

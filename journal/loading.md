@@ -44,3 +44,11 @@ which is most of what is left of the second run. The host was noisy.
 | 16 GiB after, once | 4.6 | 1.2 |
 
 The matching pass of 16 GiB before the change ran out of time, with no figure. The store's peak memory was 81 MiB, where it had been 1,167.
+
+## On separate machines
+
+There the 16 GiB were right and in time, but a storage node's peak was 5,061 MiB. With 64 workers behind one link, nearly every read was
+slow enough to be asked of the next node too. The loser's reply still had to be sent, and a client may leave 64 MiB unanswered on each
+node: 4 GiB for 64 workers, and 16 for 256. I read that from the code, and the remedy bears it out. A worker now awaits at most two
+chunks from a node. The peak fell to 1,353 MiB, and loading took 30.1 s against 31.7. Patience that follows the measured rate would
+also save the repeated traffic. It wasn't built, since it would slow the way round a paused node.

@@ -38,6 +38,8 @@ runs last long enough to take checkpoints, and their buffers crowd the caches. S
 good measurements. Several machines get 8, by reasoning only: with a round trip of 2 ms an iteration computes for a few percent
 of its time, and 4x needs more than 4 slots. The kernel here has no netem, so I couldn't try that on one machine.
 
+Both were followed up: [sharing.md](sharing.md) has the cause, and [light-runs.md](light-runs.md) the figures on several machines.
+
 ## The quota
 
 Exact accounting needs a count of references for each user and chunk, in etcd. The collector already lists what is live, so

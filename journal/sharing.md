@@ -60,5 +60,5 @@ core, so a run alone is untouched. With `columns=8` and `--transport tcp`:
 | A write for each packet | 369 (338-397) | 313 (282-320) |
 | Batches | **238** (232-296) | **172** (167-210) |
 
-Over shared memory batches gained nothing, so they aren't used there. None of this was measured on separate machines. Polling is
+Over shared memory batches gained nothing, so they aren't used there. [light-runs.md](light-runs.md) has separate machines. Polling is
 unchanged: with a core for each worker it takes only idle time, and gives way every 20 µs.

@@ -20,6 +20,11 @@ constexpr size_t kDetailsAtOnce = 8;
 
 }  // namespace
 
+Duration rest_after(Duration pass, const std::optional<store::MaintenanceReport>& report) {
+  const bool is_rebuilding = report && report->copies_made > 0 && report->short_of_copies > report->lost.size();
+  return is_rebuilding ? Duration{} : std::min(kRestPerWork * pass, kLongestRest);
+}
+
 void Janitor::set_extra_roots(UsersLiveChunks roots) {
   const std::lock_guard lock(roots_mutex_);
   extra_roots_ = std::move(roots);
@@ -68,7 +73,7 @@ void Janitor::maintain(const std::stop_token& stop) {
       known_.clear();
     } else if (const Instant began = Clock::now(); is_new_term || began >= next_pass) {
       pass(leader, stop);
-      next_pass = Clock::now() + std::min(kRestPerWork * (Clock::now() - began), kLongestRest);
+      next_pass = Clock::now() + rest_after(Clock::now() - began, last_report());
     }
   }
 }

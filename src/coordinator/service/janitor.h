@@ -10,6 +10,9 @@
 
 namespace loomsplit::coordinator {
 
+/// How long to put off the next pass over the store. A repair that is under way isn't put off.
+Duration rest_after(Duration pass, const std::optional<store::MaintenanceReport>& report);
+
 struct JanitorOptions {
   Duration compact_every = std::chrono::seconds(10);
   Duration maintain_every = std::chrono::seconds(15);

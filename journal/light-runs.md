@@ -36,13 +36,15 @@ workers do that much within one measured round trip, the spread run would have s
 ## Result
 
 `day` on the same machines took **3.0 minutes**: 1,999 runs on 8 workers, at 1.06 s each, and the first, which found the cluster
-idle, on 64. That first run took 42 s. So a busy cluster serves this graph twenty times sooner than an idle one, which is odd, and
+idle, on 64. That first run took 42 s. So a busy cluster serves this graph at least twenty times sooner than an idle one, which is odd, and
 follows from keeping the promise above. `workers=8` gets the quick placement at any time.
 
 `sharing` and `fleet` now name their 64 workers. They would otherwise measure this, and not what they are named for.
 
 ## What went wrong, and what is left
 
+- Ninety minutes later the same spread run took 44 s, and I suspected the changes made in between. The links had slowed: the earlier build
+  then made 136 and 153 iterations a second of `steps=1`, and the later one 138 and 151.
 - Light runs piled up on the only machine that was large enough, beside idle ones. A review found it. They now spread when that is quicker.
 - The fault tests and the simulator quietly got easier, since their programs are light: only 18 of 38 restarted runs still spanned
   machines. The same review restored that.

@@ -166,7 +166,7 @@ deletions.
 | Found by | Fault | Cause | Now |
 | --- | --- | --- | --- |
 | The first campaign with guests, seed 102 | A token was acknowledged, and then denied everywhere. | A request that its client had given up on waited for a majority inside a coordinator. It took effect 0.3 s after its successor. The server looked for a hang-up only on arrival. | Fixed in 0db4b39: it looks again before each write to etcd, and each try to reach the scheduler. `test_late_requests.py` fails on the old build, in both ways. A write that is already on its way can still be late. |
-| `await-repair` on separate machines | A replaced coordinator's store took 6.5 minutes to refill, with 33 MB live. Nothing was lost. | A pass repairs for 30 s, and the janitor then rests ten times as long, though work is left. The files' dates show 5 minutes with no repair. | Open in 6a8a3cb. The cure is not to rest while a pass makes copies and leaves some to make. |
+| `await-repair` on separate machines | A replaced coordinator's store took 6.5 minutes to refill, with 33 MB live. Nothing was lost. | A pass repairs for 30 s, and the janitor then rests ten times as long, though work is left. The files' dates show 5 minutes with no repair. | Fixed in c38f972: it doesn't rest while a pass makes copies and leaves some to make. [The repeat](#the-repeat-after-the-repair-fix) saw passes 46 s apart. A rest that has already begun still delays the first. |
 | `recovery.py` | One of three crashes of the leader took 1.03 s, and the docs say 1 s. | Up to 0.5 s of that is the heartbeat that shows it. The load average was about 40. The second check saw 0.99 s. | Open. I didn't repeat it. |
 | The runs' failures, on separate machines | Up to 6 s after a worker machine's cut had ended, attempts on it still failed with "lost contact". Each stalled for up to 3.3 s. | I suppose that old connections were in TCP's back-off, and didn't check. | Left; it is within the 5 s. |
 
@@ -211,3 +211,35 @@ revocations, and no violation.** 1,404 runs ended on several machines. Faults en
 
 `await-repair` was slower than the 15 s that a small cluster should need at other times too: 17 s after the three were parted, over 18 s
 after the old disk, and 42 s from the last power cut. The store then had 56,000 files. No process of the cluster ended by itself.
+
+## The repeat after the repair fix
+
+A fourth model, which had written none of it, repeated the check on c38f972, with the same load and checker. That commit's C++
+differs from 6a8a3cb only in the janitor's rest. **There was no violation.** `recovery.py` wasn't repeated.
+
+| Run | Faults | Submissions | Runs | Restarted | From checkpoints | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| One machine: seeds 201 to 212 side by side, each of 30 kinds once, 30 cores, load average up to 102 | 360 | 12,027 | 7,992 | 623 | 430 | 0 |
+| Separate machines: `load.py --seed 221 --think 1.5`, 10 minutes | 13 | 5,753 | 4,082 | 27 | 32 | 0 |
+
+On one machine, every cluster was whole within 4.8 s of each fault's end. The separate machines were ten virtual ones: three
+coordinators of 4 cores, six machines of two workers with 8 cores, and one for the load.
+
+| Fault, in order | Longest stall seen | Whole again, after its end |
+| --- | --- | --- |
+| A worker machine: power cut; and for 8 s each, paused; cut off; mute | 0.4 s; 3.0 s; 3.0 s; 2.8 s | 1.0 s |
+| The scheduler, for 12 to 15 s each: power cut; cut from the other coordinators; mute; paused | 3.3 s; 5.1 s; 3.5 s; 3.7 s | 5.3 s |
+| Power cut on two coordinators, for 33 s; no call took over 26.4 s | Until 2.4 s after | 2.1 s |
+| Power cut on all nine, within 2.2 s of each other, for about 5 s | 7.4 s | 1.4 s; `await-repair` took 17 s |
+| All three coordinators parted, for 13.5 s | Until 1.7 s after | 1.4 s |
+| Power cut on the scheduler, whose store had 32,000 files; restarted with an empty disk | 4.2 s | 0.9 s; `await-repair` took 27 s |
+| 13 s after that repair, another coordinator's disk emptied, and held to 1,000 operations a second | 0.4 s | 7.1 s; `await-repair` took 283 s |
+
+The first rebuild fitted in one pass, so its 27 s say nothing of the fix. I slowed the second disk to need several.
+**The fix works:** four passes ended about 46 s apart, and left 5,982, 3,772, 1,961 and 0 chunks short of a copy. The old code
+would have rested for 5 minutes after each of the first three.
+
+**Still open:** the first of those passes began only after about 116 s. By the code, the janitor was resting for ten times the pass
+that had finished the first rebuild, and a node's restart doesn't end a rest. So whoever replaces coordinators in turn may wait for up
+to 5 more minutes for each, with chunks short of a copy. Nothing was lost, and `await-repair` rightly waited.
+[docs/operating.md](../docs/operating.md#replacing-a-machine) now gives these times.

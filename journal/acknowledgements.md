@@ -122,3 +122,18 @@ was 43 to 49 ms before, 43 to 56 just after, and 34 to 42 half an hour later. Th
 
 I left the choice of curve to the system's settings. With `--collectors 2` the burst meets both targets, except as a
 new cluster's first load. Untried: having clients start at a random coordinator, since all now ask the first, which also limits `mixed`.
+
+## Thirteen minutes of it
+
+Peak memory still rose over eight minutes of `mixed`, so I sampled a longer one each second: `--workers 64 --set retention=20 --runs 600000`
+at `4d67e39`, on a quiet machine. I stopped it after 780 s, so its answers weren't checked. These are median MiB for each 65 s after the first.
+
+| | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| etcd | 209 | 323 | 390 | 493 | 432 | 349 | 435 | 391 | 371 | 463 | 382 |
+| The coordinator | 167 | 203 | 208 | 218 | 219 | 279 | 243 | 259 | 265 | 264 | 275 |
+| The store | 169 | 188 | 189 | 212 | 214 | 255 | 255 | 255 | 296 | 299 | 299 |
+
+etcd is level, with a highest sample of 572. The coordinator isn't, so "it levels off" above was said too soon. Its lowest samples
+rise too. A pass over the store holds every chunk's digest, and the store keeps each chunk for an hour, so both should grow for that
+hour. That is still a guess. An hour's run would settle it, and a pass that takes one shard at a time would remove it.

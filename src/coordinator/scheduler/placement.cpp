@@ -72,8 +72,9 @@ double speed_on(const std::vector<Worker*>& workers) {
   return static_cast<double>(workers.size()) / static_cast<double>(busiest->seats.size() + 1);
 }
 
-size_t Placement::idle() const {
-  return std::ranges::count_if(usable_, [](const Worker* worker) { return worker->seats.empty(); });
+size_t Placement::idle() {
+  if (!idle_) idle_ = std::ranges::count_if(usable_, [](const Worker* worker) { return worker->seats.empty(); });
+  return *idle_;
 }
 
 size_t Placement::large_enough(uint64_t bytes) const {
@@ -88,7 +89,10 @@ std::vector<Worker*> Placement::choose(const Demand& demand, Lane lane) {
   std::vector<Worker*> candidates;
   std::ranges::copy_if(usable_, std::back_inserter(candidates),
                        [&](const Worker* worker) { return has_room(*worker, demand.bytes, lane); });
-  if (candidates.size() >= demand.width) return pack(candidates, demand.width);
+  if (candidates.size() >= demand.width) {
+    idle_.reset();
+    return pack(candidates, demand.width);
+  }
   refused_[lane] = {static_cast<uint32_t>(candidates.size() + 1), demand.bytes};
   return {};
 }
@@ -111,7 +115,11 @@ std::vector<Worker*> Placement::choose_on_one_machine(uint32_t fewest, uint32_t 
       best_speed = speed;
     }
   }
-  if (best.empty()) refused_on_one_machine_.emplace(fewest, width, lane);
+  if (best.empty()) {
+    refused_on_one_machine_.emplace(fewest, width, lane);
+  } else {
+    idle_.reset();
+  }
   return best;
 }
 

@@ -30,7 +30,7 @@ class Placement {
       : usable_(std::move(usable)), runs_per_worker_(runs_per_worker) {}
 
   size_t usable() const { return usable_.size(); }
-  size_t idle() const;
+  size_t idle();
   /// How many workers would have that much memory if they were idle.
   size_t large_enough(uint64_t bytes) const;
 
@@ -52,6 +52,7 @@ class Placement {
   /// Room only shrinks during a pass, so thousands of waiting users cost a few scans.
   std::map<Lane, Demand> refused_;
   std::set<std::tuple<uint32_t, uint32_t, Lane>> refused_on_one_machine_;
+  std::optional<size_t> idle_;  ///< Counted again once workers have been chosen.
 };
 
 }  // namespace loomsplit::coordinator

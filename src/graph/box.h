@@ -32,6 +32,13 @@ struct Box {
     return box;
   }
 
+  /// The opposite of `within`.
+  Box outside(const Box& outer) const {
+    Box box = *this;
+    for (size_t axis = 0; axis < rank(); ++axis) box.start[axis] += outer.start[axis];
+    return box;
+  }
+
   bool operator==(const Box&) const = default;
   void serialize(auto& archive) { archive(start, size); }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "graph/box.h"
 #include "graph/graph.h"
 #include "tape/tape.h"
 
@@ -90,17 +91,24 @@ struct BranchScopes {
   void serialize(auto& archive) { archive(node, arms); }
 };
 
+/// Which elements of a loop's state, as the user wrote it, a carried value holds. The boxes of a position, less its
+/// mirrors, tile its value.
+struct StatePart {
+  uint32_t position = 0;
+  Box box;
+  bool mirror = false;  ///< A copy of what others save.
+
+  bool operator==(const StatePart&) const = default;
+  void serialize(auto& archive) { archive(position, box, mirror); }
+};
+
 /// A carried value whose home is this worker.
 struct Carried {
   SlotId param = 0;
   std::optional<SlotId> result;  ///< In the parent frame, if anything reads the final value.
-  /// The checkpoint piece that holds it: a position in the loop's state. A mirror is a range of bytes in a value
-  /// that another worker saves.
-  uint32_t piece = 0;
-  uint64_t offset = 0;
-  bool mirror = false;
+  StatePart part;
 
-  void serialize(auto& archive) { archive(param, result, piece, offset, mirror); }
+  void serialize(auto& archive) { archive(param, result, part); }
 };
 
 /// An edge of a control tree.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/restore.h"
 #include "store/blob.h"
 
 namespace loomsplit::protocol {
@@ -27,19 +28,10 @@ struct AttemptId {
   void serialize(auto& archive) { archive(run, number); }
 };
 
-/// Where a checkpoint piece lies in a blob.
-struct PieceRange {
-  uint32_t piece = 0;
-  uint64_t offset = 0;
-  uint64_t bytes = 0;
-
-  void serialize(auto& archive) { archive(piece, offset, bytes); }
-};
-
 /// The pieces of one checkpoint that one worker saved, end to end.
 struct SavedPieces {
   store::Blob blob;
-  std::vector<PieceRange> pieces;
+  std::vector<runtime::SavedPiece> pieces;
 
   void serialize(auto& archive) { archive(blob, pieces); }
 };

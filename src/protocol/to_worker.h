@@ -40,7 +40,7 @@ struct Peer {
 
 struct ResumePoint {
   runtime::CheckpointName name;
-  std::vector<SavedPieces> parts;  ///< At least those that hold a piece which this worker needs.
+  std::vector<SavedPieces> parts;  ///< At least the pieces that overlap what this worker carries.
 
   void serialize(auto& archive) { archive(name, parts); }
 };

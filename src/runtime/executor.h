@@ -1,7 +1,6 @@
 // One worker's part of one attempt: a state machine with no I/O, clock or thread of its own.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -24,8 +23,8 @@ class Host {
 
   virtual Instant now() = 0;
 
-  /// A carried value that this worker is home to, by its position in the loop's state.
-  virtual void save_piece(const CheckpointName& name, uint32_t piece, ByteView data) = 0;
+  /// A carried value that this worker is home to, and that is no mirror.
+  virtual void save_piece(const CheckpointName& name, const plan::StatePart& part, ByteView data) = 0;
 
   /// This worker has handed over all its pieces, if any, and finished every earlier iteration.
   /// A checkpoint counts once every participant of the loop has said so and the pieces are stored.
@@ -46,7 +45,7 @@ class Observer {
 /// A checkpoint that an instance jumps to. All workers of an attempt must be given the same names.
 struct Resume {
   CheckpointName name;
-  std::map<uint32_t, Bytes> pieces;  ///< Whole, for each `plan::Carried::piece` that this worker has in that loop.
+  std::vector<Bytes> carried;  ///< For each of this worker's `Frame::carried` in that loop.
 };
 
 struct Start {

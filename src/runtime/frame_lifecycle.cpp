@@ -83,19 +83,18 @@ bool FrameRunner::enter_instance() {
   Step& step = reach(first, instance);
   for (size_t index = 0; index < frame_.carried.size(); ++index) {
     const plan::Carried& carried = frame_.carried[index];
-    Buffer* initial = resumed ? restore(*resume, carried) : BufferPool::share(buffer_of(*parent_step, inputs[index]));
+    Buffer* initial = resumed ? restore(*resume, index) : BufferPool::share(buffer_of(*parent_step, inputs[index]));
     fill(step, carried.param, initial);
   }
   if (resumed) resumes.erase(resume);
   return true;
 }
 
-Buffer* FrameRunner::restore(const Resume& resume, const plan::Carried& carried) {
-  const uint64_t bytes = frame_.slots[carried.param].bytes;
-  const auto piece = resume.pieces.find(carried.piece);
-  require(piece != resume.pieces.end() && carried.offset + bytes <= piece->second.size(),
-          "a checkpoint lacks its piece {}", carried.piece);
-  return copy_for(carried.param, ByteView(piece->second).substr(carried.offset, bytes));
+Buffer* FrameRunner::restore(const Resume& resume, size_t index) {
+  const plan::SlotId param = frame_.carried[index].param;
+  require(index < resume.carried.size() && resume.carried[index].size() == frame_.slots[param].bytes,
+          "a checkpoint lacks carried value {}", index);
+  return copy_for(param, resume.carried[index]);
 }
 
 Step& FrameRunner::find_or_add(Tag tag) {
@@ -154,8 +153,8 @@ bool FrameRunner::pass_gate() {
 
 // Called once for a param that is to be saved or is final: at the gate, or when it is filled, whichever is later.
 void FrameRunner::hand_over(Step& step, const plan::Carried& carried) {
-  if (step.marked && !carried.mirror) {
-    context_.host.save_piece(checkpoint_name(step), carried.piece, view(step, carried.param));
+  if (step.marked && !carried.part.mirror) {
+    context_.host.save_piece(checkpoint_name(step), carried.part, view(step, carried.param));
   }
   if (step.gate == Gate::exit && carried.result) {
     parent().fill(*step.instance->parent, *carried.result, BufferPool::share(step.slots[carried.param].buffer));

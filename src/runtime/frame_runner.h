@@ -82,7 +82,7 @@ class FrameRunner {
   // From step to step.
   void wake();
   bool enter_instance();
-  Buffer* restore(const Resume& resume, const plan::Carried& carried);
+  Buffer* restore(const Resume& resume, size_t index);
   Step& find_or_add(Tag tag);
   Step& reach(Tag tag, Instance& instance);
   void lead();

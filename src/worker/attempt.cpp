@@ -168,9 +168,9 @@ void Attempt::flush_log() {
   throttled_ = behind;
 }
 
-void Attempt::save_piece(const runtime::CheckpointName& name, uint32_t piece, ByteView data) {
+void Attempt::save_piece(const runtime::CheckpointName& name, const plan::StatePart& part, ByteView data) {
   Checkpoint& checkpoint = checkpoints_[name];
-  checkpoint.pieces.push_back({piece, checkpoint.bytes.size(), data.size()});
+  checkpoint.pieces.push_back({part.position, part.box, checkpoint.bytes.size(), data.size()});
   checkpoint.bytes.append(data);
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <set>
 
 #include "base/error.h"
 #include "base/parallel.h"
@@ -94,32 +93,15 @@ Inputs Loader::inputs(const plan::WorkerPlan& plan, std::span<const store::Blob>
 
 runtime::Resume Loader::resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point) {
   runtime::Resume resume{point.name};
-  const auto frame = std::ranges::find(plan.frames, plan::frame_of(point.name.loop), &plan::Frame::id);
-  if (frame == plan.frames.end()) return resume;
-  std::set<uint32_t> missing;
-  for (const plan::Carried& carried : frame->carried) missing.insert(carried.piece);
-
-  // The pieces that a worker needs mostly lie side by side in one part, so they are read like an input's ranges.
-  std::vector<plan::ArrayRange> ranges;
-  std::vector<Bytes*> pieces;
-  for (uint32_t part = 0; part < point.parts.size(); ++part) {
-    for (const protocol::PieceRange& range : point.parts[part].pieces) {
-      if (missing.erase(range.piece) == 0) continue;
-      ranges.push_back({.array = part, .offset = range.offset, .bytes = range.bytes});
-      pieces.push_back(&resume.pieces[range.piece]);
-    }
+  std::vector<store::Blob> blobs;
+  std::vector<std::vector<runtime::SavedPiece>> pieces;
+  for (const protocol::SavedPieces& part : point.parts) {
+    blobs.push_back(part.blob);
+    pieces.push_back(part.pieces);
   }
-  if (!missing.empty()) fail(ErrorKind::not_found, "the checkpoint has no piece {}", *missing.begin());
-  const std::vector<Extent> extents = merge_ranges(ranges);
-  parallel_for(extents.size(), kStoreCallsAtOnce, [&](size_t position) {
-    const Extent& extent = extents[position];
-    Bytes bytes(extent.bytes, '\0');
-    store_.read(point.parts[extent.array].blob, extent.offset, bytes);
-    if (extent.ranges.size() == 1) return pieces[extent.ranges[0]]->swap(bytes);
-    for (const size_t index : extent.ranges) {
-      *pieces[index] = bytes.substr(ranges[index].offset - extent.offset, ranges[index].bytes);
-    }
-  });
+  read_boxes(
+      runtime::prepare_resume(plan, pieces, resume), blobs,
+      [&](const store::ChunkRef& chunk, uint64_t offset, std::span<char> out) { store_.read({{chunk}}, offset, out); });
   return resume;
 }
 

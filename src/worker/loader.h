@@ -10,12 +10,10 @@
 #include "protocol/to_worker.h"
 #include "runtime/executor.h"
 #include "store/client.h"
+#include "worker/box_reader.h"
 #include "worker/input_cache.h"
 
 namespace loomsplit::worker {
-
-/// For one attempt's reads or writes, which mostly wait.
-constexpr size_t kStoreCallsAtOnce = 8;
 
 /// A stretch of one input that covers one or more of a plan's ranges.
 struct Extent {

@@ -177,15 +177,11 @@ std::vector<Bytes> packet_seeds() {
   return seeds;
 }
 
-using Checkpoint = std::pair<runtime::CheckpointName, std::map<uint32_t, Bytes>>;
-
 /// A sample, and a checkpoint to resume it from.
 void parse_resume(ByteView input) {
   const Sample& sample = samples()[take_byte(input) % kSamples];
   const auto checkpoint = codec::decode<Checkpoint>(input);
-  survive([&] {
-    Rehearsal(sample.split, sample.inputs, {{checkpoint.first, checkpoint.second}}).play(kRoundsAfterDamage);
-  });
+  survive([&] { Rehearsal(sample.split, sample.inputs, &checkpoint).play(kRoundsAfterDamage); });
 }
 
 std::vector<Bytes> resume_seeds() {
@@ -193,8 +189,8 @@ std::vector<Bytes> resume_seeds() {
   for (size_t index = 0; index < kSamples; ++index) {
     Rehearsal rehearsal(samples()[index].split, samples()[index].inputs);
     rehearsal.play(SIZE_MAX);
-    for (const auto& checkpoint : rehearsal.checkpoints) {
-      seeds.push_back(char(index) + codec::encode(Checkpoint(checkpoint)));
+    for (const auto& [name, checkpoint] : rehearsal.checkpoints) {
+      seeds.push_back(char(index) + codec::encode(checkpoint));
     }
   }
   return seeds;

@@ -12,7 +12,7 @@ using namespace coordinator;
 
 const store::Blob kBlob{{{{1, 2, 3}, 40}, {{4}, 8}}};
 const runtime::CheckpointName kName{1, {{0, 3}}, 17};
-const protocol::SavedPieces kPieces{kBlob, {{0, 0, 40}, {1, 40, 8}}};
+const protocol::SavedPieces kPieces{kBlob, {{0, {{5}, {5}}, 0, 40}, {1, {}, 40, 8}}};
 const runtime::Stats kStats{.loops = {{0, 1, 5, 77}}, .tasks = 9};
 const Submission kSubmission{kBlob, {{"x", {{DType::float64, {2, 3}}, kBlob}}}, {.workers = 4}, "key"};
 const LogEntry kEntry{"loss", {{"cg", 2}}, {DType::int32, {}}, "abcd"};

@@ -17,8 +17,10 @@ class Rehearsal::Player : public runtime::Host {
 
   void send(plan::Rank peer, ByteView packet) override { rehearsal_.in_flight.push_back({rank_, peer, Bytes(packet)}); }
   Instant now() override { return now_ += std::chrono::milliseconds(1); }
-  void save_piece(const runtime::CheckpointName& name, uint32_t piece, ByteView data) override {
-    rehearsal_.checkpoints[name][piece] = data;
+  void save_piece(const runtime::CheckpointName& name, const plan::StatePart& part, ByteView data) override {
+    Checkpoint& checkpoint = rehearsal_.checkpoints.try_emplace(name, Checkpoint{name}).first->second;
+    checkpoint.pieces.push_back({part.position, part.box, checkpoint.bytes.size(), data.size()});
+    checkpoint.bytes += data;
   }
   void checkpoint_reached(const runtime::CheckpointName& /*name*/) override {}
   void emit(NodeId /*node*/, const Path& /*path*/, ByteView /*data*/) override {}
@@ -31,11 +33,16 @@ class Rehearsal::Player : public runtime::Host {
   Instant now_;
 };
 
-Rehearsal::Rehearsal(const Split& split, const std::vector<Bytes>& inputs,
-                     const std::vector<runtime::Resume>& resumes) {
+Rehearsal::Rehearsal(const Split& split, const std::vector<Bytes>& inputs, const Checkpoint* checkpoint) {
   for (const auto& linked : split.workers) {
     const plan::WorkerPlan& plan = runtime::plan_of(*linked);
-    runtime::Start start{.resumes = resumes, .checkpoint_every = std::chrono::milliseconds(3)};
+    runtime::Start start{.checkpoint_every = std::chrono::milliseconds(3)};
+    if (checkpoint != nullptr) {
+      runtime::Resume& resume = start.resumes.emplace_back(runtime::Resume{checkpoint->name});
+      for (const runtime::BoxCopy& copy : runtime::prepare_resume(plan, {&checkpoint->pieces, 1}, resume)) {
+        copy.runs.copy(ByteView(checkpoint->bytes).substr(std::min(copy.offset, checkpoint->bytes.size())), 0, copy.to);
+      }
+    }
     for (const plan::ArrayRange& range : plan.inputs) {
       start.inputs.push_back(ByteView(inputs.at(range.array)).substr(range.offset, range.bytes));
     }

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "reference/interpreter.h"
-#include "runtime/executor.h"
+#include "runtime/restore.h"
 
 namespace loomsplit::fuzz {
 
@@ -12,6 +12,14 @@ struct Split {
   explicit Split(const Graph& graph);
 
   std::vector<std::shared_ptr<const runtime::LinkedPlan>> workers;
+};
+
+struct Checkpoint {
+  runtime::CheckpointName name;
+  std::vector<runtime::SavedPiece> pieces;
+  Bytes bytes;
+
+  void serialize(auto& archive) { archive(name, pieces, bytes); }
 };
 
 /// The executors of a split graph, which take turns on one thread.
@@ -24,7 +32,7 @@ class Rehearsal {
   };
 
   /// `inputs` has the bytes of each of `Graph::inputs`.
-  Rehearsal(const Split& split, const std::vector<Bytes>& inputs, const std::vector<runtime::Resume>& resumes = {});
+  Rehearsal(const Split& split, const std::vector<Bytes>& inputs, const Checkpoint* checkpoint = nullptr);
   ~Rehearsal();
 
   /// In a round each worker gets its packets and runs one task. Returns whether all have finished.
@@ -33,7 +41,7 @@ class Rehearsal {
   const runtime::Executor& executor(plan::Rank rank) const;
 
   std::vector<Packet> in_flight;
-  std::map<runtime::CheckpointName, std::map<uint32_t, Bytes>> checkpoints;
+  std::map<runtime::CheckpointName, Checkpoint> checkpoints;
 
  private:
   class Player;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/error.h"
+
 namespace loomsplit::sim {
 
 using runtime::CheckpointName;
@@ -11,6 +13,30 @@ namespace {
 const plan::Frame* find_frame(const plan::WorkerPlan& worker, LoopId loop) {
   const auto found = std::ranges::find(worker.frames, plan::frame_of(loop), &plan::Frame::id);
   return found == worker.frames.end() ? nullptr : &*found;
+}
+
+bool holds(const SavedState& saved, const plan::StatePart& part) {
+  return std::ranges::any_of(saved.pieces, [&](const runtime::SavedPiece& piece) {
+    return piece.position == part.position && piece.box == part.box;
+  });
+}
+
+/// Each value as one array, however it was cut.
+std::map<uint32_t, Bytes> whole_values(const SavedState& saved) {
+  std::map<uint32_t, Box> wholes;
+  for (const runtime::SavedPiece& piece : saved.pieces) {
+    Box& whole = wholes.try_emplace(piece.position, piece.box).first->second;
+    whole = hull(whole, piece.box);
+  }
+  std::map<uint32_t, Bytes> values;
+  for (const auto& [position, box, offset, bytes] : saved.pieces) {
+    if (bytes == 0) continue;
+    const auto element_bytes = static_cast<int64_t>(bytes) / box.elements();
+    values[position].resize(wholes[position].elements() * element_bytes);
+    BoxRuns(box, wholes[position], element_bytes)
+        .copy(ByteView(saved.bytes).substr(offset), 0, values[position].data());
+  }
+  return values;
 }
 
 }  // namespace
@@ -25,18 +51,25 @@ std::vector<CheckpointName> choose_resumes(const CheckpointStore& store, Random&
   return names;
 }
 
+std::vector<runtime::BoxCopy> expect_to_resume(const plan::WorkerPlan& worker,
+                                               std::span<const std::vector<runtime::SavedPiece>> saved,
+                                               runtime::Resume& resume) {
+  try {
+    return runtime::prepare_resume(worker, saved, resume);
+  } catch (const Error& error) {
+    expect(false, "checkpoint: worker {} can't resume loop {}: {}", worker.rank, resume.name.loop, error.what());
+    throw;
+  }
+}
+
 std::vector<runtime::Resume> resumes_for(const plan::WorkerPlan& worker, const CheckpointStore& store,
                                          const std::vector<CheckpointName>& names) {
   std::vector<runtime::Resume> resumes;
   for (const CheckpointName& name : names) {
     resumes.push_back({.name = name});
-    const plan::Frame* frame = find_frame(worker, name.loop);
-    if (!frame) continue;
-    for (const plan::Carried& carried : frame->carried) {
-      const auto& pieces = store.at(name);
-      expect(pieces.contains(carried.piece), "checkpoint: piece {} of loop {} is needed, but was never saved",
-             carried.piece, name.loop);
-      resumes.back().pieces[carried.piece] = pieces.at(carried.piece);
+    const SavedState& saved = store.at(name);
+    for (const runtime::BoxCopy& copy : expect_to_resume(worker, {&saved.pieces, 1}, resumes.back())) {
+      copy.runs.copy(ByteView(saved.bytes).substr(copy.offset), 0, copy.to);
     }
   }
   return resumes;
@@ -52,10 +85,13 @@ CheckpointCollector::Partial& CheckpointCollector::open(const CheckpointName& na
   return found->second;
 }
 
-void CheckpointCollector::add_piece(plan::Rank rank, const CheckpointName& name, uint32_t piece, ByteView data) {
+void CheckpointCollector::add_piece(plan::Rank rank, const CheckpointName& name, const plan::StatePart& part,
+                                    ByteView data) {
   Partial& partial = open(name);
-  expect(!partial.reached.contains(rank) && partial.pieces.emplace(piece, data).second,
-         "checkpoint: worker {} saves piece {} of loop {} late or again", rank, piece, name.loop);
+  expect(!partial.reached.contains(rank) && (data.empty() || !holds(partial.saved, part)),
+         "checkpoint: worker {} saves value {} of loop {} late or again", rank, part.position, name.loop);
+  partial.saved.pieces.push_back({part.position, part.box, partial.saved.bytes.size(), data.size()});
+  partial.saved.bytes += data;
 }
 
 bool CheckpointCollector::reach(plan::Rank rank, const CheckpointName& name) {
@@ -64,15 +100,15 @@ bool CheckpointCollector::reach(plan::Rank rank, const CheckpointName& name) {
   expect(frame && partial.reached.insert(rank).second, "checkpoint: worker {} has no vote left in loop {}", rank,
          name.loop);
   for (const plan::Carried& carried : frame->carried) {
-    expect(carried.mirror || partial.pieces.contains(carried.piece), "checkpoint: worker {} omits piece {} of loop {}",
-           rank, carried.piece, name.loop);
+    expect(carried.part.mirror || holds(partial.saved, carried.part), "checkpoint: worker {} omits value {} of loop {}",
+           rank, carried.part.position, name.loop);
   }
   return partial.reached.size() == plan_.loops[name.loop].participants.size();
 }
 
 void CheckpointCollector::commit(const CheckpointName& name, CheckpointStore& store) const {
-  const auto& pieces = partials_.at(name).pieces;
-  expect(store.emplace(name, pieces).first->second == pieces,
+  const SavedState& saved = partials_.at(name).saved;
+  expect(whole_values(store.emplace(name, saved).first->second) == whole_values(saved),
          "checkpoint: two attempts disagree on the state of loop {} before iteration {}", name.loop, name.iteration);
 }
 

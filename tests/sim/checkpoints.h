@@ -4,17 +4,28 @@
 #include <map>
 #include <set>
 
-#include "runtime/executor.h"
+#include "runtime/restore.h"
 #include "sim/findings.h"
 #include "sim/world.h"
 
 namespace loomsplit::sim {
 
+/// The pieces of one checkpoint, end to end.
+struct SavedState {
+  std::vector<runtime::SavedPiece> pieces;
+  Bytes bytes;
+};
+
 /// The checkpoints that count. It outlives attempts.
-using CheckpointStore = std::map<runtime::CheckpointName, std::map<uint32_t, Bytes>>;
+using CheckpointStore = std::map<runtime::CheckpointName, SavedState>;
 
 /// The latest checkpoint of each instance, except that some turn out to be unreadable.
 std::vector<runtime::CheckpointName> choose_resumes(const CheckpointStore& store, Random& random);
+
+/// As `runtime::prepare_resume`, but missing pieces are a violation.
+std::vector<runtime::BoxCopy> expect_to_resume(const plan::WorkerPlan& worker,
+                                               std::span<const std::vector<runtime::SavedPiece>> saved,
+                                               runtime::Resume& resume);
 
 /// What one worker is given of those checkpoints.
 std::vector<runtime::Resume> resumes_for(const plan::WorkerPlan& worker, const CheckpointStore& store,
@@ -25,7 +36,7 @@ class CheckpointCollector {
  public:
   explicit CheckpointCollector(const plan::Plan& plan) : plan_(plan) {}
 
-  void add_piece(plan::Rank rank, const runtime::CheckpointName& name, uint32_t piece, ByteView data);
+  void add_piece(plan::Rank rank, const runtime::CheckpointName& name, const plan::StatePart& part, ByteView data);
   /// Returns whether the worker was the last participant to reach it.
   bool reach(plan::Rank rank, const runtime::CheckpointName& name);
   /// Stores a whole checkpoint.
@@ -35,7 +46,7 @@ class CheckpointCollector {
 
  private:
   struct Partial {
-    std::map<uint32_t, Bytes> pieces;
+    SavedState saved;
     std::set<plan::Rank> reached;
   };
 

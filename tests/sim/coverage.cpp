@@ -33,7 +33,9 @@ void note_loop(const Graph& graph, const Loop& loop, Coverage& coverage) {
   }
 }
 
-bool has_mirror(const plan::Frame& frame) { return std::ranges::any_of(frame.carried, &plan::Carried::mirror); }
+bool has_mirror(const plan::Frame& frame) {
+  return std::ranges::any_of(frame.carried, &plan::StatePart::mirror, &plan::Carried::part);
+}
 
 void note_frame(const plan::Frame& frame, Coverage& coverage) {
   for (const plan::Slot& slot : frame.slots) coverage.note(relayed_value, slot.sender && !slot.sends.empty());

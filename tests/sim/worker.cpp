@@ -68,9 +68,9 @@ void Worker::send(plan::Rank peer, ByteView packet) {
   surroundings_.send(rank_, peer, packet);
 }
 
-void Worker::save_piece(const runtime::CheckpointName& name, uint32_t piece, ByteView data) {
+void Worker::save_piece(const runtime::CheckpointName& name, const plan::StatePart& part, ByteView data) {
   const ChargeTo nobody(nullptr);
-  surroundings_.save_piece(rank_, name, piece, data);
+  surroundings_.save_piece(rank_, name, part, data);
 }
 
 void Worker::checkpoint_reached(const runtime::CheckpointName& name) {

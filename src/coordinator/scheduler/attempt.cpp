@@ -20,11 +20,16 @@ runtime::LoopStats stats_of(const runtime::Stats& stats, LoopId loop) {
 
 protocol::ResumePoint resume_point(const Checkpoint& checkpoint, const RankPlan& rank) {
   protocol::ResumePoint point{.name = checkpoint.name};
-  std::ranges::copy_if(checkpoint.parts, std::back_inserter(point.parts), [&](const protocol::SavedPieces& part) {
-    return std::ranges::any_of(part.pieces, [&](const protocol::PieceRange& range) {
-      return rank.pieces.contains({checkpoint.name.loop, range.piece});
-    });
-  });
+  const auto is_needed = [&](const runtime::SavedPiece& piece) {
+    const auto boxes = rank.state.find({checkpoint.name.loop, piece.position});
+    return boxes != rank.state.end() &&
+           std::ranges::any_of(boxes->second, [&](const Box& box) { return piece.overlaps(box); });
+  };
+  for (const protocol::SavedPieces& part : checkpoint.parts) {
+    std::vector<runtime::SavedPiece> needed;
+    std::ranges::copy_if(part.pieces, std::back_inserter(needed), is_needed);
+    if (!needed.empty()) point.parts.push_back({part.blob, std::move(needed)});
+  }
   return point;
 }
 

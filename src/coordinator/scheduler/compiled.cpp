@@ -52,7 +52,9 @@ RankPlan make_rank(const plan::WorkerPlan& worker) {
   rank.key = store::digest_of(rank.encoded);
   for (const plan::ArrayRange& input : worker.inputs) rank.inputs.insert(input.array);
   for (const plan::Frame& frame : worker.frames) {
-    for (const plan::Carried& carried : frame.carried) rank.pieces.emplace(plan::loop_of(frame.id), carried.piece);
+    for (const plan::Carried& carried : frame.carried) {
+      rank.state[{plan::loop_of(frame.id), carried.part.position}].push_back(carried.part.box);
+    }
   }
   return rank;
 }

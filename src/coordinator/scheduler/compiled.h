@@ -28,8 +28,8 @@ struct RankPlan {
   store::Digest key{};
   uint64_t memory_bytes = 0;
   std::vector<plan::Rank> peers;
-  std::set<uint32_t> inputs;                     ///< Those that it reads any of.
-  std::set<std::pair<LoopId, uint32_t>> pieces;  ///< The checkpoint pieces that it resumes from.
+  std::set<uint32_t> inputs;                                      ///< Those that it reads any of.
+  std::map<std::pair<LoopId, uint32_t>, std::vector<Box>> state;  ///< What it carries, by loop and position.
   std::vector<plan::ArrayRange> outputs;
 };
 

@@ -7,21 +7,52 @@
 namespace loomsplit::coordinator {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+template <class T>
+constexpr uint8_t kFormatVersion = std::same_as<T, RunDetail> ? 2 : 1;
+
+/// In version 1 a checkpoint's pieces were whole values, and had no boxes. Only the build that saved them reads them.
+struct DetailVersion1 {
+  struct Piece {
+    runtime::SavedPiece piece;
+    void serialize(auto& archive) { archive(piece.position, piece.offset, piece.bytes); }
+  };
+  using Parts = std::vector<std::pair<store::Blob, std::vector<Piece>>>;
+
+  RunDetail rest;
+  std::vector<std::pair<runtime::CheckpointName, Parts>> checkpoints;
+
+  void serialize(auto& archive) {
+    archive(rest.submission, checkpoints, rest.log, rest.report, rest.outputs, rest.timeline, rest.layout, rest.build);
+  }
+};
+
+RunDetail upgrade(DetailVersion1 old) {
+  for (const auto& [name, parts] : old.checkpoints) {
+    Checkpoint& checkpoint = old.rest.checkpoints.emplace_back(Checkpoint{name});
+    for (const auto& [blob, pieces] : parts) {
+      protocol::SavedPieces& part = checkpoint.parts.emplace_back(protocol::SavedPieces{blob});
+      for (const auto& [piece] : pieces) part.pieces.push_back(piece);
+    }
+  }
+  return std::move(old.rest);
+}
 
 }  // namespace
 
 template <class T>
 Bytes to_stored(const T& value) {
-  return static_cast<char>(kFormatVersion) + codec::encode(value);
+  return static_cast<char>(kFormatVersion<T>) + codec::encode(value);
 }
 
 template <class T>
 T from_stored(ByteView bytes) {
   require(!bytes.empty(), "a stored record is empty");
   const auto version = static_cast<uint8_t>(bytes.front());
-  require(version == kFormatVersion, "a stored record has format {}, and this Loomsplit reads format {}: upgrade it",
-          version, kFormatVersion);
+  if constexpr (std::same_as<T, RunDetail>) {
+    if (version == 1) return upgrade(codec::decode<DetailVersion1>(bytes.substr(1)));
+  }
+  require(version == kFormatVersion<T>, "a stored record has format {}, and this Loomsplit reads format {}: upgrade it",
+          version, kFormatVersion<T>);
   return codec::decode<T>(bytes.substr(1));
 }
 

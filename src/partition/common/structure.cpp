@@ -49,14 +49,26 @@ std::optional<uint64_t> contiguous_offset(const Type& whole, const Attrs& slice)
   return offset * size_of(whole.dtype);
 }
 
-PieceOfState piece_of(const Node& param) {
-  if (param.attrs.size() == 4) return {static_cast<uint32_t>(param.attrs[2]), param.attrs[3]};
-  return {static_cast<uint32_t>(param.attrs.back())};
+std::optional<Box> box_of_slice(const Attrs& slice) {
+  Box box;
+  for (size_t axis = 0; axis < slice.size() / 3; ++axis) {
+    if (slice[3 * axis + 2] > 1 && slice[3 * axis + 1] != 1) return std::nullopt;
+    box.start.push_back(slice[3 * axis]);
+    box.size.push_back(slice[3 * axis + 2]);
+  }
+  return box;
 }
 
-void set_piece(Node& param, LoopId loop, size_t position, const PieceOfState& piece) {
-  param.attrs = {loop, static_cast<int64_t>(position), piece.piece};
-  if (piece.mirror_offset) param.attrs.push_back(static_cast<int64_t>(*piece.mirror_offset));
+StatePart part_of(const Node& param) {
+  const Attrs& attrs = param.attrs;
+  if (attrs.size() == 2) return {static_cast<uint32_t>(attrs[1]), Box::whole(param.type.shape)};
+  return {static_cast<uint32_t>(attrs[2]), {Shape(attrs.begin() + 4, attrs.end()), param.type.shape}, attrs[3] != 0};
+}
+
+void set_part(Node& param, LoopId loop, size_t position_in_loop, const StatePart& part) {
+  param.type.shape = part.box.size;
+  param.attrs = {loop, static_cast<int64_t>(position_in_loop), part.position, part.mirror ? 1 : 0};
+  param.attrs.insert(param.attrs.end(), part.box.start.begin(), part.box.start.end());
 }
 
 }  // namespace loomsplit::partition

@@ -43,6 +43,8 @@ void for_each_node(const Graph& graph, auto&& visit, RegionId region = kRootRegi
 plan::FrameId frame_of_region(const Graph& graph, RegionId region);
 uint32_t loop_depth(const Graph& graph, RegionId region);
 
+/// What a slice takes of its operand, unless it skips or reverses elements.
+std::optional<Box> box_of_slice(const Attrs& slice);
 /// Where a slice starts in its operand, in bytes, if it is one unbroken range.
 std::optional<uint64_t> contiguous_offset(const Type& whole, const Attrs& slice);
 
@@ -54,12 +56,10 @@ inline ByteView constant_bytes(const Graph& graph, const Node& constant) {
 /// A tape holds its own copy of a small constant. Larger ones get a slot, so that blocks share them.
 inline bool is_embedded(const Node& node) { return node.op == Op::constant && node.type.bytes() <= 64; }
 
-/// Which bytes of a loop's state, as the user wrote it, a param holds. The passes append this to its attributes.
-struct PieceOfState {
-  uint32_t piece = 0;
-  std::optional<uint64_t> mirror_offset;
-};
-PieceOfState piece_of(const Node& param);
-void set_piece(Node& param, LoopId loop, size_t position, const PieceOfState& piece);
+using plan::StatePart;
+/// The whole value at the param's own position, unless `set_part` has said otherwise.
+StatePart part_of(const Node& param);
+/// Also gives the param the box's shape.
+void set_part(Node& param, LoopId loop, size_t position_in_loop, const StatePart& part);
 
 }  // namespace loomsplit::partition

@@ -221,9 +221,7 @@ class Lowerer {
 
     std::vector<NodeId> inputs;
     for (const NodeId param : params) {
-      const auto [piece, offset] = piece_of(graph_[param]);
-      plan::Carried carried{
-          .param = slot(param), .piece = piece, .offset = offset.value_or(0), .mirror = offset.has_value()};
+      plan::Carried carried{.param = slot(param), .part = part_of(graph_[param])};
       if (result_of_param.contains(param)) carried.result = result_of_param[param];
       frame().carried.push_back(carried);
       inputs.push_back(sources_of(graph_, param).back());

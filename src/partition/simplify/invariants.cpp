@@ -27,7 +27,7 @@ std::vector<Survivor> drop_from_loop(Graph& graph, LoopId id, Editor& editor) {
       survivors.push_back({.initial = initial[position]});
       continue;
     }
-    set_piece(graph[param], id, kept, piece_of(graph[param]));
+    if (kept != position) set_part(graph[param], id, kept, part_of(graph[param]));
     loop.params[kept] = param;
     initial[kept] = initial[position];
     next[kept] = next[position];

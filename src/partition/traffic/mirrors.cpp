@@ -13,11 +13,10 @@ namespace {
 
 constexpr size_t kMostCopiedOperations = 8;
 
-/// A param, or one range of it, that another worker reads.
+/// A param, or one box of it, that another worker reads.
 struct Halo {
   NodeId value = 0;
   NodeId param = 0;
-  uint64_t offset = 0;
   int32_t reader = 0;
 
   auto operator<=>(const Halo&) const = default;
@@ -63,8 +62,7 @@ class Mirrorer {
         const NodeId param = part.op == Op::slice ? part.operands[0] : value;
         const Node& whole = graph_[param];
         if (whole.op != Op::param || whole.region != loop.condition || whole.device != part.device) continue;
-        const auto offset = part.op == Op::slice ? contiguous_offset(whole.type, part.attrs) : 0;
-        if (offset) halos[{value, param, *offset, graph_[id].device}].push_back(id);
+        if (part.op != Op::slice || box_of_slice(part.attrs)) halos[{value, param, graph_[id].device}].push_back(id);
       }
     }
     return halos;
@@ -101,8 +99,8 @@ class Mirrorer {
     return step.waits_for_scalar && !step.operations.empty() && std::ranges::count_if(step.arrays, is_sent) <= 1;
   }
 
-  /// The halo's range of an array that has the param's shape.
-  NodeId part_of(const Halo& halo, NodeId array) {
+  /// The halo's box of an array that has the param's shape.
+  NodeId cut(const Halo& halo, NodeId array) {
     if (halo.value == halo.param) return array;
     Node slice = graph_[halo.value];
     slice.operands = {array};
@@ -118,12 +116,14 @@ class Mirrorer {
     const Shape shape = graph_[halo.value].type.shape;
     Node param = graph_[halo.param];
     param.device = halo.reader;
-    param.type.shape = shape;
-    set_piece(param, id, loop.params.size(), {piece_of(param).piece, halo.offset});
+    StatePart part = part_of(param);
+    part.mirror = true;
+    if (halo.value != halo.param) part.box = box_of_slice(graph_[halo.value].attrs)->outside(part.box);
+    set_part(param, id, loop.params.size(), part);
     const NodeId mirror = editor_.prepend(loop.condition, param);
 
     std::map<NodeId, NodeId> copy_of{{halo.param, mirror}};
-    for (const NodeId array : step.arrays) copy_of[array] = part_of(halo, array);
+    for (const NodeId array : step.arrays) copy_of[array] = cut(halo, array);
     for (const NodeId operation : step.operations) {
       Node copy = graph_[operation];
       copy.device = halo.reader;
@@ -131,7 +131,7 @@ class Mirrorer {
       for (NodeId& operand : copy.operands) operand = copy_of.try_emplace(operand, operand).first->second;
       copy_of[operation] = editor_.append(loop.body, copy);
     }
-    const NodeId initial = part_of(halo, sources_of(graph_, halo.param).back());
+    const NodeId initial = cut(halo, sources_of(graph_, halo.param).back());
     const NodeId next = copy_of.at(next_of(halo));
     loop.params.push_back(mirror);
     graph_[loop.node].operands.push_back(initial);

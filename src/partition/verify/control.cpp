@@ -70,21 +70,24 @@ void check_participant(const FramePart& part, const FramePart& leader, const pla
   if (part->control.progress_to) check_carrier(*part->control.progress_to);
 }
 
-/// A checkpoint is whole only if each carried value has one home that saves it.
+/// A checkpoint is whole only if each element that is carried has one home that saves it.
 void check_pieces(std::span<const FramePart> parts) {
-  absl::flat_hash_map<uint32_t, uint64_t> saved;
+  absl::flat_hash_map<uint32_t, std::vector<const Box*>> saved;
   for (const FramePart& part : parts) {
     for (const plan::Carried& carried : part->carried) {
-      if (carried.mirror) continue;
-      expect(saved.emplace(carried.piece, part->slots[carried.param].bytes).second, part, "piece {} has two homes",
-             carried.piece);
+      if (!carried.part.mirror) saved[carried.part.position].push_back(&carried.part.box);
     }
   }
   for (const FramePart& part : parts) {
     for (const plan::Carried& carried : part->carried) {
-      const auto piece = saved.find(carried.piece);
-      expect(piece != saved.end() && carried.offset + part->slots[carried.param].bytes <= piece->second, part,
-             "it mirrors bytes of piece {} that nobody saves", carried.piece);
+      const auto& [position, box, mirror] = carried.part;
+      int64_t covered = 0;
+      for (const Box* home : saved[position]) {
+        expect(home->rank() == box.rank(), part, "its box of value {} has the wrong rank", position);
+        covered += intersection(*home, box).elements();
+      }
+      expect(covered >= box.elements(), part, "it mirrors elements of value {} that nobody saves", position);
+      expect(covered == box.elements(), part, "elements of value {} have two homes", position);
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/checkpoints.h"
 #include "sim/cluster/node.h"
 
 namespace loomsplit::sim::cluster {
@@ -62,17 +63,10 @@ void Part::load() {
 
 runtime::Resume Part::read(const protocol::ResumePoint& point) const {
   runtime::Resume resume{point.name};
-  const auto frame = std::ranges::find(plan_.frames, plan::frame_of(point.name.loop), &plan::Frame::id);
-  if (frame == plan_.frames.end()) return resume;
-  for (const protocol::SavedPieces& part : point.parts) {
-    for (const protocol::PieceRange& range : part.pieces) {
-      if (std::ranges::count(frame->carried, range.piece, &plan::Carried::piece) == 0) continue;
-      resume.pieces[range.piece] = stage_.store.read(part.blob).substr(range.offset, range.bytes);
-    }
-  }
-  for (const plan::Carried& carried : frame->carried) {
-    expect(resume.pieces.contains(carried.piece), "checkpoint: worker {} is not given piece {}", plan_.rank,
-           carried.piece);
+  std::vector<std::vector<runtime::SavedPiece>> pieces;
+  for (const protocol::SavedPieces& part : point.parts) pieces.push_back(part.pieces);
+  for (const runtime::BoxCopy& copy : expect_to_resume(plan_, pieces, resume)) {
+    copy.runs.copy(stage_.store.read(point.parts[copy.source].blob).substr(copy.offset), 0, copy.to);
   }
   return resume;
 }
@@ -140,9 +134,9 @@ void Part::emit(NodeId node, const Path& path, ByteView data) {
   });
 }
 
-void Part::save_piece(const CheckpointName& name, uint32_t piece, ByteView data) {
+void Part::save_piece(const CheckpointName& name, const plan::StatePart& part, ByteView data) {
   auto& [bytes, ranges] = checkpoints_[name];
-  ranges.push_back({piece, bytes.size(), data.size()});
+  ranges.push_back({part.position, part.box, bytes.size(), data.size()});
   bytes.append(data);
 }
 

@@ -42,7 +42,7 @@ class Part : private runtime::Host, private runtime::Observer {
 
   void send(plan::Rank peer, ByteView packet) override;
   Instant now() override { return stage_.world.now() + busy_; }
-  void save_piece(const runtime::CheckpointName& name, uint32_t piece, ByteView data) override;
+  void save_piece(const runtime::CheckpointName& name, const plan::StatePart& part, ByteView data) override;
   void checkpoint_reached(const runtime::CheckpointName& name) override;
   void emit(NodeId node, const Path& path, ByteView data) override;
   void block_started(plan::FrameId frame, plan::TaskId task, const Path& path) override;
@@ -62,7 +62,7 @@ class Part : private runtime::Host, private runtime::Observer {
   std::vector<Action> effects_;  ///< Of the task under way, once its time has passed.
   Duration busy_{};
   std::set<Path> charged_;
-  std::map<runtime::CheckpointName, std::pair<Bytes, std::vector<protocol::PieceRange>>> checkpoints_;
+  std::map<runtime::CheckpointName, std::pair<Bytes, std::vector<runtime::SavedPiece>>> checkpoints_;
   bool awake_ = true;
   bool finished_ = false;
   bool over_ = false;

@@ -36,7 +36,7 @@ TEST(Checkpoint, IsSettledOnlyOnceEveryPartIsInAndItIsRecorded) {
   world.join(1);
   const protocol::ResumePoint& point = world.workers[1].attempts.at(run).resumes.at(0);
   ASSERT_EQ(point.parts.size(), 1);
-  EXPECT_EQ(point.parts[0].pieces[0].piece, 1);
+  EXPECT_EQ(point.parts[0].pieces[0].box.start[0], 1);
   EXPECT_EQ(world.view(run).report->resumed_from.at(0).iteration, 4);
   EXPECT_EQ(world.record(run).failures.at(0).cause, "the scheduler changed");
 }

@@ -27,7 +27,7 @@ PlanPtr fake_plan(size_t ranks, uint64_t bytes) {
     for (plan::LoopSummary& loop : plan->loops) loop.participants.push_back(rank);
     RankPlan part{.encoded = fmt::format("rank {} of {}, {}", rank, ranks, bytes),
                   .memory_bytes = bytes / ranks,
-                  .pieces = {{kOuter, rank}, {kInner, rank}},
+                  .state = {{{kOuter, 0}, {Box{{rank}, {1}}}}, {{kInner, 0}, {Box{{rank}, {1}}}}},
                   .outputs = {{.offset = ranks - 1 - rank, .bytes = 1}}};
     part.key = store::digest_of(part.encoded);
     if (rank == 0) part.inputs = {0};
@@ -148,7 +148,7 @@ void World::finish(RunId run) {
 
 protocol::CheckpointPart World::part_of(RunId run, size_t rank, const runtime::CheckpointName& name) const {
   const protocol::SavedPieces saved{blob_of(fmt::format("piece {} at {}", rank, name.iteration)),
-                                    {{.piece = static_cast<uint32_t>(rank)}}};
+                                    {{.box = {{static_cast<int64_t>(rank)}, {1}}}}};
   return {order(run).attempt, name, saved};
 }
 

@@ -136,7 +136,7 @@ TEST_F(Verify, RefusesWrongParticipants) {
 }
 
 TEST_F(Verify, RefusesAMirrorOfNothing) {
-  leader.carried[0].mirror = true;
+  leader.carried[0].part.mirror = true;
   expect_refused("that nobody saves");
 }
 

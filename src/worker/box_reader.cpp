@@ -1,0 +1,95 @@
+#include "worker/box_reader.h"
+
+#include <algorithm>
+#include <map>
+#include <memory>
+
+#include "base/error.h"
+#include "base/parallel.h"
+
+namespace loomsplit::worker {
+namespace {
+
+using runtime::BoxCopy;
+
+/// A gap this short takes less time to read than another call does.
+constexpr uint64_t kMostGapBytes = 64 << 10;
+
+/// Of a source's bytes.
+struct Stretch {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
+/// A chunk, and the copies that may have runs in it.
+struct Visit {
+  store::ChunkRef chunk;
+  Stretch whole;
+  std::vector<const BoxCopy*> copies;
+};
+
+/// `next` must not begin before the last of `stretches` does.
+void extend(std::vector<Stretch>& stretches, Stretch next) {
+  if (stretches.empty() || stretches.back().end + kMostGapBytes < next.begin) stretches.push_back(next);
+  stretches.back().end = std::max(stretches.back().end, next.end);
+}
+
+std::vector<Stretch> wanted_by(const BoxCopy& copy, Stretch within) {
+  std::vector<Stretch> stretches;
+  const BoxRuns& runs = copy.runs;
+  for (uint64_t run = runs.first_after(within.begin - std::min(within.begin, copy.offset)); run < runs.count(); ++run) {
+    const uint64_t begin = copy.offset + runs.start_of(run);
+    if (begin >= within.end) break;
+    extend(stretches, {std::max(begin, within.begin), std::min(begin + runs.run_bytes(), within.end)});
+  }
+  return stretches;
+}
+
+std::vector<Stretch> wanted_in(const Visit& visit) {
+  std::vector<Stretch> each;
+  for (const BoxCopy* copy : visit.copies) std::ranges::copy(wanted_by(*copy, visit.whole), std::back_inserter(each));
+  std::ranges::sort(each, {}, &Stretch::begin);
+  std::vector<Stretch> joined;
+  for (const Stretch stretch : each) extend(joined, stretch);
+  return joined;
+}
+
+std::vector<Visit> list_visits(std::span<const BoxCopy> copies, std::span<const store::Blob> sources) {
+  std::map<std::pair<uint32_t, uint64_t>, Visit> by_chunk;
+  for (const BoxCopy& copy : copies) {
+    if (copy.runs.count() == 0) continue;
+    const uint64_t begin = copy.offset + copy.runs.start_of(0);
+    const uint64_t end = copy.offset + copy.runs.start_of(copy.runs.count() - 1) + copy.runs.run_bytes();
+    Stretch whole;
+    for (const store::ChunkRef& chunk : sources[copy.source].chunks) {
+      whole = {whole.end, whole.end + chunk.bytes};
+      if (whole.end <= begin || whole.begin >= end || chunk.bytes == 0) continue;
+      by_chunk.try_emplace({copy.source, whole.begin}, Visit{chunk, whole}).first->second.copies.push_back(&copy);
+    }
+    require(begin < end && end <= whole.end, "a stored array is shorter than the plan expects");
+  }
+  std::vector<Visit> visits;
+  visits.reserve(by_chunk.size());
+  for (auto& [place, visit] : by_chunk) visits.push_back(std::move(visit));
+  return visits;
+}
+
+}  // namespace
+
+void read_boxes(std::span<const BoxCopy> copies, std::span<const store::Blob> sources, const ChunkReader& read) {
+  const std::vector<Visit> visits = list_visits(copies, sources);
+  parallel_for(visits.size(), kStoreCallsAtOnce, [&](size_t index) {
+    const Visit& visit = visits[index];
+    for (const auto [begin, end] : wanted_in(visit)) {
+      const auto buffer = std::make_unique_for_overwrite<char[]>(end - begin);
+      read(visit.chunk, begin - visit.whole.begin, {buffer.get(), end - begin});
+      for (const BoxCopy* copy : visit.copies) {
+        if (copy->offset >= end) continue;
+        const uint64_t from = std::max(begin, copy->offset);
+        copy->runs.copy({buffer.get() + (from - begin), end - from}, from - copy->offset, copy->to);
+      }
+    }
+  });
+}
+
+}  // namespace loomsplit::worker

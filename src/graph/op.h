@@ -42,6 +42,13 @@ enum class Op : uint8_t {
   cumsum,                   ///< (x) [axis]
   matmul,                   ///< (a[batch..., m, k], b[batch..., k, n]) The batch axes broadcast.
 
+  // A long float sum or product in pieces, which only the compiler makes: see sum_order.h. Accumulators are int64
+  // arrays with the result's axes and one more.
+  partial_sum,     ///< (piece) [see `SumLeaves`] Gives accumulators.
+  partial_matmul,  ///< (piece of a, piece of b) [whether the whole b has one column] Gives accumulators.
+  merge_sums,      ///< (accumulators of one type...)
+  round_sum,       ///< (accumulators) [dtype]
+
   // Moving data.
   reshape,      ///< (x) [shape...]
   transpose,    ///< (x) [permutation...]

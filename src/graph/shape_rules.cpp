@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "graph/limits.h"
+#include "graph/sum_order.h"
 
 namespace loomsplit::shape_rules {
 namespace {
@@ -65,6 +66,16 @@ void expect_block(const Type& whole, const Shape& sizes, Types starts) {
     require(sizes[axis] >= 0 && sizes[axis] <= whole.shape[axis], "the size {} doesn't fit in axis {}", sizes[axis],
             axis);
   }
+}
+
+Type accumulators_for(Shape sums) {
+  sums.push_back(kAccumulatorWords);
+  return {DType::int64, sums};
+}
+
+void expect_accumulators(const Type& type) {
+  require(!type.shape.empty() && type.shape.back() == kAccumulatorWords, "an accumulator has {} words",
+          kAccumulatorWords);
 }
 
 }  // namespace
@@ -142,6 +153,38 @@ Type matmul(Types operands, const Attrs& attrs) {
   Shape shape = broadcast_shapes(a.first(a.size() - 2), b.first(b.size() - 2));
   shape.insert(shape.end(), {a[a.size() - 2], b.back()});
   return {operands[0]->dtype, shape};
+}
+
+Type partial_sum(Types operands, const Attrs& attrs) {
+  require(attrs.size() > 3, "expected more than 3 attributes, but got {}", attrs.size());
+  const SumLeaves leaves = SumLeaves::from(attrs);
+  const Shape &terms = operands[0]->shape, sums = reduce(operands, leaves.axes).shape;
+  require(leaves.sums(leaves.axis), "the leaves lie along axis {}, which isn't summed", leaves.axis);
+  require(leaves.terms > 0 && leaves.terms <= kMostShortTerms, "a leaf can't have {} terms", leaves.terms);
+  for (int64_t axis = leaves.axis + 1; axis < std::ssize(terms); ++axis) {
+    require(terms[axis] <= 1 || leaves.sums(axis) == leaves.is_run, "the leaves don't suit axis {}", axis);
+  }
+  return accumulators_for(sums);
+}
+
+Type partial_matmul(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  const Shape sums = matmul(operands, {}).shape;
+  require(attrs[0] == 0 || sums.back() <= 1, "a piece has more columns than the whole");
+  return accumulators_for(sums);
+}
+
+Type merge_sums(Types operands, const Attrs& attrs) {
+  expect_accumulators(*operands[0]);
+  return add_n(operands, attrs);
+}
+
+Type round_sum(Types operands, const Attrs& attrs) {
+  expect_accumulators(*operands[0]);
+  Type result = cast(operands, attrs);
+  require(is_float(result.dtype), "it can't give {}", name_of(result.dtype));
+  result.shape.pop_back();
+  return result;
 }
 
 Type reshape(Types operands, const Attrs& attrs) {

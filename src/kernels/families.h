@@ -47,10 +47,19 @@ inline AroundAxis around_axis(std::span<const int64_t> shape, int64_t axis) {
 /// The loop of an elementwise operation whose result has its operands' dtype.
 MapLoop map_loop(const Loops& loops, Op op, DType dtype);
 
+using RoundLoop = void (*)(void* out, const Accumulator* sums, int64_t count);
+RoundLoop round_loop(DType dtype);
+
+/// Whether it is a `partial_sum`, or a float `sum` that has leaves.
+bool is_long_sum(const Signature& signature);
+
 // The result has elements, unless the operation has indices or a condition to check.
 KernelPtr make_elementwise(const Signature& signature, const Loops& loops);
 KernelPtr make_add_n(const Signature& signature, const Loops& loops);
 KernelPtr make_reduction(const Signature& signature, const Loops& loops);
+KernelPtr make_long_sum(const Signature& signature, const Loops& loops);
+KernelPtr make_merge_sums(const Signature& signature);
+KernelPtr make_round_sum(const Signature& signature);
 KernelPtr make_arg_reduction(const Signature& signature, const Loops& loops);
 KernelPtr make_cumsum(const Signature& signature, const Loops& loops);
 KernelPtr make_matmul(const Signature& signature, const Loops& loops);
@@ -63,6 +72,8 @@ KernelPtr make_linear_algebra(const Signature& signature);
 
 size_t add_n_workspace(const Signature& signature);
 size_t reduction_workspace(const Signature& signature);
+size_t long_sum_workspace(const Signature& signature);
+size_t matmul_workspace(const Signature& signature);
 size_t ordering_workspace(const Signature& signature);
 
 }  // namespace loomsplit::kernels

@@ -47,6 +47,7 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
   if (does_nothing(signature)) return kernel_from([](void*, Operands, void*) {});
   if (op == Op::add_n) return make_add_n(signature, loops);
   if (is_elementwise(op)) return make_elementwise(signature, loops);
+  if (is_long_sum(signature)) return make_long_sum(signature, loops);
   if (is_reduction(op)) return make_reduction(signature, loops);
   if (is_movement(op)) return make_movement(signature);
   if (has_computed_indices(op)) return make_indexing(signature, loops);
@@ -58,7 +59,12 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
     case Op::cumsum:
       return make_cumsum(signature, loops);
     case Op::matmul:
+    case Op::partial_matmul:
       return make_matmul(signature, loops);
+    case Op::merge_sums:
+      return make_merge_sums(signature);
+    case Op::round_sum:
+      return make_round_sum(signature);
     case Op::sort:
     case Op::argsort:
     case Op::top_k:
@@ -78,12 +84,14 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
 
 size_t workspace_bytes(const Signature& signature) {
   if (does_nothing(signature)) return 0;
+  if (is_long_sum(signature)) return long_sum_workspace(signature);
   if (is_reduction(signature.op)) return reduction_workspace(signature);
   switch (signature.op) {
     case Op::add_n:
       return add_n_workspace(signature);
     case Op::matmul:
-      return signature.result.shape.back() == 1 ? 0 : kMatmulWorkspaceBytes;
+    case Op::partial_matmul:
+      return matmul_workspace(signature);
     case Op::sort:
     case Op::argsort:
     case Op::top_k:
@@ -97,7 +105,7 @@ bool may_overwrite(const Signature& signature, size_t operand) {
   const Op op = signature.op;
   const Type& type = signature.operands[operand];
   if (type.elements() != signature.result.elements() || type.bytes() != signature.result.bytes()) return false;
-  return is_elementwise(op) ||
+  return is_elementwise(op) || op == Op::merge_sums ||
          (operand == 0 && (op == Op::reshape || op == Op::cumsum || op == Op::dynamic_update_slice || is_scatter(op)));
 }
 

@@ -14,8 +14,23 @@ using MapLoop = void (*)(void* out, const void* a, const void* b, const void* c,
 /// Reduces each of `rows` consecutive rows to one value.
 using ReduceLoop = void (*)(void* out, const void* in, int64_t rows, int64_t length);
 
-/// `out[m, n] = a[m, k] @ b[k, n]`.
-using MatmulLoop = void (*)(void* out, const void* a, const void* b, int64_t m, int64_t k, int64_t n, void* workspace);
+/// Reduces each column of each of `count` consecutive matrices, from the first row to the last.
+using ColumnsLoop = void (*)(void* out, const void* in, int64_t count, int64_t rows, int64_t columns);
+
+struct Accumulator;
+/// Adds each column of a matrix to its accumulator.
+using BinLoop = void (*)(Accumulator* sums, const void* terms, int64_t rows, int64_t columns);
+
+/// `out[m] = a[m, k] @ b[k]`, each summed as one run.
+using DotsLoop = void (*)(void* out, const void* a, const void* b, int64_t m, int64_t k);
+
+/// The sizes of `a[m, k] @ b[k, n]`, and how many elements apart the operands' rows are.
+struct Product {
+  int64_t m, k, n, a_stride, b_stride;
+};
+
+/// Adds products in the order of k, to give a dense result.
+using MatmulLoop = void (*)(void* out, const void* a, const void* b, const Product& product, void* workspace);
 constexpr int64_t kMatmulWorkspaceBytes = 32 * 1024;
 
 /// `top_k` of one row, or false if this row is not one that it is quick for.
@@ -27,8 +42,11 @@ struct Loops {
   /// At least one operand is not repeated.
   MapLoop (*map)(Op op, DType in, DType out, unsigned repeated);
   ReduceLoop (*reduce)(Op op, DType dtype);
+  ColumnsLoop (*reduce_columns)(Op op, DType dtype);
+  BinLoop (*bin)(DType dtype);
   /// `argmax` or `argmin` of each column, in place of each row.
   ReduceLoop (*arg_columns)(Op op, DType dtype);
+  DotsLoop (*dots)(DType dtype);
   MatmulLoop (*matmul)(DType dtype);
   TopLoop (*top_few)(DType dtype);
 };

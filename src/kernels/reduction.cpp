@@ -1,9 +1,9 @@
 #include <algorithm>
 #include <cstring>
 
+#include "graph/sum_order.h"
 #include "kernels/families.h"
 #include "kernels/scalar.h"
-#include "kernels/sum_order.h"
 #include "kernels/walk.h"
 
 namespace loomsplit::kernels {
@@ -31,58 +31,10 @@ std::vector<AroundAxis> passes_of(const Signature& signature) {
   return passes;
 }
 
-Op combining_op(Op op) {
-  if (op == Op::sum) return Op::add;
-  if (op == Op::max || op == Op::any) return Op::maximum;
-  if (op == Op::min || op == Op::all) return Op::minimum;
-  no_kernel(op);
-}
-
-template <class T>
-T identity_of(Op reduction) {
-  const Op op = combining_op(reduction);
-  if (op == Op::add) return 0;
-  if (op == Op::maximum) return kLeast<T>;
-  if (op == Op::minimum) return kGreatest<T>;
-  no_kernel(reduction);
-}
-
-template <class T>
-struct Reducer {
-  ReduceLoop along_rows;
-  MapLoop combine;
-  T identity;
-
-  void run(const AroundAxis& pass, T* out, const T* in) const {
-    if (pass.inner == 1) return along_rows(out, in, pass.outer, pass.length);
-    std::fill_n(out, pass.outer * pass.inner, identity);
-    for (int64_t o = 0; o < pass.outer; ++o, out += pass.inner) {
-      for (int64_t i = 0; i < pass.length; ++i, in += pass.inner) combine(out, out, in, nullptr, pass.inner);
-    }
-  }
-};
-
-template <class T>
-KernelPtr make_typed_reduction(const Signature& signature, const Loops& loops) {
-  const DType dtype = signature.result.dtype;
-  const T identity = identity_of<T>(signature.op);
-  if (signature.operands[0].elements() == 0) {
-    return kernel_from([identity, count = signature.result.elements()](void* result, Operands, void*) {
-      std::fill_n(static_cast<T*>(result), count, identity);
-    });
-  }
-  const Reducer<T> reducer{loops.reduce(signature.op, dtype), map_loop(loops, combining_op(signature.op), dtype),
-                           identity};
-  return kernel_from([reducer, passes = passes_of(signature)](void* result, Operands operands, void* workspace) {
-    const T* in = static_cast<const T*>(operands[0]);
-    T* spare = static_cast<T*>(workspace);
-    for (const AroundAxis& pass : std::span(passes).first(passes.size() - 1)) {
-      reducer.run(pass, spare, in);
-      in = spare;
-      spare += pass.outer * pass.inner;
-    }
-    reducer.run(passes.back(), static_cast<T*>(result), in);
-  });
+/// Only `sum`, `any` and `all` take an empty axis.
+KernelPtr make_empty_reduction(const Signature& signature) {
+  return kernel_from([byte = int{signature.op == Op::all}, size = signature.result.bytes()](
+                         void* result, Operands, void*) { std::memset(result, byte, size); });
 }
 
 template <class T>
@@ -108,7 +60,21 @@ size_t reduction_workspace(const Signature& signature) {
 }
 
 KernelPtr make_reduction(const Signature& signature, const Loops& loops) {
-  return with_type(signature.result.dtype, [&]<class T>() { return make_typed_reduction<T>(signature, loops); });
+  if (signature.operands[0].elements() == 0) return make_empty_reduction(signature);
+  const ReduceLoop along_rows = loops.reduce(signature.op, signature.result.dtype);
+  const ColumnsLoop down_columns = loops.reduce_columns(signature.op, signature.result.dtype);
+  if (along_rows == nullptr || down_columns == nullptr) no_kernel(signature.op);
+  const int64_t item = size_of(signature.result.dtype);
+  return kernel_from([=, passes = passes_of(signature)](void* result, Operands operands, void* workspace) {
+    const void* in = operands[0];
+    char* spare = bytes(workspace);
+    for (const AroundAxis& pass : passes) {
+      void* out = &pass == &passes.back() ? result : std::exchange(spare, spare + pass.outer * pass.inner * item);
+      pass.inner == 1 ? along_rows(out, in, pass.outer, pass.length)
+                      : down_columns(out, in, pass.outer, pass.length, pass.inner);
+      in = out;
+    }
+  });
 }
 
 KernelPtr make_arg_reduction(const Signature& signature, const Loops& loops) {
@@ -140,25 +106,6 @@ KernelPtr make_cumsum(const Signature& signature, const Loops& loops) {
       for (int64_t i = 1; i < shape.length; ++i)
         add(out + i * row, out + (i - 1) * row, in + i * row, nullptr, shape.inner);
     }
-  });
-}
-
-KernelPtr make_matmul(const Signature& signature, const Loops& loops) {
-  const std::span<const int64_t> a = signature.operands[0].shape, b = signature.operands[1].shape;
-  const int64_t m = a[a.size() - 2], k = a.back(), n = b.back(), item = size_of(signature.result.dtype);
-  if (k == 0) {
-    return kernel_from(
-        [size = signature.result.bytes()](void* result, Operands, void*) { std::memset(result, 0, size); });
-  }
-  const auto batch_of = [](std::span<const int64_t> shape) { return shape.first(shape.size() - 2); };
-  const auto batch = batch_of(signature.result.shape);
-  const Walk<3> walk(batch,
-                     {dense_strides(batch, m * n * item), broadcast_strides(batch_of(a), batch.size(), m * k * item),
-                      broadcast_strides(batch_of(b), batch.size(), k * n * item)});
-  return kernel_from([=, loop = loops.matmul(signature.result.dtype)](void* result, Operands in, void* workspace) {
-    walk.for_each([&](const auto& at) {
-      loop(bytes(result) + at[0], bytes(in[0]) + at[1], bytes(in[1]) + at[2], m, k, n, workspace);
-    });
   });
 }
 

@@ -44,14 +44,16 @@ struct Instruction {
 /// A row that is stored may be the very row that a load read, if no later instruction uses that load.
 struct Formula {
   int64_t length = 0;
+  int64_t leaf = 0;  ///< If there is a sum, it starts again after this many columns.
   uint16_t registers = 0;
-  uint16_t sums = Instruction::kNone;  ///< The argument that gets the sum of each leaf (see `kernels/sum_order.h`).
+  uint16_t sums = Instruction::kNone;  ///< The argument that gets the sum of each leaf (see `graph/sum_order.h`).
   std::vector<Instruction> instructions;
   std::vector<Segment> segments;
 
   bool has_sum() const { return sums != Instruction::kNone; }
+  bool has_leaves() const { return has_sum() && length > leaf; }
   bool operator==(const Formula&) const = default;
-  void serialize(auto& archive) { archive(length, registers, sums, instructions, segments); }
+  void serialize(auto& archive) { archive(length, leaf, registers, sums, instructions, segments); }
 };
 
 }  // namespace loomsplit::tape

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "graph/sum_order.h"
 #include "tape/view.h"
 
 namespace loomsplit::tape {
@@ -21,6 +22,13 @@ bool has_unit_steps(const Node& slice) {
 
 bool sums_trailing_axes(const Node& sum, const Type& terms) {
   return is_float(terms.dtype) && terms.elements() > sum.type.elements() && sum.attrs[0] == std::ssize(sum.type.shape);
+}
+
+bool sums_trailing_runs(const Node& partial_sum, const Type& terms) {
+  const SumLeaves leaves = SumLeaves::from(partial_sum.attrs);
+  const int64_t run = Type{.shape = {terms.shape.begin() + leaves.axis, terms.shape.end()}}.elements();
+  return leaves.is_run && leaves.axes[0] + 1 == std::ssize(partial_sum.type.shape) &&
+         (run <= leaves.terms || leaves.terms % kLeafMultiple == 0);
 }
 
 }  // namespace
@@ -66,6 +74,8 @@ Role Values::role_of(ValueId value) const {
       return has_unit_steps(node) ? Role::view : Role::call;
     case Op::sum:
       return sums_trailing_axes(node, type_of(operands(value)[0])) ? Role::fused : Role::call;
+    case Op::partial_sum:
+      return sums_trailing_runs(node, type_of(operands(value)[0])) ? Role::fused : Role::call;
     case Op::add_n:
       return Role::call;
     default:
@@ -85,8 +95,8 @@ void Values::form_groups() {
   for (ValueId id = values_.size(); id-- > 0;) {
     Value& value = values_[id];
     if (value.role == Role::given) continue;
-    const bool fused = value.role == Role::fused, is_sum = value.node->op == Op::sum;
-    const bool joins = fused && !is_sum && readers[id].fusable && readers[readers[id].first].members < kLargestGroup;
+    const bool fused = value.role == Role::fused, sums = is_sum(value.node->op);
+    const bool joins = fused && !sums && readers[id].fusable && readers[readers[id].first].members < kLargestGroup;
     value.root = joins ? readers[id].first : id;
     value.stored |= !joins;
     value.next_member = std::exchange(values_[value.root].first_member, id);
@@ -94,7 +104,7 @@ void Values::form_groups() {
     for (const ValueId operand : operands(id)) {
       ++values_[operand].uses;
       Readers& others = readers[operand];
-      const bool fusable = fused && (is_sum || values_[operand].node->type.elements() == value.node->type.elements());
+      const bool fusable = fused && (sums || values_[operand].node->type.elements() == value.node->type.elements());
       if (others.first != Value::kNone && others.first != value.root) values_[operand].stored = true;
       if (value.root > others.first) continue;
       others.fusable = fusable && (value.root < others.first || others.fusable);

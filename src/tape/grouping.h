@@ -17,6 +17,8 @@ enum class Role : uint8_t {
   call,   ///< Left to its kernel.
 };
 
+constexpr bool is_sum(Op op) { return op == Op::sum || op == Op::partial_sum; }
+
 struct Value {
   static constexpr ValueId kNone = UINT32_MAX;
 

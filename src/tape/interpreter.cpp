@@ -3,20 +3,17 @@
 #include <algorithm>
 #include <cstring>
 
+#include "graph/sum_order.h"
 #include "kernels/scalar.h"
-#include "kernels/sum_order.h"
 
 // The workspace holds a tile for each register, then where each register's value really is, then a leaf to sum.
 namespace loomsplit::tape {
 namespace {
 
-using kernels::kLeafLength;
-
 constexpr int64_t kTileLength = 512;
 constexpr int64_t kLargestItem = 8;
 /// The extra line spreads the registers over the sets of the cache.
 constexpr int64_t kTileBytes = kTileLength * kLargestItem + 64;
-static_assert(kLeafLength % kTileLength == 0);
 
 size_t leaf_offset(const Formula& formula) { return formula.registers * (kTileBytes + sizeof(char*)); }
 
@@ -72,11 +69,11 @@ struct Interpreter::Tile {
 };
 
 size_t Interpreter::workspace_bytes(const Formula& formula) {
-  return leaf_offset(formula) + (formula.has_sum() && formula.length > kTileLength ? kLeafLength * kLargestItem : 0);
+  return leaf_offset(formula) + (formula.leaf > kTileLength ? formula.leaf * kLargestItem : 0);
 }
 
 Interpreter::Interpreter(const Formula& formula, kernels::Isa isa)
-    : formula_(&formula), rows_in_tile_(kTileLength / formula.length) {
+    : formula_(&formula), rows_in_tile_(formula.has_leaves() ? 0 : kTileLength / formula.length) {
   const kernels::Loops& loops = kernels::loops_for(isa);
   sum_ = loops.reduce(Op::sum, formula.instructions.back().out);
   loops_.reserve(formula.instructions.size());
@@ -110,16 +107,19 @@ const char* Interpreter::run_tile(const Tile& tile, char* workspace) const {
 
 void Interpreter::run_long_row(Tile tile, char* workspace) const {
   const int64_t length = formula_->length, item = size_of(formula_->instructions.back().out);
-  char* leaf = workspace + leaf_offset(*formula_);
-  for (; tile.begin < length; tile.begin = tile.end) {
-    tile.end = std::min(tile.begin + kTileLength, length);
-    const char* terms = run_tile(tile, workspace);
-    if (!formula_->has_sum()) continue;
-    const int64_t in_leaf = tile.begin % kLeafLength;
-    std::memcpy(leaf + in_leaf * item, terms, tile.columns() * item);
-    if (tile.end == length || tile.end % kLeafLength == 0) {
-      sum_(tile.at(formula_->sums) + tile.begin / kLeafLength * item, leaf, 1, in_leaf + tile.columns());
+  const int64_t leaf = formula_->has_sum() ? formula_->leaf : length;
+  char* gathered = workspace + leaf_offset(*formula_);
+  for (int64_t first = 0; first < length; first += leaf) {
+    const int64_t end = std::min(first + leaf, length);
+    const bool gathers = formula_->has_sum() && end - first > kTileLength;
+    const char* terms = nullptr;
+    for (tile.begin = first; tile.begin < end; tile.begin = tile.end) {
+      tile.end = std::min(tile.begin + kTileLength, end);
+      terms = run_tile(tile, workspace);
+      if (gathers) std::memcpy(gathered + (tile.begin - first) * item, terms, tile.columns() * item);
     }
+    if (formula_->has_sum())
+      sum_(tile.at(formula_->sums) + first / leaf * item, gathers ? gathered : terms, 1, end - first);
   }
 }
 

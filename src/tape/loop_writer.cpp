@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "kernels/sum_order.h"
+#include "graph/sum_order.h"
 
 namespace loomsplit::tape {
 namespace {
@@ -124,6 +124,7 @@ void LoopWriter::write_boxes(size_t axis) {
 
 void LoopWriter::write_step() {
   formula_.length = shape_[kLastAxis];
+  formula_.leaf = sums_ ? leaf_ : 0;
   formula_.registers = 0;
   formula_.sums = kNone;
   formula_.instructions.clear();
@@ -137,7 +138,7 @@ void LoopWriter::write_step() {
   if (terms_.back().op == Instruction::kLoad) add_load(terms_.size() - 1);
   if (sums_) {
     Extents shape = shape_;
-    shape[kLastAxis] = kernels::leaves_of(shape[kLastAxis]);
+    shape[kLastAxis] = leaves_of(shape[kLastAxis], leaf_);
     formula_.sums = add_argument(View::dense(shape, *sums_).pieces[0], 0, terms_.back().dtype);
   }
   Step& step =

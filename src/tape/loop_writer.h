@@ -19,7 +19,10 @@ class LoopWriter {
   TermId apply(Op op, DType dtype, std::span<const TermId> operands);
   /// These two act on the latest term. `sums` gets the sum of each leaf of each row.
   void store(StorageId storage) { terms_.back().store = storage; }
-  void sum(StorageId sums) { sums_ = sums; }
+  void sum(StorageId sums, int64_t leaf) {
+    sums_ = sums;
+    leaf_ = leaf;
+  }
 
   /// Makes rows longer while they are shorter than `length` and all loads allow it. Gives their length.
   int64_t join_rows(int64_t length = INT64_MAX);
@@ -66,6 +69,7 @@ class LoopWriter {
   std::vector<Term> terms_;
   std::vector<View> views_;
   std::optional<StorageId> sums_;
+  int64_t leaf_ = 0;
 
   // The step.
   Extents begin_{}, end_{};

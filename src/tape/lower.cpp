@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "kernels/sum_order.h"
+#include "graph/sum_order.h"
 #include "tape/grouping.h"
 #include "tape/interpreter.h"
 #include "tape/loop_writer.h"
@@ -192,7 +192,7 @@ class Lowering {
   }
 
   void add_group(ValueId root) {
-    const bool sums = values_[root].node->op == Op::sum;
+    const bool sums = is_sum(values_[root].node->op);
     const ValueId last = sums ? values_.operands(root)[0] : root;
     if (values_[last].root != root && !states_[last].view) return add_call(root);
     collect_terms(root, last);
@@ -207,31 +207,40 @@ class Lowering {
     loops_.finish();
   }
 
-  /// The loop sums leaves, and calls then sum those by row, and the rows: the order of the `sum` kernel.
+  /// The loop sums leaves, or a short sum's rows. Calls then combine those as the kernels do.
   void finish_with_sum(ValueId sum, ValueId terms) {
+    const Node& node = *values_[sum].node;
     const Type& type = type_of(terms);
-    const int64_t row = kernels::summed_row_length(std::span(type.shape).subspan(type_of(sum).shape.size()));
+    const std::optional<SumLeaves> leaves =
+        node.op == Op::sum ? SumLeaves::of_sum(type.shape, node.attrs) : SumLeaves::from(node.attrs);
+    const int64_t row = leaves ? Type{.shape = {type.shape.begin() + leaves->axis, type.shape.end()}}.elements()
+                               : summed_row_length(std::span(type.shape).subspan(node.type.shape.size()));
     if (loops_.join_rows(row) != row) {
       loops_.store(storage_for(terms));
       loops_.finish();
       states_[terms].view = nullptr;
       return add_call(sum);
     }
-    const int64_t results = type_of(sum).elements(), rows = type.elements() / row;
-    const auto storage_of = [&](int64_t count) {
-      return count == results ? storage_for(sum) : memory_.add_temporary(count * size_of(type.dtype));
-    };
-    int64_t count = rows * kernels::leaves_of(row);
-    Location partial{storage_of(count)};
-    loops_.sum(partial.base);
+    const int64_t leaf = leaves ? std::min(leaves->terms, row) : row;
+    const int64_t results = node.type.elements() / (node.op == Op::sum ? 1 : kAccumulatorWords);
+    const Type parts{type.dtype, {results, type.elements() / row * leaves_of(row, leaf) / results}};
+    const bool is_done = !leaves && parts.shape[1] == 1;
+    Location at{is_done ? storage_for(sum) : memory_.add_temporary(parts.bytes())};
+    loops_.sum(at.base, leaf);
     loops_.finish();
-    for (const int64_t fewer : {rows, results}) {
-      if (fewer == count) continue;
-      const StorageId next = storage_of(fewer);
-      add_call(values_[sum].id, {Op::sum, {1}, {{type.dtype, {fewer, count / fewer}}}, {type.dtype, {fewer}}}, next,
-               {&partial, 1});
-      partial = {next};
-      count = fewer;
+    const auto call = [&](kernels::Signature signature) {
+      const StorageId to = signature.op == node.op || signature.op == Op::round_sum
+                               ? storage_for(sum)
+                               : memory_.add_temporary(signature.result.bytes());
+      add_call(values_[sum].id, std::move(signature), to, {&at, 1});
+      at = {to};
+    };
+    const Type sums{type.dtype, {results}}, accumulators{DType::int64, {results, kAccumulatorWords}};
+    if (leaves) {
+      call({Op::partial_sum, SumLeaves{.axis = 1, .terms = 1, .axes = {1}}.attrs(), {parts}, accumulators});
+      if (node.op == Op::sum) call({Op::round_sum, {static_cast<int64_t>(type.dtype)}, {accumulators}, sums});
+    } else if (!is_done) {
+      call({Op::sum, {1}, {parts}, sums});
     }
   }
 

@@ -5,17 +5,16 @@
 #include <algorithm>
 #include <bit>
 #include <memory>
+#include <numeric>
 #include <optional>
 #include <span>
 
+#include "graph/sum_order.h"
 #include "kernels/loops.h"
-#include "kernels/sum_order.h"
 #include "tape/x86_vectors.h"
 
 namespace loomsplit::tape {
 namespace {
-
-using kernels::kLeafLength;
 
 /// A formula that needs more code than this is better interpreted.
 constexpr size_t kMostCodeBytes = 256 << 10;
@@ -26,7 +25,7 @@ constexpr int64_t kLongestRow = 1 << 27;
 
 /// A call must have this many elements to work on. The interpreter gives it more, by packing short rows together.
 constexpr int64_t kFewestInACall = 16;
-/// A calling function's frame has a place for each vector register, and then for three general ones.
+/// A calling function's frame has a place for each vector register, and then for four general ones.
 constexpr int kSpilledVectorBytes = 32 * 64;
 
 bool needs_call(const Instruction& step) { return step.op != Instruction::kLoad && !X86Vectors::covers(step); }
@@ -48,16 +47,17 @@ std::optional<int> lane_bytes(const Formula& formula) {
 }
 
 /// The row is done in strides of several vectors. Strides in which no segment ends share the code of a loop.
-/// `rdi` points at the arguments, `rcx` is the stride's first column, and `rsi` is where the next sum goes.
+/// `rdi` points at the arguments, `rcx` is the stride's first column, `rsi` is where the next sum goes, and
+/// `r9` is the column at which its leaf ends.
 class Generator : X86Vectors {
  public:
   Generator(const Formula& formula, uint8_t* buffer, kernels::Isa isa, int item)
       : X86Vectors(buffer, kMostCodeBytes, isa == kernels::Isa::avx512, item),
         formula_(formula),
         loops_(kernels::loops_for(isa)),
-        accumulators_(formula.has_sum() ? kernels::kLaneBytes / item / width() : 0),
-        chains_(std::bit_floor(
-            std::min<unsigned>(kMostChains, (registers() - kSpareRegisters - accumulators_) / formula.registers))),
+        accumulators_(formula.has_sum() ? kLaneBytes / item / width() : 0),
+        chains_(std::bit_floor(std::min<unsigned>(
+            most_chains(formula), (registers() - kSpareRegisters - accumulators_) / formula.registers))),
         stride_(std::max(chains_, accumulators_) * width()) {}
 
   Bytes generate() {
@@ -74,6 +74,7 @@ class Generator : X86Vectors {
     xor_(ecx, ecx);
     if (formula_.has_sum()) {
       mov(rsi, argument(formula_.sums));
+      if (formula_.has_leaves()) mov(r9d, formula_.leaf);
       clear_sums();
     }
     for (int64_t column = 0; column < formula_.length;) {
@@ -81,7 +82,7 @@ class Generator : X86Vectors {
       emit_strides(column, end);
       column = end;
     }
-    if (formula_.has_sum() && !(has_leaves() && round_up(formula_.length) % kLeafLength == 0)) finish_leaf();
+    if (formula_.has_sum() && !(formula_.has_leaves() && round_up(formula_.length) % formula_.leaf == 0)) finish_leaf();
     vzeroupper();
     if (calls > 0) leave();
     ret();
@@ -92,8 +93,12 @@ class Generator : X86Vectors {
   Xbyak::Address argument(int index) const { return ptr[rdi + index * sizeof(char*)]; }
   Vector accumulator(int index) const { return vector(kSpareRegisters + index); }
   Vector value(int reg, int chain) const { return vector(kSpareRegisters + accumulators_ + reg * chains_ + chain); }
-  bool has_leaves() const { return formula_.has_sum() && formula_.length > kLeafLength; }
   int64_t round_up(int64_t columns) const { return (columns + stride_ - 1) / stride_ * stride_; }
+
+  /// A leaf must be a whole number of strides.
+  unsigned most_chains(const Formula& formula) const {
+    return formula.has_leaves() ? std::gcd(kMostChains, formula.leaf / width()) : kMostChains;
+  }
 
   int64_t next_edge(int64_t column) const {
     int64_t edge = formula_.length;
@@ -121,10 +126,11 @@ class Generator : X86Vectors {
     for (int64_t column = begin; column < std::min(begin + stride_, formula_.length); column += chains_ * width())
       emit_chains(column);
     add(ecx, stride_);
-    if (has_leaves()) {
+    if (formula_.has_leaves()) {
       Xbyak::Label within_leaf;
-      test(ecx, kLeafLength - 1);
-      jnz(within_leaf, T_NEAR);
+      cmp(ecx, r9d);
+      jb(within_leaf, T_NEAR);
+      add(r9d, formula_.leaf);
       finish_leaf();
       clear_sums();
       L(within_leaf);
@@ -195,10 +201,10 @@ class Generator : X86Vectors {
         for (int chain = 0; chain < chains; ++chain) visit(value(reg, chain));
       }
     };
-    const Xbyak::Reg64 general[] = {rdi, rsi, rcx}, operands[] = {rsi, rdx, rcx};
+    const Xbyak::Reg64 general[] = {rdi, rsi, rcx, r9}, operands[] = {rsi, rdx, rcx};
     for_each_held([&](int reg) { return is_live(reg, &step); },
                   [&](const Vector& reg) { vmovaps(ptr[spilled(reg)], reg); });
-    for (int i = 0; i < 3; ++i) mov(ptr[rsp + kSpilledVectorBytes + 8 * i], general[i]);
+    for (size_t i = 0; i < std::size(general); ++i) mov(ptr[rsp + kSpilledVectorBytes + 8 * i], general[i]);
     for (int k = 0; k < step.arity; ++k) {
       k == step.uniform ? mov(operands[k], argument(step.operands[k]))
                         : lea(operands[k], ptr[spilled(value(step.operands[k], 0))]);
@@ -207,7 +213,7 @@ class Generator : X86Vectors {
     mov(r8d, std::min<int64_t>(chains * width(), formula_.length - column));
     mov(rax, reinterpret_cast<uintptr_t>(kernels::map_loop(loops_, step.op, step.in, step.out, step.repeated())));
     call(rax);
-    for (int i = 0; i < 3; ++i) mov(general[i], ptr[rsp + kSpilledVectorBytes + 8 * i]);
+    for (size_t i = 0; i < std::size(general); ++i) mov(general[i], ptr[rsp + kSpilledVectorBytes + 8 * i]);
     for_each_held([&](int reg) { return reg == step.result || is_live(reg, &step + 1); },
                   [&](const Vector& reg) { vmovaps(reg, ptr[spilled(reg)]); });
   }

@@ -1,3 +1,5 @@
+#include "kernels/simd/binning.h"
+#include "kernels/simd/columns.h"
 #include "kernels/simd/map.h"
 #include "kernels/simd/matmul.h"
 #include "kernels/simd/reduce.h"
@@ -5,6 +7,7 @@
 
 namespace loomsplit::kernels {
 
-const Loops kAvx512Loops = {find_map, find_reduce, find_arg_columns, find_matmul, find_top_few};
+const Loops kAvx512Loops = {find_map,         find_reduce, find_reduce_columns, find_bin,
+                            find_arg_columns, find_dots,   find_matmul,         find_top_few};
 
 }  // namespace loomsplit::kernels

@@ -73,31 +73,28 @@ void pack(Panel<T>& panel, T* packed) {
 }
 
 template <class T>
-T dot(const T* a, const T* b, int64_t length) {
-  const auto leaf = [a, b](int64_t first, int64_t count) {
-    const T *x = a + first, *y = b + first;
-    return reduce_lanes<T>(
-        count, 0, [=](int64_t i) { return times<T>(load(x + i), load(y + i)); },
-        [=](int64_t i) { return times<T>(load_until(x, i, count, T{0}), load_until(y, i, count, T{0})); }, kAdd<T>);
-  };
-  return length <= kLeafLength ? leaf(0, length) : sum_tree<T>(0, length, leaf);
+void dots(void* result, const void* left, const void* right, int64_t m, int64_t k) {
+  const T *a = static_cast<const T*>(left), *b = static_cast<const T*>(right);
+  for (int64_t row = 0; row < m; ++row, a += k) {
+    static_cast<T*>(result)[row] = reduce_lanes<T>(
+        k, 0, [=](int64_t i) { return times<T>(load(a + i), load(b + i)); },
+        [=](int64_t i) { return times<T>(load_until(a, i, k, T{0}), load_until(b, i, k, T{0})); }, kAdd<T>);
+  }
 }
 
 template <class T>
-void matmul(void* result, const void* left, const void* right, int64_t m, int64_t k, int64_t n, void* workspace) {
+void matmul(void* result, const void* left, const void* right, const Product& product, void* workspace) {
   constexpr int64_t kColumns = kTileVectors * kWidth<T>;
+  const auto [m, k, n, a_stride, b_stride] = product;
   T* out = static_cast<T*>(result);
   const T *a = static_cast<const T*>(left), *b = static_cast<const T*>(right);
-  if (n == 1) {
-    for (int64_t i = 0; i < m; ++i) out[i] = dot(a + i * k, b, k);
-    return;
-  }
   // With few rows a panel is read too seldom to pay for packing, and a shallow one streams through `b`.
   const bool reused = m > 4 * kTileRows;
   const int64_t depth = reused ? kPanelDepth : 32;
   for (int64_t first = 0; first < k; first += depth) {
     for (int64_t j = 0; j < n; j += kColumns) {
-      Panel<T> panel{b + first * n + j, n, k, n, lesser(depth, k - first), lesser(kColumns, n - j), first == 0};
+      Panel<T> panel{b + first * b_stride + j, b_stride,  a_stride, n, lesser(depth, k - first),
+                     lesser(kColumns, n - j),  first == 0};
       if (reused || panel.columns < kColumns) pack(panel, static_cast<T*>(workspace));
       if (panel.columns <= kWidth<T>) {
         multiply_panel<T, 1>(out + j, a + first, m, panel);
@@ -106,6 +103,10 @@ void matmul(void* result, const void* left, const void* right, int64_t m, int64_
       }
     }
   }
+}
+
+inline DotsLoop find_dots(DType dtype) {
+  return with_type(dtype, []<class T>() -> DotsLoop { return dots<Wrapping<T>>; });
 }
 
 inline MatmulLoop find_matmul(DType dtype) {

@@ -1,8 +1,8 @@
 // Reductions along rows, over a fixed number of logical lanes whatever the vector width.
 #pragma once
 
+#include "graph/sum_order.h"
 #include "kernels/simd/vector.h"
-#include "kernels/sum_order.h"
 
 namespace loomsplit::kernels {
 namespace {
@@ -38,28 +38,29 @@ constexpr auto kAdd = [](auto a, auto b) -> decltype(a) {
 };
 
 template <class T>
-T sum_leaf(const T* x, int64_t length) {
+T sum_row(const T* x, int64_t length) {
   return reduce_lanes<T>(
       length, 0, [=](int64_t i) { return load(x + i); }, [=](int64_t i) { return load_until(x, i, length, T{0}); },
       kAdd<T>);
 }
 
-/// The sum of terms `first` to `end`, given `leaf(first, length)` for short ranges.
-template <class T>
-T sum_tree(int64_t first, int64_t end, const auto& leaf) {
-  if (end - first <= kLeafLength) return leaf(first, end - first);
-  int64_t span = kLeafLength;
-  while ((end - first - 1) / span >= kLeafLength) span *= kLeafLength;
-  T sums[kLeafLength];
-  int64_t count = 0;
-  for (; first < end; first += span) sums[count++] = sum_tree<T>(first, lesser(first + span, end), leaf);
-  return sum_leaf(sums, count);
+/// The greater or the lesser, where -0 is less than +0. Neither is NaN.
+template <class T, bool kMax>
+Vector<T> extreme_of(Vector<T> a, Vector<T> b) {
+  const Vector<T> one = (kMax ? a > b : a < b) ? a : b;
+  if constexpr (!Float<T>) return one;
+  // The two differ only for zeros of both signs.
+  const auto x = (Vector<int>)one, y = (Vector<int>)((kMax ? b > a : b < a) ? b : a);
+  return (Vector<T>)(kMax ? x & y : x | y);
 }
 
-template <class T>
-T sum_row(const T* x, int64_t length) {
-  if (length <= kLeafLength) return sum_leaf(x, length);
-  return sum_tree<T>(0, length, [x](int64_t first, int64_t count) { return sum_leaf(x + first, count); });
+/// The zero that is the maximum or the minimum of a row, if one is.
+template <Float T, bool kMax>
+T extreme_zero(const T* x, int64_t length) {
+  Vector<T> zeros = splat(kMax ? -T{0} : T{0});
+  for (int64_t i = 0; i < length; i += kWidth<T>) zeros = extreme_of<T, kMax>(zeros, load_until(x, i, length, x[0]));
+  // A sum of zeros is -0 only if all are.
+  return kMax ? fold<T>(zeros, kAdd<T>) : -fold<T>(-zeros, kAdd<T>);
 }
 
 template <class T, bool kMax>
@@ -77,6 +78,16 @@ T extreme_row(const T* x, int64_t length) {
       [](auto a, auto b) { return (kMax ? a > b : a < b) ? a : b; });
   const T nan = Float<T> ? fold<T>(nans, kAdd<T>) : 0;
   return scalar::unordered(nan) ? nan : extreme;
+}
+
+/// Looks again if it finds a zero, since comparisons don't tell the signs apart.
+template <class T, bool kMax>
+T signed_extreme_row(const T* x, int64_t length) {
+  const T extreme = extreme_row<T, kMax>(x, length);
+  if constexpr (Float<T>) {
+    if (extreme == 0) return extreme_zero<T, kMax>(x, length);
+  }
+  return extreme;
 }
 
 /// `any` and `all`, which stop once they know.
@@ -149,9 +160,9 @@ inline ReduceLoop find_reduce(Op op, DType dtype) {
       case Op::sum:
         return each_row<Wrapping<T>, sum_row<Wrapping<T>>>;
       case Op::max:
-        return each_row<T, extreme_row<T, true>>;
+        return each_row<T, signed_extreme_row<T, true>>;
       case Op::min:
-        return each_row<T, extreme_row<T, false>>;
+        return each_row<T, signed_extreme_row<T, false>>;
       case Op::any:
         return each_row<Bool, quantify_row<true>>;
       case Op::all:

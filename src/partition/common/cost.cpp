@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "graph/sum_order.h"
+
 namespace loomsplit::partition {
 namespace {
 
@@ -49,6 +51,15 @@ double estimate_nanoseconds(const Graph& graph, NodeId id) {
       return kCall + elements * (1 + kLightElement * static_cast<double>(graph[node.operands[0]].type.shape.back()));
     case Op::matmul:
       return kCall + kLightElement * elements * static_cast<double>(graph[node.operands[0]].type.shape.back());
+    case Op::partial_matmul:
+      return kCall + elements / kAccumulatorWords *
+                         (kCall + kLightElement * static_cast<double>(graph[node.operands[0]].type.shape.back()));
+    case Op::partial_sum:
+      return kCall + elements + kLightElement * elements_of(0);
+    case Op::merge_sums:
+      return kCall + 0.5 * elements * static_cast<double>(node.operands.size());
+    case Op::round_sum:
+      return kCall + 10 * elements;
     case Op::add_n:
       return kCall + (1 + kLightElement * elements) * static_cast<double>(node.operands.size());
     case Op::spmv:

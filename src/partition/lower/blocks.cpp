@@ -107,7 +107,7 @@ class Cutter {
     for (const NodeId id : order_) {
       const Node& node = graph_[id];
       if (!has_kernel(node.op)) continue;
-      const bool shrinks = node.op == Op::add_n || is_reduction(node.op);
+      const bool shrinks = node.op == Op::add_n || node.op == Op::partial_sum || is_reduction(node.op);
       uint8_t length = is_light(node.op) && !shrinks ? 0 : kLongestSunkChain;
       for (const NodeId operand : node.operands) {
         if (graph_[operand].region == node.region && blocks_.keys[operand].stage == blocks_.keys[id].stage) {

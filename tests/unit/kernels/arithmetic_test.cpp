@@ -54,13 +54,7 @@ Doubles noise(int64_t count) {
   return values;
 }
 
-double documented_sum(std::span<const double> run, size_t piece = 2048) {
-  if (run.size() > piece) {
-    Doubles sums;
-    for (size_t i = 0; i < run.size(); i += piece)
-      sums.push_back(documented_sum(run.subspan(i, std::min(piece, run.size() - i))));
-    return documented_sum(sums);
-  }
+double run_sum(std::span<const double> run) {
   double lanes[16] = {};
   for (size_t i = 0; i < run.size(); ++i) lanes[i % 16] += run[i];
   for (size_t half = 8; half > 0; half /= 2) {
@@ -69,19 +63,77 @@ double documented_sum(std::span<const double> run, size_t piece = 2048) {
   return lanes[0];
 }
 
+Doubles run_sums(std::span<const double> terms, size_t length) {
+  Doubles sums;
+  for (size_t i = 0; i < terms.size(); i += length)
+    sums.push_back(run_sum(terms.subspan(i, std::min(length, terms.size() - i))));
+  return sums;
+}
+
+/// Sums of `noise` are multiples of 2^-62.
+double exact_sum(const Doubles& terms) {
+  __int128_t sum = 0;
+  for (const double term : terms) sum += static_cast<__int128_t>(std::ldexp(term, 62));
+  return std::ldexp(static_cast<double>(sum), -62);
+}
+
 TEST(Order, SumsAndDotProductsAddAsDocumented) {
-  for (const int64_t count : {0, 1, 15, 16, 129, 2048, 2049, 10'000, 2048 * 2048 + 2049}) {
+  for (const int64_t count : {0, 1, 15, 16, 129, 2048, 2049, 10'000, 2048 * 1024 + 2049}) {
     const Doubles x = noise(count), ones(count, 1.0);
-    EXPECT_THAT(compute(Op::sum, {x}, {0}), ElementsAre(documented_sum(x))) << count;
-    EXPECT_THAT(compute(Op::matmul, {{x, Shape{1, count}}, {ones, Shape{count, 1}}}), ElementsAre(documented_sum(x)));
+    const double expected = count <= 2048 ? run_sum(x) : exact_sum(run_sums(x, 512));
+    EXPECT_THAT(compute(Op::sum, {x}, {0}), ElementsAre(expected)) << count;
+    EXPECT_THAT(compute(Op::matmul, {{x, Shape{1, count}}, {ones, Shape{count, 1}}}), ElementsAre(expected));
   }
-  const Doubles x = noise(6000);
-  EXPECT_THAT(compute(Op::sum, {{x, Shape{20, 300}}}, {0, 1}), ElementsAre(documented_sum(x, 300)));
-  EXPECT_THAT(compute(Op::sum, {{x, Shape{3000, 2}}}, {0, 1}), ElementsAre(documented_sum(x)));
+  const Doubles few = noise(1800), x = noise(6000);
+  EXPECT_THAT(compute(Op::sum, {{few, Shape{6, 300}}}, {0, 1}), ElementsAre(run_sum(run_sums(few, 300))));
+  EXPECT_THAT(compute(Op::sum, {{x, Shape{20, 300}}}, {0, 1}), ElementsAre(exact_sum(run_sums(x, 300))));
+  EXPECT_THAT(compute(Op::sum, {{x, Shape{3000, 2}}}, {0, 1}), ElementsAre(exact_sum(run_sums(x, 128))));
+}
+
+TEST(Order, LongColumnsAndProductsAddAsDocumented) {
+  const Doubles x = noise(6000), ones(3000, 1.0);
+  const auto column_sums = [&](size_t leaf) {
+    Doubles leaves[2] = {Doubles(3000 / leaf + 1), Doubles(3000 / leaf + 1)};
+    for (size_t i = 0; i < x.size(); ++i) leaves[i % 2][i / 2 / leaf] += x[i];
+    return Doubles{exact_sum(leaves[0]), exact_sum(leaves[1])};
+  };
+  EXPECT_EQ(compute(Op::sum, {{x, Shape{3000, 2}}}, {0}), column_sums(32));
+  EXPECT_EQ(compute(Op::matmul, {{ones, Shape{1, 3000}}, {x, Shape{3000, 2}}}), column_sums(512));
+}
+
+/// The sum of terms that are each alone in a leaf.
+template <class T>
+T sum_of_leaves(const std::vector<T>& leaves) {
+  std::vector<T> terms(512 * (leaves.size() + 5));
+  for (size_t i = 0; i < leaves.size(); ++i) terms[512 * i] = leaves[i];
+  return compute<T>(Op::sum, {terms}, {0})[0];
+}
+
+TEST(Order, LeavesAreRoundedOnce) {
+  constexpr double kMost = std::numeric_limits<double>::max();
+  for (int exponent = -990; exponent < 1024; ++exponent) {
+    const double x = std::ldexp(exponent % 2 == 0 ? 1 : -1, exponent);
+    ASSERT_EQ(sum_of_leaves<double>({x, x * 0x1p-53}), x);
+    ASSERT_EQ(sum_of_leaves<double>({x, x * 0x1p-53, x * 0x1p-84}), x + x * 0x1p-52);
+    ASSERT_EQ(sum_of_leaves<double>({x, x * 0x1p-84, -x}), x * 0x1p-84);
+  }
+  EXPECT_EQ(sum_of_leaves<float>({1, 0x1p-24F, 0x1p-80F}), 1 + 0x1p-23F);
+  EXPECT_EQ(sum_of_leaves<float>({0x1p-149F, 0x1p-149F}), 0x1p-148F);
+  EXPECT_EQ(sum_of_leaves<float>({3e38F, 3e38F}), kInf);
+  EXPECT_EQ(sum_of_leaves<double>({5e-324, 5e-324}), 1e-323);
+  EXPECT_EQ(sum_of_leaves<double>({kMost, kMost, -kMost}), kMost);
+  EXPECT_EQ(sum_of_leaves<double>({-kMost, -kMost}), -kInf);
+  EXPECT_EQ(sum_of_leaves<double>({kMost, -kInf, kMost}), -kInf);
+  EXPECT_THAT(sum_of_leaves<double>({kInf, 1, -kInf}), IsNan());
+  EXPECT_THAT(sum_of_leaves<double>({kInf, kNan}), IsNan());
+  EXPECT_FALSE(std::signbit(sum_of_leaves<double>({-1, 1, -0.0})));
 }
 
 TEST(Order, ALongSumStaysAccurate) {
   EXPECT_NEAR(compute<float>(Op::sum, {Floats(5'000'000, 0.1F)}, {0})[0], 500'000, 1);
+  Floats rows(2'000'000, 100);
+  for (size_t i = 1; i < rows.size(); i += 2) rows[i] = -100;
+  EXPECT_THAT(compute<float>(Op::sum, {{rows, Shape{1'000'000, 2}}}, {0}), ElementsAre(1e8F, -1e8F));
 }
 
 TEST(Order, MatmulAddsInTheOrderOfK) {
@@ -212,6 +264,21 @@ TEST(Corners, NanIsGreatestAndSpreads) {
   for (const Op op : {Op::max, Op::min}) EXPECT_THAT(compute(op, {x}, {0}), ElementsAre(IsNan()));
   for (const Op op : {Op::maximum, Op::minimum}) {
     EXPECT_THAT(compute(op, {Doubles{kNan, 1}, Doubles{1, kNan}}), ElementsAre(IsNan(), IsNan()));
+  }
+}
+
+TEST(Corners, MaxAndMinPutMinusZeroBelowZero) {
+  for (const int64_t count : {2, 7, 40}) {
+    for (int64_t at = 0; at < count; ++at) {
+      for (const auto& [op, winner] : {std::pair(Op::max, 0.0), {Op::min, -0.0}}) {
+        for (const int64_t columns : {1, 3}) {
+          Doubles x(count * columns, -winner);
+          EXPECT_NE(std::signbit(compute(op, {{x, Shape{count, columns}}}, {0})[0]), std::signbit(winner));
+          x[at * columns] = winner;
+          EXPECT_EQ(std::signbit(compute(op, {{x, Shape{count, columns}}}, {0})[0]), std::signbit(winner));
+        }
+      }
+    }
   }
 }
 

@@ -118,6 +118,17 @@ TEST_F(Lowered, AlikeStencilsAreOneStepEachAndShareTheirCode) {
   for (std::string line; std::getline(maps, line);) EXPECT_THAT(line, ::testing::Not(::testing::HasSubstr(" rwx")));
 }
 
+TEST_F(Lowered, APartialSumStoresNoTerms) {
+  std::vector<NodeId> sums;
+  for (const Shape& piece : {Shape{1, 1, 100'000}, {10, 100, 100}, {1, 64 * 500, 3}}) {
+    const NodeId terms = op(Op::mul, {input(piece), input(piece)});
+    sums.push_back(op(Op::partial_sum, {terms}, partial_sum_attrs({100, piece[1], piece[2]}, {0, 1, 2})));
+  }
+  const Tape tape = finish(sums);
+  EXPECT_EQ(std::ranges::count_if(tape.formulas, &Formula::has_sum), 3);
+  expect_right(tape);
+}
+
 TEST_F(Lowered, AChainOfUpdatesStaysInItsInput) {
   const NodeId zero = builder_.scalar(int64_t{0});
   NodeId x = input({100'000});

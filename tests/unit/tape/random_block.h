@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "graph/builder.h"
+#include "graph/sum_order.h"
 #include "tape/tape.h"
 #include "unit/kernels/arrays.h"
 
@@ -21,6 +22,7 @@ class RandomBlock {
                                       : random.between(1, random.pick({20, 300, 300, 5000}));
     }
     if (shape.size() > 1 && shape.back() < 300 && random.one_in(4)) shape[shape.size() - 2] = random.between(1, 70);
+    if (shape.size() > 1 && shape.back() < 40 && random.one_in(4)) shape[shape.size() - 2] = random.between(60, 900);
     input({dtype_, shape});
     for (int64_t count = random.between(1, random.pick({5, 15, 60})); count > 0 || block_.ops.empty(); --count) {
       try {
@@ -181,6 +183,12 @@ class RandomBlock {
     }
   }
 
+  /// Takes `x` for a piece of something long.
+  NodeId partial_sum(NodeId x, Shape whole, const Attrs& axes) {
+    if (!axes.empty()) whole[axes[0]] += kMostShortTerms;
+    return op(Op::partial_sum, {x}, partial_sum_attrs(whole, axes));
+  }
+
   void grow(NodeId x) {
     const Type type = builder_.type_of(x);
     const int64_t rank = type.shape.size();
@@ -193,7 +201,7 @@ class RandomBlock {
     } else if (choice < 17) {
       Attrs axes(random_.between(std::min<int64_t>(rank, 1), rank));
       std::iota(axes.begin(), axes.end(), random_.one_in(6) ? 0 : rank - axes.size());
-      op(Op::sum, {x}, axes);
+      random_.one_in(3) ? partial_sum(x, type.shape, axes) : op(Op::sum, {x}, axes);
     } else if (choice < 19) {
       op(Op::where, {condition(x, type), broadcasting_to(type), broadcasting_to(type)});
     } else {

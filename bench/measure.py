@@ -48,7 +48,7 @@ class Measurement:
         start = time.perf_counter()
         run = self._client.submit(graph, self._inputs, workers=self._workers, time_limit=RUN_SECONDS, progress=False)
         try:
-            outputs = run.result(RUN_SECONDS, progress=False)
+            outputs: dict[str, Data] = run.result(RUN_SECONDS, progress=False)
         except (KeyboardInterrupt, TimeoutError):
             run.cancel()
             raise

@@ -174,10 +174,10 @@ void bind_files(py::module_& module) {
   module.def("read_columns", [](const std::string& path) {
     return to_python(without_gil([&] { return arrays::read_columns(path); }));
   });
-  module.def("read_inputs",
-             [](const std::string& path, const std::optional<std::string>& name, const arrays::InputTypes& types) {
-               return to_python(without_gil([&] { return arrays::read_inputs(path, name, types); }));
-             });
+  module.def("read_inputs", [](const std::string& path, const std::optional<std::string>& name, const Graph* graph) {
+    const arrays::Signature signature = graph != nullptr ? arrays::signature_of(*graph) : arrays::Signature{};
+    return to_python(without_gil([&] { return arrays::read_inputs(path, name, signature); }));
+  });
 }
 
 void bind_graph(py::module_& module) {
@@ -186,6 +186,7 @@ void bind_graph(py::module_& module) {
       .def("inputs", [](const Graph& graph) { return types_of(graph, graph.inputs); })
       .def("outputs", [](const Graph& graph) { return types_of(graph, graph.outputs); })
       .def("check_inputs", &check_inputs)
+      .def("matrix_columns", [](const Graph& graph) { return arrays::signature_of(graph).columns; })
       .def("text", [](const Graph& graph) { return to_string(graph); })
       .def("save", [](const Graph& graph) { return py::bytes(save_graph(graph)); })
       .def("run", &run);
@@ -230,6 +231,7 @@ void bind_builder(py::module_& module) {
 
 PYBIND11_MODULE(_core, module) {
   py::register_local_exception_translator(loomsplit::raise_in_python);
+  module.attr("STRUCTURE_OUTPUT") = loomsplit::arrays::kStructureOutput;
   module.attr("MAX_DEVICES") = loomsplit::limits::kMaxDevices;
   module.def("check_local_server", &loomsplit::net::check_local_server);
   loomsplit::bind_files(module);

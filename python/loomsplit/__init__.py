@@ -4,8 +4,7 @@ from numpy import float32, float64, inf, int32, int64, nan, newaxis, pi
 
 from . import _load_core  # noqa: F401
 from . import linalg, random
-from ._array import Array, asarray
-from ._array import asarray as array
+from ._array import Array, array, asarray
 from ._composed.elementwise import (
     arctanh, ceil, cosh, divmod, isclose, isinf, logaddexp, logical_xor, nan_to_num, relu, round, sigmoid, sinh, trunc,
 )
@@ -15,6 +14,7 @@ from ._composed.movement import (
 )
 from ._composed.reductions import allclose, count_nonzero, diff, log_softmax, prod, softmax, std, var
 from ._control import cond, fori_loop, while_loop
+from ._dtypes import ArrayType
 from ._effects import check, log
 from ._einsum import einsum
 from ._elementwise import (
@@ -26,7 +26,7 @@ from ._elementwise import (
 from ._files import read_array, read_columns, read_inputs
 from ._from_jax import from_jax
 from ._from_tensorflow import from_tensorflow
-from ._graph import ArrayType, Graph, load, run_local, trace
+from ._graph import Graph, load, run_local, trace
 from ._indexing import dynamic_slice, dynamic_update_slice, segment_max, segment_sum, spmv, take, take_along_axis
 from ._reductions import (
     all, any, argmax, argmin, argsort, cumsum, dot, logsumexp, matmul, max, mean, min, sort, sum, top_k,

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import dataclasses
 import math
 import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -13,9 +12,11 @@ import numpy.typing as npt
 
 import loomsplit as ls
 
-from . import _numpy_calls
+from . import _numpy_calls, _scipy
 from ._arguments import Shape
-from ._dtypes import CODES, DTYPES, PYTHON_SCALARS, DType, promote, supported
+from ._conversion import refuse_numpy_matrix, to_numpy
+from ._dtypes import CODES, DTYPES, PYTHON_SCALARS, DType, NDArray, promote, supported
+from ._in_place import View, expect_unchanged, record_write
 from ._tracing import Trace, current_trace
 from .errors import Invalid, InvalidType
 
@@ -37,6 +38,20 @@ def _operator(function: str, reflected: bool = False) -> Callable[..., Array]:
     return method
 
 
+def _augmented(operator: Callable[..., Array], symbol: str) -> Callable[..., Array]:
+    """As in NumPy, an array keeps its dtype if that is of the result's kind, and a scalar is only replaced."""
+
+    def method(self: Array, other: ArrayLike) -> Array:
+        result = operator(self, other)
+        if not self.shape:
+            return result
+        result = result.astype(self.dtype if result.dtype.kind == self.dtype.kind else result.dtype)
+        record_write(self, symbol)
+        return result
+
+    return method
+
+
 def _method(function: str) -> Callable[..., Array]:
     def method(self: Array, *args: Any, **options: Any) -> Array:
         result: Array = getattr(ls, function)(self, *args, **options)
@@ -52,11 +67,29 @@ class Array:
     A `weak` array stands for a Python scalar, such as a loop's counter, and gives way to other dtypes as one does.
     """
 
-    __slots__ = ("trace", "node", "dtype", "shape", "weak")
+    __slots__ = ("trace", "node", "dtype", "_shape", "weak", "scope", "view", "writes")
+    __pandas_priority__ = 5000  # pandas then leaves `series * x` to this class.
     layout: Layout | None = None  # how a sharded array is split
 
     def __init__(self, trace: Trace, node: int, dtype: DType, shape: Shape, weak: bool = False) -> None:
-        self.trace, self.node, self.dtype, self.shape, self.weak = trace, node, dtype, shape, weak
+        self.trace, self.node, self.dtype, self._shape, self.weak = trace, node, dtype, shape, weak
+        self.own_memory()
+
+    def own_memory(self) -> None:
+        """Makes it a new array as far as `+=` and its like are concerned."""
+        self.scope = self.trace.scope
+        self.view: View | None = None
+        self.writes: tuple[tuple[Array, str], ...] = ()  # to it and its views, each with the statement
+
+    def copy(self) -> Array:
+        self.expect_trace(current_trace())
+        return Array(self.trace, self.node, self.dtype, self.shape)
+
+    def __copy__(self) -> Array:
+        return self.copy().with_weakness(self.weak)
+
+    def __deepcopy__(self, memo: object) -> Array:
+        return self.__copy__()
 
     def with_weakness(self, weak: bool) -> Array:
         return self if weak == self.weak else Array(self.trace, self.node, self.dtype, self.shape, weak)
@@ -64,6 +97,16 @@ class Array:
     def expect_trace(self, trace: Trace) -> None:
         if self.trace is not trace:
             raise Invalid(f"{self!r} belongs to another call of ls.trace")
+        if self.view is not None or self.writes:
+            expect_unchanged(self)
+
+    @property
+    def shape(self) -> Shape:
+        return self._shape
+
+    @shape.setter
+    def shape(self, shape: Shape) -> None:
+        raise InvalidType("an array can't be changed in place; write x = x.reshape(shape)")
 
     @property
     def ndim(self) -> int:
@@ -89,7 +132,10 @@ class Array:
         return Indexer(self)
 
     def astype(self, dtype: npt.DTypeLike) -> Array:
-        return convert(self.with_weakness(False), supported(dtype))
+        return convert(self.with_weakness(False), supported(dtype)).copy()
+
+    def flatten(self) -> Array:
+        return ls.ravel(self).copy()
 
     def reshape(self, *shape: Any) -> Array:
         return ls.reshape(self, shape[0] if len(shape) == 1 else shape)
@@ -100,12 +146,12 @@ class Array:
     sum, mean, max, min = _method("sum"), _method("mean"), _method("max"), _method("min")
     argmax, argmin, any, all = _method("argmax"), _method("argmin"), _method("any"), _method("all")
     cumsum, dot, clip, take = _method("cumsum"), _method("dot"), _method("clip"), _method("take")
-    ravel, flatten, squeeze, argsort = _method("ravel"), _method("ravel"), _method("squeeze"), _method("argsort")
+    ravel, squeeze, argsort = _method("ravel"), _method("squeeze"), _method("argsort")
     prod, var, std, round = _method("prod"), _method("var"), _method("std"), _method("round")
-    swapaxes, diagonal, copy = _method("swapaxes"), _method("diagonal"), _method("asarray")
+    swapaxes, diagonal = _method("swapaxes"), _method("diagonal")
     repeat, conj = _method("repeat"), _method("asarray")
 
-    __neg__, __pos__ = _operator("negative"), _operator("asarray")
+    __neg__, __pos__ = _operator("negative"), _operator("array")
     __abs__, __invert__ = _operator("abs"), _operator("invert")
     __add__, __radd__ = _operator("add"), _operator("add", True)
     __sub__, __rsub__ = _operator("subtract"), _operator("subtract", True)
@@ -123,6 +169,13 @@ class Array:
     __lt__, __le__ = _operator("less"), _operator("less_equal")
     __gt__, __ge__ = _operator("greater"), _operator("greater_equal")
     __eq__, __ne__ = _operator("equal"), _operator("not_equal")  # type: ignore[assignment]
+
+    __iadd__, __isub__, __imul__ = _augmented(__add__, "+="), _augmented(__sub__, "-="), _augmented(__mul__, "*=")
+    __itruediv__, __ifloordiv__ = _augmented(__truediv__, "/="), _augmented(__floordiv__, "//=")
+    __imod__, __ipow__ = _augmented(__mod__, "%="), _augmented(__pow__, "**=")
+    __iand__, __ior__, __ixor__ = _augmented(__and__, "&="), _augmented(__or__, "|="), _augmented(__xor__, "^=")
+    __ilshift__, __irshift__ = _augmented(__lshift__, "<<="), _augmented(__rshift__, ">>=")
+    __imatmul__ = _augmented(__matmul__, "@=")
 
     def __divmod__(self, other: ArrayLike) -> tuple[Array, Array]:
         return self // other, self % other
@@ -161,9 +214,8 @@ class Array:
         return repr(self)
 
     def __array__(self, *args: Any, **options: Any) -> npt.NDArray[Any]:
-        # SciPy leaves `matrix @ x` to `x` only if NumPy makes one opaque object of it.
-        if sys._getframe(1).f_globals.get("__name__", "").startswith("scipy.sparse._base"):
-            return np.empty((), object)
+        if (opaque := _scipy.opaque_operand(sys._getframe(1))) is not None:
+            return opaque
         raise InvalidType(
             f"{self!r} has no value while tracing, so NumPy can't use it; "
             "call the function in ls, and index a NumPy array as ls.asarray(a)[i]"
@@ -198,16 +250,17 @@ def operand(value: Any) -> Operand:
         return value
     if _holds_arrays(value):
         return ls.stack(value)
+    data = _constant(value)
+    return data.astype(supported(data.dtype), copy=False)
+
+
+def _constant(value: Any) -> NDArray:
     if type(value).__module__.startswith("jax") and type(value).__name__.endswith("Tracer"):
         raise InvalidType("Loomsplit's operations can't take a value that JAX is tracing; to use them, call ls.trace")
-    data = np.asarray(value)
-    if data.dtype == object:
-        if ls._sharding.is_sparse(value):
-            raise InvalidType("a sparse matrix can only multiply an array, as in A @ x")
-        if dataclasses.is_dataclass(value):
-            raise InvalidType(f"{type(value).__name__} is a dataclass; keep arrays in a NamedTuple or a dict")
-        raise InvalidType(f"expected an array or a number, but got {type(value).__name__}")
-    return data.astype(supported(data.dtype), copy=False)
+    if ls._sharding.is_sparse(value):
+        raise InvalidType("a sparse matrix can only multiply an array, as in A @ x")
+    refuse_numpy_matrix(value)
+    return to_numpy(value)
 
 
 def dtype_of(value: Operand) -> DType:
@@ -227,12 +280,17 @@ def fits(number: int, dtype: DType) -> bool:
     return dtype.kind != "i" or -(limit := 1 << (8 * dtype.itemsize - 1)) <= number < limit
 
 
+def _expect_fit(number: int, dtype: DType) -> None:
+    if not fits(number, dtype):
+        raise Invalid(f"the Python integer {number} is out of range for {dtype}")
+
+
 def convert(value: Operand, dtype: DType) -> Array:
     """The operand as a node of this dtype."""
     trace = current_trace()
     if not isinstance(value, Array):
-        if type(value) is int and not fits(value, dtype):
-            raise Invalid(f"the Python integer {value} is out of range for {dtype}")
+        if type(value) is int:
+            _expect_fit(value, dtype)
         data = np.asarray(value, dtype, order="C")
         return Array(trace, trace.here().constant((CODES[dtype], data.shape), data), dtype, data.shape)
     if value.dtype == dtype:
@@ -248,7 +306,26 @@ def asarray(x: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
     if dtype is None:
         value = operand(x)
         return convert(value, dtype_of(value))
-    return convert(operand(x) if _holds_arrays(x) else x, supported(dtype))
+    if type(x) in PYTHON_SCALARS or _holds_arrays(x):
+        return convert(operand(x), supported(dtype))
+    data, wanted = _constant(x), supported(dtype)
+    if data.dtype.kind not in "biuf":
+        raise InvalidType(f"the dtype {data.dtype} can't be converted to {wanted}")
+    if isinstance(x, list | tuple) and data.dtype.kind in "iu" and data.size:
+        for extreme in (data.min(), data.max()):
+            _expect_fit(int(extreme), wanted)
+    return convert(data, wanted)
+
+
+def array(x: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
+    """As `asarray`, but always a copy."""
+    return asarray(x, dtype).copy()
+
+
+def snapshot(value: Any) -> Operand:
+    """As `operand`, for a value that is kept while the user's code goes on."""
+    kept = operand(value)
+    return kept.copy() if isinstance(kept, np.ndarray) else kept
 
 
 def promoted(values: Iterable[ArrayLike]) -> list[Array]:

@@ -15,11 +15,14 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from ._chunks import Chunk, Outbox, cut
+from ._conversion import to_numpy
 from ._dtypes import supported
 from ._graph import Graph
 from ._handles import RunOutput, UploadedArray
 from ._http import Json, Session, segment
 from ._run import Run
+from ._scipy import is_scipy_sparse
+from ._sweep_cases import checked_cases
 from .errors import Invalid, InvalidType, LoomsplitError, Refused, Unavailable
 
 DEFAULT_URL = "http://127.0.0.1:7070"
@@ -104,8 +107,7 @@ class Client:
         outbox = Outbox(self._session, progress)
         with _refusing():
             body = _request(outbox, graph, workers, checkpoint_every, time_limit, priority, False)
-            base = graph._flat(shared or {})
-            checked = [_check_case(graph, base, case, index) for index, case in enumerate(cases)]
+            checked = checked_cases(graph, shared or {}, cases)
             common = {name: value for name, value in checked[0].items() if _is_shared(name, checked)} if checked else {}
             body["inputs"] = _describe(outbox, common)
             prefix = _key_or_new(key)
@@ -128,7 +130,9 @@ class Client:
         self, array: ArrayLike, *, name: str | None = None, keep_for: float | None = None, progress: bool | None = None
     ) -> UploadedArray:
         """Stores an input for `keep_for` seconds: by default, 30 days. `name` is a label for `uploads`."""
-        data = np.asarray(array)
+        if is_scipy_sparse(array):
+            raise InvalidType("an upload is one dense array; pass a sparse matrix to submit, which sends it only once")
+        data = to_numpy(array)
         supported(data.dtype)
         outbox = Outbox(self._session, progress)
         body = {**outbox.add_array(data), "name": name, "keep_for": keep_for}
@@ -314,17 +318,6 @@ def _post_sweep(outbox: Outbox, body: Json, runs: list[Json]) -> list[Json]:
                 raise
             receipts += [{"error": {"message": str(error)}}] * len(batch)
     return receipts
-
-
-def _check_case(graph: Graph, shared: dict[str, Any], case: Inputs, index: int) -> Inputs:
-    try:
-        case = graph._flat(case)
-        checked = graph.check_inputs({**shared, **case})
-    except Invalid as error:
-        raise Invalid(f"case {index}: {error}") from None
-    # Later cases then get the same objects, and not a converted copy each.
-    shared.update((name, checked[name]) for name in shared.keys() - case.keys())
-    return checked
 
 
 def _is_shared(name: str, cases: list[Inputs]) -> bool:

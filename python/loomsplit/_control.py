@@ -6,18 +6,23 @@ abandoned and traced again.
 """
 
 import contextlib
+import copy
 import inspect
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from ._arguments import Shape, integer, text
-from ._array import Array, ArrayLike, Operand, asarray, convert, dtype_of, is_weak, operand, shape_of, type_name
+from ._array import (
+    Array, ArrayLike, Operand, asarray, convert, dtype_of, is_weak, operand, shape_of, snapshot, type_name,
+)
 from ._dtypes import KIND_ORDER, DType, promote
 from ._elementwise import less
-from ._nest import leaves, rebuild
+from ._nest import copy_nest, leaves, map_leaves, rebuild
 from ._sharding import Layout, Sharded, cut, finer
 from ._tracing import Trace, current_trace
-from .errors import InvalidType
+from .errors import Invalid, InvalidType
 
 
 class _Slot(NamedTuple):
@@ -66,8 +71,13 @@ def _abandoned_on_error(trace: Trace) -> Iterator[None]:
             raise
 
 
+def _by_value(nest: Any) -> Any:
+    """What one function does to its copy, no other sees."""
+    return map_leaves(lambda _, leaf: copy.copy(leaf) if isinstance(leaf, Array | np.ndarray) else leaf, nest)
+
+
 def _operands(nest: Any, like: Any, path: str) -> list[tuple[str, Operand]]:
-    return [(place, operand(leaf)) for place, leaf in leaves(nest, like, path)]
+    return [(place, snapshot(leaf)) for place, leaf in leaves(nest, like, path)]
 
 
 def _joined(slots: Sequence[_Slot], values: Sequence[tuple[str, Operand]]) -> list[_Slot]:
@@ -107,6 +117,7 @@ def _loop(
     trace = current_trace()
     window, name = integer(window, "a loop's window"), "loop" if name is None else text(name, "a loop's name")
     path, counters = f"in loop {name!r}, state", len(counter)
+    init = copy_nest(init)
     initial = [("counter", start) for start in counter] + _operands(init, init, path)
     slots = [_Slot.of(value) for _, value in initial]
     while True:
@@ -114,8 +125,13 @@ def _loop(
         params = _arrays(trace, trace.here().begin_loop(nodes, name, window), slots)
         with _abandoned_on_error(trace):
             narrowings, index, state = trace.narrowings, params[:counters], params[counters:]
-            trace.builder.begin_body(asarray(cond(*index, rebuild(init, state))).node)
-            following = [("counter", i + 1) for i in index] + _operands(body(*index, rebuild(init, state)), init, path)
+            with trace.inner_scope():
+                given = _by_value(state)
+                trace.builder.begin_body(asarray(cond(*index, rebuild(init, given))).node)
+                if any(array.writes for array in given):
+                    raise Invalid(f"the condition of loop {name!r} can't change the state; do that in the body")
+                following = [("counter", i + 1) for i in index]
+                following += _operands(body(*index, rebuild(init, _by_value(state))), init, path)
             traced_with, slots = slots, _joined(slots, following)
             nodes = _nodes(following, slots)
             if _must_retrace(traced_with, slots, trace.narrowings != narrowings):
@@ -138,7 +154,7 @@ def while_loop(
 ) -> Any:
     """Replaces the state by `body(state)` while `cond(state)` holds, and gives the final state.
 
-    The state is any nest of tuples, lists and dicts of arrays or Python scalars, and keeps its shapes and dtypes.
+    The state is any nest of arrays or Python scalars, and keeps its shapes and dtypes.
     `window` bounds the iterations in flight. The device of the condition's last operation leads the loop.
     """
     _expect_arguments(cond, "the condition of while_loop", "state")
@@ -175,14 +191,19 @@ def cond(pred: ArrayLike, if_true: Callable[..., Any], if_false: Callable[..., A
     """`if_true(*operands)` or `if_false(*operands)`. Both are traced, and must give like results; only one runs."""
     trace, predicate, path = current_trace(), asarray(pred), "across the arms of cond, result"
     slots: list[_Slot] | None = None
+
+    def arm(function: Callable[..., Any]) -> Any:
+        with trace.inner_scope():
+            return copy_nest(function(*_by_value(operands)))
+
     while True:
         trace.here().begin_branch(predicate.node)
         with _abandoned_on_error(trace):
-            like = if_true(*operands)
+            like = arm(if_true)
             first = _operands(like, like, path)
             traced_with = [_Slot.of(value) for _, value in first] if slots is None else _joined(slots, first)
             trace.builder.begin_else(_nodes(first, traced_with))
-            second = _operands(if_false(*operands), like, path)
+            second = _operands(arm(if_false), like, path)
             slots = _joined(traced_with, second)
             if _stored_differently(traced_with, slots):
                 raise _Retrace

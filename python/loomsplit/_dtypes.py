@@ -1,7 +1,7 @@
 """The five dtypes, and NumPy 2's rules for mixing them."""
 
 from collections.abc import Iterable
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 import numpy.typing as npt
@@ -18,6 +18,13 @@ CODES = {dtype: code for code, dtype in enumerate(DTYPES)}
 
 PYTHON_SCALARS: dict[type, DType] = {float: FLOAT64, int: INT64, bool: BOOL}
 KIND_ORDER = {"b": 0, "i": 1, "f": 2}
+
+
+class ArrayType(NamedTuple):
+    """A shape and a dtype. `ls.trace` takes one in place of an array."""
+
+    shape: tuple[int, ...]
+    dtype: DType
 
 
 def supported(dtype: npt.DTypeLike) -> DType:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from ._array import Array, ArrayLike, apply, asarray, common_dtype, convert, fits, is_weak, operand, promoted
+from ._array import Array, ArrayLike, apply, asarray, common_dtype, convert, fits, is_weak, operand, promoted, snapshot
 from ._dtypes import BOOL, FLOAT64, INT32, INT64, inexact
 from ._shapes import full
 from .errors import Invalid
@@ -103,7 +103,7 @@ def where(condition: ArrayLike, x: ArrayLike, y: ArrayLike) -> Array:
 
 def add_n(terms: Iterable[ArrayLike]) -> Array:
     """The sum of arrays of one shape: neighbours are added in pairs, level by level, and an odd one is carried up."""
-    arrays = promoted(terms)
+    arrays = promoted(map(snapshot, terms))
     if not arrays:
         raise Invalid("add_n needs at least one term")
     return apply("add_n", arrays)

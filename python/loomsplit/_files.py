@@ -32,11 +32,11 @@ def read_inputs(*sources: Graph | File, **named: File) -> dict[str, NDArray]:
     A file without a keyword is named after itself, or after the arrays or columns in it. A sparse matrix `A` gives
     `A_indptr`, `A_indices` and `A_data`, unless the graph has a dense input `A`.
     """
-    types = {name: type for x in sources if isinstance(x, Graph) for name, type in x._core.inputs().items()}
+    graph = next((x._core for x in sources if isinstance(x, Graph)), None)
     files: list[tuple[str | None, File]] = [(None, x) for x in sources if not isinstance(x, Graph)]
     inputs: dict[str, NDArray] = {}
     for given_name, path in [*files, *named.items()]:
-        for name, array in _core.read_inputs(os.fsencode(path), given_name, types).items():
+        for name, array in _core.read_inputs(os.fsencode(path), given_name, graph).items():
             if name in inputs:
                 raise Invalid(f"the input {name!r} is given twice")
             inputs[name] = _to_numpy(array)

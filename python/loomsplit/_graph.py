@@ -4,25 +4,20 @@ import functools
 import os
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NoReturn
 
 import numpy as np
 
 from . import _core
-from ._arguments import Shape, integers, text
-from ._array import Array, asarray, fits
-from ._dtypes import CODES, DTYPES, PYTHON_SCALARS, DType, NDArray, promote, supported
-from ._inputs import csr_inputs, flat_inputs, map_arguments
-from ._sharding import Rows, ShardedMatrix, SparseInput, as_csr, is_sparse
+from ._arguments import Shape
+from ._array import Array, asarray
+from ._dtypes import CODES, DTYPES, ArrayType, NDArray
+from ._inputs import argument_type, as_input, blamed_on_input, flat_inputs, map_arguments, type_of
+from ._outputs import STRUCTURE, flat_outputs, nested_outputs
+from ._scipy import as_csr, csr_inputs, is_scipy_sparse
+from ._sharding import Rows, ShardedMatrix, SparseInput
 from ._tracing import current_trace, new_trace
 from .errors import Invalid, InvalidType
-
-
-class ArrayType(NamedTuple):
-    """A shape and a dtype. `ls.trace` takes one in place of an array."""
-
-    shape: Shape
-    dtype: DType
 
 
 class Graph:
@@ -42,7 +37,12 @@ class Graph:
 
     @property
     def outputs(self) -> dict[str, ArrayType]:
-        return {name: ArrayType(shape, DTYPES[code]) for name, (code, shape) in self._core.outputs().items()}
+        types = self._core.outputs()
+        return {name: ArrayType(shape, DTYPES[code]) for name, (code, shape) in types.items() if name != STRUCTURE}
+
+    @functools.cached_property
+    def _matrix_columns(self) -> dict[str, int]:
+        return self._core.matrix_columns()
 
     @functools.cached_property
     def _file(self) -> bytes:
@@ -64,15 +64,19 @@ class Graph:
 
         A Python scalar takes the graph's dtype. A handle, which has only `shape` and `dtype`, passes through.
         """
-        expected = self.inputs
-        arrays = {name: _as_input(name, value, expected.get(name)) for name, value in self._flat(inputs).items()}
-        self._core.check_inputs({name: _type_of(name, value) for name, value in arrays.items()})
+        arrays = self._arrays(inputs)
+        self._check_types(arrays)
         return arrays
 
-    def _flat(self, inputs: Mapping[str, Any]) -> dict[str, Any]:
+    def _arrays(self, inputs: Mapping[str, Any]) -> dict[str, Any]:
         if not isinstance(inputs, Mapping):
             raise InvalidType(f"the inputs must be a dict of arrays by name, but are {type(inputs).__name__}")
-        return flat_inputs(inputs, {name: like.dtype for name, like in self.inputs.items()})
+        types = self.inputs
+        flat = flat_inputs(inputs, types, self._matrix_columns)
+        return {name: as_input(name, value, types.get(name)) for name, value in flat.items()}
+
+    def _check_types(self, arrays: Mapping[str, Any]) -> None:
+        self._core.check_inputs({name: _core_type(value) for name, value in arrays.items()})
 
     def __reduce__(self) -> tuple[Callable[[bytes], "Graph"], tuple[bytes]]:
         return Graph.from_bytes, (self.to_bytes(),)
@@ -84,27 +88,9 @@ class Graph:
         return f"<Graph of {self.num_ops} operations: ({', '.join(self.inputs)}) -> ({', '.join(self.outputs)})>"
 
 
-def _has_type(value: Any) -> bool:
-    return hasattr(value, "shape") and hasattr(value, "dtype")
-
-
-def _type_of(name: str, value: Any) -> tuple[int, Shape]:
-    described = value if _has_type(value) else np.asarray(value)
-    try:
-        return CODES[supported(described.dtype)], integers(tuple(described.shape), "a size")
-    except InvalidType as error:
-        raise InvalidType(f"the input {name!r}: {error}") from None
-
-
-def _as_input(name: str, value: Any, expected: ArrayType | None) -> Any:
-    if expected is not None and type(value) in PYTHON_SCALARS:
-        dtype = promote([(expected.dtype, False), (PYTHON_SCALARS[type(value)], True)])
-        if fits(value, dtype):
-            return np.asarray(value, dtype)
-    if _has_type(value) and not hasattr(value, "__array__"):
-        return value
-    array = np.asarray(value)
-    return np.asarray(array, DTYPES[_type_of(name, array)[0]], order="C")
+def _core_type(value: Any) -> tuple[int, Shape]:
+    shape, dtype = type_of(value)
+    return CODES[dtype], shape
 
 
 def _to_numpy(array: tuple[tuple[int, Shape], bytearray]) -> NDArray:
@@ -112,30 +98,42 @@ def _to_numpy(array: tuple[tuple[int, Shape], bytearray]) -> NDArray:
     return np.ndarray(shape, DTYPES[code], data)
 
 
+def _input(name: str, like: ArrayType, columns: int | None = None) -> Array:
+    tracing = current_trace()
+    return Array(tracing, tracing.builder.input(name, _core_type(like), columns), like.dtype, like.shape)
+
+
 def _symbol(name: str, value: Any) -> Any:
-    """What the traced function gets for an argument."""
+    """What the traced function gets for a leaf of its arguments."""
     if isinstance(value, ShardedMatrix):
         return ShardedMatrix(_symbol(name, value.matrix), value.devices)
-    if is_sparse(value):
-        csr = as_csr(value, supported(value.dtype))
-        return SparseInput(name, csr, Rows(*(_symbol(*part) for part in csr_inputs(name, csr, {}).items())))
-    tracing, (code, shape) = current_trace(), _type_of(name, value)
-    return Array(tracing, tracing.builder.input(name, (code, shape)), DTYPES[code], shape)
+    if not is_scipy_sparse(value):
+        return _input(name, argument_type(name, value))
+    with blamed_on_input(name):
+        csr = as_csr(value)
+    indptr, indices, data = ((part, type_of(array)) for part, array in csr_inputs(name, csr, {}).items())
+    return SparseInput(name, csr, Rows(_input(*indptr), _input(*indices, csr.shape[1]), _input(*data)))
 
 
-def trace(fn: Callable[..., Mapping[str, Any]], /, *unnamed: NoReturn, **arrays: Any) -> Graph:
-    """Calls `fn` with symbolic arrays of the shapes and dtypes of `arrays`. It must return a dict of named outputs.
+def trace(fn: Callable[..., Any], /, *unnamed: NoReturn, **arrays: Any) -> Graph:
+    """Calls `fn` with symbolic arrays of the shapes and dtypes of `arrays`, and records what it does.
 
-    An argument may also be a SciPy sparse matrix, or a dict of arguments.
+    Arguments and the result are any nests of dicts, lists, tuples, named tuples and dataclasses. An argument may also
+    hold SciPy's sparse matrices.
     """
     if unnamed:
         raise InvalidType("inputs need names: write ls.trace(fn, x=x), or ls.trace(fn, **inputs)")
+    return trace_flat(lambda **symbols: flat_outputs(fn(**symbols)), arrays)
+
+
+def trace_flat(fn: Callable[..., Mapping[str, Any]], arguments: Mapping[str, Any]) -> Graph:
+    """`fn` gives the graph's outputs by name."""
     with new_trace() as tracing:
-        outputs = fn(**map_arguments(_symbol, arrays))
-        if not isinstance(outputs, Mapping):
-            raise InvalidType(f"a traced function must return a dict of outputs, not {type(outputs).__name__}")
-        for name, value in outputs.items():
-            tracing.builder.output(text(name, "an output's name"), asarray(value).node)
+        for name, value in fn(**map_arguments(_symbol, arguments)).items():
+            try:
+                tracing.builder.output(name, asarray(value).node)
+            except Invalid as error:
+                raise type(error)(f"the output {name!r}: {error}") from None
         return Graph(tracing.builder.finish())
 
 
@@ -152,10 +150,11 @@ def run_local(
     inputs: Mapping[str, Any] | None = None,
     *,
     on_log: Callable[[str, NDArray, dict[str, int]], object] | None = None,
-) -> dict[str, NDArray]:
-    """Runs the graph in this process, in program order. A cluster gives the same bits.
+) -> Any:
+    """Runs the graph in this process, in program order, and gives the traced function's result.
 
-    `on_log(name, value, iterations)` gets each `ls.log`, with the iteration of each enclosing loop by name.
+    A cluster gives the same bits. `on_log(name, value, iterations)` gets each `ls.log`, with the iteration of each
+    enclosing loop by name.
     """
     if not isinstance(graph, Graph):
         raise InvalidType(f"run_local needs a Graph from ls.trace or ls.load, not {type(graph).__name__}")
@@ -168,6 +167,6 @@ def run_local(
         if on_log is not None:
             on_log(name, _to_numpy(value), iterations)
 
-    typed = {name: (_type_of(name, array), array) for name, array in arrays.items()}
+    typed = {name: (_core_type(array), array) for name, array in arrays.items()}
     outputs = graph._core.run(typed, None if on_log is None else forward)
-    return {name: _to_numpy(array) for name, array in outputs.items()}
+    return nested_outputs({name: _to_numpy(array) for name, array in outputs.items()})

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from ._chunks import download
 from ._http import Json, Session, segment
+from ._outputs import STRUCTURE
 from .errors import Invalid, NotFound
 
 if TYPE_CHECKING:
@@ -74,7 +75,7 @@ class RunOutput:
             if output["name"] == self.name:
                 return output, first
             first += len(output["chunks"])
-        names = ", ".join(output["name"] for output in outputs)
+        names = ", ".join(output["name"] for output in outputs if output["name"] != STRUCTURE)
         raise NotFound(f"run {self.run.id} has no output {self.name!r}; it has {names}")
 
     def _as_input(self, session: Session) -> Json:

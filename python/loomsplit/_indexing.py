@@ -8,6 +8,7 @@ import numpy as np
 from ._arguments import Ints, integer, integers
 from ._array import Array, ArrayLike, apply, asarray, convert, dtype_of, operand, promoted
 from ._dtypes import INT32, INT64
+from ._in_place import as_view
 from ._places import find_places, gather, picks_are_apart
 from ._shapes import broadcast_to, flat_if_no_axis, reshape
 from .errors import Invalid, InvalidIndex, InvalidType
@@ -74,6 +75,7 @@ def index(x: Array, key: Any) -> Array:
     if index_arrays > 1 or (index_arrays == 1 and picks_are_apart(key)):
         return gather(x, find_places(x, _resolve(items, x), picks_are_apart(key)))
     spans: list[tuple[int, int, int]] = []
+    box: list[range | None] = []
     shape: list[int] = []
     axis, result = 0, x
     for item in items:
@@ -84,13 +86,17 @@ def index(x: Array, key: Any) -> Array:
             result = apply("take", [result, item], [len(spans)])
             spans += [(0, 1, size) for size in item.shape]
             shape += item.shape
+            box.append(None)
         else:
-            spans.append(_span(item, x.shape[axis], axis))
-            shape += [spans[-1][2]] if isinstance(item, slice) else []
+            start, step, count = _span(item, x.shape[axis], axis)
+            spans.append((start, step, count))
+            box.append(range(start, start + step * count, step))
+            shape += [count] if isinstance(item, slice) else []
         axis += 1
     if spans != [(0, 1, size) for size in result.shape]:
         result = apply("slice", [result], [number for span in spans for number in span])
-    return reshape(result, shape)
+    result = reshape(result, shape)
+    return result if index_arrays else as_view(result, x, box)
 
 
 def take(x: ArrayLike, indices: ArrayLike, axis: int | None = None) -> Array:

@@ -1,38 +1,111 @@
-"""Nests of tuples, lists and dicts. `None` is an empty nest, and anything else is a leaf."""
+"""Nests of dicts, lists, tuples, named tuples and dataclasses. `None` is an empty nest, and anything else is a leaf."""
 
-from collections.abc import Iterable, Iterator
+import collections
+import dataclasses
+import functools
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from types import NoneType
 from typing import Any
 
+from ._dtypes import ArrayType
+from ._scipy import is_scipy_sparse
 from .errors import InvalidType
 
 
-def leaves(nest: Any, like: Any, path: str) -> Iterator[tuple[str, Any]]:
-    """(path, leaf) pairs in the order of `like`, whose structure `nest` must have. Tuples and lists count as one."""
-    if _outline(nest) != _outline(like):
-        raise InvalidType(f"{path} must keep its structure, but is {_outline(like)} and then {_outline(nest)}")
-    if isinstance(like, dict):
-        for key in like:
-            yield from leaves(nest[key], like[key], f"{path}[{key!r}]")
-    elif isinstance(like, tuple | list):
-        for i, item in enumerate(like):
-            yield from leaves(nest[i], item, f"{path}[{i}]")
-    elif like is not None:
-        yield path, nest
+def is_record(kind: type) -> bool:
+    """Whether it is a named tuple or a dataclass."""
+    return hasattr(kind, "_fields") if issubclass(kind, tuple) else dataclasses.is_dataclass(kind)
+
+
+def _attributes(instance: Any) -> Iterator[str]:
+    """A dataclass's fields, and whatever else `__post_init__` has set."""
+    yield from (field.name for field in dataclasses.fields(instance) if hasattr(instance, field.name))
+    for name in getattr(instance, "__dict__", ()):
+        if not name.startswith("__") and not isinstance(getattr(type(instance), name, None), functools.cached_property):
+            yield name
+
+
+def children(nest: Any) -> dict[Any, Any] | None:
+    """By key, field name or position. A leaf gives `None`."""
+    if isinstance(nest, tuple | list):
+        return None if isinstance(nest, ArrayType) else dict(zip(getattr(nest, "_fields", range(len(nest))), nest))
+    if isinstance(nest, Mapping):
+        return None if is_scipy_sparse(nest) else dict(nest)  # SciPy's DOK format is a dict.
+    if hasattr(type(nest), "__dataclass_fields__"):
+        return {name: getattr(nest, name) for name in _attributes(nest)}
+    return {} if nest is None else None
+
+
+def build(kind: type, items: dict[Any, Any]) -> Any:
+    """The inverse of `children`. It calls no constructor of a record, since that has already done its work."""
+    if issubclass(kind, tuple):
+        return tuple.__new__(kind, items.values())
+    if issubclass(kind, list):
+        return list(items.values())
+    if issubclass(kind, Mapping):
+        return collections.OrderedDict(items) if issubclass(kind, collections.OrderedDict) else items
+    if kind is NoneType:
+        return None
+    instance: Any = object.__new__(kind)
+    for name, item in items.items():
+        object.__setattr__(instance, name, item)
+    return instance
+
+
+def _build_like(like: Any, items: dict[Any, Any]) -> Any:
+    if isinstance(like, collections.defaultdict):
+        return collections.defaultdict(like.default_factory, items)
+    return build(type(like), items)
+
+
+def map_leaves(
+    change: Callable[[str, Any], Any], nest: Any, name: str = "", is_leaf: Callable[[str, Any], bool] | None = None
+) -> Any:
+    """A like nest of `change(name, leaf)`. A leaf's name is its path, as in `layers.0.w`."""
+    items = None if is_leaf and is_leaf(name, nest) else children(nest)
+    if items is None:
+        return change(name, nest)
+    return _build_like(nest, {key: map_leaves(change, x, child_name(name, key), is_leaf) for key, x in items.items()})
+
+
+def child_name(name: str, key: Any) -> str:
+    return f"{name}.{key}" if name else str(key)
 
 
 def rebuild(like: Any, values: Iterable[Any]) -> Any:
     """A nest with the structure of `like`, and these leaves."""
     remaining = iter(values)
-    if isinstance(like, dict):
-        return {key: rebuild(item, remaining) for key, item in like.items()}
-    if isinstance(like, tuple | list):
-        return getattr(like, "_make", type(like))([rebuild(item, remaining) for item in like])
-    return None if like is None else next(remaining)
+    return map_leaves(lambda _name, _leaf: next(remaining), like)
+
+
+def copy_nest(nest: Any) -> Any:
+    """New containers around the same leaves."""
+    return map_leaves(lambda _, leaf: leaf, nest)
+
+
+def leaves(nest: Any, like: Any, path: str) -> Iterator[tuple[str, Any]]:
+    """(path, leaf) pairs in the order of `like`, whose structure `nest` must have."""
+    items, wanted = children(nest), children(like)
+    if items is None and wanted is None:
+        yield path, nest
+        return
+    # Tuples and lists count as one, and have no names that could contradict a named tuple's.
+    by_position = all(isinstance(x, tuple | list) for x in (nest, like)) and not (
+        is_record(type(nest)) and is_record(type(like))
+    )
+    if items is None or wanted is None or (len(nest) != len(like) if by_position else _outline(nest) != _outline(like)):
+        raise InvalidType(f"{path} must keep its structure, but is {_outline(like)} and then {_outline(nest)}")
+    step = ".{}" if is_record(type(like)) else "[{!r}]"
+    for i, (key, item) in enumerate(wanted.items()):
+        yield from leaves(nest[i] if by_position else items[key], item, path + step.format(key))
 
 
 def _outline(nest: Any) -> str:
-    if isinstance(nest, dict):
-        return f"a dict with the keys {', '.join(sorted(map(repr, nest)))}"
-    if isinstance(nest, tuple | list):
-        return f"a sequence of {len(nest)}"
-    return "None" if nest is None else "an array"
+    items = children(nest)
+    if items is None:
+        return "an array"
+    if is_record(type(nest)):
+        return f"{type(nest).__qualname__}({', '.join(items)})"
+    if isinstance(nest, Mapping):
+        return f"a dict with the keys {', '.join(sorted(map(repr, items)))}"
+    return "None" if nest is None else f"a sequence of {len(items)}"

@@ -9,7 +9,7 @@ import loomsplit as ls
 from .errors import InvalidType
 
 _ALIASES = {
-    "absolute": "abs", "amax": "max", "amin": "min", "around": "round", "conjugate": "asarray", "copy": "asarray",
+    "absolute": "abs", "amax": "max", "amin": "min", "around": "round", "conjugate": "array", "copy": "array",
     "empty_like": "zeros_like", "expit": "sigmoid", "fabs": "abs", "remainder": "mod", "rint": "round",
     "round_": "round", "true_divide": "divide",
 }

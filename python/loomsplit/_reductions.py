@@ -12,6 +12,7 @@ from ._array import Array, ArrayLike, apply, asarray, promoted
 from ._dtypes import BOOL, FLOAT64, INT64, inexact
 from ._elementwise import exp, isfinite, logarithm, where
 from ._indexing import take_along_axis
+from ._scipy import as_csr, is_scipy_sparse
 from ._shapes import expand_dims, flat_if_no_axis, full, reshape, transpose
 from .errors import Invalid
 
@@ -121,7 +122,10 @@ def matmul(a: ArrayLike, b: ArrayLike) -> Array:
     if _sharding.is_sparse(a):
         return _sharding.sparse_product(a, asarray(b))
     if _sharding.is_sparse(b):
-        return matmul(cast(Any, b).T, transpose(a)).T
+        x, matrix = transpose(a), cast(Any, b)
+        if is_scipy_sparse(matrix):
+            matrix = as_csr(matrix, np.promote_types(matrix.dtype, x.dtype))
+        return matmul(matrix.T, x).T
     x, y = promoted((a, b))
     _expect_inner_sizes("matmul", x, y)
     if x.dtype == BOOL:

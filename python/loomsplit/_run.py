@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from ._chunks import download
 from ._handles import RunOutput
 from ._http import POLL_SECONDS, Json, Session, segment
+from ._outputs import nested_outputs
 from ._progress import is_shown, run_bar
 
 _ENDED = ("succeeded", "failed", "cancelled")
@@ -58,11 +59,11 @@ class Run:
                     raise TimeoutError(f"run {self.id} is still {status['state']} after {timeout} s")
                 show(status)
 
-    def result(self, timeout: float | None = None, *, progress: bool | None = None) -> dict[str, NDArray[Any]]:
+    def result(self, timeout: float | None = None, *, progress: bool | None = None) -> Any:
         """Waits as `wait` does, and gives the outputs. Raises `RunFailed` if the run failed or was cancelled."""
         outputs = self._outputs(timeout, progress)
         arrays = download(self._session, f"{self._path}/outputs/data", outputs, progress=progress)
-        return {output["name"]: array for output, array in zip(outputs, arrays)}
+        return nested_outputs({output["name"]: array for output, array in zip(outputs, arrays)})
 
     def output(self, name: str) -> RunOutput:
         """A handle that stands for this output in another run, with no download."""

@@ -42,7 +42,7 @@ def scan(
         nonlocal last_y, ys
         carry, stacks = state
         row = count - 1 - i if reverse else i
-        pair = f(carry, rebuild(xs, [x[row] for x in inputs]))
+        pair = f(carry, rebuild(xs, [x[row].copy() for x in inputs]))
         if not isinstance(pair, tuple | list) or len(pair) != 2:
             raise InvalidType("the function of scan must return a pair: the carry and an output, which may be None")
         carry, last_y = pair

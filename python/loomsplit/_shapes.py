@@ -11,12 +11,14 @@ import loomsplit as ls
 
 from ._arguments import Ints, integer, integers, many_axes, one_axis
 from ._array import Array, ArrayLike, apply, asarray, dtype_of, operand, promoted, shape_of
+from ._conversion import to_numpy
 from ._dtypes import FLOAT64
+from ._in_place import as_view
 from .errors import Invalid
 
 
 def full(shape: Ints, fill_value: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
-    return broadcast_to(asarray(fill_value, dtype), shape)
+    return broadcast_to(asarray(fill_value, dtype), shape).copy()
 
 
 def zeros(shape: Ints, dtype: npt.DTypeLike = FLOAT64) -> Array:
@@ -63,7 +65,7 @@ def reshape(x: ArrayLike, shape: Ints) -> Array:
         if sizes.count(-1) > 1 or known <= 0 or array.size % known != 0:
             raise Invalid(f"{array!r} can't be reshaped to {sizes}")
         sizes = tuple(array.size // known if size == -1 else size for size in sizes)
-    return array if sizes == array.shape else apply("reshape", [array], sizes)
+    return array if sizes == array.shape else as_view(apply("reshape", [array], sizes), array)
 
 
 def ravel(x: ArrayLike) -> Array:
@@ -90,7 +92,7 @@ def transpose(x: ArrayLike, axes: Ints | None = None) -> Array:
     array = asarray(x)
     unchanged = tuple(range(array.ndim))
     order = unchanged[::-1] if axes is None else many_axes(axes, array.ndim)
-    return array if order == unchanged else apply("transpose", [array], order)
+    return array if order == unchanged else as_view(apply("transpose", [array], order), array)
 
 
 def broadcast_to(x: ArrayLike, shape: Ints) -> Array:
@@ -100,7 +102,7 @@ def broadcast_to(x: ArrayLike, shape: Ints) -> Array:
     result = apply("broadcast", [array], sizes)
     if array.layout is None and array.size == 1:
         result.trace.fills[result.node] = array
-    return result
+    return as_view(result, array)
 
 
 def flat_if_no_axis(x: ArrayLike, axis: int | None) -> tuple[Array, int]:
@@ -148,7 +150,7 @@ def roll(x: ArrayLike, shift: "Ints | Array", axis: Ints | None = None) -> Array
         raise Invalid(f"roll got {len(shifts)} shifts for {len(axes)} axes")
     for i in range(max(len(shifts), len(axes)) if shifts and axes and array.size else 0):
         array = _roll_axis(array, shifts[i % len(shifts)], axes[i % len(axes)])
-    return array
+    return array.copy()
 
 
 def _roll_axis(x: Array, shift: Array | int, axis: int) -> Array:
@@ -170,7 +172,7 @@ def pad(x: ArrayLike, pad_width: Any, mode: str = "constant", *, constant_values
         widths = [pad_width] * (2 * array.ndim)
     else:
         try:
-            widths = np.broadcast_to(pad_width, (array.ndim, 2)).ravel().tolist()
+            widths = np.broadcast_to(to_numpy(pad_width), (array.ndim, 2)).ravel().tolist()
         except ValueError:
             raise Invalid(f"the widths {pad_width!r} don't give a pair for each axis of {array!r}") from None
     return apply("pad", [array, asarray(constant_values, array.dtype)], integers(widths, "a width"))

@@ -14,7 +14,7 @@ from ._arguments import integer
 from .errors import Invalid
 
 _UNPINNED = -1
-_CALLERS = ("numpy", "scipy")
+_CALLERS = ("numpy", "pandas", "scipy")
 _PACKAGE_FOLDER = os.path.dirname(__file__) + os.sep
 
 _trace: ContextVar["Trace | None"] = ContextVar("loomsplit.trace", default=None)
@@ -27,8 +27,17 @@ class Trace:
         self.narrowings = 0  # how often a weak array has given way to a 32-bit dtype
         self.memo: dict[Hashable, Any] = {}  # what sharded arrays have worked out so far
         self.fills: dict[int, Any] = {}  # for each node that repeats one element, that element
+        self.scope = object()  # stands for the innermost open loop or branch
         self._device = _UNPINNED
         self._place = ""
+
+    @contextlib.contextmanager
+    def inner_scope(self) -> Iterator[None]:
+        outer, self.scope = self.scope, object()
+        try:
+            yield
+        finally:
+            self.scope = outer
 
     def here(self) -> _core.Builder:
         """The builder, set to the current device and the user's line."""
@@ -89,7 +98,7 @@ def _place(file: str, line: int) -> str:
 
 @functools.lru_cache(maxsize=4096)
 def _is_library(file: str) -> bool:
-    """NumPy and SciPy count, since they hand calls on to traced arrays."""
+    """NumPy, pandas and SciPy count, since they hand calls on to traced arrays."""
     folders = [os.path.dirname(sys.modules[name].__file__ or "") + os.sep for name in _CALLERS if name in sys.modules]
     return file.startswith((_PACKAGE_FOLDER, contextlib.__file__, "<__array_function__", *folders))
 
@@ -103,9 +112,13 @@ def _user_place(frame: FrameType | None) -> str:
     return ""
 
 
+def user_place() -> str:
+    return _user_place(sys._getframe(1))
+
+
 def _add_place(error: Invalid) -> None:
     entry = error.__traceback__
-    place = _user_place(sys._getframe())
+    place = user_place()
     while entry is not None:
         if not _is_library(file := entry.tb_frame.f_code.co_filename):
             place = _place(file, entry.tb_lineno)

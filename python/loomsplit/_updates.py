@@ -30,7 +30,7 @@ class Selection:
         self._x, self._key = x, key
 
     def get(self) -> Array:
-        return index(self._x, self._key)
+        return index(self._x, self._key).copy()
 
     def set(self, value: ArrayLike) -> Array:
         return self._update("scatter", value)

@@ -85,7 +85,8 @@ Arrays one_input(const std::string& name, Array array) {
   return inputs;
 }
 
-Arrays sparse_inputs(Sparse matrix, const std::string& prefix, const InputTypes& types) {
+Arrays sparse_inputs(Sparse matrix, const std::string& prefix, const Signature& signature) {
+  const InputTypes& types = signature.types;
   const int64_t count = std::ssize(matrix.column);
   const Wanted indptr = wanted_for(prefix + "indptr", types), indices = wanted_for(prefix + "indices", types);
   const auto length = [](const Wanted& wanted, int64_t found) {
@@ -94,6 +95,10 @@ Arrays sparse_inputs(Sparse matrix, const std::string& prefix, const InputTypes&
   const int64_t rows = length(indptr, matrix.rows + 1) - 1, entries = length(indices, count);
   require(rows == matrix.rows && entries == count,
           "its matrix has {} rows and {} entries, but the graph's has {} and {}", matrix.rows, count, rows, entries);
+  if (const auto columns = signature.columns.find(prefix + "indices"); columns != signature.columns.end()) {
+    require(matrix.columns == columns->second, "its matrix has {} columns, but the graph's has {}", matrix.columns,
+            columns->second);
+  }
   Arrays inputs = one_input(prefix + "indptr", row_starts(matrix, indptr.dtype));
   inputs[prefix + "indices"] = column_indices(matrix, indices.dtype);
   inputs[prefix + "data"] = std::move(matrix.data);
@@ -122,7 +127,23 @@ Arrays read_columns(const fs::path& path) {
   });
 }
 
-Arrays read_inputs(const fs::path& path, const std::optional<std::string>& given_name, const InputTypes& types) {
+Signature signature_of(const Graph& graph) {
+  Signature signature;
+  for (const auto& [name, id] : graph.inputs) {
+    signature.types.emplace(name, graph[id].type);
+    if (graph[id].attrs.size() == 2) signature.columns.emplace(name, graph[id].attrs[1]);
+  }
+  // A matrix that was traced as three arrays is as wide as the vector that it multiplies.
+  for (const Node& node : graph.nodes) {
+    if (node.op != Op::spmv || graph[node.operands[1]].op != Op::input) continue;
+    const std::string& name = graph.inputs[graph[node.operands[1]].attrs[0]].name;
+    signature.columns.emplace(name, graph[node.operands[3]].type.shape[0]);
+  }
+  return signature;
+}
+
+Arrays read_inputs(const fs::path& path, const std::optional<std::string>& given_name, const Signature& signature) {
+  const InputTypes& types = signature.types;
   const std::string name = given_name.value_or(input_name(path));
   const bool is_input = types.contains(name);
   const bool unprefixed = !types.contains(name + "_indptr") && types.contains("indptr");
@@ -131,12 +152,15 @@ Arrays read_inputs(const fs::path& path, const std::optional<std::string>& given
   const bool by_columns = !given_name && !types.empty() && !is_input && !types.contains(name + "_indptr");
   return reading(path, [&] {
     Contents contents = read_contents(path, wanted, by_columns ? &types : nullptr);
-    if (auto* arrays = std::get_if<Arrays>(&contents); arrays != nullptr && !given_name) return std::move(*arrays);
+    if (auto* arrays = std::get_if<Arrays>(&contents); arrays != nullptr && !given_name) {
+      arrays->erase(kStructureOutput);
+      return std::move(*arrays);
+    }
     if (auto* matrix = std::get_if<Sparse>(&contents); matrix != nullptr && !is_input) {
-      return sparse_inputs(std::move(*matrix), prefix, types);
+      return sparse_inputs(std::move(*matrix), prefix, signature);
     }
     Array array = one_array(std::move(contents), wanted);
-    if (!is_input && types.contains(name + "_indptr")) return sparse_inputs(without_zeros(array), prefix, types);
+    if (!is_input && types.contains(name + "_indptr")) return sparse_inputs(without_zeros(array), prefix, signature);
     return one_input(name, std::move(array));
   });
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "arrays/text.h"
+#include "graph/graph.h"
 
 namespace loomsplit::arrays {
 
@@ -11,9 +12,21 @@ Array read_array(const std::filesystem::path& path, const Wanted& wanted = {});
 /// A table's columns of numbers, by the names in its header.
 Arrays read_columns(const std::filesystem::path& path);
 
+/// The output that tells Python how the others nest.
+constexpr const char* kStructureOutput = "__structure__";
+
+/// What a graph asks of its inputs.
+struct Signature {
+  InputTypes types;
+  std::map<std::string, int64_t> columns;  ///< Of each sparse matrix, by the name of its `indices`.
+};
+
+Signature signature_of(const Graph& graph);
+
 /// The inputs that a file gives: each array of an archive, a sparse matrix's three, a table's columns, or else one.
 /// Without a `name`, the file's own is used.
-Arrays read_inputs(const std::filesystem::path& path, const std::optional<std::string>& name, const InputTypes& types);
+Arrays read_inputs(const std::filesystem::path& path, const std::optional<std::string>& name,
+                   const Signature& signature);
 
 /// The file's name, without extensions.
 std::string input_name(const std::filesystem::path& path);

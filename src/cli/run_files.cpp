@@ -53,8 +53,7 @@ Inputs read_inputs(const std::vector<std::string>& specifications, const Graph& 
     require(!inputs.arrays.contains(name) && !inputs.handles.contains(name), "the input `{}` is given twice", name);
     return name;
   };
-  arrays::InputTypes types;
-  for (const auto& [name, node] : graph.inputs) types.emplace(name, graph[node].type);
+  const arrays::Signature signature = arrays::signature_of(graph);
   for (const std::string& text : specifications) {
     // A file's own name may hold a `=`, as in "dt=0.1.npz".
     const size_t equals = std::filesystem::exists(text) ? text.npos : text.find('=');
@@ -63,9 +62,9 @@ Inputs read_inputs(const std::vector<std::string>& specifications, const Graph& 
     if (auto handle = name ? parse_handle(source) : std::nullopt) {
       inputs.handles[fresh(*name)] = *std::move(handle);
     } else if (name && arrays::is_number(source)) {
-      inputs.arrays.emplace(fresh(*name), scalar_input(*name, source, types));
+      inputs.arrays.emplace(fresh(*name), scalar_input(*name, source, signature.types));
     } else {
-      for (auto& [key, array] : arrays::read_inputs(source, name, types)) {
+      for (auto& [key, array] : arrays::read_inputs(source, name, signature)) {
         inputs.arrays.emplace(fresh(key), std::move(array));
       }
     }
@@ -112,6 +111,7 @@ void save_outputs(const Context& context, const arrays::Arrays& outputs, const s
   summary["out"] = path.string();
   summary["outputs"] = Json::object();
   for (const auto& [name, array] : outputs) {
+    if (name == arrays::kStructureOutput) continue;
     summary["outputs"][name] = api::to_json(array.type);
     const std::string value =
         array.type.shape.empty() ? " = " + format_element(array.type.dtype, array.data.data()) : "";

@@ -27,10 +27,11 @@ void GraphBuilder::set_device(int64_t device) {
   device_ = static_cast<int32_t>(device);
 }
 
-NodeId GraphBuilder::input(std::string_view name, const Type& type) {
+NodeId GraphBuilder::input(std::string_view name, const Type& type, std::optional<int64_t> columns) {
   validate_name(name);
   validate(type);
   const NodeId node = add_node(Op::input, type, {}, {std::ssize(graph_.inputs)});
+  if (columns) graph_[node].attrs.push_back(*columns);
   graph_.inputs.push_back({std::string(name), node});
   return node;
 }

@@ -28,7 +28,8 @@ class GraphBuilder {
   /// The user's "file:line" for the nodes that follow.
   void set_source(std::string_view place) { source_ = intern(place); }
 
-  NodeId input(std::string_view name, const Type& type);
+  /// `columns` is for the `indices` of a sparse matrix.
+  NodeId input(std::string_view name, const Type& type, std::optional<int64_t> columns = {});
   /// Equal constants share one node, which every region sees.
   NodeId constant(const Type& type, ByteView data);
   NodeId scalar(double value) { return scalar(DType::float64, &value); }

@@ -19,7 +19,7 @@ using Attrs = absl::InlinedVector<int64_t, 4>;
 enum class Op : uint8_t {
   // clang-format off
   // Structure. These have no kernel.
-  input,     ///< [index in Graph::inputs]
+  input,     ///< [index in Graph::inputs], and for a sparse matrix's `indices` perhaps its number of columns
   constant,  ///< [index in Graph::constants]
   param,     ///< [loop, position] A carried value, as the condition and the body see it.
   loop,      ///< (initial values...) [index in Graph::loops] Has no value of its own.

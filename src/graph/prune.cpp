@@ -86,6 +86,7 @@ class Copier {
         continue;
       }
       position = 0;
+      if (old.op == Op::input) to_[id].attrs.resize(1);  // A matrix's columns only serve to check what is supplied.
       if (old.op == Op::loop) copy_loop(from_.loops[old.attrs[0]], id);
       if (old.op == Op::branch) copy_branch(from_.branches[old.attrs[0]], id, nodes.subspan(i + 1));
       if (old.op == Op::constant) {

@@ -21,10 +21,11 @@ void validate_names(const std::vector<Named>& items, std::string_view what) {
   }
 }
 
-/// The entry of `table` that the node's only attribute names.
+/// The entry of `table` that the node's first attribute names. Only an input may have a second.
 template <class Entry>
 const Entry& entry_of(const Node& node, const std::vector<Entry>& table) {
-  require(node.attrs.size() == 1 && node.attrs[0] >= 0 && node.attrs[0] < std::ssize(table),
+  const bool has_columns = node.op == Op::input && node.attrs.size() == 2 && node.attrs[1] >= 0;
+  require((node.attrs.size() == 1 || has_columns) && node.attrs[0] >= 0 && node.attrs[0] < std::ssize(table),
           "a {} node refers to an entry that doesn't exist", name_of(node.op));
   return table[node.attrs[0]];
 }

@@ -1,7 +1,5 @@
 """What a first attempt reaches for, and what it is told if that isn't there."""
 
-import dataclasses
-
 import numpy as np
 import pytest
 import scipy.sparse
@@ -71,7 +69,7 @@ def test_unravelling_an_index_out_of_range():
         (lambda x: ls.log(x, "x"), "the name in ls.log"),
         (lambda x: ls.while_loop(lambda k, x: k < 3, lambda k, x: (k + 1, x), (0, x)), r"function of \(state\)"),
         (lambda x: ls.fori_loop(0, 3, lambda x: x, x), r"function of \(i, state\)"),
-        (lambda x: ls.fori_loop(0, 3, lambda i, s: s, dataclasses.make_dataclass("State", ["x"])(x)), "NamedTuple"),
+        (lambda x: setattr(x, "shape", (3, 1)), "x.reshape"),
         (lambda x: ls.trace(np.sum, x), "inputs need names"),
     ],
 )

@@ -44,7 +44,7 @@ def tile(x: ArrayLike, reps: Ints) -> Array:
     shape, counts = (1,) * (len(counts) - array.ndim) + array.shape, (1,) * (array.ndim - len(counts)) + counts
     spaced = reshape(array, [n for size in shape for n in (1, size)])
     copies = broadcast_to(spaced, [n for pair in zip(counts, shape) for n in pair])
-    return reshape(copies, [count * size for count, size in zip(counts, shape)])
+    return reshape(copies, [count * size for count, size in zip(counts, shape)]).copy()
 
 
 def repeat(x: ArrayLike, repeats: Ints, axis: int | None = None) -> Array:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeAlias
 
+from .._dtypes import DType
 from ..errors import Invalid
 
 DEFAULT_WINDOW = 32
@@ -34,6 +35,13 @@ class Rule(NamedTuple):
     raw: Container[int] = ()
 
 
+class Declared(NamedTuple):
+    """The type that the framework gives a result. `None` is unknown."""
+
+    dtype: DType | None
+    shape: tuple[int, ...] | None = None
+
+
 @dataclass(slots=True, eq=False)
 class Op:
     kind: str
@@ -44,6 +52,7 @@ class Op:
     options: dict[str, Any] = field(default_factory=dict)
     device: Any = None  # the framework's own name for it
     has_effect: bool = False
+    types: Sequence[Declared] = ()  # of its outputs
 
 
 class Block(NamedTuple):

@@ -9,10 +9,12 @@ import numpy as np
 
 import loomsplit as ls
 
+from .._array import type_name
 from .._dtypes import DType, NDArray
+from .._graph import trace_flat
 from .._tracing import current_trace
 from ..errors import Invalid, RunFailed
-from .program import Block, Branch, Loop, Op, Rule, Step, Value, needed_by, refuse_unsupported, walk
+from .program import Block, Branch, Declared, Loop, Op, Rule, Step, Value, needed_by, refuse_unsupported, walk
 
 # Enough for any shape or list of axes. A larger array is cheaper to compute than to store in the graph.
 _FOLDED_ELEMENTS = 64
@@ -66,7 +68,7 @@ def to_graph(
         replay.steps(program.steps)
         return {name: value.data for name, value in zip(outputs, program.results)}
 
-    return ls.trace(traced, **{name: like for name, (_, like) in inputs.items()})
+    return trace_flat(traced, {name: like for name, (_, like) in inputs.items()})
 
 
 def _call(rule: Rule, operands: Sequence[Any], options: Mapping[str, Any]) -> list[Any]:
@@ -87,7 +89,7 @@ def _folded(rule: Rule, operands: Sequence[NDArray], options: Mapping[str, Any])
         results.extend(_call(rule, operands, options))
         return {str(i): result for i, result in enumerate(results) if isinstance(result, ls.Array)}
 
-    graph = ls.trace(alone)
+    graph = trace_flat(alone, {})
     if any(isinstance(result, ls.Array) and result.size > _FOLDED_ELEMENTS for result in results):
         return None
     try:
@@ -95,6 +97,16 @@ def _folded(rule: Rule, operands: Sequence[NDArray], options: Mapping[str, Any])
     except RunFailed:
         return None  # It may lie in an arm that is never taken.
     return [computed.get(str(i), result) for i, result in enumerate(results)]
+
+
+def _expect_type(result: Any, declared: Declared) -> None:
+    """A rule that disagrees with the framework has computed something else, so the program is refused."""
+    if isinstance(result, ls.Array | np.ndarray):
+        dtype = result.dtype if declared.dtype is None else declared.dtype
+        shape = result.shape if declared.shape is None else declared.shape
+        if dtype != result.dtype or shape != result.shape:
+            found, wanted = type_name(result.dtype, result.shape), type_name(dtype, shape)
+            raise Invalid(f"it isn't supported for these operands: it would give {found}, and not {wanted}")
 
 
 def _whole(data: Any) -> Any:
@@ -154,6 +166,8 @@ class _Replay:
                     results = _call(op.rule, operands, op.options)
             if len(results) < len(op.outputs):
                 raise Invalid(f"it has no output {len(op.outputs) - 1}")
+            for result, declared in zip(results, op.types):
+                _expect_type(result, declared)
         except Invalid as error:
             raise _StepError(f"{op.kind} at {op.place}: {error}") from None
         for output, result in zip(op.outputs, results):

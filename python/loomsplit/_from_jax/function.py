@@ -8,39 +8,44 @@ import numpy as np
 
 import loomsplit as ls
 
-from .._arguments import text
-from .._dtypes import CODES, DTYPES, FLOAT64, INT32, INT64, PYTHON_SCALARS
+from .._dtypes import CODES, FLOAT64, INT32, INT64, PYTHON_SCALARS
 from .._foreign.program import Block, Op, Rule, Step, Value, values
 from .._foreign.replay import collector_paused, to_graph
-from .._graph import _type_of
-from .._inputs import flat_inputs, map_arguments
+from .._inputs import argument_type, map_arguments
+from .._outputs import flat_outputs
 from .._sharding import is_sparse
-from ..errors import InvalidType
+from ..errors import Invalid, InvalidType
 from .jaxpr import inline
 
 
-def _refuse_sparse(name: str, value: Any) -> None:
-    if is_sparse(value):
-        raise InvalidType(f"the input {name!r}: JAX can't take a SciPy matrix; use ls.trace, or a BCOO in the function")
+def _as_output(name: str, value: Any) -> Any:
+    try:
+        return jax.numpy.asarray(value)
+    except (TypeError, ValueError):
+        raise InvalidType(f"the output {name!r} must be an array or a number, but is {type(value).__name__}") from None
 
 
-def import_function(fn: Callable[..., Mapping[str, Any]], arguments: Mapping[str, Any]) -> ls.Graph:
-    map_arguments(_refuse_sparse, arguments)
-    arrays, declared = flat_inputs(arguments, {}), {}
-    for name, value in arrays.items():
-        if type(value) not in PYTHON_SCALARS:
-            code, shape = _type_of(name, value)
-            declared[name] = ls.ArrayType(shape, DTYPES[code])
+def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.Graph:
+    arrays: dict[str, Any] = {}
+    declared: dict[str, ls.ArrayType] = {}
     names: list[str] = []
+
+    def declare(name: str, value: Any) -> None:
+        if is_sparse(value):
+            raise InvalidType(f"the input {name!r}: JAX can't take a SciPy matrix; use ls.trace, or close over a BCOO")
+        if name in arrays:
+            raise Invalid(f"two inputs are named {name!r}")
+        arrays[name] = value
+        if type(value) not in PYTHON_SCALARS:
+            declared[name] = argument_type(name, value)
 
     def flat(*tracers: Any) -> list[Any]:
         by_name = dict(zip(arrays, tracers))
-        outputs = fn(**map_arguments(lambda name, _: by_name[name], arguments))
-        if not isinstance(outputs, Mapping):
-            raise InvalidType(f"a traced function must return a dict of outputs, not {type(outputs).__name__}")
-        names.extend(text(name, "an output's name") for name in outputs)
-        return [jax.numpy.asarray(value) for value in outputs.values()]
+        outputs = flat_outputs(fn(**map_arguments(lambda name, _: by_name[name], arguments)))
+        names.extend(outputs)
+        return [_as_output(name, value) for name, value in outputs.items()]
 
+    map_arguments(declare, arguments)
     with jax.enable_x64(jax.config.jax_enable_x64 or any(like.dtype == FLOAT64 for like in declared.values())):
         examples = [jax.ShapeDtypeStruct(*declared[name]) if name in declared else x for name, x in arrays.items()]
         traced = jax.make_jaxpr(flat)(*examples)

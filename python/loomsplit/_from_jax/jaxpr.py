@@ -13,9 +13,9 @@ from jax.extend.core import ClosedJaxpr, Literal
 import loomsplit as ls
 
 from .._dtypes import CODES
-from .._foreign.program import DEFAULT_WINDOW, Block, Branch, Loop, Op, Rule, Step, Value, values
+from .._foreign.program import DEFAULT_WINDOW, Block, Branch, Declared, Loop, Op, Rule, Step, Value, values
 from .._tracing import _place
-from .primitives import rule_for
+from .primitives import options_for, rule_for
 
 _JAX_FOLDER = os.path.dirname(jax.__file__) + os.sep
 _SUMMARY = re.compile(r"(.*?):(\d+)(?::\d+)? \(.*\)")
@@ -49,6 +49,11 @@ def _constant(data: Any, atom: Any) -> Value:
     return Value(np.asarray(data, np.int64 if dtype == np.uint32 else dtype))
 
 
+def _declared(like: Any) -> Declared:
+    dtype = getattr(like, "dtype", None)
+    return Declared(dtype if dtype in CODES else None, getattr(like, "shape", None))
+
+
 def _source_line(equation: Any) -> str:
     found = _SUMMARY.fullmatch(source_info_util.summarize(equation.source_info))
     return _place(found[1], int(found[2])) if found else "jax"
@@ -78,7 +83,9 @@ class _Equation:
         if kind == "cond":
             return self.switch(inputs[0], inputs[1:], range(len(self.params["branches"])), self.steps)
         outputs, has_effect = values(len(self.equation.outvars)), bool(self.equation.effects)
-        self.steps.append(Op(*rule_for(self.equation), inputs, outputs, self.place, self.params, has_effect=has_effect))
+        (kind, rule), types = rule_for(self.equation), [_declared(var.aval) for var in self.equation.outvars]
+        options = options_for(self.equation)
+        self.steps.append(Op(kind, rule, inputs, outputs, self.place, options, has_effect=has_effect, types=types))
         return outputs
 
     def call(self, function: Any, inputs: list[Value]) -> list[Value]:

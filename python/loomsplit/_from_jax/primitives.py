@@ -90,30 +90,34 @@ def _running(combine: arithmetic.Combine) -> Rule:
     return Rule(functools.partial(arithmetic.running, combine))
 
 
-def _dot_general(a: Array, b: Array, dimension_numbers: Any, preferred_element_type: Any, **_: Any) -> Array:
-    dtype = np.promote_types(a.dtype, b.dtype) if preferred_element_type is None else preferred_element_type
+def _dot_general(a: Array, b: Array, dimension_numbers: Any, dtype: DType, **_: Any) -> Array:
+    if a.dtype == b.dtype != dtype and not np.can_cast(a.dtype, dtype):
+        return _convert(_dot_general(a, b, dimension_numbers, a.dtype), dtype)
+    a, b = _convert(a, dtype), _convert(b, dtype)
     (a_inner, b_inner), (a_batch, b_batch) = dimension_numbers
     a_free = [axis for axis in range(a.ndim) if axis not in (*a_batch, *a_inner)]
     b_free = [axis for axis in range(b.ndim) if axis not in (*b_batch, *b_inner)]
 
     def as_matrices(x: Array, batch: Sequence[int], *groups: Sequence[int]) -> Array:
         sizes = [x.shape[axis] for axis in batch] + [math.prod(x.shape[axis] for axis in group) for group in groups]
-        return x.astype(dtype).transpose([*batch, *groups[0], *groups[1]]).reshape(sizes)
+        return x.transpose([*batch, *groups[0], *groups[1]]).reshape(sizes)
 
     if a.ndim == b.ndim == len(a_inner) == 1:
-        return a.astype(dtype) @ b.astype(dtype)
+        return a @ b
     result = as_matrices(a, a_batch, a_free, a_inner) @ as_matrices(b, b_batch, b_inner, b_free)
     return result.reshape([*result.shape[:-2], *(a.shape[axis] for axis in a_free), *(b.shape[i] for i in b_free)])
 
 
-def _sparse_dot(data: Array, indices: Array, dense: Array, dimension_numbers: Any, lhs_spinfo: Any, **_: Any) -> Array:
+def _sparse_dot(
+    data: Array, indices: Array, dense: Array, dimension_numbers: Any, lhs_spinfo: Any, dtype: DType, **_: Any
+) -> Array:
     """A BCOO matrix times an array. Entries out of range are padding."""
     (inner, dense_inner), (batch, _batch) = dimension_numbers
     if batch or len(inner) != 1 or data.ndim != 1 or indices.shape != (len(data), 2):
         raise Invalid("the sparse operand must be one matrix, with no batch or dense axes")
     rows, columns = indices[:, 1 - inner[0]], indices[:, inner[0]]
     height, width = lhs_spinfo.shape[1 - inner[0]], lhs_spinfo.shape[inner[0]]
-    others = range(1, dense.ndim)
+    data, dense, others = _convert(data, dtype), _convert(dense, dtype), range(1, dense.ndim)
     terms = ls.expand_dims(data, others) * ls.moveaxis(dense, dense_inner[0], 0)[ls.minimum(columns, width - 1)]
     return ls.segment_sum(terms, ls.where((rows < height) & (columns < width), rows, height), height + 1)[:height]
 
@@ -257,6 +261,14 @@ _UINT32_RULES = {
     ("add", "uint32", "uint32", "uint32"): _without_parameters(lambda a, b: _low_bits(a + b)),
     ("div", "uint32", "uint32", "uint32"): _without_parameters(lambda a, b: _low_bits(_divide(a, b))),
 }
+
+
+def options_for(equation: Any) -> dict[str, Any]:
+    """Products of mixed dtypes follow XLA's rules and not NumPy's, so their rules are told the result's dtype."""
+    options = dict(equation.params)
+    if equation.primitive.name in ("dot_general", "bcoo_dot_general"):
+        options["dtype"] = equation.outvars[0].aval.dtype
+    return options
 
 
 def rule_for(equation: Any) -> tuple[str, Rule | None]:

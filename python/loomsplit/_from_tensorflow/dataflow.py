@@ -12,7 +12,7 @@ import tensorflow as tf
 import loomsplit as ls
 
 from .._dtypes import CODES
-from .._foreign.program import Block, Branch, Loop, Op, Rule, Step, Value, values
+from .._foreign.program import Block, Branch, Declared, Loop, Op, Rule, Step, Value, values
 from ..errors import Invalid
 from .nodes import Library, Node, Tensor
 from .operations import rule_for
@@ -213,8 +213,11 @@ class Dataflow:
         # An Assert's other inputs only make up its message.
         inputs, outputs = inputs[:1] if kind == "Assert" else inputs, values(node.output_count)
         has_effect = kind == "Assert" or (rule is None and node.is_awaited and node.is_stateful)
-        device = self.device_of(node) or None
-        steps.append(Op(description, rule, inputs, outputs, self.place(node), {"node": node}, device, has_effect))
+        # Such an operation's handle and flow both stand for its stack here.
+        is_typed = rule is not None and not kind.startswith("TensorArray")
+        types = [Declared(dtype if dtype in CODES else None) for dtype in node.output_dtypes()] if is_typed else []
+        device, place = self.device_of(node) or None, self.place(node)
+        steps.append(Op(description, rule, inputs, outputs, place, {"node": node}, device, has_effect, types))
         return outputs
 
     def add(self, node: Node, steps: list[Step], function: Callable[..., Any], operand: Value) -> Value:

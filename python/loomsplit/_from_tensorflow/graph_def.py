@@ -8,10 +8,9 @@ import tensorflow as tf
 import loomsplit as ls
 
 from .._arguments import text
-from .._dtypes import DTYPES
 from .._foreign.program import Block, Step, Value
 from .._foreign.replay import collector_paused, to_graph
-from .._graph import _type_of
+from .._inputs import argument_type
 from ..errors import Invalid, InvalidType
 from .dataflow import Dataflow
 from .nodes import Library, Node, Tensor, numpy_dtype, parse_tensor, reachable
@@ -55,10 +54,10 @@ def _input_type(name: str, proto: Any, types: Mapping[str, Any]) -> ls.ArrayType
     declared = tf.TensorShape(proto.attr["shape"].shape if is_placeholder and "shape" in proto.attr else None)
     dtype = numpy_dtype(proto.attr["dtype"].type) if is_placeholder else None
     if name in types:
-        code, shape = _type_of(name, types[name])
-        if not declared.is_compatible_with(shape) or (dtype is not None and dtype != DTYPES[code]):
-            raise InvalidType(f"the input {name!r} is {dtype} of shape {declared}, not {DTYPES[code]} of shape {shape}")
-        return ls.ArrayType(shape, DTYPES[code])
+        shape, given = argument_type(name, types[name])
+        if not declared.is_compatible_with(shape) or (dtype is not None and dtype != given):
+            raise InvalidType(f"the input {name!r} is {dtype} of shape {declared}, not {given} of shape {shape}")
+        return ls.ArrayType(shape, given)
     if dtype is None or not declared.is_fully_defined():
         raise Invalid(f"the input {name!r} has the shape {declared}; give its sizes with types={{{name!r}: array}}")
     return ls.ArrayType(tuple(declared), dtype)

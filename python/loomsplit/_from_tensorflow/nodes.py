@@ -1,7 +1,7 @@
 """Nodes, their attributes, and the functions that they call."""
 
 import functools
-from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -59,6 +59,14 @@ class Node:
 
     def type_attributes(self) -> tuple[str, ...]:
         return _type_attributes(self.kind)
+
+    def output_dtypes(self) -> Iterator[DType]:
+        for output in definition(self.kind).output_arg:
+            if output.type_list_attr:
+                yield from map(numpy_dtype, self.attr(output.type_list_attr).list.type)
+            else:
+                dtype = numpy_dtype(self.attr(output.type_attr).type if output.type_attr else output.type)
+                yield from [dtype] * (self.attr(output.number_attr).i if output.number_attr else 1)
 
     def dtype_name(self, name: str) -> str:
         return str(tf.as_dtype(self.attr(name).type).name)

@@ -24,11 +24,20 @@ class Sharded(Array):
     depth = 0  # how many views lie between this array and stored parts
 
     def __init__(self, dtype: DType, shape: Shape, layout: Layout, parts: Sequence[Array] = ()) -> None:
-        self.trace, self.dtype, self.shape, self.weak, self.layout = current_trace(), dtype, shape, False, layout
+        self.trace, self.dtype, self._shape, self.weak, self.layout = current_trace(), dtype, shape, False, layout
         self.axis, self.split = layout
         self.held = self.split  # where the rows lie before any is moved
         self.key = object()
         self._parts = parts
+        self.own_memory()
+
+    def copy(self) -> Sharded:
+        self.expect_trace(current_trace())
+        other = object.__new__(type(self))
+        vars(other).update(vars(self))
+        other.trace, other.dtype, other._shape, other.weak = self.trace, self.dtype, self.shape, False
+        other.own_memory()
+        return other
 
     @staticmethod
     def of(parts: Sequence[Array], layout: Layout) -> Sharded:

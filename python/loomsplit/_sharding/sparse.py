@@ -1,14 +1,14 @@
 """SciPy's sparse matrices times arrays. Unless it is an input, the matrix becomes constants of the graph."""
 
 import hashlib
-import sys
 from collections.abc import Callable, Hashable, Sequence
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
 from .._array import Array, ArrayLike, asarray, convert
-from .._dtypes import BOOL, INT32, INT64, DType, NDArray, supported
+from .._dtypes import BOOL, INT32, INT64, NDArray, supported
+from .._scipy import as_csr, is_scipy_sparse
 from .._tracing import current_trace, device
 from ..errors import Invalid
 from .array import Sharded, cut, plain
@@ -24,6 +24,8 @@ class ShardedMatrix:
 
     def __init__(self, matrix: Any, devices: Sequence[int]) -> None:
         self.matrix: Any = matrix.matrix if isinstance(matrix, ShardedMatrix) else matrix
+        if is_scipy_sparse(matrix):
+            as_csr(matrix, np.promote_types(matrix.dtype, INT32))
         self.devices, self.shape, self.dtype = devices, matrix.shape, matrix.dtype
 
     @property
@@ -49,9 +51,7 @@ class ShardedMatrix:
 
 
 def is_sparse(value: Any) -> bool:
-    """SciPy is optional. Whoever has one of its matrices has imported it."""
-    scipy_sparse = sys.modules.get("scipy.sparse")
-    return scipy_sparse is not None and (isinstance(value, ShardedMatrix | SparseInput) or scipy_sparse.issparse(value))
+    return isinstance(value, ShardedMatrix | SparseInput) or is_scipy_sparse(value)
 
 
 def _once(key: Hashable, make: Callable[[], T]) -> T:
@@ -69,15 +69,6 @@ def _digest(*arrays: NDArray) -> Hashable:
 
 def _pattern_key(matrix: Any) -> Hashable:
     return matrix.shape, _digest(matrix.indptr, matrix.indices)
-
-
-def as_csr(matrix: Any, dtype: DType) -> Any:
-    try:
-        csr = sys.modules["scipy.sparse"].csr_matrix(matrix, dtype=dtype)
-        csr.check_format()
-    except ValueError as error:
-        raise Invalid(f"the sparse matrix is malformed: {error}") from None
-    return csr
 
 
 class _Rows(NamedTuple):

@@ -79,7 +79,7 @@ class SparseInput:
             return ls.segment_sum(ls.where(on_it, rows.data, False), ids, len(rows.starts) - 1)
 
         if split is None:
-            return self._once("diagonal", None, lambda: of(None)[:min(self.shape)])
+            return self._once("diagonal", None, lambda: of(None)[:min(self.shape)]).copy()
         parts = [self._once("diagonal", span, lambda: of(span)) for span in self._row_split(split).spans()]
         return Sharded.of(parts, Layout(0, self._row_split(split)))[:min(self.shape)]
 

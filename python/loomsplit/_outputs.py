@@ -1,0 +1,108 @@
+"""How a function's result maps to a graph's outputs, and back.
+
+Each leaf is an output that is named by its path. Unless the result is a plain dict of arrays, one more output holds its
+structure, so that it reaches whoever gets the outputs. docs/graph-format.md describes it.
+"""
+
+import ast
+import collections
+import dataclasses
+import functools
+import json
+import sys
+import weakref
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+
+from . import _core
+from ._dtypes import NDArray
+from ._inputs import is_list_of_numbers
+from ._nest import build, child_name, children, is_record
+from .errors import Invalid, InvalidType
+
+STRUCTURE = _core.STRUCTURE_OUTPUT
+
+_CONTAINERS: dict[str, type] = {
+    "None": type(None), "list": list, "tuple": tuple, "OrderedDict": collections.OrderedDict, "dict": dict,
+}
+
+# A class that is defined in a function can't be found by its name.
+_traced_classes: weakref.WeakValueDictionary[tuple[str, str, tuple[str, ...]], type] = weakref.WeakValueDictionary()
+
+
+def _literal(key: Any) -> str:
+    text = repr(key.item() if isinstance(key, np.generic) else key)
+    try:
+        ast.literal_eval(text)
+    except (ValueError, SyntaxError):
+        raise InvalidType(f"an output's key must be a string, a number or a tuple of those, but is {text}") from None
+    return text
+
+
+def flat_outputs(result: Any) -> dict[str, Any]:
+    """The outputs by name."""
+    if result is None or children(result) is None:
+        found = type(result).__name__
+        raise InvalidType(f"a traced function must return a dict of outputs, or another nest, not {found}")
+    outputs: dict[str, Any] = {}
+
+    def describe(name: str, nest: Any) -> Any:
+        items = None if nest is not result and is_list_of_numbers(nest) else children(nest)
+        if items is None:
+            if name in outputs or name == STRUCTURE:
+                raise Invalid(f"two outputs are named {name!r}")
+            outputs[name] = nest
+            return name
+        parts, kind = [[_literal(key), describe(child_name(name, key), x)] for key, x in items.items()], type(nest)
+        if not is_record(kind):
+            base = next((word for word, container in _CONTAINERS.items() if isinstance(nest, container)), "dict")
+            return {"kind": base, "items": parts}
+        _traced_classes[kind.__module__, kind.__qualname__, tuple(items)] = kind
+        base = "namedtuple" if isinstance(nest, tuple) else "dataclass"
+        return {"kind": base, "items": parts, "module": kind.__module__, "class": kind.__qualname__}
+
+    structure = describe("", result)
+    if structure != {"kind": "dict", "items": [[repr(name), name] for name in outputs]}:
+        text = json.dumps(structure, separators=(",", ":")).encode()
+        outputs[STRUCTURE] = np.frombuffer(text + b" " * (-len(text) % 4), "<i4")
+    return outputs
+
+
+@functools.cache
+def _stand_in(kind: str, name: str, fields: tuple[str, ...]) -> type:
+    name = name.rpartition(".")[2]
+    return collections.namedtuple(name, fields) if kind == "namedtuple" else dataclasses.make_dataclass(name, fields)
+
+
+def _record_class(kind: str, module: str, name: str, fields: tuple[str, ...]) -> type:
+    """The class itself, if this process has it. A graph may come from anyone, so nothing is imported or called."""
+    if traced := _traced_classes.get((module, name, fields)):
+        return traced
+    found: Any = sys.modules.get(module)
+    for part in name.split("."):
+        found = getattr(found, "__dict__", {}).get(part)
+    if isinstance(found, type) and is_record(found):
+        declared = getattr(found, "_fields", None) or tuple(field.name for field in dataclasses.fields(found))
+        if declared == (fields if issubclass(found, tuple) else fields[: len(declared)]):
+            return found
+    return _stand_in(kind, name, fields)
+
+
+def nested_outputs(outputs: Mapping[str, NDArray]) -> Any:
+    """What the traced function returned, with these arrays as its leaves."""
+    if STRUCTURE not in outputs:
+        return outputs
+
+    def restore(part: Any) -> Any:
+        if isinstance(part, str):
+            return outputs[part]
+        items = {ast.literal_eval(key): restore(item) for key, item in part["items"]}
+        kind = _CONTAINERS.get(part["kind"]) or _record_class(part["kind"], part["module"], part["class"], tuple(items))
+        return build(kind, items)
+
+    try:
+        return restore(json.loads(outputs[STRUCTURE].tobytes()))
+    except (ValueError, TypeError, KeyError, SyntaxError, AttributeError, RecursionError) as error:
+        raise Invalid(f"the output {STRUCTURE} doesn't describe the others: {error!r}") from None

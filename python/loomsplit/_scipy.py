@@ -1,0 +1,147 @@
+"""SciPy's sparse matrices: recognising, validating and converting them.
+
+SciPy's compiled code trusts a matrix's arrays, and crashes on wrong ones. So it never sees the user's object: a new
+one is made from its arrays, once they are checked. SciPy is optional; whoever has one of its matrices has imported it.
+"""
+
+import itertools
+import sys
+from collections.abc import Callable, Mapping, Sequence
+from types import FrameType
+from typing import Any
+
+import numpy as np
+
+from ._arguments import Shape
+from ._conversion import to_numpy
+from ._dtypes import INT32, INT64, DType, NDArray, supported
+from .errors import Invalid
+
+
+def is_scipy_sparse(value: Any) -> bool:
+    sparse = sys.modules.get("scipy.sparse")
+    return sparse is not None and bool(sparse.issparse(value))
+
+
+def opaque_operand(frame: FrameType | None) -> NDArray | None:
+    """What NumPy must make of a traced `x`, if `frame` is at work on a sparse `A @ x`, for SciPy to leave that to `x`.
+
+    The operators give way to one opaque object. A `dot` refuses that, and otherwise goes on to `@`.
+    """
+    while frame is not None and frame.f_globals.get("__name__", "").partition(".")[0] == "scipy":
+        if (method := frame.f_code.co_name) in ("__matmul__", "__mul__", "dot"):
+            if is_scipy_sparse(frame.f_locals.get("self")):
+                return np.empty(0 if method == "dot" else (), object)
+        frame = frame.f_back
+    return None
+
+
+def as_csr(matrix: Any, dtype: DType | None = None) -> Any:
+    """A valid `csr_matrix`, which may share the matrix's memory. A CSR matrix's entries keep their order."""
+    if len(matrix.shape) != 2:
+        raise Invalid(f"a sparse matrix must have two axes, but its shape is {matrix.shape}")
+    if matrix.format not in _REBUILDERS:
+        raise Invalid(f"the sparse format {matrix.format!r} is not supported; convert the matrix with tocsr()")
+    rebuild, sparse = _REBUILDERS[matrix.format], sys.modules["scipy.sparse"]
+    return rebuild(sparse, matrix, supported(matrix.dtype if dtype is None else dtype)).tocsr()
+
+
+def csr_inputs(name: str, csr: Any, dtypes: Mapping[str, DType]) -> dict[str, NDArray]:
+    """Named as a Matrix Market file's are. Indices take the graph's dtype, if there is one that holds them."""
+    inputs = {}
+    for part in ("indptr", "indices"):
+        dtype = INT32 if max(csr.nnz, csr.shape[1]) < 2**31 and dtypes.get(f"{name}_{part}") != INT64 else INT64
+        inputs[f"{name}_{part}"] = np.asarray(getattr(csr, part), dtype)
+    return {**inputs, f"{name}_data": csr.data}
+
+
+def _expect(condition: Any, otherwise: str) -> None:
+    if not condition:
+        raise Invalid(f"the sparse matrix is malformed: {otherwise}")
+
+
+def _values(data: Any, ndim: int, dtype: DType) -> NDArray:
+    array = to_numpy(data)
+    _expect(array.ndim == ndim and array.dtype.kind in "biuf", f"its data must be real numbers, with ndim {ndim}")
+    return np.asarray(array, dtype, order="C")
+
+
+def _integers(numbers: Any, what: str, count: int) -> NDArray:
+    array = to_numpy(numbers)
+    _expect(array.shape == (count,) and (array.dtype.kind in "iu" or not count), f"its {what} must be {count} integers")
+    return array
+
+
+def _indices(numbers: Any, what: str, count: int, end: int) -> NDArray:
+    array = _integers(numbers, what, count)
+    _expect(not count or 0 <= array.min() and array.max() < end, f"its {what} must be from 0 to {end - 1}")
+    return np.asarray(array, INT32 if end < 2**31 else INT64, order="C")
+
+
+def _compressed(data: NDArray, indices: Any, indptr: Any, lines: int, width: int) -> tuple[NDArray, NDArray, NDArray]:
+    """SciPy allows unused room after the last entry."""
+    starts = _indices(indptr, "indptr", lines + 1, len(data) + 1)
+    _expect(starts[0] == 0 and (starts[:-1] <= starts[1:]).all(), "its indptr must rise from 0")
+    used = int(starts[-1])
+    return data[:used], _indices(_integers(indices, "indices", len(data))[:used], "indices", used, width), starts
+
+
+def _from_csr(sparse: Any, matrix: Any, dtype: DType) -> Any:
+    arrays = _compressed(_values(matrix.data, 1, dtype), matrix.indices, matrix.indptr, *matrix.shape)
+    return sparse.csr_matrix(arrays, matrix.shape)
+
+
+def _from_csc(sparse: Any, matrix: Any, dtype: DType) -> Any:
+    arrays = _compressed(_values(matrix.data, 1, dtype), matrix.indices, matrix.indptr, *matrix.shape[::-1])
+    return sparse.csc_matrix(arrays, matrix.shape)
+
+
+def _from_bsr(sparse: Any, matrix: Any, dtype: DType) -> Any:
+    blocks, (rows, columns) = _values(matrix.data, 3, dtype), matrix.shape
+    _, height, width = blocks.shape
+    _expect(height and width and rows % height == columns % width == 0, "its blocks must tile it")
+    arrays = _compressed(blocks, matrix.indices, matrix.indptr, rows // height, columns // width)
+    return sparse.bsr_matrix(arrays, matrix.shape)
+
+
+def _entries(sparse: Any, data: NDArray, rows: Any, columns: Any, shape: Shape) -> Any:
+    places = _indices(rows, "rows", len(data), shape[0]), _indices(columns, "columns", len(data), shape[1])
+    return sparse.coo_matrix((data, places), shape)
+
+
+def _from_coo(sparse: Any, matrix: Any, dtype: DType) -> Any:
+    return _entries(sparse, _values(matrix.data, 1, dtype), matrix.row, matrix.col, matrix.shape)
+
+
+def _from_dok(sparse: Any, matrix: Any, dtype: DType) -> Any:
+    keys = list(matrix.keys())
+    _expect(all(isinstance(key, tuple) and len(key) == 2 for key in keys), "its keys must be pairs")
+    data = _values(list(matrix.values()), 1, dtype)
+    return _entries(sparse, data, [key[0] for key in keys], [key[1] for key in keys], matrix.shape)
+
+
+def _lengths(lists: Sequence[Any]) -> list[int]:
+    _expect(all(isinstance(row, list) for row in lists), "its rows and data must be lists")
+    return list(map(len, lists))
+
+
+def _from_lil(sparse: Any, matrix: Any, dtype: DType) -> Any:
+    counts = _lengths(matrix.rows)
+    _expect(counts == _lengths(matrix.data), "each row must have as many values as columns")
+    data, columns = (list(itertools.chain.from_iterable(lists)) for lists in (matrix.data, matrix.rows))
+    arrays = _compressed(_values(data, 1, dtype), columns, np.cumsum([0, *counts]), *matrix.shape)
+    return sparse.csr_matrix(arrays, matrix.shape)
+
+
+def _from_dia(sparse: Any, matrix: Any, dtype: DType) -> Any:
+    diagonals, (rows, columns) = _values(matrix.data, 2, dtype), matrix.shape
+    offsets = _integers(matrix.offsets, "offsets", len(diagonals))
+    _expect(len(np.unique(offsets)) == len(offsets), "its offsets must differ")
+    inside = (-rows < offsets) & (offsets < columns)
+    return sparse.dia_matrix((diagonals[inside], offsets[inside]), matrix.shape)
+
+
+_REBUILDERS: dict[str, Callable[[Any, Any, DType], Any]] = {
+    "csr": _from_csr, "csc": _from_csc, "bsr": _from_bsr, "coo": _from_coo, "dok": _from_dok, "lil": _from_lil,
+    "dia": _from_dia,
+}

@@ -1,0 +1,220 @@
+"""NumPy's subclasses, pandas and SciPy. `make test` has Debian's, and `make test-frameworks` new ones."""
+
+import operator
+
+import numpy as np
+import pandas as pd
+import pytest
+import scipy.io
+import scipy.sparse as sp
+
+import loomsplit as ls
+
+V = np.array([1.0, 10, 100])
+DENSE = np.array([[1.0, 0, 3, 0], [0, 2, 0, 0]])
+FORMATS = ["csr", "csc", "coo", "bsr", "dia", "lil", "dok"]
+
+
+def local(fn, **inputs):
+    return ls.run_local(ls.trace(fn, **inputs), inputs)["y"]
+
+
+class Plain(np.ndarray):
+    pass
+
+
+class Metres(np.ndarray):
+    def __array_ufunc__(self, *args, **options):
+        return NotImplemented
+
+
+class HidesAMask:
+    def __array__(self, *args, **options):
+        return np.ma.masked_equal(V, 10)
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with ls.LocalCluster(workers=1) as started:
+        yield started
+
+
+@pytest.fixture(params=["example", "input", "constant", "cast", "state", "submitted", "upload"])
+def through(request):
+    """Gives a value back, after it has been through Loomsplit in one way."""
+
+    def run(value, like):
+        graph = ls.trace(lambda x: {"y": x}, x=like)
+        if request.param in ("submitted", "upload"):
+            client = request.getfixturevalue("cluster")
+            given = client.upload(value) if request.param == "upload" else value
+            return client.submit(graph, {"x": given}).result()["y"]
+        return {
+            "example": lambda: local(lambda x: {"y": ls.asarray(x)}, x=value),
+            "input": lambda: ls.run_local(graph, {"x": value})["y"],
+            "constant": lambda: local(lambda x: {"y": ls.where(True, value, x)}, x=like),
+            "cast": lambda: local(lambda: {"y": ls.asarray(value, like.dtype)}),
+            "state": lambda: local(lambda: {"y": ls.asarray(ls.fori_loop(0, 1, lambda i, s: s, value))}),
+        }[request.param]()
+
+    return run
+
+
+ORDINARY = {
+    "no element masked": (np.ma.masked_equal(V, -1), V),
+    "subclass": (V.view(Plain), V),
+    "big-endian": (V.astype(">f8"), V),
+    "rows": ([V, V], np.array([V, V])),
+    "series": (pd.Series(V, [5, 1, 3]), V),
+    "index": (pd.Index([1, 2]), np.array([1, 2])),
+    "nullable": (pd.Series([2**53 + 1, 2], dtype="Int64"), np.array([2**53 + 1, 2])),
+    "boolean": (pd.array([True, False]), np.array([True, False])),
+    "nan": (pd.Series([np.nan, 1]), np.array([np.nan, 1])),
+    "sparse series": (pd.Series(pd.arrays.SparseArray([np.nan, 1])), np.array([np.nan, 1])),
+    "categories": (pd.Series([7, 9, 7], dtype="category"), np.array([7, 9, 7])),
+    "frame": (pd.DataFrame(DENSE), DENSE),
+    "mixed frame": (pd.DataFrame({"a": [1, 2], "b": [0.5, 1], "c": [True, False]}), np.array([[1, .5, 1], [2, 1, 0]])),
+}
+LOSSY = {
+    "mask": (np.ma.masked_equal(V, 10), "masked elements"),
+    "masked rows": ([np.ma.masked_equal(V, 10)], "masked elements"),
+    "masked item": ([1.0, np.ma.masked, 2.0], "masked elements"),
+    "hidden mask": (HidesAMask(), "masked elements"),
+    "units": (V.view(Metres), "its own arithmetic"),
+    "NA": (pd.Series([1, None, 3], dtype="Int64"), "missing values"),
+    "NA in a frame": (pd.DataFrame({"a": pd.array([1.5, None])}), "missing values"),
+    "rounded ids": (pd.DataFrame({"id": [2**53 + 1], "x": [0.5]}), "would be rounded"),
+    "words": (pd.DataFrame({"x": [0.5], "note": ["1"]}), "expected numbers"),
+    "dates": (pd.Series(pd.to_datetime(["2020-01-01"])), "datetime64"),
+    "complex": (V * 1j, "complex128"),
+    "digits": (np.array(["1", "2"]), "<U1"),
+    "objects": (np.array([1.0, None]), "dtype object"),
+    "records": (np.rec.fromarrays([V, V]), "dtype"),
+}
+
+
+@pytest.mark.parametrize("name", ORDINARY)
+def test_an_ordinary_value_arrives(through, name):
+    value, wanted = ORDINARY[name]
+    got = through(value, np.zeros_like(wanted))
+    assert got.dtype == wanted.dtype
+    np.testing.assert_array_equal(got, wanted)
+
+
+@pytest.mark.parametrize("name", LOSSY)
+def test_a_value_that_would_lose_its_meaning_is_refused(through, name):
+    value, cause = LOSSY[name]
+    with pytest.raises(ls.Invalid, match=cause):
+        through(value, V)
+
+
+@pytest.mark.filterwarnings("ignore::PendingDeprecationWarning")
+def test_a_numpy_matrix_feeds_a_graph_but_is_not_traced():
+    m = np.matrix(np.eye(3))
+    assert (ls.run_local(ls.trace(lambda x: {"y": x}, x=np.eye(3)), {"x": m})["y"] == m).all()
+    for fn, x in [(lambda x: {"y": m * x}, V), (lambda x: {"y": m @ x}, V), (lambda x: {"y": x * x}, m)]:
+        with pytest.raises(ls.Invalid, match="np.matrix has other rules"):
+            ls.trace(fn, x=x)
+
+
+@pytest.mark.parametrize("value, cause", [([[1], [1, 2]], "NumPy can't|dtype object"), ([2**40], "out of range")])
+@pytest.mark.filterwarnings("ignore:Creating an ndarray from ragged")
+def test_a_wrong_list(value, cause):
+    with pytest.raises(ls.Invalid, match=cause):
+        ls.trace(lambda: {"y": ls.asarray(value, np.int32)})
+
+
+def test_an_error_inside_pandas_names_the_users_line():
+    with pytest.raises(ls.Invalid, match="at test_conversion.py"):
+        ls.trace(lambda x: {"y": pd.DataFrame(np.eye(3)).dot(x)}, x=V)
+
+
+@pytest.mark.parametrize("kind", ["matrix", "array"])
+@pytest.mark.parametrize("form", FORMATS)
+@pytest.mark.parametrize("dense", [DENSE, DENSE.astype(np.int32), DENSE > 0, 0 * DENSE], ids=["f", "i", "b", "zero"])
+def test_every_sparse_format_multiplies(dense, form, kind):
+    A, x, z = getattr(sp, f"{form}_{kind}")(dense), np.arange(1.0, 5), np.array([1.0, 10])
+
+    def products(A, x, z):
+        return {"y": np.concatenate([A @ x, A.dot(x), z @ A, A.T @ z, (A @ np.stack([x, x], 1)).ravel()])}
+
+    wanted = products(dense, x, z)["y"]
+    np.testing.assert_array_equal(local(products, A=A, x=x, z=z), wanted)
+    np.testing.assert_array_equal(local(lambda x, z: products(A, x, z), x=x, z=z), wanted)
+    np.testing.assert_array_equal(ls.run_local(ls.trace(lambda A: {"y": A}, A=dense), {"A": A})["y"], dense)
+
+
+def test_repeated_entries_add_up_and_the_matrix_is_left_alone():
+    coo = sp.coo_matrix((np.int8([100, 100, 1]), ([0, 0, 0], [2, 2, 0])), (1, 3))
+    csr = sp.csr_matrix((np.float32([100, 100, 1]), [2, 2, 0], [0, 3]), (1, 3))
+    for A in (coo, csr):
+        assert local(lambda x: {"y": A @ x}, x=V) == A @ V == 20001 and A.nnz == 3
+
+
+def put(index, value):
+    def change(array):
+        array[index] = value
+        return array
+
+    return change
+
+
+DAMAGE = [
+    *((form, part, change) for form in ("csr", "csc", "bsr") for part, change in [
+        ("indices", put(0, 2**30)), ("indices", put(0, -1)), ("indptr", put(1, 2**30)), ("indptr", put(1, -5)),
+        ("indptr", put(0, 1)), ("indptr", lambda a: a[:-1]), ("indices", lambda a: a[:-1]),
+        ("indices", lambda a: a + 0.5), ("data", lambda a: a[:-1]), ("data", lambda a: a[None]),
+    ]),
+    ("csr", "indptr", put(slice(1, 3), [3, 2])), ("bsr", "data", lambda a: np.ones((len(a), 3, 3))),
+    ("coo", "row", put(0, 2**30)), ("coo", "col", put(0, -2**30)), ("coo", "data", lambda a: a[:-1]),
+    ("dia", "offsets", lambda a: a[:-1]), ("dia", "offsets", lambda a: 0 * a), ("dia", "data", np.ravel),
+    ("lil", "rows", put(0, [0, 2**30])), ("lil", "data", put(0, [1.0] * 999)), ("lil", "rows", put(0, None)),
+    ("lil", "rows", lambda a: a[:-1]),
+]
+
+
+@pytest.mark.parametrize("form, part, change", DAMAGE)
+def test_a_malformed_matrix_is_refused(form, part, change):
+    good, bad, x = sp.csr_matrix(DENSE), sp.csr_matrix(DENSE).asformat(form), np.ones(4)
+    setattr(bad, part, change(getattr(bad, part)))
+    for use in [
+        lambda: ls.trace(lambda A, x: {"y": A @ x}, A=bad, x=x),
+        lambda: ls.trace(lambda x: {"y": bad @ x}, x=x),
+        lambda: ls.trace(lambda x: {"y": x[:2] @ bad}, x=x),
+        lambda: ls.run_local(ls.trace(lambda A, x: {"y": A @ x}, A=good, x=x), {"A": bad, "x": x}),
+        lambda: ls.run_local(ls.trace(lambda A: {"y": A}, A=DENSE), {"A": bad}),
+    ]:
+        with pytest.raises(ls.Invalid, match="malformed"):
+            use()
+
+
+@pytest.mark.parametrize("columns", [2, 4])
+@pytest.mark.parametrize("use", [lambda A, x: A @ x, lambda A, x: A.T @ x[:2], lambda A, x: A.diagonal()])
+def test_a_matrix_of_another_width_is_refused(use, columns, tmp_path):
+    graph = ls.Graph.from_bytes(ls.trace(lambda A, x: {"y": use(A, x)}, A=sp.eye(2, 3), x=V).to_bytes())
+    scipy.io.mmwrite(tmp_path / "A.mtx", sp.eye(2, columns))
+    cause = f"has {columns} columns, but the graph's has 3"
+    with pytest.raises(ls.Invalid, match=cause):
+        ls.run_local(graph, {"A": sp.eye(2, columns), "x": V})
+    with pytest.raises(ls.Invalid, match=cause):
+        ls.read_inputs(graph, tmp_path / "A.mtx")
+
+
+def test_three_arrays_are_as_wide_as_their_vector():
+    A = sp.eye(2, 3, format="csr")
+    arrays = {"A_indptr": A.indptr, "A_indices": A.indices, "A_data": A.data, "x": V}
+    graph = ls.trace(lambda **arrays: {"y": ls.spmv(*arrays.values())}, **arrays)
+    with pytest.raises(ls.Invalid, match="has 2 columns, but the graph's has 3"):
+        ls.run_local(graph, {"A": sp.eye(2), "x": V})
+
+
+@pytest.mark.parametrize("use", [operator.mul, operator.add, lambda A, x: x * A, lambda A, x: A.multiply(x)])
+@pytest.mark.parametrize("form", ["csr", "coo"])
+def test_other_uses_of_a_sparse_matrix_are_refused(use, form):
+    with pytest.raises(ls.Invalid, match="at test_conversion.py"):
+        ls.trace(lambda x: {"y": use(sp.eye(3, format=form), x)}, x=V)
+
+
+def test_a_sparse_matrix_is_no_upload(cluster):
+    with pytest.raises(ls.Invalid, match="pass a sparse matrix to submit"):
+        cluster.upload(sp.eye(2))

@@ -1,0 +1,77 @@
+"""An imported result has JAX's own structure and dtypes."""
+
+import collections
+import dataclasses
+import itertools
+
+import jax
+import jax.numpy as jnp
+import numpy as np
+import pytest
+from agreement import assert_close
+from jax import lax
+from jax.experimental import sparse
+
+import loomsplit as ls
+from loomsplit._foreign.program import Rule
+from loomsplit._from_jax import primitives
+
+DTYPES = ["bool", "int32", "int64", "float32", "float64"]
+MATRIX = np.array([[1.5, 0, -2.5], [0, 3.5, 1], [4, 0, 0]])
+PAIRS = {
+    "dot": lax.dot, "matmul": jnp.matmul, "vectors": lambda a, b: lax.dot(a[0], b[1]),
+    "preferred": lambda a, b: lax.dot(a, b, preferred_element_type=jnp.float32),
+    "preferred integer": lambda a, b: lax.dot(a, b, preferred_element_type=int),
+    "sparse": lambda a, b: sparse.BCOO((a[0], np.int32([[0, 1], [2, 2], [2, 0]])), shape=(3, 3)) @ b,
+    "power": lambda a, b: lax.pow(abs(a), abs(b)), "arithmetic": lambda a, b: (a + b, a * b, a / (b + 9), a < b),
+    "update": lambda a, b: a.at[jnp.array([0, 2])].max(b[:2].astype(a.dtype)),
+    "reductions": lambda a, b: (a.sum(0), b.prod(), a.cumsum(), b.max(1), a.argmin(0), jnp.square(b), jnp.sort(a)),
+}
+
+
+@pytest.mark.parametrize("x64", [False, True], ids=["x32", "x64"])
+@pytest.mark.parametrize("name", PAIRS)
+def test_mixed_dtypes(name, x64):
+    def fn(a, b):
+        return {str(i): leaf for i, leaf in enumerate(jax.tree.leaves(PAIRS[name](a, b)))}
+
+    compared = 0
+    with jax.enable_x64(x64):
+        for first, second in itertools.product([dtype for dtype in DTYPES if x64 or "64" not in dtype], repeat=2):
+            inputs = {"a": MATRIX.astype(first), "b": MATRIX.T.astype(second)}
+            try:
+                wanted = jax.jit(fn)(**inputs)
+            except (TypeError, ValueError):
+                continue
+            assert_close(ls.run_local(ls.from_jax(fn, **inputs), inputs), wanted)
+            compared += 1
+    assert compared
+
+
+def test_a_rule_that_gives_another_type_is_refused(monkeypatch):
+    monkeypatch.setitem(primitives._RULES, "neg", Rule(lambda x: -x.astype(np.float64)))
+    with pytest.raises(ls.Invalid, match=r"neg at test_jax_types.py.*would give float64\[2\], and not float32\[2\]"):
+        ls.from_jax(lambda x: {"y": -x}, x=np.ones(2, np.float32))
+
+
+@jax.tree_util.register_dataclass
+@dataclasses.dataclass
+class Layer:
+    w: jax.Array
+    b: jax.Array
+
+
+def test_parameters_come_back_as_they_went_in():
+    Result = collections.namedtuple("Result", "params steps")
+
+    def train(params):
+        def step(_, p):
+            gradient = jax.grad(lambda p: sum((layer.w**2).sum() + layer.b for layer in p["layers"]))(p)
+            return jax.tree.map(lambda x, g: x - 0.1 * g, p, gradient)
+
+        return Result(lax.fori_loop(0, 3, step, params), (3, None))
+
+    params = {"layers": [Layer(np.ones(n, np.float32), np.float32(n)) for n in (2, 3)]}
+    got, wanted = ls.run_local(ls.from_jax(train, params=params), {"params": params}), jax.jit(train)(params)
+    assert jax.tree.structure(got) == jax.tree.structure(wanted)
+    assert_close(*(dict(enumerate(jax.tree.leaves(tree))) for tree in (got, wanted)))

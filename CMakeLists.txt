@@ -15,7 +15,8 @@ option(LOOMSPLIT_PYTHON "Build the Python binding, into python/loomsplit/" ON)
 set(LOOMSPLIT_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
 # Contraction into fused multiply-add would make the bits depend on the processor.
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
+# A switch with no default must name every enumerator, so that a new dtype can't pass for another.
+add_compile_options(-Wall -Wextra -Werror=switch -Wno-missing-field-initializers -ffp-contract=off)
 if(LOOMSPLIT_SANITIZE)
   add_compile_options(-fsanitize=${LOOMSPLIT_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1)
   add_link_options(-fsanitize=${LOOMSPLIT_SANITIZE})

@@ -21,7 +21,8 @@ constexpr size_t kMaxHeaderBytes = 4096;
 constexpr size_t kHeaderAlignment = 64;
 constexpr size_t kReadBytes = size_t{4} << 20;
 /// In the order of `DType`.
-constexpr std::array<std::string_view, 5> kTypeCodes{"f8", "f4", "i8", "i4", "b1"};
+constexpr auto kTypeCodes = std::to_array<std::string_view>({"f8", "f4", "i8", "i4", "b1"});
+static_assert(kTypeCodes.size() == kDTypeCount);
 
 struct Header {
   Type type;

@@ -15,8 +15,6 @@
 namespace loomsplit::arrays {
 namespace {
 
-using kernels::with_type;
-
 /// A dense copy larger than this is more likely a mistake than a wish, unless its shape was asked for.
 constexpr int64_t kMaxUnaskedBytes = int64_t{1} << 30;
 
@@ -102,9 +100,12 @@ const Array& member(const Arrays& arrays, const std::string& name) {
 std::vector<int64_t> integers(const Arrays& arrays, const std::string& name, int64_t count, int64_t greatest) {
   const Array& array = member(arrays, name);
   std::vector<int64_t> values;
-  const auto assign = [&](auto elements) { values.assign(elements.begin(), elements.end()); };
-  if (array.type.dtype == DType::int64) assign(elements_of<int64_t>(array));
-  if (array.type.dtype == DType::int32) assign(elements_of<int32_t>(array));
+  with_type(array.type.dtype, [&]<class T>() {
+    if constexpr (std::is_integral_v<T> && !std::is_same_v<T, Bool>) {
+      const auto elements = elements_of<T>(array);
+      values.assign(elements.begin(), elements.end());
+    }
+  });
   require(std::ssize(values) == count && std::ranges::all_of(values, [&](auto x) { return x >= 0 && x <= greatest; }),
           "its `{}` must be {} integers from 0 to {}", name, count, greatest);
   return values;

@@ -73,19 +73,28 @@ bool append(Array& array, T value) {
 
 bool append_exactly(Array& array, std::string_view cell, double real) {
   constexpr double kAllIntegersBelow = 0x1p53;
-  const DType dtype = array.type.dtype;
-  if (dtype == DType::float32) {
-    float single = 0;
-    return parse_float(cell, single) == std::errc{} && prints_as(single, real) && append(array, single);
-  }
   const bool small = std::abs(real) < kAllIntegersBelow;
   const std::optional<int64_t> large = small ? std::nullopt : parse_integer(cell);
-  if (dtype == DType::float64) return (!large || static_cast<__int128_t>(real) == *large) && append(array, real);
-  if (!large && (!small || real != std::trunc(real) || hides_fraction(cell))) return false;
-  const int64_t whole = large ? *large : static_cast<int64_t>(real);
-  if (dtype == DType::int64) return append(array, whole);
-  if (dtype == DType::int32) return std::in_range<int32_t>(whole) && append(array, static_cast<int32_t>(whole));
-  return (whole == 0 || whole == 1) && append(array, whole == 1);
+  const auto append_whole = [&]<class T>(T least, T greatest) {
+    if (!large && (!small || real != std::trunc(real) || hides_fraction(cell))) return false;
+    const int64_t whole = large ? *large : static_cast<int64_t>(real);
+    return whole >= least && whole <= greatest && append(array, static_cast<T>(whole));
+  };
+  switch (array.type.dtype) {
+    case DType::float64:
+      return (!large || static_cast<__int128_t>(real) == *large) && append(array, real);
+    case DType::float32: {
+      float single = 0;
+      return parse_float(cell, single) == std::errc{} && prints_as(single, real) && append(array, single);
+    }
+    case DType::int64:
+      return append_whole(INT64_MIN, INT64_MAX);
+    case DType::int32:
+      return append_whole(INT32_MIN, INT32_MAX);
+    case DType::boolean:
+      return append_whole(Bool{0}, Bool{1});
+  }
+  no_such_dtype(static_cast<int64_t>(array.type.dtype));
 }
 
 Shape squeezed(Shape shape) {

@@ -20,6 +20,7 @@ constexpr DTypes kBool = only(DType::boolean);
 constexpr DTypes kNumbers = kFloats | kIntegers;
 constexpr DTypes kBits = kIntegers | kBool;
 constexpr DTypes kAny = kNumbers | kBool;
+static_assert(kAny == (1U << kDTypeCount) - 1);
 
 struct Arity {
   size_t count = 0;

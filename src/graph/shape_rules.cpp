@@ -92,7 +92,7 @@ Type predicate(Types operands, const Attrs& attrs) { return {DType::boolean, ele
 
 Type cast(Types operands, const Attrs& attrs) {
   expect_attrs(attrs, 1);
-  require(attrs[0] >= 0 && attrs[0] <= static_cast<int64_t>(DType::boolean), "there is no dtype number {}", attrs[0]);
+  require(attrs[0] >= 0 && attrs[0] < int64_t{kDTypeCount}, "there is no dtype number {}", attrs[0]);
   return {static_cast<DType>(attrs[0]), operands[0]->shape};
 }
 

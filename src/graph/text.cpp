@@ -70,13 +70,11 @@ void write_nodes(const Graph& graph, RegionId region, const std::string& indent,
 }  // namespace
 
 std::string format_element(DType dtype, const char* place) {
-  const auto as = [&]<class T>(T value) {
+  return with_type(dtype, [&]<class T>() {
+    std::conditional_t<std::is_same_v<T, Bool>, bool, T> value{};
     std::memcpy(&value, place, sizeof value);
     return fmt::format("{}", value);
-  };
-  if (dtype == DType::boolean) return as(false);
-  if (is_float(dtype)) return dtype == DType::float64 ? as(0.0) : as(0.0F);
-  return dtype == DType::int64 ? as(int64_t{0}) : as(int32_t{0});
+  });
 }
 
 std::string to_string(const Graph& graph) {

@@ -11,13 +11,16 @@
 namespace loomsplit {
 namespace {
 
-constexpr std::array<std::string_view, 5> kDTypeNames{"float64", "float32", "int64", "int32", "bool"};
+constexpr auto kDTypeNames = std::to_array<std::string_view>({"float64", "float32", "int64", "int32", "bool"});
+static_assert(kDTypeNames.size() == kDTypeCount);
 
 void check_dtype(DType dtype) {
-  require(static_cast<size_t>(dtype) < kDTypeNames.size(), "there is no dtype number {}", static_cast<int>(dtype));
+  if (kind_of(dtype) == DTypeKind::none) no_such_dtype(static_cast<int64_t>(dtype));
 }
 
 }  // namespace
+
+void no_such_dtype(int64_t number) { fail(ErrorKind::invalid, "there is no dtype number {}", number); }
 
 std::string_view name_of(DType dtype) {
   check_dtype(dtype);

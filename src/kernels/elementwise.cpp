@@ -89,10 +89,13 @@ MapLoop map_loop(const Loops& loops, Op op, DType dtype) { return map_loop(loops
 
 KernelPtr make_elementwise(const Signature& signature, const Loops& loops) {
   KernelPtr kernel = make_map(signature, loops);
-  if (signature.op != Op::pow || is_float(signature.result.dtype)) return kernel;
-  const int64_t exponents = signature.operands[1].elements();
-  if (signature.result.dtype == DType::int32) return refusing_negative_exponents<int32_t>(std::move(kernel), exponents);
-  return refusing_negative_exponents<int64_t>(std::move(kernel), exponents);
+  return with_type(signature.result.dtype, [&]<class T>() {
+    if constexpr (Integer<T>) {
+      if (signature.op == Op::pow)
+        return refusing_negative_exponents<T>(std::move(kernel), signature.operands[1].elements());
+    }
+    return std::move(kernel);
+  });
 }
 
 size_t add_n_workspace(const Signature& signature) {

@@ -153,8 +153,10 @@ KernelPtr make_indexing(const Signature& signature, const Loops& loops) {
       case Op::segment_max:
         return make_segment<T, scalar::maximum<T>>(signature, map_loop(loops, Op::maximum, dtype), kLeast<T>);
       case Op::spmv:
-        return signature.operands[0].dtype == DType::int32 ? make_spmv<T, int32_t>(signature)
-                                                           : make_spmv<T, int64_t>(signature);
+        return with_type(signature.operands[0].dtype, [&]<class Index>() -> KernelPtr {
+          if constexpr (Integer<Index>) return make_spmv<T, Index>(signature);
+          no_kernel(Op::spmv);
+        });
       default:
         no_kernel(signature.op);
     }

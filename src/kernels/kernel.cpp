@@ -110,8 +110,9 @@ bool may_overwrite(const Signature& signature, size_t operand) {
 }
 
 void canonicalize_nans(DType dtype, void* data, size_t elements) {
-  if (dtype == DType::float64) replace_nans<double>(data, elements);
-  if (dtype == DType::float32) replace_nans<float>(data, elements);
+  with_type(dtype, [&]<class T>() {
+    if constexpr (!std::is_integral_v<T>) replace_nans<T>(data, elements);
+  });
 }
 
 }  // namespace loomsplit::kernels

@@ -116,7 +116,13 @@ KernelPtr make_typed(const Signature& signature) {
 }  // namespace
 
 KernelPtr make_linear_algebra(const Signature& signature) {
-  return signature.result.dtype == DType::float64 ? make_typed<double>(signature) : make_typed<float>(signature);
+  return with_type(signature.result.dtype, [&]<class T>() -> KernelPtr {
+    if constexpr (std::is_integral_v<T>) {
+      no_kernel(signature.op);
+    } else {
+      return make_typed<T>(signature);
+    }
+  });
 }
 
 }  // namespace loomsplit::kernels

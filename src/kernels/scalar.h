@@ -11,31 +11,12 @@
 namespace loomsplit::kernels {
 namespace {
 
-using Bool = uint8_t;
-
 template <class T>
 concept Float = std::is_floating_point_v<T>;
 template <class T>
 concept Integer = std::is_integral_v<T> && std::is_signed_v<T>;
 template <class T>
 concept Boolean = std::is_same_v<T, Bool>;
-
-/// Calls `f.operator()<T>()` with the dtype's C++ type.
-template <class F>
-auto with_type(DType dtype, F f) {
-  switch (dtype) {
-    case DType::float64:
-      return f.template operator()<double>();
-    case DType::float32:
-      return f.template operator()<float>();
-    case DType::int64:
-      return f.template operator()<int64_t>();
-    case DType::int32:
-      return f.template operator()<int32_t>();
-    default:
-      return f.template operator()<Bool>();
-  }
-}
 
 template <class T>
 constexpr T kGreatest = Float<T>     ? std::numeric_limits<T>::infinity()

@@ -3,23 +3,24 @@
 #include <algorithm>
 #include <cstring>
 
-#include "graph/sum_order.h"
-#include "kernels/scalar.h"
-
 // The workspace holds a tile for each register, then where each register's value really is, then a leaf to sum.
 namespace loomsplit::tape {
 namespace {
 
 constexpr int64_t kTileLength = 512;
-constexpr int64_t kLargestItem = 8;
+constexpr int64_t kLargestItem = [] {
+  int64_t largest = 0;
+  for (size_t i = 0; i < kDTypeCount; ++i) largest = std::max(largest, size_of(static_cast<DType>(i)));
+  return largest;
+}();
 /// The extra line spreads the registers over the sets of the cache.
 constexpr int64_t kTileBytes = kTileLength * kLargestItem + 64;
 
 size_t leaf_offset(const Formula& formula) { return formula.registers * (kTileBytes + sizeof(char*)); }
 
 void fill(DType dtype, char* to, const char* value, int64_t count) {
-  kernels::with_type(
-      dtype, [&]<class T>() { std::fill_n(reinterpret_cast<T*>(to), count, *reinterpret_cast<const T*>(value)); });
+  with_type(dtype,
+            [&]<class T>() { std::fill_n(reinterpret_cast<T*>(to), count, *reinterpret_cast<const T*>(value)); });
 }
 
 }  // namespace

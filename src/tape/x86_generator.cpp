@@ -30,12 +30,27 @@ constexpr int kSpilledVectorBytes = 32 * 64;
 
 bool needs_call(const Instruction& step) { return step.op != Instruction::kLoad && !X86Vectors::covers(step); }
 
+/// The size of a lane that holds such a number. `X86Vectors` takes it for a float or a signed integer of that size.
+std::optional<int> lane_bytes(DType dtype) {
+  switch (dtype) {
+    case DType::float64:
+    case DType::int64:
+      return 8;
+    case DType::float32:
+    case DType::int32:
+      return 4;
+    case DType::boolean:
+      break;
+  }
+  return std::nullopt;
+}
+
 /// The one size of all the formula's numbers, if it has one and its booleans stay in registers.
 std::optional<int> lane_bytes(const Formula& formula) {
-  const int64_t item = size_of(formula.instructions[0].out);
+  const std::optional<int> item = lane_bytes(formula.instructions[0].out);
   const auto fits = [item](const Instruction& step) {
     for (const DType dtype : {step.in, step.out}) {
-      if (dtype == DType::boolean ? needs_call(step) : size_of(dtype) != item) return false;
+      if (dtype == DType::boolean ? needs_call(step) : lane_bytes(dtype) != item) return false;
     }
     const bool uniform_is_boolean = step.uniform != Instruction::kNone &&
                                     (step.in == DType::boolean || (step.op == Op::where && step.uniform == 0));

@@ -15,6 +15,7 @@
 namespace loomsplit::testing {
 
 constexpr DType kDTypes[] = {DType::float64, DType::float32, DType::int64, DType::int32, DType::boolean};
+static_assert(std::size(kDTypes) == kDTypeCount);
 
 /// Bytes that touch an inaccessible page at one end.
 class GuardedBuffer {
@@ -71,7 +72,7 @@ class Random {
 
   Bytes array(const Type& type) {
     const int64_t corner_odds = pick<int64_t>({3, 100, 1'000'000, 1'000'000});
-    return kernels::with_type(type.dtype, [&]<class T>() {
+    return with_type(type.dtype, [&]<class T>() {
       std::vector<T> values(type.elements());
       for (T& value : values) value = one_in(corner_odds) ? corner<T>() : ordinary<T>();
       return Bytes(reinterpret_cast<const char*>(values.data()), type.bytes());

@@ -24,7 +24,7 @@ bool is_within(const Graph& graph, NodeId node, NodeId owner) {
 
 void GraphBuilder::set_device(int64_t device) {
   validate_device(device);
-  device_ = static_cast<int32_t>(device);
+  device_ = static_cast<Device>(device);
 }
 
 NodeId GraphBuilder::input(std::string_view name, const Type& type, std::optional<int64_t> columns) {
@@ -206,8 +206,8 @@ NodeId GraphBuilder::add_node(Op op, Type type, Operands operands, Attrs attrs) 
   const auto id = static_cast<NodeId>(graph_.nodes.size());
   const bool is_leaf = op == Op::input || op == Op::constant;
   const RegionId region = is_leaf ? kRootRegion : open_.back();
-  const int32_t device = has_kernel(op) || op == Op::emit ? device_ : kUnpinned;
-  graph_.nodes.push_back({op, device, region, source_, std::move(type), std::move(operands), std::move(attrs)});
+  const Device pin = has_kernel(op) || op == Op::emit ? device_ : kUnpinned;
+  graph_.nodes.push_back({op, kUnplaced, pin, region, source_, std::move(type), std::move(operands), std::move(attrs)});
   (is_leaf ? leaves_ : graph_.regions[region].nodes).push_back(id);
   return id;
 }

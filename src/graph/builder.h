@@ -24,7 +24,8 @@ class GraphBuilder {
 
   /// Pins the kernels and `emit`s that follow. Nodes that only give structure are never pinned.
   void set_device(int64_t device);
-  int32_t device() const { return device_; }
+  void unpin() { device_ = kUnpinned; }
+  int32_t device() const { return static_cast<int32_t>(device_); }
   /// The user's "file:line" for the nodes that follow.
   void set_source(std::string_view place) { source_ = intern(place); }
 
@@ -85,7 +86,7 @@ class GraphBuilder {
   std::string unused_loop_name(std::string_view name);
 
   Graph graph_;
-  int32_t device_ = kUnpinned;
+  Device device_ = kUnpinned;
   uint32_t source_ = 0;
   std::vector<RegionId> open_{kRootRegion};  ///< The current region is last.
   std::vector<bool> is_open_{true};          ///< By region.

@@ -46,6 +46,8 @@ class Encoder {
     out_.push_back(static_cast<char>(bits));
   }
 
+  void device(Device device) { number(static_cast<int32_t>(device)); }
+
   void text(ByteView text) {
     number(text.size());
     out_.append(text);
@@ -88,6 +90,12 @@ class Decoder {
     }
     const auto distance = static_cast<int64_t>((bits >> 1) ^ -(bits & 1));
     require(!__builtin_add_overflow(base, distance, &value), "a number is out of range");
+  }
+
+  void device(Device& device) {
+    int32_t value = 0;
+    number(value);
+    device = Device{value};
   }
 
   void text(Bytes& text) {
@@ -162,7 +170,7 @@ void transfer(auto& file, auto& graph) {
   int64_t id = 0;
   file.list(graph.nodes, kMany, [&](auto& node) {
     file.form(node, spell_form);
-    file.number(node.device);
+    file.device(node.pin);
     file.number(node.region);
     file.number(node.source);
     ids(node.operands, id++);

@@ -20,16 +20,23 @@ using LoopId = uint32_t;
 using Operands = absl::InlinedVector<NodeId, 4>;
 
 constexpr RegionId kRootRegion = 0;
-constexpr int32_t kUnpinned = -1;
+
+/// A user's number for work that stays together. The partitioner folds devices onto ranks.
+enum class Device : int32_t {};
+constexpr Device kUnpinned{-1};
+/// A worker's number within a run.
+using Rank = uint16_t;
+constexpr Rank kUnplaced = UINT16_MAX;
 
 struct Node {
   Op op = Op::constant;
-  int32_t device = kUnpinned;
+  Rank rank = kUnplaced;  ///< Only the partitioner sets it, and then clears the pin.
+  Device pin = kUnpinned;
   RegionId region = kRootRegion;
   uint32_t source = 0;  ///< The user's "file:line", in `Graph::strings`.
   Type type;            ///< bool[0] if it has no value.
   Operands operands;
-  Attrs attrs;
+  Attrs attrs;  ///< Read them through attributes.h.
 };
 
 /// A node sees the earlier nodes of its region, and whatever its region's owner sees. A body also sees its loop's

@@ -54,7 +54,8 @@ void write_nodes(const Graph& graph, RegionId region, const std::string& indent,
     out += fmt::format("{}%{} = {}{}{}", indent, id, name_of(node.op), format_values(node.operands),
                        format_attrs(graph, node));
     if (has_value(node.op)) out += " : " + to_string(node.type);
-    if (node.device != kUnpinned) out += fmt::format(" @{}", node.device);
+    if (node.pin != kUnpinned) out += fmt::format(" @{}", static_cast<int32_t>(node.pin));
+    if (node.rank != kUnplaced) out += fmt::format(" on worker {}", node.rank);
     if (node.source != 0) out += "  # " + graph.strings[node.source];
     out += '\n';
     if (node.op == Op::loop) {

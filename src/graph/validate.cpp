@@ -78,8 +78,8 @@ class Validator {
     const Node& node = graph_[id];
     require(node.region == region, "node {} names the wrong region", id);
     require(node.source < graph_.strings.size(), "node {} names a source line that doesn't exist", id);
-    validate_device(node.device);
-    require(node.device == kUnpinned || has_kernel(node.op) || node.op == Op::emit,
+    validate_device(static_cast<int32_t>(node.pin));
+    require(node.pin == kUnpinned || has_kernel(node.op) || node.op == Op::emit,
             "node {} is pinned, but only gives structure", id);
     validate(node.type);
     require(has_value(node.op) || node.type == Type{DType::boolean, {0}}, "node {} has a type, but no value", id);
@@ -248,8 +248,8 @@ void validate_depth(size_t depth) {
 }
 
 void validate_device(int64_t device) {
-  require(device >= kUnpinned && device < limits::kMaxDevices, "a device must be from 0 to {}, but is {}",
-          limits::kMaxDevices - 1, device);
+  require(device >= static_cast<int32_t>(kUnpinned) && device < limits::kMaxDevices,
+          "a device must be from 0 to {}, but is {}", limits::kMaxDevices - 1, device);
 }
 
 void validate_window(int64_t window) {

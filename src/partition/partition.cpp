@@ -74,6 +74,7 @@ plan::Plan partition(const Graph& source, const Target& target) {
   Graph graph = copy_with_room(source);
   const OutputParts outputs(graph, target.most_gathered_bytes);
   simplify(graph);
+  fold_devices(graph, workers);
   place(graph, workers);
   reduce_traffic(graph, target);
 

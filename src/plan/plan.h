@@ -8,14 +8,13 @@
 #include <vector>
 
 #include "base/time.h"
-#include "graph/box.h"
+#include "graph/attributes.h"
 #include "graph/graph.h"
 #include "tape/tape.h"
 
 namespace loomsplit::plan {
 
-/// A worker's number within a run.
-using Rank = uint16_t;
+using loomsplit::Rank;
 /// The root is frame 0, and loop `l` is frame `l + 1`, on every worker.
 using FrameId = uint32_t;
 /// These three are indices in one worker's `Frame`.
@@ -89,17 +88,6 @@ struct BranchScopes {
   std::array<ScopeId, 2> arms{};
 
   void serialize(auto& archive) { archive(node, arms); }
-};
-
-/// Which elements of a loop's state, as the user wrote it, a carried value holds. The boxes of a position, less its
-/// mirrors, tile its value.
-struct StatePart {
-  uint32_t position = 0;
-  Box box;
-  bool mirror = false;  ///< A copy of what others save.
-
-  bool operator==(const StatePart&) const = default;
-  void serialize(auto& archive) { archive(position, box, mirror); }
 };
 
 /// A carried value whose home is this worker.
@@ -203,7 +191,7 @@ struct LoopSummary {
 };
 
 struct Plan {
-  /// The graph after the partitioner's passes, with `Node::device` set to a rank. Loops, inputs, outputs and strings
+  /// The graph after the partitioner's passes, with `Node::rank` set. Loops, inputs, outputs and strings
   /// keep their indices, so paths and failures can be put into words with it.
   Graph graph;
   std::vector<LoopSummary> loops;

@@ -24,7 +24,7 @@ class Host {
   virtual Instant now() = 0;
 
   /// A carried value that this worker is home to, and that is no mirror.
-  virtual void save_piece(const CheckpointName& name, const plan::StatePart& part, ByteView data) = 0;
+  virtual void save_piece(const CheckpointName& name, const StatePart& part, ByteView data) = 0;
 
   /// This worker has handed over all its pieces, if any, and finished every earlier iteration.
   /// A checkpoint counts once every participant of the loop has said so and the pieces are stored.

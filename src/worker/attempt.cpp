@@ -168,7 +168,7 @@ void Attempt::flush_log() {
   throttled_ = behind;
 }
 
-void Attempt::save_piece(const runtime::CheckpointName& name, const plan::StatePart& part, ByteView data) {
+void Attempt::save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) {
   Checkpoint& checkpoint = checkpoints_[name];
   checkpoint.pieces.push_back({part.position, part.box, checkpoint.bytes.size(), data.size()});
   checkpoint.bytes.append(data);

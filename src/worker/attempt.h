@@ -68,7 +68,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
 
   void send(plan::Rank peer, ByteView packet) override;
   Instant now() override { return Clock::now(); }
-  void save_piece(const runtime::CheckpointName& name, const plan::StatePart& part, ByteView data) override;
+  void save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) override;
   void checkpoint_reached(const runtime::CheckpointName& name) override;
   void emit(NodeId node, const Path& path, ByteView data) override;
   void receive(transport::Rank from, ByteView packet) noexcept override;

@@ -17,7 +17,7 @@ class Rehearsal::Player : public runtime::Host {
 
   void send(plan::Rank peer, ByteView packet) override { rehearsal_.in_flight.push_back({rank_, peer, Bytes(packet)}); }
   Instant now() override { return now_ += std::chrono::milliseconds(1); }
-  void save_piece(const runtime::CheckpointName& name, const plan::StatePart& part, ByteView data) override {
+  void save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) override {
     Checkpoint& checkpoint = rehearsal_.checkpoints.try_emplace(name, Checkpoint{name}).first->second;
     checkpoint.pieces.push_back({part.position, part.box, checkpoint.bytes.size(), data.size()});
     checkpoint.bytes += data;

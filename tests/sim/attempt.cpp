@@ -69,7 +69,7 @@ void Attempt::send(Rank from, Rank to, ByteView packet) {
   if (world_.random().chance(repeats_)) later(world_.random().among<Duration>({30us, 3ms}), deliver);
 }
 
-void Attempt::save_piece(Rank rank, const CheckpointName& name, const plan::StatePart& part, ByteView data) {
+void Attempt::save_piece(Rank rank, const CheckpointName& name, const StatePart& part, ByteView data) {
   collector_.add_piece(rank, name, part, data);
 }
 

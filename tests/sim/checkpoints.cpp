@@ -15,7 +15,7 @@ const plan::Frame* find_frame(const plan::WorkerPlan& worker, LoopId loop) {
   return found == worker.frames.end() ? nullptr : &*found;
 }
 
-bool holds(const SavedState& saved, const plan::StatePart& part) {
+bool holds(const SavedState& saved, const StatePart& part) {
   return std::ranges::any_of(saved.pieces, [&](const runtime::SavedPiece& piece) {
     return piece.position == part.position && piece.box == part.box;
   });
@@ -85,8 +85,7 @@ CheckpointCollector::Partial& CheckpointCollector::open(const CheckpointName& na
   return found->second;
 }
 
-void CheckpointCollector::add_piece(plan::Rank rank, const CheckpointName& name, const plan::StatePart& part,
-                                    ByteView data) {
+void CheckpointCollector::add_piece(plan::Rank rank, const CheckpointName& name, const StatePart& part, ByteView data) {
   Partial& partial = open(name);
   expect(!partial.reached.contains(rank) && (data.empty() || !holds(partial.saved, part)),
          "checkpoint: worker {} saves value {} of loop {} late or again", rank, part.position, name.loop);

@@ -36,7 +36,7 @@ class CheckpointCollector {
  public:
   explicit CheckpointCollector(const plan::Plan& plan) : plan_(plan) {}
 
-  void add_piece(plan::Rank rank, const runtime::CheckpointName& name, const plan::StatePart& part, ByteView data);
+  void add_piece(plan::Rank rank, const runtime::CheckpointName& name, const StatePart& part, ByteView data);
   /// Returns whether the worker was the last participant to reach it.
   bool reach(plan::Rank rank, const runtime::CheckpointName& name);
   /// Stores a whole checkpoint.

@@ -34,7 +34,7 @@ void note_loop(const Graph& graph, const Loop& loop, Coverage& coverage) {
 }
 
 bool has_mirror(const plan::Frame& frame) {
-  return std::ranges::any_of(frame.carried, &plan::StatePart::mirror, &plan::Carried::part);
+  return std::ranges::any_of(frame.carried, &StatePart::mirror, &plan::Carried::part);
 }
 
 void note_frame(const plan::Frame& frame, Coverage& coverage) {
@@ -60,7 +60,7 @@ void note_graph(const Graph& graph, Coverage& coverage) {
   size_t kernels = 0, pinned = 0;
   for (const Node& node : graph.nodes) {
     kernels += has_kernel(node.op);
-    pinned += has_kernel(node.op) && node.device != kUnpinned;
+    pinned += has_kernel(node.op) && node.pin != kUnpinned;
     coverage.note(wide_add_n, node.op == Op::add_n && node.operands.size() >= 12);
     coverage.note(pad, node.op == Op::pad);
     coverage.note(concatenate, node.op == Op::concatenate);

@@ -4,7 +4,7 @@
 
 namespace loomsplit::sim {
 
-void Author::pin(int device) { builder_.set_device(random_.chance(pinned_) ? device : kUnpinned); }
+void Author::pin(int device) { random_.chance(pinned_) ? builder_.set_device(device) : builder_.unpin(); }
 
 NodeId Author::op(Op op, Operands operands, Attrs attrs) {
   used_.insert(operands.begin(), operands.end());

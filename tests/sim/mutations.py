@@ -73,7 +73,7 @@ MUTANTS = [
     Mutant("load_from_the_start", "partition/simplify/loads.cpp", {
         "part.attrs[1] += static_cast<int64_t>(offset);": ""}),
     Mutant("mirror_resumes_from_the_start", "partition/traffic/mirrors.cpp", {
-        "box_of_slice(graph_[halo.value].attrs)->outside(part.box)": "Box::whole(shape)"}),
+        "box_of_slice(graph_[halo.value])->outside(part.box)": "Box::whole(shape)"}),
     Mutant("blocks_ignore_hops", "partition/common/stages.cpp", {
         "remote || broadcast_[operand]": "broadcast_[operand]"}),
     Mutant("parent_lacks_participants", "partition/common/participants.cpp", {

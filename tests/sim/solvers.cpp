@@ -42,7 +42,7 @@ NodeId Author::dot(const Context& at, const Values& one, const Values& other) {
     terms.push_back(op(Op::sum, {op(Op::mul, {one[k], other[k]})}, axes));
   }
   if (random_.chance(0.5)) {
-    builder_.set_device(kUnpinned);
+    builder_.unpin();
   } else {
     move(at);
   }

@@ -68,7 +68,7 @@ void Worker::send(plan::Rank peer, ByteView packet) {
   surroundings_.send(rank_, peer, packet);
 }
 
-void Worker::save_piece(const runtime::CheckpointName& name, const plan::StatePart& part, ByteView data) {
+void Worker::save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) {
   const ChargeTo nobody(nullptr);
   surroundings_.save_piece(rank_, name, part, data);
 }

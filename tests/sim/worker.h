@@ -13,7 +13,7 @@ class Surroundings {
  public:
   virtual ~Surroundings() = default;
   virtual void send(plan::Rank from, plan::Rank to, ByteView packet) = 0;
-  virtual void save_piece(plan::Rank rank, const runtime::CheckpointName& name, const plan::StatePart& part,
+  virtual void save_piece(plan::Rank rank, const runtime::CheckpointName& name, const StatePart& part,
                           ByteView data) = 0;
   virtual void checkpoint_reached(plan::Rank rank, const runtime::CheckpointName& name) = 0;
   virtual void emit(NodeId node, const Path& path, ByteView data) = 0;
@@ -43,7 +43,7 @@ class Worker : public std::enable_shared_from_this<Worker>, private runtime::Hos
 
   void send(plan::Rank peer, ByteView packet) override;
   Instant now() override { return world_.now() + clock_offset_; }
-  void save_piece(const runtime::CheckpointName& name, const plan::StatePart& part, ByteView data) override;
+  void save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) override;
   void checkpoint_reached(const runtime::CheckpointName& name) override;
   void emit(NodeId node, const Path& path, ByteView data) override;
   void block_started(plan::FrameId frame, plan::TaskId task, const Path& path) override;

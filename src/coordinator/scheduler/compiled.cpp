@@ -36,8 +36,8 @@ std::map<LogStream, LoggedStream> logged_streams(const plan::Plan& plan) {
     const std::optional<LoopId> loop = loop_around(plan.graph, node.region);
     LoggedStream& stream = streams[{static_cast<uint32_t>(node.attrs[0]), loop}];
     stream.types.emplace(id, plan.graph[node.operands[0]].type);
-    if (node.device != plan.graph[stream.types.begin()->first].device) stream.on_one_worker = false;
-    for (const plan::Frame& frame : plan.workers.at(node.device).frames) {
+    if (node.rank != plan.graph[stream.types.begin()->first].rank) stream.on_one_worker = false;
+    for (const plan::Frame& frame : plan.workers.at(node.rank).frames) {
       if (loop && frame.id == plan::frame_of(*loop)) stream.max_steps = frame.max_steps;
     }
   }

@@ -21,7 +21,7 @@ Layout layout_of(const plan::Plan& plan) {
   for (const Region& region : plan.graph.regions) {
     for (const NodeId id : region.nodes) {
       const Node& node = plan.graph[id];
-      if (has_kernel(node.op) && node.device != kUnpinned) ++layout.operations.at(node.device);
+      if (has_kernel(node.op) && node.rank != kUnplaced) ++layout.operations.at(node.rank);
     }
   }
   for (LoopId loop = 0; loop < plan.loops.size(); ++loop) {

@@ -11,7 +11,7 @@ using plan::Rank;
 Rank choose_leader(const Graph& graph, const Loop& loop, const RankSet& members) {
   const Node& predicate = graph[predicate_of(graph, loop)];
   if (predicate.region != loop.condition && members.any()) return ranks_in(members).front();
-  return is_ambient(predicate) ? 0 : predicate.device;
+  return is_ambient(predicate) ? 0 : predicate.rank;
 }
 
 void find_members(const Graph& graph, Participants& result) {
@@ -20,9 +20,9 @@ void find_members(const Graph& graph, Participants& result) {
     const Node& node = graph[id];
     if (is_ambient(node)) return;
     if (!is_control(node)) {
-      in_region[node.region].set(node.device);
+      in_region[node.region].set(node.rank);
       if (node.op == Op::result && graph[node.operands[0]].op == Op::branch) {
-        result.of_branch[graph[node.operands[0]].attrs[0]].set(node.device);
+        result.of_branch[graph[node.operands[0]].attrs[0]].set(node.rank);
       }
       return;
     }
@@ -39,14 +39,14 @@ void find_members(const Graph& graph, Participants& result) {
 
 void find_readers(const Graph& graph, Participants& result) {
   const auto read = [&](int32_t rank, NodeId value) {
-    if (!is_ambient(graph[value]) && graph[value].device != rank) result.remote_readers[value].set(rank);
+    if (!is_ambient(graph[value]) && graph[value].rank != rank) result.remote_readers[value].set(rank);
   };
   for_each_node(graph, [&](NodeId id) {
     const Node& node = graph[id];
     if (is_work(node)) {
-      for (const NodeId operand : node.operands) read(node.device, operand);
+      for (const NodeId operand : node.operands) read(node.rank, operand);
     } else if (node.op == Op::param || node.op == Op::result) {
-      for (const NodeId source : sources_of(graph, id)) read(node.device, source);
+      for (const NodeId source : sources_of(graph, id)) read(node.rank, source);
     } else if (node.op == Op::loop) {
       read(result.leaders[node.attrs[0]], predicate_of(graph, loop_at(graph, id)));
     } else if (node.op == Op::branch) {

@@ -46,7 +46,7 @@ class Stager {
   Stage stage_of_reader(const Node& reader, NodeId operand) {
     const Node& value = graph_[operand];
     if (is_ambient(value)) return {};
-    const bool remote = value.device != reader.device;
+    const bool remote = value.rank != reader.rank;
     if (value.region == reader.region) {
       return {stages_[operand].hops + (remote || broadcast_[operand] ? 1 : 0), stages_[operand].after};
     }

@@ -34,41 +34,17 @@ uint32_t loop_depth(const Graph& graph, RegionId region) {
   return frame == plan::kRootFrame ? 0 : 1 + loop_depth(graph, graph[graph.loops[plan::loop_of(frame)].node].region);
 }
 
-std::optional<uint64_t> contiguous_offset(const Type& whole, const Attrs& slice) {
+std::optional<uint64_t> contiguous_offset(const Type& whole, const Node& slice) {
   int64_t offset = 0;
   bool spans_rows = false;  // Once an axis gives several rows, the later axes must be whole.
   for (size_t axis = 0; axis < whole.shape.size(); ++axis) {
-    const int64_t start = slice[3 * axis];
-    const int64_t step = slice[3 * axis + 1];
-    const int64_t count = slice[3 * axis + 2];
+    const auto [start, step, count] = slice_along(slice, axis);
     if (count == 0) return 0;
     if ((count > 1 && step != 1) || (spans_rows && count != whole.shape[axis])) return std::nullopt;
     spans_rows |= count > 1;
     offset = offset * whole.shape[axis] + start;
   }
   return offset * size_of(whole.dtype);
-}
-
-std::optional<Box> box_of_slice(const Attrs& slice) {
-  Box box;
-  for (size_t axis = 0; axis < slice.size() / 3; ++axis) {
-    if (slice[3 * axis + 2] > 1 && slice[3 * axis + 1] != 1) return std::nullopt;
-    box.start.push_back(slice[3 * axis]);
-    box.size.push_back(slice[3 * axis + 2]);
-  }
-  return box;
-}
-
-StatePart part_of(const Node& param) {
-  const Attrs& attrs = param.attrs;
-  if (attrs.size() == 2) return {static_cast<uint32_t>(attrs[1]), Box::whole(param.type.shape)};
-  return {static_cast<uint32_t>(attrs[2]), {Shape(attrs.begin() + 4, attrs.end()), param.type.shape}, attrs[3] != 0};
-}
-
-void set_part(Node& param, LoopId loop, size_t position_in_loop, const StatePart& part) {
-  param.type.shape = part.box.size;
-  param.attrs = {loop, static_cast<int64_t>(position_in_loop), part.position, part.mirror ? 1 : 0};
-  param.attrs.insert(param.attrs.end(), part.box.start.begin(), part.box.start.end());
 }
 
 }  // namespace loomsplit::partition

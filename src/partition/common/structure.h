@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "graph/attributes.h"
 #include "graph/graph.h"
 #include "plan/plan.h"
 
@@ -43,23 +44,13 @@ void for_each_node(const Graph& graph, auto&& visit, RegionId region = kRootRegi
 plan::FrameId frame_of_region(const Graph& graph, RegionId region);
 uint32_t loop_depth(const Graph& graph, RegionId region);
 
-/// What a slice takes of its operand, unless it skips or reverses elements.
-std::optional<Box> box_of_slice(const Attrs& slice);
 /// Where a slice starts in its operand, in bytes, if it is one unbroken range.
-std::optional<uint64_t> contiguous_offset(const Type& whole, const Attrs& slice);
+std::optional<uint64_t> contiguous_offset(const Type& whole, const Node& slice);
 
-/// Where an input or constant node starts in its array, in bytes. The passes append this to its attributes.
-inline int64_t load_offset(const Node& ambient) { return ambient.attrs.size() > 1 ? ambient.attrs[1] : 0; }
 inline ByteView constant_bytes(const Graph& graph, const Node& constant) {
   return ByteView(graph.constants[constant.attrs[0]]).substr(load_offset(constant), constant.type.bytes());
 }
 /// A tape holds its own copy of a small constant. Larger ones get a slot, so that blocks share them.
 inline bool is_embedded(const Node& node) { return node.op == Op::constant && node.type.bytes() <= 64; }
-
-using plan::StatePart;
-/// The whole value at the param's own position, unless `set_part` has said otherwise.
-StatePart part_of(const Node& param);
-/// Also gives the param the box's shape.
-void set_part(Node& param, LoopId loop, size_t position_in_loop, const StatePart& part);
 
 }  // namespace loomsplit::partition

@@ -104,9 +104,9 @@ Explanation explain(const plan::Plan& plan) {
   for (const Region& region : plan.graph.regions) {
     for (const NodeId id : region.nodes) {
       const Node& node = plan.graph[id];
-      if (!has_kernel(node.op) || node.device == kUnpinned) continue;
+      if (!has_kernel(node.op) || node.rank == kUnplaced) continue;
       ++figures.operations;
-      ++figures.workers.at(node.device).operations;
+      ++figures.workers.at(node.rank).operations;
     }
   }
   for (LoopId loop = 0; loop < plan.loops.size(); ++loop) {

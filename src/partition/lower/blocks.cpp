@@ -25,7 +25,7 @@ std::optional<absl::flat_hash_set<NodeId>> find_counter(const Graph& graph, cons
     const Node& node = graph[id];
     if (!is_directly_in(node, loop) || !counter.insert(id).second) continue;
     cost += estimate_nanoseconds(graph, id);
-    if (node.device != leader || node.op == Op::result || cost > kMostCounterNanoseconds) return std::nullopt;
+    if (node.rank != leader || node.op == Op::result || cost > kMostCounterNanoseconds) return std::nullopt;
     if (node.op == Op::param) pending.push_back(sources_of(graph, id).front());
     pending.insert(pending.end(), node.operands.begin(), node.operands.end());
   }
@@ -93,7 +93,7 @@ class Cutter {
       const Node& reader = graph_[id];
       for (const NodeId operand : reader.operands) {
         const Node& value = graph_[operand];
-        if (!has_kernel(reader.op) || reader.region != value.region || reader.device != value.device) {
+        if (!has_kernel(reader.op) || reader.region != value.region || reader.rank != value.rank) {
           blocks_.escapes[operand] = true;
         }
       }

@@ -66,8 +66,8 @@ class Schedule {
     for (const NodeId operand : node.operands) note_read(operand, hops);
     if (!is_control(node)) {
       const double cost = estimate_nanoseconds(graph_, id);
-      by_stage_[hops][node.device] += cost;
-      by_worker_[node.device] += cost;
+      by_stage_[hops][node.rank] += cost;
+      by_worker_[node.rank] += cost;
       return;
     }
     for (const RegionId inner : regions_of(graph_, id)) {

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kMostDirectReaders = 8;
 
 Tree route(const Node& value, const RankSet& readers, const Target& target) {
-  const auto home = static_cast<plan::Rank>(value.device);
+  const Rank home = value.rank;
   if (readers.count() > kMostDirectReaders) return span(target, home, readers, value.type.bytes());
   Tree star;
   for (const plan::Rank reader : ranks_in(readers)) star.push_back({home, reader});

@@ -36,9 +36,9 @@ std::vector<Share> deal(const Graph& graph, const Participants& participants, si
   std::vector<Share> shares(workers);
   for_each_node(graph, [&](NodeId id) {
     const Node& node = graph[id];
-    if (is_work(node)) shares[node.device].work[node.region].push_back(id);
-    if (node.op == Op::param) shares[node.device].params[graph.loops[node.attrs[0]].node].push_back(id);
-    if (node.op == Op::result) shares[node.device].results[node.operands[0]].push_back(id);
+    if (is_work(node)) shares[node.rank].work[node.region].push_back(id);
+    if (node.op == Op::param) shares[node.rank].params[graph.loops[node.attrs[0]].node].push_back(id);
+    if (node.op == Op::result) shares[node.rank].results[node.operands[0]].push_back(id);
     if (!is_control(node)) return;
     for (const Rank rank : ranks_in(participants.of(node))) shares[rank].work[node.region].push_back(id);
   });
@@ -57,7 +57,7 @@ class Lowerer {
     lower_region(kRootRegion, plan::kOpeningScope);
     for (uint32_t index = 0; index < graph_.outputs.size(); ++index) {
       const NodeId value = graph_.outputs[index].node;
-      if (worker_.plan.rank != (is_ambient(graph_[value]) ? 0 : graph_[value].device)) continue;
+      if (worker_.plan.rank != (is_ambient(graph_[value]) ? 0 : graph_[value].rank)) continue;
       worker_.plan.outputs.push_back(range(value, index, 0, slot(value)));
     }
     close_frame();

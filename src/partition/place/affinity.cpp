@@ -36,7 +36,7 @@ Affinity::Affinity(const Graph& graph) : starts_(graph.nodes.size() + 1) {
     for (const NodeId value : values) {
       if (is_ambient(graph[value]) || value == reader) continue;
       ++readers[value];
-      if (graph[value].device != kUnpinned && graph[reader].device != kUnpinned) continue;
+      if (graph[value].rank != kUnplaced && graph[reader].rank != kUnplaced) continue;
       edges.push_back({value, reader});
       ++starts_[value];
       ++starts_[reader];

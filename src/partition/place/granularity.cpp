@@ -11,8 +11,8 @@ namespace {
 
 /// The lowest and the highest of some pinned devices. Those are the furthest apart once folded onto machines.
 struct Span {
-  int32_t lowest = std::numeric_limits<int32_t>::max();
-  int32_t highest = kUnpinned;
+  Device lowest{std::numeric_limits<int32_t>::max()};
+  Device highest = kUnpinned;
 
   bool operator==(const Span&) const = default;
   void include(const Span& other) {
@@ -49,7 +49,7 @@ class Gauge {
         pass.work += inner.work;
         pass.waits |= inner.waits;
       } else if (is_work(node)) {
-        if (node.device != kUnpinned) span = {node.device, node.device};
+        if (node.pin != kUnpinned) span = {node.pin, node.pin};
         pass.work += estimate_nanoseconds(graph_, id);
       }
       for (const NodeId operand : node.operands) {

@@ -13,54 +13,31 @@
 namespace loomsplit::partition {
 namespace {
 
+/// The work that has a place already, which is a device or a rank, and the rest.
+template <class Place>
 struct Survey {
-  std::map<int32_t, double> pinned;  ///< Each device's work.
-  double pinned_work = 0;
-  double unpinned_work = 0;
-  size_t unpinned_nodes = 0;
-  size_t unpinned_workers = 1;  ///< 1 if the unpinned work is too little to balance, and stays beside its neighbours.
+  std::map<Place, double> fixed;
+  double fixed_work = 0;
+  double free_work = 0;
+  size_t free_nodes = 0;
 
-  size_t wanted_workers() const { return std::max(pinned.size(), unpinned_workers); }
-};
-
-Survey survey(const Graph& graph) {
-  Survey result;
-  for_each_node(graph, [&](NodeId id) {
-    if (!is_work(graph[id])) return;
-    const double work = weighted_work(graph, id) + 1;
-    if (graph[id].device == kUnpinned) {
-      result.unpinned_work += work;
-      ++result.unpinned_nodes;
-    } else {
-      result.pinned[graph[id].device] += work;
-      result.pinned_work += work;
-    }
-  });
-  if (result.unpinned_work > result.pinned_work / 4) result.unpinned_workers = useful_workers(graph);
-  return result;
-}
-
-/// Gives each rank a run of neighbouring devices, at least one, with about an equal share of the work.
-void fold_devices(Graph& graph, const Survey& found, uint32_t workers) {
-  absl::flat_hash_map<int32_t, int32_t> rank_of;
-  size_t devices_left = found.pinned.size();
-  size_t ranks_left = workers;
-  double work_left = found.pinned_work;
-  double taken = 0;
-  for (const auto& [device, work] : found.pinned) {
-    const bool has_enough = taken + work / 2 > work_left / static_cast<double>(ranks_left);
-    if (taken > 0 && ranks_left > 1 && (has_enough || devices_left < ranks_left)) {
-      work_left -= std::exchange(taken, 0);
-      --ranks_left;
-    }
-    rank_of[device] = static_cast<int32_t>(workers - ranks_left);
-    taken += work;
-    --devices_left;
+  Survey(const Graph& graph, Place Node::*place, Place nowhere) {
+    for_each_node(graph, [&](NodeId id) {
+      if (!is_work(graph[id])) return;
+      const double work = weighted_work(graph, id) + 1;
+      if (graph[id].*place == nowhere) {
+        free_work += work;
+        ++free_nodes;
+      } else {
+        fixed[graph[id].*place] += work;
+        fixed_work += work;
+      }
+    });
   }
-  for_each_node(graph, [&](NodeId id) {
-    if (graph[id].device != kUnpinned) graph[id].device = rank_of.at(graph[id].device);
-  });
-}
+
+  /// 1 if the free work is too little to balance, and stays beside its neighbours.
+  size_t free_workers(const Graph& graph) const { return free_work > fixed_work / 4 ? useful_workers(graph) : 1; }
+};
 
 /// Grows the placed nodes outward, always along the strongest tie.
 class Attacher {
@@ -71,22 +48,23 @@ class Attacher {
     for (const NodeId id : affinity_.nodes()) offer_best_tie(id);
     drain();
     // What is tied to nothing placed, such as a counter, joins a worker that its region has anyway.
-    std::vector<int32_t> resident(graph_.regions.size(), kUnpinned);
+    std::vector<Rank> resident(graph_.regions.size(), kUnplaced);
     for (const NodeId id : affinity_.nodes()) {
-      for (RegionId region = graph_[id].region; resident[region] == kUnpinned; region = outer(region)) {
-        resident[region] = graph_[id].device;
-        if (graph_[id].device == kUnpinned) break;
+      for (RegionId region = graph_[id].region; resident[region] == kUnplaced; region = outer(region)) {
+        resident[region] = graph_[id].rank;
+        if (graph_[id].rank == kUnplaced) break;
       }
     }
     for (const Loop& loop : graph_.loops) {
-      if (resident[loop.condition] == kUnpinned) resident[loop.condition] = resident[loop.body];
+      if (resident[loop.condition] == kUnplaced) resident[loop.condition] = resident[loop.body];
     }
     std::vector<NodeId> deepest_first = affinity_.nodes();
-    std::erase_if(deepest_first, [&](NodeId id) { return graph_[id].device != kUnpinned; });
+    std::erase_if(deepest_first, [&](NodeId id) { return graph_[id].rank != kUnplaced; });
     std::ranges::stable_sort(deepest_first, std::greater{},
                              [&](NodeId id) { return loop_depth(graph_, graph_[id].region); });
     for (const NodeId id : deepest_first) {
-      offers_.push({0, std::max(resident[graph_[id].region], 0), id});
+      const Rank rank = resident[graph_[id].region];
+      offers_.push({0, rank == kUnplaced ? Rank{0} : rank, id});
       drain();
     }
   }
@@ -94,7 +72,7 @@ class Attacher {
  private:
   struct Offer {
     double weight = 0;
-    int32_t rank = 0;
+    Rank rank = 0;
     NodeId node = 0;
 
     bool operator<(const Offer& other) const {
@@ -107,18 +85,18 @@ class Attacher {
   }
 
   void offer_neighbours(NodeId id) {
-    if (graph_[id].device == kUnpinned) return;
+    if (graph_[id].rank == kUnplaced) return;
     for (const Affinity::Tie& tie : affinity_.ties(id)) {
-      if (graph_[tie.node].device == kUnpinned) offers_.push({tie.weight, graph_[id].device, tie.node});
+      if (graph_[tie.node].rank == kUnplaced) offers_.push({tie.weight, graph_[id].rank, tie.node});
     }
   }
 
   void offer_best_tie(NodeId id) {
-    if (graph_[id].device != kUnpinned) return;
+    if (graph_[id].rank != kUnplaced) return;
     std::optional<Offer> best;
     for (const Affinity::Tie& tie : affinity_.ties(id)) {
-      const Offer offer{tie.weight, graph_[tie.node].device, id};
-      if (offer.rank != kUnpinned && (!best || *best < offer)) best = offer;
+      const Offer offer{tie.weight, graph_[tie.node].rank, id};
+      if (offer.rank != kUnplaced && (!best || *best < offer)) best = offer;
     }
     if (best) offers_.push(*best);
   }
@@ -127,8 +105,8 @@ class Attacher {
     while (!offers_.empty()) {
       const Offer offer = offers_.top();
       offers_.pop();
-      if (graph_[offer.node].device != kUnpinned) continue;
-      graph_[offer.node].device = offer.rank;
+      if (graph_[offer.node].rank != kUnplaced) continue;
+      graph_[offer.node].rank = offer.rank;
       offer_neighbours(offer.node);
     }
   }
@@ -151,22 +129,48 @@ void settle_homes(Graph& graph, const std::vector<NodeId>& nodes) {
   for (const NodeId id : nodes) {
     NodeId origin = id;
     while (const auto source = follows(origin)) origin = *source;
-    graph[id].device = graph[origin].device;
+    graph[id].rank = graph[origin].rank;
   }
 }
 
 }  // namespace
 
+void fold_devices(Graph& graph, uint32_t workers) {
+  const Survey found(graph, &Node::pin, kUnpinned);
+  absl::flat_hash_map<Device, Rank> rank_of;
+  size_t devices_left = found.fixed.size();
+  size_t ranks_left = workers;
+  double work_left = found.fixed_work;
+  double taken = 0;
+  for (const auto& [device, work] : found.fixed) {
+    const bool has_enough = taken + work / 2 > work_left / static_cast<double>(ranks_left);
+    if (taken > 0 && ranks_left > 1 && (has_enough || devices_left < ranks_left)) {
+      work_left -= std::exchange(taken, 0);
+      --ranks_left;
+    }
+    rank_of[device] = workers - ranks_left;
+    taken += work;
+    --devices_left;
+  }
+  for_each_node(graph, [&](NodeId id) {
+    if (graph[id].pin != kUnpinned) graph[id].rank = rank_of.at(std::exchange(graph[id].pin, kUnpinned));
+  });
+}
+
 void place(Graph& graph, uint32_t workers) {
-  const Survey found = survey(graph);
-  fold_devices(graph, found, workers);
+  const Survey found(graph, &Node::rank, kUnplaced);
   const Affinity affinity(graph);
-  const size_t parts = std::min<size_t>(workers, found.wanted_workers());
-  if (found.unpinned_workers > 1 && parts > 1 && found.unpinned_nodes >= parts) spread(graph, affinity, parts);
+  const size_t free_workers = found.free_workers(graph);
+  const size_t ranks_taken = found.fixed.empty() ? 0 : found.fixed.rbegin()->first + 1;
+  const size_t parts = std::min<size_t>(workers, std::max(ranks_taken, free_workers));
+  if (free_workers > 1 && parts > 1 && found.free_nodes >= parts) spread(graph, affinity, parts);
   Attacher(graph, affinity).run();
   settle_homes(graph, affinity.nodes());
 }
 
-size_t wanted_workers(const Graph& graph) { return survey(graph).wanted_workers(); }
+size_t wanted_workers(const Graph& graph) {
+  const Survey found(graph, &Node::pin, kUnpinned);
+  return std::max(found.fixed.size(), found.free_workers(graph));
+}
 
 }  // namespace loomsplit::partition

@@ -6,8 +6,11 @@
 
 namespace loomsplit::partition {
 
-/// Sets `Node::device` to a rank on every operation, param and result. Pinned devices are folded onto the ranks in
-/// order; a carried value lives where its next value is made.
+/// Turns each pin into a rank. Each rank gets a run of neighbouring devices, with about an equal share of the work.
+void fold_devices(Graph& graph, uint32_t workers);
+
+/// Gives a rank to every operation, param and result that is still `kUnplaced`. A carried value lives where its next
+/// value is made.
 void place(Graph& graph, uint32_t workers);
 
 /// The most workers that `place` would give work to.

@@ -13,7 +13,7 @@ namespace {
 constexpr double kLeastNanosecondsAWorker = 8000;
 constexpr uint32_t kMostDefaultWorkers = 64;
 
-/// The pinned nodes of rank `r` together are vertex `r`. Each unpinned node is a vertex of its own.
+/// The placed nodes of rank `r` together are vertex `r`. Each other node is a vertex of its own.
 struct Vertices {
   std::vector<int32_t> of_node;
   std::vector<std::vector<NodeId>> members;
@@ -22,9 +22,9 @@ struct Vertices {
 Vertices number_vertices(const Graph& graph, const Affinity& affinity, uint32_t workers) {
   Vertices vertices{std::vector<int32_t>(graph.nodes.size()), std::vector<std::vector<NodeId>>(workers)};
   for (const NodeId id : affinity.nodes()) {
-    const bool pinned = graph[id].device != kUnpinned;
-    vertices.of_node[id] = pinned ? graph[id].device : static_cast<int32_t>(vertices.members.size());
-    (pinned ? vertices.members[graph[id].device] : vertices.members.emplace_back()).push_back(id);
+    const bool placed = graph[id].rank != kUnplaced;
+    vertices.of_node[id] = placed ? graph[id].rank : static_cast<int32_t>(vertices.members.size());
+    (placed ? vertices.members[graph[id].rank] : vertices.members.emplace_back()).push_back(id);
   }
   return vertices;
 }
@@ -65,7 +65,7 @@ uint32_t useful_workers(const Graph& graph) {
     double work = 0;
     double longest_chain = 1;
     for (const NodeId id : graph.regions[region].nodes) {
-      if (graph[id].device != kUnpinned) continue;
+      if (graph[id].pin != kUnpinned || graph[id].rank != kUnplaced) continue;
       for (const NodeId operand : graph[id].operands) {
         if (graph[operand].region == region) finish[id] = std::max(finish[id], finish[operand]);
       }
@@ -83,22 +83,22 @@ void spread(Graph& graph, const Affinity& affinity, uint32_t workers) {
   const std::vector<int32_t> part = cut(graph, affinity, vertices, static_cast<int32_t>(workers));
 
   // METIS can't pin, so a part goes to a rank whose pinned nodes it holds. The rest go in program order.
-  std::vector<int32_t> rank_of_part(workers, kUnpinned);
-  std::vector<int32_t> spare_ranks;
-  for (auto rank = static_cast<int32_t>(workers); rank-- > 0;) {
-    if (!vertices.members[rank].empty() && rank_of_part[part[rank]] == kUnpinned) {
+  std::vector<Rank> rank_of_part(workers, kUnplaced);
+  std::vector<Rank> spare_ranks;
+  for (auto rank = static_cast<Rank>(workers); rank-- > 0;) {
+    if (!vertices.members[rank].empty() && rank_of_part[part[rank]] == kUnplaced) {
       rank_of_part[part[rank]] = rank;
     } else {
       spare_ranks.push_back(rank);
     }
   }
   for (size_t vertex = workers; vertex < part.size(); ++vertex) {
-    int32_t& rank = rank_of_part[part[vertex]];
-    if (rank == kUnpinned) {
+    Rank& rank = rank_of_part[part[vertex]];
+    if (rank == kUnplaced) {
       rank = spare_ranks.back();
       spare_ranks.pop_back();
     }
-    graph[vertices.members[vertex].front()].device = rank;
+    graph[vertices.members[vertex].front()].rank = rank;
   }
 }
 

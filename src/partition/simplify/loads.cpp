@@ -40,7 +40,7 @@ void narrow_loads(Graph& graph) {
     if (op != Op::slice && op != Op::reshape) return;
     const NodeId whole = editor.current(graph[id].operands[0]);
     if (!is_ambient(graph[whole])) return;
-    const auto offset = op == Op::slice ? contiguous_offset(graph[whole].type, graph[id].attrs) : 0;
+    const auto offset = op == Op::slice ? contiguous_offset(graph[whole].type, graph[id]) : 0;
     if (offset) {
       editor.replace(id, load_range(graph, editor, whole, *offset, Type(graph[id].type)));
     } else {

@@ -36,7 +36,7 @@ class Exchanger {
  private:
   using ReadersByMachine = std::map<uint32_t, std::vector<NodeId>>;
 
-  uint32_t machine_of(NodeId node) const { return target_.machines[graph_[node].device]; }
+  uint32_t machine_of(NodeId node) const { return target_.machines[graph_[node].rank]; }
 
   /// Finds the small operations that wait for another machine, and the values that the next decision waits for.
   void find_gathered(const Loop& loop) {
@@ -47,8 +47,7 @@ class Exchanger {
       if (!is_elementwise(node.op) || !is_light(node.op) || node.type.bytes() > kLargestCopiedBytes) continue;
       const auto waits = [&](NodeId operand) {
         if (graph_[operand].region != loop.body) return false;
-        return graph_[operand].device == node.device ? gathered_.contains(operand)
-                                                     : machine_of(operand) != machine_of(id);
+        return graph_[operand].rank == node.rank ? gathered_.contains(operand) : machine_of(operand) != machine_of(id);
       };
       if (std::ranges::any_of(node.operands, waits)) gathered_.insert(id);
     }
@@ -76,7 +75,7 @@ class Exchanger {
     std::vector<NodeId> operations;
     absl::flat_hash_set<NodeId> seen;
     const auto visit = [&](NodeId id, const auto& visit_operand) -> void {
-      if (!gathered_.contains(id) || graph_[id].device != graph_[value].device) return;
+      if (!gathered_.contains(id) || graph_[id].rank != graph_[value].rank) return;
       if (seen.size() > kMostCopiedOperations || !seen.insert(id).second) return;
       for (const NodeId operand : graph_[id].operands) visit_operand(operand, visit_operand);
       operations.push_back(id);
@@ -95,11 +94,11 @@ class Exchanger {
   }
 
   void copy(const std::vector<NodeId>& operations, const std::vector<NodeId>& readers) {
-    const int32_t head = graph_[std::ranges::min(readers, {}, [&](NodeId id) { return graph_[id].device; })].device;
+    const Rank head = graph_[std::ranges::min(readers, {}, [&](NodeId id) { return graph_[id].rank; })].rank;
     std::map<NodeId, NodeId> copy_of;
     for (const NodeId operation : operations) {
       Node node = graph_[operation];
-      node.device = head;
+      node.rank = head;
       for (NodeId& operand : node.operands) operand = copy_of.try_emplace(operand, operand).first->second;
       copy_of[operation] = editor_.insert_before(operations.back(), std::move(node));
     }

@@ -17,7 +17,7 @@ constexpr size_t kMostCopiedOperations = 8;
 struct Halo {
   NodeId value = 0;
   NodeId param = 0;
-  int32_t reader = 0;
+  Rank reader = 0;
 
   auto operator<=>(const Halo&) const = default;
 };
@@ -58,11 +58,11 @@ class Mirrorer {
       if (!has_kernel(graph_[id].op)) continue;
       for (const NodeId value : graph_[id].operands) {
         const Node& part = graph_[value];
-        if (part.device == graph_[id].device || !is_directly_in(part, loop)) continue;
+        if (part.rank == graph_[id].rank || !is_directly_in(part, loop)) continue;
         const NodeId param = part.op == Op::slice ? part.operands[0] : value;
         const Node& whole = graph_[param];
-        if (whole.op != Op::param || whole.region != loop.condition || whole.device != part.device) continue;
-        if (part.op != Op::slice || box_of_slice(part.attrs)) halos[{value, param, graph_[id].device}].push_back(id);
+        if (whole.op != Op::param || whole.region != loop.condition || whole.rank != part.rank) continue;
+        if (part.op != Op::slice || box_of_slice(part)) halos[{value, param, graph_[id].rank}].push_back(id);
       }
     }
     return halos;
@@ -79,10 +79,10 @@ class Mirrorer {
     const bool inside = is_directly_in(node, loop_of(halo));
     if (node.type.elements() == 1 && id != next_of(halo)) {
       step.waits_for_scalar |= node.region == loop_of(halo).body && stages_[id].hops + 1 >= last.hops;
-      return !inside || node.device == halo.reader || participants_.reads_remotely(halo.reader, id);
+      return !inside || node.rank == halo.reader || participants_.reads_remotely(halo.reader, id);
     }
     if (node.type.shape != graph_[halo.param].type.shape) return false;
-    if (inside && node.device != graph_[halo.param].device) return false;
+    if (inside && node.rank != graph_[halo.param].rank) return false;
     if (node.region != loop_of(halo).body || stages_[id] < last) {
       step.arrays.push_back(id);
       return true;
@@ -105,7 +105,7 @@ class Mirrorer {
     Node slice = graph_[halo.value];
     slice.operands = {array};
     slice.type.dtype = graph_[array].type.dtype;
-    slice.device = is_ambient(graph_[array]) ? halo.reader : graph_[array].device;
+    slice.rank = is_ambient(graph_[array]) ? halo.reader : graph_[array].rank;
     const Loop& loop = loop_of(halo);
     return is_directly_in(graph_[array], loop) ? editor_.append(loop.body, slice)
                                                : editor_.insert_before(loop.node, slice);
@@ -115,10 +115,10 @@ class Mirrorer {
     Loop& loop = graph_.loops[id];
     const Shape shape = graph_[halo.value].type.shape;
     Node param = graph_[halo.param];
-    param.device = halo.reader;
+    param.rank = halo.reader;
     StatePart part = part_of(param);
     part.mirror = true;
-    if (halo.value != halo.param) part.box = box_of_slice(graph_[halo.value].attrs)->outside(part.box);
+    if (halo.value != halo.param) part.box = box_of_slice(graph_[halo.value])->outside(part.box);
     set_part(param, id, loop.params.size(), part);
     const NodeId mirror = editor_.prepend(loop.condition, param);
 
@@ -126,7 +126,7 @@ class Mirrorer {
     for (const NodeId array : step.arrays) copy_of[array] = cut(halo, array);
     for (const NodeId operation : step.operations) {
       Node copy = graph_[operation];
-      copy.device = halo.reader;
+      copy.rank = halo.reader;
       copy.type.shape = shape;
       for (NodeId& operand : copy.operands) operand = copy_of.try_emplace(operand, operand).first->second;
       copy_of[operation] = editor_.append(loop.body, copy);

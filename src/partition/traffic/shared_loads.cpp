@@ -54,7 +54,7 @@ void share(Graph& graph, Editor& editor, const Loads& loads) {
   for (const auto [reader, operand] : loads.reads) {
     const Node range = graph[graph[reader].operands[operand]];
     Node cut{.op = Op::slice,
-             .device = graph[reader].device,
+             .rank = graph[reader].rank,
              .source = graph[reader].source,
              .type{range.type.dtype, {range.type.elements()}},
              .operands{shared},
@@ -74,14 +74,14 @@ void share(Graph& graph, Editor& editor, const Loads& loads) {
 }  // namespace
 
 void share_loads(Graph& graph) {
-  std::map<std::tuple<int32_t, Op, int64_t>, Loads> by_worker_and_array;
+  std::map<std::tuple<Rank, Op, int64_t>, Loads> by_worker_and_array;
   for_each_node(graph, [&](NodeId id) {
     const Node& reader = graph[id];
     if (!has_kernel(reader.op)) return;
     for (size_t operand = 0; operand < reader.operands.size(); ++operand) {
       const Node& range = graph[reader.operands[operand]];
       if (!is_ambient(range) || is_embedded(range) || range.type.bytes() == 0) continue;
-      by_worker_and_array[{reader.device, range.op, range.attrs[0]}].add(graph, {id, operand});
+      by_worker_and_array[{reader.rank, range.op, range.attrs[0]}].add(graph, {id, operand});
     }
   });
   Editor editor(graph);

@@ -8,12 +8,12 @@ namespace loomsplit::partition {
 
 void slice_at_producers(Graph& graph) {
   const auto crosses = [&](const Node& reader, const Node& value) {
-    return !is_ambient(value) && value.device != reader.device;
+    return !is_ambient(value) && value.rank != reader.rank;
   };
   const auto can_move = [&](const Node& reader, const Node& value) {
     return reader.op == Op::slice && frame_of_region(graph, reader.region) == frame_of_region(graph, value.region);
   };
-  absl::flat_hash_map<std::pair<NodeId, int32_t>, int64_t> bytes_read;
+  absl::flat_hash_map<std::pair<NodeId, Rank>, int64_t> bytes_read;
   std::vector<NodeId> slices;
   for_each_node(graph, [&](NodeId id) {
     const Node& reader = graph[id];
@@ -22,13 +22,13 @@ void slice_at_producers(Graph& graph) {
       const Node& value = graph[operand];
       if (!crosses(reader, value)) continue;
       if (can_move(reader, value)) slices.push_back(id);
-      bytes_read[{operand, reader.device}] += (can_move(reader, value) ? reader : value).type.bytes();
+      bytes_read[{operand, reader.rank}] += (can_move(reader, value) ? reader : value).type.bytes();
     }
   });
   for (const NodeId id : slices) {
     Node& slice = graph[id];
     const Node& value = graph[slice.operands[0]];
-    if (bytes_read[{slice.operands[0], slice.device}] < value.type.bytes()) slice.device = value.device;
+    if (bytes_read[{slice.operands[0], slice.rank}] < value.type.bytes()) slice.rank = value.rank;
   }
 }
 

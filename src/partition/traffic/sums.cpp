@@ -20,17 +20,17 @@ class SumSplitter {
   void split(const Target& target) {
     RankSet holders;
     for (const NodeId term : sum_.operands) holders.set(holder(term));
-    if (holders.reset(sum_.device).none() || sum_.operands.size() < 2) return;
+    if (holders.reset(sum_.rank).none() || sum_.operands.size() < 2) return;
     parent_.resize(target.machines.size());
     depth_.resize(target.machines.size());
-    for (const Hop hop : span(target, sum_.device, holders, sum_.type.bytes())) {
+    for (const Hop hop : span(target, sum_.rank, holders, sum_.type.bytes())) {
       parent_[hop.to] = hop.from;
       depth_[hop.to] = depth_[hop.from] + 1;
     }
     const NodeId total = add(sum_.operands);
     // The last addition stays where the user put the sum, unless that would send two values in place of one.
-    if (holders.count() > 1) graph_[total].device = sum_.device;
-    if (graph_[total].device == sum_.device) {
+    if (holders.count() > 1) graph_[total].rank = sum_.rank;
+    if (graph_[total].rank == sum_.rank) {
       editor_.replace(id_, total);
     } else {
       graph_[id_].operands = {total};
@@ -42,7 +42,7 @@ class SumSplitter {
   Rank holder(NodeId term) const {
     const Node& node = graph_[term];
     const bool is_own_param = node.op == Op::param && graph_.loops[node.attrs[0]].body == sum_.region;
-    return !is_ambient(node) && (node.region == sum_.region || is_own_param) ? node.device : sum_.device;
+    return !is_ambient(node) && (node.region == sum_.region || is_own_param) ? node.rank : sum_.rank;
   }
 
   Rank meeting_point(Rank a, Rank b) const {
@@ -67,7 +67,7 @@ class SumSplitter {
 
   NodeId insert(Op op, std::span<const NodeId> operands, Rank rank) {
     return editor_.insert_before(id_, {.op = op,
-                                       .device = rank,
+                                       .rank = rank,
                                        .source = sum_.source,
                                        .type = sum_.type,
                                        .operands{operands.begin(), operands.end()}});

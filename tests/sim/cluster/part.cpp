@@ -134,7 +134,7 @@ void Part::emit(NodeId node, const Path& path, ByteView data) {
   });
 }
 
-void Part::save_piece(const CheckpointName& name, const plan::StatePart& part, ByteView data) {
+void Part::save_piece(const CheckpointName& name, const StatePart& part, ByteView data) {
   auto& [bytes, ranges] = checkpoints_[name];
   ranges.push_back({part.position, part.box, bytes.size(), data.size()});
   bytes.append(data);

@@ -42,7 +42,7 @@ class Part : private runtime::Host, private runtime::Observer {
 
   void send(plan::Rank peer, ByteView packet) override;
   Instant now() override { return stage_.world.now() + busy_; }
-  void save_piece(const runtime::CheckpointName& name, const plan::StatePart& part, ByteView data) override;
+  void save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) override;
   void checkpoint_reached(const runtime::CheckpointName& name) override;
   void emit(NodeId node, const Path& path, ByteView data) override;
   void block_started(plan::FrameId frame, plan::TaskId task, const Path& path) override;

@@ -145,8 +145,8 @@ TEST(Validate, NamesEachKindOfDamage) {
       {"two inputs", [](Graph& g) { g.inputs[1].name = "x"; }},
       {"UTF-8", [](Graph& g) { g.loops[0].name = "\xff"; }},
       {"has no node", [](Graph& g) { g.branches.emplace_back(); }},
-      {"device", [](Graph& g) { g[first(g, Op::take)].device = -2; }},
-      {"is pinned", [](Graph& g) { g[first(g, Op::param)].device = 5; }},
+      {"device", [](Graph& g) { g[first(g, Op::take)].pin = Device{-2}; }},
+      {"is pinned", [](Graph& g) { g[first(g, Op::param)].pin = Device{5}; }},
   };
   for (const auto& [cause, damage] : cases) {
     Graph graph = example_graph();

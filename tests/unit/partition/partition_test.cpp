@@ -147,7 +147,7 @@ TEST(Partition, SendsOnlyTheHaloAndMirrorsIt) {
   for (const plan::WorkerPlan& worker : plan.workers) {
     const plan::Frame& loop = worker.frames.at(1);
     EXPECT_THAT(arrivals(loop), Each(8));
-    EXPECT_EQ(std::ranges::count_if(loop.carried, &plan::StatePart::mirror, &plan::Carried::part), 1);
+    EXPECT_EQ(std::ranges::count_if(loop.carried, &StatePart::mirror, &plan::Carried::part), 1);
   }
 }
 

@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "graph/builder.h"
-#include "partition/common/structure.h"
 #include "unit/worker/stage.h"
 #include "worker/box_reader.h"
 
@@ -52,8 +51,7 @@ struct TiledGraph {
     for (size_t index = 0; index < boxes.size(); ++index) b.output(std::to_string(index), state[index + 1]);
     graph = b.finish();
     for (size_t index = 0; index < boxes.size(); ++index) {
-      partition::set_part(graph[graph.loops[0].params[index + 1]], 0, index + 1,
-                          {1, boxes[index], index + 1 == boxes.size()});
+      set_part(graph[graph.loops[0].params[index + 1]], 0, index + 1, {1, boxes[index], index + 1 == boxes.size()});
     }
   }
 

@@ -1,0 +1,56 @@
+#include "graph/attributes.h"
+
+#include "base/error.h"
+
+namespace loomsplit {
+
+void Attributed::refuse() const { fail(ErrorKind::internal, "{} has no such attribute", name_of(op_)); }
+
+StatePart part_of(const Node& param) {
+  const auto attrs = Attributed(param).of(Op::param);
+  if (attrs.size() == 2) return {static_cast<uint32_t>(attrs[1]), Box::whole(param.type.shape)};
+  ensure(attrs.size() >= 4, "a param has {} attributes", attrs.size());
+  return {static_cast<uint32_t>(attrs[2]), {Shape(attrs.begin() + 4, attrs.end()), param.type.shape}, attrs[3] != 0};
+}
+
+void set_part(Node& param, LoopId loop, size_t position_in_loop, const StatePart& part) {
+  param.type.shape = part.box.size;
+  param.attrs = {loop, static_cast<int64_t>(position_in_loop), part.position, part.mirror ? 1 : 0};
+  param.attrs.insert(param.attrs.end(), part.box.start.begin(), part.box.start.end());
+}
+
+Attrs pad_attrs(std::span<const Padding> axes) {
+  Attrs attrs;
+  for (const auto [before, after] : axes) attrs.insert(attrs.end(), {before, after});
+  return attrs;
+}
+
+Progressions progressions_of(Attributed slice) {
+  Progressions axes(slice.of(Op::slice).size() / 3);
+  for (size_t axis = 0; axis < axes.size(); ++axis) axes[axis] = slice_along(slice, axis);
+  return axes;
+}
+
+Progressions progressions_of(const Box& box) {
+  Progressions axes(box.rank());
+  for (size_t axis = 0; axis < axes.size(); ++axis) axes[axis] = {box.start[axis], 1, box.size[axis]};
+  return axes;
+}
+
+std::optional<Box> box_of_slice(Attributed slice) {
+  Box box;
+  for (const Progression& axis : progressions_of(slice)) {
+    if (!axis.is_unbroken()) return std::nullopt;
+    box.start.push_back(axis.start);
+    box.size.push_back(axis.count);
+  }
+  return box;
+}
+
+Attrs slice_attrs(std::span<const Progression> axes) {
+  Attrs attrs;
+  for (const auto [start, step, count] : axes) attrs.insert(attrs.end(), {start, step, count});
+  return attrs;
+}
+
+}  // namespace loomsplit

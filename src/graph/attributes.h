@@ -1,0 +1,126 @@
+// Typed views of attributes. A node keeps them as a list of numbers, as the graph file does. Only the shape rules and
+// this file know what each place in that list means. A view of the wrong operation throws `ErrorKind::internal`.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "graph/box.h"
+#include "graph/graph.h"
+
+namespace loomsplit {
+
+/// The operation and attributes of a node, or of a kernel's signature.
+class Attributed {
+ public:
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  Attributed(const auto& owner) : op_(owner.op), attrs_(owner.attrs) {}
+
+  std::span<const int64_t> of(auto... ops) const { return provided(((op_ == ops) || ...)); }
+  std::span<const int64_t> of_family(bool (*is_member)(Op)) const { return provided(is_member(op_)); }
+
+ private:
+  std::span<const int64_t> provided(bool fits) const {
+    if (!fits) [[unlikely]] {
+      refuse();
+    }
+    return attrs_;
+  }
+  [[noreturn]] void refuse() const;
+
+  Op op_;
+  std::span<const int64_t> attrs_;
+};
+
+// Structure.
+
+/// Of a loop or a param.
+inline LoopId loop_id_of(Attributed node) { return node.of(Op::loop, Op::param)[0]; }
+inline uint32_t branch_id_of(Attributed node) { return node.of(Op::branch)[0]; }
+/// A param's among its loop's params, or a result's among its owner's results.
+inline size_t position_of(const Node& node) {
+  return Attributed(node).of(Op::param, Op::result)[node.op == Op::param ? 1 : 0];
+}
+/// An `emit`'s name or a `check`'s message, in `Graph::strings`.
+inline uint32_t string_of(Attributed node) { return node.of(Op::emit, Op::check)[0]; }
+/// In `Graph::inputs` or `Graph::constants`.
+inline uint32_t array_of(Attributed node) { return node.of(Op::input, Op::constant)[0]; }
+/// Where an input or constant node starts in its array, in bytes. It is 0 but in the partitioner.
+inline int64_t load_offset(const Node& node) {
+  const auto attrs = Attributed(node).of(Op::input, Op::constant);
+  return attrs.size() > 1 ? attrs[1] : 0;
+}
+inline Attrs load_attrs(uint32_t array, int64_t offset) { return {array, offset}; }
+
+/// Which elements of a loop's state, as the user wrote it, a param holds. The boxes of a position, less its mirrors,
+/// tile its value.
+struct StatePart {
+  uint32_t position = 0;
+  Box box;
+  bool mirror = false;  ///< A copy of what others save.
+
+  bool operator==(const StatePart&) const = default;
+  void serialize(auto& archive) { archive(position, box, mirror); }
+};
+/// The whole value at the param's own position, unless the partitioner has called `set_part`.
+StatePart part_of(const Node& param);
+/// Also gives the param the box's shape.
+void set_part(Node& param, LoopId loop, size_t position_in_loop, const StatePart& part);
+
+// Kernels.
+
+inline size_t axis_of(Attributed node) {
+  return node.of(Op::argmax, Op::argmin, Op::cumsum, Op::concatenate, Op::take, Op::take_along_axis, Op::sort,
+                 Op::argsort)[0];
+}
+/// Ascending.
+inline std::span<const int64_t> reduced_axes(Attributed node) { return node.of_family(is_reduction); }
+/// For each axis of the result, the operand's.
+inline std::span<const int64_t> permutation_of(Attributed node) { return node.of(Op::transpose); }
+/// How many leading axes a scatter's places index.
+inline size_t indexed_axes(Attributed node) { return node.of_family(is_scatter)[0]; }
+/// The shape in which a `ravel_index` counts.
+inline std::span<const int64_t> raveled_shape(Attributed node) { return node.of(Op::ravel_index); }
+
+struct TriangleForm {
+  bool lower = false;
+  bool unit_diagonal = false;
+};
+inline TriangleForm triangle_of(Attributed node) {
+  const auto attrs = node.of(Op::solve_triangular);
+  return {attrs[0] != 0, attrs[1] != 0};
+}
+
+struct Padding {
+  int64_t before = 0;
+  int64_t after = 0;
+};
+inline Padding padding_along(Attributed node, size_t axis) {
+  const auto attrs = node.of(Op::pad);
+  return {attrs[2 * axis], attrs[2 * axis + 1]};
+}
+Attrs pad_attrs(std::span<const Padding> axes);
+
+/// The indices that a slice takes along one axis.
+struct Progression {
+  int64_t start = 0;
+  int64_t step = 1;
+  int64_t count = 0;
+
+  int64_t at(int64_t index) const { return start + index * step; }
+  bool is_unbroken() const { return step == 1 || count <= 1; }
+};
+using Progressions = absl::InlinedVector<Progression, 4>;
+
+inline Progression slice_along(Attributed node, size_t axis) {
+  const auto attrs = node.of(Op::slice);
+  return {attrs[3 * axis], attrs[3 * axis + 1], attrs[3 * axis + 2]};
+}
+Progressions progressions_of(Attributed slice);
+Progressions progressions_of(const Box& box);
+/// What a slice takes of its operand, unless it skips or reverses elements.
+std::optional<Box> box_of_slice(Attributed slice);
+Attrs slice_attrs(std::span<const Progression> axes);
+inline Attrs slice_attrs(const Box& box) { return slice_attrs(progressions_of(box)); }
+
+}  // namespace loomsplit

@@ -39,11 +39,15 @@ inline void merge(Accumulator& into, const Accumulator& other) {
   }
 }
 
+inline double power_of_two(int64_t exponent) {
+  return __builtin_bit_cast(double, static_cast<uint64_t>(exponent + 1023) << 52);
+}
+
 /// The nearest number to what the bins hold.
 template <Float T>
 T rounded(const Accumulator& sum) {
   constexpr int kBits = Accumulator::kDigitBits;
-  constexpr __int128_t kBase = 1 << kBits, kLargestToExtend = __int128_t{1} << (126 - kBits);
+  constexpr __int128_t kBase = 1 << kBits, kLargestToExtend = __int128_t{1} << (125 - kBits);
   if (const uint64_t not_finite = sum.place & Accumulator::kNan) {
     if (not_finite == Accumulator::kNan) return static_cast<T>(__builtin_nan(""));
     return not_finite == Accumulator::kPlusInfinity ? kGreatest<T> : kLeast<T>;
@@ -59,8 +63,14 @@ T rounded(const Accumulator& sum) {
     total |= rest != 0;  // This far down, it can only break a tie.
     exponent += kBits;
   }
+  const __uint128_t size = total < 0 ? -total : total;
+  const auto high = static_cast<uint64_t>(size >> 62);
+  const int dropped = high == 0 ? 0 : 64 - __builtin_clzll(high);
+  const int64_t leading = static_cast<int64_t>(size >> dropped) | (size >> dropped << dropped != size);
+  const double nearest = static_cast<T>(total < 0 ? -leading : leading);
+  exponent += dropped;
   // Scaling rounds nothing: like its terms, a subnormal sum is a multiple of the least subnormal.
-  return static_cast<T>(__builtin_ldexp(static_cast<T>(total), exponent));
+  return static_cast<T>(nearest * power_of_two(exponent / 2) * power_of_two(exponent - exponent / 2));
 }
 
 }  // namespace

@@ -11,23 +11,28 @@
 namespace loomsplit::kernels {
 namespace {
 
-template <class T>
+/// Copies rows of `kBytes`, if that isn't 0. A short copy of a known size needs no call.
+template <int64_t kBytes = 64>
 KernelPtr make_take(const Signature& signature) {
   const AroundAxis shape = around_axis(signature.operands[0].shape, signature.attrs[0]);
-  return kernel_from([shape, count = signature.operands[1].elements()](void* result, Operands operands, void*) {
-    const auto [outer, length, inner] = shape;
+  const int64_t row_bytes = shape.inner * size_of(signature.result.dtype);
+  if constexpr (kBytes > 0) {
+    if (row_bytes != kBytes)
+      return make_take<(kBytes > 32 ? kBytes - 16 : kBytes > 4 ? kBytes - 4 : kBytes / 2)>(signature);
+  }
+  return kernel_from([=, count = signature.operands[1].elements()](void* result, Operands operands, void*) {
+    const int64_t outer = shape.outer, length = shape.length, size = kBytes > 0 ? kBytes : row_bytes;
     const auto indices = indices_at(operands[1], count);
-    T* out = static_cast<T*>(result);
-    const T* in = static_cast<const T*>(operands[0]);
-    if (outer == 0) {
+    if (outer * size == 0) {
       for (const int64_t index : indices) checked_from_either_end(index, length);
+      return;
     }
-    for (int64_t o = 0; o < outer; ++o, in += length * inner) {
-      if (inner == 1) {
-        for (const int64_t index : indices) *out++ = in[checked_from_either_end(index, length)];
-      } else {
-        for (const int64_t index : indices)
-          out = std::copy_n(in + checked_from_either_end(index, length) * inner, inner, out);
+    char* out = bytes(result);
+    const char* in = bytes(operands[0]);
+    for (int64_t o = 0; o < outer; ++o, in += length * size) {
+      for (const int64_t index : indices) {
+        std::memcpy(out, in + checked_from_either_end(index, length) * size, size);
+        out += size;
       }
     }
   });
@@ -141,7 +146,7 @@ KernelPtr make_indexing(const Signature& signature, const Loops& loops) {
   return with_type(dtype, [&]<class T>() {
     switch (signature.op) {
       case Op::take:
-        return make_take<T>(signature);
+        return make_take(signature);
       case Op::take_along_axis:
         return make_take_along_axis<T>(signature);
       case Op::dynamic_slice:

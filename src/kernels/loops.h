@@ -36,6 +36,9 @@ constexpr int64_t kMatmulWorkspaceBytes = 32 * 1024;
 /// `top_k` of one row, or false if this row is not one that it is quick for.
 using TopLoop = bool (*)(int64_t* out, const void* row, int64_t length, int64_t k);
 
+/// The first index from `from` on whose element is NaN or greater than element `bound`, or else `length`.
+using SearchLoop = int64_t (*)(const void* row, int64_t bound, int64_t from, int64_t length);
+
 /// Each member finds a loop, or gives null if the operation doesn't take the dtype.
 struct Loops {
   /// `in` is the dtype of the last operand. If bit i of `repeated` is set, operand i is one value for all elements.
@@ -49,6 +52,7 @@ struct Loops {
   DotsLoop (*dots)(DType dtype);
   MatmulLoop (*matmul)(DType dtype);
   TopLoop (*top_few)(DType dtype);
+  SearchLoop (*first_above)(DType dtype);
 };
 
 /// `loops.map`, but an internal error in place of null.

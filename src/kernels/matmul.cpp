@@ -60,7 +60,7 @@ class LongProduct {
   }
 
  private:
-  static constexpr int64_t kBlockRows = 64, kBlockElements = 8192, kHeldSums = 4 * kBlockElements;
+  static constexpr int64_t kBlockRows = 128, kBlockElements = 128 * kBlockRows, kHeldSums = 8 * kBlockElements;
 
   int64_t loop_workspace() const { return has_runs_ ? 0 : kMatmulWorkspaceBytes; }
 

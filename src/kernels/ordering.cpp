@@ -76,7 +76,7 @@ KernelPtr make_sort(AroundAxis shape, bool gives_indices) {
 
 /// Collects what beats the k-th best so far, and sorts whenever it holds 2k, so most elements cost one comparison.
 template <class T>
-KernelPtr make_top_k(AroundAxis shape, int64_t k, TopLoop top_few) {
+KernelPtr make_top_k(AroundAxis shape, int64_t k, TopLoop top_few, SearchLoop first_above) {
   return kernel_from([=](void* result, Operands operands, void* workspace) {
     auto* best = static_cast<Entry*>(workspace);
     auto* out = static_cast<int64_t*>(result);
@@ -88,10 +88,11 @@ KernelPtr make_top_k(AroundAxis shape, int64_t k, TopLoop top_few) {
       for (; i < room; ++i) best[i] = {~key_of(in[i]), i};
       sort_entries(best, best + room, room);
       while (i < length) {
-        const T worst = in[best[k - 1].index];
+        const int64_t worst = best[k - 1].index;
         int64_t count = k;
         for (; i < length && count < room; ++i) {
-          if (!(in[i] <= worst)) best[count++] = {~key_of(in[i]), i};
+          if (in[i] <= in[worst]) i = first_above(in, worst, i, length);
+          if (i < length) best[count++] = {~key_of(in[i]), i};
         }
         sort_entries(best, best + room, count);
       }
@@ -112,7 +113,8 @@ KernelPtr make_ordering(const Signature& signature, const Loops& loops) {
   const Type& x = signature.operands[0];
   return with_type(x.dtype, [&]<class T>() {
     if (signature.op == Op::top_k)
-      return make_top_k<T>(around_axis(x.shape, x.shape.size() - 1), signature.attrs[0], loops.top_few(x.dtype));
+      return make_top_k<T>(around_axis(x.shape, x.shape.size() - 1), signature.attrs[0], loops.top_few(x.dtype),
+                           loops.first_above(x.dtype));
     return make_sort<T>(around_axis(x.shape, signature.attrs[0]), signature.op == Op::argsort);
   });
 }

@@ -20,6 +20,12 @@ bool has_unit_steps(const Node& slice) {
   return true;
 }
 
+/// The kernel does as well on scalars, and a loop that reads too many arrays defeats the cache.
+bool is_worth_fusing(const Node& add_n) {
+  constexpr size_t kMostTerms = 32;
+  return add_n.type.elements() > 1 && add_n.operands.size() > 1 && add_n.operands.size() <= kMostTerms;
+}
+
 bool sums_trailing_axes(const Node& sum, const Type& terms) {
   return is_float(terms.dtype) && terms.elements() > sum.type.elements() && sum.attrs[0] == std::ssize(sum.type.shape);
 }
@@ -77,7 +83,7 @@ Role Values::role_of(ValueId value) const {
     case Op::partial_sum:
       return sums_trailing_runs(node, type_of(operands(value)[0])) ? Role::fused : Role::call;
     case Op::add_n:
-      return Role::call;
+      return is_worth_fusing(node) ? Role::fused : Role::call;
     default:
       return is_elementwise(node.op) && !can_fail(node.op, node.type.dtype) ? Role::fused : Role::call;
   }
@@ -100,7 +106,7 @@ void Values::form_groups() {
     value.root = joins ? readers[id].first : id;
     value.stored |= !joins;
     value.next_member = std::exchange(values_[value.root].first_member, id);
-    ++readers[value.root].members;
+    readers[value.root].members += value.node->op == Op::add_n ? operands(id).size() - 1 : 1;
     for (const ValueId operand : operands(id)) {
       ++values_[operand].uses;
       Readers& others = readers[operand];

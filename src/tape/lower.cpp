@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <bit>
 #include <deque>
 
 #include "graph/sum_order.h"
@@ -168,11 +169,19 @@ class Lowering {
     return state.term;
   }
 
+  LoopWriter::TermId add_in_pairs(DType dtype, std::span<const LoopWriter::TermId> terms) {
+    if (terms.size() == 1) return terms[0];
+    const size_t left = std::bit_floor(terms.size() - 1);
+    const std::array halves = {add_in_pairs(dtype, terms.first(left)), add_in_pairs(dtype, terms.subspan(left))};
+    return loops_.apply(Op::add, dtype, halves);
+  }
+
   void add_member(ValueId member) {
     const Node& node = *values_[member].node;
     absl::InlinedVector<LoopWriter::TermId, 3> operands;
     for (const ValueId operand : values_.operands(member)) operands.push_back(term_for(operand));
-    states_[member].term = loops_.apply(node.op, node.type.dtype, operands);
+    states_[member].term = node.op == Op::add_n ? add_in_pairs(node.type.dtype, operands)
+                                                : loops_.apply(node.op, node.type.dtype, operands);
     states_[member].collection = collection_;
     if (values_[member].stored) loops_.store(storage_for(member));
   }

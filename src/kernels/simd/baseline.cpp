@@ -7,7 +7,7 @@
 
 namespace loomsplit::kernels {
 
-const Loops kBaselineLoops = {find_map,         find_reduce, find_reduce_columns, find_bin,
-                              find_arg_columns, find_dots,   find_matmul,         find_top_few};
+const Loops kBaselineLoops = {find_map,  find_reduce, find_reduce_columns, find_bin,        find_arg_columns,
+                              find_dots, find_matmul, find_top_few,        find_first_above};
 
 }  // namespace loomsplit::kernels

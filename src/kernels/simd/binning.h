@@ -41,8 +41,8 @@ inline uint64_t place_for(int64_t magnitude) {
 
 /// The factor that makes the last bin count ones.
 inline double scale_for(uint64_t place) {
-  const uint64_t exponent = 1023 - Accumulator::kLeastExponent - kBitsBelowTopBin - place * Accumulator::kDigitBits;
-  return __builtin_bit_cast(double, exponent << 52);
+  return power_of_two(-Accumulator::kLeastExponent - kBitsBelowTopBin -
+                      static_cast<int64_t>(place) * Accumulator::kDigitBits);
 }
 
 /// The bins of each lane.

@@ -13,23 +13,36 @@ Vector<T> extreme_or_nan(Vector<T> a, Vector<T> b) {
   return (Vector<T>)((Vector<int>)extreme | (Vector<int>)scalar::unordered(a) | (Vector<int>)scalar::unordered(b));
 }
 
+/// Combines `rows` rows into some whole vectors of `out`, which holds nothing yet if `is_first`.
+template <class T, int kVectors>
+[[gnu::always_inline]] inline void combine_strip(T* out, const T* in, int64_t rows, int64_t stride, bool is_first,
+                                                 T start, auto combine) {
+  Vector<T> totals[kVectors];
+  for (int v = 0; v < kVectors; ++v) totals[v] = is_first ? splat(start) : load(out + v * kWidth<T>);
+  for (int64_t row = 0; row < rows; ++row, in += stride) {
+    for (int v = 0; v < kVectors; ++v) totals[v] = combine(totals[v], load(in + v * kWidth<T>));
+  }
+  for (int v = 0; v < kVectors; ++v) store(out + v * kWidth<T>, totals[v]);
+}
+
+/// This many elements from `in` on may be read.
 template <class T>
-void combine_rows(T* out, const T* in, int64_t rows, int64_t columns, T start, auto combine) {
+void combine_rows(T* out, const T* in, int64_t rows, int64_t columns, int64_t readable, T start, auto combine) {
   // Wide rows are taken a few at a time, so that memory is read in few streams.
-  const int64_t step = columns <= kWidth<T> ? rows : 8;
-  for (int64_t first = 0; first < rows; first += step) {
-    const int64_t end = lesser(first + step, rows);
+  const int64_t step = columns <= kWidth<T> ? rows : columns <= 64 * kWidth<T> ? 8 : 4;
+  for (int64_t first = 0; first < rows; first += step, in += step * columns, readable -= step * columns) {
+    const int64_t count = lesser(step, rows - first);
     int64_t j = 0;
-    for (; j + kWidth<T> <= columns; j += kWidth<T>) {
-      Vector<T> total = first == 0 ? splat(start) : load(out + j);
-      for (int64_t row = first; row < end; ++row) total = combine(total, load(in + row * columns + j));
-      store(out + j, total);
-    }
+    for (; j + 4 * kWidth<T> <= columns; j += 4 * kWidth<T>)
+      combine_strip<T, 4>(out + j, in + j, count, columns, first == 0, start, combine);
+    for (; j + kWidth<T> <= columns; j += kWidth<T>)
+      combine_strip<T, 1>(out + j, in + j, count, columns, first == 0, start, combine);
     if (j == columns) continue;
+    // The lanes past a row's end read what follows it, and are dropped.
     Vector<T> total = load_until(out, j, first == 0 ? 0 : columns, start);
-    // The lanes past a row's end read the next row, and are dropped.
-    for (int64_t row = first; row < end; ++row)
-      total = combine(total, load_until(in, row * columns + j, rows * columns, start));
+    const bool may_overrun = count * columns + kWidth<T> <= readable;
+    for (int64_t at = j; at < count * columns; at += columns)
+      total = combine(total, may_overrun ? load(in + at) : load_until(in, at, readable, start));
     store_until(out, j, columns, total);
   }
 }
@@ -39,10 +52,11 @@ void reduce_columns(void* result, const void* in, int64_t count, int64_t rows, i
   for (int64_t i = 0; i < count; ++i) {
     T* out = static_cast<T*>(result) + i * columns;
     const T* matrix = static_cast<const T*>(in) + i * rows * columns;
+    const int64_t readable = (count - i) * rows * columns;
     if constexpr (kOp == Op::sum) {
-      combine_rows<T>(out, matrix, rows, columns, 0, kAdd<T>);
+      combine_rows<T>(out, matrix, rows, columns, readable, 0, kAdd<T>);
     } else {
-      combine_rows<T>(out, matrix, rows, columns, kOp == Op::max ? kLeast<T> : kGreatest<T>,
+      combine_rows<T>(out, matrix, rows, columns, readable, kOp == Op::max ? kLeast<T> : kGreatest<T>,
                       [](auto a, auto b) { return extreme_or_nan<T, kOp == Op::max>(a, b); });
     }
   }

@@ -6,9 +6,12 @@
 namespace loomsplit::kernels {
 namespace {
 
-inline constexpr int kTileRows = 4;
 inline constexpr int kTileVectors = kVectorBytes == 64 ? 4 : 2;
+/// A tile's sums take half of the registers.
+inline constexpr int kTileSums = 4 * kTileVectors;
 inline constexpr int64_t kPanelDepth = kMatmulWorkspaceBytes / (kTileVectors * kVectorBytes);
+/// Whether part of a vector loads as quickly as a whole one.
+inline constexpr bool kHasMasks = kVectorBytes == 64;
 
 template <class T>
 Vector<T> times(Vector<T> a, Vector<T> b) {
@@ -19,44 +22,86 @@ Vector<T> times(Vector<T> a, Vector<T> b) {
   }
 }
 
-/// Some rows of `b`, as wide as a tile, and where they meet `a` and the result.
+/// Some rows of `b`, no wider than a tile, and where they meet `a` and the result.
 template <class T>
 struct Panel {
   const T* b;
   int64_t b_stride, a_stride, out_stride;
   int64_t depth, columns;
   bool is_first;
+  /// A later panel, which is fetched into the cache while this one is used. It may lie past the end of `b`.
+  const T* ahead;
+  int64_t ahead_stride;
 };
 
+template <int kVectors>
+[[gnu::always_inline]] inline void prefetch_row(const void* row) {
+  constexpr int kLineBytes = 64, kIntoSecondLevel = 2;
+  for (int at = 0; at < kVectors * kVectorBytes; at += kLineBytes)
+    __builtin_prefetch(static_cast<const char*>(row) + at, 0, kIntoSecondLevel);
+}
+
+/// Only the last vector of a row may be partly filled. Unless `ahead` is null, the tile fetches one row from there
+/// at each `k` that has no bit of `skips`. Spread out like this, the fetches don't hold up the arithmetic.
 template <class T, int kRows, int kVectors>
-void multiply_tile(T* out, const T* a, const Panel<T>& panel) {
-  Vector<T> sums[kRows][kVectors];
-  for (int r = 0; r < kRows; ++r) {
-    for (int v = 0; v < kVectors; ++v) {
-      sums[r][v] = load_until(out + r * panel.out_stride, v * kWidth<T>, panel.is_first ? 0 : panel.columns, T{0});
-    }
+[[gnu::always_inline]] inline void multiply_tile(T* out, const T* a, const Panel<T>& panel, const T* ahead,
+                                                 int64_t skips) {
+  constexpr int kLast = (kVectors - 1) * kWidth<T>;
+  const int64_t rest = panel.columns - kLast;
+  if (rest <= 0) __builtin_unreachable();
+  Vector<T> sums[kRows][kVectors] = {};
+  for (int r = 0; r < kRows && !panel.is_first; ++r) {
+    const T* row = out + r * panel.out_stride;
+    for (int v = 0; v < kVectors - 1; ++v) sums[r][v] = load(row + v * kWidth<T>);
+    sums[r][kVectors - 1] = load_until(row + kLast, 0, rest, T{0});
   }
-  for (int64_t k = 0; k < panel.depth; ++k) {
+  const T* b = panel.b;
+  for (int64_t k = 0; k < panel.depth; ++k, b += panel.b_stride) {
+    if (ahead != nullptr && (k & skips) == 0) prefetch_row<kVectors>(ahead + k * panel.ahead_stride);
+    Vector<T> row[kVectors];
+    for (int v = 0; v < kVectors - 1; ++v) row[v] = load(b + v * kWidth<T>);
+    row[kVectors - 1] = kHasMasks ? load_until(b + kLast, 0, rest, T{0}) : load(b + kLast);
     for (int r = 0; r < kRows; ++r) {
       const Vector<T> x = splat(a[r * panel.a_stride + k]);
-      for (int v = 0; v < kVectors; ++v) {
-        sums[r][v] = kAdd<T>(sums[r][v], times<T>(x, load(panel.b + k * panel.b_stride + v * kWidth<T>)));
-      }
+      for (int v = 0; v < kVectors; ++v) sums[r][v] = kAdd<T>(sums[r][v], times<T>(x, row[v]));
     }
   }
   for (int r = 0; r < kRows; ++r) {
-    for (int v = 0; v < kVectors; ++v)
-      store_until(out + r * panel.out_stride, v * kWidth<T>, panel.columns, sums[r][v]);
+    T* row = out + r * panel.out_stride;
+    for (int v = 0; v < kVectors - 1; ++v) store(row + v * kWidth<T>, sums[r][v]);
+    store_until(row + kLast, 0, rest, sums[r][kVectors - 1]);
   }
 }
 
-template <class T, int kVectors>
-void multiply_panel(T* out, const T* a, int64_t rows, const Panel<T>& panel) {
-  int64_t r = 0;
-  for (; r + kTileRows <= rows; r += kTileRows) {
-    multiply_tile<T, kTileRows, kVectors>(out + r * panel.out_stride, a + r * panel.a_stride, panel);
+/// Uses the tallest tiles that fit. The first few share the fetching of the later panel.
+template <class T, int kVectors, int kRows = (8 * kVectors <= kTileSums ? 8 : 4)>
+void multiply_rows(T* out, const T* a, int64_t rows, Panel<T>& panel) {
+  const int tiles = rows / kRows;
+  if (tiles > 0) {
+    const Panel<T> own = panel;  // No store can change a copy.
+    const int fetchers = 1 << (31 - __builtin_clz(tiles));
+    const bool fetches_results = tiles > 4 && own.out_stride > own.columns;
+    for (int tile = 0; tile < tiles; ++tile, out += kRows * own.out_stride, a += kRows * own.a_stride) {
+      for (int r = 0; r < kRows && fetches_results; ++r) prefetch_row<kVectors>(out + (2 * kRows + r) * own.out_stride);
+      if (own.ahead != nullptr && tile < fetchers) {
+        multiply_tile<T, kRows, kVectors>(out, a, own, own.ahead + tile * own.ahead_stride, fetchers - 1);
+      } else {
+        multiply_tile<T, kRows, kVectors>(out, a, own, nullptr, 0);
+      }
+    }
+    panel.ahead = nullptr;
   }
-  for (; r < rows; ++r) multiply_tile<T, 1, kVectors>(out + r * panel.out_stride, a + r * panel.a_stride, panel);
+  if constexpr (kRows > 1) {
+    if (rows % kRows != 0) multiply_rows<T, kVectors, kRows / 2>(out, a, rows % kRows, panel);
+  }
+}
+
+template <class T, int kVectors = kTileVectors>
+void multiply_panel(T* out, const T* a, int64_t rows, Panel<T>& panel) {
+  if constexpr (kVectors > 1) {
+    if (panel.columns <= (kVectors - 1) * kWidth<T>) return multiply_panel<T, kVectors - 1>(out, a, rows, panel);
+  }
+  multiply_rows<T, kVectors>(out, a, rows, panel);
 }
 
 /// Copies a panel to where it is dense, aligned and filled up with zeros.
@@ -64,7 +109,7 @@ template <class T>
 void pack(Panel<T>& panel, T* packed) {
   constexpr int64_t kColumns = kTileVectors * kWidth<T>;
   for (int64_t k = 0; k < panel.depth; ++k) {
-    for (int64_t j = 0; j < kColumns; j += kWidth<T>) {
+    for (int64_t j = 0; j < panel.columns; j += kWidth<T>) {
       store(packed + k * kColumns + j, load_until(panel.b + k * panel.b_stride, j, panel.columns, T{0}));
     }
   }
@@ -85,21 +130,36 @@ void dots(void* result, const void* left, const void* right, int64_t m, int64_t 
 template <class T>
 void matmul(void* result, const void* left, const void* right, const Product& product, void* workspace) {
   constexpr int64_t kColumns = kTileVectors * kWidth<T>;
+  // This many rows of `a`, as deep as a panel, stay in the second-level cache while all the columns pass.
+  constexpr int64_t kBlockRows = 384;
   const auto [m, k, n, a_stride, b_stride] = product;
   T* out = static_cast<T*>(result);
   const T *a = static_cast<const T*>(left), *b = static_cast<const T*>(right);
-  // With few rows a panel is read too seldom to pay for packing, and a shallow one streams through `b`.
-  const bool reused = m > 4 * kTileRows;
-  const int64_t depth = reused ? kPanelDepth : 32;
-  for (int64_t first = 0; first < k; first += depth) {
-    for (int64_t j = 0; j < n; j += kColumns) {
-      Panel<T> panel{b + first * b_stride + j, b_stride,  a_stride, n, lesser(depth, k - first),
-                     lesser(kColumns, n - j),  first == 0};
-      if (reused || panel.columns < kColumns) pack(panel, static_cast<T*>(workspace));
-      if (panel.columns <= kWidth<T>) {
-        multiply_panel<T, 1>(out + j, a + first, m, panel);
-      } else {
-        multiply_panel<T, kTileVectors>(out + j, a + first, m, panel);
+  // With few rows a panel is read too seldom to pay for packing. Shallow ones read `b` in few streams, and take so
+  // little time that memory must be asked for several in advance.
+  const bool streams = m <= 16;
+  const bool is_small = k <= kPanelDepth && k * b_stride <= kPanelDepth * kColumns / 2;
+  const int64_t step = streams && !is_small ? 16 : kPanelDepth;
+  for (int64_t i = 0; i < m; i += kBlockRows) {
+    int64_t later_row = 0, later_column = 0;
+    const auto advance = [&] {
+      later_column += kColumns;
+      if (later_column >= product.n) later_row += step, later_column = 0;
+    };
+    for (int lead = is_small ? 0 : streams ? 4 : 1; lead > 0; --lead) advance();
+    for (int64_t first = 0; first < k; first += step) {
+      for (int64_t j = 0; j < n; j += kColumns, advance()) {
+        Panel<T> panel{b + first * b_stride + j,
+                       b_stride,
+                       a_stride,
+                       n,
+                       lesser(step, k - first),
+                       lesser(kColumns, n - j),
+                       first == 0,
+                       is_small ? nullptr : b + later_row * b_stride + later_column,
+                       b_stride};
+        if (!streams || (!kHasMasks && panel.columns % kWidth<T> != 0)) pack(panel, static_cast<T*>(workspace));
+        multiply_panel<T>(out + i * n + j, a + i * a_stride + first, lesser(kBlockRows, m - i), panel);
       }
     }
   }

@@ -72,6 +72,23 @@ bool top_few(int64_t* out, const void* in, int64_t length, int64_t k) {
   return true;
 }
 
+template <class T>
+int64_t first_above(const void* in, int64_t bound_at, int64_t from, int64_t length) {
+  constexpr int64_t kChunk = 128 / sizeof(T);
+  const T *row = static_cast<const T*>(in), bound = row[bound_at];
+  for (; from + kChunk <= length; from += kChunk) {
+    Vector<int64_t> below = splat<int64_t>(-1);
+    for (int64_t i = 0; i < kChunk; i += kWidth<T>) below &= (Vector<int64_t>)(load(row + from + i) <= bound);
+    if (fold<int64_t>(below, [](auto a, auto b) { return a & b; }) != -1) break;
+  }
+  while (from < length && row[from] <= bound) ++from;
+  return from;
+}
+
+inline SearchLoop find_first_above(DType dtype) {
+  return with_type(dtype, []<class T>() -> SearchLoop { return first_above<T>; });
+}
+
 inline TopLoop find_top_few(DType dtype) {
   return with_type(dtype, []<class T>() -> TopLoop {
     if constexpr (Boolean<T>) {

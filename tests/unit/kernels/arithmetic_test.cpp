@@ -32,7 +32,7 @@ using Floats = std::vector<float>;
 using Ints = std::vector<int64_t>;
 
 template <class T = double>
-std::vector<T> compute(Op op, const std::vector<Array>& arrays, const Attrs& attrs = {}) {
+std::vector<T> compute(Op op, const std::vector<Array>& arrays, const Attrs& attrs = {}, Isa isa = best_isa()) {
   Signature signature{op, attrs};
   std::vector<const Type*> types;
   std::vector<Bytes> operands;
@@ -42,7 +42,7 @@ std::vector<T> compute(Op op, const std::vector<Array>& arrays, const Attrs& att
     operands.push_back(array.data);
   }
   signature.result = infer_type(op, types, attrs);
-  const Bytes result = testing::run_kernel(signature, operands, best_isa());
+  const Bytes result = testing::run_kernel(signature, operands, isa);
   const T* values = reinterpret_cast<const T*>(result.data());
   return {values, values + signature.result.elements()};
 }
@@ -137,13 +137,15 @@ TEST(Order, ALongSumStaysAccurate) {
 }
 
 TEST(Order, MatmulAddsInTheOrderOfK) {
-  for (const auto [m, k, n] : {std::array<int64_t, 3>{3, 70, 33}, {19, 300, 45}, {5, 1, 2}}) {
+  for (const auto [m, k, n] :
+       {std::array<int64_t, 3>{3, 70, 33}, {19, 300, 45}, {5, 1, 2}, {15, 200, 150}, {403, 260, 77}}) {
     const Doubles a = noise(m * k), b = noise(k * n);
     Doubles expected(m * n);
     for (int64_t i = 0; i < m * n; ++i) {
       for (int64_t j = 0; j < k; ++j) expected[i] += a[i / n * k + j] * b[j * n + i % n];
     }
-    EXPECT_EQ(compute(Op::matmul, {{a, Shape{m, k}}, {b, Shape{k, n}}}), expected);
+    for (const Isa isa : supported_isas())
+      EXPECT_EQ(compute(Op::matmul, {{a, Shape{m, k}}, {b, Shape{k, n}}}, {}, isa), expected);
   }
 }
 
@@ -316,6 +318,16 @@ TEST(Corners, NothingOverflowsEarly) {
   EXPECT_THAT(compute(Op::pow, {Doubles{kInf, 0}, Doubles{5e-324, -5e-324}}), ElementsAre(kInf, kInf));
   EXPECT_THAT(compute(Op::exp, {Doubles{709.79, kInf}}), ElementsAre(kInf, kInf));
   EXPECT_THAT(compute(Op::pow, {Doubles{-0.0, -10, 0}, Doubles{-1, 309, -kInf}}), ElementsAre(-kInf, -kInf, kInf));
+}
+
+TEST(Corners, TakeCopiesRowsOfAnyLength) {
+  for (int64_t inner = 0; inner < 20; ++inner) {
+    Floats x(6 * inner), expected;
+    std::iota(x.begin(), x.end(), 0);
+    for (const int64_t row : {2, 0, 5, 3})
+      expected.insert(expected.end(), x.begin() + row * inner, x.begin() + (row + 1) * inner);
+    EXPECT_EQ(compute<float>(Op::take, {{x, Shape{2, 3, inner}}, Ints{-1, 0}}, {1}), expected);
+  }
 }
 
 TEST(Corners, BadValuesFailTheRun) {

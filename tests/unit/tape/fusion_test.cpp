@@ -129,6 +129,14 @@ TEST_F(Lowered, APartialSumStoresNoTerms) {
   expect_right(tape);
 }
 
+TEST_F(Lowered, AnAddNOfVectorsJoinsItsLoop) {
+  const NodeId x = input({1000});
+  const NodeId total = op(Op::add_n, {op(Op::neg, {x}), input({1000}), x, input({1000}), input({1000})});
+  const Tape tape = finish({op(Op::sum, {total}, {0})});
+  EXPECT_EQ(tape.steps.size(), 1);
+  expect_right(tape);
+}
+
 TEST_F(Lowered, AChainOfUpdatesStaysInItsInput) {
   const NodeId zero = builder_.scalar(int64_t{0});
   NodeId x = input({100'000});

@@ -163,11 +163,13 @@ class RandomBlock {
                              {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(int64_t)});
   }
 
-  /// Operations that are left to their kernels, some of which work in place.
+  /// Operations that are mostly left to their kernels, some of which work in place.
   void call(NodeId x, const Type& type) {
     const int64_t choice = type.shape.empty() || type.shape[0] == 0 ? 0 : random_.between(0, 5);
     if (choice == 0) {
-      op(Op::add_n, {x, like(type), like(type)});
+      std::vector<NodeId> terms = {x};
+      for (int64_t more = random_.pick({0, 1, 2, 2, 5, 12, 33}); more > 0; --more) terms.push_back(like(type));
+      op(Op::add_n, terms);
     } else if (choice == 1) {
       op(random_.pick({Op::cumsum, Op::cumsum, Op::sort, Op::max, Op::argmin}), {x},
          {random_.between(0, type.shape.size() - 1)});

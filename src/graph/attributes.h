@@ -75,6 +75,7 @@ inline size_t axis_of(Attributed node) {
 }
 /// Ascending.
 inline std::span<const int64_t> reduced_axes(Attributed node) { return node.of_family(is_reduction); }
+inline std::span<const int64_t> hinted_axes(Attributed node) { return node.of(Op::shard); }
 /// For each axis of the result, the operand's.
 inline std::span<const int64_t> permutation_of(Attributed node) { return node.of(Op::transpose); }
 /// How many leading axes a scatter's places index.

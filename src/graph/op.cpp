@@ -4,12 +4,14 @@
 #include <array>
 
 #include "base/error.h"
+#include "graph/layout_rules.h"
 #include "graph/shape_rules.h"
 
 namespace loomsplit {
 namespace {
 
-namespace rule = shape_rules;
+namespace shape = shape_rules;
+namespace layout = layout_rules;
 
 /// A set of dtypes, one bit each.
 using DTypes = uint8_t;
@@ -33,7 +35,8 @@ struct Definition {
   std::string_view name;
   Arity arity;
   DTypes accepts = kAny;  ///< For the first operand. The rule checks the others.
-  rule::Rule* infer = nullptr;
+  shape::Rule* infer = nullptr;
+  layout::Rule* lay_out = layout::whole;
   DTypes can_fail = 0;  ///< By the result's dtype.
 };
 
@@ -45,87 +48,89 @@ constexpr std::array<Definition, kOpCount> kDefinitions{{
     {Op::branch, "branch"},
     {Op::result, "result"},
     {Op::emit, "emit"},
-    {Op::neg, "neg", {1}, kNumbers, rule::elementwise},
-    {Op::abs, "abs", {1}, kNumbers, rule::elementwise},
-    {Op::sign, "sign", {1}, kNumbers, rule::elementwise},
-    {Op::sqrt, "sqrt", {1}, kFloats, rule::elementwise},
-    {Op::exp, "exp", {1}, kFloats, rule::elementwise},
-    {Op::expm1, "expm1", {1}, kFloats, rule::elementwise},
-    {Op::log, "log", {1}, kFloats, rule::elementwise},
-    {Op::log1p, "log1p", {1}, kFloats, rule::elementwise},
-    {Op::log2, "log2", {1}, kFloats, rule::elementwise},
-    {Op::log10, "log10", {1}, kFloats, rule::elementwise},
-    {Op::tanh, "tanh", {1}, kFloats, rule::elementwise},
-    {Op::sin, "sin", {1}, kFloats, rule::elementwise},
-    {Op::cos, "cos", {1}, kFloats, rule::elementwise},
-    {Op::floor, "floor", {1}, kFloats, rule::elementwise},
-    {Op::is_nan, "is_nan", {1}, kFloats, rule::predicate},
-    {Op::is_finite, "is_finite", {1}, kFloats, rule::predicate},
-    {Op::bit_not, "bit_not", {1}, kBits, rule::elementwise},
-    {Op::cast, "cast", {1}, kAny, rule::cast},
-    {Op::add, "add", {2}, kNumbers, rule::elementwise},
-    {Op::sub, "sub", {2}, kNumbers, rule::elementwise},
-    {Op::mul, "mul", {2}, kNumbers, rule::elementwise},
-    {Op::div, "div", {2}, kFloats, rule::elementwise},
-    {Op::floor_div, "floor_div", {2}, kNumbers, rule::elementwise},
-    {Op::mod, "mod", {2}, kNumbers, rule::elementwise},
-    {Op::pow, "pow", {2}, kNumbers, rule::elementwise, kIntegers},
-    {Op::minimum, "minimum", {2}, kAny, rule::elementwise},
-    {Op::maximum, "maximum", {2}, kAny, rule::elementwise},
-    {Op::bit_and, "bit_and", {2}, kBits, rule::elementwise},
-    {Op::bit_or, "bit_or", {2}, kBits, rule::elementwise},
-    {Op::bit_xor, "bit_xor", {2}, kBits, rule::elementwise},
-    {Op::shift_left, "shift_left", {2}, kIntegers, rule::elementwise},
-    {Op::shift_right, "shift_right", {2}, kIntegers, rule::elementwise},
-    {Op::threefry, "threefry", {2}, only(DType::int64), rule::elementwise},
-    {Op::less, "less", {2}, kAny, rule::predicate},
-    {Op::less_equal, "less_equal", {2}, kAny, rule::predicate},
-    {Op::greater, "greater", {2}, kAny, rule::predicate},
-    {Op::greater_equal, "greater_equal", {2}, kAny, rule::predicate},
-    {Op::equal, "equal", {2}, kAny, rule::predicate},
-    {Op::not_equal, "not_equal", {2}, kAny, rule::predicate},
-    {Op::where, "where", {3}, kAny, rule::where},
-    {Op::add_n, "add_n", at_least(1), kNumbers, rule::add_n},
-    {Op::sum, "sum", {1}, kNumbers, rule::reduce},
-    {Op::max, "max", {1}, kAny, rule::reduce_nonempty},
-    {Op::min, "min", {1}, kAny, rule::reduce_nonempty},
-    {Op::any, "any", {1}, kBool, rule::reduce},
-    {Op::all, "all", {1}, kBool, rule::reduce},
-    {Op::argmax, "argmax", {1}, kAny, rule::arg_reduce},
-    {Op::argmin, "argmin", {1}, kAny, rule::arg_reduce},
-    {Op::cumsum, "cumsum", {1}, kNumbers, rule::along_axis},
-    {Op::matmul, "matmul", {2}, kNumbers, rule::matmul},
-    {Op::partial_sum, "partial_sum", {1}, kFloats, rule::partial_sum},
-    {Op::partial_matmul, "partial_matmul", {2}, kFloats, rule::partial_matmul},
-    {Op::merge_sums, "merge_sums", at_least(1), only(DType::int64), rule::merge_sums},
-    {Op::round_sum, "round_sum", {1}, only(DType::int64), rule::round_sum},
-    {Op::reshape, "reshape", {1}, kAny, rule::reshape},
-    {Op::transpose, "transpose", {1}, kAny, rule::transpose},
-    {Op::broadcast, "broadcast", {1}, kAny, rule::broadcast},
-    {Op::slice, "slice", {1}, kAny, rule::slice},
-    {Op::concatenate, "concatenate", at_least(1), kAny, rule::concatenate},
-    {Op::pad, "pad", {2}, kAny, rule::pad},
-    {Op::iota, "iota", {0}, kAny, rule::iota},
-    {Op::take, "take", {2}, kAny, rule::take, kAny},
-    {Op::take_along_axis, "take_along_axis", {2}, kAny, rule::take_along_axis, kAny},
-    {Op::dynamic_slice, "dynamic_slice", at_least(1), kAny, rule::dynamic_slice, kAny},
-    {Op::dynamic_update_slice, "dynamic_update_slice", at_least(2), kAny, rule::dynamic_update_slice, kAny},
-    {Op::segment_sum, "segment_sum", {2}, kNumbers, rule::segments, kAny},
-    {Op::segment_max, "segment_max", {2}, kNumbers, rule::segments, kAny},
-    {Op::spmv, "spmv", {4}, kIntegers, rule::spmv, kAny},
-    {Op::sort, "sort", {1}, kAny, rule::along_axis},
-    {Op::argsort, "argsort", {1}, kAny, rule::argsort},
-    {Op::top_k, "top_k", {1}, kAny, rule::top_k},
-    {Op::ravel_index, "ravel_index", at_least(1), only(DType::int64), rule::ravel_index, kAny},
-    {Op::scatter, "scatter", {3}, kAny, rule::scatter, kAny},
-    {Op::scatter_add, "scatter_add", {3}, kAny, rule::scatter, kAny},
-    {Op::scatter_mul, "scatter_mul", {3}, kAny, rule::scatter, kAny},
-    {Op::scatter_min, "scatter_min", {3}, kAny, rule::scatter, kAny},
-    {Op::scatter_max, "scatter_max", {3}, kAny, rule::scatter, kAny},
-    {Op::lu, "lu", {1}, kFloats, rule::lu},
-    {Op::cholesky, "cholesky", {1}, kFloats, rule::cholesky},
-    {Op::solve_triangular, "solve_triangular", {2}, kFloats, rule::solve_triangular},
-    {Op::check, "check", {1}, kBool, rule::check, kAny},
+    {Op::neg, "neg", {1}, kNumbers, shape::elementwise, layout::elementwise},
+    {Op::abs, "abs", {1}, kNumbers, shape::elementwise, layout::elementwise},
+    {Op::sign, "sign", {1}, kNumbers, shape::elementwise, layout::elementwise},
+    {Op::sqrt, "sqrt", {1}, kFloats, shape::elementwise, layout::elementwise},
+    {Op::exp, "exp", {1}, kFloats, shape::elementwise, layout::elementwise},
+    {Op::expm1, "expm1", {1}, kFloats, shape::elementwise, layout::elementwise},
+    {Op::log, "log", {1}, kFloats, shape::elementwise, layout::elementwise},
+    {Op::log1p, "log1p", {1}, kFloats, shape::elementwise, layout::elementwise},
+    {Op::log2, "log2", {1}, kFloats, shape::elementwise, layout::elementwise},
+    {Op::log10, "log10", {1}, kFloats, shape::elementwise, layout::elementwise},
+    {Op::tanh, "tanh", {1}, kFloats, shape::elementwise, layout::elementwise},
+    {Op::sin, "sin", {1}, kFloats, shape::elementwise, layout::elementwise},
+    {Op::cos, "cos", {1}, kFloats, shape::elementwise, layout::elementwise},
+    {Op::floor, "floor", {1}, kFloats, shape::elementwise, layout::elementwise},
+    {Op::is_nan, "is_nan", {1}, kFloats, shape::predicate, layout::elementwise},
+    {Op::is_finite, "is_finite", {1}, kFloats, shape::predicate, layout::elementwise},
+    {Op::bit_not, "bit_not", {1}, kBits, shape::elementwise, layout::elementwise},
+    {Op::cast, "cast", {1}, kAny, shape::cast, layout::elementwise},
+    {Op::add, "add", {2}, kNumbers, shape::elementwise, layout::elementwise},
+    {Op::sub, "sub", {2}, kNumbers, shape::elementwise, layout::elementwise},
+    {Op::mul, "mul", {2}, kNumbers, shape::elementwise, layout::elementwise},
+    {Op::div, "div", {2}, kFloats, shape::elementwise, layout::elementwise},
+    {Op::floor_div, "floor_div", {2}, kNumbers, shape::elementwise, layout::elementwise},
+    {Op::mod, "mod", {2}, kNumbers, shape::elementwise, layout::elementwise},
+    {Op::pow, "pow", {2}, kNumbers, shape::elementwise, layout::elementwise, kIntegers},
+    {Op::minimum, "minimum", {2}, kAny, shape::elementwise, layout::elementwise},
+    {Op::maximum, "maximum", {2}, kAny, shape::elementwise, layout::elementwise},
+    {Op::bit_and, "bit_and", {2}, kBits, shape::elementwise, layout::elementwise},
+    {Op::bit_or, "bit_or", {2}, kBits, shape::elementwise, layout::elementwise},
+    {Op::bit_xor, "bit_xor", {2}, kBits, shape::elementwise, layout::elementwise},
+    {Op::shift_left, "shift_left", {2}, kIntegers, shape::elementwise, layout::elementwise},
+    {Op::shift_right, "shift_right", {2}, kIntegers, shape::elementwise, layout::elementwise},
+    {Op::threefry, "threefry", {2}, only(DType::int64), shape::elementwise, layout::elementwise},
+    {Op::less, "less", {2}, kAny, shape::predicate, layout::elementwise},
+    {Op::less_equal, "less_equal", {2}, kAny, shape::predicate, layout::elementwise},
+    {Op::greater, "greater", {2}, kAny, shape::predicate, layout::elementwise},
+    {Op::greater_equal, "greater_equal", {2}, kAny, shape::predicate, layout::elementwise},
+    {Op::equal, "equal", {2}, kAny, shape::predicate, layout::elementwise},
+    {Op::not_equal, "not_equal", {2}, kAny, shape::predicate, layout::elementwise},
+    {Op::where, "where", {3}, kAny, shape::where, layout::elementwise},
+    {Op::add_n, "add_n", at_least(1), kNumbers, shape::add_n, layout::elementwise},
+    {Op::sum, "sum", {1}, kNumbers, shape::reduce, layout::reduce},
+    {Op::max, "max", {1}, kAny, shape::reduce_nonempty, layout::reduce},
+    {Op::min, "min", {1}, kAny, shape::reduce_nonempty, layout::reduce},
+    {Op::any, "any", {1}, kBool, shape::reduce, layout::reduce},
+    {Op::all, "all", {1}, kBool, shape::reduce, layout::reduce},
+    {Op::argmax, "argmax", {1}, kAny, shape::arg_reduce, layout::reduce},
+    {Op::argmin, "argmin", {1}, kAny, shape::arg_reduce, layout::reduce},
+    {Op::cumsum, "cumsum", {1}, kNumbers, shape::along_axis, layout::along_axis},
+    {Op::matmul, "matmul", {2}, kNumbers, shape::matmul, layout::matmul},
+    {Op::partial_sum, "partial_sum", {1}, kFloats, shape::partial_sum, layout::whole},
+    {Op::partial_matmul, "partial_matmul", {2}, kFloats, shape::partial_matmul, layout::whole},
+    {Op::merge_sums, "merge_sums", at_least(1), only(DType::int64), shape::merge_sums, layout::whole},
+    {Op::round_sum, "round_sum", {1}, only(DType::int64), shape::round_sum, layout::whole},
+    {Op::reshape, "reshape", {1}, kAny, shape::reshape, layout::reshape},
+    {Op::shard, "shard", {1}, kAny, shape::shard, layout::elementwise},
+    {Op::transpose, "transpose", {1}, kAny, shape::transpose, layout::transpose},
+    {Op::broadcast, "broadcast", {1}, kAny, shape::broadcast, layout::elementwise},
+    {Op::slice, "slice", {1}, kAny, shape::slice, layout::slice},
+    {Op::concatenate, "concatenate", at_least(1), kAny, shape::concatenate, layout::concatenate},
+    {Op::pad, "pad", {2}, kAny, shape::pad, layout::pad},
+    {Op::iota, "iota", {0}, kAny, shape::iota, layout::elementwise},
+    {Op::take, "take", {2}, kAny, shape::take, layout::take, kAny},
+    {Op::take_along_axis, "take_along_axis", {2}, kAny, shape::take_along_axis, layout::take_along_axis, kAny},
+    {Op::dynamic_slice, "dynamic_slice", at_least(1), kAny, shape::dynamic_slice, layout::dynamic_slice, kAny},
+    {Op::dynamic_update_slice, "dynamic_update_slice", at_least(2), kAny, shape::dynamic_update_slice,
+     layout::dynamic_update_slice, kAny},
+    {Op::segment_sum, "segment_sum", {2}, kNumbers, shape::segments, layout::segments, kAny},
+    {Op::segment_max, "segment_max", {2}, kNumbers, shape::segments, layout::segments, kAny},
+    {Op::spmv, "spmv", {4}, kIntegers, shape::spmv, layout::whole, kAny},
+    {Op::sort, "sort", {1}, kAny, shape::along_axis, layout::along_axis},
+    {Op::argsort, "argsort", {1}, kAny, shape::argsort, layout::along_axis},
+    {Op::top_k, "top_k", {1}, kAny, shape::top_k, layout::top_k},
+    {Op::ravel_index, "ravel_index", at_least(1), only(DType::int64), shape::ravel_index, layout::ravel_index, kAny},
+    {Op::scatter, "scatter", {3}, kAny, shape::scatter, layout::scatter, kAny},
+    {Op::scatter_add, "scatter_add", {3}, kAny, shape::scatter, layout::scatter, kAny},
+    {Op::scatter_mul, "scatter_mul", {3}, kAny, shape::scatter, layout::scatter, kAny},
+    {Op::scatter_min, "scatter_min", {3}, kAny, shape::scatter, layout::scatter, kAny},
+    {Op::scatter_max, "scatter_max", {3}, kAny, shape::scatter, layout::scatter, kAny},
+    {Op::lu, "lu", {1}, kFloats, shape::lu, layout::matrices},
+    {Op::cholesky, "cholesky", {1}, kFloats, shape::cholesky, layout::matrices},
+    {Op::solve_triangular, "solve_triangular", {2}, kFloats, shape::solve_triangular, layout::matrices},
+    {Op::check, "check", {1}, kBool, shape::check, layout::check, kAny},
 }};
 
 static_assert(std::ranges::all_of(kDefinitions, [](const Definition& entry) {
@@ -137,7 +142,7 @@ const Definition& definition_of(Op op) {
   return kDefinitions[static_cast<size_t>(op)];
 }
 
-std::string list_types(rule::Types operands) {
+std::string list_types(shape::Types operands) {
   constexpr size_t kShown = 6;
   std::string text;
   for (size_t i = 0; i < std::min(operands.size(), kShown); ++i) text += (i > 0 ? ", " : "") + to_string(*operands[i]);
@@ -155,6 +160,14 @@ Op parse_op(std::string_view name) {
 }
 
 bool can_fail(Op op, DType result) { return (definition_of(op).can_fail & only(result)) != 0; }
+
+Factors factors_of(const Graph& graph, const Node& node) {
+  Factors factors;
+  for (const int64_t extent : node.type.shape) factors.factors.push_back({extent});
+  for (const NodeId operand : node.operands) factors.operands.emplace_back(graph[operand].type.shape.size());
+  definition_of(node.op).lay_out(graph, node, factors);
+  return factors;
+}
 
 Type infer_type(Op op, std::span<const Type* const> operands, const Attrs& attrs) {
   const Definition& definition = definition_of(op);

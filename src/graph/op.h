@@ -51,6 +51,7 @@ enum class Op : uint8_t {
 
   // Moving data.
   reshape,      ///< (x) [shape...]
+  shard,        ///< (x) [axes, ascending...] Gives x. It hints that these axes should be divided among the workers.
   transpose,    ///< (x) [permutation...]
   broadcast,    ///< (x) [shape...]
   slice,        ///< (x) [start, step, count for each axis...] Keeps the rank. A step may be negative.

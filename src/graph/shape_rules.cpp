@@ -196,6 +196,11 @@ Type reshape(Types operands, const Attrs& attrs) {
   return result;
 }
 
+Type shard(Types operands, const Attrs& attrs) {
+  reduce(operands, attrs);
+  return *operands[0];
+}
+
 Type transpose(Types operands, const Attrs& attrs) {
   Attrs axes(operands[0]->shape.size());
   std::iota(axes.begin(), axes.end(), 0);

@@ -13,7 +13,7 @@ using Rule = Type(Types operands, const Attrs& attrs);
 Rule elementwise, predicate, cast, where, add_n;
 Rule reduce, reduce_nonempty, arg_reduce, along_axis, argsort, top_k, matmul;
 Rule partial_sum, partial_matmul, merge_sums, round_sum;
-Rule reshape, transpose, broadcast, slice, concatenate, pad, iota;
+Rule reshape, shard, transpose, broadcast, slice, concatenate, pad, iota;
 Rule take, take_along_axis, dynamic_slice, dynamic_update_slice, segments, spmv, check;
 Rule ravel_index, scatter, lu, cholesky, solve_triangular;
 

@@ -94,6 +94,7 @@ KernelPtr make_movement(const Signature& signature) {
         std::iota(static_cast<int64_t*>(result), static_cast<int64_t*>(result) + count, int64_t{0});
       });
     case Op::reshape:
+    case Op::shard:
       return kernel_from([size = type.bytes()](void* result, Operands in, void*) {
         if (result != in[0]) std::memcpy(result, in[0], size);
       });

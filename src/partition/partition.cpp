@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "partition/expand/expand.h"
 #include "partition/lower/blocks.h"
 #include "partition/lower/control.h"
 #include "partition/lower/memory.h"
@@ -64,7 +65,9 @@ plan::Plan lower(Graph graph, const Target& target) {
 
 }  // namespace
 
-uint32_t default_workers(const Graph& graph) { return std::min<size_t>(wanted_workers(graph), kMaxWorkers); }
+uint32_t default_workers(const Graph& graph) {
+  return std::min<size_t>(std::max(wanted_workers(graph), workers_for_arrays(graph)), kMaxWorkers);
+}
 
 plan::Plan partition(const Graph& source, const Target& target) {
   const size_t workers = target.machines.size();
@@ -72,14 +75,17 @@ plan::Plan partition(const Graph& source, const Target& target) {
 
   // From graph to graph. Each pass keeps the bits and the failures.
   Graph graph = copy_with_room(source);
-  const OutputParts outputs(graph, target.most_gathered_bytes);
   simplify(graph);
   fold_devices(graph, workers);
+  std::vector<plan::Gather> gathers = expand(graph, lay_out(graph, target), target);
+  narrow_loads(graph);
+  const OutputParts outputs(graph, target.most_gathered_bytes);
   place(graph, workers);
   reduce_traffic(graph, target);
 
   plan::Plan plan = lower(std::move(graph), target);
   outputs.rejoin(plan);
+  plan.gathers = std::move(gathers);
   verify(plan);
   return plan;
 }

@@ -190,12 +190,20 @@ struct LoopSummary {
   uint32_t depth = 1;
 };
 
+/// An operation that needs the whole of a large value which lies on several workers.
+struct Gather {
+  NodeId reader = 0;  ///< In `Plan::graph`, where it may be in no region.
+  uint64_t bytes = 0;
+  bool by_every_piece = false;  ///< The operation itself is divided.
+};
+
 struct Plan {
   /// The graph after the partitioner's passes, with `Node::rank` set. Loops, inputs, outputs and strings
   /// keep their indices, so paths and failures can be put into words with it.
   Graph graph;
   std::vector<LoopSummary> loops;
   std::vector<WorkerPlan> workers;
+  std::vector<Gather> gathers;
 };
 
 Bytes encode(const WorkerPlan& plan);

@@ -37,6 +37,16 @@ bool has_mirror(const plan::Frame& frame) {
   return std::ranges::any_of(frame.carried, &StatePart::mirror, &plan::Carried::part);
 }
 
+/// The most axes along which a piece of the frame's state starts after the first element.
+int64_t divided_axes(const plan::Frame& frame) {
+  int64_t most = 0;
+  for (const plan::Carried& carried : frame.carried) {
+    const int64_t axes = std::ranges::count_if(carried.part.box.start, [](int64_t start) { return start > 0; });
+    most = std::max(most, carried.part.mirror ? 0 : axes);
+  }
+  return most;
+}
+
 void note_frame(const plan::Frame& frame, Coverage& coverage) {
   for (const plan::Slot& slot : frame.slots) coverage.note(relayed_value, slot.sender && !slot.sends.empty());
   for (const plan::ControlLink& link : frame.control.decisions_to) {
@@ -44,6 +54,8 @@ void note_frame(const plan::Frame& frame, Coverage& coverage) {
     coverage.note(carried_control, link.carrier.has_value());
   }
   coverage.note(mirror, has_mirror(frame));
+  coverage.note(divided_state, divided_axes(frame) > 0);
+  coverage.note(divided_on_two_axes, divided_axes(frame) > 1);
 }
 
 }  // namespace
@@ -110,6 +122,7 @@ void note_instances(const plan::Plan& plan, const Truth& truth, Coverage& covera
   for (const plan::WorkerPlan& worker : plan.workers) {
     for (const plan::Frame& frame : worker.frames) {
       coverage.note(resumed_mirror, resumed_frames.contains(frame.id) && has_mirror(frame));
+      coverage.note(resumed_divided, resumed_frames.contains(frame.id) && divided_axes(frame) > 0);
     }
   }
 }

@@ -37,6 +37,9 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(zero_trips) X(logged) X(fault) X(repeated_packet) X(window_full) X(wide_window_full) X(over_window_plus_one)     \
   X(checkpoint) X(failed_save) X(crash) X(resumed) X(resumed_nested) X(resumed_at_exit) X(resumed_mirror)
 
+#define LOOMSPLIT_SIM_ARRAY_FEATURES(X)                                                                              \
+  X(divided_state) X(divided_on_two_axes) X(long_sum_in_pieces) X(long_product_in_pieces) X(resumed_divided)
+
 #define LOOMSPLIT_SIM_CLUSTER_FEATURES(X)                                                                            \
   /* Faults, from `worker_crash` to `etcd_fails`. Those of the scheduler come last. */                               \
   X(worker_crash) X(worker_pause) X(worker_stuck) X(full_cut) X(one_way_cut) X(pair_cut) X(store_outage)             \
@@ -52,12 +55,19 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
 #define LOOMSPLIT_SIM_ENUMERATOR(name) name,
 #define LOOMSPLIT_SIM_NAME(name) #name,
 enum class Feature {
-  LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_SIM_ENUMERATOR) LOOMSPLIT_SIM_CLUSTER_FEATURES(LOOMSPLIT_SIM_ENUMERATOR)
+  LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_SIM_ENUMERATOR) LOOMSPLIT_SIM_ARRAY_FEATURES(LOOMSPLIT_SIM_ENUMERATOR)
+      LOOMSPLIT_SIM_CLUSTER_FEATURES(LOOMSPLIT_SIM_ENUMERATOR)
 };
-constexpr std::string_view kFeatureNames[] = {LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_SIM_NAME)
-                                                  LOOMSPLIT_SIM_CLUSTER_FEATURES(LOOMSPLIT_SIM_NAME)};
+constexpr std::string_view kFeatureNames[] = {LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_SIM_NAME) LOOMSPLIT_SIM_ARRAY_FEATURES(
+    LOOMSPLIT_SIM_NAME) LOOMSPLIT_SIM_CLUSTER_FEATURES(LOOMSPLIT_SIM_NAME)};
 
-constexpr bool is_of_cluster(size_t feature) { return static_cast<Feature>(feature) >= Feature::worker_crash; }
+/// What a seed simulates: pinned programs rich in control flow, programs over whole arrays, or a cluster.
+enum class Subject { loops, arrays, cluster };
+
+constexpr Subject subject_of(Feature feature) {
+  if (feature >= Feature::worker_crash) return Subject::cluster;
+  return feature >= Feature::divided_state ? Subject::arrays : Subject::loops;
+}
 
 struct Coverage {
   std::bitset<std::size(kFeatureNames)> seen;

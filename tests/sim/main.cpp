@@ -23,7 +23,7 @@ struct Options {
   unsigned jobs = std::max(1u, std::thread::hardware_concurrency());
   size_t max_failures = 10;
   bool require_coverage = false;
-  bool cluster = false;
+  Subject subject = Subject::loops;
 };
 
 struct Totals {
@@ -51,7 +51,8 @@ Totals run_all(const Options& options) {
   std::atomic<bool> enough = false;
   const auto work = [&] {
     while (!enough && (current_seed = next++) <= options.last) {
-      Outcome outcome = options.cluster ? cluster::run_trial(current_seed) : run_trial(current_seed);
+      Outcome outcome = options.subject == Subject::cluster ? cluster::run_trial(current_seed)
+                                                            : run_trial(current_seed, options.subject);
       const std::lock_guard lock(mutex);
       ++totals.programs;
       totals.attempts += outcome.attempts;
@@ -73,7 +74,7 @@ bool report(const Totals& totals, const Options& options) {
   if (totals.failures.empty()) {
     fmt::print("Programs with each feature:\n");
     for (size_t k = 0; k < totals.covered.size(); ++k) {
-      if (is_of_cluster(k) != options.cluster) continue;
+      if (subject_of(static_cast<Feature>(k)) != options.subject) continue;
       fmt::print("  {:<22}{:>7}{}\n", kFeatureNames[k], totals.covered[k], totals.covered[k] ? "" : "  never covered");
       covered = covered && totals.covered[k] > 0;
     }
@@ -109,7 +110,11 @@ int main(int argc, char** argv) {
   app.add_option("--jobs", options.jobs, "Threads; by default one for each core")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", options.max_failures, "Stop after this many")->check(CLI::PositiveNumber);
   app.add_flag("--require-coverage", options.require_coverage, "Fail if some feature never came up");
-  app.add_flag("--cluster", options.cluster, "Simulate a cluster, with the real scheduler and faults");
+  app.add_flag_callback(
+      "--arrays", [&] { options.subject = Subject::arrays; }, "Use programs over whole arrays");
+  app.add_flag_callback(
+      "--cluster", [&] { options.subject = Subject::cluster; },
+      "Simulate a cluster, with the real scheduler and faults");
   CLI11_PARSE(app, argc, argv);
   for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGABRT}) std::signal(signal, report_crash);
   return report(run_all(options), options) ? 0 : 1;

@@ -71,6 +71,8 @@ def first_failure(simulator: Path, mutant: Mutant, seeds: str) -> str | None:
     command = [str(simulator), "--seeds", seeds, "--jobs", "1", "--max-failures", "1"]
     if mutant.cluster:
         command.append("--cluster")
+    if mutant.arrays:
+        command.append("--arrays")
     done = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
     if done.returncode == 0:
         return None

@@ -8,6 +8,7 @@ class Mutant(NamedTuple):
     file: str  # A .cpp file under src/.
     edits: dict[str, str]  # Each key must occur exactly once.
     cluster: bool = False  # It takes `simulate --cluster` to notice.
+    arrays: bool = False  # Or `simulate --arrays`.
 
 
 CONTROL = "runtime/control_loop.cpp"

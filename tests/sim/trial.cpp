@@ -7,6 +7,8 @@
 #include "graph/text.h"
 #include "partition/explain.h"
 #include "partition/verify.h"
+#include "sim/arrays/any_layout.h"
+#include "sim/arrays/author.h"
 #include "sim/attempt.h"
 #include "sim/coverage.h"
 
@@ -27,11 +29,12 @@ partition::LinkCost random_link(Random& random) {
 /// Plays the scheduler.
 class Trial {
  public:
-  explicit Trial(uint64_t seed) : world_(seed), random_(world_.random()) {}
+  Trial(uint64_t seed, Subject subject) : subject_(subject), world_(seed), random_(world_.random()) {}
 
   Outcome run() && {
     try {
       choose_program();
+      if (subject_ == Subject::arrays) arrays::check_any_layout(program_, truth_, random_, outcome_.coverage);
       const uint64_t events = run_attempt({}, std::nullopt);
       store_.clear();
       for (int64_t crashes = random_.between(1, 3); crashes >= 0; --crashes) {
@@ -51,7 +54,7 @@ class Trial {
   void choose_program() {
     std::optional<Truth> truth;
     while (!truth || truth->operations < 10) {
-      program_ = generate(random_);
+      program_ = subject_ == Subject::arrays ? arrays::generate(random_) : generate(random_);
       truth = find_truth(program_, kMaxOperations);
     }
     truth_ = std::move(*truth);
@@ -111,6 +114,7 @@ class Trial {
     return events;
   }
 
+  Subject subject_;
   World world_;
   Random& random_;
   Program program_;
@@ -123,6 +127,6 @@ class Trial {
 
 }  // namespace
 
-Outcome run_trial(uint64_t seed) { return Trial(seed).run(); }
+Outcome run_trial(uint64_t seed, Subject subject) { return Trial(seed, subject).run(); }
 
 }  // namespace loomsplit::sim

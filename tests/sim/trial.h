@@ -16,6 +16,6 @@ struct Outcome {
 };
 
 /// One random program: a run to its end, then a run that crashes one to three times and resumes on other workers.
-Outcome run_trial(uint64_t seed);
+Outcome run_trial(uint64_t seed, Subject subject);
 
 }  // namespace loomsplit::sim

@@ -4,10 +4,12 @@
 #include <cmath>
 
 #include "graph/sum_order.h"
+#include "partition/common/structure.h"
 
 namespace loomsplit::partition {
 namespace {
 
+constexpr double kAssumedTrips = 32;
 constexpr double kCall = 3;
 constexpr double kLightElement = 0.12;
 
@@ -38,7 +40,7 @@ bool is_light(Op op) { return nanoseconds_an_element(op) == kLightElement; }
 
 double estimate_nanoseconds(const Graph& graph, NodeId id) {
   const Node& node = graph[id];
-  if (!has_kernel(node.op) || node.op == Op::reshape) return 0;
+  if (!has_kernel(node.op) || node.op == Op::reshape || node.op == Op::shard) return 0;
   const auto elements_of = [&](size_t operand) {
     return static_cast<double>(graph[node.operands[operand]].type.elements());
   };
@@ -76,6 +78,35 @@ double estimate_nanoseconds(const Graph& graph, NodeId id) {
     default:
       return kCall + nanoseconds_an_element(node.op) * std::max(elements, elements_of(0));
   }
+}
+
+double repeats(const Graph& graph, RegionId region) {
+  double times = 1;
+  for (uint32_t depth = loop_depth(graph, region); depth > 0; --depth) times *= kAssumedTrips;
+  return times;
+}
+
+double weighted_work(const Graph& graph, NodeId node) {
+  return estimate_nanoseconds(graph, node) * repeats(graph, graph[node].region);
+}
+
+std::vector<RegionWork> measure_regions(const Graph& graph) {
+  std::vector<RegionWork> regions(graph.regions.size());
+  std::vector<double> finish(graph.nodes.size());
+  for_each_node(graph, [&](NodeId id) {
+    const Node& node = graph[id];
+    if (node.pin != kUnpinned || node.rank != kUnplaced || !has_kernel(node.op)) return;
+    for (const NodeId operand : node.operands) {
+      if (graph[operand].region == node.region) finish[id] = std::max(finish[id], finish[operand]);
+    }
+    const double cost = estimate_nanoseconds(graph, id);
+    RegionWork& region = regions[node.region];
+    ++region.operations;
+    region.elements += static_cast<double>(node.type.elements());
+    region.nanoseconds += cost;
+    region.longest_chain = std::max(region.longest_chain, finish[id] += cost);
+  });
+  return regions;
 }
 
 }  // namespace loomsplit::partition

@@ -10,4 +10,20 @@ double estimate_nanoseconds(const Graph& graph, NodeId id);
 /// Whether the node does next to nothing for each element, so that its cost is that of moving its data.
 bool is_light(Op op);
 
+/// Trip counts are unknown, so each loop is taken to repeat its contents a fixed number of times.
+double repeats(const Graph& graph, RegionId region);
+double weighted_work(const Graph& graph, NodeId node);
+
+/// The unpinned operations of one pass over a region, without the regions within it.
+struct RegionWork {
+  double operations = 0;
+  double elements = 0;  ///< Of their results.
+  double nanoseconds = 0;
+  double longest_chain = 1;
+
+  double parallelism() const { return nanoseconds / longest_chain; }
+};
+
+std::vector<RegionWork> measure_regions(const Graph& graph);
+
 }  // namespace loomsplit::partition

@@ -9,7 +9,6 @@
 namespace loomsplit::partition {
 namespace {
 
-constexpr double kAssumedTrips = 32;
 constexpr double kBytesAMessage = 256;
 
 struct Edge {
@@ -18,16 +17,6 @@ struct Edge {
 };
 
 }  // namespace
-
-double repeats(const Graph& graph, RegionId region) {
-  double times = 1;
-  for (uint32_t depth = loop_depth(graph, region); depth > 0; --depth) times *= kAssumedTrips;
-  return times;
-}
-
-double weighted_work(const Graph& graph, NodeId node) {
-  return estimate_nanoseconds(graph, node) * repeats(graph, graph[node].region);
-}
 
 Affinity::Affinity(const Graph& graph) : starts_(graph.nodes.size() + 1) {
   std::vector<Edge> edges;

@@ -31,8 +31,4 @@ class Affinity {
   std::vector<Tie> ties_;
 };
 
-/// Trip counts are unknown, so each loop is taken to repeat its contents a fixed number of times.
-double repeats(const Graph& graph, RegionId region);
-double weighted_work(const Graph& graph, NodeId node);
-
 }  // namespace loomsplit::partition

@@ -6,6 +6,7 @@
 #include <map>
 #include <queue>
 
+#include "partition/common/cost.h"
 #include "partition/common/structure.h"
 #include "partition/place/affinity.h"
 #include "partition/place/spread.h"

@@ -59,21 +59,9 @@ std::vector<int32_t> cut(const Graph& graph, const Affinity& affinity, const Ver
 }  // namespace
 
 uint32_t useful_workers(const Graph& graph) {
-  std::vector<double> finish(graph.nodes.size());
   double most = 1;
-  for (RegionId region = 0; region < graph.regions.size(); ++region) {
-    double work = 0;
-    double longest_chain = 1;
-    for (const NodeId id : graph.regions[region].nodes) {
-      if (graph[id].pin != kUnpinned || graph[id].rank != kUnplaced) continue;
-      for (const NodeId operand : graph[id].operands) {
-        if (graph[operand].region == region) finish[id] = std::max(finish[id], finish[operand]);
-      }
-      const double cost = estimate_nanoseconds(graph, id);
-      work += cost;
-      longest_chain = std::max(longest_chain, finish[id] += cost);
-    }
-    most = std::max(most, std::min(work / kLeastNanosecondsAWorker, work / longest_chain + 0.5));
+  for (const RegionWork& region : measure_regions(graph)) {
+    most = std::max(most, std::min(region.nanoseconds / kLeastNanosecondsAWorker, region.parallelism() + 0.5));
   }
   return static_cast<uint32_t>(std::min<double>(most, kMostDefaultWorkers));
 }

@@ -1,0 +1,46 @@
+// An operation seen as a nest of loops, its factors, which tells the compiler how it may be divided among workers.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "graph/graph.h"
+
+namespace loomsplit {
+
+struct Factor {
+  int64_t extent = 1;
+  bool divisible = false;  ///< Pieces keep the operation's bits, and the first to fail has its error.
+  int64_t granule = 1;     ///< Pieces start at multiples of this.
+  int64_t least = 1;       ///< No piece is shorter.
+};
+
+/// Index `i` of a factor reads an operand's axis near `offset + i * scale`. It is exactly there, unless the operation
+/// only moves data.
+struct Tie {
+  size_t factor = 0;
+  int64_t offset = 0;
+  double scale = 1;
+};
+
+/// For each axis of an operand. Every piece of the operation reads all of an axis that has no tie.
+using Ties = absl::InlinedVector<std::optional<Tie>, 4>;
+
+struct Factors {
+  absl::InlinedVector<Factor, 4> factors;  ///< The result's axes, and then those that the operation reduces.
+  std::vector<Ties> operands;
+
+  const Factor& operator[](size_t factor) const { return factors[factor]; }
+  size_t size() const { return factors.size(); }
+};
+
+/// By the operation's layout rule.
+Factors factors_of(const Graph& graph, const Node& node);
+
+/// The factors of a value that is just one of `sources` others of its shape, as a loop's param is.
+Factors factors_of_choice(const Shape& shape, size_t sources);
+
+/// Where the box of a `dynamic_slice` or `dynamic_update_slice` starts along an axis, if that is constant and in range.
+std::optional<int64_t> constant_start(const Graph& graph, const Node& node, size_t axis);
+
+}  // namespace loomsplit

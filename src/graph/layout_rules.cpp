@@ -1,0 +1,217 @@
+#include "graph/layout_rules.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "graph/attributes.h"
+#include "graph/sum_order.h"
+
+namespace loomsplit {
+
+Factors factors_of_choice(const Shape& shape, size_t sources) {
+  Factors result;
+  Ties ties;
+  for (const int64_t extent : shape) {
+    ties.push_back(Tie{result.size()});
+    result.factors.push_back({extent, true});
+  }
+  result.operands.assign(sources, ties);
+  return result;
+}
+
+std::optional<int64_t> constant_start(const Graph& graph, const Node& node, size_t axis) {
+  const Shape& whole = graph[node.operands[0]].type.shape;
+  const Shape& part = node.op == Op::dynamic_slice ? node.type.shape : graph[node.operands[1]].type.shape;
+  const Node& given = graph[node.operands[node.operands.size() - whole.size() + axis]];
+  if (given.op != Op::constant) return std::nullopt;
+  int64_t start = 0;
+  std::memcpy(&start, graph.constants[array_of(given)].data(), sizeof start);
+  return start >= 0 && start <= whole[axis] - part[axis] ? std::optional(start) : std::nullopt;
+}
+
+namespace layout_rules {
+namespace {
+
+const Shape& shape_of(const Graph& graph, const Node& node, size_t operand) {
+  return graph[node.operands[operand]].type.shape;
+}
+
+/// Makes the factor divisible, and ties an operand's axis to it.
+void tie(Factors& factors, size_t operand, size_t axis, const Tie& to) {
+  factors.factors[to.factor].divisible = true;
+  factors.operands[operand][axis] = to;
+}
+
+size_t add_reduced(Factors& factors, int64_t extent) {
+  factors.factors.push_back({extent});
+  return factors.size() - 1;
+}
+
+/// All but the last `skipped` axes, lined up at the end as in broadcasting.
+void tie_broadcast(const Graph& graph, const Node& node, Factors& factors, size_t skipped = 0) {
+  const size_t rank = node.type.shape.size();
+  for (size_t factor = 0; factor + skipped < rank; ++factor) factors.factors[factor].divisible = true;
+  for (size_t operand = 0; operand < node.operands.size(); ++operand) {
+    const Shape& shape = shape_of(graph, node, operand);
+    for (size_t axis = 0; axis + skipped < shape.size(); ++axis) {
+      if (shape[axis] > 1) tie(factors, operand, axis, {rank - shape.size() + axis});
+    }
+  }
+}
+
+/// Indices are checked in row-major order. Only pieces of the outermost axis keep that order.
+size_t outermost_axis(const Shape& shape) {
+  return std::ranges::find_if(shape, [](int64_t extent) { return extent > 1; }) - shape.begin();
+}
+
+}  // namespace
+
+void whole(const Graph& /*graph*/, const Node& /*node*/, Factors& /*factors*/) {}
+
+void elementwise(const Graph& graph, const Node& node, Factors& factors) { tie_broadcast(graph, node, factors); }
+
+void reduce(const Graph& graph, const Node& node, Factors& factors) {
+  const Shape& shape = shape_of(graph, node, 0);
+  const Attrs reduced = is_reduction(node.op) ? node.attrs : Attrs{static_cast<int64_t>(axis_of(node))};
+  const bool rounds = node.op == Op::sum && is_float(node.type.dtype);
+  const std::optional<Shape> leaf = rounds ? leaf_of_sum(shape, reduced) : Shape(shape.size(), 1);
+  for (size_t axis = 0, kept = 0; axis < shape.size(); ++axis) {
+    if (std::ranges::count(reduced, axis) == 0) {
+      // With one element left, the summed axis before it would become a row, which has another order.
+      if (rounds && kept < axis) factors.factors[kept].least = 2;
+      tie(factors, 0, axis, {kept++});
+    } else if (const size_t factor = add_reduced(factors, shape[axis]); leaf) {
+      factors.factors[factor].granule = (*leaf)[axis];
+      tie(factors, 0, axis, {factor});
+    }
+  }
+}
+
+void along_axis(const Graph& /*graph*/, const Node& node, Factors& factors) {
+  for (size_t axis = 0; axis < node.type.shape.size(); ++axis) {
+    if (axis != axis_of(node)) tie(factors, 0, axis, {axis});
+  }
+}
+
+void top_k(const Graph& graph, const Node& node, Factors& factors) {
+  const Shape& shape = shape_of(graph, node, 0);
+  tie_broadcast(graph, node, factors, 1);
+  tie(factors, 0, shape.size() - 1, {add_reduced(factors, shape.back())});
+}
+
+void matmul(const Graph& graph, const Node& node, Factors& factors) {
+  const Shape &a = shape_of(graph, node, 0), &b = shape_of(graph, node, 1);
+  const size_t rank = node.type.shape.size();
+  tie_broadcast(graph, node, factors, 2);
+  tie(factors, 0, a.size() - 2, {rank - 2});
+  tie(factors, 1, b.size() - 1, {rank - 1});
+  factors.factors[rank - 1].least = 2;  // One column is a dot product, which has another order.
+  const size_t inner = add_reduced(factors, a.back());
+  if (const std::optional<int64_t> leaf = is_float(node.type.dtype) ? leaf_of_product(a, b) : 1) {
+    factors.factors[inner].granule = *leaf;
+    tie(factors, 0, a.size() - 1, {inner});
+    tie(factors, 1, b.size() - 2, {inner});
+  }
+}
+
+void matrices(const Graph& graph, const Node& node, Factors& factors) { tie_broadcast(graph, node, factors, 2); }
+
+void check(const Graph& graph, const Node& node, Factors& factors) {
+  const Shape& shape = shape_of(graph, node, 0);
+  for (size_t axis = 0; axis < shape.size(); ++axis) tie(factors, 0, axis, {add_reduced(factors, shape[axis])});
+}
+
+/// The two shapes fall into groups of axes with equal products. The first axis of each group is tied.
+void reshape(const Graph& graph, const Node& node, Factors& factors) {
+  const Shape &from = shape_of(graph, node, 0), &to = node.type.shape;
+  int64_t from_before = 1, to_before = 1;
+  for (size_t axis = 0, factor = 0; axis < from.size() && factor < to.size();) {
+    if (from_before == to_before && from[axis] > 1 && to[factor] > 1) {
+      tie(factors, 0, axis, {factor, 0, static_cast<double>(from[axis]) / static_cast<double>(to[factor])});
+    }
+    if (from[axis] == 1 || (to[factor] > 1 && from_before <= to_before)) {
+      from_before *= from[axis++];
+    } else {
+      to_before *= to[factor++];
+    }
+  }
+}
+
+void transpose(const Graph& /*graph*/, const Node& node, Factors& factors) {
+  for (size_t factor = 0; factor < factors.size(); ++factor) tie(factors, 0, permutation_of(node)[factor], {factor});
+}
+
+void slice(const Graph& /*graph*/, const Node& node, Factors& factors) {
+  for (size_t axis = 0; axis < node.type.shape.size(); ++axis) {
+    const Progression taken = slice_along(node, axis);
+    tie(factors, 0, axis, {axis, taken.start, static_cast<double>(taken.step)});
+  }
+}
+
+void concatenate(const Graph& graph, const Node& node, Factors& factors) {
+  const size_t joined = axis_of(node);
+  int64_t before = 0;
+  for (size_t operand = 0; operand < node.operands.size(); ++operand) {
+    for (size_t axis = 0; axis < node.type.shape.size(); ++axis) {
+      tie(factors, operand, axis, {axis, axis == joined ? -before : 0});
+    }
+    before += shape_of(graph, node, operand)[joined];
+  }
+}
+
+void pad(const Graph& /*graph*/, const Node& node, Factors& factors) {
+  for (size_t axis = 0; axis < node.type.shape.size(); ++axis)
+    tie(factors, 0, axis, {axis, -padding_along(node, axis).before});
+}
+
+void take(const Graph& graph, const Node& node, Factors& factors) {
+  const Shape& indices = shape_of(graph, node, 1);
+  const size_t taken = axis_of(node);
+  for (size_t axis = 0; axis < shape_of(graph, node, 0).size(); ++axis) {
+    if (axis != taken) tie(factors, 0, axis, {axis < taken ? axis : axis + indices.size() - 1});
+  }
+  if (const size_t axis = outermost_axis(indices); axis < indices.size()) tie(factors, 1, axis, {taken + axis});
+}
+
+void take_along_axis(const Graph& /*graph*/, const Node& node, Factors& factors) {
+  const size_t axis = outermost_axis(node.type.shape);
+  if (axis == node.type.shape.size()) return;
+  tie(factors, 1, axis, {axis});
+  if (axis != axis_of(node)) tie(factors, 0, axis, {axis});
+}
+
+void dynamic_slice(const Graph& graph, const Node& node, Factors& factors) {
+  for (size_t axis = 0; axis < node.type.shape.size(); ++axis) {
+    if (const auto start = constant_start(graph, node, axis)) tie(factors, 0, axis, {axis, *start});
+  }
+}
+
+void dynamic_update_slice(const Graph& graph, const Node& node, Factors& factors) {
+  for (size_t axis = 0; axis < node.type.shape.size(); ++axis) {
+    if (const auto start = constant_start(graph, node, axis)) {
+      tie(factors, 0, axis, {axis});
+      tie(factors, 1, axis, {axis, -*start});
+    }
+  }
+}
+
+void segments(const Graph& /*graph*/, const Node& node, Factors& factors) {
+  for (size_t axis = 1; axis < node.type.shape.size(); ++axis) tie(factors, 0, axis, {axis});
+}
+
+/// It checks one operand after another, so with several, no piece's error need be the first.
+void ravel_index(const Graph& /*graph*/, const Node& node, Factors& factors) {
+  const size_t axis = outermost_axis(node.type.shape);
+  if (node.operands.size() == 1 && axis < node.type.shape.size()) tie(factors, 0, axis, {axis});
+}
+
+void scatter(const Graph& graph, const Node& node, Factors& factors) {
+  const size_t indexed = indexed_axes(node);
+  for (size_t axis = indexed; axis < node.type.shape.size(); ++axis) {
+    tie(factors, 0, axis, {axis});
+    tie(factors, 2, axis - indexed + shape_of(graph, node, 1).size(), {axis});
+  }
+}
+
+}  // namespace layout_rules
+}  // namespace loomsplit

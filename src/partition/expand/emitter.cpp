@@ -1,0 +1,78 @@
+#include "partition/expand/emitter.h"
+
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition {
+
+void Emitter::open(RegionId region) {
+  at_ = scopes_.size();
+  scopes_.push_back({region});
+}
+
+void Emitter::close() {
+  Scope& scope = scopes_.back();
+  if (scope.region == kRootRegion) scope.nodes.insert(scope.nodes.begin(), constants_.begin(), constants_.end());
+  graph_.regions[scope.region].nodes = std::move(scope.nodes);
+  scopes_.pop_back();
+  --at_;
+}
+
+NodeId Emitter::add(Node node) {
+  node.region = scopes_[at_].region;
+  graph_.nodes.push_back(std::move(node));
+  return scopes_[at_].nodes.emplace_back(graph_.nodes.size() - 1);
+}
+
+NodeId Emitter::add(Op op, Operands operands, Attrs attrs, Rank rank) {
+  absl::InlinedVector<const Type*, 4> types;
+  for (const NodeId operand : operands) types.push_back(&graph_[operand].type);
+  Type type = infer_type(op, types, attrs);
+  return add({op, rank, kUnpinned, kRootRegion, source_, std::move(type), std::move(operands), std::move(attrs)});
+}
+
+NodeId Emitter::constant(const Type& type, Bytes data) {
+  graph_.nodes.push_back({.op = Op::constant, .type = type, .attrs = {std::ssize(graph_.constants)}});
+  graph_.constants.emplace_back(std::move(data));
+  return constants_.emplace_back(graph_.nodes.size() - 1);
+}
+
+NodeId Emitter::integer(int64_t value) {
+  const auto [entry, added] = integers_.try_emplace(value);
+  if (added) entry->second = constant({DType::int64, {}}, Bytes(reinterpret_cast<const char*>(&value), sizeof value));
+  return entry->second;
+}
+
+NodeId Emitter::slice(NodeId value, const Box& box, Rank rank) {
+  if (box.size == graph_[value].type.shape) return value;
+  return add(Op::slice, {value}, slice_attrs(box), rank);
+}
+
+NodeId Emitter::reshape(NodeId value, const Shape& shape, Rank rank) {
+  return shape == graph_[value].type.shape ? value : add(Op::reshape, {value}, shape, rank);
+}
+
+NodeId Emitter::concatenate(Operands parts, size_t axis, Rank rank) {
+  return parts.size() == 1 ? parts[0] : add(Op::concatenate, std::move(parts), {static_cast<int64_t>(axis)}, rank);
+}
+
+/// No further out than a loop: what an arm reads shouldn't travel unless the arm is taken.
+size_t Emitter::outermost_scope_for(NodeId value) const {
+  const RegionId home = graph_[value].region;
+  size_t outermost = at_;
+  for (size_t scope = at_; scope > 0; --scope) {
+    const NodeId owner = graph_.regions[scopes_[scope].region].owner;
+    if (home != kRootRegion && graph_.regions[home].owner == owner) break;
+    if (graph_[owner].op == Op::loop) outermost = scope - 1;
+  }
+  return outermost;
+}
+
+std::optional<NodeId> Emitter::find(const Request& request) const {
+  for (size_t scope = at_ + 1; scope-- > 0;) {
+    const auto found = scopes_[scope].made.find(request);
+    if (found != scopes_[scope].made.end()) return found->second;
+  }
+  return std::nullopt;
+}
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,175 @@
+#include "partition/expand/operations.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "graph/attributes.h"
+#include "graph/sum_order.h"
+#include "partition/common/tree.h"
+#include "partition/expand/movement.h"
+
+namespace loomsplit::partition {
+namespace {
+
+class Divider {
+ public:
+  Divider(Pieces& pieces, NodeId id, const Target& target)
+      : pieces_(pieces),
+        emitter_(pieces.emitter()),
+        graph_(pieces.graph()),
+        target_(target),
+        id_(id),
+        node_(graph_[id]),
+        factors_(factors_of(graph_, node_)),
+        axes_(node_.type.shape.size()) {}
+
+  Tiles run(const Layout& layout) {
+    Shape extents;
+    for (const Factor& factor : factors_.factors) extents.push_back(factor.extent);
+    const std::vector<Cell> cells = cells_of(layout, extents);
+    Tiles tiles;
+    // Reduced factors come last, so the cells of one tile are neighbours.
+    for (auto first = cells.begin(); first != cells.end();) {
+      const Box box = result_box(*first);
+      const auto last = std::find_if(first, cells.end(), [&](const Cell& cell) { return result_box(cell) != box; });
+      tiles.push_back({box, last - first == 1 ? whole_piece(*first) : combined({first, last})});
+      first = last;
+    }
+    return tiles;
+  }
+
+ private:
+  using Cells = std::span<const Cell>;
+
+  Box result_box(const Cell& cell) const {
+    Box box = cell.box;
+    box.start.resize(axes_);
+    box.size.resize(axes_);
+    return box;
+  }
+
+  Shape shape_of(NodeId value) const { return graph_[value].type.shape; }
+
+  Operands fetch_operands(const Cell& cell) {
+    const bool fuses = is_elementwise(node_.op) || is_reduction(node_.op);
+    Operands operands;
+    for (size_t operand = 0; operand < node_.operands.size(); ++operand) {
+      const NodeId value = node_.operands[operand];
+      Box box = Box::whole(shape_of(value));
+      for (size_t axis = 0; axis < box.rank(); ++axis) {
+        const std::optional<Tie>& tie = factors_.operands[operand][axis];
+        if (tie) box.set(axis, cell.box.start[tie->factor], cell.box.end(tie->factor));
+      }
+      operands.push_back(fuses ? pieces_.fetch(value, box, cell.rank) : pieces_.fetch_dense(value, box, cell.rank));
+    }
+    return operands;
+  }
+
+  NodeId whole_piece(const Cell& cell) {
+    if (shifts_boxes(node_.op)) return move_box(pieces_, id_, cell.box, cell.rank);
+    return emitter_.add(node_.op, fetch_operands(cell), node_.attrs, cell.rank);
+  }
+
+  NodeId combined(Cells cells) {
+    switch (node_.op) {
+      case Op::check:
+        for (const Cell& cell : cells.first(cells.size() - 1)) whole_piece(cell);
+        return whole_piece(cells.back());
+      case Op::argmax:
+      case Op::argmin:
+      case Op::top_k:
+        return best_of_candidates(cells);
+      case Op::sum:
+      case Op::matmul:
+        return is_float(node_.type.dtype) ? long_sum(cells) : merged(cells, Op::add_n);
+      default:
+        return reduced_again(cells);
+    }
+  }
+
+  /// Merges the cells' partial results, in any order, along the quickest tree to the first cell's worker.
+  NodeId up_a_tree(Cells cells, auto partial, auto merge) {
+    std::map<Rank, Operands> held;
+    RankSet holders;
+    for (const Cell& cell : cells) {
+      held[cell.rank].push_back(partial(cell));
+      holders.set(cell.rank);
+    }
+    const auto merged_at = [&](Rank rank) { return held[rank].size() == 1 ? held[rank][0] : merge(held[rank], rank); };
+    const Rank root = cells[0].rank;
+    const Tree tree = span(target_, root, holders, graph_[held[root][0]].type.bytes());
+    for (const Hop hop : tree | std::views::reverse) held[hop.from].push_back(merged_at(hop.to));
+    return merged_at(root);
+  }
+
+  NodeId merged(Cells cells, Op merge) {
+    return up_a_tree(
+        cells, [&](const Cell& cell) { return whole_piece(cell); },
+        [&](const Operands& parts, Rank rank) { return emitter_.add(merge, parts, {}, rank); });
+  }
+
+  NodeId long_sum(Cells cells) {
+    const Shape first = shape_of(node_.operands[0]);
+    const Op op = node_.op == Op::sum ? Op::partial_sum : Op::partial_matmul;
+    const Attrs attrs = node_.op == Op::sum ? partial_sum_attrs(first, node_.attrs)
+                                            : partial_matmul_attrs(first, shape_of(node_.operands[1]));
+    const NodeId total = up_a_tree(
+        cells, [&](const Cell& cell) { return emitter_.add(op, fetch_operands(cell), attrs, cell.rank); },
+        [&](const Operands& parts, Rank rank) { return emitter_.add(Op::merge_sums, parts, {}, rank); });
+    return emitter_.add(Op::round_sum, {total}, {static_cast<int64_t>(node_.type.dtype)}, cells[0].rank);
+  }
+
+  /// For reductions that ignore order.
+  NodeId reduced_again(Cells cells) {
+    const Shape shape = result_box(cells[0]).size;
+    const Shape row{1, Type{.shape = shape}.elements()};
+    const auto reduce = [&](Operands parts, Rank rank) {
+      for (NodeId& part : parts) part = emitter_.reshape(part, row, rank);
+      return emitter_.reshape(emitter_.add(node_.op, {emitter_.concatenate(parts, 0, rank)}, {0}, rank), shape, rank);
+    };
+    return up_a_tree(
+        cells, [&](const Cell& cell) { return whole_piece(cell); }, reduce);
+  }
+
+  /// Each cell names its best, and the same operation chooses among those. They stay in order, which settles ties.
+  NodeId best_of_candidates(Cells cells) {
+    const bool is_top = node_.op == Op::top_k;
+    const int64_t axis = is_top ? static_cast<int64_t>(axes_) - 1 : static_cast<int64_t>(axis_of(node_));
+    const auto choose = [&](NodeId among, Rank rank) {
+      Shape shape = shape_of(among);
+      shape[axis] = is_top ? std::min(node_.type.shape.back(), shape[axis]) : 1;
+      return emitter_.reshape(emitter_.add(node_.op, {among}, {is_top ? shape[axis] : axis}, rank), shape, rank);
+    };
+    const auto pick = [&](NodeId among, NodeId chosen, Rank rank) {
+      return emitter_.add(Op::take_along_axis, {among, chosen}, {axis}, rank);
+    };
+    Operands values, indices;
+    for (const Cell& cell : cells) {
+      const NodeId piece = fetch_operands(cell)[0], chosen = choose(piece, cell.rank);
+      values.push_back(pick(piece, chosen, cell.rank));
+      indices.push_back(emitter_.add(Op::add, {chosen, emitter_.integer(cell.box.start[axes_])}, {}, cell.rank));
+    }
+    const Rank root = cells[0].rank;
+    const NodeId chosen = choose(emitter_.concatenate(values, axis, root), root);
+    const NodeId best = pick(emitter_.concatenate(indices, axis, root), chosen, root);
+    return emitter_.reshape(best, result_box(cells[0]).size, root);
+  }
+
+  Pieces& pieces_;
+  Emitter& emitter_;
+  const Graph& graph_;
+  const Target& target_;
+  NodeId id_;
+  const Node node_;
+  const Factors factors_;
+  size_t axes_;
+};
+
+}  // namespace
+
+Tiles divide_operation(Pieces& pieces, NodeId id, const Layout& layout, const Target& target) {
+  return Divider(pieces, id, target).run(layout);
+}
+
+}  // namespace loomsplit::partition

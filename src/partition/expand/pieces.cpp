@@ -1,0 +1,86 @@
+#include "partition/expand/pieces.h"
+
+#include <algorithm>
+
+#include "partition/expand/movement.h"
+
+namespace loomsplit::partition {
+namespace {
+
+/// Bounds the recursion, and the work of one fetch.
+constexpr uint8_t kMostViews = 24;
+
+/// A stencil's slices want nearly the same part of a neighbour. Rounding up lets them share one message.
+Box rounded_up(Box part, const Shape& tile) {
+  for (size_t axis = 0; axis < part.rank(); ++axis) {
+    if (4 * part.size[axis] >= 3 * tile[axis]) part.set(axis, 0, tile[axis]);
+  }
+  return part;
+}
+
+}  // namespace
+
+void Pieces::store(NodeId value, Tiles tiles) {
+  const bool spread = tiles.size() > 1;
+  values_[value] = {.tiles = std::move(tiles), .replaced = true, .spread = spread};
+}
+
+bool Pieces::see_through(NodeId view) {
+  Value value{.views = 1, .replaced = graph_[view].op == Op::shard};
+  for (const NodeId operand : graph_[view].operands) {
+    value.views = std::max<uint8_t>(value.views, values_[operand].views + 1);
+    value.replaced |= values_[operand].replaced;
+    value.spread |= values_[operand].spread;
+  }
+  if (value.views > kMostViews) return false;
+  values_[view] = std::move(value);
+  return true;
+}
+
+NodeId Pieces::fetch(NodeId value, const Box& box, Rank rank) {
+  const Node& node = graph_[value];
+  const bool cheaper_made_here = (node.op == Op::broadcast || node.op == Op::iota) && rank != kUnplaced;
+  if (!is_replaced(value) && box.size == node.type.shape && !cheaper_made_here) return value;
+  if (box.empty()) return emitter_.constant({node.type.dtype, box.size}, {});
+  return emitter_.once({value, box, rank}, [&] { return make(value, box, rank); });
+}
+
+NodeId Pieces::fetch_dense(NodeId value, const Box& box, Rank rank) {
+  return emitter_.outside_loops(value, [&] { return fetch(value, box, rank); });
+}
+
+NodeId Pieces::fetch_whole(NodeId value, Rank rank) {
+  return is_replaced(value) ? fetch_dense(value, Box::whole(graph_[value].type.shape), rank) : value;
+}
+
+NodeId Pieces::make(NodeId value, const Box& box, Rank rank) {
+  if (!values_[value].tiles.empty()) return assemble(values_[value].tiles, 0, box, rank);
+  if (values_[value].views > 0) return move_box(*this, value, box, rank);
+  return emitter_.outside_loops(value, [&] { return emitter_.slice(value, box, rank); });
+}
+
+/// The tiles agree on the axes before `axis`.
+NodeId Pieces::assemble(std::span<const Tile> tiles, size_t axis, const Box& box, Rank rank) {
+  if (tiles.size() == 1) return cut(tiles[0], intersection(box, tiles[0].box).within(tiles[0].box), rank);
+  const auto before = [axis](int64_t index) { return [=](const Tile& tile) { return tile.box.end(axis) <= index; }; };
+  Operands parts;
+  auto band = std::ranges::partition_point(tiles, before(box.start[axis]));
+  while (band != tiles.end() && band->box.start[axis] < box.end(axis)) {
+    const auto next = std::partition_point(band, tiles.end(), before(band->box.end(axis)));
+    parts.push_back(assemble({band, next}, axis + 1, box, rank));
+    band = next;
+  }
+  return emitter_.concatenate(std::move(parts), axis, rank);
+}
+
+NodeId Pieces::cut(const Tile& tile, const Box& part, Rank rank) {
+  const Rank owner = graph_[tile.node].rank;
+  if (owner == rank) return emitter_.slice(tile.node, part, rank);
+  const Box sent = rank == kUnplaced ? part : rounded_up(part, tile.box.size);
+  const NodeId arrived = emitter_.outside_loops(tile.node, [&] {
+    return emitter_.once({tile.node, sent, owner}, [&] { return emitter_.slice(tile.node, sent, owner); });
+  });
+  return emitter_.slice(arrived, part.within(sent), rank);
+}
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <span>
+
+#include "partition/expand/tiles.h"
+
+namespace loomsplit::partition {
+
+/// Gives any box of any of the original values to any worker. Halos, gathers and changes of layout are all just that.
+class Pieces {
+ public:
+  Pieces(Graph& graph, Emitter& emitter) : graph_(graph), emitter_(emitter), values_(graph.nodes.size()) {}
+
+  void store(NodeId value, Tiles tiles);
+  /// From now on, boxes of this view are made from its operands. Returns false for a view of too many views.
+  bool see_through(NodeId view);
+
+  /// Whether the node is gone from the graph, so that its readers must fetch it.
+  bool is_replaced(NodeId value) const { return values_[value].replaced; }
+  /// Whether its elements lie on several workers.
+  bool is_spread(NodeId value) const { return values_[value].spread; }
+  const Tiles& tiles_of(NodeId value) const { return values_[value].tiles; }
+
+  /// The result may be a patchwork of views, which a fused loop reads with no copy.
+  NodeId fetch(NodeId value, const Box& box, Rank rank);
+  /// For a reader that needs one dense array: what doesn't change in a loop is put together before it.
+  NodeId fetch_dense(NodeId value, const Box& box, Rank rank);
+  NodeId fetch_whole(NodeId value, Rank rank);
+
+  const Graph& graph() const { return graph_; }
+  Emitter& emitter() { return emitter_; }
+
+ private:
+  struct Value {
+    Tiles tiles;
+    uint8_t views = 0;  ///< How many lie between it and stored values, itself included.
+    bool replaced = false;
+    bool spread = false;
+  };
+
+  NodeId make(NodeId value, const Box& box, Rank rank);
+  NodeId assemble(std::span<const Tile> tiles, size_t axis, const Box& box, Rank rank);
+  NodeId cut(const Tile& tile, const Box& part, Rank rank);
+
+  Graph& graph_;
+  Emitter& emitter_;
+  std::vector<Value> values_;
+};
+
+}  // namespace loomsplit::partition

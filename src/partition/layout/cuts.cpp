@@ -1,0 +1,135 @@
+#include "partition/layout/cuts.h"
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+
+namespace loomsplit::partition {
+namespace {
+
+/// Readers' cuts are taken only if no part is then larger than this many even ones, rounded up.
+constexpr double kMostImbalance = 1.1;
+
+int64_t largest_part(const Cuts& cuts) {
+  int64_t largest = 0;
+  for (size_t part = 0; part + 1 < cuts.size(); ++part) largest = std::max(largest, cuts[part + 1] - cuts[part]);
+  return largest;
+}
+
+std::span<int64_t> inner(Cuts& cuts) { return std::span(cuts).subspan(1, cuts.size() - 2); }
+
+/// Moves cuts down to where the factor allows them.
+Cuts allowed(Cuts cuts, const Factor& factor) {
+  int64_t previous = 0;
+  for (int64_t& cut : inner(cuts)) {
+    if (cut < factor.extent) cut -= cut % factor.granule;
+    if (cut - previous < factor.least) cut = previous;
+    if (factor.extent - cut < factor.least) cut = factor.extent;
+    previous = cut;
+  }
+  return cuts;
+}
+
+class Cutter {
+ public:
+  Cutter(const Graph& graph, const Sites& sites, const std::vector<Split>& splits)
+      : graph_(graph), sites_(sites), splits_(splits), layouts_(splits.size()) {}
+
+  Layouts run() && {
+    for (const bool state : {true, false}) {
+      for (SiteId site = splits_.size(); site-- > 0;) {
+        if ((node_of(site).op == Op::param) == state) layouts_[site] = cut(site, !state);
+      }
+    }
+    for (const Edge& edge : sites_.edges) follow_operand(edge);
+    Layouts by_node;
+    for (SiteId site = 0; site < splits_.size(); ++site) {
+      if (!layouts_[site].empty()) by_node[sites_.sites[site].node] = std::move(layouts_[site]);
+    }
+    return by_node;
+  }
+
+ private:
+  const Node& node_of(SiteId site) const { return graph_[sites_.sites[site].node]; }
+
+  Layout cut(SiteId id, bool follows_readers) const {
+    const Site& site = sites_.sites[id];
+    Layout layout;
+    for (const Split::Axis& axis : splits_[id].axes) {
+      const Factor& factor = site.factors[axis.factor];
+      const int64_t granule = sites_.dimensions[site.dimensions[axis.factor]].granule;
+      Cuts cuts = even_cuts(factor.extent, axis.parts, granule * axis.parts <= 2 * factor.extent ? granule : 1);
+      if (auto wanted = follows_readers ? wanted_cuts(id, axis) : std::nullopt) {
+        const double most = std::ceil(kMostImbalance * static_cast<double>(largest_part(cuts)));
+        if (static_cast<double>(largest_part(*wanted)) <= most) cuts = *std::move(wanted);
+      }
+      layout.push_back({axis.factor, axis.stride, allowed(std::move(cuts), factor)});
+    }
+    return layout;
+  }
+
+  /// A reduction takes its terms where they lie.
+  void follow_operand(const Edge& edge) {
+    const Factors& reader = sites_.sites[edge.to].factors;
+    for (const Division& made : layouts_[edge.from]) {
+      if (made.factor >= reader.operands[edge.operand].size()) continue;
+      const std::optional<Tie>& tie = reader.operands[edge.operand][made.factor];
+      if (!tie || tie->factor < node_of(edge.to).type.shape.size()) continue;
+      const auto read = std::ranges::find(layouts_[edge.to], tie->factor, &Division::factor);
+      if (read != layouts_[edge.to].end() && read->cuts.size() == made.cuts.size()) {
+        read->cuts = allowed(made.cuts, reader[tie->factor]);
+      }
+    }
+  }
+
+  /// What the readers that run most often agree on. A reduction that can take any cuts has no say.
+  std::optional<Cuts> wanted_cuts(SiteId id, const Split::Axis& axis) const {
+    if (axis.factor >= node_of(id).type.shape.size()) return std::nullopt;
+    const int64_t extent = sites_.sites[id].factors[axis.factor].extent;
+    std::optional<Cuts> agreed;
+    double repeats = 0;
+    for (const uint32_t index : sites_.sites[id].edges) {
+      const Edge& edge = sites_.edges[index];
+      if (edge.from != id || edge.repeats < repeats) continue;
+      const Factors& reader = sites_.sites[edge.to].factors;
+      const std::optional<Tie>& tie = reader.operands[edge.operand][axis.factor];
+      if (!tie || tie->scale < 0) continue;
+      if (tie->factor >= node_of(edge.to).type.shape.size() && reader[tie->factor].granule == 1) continue;
+      const auto division = std::ranges::find(layouts_[edge.to], tie->factor, &Division::factor);
+      if (division == layouts_[edge.to].end() || division->cuts.size() != axis.parts + 1) continue;
+      Cuts cuts = division->cuts;
+      for (int64_t& at : inner(cuts)) {
+        at = std::clamp<int64_t>(tie->offset + std::llround(static_cast<double>(at) * tie->scale), 0, extent);
+      }
+      cuts.back() = extent;
+      if (std::exchange(repeats, edge.repeats) < edge.repeats) {
+        agreed = std::move(cuts);
+      } else if (agreed != cuts) {
+        agreed.reset();
+      }
+    }
+    return agreed;
+  }
+
+  const Graph& graph_;
+  const Sites& sites_;
+  const std::vector<Split>& splits_;
+  std::vector<Layout> layouts_;
+};
+
+}  // namespace
+
+Cuts even_cuts(int64_t extent, uint32_t parts, int64_t granule) {
+  const int64_t granules = (extent + granule - 1) / granule;
+  Cuts cuts;
+  for (int64_t part = 0; part <= parts; ++part) {
+    cuts.push_back(std::min(extent, (granules * part + parts - 1) / parts * granule));
+  }
+  return cuts;
+}
+
+Layouts place_cuts(const Graph& graph, const Sites& sites, const std::vector<Split>& splits) {
+  return Cutter(graph, sites, splits).run();
+}
+
+}  // namespace loomsplit::partition

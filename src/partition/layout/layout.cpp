@@ -1,0 +1,98 @@
+#include "partition/layout/layout.h"
+
+#include <algorithm>
+
+#include "partition/common/cost.h"
+#include "partition/common/structure.h"
+#include "partition/layout/cuts.h"
+#include "partition/layout/search.h"
+#include "partition/layout/views.h"
+
+namespace loomsplit::partition {
+namespace {
+
+/// Of all operations together. It bounds the time that the later passes take.
+constexpr size_t kMostPieces = 600'000;
+/// If pieces would be smaller than this on average, independent operations are better dealt out whole.
+constexpr double kFewestElementsAPiece = 1024;
+constexpr double kFewestIndependentOperations = 8;
+
+bool is_hinted(const Sites& sites, const Site& site) {
+  return std::ranges::any_of(site.dimensions, [&](DimensionId id) { return sites.dimensions[id].hinted; });
+}
+
+bool has_unpinned_arrays(const Graph& graph) {
+  bool found = false;
+  for_each_node(graph, [&](NodeId id) {
+    const Node& node = graph[id];
+    if (!has_kernel(node.op) || (node.rank != kUnplaced && node.op != Op::shard)) return;
+    const auto is_array = [&](NodeId value) { return graph[value].type.elements() > 1; };
+    found |= is_array(id) || std::ranges::any_of(node.operands, is_array);
+  });
+  return found;
+}
+
+std::vector<bool> find_free_sites(const Graph& graph, const Sites& sites, double workers) {
+  std::vector<bool> dealt_whole;
+  for (const RegionWork& region : measure_regions(graph)) {
+    dealt_whole.push_back(region.parallelism() >= std::max(workers, kFewestIndependentOperations) &&
+                          region.elements < kFewestElementsAPiece * workers * region.operations);
+  }
+  std::vector<bool> free;
+  for (const Site& site : sites.sites) {
+    const Node& node = graph[site.node];
+    free.push_back(std::ranges::any_of(site.factors.factors, &Factor::divisible) &&
+                   (is_hinted(sites, site) || (node.rank == kUnplaced && !dealt_whole[node.region])));
+  }
+  return free;
+}
+
+/// The free sites of the region that has the most work, if that is mostly theirs.
+std::vector<SiteId> heaviest_sites(const Graph& graph, const Sites& sites, const std::vector<bool>& free) {
+  std::vector<double> work(graph.regions.size()), free_work(graph.regions.size());
+  for (SiteId id = 0; id < free.size(); ++id) {
+    const NodeId node = sites.sites[id].node;
+    work[graph[node].region] += weighted_work(graph, node);
+    if (free[id]) free_work[graph[node].region] += weighted_work(graph, node);
+  }
+  const RegionId region = std::ranges::max_element(work) - work.begin();
+  std::vector<SiteId> heaviest;
+  for (SiteId id = 0; id < free.size() && 2 * free_work[region] > work[region]; ++id) {
+    const Node& node = graph[sites.sites[id].node];
+    if (free[id] && node.region == region && has_kernel(node.op) && !is_view(graph, node)) heaviest.push_back(id);
+  }
+  return heaviest;
+}
+
+}  // namespace
+
+size_t workers_for_arrays(const Graph& graph) {
+  constexpr double kLeastNanosecondsAWorker = 8000;
+  const double most = std::ranges::max(measure_regions(graph), {}, &RegionWork::nanoseconds).nanoseconds;
+  return static_cast<size_t>(std::min<double>(most / kLeastNanosecondsAWorker, kMaxWorkers));
+}
+
+Layouts lay_out(const Graph& graph, const Target& target) {
+  if (target.machines.size() == 1 || !has_unpinned_arrays(graph)) return {};
+  const Sites sites(graph);
+  const std::vector<bool> free = find_free_sites(graph, sites, static_cast<double>(target.machines.size()));
+  const size_t pieces = std::min(target.machines.size(), kMostPieces / (std::ranges::count(free, true) + 1));
+  if (pieces < 2) return {};
+  const auto search = [&](double overhead) {
+    return search_splits(sites, Prices(graph, sites, target, overhead), free, pieces);
+  };
+
+  std::vector<Split> splits = search(1);
+  if (target.use_every_worker) {
+    const std::vector<SiteId> heaviest = heaviest_sites(graph, sites, free);
+    const auto divides = [&](const std::vector<Split>& tried) {
+      return std::ranges::any_of(heaviest, [&](SiteId site) { return !tried[site].axes.empty(); });
+    };
+    for (double overhead = 0.1; overhead > 1e-9 && !heaviest.empty() && !divides(splits); overhead /= 30) {
+      if (std::vector<Split> tried = search(overhead); divides(tried)) splits = std::move(tried);
+    }
+  }
+  return place_cuts(graph, sites, splits);
+}
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,34 @@
+// Which operations are divided among the workers, along which of their factors, and where the cuts fall.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "graph/factors.h"
+#include "partition/target.h"
+
+namespace loomsplit::partition {
+
+/// Part `i` of a factor runs from `cuts[i]` to `cuts[i + 1]`, and may be empty.
+using Cuts = std::vector<int64_t>;
+
+struct Division {
+  size_t factor = 0;
+  uint32_t stride = 1;  ///< A piece's rank is the sum, over its layout's divisions, of its part times this.
+  Cuts cuts;
+};
+
+/// By ascending factor.
+using Layout = absl::InlinedVector<Division, 2>;
+
+/// Of the nodes that are divided. A loop's result has its param's layout. A view's is seldom used: see `is_view`.
+using Layouts = absl::flat_hash_map<NodeId, Layout>;
+
+/// Pins must have become ranks. A pinned operation stays whole, unless a hint names one of its axes.
+Layouts lay_out(const Graph& graph, const Target& target);
+
+/// How many workers the unpinned arrays could keep busy.
+size_t workers_for_arrays(const Graph& graph);
+
+}  // namespace loomsplit::partition

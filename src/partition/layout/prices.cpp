@@ -1,0 +1,150 @@
+#include "partition/layout/prices.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "graph/sum_order.h"
+#include "partition/common/cost.h"
+#include "partition/common/structure.h"
+#include "partition/layout/views.h"
+
+namespace loomsplit::partition {
+namespace {
+
+constexpr double kCompilingAPiece = 200;
+constexpr double kStartingAPiece = 20;
+/// What a piece pays for each row that it holds only part of, in broken loops and gathered halos.
+constexpr double kShortenedRow = 4;
+/// A product reads all of an operand that isn't divided, however little of the arithmetic it does.
+constexpr double kStreamedByte = 0.08;
+/// A stencil's slices each count a halo, but wait for them together.
+constexpr double kHalosAHop = 4;
+/// More readers of one value than this get it down a tree.
+constexpr double kWidestFanOut = 8;
+
+double pieces_of(const Split& split) {
+  double pieces = 1;
+  for (const Split::Axis& axis : split.axes) pieces *= axis.parts;
+  return pieces;
+}
+
+}  // namespace
+
+const Split::Axis* Split::find(size_t factor) const {
+  const auto found = std::ranges::find(axes, factor, &Axis::factor);
+  return found == axes.end() ? nullptr : found;
+}
+
+Prices::Prices(const Graph& graph, const Sites& sites, const Target& target, double overhead)
+    : graph_(graph), sites_(sites), overhead_(overhead) {
+  const bool one_machine = std::ranges::min(target.machines) == std::ranges::max(target.machines);
+  const LinkCost& link = one_machine ? target.within_machine : target.between_machines;
+  hop_ = overhead * 1000 * link.latency_us;
+  message_ = overhead * 1000 * link.message_us;
+  byte_ = overhead * link.byte_ns;
+}
+
+/// The largest part of a factor, as a share of the whole.
+double Prices::share_of(const Site& site, const Split::Axis& axis) const {
+  const Factor& factor = site.factors[axis.factor];
+  const auto granule = static_cast<double>(std::max(factor.granule, factor.least));
+  const auto extent = static_cast<double>(factor.extent);
+  return std::min(1.0, std::ceil(extent / granule / axis.parts) * granule / extent);
+}
+
+double Prices::work(const Site& site, const Split& split) const {
+  const Node& node = graph_[site.node];
+  if (!has_kernel(node.op) || is_view(graph_, node)) return 0;
+  double share = 1;
+  for (const Split::Axis& axis : split.axes) share *= share_of(site, axis);
+  double time = share * estimate_nanoseconds(graph_, site.node);
+  for (size_t operand = 0; operand < node.operands.size(); ++operand) {
+    const Type& type = graph_[node.operands[operand]].type;
+    const Ties& ties = site.factors.operands[operand];
+    auto bytes = static_cast<double>(type.bytes());
+    for (size_t axis = 0; axis < ties.size(); ++axis) {
+      const Split::Axis* divided = ties[axis] ? split.find(ties[axis]->factor) : nullptr;
+      if (divided == nullptr) continue;
+      bytes *= share_of(site, *divided);
+      if (axis + 1 == ties.size() && operand == 0) {
+        const auto rows = static_cast<double>(type.elements()) / static_cast<double>(type.shape[axis]);
+        time += overhead_ * kShortenedRow * rows * divided->parts / pieces_of(split);
+      }
+    }
+    if (node.op == Op::matmul) time += kStreamedByte * bytes;
+  }
+  return time + (split.axes.empty() ? 0 : overhead_ * kStartingAPiece);
+}
+
+/// Where a piece and the part of an operand that it reads don't line up.
+double Prices::halos(const Site& site, const Split& split) const {
+  double time = 0;
+  for (const uint32_t index : site.edges) {
+    const Edge& edge = sites_.edges[index];
+    const Site& from = sites_.sites[edge.from];
+    if (&sites_.sites[edge.to] != &site || from.loadable) continue;
+    const Type& type = graph_[from.node].type;
+    const Ties& ties = site.factors.operands[edge.operand];
+    for (size_t axis = 0; axis < ties.size(); ++axis) {
+      const Split::Axis* divided = ties[axis] ? split.find(ties[axis]->factor) : nullptr;
+      if (divided == nullptr) continue;
+      const auto extent = static_cast<double>(type.shape[axis]), first = static_cast<double>(ties[axis]->offset);
+      const double span = static_cast<double>(site.factors[divided->factor].extent) * ties[axis]->scale;
+      const double shift = std::max(std::abs(first), std::abs(first + span - extent));
+      const double rows = std::min({shift, std::max(extent, std::abs(span)) / divided->parts, extent, std::abs(span)});
+      if (rows < 0.5) continue;
+      const double bytes = rows * static_cast<double>(type.bytes()) / extent * divided->parts / pieces_of(split);
+      time += edge.repeats * (hop_ / kHalosAHop + message_ + byte_ * bytes);
+    }
+  }
+  return time;
+}
+
+/// Partial results go up a tree, and what is made of them mostly comes down again.
+double Prices::combining(const Site& site, const Split& split) const {
+  const Node& node = graph_[site.node];
+  const bool accumulates = (node.op == Op::sum || node.op == Op::matmul) && is_float(node.type.dtype);
+  auto bytes = static_cast<double>(accumulates ? node.type.elements() * kAccumulatorWords * 8 : node.type.bytes());
+  double parts = 1;
+  for (const Split::Axis& axis : split.axes) {
+    if (axis.factor < node.type.shape.size()) {
+      bytes *= share_of(site, axis);
+    } else {
+      parts *= axis.parts;
+    }
+  }
+  return parts == 1 || node.op == Op::check ? 0 : 2 * (hop_ + std::log2(parts) * (message_ + byte_ * bytes));
+}
+
+double Prices::of_site(SiteId id, const Split& split) const {
+  const Site& site = sites_.sites[id];
+  double time = site.repeats * (work(site, split) + combining(site, split)) + halos(site, split);
+  // A hint is followed unless that would double the time.
+  for (size_t factor = 0; factor < site.factors.size(); ++factor) {
+    const bool hinted = site.factors[factor].divisible && sites_.dimensions[site.dimensions[factor]].hinted;
+    if (hinted && split.find(factor) == nullptr) time += site.repeats * work(site, split);
+  }
+  return time + (split.axes.empty() ? 0 : overhead_ * kCompilingAPiece * pieces_of(split));
+}
+
+double Prices::of_edge(const Edge& edge, const Split& from, const Split& to) const {
+  const Site& maker = sites_.sites[edge.from];
+  if (maker.loadable) return 0;
+  const Ties& ties = sites_.sites[edge.to].factors.operands[edge.operand];
+  double owners = 1, distinct_parts = 1;
+  bool lined_up = true;
+  for (size_t axis = 0; axis < ties.size(); ++axis) {
+    const Split::Axis *made = from.find(axis), *read = ties[axis] ? to.find(ties[axis]->factor) : nullptr;
+    if (made != nullptr) owners *= made->parts;
+    if (read != nullptr) distinct_parts *= read->parts;
+    lined_up &= made && read ? made->parts == read->parts && made->stride == read->stride : made == read;
+  }
+  const double readers = pieces_of(to);
+  if (lined_up && owners == readers) return 0;
+  const double received = edge.bytes / distinct_parts;
+  const double copies = lined_up ? std::min(readers / owners, kWidestFanOut) : std::max(readers / owners, 1.0);
+  const double peers = lined_up ? copies : std::max(readers, owners);
+  return edge.repeats * (hop_ + message_ * peers + byte_ * received * copies);
+}
+
+}  // namespace loomsplit::partition

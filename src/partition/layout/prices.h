@@ -1,0 +1,47 @@
+// Rough times, in nanoseconds, by which layouts are compared.
+#pragma once
+
+#include "partition/layout/sites.h"
+#include "partition/target.h"
+
+namespace loomsplit::partition {
+
+/// A layout without its cuts.
+struct Split {
+  struct Axis {
+    size_t factor = 0;
+    uint32_t parts = 1;
+    uint32_t stride = 1;
+
+    bool operator==(const Axis&) const = default;
+  };
+
+  absl::InlinedVector<Axis, 2> axes;  ///< By ascending factor. None for an operation that stays whole.
+
+  const Axis* find(size_t factor) const;
+  bool operator==(const Split&) const = default;
+};
+
+class Prices {
+ public:
+  /// All that dividing costs, as opposed to the work itself, is multiplied by `overhead`.
+  Prices(const Graph& graph, const Sites& sites, const Target& target, double overhead);
+
+  /// Of all executions of a site, its halos and sums included.
+  double of_site(SiteId id, const Split& split) const;
+  /// Of moving a value from the layout that it is made in to the one that it is read in.
+  double of_edge(const Edge& edge, const Split& from, const Split& to) const;
+
+ private:
+  double share_of(const Site& site, const Split::Axis& axis) const;
+  double work(const Site& site, const Split& split) const;
+  double halos(const Site& site, const Split& split) const;
+  double combining(const Site& site, const Split& split) const;
+
+  const Graph& graph_;
+  const Sites& sites_;
+  double overhead_;
+  double hop_, message_, byte_;
+};
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,158 @@
+#include "partition/layout/search.h"
+
+#include <algorithm>
+#include <map>
+
+#include "partition/layout/min_cut.h"
+
+namespace loomsplit::partition {
+namespace {
+
+constexpr int kMostSweeps = 4;
+/// Only the heaviest dimensions are also tried in pairs.
+constexpr size_t kMostPaired = 4;
+
+struct GridAxis {
+  DimensionId dimension = 0;
+  uint32_t parts = 1;
+  uint32_t stride = 1;
+};
+
+using Grid = absl::InlinedVector<GridAxis, 2>;
+using Offers = std::map<SiteId, Split>;
+
+class Search {
+ public:
+  Search(const Sites& sites, const Prices& prices, const std::vector<bool>& free)
+      : sites_(sites), prices_(prices), free_(free), splits_(sites.sites.size()), choice_of_(sites.sites.size()) {
+    for (SiteId site = 0; site < splits_.size(); ++site) work_.push_back(free[site] ? prices.of_site(site, {}) : 0);
+  }
+
+  std::vector<Split> run(uint32_t pieces) && {
+    const std::vector<Grid> grids = list_grids(pieces);
+    bool improved = true;
+    for (int sweep = 0; improved && sweep < kMostSweeps; ++sweep) {
+      improved = false;
+      for (const Grid& grid : grids) improved |= move(offers_of(grid));
+      Offers whole;
+      for (SiteId site = 0; site < splits_.size(); ++site) whole.emplace_hint(whole.end(), site, Split{});
+      improved |= move(std::move(whole));
+    }
+    return std::move(splits_);
+  }
+
+ private:
+  std::vector<Grid> list_grids(uint32_t pieces) const {
+    std::vector<std::pair<double, DimensionId>> heaviest;
+    for (DimensionId id = 0; id < sites_.dimensions.size(); ++id) {
+      double work = 0;
+      for (const Dimension::Member& member : sites_.dimensions[id].members) work += work_[member.site];
+      if (work > 0) heaviest.emplace_back(-work, id);
+    }
+    std::ranges::sort(heaviest);
+    std::vector<Grid> grids;
+    for (const auto& [work, id] : heaviest) grids.push_back({{id, pieces, 1}});
+    heaviest.resize(std::min(heaviest.size(), kMostPaired));
+    for (auto outer = heaviest.begin(); outer != heaviest.end(); ++outer) {
+      for (auto inner = outer + 1; inner != heaviest.end(); ++inner) {
+        if (2 * shared_work(outer->second, inner->second) < -outer->first) continue;
+        for (uint32_t parts = 2; parts < pieces; ++parts) {
+          if (pieces % parts == 0) grids.push_back({{outer->second, pieces / parts, parts}, {inner->second, parts, 1}});
+        }
+      }
+    }
+    return grids;
+  }
+
+  double shared_work(DimensionId one, DimensionId other) const {
+    double work = 0;
+    for (const Dimension::Member& member : sites_.dimensions[one].members) {
+      if (std::ranges::count(sites_.sites[member.site].dimensions, other) > 0) work += work_[member.site];
+    }
+    return work;
+  }
+
+  Offers offers_of(const Grid& grid) const {
+    Offers offers;
+    for (const auto& [dimension, parts, stride] : grid) {
+      for (const auto [site, factor] : sites_.dimensions[dimension].members) {
+        if (!free_[site]) continue;
+        auto& axes = offers[site].axes;
+        axes.push_back({factor, parts, stride});
+        std::ranges::sort(axes, {}, &Split::Axis::factor);
+      }
+    }
+    return offers;
+  }
+
+  /// Returns whether any site took its offer.
+  bool move(Offers offers) {
+    std::erase_if(offers, [&](const auto& offer) { return offer.second == splits_[offer.first]; });
+    if (offers.empty()) return false;
+    const std::vector<bool> taken = weigh(offers).solve();
+    std::erase_if(offers, [&](const auto& offer) { return !taken[choice_of_[offer.first]]; });
+
+    const auto exchange = [&] {
+      for (auto& [site, split] : offers) std::swap(splits_[site], split);
+    };
+    const double before = price_around(offers);
+    exchange();
+    if (price_around(offers) < before * (1 - 1e-9)) return true;
+    exchange();
+    return false;
+  }
+
+  BinaryChoices weigh(const Offers& offers) {
+    BinaryChoices choices(offers.size());
+    for (size_t choice = 0; const auto& [site, split] : offers) choice_of_[site] = choice++;
+    for (const auto& [site, split] : offers) {
+      const size_t choice = choice_of_[site];
+      choices.add_cost_of_yes(choice, prices_.of_site(site, split) - prices_.of_site(site, splits_[site]));
+      for (const uint32_t index : sites_.sites[site].edges) {
+        const Edge& edge = sites_.edges[index];
+        const auto price = [&](bool from_takes, bool to_takes) {
+          return prices_.of_edge(edge, from_takes ? offers.at(edge.from) : splits_[edge.from],
+                                 to_takes ? offers.at(edge.to) : splits_[edge.to]);
+        };
+        if (!offers.contains(edge.from) || !offers.contains(edge.to)) {
+          choices.add_cost_of_yes(choice, price(site == edge.from, site == edge.to) - price(false, false));
+        } else if (site == edge.from) {
+          choices.add_costs(choice, choice_of_[edge.to],
+                            {{{price(false, false), price(false, true)}, {price(true, false), price(true, true)}}});
+        }
+      }
+    }
+    return choices;
+  }
+
+  /// Of some sites and all their edges, as they are split now.
+  double price_around(const Offers& some) const {
+    double price = 0;
+    for (const auto& [site, unused] : some) {
+      price += prices_.of_site(site, splits_[site]);
+      for (const uint32_t index : sites_.sites[site].edges) {
+        const Edge& edge = sites_.edges[index];
+        if (site == edge.from || !some.contains(edge.from)) {
+          price += prices_.of_edge(edge, splits_[edge.from], splits_[edge.to]);
+        }
+      }
+    }
+    return price;
+  }
+
+  const Sites& sites_;
+  const Prices& prices_;
+  const std::vector<bool>& free_;
+  std::vector<Split> splits_;
+  std::vector<double> work_;       ///< Of each free site, if it stays whole.
+  std::vector<size_t> choice_of_;  ///< Each site's number in the move that is being weighed.
+};
+
+}  // namespace
+
+std::vector<Split> search_splits(const Sites& sites, const Prices& prices, const std::vector<bool>& free,
+                                 uint32_t pieces) {
+  return Search(sites, prices, free).run(pieces);
+}
+
+}  // namespace loomsplit::partition

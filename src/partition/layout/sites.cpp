@@ -1,0 +1,139 @@
+#include "partition/layout/sites.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <boost/pending/disjoint_sets.hpp>
+#include <numeric>
+
+#include "partition/common/cost.h"
+#include "partition/common/structure.h"
+#include "partition/layout/views.h"
+
+namespace loomsplit::partition {
+namespace {
+
+constexpr SiteId kNoSite = UINT32_MAX;
+
+Site site_for(const Graph& graph, NodeId id) {
+  const Node& node = graph[id];
+  Site site{.node = id, .repeats = repeats(graph, node.region)};
+  site.factors = is_work(node) ? factors_of(graph, node) : factors_of_choice(node.type.shape, 2);
+  const auto is_empty = [&](NodeId value) { return graph[value].type.elements() == 0; };
+  const bool needs_all = node.op == Op::check ? is_empty(node.operands[0]) : is_empty(id);
+  const bool reads_nothing =
+      is_work(node) && node.op != Op::concatenate && std::ranges::any_of(node.operands, is_empty);
+  for (Factor& factor : site.factors.factors) {
+    factor.divisible &= !needs_all && !reads_nothing && factor.extent > std::max(factor.granule, 2 * factor.least - 1);
+  }
+  return site;
+}
+
+double bytes_read(const Node& reader, const Node& value) {
+  const bool picks = reader.op == Op::slice || reader.op == Op::dynamic_slice;
+  return static_cast<double>(picks ? std::min(reader.type.bytes(), value.type.bytes()) : value.type.bytes());
+}
+
+void add_sites_and_edges(const Graph& graph, Sites& result) {
+  std::vector<SiteId> site_of(graph.nodes.size(), kNoSite);
+  for_each_node(graph, [&](NodeId id) {
+    const Node& node = graph[id];
+    if (is_ambient(node) || is_control(node)) return;
+    if (node.op == Op::result && graph[node.operands[0]].op == Op::loop) {
+      site_of[id] = site_of[sources_of(graph, id).front()];
+      return;
+    }
+    site_of[id] = result.sites.size();
+    const auto loadable = [&](NodeId value) {
+      return site_of[value] == kNoSite || result.sites[site_of[value]].loadable;
+    };
+    result.sites.push_back(site_for(graph, id));
+    result.sites.back().loadable = is_view(graph, node) && std::ranges::all_of(node.operands, loadable);
+  });
+  for (SiteId to = 0; to < result.sites.size(); ++to) {
+    const NodeId id = result.sites[to].node;
+    const Node& reader = graph[id];
+    const auto add_edges = [&](const auto& values) {
+      for (uint32_t operand = 0; operand < values.size(); ++operand) {
+        const Node& value = graph[values[operand]];
+        const SiteId from = site_of[values[operand]];
+        if (from == kNoSite || from == to || value.type.elements() <= 1) continue;
+        for (const SiteId end : {from, to}) result.sites[end].edges.push_back(result.edges.size());
+        result.edges.push_back({from, to, operand, bytes_read(reader, value),
+                                std::min(repeats(graph, value.region), result.sites[to].repeats)});
+      }
+    };
+    is_work(reader) ? add_edges(reader.operands) : add_edges(sources_of(graph, id));
+  }
+}
+
+/// Joins factors along the heaviest edges first. Where two factors of one site would meet, as in `x + x.T`, the
+/// lighter edge is left to move its data.
+class Joiner {
+ public:
+  explicit Joiner(const Sites& sites) : sites_(sites) {
+    for (SiteId site = 0; site < sites.sites.size(); ++site) {
+      first_.push_back(holders_.size());
+      holders_.insert(holders_.end(), sites.sites[site].factors.size(), {site});
+    }
+    sets_ = boost::disjoint_sets_with_storage<>(holders_.size());
+    std::vector<const Edge*> edges;
+    for (const Edge& edge : sites.edges) edges.push_back(&edge);
+    std::ranges::stable_sort(edges, std::greater{}, [&](const Edge* edge) {
+      return sites.sites[edge->from].loadable ? 0 : edge->bytes * edge->repeats;
+    });
+    for (const Edge* edge : edges) join_along(*edge);
+  }
+
+  size_t set_of(SiteId site, size_t factor) { return sets_.find_set(first_[site] + factor); }
+  size_t size() const { return holders_.size(); }
+
+ private:
+  void join_along(const Edge& edge) {
+    const Factors &from = sites_.sites[edge.from].factors, &to = sites_.sites[edge.to].factors;
+    const Ties& ties = to.operands[edge.operand];
+    for (size_t axis = 0; axis < ties.size(); ++axis) {
+      if (ties[axis] && from[axis].divisible && to[ties[axis]->factor].divisible) {
+        join(set_of(edge.from, axis), set_of(edge.to, ties[axis]->factor));
+      }
+    }
+  }
+
+  void join(size_t large, size_t small) {
+    if (holders_[large].size() < holders_[small].size()) std::swap(large, small);
+    const auto in_both = [&](SiteId site) { return holders_[large].contains(site); };
+    if (large == small || std::ranges::any_of(holders_[small], in_both)) return;
+    holders_[large].merge(holders_[small]);
+    sets_.link(large, small);
+    std::swap(holders_[sets_.find_set(large)], holders_[large]);
+  }
+
+  const Sites& sites_;
+  std::vector<size_t> first_;                         ///< The number of each site's first factor.
+  std::vector<absl::flat_hash_set<SiteId>> holders_;  ///< For each set, the sites that have a factor in it.
+  boost::disjoint_sets_with_storage<> sets_;
+};
+
+}  // namespace
+
+Sites::Sites(const Graph& graph) {
+  add_sites_and_edges(graph, *this);
+  Joiner joiner(*this);
+  std::vector<std::optional<DimensionId>> dimension_of(joiner.size());
+  for (SiteId id = 0; id < sites.size(); ++id) {
+    Site& site = sites[id];
+    const Node& node = graph[site.node];
+    for (size_t factor = 0; factor < site.factors.size(); ++factor) {
+      std::optional<DimensionId>& number = dimension_of[joiner.set_of(id, factor)];
+      if (!number) number = dimensions.size(), dimensions.emplace_back();
+      site.dimensions.push_back(*number);
+      if (!site.factors[factor].divisible) continue;
+      Dimension& dimension = dimensions[*number];
+      dimension.members.push_back({id, factor});
+      dimension.granule = std::max(dimension.granule, site.factors[factor].granule);
+      dimension.hinted |= node.op == Op::shard && std::ranges::count(hinted_axes(node), factor) > 0;
+    }
+  }
+}
+
+}  // namespace loomsplit::partition

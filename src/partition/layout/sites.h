@@ -1,0 +1,54 @@
+// A graph as the choice of layouts sees it.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "graph/factors.h"
+
+namespace loomsplit::partition {
+
+using SiteId = uint32_t;
+using DimensionId = uint32_t;
+
+/// A node that gets a layout.
+struct Site {
+  NodeId node = 0;
+  Factors factors;
+  absl::InlinedVector<DimensionId, 4> dimensions;  ///< Of each factor.
+  absl::InlinedVector<uint32_t, 4> edges;          ///< To and from it.
+  double repeats = 1;
+  bool loadable = false;  ///< Any worker can have any part of it with no message, as of an input.
+};
+
+/// One site reads another's value.
+struct Edge {
+  SiteId from = 0;
+  SiteId to = 0;
+  uint32_t operand = 0;
+  double bytes = 0;  ///< That are read.
+  double repeats = 1;
+};
+
+/// Divisible factors that are tied together from site to site, such as the rows of all arrays of a stencil. Dividing
+/// all of them alike needs no messages but halos and sums.
+struct Dimension {
+  struct Member {
+    SiteId site = 0;
+    size_t factor = 0;
+  };
+
+  std::vector<Member> members;  ///< At most one for each site, in program order.
+  int64_t granule = 1;          ///< The largest of its factors'.
+  bool hinted = false;
+};
+
+struct Sites {
+  explicit Sites(const Graph& graph);
+
+  std::vector<Site> sites;  ///< In program order.
+  std::vector<Edge> edges;
+  std::vector<Dimension> dimensions;
+};
+
+}  // namespace loomsplit::partition

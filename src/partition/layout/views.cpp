@@ -1,0 +1,32 @@
+#include "partition/layout/views.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "graph/attributes.h"
+
+namespace loomsplit::partition {
+
+bool is_view(const Graph& graph, const Node& node) {
+  switch (node.op) {
+    case Op::shard:
+    case Op::broadcast:
+    case Op::concatenate:
+    case Op::pad:
+    case Op::iota:
+      return true;
+    case Op::slice:
+      return box_of_slice(node).has_value();
+    case Op::reshape: {
+      // Any other reshape of a box with a halo would copy it, once for each of a stencil's slices.
+      const auto long_axes = std::views::filter([](int64_t extent) { return extent != 1; });
+      const Node& from = graph[node.operands[0]];
+      return from.op == Op::input || from.op == Op::constant ||
+             std::ranges::equal(from.type.shape | long_axes, node.type.shape | long_axes);
+    }
+    default:
+      return false;
+  }
+}
+
+}  // namespace loomsplit::partition

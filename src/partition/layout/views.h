@@ -1,0 +1,11 @@
+#pragma once
+
+#include "graph/graph.h"
+
+namespace loomsplit::partition {
+
+/// A view is never divided or stored. Whoever reads a box of it is given the boxes of its operands that lie behind,
+/// straight from their owners. That is how a stencil's slices become halos.
+bool is_view(const Graph& graph, const Node& node);
+
+}  // namespace loomsplit::partition

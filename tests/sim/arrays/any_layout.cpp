@@ -1,0 +1,52 @@
+#include "sim/arrays/any_layout.h"
+
+#include <algorithm>
+
+#include "graph/prune.h"
+#include "partition/expand/expand.h"
+#include "partition/layout/cuts.h"
+
+namespace loomsplit::sim::arrays {
+namespace {
+
+using partition::Split;
+
+constexpr uint32_t kMostParts = 5;
+constexpr uint32_t kWorkers = kMostParts * kMostParts;
+
+Split random_split(const Factors& factors, Random& random) {
+  Split split;
+  uint32_t stride = 1;
+  for (size_t factor = 0; factor < factors.size() && split.axes.size() < 2; ++factor) {
+    if (!factors[factor].divisible || random.chance(0.45)) continue;
+    split.axes.push_back({factor, static_cast<uint32_t>(random.between(2, kMostParts)), stride});
+    stride *= split.axes.back().parts;
+  }
+  return split;
+}
+
+}  // namespace
+
+void check_any_layout(const Program& program, const Truth& truth, Random& random, Coverage& coverage) {
+  Program divided = program;
+  const partition::Sites sites(divided.graph);
+  std::vector<Split> splits;
+  for (const partition::Site& site : sites.sites) splits.push_back(random_split(site.factors, random));
+  const partition::Target target{.machines = std::vector<uint32_t>(kWorkers),
+                                 .most_gathered_bytes = random.among<uint64_t>({0, UINT64_MAX})};
+  partition::expand(divided.graph, partition::place_cuts(divided.graph, sites, splits), target);
+  divided.graph = compact(divided.graph);
+  coverage.note(Feature::long_sum_in_pieces, std::ranges::count(divided.graph.nodes, Op::partial_sum, &Node::op) > 0);
+  coverage.note(Feature::long_product_in_pieces,
+                std::ranges::count(divided.graph.nodes, Op::partial_matmul, &Node::op) > 0);
+
+  const Truth found = *find_truth(divided, UINT64_MAX);
+  const auto error_of = [](const Truth& run) {
+    return run.fault ? run.fault->cause.substr(run.fault->cause.find(" failed")) : "none";
+  };
+  expect(error_of(found) == error_of(truth), "pieces: the error is '{}', not '{}'", error_of(found), error_of(truth));
+  expect(found.logs == truth.logs, "pieces: the logs differ");
+  for (const auto& [name, array] : truth.outputs) expect(found.outputs.at(name) == array, "pieces: {} differs", name);
+}
+
+}  // namespace loomsplit::sim::arrays

@@ -1,0 +1,270 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "sim/arrays/author.h"
+
+namespace loomsplit::sim::arrays {
+namespace {
+
+constexpr int64_t kMostElements = 9000;
+constexpr size_t kMostAxes = 4;
+constexpr auto kInt64 = static_cast<int64_t>(DType::int64);
+
+int64_t elements_of(const Shape& shape) { return Type{.shape = shape}.elements(); }
+
+Shape with(Shape shape, int64_t axis, int64_t extent) {
+  shape[axis] = extent;
+  return shape;
+}
+
+}  // namespace
+
+NodeId Author::op(Op op, Operands operands, Attrs attrs) {
+  used_.insert(operands.begin(), operands.end());
+  return builder_.op(op, std::move(operands), std::move(attrs));
+}
+
+NodeId Author::real(double value) {
+  return dtype_ == DType::float64 ? builder_.scalar(value) : builder_.scalar(static_cast<float>(value));
+}
+
+NodeId Author::slice(NodeId x, int64_t axis, int64_t start, int64_t count, int64_t step) {
+  Attrs ranges;
+  for (const int64_t extent : shape_of(x)) ranges.insert(ranges.end(), {0, 1, extent});
+  std::ranges::copy(std::array{start, step, count}, ranges.begin() + 3 * axis);
+  return op(Op::slice, {x}, ranges);
+}
+
+/// Prefers recent values.
+NodeId Author::pick() {
+  const size_t recent = random_.chance(0.7) ? std::min<size_t>(2, visible_.size()) : visible_.size();
+  return *used_.insert(visible_[visible_.size() - 1 - random_.below(recent)]).first;
+}
+
+/// A value of another shape is cut or padded to fit.
+NodeId Author::pick(const Shape& shape) {
+  const NodeId x = pick();
+  const Shape from = shape_of(x);
+  if (from == shape) return x;
+  if (random_.chance(0.1)) return random_.chance(0.5) ? constant({dtype_, shape}) : input({dtype_, shape});
+  const auto fit = [&](NodeId value, int64_t axis, int64_t extent) {
+    const int64_t spare = shape_of(value)[axis] - extent, first = random_.between(0, std::abs(spare));
+    if (spare >= 0) return spare == 0 ? value : slice(value, axis, first, extent);
+    Attrs borders(2 * shape_of(value).size());
+    borders[2 * axis] = first;
+    borders[2 * axis + 1] = -spare - first;
+    return op(Op::pad, {value, real(0.25)}, borders);
+  };
+  if (from.size() != shape.size() || elements_of(from) * elements_of(shape) > 100 * kMostElements) {
+    return op(Op::reshape, {fit(op(Op::reshape, {x}, {elements_of(from)}), 0, elements_of(shape))}, shape);
+  }
+  NodeId fitted = x;
+  for (int64_t axis = 0; axis < std::ssize(shape); ++axis) fitted = fit(fitted, axis, shape[axis]);
+  return fitted;
+}
+
+/// Constants, inputs or computed. A risky one may have several that are out of range, each with its own error.
+NodeId Author::indices(const Shape& shape, int64_t size) {
+  const Type type{DType::int64, shape};
+  const size_t kind = random_.below(4);
+  const NodeId seed = kind == 0   ? constant(type)
+                      : kind == 1 ? input(type)
+                                  : op(Op::cast, {op(Op::mul, {pick(shape), real(1e4)})}, {kInt64});
+  return op(Op::mod, {seed, builder_.scalar(random_.chance(risky_) ? size + 1 + size / 8 : size)});
+}
+
+NodeId Author::statement() {
+  builder_.set_device(random_.chance(pinned_) ? random_.between(0, program_.devices - 1)
+                                              : static_cast<int64_t>(kUnpinned));
+  NodeId x = random_.chance(0.3) ? pick(grid_) : pick();
+  if (const Shape shape = shape_of(x);
+      shape.empty() || shape.size() > kMostAxes || elements_of(shape) > kMostElements) {
+    x = op(Op::add, {pick(grid_), elements_of(shape) == 1 ? op(Op::reshape, {x}) : pick(grid_)});
+  }
+  if (random_.chance(0.25)) x = op(Op::shard, {x}, {any_axis(x)});
+  if (random_.chance(0.04)) builder_.emit(fmt::format("log{}", names_++), x);
+  if (random_.chance(0.05))
+    builder_.check(op(Op::less, {x, real(random_.chance(risky_) ? 0.95 : 1e30)}), "it is large");
+  const auto make =
+      random_.among({&Author::elementwise, &Author::elementwise, &Author::stencil, &Author::stencil, &Author::movement,
+                     &Author::movement, &Author::reduction, &Author::reduction, &Author::product, &Author::ordering,
+                     &Author::lookup, &Author::update, &Author::sparse, &Author::solve});
+  return (this->*make)(x);
+}
+
+NodeId Author::elementwise(NodeId x) {
+  const Shape shape = shape_of(x);
+  switch (random_.below(5)) {
+    case 0:
+      return op(Op::sin, {op(Op::add, {x, pick(with(shape, any_axis(x), 1))})});
+    case 1:
+      return op(Op::where, {op(Op::less, {x, real(0)}), pick(shape), pick({})});
+    case 2:
+      return op(Op::mul, {op(Op::add_n, {x, pick(shape), x}), real(0.3)});
+    case 3:
+      return op(Op::sin, {op(Op::add, {x, as_real(op(Op::iota, {}, {shape.back()}))})});
+    default:
+      return op(Op::mul, {op(Op::sub, {x, pick(shape)}), real(0.6)});
+  }
+}
+
+NodeId Author::stencil(NodeId x) {
+  const Shape shape = shape_of(x);
+  const int64_t reach = random_.between(1, 2);
+  const NodeId wide = op(Op::pad, {x, real(0)}, Attrs(2 * shape.size(), reach));
+  NodeId sum = x;
+  for (int64_t k = random_.between(1, 4); k > 0; --k) {
+    Attrs ranges;
+    for (const int64_t extent : shape) ranges.insert(ranges.end(), {random_.between(0, 2 * reach), 1, extent});
+    sum = op(Op::sub, {sum, op(Op::slice, {wide}, ranges)});
+  }
+  return op(Op::mul, {sum, real(0.4)});
+}
+
+NodeId Author::movement(NodeId x) {
+  Shape shape = shape_of(x);
+  const int64_t axis = any_axis(x), extent = shape[axis], cut = random_.between(0, extent - 1);
+  switch (random_.below(6)) {
+    case 0:
+      return op(Op::concatenate, {slice(x, axis, cut, extent - cut), slice(x, axis, 0, cut)}, {axis});
+    case 1:
+      return op(Op::concatenate, {x, pick(with(shape, axis, cut + 1))}, {axis});
+    case 2: {
+      const int64_t step = std::clamp<int64_t>(random_.among({-2, -1, 2, 3}), -extent, extent);
+      return slice(x, axis, step < 0 ? extent - 1 : 0, (extent - 1) / std::abs(step) + 1, step);
+    }
+    case 3: {
+      Attrs axes(shape.size());
+      std::iota(axes.begin(), axes.end(), 0);
+      std::swap(axes[axis], axes[any_axis(x)]);
+      return op(Op::transpose, {x}, axes);
+    }
+    case 4: {
+      const int64_t part = std::gcd(extent, random_.among<int64_t>({1, 2, 3, 4, 5, 12}));
+      shape[axis] /= part;
+      shape[any_axis(x)] *= random_.chance(0.5) ? part : 1;
+      if (elements_of(shape) < elements_of(shape_of(x)))
+        shape.insert(shape.begin() + axis + random_.between(0, 1), part);
+      return op(Op::reshape, {x}, shape);
+    }
+    default:
+      return op(Op::broadcast, {slice(x, axis, cut, 1)}, shape);
+  }
+}
+
+NodeId Author::reduction(NodeId x) {
+  Shape kept = shape_of(x);
+  Attrs axes;
+  const int64_t surely = any_axis(x);
+  for (int64_t axis = 0; axis < std::ssize(kept); ++axis) {
+    if (axis == surely || random_.chance(0.6)) kept[axes.emplace_back(axis)] = 1;
+  }
+  NodeId reduced = 0;
+  switch (random_.below(7)) {
+    case 0:
+      reduced = op(random_.among({Op::max, Op::min}), {op(Op::mul, {x, real(random_.among({0.0, 1.0}))})}, axes);
+      reduced = op(Op::tanh, {op(Op::div, {real(1), reduced})});
+      break;
+    case 1:
+      reduced =
+          as_real(op(random_.among({Op::any, Op::all}), {op(Op::less, {x, real(random_.among({-0.9, 0.9}))})}, axes));
+      break;
+    case 2:
+      reduced = as_real(op(Op::sum, {op(Op::cast, {op(Op::mul, {x, real(99)})}, {kInt64})}, axes));
+      break;
+    default:
+      reduced = op(Op::sum, {op(Op::mul, {x, pick(shape_of(x))})}, axes);
+  }
+  reduced = op(Op::sin, {reduced});
+  return random_.chance(0.3) ? reduced : op(Op::mul, {op(Op::sub, {x, op(Op::reshape, {reduced}, kept)}), real(0.6)});
+}
+
+NodeId Author::product(NodeId x) {
+  if (shape_of(x).size() == 1) x = op(Op::reshape, {x}, {1, shape_of(x)[0]});
+  const Shape shape = shape_of(x);
+  const int64_t other = random_.among({1, 1, 2, 5}), rows = shape[shape.size() - 2];
+  if (random_.chance(0.4)) return op(Op::sin, {op(Op::matmul, {pick({other, rows}), x})});
+  Shape right = random_.chance(0.5) ? shape : Shape(2);
+  right[right.size() - 2] = shape.back();
+  right.back() = other;
+  return op(Op::sin, {op(Op::matmul, {x, pick(right)})});
+}
+
+/// Rounding makes ties.
+NodeId Author::ordering(NodeId x) {
+  const NodeId coarse = op(Op::floor, {op(Op::mul, {x, real(random_.among({2.0, 1000.0}))})});
+  const Op kind = random_.among({Op::argmax, Op::argmin, Op::top_k, Op::top_k, Op::argsort, Op::sort, Op::cumsum});
+  const int64_t attr = kind == Op::top_k ? random_.between(1, std::min<int64_t>(shape_of(x).back(), 9)) : any_axis(x);
+  return op(Op::sin, {as_real(op(kind, {kind == Op::cumsum ? x : coarse}, {attr}))});
+}
+
+NodeId Author::lookup(NodeId x) {
+  const Shape shape = shape_of(x);
+  const int64_t axis = any_axis(x), extent = shape[axis];
+  switch (random_.below(4)) {
+    case 0:
+      return op(Op::take_along_axis, {x, indices(with(shape, axis, random_.between(1, extent)), extent)}, {axis});
+    case 1: {
+      Operands operands{x};
+      Shape sizes;
+      for (const int64_t whole : shape) {
+        const int64_t room = whole - sizes.emplace_back(random_.between((whole + 1) / 2, whole));
+        operands.push_back(random_.chance(0.6) ? builder_.scalar(random_.between(0, room)) : indices({}, room + 1));
+      }
+      return op(Op::dynamic_slice, operands, sizes);
+    }
+    default: {
+      NodeId at = indices(random_.among<Shape>({{}, {3}, {extent}, {(extent + 1) / 2, 2}}), extent);
+      if (random_.chance(0.2)) at = op(Op::ravel_index, {at}, {extent});
+      return op(Op::take, {x, at}, {axis});
+    }
+  }
+}
+
+NodeId Author::update(NodeId x) {
+  const Shape shape = shape_of(x);
+  if (random_.chance(0.5)) {
+    Operands operands{x, x};
+    Shape sizes;
+    for (const int64_t whole : shape) {
+      const int64_t size = sizes.emplace_back(random_.among<int64_t>({1, whole, std::max<int64_t>(whole - 2, 1)}));
+      operands.push_back(random_.chance(0.7) ? builder_.scalar(random_.between(0, whole - size))
+                                             : indices({}, whole - size + 1));
+    }
+    operands[1] = pick(sizes);
+    return op(Op::dynamic_update_slice, operands);
+  }
+  Shape updates = random_.among<Shape>({{}, {4}, {shape[0]}});
+  const NodeId places = indices(updates, shape[0]);
+  updates.insert(updates.end(), shape.begin() + 1, shape.end());
+  const Op kind = random_.among({Op::scatter, Op::scatter_add, Op::scatter_add, Op::scatter_max});
+  return op(Op::sin, {op(kind, {x, places, pick(updates)}, {1})});
+}
+
+/// Messages along a graph's edges, or a product with a matrix whose entries are computed.
+NodeId Author::sparse(NodeId x) {
+  const int64_t vertices = shape_of(x)[0], edges = vertices + random_.between(0, vertices);
+  const bool sorted = random_.chance(0.6);
+  const NodeId sources = indices({edges}, vertices);
+  if (shape_of(x).size() == 1 && sorted) {
+    const NodeId starts = op(Op::sort, {indices({vertices + 1}, edges + 1)}, {0});
+    return op(Op::sin, {op(Op::spmv, {starts, sources, pick({edges}), x})});
+  }
+  NodeId targets = indices({edges}, vertices);
+  if (sorted) targets = op(Op::sort, {targets}, {0});
+  const NodeId weights = pick(with(Shape(shape_of(x).size(), 1), 0, edges));
+  const NodeId messages = op(Op::mul, {op(Op::take, {x, sources}, {0}), weights});
+  const Op kind = random_.among({Op::segment_sum, Op::segment_sum, Op::segment_max});
+  return op(Op::tanh, {op(kind, {messages, targets}, {vertices})});
+}
+
+NodeId Author::solve(NodeId x) {
+  const int64_t batch = std::min<int64_t>(shape_of(x)[0], 40);
+  const NodeId matrices = op(Op::exp, {op(Op::sin, {pick({batch, 3, 3})})});
+  return op(Op::tanh, {random_.chance(0.5) ? op(Op::lu, {matrices})
+                                           : op(Op::solve_triangular, {matrices, pick({batch, 3, 2})}, {1, 0})});
+}
+
+}  // namespace loomsplit::sim::arrays

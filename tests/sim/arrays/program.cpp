@@ -1,0 +1,124 @@
+#include <fmt/core.h>
+
+#include "graph/prune.h"
+#include "sim/arrays/author.h"
+
+namespace loomsplit::sim::arrays {
+namespace {
+
+constexpr int kMaxDepth = 3;
+
+/// Some are just large enough for long sums.
+Shape random_grid(Random& random) {
+  if (random.chance(0.3)) {
+    return random.among<Shape>({{2600}, {4099}, {70, 40}, {3, 2200}, {2100, 2}, {9, 7, 40}, {30, 25, 3}});
+  }
+  Shape shape(random.between(1, 3));
+  for (int64_t& extent : shape) extent = random.between(2, shape.size() == 1 ? 60 : 13);
+  return shape;
+}
+
+}  // namespace
+
+Author::Author(Random& random)
+    : random_(random), dtype_(random.among({DType::float64, DType::float32})), grid_(random_grid(random)) {
+  program_.devices = random_.between(2, 9);
+  pinned_ = random_.among({0.0, 0.0, 0.0, 0.2});
+  risky_ = random_.among({0.0, 0.0, 0.0, 0.3});
+}
+
+Program Author::write() && {
+  visible_ = {input({dtype_, grid_}), input({dtype_, grid_})};
+  Values made = fill(random_.between(0, 2));
+  for (const NodeId result : loop()) visible_.push_back(made.emplace_back(result));
+  std::ranges::copy(fill(random_.between(0, 3)), std::back_inserter(made));
+  for (const NodeId value : made) {
+    if (!used_.contains(value) || random_.chance(0.2)) builder_.output(fmt::format("out{}", names_++), value);
+  }
+  program_.graph = prune(builder_.finish());
+  return std::move(program_);
+}
+
+NodeId Author::input(const Type& type) {
+  const std::string name = fmt::format("in{}", names_++);
+  program_.inputs[name] = {type, random_data(type)};
+  return builder_.input(name, type);
+}
+
+NodeId Author::constant(const Type& type) { return builder_.constant(type, random_data(type)); }
+
+/// Integers are from 0 to 9999.
+Bytes Author::random_data(const Type& type) {
+  Bytes data;
+  const auto append = [&](auto value) { data.append(reinterpret_cast<const char*>(&value), sizeof value); };
+  for (int64_t k = 0; k < type.elements(); ++k) {
+    if (type.dtype == DType::float64) append(random_.fraction() * 2 - 1);
+    if (type.dtype == DType::float32) append(static_cast<float>(random_.fraction() * 2 - 1));
+    if (type.dtype == DType::int64) append(random_.between(0, 9999));
+  }
+  return data;
+}
+
+Author::Values Author::fill(int64_t statements) {
+  Values made;
+  for (int64_t k = 0; k < statements; ++k) {
+    const bool nests = depth_ < kMaxDepth && random_.chance(0.12);
+    for (const NodeId value : !nests ? Values{statement()} : random_.chance(0.5) ? loop() : branch()) {
+      visible_.push_back(made.emplace_back(value));
+    }
+  }
+  return made;
+}
+
+/// Fills the open region. The first result takes in whatever nothing else reads.
+Author::Values Author::results_like(const std::vector<Shape>& shapes, int64_t statements) {
+  const size_t outer = visible_.size();
+  ++depth_;
+  const Values made = fill(statements);
+  builder_.set_device(static_cast<int64_t>(kUnpinned));
+  Values results;
+  for (const Shape& shape : shapes) results.push_back(pick(shape));
+  for (const NodeId value : made) {
+    if (used_.contains(value)) continue;
+    visible_.push_back(value);
+    results[0] = op(Op::mul, {op(Op::add, {results[0], pick(shapes[0])}), real(0.6)});
+  }
+  --depth_;
+  visible_.resize(outer);
+  return results;
+}
+
+Author::Values Author::loop() {
+  Values initial;
+  std::vector<Shape> shapes;
+  for (int64_t k = random_.between(1, 3); k > 0; --k) {
+    shapes.push_back(shape_of(initial.emplace_back(random_.chance(0.6) ? pick(grid_) : pick())));
+  }
+  initial.push_back(builder_.scalar(int64_t{0}));
+  const size_t outer = visible_.size();
+  const Values params = builder_.begin_loop(initial, "loop", random_.among({1, 2, 4, 32}));
+  visible_.insert(visible_.end(), params.begin(), params.end() - 1);
+  NodeId going = op(Op::less, {params.back(), builder_.scalar(random_.between(0, depth_ == 0 ? 9 : 3))});
+  if (random_.chance(0.4)) {
+    const NodeId flat = op(Op::reshape, {params[0]}, {builder_.type_of(params[0]).elements()});
+    going = op(Op::bit_and, {going, op(Op::not_equal, {op(Op::sum, {flat}, {0}), real(7)})});
+  }
+  builder_.begin_body(going);
+  Values next = results_like(shapes, random_.between(1, 6));
+  next.push_back(op(Op::add, {params.back(), builder_.scalar(int64_t{1})}));
+  visible_.resize(outer);
+  Values results = builder_.end_loop(next);
+  results.pop_back();
+  return results;
+}
+
+Author::Values Author::branch() {
+  const std::vector<Shape> shapes{grid_, shape_of(pick())};
+  builder_.begin_branch(op(Op::less, {pick({}), real(0)}));
+  builder_.begin_else(results_like(shapes, random_.between(0, 3)));
+  return builder_.end_branch(results_like(shapes, random_.between(0, 2)));
+}
+
+Program generate(Random& random) { return Author(random).write(); }
+
+}  // namespace loomsplit::sim::arrays

@@ -2,11 +2,14 @@
 
 const TOKEN_KEY = "loomsplit-token";
 const PATIENCE_MS = 35_000;
+const STALE_LEASE = 412;
+const MOST_LEASES = 8;
 
 export class ApiError extends Error {
-  constructor(status, message) {
+  constructor(status, message, lease) {
     super(message);
     this.status = status;
+    this.lease = lease;
   }
 }
 
@@ -16,8 +19,8 @@ export const token = {
   forget: () => sessionStorage.removeItem(TOKEN_KEY),
 };
 
-async function request(method, path, signal) {
-  const headers = { "Content-Type": "application/json" };
+async function request(method, path, signal, extraHeaders) {
+  const headers = { "Content-Type": "application/json", ...extraHeaders };
   if (token.get()) headers.Authorization = `Bearer ${token.get()}`;
   let response, body;
   try {
@@ -27,8 +30,24 @@ async function request(method, path, signal) {
   } catch {
     throw new ApiError(0, "the coordinator doesn't answer");
   }
-  if (!response.ok) throw new ApiError(response.status, body.error.message);
+  if (!response.ok) throw new ApiError(response.status, body.error.message, response.headers.get("Loomsplit-Lease"));
   return body;
+}
+
+/** Each change takes a new lease, which voids any earlier change that is still on its way. */
+async function change(path, signal) {
+  const headers = {
+    "Loomsplit-Request": crypto.getRandomValues(new Uint32Array(4)).join("-"),
+    "Loomsplit-Lease": (await request("GET", "lease", signal)).lease,
+  };
+  for (let tries = 1; ; ++tries) {
+    try {
+      return await request("POST", path, signal, headers);
+    } catch (error) {
+      if (error.status !== STALE_LEASE || tries === MOST_LEASES) throw error;
+      headers["Loomsplit-Lease"] = error.lease;
+    }
+  }
 }
 
 /** A view's way to the API. Aborting `signal` ends its requests and its polling. */
@@ -39,7 +58,7 @@ export class Session {
   }
 
   get = (path) => request("GET", path, this.signal);
-  post = (path) => request("POST", path, this.signal);
+  post = (path) => change(path, this.signal);
 
   /** Repeats `step` while the tab is in view, until it returns false or the API refuses it for good. */
   async poll(periodMs, step) {

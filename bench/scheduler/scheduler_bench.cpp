@@ -99,12 +99,12 @@ void in_parallel(int threads, const std::function<void(int)>& work) {
 }
 
 void steady_state(RunService& runs, const store::Blob& graph) {
-  const auto receipts = runs.submit_batch({"ann"}, std::vector<Submission>(16, {.graph = graph}));
+  const auto receipts = runs.submit_batch({{"ann"}}, std::vector<Submission>(16, {.graph = graph}));
   std::this_thread::sleep_for(2s);
   const double before = processor_seconds();
   std::this_thread::sleep_for(10s);
   fmt::print("16 runs of 64 workers, with checkpoints: {:.3f} cores\n", (processor_seconds() - before) / 10);
-  for (const Receipt& receipt : receipts) runs.cancel({"ann"}, receipt.run);
+  for (const Receipt& receipt : receipts) runs.cancel({{"ann"}}, receipt.run);
 }
 
 void burst(RunService& runs, const Submission& wide, const Submission& small) {
@@ -115,12 +115,12 @@ void burst(RunService& runs, const Submission& wide, const Submission& small) {
   in_parallel(kThreads + 1, [&](int thread) {
     for (size_t i = thread; i < waits.size() && thread < kThreads; i += kThreads) {
       const Instant start = Clock::now();
-      last = runs.submit({"ann"}, wide);
+      last = runs.submit({{"ann"}}, wide);
       waits[i] = to_seconds(Clock::now() - start);
     }
     for (int i = 0; i < 10 && thread == kThreads; ++i) {
       const Instant start = Clock::now();
-      runs.status({"bob"}, runs.submit({"bob"}, small), kMaxWait);
+      runs.status({"bob"}, runs.submit({{"bob"}}, small), kMaxWait);
       small_seconds = std::max(small_seconds, to_seconds(Clock::now() - start));
     }
   });
@@ -128,7 +128,7 @@ void burst(RunService& runs, const Submission& wide, const Submission& small) {
   fmt::print(
       "burst of 1,000: acknowledged in {:.1f} ms (p50), {:.1f} ms (p99); another user's run ends within {:.0f} ms\n",
       1e3 * waits[500], 1e3 * waits[990], 1e3 * small_seconds);
-  runs.status({"ann"}, last, kMaxWait);
+  runs.status({{"ann"}}, last, kMaxWait);
 }
 
 void traffic(RunService& runs, const Submission& submission, int count) {
@@ -138,7 +138,7 @@ void traffic(RunService& runs, const Submission& submission, int count) {
     in_parallel(kClients, [&](int client) {
       for (int i = client; i < count / 4; i += kClients) {
         const Caller user{fmt::format("user{}", i % 3000)};
-        const RunId run = runs.submit(user, submission);
+        const RunId run = runs.submit({user}, submission);
         runs.status(user, run, kMaxWait);
         runs.outputs(user, run);
       }

@@ -83,7 +83,7 @@ class Client:
         with _refusing():
             body = _request(outbox, graph, workers, checkpoint_every, time_limit, priority, timeline)
             body["inputs"] = _describe(outbox, graph.check_inputs({} if inputs is None else inputs))
-            body["key"] = _key_or_new(key)
+            body["key"] = _checked_key(key)
             return Run(self._session, outbox.post("/v1/runs", body)["id"])
 
     def sweep(
@@ -110,7 +110,7 @@ class Client:
             checked = checked_cases(graph, shared or {}, cases)
             common = {name: value for name, value in checked[0].items() if _is_shared(name, checked)} if checked else {}
             body["inputs"] = _describe(outbox, common)
-            prefix = _key_or_new(key)
+            prefix = _checked_key(key) or secrets.token_hex(16)
             runs = [
                 {"key": f"{prefix}/{index}", "inputs": _describe(outbox, case, skip=common)}
                 for index, case in enumerate(checked)
@@ -254,11 +254,10 @@ def _refusing() -> Iterator[None]:
         raise InvalidSubmission(str(error)) from None
 
 
-def _key_or_new(key: str | None) -> str:
-    """With a key, a request that is repeated after a lost answer still makes one run."""
+def _checked_key(key: str | None) -> str | None:
     if key == "":
         raise Invalid("a key can't be empty")
-    return secrets.token_hex(16) if key is None else key
+    return key
 
 
 def _request(

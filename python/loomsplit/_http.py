@@ -1,4 +1,4 @@
-"""Requests to whichever coordinator answers. Every request of the API may be repeated, which makes this safe."""
+"""Requests to whichever coordinator answers. One that changes something goes under an id and a lease."""
 
 from __future__ import annotations
 
@@ -9,6 +9,7 @@ import re
 import ssl
 import time
 from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import Any
 from urllib.parse import quote, urlencode, urlsplit
 
@@ -16,6 +17,7 @@ import numpy as np
 import urllib3
 
 from . import _core
+from ._lease import Change, LeaseKeeper, Response
 from .errors import Denied, LoomsplitError, Invalid, NotFound, Refused, RunFailed, Unavailable
 
 Json = Any
@@ -32,6 +34,7 @@ _ERRORS: dict[str, type[LoomsplitError]] = {
     "denied": Denied,
     "refused": Refused,
     "unavailable": Unavailable,
+    "stale_lease": Unavailable,
     "run_failed": RunFailed,
 }
 
@@ -125,6 +128,7 @@ class Session:
         is_secure = any(each.lower().startswith("https:") for each in self._urls)
         self._has_token, self._ca = token is not None, _checked_authority(ca) if is_secure else None
         self._open_pools()
+        self._leases = LeaseKeeper()
         self._preferred = 0
         self._transfers_are_slow = False
         self._headers: dict[str, str] = {}
@@ -149,11 +153,22 @@ class Session:
             data = b"" if body is None else json.dumps(body, allow_nan=False, default=_from_numpy).encode()
         except ValueError as error:
             raise Invalid(f"an option has a value that can't be used: {error}") from None
-        return json.loads(self.exchange(method, path, [memoryview(data)], "application/json", query))
+        change = None if method == "GET" else Change(self._leases)
+        return json.loads(self.exchange(method, path, [memoryview(data)], "application/json", query, change))
 
     def exchange(
-        self, method: str, path: str, body: Sequence[memoryview], content_type: str, query: dict[str, Any]
+        self,
+        method: str,
+        path: str,
+        body: Sequence[memoryview],
+        content_type: str,
+        query: dict[str, Any],
+        change: Change | None = None,
     ) -> bytes:
+        """Reads and chunks need no `change`, since they do no harm if they are repeated or late."""
+        if self._pools_owner != os.getpid():
+            self._open_pools()  # On inherited connections, processes would read each other's answers.
+            self._leases.start_afresh()
         given = {name: value for name, value in query.items() if value is not None}
         target = f"{path}?{urlencode(given)}" if given else path
         size = sum(map(len, body))
@@ -161,8 +176,9 @@ class Session:
         problems: dict[str, str] = {}
         for index, patience in self._turns(size):
             started = time.monotonic()
+            send = partial(self._send, index, method, target, body, patience + given.get("wait", 0))
             try:
-                answer = self._try(index, method, target, headers, body, patience + given.get("wait", 0))
+                answer = self._read(index, change.send(send, headers) if change else send(headers))
             except _NoAnswer as problem:
                 problems.setdefault(self._urls[index], str(problem))
             except Unavailable as problem:
@@ -189,18 +205,14 @@ class Session:
             time.sleep(pause)
             patience, pause = min(4 * patience, GIVE_UP_SECONDS), min(2 * pause, 0.5)
 
-    def _try(
-        self, index: int, method: str, target: str, headers: dict[str, str], body: Sequence[memoryview], timeout: float
-    ) -> bytes:
+    def _send(
+        self, index: int, method: str, target: str, body: Sequence[memoryview], timeout: float, headers: dict[str, str]
+    ) -> Response:
         if self._closed:
             raise Invalid("this client has been closed")
-        if self._pools_owner != os.getpid():
-            self._open_pools()  # On inherited connections, processes would read each other's answers.
         try:
             pool: Any = self._pools[index]  # urllib3 1 has no annotations.
-            response = pool.urlopen(
-                method, target, body, headers, retries=False, redirect=False, timeout=timeout
-            )
+            return pool.urlopen(method, target, body, headers, retries=False, redirect=False, timeout=timeout)
         except urllib3.exceptions.NewConnectionError as error:
             raise _NoAnswer(f"can't connect: {error.__context__}") from None
         except urllib3.exceptions.TimeoutError:
@@ -213,6 +225,8 @@ class Session:
                     "give the cluster's certificate authority as `ca` or in LOOMSPLIT_CA"
                 ) from None
             raise _NoAnswer(f"the connection failed: {error.args[-1]}") from None
+
+    def _read(self, index: int, response: Response) -> bytes:
         data: bytes = response.data
         if response.status < 500:
             self._preferred = index

@@ -1,5 +1,5 @@
 // The cluster as a whole: its workers, its users, and how it is doing.
-#include "api/routes.h"
+#include "api/change.h"
 #include "protocol/build.h"
 
 namespace loomsplit::api {
@@ -22,6 +22,8 @@ net::HttpResponse metrics(const Call& call) {
 
 net::HttpResponse openapi(const Call&) { return reply_with_text(std::string(openapi_description())); }
 
+net::HttpResponse lease(const Call& call) { return reply({{"lease", to_string(call.services.runs.renew({}))}}); }
+
 net::HttpResponse workers(const Call& call) {
   return reply_with_text(R"({"workers":)" + call.services.runs.workers(call.caller) + "}");
 }
@@ -29,7 +31,7 @@ net::HttpResponse workers(const Call& call) {
 net::HttpResponse drain(const Call& call) {
   const Json body = call.body();
   allow_only(body, {"name", "drained"});
-  call.services.runs.set_drained(call.caller, field<std::string>(body, "name"),
+  call.services.runs.set_drained(change_of(call), field<std::string>(body, "name"),
                                  optional_field<bool>(body, "drained").value_or(true));
   return reply(Json::object());
 }
@@ -42,32 +44,39 @@ net::HttpResponse list_users(const Call& call) {
 
 /// The user's stored bytes wouldn't do, since they are as old as the last pass over the store.
 bool has_data(const Call& call) {
+  // An expired array would lend a newcomer its label, and come back if the date did.
+  for (const std::string& id : call.services.uploads.expired_ids(call.name)) {
+    call.services.runs.write({call.caller}, [&] { return Uploads::removal(call.name, id); });
+  }
   const Json page = parse_object(call.services.runs.list(call.caller, {.user = call.name, .limit = 1}));
-  return !page.at("runs").empty() || !call.services.uploads.list(call.name).empty();
+  return !page.at("runs").empty() || call.services.uploads.count(call.name) > 0;
 }
 
 net::HttpResponse add_user(const Call& call) {
   const Json body = call.body();
   allow_only(body, {"token_hash", "admin", "replace"});
-  call.services.users.add({call.name, optional_field<bool>(body, "admin").value_or(false)},
+  call.services.users.add(change_of(call), {call.name, optional_field<bool>(body, "admin").value_or(false)},
                           field<std::string>(body, "token_hash"), optional_field<bool>(body, "replace").value_or(false),
                           [&] { return has_data(call); });
   return reply(Json::object());
 }
 
 net::HttpResponse remove_user(const Call& call) {
-  call.services.users.remove(call.name);
+  call.services.users.remove(change_of(call), call.name);
   return reply(Json::object());
 }
 
-net::HttpResponse limits(const Call& call) {
-  validate_user_name(call.name);
-  const coordinator::UserLimits limits = call.services.runs.limits(call.caller, call.name);
+net::HttpResponse reply_with_limits(const Call& call, const coordinator::UserLimits& limits) {
   return reply({{"share", or_null(limits.share)},
                 {"max_queued", or_null(limits.max_queued)},
                 {"max_workers", or_null(limits.max_workers)},
                 {"max_bytes", or_null(limits.max_bytes)},
                 {"stored_bytes", call.services.runs.stored_bytes(call.caller, call.name)}});
+}
+
+net::HttpResponse limits(const Call& call) {
+  validate_user_name(call.name);
+  return reply_with_limits(call, call.services.runs.limits(call.caller, call.name));
 }
 
 net::HttpResponse set_limits(const Call& call) {
@@ -78,14 +87,14 @@ net::HttpResponse set_limits(const Call& call) {
       optional_field<double>(body, "share"), optional_field<uint32_t>(body, "max_queued"),
       optional_field<uint32_t>(body, "max_workers"), optional_field<uint64_t>(body, "max_bytes")};
   require(wanted.share.value_or(1) > 0, "`share` must be more than 0");
-  call.services.runs.set_limits(call.caller, call.name, wanted);
-  return limits(call);
+  return reply_with_limits(call, call.services.runs.set_limits(change_of(call), call.name, wanted));
 }
 
 constexpr Route kRoutes[] = {
     {"GET /v1/health", Access::anyone, health},
     {"GET /v1/openapi.json", Access::anyone, openapi},
     {"GET /metrics", Access::user, metrics},
+    {"GET /v1/lease", Access::user, lease},
     {"GET /v1/workers", Access::user, workers},
     {"POST /v1/drain", Access::admin, drain},
     {"GET /v1/users", Access::admin, list_users},

@@ -2,7 +2,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include "api/routes.h"
+#include "api/change.h"
 
 namespace loomsplit::api {
 namespace {
@@ -21,7 +21,7 @@ net::HttpResponse put_chunks(const Call& call) {
     rest.remove_prefix(size);
   }
   require(rest.empty(), "the body is longer than its `sizes`");
-  return reply({{"chunks", to_json(call.services.chunks.put(call.caller.user, pieces))}});
+  return reply({{"chunks", to_json(call.services.chunks.put(call.account, pieces))}});
 }
 
 net::HttpResponse add_array(const Call& call) {
@@ -32,9 +32,11 @@ net::HttpResponse add_array(const Call& call) {
   const auto keep_for = optional_field<double>(body, "keep_for");
   Claim claim;
   claim.add(array);
-  verify(call, claim);
-  call.services.runs.check_quota(call.caller, 0);
-  return reply(call.services.uploads.add(call.caller.user, array, name, keep_for));
+  return reply_with_text(call.services.runs.write(change_of(call), [&] {
+    verify(call, claim);
+    call.services.runs.check_quota(call.caller, 0);
+    return call.services.uploads.addition(call.caller.user, array, name, keep_for);
+  }));
 }
 
 net::HttpResponse list_arrays(const Call& call) {
@@ -50,8 +52,8 @@ net::HttpResponse array_data(const Call& call) {
 }
 
 net::HttpResponse delete_array(const Call& call) {
-  call.services.uploads.remove(call.caller.user, call.name);
-  return reply(Json::object());
+  return reply_with_text(
+      call.services.runs.write(change_of(call), [&] { return Uploads::removal(call.caller.user, call.name); }));
 }
 
 constexpr Route kRoutes[] = {
@@ -63,10 +65,11 @@ constexpr Route kRoutes[] = {
 }  // namespace
 
 void verify(const Call& call, const Claim& claim) {
-  store::Blob missing{call.services.chunks.missing(call.caller.user, claim)};
+  store::Blob missing{call.services.chunks.missing(call.account, claim)};
   if (missing.chunks.empty()) return;
   // Less isn't worth a call to the scheduler, which in any case takes nothing from a user who is over the quota.
   if (missing.bytes() >= store::kMaxChunkBytes) call.services.runs.check_quota(call.caller, missing.bytes());
+  offer_lease(call);
   throw MissingChunks(std::move(missing.chunks));
 }
 

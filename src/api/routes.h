@@ -15,7 +15,9 @@ struct Call {
   Services& services;
   const net::HttpRequest& request;
   coordinator::Caller caller;
-  std::string name;  ///< What stood for the `{...}` in the route's path.
+  std::string account;                                   ///< See `Identity`.
+  std::string name;                                      ///< What stood for the `{...}` in the route's path.
+  mutable std::optional<coordinator::Lease> next_lease;  ///< Goes out with the answer, whatever that is.
 
   /// An empty body counts as an empty object.
   Json body() const { return request.body.empty() ? Json::object() : parse_object(request.body); }

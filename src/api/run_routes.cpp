@@ -1,7 +1,7 @@
 // What can be asked of a run that has been submitted. The coordinator decides who may see it.
 #include <absl/strings/escaping.h>
 
-#include "api/routes.h"
+#include "api/change.h"
 
 namespace loomsplit::api {
 namespace {
@@ -30,7 +30,7 @@ net::HttpResponse partition(const Call& call) {
 
 net::HttpResponse queue(const Call& call) { return reply_with_text(call.services.runs.queue(call.caller)); }
 
-auto result_key(const Call& call) { return std::tuple(call.caller.user, call.caller.admin, run_of(call)); }
+auto result_key(const Call& call) { return std::tuple(call.account, call.caller.admin, run_of(call)); }
 
 std::shared_ptr<const store::Blob> remember_result(const Call& call, const coordinator::NamedArrays& arrays) {
   const auto all = std::make_shared<store::Blob>();
@@ -88,7 +88,7 @@ net::HttpResponse timeline(const Call& call) {
 }
 
 net::HttpResponse cancel(const Call& call) {
-  return reply_with_text(call.services.runs.cancel(call.caller, run_of(call)));
+  return reply_with_text(call.services.runs.cancel(change_of(call), run_of(call)));
 }
 
 net::HttpResponse resume(const Call& call) {
@@ -96,11 +96,11 @@ net::HttpResponse resume(const Call& call) {
   allow_only(body, {"time_limit"});
   const auto time_limit = optional_field<double>(body, "time_limit");
   require(time_limit.value_or(1) > 0, "`time_limit` must be more than 0");
-  return reply_with_text(call.services.runs.resume(call.caller, run_of(call), time_limit));
+  return reply_with_text(call.services.runs.resume(change_of(call), run_of(call), time_limit));
 }
 
 net::HttpResponse erase(const Call& call) {
-  call.services.runs.erase(call.caller, run_of(call));
+  call.services.runs.erase(change_of(call), run_of(call));
   return reply(Json::object());
 }
 

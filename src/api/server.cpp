@@ -5,8 +5,7 @@
 #include <unistd.h>
 
 #include "api/browser_guard.h"
-#include "api/routes.h"
-#include "base/requester.h"
+#include "api/change.h"
 #include "coordinator/coordinator.h"
 
 namespace loomsplit::api {
@@ -51,6 +50,8 @@ net::HttpResponse answer_current_exception(bool authenticated) {
     Json hashes = Json::array();
     for (const store::ChunkRef& chunk : error.chunks) hashes.push_back(store::to_hex(chunk.digest));
     return failure(409, {{"kind", "missing_chunks"}, {"message", error.what()}, {"missing", std::move(hashes)}});
+  } catch (const StaleLease& error) {
+    return failure(412, {{"kind", "stale_lease"}, {"message", error.what()}});
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::internal) spdlog::error("a request met a bug: {}", error.what());
     return failure(status_of(error.kind(), authenticated), to_json(error));
@@ -99,7 +100,7 @@ struct Server::Parts {
         has_tokens(!options.admin_token_hash.empty()),
         services{.runs = owner.runs(),
                  .store = owner.store(),
-                 .users = Users(owner.etcd(), normal_hash(options.admin_token_hash)),
+                 .users = Users(owner.etcd(), owner.runs(), normal_hash(options.admin_token_hash)),
                  .chunks = UserChunks(owner.store(), owner.etcd()),
                  .uploads = Uploads(owner.store(), owner.etcd(), options.upload_retention),
                  .graphs = GraphChecker(owner)},
@@ -131,16 +132,17 @@ struct Server::Parts {
       pattern = route.pattern;
       if (route.access != Access::anyone || stage == Stage::headers) {
         if (!has_tokens) reject_other_users(request);
-        call.caller = services.users.authenticate(request.headers);
+        const Identity identity = services.users.authenticate(request.headers);
+        call.caller = identity.caller;
+        call.account = identity.account;
       }
       if (route.access == Access::admin && !call.caller.admin) fail(ErrorKind::denied, "only an admin may do this");
       if (stage == Stage::headers) return std::nullopt;
-      const Requester requester([&] { return request.method != "GET" && request.abandoned(); });
-      Requester::expect_present();  // This process may have been paused.
       response = route.handle(call);
     } catch (const std::exception&) {
       response = answer_current_exception(!call.caller.user.empty());
     }
+    if (call.next_lease) response.headers["Loomsplit-Lease"] = to_string(*call.next_lease);
     services.metrics.record({.route = pattern,
                              .user = call.caller.user,
                              .peer = request.peer.host,

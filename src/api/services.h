@@ -19,7 +19,7 @@ struct Services {
   Uploads uploads;
   GraphChecker graphs;
   RequestMetrics metrics;
-  /// The chunks of results that users were allowed to list, so that a download's many requests needn't ask again.
+  /// The chunks of results that accounts were allowed to list, so that a download's many requests needn't ask again.
   Recent<std::tuple<std::string, bool, coordinator::RunId>, std::shared_ptr<const store::Blob>> results{kRecently};
 };
 

@@ -1,7 +1,7 @@
 // Turns requests into submissions that the coordinator can trust.
 #include <absl/strings/escaping.h>
 
-#include "api/routes.h"
+#include "api/change.h"
 #include "graph/validate.h"
 #include "store/digest.h"
 
@@ -62,8 +62,8 @@ class Batch {
   std::vector<Submission> check() && {
     verify(call_, claim_);
     for (const Submission& submission : submissions_) services_.graphs.check(submission.graph, submission.inputs);
-    services_.chunks.keep(call_.caller.user, borrowed_);
-    services_.chunks.put_enclosed(call_.caller.user, enclosed_);
+    services_.chunks.keep(call_.account, borrowed_);
+    services_.chunks.put_enclosed(call_.account, enclosed_);
     return std::move(submissions_);
   }
 
@@ -133,12 +133,22 @@ class Batch {
   size_t listed_chunks_ = 0;
 };
 
+/// A repeat isn't checked again, since the uploads and runs that it names may be gone by now.
+std::vector<coordinator::Receipt> submit_once(const Call& call, const Json& body,
+                                              const std::function<void(Batch&)>& add_runs) {
+  const coordinator::Change change = change_of(call);
+  if (auto receipts = call.services.runs.earlier_receipts(change)) return *std::move(receipts);
+  Batch batch(call, body);
+  add_runs(batch);
+  return call.services.runs.submit_batch(change, std::move(batch).check());
+}
+
 net::HttpResponse submit(const Call& call) {
   const Json body = call.body();
   allow_only(body, {"graph", "inputs", "workers", "checkpoint_every", "time_limit", "priority", "timeline", "key"});
-  Batch batch(call, body);
-  batch.add_run(key_from(body), Json::object());
-  const coordinator::RunId run = call.services.runs.submit(call.caller, std::move(std::move(batch).check().front()));
+  const auto [run, problem] =
+      submit_once(call, body, [&](Batch& batch) { batch.add_run(key_from(body), Json::object()); }).at(0);
+  if (problem) throw Error(problem->kind, problem->message);
   return reply({{"id", std::to_string(run)}});
 }
 
@@ -147,13 +157,14 @@ net::HttpResponse sweep(const Call& call) {
   allow_only(body, {"graph", "inputs", "workers", "checkpoint_every", "time_limit", "priority", "timeline", "runs"});
   const Json& runs = list_field(body, "runs");
   require(!runs.empty() && runs.size() <= coordinator::kMaxBatch, "a request has 1 to {} runs", coordinator::kMaxBatch);
-  Batch batch(call, body);
-  for (const Json& run : runs) {
-    allow_only(run, {"key", "inputs"});
-    batch.add_run(key_from(run), object_field(run, "inputs"));
-  }
+  const auto add_runs = [&](Batch& batch) {
+    for (const Json& run : runs) {
+      allow_only(run, {"key", "inputs"});
+      batch.add_run(key_from(run), object_field(run, "inputs"));
+    }
+  };
   Json receipts = Json::array();
-  for (const auto& [run, problem] : call.services.runs.submit_batch(call.caller, std::move(batch).check())) {
+  for (const auto& [run, problem] : submit_once(call, body, add_runs)) {
     receipts.push_back(problem ? Json{{"error", to_json(Error(problem->kind, problem->message))}}
                                : Json{{"id", std::to_string(run)}});
   }

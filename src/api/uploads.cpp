@@ -50,7 +50,7 @@ Uploads::Uploads(store::Client& store, state::Etcd& etcd, std::chrono::seconds d
       chunk_lists_(kCacheBytes) {}
 
 void Uploads::check_room_for_another(const std::string& user) {
-  if (etcd_.count(state::KeyRange::with_prefix(key_of(user, ""))) >= kMaxArraysPerUser) {
+  if (count(user) >= kMaxArraysPerUser) {
     fail(ErrorKind::refused, "a user may keep {} uploaded arrays: delete some", kMaxArraysPerUser);
   }
   if (etcd_.size().used_bytes >= max_etcd_bytes_) {
@@ -60,8 +60,8 @@ void Uploads::check_room_for_another(const std::string& user) {
   }
 }
 
-Json Uploads::add(const std::string& user, const coordinator::StoredArray& array, const std::string& name,
-                  std::optional<double> keep_seconds) {
+coordinator::Write Uploads::addition(const std::string& user, const coordinator::StoredArray& array,
+                                     const std::string& name, std::optional<double> keep_seconds) {
   const double keep = keep_seconds.value_or(to_seconds(default_retention_));
   require(keep > 0 && keep <= kMaxKeepSeconds, "`keep_for` must be more than 0 seconds, and at most 10 years");
   if (!name.empty()) validate_name(name);
@@ -81,15 +81,14 @@ Json Uploads::add(const std::string& user, const coordinator::StoredArray& array
     record["final_age"] = std::max(final_age_of(record), final_age_of(before));
     if (name.empty()) record["name"] = before.at("name");
   }
-  const state::Outcome outcome =
-      etcd_.commit({.when = {state::Compare::modified_at(key_of(user, id), old ? old->modified : 0)},
-                    .then = {state::Operation::put(key_of(user, id), encode_record(record))}});
-  if (!outcome.succeeded) fail(ErrorKind::unavailable, "the array {} was being changed at the same time", id);
-  return description_of(std::move(record));
+  return {.expected = {{key_of(user, id), old ? std::optional(old->value) : std::nullopt}},
+          .values = {{key_of(user, id), encode_record(record)}},
+          .answer = to_text(description_of(record))};
 }
 
-void Uploads::remove(const std::string& user, const std::string& id) {
-  etcd_.commit({.then = {state::Operation::erase(key_of(user, id))}});
+coordinator::Write Uploads::removal(const std::string& user, const std::string& id) {
+  if (id.size() != kIdDigits) return {};
+  return {.values = {{key_of(user, id), std::nullopt}}};
 }
 
 Json Uploads::find(const std::string& user, const std::string& id) {
@@ -128,6 +127,18 @@ Json Uploads::list(const std::string& user) {
     if (!has_expired(record, age)) arrays.push_back(description_of(std::move(record)));
   }
   return arrays;
+}
+
+size_t Uploads::count(const std::string& user) { return etcd_.count(state::KeyRange::with_prefix(key_of(user, ""))); }
+
+std::vector<std::string> Uploads::expired_ids(const std::string& user) {
+  std::vector<std::string> ids;
+  const double age = coordinator::recorded_age(etcd_);
+  for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(key_of(user, "")))) {
+    const Json record = decode_record(entry.value);
+    if (has_expired(record, age)) ids.push_back(field<std::string>(record, "id"));
+  }
+  return ids;
 }
 
 coordinator::ChunksByUser Uploads::live_chunks() {

@@ -6,6 +6,7 @@
 
 #include "api/json.h"
 #include "base/lru_cache.h"
+#include "coordinator/ticket.h"
 #include "state/etcd.h"
 #include "store/client.h"
 
@@ -23,17 +24,20 @@ class Uploads {
           uint64_t max_etcd_bytes = kMaxEtcdBytesForUploads);
 
   /// The array's chunks must be within their grace. Its id follows from its contents, so adding it again gives the same
-  /// upload, which then lasts until the later of the two times.
-  Json add(const std::string& user, const coordinator::StoredArray& array, const std::string& name,
-           std::optional<double> keep_seconds);
-  /// Does nothing if there is no such array.
-  void remove(const std::string& user, const std::string& id);
+  /// upload, which then lasts until the later of the two times. The write's answer is its description.
+  coordinator::Write addition(const std::string& user, const coordinator::StoredArray& array, const std::string& name,
+                              std::optional<double> keep_seconds);
+  /// It does nothing if there is no such array.
+  static coordinator::Write removal(const std::string& user, const std::string& id);
 
   // These two throw `not_found`.
   Json describe(const std::string& user, const std::string& id);
   coordinator::StoredArray get(const std::string& user, const std::string& id);
 
   Json list(const std::string& user);
+  /// Expired arrays count until they are erased.
+  size_t count(const std::string& user);
+  std::vector<std::string> expired_ids(const std::string& user);
 
   /// For the store's collector. It also forgets what has expired.
   coordinator::ChunksByUser live_chunks();

@@ -19,8 +19,8 @@ const Bytes kSecretKey = "api/receipts";
 
 /// Nobody can upload a receipt without the secret, nor read one, having no receipt for it. It says whether the chunk
 /// holds only 0 and 1, so that no submission has to read its boolean inputs.
-Bytes receipt(const Bytes& secret, const std::string& user, const ChunkRef& chunk, bool booleans) {
-  return fmt::format("{} {} {} {}", secret, store::to_hex(chunk.digest), booleans, user);
+Bytes receipt(const Bytes& secret, const std::string& account, const ChunkRef& chunk, bool booleans) {
+  return fmt::format("{} {} {} {}", secret, store::to_hex(chunk.digest), booleans, account);
 }
 
 bool holds_only_booleans(ByteView bytes) {
@@ -52,31 +52,34 @@ Bytes UserChunks::secret() {
   return secret_ = outcome.succeeded ? fresh : outcome.reads.at(0).value().value;
 }
 
-store::Blob UserChunks::put(const std::string& user, std::span<const ByteView> pieces) {
+store::Blob UserChunks::put(const std::string& account, std::span<const ByteView> pieces) {
   const Bytes key = secret();
   store::Blob blob{std::vector<ChunkRef>(pieces.size())};
   parallel_for(pieces.size(), kParallelPuts, [&](size_t i) {
     blob.chunks[i] = store_.put_chunk(pieces[i]);
     const bool booleans = holds_only_booleans(pieces[i]);
-    store_.put_chunk(receipt(key, user, blob.chunks[i], booleans), store::Grace::extended);
-    sent_.add({user, blob.chunks[i]}, booleans);
+    store_.put_chunk(receipt(key, account, blob.chunks[i], booleans), store::Grace::extended);
+    sent_.add({account, blob.chunks[i]}, booleans);
   });
   return blob;
 }
 
-void UserChunks::put_enclosed(const std::string& user, const std::map<ChunkRef, Bytes>& pieces) {
+void UserChunks::put_enclosed(const std::string& account, const std::map<ChunkRef, Bytes>& pieces) {
   std::vector<ByteView> fresh;
   for (const auto& [chunk, bytes] : pieces) {
-    if (!held_.find({user, chunk})) fresh.emplace_back(bytes);
+    if (!held_.find({account, chunk})) fresh.emplace_back(bytes);
   }
-  parallel_for(fresh.size(), kParallelSmallPuts, [&](size_t i) { held_.add({user, store_.put_chunk(fresh[i])}, {}); });
+  parallel_for(fresh.size(), kParallelSmallPuts, [&](size_t i) {
+    held_.add({account, store_.put_chunk(fresh[i])}, {});
+  });
 }
 
-std::map<ChunkRef, bool> UserChunks::read_receipts(const std::string& user, std::span<const ChunkRef> chunks) {
+std::map<ChunkRef, bool> UserChunks::read_receipts(const std::string& account, std::span<const ChunkRef> chunks) {
   const Bytes key = secret();
   std::vector<ChunkRef> receipts;
   for (const ChunkRef& chunk : chunks) {
-    for (const bool booleans : {false, true}) receipts.push_back(store::chunk_of(receipt(key, user, chunk, booleans)));
+    for (const bool booleans : {false, true})
+      receipts.push_back(store::chunk_of(receipt(key, account, chunk, booleans)));
   }
   const std::vector<ChunkRef> not_held = store_.missing(receipts, store::Grace::extended);
   const std::set<ChunkRef> absent(not_held.begin(), not_held.end());
@@ -90,35 +93,35 @@ std::map<ChunkRef, bool> UserChunks::read_receipts(const std::string& user, std:
   return found;
 }
 
-std::vector<ChunkRef> UserChunks::missing(const std::string& user, const Claim& claim) {
+std::vector<ChunkRef> UserChunks::missing(const std::string& account, const Claim& claim) {
   std::vector<ChunkRef> unknown;
   for (const ChunkRef& chunk : claim.chunks) {
-    if (const std::optional<bool> booleans = sent_.find({user, chunk})) {
+    if (const std::optional<bool> booleans = sent_.find({account, chunk})) {
       check_booleans(claim, chunk, *booleans);
     } else {
       unknown.push_back(chunk);
     }
   }
-  std::map<ChunkRef, bool> receipts = read_receipts(user, unknown);
+  std::map<ChunkRef, bool> receipts = read_receipts(account, unknown);
   std::vector<ChunkRef> sent;
   for (const auto& [chunk, booleans] : receipts) {
     check_booleans(claim, chunk, booleans);
     sent.push_back(chunk);
   }
   for (const ChunkRef& gone : store_.missing(sent)) receipts.erase(gone);
-  for (const auto& [chunk, booleans] : receipts) sent_.add({user, chunk}, booleans);
+  for (const auto& [chunk, booleans] : receipts) sent_.add({account, chunk}, booleans);
   std::erase_if(unknown, [&](const ChunkRef& chunk) { return receipts.contains(chunk); });
   return unknown;
 }
 
-void UserChunks::keep(const std::string& user, const std::set<ChunkRef>& chunks) {
+void UserChunks::keep(const std::string& account, const std::set<ChunkRef>& chunks) {
   std::vector<ChunkRef> unknown;
   for (const ChunkRef& chunk : chunks) {
-    if (!held_.find({user, chunk})) unknown.push_back(chunk);
+    if (!held_.find({account, chunk})) unknown.push_back(chunk);
   }
   // Such a chunk is short of copies, as when one of its homes is down before repair has reached another.
   for (const ChunkRef& chunk : store_.missing(unknown)) store_.put_chunk(store_.read_chunk(chunk));
-  for (const ChunkRef& chunk : unknown) held_.add({user, chunk}, {});
+  for (const ChunkRef& chunk : unknown) held_.add({account, chunk}, {});
 }
 
 }  // namespace loomsplit::api

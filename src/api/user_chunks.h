@@ -36,7 +36,7 @@ struct Claim {
 
 /// The store as one user sees it. All users share the store's chunks, but each may name only those that they have sent
 /// themselves: knowing a hash neither gives the data nor shows that it is there. The proof is a **receipt**, a tiny
-/// chunk that holds a secret, the user's name and the hash.
+/// chunk that holds a secret, the user's account (see `Identity`) and the hash.
 ///
 /// The store isn't asked again about a chunk that it has confirmed for the same user within `trusted_for`, which is
 /// nothing beside a chunk's grace.
@@ -46,23 +46,23 @@ class UserChunks {
       : store_(store), etcd_(etcd), sent_(trusted_for), held_(trusted_for) {}
 
   /// Returns once the pieces are durable, with their chunks in order.
-  store::Blob put(const std::string& user, std::span<const ByteView> pieces);
+  store::Blob put(const std::string& account, std::span<const ByteView> pieces);
 
   /// The same for pieces that came inside a submission. They get no receipt.
-  void put_enclosed(const std::string& user, const std::map<store::ChunkRef, Bytes>& pieces);
+  void put_enclosed(const std::string& account, const std::map<store::ChunkRef, Bytes>& pieces);
 
   /// The chunks that the user hasn't sent, or that are no longer there. The others' grace starts again.
-  std::vector<store::ChunkRef> missing(const std::string& user, const Claim& claim);
+  std::vector<store::ChunkRef> missing(const std::string& account, const Claim& claim);
 
   /// Starts the grace again of chunks that the caller may use for another reason. Throws `not_found` if one is gone.
-  void keep(const std::string& user, const std::set<store::ChunkRef>& chunks);
+  void keep(const std::string& account, const std::set<store::ChunkRef>& chunks);
 
  private:
   using UsersChunk = std::pair<std::string, store::ChunkRef>;
 
   Bytes secret();
   /// For those of the chunks that the user has a receipt for: whether they hold only 0 and 1.
-  std::map<store::ChunkRef, bool> read_receipts(const std::string& user, std::span<const store::ChunkRef> chunks);
+  std::map<store::ChunkRef, bool> read_receipts(const std::string& account, std::span<const store::ChunkRef> chunks);
 
   store::Client& store_;
   state::Etcd& etcd_;

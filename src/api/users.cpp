@@ -1,6 +1,7 @@
 #include "api/users.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 
 #include <algorithm>
@@ -8,32 +9,37 @@
 
 #include "api/stored_record.h"
 #include "api/token.h"
+#include "net/credentials.h"
 #include "store/digest.h"
 
 namespace loomsplit::api {
 namespace {
 
 using coordinator::Caller;
-using state::Compare;
+using coordinator::Write;
 using state::Operation;
 
 constexpr size_t kMaxNameBytes = 64;
+constexpr size_t kAccountBytes = 16;
 constexpr Duration kTrustedFor = std::chrono::milliseconds(250);
-
-/// A repeated request waits too, since the first may have taken effect only just now. Clocks' rates differ a little.
-void wait_out_trust() { std::this_thread::sleep_for(kTrustedFor + kTrustedFor / 5); }
 
 // The same record lies under both keys.
 Bytes user_key(const std::string& name) { return "api/users/" + name; }
 Bytes token_key(const std::string& token_hash) { return "api/tokens/" + token_hash; }
+/// Tells a name's leftovers from limits that were set ahead for a new user.
+Bytes removal_key(const std::string& name) { return "api/removed/" + name; }
+const Bytes kUnusedKey = "api/unused";
 
-Caller caller_in(const state::Entry& entry) {
-  const Json record = decode_record(entry.value);
-  return {field<std::string>(record, "name"), field<bool>(record, "admin")};
+Identity identity_in(ByteView stored) {
+  const Json record = decode_record(stored);
+  const auto name = field<std::string>(record, "name");
+  return {{name, field<bool>(record, "admin")}, optional_field<std::string>(record, "account").value_or(name)};
 }
 
-std::string token_hash_in(const state::Entry& entry) {
-  return field<std::string>(decode_record(entry.value), "token_hash");
+std::string token_hash_in(ByteView stored) { return field<std::string>(decode_record(stored), "token_hash"); }
+
+std::string new_account(const std::string& name) {
+  return name + "/" + absl::BytesToHexString(net::random_bytes(kAccountBytes));
 }
 
 std::string bearer_token(const net::HttpHeaders& headers) {
@@ -54,26 +60,26 @@ void validate_user_name(std::string_view name) {
           "a user's name has 1 to {} letters, digits and `._@-`, and starts with a letter or digit", kMaxNameBytes);
 }
 
-Users::Users(state::Etcd& etcd, std::string admin_token_hash)
-    : etcd_(etcd), admin_token_hash_(std::move(admin_token_hash)), trusted_(kTrustedFor) {}
+Users::Users(state::Etcd& etcd, coordinator::RunService& runs, std::string admin_token_hash)
+    : etcd_(etcd), runs_(runs), admin_token_hash_(std::move(admin_token_hash)), trusted_(kTrustedFor) {}
 
-Caller Users::authenticate(const net::HttpHeaders& headers) const {
+Identity Users::authenticate(const net::HttpHeaders& headers) const {
   if (admin_token_hash_.empty()) {
     const auto named = headers.find("loomsplit-user");
     const std::string name(named == headers.end() ? kFirstAdmin : named->second);
     validate_user_name(name);
-    return {name, name == kFirstAdmin};
+    return {{name, name == kFirstAdmin}, name};
   }
   // The time that comparing hashes takes says nothing useful about the token.
   const std::string hash = hash_token(bearer_token(headers));
-  if (hash == admin_token_hash_) return {std::string(kFirstAdmin), true};
+  if (hash == admin_token_hash_) return {{std::string(kFirstAdmin), true}, std::string(kFirstAdmin)};
   const Instant asked = Clock::now();
   if (const auto known = trusted_.find(hash); known && asked < known->second) return known->first;
   const auto entry = etcd_.get(token_key(hash));
   if (!entry) fail(ErrorKind::denied, "the token is wrong, or has been revoked");
-  const Caller caller = caller_in(*entry);
-  trusted_.add(hash, {caller, asked + kTrustedFor});
-  return caller;
+  Identity identity = identity_in(entry->value);
+  trusted_.add(hash, {identity, asked + kTrustedFor});
+  return identity;
 }
 
 void Users::expect_changeable(const std::string& name) const {
@@ -82,51 +88,77 @@ void Users::expect_changeable(const std::string& name) const {
   require(name != kFirstAdmin, "the token of `{}` is set in the cluster's configuration", kFirstAdmin);
 }
 
-void Users::add(const Caller& user, const std::string& token_hash, bool replace,
-                const std::function<bool()>& has_data) {
-  expect_changeable(user.user);
-  const std::string hash = store::to_hex(store::digest_from_hex(token_hash));
-  const Bytes record = encode_record({{"name", user.user}, {"admin", user.admin}, {"token_hash", hash}});
-  const auto old = etcd_.get(user_key(user.user));
-  if (old && old->value == record) return wait_out_trust();
-  if (old && !replace) fail(ErrorKind::refused, "there is a user `{}` already", user.user);
-  if (!replace && has_data()) {
-    fail(ErrorKind::refused,
-         "a removed user `{}` still has runs or uploads: choose another name, or hand them over with the option "
-         "`replace`",
-         user.user);
+/// Notes the values as those that `write` expects. The transaction counts as a write, since etcd before 3.4.42 can
+/// answer a read with old data, and a token that was overlooked would never be revoked.
+std::vector<std::optional<Bytes>> Users::read(const std::vector<Bytes>& keys, Write& write) {
+  state::Transaction transaction{.then = {Operation::erase(kUnusedKey)}};
+  for (const Bytes& key : keys) transaction.then.push_back(Operation::get(key));
+  const state::Outcome outcome = etcd_.commit(transaction);
+  std::vector<std::optional<Bytes>> values;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const std::optional<state::Entry>& entry = outcome.reads.at(i);
+    values.push_back(write.expected[keys[i]] = entry ? std::optional(entry->value) : std::nullopt);
   }
-
-  state::Transaction change{
-      .when = {Compare::modified_at(user_key(user.user), old ? old->modified : 0)},
-      .then = {Operation::put(user_key(user.user), record), Operation::put(token_key(hash), record)},
-      .otherwise = {Operation::get(token_key(hash))}};
-  if (!old || token_hash_in(*old) != hash) {
-    change.when.push_back(Compare::absent(token_key(hash)));
-    if (old) change.then.push_back(Operation::erase(token_key(token_hash_in(*old))));
-  }
-  const state::Outcome outcome = etcd_.commit(change);
-  if (outcome.succeeded && old) wait_out_trust();
-  if (outcome.succeeded) return;
-  require(!outcome.reads[0] || caller_in(*outcome.reads[0]).user == user.user, "that token is another user's");
-  fail(ErrorKind::unavailable, "the user `{}` was being changed at the same time", user.user);
+  return values;
 }
 
-void Users::remove(const std::string& name) {
+/// Afterwards no coordinator trusts the user's earlier tokens, and no request that they let in can take effect.
+void Users::complete_revocation(const std::string& name) {
+  std::this_thread::sleep_for(kTrustedFor + kTrustedFor / 5);  // Clocks' rates differ a little.
+  runs_.void_leases(name);
+}
+
+void Users::add(const coordinator::Change& change, const Caller& user, const std::string& token_hash, bool replace,
+                const std::function<bool()>& has_data) {
+  const std::string& name = user.user;
   expect_changeable(name);
-  const auto old = etcd_.get(user_key(name));
-  if (!old) return wait_out_trust();
-  const state::Outcome outcome =
-      etcd_.commit({.when = {Compare::modified_at(old->key, old->modified)},
-                    .then = {Operation::erase(old->key), Operation::erase(token_key(token_hash_in(*old)))}});
-  if (!outcome.succeeded) fail(ErrorKind::unavailable, "the user `{}` was being changed at the same time", name);
-  wait_out_trust();
+  const std::string hash = store::to_hex(store::digest_from_hex(token_hash));
+  runs_.write(change, [&] {
+    Write write;
+    const auto values = read({user_key(name), token_key(hash), removal_key(name)}, write);
+    const std::optional<Bytes>&old = values[0], &token_holder = values[1];
+    const bool was_removed = values[2].has_value();
+    if (old && token_hash_in(*old) == hash && identity_in(*old).caller.admin == user.admin) return write;
+    if (old && !replace) fail(ErrorKind::refused, "there is a user `{}` already", name);
+    require(!token_holder || identity_in(*token_holder).caller.user == name, "that token is another user's");
+    if (was_removed && !replace) {
+      complete_revocation(name);  // The removal's coordinator may not have got that far.
+      write.newcomer = name;
+    }
+    if (!replace && has_data()) {
+      fail(ErrorKind::refused,
+           "a removed user `{}` still has runs or uploads: choose another name, or hand them over with the option "
+           "`replace`",
+           name);
+    }
+    const std::string account = old ? identity_in(*old).account : new_account(name);
+    if (old) write.values[token_key(token_hash_in(*old))] = std::nullopt;
+    if (was_removed) write.values[removal_key(name)] = std::nullopt;
+    write.values[user_key(name)] = write.values[token_key(hash)] =
+        encode_record({{"name", name}, {"admin", user.admin}, {"token_hash", hash}, {"account", account}});
+    return write;
+  });
+  if (replace) complete_revocation(name);
+}
+
+void Users::remove(const coordinator::Change& change, const std::string& name) {
+  expect_changeable(name);
+  runs_.write(change, [&] {
+    Write write;
+    if (const std::optional<Bytes> old = read({user_key(name)}, write).front()) {
+      write.values = {{user_key(name), std::nullopt},
+                      {token_key(token_hash_in(*old)), std::nullopt},
+                      {removal_key(name), encode_record(Json::object())}};
+    }
+    return write;
+  });
+  complete_revocation(name);
 }
 
 std::vector<Caller> Users::list() const {
   std::vector<Caller> users{{std::string(kFirstAdmin), true}};
   for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(user_key("")))) {
-    users.push_back(caller_in(entry));
+    users.push_back(identity_in(entry.value).caller);
   }
   return users;
 }

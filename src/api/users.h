@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "api/recent.h"
-#include "coordinator/records.h"
+#include "coordinator/run_service.h"
 #include "net/http.h"
 #include "state/etcd.h"
 
@@ -17,30 +17,41 @@ constexpr std::string_view kFirstAdmin = "admin";
 /// Names appear in keys, logs and metrics, so they are plain: letters, digits and `._@-`.
 void validate_user_name(std::string_view name);
 
+struct Identity {
+  coordinator::Caller caller;
+  /// Unlike the name, this never passes to someone else. It is the name alone for the first admin, without tokens, and
+  /// for a user whose record has no `account`.
+  std::string account;
+};
+
 /// Who may use the cluster. Only tokens' hashes are stored. A token that etcd has confirmed is trusted for a moment,
 /// and revoking it waits that moment out, so a revocation counts on every coordinator once it is answered.
 class Users {
  public:
   /// With no `admin_token_hash` there are no tokens, and a request names its own user.
-  Users(state::Etcd& etcd, std::string admin_token_hash);
+  Users(state::Etcd& etcd, coordinator::RunService& runs, std::string admin_token_hash);
 
   /// Throws `denied`.
-  coordinator::Caller authenticate(const net::HttpHeaders& headers) const;
+  Identity authenticate(const net::HttpHeaders& headers) const;
 
-  /// May be repeated. Unless `replace`, it throws `refused` if the user has another token, or if the name is free but
+  /// Unless `replace`, it throws `refused` if the user has another token, or if the name is free but
   /// `has_data`: runs and uploads belong to a name, and a newcomer may happen to have that of a user who has left.
-  void add(const coordinator::Caller& user, const std::string& token_hash, bool replace,
-           const std::function<bool()>& has_data);
+  /// A newcomer starts without that user's limits and usage.
+  void add(const coordinator::Change& change, const coordinator::Caller& user, const std::string& token_hash,
+           bool replace, const std::function<bool()>& has_data);
   /// Revokes the token, if there is one. The user's runs and data stay until they expire.
-  void remove(const std::string& name);
+  void remove(const coordinator::Change& change, const std::string& name);
   std::vector<coordinator::Caller> list() const;
 
  private:
   void expect_changeable(const std::string& name) const;
+  std::vector<std::optional<Bytes>> read(const std::vector<Bytes>& keys, coordinator::Write& write);
+  void complete_revocation(const std::string& name);
 
   state::Etcd& etcd_;
+  coordinator::RunService& runs_;
   const std::string admin_token_hash_;
-  mutable Recent<std::string, std::pair<coordinator::Caller, Instant>> trusted_;  ///< By hash, and until when.
+  mutable Recent<std::string, std::pair<Identity, Instant>> trusted_;  ///< By hash, and until when.
 };
 
 }  // namespace loomsplit::api

@@ -1,13 +1,10 @@
 // `run` and `submit`.
-#include <absl/strings/escaping.h>
-
 #include "cli/interrupt_watch.h"
 #include "cli/run_display.h"
 #include "cli/run_files.h"
 #include "cli/run_logs.h"
 #include "graph/prune.h"
 #include "graph/validate.h"
-#include "net/credentials.h"
 
 namespace loomsplit::cli {
 namespace {
@@ -60,8 +57,7 @@ std::string submit(client::Session& session, const Arguments& arguments, const G
             {"time_limit", api::or_null(options.time_limit)},
             {"priority", options.priority},
             {"timeline", options.timeline},
-            // With a key, a request that is repeated after a lost answer still makes one run.
-            {"key", arguments.key.empty() ? absl::BytesToHexString(net::random_bytes(16)) : arguments.key}};
+            {"key", arguments.key}};
   for (const auto& [name, array] : inputs.arrays) body["inputs"][name] = outbox.add(array);
   for (const Json& handle : inputs.handles) {
     if (handle.contains("run")) wait_for_run(session, handle["run"], std::nullopt, stop);

@@ -29,6 +29,7 @@ std::string header_word(std::string_view what, const std::string& text) {
          reply.status);
   }
   const Json& problem = body["error"];
+  if (problem["kind"] == "stale_lease") fail(ErrorKind::unavailable, "it honours none of the leases that it gives");
   if (problem["kind"] != "missing_chunks") throw api::error_from(problem);
   ChunksWanted wanted;
   for (const Json& hash : api::list_field(problem, "missing")) {
@@ -54,13 +55,15 @@ Session::Session(const SessionOptions& options) : options_(options) {
 }
 
 Json Session::send(const std::string& method, const std::string& target, const Json& body) {
-  return api::parse_object(exchange({.method = method, .target = target, .body = api::to_text(body)}));
+  Change change(leases_);
+  return api::parse_object(exchange({.method = method, .target = target, .body = api::to_text(body)}, &change));
 }
 
-std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, std::string& problem) {
+std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, Change* change, std::string& problem) {
   bool answered = false;
   try {
-    net::HttpReply reply = servers_[server].http->call(call);
+    net::HttpClient& http = *servers_[server].http;
+    net::HttpReply reply = change != nullptr ? change->send(http, call) : http.call(call);
     answered = true;
     if (reply.status < 500) preferred_ = server;
     if (reply.status != 200) throw_failure(servers_[server].url, reply);
@@ -77,7 +80,7 @@ std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, std:
   }
 }
 
-Bytes Session::exchange(const Request& request) {
+Bytes Session::exchange(const Request& request, Change* change) {
   net::HttpCall call{.method = request.method,
                      .target = request.target,
                      .headers = headers_,
@@ -97,7 +100,7 @@ Bytes Session::exchange(const Request& request) {
       const Instant start = Clock::now();
       call.timeout = std::min(patience, std::max<Duration>(deadline - start, 1s)) + request.extra_time;
       if (is_slow) call.timeout += slow_transfer;
-      if (auto answer = ask(server, call, problems[server])) {
+      if (auto answer = ask(server, call, change, problems[server])) {
         if (slow_transfer > 1s) transfers_are_slow_ = Clock::now() - start > options_.first_patience / 2;
         return *std::move(answer);
       }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "api/json.h"
+#include "client/lease.h"
 #include "net/http_client.h"
 
 namespace loomsplit::client {
@@ -45,14 +46,16 @@ struct ChunksWanted : std::exception {
   std::vector<store::Digest> digests;
 };
 
-/// Sends each request to whichever coordinator answers, which is safe since every request of the API may be repeated.
+/// Sends each request to whichever coordinator answers, under an id and a lease if it changes something.
 /// Throws the server's `Error`, or `unavailable` once it gives up. Thread-safe.
 class Session {
  public:
   explicit Session(const SessionOptions& options);
 
-  Bytes exchange(const Request& request);
+  /// For reads and chunks, which do no harm if they are repeated or late.
+  Bytes exchange(const Request& request) { return exchange(request, nullptr); }
   Json get(const std::string& target) { return api::parse_object(exchange({.target = target})); }
+  /// For changes. Each takes effect at most once, and never after a later one has been answered.
   Json send(const std::string& method, const std::string& target, const Json& body = Json::object());
 
  private:
@@ -61,14 +64,16 @@ class Session {
     std::unique_ptr<net::HttpClient> http;
   };
 
+  Bytes exchange(const Request& request, Change* change);
   /// Gives nothing if it is worth trying again, and then may have put a better account in `problem`.
-  std::optional<Bytes> ask(size_t server, const net::HttpCall& call, std::string& problem);
+  std::optional<Bytes> ask(size_t server, const net::HttpCall& call, Change* change, std::string& problem);
 
   [[noreturn]] void give_up(const std::vector<std::string>& problems) const;
 
   SessionOptions options_;
   std::vector<Server> servers_;
   net::HttpHeaders headers_;
+  LeaseKeeper leases_;
   std::atomic<size_t> preferred_ = 0;
   std::atomic<bool> transfers_are_slow_ = false;
 };

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "coordinator/records.h"
+#include "coordinator/ticket.h"
 
 namespace loomsplit::coordinator {
 
@@ -13,21 +13,25 @@ constexpr size_t kMaxBatch = 1000;
 /// A longer `wait` is cut to this.
 constexpr std::chrono::seconds kMaxWait{20};
 
-/// Calls block, and may come from any thread. Each returns within about 10 s plus its `wait`, and may be repeated.
+/// Calls block, and may come from any thread. Each returns within about 10 s plus its `wait`, and may be repeated;
+/// one that takes a `Change` then gives its first answer.
 /// They throw `Error`: `not_found` also for another user's run, `denied` for what only an admin may do, `refused` at a
 /// limit, `unavailable` if there is no scheduler or no majority. What they acknowledge or show is durable.
 class RunService {
  public:
   virtual ~RunService() = default;
 
-  /// Submits as `caller.user`. Gives a receipt for each, in order. A key that is in use for other contents is refused.
-  virtual std::vector<Receipt> submit_batch(const Caller& caller, std::vector<Submission> submissions) = 0;
+  /// Gives a receipt for each, in order. A key that is in use for other contents is refused.
+  virtual std::vector<Receipt> submit_batch(const Change& change, std::vector<Submission> submissions) = 0;
 
-  RunId submit(const Caller& caller, Submission submission) {
-    const Receipt receipt = submit_batch(caller, {std::move(submission)}).front();
+  RunId submit(const Change& change, Submission submission) {
+    const Receipt receipt = submit_batch(change, {std::move(submission)}).front();
     if (receipt.problem) throw Error(receipt.problem->kind, receipt.problem->message);
     return receipt.run;
   }
+
+  /// If this repeats a submission that has taken effect, its receipts. It needn't be valid any longer.
+  virtual std::optional<std::vector<Receipt>> earlier_receipts(const Change& change) = 0;
 
   /// Returns once the run has ended or `wait` has passed. Dates are seconds since 1970.
   ///   id, user, state, priority, attempts, submitted_at, ended_at (or null), seconds {queued, compile, execute, total}
@@ -65,14 +69,14 @@ class RunService {
   virtual store::Blob timeline(const Caller& caller, RunId run) = 0;
 
   /// Does nothing to a run that has ended. Gives the status.
-  virtual JsonText cancel(const Caller& caller, RunId run) = 0;
+  virtual JsonText cancel(const Change& change, RunId run) = 0;
 
   /// Queues a run again that was cancelled, timed out or ran out of attempts. It carries on from its checkpoints, and
   /// its time limit starts afresh. Does nothing to a run that hasn't ended. Gives the status.
-  virtual JsonText resume(const Caller& caller, RunId run, std::optional<double> time_limit) = 0;
+  virtual JsonText resume(const Change& change, RunId run, std::optional<double> time_limit) = 0;
 
   /// Forgets a run that has ended, with its key and its outputs. Does nothing if the caller has no such run.
-  virtual void erase(const Caller& caller, RunId run) = 0;
+  virtual void erase(const Change& change, RunId run) = 0;
 
   /// {runs: [{id, user, state, priority, attempts, workers, submitted_at, ended_at, error}], next: id or null}
   virtual JsonText list(const Caller& caller, const RunQuery& query) = 0;
@@ -82,10 +86,10 @@ class RunService {
   virtual JsonText workers(const Caller& caller) = 0;
 
   /// For admins. `name` is a worker's id or a machine. Its runs move elsewhere, and it gets none until undrained.
-  virtual void set_drained(const Caller& caller, const std::string& name, bool drained) = 0;
+  virtual void set_drained(const Change& change, const std::string& name, bool drained) = 0;
 
-  /// For admins. Replaces the user's limits.
-  virtual void set_limits(const Caller& caller, const std::string& user, const UserLimits& limits) = 0;
+  /// For admins. Replaces the user's limits, and gives those in force.
+  virtual UserLimits set_limits(const Change& change, const std::string& user, const UserLimits& limits) = 0;
 
   /// The limits in force, defaults filled in. Users may ask for their own.
   virtual UserLimits limits(const Caller& caller, const std::string& user) = 0;
@@ -95,6 +99,14 @@ class RunService {
 
   /// Throws `refused` unless the caller's quota has room for `more` bytes.
   virtual void check_quota(const Caller& caller, uint64_t more) = 0;
+
+  /// Gives the write's answer. `prepare` reads etcd, and isn't called if an earlier try has taken effect.
+  virtual JsonText write(const Change& change, const std::function<Write()>& prepare) = 0;
+
+  virtual Lease renew(const std::optional<Lease>& lease) = 0;
+
+  /// None of the user's tries that are under way takes effect after this.
+  virtual void void_leases(const std::string& user) = 0;
 
   /// Prometheus text. The cluster's figures come from the elected coordinator only, so that sums are right.
   virtual std::string metrics() = 0;

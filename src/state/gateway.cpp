@@ -4,7 +4,6 @@
 #include <thread>
 #include <variant>
 
-#include "base/requester.h"
 #include "net/credentials.h"
 
 namespace loomsplit::state {
@@ -126,7 +125,6 @@ Json Gateway::read(const char* path, const Json& request, Instant deadline) {
 
 Json Gateway::write(const char* path, const Json& request, Instant deadline) {
   const auto [member, stop] = member_for_write(deadline);
-  Requester::expect_present();
   try {
     return call(member, path, request, deadline - Clock::now(), stop);
   } catch (const Error& error) {

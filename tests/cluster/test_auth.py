@@ -79,6 +79,49 @@ def test_a_newcomer_gets_nothing_that_a_removed_user_left(secure, job, left):
     assert newcomer.runs() == newcomer.uploads() == []
 
 
+@pytest.mark.parametrize("replace", [False, True])
+def test_a_newcomer_gets_no_deleted_data_of_a_removed_user(secure, job, replace):
+    admin, name = ls.connect(**secure.admin), f"deleted-{replace}"
+    user = ls.connect(**{**secure.admin, "token": admin.add_user(name)})
+    user.upload(job.x).delete()
+    run = user.submit(job.graph, job.inputs)
+    run.result()
+    run.delete()
+    admin.remove_user(name)
+
+    session = ls.connect(**{**secure.admin, "token": admin.add_user(name, replace=replace)})._session
+    with pytest.raises(ls.NotFound):
+        session.exchange("GET", f"/v1/runs/{run.id}/outputs/data", [], "application/json", {})
+    with pytest.raises(MissingChunks):
+        session.call("POST", "/v1/arrays", claim_of(job.x))
+
+
+def test_a_new_token_keeps_the_users_chunks(secure, job):
+    admin = ls.connect(**secure.admin)
+    ls.connect(**{**secure.admin, "token": admin.add_user("same")}).upload(job.x).delete()
+    user = ls.connect(**{**secure.admin, "token": admin.add_user("same", replace=True)})
+    assert user.uploaded(user._session.call("POST", "/v1/arrays", claim_of(job.x))["id"]).shape == (100,)
+
+
+def test_a_newcomer_gets_no_limits_or_labels_of_a_removed_user(secure, job):
+    admin = ls.connect(**secure.admin)
+    defaults = admin.limits("favoured")
+    admin.set_limits("favoured", share=9)
+    user = ls.connect(**{**secure.admin, "token": admin.add_user("favoured")})
+    assert user.limits("favoured")["share"] == 9  # They were set ahead for this user.
+    user.upload(job.x, name="secret", keep_for=1e-6)
+    admin.remove_user("favoured")
+
+    newcomer = ls.connect(**{**secure.admin, "token": admin.add_user("favoured")})
+    assert newcomer.limits("favoured") == defaults
+    assert newcomer.upload(job.x).name == ""
+
+
+def claim_of(x):
+    chunk = {"sha256": hashlib.sha256(x.tobytes()).hexdigest(), "bytes": x.nbytes}
+    return {"dtype": "float64", "shape": [x.size], "chunks": [chunk]}
+
+
 def test_only_admins_manage_the_cluster(add_user, cli):
     user = add_user("plain")
     for command in ("user add x", "user list", "user remove admin", "user limits plain --share 9", "drain any"):
@@ -111,10 +154,8 @@ def test_anothers_run_looks_like_none_at_all(secure, add_user, job, tmp_path):
 def test_knowing_a_hash_or_an_id_gives_nothing(add_user, job):
     keeper, curious = ls.connect(**add_user("keeper")), ls.connect(**add_user("curious"))
     handle = keeper.upload(job.x)
-    digest = hashlib.sha256(job.x.tobytes()).hexdigest()
-    claim = {"dtype": "float64", "shape": [100], "chunks": [{"sha256": digest, "bytes": 800}]}
     with pytest.raises(MissingChunks):
-        curious._session.call("POST", "/v1/arrays", claim)
+        curious._session.call("POST", "/v1/arrays", claim_of(job.x))
     with pytest.raises(ls.NotFound):
         curious.uploaded(handle.id)
     with pytest.raises(ls.NotFound):

@@ -31,6 +31,7 @@ def proxy(url, tamper):
                 self.send_response(answer.status)
                 self.send_header("Content-Length", str(len(body)))
                 self.send_header("Connection", "close")
+                self.send_header("Loomsplit-Lease", answer.getheader("Loomsplit-Lease", ""))
                 self.end_headers()
                 self.wfile.write(body)
 

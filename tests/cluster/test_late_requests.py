@@ -1,4 +1,4 @@
-"""A request that its client gave up on during an outage doesn't undo what the client did afterwards."""
+"""A plain request that its client gave up on during an outage doesn't undo what the client did afterwards."""
 
 import signal
 

@@ -157,6 +157,18 @@ def stays_deleted(history):
             yield f"run {run} was deleted, and then seen again"
 
 
+def never_late(history):
+    """A late submission, deletion or token shows in other checks: as a stray run, a lost upload or a denied visit."""
+    for run in history.submissions:
+        last_change = None
+        for event in history.by_run[run]:
+            if event["op"] in ("cancel", "resume"):
+                last_change = event
+            elif event["op"] == "status" and event.get("got", {}).get("state") == "cancelled":
+                if last_change and last_change["op"] == "resume" and "got" in last_change:
+                    yield f"run {run} was resumed, and then cancelled by an earlier call"
+
+
 def no_going_back(history):
     for run in history.submissions:
         for earlier, later in itertools.pairwise(history.views(run)):
@@ -251,8 +263,9 @@ def explicit_errors(history):
             return history.under(["space"], *times)
         if (event["op"], error) == ("result", "RunFailed"):
             return state_after(event) in ("failed", "cancelled")
-        if (event["op"], error) == ("resume", "Invalid"):  # Its first try got through, and the run has ended since.
-            return state_after(event) in ("succeeded", "failed")
+        if (event["op"], error) == ("resume", "Invalid"):  # A call that gave up got through, and the run has ended.
+            gave_up = any(e["op"] == "resume" and e.get("error") == "Unavailable" for e in history.by_run[event["run"]])
+            return gave_up and state_after(event) in ("succeeded", "failed")
         if error == "NotFound" and "run" in event and event["op"] != "delete":
             return history.sent("delete", event["run"], event["end"])
         return event["op"] == "pry"
@@ -279,7 +292,7 @@ def heals(history):
 
 
 CHECKS = [exact, logged_once, agreement, window, width, one_run_per_key, durable, stays_deleted, no_going_back]
-CHECKS += [ends_rightly, resumes, no_hang, explicit_errors, isolated, heals]
+CHECKS += [never_late, ends_rightly, resumes, no_hang, explicit_errors, isolated, heals]
 
 
 def violations(events):
@@ -318,6 +331,7 @@ def summary(events):
         "sweeps": len(history.answered("sweep")),
         "deletions": len({event["run"] for event in history.answered("delete")}),
         "revocations": len(history.answered("remove_user")),
+        "late_tries": dict(Counter(status for event in history.answered("late_tries") for status in event["got"])),
         "errors": dict(Counter(event["error"] for event in history.calls if "error" in event)),
     }
 

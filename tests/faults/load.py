@@ -6,6 +6,7 @@ administrator's LOOMSPLIT_URL, LOOMSPLIT_CA and LOOMSPLIT_TOKEN. SIGTERM makes i
 """
 
 import argparse
+import contextlib
 import itertools
 import os
 import random
@@ -19,6 +20,7 @@ import loomsplit as ls
 from loomsplit.cluster import find_program
 from programs import draw_job
 from record import Recorder, describe_array, describe_logs, describe_outputs, read_record
+from relay import Relay
 
 ENDED = ("succeeded", "failed", "cancelled")
 POLL_SECONDS = 0.2
@@ -62,7 +64,7 @@ class Person:
     """One client, which does one thing at a time."""
 
     def __init__(self, name, user, tokens, options, ending):
-        self.user, self.ending = user, ending
+        self.user, self.token, self.ending = user, tokens[user], ending
         self.rng = random.Random(f"{options.seed}/{name}")
         self.keys = (f"{name}/{number}" for number in itertools.count())
         self.recorder = Recorder(options.record, name)
@@ -171,6 +173,46 @@ class Person:
                 self.insist("remove_user", lambda: admin.remove_user(guest), guest=guest)
                 self.be_denied(clients, guest)
 
+    @contextlib.contextmanager
+    def late_try(self, token):
+        """Gives a client whose next change is held up on its way, and arrives only once the block has ended."""
+        urls = os.environ["LOOMSPLIT_URL"].split(",")
+        with Relay(self.rng.choice(urls), os.environ["LOOMSPLIT_CA"]) as relay:
+            relay.hold_next()
+            with ls.connect(",".join([relay.url, *self.rng.sample(urls, len(urls))]), token) as client:
+                yield client
+            self.recorder.call("late_tries", relay.release)
+
+    def submitted_late(self, job, **options):
+        with self.late_try(self.token) as client:
+            if run := self.submit(job, next(self.keys), client, **options):
+                self.finish(run)
+                self.insist("delete", run.delete, run=run.id)
+
+    def cancelled_late(self, job, **options):
+        if run := self.submit(job, next(self.keys), **options):
+            with self.late_try(self.token) as client:
+                status = self.insist("cancel", client.run(run.id).cancel, run=run.id)
+                if status and status["resumable"]:
+                    self.insist("resume", lambda: client.run(run.id).resume(time_limit=3600).id, run=run.id)
+            self.finish(run)
+
+    def deleted_late(self, job, **_):
+        x = job.inputs["x"]
+        if array_id := self.insist("upload", lambda: self.client.upload(x).id, sent=describe_array(x)):
+            with self.late_try(self.token) as client:
+                self.insist("delete_upload", lambda: client._session.call("DELETE", f"/v1/arrays/{array_id}"))
+                self.insist("upload", lambda: client.upload(x).id, sent=describe_array(x))
+
+    def replaced_late(self, *_, **__):
+        guest = next(self.keys).replace("/", "-")
+        with self.late_try(os.environ["LOOMSPLIT_TOKEN"]) as admin:
+            old, new = [self.insist("add_user", lambda: admin.add_user(guest, replace=True), guest=guest) for _ in "12"]
+        with connect(new, self.rng) as client, ls.connect() as admin:
+            self.insist("visit", client.runs, guest=guest)
+            self.be_denied(connect_to_each(old), guest)
+            self.insist("remove_user", lambda: admin.remove_user(guest), guest=guest)
+
     def be_denied(self, clients, guest):
         for client in clients:
             with client:
@@ -197,6 +239,7 @@ class Person:
     def work(self, long, think_seconds, widths):
         habits = [self.plain] * 4 + [self.repeated_key, self.cancelled, self.timed_out, self.uploaded, self.spied_on]
         habits += [] if long else [self.swept, self.deleted, self.revoked]
+        habits += [self.cancelled_late] + ([] if long else [self.submitted_late, self.deleted_late, self.replaced_late])
         while not self.ending.asked.wait(0 if long else self.rng.uniform(0, 2 * think_seconds)):
             habit = self.burst if self.user == LIMITED_USER else self.rng.choice(habits)
             job, workers = draw_job(self.rng, long), self.rng.choice(widths)

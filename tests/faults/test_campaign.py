@@ -26,4 +26,5 @@ def test_every_promise_holds_under_every_fault(tmp_path):
     assert exercised["restarted"] and exercised["resumed_from_checkpoints"] and exercised["uploads"]
     assert exercised["interrupted_on"].keys() == {"one machine", "several machines"}
     assert exercised["sweeps"] and exercised["deletions"] and exercised["revocations"]
+    assert exercised["late_tries"]
     assert {"Refused", "Unavailable", "RunFailed", "NotFound", "Denied"} <= exercised["errors"].keys()

@@ -75,6 +75,11 @@ def resume_in_vain(record):
     record["resume"] = {**record["doomed"], "op": "resume", "run": "2"}
 
 
+def cancel_after_resuming(record):
+    resume_in_vain(record)
+    record["cancel"] = {**record["upload"], "op": "cancel", "run": "2", "got": record["failed"]["got"]}
+
+
 def inner(record):
     return record["report"]["got"]["loops"]["inner"]
 
@@ -118,6 +123,7 @@ DOCTORINGS = {
     "doomed run succeeds": ("ends_rightly", lambda r: r["failed"]["got"].update(state="succeeded")),
     "cancelled for good": ("resumes", lambda r: r["failed"]["got"].update(state="cancelled")),
     "resume does nothing": ("resumes", resume_in_vain),
+    "cancelled late": ("never_late", cancel_after_resuming),
     "slow call": ("no_hang", lambda r: r["last"].update(end=r["last"]["start"] + 31)),
     "endless run": ("no_hang", lambda r: r["failed"]["got"].update(state="queued")),
     "stall": ("no_hang", lambda r: stall(r, 5.1)),

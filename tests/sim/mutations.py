@@ -90,6 +90,13 @@ MUTANTS = [
     Mutant("answer_before_durable", SCHEDULER + "scheduler_calls.cpp", {
         "void Scheduler::reply(Respond respond, Reply reply) {":
             "void Scheduler::reply(Respond respond, Reply reply) { return respond(std::move(reply));"}, cluster=True),
+    Mutant("forget_answers", SCHEDULER + "scheduler_requests.cpp", {"ledger.find(ticket.id)": "ledger.find({})"},
+           cluster=True),
+    Mutant("lose_answers_in_election", SCHEDULER + "ledger.cpp", {
+        "for (RequestRecord& record : records) insert(std::move(record));": ""}, cluster=True),
+    Mutant("accept_overtaken_tries", SCHEDULER + "leases.cpp", {
+        "holder.floor = std::max(holder.floor, lease->born);": ""}, cluster=True),
+    Mutant("honour_old_leases", SCHEDULER + "leases.cpp", {"lease->scheduler == scheduler_ &&": ""}, cluster=True),
     Mutant("ignore_keys", SCHEDULER + "scheduler_calls.cpp", {"find(user, submission.key)": "find(0)"}, cluster=True),
     Mutant("start_before_durable", SCHEDULER + "run.cpp", {
         "context_.registry.when_durable(in_this_phase([this]": "std::invoke(in_this_phase([this]"}, cluster=True),

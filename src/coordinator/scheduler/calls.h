@@ -111,6 +111,15 @@ struct Roots {
   void serialize(auto& archive) { archive(chunks, documents); }
 };
 
+/// What became of a try that had a ticket.
+struct Settled {
+  /// An encoded `Reply`: the request's first. With none, this try has changed nothing, and may be made under `lease`.
+  std::optional<Bytes> answer;
+  Lease lease;
+
+  void serialize(auto& archive) { archive(answer, lease); }
+};
+
 /// Each call names its answer's type.
 namespace call {
 
@@ -225,20 +234,50 @@ struct Queue {
   void serialize(auto& /*archive*/) {}
 };
 
+/// Changes nothing. With a ticket, it gets the answer of an earlier try if one has taken effect.
+struct Recall {
+  using Answer = std::monostate;
+
+  void serialize(auto& /*archive*/) {}
+};
+
+struct Renew {
+  using Answer = Lease;
+  std::optional<Lease> lease;
+
+  void serialize(auto& archive) { archive(lease); }
+};
+
+struct VoidLeases {
+  using Answer = std::monostate;
+  std::string user;
+
+  void serialize(auto& archive) { archive(user); }
+};
+
+struct Apply {
+  using Answer = JsonText;
+  Write write;
+  Lease read_under;  ///< Was issued before `write.expected` was read.
+
+  void serialize(auto& archive) { archive(write, read_under); }
+};
+
 }  // namespace call
 
 struct Request {
   Caller caller;
   std::variant<call::Submit, call::Watch, call::Cancel, call::Resume, call::List, call::Workers, call::Drain,
                call::Limits, call::Count, call::FindRoots, call::Outline, call::Queue, call::Erase, call::Storage,
-               call::ReportStorage>
+               call::ReportStorage, call::Recall, call::Renew, call::VoidLeases, call::Apply>
       call;
+  std::optional<Ticket> ticket;  ///< With one, the reply is `Settled`.
 
-  void serialize(auto& archive) { archive(caller, call); }
+  void serialize(auto& archive) { archive(caller, call, ticket); }
 };
 
 using Reply = std::variant<Problem, std::vector<Receipt>, RunView, RunPage, std::vector<WorkerView>, std::monostate,
-                           UserLimits, Census, Roots, QueueView, uint64_t>;
+                           UserLimits, Census, Roots, QueueView, uint64_t, Settled, Lease, JsonText>;
 
 /// Checks the submission's options, and gives it an inline document. Throws `invalid`.
 NewRun make_new_run(Submission submission);

@@ -71,6 +71,8 @@ double FairQueue::usage(const std::string& user, Instant now) const {
   return account.held + account.average_at(now);
 }
 
+void FairQueue::forget_usage(const std::string& user) { users_[user].average = 0; }
+
 void FairQueue::forget_idle_users(Instant now) {
   std::erase_if(users_, [&](const auto& entry) {
     const User& user = entry.second;

@@ -30,6 +30,7 @@ class FairQueue {
   uint32_t held(const std::string& user) const;
   /// The workers that the user holds, plus a moving average of that. Whoever has least for their share goes next.
   double usage(const std::string& user, Instant now) const;
+  void forget_usage(const std::string& user);
   void forget_idle_users(Instant now);
 
  private:

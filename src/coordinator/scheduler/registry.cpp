@@ -13,7 +13,8 @@ constexpr size_t kMaxExpiredAtOnce = 256;
 
 }  // namespace
 
-Registry::Registry(Host& host, Snapshot snapshot) : host_(host), cluster_(std::move(snapshot.cluster)) {
+Registry::Registry(Host& host, Snapshot snapshot)
+    : host_(host), cluster_(std::move(snapshot.cluster)), ledger_(std::move(snapshot.requests)) {
   for (RunRecord& record : snapshot.runs) insert(std::move(record));
 }
 
@@ -106,6 +107,7 @@ RunRecord& Registry::reopen(RunId id) {
 
 void Registry::expire(const Policy& policy, const std::function<bool(RunId)>& in_use) {
   if (age() - cluster_.age >= to_seconds(kAgeSavedEvery)) edit_cluster().age = age();
+  ledger_.forget(requests_kept_since());
   const double horizon = age() - to_seconds(policy.retention);
   while (!ended_.empty() && changed_.size() < kMaxExpiredAtOnce) {
     const auto [ended_age, id] = *ended_.begin();
@@ -120,7 +122,7 @@ ClusterRecord& Registry::edit_cluster() {
 }
 
 void Registry::flush() {
-  if (committing_ || (changed_.empty() && !cluster_changed_ && waiting_.empty())) return;
+  if (committing_ || (changed_.empty() && !cluster_changed_ && !ledger_.has_changes() && waiting_.empty())) return;
   Changes changes;
   if (std::exchange(cluster_changed_, false)) changes.cluster = cluster_;
   for (const RunId id : std::exchange(changed_, {})) {
@@ -130,6 +132,7 @@ void Registry::flush() {
       changes.erased.push_back(id);
     }
   }
+  ledger_.move_changes_to(changes);
   committing_ = true;
   host_.commit(std::move(changes), [this, actions = std::exchange(waiting_, {})] {
     committing_ = false;

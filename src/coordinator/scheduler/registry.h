@@ -9,6 +9,7 @@
 #include "coordinator/policy.h"
 #include "coordinator/scheduler/calls.h"
 #include "coordinator/scheduler/host.h"
+#include "coordinator/scheduler/ledger.h"
 
 namespace loomsplit::coordinator {
 
@@ -43,6 +44,11 @@ class Registry {
 
   const ClusterRecord& cluster() const { return cluster_; }
   ClusterRecord& edit_cluster();
+  double age() const { return first_age_ + to_seconds(host_.now() - began_); }
+
+  Ledger& ledger() { return ledger_; }
+  /// Older requests may have been forgotten. This follows the saved age, so no successor can take it to be earlier.
+  double requests_kept_since() const { return cluster_.age - to_seconds(kRequestsKeptFor); }
 
   /// Runs `action` once all changes so far are durable, and this scheduler has since been seen to be the elected one.
   void when_durable(std::function<void()> action) { waiting_.push_back(std::move(action)); }
@@ -60,10 +66,10 @@ class Registry {
   };
 
   const RunRecord& insert(RunRecord record);
-  double age() const { return first_age_ + to_seconds(host_.now() - began_); }
 
   Host& host_;
   ClusterRecord cluster_;
+  Ledger ledger_;
   const Instant began_ = host_.now();
   double first_age_ = cluster_.age;
   std::map<RunId, RunRecord> runs_;

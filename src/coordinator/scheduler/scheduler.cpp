@@ -6,7 +6,8 @@
 namespace loomsplit::coordinator {
 
 Scheduler::Scheduler(Host& host, const Policy& policy, uint64_t epoch, Snapshot snapshot)
-    : context_(host, policy, std::move(snapshot)),
+    : leases_(epoch ^ snapshot.nonce, [this] { return context_.registry.age(); }),
+      context_(host, policy, std::move(snapshot)),
       epoch_(epoch),
       admission_(context_, [this](RunId id) -> Run& { return run(id); }) {
   context_.pool.set_drained(context_.registry.cluster().drained);
@@ -109,6 +110,7 @@ void Scheduler::advance() {
     next_tick_ = now + kTick / 2;
     tick();
   }
+  settle_held();
   while (std::exchange(context_.admission_due, false)) admit();
   for (const RunId id : std::exchange(context_.touched, {})) {
     answer_watchers(id);
@@ -125,6 +127,7 @@ void Scheduler::tick() {
     if (now >= watcher.deadline) context_.touched.insert(id);
   }
   context_.queue.forget_idle_users(now);
+  leases_.forget_old();
   context_.registry.expire(context_.policy, [this](RunId id) { return is_in_use(id); });
 }
 

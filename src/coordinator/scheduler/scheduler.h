@@ -7,6 +7,7 @@
 
 #include "coordinator/scheduler/admission.h"
 #include "coordinator/scheduler/calls.h"
+#include "coordinator/scheduler/leases.h"
 
 namespace loomsplit::coordinator {
 
@@ -20,7 +21,7 @@ class Scheduler {
   void receive(ChannelId channel, protocol::ToScheduler message);
   void closed(ChannelId channel);
 
-  /// Calls `respond` later, once what it says is durable and current, unless the scheduler is destroyed first.
+  /// Calls `respond` once what it says is durable and current, unless the scheduler is destroyed first.
   void call(Request request, Respond respond);
 
   /// Acts on all that has happened. Call it at least every `kTick`.
@@ -46,7 +47,16 @@ class Scheduler {
   bool is_in_use(RunId id) const;
   Run& run(RunId id);
 
+  // These are in scheduler_requests.cpp.
+  void settle(Request request, Respond respond);
+  void settle_held();
+  static std::monostate answer(const Caller& caller, const call::Recall& recall);
+  Lease answer(const Caller& caller, const call::Renew& renew);
+  std::monostate answer(const Caller& caller, const call::VoidLeases& call);
+  JsonText answer(const Caller& caller, call::Apply& apply);
+
   // These are in scheduler_calls.cpp.
+  Reply carry_out(Request& request);
   std::vector<Receipt> answer(const Caller& caller, call::Submit& submit);
   RunView answer(const Caller& caller, const call::Watch& watch);
   RunView answer(const Caller& caller, const call::Cancel& cancel);
@@ -72,14 +82,16 @@ class Scheduler {
   RunView view(RunId id);
   void reply(Respond respond, Reply reply);
 
+  Leases leases_;
   Context context_;
   const uint64_t epoch_;
   Admission admission_;
   /// Those at the head of a queue, under way, or not yet at rest. The others are just records.
   std::map<RunId, std::shared_ptr<Run>> runs_;
   std::multimap<RunId, Watcher> watchers_;
-  std::map<std::string, uint64_t> stored_bytes_;  ///< By user, as of the last pass over the store in this term.
-  std::set<std::string> other_builds_;            ///< Those that the log has named.
+  std::vector<std::pair<Request, Respond>> held_;  ///< Tries that wait for the next commit, or for an overtaken client.
+  std::map<std::string, uint64_t> stored_bytes_;   ///< By user, as of the last pass over the store in this term.
+  std::set<std::string> other_builds_;             ///< Those that the log has named.
   Instant next_tick_;
   Instant next_heartbeat_;
 };

@@ -15,19 +15,27 @@ bool may_see(const Caller& caller, const RunRecord& run) { return caller.admin |
 }  // namespace
 
 void Scheduler::call(Request request, Respond respond) {
-  try {
-    const auto* watch = std::get_if<call::Watch>(&request.call);
-    if (watch != nullptr && watch->wait > Duration{}) {
-      visible_run(request.caller, watch->run);
+  if (request.ticket) return settle(std::move(request), std::move(respond));
+  if (const auto* watch = std::get_if<call::Watch>(&request.call); watch != nullptr && watch->wait > Duration{}) {
+    if (const RunRecord* run = context_.registry.find(watch->run); run != nullptr && may_see(request.caller, *run)) {
       context_.touched.insert(watch->run);
       watchers_.emplace(watch->run, Watcher{*watch, context_.now() + watch->wait, std::move(respond)});
       return;
     }
-    reply(respond, std::visit([&](auto& call) -> Reply { return answer(request.caller, call); }, request.call));
+  }
+  Reply outcome = carry_out(request);
+  // A lease of a scheduler that has been replaced is harmless.
+  if (std::holds_alternative<Lease>(outcome)) return respond(std::move(outcome));
+  // Even "no such run" would be false from one.
+  reply(std::move(respond), std::move(outcome));
+}
+
+Reply Scheduler::carry_out(Request& request) {
+  try {
+    return std::visit([&](auto& call) -> Reply { return answer(request.caller, call); }, request.call);
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::internal) throw;
-    // Even "no such run" would be false from a scheduler that has been replaced.
-    reply(std::move(respond), Problem{error.kind(), error.what()});
+    return Problem{error.kind(), error.what()};
   }
 }
 
@@ -210,7 +218,7 @@ std::monostate Scheduler::answer(const Caller& caller, const call::Drain& drain)
             "the whole machine {} is drained: undrain that", worker.hello.machine);
     names.erase(id);
   }
-  if (!known) fail(ErrorKind::not_found, "there is no worker or machine '{}'", drain.name);
+  if (!known) fail(ErrorKind::not_found, "there is no worker or machine '{:.256}'", drain.name);
   if (drain.drained) {
     names.insert(drain.name);
   } else {

@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "coordinator/records.h"
 #include "coordinator/scheduler/layout.h"
+#include "coordinator/ticket.h"
 #include "protocol/common.h"
 #include "runtime/records.h"
 
@@ -187,20 +188,39 @@ struct ClusterRecord {
   void serialize(auto& archive) { archive(next_run, drained, limits, age); }
 };
 
+/// A changing request that has been answered.
+struct RequestRecord {
+  RequestId id{};
+  std::string user;
+  double age = 0;  ///< The cluster's age from which it is kept for `kRequestsKeptFor`.
+  RunId run = 0;   ///< The run that it named, if any.
+  Bytes answer;    ///< An encoded `Reply`.
+
+  void serialize(auto& archive) { archive(id, user, age, run, answer); }
+};
+
 /// All that a new scheduler starts from.
 struct Snapshot {
   ClusterRecord cluster;
   std::vector<RunRecord> runs;
+  std::vector<RequestRecord> requests;
+  uint64_t nonce = 0;  ///< Tells apart schedulers of one epoch, as after a restart within a term, or a restore.
 };
 
-/// Applied in this order. Each may become durable before the later ones do.
+constexpr size_t kMaxRequestsInCommit = 128;
+
+/// `cluster`, `requests`, `writes` and the changes to the runs that those requests name become durable at once. Other
+/// runs may be written before that, and erased after it.
 struct Changes {
   std::optional<ClusterRecord> cluster;
   std::vector<RunRecord> runs;
   std::vector<RunId> erased;
+  std::vector<RequestRecord> requests;
+  std::map<Bytes, std::optional<Bytes>> writes;  ///< The API's keys. One with no value is erased.
+  std::vector<RequestId> forgotten;
 };
 
-/// For `RunRecord`, `ClusterRecord`, `RunDetail` and `std::vector<LogEntry>`. The first byte is the format's version.
+/// For the records above, `RunDetail` and `std::vector<LogEntry>`. The first byte is the format's version.
 template <class T>
 Bytes to_stored(const T& value);
 template <class T>

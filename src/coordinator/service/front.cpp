@@ -3,6 +3,7 @@
 #include "coordinator/service/documents.h"
 #include "coordinator/service/json.h"
 #include "coordinator/service/metrics.h"
+#include "store/digest.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -10,20 +11,19 @@ namespace {
 constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 /// Less than clients wait for a coordinator. They ask again if it wasn't enough.
 constexpr Duration kLogSettlingTime = std::chrono::seconds(2);
-constexpr size_t kRandomKeyBytes = 16;
 
 Duration capped(Duration wait) { return std::clamp<Duration>(wait, {}, kMaxWait); }
 
 }  // namespace
 
-std::vector<Receipt> Front::submit_batch(const Caller& caller, std::vector<Submission> submissions) {
+std::vector<Receipt> Front::submit_batch(const Change& change, std::vector<Submission> submissions) {
   require(submissions.size() <= kMaxBatch, "a batch may have at most {} runs, not {}", kMaxBatch, submissions.size());
   janitor_.check_room_in_etcd();
   std::vector<Receipt> receipts(submissions.size());
   call::Submit submit;
   for (size_t i = 0; i < submissions.size(); ++i) {
-    // The router repeats a call whose answer is lost.
-    if (submissions[i].key.empty()) submissions[i].key = net::random_bytes(kRandomKeyBytes);
+    // In a long commit, runs can become durable before the record of their request does.
+    if (submissions[i].key.empty()) submissions[i].key = fmt::format("{:.32}/{}", store::to_hex(change.ticket.id), i);
     try {
       submit.runs.push_back(make_new_run(std::move(submissions[i])));
     } catch (const Error& error) {
@@ -31,12 +31,18 @@ std::vector<Receipt> Front::submit_batch(const Caller& caller, std::vector<Submi
     }
   }
   store_large_documents(store_, submit.runs);
-  const std::vector<Receipt> answers = router_.call(caller, std::move(submit));
+  const std::vector<Receipt> answers = router_.change(change, std::move(submit));
   auto answer = answers.begin();
   for (Receipt& receipt : receipts) {
     if (!receipt.problem) receipt = *answer++;
   }
   return receipts;
+}
+
+std::optional<std::vector<Receipt>> Front::earlier_receipts(const Change& change) {
+  std::optional<std::vector<Receipt>> receipts = router_.recall<call::Submit>(change);
+  // The scheduler sees no run of a request whose options are wrong.
+  return receipts && !receipts->empty() ? receipts : std::nullopt;
 }
 
 RunView Front::with_report(RunView view) {
@@ -95,15 +101,15 @@ store::Blob Front::timeline(const Caller& caller, RunId run) {
   return std::move(detail.timeline);
 }
 
-JsonText Front::cancel(const Caller& caller, RunId run) {
-  return status_json(with_report(router_.call(caller, call::Cancel{run})));
+JsonText Front::cancel(const Change& change, RunId run) {
+  return status_json(with_report(router_.change(change, call::Cancel{run})));
 }
 
-JsonText Front::resume(const Caller& caller, RunId run, std::optional<double> time_limit) {
-  return status_json(with_report(router_.call(caller, call::Resume{run, time_limit})));
+JsonText Front::resume(const Change& change, RunId run, std::optional<double> time_limit) {
+  return status_json(with_report(router_.change(change, call::Resume{run, time_limit})));
 }
 
-void Front::erase(const Caller& caller, RunId run) { router_.call(caller, call::Erase{run}); }
+void Front::erase(const Change& change, RunId run) { router_.change(change, call::Erase{run}); }
 
 JsonText Front::list(const Caller& caller, const RunQuery& query) {
   return to_json(router_.call(caller, call::List{query}));
@@ -111,12 +117,12 @@ JsonText Front::list(const Caller& caller, const RunQuery& query) {
 
 JsonText Front::workers(const Caller& caller) { return to_json(router_.call(caller, call::Workers{})); }
 
-void Front::set_drained(const Caller& caller, const std::string& name, bool drained) {
-  router_.call(caller, call::Drain{name, drained});
+void Front::set_drained(const Change& change, const std::string& name, bool drained) {
+  router_.change(change, call::Drain{name, drained});
 }
 
-void Front::set_limits(const Caller& caller, const std::string& user, const UserLimits& limits) {
-  router_.call(caller, call::Limits{user, limits});
+UserLimits Front::set_limits(const Change& change, const std::string& user, const UserLimits& limits) {
+  return router_.change(change, call::Limits{user, limits});
 }
 
 UserLimits Front::limits(const Caller& caller, const std::string& user) {
@@ -128,6 +134,16 @@ uint64_t Front::stored_bytes(const Caller& caller, const std::string& user) {
 }
 
 void Front::check_quota(const Caller& caller, uint64_t more) { router_.call(caller, call::Storage{caller.user, more}); }
+
+JsonText Front::write(const Change& change, const std::function<Write()>& prepare) {
+  if (std::optional<JsonText> answer = router_.recall<call::Apply>(change)) return *std::move(answer);
+  const Lease before_reading = renew(std::nullopt);
+  return router_.change(change, call::Apply{prepare(), before_reading});
+}
+
+Lease Front::renew(const std::optional<Lease>& lease) { return router_.call({}, call::Renew{lease}); }
+
+void Front::void_leases(const std::string& user) { router_.call({}, call::VoidLeases{user}); }
 
 std::string Front::metrics() {
   try {

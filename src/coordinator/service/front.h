@@ -12,7 +12,8 @@ class Front : public RunService {
   Front(Router& router, state::Etcd& etcd, store::Client& store, const Janitor& janitor)
       : router_(router), etcd_(etcd), store_(store), janitor_(janitor) {}
 
-  std::vector<Receipt> submit_batch(const Caller& caller, std::vector<Submission> submissions) override;
+  std::vector<Receipt> submit_batch(const Change& change, std::vector<Submission> submissions) override;
+  std::optional<std::vector<Receipt>> earlier_receipts(const Change& change) override;
   JsonText status(const Caller& caller, RunId run, Duration wait) override;
   JsonText report(const Caller& caller, RunId run) override;
   JsonText partition(const Caller& caller, RunId run) override;
@@ -20,16 +21,19 @@ class Front : public RunService {
   NamedArrays outputs(const Caller& caller, RunId run) override;
   LogPage logged(const Caller& caller, RunId run, uint64_t from, Duration wait) override;
   store::Blob timeline(const Caller& caller, RunId run) override;
-  JsonText cancel(const Caller& caller, RunId run) override;
-  JsonText resume(const Caller& caller, RunId run, std::optional<double> time_limit) override;
-  void erase(const Caller& caller, RunId run) override;
+  JsonText cancel(const Change& change, RunId run) override;
+  JsonText resume(const Change& change, RunId run, std::optional<double> time_limit) override;
+  void erase(const Change& change, RunId run) override;
   JsonText list(const Caller& caller, const RunQuery& query) override;
   JsonText workers(const Caller& caller) override;
-  void set_drained(const Caller& caller, const std::string& name, bool drained) override;
-  void set_limits(const Caller& caller, const std::string& user, const UserLimits& limits) override;
+  void set_drained(const Change& change, const std::string& name, bool drained) override;
+  UserLimits set_limits(const Change& change, const std::string& user, const UserLimits& limits) override;
   UserLimits limits(const Caller& caller, const std::string& user) override;
   uint64_t stored_bytes(const Caller& caller, const std::string& user) override;
   void check_quota(const Caller& caller, uint64_t more) override;
+  JsonText write(const Change& change, const std::function<Write()>& prepare) override;
+  Lease renew(const std::optional<Lease>& lease) override;
+  void void_leases(const std::string& user) override;
   std::string metrics() override;
   Health health() override;
 

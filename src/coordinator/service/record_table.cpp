@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <random>
+#include <span>
 
 #include "base/parallel.h"
 #include "base/sleep.h"
 #include "net/credentials.h"
+#include "store/digest.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -17,6 +19,7 @@ using state::Operation;
 const Bytes kSequenceKey = "scheduler/sequence";
 const Bytes kClusterKey = "scheduler/cluster";
 const Bytes kRunsPrefix = "scheduler/runs/";
+const Bytes kRequestsPrefix = "scheduler/requests/";
 
 /// A member that has stalled shouldn't hold a write for longer than the others take to replace it.
 constexpr Duration kTryFor = std::chrono::seconds(2);
@@ -30,6 +33,37 @@ constexpr size_t kMaxBatchBytes = state::max_transaction_bytes / 8;
 constexpr RunId kLongestLeap = 1'000'000'000'000;
 
 Bytes key_of(RunId run) { return fmt::format("{}{:020}", kRunsPrefix, run); }
+Bytes key_of(const RequestId& request) { return kRequestsPrefix + store::to_hex(request); }
+
+static_assert(kMaxRequestsInCommit * (1 + kMaxKeysInWrite) + 2 <= state::max_transaction_operations);
+
+size_t bytes_of(const Operation& operation) { return operation.key.size() + operation.value.size(); }
+
+/// The operations of a commit, by when they may become durable.
+struct Steps {
+  std::vector<Operation> before, at_once, after;
+};
+
+Steps steps_of(const Changes& changes) {
+  Steps steps;
+  std::set<RunId> named;
+  if (changes.cluster) steps.at_once.push_back(Operation::put(kClusterKey, to_stored(*changes.cluster)));
+  for (const RequestRecord& request : changes.requests) {
+    steps.at_once.push_back(Operation::put(key_of(request.id), to_stored(request)));
+    named.insert(request.run);
+  }
+  for (const auto& [key, value] : changes.writes) {
+    steps.at_once.push_back(value ? Operation::put(key, *value) : Operation::erase(key));
+  }
+  for (const RunRecord& run : changes.runs) {
+    (named.contains(run.id) ? steps.at_once : steps.before).push_back(Operation::put(key_of(run.id), to_stored(run)));
+  }
+  for (const RunId run : changes.erased) {
+    (named.contains(run) ? steps.at_once : steps.after).push_back(Operation::erase(key_of(run)));
+  }
+  for (const RequestId& request : changes.forgotten) steps.after.push_back(Operation::erase(key_of(request)));
+  return steps;
+}
 
 [[noreturn]] void deposed() { fail(ErrorKind::unavailable, "this coordinator is no longer the scheduler"); }
 
@@ -65,6 +99,9 @@ Snapshot RecordTable::open() {
     snapshot.cluster = from_stored<ClusterRecord>(cluster->value);
   }
   snapshot.runs = read_runs();
+  snapshot.requests = read_requests();
+  std::random_device random;
+  snapshot.nonce = std::uniform_int_distribution<uint64_t>()(random);
   if (sequence) skip_ids(snapshot);
   return snapshot;
 }
@@ -92,21 +129,38 @@ std::vector<RunRecord> RecordTable::read_runs() {
   }
 }
 
+std::vector<RequestRecord> RecordTable::read_requests() {
+  constexpr size_t kFirstDigits = 16;
+  std::vector<std::vector<state::Entry>> shards(kFirstDigits);
+  parallel_for(shards.size(), kPagesAtOnce, [&](size_t digit) {
+    const auto keys = state::KeyRange::with_prefix(fmt::format("{}{:x}", kRequestsPrefix, digit));
+    shards[digit] = persist([&] { return etcd_.range(keys); });
+  });
+  std::vector<RequestRecord> requests;
+  for (const std::vector<state::Entry>& shard : shards) {
+    for (const state::Entry& entry : shard) requests.push_back(from_stored<RequestRecord>(entry.value));
+  }
+  return requests;
+}
+
 void RecordTable::commit(const Changes& changes) {
-  if (!changes.cluster && changes.runs.empty() && changes.erased.empty()) return confirm_fence();
+  Steps steps = steps_of(changes);
   std::vector<Operation> batch;
   size_t bytes = 0;
-  const auto add = [&](Operation operation) {
-    if (batch.size() + 1 == state::max_transaction_operations || bytes > kMaxBatchBytes) {
+  const auto add_together = [&](std::span<Operation> operations) {
+    if (batch.size() + operations.size() >= state::max_transaction_operations || bytes > kMaxBatchBytes) {
       write(std::exchange(batch, {}));
       bytes = 0;
     }
-    bytes += operation.key.size() + operation.value.size();
-    batch.push_back(std::move(operation));
+    for (Operation& operation : operations) {
+      bytes += bytes_of(operation);
+      batch.push_back(std::move(operation));
+    }
   };
-  if (changes.cluster) add(Operation::put(kClusterKey, to_stored(*changes.cluster)));
-  for (const RunRecord& run : changes.runs) add(Operation::put(key_of(run.id), to_stored(run)));
-  for (const RunId run : changes.erased) add(Operation::erase(key_of(run)));
+  for (Operation& operation : steps.before) add_together({&operation, 1});
+  if (!steps.at_once.empty()) add_together(steps.at_once);
+  for (Operation& operation : steps.after) add_together({&operation, 1});
+  if (batch.empty()) return confirm_fence();
   write(std::move(batch));
 }
 

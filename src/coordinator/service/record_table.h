@@ -25,6 +25,7 @@ class RecordTable {
 
  private:
   std::vector<RunRecord> read_runs();
+  std::vector<RequestRecord> read_requests();
   void write(std::vector<state::Operation> operations);
   void confirm_fence();
   template <class Action>

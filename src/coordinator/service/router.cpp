@@ -2,8 +2,6 @@
 
 #include <thread>
 
-#include "base/requester.h"
-
 namespace loomsplit::coordinator {
 namespace {
 
@@ -28,19 +26,37 @@ Reply ask_here(Driver& driver, Request request, Instant deadline) {
   }
 }
 
+Reply unless_problem(Reply reply) {
+  if (const auto* problem = std::get_if<Problem>(&reply)) throw Error(problem->kind, problem->message);
+  return reply;
+}
+
 }  // namespace
 
-Reply Router::route(Request request, Duration timeout) {
+Reply Router::settle(const Change& change, Request request) {
+  for (const Instant give_up = Clock::now() + kCallTimeout; Clock::now() < give_up;) {
+    const auto [answer, lease] = std::get<Settled>(route(request, give_up - Clock::now()));
+    if (answer) {
+      change.on_answer(lease);
+      return unless_problem(decode_reply(*answer));
+    }
+    change.before_retry(lease);
+    request.ticket->lease = lease;
+  }
+  fail(ErrorKind::unavailable, "the scheduler honours none of the leases that it gives");
+}
+
+Reply Router::route(Request& request, Duration timeout) {
   const Instant wait_until = Clock::now() + wait_of(request);
   Instant give_up = wait_until + timeout;
   while (true) {
-    Requester::expect_present();
     Reply reply;
     try {
       reply = ask(request, give_up);
     } catch (const Error& error) {
       give_up = std::min(give_up, Clock::now() + timeout);
       if (error.kind() != ErrorKind::unavailable || Clock::now() + 2 * kRetryAfter >= give_up) throw;
+      if (request.ticket) request.ticket->note_no_answer();
       std::this_thread::sleep_for(kRetryAfter);
       // Whatever wait is left must fit in the time that is left, with room for the answer.
       if (auto* watch = std::get_if<call::Watch>(&request.call)) {
@@ -48,8 +64,7 @@ Reply Router::route(Request request, Duration timeout) {
       }
       continue;
     }
-    if (const auto* problem = std::get_if<Problem>(&reply)) throw Error(problem->kind, problem->message);
-    return reply;
+    return unless_problem(std::move(reply));
   }
 }
 

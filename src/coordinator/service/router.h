@@ -19,14 +19,31 @@ class Router {
   /// The call may be made more than once. Throws the scheduler's error, or `unavailable`.
   template <class Call>
   typename Call::Answer call(const Caller& caller, Call call, Duration timeout = kCallTimeout) {
-    return std::get<typename Call::Answer>(route({caller, std::move(call)}, timeout));
+    Request request{caller, std::move(call)};
+    return std::get<typename Call::Answer>(route(request, timeout));
+  }
+
+  /// The same for a call that changes something, which takes effect at most once.
+  template <class Call>
+  typename Call::Answer change(const Change& change, Call call) {
+    return std::get<typename Call::Answer>(settle(change, {change.caller, std::move(call), change.ticket}));
+  }
+
+  /// For a repeated request, gives the answer of an earlier try that took effect. If there is none, none ever will.
+  template <class Call>
+  std::optional<typename Call::Answer> recall(const Change& change) {
+    if (!change.ticket.first_lease) return std::nullopt;
+    Reply reply = settle(change, {change.caller, call::Recall{}, change.ticket});
+    auto* answer = std::get_if<typename Call::Answer>(&reply);
+    return answer ? std::optional(std::move(*answer)) : std::nullopt;
   }
 
   bool elected() const { return driver_.elected(); }
   std::optional<state::Leader> leader() const { return election_.leader(); }
 
  private:
-  Reply route(Request request, Duration timeout);
+  Reply settle(const Change& change, Request request);
+  Reply route(Request& request, Duration timeout);
   Reply ask(const Request& request, Instant deadline);
   std::shared_ptr<net::RpcClient> client_for(const state::Leader& leader);
 

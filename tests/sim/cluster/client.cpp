@@ -15,22 +15,19 @@ Client::Client(Stage& stage, size_t job, std::string user, Duration start)
 }
 
 void Client::act() {
-  // A scheduler that has been replaced may not know it yet, and still gets calls.
-  std::vector<Term*> terms;
-  std::ranges::copy_if(stage_.terms, std::back_inserter(terms), &Term::alive);
-  if (terms.empty()) return stage_.world.after(500ms, [this] { act(); });
-  stage_.random.among(terms)->call(next_request(), [this](std::optional<Reply> reply) {
-    if (reply && !stage_.random.chance(0.05)) {
-      hear(*reply);
-    } else if (run_ == 0) {
-      stage_.coverage.note(Feature::submitted_again);
-    }
+  Request request = next_request();
+  const bool resumes = std::holds_alternative<call::Resume>(request.call);
+  const auto carry_on = [this, resumes](const std::optional<Reply>& reply) {
+    if (resumes) may_be_cancelled_ = false;
+    if (reply) hear(*reply);
     if (!done_) stage_.world.after(stage_.world.delay(500ms), [this] { act(); });
-  });
+  };
+  if (std::holds_alternative<call::Watch>(request.call)) return courier_.read(std::move(request), carry_on);
+  courier_.change(std::move(request), /*impatience=*/0, carry_on);
 }
 
 Request Client::next_request() {
-  if (run_ == 0) return {{user_}, call::Submit{{upload()}}};
+  if (run_ == 0) return {{user_}, call::Submit{}};
   if (last_ && last_->resumable && !may_be_resumed_ && stage_.random.chance(0.3)) {
     may_be_resumed_ = true;
     return {{user_}, call::Resume{run_, 1e6}};
@@ -42,7 +39,9 @@ Request Client::next_request() {
   return {{user_}, call::Watch{run_, stage_.random.among<Duration>({0s, 2s})}};
 }
 
-NewRun Client::upload() {
+void Client::upload(Request& request) {
+  auto* submit = std::get_if<call::Submit>(&request.call);
+  if (submit == nullptr) return;
   const Job& job = stage_.jobs[number_];
   Submission submission{stage_.store.put(save_graph(job.program.graph)), {}, job.options, std::to_string(number_)};
   for (const auto& [name, array] : job.program.inputs) {
@@ -50,7 +49,7 @@ NewRun Client::upload() {
   }
   NewRun run = make_new_run(std::move(submission));
   if (stage_.random.chance(0.3)) run.detail = Document::whole(stage_.store.put(run.detail.text));
-  return run;
+  submit->runs = {std::move(run)};
 }
 
 void Client::hear(const Reply& reply) {

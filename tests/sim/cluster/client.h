@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/cluster/term.h"
+#include "sim/cluster/courier.h"
 
 namespace loomsplit::sim::cluster {
 
@@ -18,12 +18,13 @@ class Client {
  private:
   void act();
   coordinator::Request next_request();
-  coordinator::NewRun upload();
+  void upload(coordinator::Request& request);
   void hear(const coordinator::Reply& reply);
   void check(const coordinator::RunView& view);
   void check_log(std::vector<coordinator::LogEntry> entries, bool complete);
 
   Stage& stage_;
+  Courier courier_{stage_, [this](coordinator::Request& request) { upload(request); }};
   const size_t number_;
   const std::string user_;
   coordinator::RunId run_ = 0;

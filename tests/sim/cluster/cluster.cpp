@@ -43,7 +43,13 @@ void Cluster::submit(Job job, Duration delay) {
   clients_.push_back(std::make_unique<Client>(stage_, stage_.jobs.size() - 1, user, delay));
 }
 
-bool Cluster::done() const { return std::ranges::all_of(clients_, &Client::done); }
+void Cluster::add_scribe(uint64_t writes) {
+  scribes_.push_back(std::make_unique<Scribe>(stage_, fmt::format("key{}", scribes_.size()), writes));
+}
+
+bool Cluster::done() const {
+  return std::ranges::all_of(clients_, &Client::done) && std::ranges::all_of(scribes_, &Scribe::done);
+}
 
 void Cluster::collect() {
   const auto sweep = [this, began = stage_.world.now()](std::optional<Reply> reply) {

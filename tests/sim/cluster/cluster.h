@@ -2,6 +2,7 @@
 
 #include "sim/cluster/client.h"
 #include "sim/cluster/node.h"
+#include "sim/cluster/scribe.h"
 
 namespace loomsplit::sim::cluster {
 
@@ -11,6 +12,7 @@ class Cluster {
   Cluster(Stage& stage, int workers);
 
   void submit(Job job, Duration delay);
+  void add_scribe(uint64_t writes);
   bool done() const;
   /// For a cluster that has been left in peace since it was done.
   void check_at_rest();
@@ -33,6 +35,7 @@ class Cluster {
   std::vector<std::unique_ptr<Node>> nodes_;
   std::vector<std::unique_ptr<Term>> terms_;
   std::vector<std::unique_ptr<Client>> clients_;
+  std::vector<std::unique_ptr<Scribe>> scribes_;
 };
 
 }  // namespace loomsplit::sim::cluster

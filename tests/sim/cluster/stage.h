@@ -14,10 +14,18 @@ class Term;
 using Party = int;
 constexpr Party kCoordinators = -1;
 
+/// One of the API's keys, which a scribe writes.
+struct Register {
+  std::set<uint64_t> values;  ///< All that it has had.
+  uint64_t acknowledged = 0;
+};
+
 struct Etcd {
   uint64_t fence = 0;  ///< Only the term with this epoch can write.
   coordinator::ClusterRecord cluster;
   std::map<coordinator::RunId, coordinator::RunRecord> runs;
+  std::map<coordinator::RequestId, coordinator::RequestRecord> requests;
+  std::map<Bytes, Register> registers;
   Duration latency = 4ms;
 };
 
@@ -37,6 +45,8 @@ struct Stage {
   Etcd etcd;
   double round_trip_us = 200;  ///< Between machines, as workers report it.
   std::multiset<std::pair<Party, Party>> cuts;
+  bool requests_stray = false;
+  uint64_t requests = 0;  ///< Numbers them.
   std::vector<Job> jobs;
   std::vector<Node*> nodes;                        ///< Each worker's latest process.
   std::vector<Term*> terms;                        ///< Oldest first.

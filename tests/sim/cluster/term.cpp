@@ -8,11 +8,25 @@ namespace loomsplit::sim::cluster {
 
 using namespace coordinator;
 
+namespace {
+
+/// What a long commit may have written before the transaction that holds its requests.
+Changes first_part_of(Changes changes, Random& random) {
+  for (const RequestRecord& request : changes.requests) {
+    std::erase_if(changes.runs, [&](const RunRecord& run) { return run.id == request.run; });
+  }
+  changes.runs.resize(random.below(changes.runs.size() + 1));
+  return {.runs = std::move(changes.runs)};
+}
+
+}  // namespace
+
 Term::Term(Stage& stage, const Policy& policy)
     : stage_(stage), epoch_(++stage.etcd.fence), clock_error_(stage.random.between(0, 1000)) {
   stage.write(fmt::format("term {} begins", epoch_));
   Snapshot snapshot{.cluster = stage.etcd.cluster};
   for (const auto& [id, record] : stage.etcd.runs) snapshot.runs.push_back(record);
+  for (const auto& [id, record] : stage.etcd.requests) snapshot.requests.push_back(record);
   scheduler_.emplace(static_cast<Host&>(*this), policy, epoch_, std::move(snapshot));
   stage.terms.push_back(this);
   tick();
@@ -95,7 +109,7 @@ void Term::commit(Changes changes, Action done) {
       return post([this] { end(/*closes_connections=*/true); });
     }
     if (after_doomed_commit_ && !changes.runs.empty()) {
-      changes.runs.resize(stage_.random.below(changes.runs.size() + 1));
+      if (stage_.random.chance(0.5)) changes = first_part_of(std::move(changes), stage_.random);
       stage_.coverage.note(changes.runs.empty() ? Feature::failed_write : Feature::unseen_write);
       apply(changes);
       end(/*closes_connections=*/true);
@@ -109,6 +123,15 @@ void Term::commit(Changes changes, Action done) {
 void Term::apply(const Changes& changes) {
   expect(changes.erased.empty(), "lost: a record is erased within its retention");
   if (changes.cluster) stage_.etcd.cluster = *changes.cluster;
+  for (const RequestRecord& record : changes.requests) stage_.etcd.requests[record.id] = record;
+  for (const RequestId& id : changes.forgotten) stage_.etcd.requests.erase(id);
+  for (const auto& [key, value] : changes.writes) {
+    Register& written = stage_.etcd.registers[key];
+    const uint64_t number = std::stoul(value.value());
+    expect(written.values.insert(number).second, "once: write {} of {} takes effect twice", number, key);
+    expect(number > written.acknowledged, "late: write {} of {} takes effect after write {} was acknowledged", number,
+           key, written.acknowledged);
+  }
   for (const RunRecord& record : changes.runs) {
     audit_write(stage_, record);
     stage_.etcd.runs[record.id] = from_stored<RunRecord>(to_stored(record));

@@ -62,6 +62,8 @@ class Trial {
       Job job = random_.chance(0.15) ? timed_job(random_) : random_job(random_);
       cluster.submit(std::move(job), up_to(4s));
     }
+    stage_.requests_stray = true;
+    for (int64_t scribes = random_.between(0, 3); scribes > 0; --scribes) cluster.add_scribe(random_.between(1, 20));
     if (seed_ % 50 == 0) cluster.submit(solves_job(), 0s);
     for (int64_t faults = random_.between(1, 12); faults > 0; --faults) {
       pass(up_to(random_.among<Duration>({10ms, 1s, 5s})));

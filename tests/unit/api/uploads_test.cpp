@@ -25,6 +25,18 @@ class UploadsTest : public testing::Test {
     return UserChunks(store, etcd).missing(user, claim).empty();
   }
 
+  Json apply(const coordinator::Write& write) {
+    for (const auto& [key, value] : write.values) {
+      etcd.commit({.then = {value ? state::Operation::put(key, *value) : state::Operation::erase(key)}});
+    }
+    return parse_object(write.answer);
+  }
+
+  Json add(Uploads& to, const std::string& user, const coordinator::StoredArray& array, const std::string& name,
+           std::optional<double> keep_seconds) {
+    return apply(to.addition(user, array, name, keep_seconds));
+  }
+
   void collect() {
     store::Maintenance(store).run([&] {
       std::vector<store::ChunkRef> live;
@@ -57,7 +69,7 @@ TEST_F(UploadsTest, SendingChunksAddsNothingToEtcdAndAnUploadsOwnerIsRemembered)
   const size_t keys = etcd.count(state::KeyRange::with_prefix(""));
   send("grace", "efgh");
   EXPECT_EQ(etcd.count(state::KeyRange::with_prefix("")), keys);
-  uploads.add("ada", array, "", {});
+  add(uploads, "ada", array, "", {});
   collect();
   EXPECT_TRUE(may_name("ada", array));
   EXPECT_THAT(uploads.live_chunks(), testing::ElementsAre(testing::Key("ada")));
@@ -118,29 +130,29 @@ TEST_F(UploadsTest, AChunkThatIsGoneIsNotRememberedAsThere) {
 
 TEST_F(UploadsTest, ACrowdedEtcdTakesNoNewArray) {
   const auto old = send("ada", "abcd"), fresh = send("ada", "efgh");
-  const std::string id = uploads.add("ada", old, "", {}).at("id");
+  const std::string id = add(uploads, "ada", old, "", {}).at("id");
   Uploads crowded(store, etcd, std::chrono::hours(1), /*max_etcd_bytes=*/1);
-  EXPECT_THAT([&] { crowded.add("ada", fresh, "", {}); },
+  EXPECT_THAT([&] { add(crowded, "ada", fresh, "", {}); },
               testing::Throws<Error>(testing::Property(&Error::kind, ErrorKind::refused)));
-  EXPECT_EQ(crowded.add("ada", old, "", {}).at("id"), id);
-  crowded.remove("ada", id);
+  EXPECT_EQ(add(crowded, "ada", old, "", {}).at("id"), id);
+  apply(Uploads::removal("ada", id));
   EXPECT_TRUE(crowded.list("ada").empty());
 }
 
 TEST_F(UploadsTest, AnArraySurvivesCollectionUntilItsLastOwnerDeletesIt) {
   const auto array = send("ada", "abcd");
-  const std::string id = uploads.add("ada", array, "", {}).at("id");
-  uploads.add("grace", send("grace", "abcd"), "", {});
-  uploads.remove("ada", id);
+  const std::string id = add(uploads, "ada", array, "", {}).at("id");
+  add(uploads, "grace", send("grace", "abcd"), "", {});
+  apply(Uploads::removal("ada", id));
   collect();
   EXPECT_EQ(store.read(Uploads(store, etcd, {}).get("grace", id).blob), "abcd");
-  uploads.remove("grace", id);
+  apply(Uploads::removal("grace", id));
   collect();
   EXPECT_THROW(store.read(array.blob), Error);
 }
 
 TEST_F(UploadsTest, AWrongDateEndsNoArray) {
-  const std::string id = uploads.add("ada", send("ada", "abcd"), "", {}).at("id"), key = "api/arrays/ada/" + id;
+  const std::string id = add(uploads, "ada", send("ada", "abcd"), "", {}).at("id"), key = "api/arrays/ada/" + id;
   Json record = decode_record(etcd.get(key).value().value);
   record["expires_at"] = 3600.0;  // As a coordinator would write it whose clock says 1970.
   etcd.put(key, encode_record(record));
@@ -150,7 +162,7 @@ TEST_F(UploadsTest, AWrongDateEndsNoArray) {
 
 TEST_F(UploadsTest, AnExpiredArrayIsHiddenAtOnceAndCollectedADayLater) {
   const auto array = send("ada", "abcd");
-  const std::string key = "api/arrays/ada/" + uploads.add("ada", array, "", 1e-6).at("id").get<std::string>();
+  const std::string key = "api/arrays/ada/" + add(uploads, "ada", array, "", 1e-6).at("id").get<std::string>();
   collect();
   EXPECT_TRUE(uploads.list("ada").empty());
   EXPECT_EQ(store.read(array.blob), "abcd");

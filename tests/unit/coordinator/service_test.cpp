@@ -35,6 +35,22 @@ TEST_F(Records, KeepMoreChangesThanOneTransactionHolds) {
   EXPECT_THAT(snapshot.cluster.drained, ElementsAre("m0"));
 }
 
+TEST_F(Records, OfRequestsAreWrittenAtOnceWithTheirEffects) {
+  RecordTable table = new_term();
+  table.open();
+  const RequestRecord request{.id = random_request_id(), .run = 1};
+  Changes changes{.cluster = ClusterRecord{}, .requests = {request}, .writes = {{"api/key", "value"}}};
+  for (RunId id = 1; id <= state::max_transaction_operations - 1; ++id) changes.runs.push_back({.id = id});
+  table.commit(changes);
+  for (const char* prefix : {"scheduler/cluster", "scheduler/requests/", "scheduler/runs/", "api/key"}) {
+    EXPECT_EQ(etcd.range(state::KeyRange::with_prefix(prefix), 1).at(0).modified, etcd.revision()) << prefix;
+  }
+  RecordTable next = new_term();
+  EXPECT_EQ(next.open().requests.at(0).id, request.id);
+  next.commit({.forgotten = {request.id}});
+  EXPECT_THAT(new_term().open().requests, IsEmpty());
+}
+
 TEST_F(Records, AreAllReadHoweverFarApartTheirIdsAre) {
   const std::vector<RunId> ids{7, 1006, 1007, 64'006, 64'007, 5'000'000'000};
   RecordTable table = new_term();
@@ -109,14 +125,14 @@ TEST_F(Service, AnyCoordinatorAnswersAndASuccessorKnowsEverything) {
   Submission bad = submission(*second, 0, "bad");
   bad.options.workers = 0;
   const std::vector<Receipt> receipts =
-      runs.submit_batch(ann, {submission(*second, 100, "large"), bad, submission(*second, 200, "larger")});
+      runs.submit_batch({ann}, {submission(*second, 100, "large"), bad, submission(*second, 200, "larger")});
   EXPECT_EQ(receipts[1].problem->kind, ErrorKind::invalid);
-  EXPECT_EQ(json::parse(runs.cancel(ann, receipts[0].run))["state"], "cancelled");
+  EXPECT_EQ(json::parse(runs.cancel({ann}, receipts[0].run))["state"], "cancelled");
   EXPECT_EQ(kind_thrown([&] { runs.status({"bob"}, receipts[0].run, {}); }), ErrorKind::not_found);
   EXPECT_THAT(first->runs().metrics(), HasSubstr("loomsplit_runs_submitted_total 2"));
 
   first.reset();
-  EXPECT_EQ(runs.submit(ann, submission(*second, 200, "larger")), receipts[2].run);
+  EXPECT_EQ(runs.submit({ann}, submission(*second, 200, "larger")), receipts[2].run);
   EXPECT_TRUE(runs.health().elected);
   EXPECT_EQ(kind_thrown([&] { runs.outputs(ann, receipts[0].run); }), ErrorKind::run_failed);
   EXPECT_TRUE(runs.logged(ann, receipts[0].run, 0, {}).complete);
@@ -129,18 +145,18 @@ TEST_F(Service, ADeletionMayBeRepeatedAlsoAtASuccessor) {
   auto first = start("a");
   const auto second = start("b");
   RunService& runs = second->runs();
-  const RunId run = runs.submit(ann, submission(*second, 0, ""));
-  runs.cancel(ann, run);
-  runs.erase(ann, run);
-  EXPECT_NO_THROW(runs.erase(ann, run));
+  const RunId run = runs.submit({ann}, submission(*second, 0, ""));
+  runs.cancel({ann}, run);
+  runs.erase({ann}, run);
+  EXPECT_NO_THROW(runs.erase({ann}, run));
   first.reset();
-  EXPECT_NO_THROW(runs.erase(ann, run));
+  EXPECT_NO_THROW(runs.erase({ann}, run));
   EXPECT_EQ(kind_thrown([&] { runs.status(ann, run, {}); }), ErrorKind::not_found);
 }
 
 TEST_F(Service, WithoutEtcdItIsUnhealthyAndThenRecovers) {
   const auto coordinator = start("a");
-  const RunId run = coordinator->runs().submit(ann, submission(*coordinator, 0, ""));
+  const RunId run = coordinator->runs().submit({ann}, submission(*coordinator, 0, ""));
   server.kill();
   EXPECT_THAT(coordinator->runs().health().problem, HasSubstr("majority"));
   server.start();
@@ -166,7 +182,7 @@ TEST_F(Janitors, KeepNewRunsOutOfACrowdedEtcdUntilItHasRoom) {
   const auto has_room = [&] {
     etcd.compact(etcd.put("other", ""));
     try {
-      return runs.submit_batch(ann, {}).empty();
+      return runs.submit_batch({ann}, {}).empty();
     } catch (const Error& error) {
       return !std::string_view(error.what()).starts_with("the cluster's records take over 4 MiB");
     }

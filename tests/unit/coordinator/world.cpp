@@ -52,7 +52,8 @@ World::World(size_t worker_count, Policy rules, size_t per_machine) : policy(rul
 void World::replace_scheduler() {
   for (Queue* queue : {&commits_, &compiles_, &others_}) queue->clear();
   for (const FakeWorker& worker : workers) disconnect(worker.channel);
-  Snapshot snapshot{.cluster = cluster};
+  Snapshot snapshot{.cluster = cluster, .nonce = ++terms_};
+  for (const auto& [id, record] : requests) snapshot.requests.push_back(from_stored<RequestRecord>(to_stored(record)));
   for (const auto& [id, record] : records) snapshot.runs.push_back(from_stored<RunRecord>(to_stored(record)));
   scheduler_.emplace(*this, policy, /*epoch=*/1, std::move(snapshot));
 }
@@ -190,6 +191,9 @@ void World::commit(Changes changes, std::function<void()> done) {
     if (changes.cluster) cluster = from_stored<ClusterRecord>(to_stored(*changes.cluster));
     for (const RunRecord& record : changes.runs) records[record.id] = record;
     for (const RunId id : changes.erased) records.erase(id);
+    EXPECT_LE(changes.requests.size(), kMaxRequestsInCommit);
+    for (const RequestRecord& record : changes.requests) requests[record.id] = record;
+    for (const RequestId& id : changes.forgotten) requests.erase(id);
     done();
   });
 }

@@ -87,6 +87,7 @@ class World : public Host {
   std::vector<FakeWorker> workers;
   ClusterRecord cluster;
   std::map<RunId, RunRecord> records;
+  std::map<RequestId, RequestRecord> requests;
   std::vector<partition::Target> compiled;
   size_t commits = 0;
   double round_trip_us = 0;  ///< What heartbeats report.
@@ -112,6 +113,7 @@ class World : public Host {
   Instant now_ = Instant() + 1h;
   Duration date_error_{};
   ChannelId last_channel_ = 0;
+  uint64_t terms_ = 0;
   std::map<store::Digest, Bytes> blobs_;
   std::map<store::Digest, Job> jobs_;
   Queue commits_, compiles_, others_;

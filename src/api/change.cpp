@@ -1,0 +1,56 @@
+#include "api/change.h"
+
+#include "store/digest.h"
+
+namespace loomsplit::api {
+namespace {
+
+using coordinator::Lease;
+
+constexpr size_t kMaxIdBytes = 256;
+
+std::optional<std::string> header(const Call& call, std::string_view name) {
+  const auto found = call.request.headers.find(name);
+  return found == call.request.headers.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<Lease> lease_in(const Call& call, std::string_view name) {
+  const std::optional<std::string> text = header(call, name);
+  return text && !text->empty() ? std::optional(coordinator::parse_lease(*text)) : std::nullopt;
+}
+
+void expect_still_wanted(const Call& call) {
+  if (call.request.abandoned()) fail(ErrorKind::unavailable, "the client has left");
+  call.services.users.authenticate(call.request.headers);
+}
+
+}  // namespace
+
+coordinator::Change change_of(const Call& call) {
+  const std::optional<std::string> id = header(call, "loomsplit-request");
+  const std::optional<Lease> lease = lease_in(call, "loomsplit-lease");
+  const std::optional<Lease> first_lease = lease_in(call, "loomsplit-first-lease");
+  if (!id) {
+    require(!lease && !first_lease, "a request with a lease needs an id, in the header Loomsplit-Request");
+    return {.caller = call.caller, .before_retry = [&call](const Lease&) { expect_still_wanted(call); }};
+  }
+  require(!id->empty() && id->size() <= kMaxIdBytes, "a request's id has 1 to {} bytes", kMaxIdBytes);
+  // An id that is used again for something else must not get this request's answer.
+  const store::Digest digest =
+      store::digest_of(fmt::format("{}\n{}\n{} {}\n{}", call.account, *id, call.request.method, call.request.path,
+                                   store::to_hex(store::digest_of(call.request.body))));
+  return {.caller = call.caller,
+          .ticket = {digest, lease, first_lease},
+          .before_retry =
+              [&call](const Lease& next) {
+                call.next_lease = next;
+                throw StaleLease();
+              },
+          .on_answer = [&call](const Lease& next) { call.next_lease = next; }};
+}
+
+void offer_lease(const Call& call) {
+  if (header(call, "loomsplit-request")) call.next_lease = call.services.runs.renew(lease_in(call, "loomsplit-lease"));
+}
+
+}  // namespace loomsplit::api

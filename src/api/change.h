@@ -1,0 +1,20 @@
+// The headers with which a client has a request take effect at most once, and never late.
+#pragma once
+
+#include "api/routes.h"
+
+namespace loomsplit::api {
+
+/// Tells the client to repeat its request under the lease that comes with this answer.
+class StaleLease : public Error {
+ public:
+  StaleLease() : Error(ErrorKind::invalid, "nothing was changed: repeat the request under the lease in this answer") {}
+};
+
+/// For a client that names no request, the coordinator takes leases itself while that client is still connected.
+coordinator::Change change_of(const Call& call);
+
+/// Spares a client that is about to repeat its request from asking for a lease first.
+void offer_lease(const Call& call);
+
+}  // namespace loomsplit::api

@@ -1,0 +1,64 @@
+#include "coordinator/scheduler/leases.h"
+
+#include <algorithm>
+
+namespace loomsplit::coordinator {
+namespace {
+
+/// A try that was really left behind is overtaken only once, and so holds nobody up.
+constexpr uint32_t kOvertakenBeforeAwaited = 2;
+constexpr Duration kAwaitedFor = std::chrono::seconds(2);
+
+uint64_t microseconds(Duration duration) { return duration / std::chrono::microseconds(1); }
+
+}  // namespace
+
+uint64_t Leases::now() const { return microseconds(from_seconds(age_())); }
+
+bool Leases::is_current(const std::optional<Lease>& lease) const {
+  return lease && lease->scheduler == scheduler_ && lease->born <= lease->issued && lease->issued <= last_stamp_ &&
+         now() < lease->issued + microseconds(kLeaseLasts);
+}
+
+bool Leases::use(const std::string& user, const std::optional<Lease>& lease) {
+  if (!is_current(lease)) return false;
+  User& holder = users_[user];
+  if (lease->issued < holder.floor) return false;
+  holder.floor = std::max(holder.floor, lease->born);
+  holder.awaited.erase(lease->born);
+  return true;
+}
+
+bool Leases::must_yield(const std::string& user, const std::optional<Lease>& lease) const {
+  const auto holder = users_.find(user);
+  return is_current(lease) && holder != users_.end() &&
+         std::ranges::any_of(holder->second.awaited, [&](const auto& other) { return other.second < lease->born; });
+}
+
+Lease Leases::renew(const std::optional<Lease>& lease) {
+  const bool is_known = is_current(lease);
+  const uint64_t stamp = next_stamp();
+  return {.scheduler = scheduler_, .born = is_known ? lease->born : stamp, .issued = stamp};
+}
+
+Lease Leases::replace(const std::string& user, const std::optional<Lease>& lease) {
+  const uint32_t overtaken = is_current(lease) ? lease->overtaken + 1 : 0;
+  Lease next = renew(lease);
+  next.overtaken = overtaken;
+  if (overtaken >= kOvertakenBeforeAwaited) users_[user].awaited[next.born] = next.issued;
+  return next;
+}
+
+void Leases::void_all(const std::string& user) { users_[user].floor = next_stamp(); }
+
+void Leases::forget_old() {
+  const uint64_t time = now();
+  for (auto& [name, user] : users_) {
+    std::erase_if(user.awaited, [&](const auto& entry) { return entry.second + microseconds(kAwaitedFor) <= time; });
+  }
+  std::erase_if(users_, [&](const auto& entry) {
+    return entry.second.awaited.empty() && entry.second.floor + microseconds(kLeaseLasts) <= time;
+  });
+}
+
+}  // namespace loomsplit::coordinator

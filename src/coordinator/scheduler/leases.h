@@ -1,0 +1,50 @@
+// Decides which tries come too late. Nothing here is durable, since leases end with the scheduler that issued them.
+#pragma once
+
+#include <map>
+
+#include "coordinator/ticket.h"
+
+namespace loomsplit::coordinator {
+
+/// Using a lease voids those that were issued to the same user before its holder was born. A client that gives up on a
+/// try is born again, and a new process is born after the last has ended, so either voids the tries that were left
+/// behind. A client that is still there renews its lease and carries on.
+class Leases {
+ public:
+  /// `scheduler` is no other scheduler's. `age` gives the cluster's age in seconds.
+  Leases(uint64_t scheduler, std::function<double()> age) : scheduler_(scheduler), age_(std::move(age)) {}
+
+  /// Whether it is this scheduler's, and hasn't expired. It may be void.
+  bool is_current(const std::optional<Lease>& lease) const;
+  /// Whether a try under this lease may take effect.
+  bool use(const std::string& user, const std::optional<Lease>& lease);
+  /// Whether using it now would void a client that keeps being overtaken, and which gets a moment to come back.
+  bool must_yield(const std::string& user, const std::optional<Lease>& lease) const;
+
+  Lease renew(const std::optional<Lease>& lease);
+  /// For a try that `use` has refused.
+  Lease replace(const std::string& user, const std::optional<Lease>& lease);
+  void void_all(const std::string& user);
+  void forget_old();
+
+ private:
+  struct User {
+    uint64_t floor = 0;                    ///< Leases that were issued before this are void.
+    std::map<uint64_t, uint64_t> awaited;  ///< When each overtaken client, by its birth, got its new lease.
+  };
+
+  uint64_t now() const;
+  uint64_t next_stamp() { return last_stamp_ = std::max(last_stamp_ + 1, now()); }
+
+  const uint64_t scheduler_;
+  const std::function<double()> age_;
+  uint64_t last_stamp_ = 0;
+  std::map<std::string, User> users_;
+};
+
+inline double seconds_of(uint64_t stamp) {
+  return to_seconds(std::chrono::microseconds(1)) * static_cast<double>(stamp);
+}
+
+}  // namespace loomsplit::coordinator

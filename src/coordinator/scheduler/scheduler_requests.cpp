@@ -1,0 +1,94 @@
+// How the scheduler makes each changing request take effect at most once, and never late.
+#include <algorithm>
+
+#include "coordinator/scheduler/scheduler.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+RunId run_changed_by(const Request& request) {
+  return std::visit(
+      [](const auto& call) -> RunId {
+        if constexpr (requires { call.run; }) return call.run;
+        return 0;
+      },
+      request.call);
+}
+
+/// An earlier scheduler's lease can be ahead of this one's age, which starts from the last that was saved.
+double age_to_keep_from(const Ticket& ticket, double age) {
+  if (!ticket.first_lease) return age;
+  return std::clamp(seconds_of(ticket.first_lease->issued), age, age + to_seconds(kRequestsKeptFor));
+}
+
+Bytes try_later(std::string why) { return encode(Problem{ErrorKind::unavailable, std::move(why)}); }
+
+}  // namespace
+
+void Scheduler::settle(Request request, Respond respond) {
+  const std::string& user = request.caller.user;
+  const Ticket& ticket = *request.ticket;
+  Ledger& ledger = context_.registry.ledger();
+  if (ledger.is_due() || leases_.must_yield(user, ticket.lease)) {
+    held_.emplace_back(std::move(request), std::move(respond));
+    return;
+  }
+  const auto conclude = [&](Bytes answer) {
+    reply(std::move(respond), Settled{std::move(answer), leases_.renew(ticket.lease)});
+  };
+  if (ticket.first_lease && !ticket.lease) leases_.void_all(user);
+  const bool is_timely = leases_.use(user, ticket.lease);
+  if (const RequestRecord* earlier = ledger.find(ticket.id)) return conclude(earlier->answer);
+  if (ticket.first_lease && seconds_of(ticket.first_lease->issued) < context_.registry.requests_kept_since()) {
+    return conclude(try_later("the request was first sent so long ago that the cluster no longer knows its outcome"));
+  }
+  // This answer claims nothing, so it needn't wait for etcd.
+  if (!is_timely) return respond(Settled{.lease = leases_.replace(user, ticket.lease)});
+  if (std::holds_alternative<call::Recall>(request.call)) return conclude(encode(std::monostate{}));
+  if (ledger.is_full(user)) return conclude(try_later(fmt::format("user '{}' makes changes too quickly", user)));
+
+  const Reply outcome = carry_out(request);
+  Bytes answer = encode(outcome);
+  // A refusal is remembered too, or a second copy of this try could succeed.
+  if (const auto* problem = std::get_if<Problem>(&outcome); !problem || problem->kind != ErrorKind::unavailable) {
+    ledger.add({.id = ticket.id,
+                .user = user,
+                .age = age_to_keep_from(ticket, context_.registry.age()),
+                .run = run_changed_by(request),
+                .answer = answer});
+  }
+  conclude(std::move(answer));
+}
+
+void Scheduler::settle_held() {
+  for (auto& [request, respond] : std::exchange(held_, {})) settle(std::move(request), std::move(respond));
+}
+
+std::monostate Scheduler::answer(const Caller& /*caller*/, const call::Recall& /*recall*/) { return {}; }
+
+Lease Scheduler::answer(const Caller& /*caller*/, const call::Renew& renew) { return leases_.renew(renew.lease); }
+
+std::monostate Scheduler::answer(const Caller& /*caller*/, const call::VoidLeases& call) {
+  leases_.void_all(call.user);
+  return {};
+}
+
+/// While `read_under` is current, the ledger knows of every write that the reads can have missed.
+JsonText Scheduler::answer(const Caller& /*caller*/, call::Apply& apply) {
+  Ledger& ledger = context_.registry.ledger();
+  Write& write = apply.write;
+  require(write.values.size() <= kMaxKeysInWrite, "a write has at most {} keys", kMaxKeysInWrite);
+  const auto has_changed = [&](const auto& read) { return ledger.contradicts(read.first, read.second); };
+  if (!leases_.is_current(apply.read_under) || std::ranges::any_of(write.expected, has_changed)) {
+    fail(ErrorKind::unavailable, "the user or the array may have been changed at the same time");
+  }
+  for (auto& [key, value] : write.values) ledger.write(key, std::move(value), context_.registry.age());
+  if (write.newcomer) {
+    context_.registry.edit_cluster().limits.erase(*write.newcomer);
+    context_.queue.forget_usage(*write.newcomer);
+    stored_bytes_.erase(*write.newcomer);
+  }
+  return std::move(write.answer);
+}
+
+}  // namespace loomsplit::coordinator

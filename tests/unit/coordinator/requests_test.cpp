@@ -1,0 +1,175 @@
+// Changing requests that are repeated, or arrive late.
+#include "unit/coordinator/world.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+class Requests : public ::testing::Test {
+ protected:
+  Settled send(const Request& request) { return std::get<Settled>(world.start_call(request)->value()); }
+  Lease new_lease() { return world.ask(call::Renew{}); }
+
+  /// The first try of a new client's request.
+  Request ticketed(Request request) {
+    request.ticket = Ticket{.lease = new_lease()};
+    return request;
+  }
+  Request limit_to(uint32_t runs) { return ticketed({root, call::Limits{"ann", UserLimits{.max_queued = runs}}}); }
+  uint32_t limit() { return world.ask(call::Limits{"ann"}).max_queued.value(); }
+
+  static Request repeat_of(Request request) {
+    request.ticket->note_no_answer();
+    return request;
+  }
+  static ErrorKind kind_of(const Settled& settled) {
+    return std::get<Problem>(decode_reply(settled.answer.value())).kind;
+  }
+
+  const Caller root{"root", true};
+  World world{2};
+};
+
+TEST_F(Requests, ARepeatGetsTheFirstAnswerAlsoFromASuccessorAndAfterADeletion) {
+  const Request submit = ticketed(world.submission({}));
+  const Bytes receipts = send(submit).answer.value();
+  const RunId run = world.records.begin()->first;
+  const Request cancel = ticketed({root, call::Cancel{run}});
+  const Bytes cancelled = send(cancel).answer.value();
+  world.ask(call::Erase{run});
+  for (int term = 0; term < 2; ++term, world.replace_scheduler()) {
+    EXPECT_EQ(send(submit).answer, receipts);
+    EXPECT_EQ(send(repeat_of(submit)).answer, receipts);
+    EXPECT_EQ(send(repeat_of(cancel)).answer, cancelled);
+    EXPECT_THAT(world.records, IsEmpty());
+  }
+}
+
+TEST_F(Requests, AnAnswerSharesItsEffectsCommit) {
+  const Request request = limit_to(7);
+  const size_t before = world.commits;
+  send(request);
+  EXPECT_EQ(world.commits, before + 1);
+  EXPECT_EQ(world.requests.size(), 1);
+}
+
+TEST_F(Requests, ANewClientVoidsOnlyItsOwnUsersEarlierTries) {
+  const Request late = limit_to(1), anothers = ticketed(world.submission({}));
+  send(limit_to(2));
+  EXPECT_FALSE(send(late).answer);
+  EXPECT_EQ(limit(), 2);
+  EXPECT_TRUE(send(anothers).answer);
+}
+
+TEST_F(Requests, ClientsThatAreBothThereStopVoidingEachOther) {
+  std::array<Lease, 2> leases{new_lease(), new_lease()};
+  size_t stale = 0;
+  for (size_t turn = 1; turn < 20; ++turn) {
+    Request request = limit_to(1);
+    request.ticket->lease = leases[turn % 2];
+    const Settled settled = send(request);
+    leases[turn % 2] = settled.lease;
+    stale += settled.answer ? 0 : 1;
+  }
+  EXPECT_EQ(stale, 1);
+}
+
+TEST_F(Requests, AClientThatKeepsBeingOvertakenIsWaitedForBriefly) {
+  for (const bool comes_back : {true, false}) {
+    Request slow = limit_to(1);
+    for (int round = 0; round < 2; ++round) {
+      send(limit_to(2));
+      slow.ticket->lease = send(slow).lease;
+    }
+    const auto newcomers = world.start_call(limit_to(3));
+    EXPECT_FALSE(*newcomers);
+    if (comes_back) {
+      EXPECT_TRUE(send(slow).answer);
+    } else {
+      world.pass(3s);
+    }
+    EXPECT_TRUE(*newcomers);
+    EXPECT_EQ(limit(), 3);
+  }
+}
+
+TEST_F(Requests, ARepeatThatFindsNothingVoidsTheFirstTry) {
+  const Request late = limit_to(1);
+  EXPECT_FALSE(send(repeat_of(late)).answer);
+  EXPECT_FALSE(send(late).answer);
+}
+
+TEST_F(Requests, ACopyOfARefusedTryIsRefusedToo) {
+  const RunId run = world.submit();
+  const Request erase = ticketed({root, call::Erase{run}});
+  EXPECT_EQ(kind_of(send(erase)), ErrorKind::invalid);
+  world.finish(run);
+  EXPECT_EQ(kind_of(send(erase)), ErrorKind::invalid);
+  EXPECT_TRUE(world.records.contains(run));
+}
+
+TEST_F(Requests, ALeaseEndsInTimeOrWithItsSchedulerAndCantBeMadeUp) {
+  const Request old = limit_to(1);
+  world.pass(kLeaseLasts + 1s);
+  EXPECT_FALSE(send(old).answer);
+  Request forged = limit_to(1);
+  ++forged.ticket->lease->issued;
+  EXPECT_FALSE(send(forged).answer);
+  const Request orphan = limit_to(1);
+  world.replace_scheduler();
+  world.pass(kAgeSavedEvery);
+  new_lease();
+  EXPECT_FALSE(send(orphan).answer);
+}
+
+TEST_F(Requests, AreForgottenAndThenNotCarriedOutAgain) {
+  const Request request = limit_to(1);
+  send(request);
+  world.ask(call::Limits{"ann", UserLimits{.max_queued = 2}});
+  world.pass(kRequestsKeptFor + kAgeSavedEvery + 1s);
+  EXPECT_THAT(world.requests, IsEmpty());
+  world.replace_scheduler();
+  Request repeat = repeat_of(request);
+  repeat.ticket->lease = new_lease();
+  EXPECT_EQ(kind_of(send(repeat)), ErrorKind::unavailable);
+  EXPECT_EQ(limit(), 2);
+}
+
+TEST_F(Requests, OfOneUserTakeBoundedMemoryAndFitTheirCommits) {
+  const auto write = [&](const Caller& caller) {
+    return ticketed({caller, call::Apply{{.answer = JsonText(1 << 20, 'x')}, new_lease()}});
+  };
+  while (world.requests.size() < 64) send(write(root));
+  EXPECT_EQ(kind_of(send(write(root))), ErrorKind::unavailable);
+
+  world.hold_commits = true;
+  const Lease lease = new_lease();
+  for (size_t i = 0; i < 3 * kMaxRequestsInCommit; ++i) {
+    world.start_call({{"ann"}, call::Erase{1}, Ticket{.lease = lease}});
+  }
+  world.hold_commits = false;
+  world.pass(1s);
+  EXPECT_EQ(world.requests.size(), 64 + 3 * kMaxRequestsInCommit);
+}
+
+TEST_F(Requests, AWriteFailsIfWhatItReadMayHaveChanged) {
+  const auto put = [&](std::optional<Bytes> read, const Lease& read_under) {
+    world.ask(call::Apply{{.expected = {{"key", std::move(read)}}, .values = {{"key", "new"}}}, read_under});
+  };
+  const Lease lease = new_lease();
+  put(std::nullopt, lease);
+  EXPECT_EQ(kind_thrown([&] { put(std::nullopt, lease); }), ErrorKind::unavailable);
+  put("new", lease);
+  world.replace_scheduler();
+  EXPECT_EQ(kind_thrown([&] { put(std::nullopt, lease); }), ErrorKind::unavailable);
+}
+
+TEST_F(Requests, ANewcomerHasNoLimitsOrUsageOfTheNamesLastHolder) {
+  send(limit_to(1));
+  world.ask(call::ReportStorage{{{"ann", 5}}});
+  world.ask(call::Apply{{.newcomer = "ann"}, new_lease()});
+  EXPECT_EQ(limit(), world.policy.max_queued_per_user);
+  EXPECT_EQ(world.ask(call::Storage{"ann"}), 0);
+}
+
+}  // namespace
+}  // namespace loomsplit::coordinator

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <functional>
+#include <numeric>
 #include <random>
 
 #include "base/error.h"
@@ -162,6 +163,14 @@ void short_rows() {
   output(op(Op::sum, {d * d}, {1}));
 }
 
+void dot(const Shape& shape) {
+  Attrs axes(shape.size());
+  std::iota(axes.begin(), axes.end(), 0);
+  output(op(Op::sum, {input(shape) * input(shape)}, axes));
+}
+
+void matrix_vector() { output(op(Op::matmul, {input({16, 4096}), input({4096, 1})})); }
+
 void scalars() {
   Array x = input({});
   for (int i = 0; i < 20; ++i) x = output(x * 0.5 + input({}));
@@ -229,6 +238,20 @@ int main(int argc, char** argv) {
                                                             {"gelu_16384", [] { gelu(16384); }},
                                                             {"reaction", reaction},
                                                             {"short_rows", short_rows},
+                                                            {"dot", [] { dot({8192}); }},
+                                                            {"dot_3d",
+                                                             [] {
+                                                               dot({4, 100, 100});
+                                                             }},
+                                                            {"dot_points",
+                                                             [] {
+                                                               dot({10'000, 3});
+                                                             }},
+                                                            {"dot_rows",
+                                                             [] {
+                                                               dot({1000, 32});
+                                                             }},
+                                                            {"matrix_vector", matrix_vector},
                                                             {"scalars", scalars}};
   fmt::print("{:14} {:>5} {:>8} {:>8} {:>11} {:>11}\n", "block", "ops", "lower", "bind", "generated", "interpreted");
   for (const auto& [name, build] : blocks) {

@@ -24,6 +24,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [kernels.md](kernels.md) | Fixed lanes, three instruction sets, and SLEEF |
 | [light-runs.md](light-runs.md) | Why a busy cluster gives a run one machine, and how that took a day from hours to minutes |
 | [loading.md](loading.md) | Large inputs: a nearby node's files, and a cache in memory that isn't promised |
+| [long-sums.md](long-sums.md) | An order for long sums that any split reproduces: binned leaves, against binning every term |
 | [operating.md](operating.md) | Rehearsing backup, restore, upgrade and replacement, and what a worker or a local user may do |
 | [stalls.md](stalls.md) | Two stalls in the main job, and the options for its iterations that lost |
 | [overhead.md](overhead.md) | All of a run that isn't iterating |

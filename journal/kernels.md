@@ -150,3 +150,20 @@ did not. The last column repeats the large case with `GLIBC_TUNABLES=glibc.mallo
 | sort | 0.93 | 2.02 | 2.2 | 37455 | 101361 | 2.7 | 2.9 |
 | argsort | 1.00 | 2.27 | 2.3 | 33129 | 160850 | 4.9 | 5.2 |
 | top_k | 1.04 | 4.70 | 4.5 | 3661 | 15460 | 4.2 | 5.7 |
+
+## Products with few rows, and large ones
+
+Beam search multiplies 8 rows by weights that don't fit in the cache. That ran at 9 to 13 GB/s, on a loaded machine where
+a plain sum read 25 to 30. A sweep tried panels 8, 16 and 32 rows deep, blocks of columns, and ways to prefetch.
+
+| Prefetching, with panels 16 deep | GB/s |
+| --- | --- |
+| None | 9–11 |
+| The next rows of `b`, in the order of memory | 13–20 |
+| The panel below | 14–23 |
+| The fourth panel on, a row at a time inside the tile's loop | 23–28 |
+| The same, in one burst before each tile | 13–16 |
+
+Blocks of columns added nothing to the best of these. Where `b` is one tile wide, prefetching was slower than leaving it to
+the processor. Large products fell from 200 to 100 GFLOP/s in `float32` between 512³ and 2,048³. Blocks of 384 rows, with
+the next panel and the next results prefetched, hold 200. Packing `a` as well gained a tenth at most, so it was left out.

@@ -1,4 +1,6 @@
 loomsplit_library(tape loomsplit_kernels absl::flat_hash_map absl::hash)
+# Vectorises the loops that spread one value over a tile.
+set_property(SOURCE interpreter.cpp PROPERTY COMPILE_OPTIONS -O3)
 
 add_executable(tape_bench EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/bench/tapes.cpp)
 target_link_libraries(tape_bench PRIVATE loomsplit_tape)

@@ -127,6 +127,20 @@ void dots(void* result, const void* left, const void* right, int64_t m, int64_t 
   }
 }
 
+/// For rows so short that part of a vector would take longer to load and store than their elements. `k` is at most 4.
+template <class T, int kColumns>
+void multiply_tiny(T* out, const T* a, const T* b, const Product& product) {
+  const auto [m, k, n, a_stride, b_stride] = product;
+  for (int64_t i = 0; i < m; ++i, a += a_stride, out += kColumns) {
+    T sums[kColumns] = {};
+    for (int64_t at = 0; at < 4; ++at) {
+      for (int j = 0; j < kColumns && at < k; ++j)
+        sums[j] = scalar::add(sums[j], scalar::mul(a[at], b[at * b_stride + j]));
+    }
+    for (int j = 0; j < kColumns; ++j) out[j] = sums[j];
+  }
+}
+
 template <class T>
 void matmul(void* result, const void* left, const void* right, const Product& product, void* workspace) {
   constexpr int64_t kColumns = kTileVectors * kWidth<T>;
@@ -135,18 +149,23 @@ void matmul(void* result, const void* left, const void* right, const Product& pr
   const auto [m, k, n, a_stride, b_stride] = product;
   T* out = static_cast<T*>(result);
   const T *a = static_cast<const T*>(left), *b = static_cast<const T*>(right);
+  if (m <= 4 && k <= 4 && n == 2) return multiply_tiny<T, 2>(out, a, b, product);
+  if (m <= 4 && k <= 4 && n == 3) return multiply_tiny<T, 3>(out, a, b, product);
+  if (m <= 4 && k <= 4 && n == 4) return multiply_tiny<T, 4>(out, a, b, product);
   // With few rows a panel is read too seldom to pay for packing. Shallow ones read `b` in few streams, and take so
   // little time that memory must be asked for several in advance.
   const bool streams = m <= 16;
   const bool is_small = k <= kPanelDepth && k * b_stride <= kPanelDepth * kColumns / 2;
   const int64_t step = streams && !is_small ? 16 : kPanelDepth;
+  // A narrow `b` is read from end to end, which the processor foresees.
+  const bool fetches = !is_small && b_stride > kColumns;
   for (int64_t i = 0; i < m; i += kBlockRows) {
     int64_t later_row = 0, later_column = 0;
     const auto advance = [&] {
       later_column += kColumns;
       if (later_column >= product.n) later_row += step, later_column = 0;
     };
-    for (int lead = is_small ? 0 : streams ? 4 : 1; lead > 0; --lead) advance();
+    for (int lead = !fetches ? 0 : streams ? 4 : 1; lead > 0; --lead) advance();
     for (int64_t first = 0; first < k; first += step) {
       for (int64_t j = 0; j < n; j += kColumns, advance()) {
         Panel<T> panel{b + first * b_stride + j,
@@ -156,7 +175,7 @@ void matmul(void* result, const void* left, const void* right, const Product& pr
                        lesser(step, k - first),
                        lesser(kColumns, n - j),
                        first == 0,
-                       is_small ? nullptr : b + later_row * b_stride + later_column,
+                       fetches ? b + later_row * b_stride + later_column : nullptr,
                        b_stride};
         if (!streams || (!kHasMasks && panel.columns % kWidth<T> != 0)) pack(panel, static_cast<T*>(workspace));
         multiply_panel<T>(out + i * n + j, a + i * a_stride + first, lesser(kBlockRows, m - i), panel);

@@ -137,8 +137,13 @@ TEST(Order, ALongSumStaysAccurate) {
 }
 
 TEST(Order, MatmulAddsInTheOrderOfK) {
-  for (const auto [m, k, n] :
-       {std::array<int64_t, 3>{3, 70, 33}, {19, 300, 45}, {5, 1, 2}, {15, 200, 150}, {403, 260, 77}}) {
+  for (const auto [m, k, n] : {std::array<int64_t, 3>{3, 70, 33},
+                               {19, 300, 45},
+                               {5, 1, 2},
+                               {3, 3, 3},
+                               {2, 4, 4},
+                               {15, 200, 150},
+                               {403, 260, 77}}) {
     const Doubles a = noise(m * k), b = noise(k * n);
     Doubles expected(m * n);
     for (int64_t i = 0; i < m * n; ++i) {

@@ -99,6 +99,8 @@ constexpr bool is_reduction(Op op) { return op >= Op::sum && op <= Op::all; }
 constexpr bool is_movement(Op op) { return op >= Op::reshape && op <= Op::iota; }
 constexpr bool has_computed_indices(Op op) { return op >= Op::take && op <= Op::spmv; }
 constexpr bool is_scatter(Op op) { return op >= Op::scatter && op <= Op::scatter_max; }
+/// Its result is its first operand with a part changed, so it is cheap only in place.
+constexpr bool is_indexed_update(Op op) { return op == Op::dynamic_update_slice || is_scatter(op); }
 constexpr bool has_value(Op op) { return op != Op::loop && op != Op::branch && op != Op::emit; }
 
 /// Whether some operand values make the kernel fail the run. Such an operation is never moved or copied.

@@ -59,7 +59,7 @@ plan::Plan lower(Graph graph, const Target& target) {
   plan::Plan plan{.loops = summarize_loops(graph, participants, blocks)};
   plan.graph = std::move(graph);
   for (LoweredWorker& worker : workers) list_peers(plan.workers.emplace_back(std::move(worker.plan)), target);
-  plan_memory(plan, target.memory_bytes);
+  plan_memory(plan, target);
   return plan;
 }
 

@@ -27,6 +27,8 @@ struct Target {
   LinkCost between_machines{.latency_us = 100, .message_us = 10};
   /// For each worker. Windows shrink until the plan fits; `Memory::total` tells if even a window of 1 doesn't.
   uint64_t memory_bytes = std::numeric_limits<uint64_t>::max();
+  /// What a worker may spend in each loop on running tasks in any order, and on a window that isn't known to gain.
+  uint64_t spare_bytes = uint64_t{4} << 20;
   /// Up to this size, gathering an output on one worker is quicker than each worker syncing a part to disk.
   uint64_t most_gathered_bytes = uint64_t{16} << 20;
   /// Divide the heaviest work among all the workers even where that seems slower, as the user asked for them.

@@ -48,8 +48,9 @@ struct Slot {
   ScopeId scope = kOpeningScope;  ///< Where the value is defined. It exists only if this scope opens.
   std::optional<Rank> sender;     ///< Set if the value arrives from a peer.
   std::vector<Send> sends;        ///< Made as soon as the slot is filled, also on arrival: that is a relay.
+  bool ordered = false;           ///< All tasks that fill or read it are in one strand.
 
-  void serialize(auto& archive) { archive(value, bytes, scope, sender, sends); }
+  void serialize(auto& archive) { archive(value, bytes, scope, sender, sends, ordered); }
 };
 
 /// A slot of the step, or a value of an enclosing frame that the instance captured when it was entered.
@@ -79,8 +80,11 @@ struct Task {
   std::vector<SlotId> outputs;
   uint32_t nanoseconds = 0;  ///< A rough cost.
   bool urgent = false;       ///< Another worker waits for its outputs.
+  /// The tasks of a strand run one at a time, in the order of the frame, step after step. A carry, which takes no
+  /// memory, may go before its turn.
+  std::optional<uint32_t> strand;
 
-  void serialize(auto& archive) { archive(kind, scope, target, inputs, outputs, nanoseconds, urgent); }
+  void serialize(auto& archive) { archive(kind, scope, target, inputs, outputs, nanoseconds, urgent, strand); }
 };
 
 struct BranchScopes {
@@ -127,6 +131,7 @@ struct Frame {
   uint32_t depth = 1;      ///< Iterations that take hardly longer together than one does alone, as in a pipeline.
   uint32_t max_steps = 1;  ///< The most sets of slots that can be in use at once.
   uint32_t scopes = 1;
+  uint32_t strands = 0;
   std::vector<Slot> slots;
   std::vector<Task> tasks;  ///< Each after the tasks whose outputs it reads.
   std::vector<BranchScopes> branches;
@@ -134,7 +139,7 @@ struct Frame {
   Control control;
 
   void serialize(auto& archive) {
-    archive(id, parent, window, lanes, depth, max_steps, scopes, slots, tasks, branches, carried, control);
+    archive(id, parent, window, lanes, depth, max_steps, scopes, strands, slots, tasks, branches, carried, control);
   }
 };
 
@@ -159,13 +164,14 @@ struct ConstantSlot {
 /// Upper bounds, in bytes.
 struct Memory {
   uint64_t inputs = 0;       ///< Ranges of inputs, and constants.
-  uint64_t slots = 0;        ///< Every frame's `max_steps` sets.
+  uint64_t slots = 0;        ///< The buffers that slots can hold at once.
+  uint64_t tables = 0;       ///< The runtime's records of steps and buffers.
   uint64_t scratch = 0;      ///< The largest tape's.
   uint64_t messages = 0;     ///< Packets on their way out and in.
   uint64_t checkpoints = 0;  ///< Carried values being saved or restored.
 
-  uint64_t total() const { return inputs + slots + scratch + messages + checkpoints; }
-  void serialize(auto& archive) { archive(inputs, slots, scratch, messages, checkpoints); }
+  uint64_t total() const { return inputs + slots + tables + scratch + messages + checkpoints; }
+  void serialize(auto& archive) { archive(inputs, slots, tables, scratch, messages, checkpoints); }
 };
 
 struct WorkerPlan {
@@ -185,7 +191,7 @@ struct WorkerPlan {
 struct LoopSummary {
   Rank leader = 0;
   std::vector<Rank> participants;  ///< Ascending.
-  uint32_t window = 1;             ///< The graph's, or less if memory is short.
+  uint32_t window = 1;             ///< The graph's, or less to save memory.
   uint32_t lanes = 1;
   uint32_t depth = 1;
 };

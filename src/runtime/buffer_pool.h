@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -59,6 +60,14 @@ class BufferPool {
     bytes_ += data.size();
     return &buffers_.emplace_back(
         Buffer{.data = const_cast<char*>(data.data()), .owners = 2, .size_class = size_class});
+  }
+
+  /// The buffer itself, or a copy if it is borrowed.
+  Buffer* own(Buffer* buffer) {
+    if (buffer->storage) return buffer;
+    Buffer* copy = acquire(buffer->size_class);
+    std::copy_n(buffer->data, sizes_[buffer->size_class], copy->data);
+    return copy;
   }
 
   /// The pool never shrinks, so this is also its peak.

@@ -51,12 +51,16 @@ class Executor::Engine {
 
   bool finished() const { return finished_; }
 
-  Bytes output(size_t index) const {
-    const plan::ArrayRange& range = plan_->plan.outputs.at(index);
+  std::vector<ByteView> outputs() {
     ensure(finished_, "an output was read before the run ended");
-    Bytes bytes(root_->slots[range.slot].buffer->data, range.bytes);
-    kernels::canonicalize_nans(range.dtype, bytes.data(), range.bytes / size_of(range.dtype));
-    return bytes;
+    std::vector<ByteView> views;
+    for (const plan::ArrayRange& range : plan_->plan.outputs) {
+      Buffer*& buffer = root_->slots[range.slot].buffer;
+      buffer = context_.pool.own(buffer);
+      kernels::canonicalize_nans(range.dtype, buffer->data, range.bytes / size_of(range.dtype));
+      views.emplace_back(buffer->data, range.bytes);
+    }
+    return views;
   }
 
   uint64_t peak_memory_bytes() const { return context_.pool.bytes() + plan_->scratch_bytes; }
@@ -98,7 +102,7 @@ class Executor::Engine {
 
   std::shared_ptr<const LinkedPlan> plan_;
   Context context_;
-  const Step* root_ = nullptr;
+  Step* root_ = nullptr;
   Duration unflushed_{};  ///< The work done since the oldest value in the outbox was made.
   uint64_t received_ = 0;
   uint64_t tasks_ = 0;
@@ -114,7 +118,7 @@ void Executor::receive(plan::Rank from, ByteView packet) { engine_->receive(from
 bool Executor::run(Duration budget) { return engine_->run(budget); }
 void Executor::checkpoint_settled(LoopId loop) { engine_->checkpoint_settled(loop); }
 bool Executor::finished() const { return engine_->finished(); }
-Bytes Executor::output(size_t index) const { return engine_->output(index); }
+std::vector<ByteView> Executor::outputs() { return engine_->outputs(); }
 Stats Executor::stats() const { return engine_->stats(); }
 uint64_t Executor::peak_memory_bytes() const { return engine_->peak_memory_bytes(); }
 

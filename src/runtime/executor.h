@@ -79,8 +79,8 @@ class Executor {
   /// This worker's part is done, and all that it owes to others has been handed to the host.
   bool finished() const;
 
-  /// Once finished: the bytes of `WorkerPlan::outputs[index]`, with canonical NaNs.
-  Bytes output(size_t index) const;
+  /// Once finished: the bytes of each of `WorkerPlan::outputs`, with canonical NaNs. They last as long as the executor.
+  std::vector<ByteView> outputs();
 
   Stats stats() const;
   /// As in `stats`, but quick.

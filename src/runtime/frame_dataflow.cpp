@@ -1,4 +1,6 @@
 // Within a step: values fill slots, which makes tasks ready, whose outputs fill more slots.
+#include <algorithm>
+
 #include "runtime/frame_runner.h"
 #include "runtime/lanes.h"
 
@@ -33,9 +35,14 @@ void FrameRunner::open_scope(Step& step, ScopeId scope) {
   for (const TaskId task : linked_.scopes[scope].tasks) satisfy(step, task, 1);
 }
 
-// Nobody sends or waits for anything in a dead scope. Only its loops must learn that they get no instance.
-void FrameRunner::kill_scope(const Step& step, ScopeId scope) {
-  for (const uint32_t loop : linked_.scopes[scope].loops) context_.frames[loop]->resolve_site(step.ordinal, nullptr);
+// Nobody sends or waits for anything in a dead scope. Its loops get no instance, and its tasks give up their inputs
+// and their turns.
+void FrameRunner::kill_scope(Step& step, ScopeId scope) {
+  const LinkedScope& dead = linked_.scopes[scope];
+  for (const uint32_t loop : dead.loops) context_.frames[loop]->resolve_site(step.ordinal, nullptr);
+  for (const SlotId slot : dead.reads) drop_use(step, slot);
+  for (const ScopeId inner : dead.within) step.scopes[inner].dead = true;
+  advance_strands();
 }
 
 void FrameRunner::satisfy(Step& step, TaskId task, uint32_t count) {
@@ -48,7 +55,6 @@ void FrameRunner::fill(Step& step, SlotId slot, Buffer* buffer) {
 }
 
 void FrameRunner::publish(Step& step, const Publication& publication) {
-  step.held += publication.slots.size();
   for (const SlotId slot : publication.sent) send(step, slot);
   for (const auto [task, inputs] : publication.readers) satisfy(step, task, inputs);
   if (step.marked || step.gate == Gate::exit) [[unlikely]] {
@@ -57,7 +63,9 @@ void FrameRunner::publish(Step& step, const Publication& publication) {
       if (carried != LinkedSlot::kNotCarried) hand_over(step, frame_.carried[carried]);
     }
   }
-  for (const SlotId slot : publication.unread) release(step, step.slots[slot]);
+  for (const SlotId slot : step.has_unwanted ? publication.slots : publication.unread) {
+    if (step.slots[slot].uses == 0) release(step.slots[slot]);
+  }
 }
 
 void FrameRunner::send(const Step& step, SlotId slot) {
@@ -71,15 +79,27 @@ void FrameRunner::send(const Step& step, SlotId slot) {
   }
 }
 
-void FrameRunner::release(Step& step, SlotState& slot) {
-  context_.pool.release(std::exchange(slot.buffer, nullptr));
-  --step.held;
+void FrameRunner::release(SlotState& slot) { context_.pool.release(std::exchange(slot.buffer, nullptr)); }
+
+void FrameRunner::drop_use(Step& step, SlotId slot) {
+  SlotState& state = step.slots[slot];
+  if (--state.uses > 0) return;
+  if (state.buffer != nullptr) return release(state);
+  step.has_unwanted = true;
 }
 
-void FrameRunner::release_inputs(Step& step, const plan::Task& task) {
-  for (const plan::Operand input : task.inputs) {
-    if (!input.captured && --step.slots[input.index].uses == 0) release(step, step.slots[input.index]);
+void FrameRunner::release_inputs(Step& step, std::span<const plan::Operand> inputs) {
+  for (const plan::Operand input : inputs) {
+    if (!input.captured) drop_use(step, input.index);
   }
+}
+
+void FrameRunner::finish_task(Step& step, const plan::Task& task) {
+  if (task.strand) {
+    step.missing[id_of(task)] = Step::kDone;
+    advance_strand(*task.strand);
+  }
+  count_done(step);
 }
 
 void FrameRunner::count_done(Step& step) {
@@ -118,12 +138,30 @@ void FrameRunner::run(Step& step, const plan::Task& task) {
       context_.frames[*context_.plan.find(task.target)]->resolve_site(step.ordinal, &step);
       return;
   }
-  release_inputs(step, task);
+  release_inputs(step, task.inputs);
   control_.task_ran(id_of(task));
-  count_done(step);
+  finish_task(step, task);
+}
+
+// The plan counts one buffer for each input that a block overwrites. If those alone share one, new buffers for all
+// the outputs would be one too many.
+void FrameRunner::separate_twins(Step& step, const plan::Task& task) {
+  const auto& overwrites = context_.plan.plan.tapes[task.target].overwrites;
+  for (const std::optional<uint32_t> input : overwrites) {
+    if (!input) continue;
+    const SlotId slot = task.inputs[*input].index;
+    Buffer* shared = step.slots[slot].buffer;
+    const auto is_twin = [&](std::optional<uint32_t> other) {
+      return other && buffer_of(step, task.inputs[*other]) == shared;
+    };
+    if (shared->owners == 1 || std::ranges::count_if(overwrites, is_twin) < shared->owners) continue;
+    step.slots[slot].buffer = copy_for(slot, view(step, slot));
+    context_.pool.release(shared);
+  }
 }
 
 void FrameRunner::compute(Step& step, const plan::Task& task) {
+  if (task.strand) separate_twins(step, task);
   const auto& overwrites = context_.plan.plan.tapes[task.target].overwrites;
   const auto buffer_for_output = [&](size_t output) {
     if (overwrites[output]) {

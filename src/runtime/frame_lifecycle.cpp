@@ -10,7 +10,7 @@
 namespace loomsplit::runtime {
 
 FrameRunner::FrameRunner(Context& context, const LinkedFrame& linked, uint32_t lane, bool& saving)
-    : context_(context), linked_(linked), frame_(*linked.plan), control_(frame_, lane) {
+    : context_(context), linked_(linked), frame_(*linked.plan), control_(frame_, lane), turns_(frame_.strands) {
   if (frame_.id != plan::kRootFrame && frame_.control.leads()) {
     leader_.emplace(frame_, context.start.checkpoint_every, saving);
   }
@@ -19,7 +19,7 @@ FrameRunner::FrameRunner(Context& context, const LinkedFrame& linked, uint32_t l
 // A frame that contains a loop has one lane.
 FrameRunner& FrameRunner::parent() const { return context_.frames[linked_.parent]->lane_of(0); }
 
-const Step& FrameRunner::start_root() {
+Step& FrameRunner::start_root() {
   Step& step = reach({}, instances_.emplace_back());
   const plan::WorkerPlan& plan = context_.plan.plan;
   const auto lend = [&](plan::SlotId slot, ByteView data) {
@@ -83,8 +83,9 @@ bool FrameRunner::enter_instance() {
   Step& step = reach(first, instance);
   for (size_t index = 0; index < frame_.carried.size(); ++index) {
     const plan::Carried& carried = frame_.carried[index];
-    Buffer* initial = resumed ? restore(*resume, index) : BufferPool::share(buffer_of(*parent_step, inputs[index]));
-    fill(step, carried.param, initial);
+    Buffer* initial = resumed ? nullptr : BufferPool::share(buffer_of(*parent_step, inputs[index]));
+    parent().release_inputs(*parent_step, inputs.subspan(index, 1));  // So the body can overwrite it.
+    fill(step, carried.param, resumed ? restore(*resume, index) : initial);
   }
   if (resumed) resumes.erase(resume);
   return true;
@@ -116,6 +117,7 @@ Step& FrameRunner::reach(Tag tag, Instance& instance) {
   step.age = context_.steps_reached++;
   at_gate_ = &step;
   open_scope(step, plan::kOpeningScope);
+  advance_strands();
   return step;
 }
 
@@ -139,6 +141,7 @@ bool FrameRunner::pass_gate() {
       if (step.slots[carried.param].buffer != nullptr) hand_over(step, carried);
     }
   }
+  for (const plan::SlotId param : linked_.kept_for_gate) drop_use(step, param);
   if (goes) {
     step.next = &reach({step.tag.instance, step.tag.iteration + 1}, *step.instance);
     open_scope(step, plan::kBodyScope);
@@ -174,9 +177,6 @@ void FrameRunner::retire_steps() {
 }
 
 void FrameRunner::retire(Step& step) {
-  for (auto slot = step.slots.begin(); step.held > 0; ++slot) {
-    if (slot->buffer != nullptr) release(step, *slot);
-  }
   retired_ = step.tag;
   if (step.gate == Gate::go) {
     control_.finish_iteration();
@@ -184,8 +184,8 @@ void FrameRunner::retire(Step& step) {
     return;
   }
   latest_iteration_ = step.tag.iteration;
-  parent().release_inputs(*step.instance->parent, entry_task());
-  parent().count_done(*step.instance->parent);
+  parent().release_inputs(*step.instance->parent, std::span(entry_task().inputs).subspan(frame_.carried.size()));
+  parent().finish_task(*step.instance->parent, entry_task());
   instances_.pop_front();
 }
 

@@ -1,11 +1,12 @@
 // Runs one lane of one frame on one worker. frame_dataflow.cpp has what happens within a step, and frame_lifecycle.cpp
-// how instances are entered, and steps gated and retired.
+// how instances are entered, and steps gated and retired. frame_strands.cpp gives the tasks of strands their turns.
 #pragma once
 
 #include <cstdint>
 #include <deque>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "runtime/control_loop.h"
@@ -40,7 +41,7 @@ class FrameRunner {
   FrameRunner(Context& context, const LinkedFrame& linked, uint32_t lane, bool& saving);
 
   /// For the root frame, whose only step is never retired.
-  const Step& start_root();
+  Step& start_root();
 
   void receive(plan::Rank from, const wire::Value& header, ByteView data);
   void receive(plan::Rank from, const wire::Decision& decision);
@@ -63,14 +64,17 @@ class FrameRunner {
  private:
   // Within a step.
   void open_scope(Step& step, plan::ScopeId scope);
-  void kill_scope(const Step& step, plan::ScopeId scope);
+  void kill_scope(Step& step, plan::ScopeId scope);
   void satisfy(Step& step, plan::TaskId task, uint32_t count);
   void fill(Step& step, plan::SlotId slot, Buffer* buffer);
   void publish(Step& step, const Publication& publication);
   void send(const Step& step, plan::SlotId slot);
-  void release(Step& step, SlotState& slot);
-  void release_inputs(Step& step, const plan::Task& task);
+  void release(SlotState& slot);
+  void drop_use(Step& step, plan::SlotId slot);
+  void release_inputs(Step& step, std::span<const plan::Operand> inputs);
+  void finish_task(Step& step, const plan::Task& task);
   void count_done(Step& step);
+  void separate_twins(Step& step, const plan::Task& task);
   void compute(Step& step, const plan::Task& task);
   void pass_on(Step& step, const plan::Task& task, Step& target);
   Buffer* copy_for(plan::SlotId slot, ByteView data);
@@ -78,6 +82,10 @@ class FrameRunner {
   static Buffer* buffer_of(const Step& step, plan::Operand operand);
   plan::TaskId id_of(const plan::Task& task) const { return &task - frame_.tasks.data(); }
   Path path_of(const Step& step) const;
+
+  // Strands.
+  void advance_strand(uint32_t strand);
+  void advance_strands();
 
   // From step to step.
   void wake();
@@ -100,6 +108,14 @@ class FrameRunner {
   ControlLoop control_;
   std::optional<Leader> leader_;
   std::optional<bool> verdict_;  ///< On the leader: the predicate of the step at the gate.
+
+  /// How far a strand has come.
+  struct Turn {
+    uint64_t ordinal = 0;  ///< The step's.
+    uint32_t position = 0;
+    bool given = false;
+  };
+  std::vector<Turn> turns_;
 
   std::deque<Step*> admitted_;
   std::deque<Instance> instances_;

@@ -105,7 +105,40 @@ void link_carried(LinkedFrame& linked, const Readers& readers, const std::vector
   for (uint32_t index = 0; index < frame.carried.size(); ++index) {
     const SlotId param = frame.carried[index].param;
     linked.slots[param].carried = index;
-    if (std::ranges::none_of(readers[param], in_body)) ++linked.counters.slots[param].uses;
+    if (std::ranges::any_of(readers[param], in_body)) continue;
+    ++linked.counters.slots[param].uses;
+    linked.kept_for_gate.push_back(param);
+  }
+}
+
+/// What each scope gives up when it is dead.
+void link_dead_scopes(LinkedFrame& linked, const std::vector<ScopeId>& enclosing) {
+  const plan::Frame& frame = *linked.plan;
+  const auto for_each_around = [&](ScopeId scope, ScopeId outside, auto visit) {
+    for (; scope != outside && scope != plan::kOpeningScope; scope = enclosing[scope]) {
+      visit(linked.scopes[scope]);
+      if (enclosing[scope] == scope) break;
+    }
+  };
+  for (ScopeId scope = 0; scope < frame.scopes; ++scope) {
+    for_each_around(scope, plan::kOpeningScope, [&](LinkedScope& around) { around.within.push_back(scope); });
+  }
+  for (const plan::Task& task : frame.tasks) {
+    for (const auto [slot, captured] : task.inputs) {
+      if (captured) continue;
+      for_each_around(task.scope, frame.slots[slot].scope, [&](LinkedScope& around) { around.reads.push_back(slot); });
+    }
+  }
+}
+
+void link_strands(LinkedFrame& linked) {
+  const plan::Frame& frame = *linked.plan;
+  linked.strands.resize(frame.strands);
+  for (TaskId id = 0; id < frame.tasks.size(); ++id) {
+    const plan::Task& task = frame.tasks[id];
+    if (!task.strand) continue;
+    linked.strands.at(*task.strand).push_back(id);
+    if (task.kind != TaskKind::carry) ++linked.counters.missing[id];
   }
 }
 
@@ -135,6 +168,8 @@ LinkedPlan::LinkedPlan(plan::WorkerPlan worker_plan) : plan(std::move(worker_pla
     const Readers readers = count_readers(linked);
     link_scopes(*this, index, enclosing);
     link_carried(linked, readers, enclosing);
+    link_dead_scopes(linked, enclosing);
+    link_strands(linked);
     if (frame.id == plan::kRootFrame) {
       for (const plan::ArrayRange& output : plan.outputs) ++linked.counters.slots[output.slot].uses;
     }

@@ -38,6 +38,8 @@ struct LinkedSlot {
 struct LinkedScope {
   std::vector<plan::TaskId> tasks;
   std::vector<uint32_t> loops;  ///< The frames entered here or in nested arms, by index in `WorkerPlan::frames`.
+  std::vector<plan::ScopeId> within;  ///< Itself, and its nested arms.
+  std::vector<plan::SlotId> reads;    ///< Each read, here or in nested arms, of a slot from outside.
 };
 
 struct LinkedFrame {
@@ -47,6 +49,8 @@ struct LinkedFrame {
   std::vector<LinkedSlot> slots;
   std::vector<LinkedScope> scopes;
   std::vector<Publication> publications;  ///< One for each task's outputs, and then those of single slots.
+  std::vector<std::vector<plan::TaskId>> strands;
+  std::vector<plan::SlotId> kept_for_gate;  ///< Params that the body doesn't read.
   Counters counters;
 };
 

@@ -16,6 +16,7 @@ class Outbox {
   void add_value(plan::Rank peer, const wire::Value& header, const char* data) {
     if (packets_[peer].bytes.size() >= plan::kPacketBytes) send(peer);
     Packet& packet = open(peer);
+    if (header.bytes >= plan::kPacketBytes) make_room(packet.bytes, header.bytes + 2 * plan::kPacketBytes);
     wire::append(packet.bytes, header, data);
     packet.has_value = true;
   }
@@ -42,6 +43,13 @@ class Outbox {
     bool has_value = false;
     bool listed = false;
   };
+
+  /// Growing as a string does would double a large buffer, and hold the old one meanwhile.
+  static void make_room(Bytes& bytes, uint64_t capacity) {
+    if (bytes.capacity() >= capacity) return;
+    bytes.shrink_to_fit();
+    bytes.reserve(capacity);
+  }
 
   Packet& open(plan::Rank peer) {
     Packet& packet = packets_[peer];

@@ -25,12 +25,17 @@ struct SlotState {
 struct ScopeState {
   uint32_t awaited = 0;  ///< Its tasks, and the values addressed to it that didn't come before it opened.
   bool open = false;
+  bool dead = false;
 };
 
 /// What a step counts down. Each starts as a copy of its frame's.
 struct Counters {
+  static constexpr uint32_t kDone = UINT32_MAX;
+
   std::vector<SlotState> slots;
-  std::vector<uint32_t> missing;  ///< For each task: its unfilled inputs, plus one until its scope opens.
+  /// For each task: its unfilled inputs, plus one until its scope opens and one until it has its turn in a strand.
+  /// `kDone` once a task of a strand is done.
+  std::vector<uint32_t> missing;
   std::vector<ScopeState> scopes;
 };
 
@@ -53,13 +58,14 @@ struct Step : Counters {
     Counters::operator=(counters);
     tag = new_tag;
     gate = Gate::unreached;
+    has_unwanted = false;
   }
 
   Tag tag;
   Gate gate = Gate::unreached;
   bool marked = false;           ///< Its params belong to a checkpoint.
   uint32_t todo = 0;             ///< What its open scopes still await.
-  uint32_t held = 0;             ///< Slots that hold a buffer.
+  bool has_unwanted = false;     ///< A slot lost its last reader before it was filled.
   uint64_t ordinal = 0;          ///< Among the steps of its frame.
   uint64_t age = 0;              ///< Among the steps of all frames.
   Instance* instance = nullptr;  ///< Set once reached.

@@ -203,9 +203,10 @@ void Attempt::finish() {
 void Attempt::store_outputs() {
   guarded(kStoreFailure, [&] {
     protocol::AttemptFinished result{.attempt = id_, .stats = executor_->stats(), .effort = effort_.read(Clock::now())};
-    result.outputs.resize(runtime::plan_of(*plan_).outputs.size());
+    const std::vector<ByteView> outputs = executor_->outputs();
+    result.outputs.resize(outputs.size());
     parallel_for(result.outputs.size(), kStoreCallsAtOnce, [&](size_t index) {
-      if (!over_) result.outputs[index] = context_.store.put(executor_->output(index));
+      if (!over_) result.outputs[index] = context_.store.put(outputs[index]);
     });
     if (timeline_ && !over_) result.timeline = context_.store.put(timeline_->render());
     if (!over_) tell(std::move(result));

@@ -24,6 +24,7 @@ void Attempt::check_end() const {
   expect(stuck.empty(), "hang: workers {} never finish", fmt::join(stuck, ", "));
   if (truth_.fault) expect(false, "fault: the run succeeds, but the reference says: {}", truth_.fault->cause);
   check_outputs();
+  check_memory();  // Reading the outputs may have copied some.
   check_counts();
   expect(logs_ == truth_.logs, "logs: {} values are logged, not {}", logs_.size(), truth_.logs.size());
   if (watched_) monitor_.check_all_blocks_ran();
@@ -34,6 +35,12 @@ void Attempt::check_memory() const {
     const int64_t used = workers_[part.rank]->peak_heap();
     expect(std::cmp_less_equal(used, part.memory.total()), "memory: worker {} allocates {} bytes, over the planned {}",
            part.rank, used, part.memory.total());
+    // The allowances for tables and packets would hide a buffer too many. A restored value is a checkpoint's.
+    const plan::Memory& memory = part.memory;
+    const uint64_t held = workers_[part.rank]->executor().peak_memory_bytes();
+    const uint64_t planned =
+        memory.inputs + memory.slots + memory.scratch + (orders_.resumes.empty() ? 0 : memory.checkpoints);
+    expect(held <= planned, "memory: worker {} has buffers of {} bytes, over the planned {}", part.rank, held, planned);
   }
 }
 
@@ -55,7 +62,7 @@ void Attempt::check_outputs() const {
       const plan::ArrayRange& range = part.outputs[k];
       const std::string& name = plan_.graph.outputs[range.array].name;
       expect(
-          workers_[part.rank]->executor().output(k) == truth_.outputs.at(name).data.substr(range.offset, range.bytes),
+          workers_[part.rank]->executor().outputs()[k] == truth_.outputs.at(name).data.substr(range.offset, range.bytes),
           "output: worker {} has other bits for '{}'", part.rank, name);
     }
   }

@@ -34,7 +34,7 @@ class Worker : public std::enable_shared_from_this<Worker>, private runtime::Hos
   void checkpoint_settled(LoopId loop);
 
   bool finished() const { return finished_; }
-  const runtime::Executor& executor() const { return *executor_; }
+  runtime::Executor& executor() const { return *executor_; }
   int64_t peak_heap() const { return heap_.peak; }
 
  private:

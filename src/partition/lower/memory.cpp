@@ -3,18 +3,28 @@
 #include <algorithm>
 #include <map>
 
+#include "base/parallel.h"
 #include "partition/common/structure.h"
+#include "partition/lower/overlap.h"
+#include "partition/lower/peaks.h"
+#include "partition/lower/strands.h"
 
 namespace loomsplit::partition {
 namespace {
 
-/// What the runtime and the allocator add to a buffer or a record, and keep for each task of a step.
-constexpr uint64_t kBytesASlot = 256;
+/// What the runtime and the allocator add to a buffer or a record, and keep for each slot and task of a step.
+constexpr uint64_t kBytesABuffer = 224;
+constexpr uint64_t kBytesASlot = 32;
 constexpr uint64_t kBytesATask = 64;
 constexpr uint64_t kBytesAStep = 512;
 constexpr uint64_t kBytesARecord = 64;
 /// Queues and tables that exist however little there is to do.
 constexpr uint64_t kBytesAFrame = 8192;
+constexpr size_t kNodesAThread = 20000;
+/// A worker with little memory has less than `Target::spare_bytes` to spare: this share of it.
+constexpr uint64_t kSpareShare = 64;
+/// A worker that feeds others and waits for none can really fill a window, so it is allowed this much more.
+constexpr uint64_t kSparesAFeeder = 16;
 
 uint64_t max_steps(const plan::Plan& plan, LoopId loop);
 
@@ -32,26 +42,35 @@ uint64_t max_steps(const plan::Plan& plan, LoopId loop) {
   return plan.loops[loop].window + live_executions(plan, plan.graph[plan.graph.loops[loop].node].region);
 }
 
+/// In how many steps an unordered slot can be filled at once. Only a step that has its `go` has a body.
+uint64_t copies_of(const plan::Plan& plan, const plan::Slot& slot) {
+  const Node& value = plan.graph[slot.value];
+  return is_ambient(value) ? 0 : live_executions(plan, value.region);
+}
+
 /// All that can be on its way to or from one peer.
 struct Traffic {
   uint64_t bytes = 0;
   uint64_t largest = 0;
 
-  void add(uint64_t value_bytes, uint64_t steps) {
-    bytes += (value_bytes + kBytesARecord) * steps;
+  void add(uint64_t value_bytes, uint64_t copies) {
+    bytes += (value_bytes + kBytesARecord) * copies;
     largest = std::max(largest, value_bytes + kBytesARecord);
   }
-  /// A packet's buffer may have grown to twice its size.
-  uint64_t packet_buffer() const { return 2 * std::min(bytes, plan::kPacketBytes + largest); }
+  /// A packet's buffer grows by doubling, until it has to hold a value that fills a packet alone.
+  uint64_t packet_buffer() const {
+    if (largest < plan::kPacketBytes) return 2 * std::min(bytes, plan::kPacketBytes + largest);
+    return 4 * plan::kPacketBytes + largest + largest / 16;
+  }
 };
 
-uint64_t message_bytes(const plan::WorkerPlan& worker) {
+uint64_t message_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker) {
   std::map<plan::Rank, Traffic> out;
   std::map<plan::Rank, Traffic> in;
   for (const plan::Frame& frame : worker.frames) {
     for (const plan::Slot& slot : frame.slots) {
-      if (slot.sender) in[*slot.sender].add(slot.bytes, frame.max_steps);
-      for (const plan::Send& send : slot.sends) out[send.peer].add(slot.bytes, frame.max_steps);
+      if (slot.sender) in[*slot.sender].add(slot.bytes, copies_of(plan, slot));
+      for (const plan::Send& send : slot.sends) out[send.peer].add(slot.bytes, copies_of(plan, slot));
     }
     for (const plan::ControlLink& link : frame.control.decisions_to) out[link.peer].add(0, frame.max_steps);
     if (frame.control.progress_to) out[frame.control.progress_to->peer].add(0, frame.max_steps);
@@ -63,26 +82,37 @@ uint64_t message_bytes(const plan::WorkerPlan& worker) {
 }
 
 plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker) {
-  plan::Memory memory{.messages = message_bytes(worker)};
+  plan::Memory memory{.messages = message_bytes(plan, worker)};
+  const auto add_buffers = [&](uint64_t bytes, uint64_t count) {
+    memory.slots += bytes * count;
+    memory.tables += kBytesABuffer * count;
+  };
+  for (const auto& [bytes, count] : peak_of_strands(worker)) add_buffers(bytes, count);
   for (const plan::Frame& frame : worker.frames) {
-    uint64_t step = kBytesAStep + kBytesATask * frame.tasks.size();
     for (const plan::Slot& slot : frame.slots) {
-      (is_ambient(plan.graph[slot.value]) ? memory.inputs : step) += slot.bytes;
-      step += kBytesASlot;
+      if (is_ambient(plan.graph[slot.value])) {
+        memory.inputs += slot.bytes;
+        memory.tables += kBytesABuffer;
+      } else if (!slot.ordered) {
+        add_buffers(slot.bytes, copies_of(plan, slot));
+      }
     }
-    memory.slots += kBytesAFrame * frame.lanes + step * (frame.max_steps + frame.lanes - 1);
-    // One copy that was restored, and one that is being saved.
-    for (const plan::Carried& carried : frame.carried) memory.checkpoints += 2 * frame.slots[carried.param].bytes;
+    const uint64_t step = kBytesAStep + kBytesATask * frame.tasks.size() + kBytesASlot * frame.slots.size();
+    memory.tables += kBytesAFrame * frame.lanes + step * (frame.max_steps + frame.lanes - 1);
+    for (const plan::Carried& carried : frame.carried) memory.checkpoints += frame.slots[carried.param].bytes;
   }
-  for (const plan::ArrayRange& output : worker.outputs) memory.slots += output.bytes;
+  // An output is stored from its own buffer, but an input's memory is only lent.
+  for (const plan::ArrayRange& output : worker.outputs) {
+    if (is_ambient(plan.graph[worker.frames.front().slots[output.slot].value])) add_buffers(output.bytes, 1);
+  }
   for (const tape::Tape& tape : worker.tapes) memory.scratch = std::max(memory.scratch, tape.scratch_bytes);
   return memory;
 }
 
 /// Returns the most that any worker needs.
-uint64_t apply_windows(plan::Plan& plan) {
-  uint64_t most = 0;
-  for (plan::WorkerPlan& worker : plan.workers) {
+uint64_t apply_windows(plan::Plan& plan, uint64_t spare_bytes) {
+  parallel_for(plan.workers.size(), threads_for(plan.graph.nodes.size(), kNodesAThread), [&](size_t rank) {
+    plan::WorkerPlan& worker = plan.workers[rank];
     for (plan::Frame& frame : worker.frames) {
       if (frame.id == plan::kRootFrame) continue;
       const plan::LoopSummary& loop = plan.loops[plan::loop_of(frame.id)];
@@ -91,22 +121,77 @@ uint64_t apply_windows(plan::Plan& plan) {
       frame.depth = std::min(loop.depth, loop.window);
       frame.max_steps = max_steps(plan, plan::loop_of(frame.id));
     }
+    choose_strands(plan, worker, spare_bytes);
     worker.memory = bound(plan, worker);
-    most = std::max(most, worker.memory.total());
-  }
+  });
+  uint64_t most = 0;
+  for (const plan::WorkerPlan& worker : plan.workers) most = std::max(most, worker.memory.total());
   return most;
+}
+
+/// What one more iteration in a loop's window costs a worker, and what the worker can spare for all of them.
+struct WindowCost {
+  uint64_t bytes = 0;
+  uint64_t allowance = 0;
+};
+
+std::map<plan::FrameId, WindowCost> window_costs(const plan::Plan& plan, const plan::WorkerPlan& worker,
+                                                 uint64_t spare_bytes) {
+  std::map<plan::FrameId, WindowCost> costs;
+  for (const plan::Frame& frame : worker.frames) {
+    if (frame.id == plan::kRootFrame) continue;
+    uint64_t sent = 0;
+    bool waits = false;
+    for (const plan::Slot& slot : frame.slots) {
+      const uint64_t bytes = slot.bytes * (slot.sends.size() + (slot.ordered ? 0 : 1));
+      costs[frame.id].bytes += bytes;
+      if (copies_of(plan, slot) > frame.window) costs[frame.parent].bytes += bytes;
+      sent += slot.bytes * slot.sends.size();
+      waits |= slot.sender.has_value();
+    }
+    const bool feeds = !waits && sent * frame.window > spare_bytes;
+    costs[frame.id].allowance = feeds ? spare_bytes * kSparesAFeeder : spare_bytes;
+  }
+  costs.erase(plan::kRootFrame);
+  return costs;
+}
+
+/// Returns whether any window changed.
+bool narrow_costly_windows(plan::Plan& plan, uint64_t spare_bytes) {
+  std::vector<WindowCost> costs(plan.loops.size(), {.bytes = 1});
+  for (const plan::WorkerPlan& worker : plan.workers) {
+    for (const auto& [frame, cost] : window_costs(plan, worker, spare_bytes)) {
+      WindowCost& most = costs[plan::loop_of(frame)];
+      most = {std::max(most.bytes, cost.bytes), std::max(most.allowance, cost.allowance)};
+    }
+  }
+  bool changed = false;
+  for (LoopId id = 0; id < plan.loops.size(); ++id) {
+    plan::LoopSummary& loop = plan.loops[id];
+    // A second iteration hides the wait for progress, which is nothing beside an iteration that moves this much.
+    const uint32_t least = std::max(useful_window(loop), costs[id].bytes < spare_bytes ? 2U : 1U);
+    const uint64_t window = std::max<uint64_t>(least, costs[id].allowance / costs[id].bytes);
+    if (window >= loop.window) continue;
+    loop.window = window;
+    changed = true;
+  }
+  return changed;
 }
 
 }  // namespace
 
-void plan_memory(plan::Plan& plan, uint64_t limit) {
-  while (apply_windows(plan) > limit && !plan.loops.empty()) {
+void plan_memory(plan::Plan& plan, const Target& target) {
+  const uint64_t spare_bytes = std::min(target.spare_bytes, target.memory_bytes / kSpareShare);
+  uint64_t needed = apply_windows(plan, spare_bytes);
+  if (narrow_costly_windows(plan, spare_bytes)) needed = apply_windows(plan, spare_bytes);
+  while (needed > target.memory_bytes && !plan.loops.empty()) {
     const uint32_t widest = std::ranges::max(plan.loops, {}, &plan::LoopSummary::window).window;
     if (widest == 1) return;
     for (plan::LoopSummary& loop : plan.loops) {
       loop.window = std::min(loop.window, widest / 2);
       loop.lanes = std::max(loop.lanes / 2, 1U);
     }
+    needed = apply_windows(plan, spare_bytes);
   }
 }
 

@@ -122,4 +122,9 @@ std::vector<plan::LoopSummary> summarize_loops(const Graph& graph, const Partici
   return loops;
 }
 
+uint32_t useful_window(const plan::LoopSummary& loop) {
+  if (loop.lanes > 1) return loop.lanes * kWindowALane;
+  return loop.depth > 1 ? 2 * loop.depth : 1;  // The leader lets half a window drain before it goes on.
+}
+
 }  // namespace loomsplit::partition

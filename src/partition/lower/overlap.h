@@ -11,4 +11,7 @@ namespace loomsplit::partition {
 std::vector<plan::LoopSummary> summarize_loops(const Graph& graph, const Participants& participants,
                                                const Blocks& blocks);
 
+/// The narrowest window that keeps the loop's pipeline or lanes full.
+uint32_t useful_window(const plan::LoopSummary& loop);
+
 }  // namespace loomsplit::partition

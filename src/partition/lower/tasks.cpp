@@ -10,6 +10,7 @@
 #include "base/parallel.h"
 #include "partition/common/cost.h"
 #include "partition/common/structure.h"
+#include "partition/lower/lifetimes.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -84,16 +85,11 @@ class Lowerer {
 
   /// Tapes come last, since only then is it known which block is the last to read each slot.
   std::vector<NodeId> close_frame() {
-    std::vector<size_t> last_reader(frame().slots.size());
-    for (size_t task = 0; task < frame().tasks.size(); ++task) {
-      for (const Operand input : frame().tasks[task].inputs) {
-        if (!input.captured) last_reader[input.index] = task;
-      }
-    }
+    const Lifetimes lifetimes(frame());
     for (auto& [id, block] : open_.back().blocks) {
       Task& task = frame().tasks[id];
       for (const Operand input : task.inputs)
-        block.disposable.push_back(!input.captured && last_reader[input.index] == id);
+        block.disposable.push_back(!input.captured && lifetimes.is_last_read(id, input.index));
       task.target = worker_.plan.tapes.size();
       worker_.plan.tapes.push_back(tape::lower(graph_, block));
     }

@@ -1,4 +1,5 @@
 #include <numeric>
+#include <utility>
 
 #include "partition/verify/rules.h"
 
@@ -52,6 +53,17 @@ class Waits {
       }
     }
     for (plan::TaskId id = 0; id < part->tasks.size(); ++id) add_task(part, part->tasks[id], task(part, id));
+    add_strands(part);
+  }
+
+  void add_strands(const FramePart& part) {
+    std::vector<std::optional<Event>> latest(part->strands);
+    for (plan::TaskId id = 0; id < part->tasks.size(); ++id) {
+      const std::optional<uint32_t> strand = part->tasks[id].strand;
+      if (!strand) continue;
+      expect(*strand < part->strands, part, "task {} is in unknown strand {}", id, *strand);
+      if (const auto before = std::exchange(latest[*strand], task(part, id))) add(*before, task(part, id));
+    }
   }
 
   void add_task(const FramePart& part, const plan::Task& work, Event runs) {

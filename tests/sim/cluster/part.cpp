@@ -162,9 +162,7 @@ void Part::finish() {
   use_store([this](bool reached) {
     if (!reached) return give_up({.kind = FailureKind::store});
     protocol::AttemptFinished result{.attempt = order_.attempt, .stats = executor_->stats()};
-    for (size_t index = 0; index < plan_.outputs.size(); ++index) {
-      result.outputs.push_back(stage_.store.put(executor_->output(index)));
-    }
+    for (const ByteView output : executor_->outputs()) result.outputs.push_back(stage_.store.put(Bytes(output)));
     node_.tell(std::move(result));
   });
 }

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "plan/plan.h"
+
+namespace loomsplit::partition {
+
+/// How many buffers there are of each size. The runtime reuses a buffer only for a value of its own size.
+using BufferCounts = std::map<uint64_t, int64_t>;
+
+/// The most buffers that a worker's ordered slots can hold at once, found by walking through its strands.
+BufferCounts peak_of_strands(const plan::WorkerPlan& worker);
+
+}  // namespace loomsplit::partition

@@ -2,6 +2,8 @@
 
 #include <span>
 
+#include "graph/read_order.h"
+
 namespace loomsplit {
 namespace {
 
@@ -155,7 +157,11 @@ class Copier {
 
 }  // namespace
 
-Graph prune(const Graph& graph) { return Copier(graph, Liveness(graph).find()).copy(); }
+Graph prune(const Graph& graph) {
+  Graph live = Copier(graph, Liveness(graph).find()).copy();
+  if (put_reads_before_updates(live)) return compact(live);
+  return live;
+}
 
 Graph compact(const Graph& graph) { return Copier(graph, std::vector<bool>(graph.nodes.size(), true)).copy(); }
 

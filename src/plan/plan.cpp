@@ -4,6 +4,12 @@
 
 namespace loomsplit::plan {
 
+uint64_t carried_bytes(const Frame& frame) {
+  uint64_t bytes = 0;
+  for (const Carried& carried : frame.carried) bytes += frame.slots[carried.param].bytes;
+  return bytes;
+}
+
 Bytes encode(const WorkerPlan& plan) { return codec::encode(plan); }
 
 WorkerPlan decode_worker_plan(ByteView bytes) { return codec::decode<WorkerPlan>(bytes); }

@@ -212,6 +212,8 @@ struct Plan {
   std::vector<Gather> gathers;
 };
 
+uint64_t carried_bytes(const Frame& frame);
+
 Bytes encode(const WorkerPlan& plan);
 WorkerPlan decode_worker_plan(ByteView bytes);
 

@@ -1,160 +1,101 @@
 #include "reference/buffers.h"
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <limits>
-#include <numeric>
-#include <span>
+#include <ranges>
 
-#include "kernels/kernel.h"
+#include "base/error.h"
+#include "graph/uses.h"
 
 namespace loomsplit::reference {
 namespace {
 
-constexpr NodeId kNever = std::numeric_limits<NodeId>::max();
+constexpr size_t kAlignment = 64;
 
-std::vector<RegionId> regions_of(const Graph& graph, const Node& node) {
-  if (node.op == Op::loop) return {graph.loops[node.attrs[0]].condition, graph.loops[node.attrs[0]].body};
-  if (node.op == Op::branch) return {graph.branches[node.attrs[0]].arms[0], graph.branches[node.attrs[0]].arms[1]};
-  return {};
-}
+using Values = LastUses::Values;
+using ValueSet = absl::flat_hash_set<NodeId>;
 
-class Planner {
+/// Walks each region backwards, so the first use that it meets is the last.
+class Finder {
  public:
-  explicit Planner(const Graph& graph)
-      : graph_(graph),
-        last_user_(graph.nodes.size(), kNever),
-        last_in_body_(last_user_),
-        running_(graph.regions.size(), kNever) {}
+  explicit Finder(const Graph& graph) : graph_(graph), uses_(graph) {
+    last_.after_node.resize(graph.nodes.size());
+    last_.before_region.resize(graph.regions.size());
+    last_.after_results.resize(graph.regions.size());
+  }
 
-  Buffers plan() && {
-    find_last_users(kRootRegion);
-    for (const NamedValue& output : graph_.outputs) last_user_[output.node] = kNever;
-    find_updates_in_place();
-    for (const Loop& loop : graph_.loops) find_successors(loop);
-    dying_.resize(graph_.nodes.size());
-    buffers_.offsets.resize(graph_.nodes.size());
-    for (NodeId id = 0; id < graph_.nodes.size(); ++id) {
-      if (last_user_[id] != kNever) dying_[last_user_[id]].push_back(id);
-      if (graph_[id].op == Op::input || graph_[id].op == Op::constant) allocate(id);
-    }
-    assign(kRootRegion);
-    return std::move(buffers_);
+  LastUses find() && {
+    ValueSet open = values_of(kRootRegion);
+    for (const NamedValue& output : graph_.outputs) open.erase(output.node);
+    walk(kRootRegion, open);
+    return std::move(last_);
   }
 
  private:
-  /// A use inside a loop or branch counts as a use by the whole of it.
-  void use(NodeId value) {
-    const Node& node = graph_[value];
-    if (node.op == Op::param) {
-      last_in_body_[value] = running_[graph_.loops[node.attrs[0]].body];
-    } else if (has_value(node.op)) {
-      last_user_[value] = running_[node.region];
+  ValueSet values_of(RegionId region) const {
+    ValueSet values;
+    for (const NodeId id : graph_.regions[region].nodes) {
+      if (const Op op = graph_[id].op; has_value(op) && op != Op::input && op != Op::constant) values.insert(id);
     }
+    return values;
   }
 
-  bool may_update_in_place(NodeId id) const {
-    const Node& node = graph_[id];
-    if (node.op != Op::dynamic_update_slice && !is_scatter(node.op)) return false;
-    const NodeId old = node.operands[0];
-    const Op source = graph_[old].op;
-    if (source == Op::input || source == Op::constant || std::ranges::count(node.operands, old) > 1) return false;
-    return (source == Op::param ? last_in_body_[old] : last_user_[old]) == id;
+  static void use(NodeId value, ValueSet& open, Values& last) {
+    if (open.erase(value) > 0) last.push_back(value);
   }
 
-  void find_updates_in_place() {
-    std::vector<NodeId>& owners = buffers_.owners;
-    owners.resize(graph_.nodes.size());
-    std::iota(owners.begin(), owners.end(), 0);
-    std::vector<NodeId> updates;
-    for (const Region& region : graph_.regions) {
-      std::ranges::copy_if(region.nodes, std::back_inserter(updates),
-                           [&](NodeId id) { return may_update_in_place(id); });
-    }
-    for (const NodeId id : updates) {
-      const NodeId old = graph_[id].operands[0];
-      owners[id] = owners[old];
-      // One value frees the buffer: the param at its loop's end, or else the last update.
-      last_user_[graph_[owners[id]].op == Op::param ? id : old] = kNever;
-    }
-  }
-
-  void find_last_users(RegionId id) {
-    const Region& region = graph_.regions[id];
-    for (const NodeId node : region.nodes) {
-      running_[id] = node;
-      if (has_value(graph_[node].op)) last_user_[node] = graph_[node].op == Op::param ? region.owner : node;
-      for (const NodeId operand : graph_[node].operands) use(operand);
-      for (const RegionId inner : regions_of(graph_, graph_[node])) find_last_users(inner);
-    }
-    running_[id] = region.owner;
-    for (const NodeId result : region.results) use(result);
-  }
-
-  /// A param's next value can be computed in the param's own buffer if nothing later in the body reads the param.
-  void find_successors(const Loop& loop) {
-    const Region& body = graph_.regions[loop.body];
-    absl::flat_hash_map<NodeId, int64_t> place{{kNever, -1}, {loop.node, std::ssize(body.nodes)}};
-    for (int64_t i = 0; i < std::ssize(body.nodes); ++i) place[body.nodes[i]] = i;
-    for (size_t i = 0; i < loop.params.size(); ++i) {
-      const NodeId param = loop.params[i], next = body.results[i], reader = last_in_body_[param];
-      if (graph_[next].region != loop.body || !has_kernel(graph_[next].op)) continue;
-      const bool is_updated = reader != kNever && buffers_.owners[reader] == param && may_update_in_place(reader);
-      if (is_updated || buffers_.owners[next] != next) continue;
-      if (reader == next ? !may_overwrite(next, param) : place.at(reader) > place.at(next)) continue;
-      buffers_.owners[next] = param;
-      last_user_[next] = kNever;
-    }
-  }
-
-  bool may_overwrite(NodeId id, NodeId value) const {
-    const kernels::Signature signature = kernels::signature_of(graph_, id);
-    for (size_t k = 0; k < signature.operands.size(); ++k) {
-      if (graph_[id].operands[k] == value && !kernels::may_overwrite(signature, k)) return false;
-    }
-    return true;
-  }
-
-  size_t padded_bytes(NodeId id) const { return (graph_[id].type.bytes() + kAlignment - 1) / kAlignment * kAlignment; }
-
-  void allocate(NodeId id) {
-    std::vector<size_t>& free = free_[padded_bytes(id)];
-    if (buffers_.owners[id] != id) {
-      buffers_.offsets[id] = buffers_.offsets[buffers_.owners[id]];
-    } else if (free.empty()) {
-      buffers_.offsets[id] = buffers_.bytes;
-      buffers_.bytes += padded_bytes(id);
-    } else {
-      buffers_.offsets[id] = free.back();
-      free.pop_back();
-    }
-  }
-
-  void assign(RegionId region) {
-    const std::span<const NodeId> nodes = graph_.regions[region].nodes;
-    for (size_t i = 0; i < nodes.size(); ++i) {
-      const Node& node = graph_[nodes[i]];
-      if (has_kernel(node.op) || node.op == Op::param) allocate(nodes[i]);
-      if (const auto inner = regions_of(graph_, node); !inner.empty()) {
-        for (const NodeId result : nodes.subspan(i + 1, graph_.regions[inner.back()].results.size())) allocate(result);
-        for (const RegionId id : inner) assign(id);
+  /// `open` has the values that must end in the region and whose last use is yet to be found.
+  void walk(RegionId region, ValueSet& open) {
+    for (const NodeId id : graph_.regions[region].nodes | std::views::reverse) {
+      const Node& node = graph_[id];
+      Values& last = last_.after_node[id];
+      use(id, open, last);
+      if (node.op == Op::loop) {
+        for (const NodeId value : uses_.captures(id)) use(value, open, last);
+        walk_loop(graph_.loops[node.attrs[0]], open);
+      } else if (node.op == Op::branch) {
+        Values ending;
+        uses_.for_each_read(id, [&](NodeId value) { use(value, open, ending); });
+        for (const RegionId arm : graph_.branches[node.attrs[0]].arms) walk_with(arm, ending);
+      } else {
+        for (const NodeId operand : node.operands) use(operand, open, last);
       }
-      for (const NodeId dead : dying_[nodes[i]]) free_[padded_bytes(dead)].push_back(buffers_.offsets[dead]);
     }
+  }
+
+  /// For an arm or a body, in which some values from before end too.
+  void walk_with(RegionId region, const Values& ending) {
+    ValueSet open = values_of(region);
+    open.insert(ending.begin(), ending.end());
+    for (const NodeId result : graph_.regions[region].results) use(result, open, last_.after_results[region]);
+    walk(region, open);
+    for (const NodeId value : ending) use(value, open, last_.before_region[region]);
+  }
+
+  void walk_loop(const Loop& loop, ValueSet& outer) {
+    for (const NodeId initial : graph_[loop.node].operands) use(initial, outer, last_.before_region[loop.condition]);
+    ValueSet open = values_of(loop.condition);
+    Values& kept = last_.after_results[loop.condition];
+    for (const NodeId param : loop.params) use(param, open, kept);
+    use(graph_.regions[loop.condition].results[0], open, kept);
+    walk(loop.condition, open);
+    walk_with(loop.body, kept);
   }
 
   const Graph& graph_;
-  std::vector<NodeId> last_user_;
-  std::vector<NodeId> last_in_body_;                       ///< By param: its last user in the loop's body.
-  std::vector<NodeId> running_;                            ///< By region: the node that the walk is at, or inside.
-  std::vector<absl::InlinedVector<NodeId, 4>> dying_;      ///< By last user.
-  absl::flat_hash_map<size_t, std::vector<size_t>> free_;  ///< Offsets by size.
-  Buffers buffers_;
+  Uses uses_;
+  LastUses last_;
 };
 
 }  // namespace
 
-Buffers plan_buffers(const Graph& graph) { return Planner(graph).plan(); }
+Memory allocate(size_t bytes) {
+  Memory memory(static_cast<char*>(std::aligned_alloc(kAlignment, (bytes / kAlignment + 1) * kAlignment)), &std::free);
+  if (!memory) fail(ErrorKind::run_failed, "the run needs {} MiB of memory, which isn't available", bytes >> 20);
+  return memory;
+}
+
+LastUses find_last_uses(const Graph& graph) { return Finder(graph).find(); }
 
 }  // namespace loomsplit::reference

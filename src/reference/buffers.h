@@ -1,25 +1,70 @@
+// Values share counted buffers, and let go of them after their last use. So passing an array into or out of a loop or
+// branch copies nothing, and an operation can overwrite an array that nothing else holds.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+
 #include <cstddef>
+#include <cstdlib>
+#include <deque>
+#include <memory>
 #include <vector>
 
 #include "graph/graph.h"
 
 namespace loomsplit::reference {
 
-constexpr size_t kAlignment = 64;
+using Memory = std::unique_ptr<char, decltype(&std::free)>;
 
-/// Where each node's value lies in one allocation.
-struct Buffers {
-  std::vector<size_t> offsets;
-  std::vector<NodeId> owners;  ///< The node itself, or if it is computed in place, the first value in its buffer.
-  size_t bytes = 0;
+/// Aligned for any kernel. Throws `ErrorKind::run_failed` if there isn't enough.
+Memory allocate(size_t bytes);
+
+struct Buffer {
+  Memory memory;
+  std::vector<Buffer*>& unused;  ///< Where it waits for the next value of its size.
+  size_t holders = 0;
 };
 
-/// A buffer is used again once its value is dead, so a long chain over large arrays needs only a few. The results
-/// of a loop or branch keep theirs from its start. Only an indexed update or a loop's next value takes the buffer of
-/// the array that it replaces, and only if nothing reads that afterwards: a copy would make filling an array in a loop
-/// quadratic.
-Buffers plan_buffers(const Graph& graph);
+class Buffers {
+ public:
+  /// The unused buffers of one size.
+  using Shelf = std::vector<Buffer*>;
+
+  Shelf& shelf(size_t bytes) { return shelves_[bytes]; }
+
+  Buffer* take(Shelf& shelf, size_t bytes) {
+    if (shelf.empty()) return share(&buffers_.emplace_back(Buffer{allocate(bytes), shelf}));
+    Buffer* buffer = shelf.back();
+    shelf.pop_back();
+    return share(buffer);
+  }
+
+  static Buffer* share(Buffer* buffer) {
+    ++buffer->holders;
+    return buffer;
+  }
+
+  static void release(Buffer* buffer) {
+    if (--buffer->holders == 0) buffer->unused.push_back(buffer);
+  }
+
+ private:
+  absl::node_hash_map<size_t, Shelf> shelves_;
+  std::deque<Buffer> buffers_;
+};
+
+/// Where each value is used for the last time. Inputs, constants and outputs last to the end.
+struct LastUses {
+  using Values = absl::InlinedVector<NodeId, 2>;
+
+  std::vector<Values> after_node;
+  /// By region. Before an arm or a body: what only the other way on needed. Before a condition: initial values, which
+  /// go once, as the loop is entered.
+  std::vector<Values> before_region;
+  std::vector<Values> after_results;  ///< By region. A condition's are what it kept for the body, and go at the exit.
+};
+
+LastUses find_last_uses(const Graph& graph);
 
 }  // namespace loomsplit::reference

@@ -3,8 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdlib>
-#include <cstring>
 #include <memory>
+#include <optional>
 #include <span>
 #include <tuple>
 
@@ -22,23 +22,15 @@ namespace {
 constexpr int64_t kWorkPerNode = 256;
 constexpr int64_t kWorkPerPoll = 4 << 20;
 
-using Memory = std::unique_ptr<char, decltype(&std::free)>;
-
-Memory allocate(size_t bytes) {
-  Memory memory(static_cast<char*>(std::aligned_alloc(kAlignment, (bytes / kAlignment + 1) * kAlignment)), &std::free);
-  if (!memory) fail(ErrorKind::run_failed, "the run needs {} MiB of memory, which isn't available", bytes >> 20);
-  return memory;
-}
-
 class Interpreter {
  public:
   Interpreter(const Graph& graph, const Options& options)
-      : graph_(graph), options_(options), buffers_(plan_buffers(graph)), memory_(allocate(buffers_.bytes)) {
+      : graph_(graph), options_(options), last_(find_last_uses(graph)), values_(graph.nodes.size()) {
     prepare();
   }
 
   Arrays run(const Arrays& inputs) {
-    for (const auto& [name, node] : graph_.inputs) std::ranges::copy(inputs.at(name).data, data(node));
+    for (const auto& [name, node] : graph_.inputs) load(node, inputs.at(name).data);
     run_region(kRootRegion);
     Arrays outputs;
     for (const auto& [name, node] : graph_.outputs) outputs[name] = {graph_[node].type, read(node)};
@@ -51,8 +43,9 @@ class Interpreter {
   /// What the inner loop needs of a node, kept small so that a long body stays in cache.
   struct Step {
     const kernels::Kernel* kernel = nullptr;
-    void* result = nullptr;
-    size_t first_operand = 0;
+    Buffers::Shelf* shelf = nullptr;
+    size_t bytes = 0;
+    std::optional<NodeId> overwritable;  ///< An operand that ends here.
     int64_t work = kWorkPerNode;
   };
 
@@ -61,7 +54,7 @@ class Interpreter {
     steps_.resize(graph_.nodes.size());
     for (NodeId id = 0; id < graph_.nodes.size(); ++id) {
       const Node& node = graph_[id];
-      if (node.op == Op::constant) std::ranges::copy(graph_.constants[node.attrs[0]], data(id));
+      if (node.op == Op::constant) load(id, graph_.constants[node.attrs[0]]);
       if (!has_kernel(node.op)) continue;
       const kernels::Signature signature = kernels::signature_of(graph_, id);
       auto& kernel = kernels_[{signature.op, signature.attrs, signature.operands}];
@@ -69,16 +62,33 @@ class Interpreter {
         kernel = kernels::make_kernel(signature);
         workspace_bytes = std::max(workspace_bytes, kernels::workspace_bytes(signature));
       }
-      steps_[id] = {kernel.get(), data(id), operands_.size(), kWorkPerNode + node.type.bytes()};
-      for (const NodeId operand : node.operands) {
-        operands_.push_back(data(operand));
-        steps_[id].work += graph_[operand].type.bytes();
-      }
+      const size_t bytes = node.type.bytes();
+      steps_[id] = {kernel.get(), &buffers_.shelf(bytes), bytes, find_overwritable(id, signature)};
+      steps_[id].work += node.type.bytes();
+      for (const NodeId operand : node.operands) steps_[id].work += graph_[operand].type.bytes();
+      operands_.resize(std::max(operands_.size(), node.operands.size()));
     }
     workspace_ = allocate(workspace_bytes);
   }
 
-  char* data(NodeId id) const { return memory_.get() + buffers_.offsets[id]; }
+  std::optional<NodeId> find_overwritable(NodeId id, const kernels::Signature& signature) const {
+    const Operands& operands = graph_[id].operands;
+    for (size_t k = 0; k < operands.size(); ++k) {
+      const NodeId value = operands[k];
+      if (kernels::may_overwrite(signature, k) && std::ranges::count(operands, value) == 1 &&
+          std::ranges::count(last_.after_node[id], value) == 1) {
+        return value;
+      }
+    }
+    return std::nullopt;
+  }
+
+  void load(NodeId id, ByteView bytes) {
+    values_[id] = buffers_.take(buffers_.shelf(bytes.size()), bytes.size());
+    std::ranges::copy(bytes, data(id));
+  }
+
+  char* data(NodeId id) const { return values_[id]->memory.get(); }
   bool holds(NodeId predicate) const { return *data(predicate) != 0; }
 
   Bytes read(NodeId id) const {
@@ -88,14 +98,16 @@ class Interpreter {
     return bytes;
   }
 
-  void copy(NodeId from, NodeId to) {
-    if (data(to) == data(from)) return;
-    std::memcpy(data(to), data(from), graph_[to].type.bytes());
-    count_work(graph_[to].type.bytes());
+  void release(Nodes values) {
+    for (const NodeId value : values) Buffers::release(values_[value]);
   }
 
-  void copy(Nodes from, Nodes to) {
-    for (size_t i = 0; i < from.size(); ++i) copy(from[i], to[i]);
+  /// All of `to` change at once, so they may be among `from` or `ending`.
+  void pass(Nodes from, Nodes to, Nodes ending) {
+    passing_.clear();
+    for (const NodeId value : from) passing_.push_back(Buffers::share(values_[value]));
+    release(ending);
+    for (size_t i = 0; i < passing_.size(); ++i) values_[to[i]] = passing_[i];
   }
 
   void count_work(int64_t work) {
@@ -114,14 +126,21 @@ class Interpreter {
       } else if (!has_value(graph_[nodes[i]].op)) {
         run_control(nodes[i], nodes.subspan(i + 1));
       }
+      release(last_.after_node[nodes[i]]);
     }
   }
 
   void run_kernel(NodeId id) {
     if (options_.observer != nullptr) options_.observer->on_node(id, path_);
     const Step& step = steps_[id];
+    const Node& node = graph_[id];
+    if (node.op == Op::reshape) return pass(node.operands, {&id, 1}, {});
+    const bool in_place = step.overwritable && values_[*step.overwritable]->holders == 1;
+    values_[id] = in_place ? Buffers::share(values_[*step.overwritable]) : buffers_.take(*step.shelf, step.bytes);
+    if (options_.observer != nullptr && !in_place && is_indexed_update(node.op)) options_.observer->on_copy(id);
+    std::ranges::transform(node.operands, operands_.begin(), [&](NodeId operand) { return data(operand); });
     try {
-      step.kernel->run(step.result, operands_.data() + step.first_operand, workspace_.get());
+      step.kernel->run(data(id), operands_.data(), workspace_.get());
     } catch (const Error& error) {
       throw Error(error.kind(), describe_failure(graph_, id, path_, error.what()));
     }
@@ -136,8 +155,7 @@ class Interpreter {
       run_loop(node.attrs[0], results);
     } else if (node.op == Op::branch) {
       const RegionId arm = graph_.branches[node.attrs[0]].arms[holds(node.operands[0]) ? 1 : 0];
-      run_region(arm);
-      copy(graph_.regions[arm].results, results);
+      run_for_results(arm, results);
     } else if (options_.observer != nullptr) {
       options_.observer->on_emit(id, path_, read(node.operands[0]));
     }
@@ -145,37 +163,31 @@ class Interpreter {
 
   void run_loop(LoopId id, Nodes results) {
     const Loop& loop = graph_.loops[id];
-    copy(graph_[loop.node].operands, loop.params);
+    pass(graph_[loop.node].operands, loop.params, last_.before_region[loop.condition]);
     path_.push_back({id, 0});
     for (;; ++path_.back().iteration) {
       run_region(loop.condition);
       if (!holds(graph_.regions[loop.condition].results[0])) break;
-      run_region(loop.body);
-      carry(loop, results);
+      run_for_results(loop.body, loop.params);
     }
     const int64_t trips = path_.back().iteration;
     path_.pop_back();
-    copy(loop.params, results);
+    pass(loop.params, results, last_.after_results[loop.condition]);
     if (options_.observer != nullptr) options_.observer->on_loop_exit(id, path_, trips);
   }
 
-  /// All params change at once, so one that moves to another position waits in a `spare` buffer.
-  void carry(const Loop& loop, Nodes spare) {
-    const Nodes next = graph_.regions[loop.body].results;
-    const auto is_param = [&](size_t i) { return graph_[buffers_.owners[next[i]]].region == loop.condition; };
-    const auto moves = [&](size_t i) { return buffers_.owners[next[i]] != loop.params[i]; };
-    for (size_t i = 0; i < next.size(); ++i) {
-      if (moves(i) && is_param(i)) copy(next[i], spare[i]);
-    }
-    for (size_t i = 0; i < next.size(); ++i) {
-      if (moves(i)) copy(is_param(i) ? spare[i] : next[i], loop.params[i]);
-    }
+  void run_for_results(RegionId region, Nodes targets) {
+    release(last_.before_region[region]);
+    run_region(region);
+    pass(graph_.regions[region].results, targets, last_.after_results[region]);
   }
 
   const Graph& graph_;
   const Options& options_;
+  LastUses last_;
   Buffers buffers_;
-  Memory memory_;
+  std::vector<Buffer*> values_;  ///< By node.
+  std::vector<Buffer*> passing_;
   Memory workspace_{nullptr, &std::free};
   absl::flat_hash_map<std::tuple<Op, Attrs, std::vector<Type>>, std::unique_ptr<kernels::Kernel>> kernels_;
   std::vector<Step> steps_;  ///< By node.

@@ -170,6 +170,11 @@ void Attempt::flush_log() {
 
 void Attempt::save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) {
   Checkpoint& checkpoint = checkpoints_[name];
+  if (checkpoint.pieces.empty()) {
+    // The plan allows for one copy, and growing would make two.
+    const auto& frames = runtime::plan_of(*plan_).frames;
+    checkpoint.bytes.reserve(plan::carried_bytes(*std::ranges::find(frames, plan::frame_of(name.loop), &plan::Frame::id)));
+  }
   checkpoint.pieces.push_back({part.position, part.box, checkpoint.bytes.size(), data.size()});
   checkpoint.bytes.append(data);
 }

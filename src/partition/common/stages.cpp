@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "partition/common/earlier_reads.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -17,7 +18,7 @@ void raise(Stage& stage, Stage at_least) {
 class Stager {
  public:
   Stager(const Graph& graph, const Participants& participants)
-      : graph_(graph), stages_(graph.nodes.size()), read_within_(graph.regions.size()), broadcast_(graph.nodes.size()) {
+      : graph_(graph), earlier_reads_(graph), stages_(graph.nodes.size()), read_within_(graph.regions.size()), broadcast_(graph.nodes.size()) {
     for (const auto& [value, readers] : participants.remote_readers) {
       broadcast_[value] = has_kernel(graph[value].op) && readers.count() >= kBroadcastReaders;
     }
@@ -34,6 +35,7 @@ class Stager {
       const Node& node = graph_[id];
       if (is_work(node)) {
         for (const NodeId operand : node.operands) raise(stages_[id], stage_of_reader(node, operand));
+        raise(stages_[id], after_earlier_reads(id));
       } else if (is_control(node)) {
         visit_control(id);
       } else if (node.op == Op::result) {
@@ -55,11 +57,19 @@ class Stager {
                 remote && frame_of_region(graph_, value.region) == frame_of_region(graph_, reader.region) ? 1U : 0U};
   }
 
+  Stage after_earlier_reads(NodeId update) const {
+    Stage stage;
+    for (const NodeId read : earlier_reads_.of(update)) {
+      raise(stage, {stages_[read].hops + (is_control(graph_[read]) ? 1 : 0), stages_[read].after});
+    }
+    return stage;
+  }
+
   void note_read(NodeId value) { raise(read_within_[graph_[value].region], stages_[value]); }
 
   void visit_control(NodeId id) {
     const Node& node = graph_[id];
-    read_within_[node.region] = {};
+    read_within_[node.region] = after_earlier_reads(id);
     for (const NodeId operand : node.operands) note_read(operand);
     for (const RegionId inner : regions_of(graph_, id)) {
       visit(inner);
@@ -69,6 +79,7 @@ class Stager {
   }
 
   const Graph& graph_;
+  EarlierReads earlier_reads_;
   std::vector<Stage> stages_;
   /// For each region: the latest of its values that its current loop or branch reads.
   std::vector<Stage> read_within_;

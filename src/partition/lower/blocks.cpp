@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "partition/common/cost.h"
+#include "partition/common/earlier_reads.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -37,6 +38,7 @@ class Cutter {
   Cutter(const Graph& graph, const Participants& participants)
       : graph_(graph),
         participants_(participants),
+        earlier_reads_(graph),
         blocks_{.escapes = std::vector<bool>(graph.nodes.size()), .counted = std::vector<bool>(graph.loops.size())} {
     for (const Stage stage : find_stages(graph, participants)) blocks_.keys.push_back({stage});
     for_each_node(graph, [&](NodeId id) { order_.push_back(id); });
@@ -80,6 +82,9 @@ class Cutter {
           const bool in_reach = graph_[operand].region == node.region || graph_[operand].op == Op::param;
           if (in_reach && blocks_.keys[operand].stage == blocks_.keys[id].stage) blocks_.keys[operand].can_wait = false;
         }
+        for (const NodeId read : earlier_reads_.of(id)) {
+          if (blocks_.keys[read].stage == blocks_.keys[id].stage) blocks_.keys[read].can_wait = false;
+        }
       }
     }
   }
@@ -91,6 +96,10 @@ class Cutter {
     }
     for (const NodeId id : order_) {
       const Node& reader = graph_[id];
+      // Otherwise a part that was read could be left a view, or be sunk, and so outlast the update.
+      for (const NodeId read : earlier_reads_.of(id)) {
+        if (graph_[read].op != Op::reshape && has_kernel(graph_[read].op)) blocks_.escapes[read] = true;
+      }
       for (const NodeId operand : reader.operands) {
         const Node& value = graph_[operand];
         if (!has_kernel(reader.op) || reader.region != value.region || reader.rank != value.rank) {
@@ -137,6 +146,7 @@ class Cutter {
 
   const Graph& graph_;
   const Participants& participants_;
+  EarlierReads earlier_reads_;
   Blocks blocks_;
   std::vector<NodeId> order_;
 };

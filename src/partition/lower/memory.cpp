@@ -99,7 +99,7 @@ plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker) {
     }
     const uint64_t step = kBytesAStep + kBytesATask * frame.tasks.size() + kBytesASlot * frame.slots.size();
     memory.tables += kBytesAFrame * frame.lanes + step * (frame.max_steps + frame.lanes - 1);
-    for (const plan::Carried& carried : frame.carried) memory.checkpoints += frame.slots[carried.param].bytes;
+    memory.checkpoints += plan::carried_bytes(frame);
   }
   // An output is stored from its own buffer, but an input's memory is only lent.
   for (const plan::ArrayRange& output : worker.outputs) {

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "graph/graph.h"
+
+namespace loomsplit::partition {
+
+/// An indexed update can take its array's buffer only once the reads before it are done, so it waits for them as it
+/// does for its operands.
+class EarlierReads {
+ public:
+  explicit EarlierReads(const Graph& graph);
+
+  /// The nodes of the same region that read, at its home, an array that this operation, loop or branch updates.
+  std::span<const NodeId> of(NodeId node) const;
+
+ private:
+  absl::flat_hash_map<NodeId, std::vector<NodeId>> reads_;
+};
+
+}  // namespace loomsplit::partition

@@ -137,7 +137,7 @@ class Interpreter {
     if (node.op == Op::reshape) return pass(node.operands, {&id, 1}, {});
     const bool in_place = step.overwritable && values_[*step.overwritable]->holders == 1;
     values_[id] = in_place ? Buffers::share(values_[*step.overwritable]) : buffers_.take(*step.shelf, step.bytes);
-    if (options_.observer != nullptr && !in_place && is_indexed_update(node.op)) options_.observer->on_copy(id);
+    if (options_.observer != nullptr && !in_place) options_.observer->on_new_buffer(id);
     std::ranges::transform(node.operands, operands_.begin(), [&](NodeId operand) { return data(operand); });
     try {
       step.kernel->run(data(id), operands_.data(), workspace_.get());

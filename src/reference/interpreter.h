@@ -26,8 +26,8 @@ class Observer {
 
   /// Before each kernel, `emit`, loop and branch.
   virtual void on_node(NodeId /*node*/, const Path& /*path*/) {}
-  /// An indexed update has to copy its array, which something else still holds.
-  virtual void on_copy(NodeId /*node*/) {}
+  /// A kernel's result needs a buffer of its own, since it can't overwrite an operand.
+  virtual void on_new_buffer(NodeId /*node*/) {}
   /// `path` is where the loop was entered, without the loop itself.
   virtual void on_loop_exit(LoopId /*loop*/, const Path& /*path*/, int64_t /*trips*/) {}
   /// The value has canonical NaNs, and the type of the node's operand.

@@ -37,7 +37,7 @@ struct LinkedSlot {
 
 struct LinkedScope {
   std::vector<plan::TaskId> tasks;
-  std::vector<uint32_t> loops;  ///< The frames entered here or in nested arms, by index in `WorkerPlan::frames`.
+  std::vector<uint32_t> loops;        ///< The frames entered here or in nested arms, by index in `WorkerPlan::frames`.
   std::vector<plan::ScopeId> within;  ///< Itself, and its nested arms.
   std::vector<plan::SlotId> reads;    ///< Each read, here or in nested arms, of a slot from outside.
 };

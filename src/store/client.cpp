@@ -1,5 +1,7 @@
 #include "store/client.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/parallel.h"
 #include "store/batches.h"
 #include "store/replicas.h"
@@ -8,6 +10,7 @@ namespace loomsplit::store {
 namespace {
 
 constexpr size_t kPutsAtOnce = 8;
+constexpr size_t kLargeBytes = 256 << 10;
 /// A run's workers all read at the same moment, and a node holds each answer until the network has taken it.
 constexpr size_t kReadsAtOnce = 2;
 /// A blob that takes longer than this to store has used a good part of its first chunks' grace.
@@ -16,7 +19,7 @@ constexpr auto kLongPut = std::chrono::seconds(10);
 }  // namespace
 
 Client::Client(std::vector<NodeRef> nodes, const net::Credentials& credentials, const ClientOptions& options)
-    : nodes_(std::make_unique<NodeSet>(std::move(nodes), credentials, options)) {}
+    : nodes_(std::make_unique<NodeSet>(std::move(nodes), credentials, options)), large_puts_(kPutsAtOnce) {}
 
 Client::~Client() = default;
 
@@ -31,7 +34,13 @@ Blob Client::put(ByteView bytes, Grace grace) {
   const Instant start = Clock::now();
   Blob blob;
   blob.chunks.resize((bytes.size() + kMaxChunkBytes - 1) / kMaxChunkBytes);
-  const auto put_one = [&](size_t i) { return put_chunk(bytes.substr(i * kMaxChunkBytes, kMaxChunkBytes), grace); };
+  const auto put_one = [&](size_t i) {
+    const ByteView chunk = bytes.substr(i * kMaxChunkBytes, kMaxChunkBytes);
+    if (chunk.size() < kLargeBytes) return put_chunk(chunk, grace);
+    large_puts_.acquire();
+    const absl::Cleanup release = [this] { large_puts_.release(); };
+    return put_chunk(chunk, grace);
+  };
   parallel_for(blob.chunks.size(), kPutsAtOnce, [&](size_t i) { blob.chunks[i] = put_one(i); });
   if (Clock::now() - start > kLongPut) {
     for (const ChunkRef& chunk : missing(blob.chunks, grace)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <semaphore>
 #include <span>
 #include <string>
 #include <vector>
@@ -61,6 +62,7 @@ class Client {
  private:
   friend class Maintenance;
   std::unique_ptr<NodeSet> nodes_;
+  std::counting_semaphore<> large_puts_;  ///< Bounds the copies that `put` makes, however many blobs are on their way.
 };
 
 }  // namespace loomsplit::store

@@ -119,9 +119,12 @@ class Lowering {
     for (const ValueId part : values_.operands(value))
       pieces += states_[part].view ? states_[part].view->pieces.size() : 1;
     if (pieces > kMostPieces) return add_call(value);
-    View view = view_through(value);
     State& state = states_[value];
     const bool is_output = state.storage.has_value();
+    // The kernel has nothing to do if it is given its operand's buffer.
+    const bool is_reshape = values_[value].node->op == Op::reshape;
+    if (is_output && is_reshape) return add_call(value);
+    View view = view_through(value);
     if (is_output || (view.pieces.size() > 1 && values_[value].uses > kMostUsesOfPieces)) {
       copy_to_storage(value, std::move(view));
     } else if (view.is_dense()) {

@@ -173,7 +173,8 @@ void Attempt::save_piece(const runtime::CheckpointName& name, const StatePart& p
   if (checkpoint.pieces.empty()) {
     // The plan allows for one copy, and growing would make two.
     const auto& frames = runtime::plan_of(*plan_).frames;
-    checkpoint.bytes.reserve(plan::carried_bytes(*std::ranges::find(frames, plan::frame_of(name.loop), &plan::Frame::id)));
+    checkpoint.bytes.reserve(
+        plan::carried_bytes(*std::ranges::find(frames, plan::frame_of(name.loop), &plan::Frame::id)));
   }
   checkpoint.pieces.push_back({part.position, part.box, checkpoint.bytes.size(), data.size()});
   checkpoint.bytes.append(data);

@@ -80,6 +80,46 @@ def test_a_slow_or_paused_consumer_keeps_memory_within_the_plan(cli, tmp_path, t
     assert all(used <= bound for used, bound in zip(grown, predicted)), (grown, predicted)
 
 
+def chaotic_map(x, trips):
+    return {"sum": ls.sum(ls.fori_loop(0, trips, lambda _, x: 3.9 * x * (1 - x), ls.broadcast_to(x, (2**24,))))}
+
+
+def stacking_scan(x, trips):
+    return {"rows": ls.scan(lambda row, _: (ls.sin(row), row), ls.broadcast_to(x, (2**14,)), length=1024)[1]}
+
+
+def nested_ring(x, trips):
+    def sweep(_, parts):
+        new = []
+        for d in range(2):
+            with ls.device(d):
+                new.append(0.5 * parts[d] + ls.sum(parts[d - 1][:100_000]))
+        return new
+
+    start = []
+    for d in range(2):
+        with ls.device(d):
+            start.append(ls.broadcast_to(x + d, (2**24,)))
+    parts = ls.fori_loop(0, trips // 10, lambda _, parts: ls.fori_loop(0, 10, sweep, parts), start)
+    return {"first": ls.stack([part[0] for part in parts])}
+
+
+@pytest.mark.parametrize("fn, workers", [(chaotic_map, 1), (stacking_scan, 1), (nested_ring, 2)])
+def test_a_large_run_uses_between_half_and_all_of_its_plan(cli, tmp_path, fn, workers):
+    inputs = {"x": 0.3, "trips": 2**62}
+    graph = ls.trace(fn, **inputs)
+    graph.save(tmp_path / "graph")
+    plan = json.loads(cli("explain", "graph", "--workers", workers, "--json").stdout)
+    planned = max(worker["memory_bytes"] for worker in plan["workers"])
+
+    with ls.LocalCluster(workers=workers, worker_memory="1GB") as cluster:
+        idle = {worker["pid"]: memory_of(worker["pid"], "VmRSS") for worker in cluster.workers()}
+        run = cluster.submit(graph, inputs, workers=workers, checkpoint_every=0.001)
+        wait_for(lambda: run.status()["state"] == "succeeded" or run.status()["checkpoints"])
+        grown = max(memory_of(pid, "VmHWM") - before for pid, before in idle.items())
+    assert planned / 2 <= grown <= planned + 8 * MIB  # For threads, and pages of the program that hadn't run yet.
+
+
 @pytest.mark.parametrize("transport", TRANSPORTS)
 def test_a_ring_in_which_all_send_more_than_a_socket_holds(transport):
     devices = 3

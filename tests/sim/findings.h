@@ -31,7 +31,7 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(partly_pinned)                                                                                                   \
   /* Of a plan. */                                                                                                   \
   X(one_worker) X(sixteen_workers) X(several_machines) X(relayed_value) X(relayed_decision) X(carried_control)       \
-  X(lanes) X(exchange) X(output_in_parts) \
+  X(lanes) X(exchange) X(output_in_parts) X(strand) X(several_strands)                                               \
   X(mirror) X(sliced_input) X(overwrite) X(shrunk_window) X(spread_unpinned)                                         \
   /* Of a run. */                                                                                                    \
   X(zero_trips) X(logged) X(fault) X(repeated_packet) X(window_full) X(wide_window_full) X(over_window_plus_one)     \

@@ -56,6 +56,10 @@ MUTANTS = [
     Mutant("overwrite_before_last_use", DATAFLOW, {"input.uses == 1 && ": ""}),
     Mutant("buffers_leak", DATAFLOW, {
         "context_.pool.release(std::exchange(slot.buffer, nullptr));": "slot.buffer = nullptr;"}),
+    Mutant("strand_has_no_turns", "runtime/linked_plan.cpp", {
+        "linked.strands.at(*task.strand).push_back(id);": "continue;"}),
+    Mutant("twins_stay_shared", DATAFLOW, {"if (task.strand) separate_twins(step, task);": ""}),
+    Mutant("dead_arm_keeps_inputs", DATAFLOW, {"for (const SlotId slot : dead.reads) drop_use(step, slot);": ""}),
     # Checkpoints.
     Mutant("resume_ignores_the_path", LIFECYCLE, {" && candidate.name.path == instance.path": ""}),
     Mutant("resume_counts_from_zero", LIFECYCLE, {"resumed ? resume->name.iteration : 0": "0"}),

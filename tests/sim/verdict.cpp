@@ -61,9 +61,9 @@ void Attempt::check_outputs() const {
     for (size_t k = 0; k < part.outputs.size(); ++k) {
       const plan::ArrayRange& range = part.outputs[k];
       const std::string& name = plan_.graph.outputs[range.array].name;
-      expect(
-          workers_[part.rank]->executor().outputs()[k] == truth_.outputs.at(name).data.substr(range.offset, range.bytes),
-          "output: worker {} has other bits for '{}'", part.rank, name);
+      expect(workers_[part.rank]->executor().outputs()[k] ==
+                 truth_.outputs.at(name).data.substr(range.offset, range.bytes),
+             "output: worker {} has other bits for '{}'", part.rank, name);
     }
   }
 }

@@ -14,7 +14,7 @@ EarlierReads::EarlierReads(const Graph& graph) {
     absl::flat_hash_map<NodeId, std::vector<NodeId>> readers;
     for (const NodeId id : region.nodes) {
       const auto is_at_home = [&](NodeId array) {
-        return !is_ambient(graph[array]) && (is_control(graph[id]) || graph[id].device == graph[array].device);
+        return !is_ambient(graph[array]) && (is_control(graph[id]) || graph[id].rank == graph[array].rank);
       };
       for (const NodeId value : uses.updates(id)) {
         const NodeId array = uses.array_of(value);

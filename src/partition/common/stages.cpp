@@ -18,7 +18,11 @@ void raise(Stage& stage, Stage at_least) {
 class Stager {
  public:
   Stager(const Graph& graph, const Participants& participants)
-      : graph_(graph), earlier_reads_(graph), stages_(graph.nodes.size()), read_within_(graph.regions.size()), broadcast_(graph.nodes.size()) {
+      : graph_(graph),
+        earlier_reads_(graph),
+        stages_(graph.nodes.size()),
+        read_within_(graph.regions.size()),
+        broadcast_(graph.nodes.size()) {
     for (const auto& [value, readers] : participants.remote_readers) {
       broadcast_[value] = has_kernel(graph[value].op) && readers.count() >= kBroadcastReaders;
     }

@@ -20,6 +20,8 @@ constexpr uint64_t kBytesAStep = 512;
 constexpr uint64_t kBytesARecord = 64;
 /// Queues and tables that exist however little there is to do.
 constexpr uint64_t kBytesAFrame = 8192;
+/// The most that the store's client has under way. It holds each byte in a request and in a connection's queue.
+constexpr uint64_t kBytesBeingStored = 32 << 20;
 constexpr size_t kNodesAThread = 20000;
 /// A worker with little memory has less than `Target::spare_bytes` to spare: this share of it.
 constexpr uint64_t kSpareShare = 64;
@@ -81,8 +83,19 @@ uint64_t message_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker) {
   return total;
 }
 
+uint64_t storing_bytes(const plan::WorkerPlan& worker) {
+  uint64_t copies = 0, nested = 0, outputs = 0;
+  for (const plan::Frame& frame : worker.frames) {
+    copies += plan::carried_bytes(frame);
+    if (frame.parent != plan::kRootFrame) nested = std::max(nested, plan::carried_bytes(frame));
+  }
+  for (const plan::ArrayRange& output : worker.outputs) outputs += output.bytes;
+  // A restart, which stores nothing yet, may load both the end of an inner instance and the middle of the next.
+  return copies + std::max(nested, 2 * std::min(copies + outputs, kBytesBeingStored));
+}
+
 plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker) {
-  plan::Memory memory{.messages = message_bytes(plan, worker)};
+  plan::Memory memory{.messages = message_bytes(plan, worker), .checkpoints = storing_bytes(worker)};
   const auto add_buffers = [&](uint64_t bytes, uint64_t count) {
     memory.slots += bytes * count;
     memory.tables += kBytesABuffer * count;
@@ -99,7 +112,6 @@ plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker) {
     }
     const uint64_t step = kBytesAStep + kBytesATask * frame.tasks.size() + kBytesASlot * frame.slots.size();
     memory.tables += kBytesAFrame * frame.lanes + step * (frame.max_steps + frame.lanes - 1);
-    memory.checkpoints += plan::carried_bytes(frame);
   }
   // An output is stored from its own buffer, but an input's memory is only lent.
   for (const plan::ArrayRange& output : worker.outputs) {

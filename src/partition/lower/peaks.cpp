@@ -43,7 +43,8 @@ class Walk {
     }
     const auto in_body = [](const Task& task) { return task.scope == plan::kBodyScope; };
     const TaskId end = frame_.tasks.size();
-    const TaskId gate = frame_.carried.empty() ? end : std::ranges::find_if(frame_.tasks, in_body) - frame_.tasks.begin();
+    const TaskId gate =
+        frame_.carried.empty() ? end : std::ranges::find_if(frame_.tasks, in_body) - frame_.tasks.begin();
     // The gate may need any param, for a checkpoint or the loop's result.
     for (const plan::Carried& carried : frame_.carried) {
       kept_[carried.param] = true;

@@ -90,7 +90,8 @@ class Chooser {
     };
     if (std::ranges::none_of(frame.carried, is_large)) return;
     Groups arrays(frame.slots.size());
-    for (const Task& task : frame.tasks) for_each_handover(task, [&](SlotId from, SlotId to) { arrays.join(from, to); });
+    for (const Task& task : frame.tasks)
+      for_each_handover(task, [&](SlotId from, SlotId to) { arrays.join(from, to); });
 
     struct Array {
       bool carried = false;

@@ -173,6 +173,7 @@ TEST(Buffers, SharingThemChangesNoResultOfARandomProgram) {
     const Arrays expected = PlainEvaluation(graph, inputs).outputs();
     ASSERT_TRUE(run_local(graph, inputs) == expected) << "seed " << seed << "\n" << to_string(graph);
     ASSERT_TRUE(run_local(prune(graph), inputs) == expected) << "pruned, seed " << seed << "\n" << to_string(graph);
+    ASSERT_EQ(to_string(prune(prune(graph))), to_string(prune(graph))) << "seed " << seed;
   }
 }
 

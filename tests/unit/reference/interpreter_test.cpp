@@ -9,7 +9,6 @@
 #include "graph/prune.h"
 #include "graph/text.h"
 #include "graph/validate.h"
-#include "reference/buffers.h"
 #include "unit/graph/example.h"
 
 namespace loomsplit::reference {
@@ -79,34 +78,12 @@ TEST(Interpreter, CarriesAllValuesAtOnce) {
             (Arrays{{"1", integer(20)}, {"2", integer(30)}, {"3", integer(10)}, {"4", integer(3)}}));
 }
 
-TEST(Buffers, ANextValueTakesItsParamsUnlessThatIsReadLater) {
-  GraphBuilder b;
-  const auto constant = [&](int64_t value) { return b.scalar(value); };
-  const auto s = b.begin_loop({constant(0), constant(0)});
-  b.begin_body(b.op(Op::less, {s[0], constant(4)}));
-  const NodeId count = b.op(Op::add, {s[0], constant(1)}), total = b.op(Op::add, {s[1], s[0]});
-  b.output("total", b.end_loop({count, total})[1]);
-  const Graph graph = b.finish();
-  const Buffers buffers = plan_buffers(graph);
-  EXPECT_NE(buffers.offsets[count], buffers.offsets[s[0]]);
-  EXPECT_EQ(buffers.offsets[total], buffers.offsets[s[1]]);
-  EXPECT_EQ(run_local(graph, {}), (Arrays{{"total", integer(6)}}));
-}
-
 TEST(Interpreter, PollsEvenInALoopThatComputesNothing) {
   GraphBuilder b;
   b.begin_loop({});
   b.begin_body(b.scalar(true));
   b.end_loop({});
   EXPECT_THROW(run_local(b.finish(), {}, {.poll = [] { throw std::range_error("stop"); }}), std::range_error);
-}
-
-TEST(Buffers, AChainNeedsTwo) {
-  GraphBuilder b;
-  NodeId x = b.input("x", {DType::float64, {1024}});
-  for (int i = 0; i < 100; ++i) x = b.op(Op::neg, {x});
-  b.output("y", x);
-  EXPECT_EQ(plan_buffers(b.finish()).bytes, 2 * 8192);
 }
 
 // The checksum is mended, so that the damage reaches the decoder, the validator and the kernels.

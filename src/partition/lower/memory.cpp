@@ -25,8 +25,8 @@ constexpr uint64_t kBytesBeingStored = 32 << 20;
 constexpr size_t kNodesAThread = 20000;
 /// A worker with little memory has less than `Target::spare_bytes` to spare: this share of it.
 constexpr uint64_t kSpareShare = 64;
-/// A worker that feeds others and waits for none can really fill a window, so it is allowed this much more.
-constexpr uint64_t kSparesAFeeder = 16;
+/// A plan of up to this many times the spare bytes keeps its windows, since they also absorb uneven speeds.
+constexpr uint64_t kSparesASmallPlan = 16;
 
 uint64_t max_steps(const plan::Plan& plan, LoopId loop);
 
@@ -141,53 +141,33 @@ uint64_t apply_windows(plan::Plan& plan, uint64_t spare_bytes) {
   return most;
 }
 
-/// What one more iteration in a loop's window costs a worker, and what the worker can spare for all of them.
-struct WindowCost {
-  uint64_t bytes = 0;
-  uint64_t allowance = 0;
-};
-
-std::map<plan::FrameId, WindowCost> window_costs(const plan::Plan& plan, const plan::WorkerPlan& worker,
-                                                 uint64_t spare_bytes) {
-  std::map<plan::FrameId, WindowCost> costs;
-  for (const plan::Frame& frame : worker.frames) {
-    if (frame.id == plan::kRootFrame) continue;
-    uint64_t sent = 0;
-    bool waits = false;
-    for (const plan::Slot& slot : frame.slots) {
-      const uint64_t bytes = slot.bytes * (slot.sends.size() + (slot.ordered ? 0 : 1));
-      costs[frame.id].bytes += bytes;
-      if (copies_of(plan, slot) > frame.window) costs[frame.parent].bytes += bytes;
-      sent += slot.bytes * slot.sends.size();
-      waits |= slot.sender.has_value();
+/// For each loop, the most that one more iteration in its window costs any worker.
+std::vector<uint64_t> window_costs(const plan::Plan& plan) {
+  std::vector<uint64_t> most(plan.loops.size(), 1);
+  for (const plan::WorkerPlan& worker : plan.workers) {
+    std::map<plan::FrameId, uint64_t> costs;
+    for (const plan::Frame& frame : worker.frames) {
+      for (const plan::Slot& slot : frame.slots) {
+        const uint64_t bytes = slot.bytes * (slot.sends.size() + (slot.ordered ? 0 : 1));
+        costs[frame.id] += bytes;
+        if (copies_of(plan, slot) > frame.window) costs[frame.parent] += bytes;
+      }
     }
-    const bool feeds = !waits && sent * frame.window > spare_bytes;
-    costs[frame.id].allowance = feeds ? spare_bytes * kSparesAFeeder : spare_bytes;
+    costs.erase(plan::kRootFrame);
+    for (const auto& [frame, bytes] : costs) most[plan::loop_of(frame)] = std::max(most[plan::loop_of(frame)], bytes);
   }
-  costs.erase(plan::kRootFrame);
-  return costs;
+  return most;
 }
 
-/// Returns whether any window changed.
-bool narrow_costly_windows(plan::Plan& plan, uint64_t spare_bytes) {
-  std::vector<WindowCost> costs(plan.loops.size(), {.bytes = 1});
-  for (const plan::WorkerPlan& worker : plan.workers) {
-    for (const auto& [frame, cost] : window_costs(plan, worker, spare_bytes)) {
-      WindowCost& most = costs[plan::loop_of(frame)];
-      most = {std::max(most.bytes, cost.bytes), std::max(most.allowance, cost.allowance)};
-    }
-  }
-  bool changed = false;
+/// Each loop keeps the window that it gains from, and as much more as the spare bytes pay for.
+void narrow_costly_windows(plan::Plan& plan, uint64_t spare_bytes) {
+  const std::vector<uint64_t> costs = window_costs(plan);
   for (LoopId id = 0; id < plan.loops.size(); ++id) {
     plan::LoopSummary& loop = plan.loops[id];
     // A second iteration hides the wait for progress, which is nothing beside an iteration that moves this much.
-    const uint32_t least = std::max(useful_window(loop), costs[id].bytes < spare_bytes ? 2U : 1U);
-    const uint64_t window = std::max<uint64_t>(least, costs[id].allowance / costs[id].bytes);
-    if (window >= loop.window) continue;
-    loop.window = window;
-    changed = true;
+    const uint64_t least = std::max(useful_window(loop), costs[id] < spare_bytes ? 2U : 1U);
+    loop.window = std::min<uint64_t>(loop.window, std::max(least, spare_bytes / costs[id]));
   }
-  return changed;
 }
 
 }  // namespace
@@ -195,7 +175,10 @@ bool narrow_costly_windows(plan::Plan& plan, uint64_t spare_bytes) {
 void plan_memory(plan::Plan& plan, const Target& target) {
   const uint64_t spare_bytes = std::min(target.spare_bytes, target.memory_bytes / kSpareShare);
   uint64_t needed = apply_windows(plan, spare_bytes);
-  if (narrow_costly_windows(plan, spare_bytes)) needed = apply_windows(plan, spare_bytes);
+  if (needed > kSparesASmallPlan * spare_bytes) {
+    narrow_costly_windows(plan, spare_bytes);
+    needed = apply_windows(plan, spare_bytes);
+  }
   while (needed > target.memory_bytes && !plan.loops.empty()) {
     const uint32_t widest = std::ranges::max(plan.loops, {}, &plan::LoopSummary::window).window;
     if (widest == 1) return;

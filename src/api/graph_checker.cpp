@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "graph/file.h"
 #include "graph/validate.h"
 
 namespace loomsplit::api {
@@ -30,11 +29,9 @@ std::shared_ptr<const Graph> GraphChecker::inputs_of(const store::Blob& file) {
   if (!loaders_.try_acquire_for(kLoaderWait)) fail(ErrorKind::unavailable, "too many new graphs are being checked");
   const absl::Cleanup release = [this] { loaders_.release(); };
   if (auto known = known_.find(file.chunks)) return known;
-  Graph graph = load_graph(owner_.store().read(file));
-  auto inputs = known_.insert(file.chunks, std::make_shared<Graph>(only_inputs(graph)),
-                              1 + file.chunks.size() + graph.inputs.size());
-  owner_.offer_graph(file, std::move(graph));
-  return inputs;
+  const Graph graph = owner_.open_graph(file);
+  return known_.insert(file.chunks, std::make_shared<Graph>(only_inputs(graph)),
+                       1 + file.chunks.size() + graph.inputs.size());
 }
 
 void GraphChecker::check(const store::Blob& file, const coordinator::NamedArrays& inputs) {

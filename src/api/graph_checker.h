@@ -8,8 +8,6 @@
 
 namespace loomsplit::api {
 
-constexpr uint64_t kMaxGraphBytes = uint64_t{256} << 20;
-
 /// Validates stored graph files, each only once while it is in use.
 class GraphChecker {
  public:

@@ -42,9 +42,6 @@ class Batch {
  public:
   Batch(const Call& call, const Json& body) : call_(call), services_(call.services) {
     shared_.graph = blob_from(list_field(body, "graph"));
-    require(shared_.graph.bytes() <= kMaxGraphBytes,
-            "a graph file has at most {} MiB, and this has {}: pass large constants as inputs", kMaxGraphBytes >> 20,
-            shared_.graph.bytes() >> 20);
     claim_.add(shared_.graph);
     shared_.options = options_from(body);
     add_inputs(object_field(body, "inputs"), shared_.inputs);

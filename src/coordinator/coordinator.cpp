@@ -62,9 +62,7 @@ Coordinator::Coordinator(const Options& options) : parts_(std::make_unique<Parts
 Coordinator::~Coordinator() = default;
 
 RunService& Coordinator::runs() { return parts_->front; }
-void Coordinator::offer_graph(const store::Blob& file, Graph graph) {
-  parts_->driver.offer_graph(file, std::move(graph));
-}
+Graph Coordinator::open_graph(const store::Blob& file) { return parts_->driver.open_graph(file); }
 store::Client& Coordinator::store() { return parts_->store; }
 state::Etcd& Coordinator::etcd() { return parts_->etcd; }
 net::Address Coordinator::address() const { return parts_->workers.address(); }

@@ -33,8 +33,9 @@ class Coordinator {
   ~Coordinator();
 
   RunService& runs();
-  /// `graph` is what `load_graph` made of the file. A scheduler here then needn't load it again.
-  void offer_graph(const store::Blob& file, Graph graph);
+  /// For checking a submission. Throws `invalid` unless the file is a valid graph. Damage to the constants of a very
+  /// large one is found later, and fails the run.
+  Graph open_graph(const store::Blob& file);
   store::Client& store();
   state::Etcd& etcd();
 

@@ -40,10 +40,10 @@ NodeId GraphBuilder::constant(const Type& type, ByteView data) {
   validate(type, data);
   Values& alike = constants_by_hash_[absl::HashOf(type, data)];
   for (const NodeId node : alike) {
-    if (graph_[node].type == type && graph_.constants[graph_[node].attrs[0]] == data) return node;
+    if (graph_[node].type == type && graph_.constants[graph_[node].attrs[0]].bytes() == data) return node;
   }
   alike.push_back(add_node(Op::constant, type, {}, {std::ssize(graph_.constants)}));
-  graph_.constants.emplace_back(data);
+  graph_.constants.emplace_back(Bytes(data));
   return alike.back();
 }
 
@@ -173,7 +173,7 @@ bool GraphBuilder::sees(NodeId value) const {
 
 std::optional<ByteView> GraphBuilder::constant_data(NodeId value) const {
   if (!sees(value) || graph_[value].op != Op::constant) return std::nullopt;
-  return graph_.constants[graph_[value].attrs[0]];
+  return graph_.constants[graph_[value].attrs[0]].bytes();
 }
 
 void GraphBuilder::expect_visible(NodeId value) const {

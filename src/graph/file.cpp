@@ -16,6 +16,8 @@ namespace {
 
 constexpr ByteView kMagic = "LOOMGRPH";
 constexpr uint64_t kVersion = 1;
+constexpr std::string_view kDamaged = "the graph file is damaged: its checksum doesn't match";
+constexpr uint64_t kMostBytesARead = 8 << 20;
 
 struct Header {
   std::array<char, kMagic.size()> magic;
@@ -58,6 +60,7 @@ class Encoder {
     for (const auto& item : items) each(item);
   }
 
+  void constant(const Constant& constant) { text(constant.bytes()); }
   void op(Op op) { text(name_of(op)); }
   void dtype(DType dtype) { number(dtype); }
 
@@ -73,18 +76,66 @@ class Encoder {
   absl::flat_hash_map<std::tuple<Op, Type, Attrs>, size_t> forms_;
 };
 
+/// Goes through a file's contents from front to back. What it skips, it mostly doesn't fetch.
+class Cursor {
+ public:
+  explicit Cursor(const StoredFile& file) : file_(file) {}
+
+  uint64_t position() const { return fetched_ - ahead_.size(); }
+  uint64_t remaining() const { return file_.size - position(); }
+
+  uint8_t byte() {
+    if (ahead_.empty()) fetch();
+    const auto byte = static_cast<uint8_t>(ahead_.front());
+    ahead_.remove_prefix(1);
+    return byte;
+  }
+
+  Bytes take(uint64_t size) {
+    Bytes bytes(size, '\0');
+    const size_t at_hand = ahead_.copy(bytes.data(), size);
+    if (at_hand < size) file_.read(fetched_, std::span(bytes).subspan(at_hand));
+    skip(size);
+    return bytes;
+  }
+
+  void skip(uint64_t size) {
+    if (size <= ahead_.size()) return ahead_.remove_prefix(size);
+    if (size > stride_) stride_ = Constant::kMaxSmallBytes;
+    fetched_ = position() + size;
+    ahead_ = {};
+  }
+
+ private:
+  void fetch() {
+    buffer_.resize(std::min(stride_, remaining()));
+    file_.read(fetched_, buffer_);
+    fetched_ += buffer_.size();
+    ahead_ = buffer_;
+    stride_ = std::min(4 * stride_, kMostBytesARead);
+  }
+
+  const StoredFile& file_;
+  uint64_t fetched_ = sizeof(Header);
+  uint64_t stride_ = 1 << 20;
+  Bytes buffer_;
+  ByteView ahead_;
+};
+
+enum class LargeConstants : uint8_t { load, leave };
+
 class Decoder {
  public:
-  explicit Decoder(ByteView in) : in_(in) {}
-  bool at_end() const { return in_.empty(); }
+  Decoder(std::shared_ptr<const StoredFile> file, LargeConstants large)
+      : file_(std::move(file)), in_(*file_), large_(large) {}
+  bool at_end() const { return in_.remaining() == 0; }
 
   template <class T>
   void number(T& value, int64_t base = 0) {
     uint64_t bits = 0;
     for (int shift = 0;; shift += 7) {
-      require(!in_.empty() && shift < 64, "a number doesn't end");
-      const auto byte = static_cast<uint8_t>(in_.front());
-      in_.remove_prefix(1);
+      require(!at_end() && shift < 64, "a number doesn't end");
+      const uint8_t byte = in_.byte();
       bits |= uint64_t{byte & 0x7fU} << shift;
       if (byte < 0x80) break;
     }
@@ -98,14 +149,22 @@ class Decoder {
     device = Device{value};
   }
 
-  void text(Bytes& text) {
-    text = in_.substr(0, length(in_.size()));
-    in_.remove_prefix(text.size());
+  void text(Bytes& text) { text = in_.take(within_outline(length(in_.remaining()))); }
+
+  void constant(Constant& constant) {
+    const size_t size = length(in_.remaining());
+    if (large_ == LargeConstants::load || size <= Constant::kMaxSmallBytes) {
+      constant = in_.take(within_outline(size));
+      return;
+    }
+    constant = Constant(file_, in_.position(), size);
+    in_.skip(size);
+    left_bytes_ += size;
   }
 
   void list(auto& items, size_t limit, auto each) {
     items.clear();
-    items.resize(length(limit));
+    items.resize(within_outline(length(limit)));
     for (auto& item : items) each(item);
   }
 
@@ -138,11 +197,22 @@ class Decoder {
     size_t count = 0;
     number(count);
     require(count <= limit, "a list of {} items is over the limit of {}", count, limit);
-    require(count <= in_.size(), "a list runs past the end");
+    require(count <= in_.remaining(), "a list runs past the end");
     return count;
   }
 
-  ByteView in_;
+  /// Bounds the memory that a stored file of any size can take.
+  size_t within_outline(size_t more) const {
+    require(large_ == LargeConstants::load || in_.position() - left_bytes_ + more <= limits::kMaxOutlineBytes,
+            "its operations, and constants of up to {} bytes, take over {} MiB", Constant::kMaxSmallBytes,
+            limits::kMaxOutlineBytes >> 20);
+    return more;
+  }
+
+  const std::shared_ptr<const StoredFile> file_;
+  Cursor in_;
+  const LargeConstants large_;
+  uint64_t left_bytes_ = 0;
   std::vector<Form> forms_;
 };
 
@@ -193,24 +263,38 @@ void transfer(auto& file, auto& graph) {
   });
   file.list(graph.inputs, kMany, named);
   file.list(graph.outputs, kMany, named);
-  file.list(graph.constants, kMany, text);
+  file.list(graph.constants, kMany, [&](auto& constant) { file.constant(constant); });
   file.list(graph.strings, kMany, text);
 }
 
-ByteView checked_contents(ByteView file) {
-  require(!file.empty(), "the graph file is empty");
-  require(kMagic.starts_with(file.substr(0, kMagic.size())), "this is not a Loomsplit graph file");
-  require(file.size() >= sizeof(Header), "the graph file is truncated: it ends within its header");
+Header checked_header(const StoredFile& file) {
+  require(file.size > 0, "the graph file is empty");
+  Bytes start(std::min<uint64_t>(file.size, sizeof(Header)), '\0');
+  file.read(0, start);
+  require(kMagic.starts_with(start.substr(0, kMagic.size())), "this is not a Loomsplit graph file");
+  require(start.size() == sizeof(Header), "the graph file is truncated: it ends within its header");
   Header header{};
-  std::memcpy(&header, file.data(), sizeof header);
+  std::memcpy(&header, start.data(), sizeof header);
   require(header.version == kVersion, "the graph file has format version {}, but this Loomsplit reads version {}{}",
           header.version, kVersion, header.version > kVersion ? "; upgrade Loomsplit" : "");
-  const ByteView contents = file.substr(sizeof header);
-  require(contents.size() >= header.size, "the graph file is truncated: {} bytes are missing",
-          header.size - contents.size());
-  require(contents.size() == header.size && XXH3_64bits(contents.data(), contents.size()) == header.checksum,
-          "the graph file is damaged: its checksum doesn't match");
-  return contents;
+  const uint64_t size = file.size - sizeof header;
+  require(size >= header.size, "the graph file is truncated: {} bytes are missing", header.size - size);
+  require(size == header.size, "{}", kDamaged);
+  return header;
+}
+
+Graph decode(const std::shared_ptr<const StoredFile>& file, LargeConstants large) {
+  Decoder decoder(file, large);
+  Graph graph;
+  try {
+    transfer(decoder, graph);
+    require(decoder.at_end(), "there are bytes after the graph");
+    validate(graph);
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::invalid) throw;
+    fail(error.kind(), "the graph file is invalid: {}", error.what());
+  }
+  return graph;
 }
 
 }  // namespace
@@ -226,17 +310,29 @@ Bytes save_graph(const Graph& graph) {
   return file;
 }
 
-Graph load_graph(ByteView file) {
-  Decoder decoder(checked_contents(file));
-  Graph graph;
-  try {
-    transfer(decoder, graph);
-    require(decoder.at_end(), "there are bytes after the graph");
-    validate(graph);
-  } catch (const Error& error) {
-    fail(error.kind(), "the graph file is invalid: {}", error.what());
+Graph load_graph(ByteView bytes) {
+  const auto file = std::make_shared<StoredFile>(StoredFile{
+      bytes.size(), [bytes](uint64_t offset, std::span<char> out) { bytes.copy(out.data(), out.size(), offset); }});
+  verify_graph_file(*file);
+  return decode(file, LargeConstants::load);
+}
+
+Graph open_graph(const std::shared_ptr<const StoredFile>& file) {
+  checked_header(*file);
+  return decode(file, LargeConstants::leave);
+}
+
+void verify_graph_file(const StoredFile& file) {
+  const Header header = checked_header(file);
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash(XXH3_createState(), XXH3_freeState);
+  XXH3_64bits_reset(hash.get());
+  Bytes piece;
+  for (uint64_t offset = sizeof header; offset < file.size; offset += piece.size()) {
+    piece.resize(std::min(kMostBytesARead - offset % kMostBytesARead, file.size - offset));
+    file.read(offset, piece);
+    XXH3_64bits_update(hash.get(), piece.data(), piece.size());
   }
-  return graph;
+  require(XXH3_64bits_digest(hash.get()) == header.checksum, "{}", kDamaged);
 }
 
 }  // namespace loomsplit

@@ -12,4 +12,9 @@ Bytes save_graph(const Graph& graph);
 /// Safe on any bytes: gives a graph that has passed `validate`, or throws `ErrorKind::invalid`.
 Graph load_graph(ByteView file);
 
+/// Like `load_graph`, but leaves the large constants in the file, and so the checksum to `verify_graph_file`.
+Graph open_graph(const std::shared_ptr<const StoredFile>& file);
+/// Reads the whole file, a little at a time. Throws `ErrorKind::invalid` unless its header and checksum are right.
+void verify_graph_file(const StoredFile& file);
+
 }  // namespace loomsplit

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "graph/constant.h"
 #include "graph/op.h"
 #include "graph/type.h"
 
@@ -73,7 +74,7 @@ struct Graph {
   std::vector<Branch> branches;
   std::vector<NamedValue> inputs;
   std::vector<NamedValue> outputs;
-  std::vector<Bytes> constants;
+  std::vector<Constant> constants;
   std::vector<std::string> strings{""};
 
   const Node& operator[](NodeId id) const { return nodes[id]; }

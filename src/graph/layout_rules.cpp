@@ -25,7 +25,7 @@ std::optional<int64_t> constant_start(const Graph& graph, const Node& node, size
   const Node& given = graph[node.operands[node.operands.size() - whole.size() + axis]];
   if (given.op != Op::constant) return std::nullopt;
   int64_t start = 0;
-  std::memcpy(&start, graph.constants[array_of(given)].data(), sizeof start);
+  std::memcpy(&start, graph.constants[array_of(given)].bytes().data(), sizeof start);
   return start >= 0 && start <= whole[axis] - part[axis] ? std::optional(start) : std::nullopt;
 }
 

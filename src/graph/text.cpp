@@ -8,8 +8,9 @@
 namespace loomsplit {
 namespace {
 
-std::string format_constant(const Type& type, const Bytes& data) {
+std::string format_constant(const Type& type, const Constant& constant) {
   constexpr int64_t kShown = 4;
+  const Bytes data = constant.read(0, std::min(type.elements(), kShown) * size_of(type.dtype));
   std::vector<std::string> words;
   for (int64_t i = 0; i < std::min(type.elements(), kShown); ++i) {
     words.push_back(format_element(type.dtype, data.data() + i * size_of(type.dtype)));

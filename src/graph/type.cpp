@@ -53,11 +53,15 @@ void validate(const Type& type) {
   }
 }
 
-void validate(const Type& type, ByteView data) {
+void validate_size(const Type& type, uint64_t bytes) {
   validate(type);
-  if (std::ssize(data) != type.bytes()) {
-    fail(ErrorKind::invalid, "{} takes {} bytes, but there are {}", to_string(type), type.bytes(), data.size());
+  if (bytes != static_cast<uint64_t>(type.bytes())) {
+    fail(ErrorKind::invalid, "{} takes {} bytes, but there are {}", to_string(type), type.bytes(), bytes);
   }
+}
+
+void validate(const Type& type, ByteView data) {
+  validate_size(type, data.size());
   require(type.dtype != DType::boolean || std::ranges::all_of(data, [](char byte) { return byte == 0 || byte == 1; }),
           "a bool array holds a byte other than 0 or 1");
 }

@@ -100,6 +100,7 @@ std::string to_string(const Type& type);
 
 /// Throws `ErrorKind::invalid` unless the type is within the limits, so that `elements` and `bytes` can't overflow.
 void validate(const Type& type);
+void validate_size(const Type& type, uint64_t bytes);
 /// Also checks that `data` is an array of that type.
 void validate(const Type& type, ByteView data);
 

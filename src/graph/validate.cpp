@@ -134,10 +134,15 @@ class Validator {
 
   /// Later stages copy the data for each node, so sharing it would let a small file take any amount of memory.
   void check_constant(const Node& node) {
-    const Bytes& data = entry_of(node, graph_.constants);
+    constexpr int64_t kBoolsAtOnce = 8 << 20;
+    const Constant& data = entry_of(node, graph_.constants);
     require(!constant_used_[node.attrs[0]], "two nodes share the data of constant {}", node.attrs[0]);
     constant_used_[node.attrs[0]] = true;
-    validate(node.type, data);
+    validate_size(node.type, data.size());
+    for (int64_t at = 0; node.type.dtype == DType::boolean && at < node.type.bytes(); at += kBoolsAtOnce) {
+      const int64_t count = std::min(kBoolsAtOnce, node.type.bytes() - at);
+      validate(Type{DType::boolean, {count}}, data.read(at, count));
+    }
   }
 
   void check_kernel(NodeId id) {

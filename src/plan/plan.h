@@ -143,9 +143,9 @@ struct Frame {
   }
 };
 
-/// A root slot that holds a range of one of the run's inputs or outputs.
+/// A root slot that holds a range of one of the run's inputs, large constants or outputs.
 struct ArrayRange {
-  uint32_t array = 0;  ///< An index in `Graph::inputs` or `Graph::outputs`.
+  uint32_t array = 0;  ///< An index in `Graph::inputs` or `Graph::outputs`, or from `array_of_constant`.
   DType dtype = DType::float64;
   uint64_t offset = 0;
   uint64_t bytes = 0;
@@ -154,6 +154,14 @@ struct ArrayRange {
   void serialize(auto& archive) { archive(array, dtype, offset, bytes, slot); }
 };
 
+/// A worker loads large constants just as it does inputs, so they are numbered on from those.
+inline uint32_t array_of_constant(const Graph& graph, size_t constant) { return graph.inputs.size() + constant; }
+/// Null if the array is an input.
+inline const Constant* constant_in(const Graph& graph, uint32_t array) {
+  return array < graph.inputs.size() ? nullptr : &graph.constants.at(array - graph.inputs.size());
+}
+
+/// A root slot that holds a small constant, or a range of one.
 struct ConstantSlot {
   SlotId slot = 0;
   Bytes data;
@@ -178,7 +186,7 @@ struct WorkerPlan {
   Rank rank = 0;
   std::vector<Frame> frames;  ///< Those that this worker takes part in: the root first, a parent before its children.
   std::vector<tape::Tape> tapes;
-  std::vector<ArrayRange> inputs;
+  std::vector<ArrayRange> inputs;  ///< Of large constants too.
   std::vector<ConstantSlot> constants;
   std::vector<ArrayRange> outputs;  ///< Over all workers, these cover each output once.
   std::vector<Rank> peers;          ///< Those it sends to or hears from, ascending.

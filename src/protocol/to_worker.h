@@ -1,6 +1,7 @@
 // What the scheduler says to a worker, in order, over the channel that the worker opened.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <variant>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "protocol/build.h"
 #include "protocol/common.h"
 #include "runtime/records.h"
+#include "store/excerpt.h"
 
 namespace loomsplit::protocol {
 
@@ -48,10 +50,11 @@ struct ResumePoint {
 /// The worker starts at once. Peers' packets may reach it before this does.
 struct StartAttempt {
   AttemptId attempt;
-  store::Digest plan_key{};         ///< Names the worker's plan, for its cache.
-  Bytes plan;                       ///< Left out if the worker probably has it; it answers `NeedPlan` if not.
-  std::vector<Peer> peers;          ///< For each of `WorkerPlan::peers`.
-  std::vector<store::Blob> inputs;  ///< For each of `Graph::inputs`; empty if this worker reads none of it.
+  store::Digest plan_key{};                   ///< Names the worker's plan, for its cache.
+  Bytes plan;                                 ///< Left out if the worker probably has it; it answers `NeedPlan` if not.
+  std::optional<store::Excerpt> stored_plan;  ///< In place of `plan`, if the run's plans are large.
+  std::vector<Peer> peers;                    ///< For each of `WorkerPlan::peers`.
+  std::map<uint32_t, store::Excerpt> inputs;  ///< By `ArrayRange::array`. Each covers what this worker reads.
   std::vector<ResumePoint> resumes;
   std::optional<Duration> checkpoint_every;
   bool timeline = false;
@@ -59,7 +62,7 @@ struct StartAttempt {
   uint32_t seats = 1;
 
   void serialize(auto& archive) {
-    archive(attempt, plan_key, plan, peers, inputs, resumes, checkpoint_every, timeline, seat, seats);
+    archive(attempt, plan_key, plan, stored_plan, peers, inputs, resumes, checkpoint_every, timeline, seat, seats);
   }
 };
 

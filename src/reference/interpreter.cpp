@@ -54,7 +54,7 @@ class Interpreter {
     steps_.resize(graph_.nodes.size());
     for (NodeId id = 0; id < graph_.nodes.size(); ++id) {
       const Node& node = graph_[id];
-      if (node.op == Op::constant) load(id, graph_.constants[node.attrs[0]]);
+      if (node.op == Op::constant) load(id, graph_.constants[node.attrs[0]].bytes());
       if (!has_kernel(node.op)) continue;
       const kernels::Signature signature = kernels::signature_of(graph_, id);
       auto& kernel = kernels_[{signature.op, signature.attrs, signature.operands}];

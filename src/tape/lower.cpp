@@ -69,7 +69,7 @@ class Lowering {
 
   void embed_if_constant(ValueId value) {
     if (!states_[value].storage)
-      states_[value].storage = memory_.add_constant(graph_.constants[values_[value].node->attrs[0]]);
+      states_[value].storage = memory_.add_constant(graph_.constants[values_[value].node->attrs[0]].bytes());
   }
 
   StorageId storage_for(ValueId value) {

@@ -77,7 +77,8 @@ void Attempt::tell(const protocol::ToScheduler& message) { scheduler_->send(prot
 
 bool Attempt::load(const protocol::StartAttempt& order) {
   if (over_ || loading_.exchange(true)) return false;
-  if (!guarded(kInternalFailure, [&] { plan_ = context_.loader.plan(order); })) return false;
+  const AttemptFailed& no_plan = order.stored_plan ? kStoreFailure : kInternalFailure;
+  if (!guarded(no_plan, [&] { plan_ = context_.loader.plan(order); })) return false;
   if (!plan_) {
     loading_ = false;
     guarded(kInternalFailure, [&] { tell(protocol::NeedPlan{id_}); });

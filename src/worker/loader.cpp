@@ -17,16 +17,11 @@ constexpr size_t kPlanOverheadBytes = 64 << 10;
 /// A gap this small is cheaper to read than to skip, and adds little to the planned memory.
 constexpr uint64_t kMaxGapBytes = 1024;
 
-InputCache::Key key_of(const store::Blob& array, const Extent& extent) {
-  uint64_t offset = extent.offset;
-  auto chunk = array.chunks.begin();
-  for (; chunk != array.chunks.end() && chunk->bytes <= offset; ++chunk) offset -= chunk->bytes;
-  std::vector<store::ChunkRef> touched;
-  for (uint64_t covered = 0; covered < offset + extent.bytes; covered += chunk++->bytes) {
-    require(chunk != array.chunks.end(), "an input is shorter than the plan expects");
-    touched.push_back(*chunk);
-  }
-  return {std::move(touched), offset, extent.bytes};
+InputCache::Key key_of(const store::Excerpt& array, const Extent& extent) {
+  require(extent.offset >= array.from && extent.offset + extent.bytes <= array.from + array.bytes,
+          "an input is shorter than the plan expects");
+  store::Excerpt part = store::BlobIndex(array.blob).excerpt(extent.offset - array.from, extent.bytes, array.skip);
+  return {std::move(part.blob.chunks), part.skip, part.bytes};
 }
 
 }  // namespace
@@ -54,20 +49,21 @@ Loader::Loader(store::Client& store, InputCache& cache) : store_(store), cache_(
 
 std::shared_ptr<const runtime::LinkedPlan> Loader::plan(const protocol::StartAttempt& order) {
   auto linked = plans_.find(order.plan_key);
-  if (!linked && !order.plan.empty()) {
-    linked = runtime::link(plan::decode_worker_plan(order.plan));
-    plans_.insert(order.plan_key, linked, order.plan.size() + kPlanOverheadBytes);
-  }
-  return linked;
+  if (linked || (order.plan.empty() && !order.stored_plan)) return linked;
+  Bytes fetched(order.stored_plan ? order.stored_plan->bytes : 0, '\0');
+  if (order.stored_plan) store_.read(order.stored_plan->blob, order.stored_plan->skip, fetched);
+  const Bytes& encoded = order.stored_plan ? fetched : order.plan;
+  linked = runtime::link(plan::decode_worker_plan(encoded));
+  return plans_.insert(order.plan_key, linked, encoded.size() + kPlanOverheadBytes);
 }
 
-Inputs Loader::inputs(const plan::WorkerPlan& plan, std::span<const store::Blob> arrays,
+Inputs Loader::inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, store::Excerpt>& arrays,
                       const std::atomic<bool>& abandoned) {
   const std::vector<Extent> extents = merge_ranges(plan.inputs);
   std::vector<InputCache::Key> keys;
   for (const Extent& extent : extents) {
-    require(extent.array < arrays.size(), "the plan reads input {}, of {}", extent.array, arrays.size());
-    keys.push_back(key_of(arrays[extent.array], extent));
+    require(arrays.contains(extent.array), "the plan reads input {}, which is missing", extent.array);
+    keys.push_back(key_of(arrays.at(extent.array), extent));
   }
   auto lease = std::make_unique<InputCache::Lease>(cache_, plan.memory.total(), std::move(keys));
   std::vector<size_t> misses;

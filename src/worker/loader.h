@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -41,7 +42,8 @@ class Loader {
 
   /// Also keeps the cache out of the plan's memory, for as long as the result lives. Throws soon after `abandoned` is
   /// set.
-  Inputs inputs(const plan::WorkerPlan& plan, std::span<const store::Blob> arrays, const std::atomic<bool>& abandoned);
+  Inputs inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, store::Excerpt>& arrays,
+                const std::atomic<bool>& abandoned);
 
   runtime::Resume resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point);
 

@@ -40,7 +40,13 @@ void parse_protocol(ByteView input) {
 std::vector<Bytes> protocol_seeds() {
   using namespace protocol;
   const AttemptId id{7, 2};
-  const StartAttempt start{id, {}, "plan", {{1, "m/1", 5, "m", {"localhost", 80}}}, {kBlob}, {{kName, {kPieces}}}};
+  const StartAttempt start{id,
+                           {},
+                           "plan",
+                           store::Excerpt{kBlob},
+                           {{1, "m/1", 5, "m", {"localhost", 80}}},
+                           {{0, {kBlob}}},
+                           {{kName, {kPieces}}}};
   std::vector<Bytes> seeds;
   for (const ToWorker& message : std::vector<ToWorker>{Welcome{3}, start, EndAttempt{id}, CheckpointSettled{id, 1}}) {
     seeds.push_back('\0' + encode(message));
@@ -81,10 +87,11 @@ void parse_record(ByteView input) {
 }
 
 std::vector<Bytes> record_seeds() {
-  const RunDetail detail{.submission = kSubmission,
-                         .checkpoints = {{kName, {kPieces}}, {{0, {}, 3}, {kPieces}}, {{0, {}, 4}, {}}},
-                         .log = {{{kBlob, 2}}, {kEntry}, {{{1, 0}, kName.path}}},
-                         .outputs = kSubmission.inputs};
+  const RunDetail detail{
+      .submission = kSubmission,
+      .checkpoints = {{kName, std::vector{kPieces}}, {{0, {}, 3}, std::vector{kPieces}}, {{0, {}, 4}, {}}},
+      .log = {{{kBlob, 2}}, {kEntry}, {{{1, 0}, kName.path}}},
+      .outputs = kSubmission.inputs};
   return {'\0' + to_stored(detail),
           '\1' + to_stored(RunRecord{.id = 7, .failures = {{1, "m/1", "crashed"}}, .detail = Document::whole(kBlob)}),
           '\2' + to_stored(ClusterRecord{8, {"m"}, {{"ann", {.share = 2}}}}), '\3' + to_stored(std::vector{kEntry})};

@@ -8,6 +8,7 @@ namespace loomsplit::fuzz {
 Split::Split(const Graph& graph) {
   const plan::Plan plan = partition::partition(graph, {.machines = {0, 0, 1}});
   partition::verify(plan);
+  planned = plan.graph;
   for (const plan::WorkerPlan& worker : plan.workers) workers.push_back(runtime::link(worker));
 }
 
@@ -44,7 +45,9 @@ Rehearsal::Rehearsal(const Split& split, const std::vector<Bytes>& inputs, const
       }
     }
     for (const plan::ArrayRange& range : plan.inputs) {
-      start.inputs.push_back(ByteView(inputs.at(range.array)).substr(range.offset, range.bytes));
+      const Constant* constant = plan::constant_in(split.planned, range.array);
+      const ByteView whole = constant ? constant->bytes() : inputs.at(range.array);
+      start.inputs.push_back(whole.substr(range.offset, range.bytes));
     }
     Player& player = *players_.emplace_back(std::make_unique<Player>(*this, plan.rank));
     player.executor.emplace(linked, std::move(start), player);

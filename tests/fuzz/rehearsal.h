@@ -12,6 +12,7 @@ struct Split {
   explicit Split(const Graph& graph);
 
   std::vector<std::shared_ptr<const runtime::LinkedPlan>> workers;
+  Graph planned;
 };
 
 struct Checkpoint {

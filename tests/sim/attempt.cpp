@@ -34,7 +34,9 @@ Attempt::Attempt(World& world, const Program& program, const Truth& truth, Order
     runtime::Start start{.resumes = resumes_for(part, store, orders_.resumes),
                          .checkpoint_every = orders_.checkpoint_every};
     for (const plan::ArrayRange& range : part.inputs) {
-      const ByteView whole = program.inputs.at(plan_.graph.inputs[range.array].name).data;
+      const Constant* constant = plan::constant_in(plan_.graph, range.array);
+      const ByteView whole =
+          constant ? constant->bytes() : program.inputs.at(plan_.graph.inputs[range.array].name).data;
       start.inputs.push_back(whole.substr(range.offset, range.bytes));
     }
     Surroundings& surroundings = *this;

@@ -1,5 +1,7 @@
 #include "coordinator/scheduler/attempt.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "coordinator/scheduler/blame.h"
@@ -13,9 +15,42 @@ constexpr Duration kGatherClosed = std::chrono::milliseconds(200);
 constexpr Duration kGatherSilent = protocol::kHeartbeatPeriod;
 constexpr size_t kCheckpointNotesKept = 8;
 
-runtime::LoopStats stats_of(const runtime::Stats& stats, LoopId loop) {
-  const auto found = std::ranges::find(stats.loops, loop, &runtime::LoopStats::loop);
-  return found == stats.loops.end() ? runtime::LoopStats{.loop = loop} : *found;
+/// Calls `visit(loop, rank, its stats, the leader's)` for each participant of each loop.
+void for_each_participant(const CompiledPlan& plan, const std::vector<Shared<runtime::Stats>>& by_rank, auto visit) {
+  std::vector<absl::flat_hash_map<LoopId, const runtime::LoopStats*>> known(by_rank.size());
+  for (size_t rank = 0; rank < by_rank.size(); ++rank) {
+    for (const runtime::LoopStats& stats : by_rank[rank]->loops) known[rank].emplace(stats.loop, &stats);
+  }
+  for (LoopId loop = 0; loop < plan.loops.size(); ++loop) {
+    const auto stats_of = [&](plan::Rank rank) {
+      const auto found = known[rank].find(loop);
+      return found == known[rank].end() ? runtime::LoopStats{.loop = loop} : *found->second;
+    };
+    const runtime::LoopStats leader = stats_of(plan.loops[loop].leader);
+    for (const plan::Rank rank : plan.loops[loop].participants) visit(loop, rank, stats_of(rank), leader);
+  }
+}
+
+std::vector<LoopReport> report_loops(const CompiledPlan& plan, const std::vector<protocol::WorkerId>& workers,
+                                     const std::vector<Shared<runtime::Stats>>& by_rank) {
+  std::vector<LoopReport> loops;
+  for (LoopId loop = 0; loop < plan.loops.size(); ++loop) {
+    loops.push_back({plan.graph.loops[loop].name, plan.loops[loop].window});
+  }
+  for_each_participant(plan, by_rank, [&](LoopId loop, plan::Rank rank, const auto& stats, const auto& leader) {
+    loops[loop].leader = leader;
+    loops[loop].workers[workers[rank]] = stats;
+  });
+  return loops;
+}
+
+std::map<uint32_t, store::Excerpt> excerpts_for(const RankPlan& rank, const Graph& graph, const NamedArrays& inputs) {
+  std::map<uint32_t, store::Excerpt> excerpts = rank.constants;
+  for (const auto& [input, span] : rank.inputs) {
+    const store::BlobIndex index(inputs.at(graph.inputs[input].name).blob);
+    excerpts[input] = index.excerpt(span.begin, span.end - span.begin);
+  }
+  return excerpts;
 }
 
 protocol::ResumePoint resume_point(const Checkpoint& checkpoint, const RankPlan& rank) {
@@ -25,7 +60,7 @@ protocol::ResumePoint resume_point(const Checkpoint& checkpoint, const RankPlan&
     return boxes != rank.state.end() &&
            std::ranges::any_of(boxes->second, [&](const Box& box) { return piece.overlaps(box); });
   };
-  for (const protocol::SavedPieces& part : checkpoint.parts) {
+  for (const protocol::SavedPieces& part : *checkpoint.parts) {
     std::vector<runtime::SavedPiece> needed;
     std::ranges::copy_if(part.pieces, std::back_inserter(needed), is_needed);
     if (!needed.empty()) point.parts.push_back({part.blob, std::move(needed)});
@@ -56,9 +91,8 @@ void Attempt::start() {
 
 void Attempt::send_start(plan::Rank rank, bool with_plan) {
   const RankPlan& part = plan_->ranks[rank];
-  const Submission& submission = detail_.submission;
+  const Submission& submission = *detail_.submission;
   protocol::StartAttempt start{.attempt = id_, .plan_key = part.key, .timeline = submission.options.timeline};
-  if (with_plan) start.plan = part.encoded;
   for (const plan::Rank peer : part.peers) {
     const protocol::Hello& hello = members_[peer].worker->hello;
     start.peers.push_back({peer, hello.id, hello.incarnation, hello.machine, hello.address, hello.place});
@@ -68,14 +102,17 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
   };
   start.seat = std::count_if(members_.begin(), members_.begin() + rank, is_beside);
   start.seats = std::ranges::count_if(members_, is_beside);
-  start.inputs.resize(plan_->graph.inputs.size());
-  for (const uint32_t input : part.inputs) {
-    start.inputs[input] = submission.inputs.at(plan_->graph.inputs[input].name).blob;
-  }
-  for (const Checkpoint& checkpoint : resumes_) start.resumes.push_back(resume_point(checkpoint, part));
   const double interval = submission.options.checkpoint_every.value_or(to_seconds(context_.policy.checkpoint_every));
   if (interval > 0) start.checkpoint_every = from_seconds(interval);
-  context_.host.send(members_[rank].worker->channel, std::move(start));
+  context_.host.send_later(members_[rank].worker->channel, [start = std::move(start), plan = plan_, &part, with_plan,
+                                                            submitted = detail_.submission, resumes = resumes_] {
+    protocol::StartAttempt order = start;
+    if (with_plan) order.plan = part.encoded;
+    order.stored_plan = part.stored;
+    order.inputs = excerpts_for(part, plan->graph, submitted->inputs);
+    for (const Checkpoint& checkpoint : *resumes) order.resumes.push_back(resume_point(checkpoint, part));
+    return order;
+  });
 }
 
 void Attempt::send_settled(LoopId loop) {
@@ -93,7 +130,7 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
   Member& member = members_[rank];
   if (member.finished) return;
   const bool moved =
-      pulse.stats.tasks != member.stats.tasks || pulse.stats.received_messages != member.stats.received_messages;
+      pulse.stats.tasks != member.stats->tasks || pulse.stats.received_messages != member.stats->received_messages;
   if (pulse.working || moved) last_work_ = context_.now();
   member.stats = pulse.stats;
   member.effort.update(pulse.effort);
@@ -118,7 +155,7 @@ void Attempt::complain(plan::Rank rank, plan::Rank peer, bool closed) {
 bool Attempt::finish(plan::Rank rank, protocol::AttemptFinished finished) {
   Member& member = members_[rank];
   if (!member.finished) ++finished_;
-  member.stats = finished.stats;
+  member.stats = std::move(finished.stats);
   member.effort.update(finished.effort);
   member.finished = std::move(finished);
   last_work_ = context_.now();
@@ -158,22 +195,22 @@ Report Attempt::report() const {
   for (const Member& member : members_) {
     report.activity.computing.push_back(member.finished ? 0 : member.effort.recent_share());
     report.workers.push_back(member.worker->hello.id);
-    report.peak_memory_bytes.push_back(member.stats.peak_memory_bytes);
-    report.messages.push_back({member.stats.data_messages, member.stats.control_messages});
+    report.peak_memory_bytes.push_back(member.stats->peak_memory_bytes);
+    report.messages.push_back({member.stats->data_messages, member.stats->control_messages});
   }
-  for (const Checkpoint& checkpoint : resumes_) {
+  for (const Checkpoint& checkpoint : *resumes_) {
     const auto& [loop, path, iteration] = checkpoint.name;
     report.resumed_from.push_back({plan_->graph.loops[loop].name, plan_->named(path), iteration});
   }
-  for (LoopId loop = 0; loop < plan_->loops.size(); ++loop) {
-    const plan::LoopSummary& summary = plan_->loops[loop];
-    LoopReport entry{plan_->graph.loops[loop].name, summary.window, stats_of(members_[summary.leader].stats, loop)};
-    for (const plan::Rank rank : summary.participants) {
-      entry.workers[report.workers[rank]] = stats_of(members_[rank].stats, loop);
-    }
-    report.loops.push_back(std::move(entry));
-  }
+  report.loops = Shared<std::vector<LoopReport>>::lazily(
+      [plan = plan_, workers = report.workers, stats = all_stats()] { return report_loops(*plan, workers, stats); });
   return report;
+}
+
+std::vector<Shared<runtime::Stats>> Attempt::all_stats() const {
+  std::vector<Shared<runtime::Stats>> stats;
+  std::ranges::transform(members_, std::back_inserter(stats), &Member::stats);
+  return stats;
 }
 
 std::vector<float> Attempt::computing_overall() const {
@@ -207,17 +244,13 @@ void Attempt::check_agreement() const {
   const auto counts = [](const runtime::LoopStats& stats) {
     return std::tuple(stats.instances, stats.iterations, stats.digest);
   };
-  for (LoopId loop = 0; loop < plan_->loops.size(); ++loop) {
-    const Member& leader = members_[plan_->loops[loop].leader];
-    const runtime::LoopStats decided = stats_of(leader.stats, loop);
-    for (const plan::Rank rank : plan_->loops[loop].participants) {
-      const runtime::LoopStats executed = stats_of(members_[rank].stats, loop);
-      ensure(counts(executed) == counts(decided),
-             "workers {} and {} disagree on the trip counts of loop '{}' ({} and {} iterations in all)",
-             leader.worker->hello.id, members_[rank].worker->hello.id, plan_->graph.loops[loop].name,
-             decided.iterations, executed.iterations);
-    }
-  }
+  for_each_participant(
+      *plan_, all_stats(), [&](LoopId loop, plan::Rank rank, const auto& executed, const auto& decided) {
+        ensure(counts(executed) == counts(decided),
+               "workers {} and {} disagree on the trip counts of loop '{}' ({} and {} iterations in all)",
+               members_[plan_->loops[loop].leader].worker->hello.id, members_[rank].worker->hello.id,
+               plan_->graph.loops[loop].name, decided.iterations, executed.iterations);
+      });
 }
 
 NamedArrays Attempt::assemble_outputs() const {
@@ -247,9 +280,10 @@ NamedArrays Attempt::assemble_outputs() const {
 }
 
 void Attempt::append_chunks(std::vector<store::ChunkRef>& chunks) const {
+  coordinator::append_chunks(plan_->annex, chunks);
   ledger_.append_chunks(chunks);
-  for (const Checkpoint& checkpoint : resumes_) {
-    for (const protocol::SavedPieces& part : checkpoint.parts) coordinator::append_chunks(part.blob, chunks);
+  for (const Checkpoint& checkpoint : *resumes_) {
+    for (const protocol::SavedPieces& part : *checkpoint.parts) coordinator::append_chunks(part.blob, chunks);
   }
   for (const Member& member : members_) {
     if (!member.finished) continue;

@@ -32,6 +32,8 @@ class Attempt {
   void start();
 
   void send_start(plan::Rank rank, bool with_plan);
+  /// A worker couldn't use the store, which may have lost a part of the plan.
+  void doubt_plan() { context_.plans.doubt(plan_); }
   void send_settled(LoopId loop);
   void send_end();
 
@@ -57,7 +59,7 @@ class Attempt {
  private:
   struct Member {
     Worker* worker = nullptr;
-    runtime::Stats stats;
+    Shared<runtime::Stats> stats;
     EffortHistory effort;
     std::optional<protocol::AttemptFinished> finished;
   };
@@ -68,6 +70,7 @@ class Attempt {
   };
 
   Setback weigh_complaints();
+  std::vector<Shared<runtime::Stats>> all_stats() const;
   void check_agreement() const;
   NamedArrays assemble_outputs() const;
 
@@ -76,7 +79,7 @@ class Attempt {
   PlanPtr plan_;
   RunDetail& detail_;
   std::vector<Member> members_;
-  const std::vector<Checkpoint> resumes_;
+  const Shared<std::vector<Checkpoint>> resumes_;
   CheckpointLedger ledger_;
   LogOrder log_;
   bool started_ = false;

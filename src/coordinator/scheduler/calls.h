@@ -103,12 +103,13 @@ struct RootDocument {
   void serialize(auto& archive) { archive(run, user, document, may_execute); }
 };
 
-/// What collection must keep: these chunks, these documents, and all that the documents refer to.
+/// What collection must keep: these chunks, these documents, and all that documents and submissions refer to.
 struct Roots {
   std::vector<store::ChunkRef> chunks;
   std::vector<RootDocument> documents;
+  std::vector<Shared<Submission>> submissions;
 
-  void serialize(auto& archive) { archive(chunks, documents); }
+  void serialize(auto& archive) { archive(chunks, documents, submissions); }
 };
 
 /// What became of a try that had a ticket.

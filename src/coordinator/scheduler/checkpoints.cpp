@@ -25,19 +25,19 @@ std::optional<CheckpointLedger::Gathered> CheckpointLedger::add(const plan::Loop
   if (!std::ranges::binary_search(loop.participants, rank)) return std::nullopt;
   Pending& pending = pending_[part.name];
   if (!pending.heard.insert(rank).second) return std::nullopt;
-  pending.gathered.checkpoint.name = part.name;
   if (!part.saved) {
-    pending.gathered.stored = false;
+    pending.stored = false;
   } else if (!part.saved->pieces.empty()) {
-    pending.gathered.checkpoint.parts.push_back(std::move(*part.saved));
+    pending.parts.push_back(std::move(*part.saved));
   }
   if (pending.heard.size() < loop.participants.size()) return std::nullopt;
-  return std::move(pending_.extract(part.name).mapped().gathered);
+  Pending whole = std::move(pending_.extract(part.name).mapped());
+  return Gathered{{part.name, std::move(whole.parts)}, whole.stored};
 }
 
 void CheckpointLedger::append_chunks(std::vector<store::ChunkRef>& chunks) const {
   for (const auto& [name, pending] : pending_) {
-    for (const auto& part : pending.gathered.checkpoint.parts) coordinator::append_chunks(part.blob, chunks);
+    for (const auto& part : pending.parts) coordinator::append_chunks(part.blob, chunks);
   }
 }
 

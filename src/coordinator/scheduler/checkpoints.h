@@ -24,7 +24,8 @@ class CheckpointLedger {
 
  private:
   struct Pending {
-    Gathered gathered;
+    std::vector<protocol::SavedPieces> parts;
+    bool stored = true;
     std::set<plan::Rank> heard;
   };
 

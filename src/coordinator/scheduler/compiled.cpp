@@ -1,6 +1,7 @@
 #include "coordinator/scheduler/compiled.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/parallel.h"
 #include "graph/prune.h"
@@ -15,7 +16,12 @@ constexpr size_t kNodesAThread = 10'000;
 
 uint64_t footprint_of(const Graph& graph) {
   uint64_t bytes = graph.nodes.capacity() * (sizeof(Node) + sizeof(NodeId));
-  for (const Bytes& constant : graph.constants) bytes += constant.size();
+  for (const Node& node : graph.nodes) {
+    if (node.op != Op::constant || graph.constants.empty()) continue;
+    // The partitioner brings indices into memory, and leaves weights in the file.
+    const Constant& constant = graph.constants[node.attrs[0]];
+    if (!constant.file_offset() || !is_float(node.type.dtype)) bytes += constant.size();
+  }
   return bytes;
 }
 
@@ -50,13 +56,70 @@ RankPlan make_rank(const plan::WorkerPlan& worker) {
                 .peers = worker.peers,
                 .outputs = worker.outputs};
   rank.key = store::digest_of(rank.encoded);
-  for (const plan::ArrayRange& input : worker.inputs) rank.inputs.insert(input.array);
+  for (const plan::ArrayRange& input : worker.inputs) {
+    if (input.bytes == 0) continue;
+    ByteSpan& span = rank.inputs[input.array];
+    span = {std::min(span.begin, input.offset), std::max(span.end, input.offset + input.bytes)};
+  }
   for (const plan::Frame& frame : worker.frames) {
     for (const plan::Carried& carried : frame.carried) {
       rank.state[{plan::loop_of(frame.id), carried.part.position}].push_back(carried.part.box);
     }
   }
   return rank;
+}
+
+/// Where things start in the annex.
+struct AnnexContents {
+  std::map<uint32_t, uint64_t> constants;  ///< By array.
+  std::vector<ByteSpan> plans;             ///< By rank, if they are there.
+};
+
+/// Takes large plans out of `compiled`.
+Bytes gather_annex(CompiledPlan& compiled, uint64_t most_sent_bytes, AnnexContents& contents) {
+  Bytes annex;
+  uint64_t plan_bytes = 0;
+  for (const RankPlan& rank : compiled.ranks) {
+    plan_bytes += rank.encoded.size();
+    for (const auto& [array, span] : rank.inputs) {
+      const Constant* constant = plan::constant_in(compiled.graph, array);
+      if (constant == nullptr || constant->file_offset()) continue;
+      if (contents.constants.try_emplace(array, annex.size()).second) annex += constant->bytes();
+    }
+  }
+  if (plan_bytes <= most_sent_bytes) return annex;
+  for (RankPlan& rank : compiled.ranks) {
+    contents.plans.push_back({annex.size(), annex.size() + rank.encoded.size()});
+    annex += std::exchange(rank.encoded, {});
+  }
+  return annex;
+}
+
+/// Tells each rank where in the store its large constants are, and its plan if that is there.
+void locate(CompiledPlan& compiled, const store::Blob& file, const AnnexContents& contents) {
+  const store::BlobIndex in_file(file), in_annex(compiled.annex);
+  for (size_t index = 0; index < compiled.ranks.size(); ++index) {
+    RankPlan& rank = compiled.ranks[index];
+    const auto constants = rank.inputs.lower_bound(plan::array_of_constant(compiled.graph, 0));
+    for (const auto& [array, span] : std::ranges::subrange(constants, rank.inputs.end())) {
+      const std::optional<uint64_t> offset = plan::constant_in(compiled.graph, array)->file_offset();
+      rank.constants[array] =
+          (offset ? in_file : in_annex)
+              .excerpt(span.begin, span.end - span.begin, offset ? *offset : contents.constants.at(array));
+    }
+    rank.inputs.erase(constants, rank.inputs.end());
+    if (contents.plans.empty()) continue;
+    const auto [begin, end] = contents.plans[index];
+    rank.stored = in_annex.excerpt(0, end - begin, begin);
+  }
+}
+
+uint64_t footprint_of(const RankPlan& rank) {
+  constexpr uint64_t kBytesAnEntry = 96;
+  uint64_t bytes =
+      rank.encoded.size() + kBytesAnEntry * (rank.inputs.size() + rank.constants.size() + rank.state.size());
+  for (const auto& [array, excerpt] : rank.constants) bytes += excerpt.blob.chunks.size() * sizeof(store::ChunkRef);
+  return bytes;
 }
 
 }  // namespace
@@ -71,27 +134,33 @@ NamedPath CompiledPlan::named(const Path& path) const {
   return names;
 }
 
-GraphPtr prepare_graph(const Graph& graph) {
-  auto prepared = std::make_shared<PreparedGraph>(PreparedGraph{.graph = prune(graph)});
+GraphPtr prepare_graph(const Graph& graph, store::Blob file) {
+  auto prepared = std::make_shared<PreparedGraph>(PreparedGraph{.graph = prune(graph), .file = std::move(file)});
   prepared->appetite = {partition::default_workers(prepared->graph),
                         partition::work_between_round_trips(prepared->graph) / 1000};
   prepared->footprint = footprint_of(prepared->graph);
   return prepared;
 }
 
-PlanPtr make_compiled(plan::Plan plan) {
+PlanPtr make_compiled(plan::Plan plan, const store::Blob& file, const std::function<store::Blob(ByteView)>& put,
+                      uint64_t most_sent_bytes) {
   auto compiled = std::make_shared<CompiledPlan>();
   compiled->logged = logged_streams(plan);
   compiled->layout = layout_of(plan);
   compiled->graph = std::move(plan.graph);
   compiled->loops = std::move(plan.loops);
-  // From here on the graph only gives names to things. The constants are in the workers' plans.
-  compiled->graph.constants.clear();
-  compiled->footprint = footprint_of(compiled->graph) + compiled->layout.links.size() * sizeof(Link);
   compiled->ranks.resize(plan.workers.size());
   parallel_for(plan.workers.size(), threads_for(compiled->graph.nodes.size(), kNodesAThread),
                [&](size_t rank) { compiled->ranks[rank] = make_rank(std::exchange(plan.workers[rank], {})); });
-  for (const RankPlan& rank : compiled->ranks) compiled->footprint += rank.encoded.size();
+  AnnexContents contents;
+  if (const Bytes annex = gather_annex(*compiled, most_sent_bytes, contents); !annex.empty())
+    compiled->annex = put(annex);
+  locate(*compiled, file, contents);
+  // From here on the graph only gives names to things.
+  compiled->graph.constants = std::vector<Constant>();
+  compiled->footprint =
+      footprint_of(compiled->graph) + compiled->layout.links.size() * sizeof(Link) + compiled->annex.bytes();
+  for (const RankPlan& rank : compiled->ranks) compiled->footprint += footprint_of(rank);
   return compiled;
 }
 

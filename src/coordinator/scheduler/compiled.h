@@ -1,6 +1,7 @@
 // Graphs and plans, in the form in which the scheduler keeps them. Making them is slow, and happens off its thread.
 #pragma once
 
+#include <functional>
 #include <limits>
 #include <map>
 #include <memory>
@@ -8,6 +9,7 @@
 
 #include "coordinator/scheduler/stored.h"
 #include "plan/plan.h"
+#include "store/excerpt.h"
 
 namespace loomsplit::coordinator {
 
@@ -19,16 +21,25 @@ struct Appetite {
 
 struct PreparedGraph {
   Graph graph;  ///< Valid and pruned.
+  store::Blob file;
   Appetite appetite;
   uint64_t footprint = 0;  ///< About how many bytes this takes.
 };
 
+/// From the first to the last byte that a worker reads of an array.
+struct ByteSpan {
+  uint64_t begin = std::numeric_limits<uint64_t>::max();
+  uint64_t end = 0;
+};
+
 struct RankPlan {
   Bytes encoded;
+  std::optional<store::Excerpt> stored;  ///< In place of `encoded`.
   store::Digest key{};
   uint64_t memory_bytes = 0;
   std::vector<plan::Rank> peers;
-  std::set<uint32_t> inputs;                                      ///< Those that it reads any of.
+  std::map<uint32_t, ByteSpan> inputs;  ///< By `ArrayRange::array`, as are the large `constants`.
+  std::map<uint32_t, store::Excerpt> constants;
   std::map<std::pair<LoopId, uint32_t>, std::vector<Box>> state;  ///< What it carries, by loop and position.
   std::vector<plan::ArrayRange> outputs;
 };
@@ -45,6 +56,8 @@ struct CompiledPlan {
   std::vector<RankPlan> ranks;
   std::map<LogStream, LoggedStream> logged;
   Layout layout;
+  /// The large constants that the partitioner made, and large plans. It must be kept for as long as this is.
+  store::Blob annex;
   uint64_t footprint = 0;
 
   uint64_t most_memory_bytes() const;
@@ -54,7 +67,13 @@ struct CompiledPlan {
 using GraphPtr = std::shared_ptr<const PreparedGraph>;
 using PlanPtr = std::shared_ptr<const CompiledPlan>;
 
-GraphPtr prepare_graph(const Graph& graph);
-PlanPtr make_compiled(plan::Plan plan);
+/// A run's plans go to its workers through the store if they take more than this together. Heartbeats queue behind
+/// whatever the scheduler sends.
+constexpr uint64_t kMostSentPlanBytes = uint64_t{8} << 20;
+
+GraphPtr prepare_graph(const Graph& graph, store::Blob file);
+/// `file` is that of the graph. `put` stores the annex, if one is needed.
+PlanPtr make_compiled(plan::Plan plan, const store::Blob& file, const std::function<store::Blob(ByteView)>& put,
+                      uint64_t most_sent_bytes = kMostSentPlanBytes);
 
 }  // namespace loomsplit::coordinator

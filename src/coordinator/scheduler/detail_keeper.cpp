@@ -10,12 +10,17 @@ constexpr uint64_t kMaxTailBytes = 128 << 10;
 constexpr uint64_t kMaxSegmentBytes = 2 << 20;
 constexpr Duration kBetweenLazySaves = std::chrono::milliseconds(500);
 
-/// How many of the first entries to move into a segment.
-size_t entries_to_seal(const std::vector<LogEntry>& tail) {
+/// The first entries, up to a full segment.
+struct Front {
+  size_t entries = 0;
   uint64_t bytes = 0;
-  size_t count = 0;
-  while (count < tail.size() && bytes < kMaxSegmentBytes) bytes += footprint_of(tail[count++]);
-  return bytes > kMaxTailBytes ? count : 0;
+};
+
+Front front_of(const std::deque<LogEntry>& tail) {
+  Front front;
+  while (front.entries < tail.size() && front.bytes < kMaxSegmentBytes)
+    front.bytes += footprint_of(tail[front.entries++]);
+  return front;
 }
 
 }  // namespace
@@ -33,37 +38,47 @@ void DetailKeeper::tick() {
 
 void DetailKeeper::write() {
   saving_ = true;
-  const size_t entries = entries_to_seal(detail_.log.tail);
-  return entries > 0 ? seal_segment(entries) : write_detail();
+  const Front front = front_of(detail_.log.tail);
+  return front.bytes > kMaxTailBytes ? seal_segment(front.entries) : write_detail();
 }
 
+/// The entries are out of the detail meanwhile, which is not written then.
 void DetailKeeper::seal_segment(size_t entries) {
-  const auto first = detail_.log.tail.begin();
-  const std::vector<LogEntry> segment(first, first + static_cast<ptrdiff_t>(entries));
-  context_.host.save(to_stored(segment), [this, self = shared_from_this(), entries](const Result<store::Blob>& result) {
-    const auto* blob = std::get_if<store::Blob>(&result);
-    if (blob == nullptr) return finish(result, std::exchange(waiting_, {}));
-    Log& log = detail_.log;
-    log.segments.push_back({*blob, entries});
-    log.tail.erase(log.tail.begin(), log.tail.begin() + static_cast<ptrdiff_t>(entries));
-    // Only a full segment is worth another at once: a fast logger must not keep the detail itself from being saved.
-    const size_t next = entries_to_seal(log.tail);
-    return next > 0 && next < log.tail.size() ? seal_segment(next) : write_detail();
-  });
+  std::deque<LogEntry>& tail = detail_.log.tail;
+  const auto end = tail.begin() + static_cast<ptrdiff_t>(entries);
+  auto segment = std::make_shared<std::vector<LogEntry>>(std::move_iterator(tail.begin()), std::move_iterator(end));
+  tail.erase(tail.begin(), end);
+  context_.host.save([segment] { return to_stored(*segment); },
+                     [this, self = shared_from_this(), segment](const Result<store::Blob>& result) mutable {
+                       Log& log = detail_.log;
+                       const auto* blob = std::get_if<store::Blob>(&result);
+                       if (blob == nullptr) {
+                         log.tail.insert(log.tail.begin(), std::move_iterator(segment->begin()),
+                                         std::move_iterator(segment->end()));
+                         return finish(result, std::exchange(waiting_, {}));
+                       }
+                       log.segments.push_back({*blob, segment->size()});
+                       context_.host.discard(std::move(segment));
+                       // Only a full segment is worth another at once: a fast logger must not keep the detail itself
+                       // from being saved.
+                       const Front next = front_of(log.tail);
+                       return next.bytes >= kMaxSegmentBytes ? seal_segment(next.entries) : write_detail();
+                     });
 }
 
 void DetailKeeper::write_detail() {
   changed_ = false;
-  context_.host.save(to_stored(detail_), [this, self = shared_from_this(), logged = detail_.log.entries,
-                                          waiting = std::exchange(waiting_, {})](const Result<store::Blob>& result) {
-    if (const auto* blob = std::get_if<store::Blob>(&result)) {
-      RunRecord& record = context_.registry.edit(run_);
-      record.detail = Document::whole(*blob);
-      record.detail.text.shrink_to_fit();
-      record.logged = logged;
-    }
-    finish(result, waiting);
-  });
+  context_.host.save([detail = detail_] { return to_stored(detail); },
+                     [this, self = shared_from_this(), logged = detail_.log.entries,
+                      waiting = std::exchange(waiting_, {})](const Result<store::Blob>& result) {
+                       if (const auto* blob = std::get_if<store::Blob>(&result)) {
+                         RunRecord& record = context_.registry.edit(run_);
+                         record.detail = Document::whole(*blob);
+                         record.detail.text.shrink_to_fit();
+                         record.logged = logged;
+                       }
+                       finish(result, waiting);
+                     });
 }
 
 void DetailKeeper::finish(const Result<store::Blob>& result, const Waiting& waiting) {

@@ -21,6 +21,9 @@ using Done = std::function<void(Result<T>)>;
 
 /// The scheduler's view of the world. No call may block, or call back before it returns. Each `done` is called once,
 /// on the scheduler's thread, unless the scheduler is destroyed first.
+///
+/// Every run depends on that thread's heartbeats. So whatever grows with a user's graph or data is only passed around
+/// there, by pointer or as `Shared`, and is encoded, searched and freed elsewhere.
 class Host {
  public:
   virtual ~Host() = default;
@@ -30,19 +33,25 @@ class Host {
   virtual double date() = 0;
 
   virtual void send(ChannelId channel, protocol::ToWorker message) = 0;
+  /// In its turn among the channel's messages, but another thread may make it.
+  virtual void send_later(ChannelId channel, const std::function<protocol::ToWorker()>& make) { send(channel, make()); }
   virtual void disconnect(ChannelId channel) = 0;
 
   /// `done` says that the changes are durable, and that no other scheduler had been elected at some time after this
   /// call, even if there are no changes. There is one commit at a time. It can't fail, but it may never finish.
   virtual void commit(Changes changes, std::function<void()> done) = 0;
 
-  virtual void save(Bytes bytes, Done<store::Blob> done) = 0;
+  /// Another thread may call `encode`.
+  virtual void save(std::function<Bytes()> encode, Done<store::Blob> done) = 0;
   /// The document is not inline.
   virtual void load_detail(Document document, Done<RunDetail> done) = 0;
   /// Loads the graph and calls `prepare_graph`.
   virtual void load_graph(store::Blob blob, Done<GraphPtr> done) = 0;
   /// Calls `partition::partition` and `make_compiled`.
   virtual void compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) = 0;
+
+  /// Lets another thread free something that may be large.
+  virtual void discard(std::shared_ptr<const void> /*garbage*/) {}
 
   /// Something that an operator would want in the log.
   virtual void note(const std::string& /*event*/) {}

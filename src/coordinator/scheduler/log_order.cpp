@@ -22,7 +22,6 @@ void LogOrder::add(protocol::LoggedValue value) {
           "a worker logged a value that the graph doesn't have");
   const Type& type = known->second.types.at(value.node);
   require(type.bytes() == std::ssize(value.data), "a logged value has the wrong size");
-  kernels::canonicalize_nans(type.dtype, value.data.data(), type.elements());
   const auto latest = log_.latest.find(stream);
   if (log_.truncated || (latest != log_.latest.end() && value.path <= latest->second)) return;
 
@@ -32,6 +31,7 @@ void LogOrder::add(protocol::LoggedValue value) {
     log_.truncated = true;
     return;
   }
+  kernels::canonicalize_nans(type.dtype, entry.data.data(), type.elements());
   held_bytes_ += footprint_of(entry);
   Held& held = held_[stream];
   held[std::move(value.path)].emplace(value.node, std::move(entry));

@@ -16,4 +16,12 @@ void PlanCache::plan(const store::Blob& blob, const partition::Target& target, D
   });
 }
 
+void PlanCache::doubt(const PlanPtr& plan) {
+  if (!plan->annex.chunks.empty()) plans_.forget(plan);
+}
+
+void PlanCache::append_chunks(std::vector<store::ChunkRef>& chunks) const {
+  plans_.for_each([&](const CompiledPlan& plan) { coordinator::append_chunks(plan.annex, chunks); });
+}
+
 }  // namespace loomsplit::coordinator

@@ -11,7 +11,7 @@ namespace loomsplit::coordinator {
 template <class Key, class Pointer>
 class OnceCache {
  public:
-  explicit OnceCache(uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
+  OnceCache(Host& host, uint64_t budget_bytes) : host_(host), budget_bytes_(budget_bytes) {}
 
   /// Calls `done` before it returns if the value is there. Failures aren't kept.
   void get(const Key& key, Done<Pointer> done, const std::function<void(Done<Pointer>)>& make) {
@@ -22,6 +22,16 @@ class OnceCache {
     if (entry->value) return done(entry->value);
     entry->waiting.push_back(std::move(done));
     if (is_new) make([this, entry](const Result<Pointer>& result) { fill(entry, result); });
+  }
+
+  void forget(const Pointer& value) {
+    entries_.remove_if([&](const Entry& entry) { return entry.value == value; });
+  }
+
+  void for_each(const auto& visit) const {
+    for (const Entry& entry : entries_) {
+      if (entry.value) visit(*entry.value);
+    }
   }
 
  private:
@@ -45,16 +55,23 @@ class OnceCache {
     for (const auto& done : waiting) done(result);
   }
 
+  /// The latest stays whatever its size. One that could never fit drives out no others.
   void evict() {
     uint64_t bytes = 0;
     size_t count = 0;
-    entries_.remove_if([&](const Entry& entry) {
-      if (!entry.value) return false;
-      bytes += entry.value->footprint;
-      return ++count > 1 && (bytes > budget_bytes_ || count > kMaxEntries);
-    });
+    for (auto entry = entries_.begin(); entry != entries_.end();) {
+      const bool fits = !entry->value || entry->value->footprint <= budget_bytes_;
+      if (entry->value && fits) bytes += entry->value->footprint;
+      if (entry->value && ++count > 1 && (!fits || bytes > budget_bytes_ || count > kMaxEntries)) {
+        host_.discard(std::move(entry->value));
+        entry = entries_.erase(entry);
+      } else {
+        ++entry;
+      }
+    }
   }
 
+  Host& host_;
   uint64_t budget_bytes_;
   std::list<Entry> entries_;
 };
@@ -62,11 +79,15 @@ class OnceCache {
 class PlanCache {
  public:
   PlanCache(Host& host, uint64_t budget_bytes)
-      : host_(host), graphs_(budget_bytes / 4), plans_(budget_bytes - budget_bytes / 4) {}
+      : host_(host), graphs_(host, budget_bytes / 4), plans_(host, budget_bytes - budget_bytes / 4) {}
 
   /// Both may call `done` before they return.
   void graph(const store::Blob& blob, Done<GraphPtr> done);
   void plan(const store::Blob& blob, const partition::Target& target, Done<PlanPtr> done);
+
+  /// Its annex may be lost, and compiling again replaces that.
+  void doubt(const PlanPtr& plan);
+  void append_chunks(std::vector<store::ChunkRef>& chunks) const;
 
   uint64_t compiles() const { return compiles_; }
 

@@ -57,7 +57,7 @@ std::optional<uint32_t> Run::wanted_workers() {
   if (!detail_ && may_fetch()) fetch_detail();
   if (detail_ && !appetite_ && may_fetch()) fetch_graph();
   if (!appetite_ || !may_fetch()) return std::nullopt;
-  const uint32_t cap = detail_->get().submission.options.workers.value_or(partition::kMaxWorkers);
+  const uint32_t cap = detail_->get().submission->options.workers.value_or(partition::kMaxWorkers);
   return std::min({appetite_->workers, cap, partition::kMaxWorkers});
 }
 
@@ -88,7 +88,7 @@ void Run::fetch_graph() {
     if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "reading the graph");
     appetite_ = std::get<GraphPtr>(result)->appetite;
   };
-  context_.plans.graph(detail_->get().submission.graph, in_this_phase(keep));
+  context_.plans.graph(detail_->get().submission->graph, in_this_phase(keep));
   if (appetite_) return;
   fetching_ = true;
   reason_ = "its graph is being read";
@@ -124,7 +124,7 @@ void Run::start(std::vector<Worker*> workers, Lane lane, const Placement& placem
   }
   enter(Phase::compiling);
   reason_ = fmt::format("it is being compiled for {} workers", workers_.size());
-  context_.plans.plan(detail_->get().submission.graph, context_.pool.target_for(workers_),
+  context_.plans.plan(detail_->get().submission->graph, context_.pool.target_for(workers_),
                       in_this_phase([this](const Result<PlanPtr>& result) {
                         if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");
                         use_plan(std::get<PlanPtr>(result));
@@ -164,7 +164,7 @@ void Run::release_workers() {
     detail_->get().report.activity.computing = attempt_->computing_overall();
     detail_->get().layout = attempt_->plan().layout;
     attempt_->send_end();
-    attempt_.reset();
+    context_.host.discard(std::move(attempt_));
   }
   for (Worker* worker : workers_) worker->seats.erase(id_);
   context_.queue.charge(record().user, -std::ssize(workers_), context_.now());
@@ -293,9 +293,10 @@ std::optional<Layout> Run::layout() const {
   return restarting() ? std::optional(Layout{}) : std::nullopt;
 }
 
-void Run::append_chunks(std::vector<store::ChunkRef>& chunks) const {
-  if (detail_) coordinator::append_chunks(detail_->get(), record().may_execute(), chunks);
-  if (attempt_) attempt_->append_chunks(chunks);
+void Run::append_roots(Roots& roots) const {
+  if (detail_) append_made_chunks(detail_->get(), record().may_execute(), roots.chunks);
+  if (detail_ && record().may_execute()) roots.submissions.push_back(detail_->get().submission);
+  if (attempt_) attempt_->append_chunks(roots.chunks);
 }
 
 }  // namespace loomsplit::coordinator

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "coordinator/scheduler/attempt.h"
+#include "coordinator/scheduler/calls.h"
 #include "coordinator/scheduler/detail_keeper.h"
 #include "coordinator/scheduler/placement.h"
 
@@ -28,7 +29,7 @@ class Run : public std::enable_shared_from_this<Run> {
   /// Fetches what is needed to say how many workers the run wants. Gives nothing while that, or a back-off, lasts.
   std::optional<uint32_t> wanted_workers();
   /// These two are for once `wanted_workers` has given a number.
-  bool chose_its_width() const { return detail_->get().submission.options.workers.has_value(); }
+  bool chose_its_width() const { return detail_->get().submission->options.workers.has_value(); }
   /// How many workers of one machine would be as quick as any number on machines that are so far apart.
   std::optional<uint32_t> workers_that_outrun(double round_trip_us) const;
   /// What a plan for that many workers was found to need on each, or 0.
@@ -57,7 +58,9 @@ class Run : public std::enable_shared_from_this<Run> {
   void describe(RunView& view) const;
   /// Of the attempt that `describe` reports on.
   std::optional<Layout> layout() const;
-  void append_chunks(std::vector<store::ChunkRef>& chunks) const;
+  void append_roots(Roots& roots) const;
+  /// Once it is at rest, and about to be destroyed.
+  void retire() { context_.host.discard(std::move(detail_)); }
 
  private:
   enum class Phase : uint8_t { waiting, compiling, numbering, executing, storing, ended };

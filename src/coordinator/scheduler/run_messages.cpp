@@ -28,7 +28,7 @@ void Run::receive(plan::Rank rank, protocol::CheckpointPart part) {
   if (!gathered) return;
   const runtime::CheckpointName name = gathered->checkpoint.name;
   uint64_t bytes = 0;
-  for (const protocol::SavedPieces& saved : gathered->checkpoint.parts) bytes += saved.blob.bytes();
+  for (const protocol::SavedPieces& saved : *gathered->checkpoint.parts) bytes += saved.blob.bytes();
   if (!gathered->stored || !record_checkpoint(detail_->get().checkpoints, std::move(gathered->checkpoint))) {
     return attempt_->send_settled(loop);
   }
@@ -80,6 +80,7 @@ void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
         detail_->save();
       });
     case FailureKind::store:
+      attempt_->doubt_plan();
       set_back({reporter, "couldn't use the store: " + failed.message});
       return if_store_works([this, reporter] { context_.pool.bench(reporter, context_.now()); });
     default:

@@ -114,7 +114,7 @@ void Scheduler::advance() {
   while (std::exchange(context_.admission_due, false)) admit();
   for (const RunId id : std::exchange(context_.touched, {})) {
     answer_watchers(id);
-    if (is_at_rest(id)) runs_.erase(id);
+    if (is_at_rest(id) && runs_.contains(id)) runs_.extract(id).mapped()->retire();
   }
   context_.registry.flush();
 }

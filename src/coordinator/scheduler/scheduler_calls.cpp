@@ -274,7 +274,8 @@ Roots Scheduler::answer(const Caller& caller, const call::FindRoots& /*find*/) {
   require_admin(caller, "list what the store must keep");
   context_.registry.confirm_by_writing();
   Roots roots;
-  for (const auto& [id, run] : runs_) run->append_chunks(roots.chunks);
+  for (const auto& [id, run] : runs_) run->append_roots(roots);
+  context_.plans.append_chunks(roots.chunks);
   roots.documents.reserve(context_.registry.runs().size());
   for (const auto& [id, record] : context_.registry.runs()) {
     roots.documents.push_back({id, record.user, record.detail, record.may_execute()});

@@ -28,11 +28,12 @@ struct DetailVersion1 {
 
 RunDetail upgrade(DetailVersion1 old) {
   for (const auto& [name, parts] : old.checkpoints) {
-    Checkpoint& checkpoint = old.rest.checkpoints.emplace_back(Checkpoint{name});
+    std::vector<protocol::SavedPieces> saved;
     for (const auto& [blob, pieces] : parts) {
-      protocol::SavedPieces& part = checkpoint.parts.emplace_back(protocol::SavedPieces{blob});
+      protocol::SavedPieces& part = saved.emplace_back(protocol::SavedPieces{blob});
       for (const auto& [piece] : pieces) part.pieces.push_back(piece);
     }
+    old.rest.checkpoints.push_back({name, std::move(saved)});
   }
   return std::move(old.rest);
 }
@@ -71,15 +72,23 @@ void append_chunks(const store::Blob& blob, std::vector<store::ChunkRef>& chunks
   chunks.insert(chunks.end(), blob.chunks.begin(), blob.chunks.end());
 }
 
+void append_chunks(const Submission& submission, std::vector<store::ChunkRef>& chunks) {
+  append_chunks(submission.graph, chunks);
+  for (const auto& [name, array] : submission.inputs) append_chunks(array.blob, chunks);
+}
+
 void append_chunks(const RunDetail& detail, bool may_execute, std::vector<store::ChunkRef>& chunks) {
+  append_made_chunks(detail, may_execute, chunks);
+  if (may_execute) append_chunks(*detail.submission, chunks);
+}
+
+void append_made_chunks(const RunDetail& detail, bool may_execute, std::vector<store::ChunkRef>& chunks) {
   for (const LogSegment& segment : detail.log.segments) append_chunks(segment.blob, chunks);
   for (const auto& [name, array] : detail.outputs) append_chunks(array.blob, chunks);
   append_chunks(detail.timeline, chunks);
   if (!may_execute) return;
-  append_chunks(detail.submission.graph, chunks);
-  for (const auto& [name, array] : detail.submission.inputs) append_chunks(array.blob, chunks);
   for (const Checkpoint& checkpoint : detail.checkpoints) {
-    for (const protocol::SavedPieces& part : checkpoint.parts) append_chunks(part.blob, chunks);
+    for (const protocol::SavedPieces& part : *checkpoint.parts) append_chunks(part.blob, chunks);
   }
 }
 

@@ -1,11 +1,13 @@
 // What outlives a scheduler: small records in etcd, and each run's detail in the store.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "base/shared.h"
 #include "base/time.h"
 #include "coordinator/records.h"
 #include "coordinator/scheduler/layout.h"
@@ -20,7 +22,7 @@ using NamedPath = std::vector<std::pair<std::string, int64_t>>;
 /// Holds for every attempt, so nothing in it names a worker.
 struct Checkpoint {
   runtime::CheckpointName name;
-  std::vector<protocol::SavedPieces> parts;
+  Shared<std::vector<protocol::SavedPieces>> parts;
 
   void serialize(auto& archive) { archive(name, parts); }
 };
@@ -37,7 +39,7 @@ using LogStream = std::pair<uint32_t, std::optional<LoopId>>;
 
 struct Log {
   std::vector<LogSegment> segments;
-  std::vector<LogEntry> tail;
+  std::deque<LogEntry> tail;
   std::map<LogStream, Path> latest;
   uint64_t entries = 0;
   uint64_t bytes = 0;
@@ -94,7 +96,7 @@ struct Report {
   std::vector<protocol::WorkerId> workers;  ///< By rank, as are `peak_memory_bytes` and `messages`.
   std::vector<uint64_t> peak_memory_bytes;
   std::vector<ResumedFrom> resumed_from;
-  std::vector<LoopReport> loops;
+  Shared<std::vector<LoopReport>> loops;
   std::vector<Messages> messages;
   Activity activity;
 
@@ -103,7 +105,7 @@ struct Report {
 
 /// The part of a run whose size has no small bound. It is replaced as a whole, so its parts always fit together.
 struct RunDetail {
-  Submission submission;
+  Shared<Submission> submission;
   std::vector<Checkpoint> checkpoints;
   Log log;
   Report report;
@@ -227,6 +229,9 @@ template <class T>
 T from_stored(ByteView bytes);
 
 void append_chunks(const store::Blob& blob, std::vector<store::ChunkRef>& chunks);
+void append_chunks(const Submission& submission, std::vector<store::ChunkRef>& chunks);
+/// Those that the run has made. Checkpoints count only if it may execute again.
+void append_made_chunks(const RunDetail& detail, bool may_execute, std::vector<store::ChunkRef>& chunks);
 /// The chunks that the detail needs. Inputs and checkpoints count only if the run may execute again.
 void append_chunks(const RunDetail& detail, bool may_execute, std::vector<store::ChunkRef>& chunks);
 

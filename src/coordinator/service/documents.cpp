@@ -31,7 +31,7 @@ RunDetail read_detail(store::Client& store, const Document& document) {
 }
 
 std::vector<LogEntry> read_log(store::Client& store, Log log, uint64_t from) {
-  std::vector<LogEntry> entries = std::move(log.tail);
+  std::vector<LogEntry> entries(std::move_iterator(log.tail.begin()), std::move_iterator(log.tail.end()));
   for (const LogSegment& segment : log.segments) {
     if (from < segment.entries) {
       entries = from_stored<std::vector<LogEntry>>(store.read(segment.blob));

@@ -12,6 +12,7 @@ namespace {
 /// A past term's last commit may still be timing out.
 constexpr size_t kEtcdThreads = 3;
 constexpr size_t kStoreThreads = 24;
+constexpr size_t kGraphThreads = 24;
 constexpr Duration kRestartAfter = std::chrono::seconds(1);
 
 /// Enough that a small graph needn't wait behind a few large ones.
@@ -29,7 +30,10 @@ class Driver::Impl {
                    GraphLoader(store),
                    net::ThreadPool(kEtcdThreads),
                    net::ThreadPool(kStoreThreads),
-                   net::ThreadPool(compile_threads())} {}
+                   net::ThreadPool(kGraphThreads),
+                   net::ThreadPool(compile_threads()),
+                   net::ThreadPool(1),
+                   net::ThreadPool(1)} {}
 
   ~Impl() { set_term(std::nullopt); }
 
@@ -90,9 +94,7 @@ void Driver::end_term() { impl_->set_term(std::nullopt); }
 
 bool Driver::elected() const { return impl_->session() != nullptr; }
 
-void Driver::offer_graph(const store::Blob& file, Graph graph) {
-  if (elected()) impl_->graphs().offer(file, std::move(graph));
-}
+Graph Driver::open_graph(const store::Blob& file) { return impl_->graphs().check(file, /*keep=*/elected()); }
 
 net::ChannelHandlers Driver::accept(const std::shared_ptr<net::Channel>& channel) {
   if (const auto session = impl_->session()) return session->accept(channel);

@@ -13,7 +13,7 @@
 
 namespace loomsplit::coordinator {
 
-/// Thread-safe, and no call blocks.
+/// Thread-safe, and only `open_graph` blocks.
 class Driver {
  public:
   Driver(const Policy& policy, state::Etcd& etcd, store::Client& store);
@@ -23,8 +23,8 @@ class Driver {
   void end_term();
   bool elected() const;
 
-  /// Spares the scheduler, if it is here, from loading the file again.
-  void offer_graph(const store::Blob& file, Graph graph);
+  /// See `Coordinator::open_graph`.
+  Graph open_graph(const store::Blob& file);
 
   /// Takes a worker's channel, or closes it if there is no scheduler here.
   net::ChannelHandlers accept(const std::shared_ptr<net::Channel>& channel);

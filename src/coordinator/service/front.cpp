@@ -97,7 +97,7 @@ store::Blob Front::timeline(const Caller& caller, RunId run) {
   require(record.state == RunState::succeeded, "only a run that has succeeded has a timeline, and run {} is {}", run,
           name_of(record.state));
   RunDetail detail = read_detail(store_, record.detail);
-  require(detail.submission.options.timeline, "run {} wasn't submitted with the timeline option", run);
+  require(detail.submission->options.timeline, "run {} wasn't submitted with the timeline option", run);
   return std::move(detail.timeline);
 }
 

@@ -8,14 +8,15 @@
 
 namespace loomsplit::coordinator {
 
-/// A new graph is loaded to check its submission, and the scheduler wants it a moment later. This keeps the latest
-/// for it. Thread-safe.
+/// Opens graph files in the store. Their large constants stay there. Thread-safe.
 class GraphLoader {
  public:
   explicit GraphLoader(store::Client& store) : store_(store) {}
 
-  /// `graph` must be what `load_graph` made of the file.
-  void offer(const store::Blob& file, Graph graph);
+  /// For a submission, which can't wait for the checksum of a very large file. The scheduler wants a new graph a
+  /// moment later, so this can `keep` the latest for it.
+  Graph check(const store::Blob& file, bool keep);
+  /// Checks everything.
   Graph load(const store::Blob& file);
 
  private:

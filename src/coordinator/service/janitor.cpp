@@ -92,6 +92,7 @@ void Janitor::pass(const std::optional<state::Leader>& leader, const std::stop_t
 
 std::vector<store::ChunkRef> Janitor::live_chunks(const std::stop_token& stop) {
   Roots roots = router_.call({.admin = true}, call::FindRoots{});
+  for (const Shared<Submission>& submission : roots.submissions) append_chunks(*submission, roots.chunks);
   std::erase_if(known_, [&](const auto& entry) {
     return !std::ranges::binary_search(roots.documents, entry.first, {}, &RootDocument::run);
   });

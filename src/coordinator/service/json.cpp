@@ -89,7 +89,7 @@ JsonText status_json(const RunView& view) {
   Json json = common(view);
   if (view.record.state != RunState::running) return text_of(json);
   json["loops"] = Json::object();
-  for (const LoopReport& loop : view.report->loops) {
+  for (const LoopReport& loop : *view.report->loops) {
     json["loops"][loop.name] = {{"iteration", loop.leader.iteration},
                                 {"iterations", loop.leader.iterations},
                                 {"instances", loop.leader.instances}};
@@ -102,7 +102,7 @@ JsonText report_json(const RunView& view) {
   Json json = common(view);
   json["workers"] = report.workers;
   json["loops"] = Json::object();
-  for (const LoopReport& loop : report.loops) {
+  for (const LoopReport& loop : *report.loops) {
     Json workers = Json::object();
     for (const auto& [id, stats] : loop.workers) {
       workers[id] = {{"instances", stats.instances},

@@ -7,6 +7,18 @@
 #include "protocol/encoding.h"
 
 namespace loomsplit::coordinator {
+namespace {
+
+/// A full store is no fault of the run's, which waits for room.
+store::Blob put_annex(store::Client& store, ByteView annex) {
+  try {
+    return store.put(annex, store::Grace::brief);
+  } catch (const Error& error) {
+    fail(ErrorKind::unavailable, "the plan can't be stored: {}", error.what());
+  }
+}
+
+}  // namespace
 
 Session::Session(Backstage& backstage, const state::Term& term)
     : backstage_(backstage), epoch_(term.epoch), records_(backstage.etcd, term.fence, stop_.get_token()) {}
@@ -62,7 +74,27 @@ void Session::call(Request request, std::promise<Reply> promise) {
 
 double Session::date() { return to_seconds(std::chrono::system_clock::now().time_since_epoch()); }
 
+/// A heartbeat waits for no order that is being made.
 void Session::send(ChannelId channel, protocol::ToWorker message) {
+  if (std::holds_alternative<protocol::SchedulerHeartbeat>(message) ||
+      std::holds_alternative<protocol::Welcome>(message)) {
+    return transmit(channel, message);
+  }
+  send_later(channel, [message = std::move(message)] { return message; });
+}
+
+void Session::send_later(ChannelId channel, const std::function<protocol::ToWorker()>& make) {
+  backstage_.for_sending.submit([self = shared_from_this(), channel, make] {
+    try {
+      if (!self->stop_.stop_requested()) self->transmit(channel, make());
+    } catch (const std::exception& error) {
+      spdlog::error("scheduler: can't make an order for a worker: {}", error.what());
+      self->disconnect(channel);
+    }
+  });
+}
+
+void Session::transmit(ChannelId channel, const protocol::ToWorker& message) {
   Bytes bytes = protocol::encode(message);
   const std::lock_guard lock(channels_mutex_);
   if (const auto found = channels_.find(channel); found != channels_.end()) found->second->send(std::move(bytes));
@@ -105,10 +137,11 @@ void Session::offload(net::ThreadPool& pool, std::function<T()> work, Done<T> do
 }
 
 /// The brief grace is enough: collection asks this scheduler for its roots, and it records the blob at once.
-void Session::save(Bytes bytes, Done<store::Blob> done) {
+void Session::save(std::function<Bytes()> encode, Done<store::Blob> done) {
   offload<store::Blob>(
       backstage_.for_store,
-      [this, bytes = std::move(bytes)] { return backstage_.store.put(bytes, store::Grace::brief); }, std::move(done));
+      [this, encode = std::move(encode)] { return backstage_.store.put(encode(), store::Grace::brief); },
+      std::move(done));
 }
 
 void Session::load_detail(Document document, Done<RunDetail> done) {
@@ -119,17 +152,22 @@ void Session::load_detail(Document document, Done<RunDetail> done) {
 
 void Session::load_graph(store::Blob blob, Done<GraphPtr> done) {
   offload<GraphPtr>(
-      backstage_.for_store, [this, blob = std::move(blob)] { return prepare_graph(backstage_.graphs.load(blob)); },
-      std::move(done));
+      backstage_.for_graphs,
+      [this, blob = std::move(blob)] { return prepare_graph(backstage_.graphs.load(blob), blob); }, std::move(done));
 }
 
 void Session::compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) {
   offload<PlanPtr>(
       backstage_.for_compiling,
-      [graph = std::move(graph), target = std::move(target)] {
-        return make_compiled(partition::partition(graph->graph, target));
+      [this, graph = std::move(graph), target = std::move(target)] {
+        return make_compiled(partition::partition(graph->graph, target), graph->file,
+                             std::bind_front(put_annex, std::ref(backstage_.store)));
       },
       std::move(done));
+}
+
+void Session::discard(std::shared_ptr<const void> garbage) {
+  backstage_.for_freeing.submit([garbage = std::move(garbage)]() mutable { garbage.reset(); });
 }
 
 void Session::note(const std::string& event) { spdlog::warn("scheduler: {}", event); }

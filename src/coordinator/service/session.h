@@ -24,7 +24,10 @@ struct Backstage {
   GraphLoader graphs;
   net::ThreadPool for_etcd;
   net::ThreadPool for_store;
+  net::ThreadPool for_graphs;
   net::ThreadPool for_compiling;
+  net::ThreadPool for_sending;  ///< One thread, which keeps the order.
+  net::ThreadPool for_freeing;
 };
 
 /// One scheduler's host: real channels, etcd, the store and threads.
@@ -46,16 +49,19 @@ class Session : public Host, public std::enable_shared_from_this<Session> {
   Instant now() override { return backstage_.clock.now(); }
   double date() override;
   void send(ChannelId channel, protocol::ToWorker message) override;
+  void send_later(ChannelId channel, const std::function<protocol::ToWorker()>& make) override;
   void disconnect(ChannelId channel) override;
   void commit(Changes changes, std::function<void()> done) override;
-  void save(Bytes bytes, Done<store::Blob> done) override;
+  void save(std::function<Bytes()> encode, Done<store::Blob> done) override;
   void load_detail(Document document, Done<RunDetail> done) override;
   void load_graph(store::Blob blob, Done<GraphPtr> done) override;
   void compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) override;
+  void discard(std::shared_ptr<const void> garbage) override;
   void note(const std::string& event) override;
 
   template <class T>
   void offload(net::ThreadPool& pool, std::function<T()> work, Done<T> done);
+  void transmit(ChannelId channel, const protocol::ToWorker& message);
   void hang_up();
 
   Backstage& backstage_;

@@ -47,8 +47,9 @@ uint32_t loop_depth(const Graph& graph, RegionId region);
 /// Where a slice starts in its operand, in bytes, if it is one unbroken range.
 std::optional<uint64_t> contiguous_offset(const Type& whole, const Node& slice);
 
+/// This brings the whole constant into memory, so it is for indices: see `Constant::bytes`.
 inline ByteView constant_bytes(const Graph& graph, const Node& constant) {
-  return ByteView(graph.constants[constant.attrs[0]]).substr(load_offset(constant), constant.type.bytes());
+  return graph.constants[constant.attrs[0]].bytes().substr(load_offset(constant), constant.type.bytes());
 }
 /// A tape holds its own copy of a small constant. Larger ones get a slot, so that blocks share them.
 inline bool is_embedded(const Node& node) { return node.op == Op::constant && node.type.bytes() <= 64; }

@@ -22,7 +22,7 @@ using plan::SlotId;
 using plan::Task;
 using plan::TaskKind;
 
-/// Over all workers. The scheduler holds every worker's plan, so more could take all its memory.
+/// Over all workers. The coordinator makes every worker's plan, so more could take all its memory.
 constexpr uint64_t kMostConstantBytes = uint64_t{8} << 30;
 constexpr size_t kNodesAThread = 4000;
 
@@ -111,7 +111,12 @@ class Lowerer {
     if (!added) return id;
     const Node& node = graph_[value];
     frame().slots.push_back({value, static_cast<uint64_t>(node.type.bytes()), scope_of_.at(node.region)});
-    if (node.op == Op::constant) worker_.plan.constants.push_back({.slot = id});
+    if (node.op == Op::constant && graph_.constants[node.attrs[0]].is_large()) {
+      worker_.plan.inputs.push_back(
+          range(value, plan::array_of_constant(graph_, node.attrs[0]), load_offset(node), id));
+    } else if (node.op == Op::constant) {
+      worker_.plan.constants.push_back({.slot = id});
+    }
     if (node.op == Op::input) worker_.plan.inputs.push_back(range(value, node.attrs[0], load_offset(node), id));
     return id;
   }
@@ -245,8 +250,8 @@ void copy_constants(const Graph& graph, std::vector<LoweredWorker>& workers) {
   uint64_t total = 0;
   for_each_constant([&](Bytes& /*copy*/, ByteView source) { total += source.size(); });
   require(total <= kMostConstantBytes,
-          "the workers' copies of the graph's constants would take {} MiB, and may take {}: pass large constants as "
-          "inputs",
+          "the workers' copies of the graph's small constants would take {} MiB, and may take {}: stack them into "
+          "larger arrays",
           total >> 20, kMostConstantBytes >> 20);
   for_each_constant([](Bytes& copy, ByteView source) { copy = source; });
 }

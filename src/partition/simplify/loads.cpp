@@ -12,7 +12,7 @@ NodeId load_range(Graph& graph, Editor& editor, NodeId whole, uint64_t offset, c
   part.attrs.resize(2);
   part.attrs[1] += static_cast<int64_t>(offset);
   if (is_embedded(part)) {  // A tape knows nothing of offsets.
-    graph.constants.push_back(Bytes(constant_bytes(graph, part)));
+    graph.constants.emplace_back(graph.constants[part.attrs[0]].read(load_offset(part), type.bytes()));
     part.attrs = {std::ssize(graph.constants) - 1};
   }
   return editor.prepend(kRootRegion, std::move(part));

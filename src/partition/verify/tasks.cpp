@@ -119,9 +119,10 @@ class PartCheck {
   void count_inputs() {
     const Graph& graph = plan_.graph;
     for (const plan::ArrayRange& range : worker().inputs) {
-      expect(range.array < graph.inputs.size() &&
-                 std::cmp_less_equal(range.offset + range.bytes, graph[graph.inputs[range.array].node].type.bytes()),
-             part_, "it reads past the end of input {}", range.array);
+      expect(range.array < graph.inputs.size() + graph.constants.size(), part_, "input {} doesn't exist", range.array);
+      const Constant* constant = plan::constant_in(graph, range.array);
+      const uint64_t size = constant ? constant->size() : graph[graph.inputs[range.array].node].type.bytes();
+      expect(range.offset + range.bytes <= size, part_, "it reads past the end of input {}", range.array);
       produce(range.slot, plan::kOpeningScope, range.bytes);
     }
     for (const plan::ConstantSlot& constant : worker().constants) {

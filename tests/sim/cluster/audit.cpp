@@ -31,10 +31,10 @@ void audit_chunks(const Stage& stage, const RunRecord& record) {
   for (const auto& segment : detail.log.segments) need(segment.blob, "a part of the log");
   for (const auto& [name, array] : detail.outputs) need(array.blob, "an output");
   if (!record.may_execute()) return;
-  need(detail.submission.graph, "the graph");
-  for (const auto& [name, array] : detail.submission.inputs) need(array.blob, "an input");
+  need(detail.submission->graph, "the graph");
+  for (const auto& [name, array] : detail.submission->inputs) need(array.blob, "an input");
   for (const auto& checkpoint : detail.checkpoints) {
-    for (const auto& part : checkpoint.parts) need(part.blob, "a checkpoint");
+    for (const auto& part : *checkpoint.parts) need(part.blob, "a checkpoint");
   }
 }
 

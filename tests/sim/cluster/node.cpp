@@ -144,8 +144,12 @@ void Node::receive(const Channel& channel, const protocol::ToWorker& message) {
 void Node::start(const protocol::StartAttempt& order) {
   expect(!ended_.contains(order.attempt) && !parts_.contains(order.attempt),
          "fence: {} gets attempt {} of run {} twice", hello_.id, order.attempt.number, order.attempt.run);
-  if (!order.plan.empty()) {
-    plan::WorkerPlan plan = plan::decode_worker_plan(order.plan);
+  if (order.stored_plan && !reaches_store()) {
+    return tell(protocol::AttemptFailed{.attempt = order.attempt, .kind = protocol::FailureKind::store});
+  }
+  if (order.stored_plan || !order.plan.empty()) {
+    plan::WorkerPlan plan =
+        plan::decode_worker_plan(order.stored_plan ? stage_.store.read(*order.stored_plan) : order.plan);
     if (stage_.job_of(order.attempt.run).iteration_time > 0s) weigh_heavy_tasks(plan);
     plans_[order.plan_key] = runtime::link(std::move(plan));
   } else if (!plans_.contains(order.plan_key) || stage_.random.chance(0.1)) {

@@ -39,7 +39,9 @@ void Part::load() {
   protocol::AttemptFailed failure{.kind = FailureKind::store};
   try {
     for (const plan::ArrayRange& range : plan_.inputs) {
-      inputs_.push_back(stage_.store.read(order_.inputs.at(range.array)).substr(range.offset, range.bytes));
+      const store::Excerpt array =
+          range.bytes > 0 ? order_.inputs.at(range.array) : store::Excerpt{.from = range.offset};
+      inputs_.push_back(stage_.store.read(array).substr(range.offset - array.from, range.bytes));
     }
     for (const protocol::ResumePoint& point : order_.resumes) {
       failure = {.kind = FailureKind::checkpoint_unreadable, .checkpoint = point.name};

@@ -5,6 +5,7 @@
 
 #include "coordinator/scheduler/stored.h"
 #include "sim/cluster/wire.h"
+#include "store/excerpt.h"
 
 namespace loomsplit::sim::cluster {
 
@@ -21,6 +22,7 @@ class Store {
   store::Blob put(ByteView bytes, Use use = Use::other);
   /// Throws `not_found` if a chunk is damaged or collected.
   Bytes read(const store::Blob& blob) const;
+  Bytes read(const store::Excerpt& excerpt) const { return read(excerpt.blob).substr(excerpt.skip, excerpt.bytes); }
   coordinator::RunDetail read(const coordinator::Document& document) const;
   std::vector<coordinator::LogEntry> read(const coordinator::Log& log) const;
 

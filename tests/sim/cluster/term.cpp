@@ -148,8 +148,8 @@ void Term::use_store(std::function<T()> work, Done<T> done) {
   });
 }
 
-void Term::save(Bytes bytes, Done<store::Blob> done) {
-  use_store<store::Blob>([this, bytes = std::move(bytes)] { return stage_.store.put(bytes); }, std::move(done));
+void Term::save(std::function<Bytes()> encode, Done<store::Blob> done) {
+  use_store<store::Blob>([this, encode = std::move(encode)] { return stage_.store.put(encode()); }, std::move(done));
 }
 
 void Term::load_detail(Document document, Done<RunDetail> done) {
@@ -157,13 +157,20 @@ void Term::load_detail(Document document, Done<RunDetail> done) {
 }
 
 void Term::load_graph(store::Blob blob, Done<GraphPtr> done) {
-  use_store<GraphPtr>([=, this] { return prepare_graph(loomsplit::load_graph(stage_.store.read(blob))); },
+  use_store<GraphPtr>([=, this] { return prepare_graph(loomsplit::load_graph(stage_.store.read(blob)), blob); },
                       std::move(done));
 }
 
 void Term::compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) {
-  stage_.world.after(stage_.world.delay(10ms),
-                     [=, this] { post([=] { done(make_compiled(partition::partition(graph->graph, target))); }); });
+  stage_.world.after(stage_.world.delay(10ms), [=, this] {
+    if (!alive_) return;
+    // These plans are all small, so for some graphs they count as large.
+    const bool through_store = graph->file.chunks.at(0).digest[0] % 3 == 0 && stage_.store.outages == 0;
+    const PlanPtr plan = make_compiled(
+        partition::partition(graph->graph, target), graph->file,
+        [&](ByteView annex) { return stage_.store.put(annex); }, through_store ? 0 : kMostSentPlanBytes);
+    post([=] { done(plan); });
+  });
 }
 
 void Term::note(const std::string& event) {

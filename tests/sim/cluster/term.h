@@ -39,7 +39,7 @@ class Term : private coordinator::Host {
   void send(coordinator::ChannelId channel, protocol::ToWorker message) override;
   void disconnect(coordinator::ChannelId channel) override;
   void commit(coordinator::Changes changes, Action done) override;
-  void save(Bytes bytes, coordinator::Done<store::Blob> done) override;
+  void save(std::function<Bytes()> encode, coordinator::Done<store::Blob> done) override;
   void load_detail(coordinator::Document document, coordinator::Done<coordinator::RunDetail> done) override;
   void load_graph(store::Blob blob, coordinator::Done<coordinator::GraphPtr> done) override;
   void compile(coordinator::GraphPtr graph, partition::Target target,

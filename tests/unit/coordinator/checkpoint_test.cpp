@@ -100,7 +100,7 @@ protocol::LoggedValue loss(int64_t parent, int64_t iteration) {
   return {kLoss, {{kOuter, parent}, {kInner, iteration}}, Bytes(1, '\1')};
 }
 
-std::vector<int64_t> positions(const std::vector<LogEntry>& entries) {
+std::vector<int64_t> positions(const std::deque<LogEntry>& entries) {
   std::vector<int64_t> result;
   for (const LogEntry& entry : entries) result.push_back(entry.path[0].second * 10 + entry.path[1].second);
   return result;

@@ -107,7 +107,7 @@ TEST(Status, ANewAttemptsNumberComesWithItsOwnCountsWorkersAndCheckpoint) {
   const RunId run = world.submit({.devices = 3});
   world.checkpoint(run, {kOuter, {}, 7});
   report_iterations(world, run, 9);
-  EXPECT_EQ(world.view(run).report->loops.at(kOuter).leader.iterations, 9);
+  EXPECT_EQ(world.view(run).report->loops->at(kOuter).leader.iterations, 9);
 
   world.hold_commits = true;
   world.crash(0);
@@ -117,7 +117,7 @@ TEST(Status, ANewAttemptsNumberComesWithItsOwnCountsWorkersAndCheckpoint) {
   world.settle();
   const RunView view = std::get<RunView>(answer->value());
   EXPECT_EQ(view.record.attempts, 2);
-  EXPECT_EQ(view.report->loops.at(kOuter).leader.iterations, 0);
+  EXPECT_EQ(view.report->loops->at(kOuter).leader.iterations, 0);
   EXPECT_THAT(view.report->workers, ElementsAre("m0/1", "m0/2"));
   EXPECT_EQ(view.report->resumed_from.at(0).iteration, 7);
   EXPECT_EQ(view.report->activity.checkpoints.size(), 1);
@@ -136,7 +136,7 @@ TEST(Status, ANewSchedulerShowsNoCountsOfAnAttemptBeforeTheLast) {
     world.pass(1500ms);
     const RunView view = world.view(run);
     EXPECT_EQ(view.record.attempts, 2);
-    EXPECT_THAT(view.report.value().loops, IsEmpty());
+    EXPECT_THAT(*view.report.value().loops, IsEmpty());
   }
 }
 

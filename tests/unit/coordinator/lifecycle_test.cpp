@@ -135,8 +135,8 @@ TEST(Calls, AWatchReturnsAtTheEndOrAtItsDeadline) {
 TEST(Result, JoinsTheOutputsByOffsetAndReports) {
   World world(2);
   const RunId run = world.submit();
-  EXPECT_EQ(world.workers[0].attempts[run].inputs[0], blob_of("input"));
-  EXPECT_THAT(world.workers[1].attempts[run].inputs[0].chunks, IsEmpty());
+  EXPECT_EQ(world.workers[0].attempts[run].inputs[0].blob, blob_of("input"));
+  EXPECT_THAT(world.workers[1].attempts[run].inputs, IsEmpty());
   world.finish(run);
   EXPECT_FALSE(world.executing(run));
   const RunDetail detail = world.durable_detail(run);
@@ -289,12 +289,14 @@ TEST(Roots, CoverWhatAnAttemptHasStoredButNotYetRecorded) {
   const protocol::CheckpointPart part = world.part_of(run, 0, {kOuter, {}, 3});
   world.say(0, part);
   world.say(0, world.result_of(run, 0));
-  EXPECT_THAT(world.ask(call::FindRoots{}).chunks,
-              ::testing::IsSupersetOf({blob_of("input").chunks[0], part.saved->blob.chunks[0],
-                                       world.result_of(run, 0).outputs[0].chunks[0]}));
+  Roots roots = world.ask(call::FindRoots{});
+  append_chunks(*roots.submissions.at(0), roots.chunks);
+  EXPECT_THAT(roots.chunks, ::testing::IsSupersetOf({blob_of("input").chunks[0], part.saved->blob.chunks[0],
+                                                     world.result_of(run, 0).outputs[0].chunks[0]}));
   world.say(1, world.result_of(run, 1));
-  const Roots roots = world.ask(call::FindRoots{});
+  roots = world.ask(call::FindRoots{});
   EXPECT_THAT(roots.chunks, IsEmpty());
+  EXPECT_THAT(roots.submissions, IsEmpty());
   EXPECT_FALSE(roots.documents.at(0).may_execute);
 }
 

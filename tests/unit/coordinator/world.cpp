@@ -30,7 +30,7 @@ PlanPtr fake_plan(size_t ranks, uint64_t bytes) {
                   .state = {{{kOuter, 0}, {Box{{rank}, {1}}}}, {{kInner, 0}, {Box{{rank}, {1}}}}},
                   .outputs = {{.offset = ranks - 1 - rank, .bytes = 1}}};
     part.key = store::digest_of(part.encoded);
-    if (rank == 0) part.inputs = {0};
+    if (rank == 0) part.inputs[0] = {0, 1};
     for (plan::Rank peer = 0; peer < ranks; ++peer) {
       if (peer != rank) part.peers.push_back(peer);
     }
@@ -198,8 +198,9 @@ void World::commit(Changes changes, std::function<void()> done) {
   });
 }
 
-void World::save(Bytes bytes, Done<store::Blob> done) {
-  others_.emplace_back([this, bytes = std::move(bytes), done = std::move(done)] {
+void World::save(std::function<Bytes()> encode, Done<store::Blob> done) {
+  others_.emplace_back([this, encode = std::move(encode), done = std::move(done)] {
+    const Bytes bytes = encode();
     if (store_down) return done(kStoreDown);
     blobs_[store::digest_of(bytes)] = bytes;
     done(blob_of(bytes));
@@ -227,7 +228,7 @@ void World::compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done
   compiled.push_back(target);
   compiles_.emplace_back([=, this] {
     if (compiler_broken) return done(Problem{ErrorKind::internal, "out of memory"});
-    done(fake_plan(target.machines.size(), std::stoull(graph->graph.constants[0])));
+    done(fake_plan(target.machines.size(), std::stoull(Bytes(graph->graph.constants[0].bytes()))));
   });
 }
 

@@ -102,7 +102,7 @@ class World : public Host {
   void send(ChannelId channel, protocol::ToWorker message) override;
   void disconnect(ChannelId channel) override;
   void commit(Changes changes, std::function<void()> done) override;
-  void save(Bytes bytes, Done<store::Blob> done) override;
+  void save(std::function<Bytes()> encode, Done<store::Blob> done) override;
   void load_detail(Document document, Done<RunDetail> done) override;
   void load_graph(store::Blob blob, Done<GraphPtr> done) override;
   void compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) override;

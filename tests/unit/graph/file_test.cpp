@@ -24,6 +24,29 @@ TEST(GraphFile, NoticesEveryCutAndEveryFlippedBit) {
   }
 }
 
+TEST(GraphFile, OpensWithoutFetchingLargeConstants) {
+  constexpr int64_t kBytes = 20 << 20;
+  GraphBuilder b;
+  for (const char fill : {'a', 'b'}) {
+    b.output({&fill, 1}, b.constant({DType::int32, {kBytes / 4}}, Bytes(kBytes, fill)));
+    b.output(fmt::format("small {}", fill), b.scalar(int64_t{fill}));
+  }
+  Bytes bytes = save_graph(b.finish());
+  uint64_t fetched = 0;
+  const auto file = std::make_shared<StoredFile>(StoredFile{bytes.size(), [&](uint64_t offset, std::span<char> out) {
+                                                              fetched += bytes.copy(out.data(), out.size(), offset);
+                                                            }});
+  const Graph graph = open_graph(file);
+  EXPECT_EQ(graph.constants.at(2).read(kBytes - 3, 3), "bbb");
+  EXPECT_EQ(to_string(graph), to_string(load_graph(bytes)));
+  EXPECT_LT(fetched, 2 << 20);
+  EXPECT_TRUE(save_graph(graph) == bytes);
+
+  verify_graph_file(*file);
+  ++bytes[graph.constants[2].file_offset().value()];
+  EXPECT_THAT([&] { verify_graph_file(*file); }, is_rejected("damaged"));
+}
+
 TEST(GraphFile, RefusesOtherFilesAndNewerVersions) {
   EXPECT_THAT([] { load_graph(""); }, is_rejected("empty"));
   EXPECT_THAT([] { load_graph("PK\3\4"); }, is_rejected("not a Loomsplit graph"));

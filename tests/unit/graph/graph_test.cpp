@@ -139,7 +139,7 @@ TEST(Validate, NamesEachKindOfDamage) {
       {"used twice", [](Graph& g) { g.loops[0].body = kRootRegion; }},
       {"in no region", [](Graph& g) { g.nodes.emplace_back(); }},
       {"all its results", [](Graph& g) { g.regions[kRootRegion].nodes.pop_back(); }},
-      {"takes 8 bytes", [](Graph& g) { g.constants[0].pop_back(); }},
+      {"takes 8 bytes", [](Graph& g) { g.constants[0] = g.constants[0].read(0, 7); }},
       {"share the data", [](Graph& g) { g[first(g, Op::constant)].attrs = {1}; }},
       {"no value", [](Graph& g) { g[first(g, Op::emit)].type.shape = {9}; }},
       {"two inputs", [](Graph& g) { g.inputs[1].name = "x"; }},

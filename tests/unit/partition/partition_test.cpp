@@ -220,17 +220,27 @@ TEST(Partition, LoadsOverlappingSlicesOnce) {
   }
 }
 
-TEST(Partition, RefusesToCopyALargeConstantToEveryWorker) {
+TEST(Partition, HasEachWorkerLoadItsRangeOfALargeConstant) {
+  constexpr int64_t kRow = 1000;
   GraphBuilder b;
-  const Type type{DType::float64, {5 << 20}};
+  const Type type{DType::float64, {4 * kRow}};
+  b.output("x", b.input("x", {DType::float64, {}}));
   const NodeId table = b.constant(type, Bytes(type.bytes(), 0));
-  for (uint32_t device = 0; device < kMaxWorkers; ++device) {
+  for (uint32_t device = 0; device < 4; ++device) {
     b.set_device(device);
-    b.output(std::to_string(device), b.op(Op::sum, {table}, {0}));
+    b.output(std::to_string(device), b.op(Op::exp, {b.op(Op::slice, {table}, {device * kRow, 1, kRow})}));
   }
-  const Graph graph = prune(b.finish());
-  EXPECT_THAT([&] { partition(graph, one_machine(kMaxWorkers)); },
-              ::testing::ThrowsMessage<Error>(::testing::HasSubstr("pass large constants as inputs")));
+  const plan::Plan plan = partition(prune(b.finish()), one_machine(4));
+  std::set<uint64_t> offsets;
+  for (const plan::WorkerPlan& worker : plan.workers) {
+    EXPECT_LT(plan::encode(worker).size(), kRow * 8);
+    for (const plan::ArrayRange& range : worker.inputs) {
+      if (plan::constant_in(plan.graph, range.array) == nullptr) continue;
+      EXPECT_EQ(range.bytes, kRow * 8);
+      offsets.insert(range.offset / range.bytes);
+    }
+  }
+  EXPECT_THAT(offsets, ::testing::ElementsAre(0, 1, 2, 3));
 }
 
 TEST(Span, IsNarrowWhereMessagesCostAndWideWhereHopsDo) {

@@ -142,7 +142,7 @@ class PlainEvaluation {
     for (const NodeId id : graph_.regions[region].nodes) {
       const Node& node = graph_[id];
       const State operands = values_of(node.operands);
-      if (node.op == Op::constant) values_[id] = graph_.constants[node.attrs[0]];
+      if (node.op == Op::constant) values_[id] = graph_.constants[node.attrs[0]].bytes();
       if (node.op == Op::loop) results = run_loop(graph_.loops[node.attrs[0]], operands);
       if (node.op == Op::branch) results = run(graph_.branches[node.attrs[0]].arms[operands[0][0]]);
       if (node.op == Op::result) values_[id] = results[node.attrs[0]];

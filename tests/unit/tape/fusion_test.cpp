@@ -19,7 +19,7 @@ using testing::GuardedBuffer;
 std::vector<Bytes> run_unfused(const Graph& graph, const Block& block, testing::Random& random) {
   std::vector<Bytes> values(graph.nodes.size());
   for (NodeId id = 0; id < graph.nodes.size(); ++id) {
-    if (graph[id].op == Op::constant) values[id] = graph.constants[graph[id].attrs[0]];
+    if (graph[id].op == Op::constant) values[id] = graph.constants[graph[id].attrs[0]].bytes();
   }
   for (const NodeId input : block.inputs) values[input] = random.array(graph[input].type);
   for (const NodeId op : block.ops) {

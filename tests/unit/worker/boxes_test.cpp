@@ -64,7 +64,7 @@ class Boxes : public Stage {
   void start(const plan::Plan& plan, uint32_t attempt, int64_t limit, const std::vector<ResumePoint>& resumes) {
     for (const plan::WorkerPlan& part : plan.workers) {
       StartAttempt order = order_for(part, {1, attempt});
-      order.inputs = {store_.put(bytes_of({limit}))};
+      order.inputs[0] = store::Excerpt::whole(store_.put(bytes_of({limit})));
       order.resumes = resumes;
       if (resumes.empty()) order.checkpoint_every = 20ms;
       lines_[part.rank]->say(order);

@@ -74,7 +74,8 @@ class Loading : public Stage {
   }
 
   bool loads_right() {
-    return loader_.inputs(plan_, {&blob_, 1}, abandoned_).views.at(0) == ByteView(array_).substr(3 * kMiB, 10 * kMiB);
+    return loader_.inputs(plan_, {{0, store::Excerpt::whole(blob_)}}, abandoned_).views.at(0) ==
+           ByteView(array_).substr(3 * kMiB, 10 * kMiB);
   }
 
   Bytes array_ = Bytes(16 * kMiB, '\0');

@@ -42,7 +42,7 @@ class Workers : public Stage {
     const store::Blob input = store_.put({reinterpret_cast<const char*>(&limit), sizeof limit});
     for (const plan::WorkerPlan& part : plan.workers) {
       StartAttempt order = order_for(part, id);
-      order.inputs = {input};
+      order.inputs[0] = store::Excerpt::whole(input);
       if (change) change(order);
       lines_[part.rank]->say(order);
     }
@@ -185,12 +185,13 @@ TEST_F(Workers, FailOnlyTheAttemptThatHasABadPlanOrInputOrNoMemory) {
   const plan::Plan plan = plan_for(counting_graph(1));
   start(plan, {1, 1}, 1, [](StartAttempt& order) { order.plan.resize(10); });
   EXPECT_EQ(lines_[0]->next<AttemptFailed>().kind, FailureKind::internal);
-  start(plan, {2, 1}, 1, [](StartAttempt& order) { order.inputs[0].chunks[0].digest = {}; });
+  start(plan, {2, 1}, 1, [](StartAttempt& order) { order.inputs[0].blob.chunks[0].digest = {}; });
   EXPECT_EQ(lines_[0]->next<AttemptFailed>().kind, FailureKind::store);
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // These abort instead of throwing.
   plan::Plan vast = plan;
   vast.workers[0].inputs[0].bytes = kEndless;
-  start(vast, {3, 1}, 1, [](StartAttempt& order) { order.inputs[0].chunks[0].bytes = kEndless; });
+  start(vast, {3, 1}, 1,
+        [](StartAttempt& order) { order.inputs[0].bytes = order.inputs[0].blob.chunks[0].bytes = kEndless; });
   EXPECT_EQ(lines_[0]->next<AttemptFailed>().message, "out of memory");
 #endif
   start(plan, {4, 1}, 3);

@@ -19,6 +19,19 @@ void set_part(Node& param, LoopId loop, size_t position_in_loop, const StatePart
   param.attrs.insert(param.attrs.end(), part.box.start.begin(), part.box.start.end());
 }
 
+std::optional<Band> band_of(Op op, const Attrs& attrs, size_t rank) {
+  if (op != Op::take && op != Op::dynamic_slice && op != Op::dynamic_update_slice && !is_scatter(op))
+    return std::nullopt;
+  const size_t own = op == Op::dynamic_slice ? rank : op == Op::dynamic_update_slice ? 0 : 1;
+  if (attrs.size() != own + 3) return std::nullopt;
+  return Band{static_cast<size_t>(attrs[own]), attrs[own + 1], attrs[own + 2]};
+}
+
+Attrs with_band(Attrs attrs, const Band& band) {
+  attrs.insert(attrs.end(), {static_cast<int64_t>(band.axis), band.first, band.whole_extent});
+  return attrs;
+}
+
 Attrs pad_attrs(std::span<const Padding> axes) {
   Attrs attrs;
   for (const auto [before, after] : axes) attrs.insert(attrs.end(), {before, after});

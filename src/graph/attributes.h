@@ -83,6 +83,17 @@ inline size_t indexed_axes(Attributed node) { return node.of_family(is_scatter)[
 /// The shape in which a `ravel_index` counts.
 inline std::span<const int64_t> raveled_shape(Attributed node) { return node.of(Op::ravel_index); }
 
+/// The compiler may give a `take`, `dynamic_slice`, `dynamic_update_slice` or scatter just a band of the array that it
+/// indexes. Indices still count in the whole. Outside the band nothing is written, and reading gives the zero that
+/// adding leaves no trace of. A dynamic slice or update then has one index along the band's axis.
+struct Band {
+  size_t axis = 0;
+  int64_t first = 0;
+  int64_t whole_extent = 0;
+};
+std::optional<Band> band_of(Op op, const Attrs& attrs, size_t rank);
+Attrs with_band(Attrs attrs, const Band& band);
+
 struct TriangleForm {
   bool lower = false;
   bool unit_diagonal = false;

@@ -21,6 +21,8 @@ struct Tie {
   size_t factor = 0;
   int64_t offset = 0;
   double scale = 1;
+  /// Known indices decide what is read. The axis has the factor's entries, or is what they name: see `Pattern`.
+  enum class Through : uint8_t { nothing, entries, targets } through = Through::nothing;
 };
 
 /// For each axis of an operand. Every piece of the operation reads all of an axis that has no tie.
@@ -29,16 +31,20 @@ using Ties = absl::InlinedVector<std::optional<Tie>, 4>;
 struct Factors {
   absl::InlinedVector<Factor, 4> factors;  ///< The result's axes, and then those that the operation reduces.
   std::vector<Ties> operands;
+  bool indices_are_known = false;  ///< And all in range.
 
   const Factor& operator[](size_t factor) const { return factors[factor]; }
   size_t size() const { return factors.size(); }
 };
 
 /// By the operation's layout rule.
-Factors factors_of(const Graph& graph, const Node& node);
+Factors factors_of(const Graph& graph, const Node& node, bool indices_are_known = false);
 
 /// The factors of a value that is just one of `sources` others of its shape, as a loop's param is.
 Factors factors_of_choice(const Shape& shape, size_t sources);
+
+/// The first axis whose extent is over 1, or the rank if there is none.
+size_t outermost_axis(const Shape& shape);
 
 /// Where the box of a `dynamic_slice` or `dynamic_update_slice` starts along an axis, if that is constant and in range.
 std::optional<int64_t> constant_start(const Graph& graph, const Node& node, size_t axis);

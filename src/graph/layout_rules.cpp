@@ -19,6 +19,10 @@ Factors factors_of_choice(const Shape& shape, size_t sources) {
   return result;
 }
 
+size_t outermost_axis(const Shape& shape) {
+  return std::ranges::find_if(shape, [](int64_t extent) { return extent > 1; }) - shape.begin();
+}
+
 std::optional<int64_t> constant_start(const Graph& graph, const Node& node, size_t axis) {
   const Shape& whole = graph[node.operands[0]].type.shape;
   const Shape& part = node.op == Op::dynamic_slice ? node.type.shape : graph[node.operands[1]].type.shape;
@@ -59,9 +63,27 @@ void tie_broadcast(const Graph& graph, const Node& node, Factors& factors, size_
   }
 }
 
-/// Indices are checked in row-major order. Only pieces of the outermost axis keep that order.
-size_t outermost_axis(const Shape& shape) {
-  return std::ranges::find_if(shape, [](int64_t extent) { return extent > 1; }) - shape.begin();
+/// For an axis that known indices lead to.
+Tie through(Tie::Through way, const Factors& factors, size_t factor, int64_t extent) {
+  return {factor, 0, static_cast<double>(extent) / static_cast<double>(std::max<int64_t>(factors[factor].extent, 1)),
+          way};
+}
+
+/// Looking up a few rows needn't gather them all: each owner offers what it has, and the offers are added.
+void tie_if_few(const Graph& graph, const Node& node, Factors& factors, size_t axis) {
+  constexpr int64_t kLeastSaving = 4;
+  const Type& table = graph[node.operands[0]].type;
+  if (table.dtype != DType::boolean && kLeastSaving * node.type.elements() <= table.elements()) {
+    tie(factors, 0, axis, {add_reduced(factors, table.shape[axis])});
+  }
+}
+
+/// The first axis along which a dynamic slice or update has one index, at a computed place.
+std::optional<size_t> banded_axis(const Graph& graph, const Node& node, const Shape& part) {
+  for (size_t axis = 0; axis < part.size(); ++axis) {
+    if (part[axis] == 1 && !constant_start(graph, node, axis)) return axis;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -170,7 +192,11 @@ void take(const Graph& graph, const Node& node, Factors& factors) {
   for (size_t axis = 0; axis < shape_of(graph, node, 0).size(); ++axis) {
     if (axis != taken) tie(factors, 0, axis, {axis < taken ? axis : axis + indices.size() - 1});
   }
-  if (const size_t axis = outermost_axis(indices); axis < indices.size()) tie(factors, 1, axis, {taken + axis});
+  // Indices are checked in row-major order, which only pieces of their outermost axis keep.
+  const size_t axis = outermost_axis(indices);
+  if (axis < indices.size()) tie(factors, 1, axis, {taken + axis});
+  if (!factors.indices_are_known) return tie_if_few(graph, node, factors, taken);
+  tie(factors, 0, taken, through(Tie::Through::targets, factors, taken + axis, shape_of(graph, node, 0)[taken]));
 }
 
 void take_along_axis(const Graph& /*graph*/, const Node& node, Factors& factors) {
@@ -184,6 +210,7 @@ void dynamic_slice(const Graph& graph, const Node& node, Factors& factors) {
   for (size_t axis = 0; axis < node.type.shape.size(); ++axis) {
     if (const auto start = constant_start(graph, node, axis)) tie(factors, 0, axis, {axis, *start});
   }
+  if (const auto axis = banded_axis(graph, node, node.type.shape)) tie_if_few(graph, node, factors, *axis);
 }
 
 void dynamic_update_slice(const Graph& graph, const Node& node, Factors& factors) {
@@ -193,10 +220,23 @@ void dynamic_update_slice(const Graph& graph, const Node& node, Factors& factors
       tie(factors, 1, axis, {axis, -*start});
     }
   }
+  if (const auto axis = banded_axis(graph, node, shape_of(graph, node, 1))) tie(factors, 0, *axis, {*axis});
 }
 
-void segments(const Graph& /*graph*/, const Node& node, Factors& factors) {
+void segments(const Graph& graph, const Node& node, Factors& factors) {
   for (size_t axis = 1; axis < node.type.shape.size(); ++axis) tie(factors, 0, axis, {axis});
+  if (!factors.indices_are_known) return;
+  tie(factors, 0, 0, through(Tie::Through::targets, factors, 0, shape_of(graph, node, 0)[0]));
+  factors.operands[1] = {factors.operands[0][0]};
+}
+
+void spmv(const Graph& graph, const Node& node, Factors& factors) {
+  if (!factors.indices_are_known) return;
+  tie(factors, 0, 0, {0});
+  for (const size_t operand : {1, 2, 3}) {
+    const auto way = operand == 3 ? Tie::Through::targets : Tie::Through::entries;
+    tie(factors, operand, 0, through(way, factors, 0, shape_of(graph, node, operand)[0]));
+  }
 }
 
 /// It checks one operand after another, so with several, no piece's error need be the first.
@@ -211,6 +251,10 @@ void scatter(const Graph& graph, const Node& node, Factors& factors) {
     tie(factors, 0, axis, {axis});
     tie(factors, 2, axis - indexed + shape_of(graph, node, 1).size(), {axis});
   }
+  if (indexed > 0) tie(factors, 0, 0, {0});
+  if (!factors.indices_are_known) return;
+  tie(factors, 2, 0, through(Tie::Through::targets, factors, 0, shape_of(graph, node, 2)[0]));
+  factors.operands[1] = {factors.operands[2][0]};
 }
 
 }  // namespace layout_rules

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "graph/attributes.h"
 #include "graph/layout_rules.h"
 #include "graph/shape_rules.h"
 
@@ -117,7 +118,8 @@ constexpr std::array<Definition, kOpCount> kDefinitions{{
      layout::dynamic_update_slice, kAny},
     {Op::segment_sum, "segment_sum", {2}, kNumbers, shape::segments, layout::segments, kAny},
     {Op::segment_max, "segment_max", {2}, kNumbers, shape::segments, layout::segments, kAny},
-    {Op::spmv, "spmv", {4}, kIntegers, shape::spmv, layout::whole, kAny},
+    {Op::spmv, "spmv", {4}, kIntegers, shape::spmv, layout::spmv, kAny},
+    {Op::renumber, "renumber", {2}, kIntegers, shape::renumber},
     {Op::sort, "sort", {1}, kAny, shape::along_axis, layout::along_axis},
     {Op::argsort, "argsort", {1}, kAny, shape::argsort, layout::along_axis},
     {Op::top_k, "top_k", {1}, kAny, shape::top_k, layout::top_k},
@@ -161,8 +163,8 @@ Op parse_op(std::string_view name) {
 
 bool can_fail(Op op, DType result) { return (definition_of(op).can_fail & only(result)) != 0; }
 
-Factors factors_of(const Graph& graph, const Node& node) {
-  Factors factors;
+Factors factors_of(const Graph& graph, const Node& node, bool indices_are_known) {
+  Factors factors{.indices_are_known = indices_are_known};
   for (const int64_t extent : node.type.shape) factors.factors.push_back({extent});
   for (const NodeId operand : node.operands) factors.operands.emplace_back(graph[operand].type.shape.size());
   definition_of(node.op).lay_out(graph, node, factors);
@@ -180,7 +182,9 @@ Type infer_type(Op op, std::span<const Type* const> operands, const Attrs& attrs
     if (!operands.empty()) {
       require((definition.accepts & only(operands[0]->dtype)) != 0, "it doesn't take {}", name_of(operands[0]->dtype));
     }
-    Type result = definition.infer(operands, attrs);
+    const auto band = operands.empty() ? std::nullopt : band_of(op, attrs, operands[0]->shape.size());
+    Type result =
+        band ? definition.infer(operands, {attrs.begin(), attrs.end() - 3}) : definition.infer(operands, attrs);
     validate(result);
     return result;
   } catch (const Error& error) {

@@ -68,6 +68,10 @@ enum class Op : uint8_t {
   segment_max,           ///< (data[n, ...], ids[n]) [segments]
   spmv,                  ///< (indptr, indices, data, x) The first two are int32 or int64, alike.
 
+  /// (indices, table[runs, 2]) [dtype] Only the compiler makes it. Each row of the table has the first index of a run,
+  /// ascending, and its new number. An index keeps its distance from the last run that starts at or before it.
+  renumber,
+
   // Stable orderings. NaN is the greatest value.
   sort, argsort,  ///< (x) [axis]
   top_k,          ///< (x) [k] The indices of the greatest along the last axis; a tie goes to the lower index.

@@ -304,6 +304,15 @@ Type spmv(Types operands, const Attrs& attrs) {
   return {data.dtype, {indptr.shape[0] - 1}};
 }
 
+Type renumber(Types operands, const Attrs& attrs) {
+  const Type& table = *operands[1];
+  expect_indices(table);
+  require(table.shape.size() == 2 && table.shape[0] > 0 && table.shape[1] == 2, "the table needs rows of two numbers");
+  Type result = cast(operands, attrs);
+  require(result.dtype == DType::int32 || result.dtype == DType::int64, "it can't give {}", name_of(result.dtype));
+  return result;
+}
+
 Type ravel_index(Types operands, const Attrs& attrs) {
   expect_attrs(attrs, operands.size());
   validate(Type{DType::boolean, attrs});

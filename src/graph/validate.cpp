@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "graph/attributes.h"
 #include "graph/limits.h"
 #include "graph/text.h"
 
@@ -154,6 +155,8 @@ class Validator {
     } catch (const Error& error) {
       fail(error.kind(), "{}: {}", describe(graph_, id), error.what());
     }
+    require(types_.empty() || !band_of(node.op, node.attrs, types_[0]->shape.size()), "node {} has too many attributes",
+            id);
     if (node.op == Op::check) entry_of(node, graph_.strings);
   }
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "graph/attributes.h"
 #include "kernels/kernel.h"
 #include "kernels/loops.h"
 
@@ -33,6 +34,10 @@ inline int64_t product(std::span<const int64_t> extents) {
   int64_t count = 1;
   for (const int64_t extent : extents) count *= extent;
   return count;
+}
+
+inline std::optional<Band> band_of(const Signature& signature) {
+  return band_of(signature.op, signature.attrs, signature.operands[0].shape.size());
 }
 
 /// An array seen as [outer, length, inner] around one axis.
@@ -67,6 +72,7 @@ KernelPtr make_movement(const Signature& signature);
 KernelPtr make_indexing(const Signature& signature, const Loops& loops);
 KernelPtr make_ordering(const Signature& signature, const Loops& loops);
 KernelPtr make_ravel_index(const Signature& signature);
+KernelPtr make_renumber(const Signature& signature);
 KernelPtr make_scatter(const Signature& signature, const Loops& loops);
 KernelPtr make_linear_algebra(const Signature& signature);
 

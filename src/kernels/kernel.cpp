@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/error.h"
+#include "base/float_environment.h"
 #include "kernels/families.h"
 
 namespace loomsplit::kernels {
@@ -73,6 +74,8 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
     case Op::cholesky:
     case Op::solve_triangular:
       return make_linear_algebra(signature);
+    case Op::renumber:
+      return make_renumber(signature);
     case Op::ravel_index:
       return make_ravel_index(signature);
     case Op::check:
@@ -99,6 +102,19 @@ size_t workspace_bytes(const Signature& signature) {
     default:
       return 0;
   }
+}
+
+Bytes evaluate(const Signature& signature, std::span<const ByteView> operands) {
+  struct alignas(64) Line {
+    std::array<char, 64> bytes;
+  };
+  std::vector<Line> workspace(workspace_bytes(signature) / sizeof(Line) + 1);
+  std::vector<const void*> pointers;
+  for (const ByteView operand : operands) pointers.push_back(operand.data());
+  Bytes result(signature.result.bytes(), '\0');
+  const StandardFloatEnvironment environment;
+  make_kernel(signature)->run(result.data(), pointers.data(), workspace.data());
+  return result;
 }
 
 bool may_overwrite(const Signature& signature, size_t operand) {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "graph/graph.h"
@@ -36,6 +37,9 @@ class Kernel {
 std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa = best_isa());
 
 size_t workspace_bytes(const Signature& signature);
+
+/// Runs the kernel once, in the standard floating-point environment.
+Bytes evaluate(const Signature& signature, std::span<const ByteView> operands);
 
 /// Whether `result` may be the very buffer of this operand.
 bool may_overwrite(const Signature& signature, size_t operand);

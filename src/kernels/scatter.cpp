@@ -21,12 +21,18 @@ template <class T, T (*kCombine)(T, T)>
 KernelPtr make_combining(const Signature& signature, MapLoop combine_rows) {
   const std::span<const int64_t> shape = signature.result.shape;
   const int64_t rows = product(shape.first(signature.attrs[0])), length = product(shape.subspan(signature.attrs[0]));
+  const std::optional<Band> band = band_of(signature);
+  const int64_t first_row = band ? rows / shape[0] * band->first : 0;
+  const int64_t all_rows = band ? rows / shape[0] * band->whole_extent : rows;
   return kernel_from([=, count = signature.operands[1].elements()](void* result, Operands in, void*) {
     T* out = static_cast<T*>(result);
-    const T* update = static_cast<const T*>(in[2]);
+    const T* updates = static_cast<const T*>(in[2]);
     if (result != in[0]) std::copy_n(static_cast<const T*>(in[0]), rows * length, out);
     for (const int64_t place : indices_at(in[1], count)) {
-      T* row = out + checked_from_either_end(place, rows) * length;
+      const int64_t at = checked_from_either_end(place, all_rows) - first_row;
+      const T* update = std::exchange(updates, updates + length);
+      if (at < 0 || at >= rows) continue;
+      T* row = out + at * length;
       if (length < kLongRow) {
         for (int64_t i = 0; i < length; ++i) row[i] = kCombine(row[i], update[i]);
       } else if (combine_rows != nullptr) {
@@ -34,7 +40,6 @@ KernelPtr make_combining(const Signature& signature, MapLoop combine_rows) {
       } else {
         std::copy_n(update, length, row);
       }
-      update += length;
     }
   });
 }

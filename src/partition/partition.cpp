@@ -36,7 +36,6 @@ Graph copy_with_room(const Graph& source) {
 
 void simplify(Graph& graph) {
   drop_unchanging_state(graph);
-  narrow_loads(graph);
   hoist_invariants(graph);
 }
 
@@ -69,7 +68,7 @@ uint32_t default_workers(const Graph& graph) {
   return std::min<size_t>(std::max(wanted_workers(graph), workers_for_arrays(graph)), kMaxWorkers);
 }
 
-plan::Plan partition(const Graph& source, const Target& target) {
+plan::Plan partition(const Graph& source, const Target& target, const KnownInputs& known) {
   const size_t workers = target.machines.size();
   require(workers >= 1 && workers <= kMaxWorkers, "a run uses 1 to {} workers, not {}", kMaxWorkers, workers);
 
@@ -77,7 +76,8 @@ plan::Plan partition(const Graph& source, const Target& target) {
   Graph graph = copy_with_room(source);
   simplify(graph);
   fold_devices(graph, workers);
-  std::vector<plan::Gather> gathers = expand(graph, lay_out(graph, target), target);
+  Patterns patterns(graph, known);
+  std::vector<plan::Gather> gathers = expand(graph, lay_out(graph, patterns, target), patterns, target);
   narrow_loads(graph);
   const OutputParts outputs(graph, target.most_gathered_bytes);
   place(graph, workers);

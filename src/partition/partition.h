@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "graph/graph.h"
+#include "partition/known_inputs.h"
 #include "partition/target.h"
 #include "plan/plan.h"
 
@@ -12,6 +13,6 @@ namespace loomsplit::partition {
 uint32_t default_workers(const Graph& graph);
 
 /// Splits a valid, pruned graph. The same arguments give the same plan.
-plan::Plan partition(const Graph& source, const Target& target);
+plan::Plan partition(const Graph& source, const Target& target, const KnownInputs& known = {});
 
 }  // namespace loomsplit::partition

@@ -38,7 +38,8 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(checkpoint) X(failed_save) X(crash) X(resumed) X(resumed_nested) X(resumed_at_exit) X(resumed_mirror)
 
 #define LOOMSPLIT_SIM_ARRAY_FEATURES(X)                                                                              \
-  X(divided_state) X(divided_on_two_axes) X(long_sum_in_pieces) X(long_product_in_pieces) X(resumed_divided)
+  X(divided_state) X(divided_on_two_axes) X(long_sum_in_pieces) X(long_product_in_pieces) X(resumed_divided)     \
+  X(known_indices) X(band)
 
 #define LOOMSPLIT_SIM_CLUSTER_FEATURES(X)                                                                            \
   /* Faults, from `worker_crash` to `etcd_fails`. Those of the scheduler come last. */                               \

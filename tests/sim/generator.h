@@ -1,6 +1,7 @@
 #pragma once
 
 #include "graph/graph.h"
+#include "partition/known_inputs.h"
 #include "reference/interpreter.h"
 #include "sim/random.h"
 
@@ -14,5 +15,12 @@ struct Program {
 
 /// Every loop of the program ends. Some programs fail.
 Program generate(Random& random);
+
+/// All of them, however small, so that small programs reach what the compiler does with known indices.
+inline partition::KnownInputs known_inputs(const Program& program) {
+  partition::KnownInputs known;
+  for (const NamedValue& input : program.graph.inputs) known.emplace(known.size(), program.inputs.at(input.name).data);
+  return known;
+}
 
 }  // namespace loomsplit::sim

@@ -79,12 +79,13 @@ class Trial {
     const partition::Target target = random_target();
     diary_ += fmt::format("Attempt {} on machines {}\n", ++outcome_.attempts, fmt::join(target.machines, " "));
     plan_.reset();
-    plan::Plan plan = partition::partition(program_.graph, target);
+    plan::Plan plan = partition::partition(program_.graph, target, known_inputs(program_));
     partition::verify(plan);
     if (random_.chance(0.05)) {
       const auto encoded = [](const plan::WorkerPlan& worker) { return plan::encode(worker); };
       expect(
-          std::ranges::equal(plan.workers, partition::partition(program_.graph, target).workers, {}, encoded, encoded),
+          std::ranges::equal(plan.workers, partition::partition(program_.graph, target, known_inputs(program_)).workers,
+                             {}, encoded, encoded),
           "plan: the same graph and target give another plan");
     }
     plan_ = std::make_shared<plan::Plan>(std::move(plan));

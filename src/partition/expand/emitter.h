@@ -14,7 +14,8 @@ namespace loomsplit::partition {
 /// Writes the regions' lists anew, in program order, with old nodes and new ones. A new node may be `kUnplaced`.
 class Emitter {
  public:
-  using Request = std::tuple<NodeId, Box, Rank>;
+  /// A box of a value for a worker. The last number is 0, or tells apart what else is made from that box.
+  using Request = std::tuple<NodeId, Box, Rank, uint32_t>;
 
   explicit Emitter(Graph& graph) : graph_(graph) {}
 

@@ -23,8 +23,13 @@ struct Port {
 
 class Expander {
  public:
-  Expander(Graph& graph, const Layouts& layouts, const Target& target)
-      : graph_(graph), layouts_(layouts), target_(target), emitter_(graph), pieces_(graph, emitter_) {}
+  Expander(Graph& graph, const Layouts& layouts, Patterns& patterns, const Target& target)
+      : graph_(graph),
+        layouts_(layouts),
+        target_(target),
+        emitter_(graph),
+        pieces_(graph, emitter_),
+        known_(pieces_, layouts, patterns) {}
 
   std::vector<plan::Gather> run() && {
     emitter_.open(kRootRegion);
@@ -37,11 +42,6 @@ class Expander {
 
  private:
   using Nodes = std::span<const NodeId>;
-
-  const Layout* layout_of(NodeId id) const {
-    const auto found = layouts_.find(id);
-    return found == layouts_.end() ? nullptr : &found->second;
-  }
 
   void expand_nodes(Nodes nodes) {
     for (size_t i = 0; i < nodes.size(); ++i) {
@@ -56,17 +56,16 @@ class Expander {
 
   void expand_operation(NodeId id) {
     const Node& node = graph_[id];
-    const Layout* layout = layout_of(id);
+    const Layout* layout = layouts_.of(id);
     const bool may_dissolve = node.rank == kUnplaced || layout != nullptr || node.op == Op::shard;
     if (may_dissolve && is_view(graph_, node) && pieces_.see_through(id)) {
       if (!pieces_.is_replaced(id)) emitter_.keep(id);
       return;
     }
     note_gather(id, layout);
-    if (layout != nullptr) return pieces_.store(id, divide_operation(pieces_, id, *layout, target_));
+    if (layout != nullptr) return pieces_.store(id, divide_operation(pieces_, known_, id, *layout, target_));
     const Rank rank = node.rank;
-    if (shifts_boxes(node.op) && !can_fail(node.op, node.type.dtype) && node.type.elements() > 0 &&
-        reads_replaced(node)) {
+    if (shifts_boxes(node.op) && node.type.elements() > 0 && reads_replaced(node)) {
       // Only what it keeps of its operands needs to come.
       const Box box = Box::whole(node.type.shape);
       return pieces_.store(id, {{box, move_box(pieces_, id, box, rank)}});
@@ -84,7 +83,7 @@ class Expander {
   void note_gather(NodeId id, const Layout* layout) {
     const Node& node = graph_[id];
     if (node.op == Op::slice || !reads_replaced(node)) return;
-    const Factors factors = factors_of(graph_, node);
+    const Factors factors = factors_of(graph_, node, layout != nullptr && known_.pattern_of(id) != nullptr);
     const auto is_divided = [&](const std::optional<Tie>& tie) {
       return tie && layout != nullptr && std::ranges::count(*layout, tie->factor, &Division::factor) > 0;
     };
@@ -102,7 +101,7 @@ class Expander {
     std::vector<Port> ports;
     for (size_t position = 0; position < values.size(); ++position) {
       const Shape& shape = graph_[values[position]].type.shape;
-      if (const Layout* layout = layout_of(values[position])) {
+      if (const Layout* layout = layouts_.of(values[position])) {
         for (const Cell& cell : cells_of(*layout, shape)) ports.push_back({position, cell});
       } else {
         ports.push_back({position, {Box::whole(shape), kUnplaced}});
@@ -187,10 +186,9 @@ class Expander {
   /// A large output becomes a concatenation of bands of rows, which their workers store themselves.
   NodeId fetch_output(NodeId value) {
     const Type type = graph_[value].type;
-    const size_t axis =
-        std::ranges::find_if(type.shape, [](int64_t extent) { return extent > 1; }) - type.shape.begin();
+    const size_t axis = outermost_axis(type.shape);
     const bool is_small = std::cmp_less_equal(type.bytes(), target_.most_gathered_bytes) || axis == type.shape.size();
-    const Layout* layout = layout_of(graph_[value].op == Op::result ? sources_of(graph_, value).front() : value);
+    const Layout* layout = layouts_.of(value);
     const bool is_in_bands =
         !pieces_.tiles_of(value).empty() && layout != nullptr && layout->size() == 1 && layout->front().factor == axis;
     if (is_small || is_in_bands || !pieces_.is_spread(value)) return pieces_.fetch_whole(value, kUnplaced);
@@ -206,14 +204,15 @@ class Expander {
   const Target& target_;
   Emitter emitter_;
   Pieces pieces_;
+  KnownIndices known_;
   std::vector<plan::Gather> gathers_;
 };
 
 }  // namespace
 
-std::vector<plan::Gather> expand(Graph& graph, const Layouts& layouts, const Target& target) {
-  if (layouts.empty() && std::ranges::count(graph.nodes, Op::shard, &Node::op) == 0) return {};
-  return Expander(graph, layouts, target).run();
+std::vector<plan::Gather> expand(Graph& graph, const Layouts& layouts, Patterns& patterns, const Target& target) {
+  if (layouts.divided.empty() && std::ranges::count(graph.nodes, Op::shard, &Node::op) == 0) return {};
+  return Expander(graph, layouts, patterns, target).run();
 }
 
 }  // namespace loomsplit::partition

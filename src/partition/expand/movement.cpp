@@ -50,13 +50,40 @@ class Mover {
         return concatenate();
       case Op::reshape:
         return reshape();
-      case Op::dynamic_slice:
-        return dynamic_slice();
-      case Op::dynamic_update_slice:
-        return dynamic_update_slice();
       default:
         fail(ErrorKind::internal, "{} doesn't only move data", name_of(node_.op));
     }
+  }
+
+  NodeId dynamic_slice(Box from, const std::optional<Band>& band) {
+    Operands operands{0};
+    for (size_t axis = 0; axis < box_.rank(); ++axis) {
+      const std::optional<int64_t> start = constant_start(pieces_.graph(), node_, axis);
+      if (start) from.set(axis, *start + box_.start[axis], *start + box_.end(axis));
+      operands.push_back(start ? emitter_.integer(0) : fetch(1 + axis, {}));
+    }
+    operands[0] = pieces_.fetch_dense(node_.operands[0], from, rank_);
+    return add(Op::dynamic_slice, operands, band ? with_band(box_.size, *band) : box_.size);
+  }
+
+  NodeId dynamic_update_slice(const std::optional<Band>& band) {
+    Box part = Box::whole(shape_of(1));
+    Operands operands{0, 0};
+    bool is_constant = true;
+    for (size_t axis = 0; axis < box_.rank(); ++axis) {
+      const std::optional<int64_t> start = constant_start(pieces_.graph(), node_, axis);
+      is_constant &= start.has_value();
+      if (start) {
+        part.set(axis, std::max<int64_t>(box_.start[axis] - *start, 0),
+                 std::min(box_.end(axis) - *start, part.size[axis]));
+      }
+      operands.push_back(start ? emitter_.integer(*start + part.start[axis] - box_.start[axis]) : fetch(2 + axis, {}));
+    }
+    if (part.empty()) return fetch(0, box_);
+    operands[1] = fetch(1, part);
+    if (is_constant && part.size == box_.size) return operands[1];
+    operands[0] = fetch(0, box_);
+    return add(Op::dynamic_update_slice, operands, band ? with_band({}, *band) : Attrs{});
   }
 
  private:
@@ -140,38 +167,6 @@ class Mover {
     return emitter_.slice(emitter_.reshape(value, rows.size, rank_), box_.within(rows), rank_);
   }
 
-  NodeId dynamic_slice() {
-    Box from = Box::whole(shape_of(0));
-    Operands operands{0};
-    for (size_t axis = 0; axis < box_.rank(); ++axis) {
-      const std::optional<int64_t> start = constant_start(pieces_.graph(), node_, axis);
-      if (start) from.set(axis, *start + box_.start[axis], *start + box_.end(axis));
-      operands.push_back(start ? emitter_.integer(0) : fetch(1 + axis, {}));
-    }
-    operands[0] = pieces_.fetch_dense(node_.operands[0], from, rank_);
-    return add(Op::dynamic_slice, operands, box_.size);
-  }
-
-  NodeId dynamic_update_slice() {
-    Box part = Box::whole(shape_of(1));
-    Operands operands{0, 0};
-    bool is_constant = true;
-    for (size_t axis = 0; axis < box_.rank(); ++axis) {
-      const std::optional<int64_t> start = constant_start(pieces_.graph(), node_, axis);
-      is_constant &= start.has_value();
-      if (start) {
-        part.set(axis, std::max<int64_t>(box_.start[axis] - *start, 0),
-                 std::min(box_.end(axis) - *start, part.size[axis]));
-      }
-      operands.push_back(start ? emitter_.integer(*start + part.start[axis] - box_.start[axis]) : fetch(2 + axis, {}));
-    }
-    if (part.empty()) return fetch(0, box_);
-    operands[1] = fetch(1, part);
-    if (is_constant && part.size == box_.size) return operands[1];
-    operands[0] = fetch(0, box_);
-    return add(Op::dynamic_update_slice, operands);
-  }
-
   Pieces& pieces_;
   Emitter& emitter_;
   const Node node_;
@@ -181,12 +176,17 @@ class Mover {
 
 }  // namespace
 
-bool shifts_boxes(Op op) {
-  return (is_movement(op) && op != Op::transpose) || op == Op::dynamic_slice || op == Op::dynamic_update_slice;
-}
+bool shifts_boxes(Op op) { return is_movement(op) && op != Op::transpose; }
 
 NodeId move_box(Pieces& pieces, NodeId value, const Box& box, Rank rank) {
   return Mover(pieces, value, box, rank).run();
+}
+
+NodeId move_dynamic_box(Pieces& pieces, NodeId value, const Box& box, const Box& from, const std::optional<Band>& band,
+                        Rank rank) {
+  const bool reads = pieces.graph()[value].op == Op::dynamic_slice;
+  Mover mover(pieces, value, box, rank);
+  return reads ? mover.dynamic_slice(from, band) : mover.dynamic_update_slice(band);
 }
 
 }  // namespace loomsplit::partition

@@ -14,14 +14,16 @@ namespace {
 
 class Divider {
  public:
-  Divider(Pieces& pieces, NodeId id, const Target& target)
+  Divider(Pieces& pieces, KnownIndices& known, NodeId id, const Target& target)
       : pieces_(pieces),
+        known_(known),
         emitter_(pieces.emitter()),
         graph_(pieces.graph()),
         target_(target),
         id_(id),
         node_(graph_[id]),
-        factors_(factors_of(graph_, node_)),
+        pattern_(known.pattern_of(id)),
+        factors_(factors_of(graph_, node_, pattern_ != nullptr)),
         axes_(node_.type.shape.size()) {}
 
   Tiles run(const Layout& layout) {
@@ -51,24 +53,53 @@ class Divider {
 
   Shape shape_of(NodeId value) const { return graph_[value].type.shape; }
 
-  Operands fetch_operands(const Cell& cell) {
-    const bool fuses = is_elementwise(node_.op) || is_reduction(node_.op);
-    Operands operands;
+  std::vector<Box> operand_boxes(const Cell& cell) const {
+    std::vector<Box> boxes;
     for (size_t operand = 0; operand < node_.operands.size(); ++operand) {
-      const NodeId value = node_.operands[operand];
-      Box box = Box::whole(shape_of(value));
+      Box& box = boxes.emplace_back(Box::whole(shape_of(node_.operands[operand])));
       for (size_t axis = 0; axis < box.rank(); ++axis) {
         const std::optional<Tie>& tie = factors_.operands[operand][axis];
         if (tie) box.set(axis, cell.box.start[tie->factor], cell.box.end(tie->factor));
       }
+    }
+    return boxes;
+  }
+
+  Operands fetch_operands(const Cell& cell) {
+    const bool fuses = is_elementwise(node_.op) || is_reduction(node_.op);
+    Operands operands;
+    for (const Box& box : operand_boxes(cell)) {
+      const NodeId value = node_.operands[operands.size()];
       operands.push_back(fuses ? pieces_.fetch(value, box, cell.rank) : pieces_.fetch_dense(value, box, cell.rank));
     }
     return operands;
   }
 
+  /// If the cell has only part of an axis that the operation indexes at computed places.
+  std::optional<Band> band_of(const Cell& cell) const {
+    const bool is_dynamic = node_.op == Op::dynamic_slice || node_.op == Op::dynamic_update_slice;
+    if (!is_dynamic && node_.op != Op::take && !is_scatter(node_.op)) return std::nullopt;
+    const Shape whole = shape_of(node_.operands[0]);
+    for (size_t axis = 0; axis < whole.size(); ++axis) {
+      const bool is_indexed = is_dynamic             ? !constant_start(graph_, node_, axis)
+                              : node_.op == Op::take ? axis == axis_of(node_)
+                                                     : axis < indexed_axes(node_);
+      const std::optional<Tie>& tie = factors_.operands[0][axis];
+      if (is_indexed && tie && cell.box.size[tie->factor] < whole[axis]) {
+        return Band{axis, cell.box.start[tie->factor], whole[axis]};
+      }
+    }
+    return std::nullopt;
+  }
+
   NodeId whole_piece(const Cell& cell) {
+    if (pattern_ != nullptr) return known_.make_piece(node_, *pattern_, cell, operand_boxes(cell));
+    const std::optional<Band> band = band_of(cell);
+    if (node_.op == Op::dynamic_slice || node_.op == Op::dynamic_update_slice) {
+      return move_dynamic_box(pieces_, id_, result_box(cell), operand_boxes(cell)[0], band, cell.rank);
+    }
     if (shifts_boxes(node_.op)) return move_box(pieces_, id_, cell.box, cell.rank);
-    return emitter_.add(node_.op, fetch_operands(cell), node_.attrs, cell.rank);
+    return emitter_.add(node_.op, fetch_operands(cell), band ? with_band(node_.attrs, *band) : node_.attrs, cell.rank);
   }
 
   NodeId combined(Cells cells) {
@@ -83,6 +114,9 @@ class Divider {
       case Op::sum:
       case Op::matmul:
         return is_float(node_.type.dtype) ? long_sum(cells) : merged(cells, Op::add_n);
+      case Op::take:
+      case Op::dynamic_slice:
+        return merged(cells, Op::add_n);
       default:
         return reduced_again(cells);
     }
@@ -157,19 +191,21 @@ class Divider {
   }
 
   Pieces& pieces_;
+  KnownIndices& known_;
   Emitter& emitter_;
   const Graph& graph_;
   const Target& target_;
   NodeId id_;
   const Node node_;
+  const Pattern* pattern_;
   const Factors factors_;
   size_t axes_;
 };
 
 }  // namespace
 
-Tiles divide_operation(Pieces& pieces, NodeId id, const Layout& layout, const Target& target) {
-  return Divider(pieces, id, target).run(layout);
+Tiles divide_operation(Pieces& pieces, KnownIndices& known, NodeId id, const Layout& layout, const Target& target) {
+  return Divider(pieces, known, id, target).run(layout);
 }
 
 }  // namespace loomsplit::partition

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "partition/common/structure.h"
 #include "partition/expand/movement.h"
 
 namespace loomsplit::partition {
@@ -20,16 +21,19 @@ Box rounded_up(Box part, const Shape& tile) {
 
 }  // namespace
 
+bool Pieces::is_loadable(NodeId value) const { return values_[value].loadable || is_ambient(graph_[value]); }
+
 void Pieces::store(NodeId value, Tiles tiles) {
   const bool spread = tiles.size() > 1;
   values_[value] = {.tiles = std::move(tiles), .replaced = true, .spread = spread};
 }
 
 bool Pieces::see_through(NodeId view) {
-  Value value{.views = 1, .replaced = graph_[view].op == Op::shard};
+  Value value{.views = 1, .replaced = graph_[view].op == Op::shard, .loadable = true};
   for (const NodeId operand : graph_[view].operands) {
     value.views = std::max<uint8_t>(value.views, values_[operand].views + 1);
     value.replaced |= values_[operand].replaced;
+    value.loadable &= is_loadable(operand);
     value.spread |= values_[operand].spread;
   }
   if (value.views > kMostViews) return false;
@@ -42,7 +46,7 @@ NodeId Pieces::fetch(NodeId value, const Box& box, Rank rank) {
   const bool cheaper_made_here = (node.op == Op::broadcast || node.op == Op::iota) && rank != kUnplaced;
   if (!is_replaced(value) && box.size == node.type.shape && !cheaper_made_here) return value;
   if (box.empty()) return emitter_.constant({node.type.dtype, box.size}, {});
-  return emitter_.once({value, box, rank}, [&] { return make(value, box, rank); });
+  return emitter_.once({value, box, rank, 0}, [&] { return make(value, box, rank); });
 }
 
 NodeId Pieces::fetch_dense(NodeId value, const Box& box, Rank rank) {
@@ -78,7 +82,7 @@ NodeId Pieces::cut(const Tile& tile, const Box& part, Rank rank) {
   if (owner == rank) return emitter_.slice(tile.node, part, rank);
   const Box sent = rank == kUnplaced ? part : rounded_up(part, tile.box.size);
   const NodeId arrived = emitter_.outside_loops(tile.node, [&] {
-    return emitter_.once({tile.node, sent, owner}, [&] { return emitter_.slice(tile.node, sent, owner); });
+    return emitter_.once({tile.node, sent, owner, 0}, [&] { return emitter_.slice(tile.node, sent, owner); });
   });
   return emitter_.slice(arrived, part.within(sent), rank);
 }

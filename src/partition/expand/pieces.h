@@ -19,6 +19,8 @@ class Pieces {
   bool is_replaced(NodeId value) const { return values_[value].replaced; }
   /// Whether its elements lie on several workers.
   bool is_spread(NodeId value) const { return values_[value].spread; }
+  /// Whether any worker can have any box of it with no message.
+  bool is_loadable(NodeId value) const;
   const Tiles& tiles_of(NodeId value) const { return values_[value].tiles; }
 
   /// The result may be a patchwork of views, which a fused loop reads with no copy.
@@ -36,6 +38,7 @@ class Pieces {
     uint8_t views = 0;  ///< How many lie between it and stored values, itself included.
     bool replaced = false;
     bool spread = false;
+    bool loadable = false;
   };
 
   NodeId make(NodeId value, const Box& box, Rank rank);

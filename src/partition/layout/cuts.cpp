@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <span>
+
+#include "partition/common/structure.h"
 
 namespace loomsplit::partition {
 namespace {
 
-/// Readers' cuts are taken only if no part is then larger than this many even ones, rounded up.
+/// How much larger than a fair share a part may be.
 constexpr double kMostImbalance = 1.1;
 
 int64_t largest_part(const Cuts& cuts) {
@@ -30,6 +33,23 @@ Cuts allowed(Cuts cuts, const Factor& factor) {
   return cuts;
 }
 
+/// Keeps the even cuts, unless some rows have so many more entries than others that those would be unfair.
+Cuts balanced(Cuts cuts, const Pattern& pattern, int64_t granule) {
+  constexpr int64_t kEntriesARow = 2;  // What a row costs besides its entries.
+  const auto work_before = [&](int64_t row) { return pattern.entries_of({0, row}).size() + kEntriesARow * row; };
+  Cuts work = cuts;
+  std::ranges::transform(cuts, work.begin(), work_before);
+  const Cuts shares = even_cuts(work.back(), cuts.size() - 1);
+  if (static_cast<double>(largest_part(work)) <= kMostImbalance * static_cast<double>(largest_part(shares)))
+    return cuts;
+  const auto rows = std::views::iota(int64_t{0}, pattern.rows() + 1);
+  for (size_t part = 1; part + 1 < cuts.size(); ++part) {
+    const int64_t row = *std::ranges::lower_bound(rows, shares[part], {}, work_before);
+    cuts[part] = std::min((row + granule / 2) / granule * granule, pattern.rows());
+  }
+  return cuts;
+}
+
 class Cutter {
  public:
   Cutter(const Graph& graph, const Sites& sites, const std::vector<Split>& splits)
@@ -44,8 +64,13 @@ class Cutter {
     for (const Edge& edge : sites_.edges) follow_operand(edge);
     Layouts by_node;
     for (SiteId site = 0; site < splits_.size(); ++site) {
-      if (!layouts_[site].empty()) by_node[sites_.sites[site].node] = std::move(layouts_[site]);
+      if (!layouts_[site].empty()) by_node.divided[sites_.sites[site].node] = std::move(layouts_[site]);
     }
+    for_each_node(graph_, [&](NodeId id) {
+      if (graph_[id].op != Op::result || graph_[graph_[id].operands[0]].op != Op::loop) return;
+      if (const Layout* layout = by_node.of(sources_of(graph_, id).front()))
+        by_node.divided.emplace(id, Layout(*layout));
+    });
     return by_node;
   }
 
@@ -57,12 +82,13 @@ class Cutter {
     Layout layout;
     for (const Split::Axis& axis : splits_[id].axes) {
       const Factor& factor = site.factors[axis.factor];
-      const int64_t granule = sites_.dimensions[site.dimensions[axis.factor]].granule;
-      Cuts cuts = even_cuts(factor.extent, axis.parts, granule * axis.parts <= 2 * factor.extent ? granule : 1);
-      if (auto wanted = follows_readers ? wanted_cuts(id, axis) : std::nullopt) {
-        const double most = std::ceil(kMostImbalance * static_cast<double>(largest_part(cuts)));
-        if (static_cast<double>(largest_part(*wanted)) <= most) cuts = *std::move(wanted);
+      const Dimension& dimension = sites_.dimensions[site.dimensions[axis.factor]];
+      const int64_t granule = dimension.granule * axis.parts <= 2 * factor.extent ? dimension.granule : 1;
+      Cuts cuts = even_cuts(factor.extent, axis.parts, granule);
+      if (dimension.pattern != nullptr && dimension.pattern->rows() == factor.extent) {
+        cuts = balanced(std::move(cuts), *dimension.pattern, granule);
       }
+      if (follows_readers) cuts = wanted_cuts(id, axis, largest_part(cuts)).value_or(cuts);
       layout.push_back({axis.factor, axis.stride, allowed(std::move(cuts), factor)});
     }
     return layout;
@@ -83,7 +109,7 @@ class Cutter {
   }
 
   /// What the readers that run most often agree on. A reduction that can take any cuts has no say.
-  std::optional<Cuts> wanted_cuts(SiteId id, const Split::Axis& axis) const {
+  std::optional<Cuts> wanted_cuts(SiteId id, const Split::Axis& axis, int64_t fair_part) const {
     if (axis.factor >= node_of(id).type.shape.size()) return std::nullopt;
     const int64_t extent = sites_.sites[id].factors[axis.factor].extent;
     std::optional<Cuts> agreed;
@@ -93,15 +119,21 @@ class Cutter {
       if (edge.from != id || edge.repeats < repeats) continue;
       const Factors& reader = sites_.sites[edge.to].factors;
       const std::optional<Tie>& tie = reader.operands[edge.operand][axis.factor];
-      if (!tie || tie->scale < 0) continue;
+      const Pattern* pattern = sites_.sites[edge.to].pattern;
+      if (!tie || tie->scale < 0 || (tie->through == Tie::Through::targets && !pattern->is_in_order())) continue;
       if (tie->factor >= node_of(edge.to).type.shape.size() && reader[tie->factor].granule == 1) continue;
       const auto division = std::ranges::find(layouts_[edge.to], tie->factor, &Division::factor);
       if (division == layouts_[edge.to].end() || division->cuts.size() != axis.parts + 1) continue;
       Cuts cuts = division->cuts;
       for (int64_t& at : inner(cuts)) {
-        at = std::clamp<int64_t>(tie->offset + std::llround(static_cast<double>(at) * tie->scale), 0, extent);
+        const int64_t near = tie->offset + std::llround(static_cast<double>(at) * tie->scale);
+        at = tie->through == Tie::Through::nothing ? std::clamp<int64_t>(near, 0, extent)
+                                                   : pattern->entries_of({0, at}).end;
       }
       cuts.back() = extent;
+      const bool is_shifted = tie->through == Tie::Through::nothing && reader[tie->factor].extent != extent;
+      const double most = std::ceil(kMostImbalance * static_cast<double>(fair_part));
+      if (is_shifted && static_cast<double>(largest_part(cuts)) > most) continue;
       if (std::exchange(repeats, edge.repeats) < edge.repeats) {
         agreed = std::move(cuts);
       } else if (agreed != cuts) {

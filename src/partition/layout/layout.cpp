@@ -72,9 +72,9 @@ size_t workers_for_arrays(const Graph& graph) {
   return static_cast<size_t>(std::min<double>(most / kLeastNanosecondsAWorker, kMaxWorkers));
 }
 
-Layouts lay_out(const Graph& graph, const Target& target) {
+Layouts lay_out(const Graph& graph, Patterns& patterns, const Target& target) {
   if (target.machines.size() == 1 || !has_unpinned_arrays(graph)) return {};
-  const Sites sites(graph);
+  const Sites sites(graph, patterns);
   const std::vector<bool> free = find_free_sites(graph, sites, static_cast<double>(target.machines.size()));
   const size_t pieces = std::min(target.machines.size(), kMostPieces / (std::ranges::count(free, true) + 1));
   if (pieces < 2) return {};

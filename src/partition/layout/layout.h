@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "graph/factors.h"
+#include "partition/layout/pattern.h"
 #include "partition/target.h"
 
 namespace loomsplit::partition {
@@ -22,11 +23,18 @@ struct Division {
 /// By ascending factor.
 using Layout = absl::InlinedVector<Division, 2>;
 
-/// Of the nodes that are divided. A loop's result has its param's layout. A view's is seldom used: see `is_view`.
-using Layouts = absl::flat_hash_map<NodeId, Layout>;
+struct Layouts {
+  /// Of the nodes that are divided. A view's is seldom used: see `is_view`.
+  absl::flat_hash_map<NodeId, Layout> divided;
+
+  const Layout* of(NodeId node) const {
+    const auto found = divided.find(node);
+    return found == divided.end() ? nullptr : &found->second;
+  }
+};
 
 /// Pins must have become ranks. A pinned operation stays whole, unless a hint names one of its axes.
-Layouts lay_out(const Graph& graph, const Target& target);
+Layouts lay_out(const Graph& graph, Patterns& patterns, const Target& target);
 
 /// How many workers the unpinned arrays could keep busy.
 size_t workers_for_arrays(const Graph& graph);

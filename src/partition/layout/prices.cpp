@@ -28,6 +28,37 @@ double pieces_of(const Split& split) {
   return pieces;
 }
 
+/// The rows of an operand that a typical piece reads from other workers.
+struct Halo {
+  double rows = 0;
+  double owners = 1;
+};
+
+Halo shifted(const Tie& tie, int64_t operand_extent, int64_t factor_extent, uint32_t parts) {
+  const auto extent = static_cast<double>(operand_extent), first = static_cast<double>(tie.offset);
+  const double span = static_cast<double>(factor_extent) * tie.scale;
+  const double shift = std::max(std::abs(first), std::abs(first + span - extent));
+  return {std::min({shift, std::max(extent, std::abs(span)) / parts, extent, std::abs(span)})};
+}
+
+Halo named(const Tie& tie, int64_t operand_extent, const Pattern& pattern, uint32_t parts) {
+  if (tie.through == Tie::Through::entries || pattern.is_in_order()) return {};
+  const auto middle_of = [&](int64_t extent) {
+    return Run{extent * (parts / 2) / parts, extent * (parts / 2 + 1) / parts};
+  };
+  const Run own = middle_of(operand_extent);
+  Halo halo{.owners = 0};
+  int64_t last_owner = -1;
+  for (const Run run : pattern.targets_of(middle_of(pattern.rows()))) {
+    const int64_t at_home = std::max<int64_t>(std::min(run.end, own.end) - std::max(run.begin, own.begin), 0);
+    halo.rows += static_cast<double>(run.size() - at_home);
+    const int64_t owner = (run.end - 1) * parts / operand_extent;
+    halo.owners += static_cast<double>(owner - std::max(last_owner, run.begin * parts / operand_extent - 1));
+    last_owner = owner;
+  }
+  return halo;
+}
+
 }  // namespace
 
 const Split::Axis* Split::find(size_t factor) const {
@@ -88,13 +119,14 @@ double Prices::halos(const Site& site, const Split& split) const {
     for (size_t axis = 0; axis < ties.size(); ++axis) {
       const Split::Axis* divided = ties[axis] ? split.find(ties[axis]->factor) : nullptr;
       if (divided == nullptr) continue;
-      const auto extent = static_cast<double>(type.shape[axis]), first = static_cast<double>(ties[axis]->offset);
-      const double span = static_cast<double>(site.factors[divided->factor].extent) * ties[axis]->scale;
-      const double shift = std::max(std::abs(first), std::abs(first + span - extent));
-      const double rows = std::min({shift, std::max(extent, std::abs(span)) / divided->parts, extent, std::abs(span)});
-      if (rows < 0.5) continue;
-      const double bytes = rows * static_cast<double>(type.bytes()) / extent * divided->parts / pieces_of(split);
-      time += edge.repeats * (hop_ / kHalosAHop + message_ + byte_ * bytes);
+      const Halo halo =
+          ties[axis]->through == Tie::Through::nothing
+              ? shifted(*ties[axis], type.shape[axis], site.factors[divided->factor].extent, divided->parts)
+              : named(*ties[axis], type.shape[axis], *site.pattern, divided->parts);
+      if (halo.rows < 0.5) continue;
+      const double row = static_cast<double>(type.bytes()) / static_cast<double>(type.shape[axis]);
+      const double bytes = halo.rows * row * divided->parts / pieces_of(split);
+      time += edge.repeats * (hop_ / kHalosAHop + halo.owners * message_ + byte_ * bytes);
     }
   }
   return time;

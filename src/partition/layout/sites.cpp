@@ -15,10 +15,11 @@ namespace {
 
 constexpr SiteId kNoSite = UINT32_MAX;
 
-Site site_for(const Graph& graph, NodeId id) {
+Site site_for(const Graph& graph, Patterns& patterns, NodeId id) {
   const Node& node = graph[id];
-  Site site{.node = id, .repeats = repeats(graph, node.region)};
-  site.factors = is_work(node) ? factors_of(graph, node) : factors_of_choice(node.type.shape, 2);
+  Site site{.node = id, .pattern = patterns.of(id), .repeats = repeats(graph, node.region)};
+  site.factors =
+      is_work(node) ? factors_of(graph, node, site.pattern != nullptr) : factors_of_choice(node.type.shape, 2);
   const auto is_empty = [&](NodeId value) { return graph[value].type.elements() == 0; };
   const bool needs_all = node.op == Op::check ? is_empty(node.operands[0]) : is_empty(id);
   const bool reads_nothing =
@@ -34,7 +35,7 @@ double bytes_read(const Node& reader, const Node& value) {
   return static_cast<double>(picks ? std::min(reader.type.bytes(), value.type.bytes()) : value.type.bytes());
 }
 
-void add_sites_and_edges(const Graph& graph, Sites& result) {
+void add_sites_and_edges(const Graph& graph, Patterns& patterns, Sites& result) {
   std::vector<SiteId> site_of(graph.nodes.size(), kNoSite);
   for_each_node(graph, [&](NodeId id) {
     const Node& node = graph[id];
@@ -47,7 +48,7 @@ void add_sites_and_edges(const Graph& graph, Sites& result) {
     const auto loadable = [&](NodeId value) {
       return site_of[value] == kNoSite || result.sites[site_of[value]].loadable;
     };
-    result.sites.push_back(site_for(graph, id));
+    result.sites.push_back(site_for(graph, patterns, id));
     result.sites.back().loadable = is_view(graph, node) && std::ranges::all_of(node.operands, loadable);
   });
   for (SiteId to = 0; to < result.sites.size(); ++to) {
@@ -116,8 +117,8 @@ class Joiner {
 
 }  // namespace
 
-Sites::Sites(const Graph& graph) {
-  add_sites_and_edges(graph, *this);
+Sites::Sites(const Graph& graph, Patterns& patterns) {
+  add_sites_and_edges(graph, patterns, *this);
   Joiner joiner(*this);
   std::vector<std::optional<DimensionId>> dimension_of(joiner.size());
   for (SiteId id = 0; id < sites.size(); ++id) {
@@ -131,6 +132,10 @@ Sites::Sites(const Graph& graph) {
       Dimension& dimension = dimensions[*number];
       dimension.members.push_back({id, factor});
       dimension.granule = std::max(dimension.granule, site.factors[factor].granule);
+      if (site.pattern != nullptr && node.op != Op::take && factor == 0 &&
+          (dimension.pattern == nullptr || dimension.pattern->entries() < site.pattern->entries())) {
+        dimension.pattern = site.pattern;
+      }
       dimension.hinted |= node.op == Op::shard && std::ranges::count(hinted_axes(node), factor) > 0;
     }
   }

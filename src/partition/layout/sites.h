@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "graph/factors.h"
+#include "partition/layout/pattern.h"
 
 namespace loomsplit::partition {
 
@@ -14,6 +15,7 @@ using DimensionId = uint32_t;
 /// A node that gets a layout.
 struct Site {
   NodeId node = 0;
+  const Pattern* pattern = nullptr;
   Factors factors;
   absl::InlinedVector<DimensionId, 4> dimensions;  ///< Of each factor.
   absl::InlinedVector<uint32_t, 4> edges;          ///< To and from it.
@@ -41,10 +43,11 @@ struct Dimension {
   std::vector<Member> members;  ///< At most one for each site, in program order.
   int64_t granule = 1;          ///< The largest of its factors'.
   bool hinted = false;
+  const Pattern* pattern = nullptr;  ///< The one with the most entries, of those whose rows it runs over.
 };
 
 struct Sites {
-  explicit Sites(const Graph& graph);
+  Sites(const Graph& graph, Patterns& patterns);
 
   std::vector<Site> sites;  ///< In program order.
   std::vector<Edge> edges;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "graph/attributes.h"
 #include "graph/prune.h"
 #include "partition/expand/expand.h"
 #include "partition/layout/cuts.h"
@@ -29,16 +30,24 @@ Split random_split(const Factors& factors, Random& random) {
 
 void check_any_layout(const Program& program, const Truth& truth, Random& random, Coverage& coverage) {
   Program divided = program;
-  const partition::Sites sites(divided.graph);
+  const partition::KnownInputs known = known_inputs(program);
+  partition::Patterns patterns(divided.graph, known);
+  const partition::Sites sites(divided.graph, patterns);
   std::vector<Split> splits;
   for (const partition::Site& site : sites.sites) splits.push_back(random_split(site.factors, random));
   const partition::Target target{.machines = std::vector<uint32_t>(kWorkers),
                                  .most_gathered_bytes = random.among<uint64_t>({0, UINT64_MAX})};
-  partition::expand(divided.graph, partition::place_cuts(divided.graph, sites, splits), target);
+  partition::expand(divided.graph, partition::place_cuts(divided.graph, sites, splits), patterns, target);
   divided.graph = compact(divided.graph);
   coverage.note(Feature::long_sum_in_pieces, std::ranges::count(divided.graph.nodes, Op::partial_sum, &Node::op) > 0);
   coverage.note(Feature::long_product_in_pieces,
                 std::ranges::count(divided.graph.nodes, Op::partial_matmul, &Node::op) > 0);
+
+  for (const Node& node : divided.graph.nodes) {
+    coverage.note(Feature::known_indices, node.op == Op::renumber);
+    coverage.note(Feature::band, !node.operands.empty() &&
+                                     band_of(node.op, node.attrs, divided.graph[node.operands[0]].type.shape.size()));
+  }
 
   const Truth found = *find_truth(divided, UINT64_MAX);
   const auto error_of = [](const Truth& run) {

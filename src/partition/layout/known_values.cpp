@@ -1,0 +1,113 @@
+#include "partition/layout/known_values.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.h"
+#include "base/float_environment.h"
+#include "kernels/kernel.h"
+#include "partition/common/cost.h"
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition {
+namespace {
+
+/// Fewer indices than this cost less to deal with as they come than a plan of their own would.
+constexpr int64_t kFewestIndices = 1024;
+// Limits on what is worked out while compiling.
+constexpr size_t kMostSteps = 256;
+constexpr int64_t kMostBytes = int64_t{8} << 30;
+constexpr double kMostNanoseconds = 5e9;
+
+/// The nodes that a value is made from, each after its operands. None if it can't be known before the run.
+std::vector<NodeId> recipe_for(const Graph& graph, NodeId value) {
+  std::vector<NodeId> steps;
+  absl::flat_hash_set<NodeId> seen;
+  const auto visit = [&](NodeId id, const auto& visit_operand) -> bool {
+    if (!seen.insert(id).second) return true;
+    if (seen.size() > kMostSteps || !(has_kernel(graph[id].op) || is_ambient(graph[id]))) return false;
+    for (const NodeId operand : graph[id].operands) {
+      if (!visit_operand(operand, visit_operand)) return false;
+    }
+    steps.push_back(id);
+    return true;
+  };
+  if (!visit(value, visit)) return {};
+  int64_t bytes = 0;
+  double nanoseconds = 0;
+  for (const NodeId id : steps) {
+    // Indices that come from measurements differ from run to run, and aren't worth a plan each.
+    if (graph[id].op == Op::input && is_float(graph[id].type.dtype)) return {};
+    bytes += graph[id].type.bytes();
+    nanoseconds += estimate_nanoseconds(graph, id);
+  }
+  return bytes <= kMostBytes && nanoseconds <= kMostNanoseconds ? steps : std::vector<NodeId>{};
+}
+
+}  // namespace
+
+absl::InlinedVector<NodeId, 2> index_operands(const Graph& graph, const Node& node) {
+  if (node.op == Op::spmv) return {node.operands[0], node.operands[1]};
+  const bool fills_rows =
+      node.op == Op::segment_sum || node.op == Op::segment_max ||
+      (is_scatter(node.op) && indexed_axes(node) == 1 && graph[node.operands[1]].type.shape.size() == 1);
+  if (fills_rows || (node.op == Op::take && graph[node.operands[1]].type.elements() > 1)) return {node.operands[1]};
+  return {};
+}
+
+std::vector<uint32_t> inputs_worth_knowing(const Graph& graph) {
+  const bool has_hints = std::ranges::count(graph.nodes, Op::shard, &Node::op) > 0;
+  std::set<uint32_t> inputs;
+  absl::flat_hash_set<NodeId> seen;
+  for_each_node(graph, [&](NodeId id) {
+    const auto indices = index_operands(graph, graph[id]);
+    if (indices.empty() || graph[indices.back()].type.elements() < kFewestIndices) return;
+    if (graph[id].pin != kUnpinned && !has_hints) return;
+    for (const NodeId value : indices) {
+      if (!seen.insert(value).second) continue;
+      for (const NodeId step : recipe_for(graph, value)) {
+        if (graph[step].op == Op::input) inputs.insert(array_of(graph[step]));
+      }
+    }
+  });
+  return {inputs.begin(), inputs.end()};
+}
+
+std::optional<ByteView> KnownValues::at_hand(NodeId value) const {
+  const Node& node = graph_[value];
+  if (node.op == Op::constant) return constant_bytes(graph_, node);
+  if (node.op == Op::input) {
+    const auto found = inputs_.find(array_of(node));
+    return found == inputs_.end() ? std::nullopt : std::optional(found->second);
+  }
+  const auto found = kept_.find(value);
+  return found == kept_.end() ? std::nullopt : std::optional<ByteView>(found->second);
+}
+
+bool KnownValues::compute(NodeId value) {
+  std::vector<ByteView> operands;
+  for (const NodeId operand : graph_[value].operands) operands.push_back(*at_hand(operand));
+  try {
+    kept_.emplace(value, kernels::evaluate(kernels::signature_of(graph_, value), operands));
+    return true;
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::run_failed) throw;
+    return false;
+  }
+}
+
+std::optional<ByteView> KnownValues::find(NodeId value) {
+  if (const auto data = at_hand(value)) return data;
+  std::vector<NodeId> steps = recipe_for(graph_, value);
+  std::erase_if(steps, [&](NodeId step) { return at_hand(step).has_value(); });
+  if (std::ranges::any_of(steps, [&](NodeId step) { return is_ambient(graph_[step]); })) return std::nullopt;
+  std::ignore = std::ranges::all_of(steps, [&](NodeId step) { return compute(step); });
+  for (const NodeId step : steps) {
+    if (step != value) kept_.erase(step);
+  }
+  return at_hand(value);
+}
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <optional>
+
+#include "partition/known_inputs.h"
+
+namespace loomsplit::partition {
+
+/// Works out, on demand, values that depend only on constants and known inputs.
+class KnownValues {
+ public:
+  KnownValues(const Graph& graph, const KnownInputs& inputs) : graph_(graph), inputs_(inputs) {}
+
+  /// Nothing if the value depends on anything else, takes too long, or would fail the run.
+  std::optional<ByteView> find(NodeId value);
+
+ private:
+  std::optional<ByteView> at_hand(NodeId value) const;
+  bool compute(NodeId value);
+
+  const Graph& graph_;
+  const KnownInputs& inputs_;
+  absl::node_hash_map<NodeId, Bytes> kept_;
+};
+
+/// The operands that hold an operation's indices, if knowing them helps to divide it.
+absl::InlinedVector<NodeId, 2> index_operands(const Graph& graph, const Node& node);
+
+}  // namespace loomsplit::partition

@@ -11,6 +11,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [blocks.md](blocks.md) | Cutting a worker's operations into blocks by hop count, over pooled buffers |
 | [checkpoints.md](checkpoints.md) | Why a checkpoint is a fact about one loop, and names no worker |
 | [cores.md](cores.md) | 64 workers on 32 cores: binding, yielding, the radix, and the gap that is left |
+| [damage.md](damage.md) | Damaged disks, the wait after a possible rollback, and etcd's releases |
 | [dead-regions.md](dead-regions.md) | Why an untaken region is dead as a whole |
 | [design-review.md](design-review.md) | Two reviews of the code, a search and a reading of every line: what they mended, and what they left |
 | [etcd.md](etcd.md) | The election, and disks that come back empty or old |

@@ -71,6 +71,5 @@ I read the rules for operations and control flow, and ran 62 corner cases agains
   `operating.md`).
 - If the configuration's folder is read-only, `node.started` can't be written, and there is only a warning.
 - The build's hash has the version of SLEEF's header, not of the library that is loaded.
-- A rollback that no running coordinator witnessed can't be told from a machine that is down (see `etcd.md`).
 - Python's `graph.save` writes in place, as `numpy.save` does.
 - I read the importers from what I know of the frameworks, not beside their source. I cut no power, and ran nothing on ARM.

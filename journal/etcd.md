@@ -52,8 +52,8 @@ leader, and answered that the confirmed write didn't exist.
 The marks leave a gap of about a second. If the others have a majority, a write through them closes it: that majority
 then holds all that the returning member ever promised. If etcd then keeps crashing on the data, the member is replaced,
 which also covers a damaged log. What can't be closed: a is rolled back, b was away for the whole lost period, and c is
-down. To a and b that is exactly an intact majority with one machine down, which must come back by itself. They wait
-3 s for c.
+down. To a and b that is exactly an intact majority with one machine down, which must come back by itself. They waited
+3 s for c, which lost data when c took longer: [damage.md](damage.md) has what replaced that.
 
 **First start.** Two empty disks and a silent third machine may be a new cluster or an emptied majority, so a cluster is
 founded only when all answer and all are empty. One coordinator records the disks' random ids, and only those very disks

@@ -1,7 +1,5 @@
 #include "api/uploads.h"
 
-#include <spdlog/spdlog.h>
-
 #include "api/stored_record.h"
 #include "coordinator/service/record_table.h"
 #include "graph/validate.h"
@@ -141,8 +139,8 @@ std::vector<std::string> Uploads::expired_ids(const std::string& user) {
   return ids;
 }
 
-coordinator::ChunksByUser Uploads::live_chunks() {
-  coordinator::ChunksByUser by_user;
+coordinator::UploadedChunks Uploads::live_chunks() {
+  coordinator::UploadedChunks found;
   const double age = coordinator::recorded_age(etcd_);
   for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(Bytes(kPrefix)))) {
     const Json record = decode_record(entry.value);
@@ -153,16 +151,16 @@ coordinator::ChunksByUser Uploads::live_chunks() {
       continue;
     }
     // An expired array is kept in case the clocks are wrong, and at nobody's cost.
-    std::vector<store::ChunkRef>& live = by_user[has_expired(record, age) ? "" : user_in(entry.key)];
+    std::vector<store::ChunkRef>& live = found.by_user[has_expired(record, age) ? "" : user_in(entry.key)];
     std::ranges::copy(blob_from(list_field(record, "chunk_list")).chunks, std::back_inserter(live));
     try {
       std::ranges::copy(chunks_of(record)->chunks, std::back_inserter(live));
     } catch (const Error& error) {
       if (error.kind() != ErrorKind::not_found) throw;
-      spdlog::error("the list of chunks of {} is lost", entry.key);  // It must not stop collection for ever.
+      found.unreadable.push_back(entry.key.substr(kPrefix.size()));
     }
   }
-  return by_user;
+  return found;
 }
 
 }  // namespace loomsplit::api

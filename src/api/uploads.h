@@ -40,7 +40,7 @@ class Uploads {
   std::vector<std::string> expired_ids(const std::string& user);
 
   /// For the store's collector. It also forgets what has expired.
-  coordinator::ChunksByUser live_chunks();
+  coordinator::UploadedChunks live_chunks();
 
  private:
   void check_room_for_another(const std::string& user);

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "launch/config_file.h"
+#include "launch/etcd_upgrade.h"
 #include "launch/host.h"
 #include "launch/init.h"
 #include "launch/local_cluster.h"
@@ -178,16 +179,30 @@ void add_node(CLI::App& app) {
 void add_recover(CLI::App& app) {
   const auto arguments = std::make_shared<NodeArguments>();
   CLI::App& recover = add_command(app, "recover", "Rebuild a cluster from one coordinator's disk or backup");
+  const auto drop_damaged = std::make_shared<bool>();
   arguments->add_location(recover);
+  recover.add_flag("--drop-damaged", *drop_damaged,
+                   "Give up the records whose checksums are wrong, instead of failing");
   recover.footer(
       "Stop all machines. Run this on the coordinator with the newest data, start it, and then start the others.\n"
       "Whatever that coordinator hadn't received is lost, so use this only if the other disks are gone for good.");
-  recover.callback([arguments] {
-    const launch::Recovery found = launch::recover(arguments->load());
+  recover.callback([arguments, drop_damaged] {
+    const launch::Recovery found = launch::recover(arguments->load(), *drop_damaged);
+    for (const std::string& key : found.dropped) fmt::print("Dropped the damaged record {}\n", key);
     fmt::print(
         "This machine's data has {} runs.\n"
         "The next `loomsplit node` here rebuilds the cluster from it.\n",
         found.runs);
+  });
+}
+
+void add_upgrade_etcd(CLI::App& app) {
+  const auto arguments = std::make_shared<NodeArguments>();
+  CLI::App& upgrade = add_command(app, "upgrade-etcd", "Let a newer etcd convert a stopped coordinator's data");
+  arguments->add_location(upgrade);
+  upgrade.footer("The older etcd can't read the data afterwards, so take a backup first.");
+  upgrade.callback([arguments] {
+    fmt::print("This machine's next start uses etcd {}.\n", launch::upgrade_etcd(arguments->load()).name());
   });
 }
 
@@ -247,6 +262,7 @@ void add_cluster_commands(CLI::App& app) {
   add_add_machine(app);
   add_node(app);
   add_recover(app);
+  add_upgrade_etcd(app);
   add_await_repair(app);
   add_hold_store(app);
   add_role(app);

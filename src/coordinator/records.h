@@ -123,8 +123,12 @@ struct UserLimits {
 };
 
 using ChunksByUser = std::map<std::string, std::vector<store::ChunkRef>>;
+struct UploadedChunks {
+  ChunksByUser by_user;
+  std::vector<std::string> unreadable;  ///< Arrays whose lists of chunks are lost.
+};
 /// Promises what `store::LiveChunks` does.
-using UsersLiveChunks = std::function<ChunksByUser()>;
+using UsersLiveChunks = std::function<UploadedChunks()>;
 
 struct Health {
   bool ok = false;        ///< An elected scheduler answers, and it can reach a majority.

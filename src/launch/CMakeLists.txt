@@ -1,2 +1,3 @@
 find_package(tomlplusplus REQUIRED)
-loomsplit_library(launch loomsplit_api loomsplit_worker tomlplusplus::tomlplusplus OpenSSL::Crypto)
+find_package(ZLIB REQUIRED)
+loomsplit_library(launch loomsplit_api loomsplit_worker tomlplusplus::tomlplusplus OpenSSL::Crypto ZLIB::ZLIB)

@@ -69,6 +69,9 @@ struct Config {
   /// Kept apart from `data`, and written once a coordinator has some. It tells a lost disk from a first start.
   std::filesystem::path started_note;
 
+  /// The copy of this configuration that the running processes read.
+  std::filesystem::path running_file() const { return data / "running.toml"; }
+
   /// Null on a machine that isn't one.
   const CoordinatorRef* own_coordinator() const;
   std::optional<store::NodeRef> own_storage_node() const;

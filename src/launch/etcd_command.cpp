@@ -1,15 +1,9 @@
 #include "launch/etcd_command.h"
 
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <cstdio>
-#include <thread>
 
-#include "base/file.h"
 #include "launch/certificates.h"
 
 namespace loomsplit::launch {
@@ -25,40 +19,19 @@ std::string url(const net::Address& address) { return "https://" + net::to_strin
 
 fs::path etcd_data(const Config& config) { return config.data / "etcd" / "data"; }
 
+fs::path etcd_log_folder(const Config& config) { return etcd_data(config) / "member" / "wal"; }
+
 /// The same test as etcd's own.
 bool has_log(const Config& config) {
   std::error_code missing;
-  return std::ranges::any_of(fs::directory_iterator(etcd_data(config) / "member" / "wal", missing),
+  return std::ranges::any_of(fs::directory_iterator(etcd_log_folder(config), missing),
                              [](const fs::path& file) { return file.extension() == ".wal"; });
 }
 
 std::string etcd_peer_url(const CoordinatorRef& coordinator) { return url(coordinator.at(&Ports::etcd_peers)); }
 
-fs::path find_etcd() {
-  const char* const path = std::getenv("PATH");
-  const std::vector<std::string> folders = absl::StrSplit(path ? path : "/usr/bin", ':', absl::SkipEmpty());
-  for (const fs::path folder : folders) {
-    if (access((folder / "etcd").c_str(), X_OK) == 0) return folder / "etcd";
-  }
-  fail(ErrorKind::not_found, "a coordinator needs the program etcd on PATH; on Debian, install etcd-server");
-}
-
-void check_etcd_version() {
-  using namespace std::chrono_literals;
-  const Descriptor memory(memfd_create("etcd-version", MFD_CLOEXEC));  // The disk may be full.
-  const fs::path program = find_etcd(), output = fmt::format("/proc/self/fd/{}", memory.get());
-  Process etcd({program, {"etcd", "--version"}, output, /*inherit_environment=*/false});
-  while (!etcd.exit() && etcd.age() < 30s) std::this_thread::sleep_for(1ms);
-  using Version = std::array<int, 3>;
-  Version found{};
-  require(std::sscanf(read_file(output).c_str(), "etcd Version: %d.%d.%d", &found[0], &found[1], &found[2]) == 3,
-          "{} doesn't say which version of etcd it is", program.string());
-  require(found >= Version{3, 5, 5} || (found >= Version{3, 4, 21} && found < Version{3, 5, 0}),
-          "{} is etcd {}.{}.{}, which can lose confirmed writes: use 3.4.21 or later, but not 3.5.0 to 3.5.4",
-          program.string(), found[0], found[1], found[2]);
-}
-
-Command etcd_command(const Config& config, const InitialCluster& initial, const fs::path& log) {
+Command etcd_command(const EtcdProgram& etcd, const Config& config, const InitialCluster& initial,
+                     const fs::path& log) {
   const CoordinatorRef& self = *config.own_coordinator();
   const std::string members = absl::StrJoin(initial.members, ",", [](std::string* out, const CoordinatorRef& member) {
     *out += member.name + "=" + etcd_peer_url(member);
@@ -92,7 +65,8 @@ Command etcd_command(const Config& config, const InitialCluster& initial, const 
       // The same check on clients would lock out etcd's own JSON gateway, so workers are kept out by their key usage.
       fmt::format("--peer-cert-allowed-hostname={}", kCoordinatorName),
       // The name above identifies a coordinator. Its source address needn't be the one that it listens on.
-      "--experimental-peer-skip-client-san-verification",
+      etcd.release < EtcdRelease{3, 6} ? "--experimental-peer-skip-client-san-verification"
+                                       : "--peer-skip-client-san-verification",
       "--logger=zap",
   };
   for (const std::string prefix : {"--", "--peer-"}) {
@@ -101,7 +75,7 @@ Command etcd_command(const Config& config, const InitialCluster& initial, const 
     arguments.push_back(prefix + "key-file=" + config.tls.key.string());
   }
   // Variables such as ETCD_NAME or HTTPS_PROXY would change what it does.
-  return {find_etcd(), std::move(arguments), log, /*inherit_environment=*/false};
+  return {etcd.path, std::move(arguments), log, /*inherit_environment=*/false};
 }
 
 }  // namespace loomsplit::launch

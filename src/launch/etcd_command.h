@@ -2,6 +2,7 @@
 #pragma once
 
 #include "launch/config.h"
+#include "launch/etcd_release.h"
 #include "launch/process.h"
 
 namespace loomsplit::launch {
@@ -14,15 +15,11 @@ struct InitialCluster {
 };
 
 std::filesystem::path etcd_data(const Config& config);
+std::filesystem::path etcd_log_folder(const Config& config);
 bool has_log(const Config& config);
-
-/// Throws unless the etcd on `PATH` is of a version that keeps what it has confirmed.
-void check_etcd_version();
 std::string etcd_peer_url(const CoordinatorRef& coordinator);
 
-/// Throws `not_found` if etcd isn't installed.
-std::filesystem::path find_etcd();
-
-Command etcd_command(const Config& config, const InitialCluster& initial, const std::filesystem::path& log);
+Command etcd_command(const EtcdProgram& etcd, const Config& config, const InitialCluster& initial,
+                     const std::filesystem::path& log);
 
 }  // namespace loomsplit::launch

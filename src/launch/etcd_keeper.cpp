@@ -15,6 +15,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr Duration kTickPeriod = 1s;
+constexpr Duration kSealCheckPeriod = 20s;
 constexpr Duration kWitnessGrace = 3s;
 constexpr Duration kStopGrace = 1s;  // Enough to hand over etcd's leadership. Killing it loses nothing.
 constexpr Duration kSettledAge = 30s;
@@ -35,6 +36,15 @@ void set_aside(const fs::path& data) {
   sync_directory(data.parent_path());
 }
 
+bool answers(const Config& config) {
+  try {
+    state::Etcd(keeper_options(config, {*config.own_coordinator()})).size(Clock::now() + kTickPeriod / 4);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 uint64_t highest_mark(const std::string& name, const Standing& self, std::span<const Standing> peers) {
   uint64_t highest = self.mark_of(name);
   for (const Standing& peer : peers) highest = std::max(highest, peer.mark_of(name));
@@ -52,8 +62,12 @@ bool commits(const Config& config, const std::vector<CoordinatorRef>& members) {
   }
 }
 
-EtcdKeeper::EtcdKeeper(const Config& config, fs::path log)
-    : config_(config), log_(std::move(log)), witness_(config), thread_([this](std::stop_token stop) { run(stop); }) {}
+EtcdKeeper::EtcdKeeper(EtcdProgram program, const Config& config, fs::path log)
+    : program_(std::move(program)),
+      config_(config),
+      log_(std::move(log)),
+      witness_(config),
+      thread_([this](std::stop_token stop) { run(stop); }) {}
 
 void EtcdKeeper::run(const std::stop_token& stop) {
   const auto attempt = [this](auto action) {
@@ -96,6 +110,7 @@ void EtcdKeeper::try_to_start() {
     case Decision::found:
       return found(decision);
     case Decision::resume:
+      check_seal();
       // The witnesses hear of this start before it can promise anything.
       tick();
       if (!witness_.standing().old) launch({.members = config_.coordinators, .exists = true});
@@ -122,6 +137,7 @@ void EtcdKeeper::rejoin(const Decision& decision, std::span<const Standing> peer
   for (const state::Member& member : membership.list()) {
     if (member.peer_url == own_url) membership.remove(member.id);
   }
+  has_opened_log_ = false;
   set_aside(etcd_data(config_));
 
   InitialCluster initial{.exists = true};
@@ -134,7 +150,7 @@ void EtcdKeeper::rejoin(const Decision& decision, std::span<const Standing> peer
   }
   witness_.update([&](Standing& self) {
     const uint64_t mark = highest_mark(self.name, self, peers) + kRejoinLeap;
-    self = {.name = self.name, .disk = self.disk, .founders = decision.founders, .learner = learner};
+    self = {.name = self.name, .disk = self.disk, .founders = decision.founders, .learner = learner, .etcd = self.etcd};
     self.marks[self.name] = mark;
   });
   crashes_ = 0;
@@ -157,12 +173,14 @@ void EtcdKeeper::recover(std::span<const Standing> peers) {
 }
 
 void EtcdKeeper::launch(const InitialCluster& initial, bool force_new_cluster) {
-  Command command = etcd_command(config_, initial, log_);
+  check_not_replaced(program_);
+  Command command = etcd_command(program_, config_, initial, log_);
   if (force_new_cluster) command.arguments.push_back("--force-new-cluster");
   etcd_.emplace(command);
   // Nobody may join before the recovery is recorded as done, since doing it again would expel them.
   witness_.set_running(!force_new_cluster);
   next_tick_ = Clock::now() + kTickPeriod / 4;
+  next_seal_check_ = Clock::now() + kSealCheckPeriod;
   if (!last_report_.empty()) spdlog::info("{}: starting etcd", config_.name);
   last_report_.clear();
 }
@@ -177,18 +195,49 @@ void EtcdKeeper::watch() {
   }
   if (Clock::now() < next_tick_) return;
   next_tick_ = Clock::now() + kTickPeriod;
+  has_opened_log_ = has_opened_log_ || answers(config_);
   const std::vector<Standing> peers = tick();
+  look_for_damage(peers);
   const Standing self = witness_.standing();
   if (is_superseded(self, peers, config_.coordinators.size())) {
-    spdlog::warn("{}: the disk has turned out to be out of date; stopping etcd", config_.name);
+    spdlog::warn("{}: the disk has turned out to be out of date or damaged; stopping etcd", config_.name);
     return end_etcd();
   }
-  finish_joining(self, peers);
+  if (etcd_) finish_joining(self, peers);
+}
+
+void EtcdKeeper::look_for_damage(std::span<const Standing> peers) {
+  // A running member doesn't read its log, so it goes on for as long as the others need it.
+  if (Clock::now() >= next_seal_check_ && others(peers).size() > config_.coordinators.size() / 2) check_seal();
+  if (const Standing self = witness_.standing(); self.learner != 0 || self.recovering) return;
+  if (!auditor_) auditor_.emplace(config_);
+  const state::Finding finding = auditor_->verdict();
+  if (finding.kind == state::Finding::wrong) condemn(finding.detail);
+  if (finding.kind == state::Finding::disputed) report(finding.detail + ", and no majority shows which copy is right");
+  if (finding.kind == state::Finding::silent) {
+    spdlog::warn("{}: etcd doesn't answer, though the others do: {}", config_.name, finding.detail);
+    crashes_ = kHopelessCrashes;
+    end_etcd();
+  }
+}
+
+void EtcdKeeper::check_seal() {
+  next_seal_check_ = Clock::now() + kSealCheckPeriod;
+  if (!witness_.standing().seal.holds(etcd_log_folder(config_))) condemn("etcd's log has lost or changed entries");
+}
+
+void EtcdKeeper::condemn(const std::string& cause) {
+  spdlog::error("{}: this disk is damaged: {}", config_.name, cause);
+  witness_.update([](Standing& self) { self.old = true; });
 }
 
 std::vector<Standing> EtcdKeeper::tick() {
   const Instant start = Clock::now();
-  witness_.update([](Standing& self) { self.marks[self.name] += self.has_log && !self.old; });
+  witness_.update([&](Standing& self) {
+    if (!self.has_log || self.old) return;
+    ++self.marks[self.name];
+    if (has_opened_log_) self.seal = self.seal.extended(etcd_log_folder(config_));
+  });
   // A slow disk is needed for better things.
   next_tick_ = std::max(next_tick_, start + 10 * (Clock::now() - start));
   return witness_.exchange();
@@ -215,6 +264,7 @@ void EtcdKeeper::finish_joining(const Standing& self, std::span<const Standing> 
 
 void EtcdKeeper::end_etcd() {
   etcd_.reset();
+  auditor_.reset();
   witness_.set_running(false);
 }
 

@@ -1,8 +1,9 @@
-// Runs the etcd member of one of several coordinators, and lets it vote only with data that is current.
+// Runs the etcd member of one of several coordinators, and lets it vote only with data that is current and sound.
 #pragma once
 
 #include <thread>
 
+#include "launch/auditor.h"
 #include "launch/etcd_command.h"
 #include "launch/witness.h"
 
@@ -14,7 +15,7 @@ bool commits(const Config& config, const std::vector<CoordinatorRef>& members);
 /// Works on its own thread from construction to destruction. `standing.h` has the rules; this carries them out.
 class EtcdKeeper {
  public:
-  EtcdKeeper(const Config& config, std::filesystem::path log);
+  EtcdKeeper(EtcdProgram program, const Config& config, std::filesystem::path log);
 
   void request_stop() { thread_.request_stop(); }
 
@@ -26,6 +27,9 @@ class EtcdKeeper {
   void recover(std::span<const Standing> peers);
   void launch(const InitialCluster& initial, bool force_new_cluster = false);
   void watch();
+  void look_for_damage(std::span<const Standing> peers);
+  void check_seal();
+  void condemn(const std::string& cause);
   std::vector<Standing> tick();
   void finish_joining(const Standing& self, std::span<const Standing> peers);
   void end_etcd();
@@ -34,14 +38,18 @@ class EtcdKeeper {
   std::vector<CoordinatorRef> others(std::span<const Standing> peers) const;
   void report(const std::string& message);
 
+  const EtcdProgram program_;
   const Config config_;
   const std::filesystem::path log_;
   const Instant started_ = Clock::now();
   Witness witness_;
   std::optional<Process> etcd_;
+  bool has_opened_log_ = false;
+  std::optional<Auditor> auditor_;
   Backoff backoff_;
   int crashes_ = 0;
   Instant next_tick_;
+  Instant next_seal_check_;
   std::string last_report_;
   std::jthread thread_;
 };

@@ -4,6 +4,7 @@
 
 #include "base/system.h"
 #include "launch/config_file.h"
+#include "launch/etcd_upgrade.h"
 #include "launch/host.h"
 #include "launch/roles.h"
 #include "transport/board.h"
@@ -44,12 +45,11 @@ std::vector<PortReservation> reserve_ports(const Config& config) {
 }
 
 void start_etcd(Supervisor& supervisor, const Config& config, const std::string& name) {
-  create_directories_durably(etcd_data(config).parent_path(), 0700);
-  check_etcd_version();
-  const Command alone = etcd_command(config, {.members = config.coordinators}, supervisor.log_of(name));
-  if (config.coordinators.size() > 1) return supervisor.adopt(std::make_unique<EtcdKeeper>(config, alone.log));
+  const EtcdProgram etcd = admit_etcd(config);
+  const Command alone = etcd_command(etcd, config, {.members = config.coordinators}, supervisor.log_of(name));
+  if (config.coordinators.size() > 1) return supervisor.adopt(std::make_unique<EtcdKeeper>(etcd, config, alone.log));
   require(has_log(config) || !fs::exists(config.started_note), "{}: {}", config.data.string(), kAllDataIsGone);
-  supervisor.start({name, alone, agreement});
+  supervisor.start({name, alone, agreement, [etcd] { check_not_replaced(etcd); }});
 }
 
 /// Returns false while there is no data yet.
@@ -65,11 +65,14 @@ bool note_start(const Config& config) {
 }
 
 /// Saves what the children read, so that an edit to the original takes effect for all of them or none.
-fs::path freeze(const Config& config) {
-  const fs::path file = config.data / "running.toml";
+/// The result writes it again if it is damaged.
+std::function<void()> freeze(const Config& config) {
+  const fs::path file = config.running_file();
   create_directories_durably(config.data, 0700);
   write_config(file, config);
-  return file;
+  return [file, text = read_file(file)] {
+    if (!fs::exists(file) || read_file(file) != text) write_file_durably(file, text, 0600);
+  };
 }
 
 }  // namespace
@@ -77,16 +80,16 @@ fs::path freeze(const Config& config) {
 void start_machine(Supervisor& supervisor, Config config, const std::string& suffix, Leaving leaving) {
   config = with_defaults_filled_in(std::move(config));
   config.member_credentials();
-  const fs::path file = freeze(config);
+  const std::function<void()> mend_file = freeze(config);
   const auto board = std::make_shared<const Descriptor>(transport::Board::make_memory());
   const auto start = [&](const std::string& role, const std::string& name, StopOrder order, uint32_t index = 0) {
     // Through /proc, a restarted child is the same version as its siblings, even if the file has been replaced.
     const Command command{"/proc/self/exe",
-                          {program_invocation_name, kRoleCommand, role, file, std::to_string(index)},
+                          {program_invocation_name, kRoleCommand, role, config.running_file(), std::to_string(index)},
                           supervisor.log_of(name),
                           true,
                           board};
-    supervisor.start({name, command, order});
+    supervisor.start({name, command, order, mend_file});
   };
   const bool workers_first = leaving == Leaving::workers_first;
   if (config.own_coordinator()) start_etcd(supervisor, config, "etcd" + suffix);

@@ -1,5 +1,7 @@
 #include "launch/recovery.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -8,6 +10,7 @@
 #include "coordinator/service/record_table.h"
 #include "launch/certificates.h"
 #include "launch/etcd_keeper.h"
+#include "launch/etcd_upgrade.h"
 #include "launch/host.h"
 
 namespace loomsplit::launch {
@@ -47,10 +50,19 @@ void wait_until_it_commits(Process& etcd, const Config& config) {
 }
 
 /// Reads every record, as a scheduler will.
-Recovery count_runs(const Config& config, const std::stop_token& stop) {
+Recovery read_records(const Config& config, bool drop_damaged, const std::stop_token& stop) {
   state::Etcd etcd(config.etcd_options(config.coordinators));
+  Recovery found;
+  const std::vector<Bytes> damaged = etcd.damaged_keys();
+  std::ranges::transform(damaged, std::back_inserter(found.dropped),
+                         [](const Bytes& key) { return absl::CEscape(key); });
+  require(drop_damaged || damaged.empty(),
+          "{} records are damaged: {:.1000}. Use another disk or a backup, or give them up with --drop-damaged",
+          damaged.size(), absl::StrJoin(found.dropped, ", "));
+  for (const Bytes& key : damaged) etcd.commit({.then = {state::Operation::erase(key)}});
   coordinator::RecordTable table(etcd, /*fence=*/state::Compare::absent("keeper/nothing"), stop);
-  return {table.open().runs.size()};
+  found.runs = table.open().runs.size();
+  return found;
 }
 
 /// Stops `work` if etcd ends or takes too long, since the scheduler's table would try for ever.
@@ -66,15 +78,15 @@ Recovery while_it_runs(Process& etcd, const std::function<Recovery(const std::st
 }
 
 /// Throws if the data is unusable.
-Recovery prepare_data(const Config& config) {
+Recovery prepare_data(const EtcdProgram& program, const Config& config, bool drop_damaged) {
   const fs::path scratch = config.data / "etcd" / "recovery";
   const PortReservation clients({kLoopback, 0}), peers({kLoopback, 0});
   const Config alone = in_isolation(config, scratch, {.etcd = clients.port(), .etcd_peers = peers.port()});
-  Command command = etcd_command(alone, {.members = alone.coordinators}, scratch / "etcd.log");
+  Command command = etcd_command(program, alone, {.members = alone.coordinators}, scratch / "etcd.log");
   command.arguments.push_back("--force-new-cluster");
   Process etcd(command);
   wait_until_it_commits(etcd, alone);
-  const Recovery found = while_it_runs(etcd, std::bind_front(count_runs, alone));
+  const Recovery found = while_it_runs(etcd, std::bind_front(read_records, alone, drop_damaged));
   // etcd saves its commit index only along with a later entry, and a recovery drops what lies beyond that index.
   wait_until_it_commits(etcd, alone);
   fs::remove_all(scratch);
@@ -83,14 +95,18 @@ Recovery prepare_data(const Config& config) {
 
 }  // namespace
 
-Recovery recover(const Config& config) {
+Descriptor lock_stopped_coordinator(const Config& config) {
   require(config.own_coordinator() != nullptr, "{} is not a coordinator", config.name);
-  require(has_log(config), "{} holds no etcd data to recover from", config.data.string());
+  require(has_log(config), "{} holds no etcd data", config.data.string());
   check_owner(etcd_data(config));
-  check_etcd_version();
   umask(0077);
-  const Descriptor lock = lock_directory(config.data);
-  if (config.coordinators.size() == 1) return prepare_data(config);
+  return lock_directory(config.data);
+}
+
+Recovery recover(const Config& config, bool drop_damaged) {
+  const Descriptor lock = lock_stopped_coordinator(config);
+  const EtcdProgram program = admit_etcd(config);
+  if (config.coordinators.size() == 1) return prepare_data(program, config, drop_damaged);
 
   // Data that has dropped its fellow members must never resume among them. Nor may it outrank their disks before it
   // has proved usable.
@@ -98,9 +114,10 @@ Recovery recover(const Config& config) {
     self.old = true;
     self.recovering = false;
   });
-  const Recovery found = prepare_data(config);
+  const Recovery found = prepare_data(program, config, drop_damaged);
   edit_standing(config, [](Standing& self) {
     self.recovering = true;
+    self.seal = {};
     if (self.founders.empty()) self.founders[self.name] = self.disk;
   });
   return found;

@@ -1,5 +1,8 @@
 #include "launch/standing.h"
 
+#include <absl/strings/escaping.h>
+#include <zlib.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -7,14 +10,20 @@
 
 namespace loomsplit::launch {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, disk, founders, marks, old, learner, recovering, has_log, running,
-                                   has_started)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogSeal, file, bytes, crc)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, disk, founders, marks, old, learner, recovering, etcd, seal, has_log,
+                                   running, has_started, has_voted, informed)
 
 namespace {
 
 constexpr int kVersion = 1;
 
 using Founders = std::map<std::string, std::string>;
+
+uint32_t checksum_of(const nlohmann::json& json) {
+  const std::string text = json.dump();
+  return crc32_z(0, reinterpret_cast<const Bytef*>(text.data()), text.size());
+}
 
 size_t count(std::span<const Standing> peers, auto predicate) { return std::ranges::count_if(peers, predicate); }
 
@@ -69,7 +78,7 @@ Decision decide_without_usable_data(const Situation& now) {
                                         "hold data; {} do",
                                         now.coordinators, now.peers.size() + 1)};
   }
-  const std::string cause = now.self.has_log ? "this disk is out of date" : "this disk is empty";
+  const std::string cause = now.self.has_log ? "this disk is out of date or damaged" : "this disk is empty";
   if (others_work(now, 1)) return rejoin(now, cause);
   return {Decision::wait, cause +
                               ", and it can catch up only from a majority of the others. If their disks are lost "
@@ -98,17 +107,44 @@ void Standing::hear(const Standing& witness) {
 std::string to_json(const Standing& standing) {
   nlohmann::json json = standing;
   json["version"] = kVersion;
+  json["checksum"] = checksum_of(json);
   return json.dump();
 }
 
 Standing standing_from_json(std::string_view text) {
   try {
-    const auto json = nlohmann::json::parse(text);
+    auto json = nlohmann::json::parse(text);
+    // Release 0.1.0 wrote neither.
+    if (json.contains("checksum") || json.contains("seal")) {
+      const nlohmann::json checksum = json.at("checksum");
+      json.erase("checksum");
+      require(checksum == checksum_of(json), "it is damaged: its checksum is wrong");
+    } else if (json.is_object()) {
+      json.update(
+          {{"etcd", ""}, {"seal", LogSeal{}}, {"has_voted", json.value("running", false)}, {"informed", false}});
+    }
     if (json.at("version") > kVersion) fail(ErrorKind::refused, "it was written by a newer version of Loomsplit");
     return json.get<Standing>();
   } catch (const nlohmann::json::exception& error) {
-    fail(ErrorKind::invalid, "it is damaged: {}", error.what());
+    fail(ErrorKind::invalid, "it is damaged: {}", absl::CEscape(error.what()));
   }
+}
+
+bool is_informed(const Standing& self, std::span<const Standing> peers, size_t silent, size_t coordinators) {
+  const size_t majority = coordinators / 2 + 1;
+  if (silent >= majority) return false;
+  if (self.informed || peers.size() + 1 == coordinators) return true;
+  const auto fellows = [&](auto predicate) {
+    return count(peers, [&](const Standing& peer) { return peer.founders == self.founders && predicate(peer); });
+  };
+  if (fellows(std::mem_fn(&Standing::informed)) > 0) return true;
+  // Every majority has a member among these, whose memory can't have been rolled back.
+  if (fellows(std::mem_fn(&Standing::has_voted)) + self.has_voted >= majority) return true;
+  // Every majority has two disks among these and this one, of which at most one was rolled back.
+  const auto is_current = [&](const Standing& peer) {
+    return peer.has_log && !peer.old && peer.mark_of(peer.name) >= self.mark_of(peer.name);
+  };
+  return fellows(is_current) > coordinators - majority;
 }
 
 bool is_superseded(const Standing& self, std::span<const Standing> peers, size_t coordinators) {
@@ -131,13 +167,11 @@ Decision decide(const Situation& now) {
   if (others_work(now, majority)) {
     return now.keeps_crashing ? rejoin(now, "etcd keeps failing on this data") : Decision{Decision::resume};
   }
-  const size_t witnesses = count(now.peers, [&](const Standing& peer) {
-    return peer.has_log && peer.founders == self.founders && !peer.old &&
-           peer.mark_of(peer.name) >= self.mark_of(peer.name);
-  });
-  if (all_answer(now) || (now.waited && witnesses + 1 >= majority)) return {Decision::resume};
-  return {Decision::wait, fmt::format("{} of {} coordinators with current data must answer, and {} do", majority,
-                                      now.coordinators, witnesses + 1)};
+  if (self.informed || self.has_voted) return {Decision::resume};
+  return {Decision::wait,
+          fmt::format("{} of {} coordinators answer, and a missing one may hold changes that these disks have lost or "
+                      "never had. Start it, or if it is gone for good, see `loomsplit recover --help`",
+                      now.peers.size() + 1, now.coordinators)};
 }
 
 }  // namespace loomsplit::launch

@@ -4,12 +4,17 @@
 // coordinator counts a *mark* up on its disk while its etcd runs, and tells the others, who keep the highest that they
 // have heard. A disk that shows a lower mark than a witness remembers is old. A mark is told only once it is durable,
 // so a power cut makes no disk look old.
+//
+// That no witness objects proves something only if one of them would know. So a disk waits until its coordinator is
+// *informed*: it has heard, directly or through others, of every majority that has worked.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <span>
 #include <string>
+
+#include "launch/log_seal.h"
 
 namespace loomsplit::launch {
 
@@ -31,29 +36,38 @@ struct Standing {
   /// Each coordinator's disk when all were seen empty. It identifies the cluster.
   std::map<std::string, std::string> founders;
   std::map<std::string, uint64_t> marks;
-  bool old = false;         ///< Known to have forgotten something. It stays so until the member is replaced.
+  bool old = false;         ///< Known to have forgotten something, or to be damaged. Only a new member ends that.
   uint64_t learner = 0;     ///< The member's id, until it is promoted.
   bool recovering = false;  ///< An operator has declared this the only data left.
+  std::string etcd;         ///< The release that may open the data.
+  LogSeal seal;
 
-  bool has_log = false;  ///< These three describe the moment.
+  bool has_log = false;  ///< These describe the moment.
   bool running = false;
   bool has_started = false;  ///< The machine has had data, on whatever disk.
+  bool has_voted = false;    ///< This process has run etcd, so its memory vouches for the disk.
+  bool informed = false;
 
   uint64_t mark_of(const std::string& coordinator) const;
   /// Takes over a witness's marks for the others, and learns from it whether this disk is old.
   void hear(const Standing& witness);
 };
 
+/// With a checksum, which later versions must keep as it is.
 std::string to_json(const Standing& standing);
 /// Throws `invalid` if the text is damaged, and `refused` if it has a newer version.
 Standing standing_from_json(std::string_view text);
+
+/// Whether `self`, having heard `peers`, knows how far each coordinator has come. `silent` others gave no sign, and may
+/// be working beyond a cut. The rest refused the connection, and so are down.
+bool is_informed(const Standing& self, std::span<const Standing> peers, size_t silent, size_t coordinators);
 
 struct Situation {
   const Standing& self;             ///< Having heard `peers`.
   std::span<const Standing> peers;  ///< Those that answer.
   size_t coordinators = 0;
   bool proposer = false;  ///< Only one coordinator may name the founders.
-  bool waited = false;    ///< Witnesses that are starting at the same time have had their chance.
+  bool waited = false;    ///< Others that are starting at the same time have had their chance to object to a recovery.
   bool keeps_crashing = false;
   std::function<bool()> others_commit;  ///< Tries a write without this member. It may take seconds.
 };

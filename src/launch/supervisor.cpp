@@ -106,6 +106,7 @@ void Supervisor::tend(Child& child) {
   if (child.process && child.process->exit()) note_exit(child.process->exit()->description, child.process->age());
   if (child.process || !child.backoff.due()) return;
   try {
+    child.service.before_restart();
     child.process.emplace(child.service.command);
   } catch (const Error& error) {
     note_exit(error.what(), {});

@@ -1,6 +1,7 @@
 // Keeps a directory's processes running, and stops them in order.
 #pragma once
 
+#include <functional>
 #include <list>
 #include <memory>
 
@@ -13,7 +14,8 @@ namespace loomsplit::launch {
 struct Service {
   std::string name;
   Command command;
-  int stop_order = 0;  ///< Lower ones have ended before this one is asked to stop.
+  int stop_order = 0;                            ///< Lower ones have ended before this one is asked to stop.
+  std::function<void()> before_restart = [] {};  ///< An `Error` from it puts the restart off.
 };
 
 /// Make one, on the main thread and before any other thread starts: it takes over the process's signals.

@@ -1,5 +1,6 @@
 #include "launch/upkeep.h"
 
+#include "launch/auditor.h"
 #include "launch/etcd_keeper.h"
 #include "store/maintenance.h"
 
@@ -16,6 +17,9 @@ store::Client coordinators_client(const Config& config, Duration timeout) {
 std::optional<std::string> obstacle(const Config& config, store::Client& store) {
   for (const CoordinatorRef& coordinator : config.coordinators) {
     if (!commits(config, {coordinator})) return fmt::format("the coordinator {} doesn't vote", coordinator.name);
+    if (const state::Finding copy = audit_copy(config, coordinator); copy.kind != state::Finding::sound) {
+      return fmt::format("the records on {} are in doubt: {}", coordinator.name, copy.detail);
+    }
   }
   std::optional<std::string> unrepaired;
   try {

@@ -1,7 +1,9 @@
 // Keeps a coordinator's `Standing` on its disk, and exchanges it with the other coordinators.
 #pragma once
 
+#include <list>
 #include <mutex>
+#include <thread>
 
 #include "launch/config.h"
 #include "launch/standing.h"
@@ -9,7 +11,8 @@
 
 namespace loomsplit::launch {
 
-/// Answers from the network's threads. Its methods are for one thread.
+/// Answers and asks the others from threads of its own, which no slow disk holds up. Its methods
+/// are for one thread.
 class Witness {
  public:
   /// Throws if the directory belongs to another coordinator or a newer version.
@@ -29,15 +32,18 @@ class Witness {
 
  private:
   Standing hear(ByteView message);
+  void keep_informed(const std::stop_token& stop);
   void save(const Bytes& text);
 
   const Config config_;
   const net::Credentials credentials_;
   mutable std::mutex mutex_;
   Standing standing_;
+  std::optional<Instant> informed_at_;
   Bytes saved_;
-  std::map<std::string, std::unique_ptr<net::RpcClient>> peers_;
+  std::list<net::RpcClient> peers_;
   std::optional<net::RpcServer> server_;
+  std::jthread asker_;
 };
 
 /// For a coordinator that is stopped. The caller holds its directory's lock.

@@ -3,7 +3,9 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <map>
 
+#include "state/checksum.h"
 #include "state/gateway.h"
 
 namespace loomsplit::state {
@@ -39,7 +41,8 @@ Json encode(const Operation& operation) {
     case Operation::Kind::erase:
       return {{"request_delete_range", {{"key", key}}}};
     case Operation::Kind::put:
-      return {{"request_put", {{"key", key}, {"value", absl::Base64Escape(operation.value)}}}};
+      return {{"request_put",
+               {{"key", key}, {"value", absl::Base64Escape(with_checksum(operation.key, operation.value))}}}};
   }
   fail(ErrorKind::internal, "unknown kind of operation");
 }
@@ -51,21 +54,47 @@ Json encode(const std::vector<T>& items) {
   return list;
 }
 
-std::vector<Entry> entries_of(const Json& range) {
-  std::vector<Entry> entries;
-  if (!range.contains("kvs")) return entries;
-  for (const Json& entry : range["kvs"]) {
-    entries.push_back({.key = bytes_at(entry, "key"),
-                       .value = bytes_at(entry, "value"),
-                       .modified = static_cast<Revision>(integer_at(entry, "mod_revision"))});
+/// The value still has its checksum.
+Entry stored_entry(const Json& entry) {
+  return {.key = bytes_at(entry, "key"),
+          .value = bytes_at(entry, "value"),
+          .modified = static_cast<Revision>(integer_at(entry, "mod_revision"))};
+}
+
+Entry verified(Entry entry) {
+  std::optional<Bytes> value = without_checksum(entry.key, entry.value);
+  if (!value) {
+    fail(ErrorKind::unavailable, "the record {} is damaged; see `loomsplit recover --help`", absl::CEscape(entry.key));
   }
-  return entries;
+  entry.value = std::move(*value);
+  return entry;
 }
 
 std::optional<Entry> first_of(const Json& range) {
-  std::vector<Entry> entries = entries_of(range);
-  if (entries.empty()) return std::nullopt;
-  return std::move(entries.front());
+  if (!range.contains("kvs")) return std::nullopt;
+  return verified(stored_entry(range["kvs"].at(0)));
+}
+
+Outcome outcome_of(const Json& reply) {
+  Outcome outcome{.succeeded = reply.value("succeeded", false), .revision = revision_of(reply)};
+  for (const Json& response : reply.value("responses", Json::array())) {
+    if (response.contains("response_range")) outcome.reads.push_back(first_of(response["response_range"]));
+  }
+  return outcome;
+}
+
+using Entries = std::map<Bytes, std::optional<Entry>>;
+
+/// What the keys of a transaction's steps hold just after it, if the outcome is true.
+Entries implied_by(const Transaction& transaction, const Outcome& outcome) {
+  Entries entries;
+  size_t reads = 0;
+  for (const Operation& step : outcome.succeeded ? transaction.then : transaction.otherwise) {
+    if (step.kind == Operation::Kind::get) entries.try_emplace(step.key, outcome.reads.at(reads++));
+    if (step.kind == Operation::Kind::put) entries[step.key] = Entry{step.key, step.value, outcome.revision};
+    if (step.kind == Operation::Kind::erase) entries[step.key] = std::nullopt;
+  }
+  return entries;
 }
 
 size_t size_of(const Transaction& transaction) {
@@ -73,7 +102,7 @@ size_t size_of(const Transaction& transaction) {
   for (const Compare& compare : transaction.when) bytes += compare.key.size() + kFramingBytes;
   for (const auto* list : {&transaction.then, &transaction.otherwise}) {
     for (const Operation& step : *list) {
-      bytes += step.key.size() + step.value.size() + kFramingBytes;
+      bytes += step.key.size() + step.value.size() + checksum_bytes + kFramingBytes;
     }
   }
   return bytes;
@@ -98,19 +127,39 @@ Etcd::Etcd(EtcdOptions options) : options_(std::move(options)), gateway_(std::ma
 Etcd::~Etcd() = default;
 
 std::optional<Entry> Etcd::get(const Bytes& key, Deadline deadline) {
-  return first_of(gateway_->read("/v3/kv/range", encode(KeyRange{key, {}}), resolve(deadline)));
+  return first_of(gateway_->read_confirmed("/v3/kv/range", encode(KeyRange{key, {}}), resolve(deadline)));
 }
 
 std::vector<Entry> Etcd::range(const KeyRange& keys, size_t limit) {
   std::vector<Entry> entries;
-  for (KeyRange rest = keys; entries.size() < limit; rest.begin = entries.back().key + '\0') {
-    Json request = encode(rest);
-    request["limit"] = std::min(kPageEntries, limit - entries.size());
-    const Json page = gateway_->read("/v3/kv/range", request, resolve({}));
-    std::ranges::move(entries_of(page), std::back_inserter(entries));
-    if (!page.value("more", false)) break;
+  for (Page last{.rest = keys}; last.rest && entries.size() < limit;) {
+    last = page(*last.rest, 0, limit - entries.size());
+    for (Entry& entry : last.entries) entries.push_back(verified(std::move(entry)));
   }
   return entries;
+}
+
+Page Etcd::page(const KeyRange& keys, Revision revision, size_t limit) {
+  Json request = encode(keys);
+  request.update({{"limit", std::min(kPageEntries, limit)}, {"revision", revision}});
+  const Json reply = gateway_->read_confirmed("/v3/kv/range", request, resolve({}));
+  Page page{.revision = revision_of(reply)};
+  if (!reply.contains("kvs")) return page;
+  std::ranges::transform(reply["kvs"], std::back_inserter(page.entries), stored_entry);
+  // A damaged key could lead backwards.
+  if (reply.value("more", false)) page.rest = {std::max(keys.begin, page.entries.back().key) + '\0', keys.end};
+  return page;
+}
+
+std::vector<Bytes> Etcd::damaged_keys() {
+  std::vector<Bytes> keys;
+  for (Page last{.rest = KeyRange::with_prefix("")}; last.rest;) {
+    last = page(*last.rest);
+    for (const Entry& entry : last.entries) {
+      if (!without_checksum(entry.key, entry.value)) keys.push_back(entry.key);
+    }
+  }
+  return keys;
 }
 
 Revision Etcd::revision() {
@@ -120,7 +169,7 @@ Revision Etcd::revision() {
 size_t Etcd::count(const KeyRange& keys, Deadline deadline) {
   Json request = encode(keys);
   request["count_only"] = true;
-  return integer_at(gateway_->read("/v3/kv/range", request, resolve(deadline)), "count");
+  return integer_at(gateway_->read_confirmed("/v3/kv/range", request, resolve(deadline)), "count");
 }
 
 Outcome Etcd::commit(const Transaction& transaction, Deadline deadline) {
@@ -129,14 +178,45 @@ Outcome Etcd::commit(const Transaction& transaction, Deadline deadline) {
   const Json request = {{"compare", encode(transaction.when)},
                         {"success", encode(transaction.then)},
                         {"failure", encode(transaction.otherwise)}};
-  const Json reply = only_reads(transaction.then) && only_reads(transaction.otherwise)
-                         ? gateway_->read("/v3/kv/txn", request, resolve(deadline))
-                         : gateway_->write("/v3/kv/txn", request, resolve(deadline));
-  Outcome outcome{.succeeded = reply.value("succeeded", false), .revision = revision_of(reply)};
-  for (const Json& response : reply.value("responses", Json::array())) {
-    if (response.contains("response_range")) outcome.reads.push_back(first_of(response["response_range"]));
+  const Instant limit = resolve(deadline);
+  if (only_reads(transaction.then) && only_reads(transaction.otherwise)) {
+    return outcome_of(gateway_->read_confirmed("/v3/kv/txn", request, limit));
   }
-  return outcome;
+  const Json reply = gateway_->write("/v3/kv/txn", request, limit);
+  try {
+    Outcome outcome = outcome_of(reply);
+    const bool depends_on_records = !transaction.when.empty() || !outcome.reads.empty();
+    if (depends_on_records && options_.endpoints.size() > 1) confirm(transaction, outcome, limit);
+    return outcome;
+  } catch (const Error& error) {
+    throw OutcomeUnknown(fmt::format("the coordinators didn't confirm a write: {}", error.what()));
+  }
+}
+
+/// Each member judges a transaction's conditions by its own copy, so a damaged one can report a write that the others
+/// never made. What it left behind shows which way they went.
+void Etcd::confirm(const Transaction& transaction, const Outcome& outcome, Instant deadline) {
+  const Entries implied = implied_by(transaction, outcome);
+  // A failure that wrote nothing shows only in its conditions.
+  const bool judge_conditions = !outcome.succeeded && only_reads(transaction.otherwise);
+  Entries found = implied;
+  if (judge_conditions) {
+    for (const Compare& compare : transaction.when) found.try_emplace(compare.key);
+  }
+  Json reads = Json::array();
+  for (const auto& [key, entry] : found) {
+    reads.push_back({{"request_range", {{"key", absl::Base64Escape(key)}, {"revision", outcome.revision}}}});
+  }
+  Outcome seen = outcome_of(gateway_->read_confirmed("/v3/kv/txn", {{"success", std::move(reads)}}, deadline));
+  for (size_t i = 0; auto& [key, entry] : found) entry = std::move(seen.reads.at(i++));
+
+  const auto holds = [&](const Compare& compare) {
+    return found.at(compare.key).value_or(Entry{}).modified == compare.revision;
+  };
+  const auto is_found = [&](const auto& expected) { return found.at(expected.first) == expected.second; };
+  if (!std::ranges::all_of(implied, is_found) || (judge_conditions && std::ranges::all_of(transaction.when, holds))) {
+    fail(ErrorKind::unavailable, "the one that answered differs from the others");
+  }
 }
 
 Revision Etcd::put(Bytes key, Bytes value, Deadline deadline) {

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,7 @@ struct EtcdOptions {
   std::vector<net::Address> endpoints;                  ///< The members; the first is asked first.
   std::shared_ptr<const net::Credentials> credentials;  ///< For mutual TLS. Null means plain HTTP.
   Duration timeout = std::chrono::seconds(10);          ///< For each call that is given no deadline.
+  std::stop_token stop;                                 ///< Makes reads fail at once.
 };
 
 struct DatabaseSize {
@@ -38,9 +40,19 @@ struct DatabaseSize {
   uint64_t used_bytes = 0;
 };
 
+/// The first entries of a range, as they are stored: with their checksums, which haven't been checked.
+struct Page {
+  std::vector<Entry> entries;
+  std::optional<KeyRange> rest;
+  Revision revision = 0;  ///< The latest when it was read.
+};
+
 /// Thread-safe. Reads are linearizable. Calls move on to another member when one doesn't answer, but a write that may
 /// have arrived is never sent twice. Throws `unavailable` at the deadline, `refused` when etcd is overloaded, and
 /// `invalid` for a request that is too large.
+///
+/// No one member is trusted: records and the outcomes of transactions count only if two members agree on them. A record
+/// whose checksum is wrong gives `unavailable`.
 class Etcd {
  public:
   using Deadline = std::optional<Instant>;
@@ -56,6 +68,10 @@ class Etcd {
   std::vector<Entry> range(const KeyRange& keys, size_t limit = SIZE_MAX);
   size_t count(const KeyRange& keys, Deadline deadline = {});
   Revision revision();
+  /// As of `revision`; 0 means now.
+  Page page(const KeyRange& keys, Revision revision = 0, size_t limit = SIZE_MAX);
+  /// Goes through all records, and gives the keys of those whose checksums are wrong.
+  std::vector<Bytes> damaged_keys();
 
   /// Durable on a majority once it returns. Throws `OutcomeUnknown` if the answer is lost.
   Outcome commit(const Transaction& transaction, Deadline deadline = {});
@@ -67,6 +83,7 @@ class Etcd {
   DatabaseSize size(Deadline deadline = {});
 
  private:
+  void confirm(const Transaction& transaction, const Outcome& outcome, Instant deadline);
   Instant resolve(Deadline deadline) const { return deadline.value_or(Clock::now() + options_.timeout); }
 
   EtcdOptions options_;

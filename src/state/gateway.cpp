@@ -1,10 +1,11 @@
 #include "state/gateway.h"
 
-#include <condition_variable>
+#include <algorithm>
+#include <numeric>
 #include <thread>
-#include <variant>
 
 #include "net/credentials.h"
+#include "state/ballot.h"
 
 namespace loomsplit::state {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kHedgeAfter = 400ms;
+/// After one member has answered, another gets as long again and this much more.
+constexpr Duration kLagAllowed = 50ms;
 constexpr Duration kRetryPause = 20ms;
 constexpr Duration kTrustedFor = 1s;
 constexpr Duration kGivenUpAfter = 1500ms;
@@ -35,92 +38,83 @@ ErrorKind kind_of(int grpc_code, const std::string& message) {
   }
 }
 
-/// The first result of a read that several members are asked for.
-class Race {
- public:
-  /// Returns whether this result is the first.
-  bool finish(std::variant<Json, Error> result) {
-    const std::lock_guard lock(mutex_);
-    if (result_) return false;
-    result_ = std::move(result);
-    changed_.notify_all();
-    return true;
-  }
-
-  void stumble(std::string cause) {
-    const std::lock_guard lock(mutex_);
-    cause_ = std::move(cause);
-    ++stumbles_;
-    changed_.notify_all();
-  }
-
-  /// Returns whether there is one.
-  bool wait_for_result(Instant limit, bool or_stumble = false) {
-    std::unique_lock lock(mutex_);
-    changed_.wait_until(lock, limit, [&] { return result_ || (or_stumble && stumbles_ > 0); });
-    if (or_stumble) stumbles_ = 0;
-    return result_.has_value();
-  }
-
-  /// Only once nobody asks any more.
-  Json take() {
-    if (!result_) fail(ErrorKind::unavailable, "no majority of the coordinators answered in time (etcd: {})", cause_);
-    if (const Error* error = std::get_if<Error>(&*result_)) throw *error;
-    return std::get<Json>(std::move(*result_));
-  }
-
- private:
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  std::optional<std::variant<Json, Error>> result_;
-  std::string cause_ = "timed out";
-  int stumbles_ = 0;
-};
-
 }  // namespace
 
 uint64_t integer_at(const Json& object, const char* name) { return std::stoull(object.value(name, "0")); }
 
-Gateway::Gateway(const EtcdOptions& options) {
+Gateway::Gateway(const EtcdOptions& options) : stop_(options.stop), order_(options.endpoints.size()) {
   require(!options.endpoints.empty(), "no etcd endpoints are given");
+  std::iota(order_.begin(), order_.end(), 0);
   for (const net::Address& address : options.endpoints) {
     members_.emplace_back(net::HttpClientOptions{
         .address = address, .tls = options.credentials ? options.credentials->tls() : std::nullopt});
   }
 }
 
-Json Gateway::read(const char* path, const Json& request, Instant deadline) {
-  Race race;
+Json Gateway::read(const char* path, const Json& request, Instant deadline) { return poll(1, path, request, deadline); }
+
+Json Gateway::read_confirmed(const char* path, const Json& request, Instant deadline) {
+  return poll(std::min<size_t>(2, members_.size()), path, request, deadline);
+}
+
+Json Gateway::poll(size_t needed, const char* path, const Json& request, Instant deadline) {
+  Ballot ballot(needed);
+  const std::stop_callback on_stop(stop_, [&] { ballot.abandon(); });
   const auto ask = [&](const std::stop_token& stop, size_t member) {
-    while (!stop.stop_requested() && Clock::now() < deadline) {
+    do {
       try {
-        Json answer = call(member, path, request, deadline - Clock::now(), stop);
-        if (race.finish(std::move(answer))) preferred_ = member;
-        return;
-      } catch (const Error& error) {
-        if (error.kind() != ErrorKind::unavailable && error.kind() != ErrorKind::denied)
-          return void(race.finish(error));
-        if (!stop.stop_requested()) race.stumble(error.what());
-      } catch (const Json::exception& error) {
-        race.stumble(error.what());
+        const Instant asked = Clock::now();
+        ballot.cast(member, answer_of(member, path, request, deadline, stop));
+        if (ballot.wait(std::min(deadline, Clock::now() + (Clock::now() - asked) + kLagAllowed))) return;
+        ballot.stumble("only one member did");
+        if (is_only_voter(member, deadline, stop)) ballot.accept(member);
+      } catch (const std::exception& error) {
+        if (!stop.stop_requested()) ballot.stumble(error.what());
       }
-      race.wait_for_result(std::min(deadline, Clock::now() + kRetryPause));
-    }
+    } while (!ballot.wait(std::min(deadline, Clock::now() + kRetryPause)) && Clock::now() < deadline);
   };
   if (members_.size() == 1) {
-    ask({}, 0);
-  } else {
-    // A slow member keeps its request. Giving up on it would close the connection, and the next try would have to
-    // start with a handshake.
-    std::vector<std::jthread> askers;
-    for (size_t step = 0, first = preferred_; step < members_.size(); ++step) {
-      askers.emplace_back(ask, (first + step) % members_.size());
-      if (race.wait_for_result(std::min(deadline, Clock::now() + kHedgeAfter), /*or_stumble=*/true)) break;
-    }
-    race.wait_for_result(deadline);
-    for (std::jthread& asker : askers) asker.request_stop();
+    ask(stop_, 0);
+    return ballot.take();
   }
-  return race.take();
+  // A slow member keeps its request. Giving up on it would close the connection, and the next try would have to start
+  // with a handshake.
+  std::vector<std::jthread> askers;
+  for (const size_t member : order()) {
+    askers.emplace_back(ask, member);
+    if (askers.size() < needed) continue;
+    if (ballot.wait(std::min(deadline, Clock::now() + kHedgeAfter), /*or_stumble=*/true)) break;
+  }
+  ballot.wait(deadline);
+  for (std::jthread& asker : askers) asker.request_stop();
+  askers.clear();
+  prefer(ballot.winners());
+  return ballot.take();
+}
+
+std::variant<Json, Error> Gateway::answer_of(size_t member, const char* path, const Json& request, Instant deadline,
+                                             const std::stop_token& stop) {
+  try {
+    return call(member, path, request, deadline - Clock::now(), stop);
+  } catch (const Error& error) {
+    if (error.kind() == ErrorKind::unavailable || error.kind() == ErrorKind::denied) throw;
+    return error;
+  }
+}
+
+bool Gateway::is_only_voter(size_t member, Instant deadline, const std::stop_token& stop) {
+  const Json list = call(member, "/v3/cluster/member/list", Json::object(), deadline - Clock::now(), stop);
+  return std::ranges::count_if(list.at("members"), [](const Json& one) { return !one.value("isLearner", false); }) == 1;
+}
+
+std::vector<size_t> Gateway::order() {
+  const std::lock_guard lock(mutex_);
+  return order_;
+}
+
+void Gateway::prefer(const std::vector<size_t>& members) {
+  const std::lock_guard lock(mutex_);
+  std::ranges::stable_partition(order_, [&](size_t member) { return std::ranges::count(members, member) > 0; });
 }
 
 Json Gateway::write(const char* path, const Json& request, Instant deadline) {
@@ -135,13 +129,13 @@ Json Gateway::write(const char* path, const Json& request, Instant deadline) {
 
 std::pair<size_t, std::stop_token> Gateway::member_for_write(Instant deadline) {
   std::unique_lock lock(mutex_);
-  const Member& last = members_[preferred_];
+  const Member& last = members_[order_.front()];
   if (last.failing_since || !last.answered_at || Clock::now() - *last.answered_at > kTrustedFor) {
     lock.unlock();
     read("/v3/kv/range", {{"key", "AA=="}, {"count_only", true}}, deadline);
     lock.lock();
   }
-  return {preferred_.load(), members_[preferred_].writes.get_token()};
+  return {order_.front(), members_[order_.front()].writes.get_token()};
 }
 
 Json Gateway::call(size_t member, const char* path, const Json& request, Duration timeout, std::stop_token stop) {

@@ -1,12 +1,12 @@
 // Carries JSON requests to whichever etcd member answers. Private to this library.
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <stop_token>
+#include <variant>
 
 #include "net/http_client.h"
 #include "state/etcd.h"
@@ -25,6 +25,10 @@ class Gateway {
   /// For requests that are harmless to repeat. Asks further members while none has answered.
   Json read(const char* path, const Json& request, Instant deadline);
 
+  /// The same, but two members must give the same answer, so that no one damaged disk decides it. A member that is the
+  /// only voter, as after a recovery, has nobody to confirm it.
+  Json read_confirmed(const char* path, const Json& request, Instant deadline);
+
   /// Sends the request once, to a member that was in touch with a majority a moment ago.
   Json write(const char* path, const Json& request, Instant deadline);
 
@@ -37,14 +41,22 @@ class Gateway {
     std::stop_source writes;  ///< Ends the wait of the writes that are in progress.
   };
 
+  Json poll(size_t needed, const char* path, const Json& request, Instant deadline);
+  /// Throws if the member doesn't answer.
+  std::variant<Json, Error> answer_of(size_t member, const char* path, const Json& request, Instant deadline,
+                                      const std::stop_token& stop);
+  bool is_only_voter(size_t member, Instant deadline, const std::stop_token& stop);
+  std::vector<size_t> order();
+  void prefer(const std::vector<size_t>& members);
   Json call(size_t member, const char* path, const Json& request, Duration timeout, std::stop_token stop);
   std::pair<size_t, std::stop_token> member_for_write(Instant deadline);
   void note_answer(size_t member, uint64_t raft_term);
   void note_failure(size_t member);
 
+  const std::stop_token stop_;
   std::mutex mutex_;
   std::deque<Member> members_;
-  std::atomic<size_t> preferred_ = 0;
+  std::vector<size_t> order_;  ///< In which to ask. Those that gave the last result come first.
   uint64_t raft_term_ = 0;
 };
 

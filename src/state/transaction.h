@@ -22,6 +22,8 @@ struct Entry {
   Bytes key;
   Bytes value;
   Revision modified = 0;
+
+  bool operator==(const Entry&) const = default;
 };
 
 /// The keys from `begin` up to but not including `end`. An empty `end` means the one key `begin`.

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "base/error.h"
 #include "store/digest.h"
@@ -49,8 +50,12 @@ void ChunkFiles::check_format() const {
   const fs::path path = options_.directory / "FORMAT";
   if (!fs::exists(path)) return write_file_durably(path, kFormat);
   const Bytes format = read_file(path);
-  require(format == kFormat, "{} says '{:.40}', and this program reads only '{}': it may be from a newer Loomsplit",
-          path.string(), format.substr(0, format.find('\n')), kFormat.substr(0, kFormat.find('\n')));
+  if (format == kFormat) return;
+  // Later versions skip 3, 5 and 9, which are one bit from 1. Anything else is damage, and chunks vouch for themselves.
+  if (!std::regex_match(format, std::regex("loomsplit store ([24678]|[1-9][0-9])\n")))
+    return write_file_durably(path, kFormat);
+  fail(ErrorKind::invalid, "{} says '{:.40}', and this program reads only '{}': it may be from a newer Loomsplit",
+       path.string(), format.substr(0, format.find('\n')), kFormat.substr(0, kFormat.find('\n')));
 }
 
 void ChunkFiles::recover(uint32_t shard) {

@@ -21,7 +21,7 @@ class Pass {
  public:
   Pass(NodeSet& nodes, std::stop_token stop) : nodes_(nodes), stop_(std::move(stop)), views_(nodes.refs().size()) {}
 
-  MaintenanceReport run(const LiveChunks& live_chunks) {
+  MaintenanceReport run(const LiveChunks& live_chunks, const std::function<bool()>& may_collect) {
     // The order matters: see `SweepGuard`.
     begin_sweeps();
     live_ = live_chunks();
@@ -29,7 +29,7 @@ class Pass {
     live_.erase(std::unique(live_.begin(), live_.end()), live_.end());
 
     on_each_node([this](size_t node) { list(node); });
-    on_each_node([this](size_t node) { remove_garbage(node); });
+    if (may_collect()) on_each_node([this](size_t node) { remove_garbage(node); });
     survey();
     repair();
     on_each_node([this](size_t node) { remove_strays(node); });
@@ -219,9 +219,10 @@ class Pass {
 
 }  // namespace
 
-MaintenanceReport Maintenance::run(const LiveChunks& live, const std::stop_token& stop) {
+MaintenanceReport Maintenance::run(const LiveChunks& live, const std::stop_token& stop,
+                                   const std::function<bool()>& may_collect) {
   try {
-    return Pass(*client_.nodes_, stop).run(live);
+    return Pass(*client_.nodes_, stop).run(live, may_collect);
   } catch (const Error&) {
     if (stop.stop_requested()) return {};
     throw;

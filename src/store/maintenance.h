@@ -29,7 +29,10 @@ class Maintenance {
   /// One pass: calls `live` once, removes the other chunks whose grace is over, and copies live chunks to the homes
   /// that lack them. It blocks, so give it its own thread, and repeat it every 10 to 30 s. Nodes that don't answer
   /// are skipped. If `live` throws, nothing is removed and the exception passes on. A stopped pass reports nothing.
-  MaintenanceReport run(const LiveChunks& live, const std::stop_token& stop = {});
+  /// `may_collect` is asked after `live`; if it says no, the pass only repairs.
+  MaintenanceReport run(
+      const LiveChunks& live, const std::stop_token& stop = {},
+      const std::function<bool()>& may_collect = [] { return true; });
 
   /// Whether any process has made a pass, wholly after this node started, that left every chunk on all its homes.
   /// `node` is an index into the client's nodes. Throws if it doesn't answer.

@@ -85,13 +85,56 @@ def test_an_intact_disk_keeps_its_member(cluster):
     assert a.member_id() == member
 
 
-@pytest.mark.parametrize("returning", [3, 2])
-def test_a_majority_comes_back_after_all_were_killed(cluster, returning):
+def test_all_come_back_after_all_were_killed(cluster):
     cluster[0].put("last")
     kill(*cluster)
-    start(*cluster[-returning:])
+    start(*cluster)
     assert cluster[-1].has("last")
     assert not any(machine.said("afresh") for machine in cluster)
+
+
+@pytest.mark.parametrize("returning", [0, 1])
+def test_either_of_two_lost_coordinators_gives_the_third_its_majority_back(cluster, returning):
+    a, b, c = cluster
+    a.send(signal.SIGSTOP if returning == 1 else signal.SIGKILL)
+    b.put("without a")
+    b.kill()
+    time.sleep(1)
+    cluster[returning].kill()
+    cluster[returning].start()
+    assert c.has("without a")
+
+
+@pytest.mark.parametrize("stale_by", ["stop", "pause"])
+def test_a_rolled_back_disk_and_a_stale_one_wait_for_the_third(cluster, stale_by):
+    """Nothing on the disks of a and b shows that time has passed."""
+    a, b, c = cluster
+    b.kill() if stale_by == "stop" else b.send(signal.SIGSTOP)
+    a.copy_disk()
+    a.put("confirmed")
+    wait_until_witnessed(a, c)
+    wait_until_witnessed(a, c)
+    c.kill()
+    a.put_old_disk_back()
+    time.sleep(2)
+    b.start() if stale_by == "stop" else b.send(signal.SIGCONT)
+    a.start()
+    eventually(lambda: a.said("a missing one may hold changes") and a.said("loomsplit recover"))
+    time.sleep(2)
+    assert not a.runs_etcd()
+    c.start()
+    assert a.has("confirmed") and b.has("confirmed")
+
+
+def test_recover_ends_the_wait_for_a_coordinator_that_is_gone(cluster):
+    a, b, _ = cluster
+    kill(*cluster)
+    start(a, b)
+    assert_no_etcd_starts(a, b)
+    kill(a, b)
+    assert run_program("recover", "--config", a.folder / "node.toml").returncode == 0
+    start(a, b)
+    assert b.has("first")
 
 
 def test_an_empty_disk_joins_afresh(cluster):
@@ -154,6 +197,25 @@ def test_a_rollback_that_no_witness_can_see_is_repaired_too(cluster):
     a.put_old_disk_back()
     a.start()
     assert a.has("later")
+
+
+def test_a_log_that_lost_its_end_cannot_outvote_a_confirmed_write(cluster):
+    """etcd alone would take a sector of zeros for a torn write."""
+    a, b, c = cluster
+    key = "confirmed" * 200
+    b.kill()
+    a.put(key)
+    a.put("later")
+    for _ in range(2):
+        wait_until_witnessed(a, c)
+    kill(a, c)
+    (log,) = a.data.glob("etcd/data/member/wal/*.wal")
+    with open(log, "r+b") as file:
+        file.seek(file.read(1 << 20).index(b"confirmed"))
+        file.write(bytes(1 << 20))
+    start(*cluster)
+    assert a.has(key) and b.has(key)
+    assert a.said("log has lost or changed entries")
 
 
 def damage_log(machine):

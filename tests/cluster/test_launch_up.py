@@ -209,14 +209,6 @@ def test_a_directory_serves_one_cluster_of_one_size(up, tmp_path):
     assert "can't change" in run_program(*again, "--coordinators", 3).stderr
 
 
-@pytest.mark.parametrize("version", ["3.4.20", "3.5.4"])
-def test_an_etcd_that_can_lose_writes_is_refused(tmp_path, version):
-    (tmp_path / "etcd").write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
-    (tmp_path / "etcd").chmod(0o755)
-    done = run_program("up", "--dir", tmp_path / "data", "--port", 0, env={"PATH": str(tmp_path)})
-    assert done.returncode != 0 and f"etcd {version}, which can lose confirmed writes" in done.stderr
-
-
 def test_what_keeps_it_from_starting_is_named(tmp_path):
     command = ["up", "--workers", 1, "--dir", tmp_path]
     with socket.create_server(("127.0.0.1", 0)) as taken:

@@ -8,11 +8,13 @@ import shutil
 import signal
 import socket
 import ssl
+import time
 from typing import Callable, NamedTuple
 
 import psutil
 
 import loomsplit as ls
+from damage import FILES, HARMS, RECORDS, flip_in_records, harm
 from testbed import run, wait_until
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
@@ -297,6 +299,42 @@ def old_disk(scene):
         run("cp", "--archive", "--sparse=always", scene.old_data, scene.bad_disk.data)
 
     yield from _killed(scene.bad_disk, meanwhile=swap)
+
+
+@fault("majority", 8)
+def old_disk_and_stale_peer(scene):
+    """The two make a majority that knows nothing of the last seconds, and the third starts late."""
+    rolled_back, copy = scene.bad_disk, scene.old_data.with_name("recent")
+    stale, late = scene.rng.sample([each for each in scene.cluster.coordinators if each is not rolled_back], 2)
+    stale.kill()
+    rolled_back.kill()
+    run("cp", "--archive", "--sparse=always", rolled_back.data, copy)
+    rolled_back.start()
+    wait_until(scene.cluster.admin.health, 30)
+    time.sleep(3)
+    late.kill()
+    rolled_back.kill()
+    rolled_back.erase_disk()
+    copy.rename(rolled_back.data)
+    rolled_back.start()
+    stale.start()
+    yield f"{rolled_back.host}, with {stale.host} stale"
+    late.start()
+
+
+@fault("coordinator", 1)
+def damaged_file(scene):
+    scene.bad_disk.kill()
+    done = harm(scene.bad_disk.data, scene.rng.choice(list(FILES)), scene.rng.choice(list(HARMS)), scene.rng)
+    yield f"{scene.bad_disk.host} ({done})"
+    scene.bad_disk.start()
+
+
+@fault("coordinator", 1)
+def damaged_records(scene):
+    """Under a running etcd, which reads its database through the file."""
+    done = flip_in_records(scene.bad_disk.data, scene.rng.choice(RECORDS), scene.rng)
+    yield f"{scene.bad_disk.host} ({done})"
 
 
 @fault("worker", 1)

@@ -1,6 +1,7 @@
 """A cluster whose machines are network namespaces on a bridge, all inside one namespace that reaches nothing else."""
 
 import contextlib
+import json
 import os
 import re
 import shutil
@@ -183,11 +184,11 @@ class Cluster:
         return crashes
 
     def is_whole(self):
-        """Every coordinator answers and is a voting member of etcd, and every worker takes runs."""
+        """Every coordinator answers and votes in etcd with the same records, and every worker takes runs."""
         return (
             all(client.health() for client in self.direct)
             and len(self.ready_workers()) == sum(machine.workers for machine in self.machines)
-            and all(map(_votes, self.coordinators))
+            and _vote_alike(self.coordinators)
         )
 
 
@@ -197,10 +198,16 @@ def _wrong_clock(offset):
     return {"LD_PRELOAD": str(library), "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
 
 
-def _votes(machine):
+def _records(machine, revision=0):
     folder = machine.config.parent
     tls = {"cacert": "ca.pem", "cert": "certificate.pem", "key": "key.pem"}
     flags = [f"--{flag}={folder / name}" for flag, name in tls.items()] + [f"--endpoints=https://{machine.host}:7074"]
     # A member that is still catching up refuses this read.
-    read = subprocess.run(["etcdctl", *flags, "--command-timeout=2s", "get", "any"], capture_output=True)
-    return read.returncode == 0
+    request = ["get", "", "--from-key", f"--rev={revision}", "--write-out=json"]
+    read = subprocess.run(["etcdctl", *flags, "--command-timeout=2s", *request], capture_output=True)
+    return json.loads(read.stdout) if read.returncode == 0 else {}
+
+
+def _vote_alike(machines):
+    first = _records(machines[0])
+    return first and all(_records(each, first["header"]["revision"]).get("kvs") == first["kvs"] for each in machines[1:])

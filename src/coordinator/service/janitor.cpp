@@ -1,5 +1,6 @@
 #include "coordinator/service/janitor.h"
 
+#include <absl/strings/escaping.h>
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
@@ -80,7 +81,8 @@ void Janitor::maintain(const std::stop_token& stop) {
 
 void Janitor::pass(const std::optional<state::Leader>& leader, const std::stop_token& stop) {
   try {
-    store::MaintenanceReport report = store::Maintenance(store_).run([&] { return live_chunks(stop); }, stop);
+    store::MaintenanceReport report =
+        store::Maintenance(store_).run([&] { return live_chunks(stop); }, stop, [this] { return may_collect(); });
     if (!report.lost.empty()) spdlog::error("the store has lost {} chunks that are in use", report.lost.size());
     const std::lock_guard lock(report_mutex_);
     last_report_ = std::move(report);
@@ -105,8 +107,11 @@ std::vector<store::ChunkRef> Janitor::live_chunks(const std::stop_token& stop) {
     *changed[i].first = read(*changed[i].second);
   });
 
-  ChunksByUser by_user = uploaded_chunks();
+  auto [by_user, unreadable] = uploaded_chunks();
+  doubts_.clear();
+  for (const std::string& array : unreadable) doubts_.push_back(fmt::format("the array {} is lost; delete it", array));
   for (const RootDocument& root : roots.documents) {
+    if (known_.at(root.run).root != root) doubts_.push_back(fmt::format("the run {} is lost; delete it", root.run));
     std::ranges::copy(known_.at(root.run).chunks, std::back_inserter(by_user[root.user]));
   }
   call::ReportStorage usage;
@@ -121,7 +126,19 @@ std::vector<store::ChunkRef> Janitor::live_chunks(const std::stop_token& stop) {
   return std::move(roots.chunks);
 }
 
-ChunksByUser Janitor::uploaded_chunks() {
+/// What a root refers to must outlast a doubt about it, since the root may yet be restored.
+bool Janitor::may_collect() {
+  // A damaged key hides its record, and a lone member has no other to contradict it.
+  if (etcd_.options().endpoints.size() == 1 && !records_are_sound_) {
+    const std::vector<Bytes> damaged = etcd_.damaged_keys();
+    records_are_sound_ = damaged.empty();
+    for (const Bytes& key : damaged) doubts_.push_back(fmt::format("the record {} is damaged", absl::CEscape(key)));
+  }
+  if (!doubts_.empty()) spdlog::error("nothing is collected: {} ({} such in all)", doubts_.front(), doubts_.size());
+  return doubts_.empty();
+}
+
+UploadedChunks Janitor::uploaded_chunks() {
   const std::lock_guard lock(roots_mutex_);
   if (!extra_roots_) fail(ErrorKind::unavailable, "the API hasn't said which uploads to keep");
   return extra_roots_();

@@ -44,7 +44,8 @@ class Janitor {
   void maintain(const std::stop_token& stop);
   void pass(const std::optional<state::Leader>& leader, const std::stop_token& stop);
   std::vector<store::ChunkRef> live_chunks(const std::stop_token& stop);
-  ChunksByUser uploaded_chunks();
+  UploadedChunks uploaded_chunks();
+  bool may_collect();
   Known read(RootDocument root);
 
   Router& router_;
@@ -54,6 +55,8 @@ class Janitor {
   std::atomic<uint64_t> etcd_bytes_ = 0;
   /// What each run's detail refers to, so that a pass reads only those that have changed.
   std::map<RunId, Known> known_;
+  std::vector<std::string> doubts_;  ///< Why the last list of live chunks may lack some.
+  bool records_are_sound_ = false;
 
   std::mutex roots_mutex_;
   UsersLiveChunks extra_roots_;

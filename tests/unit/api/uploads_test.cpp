@@ -40,7 +40,7 @@ class UploadsTest : public testing::Test {
   void collect() {
     store::Maintenance(store).run([&] {
       std::vector<store::ChunkRef> live;
-      for (const auto& [user, own] : Uploads(store, etcd, {}).live_chunks())
+      for (const auto& [user, own] : Uploads(store, etcd, {}).live_chunks().by_user)
         live.insert(live.end(), own.begin(), own.end());
       return live;
     });
@@ -72,7 +72,13 @@ TEST_F(UploadsTest, SendingChunksAddsNothingToEtcdAndAnUploadsOwnerIsRemembered)
   add(uploads, "ada", array, "", {});
   collect();
   EXPECT_TRUE(may_name("ada", array));
-  EXPECT_THAT(uploads.live_chunks(), testing::ElementsAre(testing::Key("ada")));
+  EXPECT_THAT(uploads.live_chunks().by_user, testing::ElementsAre(testing::Key("ada")));
+}
+
+TEST_F(UploadsTest, AnArrayWhoseListOfChunksIsLostIsNamed) {
+  const std::string id = add(uploads, "ada", send("ada", "abcd"), "", {}).at("id");
+  store::Maintenance(store).run([] { return std::vector<store::ChunkRef>(); });
+  EXPECT_THAT(Uploads(store, etcd, {}).live_chunks().unreadable, testing::ElementsAre("ada/" + id));
 }
 
 TEST_F(UploadsTest, WhatTheStoreHasJustConfirmedForAUserIsNotAskedAgain) {

@@ -194,9 +194,25 @@ TEST_F(Janitors, KeepNewRunsOutOfACrowdedEtcdUntilItHasRoom) {
   EXPECT_TRUE(eventually(has_room));
 }
 
+TEST_F(Janitors, CollectNothingWhileARootCantBeRead) {
+  store::TestCluster nodes(1, {.lasting_grace = {}});
+  store::Client own_store(nodes.refs, nodes.credentials);
+  const std::filesystem::path chunk = nodes.file(0, own_store.put("of the lost root").chunks.at(0));
+  std::atomic<int> passes = 0;
+  Janitor janitor(router, etcd, own_store, {.maintain_every = 10ms});
+  janitor.set_extra_roots([&] {
+    ++passes;
+    return UploadedChunks{.unreadable = {"ada/lost"}};
+  });
+  ASSERT_TRUE(eventually([&] { return passes > 3; }));
+  EXPECT_TRUE(exists(chunk));
+  janitor.set_extra_roots([] { return UploadedChunks{}; });
+  EXPECT_TRUE(eventually([&] { return !exists(chunk); }));
+}
+
 TEST_F(Janitors, ReportOnTheStoreOnlyForThisTerm) {
   Janitor janitor(router, etcd, store, {.maintain_every = 50ms});
-  const auto no_uploads = [] { return ChunksByUser{}; };
+  const auto no_uploads = [] { return UploadedChunks{}; };
   janitor.set_extra_roots(no_uploads);
   ASSERT_TRUE(eventually([&] { return janitor.last_report().has_value(); }));
 

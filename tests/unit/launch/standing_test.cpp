@@ -22,7 +22,12 @@ Standing member(const std::string& name, uint64_t time) {
 }
 
 Standing running(Standing standing) {
-  standing.running = true;
+  standing.running = standing.has_voted = true;
+  return standing;
+}
+
+Standing informed(Standing standing) {
+  standing.informed = true;
   return standing;
 }
 
@@ -34,6 +39,7 @@ struct World {
 
 Decision::Step step(Standing self, std::vector<Standing> peers, World world = {}) {
   for (const Standing& peer : peers) self.hear(peer);
+  self.informed = is_informed(self, peers, 2 - peers.size(), 3);
   return decide({self, peers, 3, self.name == "a", world.waited, world.keeps_crashing,
                  [&] { return world.majority_works; }})
       .step;
@@ -68,18 +74,42 @@ TEST(Standing, AnEmptyOrOldDiskJoinsAfreshThroughAWorkingMajority) {
   }
 }
 
-TEST(Standing, AMajorityOfIntactDisksResumes) {
+TEST(Standing, IntactDisksResumeOnceAllAnswer) {
   Standing lagging = member("b", 9);
   lagging.marks["a"] = 7;
   EXPECT_EQ(step(member("a", 9), {lagging, member("c", 9)}, {.waited = false}), Decision::resume);
-  EXPECT_EQ(step(member("a", 9), {lagging}), Decision::resume);
+  EXPECT_EQ(step(member("a", 9), {lagging, emptied("c")}), Decision::resume);
   EXPECT_EQ(step(member("a", 9), {}), Decision::wait);
   EXPECT_EQ(step(member("a", 9), {emptied("b")}), Decision::wait);
 }
 
-TEST(Standing, TwoOldDisksGiveTheThirdTimeToSpeak) {
-  EXPECT_EQ(step(member("a", 5), {member("b", 5)}, {.waited = false}), Decision::wait);
+TEST(Standing, TwoDisksThatMayBeOldWaitForTheThirdHoweverLong) {
+  EXPECT_EQ(step(member("a", 5), {member("b", 5)}), Decision::wait);
+  EXPECT_EQ(step(member("a", 5), {running(member("b", 5))}), Decision::wait);
   EXPECT_EQ(step(member("a", 5), {member("b", 5), member("c", 9)}), Decision::wait);
+}
+
+TEST(Standing, OneWitnessSufficesIfItHasMissedNothing) {
+  EXPECT_EQ(step(member("a", 9), {informed(member("b", 9))}), Decision::resume);
+  EXPECT_EQ(step(member("a", 5), {informed(member("b", 9))}), Decision::wait);
+}
+
+TEST(Standing, AWitnessStaysInformedUnlessAMajorityCouldWorkUnheard) {
+  const Standing self = running(member("a", 9));
+  EXPECT_TRUE(is_informed(informed(self), {}, /*silent=*/1, 3));
+  EXPECT_FALSE(is_informed(informed(self), {}, /*silent=*/2, 3));
+  EXPECT_FALSE(is_informed(self, {}, /*silent=*/0, 3));
+  EXPECT_TRUE(is_informed(self, std::vector{running(member("b", 9))}, /*silent=*/1, 3));
+  EXPECT_FALSE(is_informed(self, std::vector{informed(member("b", 9))}, /*silent=*/3, 5));
+}
+
+TEST(Standing, FourOfFiveDisksLeaveNoDoubt) {
+  std::vector peers = {member("b", 9), member("c", 9)};
+  EXPECT_FALSE(is_informed(member("a", 9), peers, 2, 5));
+  peers.push_back(emptied("d"));
+  EXPECT_FALSE(is_informed(member("a", 9), peers, 1, 5));
+  peers.back() = member("d", 9);
+  EXPECT_TRUE(is_informed(member("a", 9), peers, 1, 5));
 }
 
 TEST(Standing, AnOldDiskVouchesForNobody) { EXPECT_EQ(step(member("a", 9), {member("b", 5)}), Decision::wait); }
@@ -109,6 +139,20 @@ TEST(Standing, RefusesANewerOrDamagedRecord) {
   EXPECT_EQ(standing_from_json(to_json(member("a", 9))).marks, member("a", 9).marks);
   EXPECT_THROW(standing_from_json(R"({"version": 2})"), Error);
   EXPECT_THROW(standing_from_json("{"), Error);
+}
+
+TEST(Standing, EveryFlippedBitIsDamage) {
+  const std::string whole = to_json(member("a", 9));
+  for (size_t bit = 0; bit < 8 * whole.size(); ++bit) {
+    std::string text = whole;
+    text[bit / 8] = static_cast<char>(text[bit / 8] ^ (1 << bit % 8));
+    try {
+      standing_from_json(text);
+      ADD_FAILURE() << text;
+    } catch (const Error& error) {
+      EXPECT_EQ(error.kind(), ErrorKind::invalid) << text;
+    }
+  }
 }
 
 }  // namespace

@@ -14,6 +14,7 @@
 #include <string>
 #include <vector>
 
+#include "base/file.h"
 #include "state/etcd.h"
 
 namespace loomsplit::state {
@@ -52,6 +53,20 @@ class EtcdServer {
     if (pid == 0) return;
     ::kill(pid, SIGKILL);
     waitpid(pid, nullptr, 0);
+  }
+
+  /// Changes bytes in place, wherever they are in a member's database. It needn't be running.
+  void damage(size_t member, ByteView from, ByteView to) {
+    const std::filesystem::path path = directory_ / fmt::format("m{}/member/snap/db", member);
+    Bytes contents;
+    // etcd writes its database in batches.
+    while ((contents = read_file(path)).find(from) == Bytes::npos) usleep(20'000);
+    usleep(300'000);
+    contents = read_file(path);
+    const Descriptor file = open_file(path, O_WRONLY);
+    for (size_t at = 0; (at = contents.find(from, at)) != Bytes::npos; ++at) {
+      ensure(pwrite(file.get(), to.data(), to.size(), static_cast<off_t>(at)) > 0, "can't damage the database");
+    }
   }
 
   /// Starts a killed member again, with its data.

@@ -1,0 +1,98 @@
+#include "state/audit.h"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <list>
+
+#include "state/checksum.h"
+
+namespace loomsplit::state {
+namespace {
+
+using Entries = std::vector<Entry>;
+
+std::string first_difference(const Entries& own, const Entries& other) {
+  const auto [mine, theirs] = std::ranges::mismatch(own, other);
+  if (mine == own.end()) return absl::CEscape(theirs->key);
+  return absl::CEscape(theirs == other.end() ? mine->key : std::min(mine->key, theirs->key));
+}
+
+class Audit {
+ public:
+  explicit Audit(const EtcdOptions& options)
+      : majority_(options.endpoints.size() / 2 + 1), own_(only(options, options.endpoints.front())) {
+    for (size_t i = 1; i < options.endpoints.size(); ++i) others_.emplace_back(only(options, options.endpoints[i]));
+  }
+
+  Finding run() {
+    for (KeyRange rest = KeyRange::with_prefix("");;) {
+      Page page;
+      try {
+        page = own_.page(rest);
+      } catch (const Error& error) {
+        const bool others_work = others_copies(rest, 0, nullptr).size() >= majority_;
+        return {others_work ? Finding::silent : Finding::unknown, error.what()};
+      }
+      if (Finding finding = judge(rest, page); finding.kind != Finding::sound || !page.rest) return finding;
+      rest = *page.rest;
+    }
+  }
+
+ private:
+  static EtcdOptions only(EtcdOptions options, const net::Address& member) {
+    options.endpoints = {member};
+    return options;
+  }
+
+  /// Stops asking once a majority is known to have `expected`. A member that is silent isn't asked again.
+  std::vector<Entries> others_copies(const KeyRange& keys, Revision revision, const Entries* expected) {
+    std::vector<Entries> copies;
+    for (auto member = others_.begin(); member != others_.end();) {
+      if (expected && static_cast<size_t>(std::ranges::count(copies, *expected)) + 1 >= majority_) break;
+      try {
+        copies.push_back(member->page(keys, revision).entries);
+      } catch (const Error& error) {
+        if (error.kind() == ErrorKind::unavailable) {
+          member = others_.erase(member);
+          continue;
+        }
+        copies.emplace_back();  // It lacks that revision.
+      }
+      ++member;
+    }
+    return copies;
+  }
+
+  Finding judge(const KeyRange& keys, const Page& page) {
+    const Entries& own = page.entries;
+    const auto damaged =
+        std::ranges::find_if(own, [](const Entry& one) { return !without_checksum(one.key, one.value); });
+    const bool intact = damaged == own.end();
+    const std::vector<Entries> copies = others_copies(keys, page.revision, intact ? &own : nullptr);
+    const auto holders = [&](const Entries& copy) { return static_cast<size_t>(std::ranges::count(copies, copy)); };
+    if (!intact) {
+      return {holders(own) < copies.size() ? Finding::wrong : Finding::disputed,
+              fmt::format("the record {} is damaged", absl::CEscape(damaged->key))};
+    }
+    if (holders(own) + 1 >= majority_) return {};
+    Finding finding{Finding::unknown, "too few of the others answer"};
+    for (const Entries& copy : copies) {
+      if (copy == own) continue;
+      finding = {holders(copy) >= majority_ ? Finding::wrong : Finding::disputed,
+                 fmt::format("the record {} differs between the coordinators", first_difference(own, copy))};
+      if (finding.kind == Finding::wrong) break;
+    }
+    return finding;
+  }
+
+  const size_t majority_;
+  Etcd own_;
+  std::list<Etcd> others_;
+};
+
+}  // namespace
+
+Finding audit(const EtcdOptions& options) { return Audit(options).run(); }
+
+}  // namespace loomsplit::state

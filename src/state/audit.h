@@ -1,0 +1,25 @@
+// Compares one etcd member's copy of the records with the others'. etcd's own check stops the whole cluster when it
+// finds a difference, and doesn't say whose copy is wrong.
+#pragma once
+
+#include "state/etcd.h"
+
+namespace loomsplit::state {
+
+struct Finding {
+  enum Kind : uint8_t {
+    sound,     ///< A majority has the same records.
+    unknown,   ///< Too few answer to tell.
+    silent,    ///< It doesn't answer, though a majority does.
+    disputed,  ///< Copies differ, or all are damaged, and nothing shows which is right.
+    wrong,     ///< A majority has other records, or a checksum fails that doesn't elsewhere.
+  };
+  Kind kind = sound;
+  std::string detail;
+};
+
+/// Audits the first of the endpoints, which must be all members. It reads every record, while writes go on. A
+/// compaction at the wrong moment can make a copy look `wrong` once.
+Finding audit(const EtcdOptions& options);
+
+}  // namespace loomsplit::state

@@ -1,0 +1,89 @@
+"""Other releases of etcd. `LOOMSPLIT_NEXT_ETCD` names a real one of the series after that on `PATH`."""
+
+import os
+import re
+import shutil
+import subprocess
+
+import pytest
+from launch_support import eventually, machines, run_program
+from operating_support import site_in_use
+
+ETCD = shutil.which("etcd")
+
+
+def series(step):
+    said = subprocess.run([ETCD, "--version"], capture_output=True, text=True).stdout
+    return f"3.{int(re.search(r'Version: 3[.]([0-9]+)', said)[1]) + step}"
+
+
+@pytest.fixture
+def install(tmp_path, monkeypatch):
+    """Puts a program in etcd's place. With a version, it poses as that."""
+    folder = tmp_path / "bin"
+    folder.mkdir()
+    monkeypatch.setenv("PATH", f"{folder}:{os.environ['PATH']}")
+
+    def install(program=ETCD, version=None):
+        pose = f'[ "$1" = --version ] && echo "etcd Version: {version}" && exit' if version else ""
+        (folder / "next").write_text(f'#!/bin/sh\n{pose}\nexec {program} "$@"\n')
+        (folder / "next").chmod(0o755)
+        (folder / "next").rename(folder / "etcd")
+
+    return install
+
+
+@pytest.mark.parametrize(
+    "version, cause",
+    [("3.4.20", "can lose confirmed writes"), ("3.5.4", "can lose confirmed writes"), ("3.8.0", "is newer than")],
+)
+def test_an_unsupported_release_is_refused_by_name(tmp_path, install, version, cause):
+    install(version=version)
+    done = run_program("up", "--dir", tmp_path / "data", "--port", 0)
+    assert done.returncode != 0 and f"etcd {version}, which {cause}" in done.stderr
+
+
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_no_start_converts_the_data_unasked(tmp_path, install, coordinators):
+    install()
+    with machines(tmp_path / "cluster", coordinators) as group:
+        for machine in group:
+            machine.start()
+        first, node = group[0], ["node", "--config", group[0].folder / "node.toml"]
+        first.put("kept")
+
+        install(version=f"{series(+1)}.30")
+        next(child for child in first.children() if child.name() == "etcd").kill()
+        eventually(lambda: first.said(f"has become etcd {series(+1)}.30"))
+        first.kill()
+        refusal = run_program(*node).stderr
+        assert "would convert" in refusal and not run_program("recover", *node[1:]).stdout
+        install()
+        first.start()
+        assert first.has("kept")
+        first.kill()
+
+        install(version=f"{series(+1)}.30")
+        assert run_program(*re.search("`loomsplit (.*)`", refusal)[1].split()).returncode == 0
+        first.start()
+        assert first.has("kept")
+        first.kill()
+        install()
+        assert f"install {series(+1)} again" in run_program(*node).stderr
+
+
+@pytest.mark.skipif("LOOMSPLIT_NEXT_ETCD" not in os.environ, reason="it needs a second release of etcd")
+@pytest.mark.parametrize("coordinators", [1, 3])
+def test_a_cluster_moves_to_the_next_series_one_machine_at_a_time(tmp_path, install, coordinators):
+    with site_in_use(tmp_path / "cluster", coordinators, storage=0) as site:
+        install(os.environ["LOOMSPLIT_NEXT_ETCD"])
+        for machine in site.coordinators:
+            machine.stop()
+            assert run_program("upgrade-etcd", "--config", machine.folder / "node.toml").returncode == 0
+            machine.start()
+            site.await_repair()
+            site.assert_nothing_is_lost()
+        site.stop()
+        site.start()
+        site.assert_nothing_is_lost()
+        assert not any(machine.said("afresh") for machine in site.coordinators)

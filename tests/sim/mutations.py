@@ -15,6 +15,8 @@ CONTROL = "runtime/control_loop.cpp"
 DATAFLOW = "runtime/frame_dataflow.cpp"
 LEADER = "runtime/leader.cpp"
 LIFECYCLE = "runtime/frame_lifecycle.cpp"
+EXPAND = "partition/expand/"
+RULES = "graph/layout_rules.cpp"
 SCHEDULER = "coordinator/scheduler/"
 
 MUTANTS = [
@@ -119,4 +121,16 @@ MUTANTS = [
            cluster=True),
     Mutant("speed_over_a_moment", LEADER, {"std::exchange(newer_, {now, progress})": "newer_ = {now, progress}"},
            cluster=True),
+    # Whole arrays.
+    Mutant("cut_inside_a_leaf", "partition/layout/cuts.cpp", {"cut -= cut % factor.granule;": "{}"}, arrays=True),
+    Mutant("piece_of_one_column", RULES, {"factors.factors[rank - 1].least = 2;": ""}, arrays=True),
+    Mutant("summed_column_becomes_row", RULES, {"rounds && kept < axis": "false"}, arrays=True),
+    Mutant("halo_from_wrong_place", EXPAND + "pieces.cpp", {"part.within(sent)": "Box::whole(part.size)"}, arrays=True),
+    Mutant("check_only_one_piece", EXPAND + "operations.cpp", {"cells.first(cells.size() - 1)": "cells.first(0)"},
+           arrays=True),
+    Mutant("pieces_saved_at_origin", EXPAND + "expand.cpp", {
+        "ports[port].cell.box}": "Box::whole(ports[port].cell.box.size)}"}, arrays=True),
+    Mutant("trust_known_indices", "partition/layout/pattern.cpp", {
+        "if (!all_below(indices, targets)) return nullptr;": ""}, arrays=True),
+    Mutant("reuse_other_rows", EXPAND + "known_indices.cpp", {"{purpose, runs}": "{purpose, {}}"}, arrays=True),
 ]

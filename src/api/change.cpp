@@ -20,8 +20,8 @@ std::optional<Lease> lease_in(const Call& call, std::string_view name) {
 }
 
 void expect_still_wanted(const Call& call) {
+  call.services.users.authenticate(call.request.headers);  // This may wait for a majority, so it comes first.
   if (call.request.abandoned()) fail(ErrorKind::unavailable, "the client has left");
-  call.services.users.authenticate(call.request.headers);
 }
 
 }  // namespace

@@ -89,6 +89,12 @@ coordinator::Write Uploads::removal(const std::string& user, const std::string& 
   return {.values = {{key_of(user, id), std::nullopt}}};
 }
 
+coordinator::Write Uploads::removal_if_expired(const std::string& user, const std::string& id) {
+  const auto old = etcd_.get(key_of(user, id));
+  if (!old || !has_expired(decode_record(old->value), coordinator::recorded_age(etcd_))) return {};
+  return {.expected = {{old->key, old->value}}, .values = {{old->key, std::nullopt}}};
+}
+
 Json Uploads::find(const std::string& user, const std::string& id) {
   if (const auto entry = id.size() == kIdDigits ? etcd_.get(key_of(user, id)) : std::nullopt) {
     Json record = decode_record(entry->value);

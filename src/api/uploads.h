@@ -29,6 +29,7 @@ class Uploads {
                               std::optional<double> keep_seconds);
   /// It does nothing if there is no such array.
   static coordinator::Write removal(const std::string& user, const std::string& id);
+  coordinator::Write removal_if_expired(const std::string& user, const std::string& id);
 
   // These two throw `not_found`.
   Json describe(const std::string& user, const std::string& id);

@@ -121,9 +121,10 @@ void Users::add(const coordinator::Change& change, const Caller& user, const std
     if (old && token_hash_in(*old) == hash && identity_in(*old).caller.admin == user.admin) return write;
     if (old && !replace) fail(ErrorKind::refused, "there is a user `{}` already", name);
     require(!token_holder || identity_in(*token_holder).caller.user == name, "that token is another user's");
-    if (was_removed && !replace) {
+    if (was_removed) {
       complete_revocation(name);  // The removal's coordinator may not have got that far.
       write.newcomer = name;
+      write.values[removal_key(name)] = std::nullopt;
     }
     if (!replace && has_data()) {
       fail(ErrorKind::refused,
@@ -133,7 +134,6 @@ void Users::add(const coordinator::Change& change, const Caller& user, const std
     }
     const std::string account = old ? identity_in(*old).account : new_account(name);
     if (old) write.values[token_key(token_hash_in(*old))] = std::nullopt;
-    if (was_removed) write.values[removal_key(name)] = std::nullopt;
     write.values[user_key(name)] = write.values[token_key(hash)] =
         encode_record({{"name", name}, {"admin", user.admin}, {"token_hash", hash}, {"account", account}});
     return write;

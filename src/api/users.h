@@ -36,7 +36,7 @@ class Users {
 
   /// Unless `replace`, it throws `refused` if the user has another token, or if the name is free but
   /// `has_data`: runs and uploads belong to a name, and a newcomer may happen to have that of a user who has left.
-  /// A newcomer starts without that user's limits and usage.
+  /// Either way, a newcomer starts without that user's limits and usage.
   void add(const coordinator::Change& change, const coordinator::Caller& user, const std::string& token_hash,
            bool replace, const std::function<bool()>& has_data);
   /// Revokes the token, if there is one. The user's runs and data stay until they expire.

@@ -115,6 +115,10 @@ def test_a_newcomer_gets_no_limits_or_labels_of_a_removed_user(secure, job):
     newcomer = ls.connect(**{**secure.admin, "token": admin.add_user("favoured")})
     assert newcomer.limits("favoured") == defaults
     assert newcomer.upload(job.x).name == ""
+    admin.set_limits("favoured", share=9)
+    admin.remove_user("favoured")
+    admin.add_user("favoured", replace=True)
+    assert admin.limits("favoured")["share"] == defaults["share"]
 
 
 def claim_of(x):

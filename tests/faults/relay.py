@@ -1,5 +1,6 @@
 """Stands for a cut between a client and a coordinator, which hides the hang-up and delivers a request late."""
 
+import contextlib
 import http.client
 import http.server
 import ssl
@@ -61,7 +62,8 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         self.send_response_only(status)
         for name, value in [*headers, ("Connection", "close")]:
             self.send_header(name, value)
-        self.end_headers()
-        self.wfile.write(body)
+        with contextlib.suppress(ConnectionError):  # The client may have moved on.
+            self.end_headers()
+            self.wfile.write(body)
 
     do_GET = do_POST = do_PUT = do_DELETE = relay

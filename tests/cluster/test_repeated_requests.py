@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 import requests
+from launch_support import eventually
 from relay import Relay
 
 import loomsplit as ls
@@ -94,11 +95,11 @@ def two_limits(client, job, name):
 
 
 def drain_and_undrain(client, job, name):
-    worker = client.workers()[0]["id"]
+    worker = eventually(client.workers)[0]["id"]
     return (
         lambda: client.drain(worker),
         lambda: client.drain(worker, False),
-        lambda: client.workers()[0]["state"] in ("idle", "busy"),
+        lambda: {each["id"]: each["state"] for each in client.workers()}[worker] in ("idle", "busy"),
     )
 
 

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 import requests
 from browser_support import open_browser
+from relay import Relay
 from selenium.webdriver import ActionChains
 
 import loomsplit as ls
@@ -87,6 +88,22 @@ def test_a_run_is_followed_through_a_restart_cancelled_and_resumed(browser, own_
     browser.find("button.resume").click()
     browser.find(".heading .badge", "running")
     assert browser.errors() == []
+
+
+def test_a_click_that_arrives_late_undoes_no_later_one(browser, cluster):
+    run = submit_lopsided(cluster)
+    run.cancel()
+    with Relay(cluster.url) as relay:
+        browser.get(relay.url)
+        browser.find(".runs a", f"Run {run.id}").click()
+        browser.find(".heading .badge", "cancelled")
+        relay.hold_next()
+        browser.find("button.resume").click()
+        browser.find(".refusal", "answer")
+        browser.find("button.resume").click()
+        browser.find(".heading .badge", "running")
+        assert relay.release() == [412]
+    run.cancel()
 
 
 def test_an_ended_run_keeps_its_plots_and_partition(browser, cluster):

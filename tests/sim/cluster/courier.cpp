@@ -14,8 +14,10 @@ void Courier::read(Request request, Term::Respond respond) {
   std::ranges::copy_if(stage_.terms, std::back_inserter(terms), &Term::alive);
   if (terms.empty()) return respond(std::nullopt);
   prepare_(request);
-  stage_.random.among(terms)->call(std::move(request), [this, respond](std::optional<Reply> reply) {
-    respond(stage_.random.chance(0.05) ? std::nullopt : std::move(reply));
+  // A drill counts on its run starting at once.
+  const bool may_be_lost = stage_.requests_stray || !request.ticket || request.ticket->lease;
+  stage_.random.among(terms)->call(std::move(request), [=, this](std::optional<Reply> reply) {
+    respond(may_be_lost && stage_.random.chance(0.05) ? std::nullopt : std::move(reply));
   });
 }
 

@@ -10,6 +10,7 @@ foreach(folder ${folders})
   add_test(NAME ${folder} COMMAND ${folder}_test)
 endforeach()
 
+target_link_libraries(partition_test PRIVATE loomsplit_reference)
 target_link_libraries(worker_test PRIVATE loomsplit_partition)
 
 add_subdirectory(sim)

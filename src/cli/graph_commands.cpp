@@ -1,4 +1,6 @@
 // `explain` and `show`, which need no cluster.
+#include <fmt/format.h>
+
 #include "cli/run_files.h"
 #include "graph/prune.h"
 #include "graph/text.h"
@@ -13,6 +15,7 @@ struct Arguments {
   std::optional<uint32_t> workers;
   uint32_t machines = 1;
   std::string transport = "auto";
+  std::string after;
   bool dot = false;
   bool json = false;
   bool pruned = false;
@@ -63,6 +66,15 @@ Json to_json(const partition::Explanation& explanation) {
           {"loops", std::move(loops)}};
 }
 
+void print_after(const std::string& wanted, const Graph& source, const partition::Target& target) {
+  std::vector<std::string> passes;
+  partition::partition(source, target, {}, [&](std::string_view pass, const Graph& graph) {
+    if (passes.emplace_back(pass) == wanted) fmt::print("{}", to_string(graph));
+  });
+  require(std::ranges::count(passes, wanted) > 0, "there is no pass '{}'; they are {}", wanted,
+          fmt::join(passes, ", "));
+}
+
 void explain(const Arguments& arguments) {
   Graph graph = prune(read_graph_file(arguments.graph).graph);
   const uint32_t workers = arguments.workers.value_or(partition::default_workers(graph));
@@ -72,6 +84,7 @@ void explain(const Arguments& arguments) {
   for (uint32_t rank = 0; rank < workers; ++rank) target.machines[rank] = rank * arguments.machines / workers;
   if (arguments.transport == "tcp") target.within_machine = partition::kLoopbackTcp;
 
+  if (!arguments.after.empty()) return print_after(arguments.after, graph, target);
   const plan::Plan plan = partition::partition(graph, target);
   fmt::print("{}", arguments.json  ? api::to_text(to_json(partition::explain(plan))) + "\n"
                    : arguments.dot ? partition::explain_graphviz(plan)
@@ -100,7 +113,10 @@ void add_graph_commands(CLI::App& app) {
   command->add_option("--transport", arguments->transport, "Between workers of one machine")
       ->check(CLI::IsMember({"auto", "tcp"}));
   CLI::Option* dot = command->add_flag("--dot", arguments->dot, "Print a drawing for Graphviz");
-  command->add_flag("--json", arguments->json, "Print JSON, for scripts")->excludes(dot);
+  CLI::Option* json = command->add_flag("--json", arguments->json, "Print JSON, for scripts")->excludes(dot);
+  command->add_option("--after", arguments->after, "Print the graph as this pass of the compiler leaves it")
+      ->type_name("PASS")
+      ->excludes(dot, json);
 
   add("show", "Print a graph as text", show)->add_flag("--pruned", arguments->pruned, "Leave out what never runs");
 }

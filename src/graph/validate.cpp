@@ -148,15 +148,9 @@ class Validator {
 
   void check_kernel(NodeId id) {
     const Node& node = graph_[id];
-    types_.clear();
-    for (const NodeId operand : node.operands) types_.push_back(&graph_[operand].type);
-    try {
-      require(infer_type(node.op, types_, node.attrs) == node.type, "its operands give another type");
-    } catch (const Error& error) {
-      fail(error.kind(), "{}: {}", describe(graph_, id), error.what());
-    }
-    require(types_.empty() || !band_of(node.op, node.attrs, types_[0]->shape.size()), "node {} has too many attributes",
-            id);
+    validate_operation(graph_, id);
+    require(node.operands.empty() || !band_of(node.op, node.attrs, graph_[node.operands[0]].type.shape.size()),
+            "node {} has too many attributes", id);
     if (node.op == Op::check) entry_of(node, graph_.strings);
   }
 
@@ -217,7 +211,6 @@ class Validator {
   std::vector<bool> visible_;
   std::vector<bool> entered_;
   std::vector<bool> constant_used_;
-  std::vector<const Type*> types_;
 };
 
 std::string list_inputs(const Graph& graph) {
@@ -244,6 +237,21 @@ void check_inputs(const Graph& graph, const std::map<std::string, Type>& supplie
     require(found != supplied.end(), "the input '{}' ({}) is missing", name, to_string(graph[node].type));
     require(found->second == graph[node].type, "the input '{}' must be {}, but is {}", name,
             to_string(graph[node].type), to_string(found->second));
+  }
+}
+
+Type infer_type(const Graph& graph, Op op, std::span<const NodeId> operands, const Attrs& attrs) {
+  absl::InlinedVector<const Type*, 4> types;
+  for (const NodeId operand : operands) types.push_back(&graph[operand].type);
+  return infer_type(op, types, attrs);
+}
+
+void validate_operation(const Graph& graph, NodeId id) {
+  const Node& node = graph[id];
+  try {
+    require(infer_type(graph, node.op, node.operands, node.attrs) == node.type, "its operands give another type");
+  } catch (const Error& error) {
+    fail(error.kind(), "{}: {}", describe(graph, id), error.what());
   }
 }
 

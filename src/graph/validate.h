@@ -16,6 +16,11 @@ void validate(const Graph& graph);
 /// Checks that exactly the graph's inputs are supplied, with its dtypes and shapes.
 void check_inputs(const Graph& graph, const std::map<std::string, Type>& supplied);
 
+/// The shape rule of an operation on values of the graph.
+Type infer_type(const Graph& graph, Op op, std::span<const NodeId> operands, const Attrs& attrs);
+/// A node that has a kernel has the type which its operands give.
+void validate_operation(const Graph& graph, NodeId id);
+
 // Single rules, which the builder applies as it goes.
 void validate_node_count(size_t count);
 void validate_depth(size_t depth);

@@ -13,6 +13,7 @@
 #include "partition/lower/routes.h"
 #include "partition/lower/tasks.h"
 #include "partition/place/placement.h"
+#include "partition/simplify/canonicalize.h"
 #include "partition/simplify/invariants.h"
 #include "partition/simplify/loads.h"
 #include "partition/simplify/outputs.h"
@@ -25,28 +26,6 @@
 
 namespace loomsplit::partition {
 namespace {
-
-/// The passes add nodes, and moving all of them to a larger buffer would cost as much as several passes.
-Graph copy_with_room(const Graph& source) {
-  Graph graph;
-  graph.nodes.reserve(source.nodes.size() + source.nodes.size() / 4);
-  graph = source;
-  return graph;
-}
-
-void simplify(Graph& graph) {
-  drop_unchanging_state(graph);
-  hoist_invariants(graph);
-}
-
-void reduce_traffic(Graph& graph, const Target& target) {
-  slice_at_producers(graph);
-  split_sums(graph, target);
-  mirror_halos(graph);
-  narrow_loads(graph);  // A mirror may start from a slice of an input.
-  exchange_among_machines(graph, target);
-  share_loads(graph);
-}
 
 plan::Plan lower(Graph graph, const Target& target) {
   const Participants participants = find_participants(graph);
@@ -68,22 +47,36 @@ uint32_t default_workers(const Graph& graph) {
   return std::min<size_t>(std::max(wanted_workers(graph), workers_for_arrays(graph)), kMaxWorkers);
 }
 
-plan::Plan partition(const Graph& source, const Target& target, const KnownInputs& known) {
+plan::Plan partition(const Graph& source, const Target& target, const KnownInputs& known, const PassWatcher& watcher) {
   const size_t workers = target.machines.size();
   require(workers >= 1 && workers <= kMaxWorkers, "a run uses 1 to {} workers, not {}", kMaxWorkers, workers);
 
   // From graph to graph. Each pass keeps the bits and the failures.
-  Graph graph = copy_with_room(source);
-  simplify(graph);
-  fold_devices(graph, workers);
-  Patterns patterns(graph, known);
-  std::vector<plan::Gather> gathers = expand(graph, lay_out(graph, patterns, target), patterns, target);
-  narrow_loads(graph);
-  const OutputParts outputs(graph, target.most_gathered_bytes);
-  place(graph, workers);
-  reduce_traffic(graph, target);
+  PassRunner passes(source, workers, watcher);
+  passes.run("drop_unchanging_state", drop_unchanging_state);
+  passes.run("canonicalize", canonicalize);
+  passes.run("hoist_invariants", hoist_invariants);
 
-  plan::Plan plan = lower(std::move(graph), target);
+  std::vector<plan::Gather> gathers;
+  OutputParts outputs;
+  passes.run("fold_devices", fold_devices, workers);
+  passes.run("expand", [&](Graph& graph) {
+    Patterns patterns(graph, known);
+    gathers = expand(graph, lay_out(graph, patterns, target), patterns, target);
+  });
+  passes.run("narrow_loads", narrow_loads);
+  passes.run("split_outputs", [&](Graph& graph) { outputs.split(graph, target.most_gathered_bytes); });
+  passes.require_ranks();
+  passes.run("place", place, workers);
+
+  passes.run("slice_at_producers", slice_at_producers);
+  passes.run("split_sums", split_sums, target);
+  passes.run("mirror_halos", mirror_halos);
+  passes.run("narrow_mirrors", narrow_loads);
+  passes.run("exchange_among_machines", exchange_among_machines, target);
+  passes.run("share_loads", share_loads);
+
+  plan::Plan plan = lower(std::move(passes).finish(), target);
   outputs.rejoin(plan);
   plan.gathers = std::move(gathers);
   verify(plan);

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "graph/graph.h"
+#include "partition/common/pass_runner.h"
 #include "partition/known_inputs.h"
 #include "partition/target.h"
 #include "plan/plan.h"
@@ -13,6 +14,7 @@ namespace loomsplit::partition {
 uint32_t default_workers(const Graph& graph);
 
 /// Splits a valid, pruned graph. The same arguments give the same plan.
-plan::Plan partition(const Graph& source, const Target& target, const KnownInputs& known = {});
+plan::Plan partition(const Graph& source, const Target& target, const KnownInputs& known = {},
+                     const PassWatcher& watcher = {});
 
 }  // namespace loomsplit::partition

@@ -35,18 +35,16 @@ void Editor::finish() {
   unlist_unread(graph_);
 }
 
+void Editor::list(const std::vector<NodeId>& nodes, std::vector<NodeId>& into) const {
+  for (const NodeId id : nodes) {
+    if (const auto earlier = before_.find(id); earlier != before_.end()) list(earlier->second, into);
+    if (!replacements_.contains(id)) into.push_back(id);
+  }
+}
+
 void Editor::relist(RegionId region) {
   std::vector<NodeId> nodes;
-  const auto add_all = [&](const auto& lists, auto key) {
-    const auto list = lists.find(key);
-    if (list != lists.end()) nodes.insert(nodes.end(), list->second.begin(), list->second.end());
-  };
-  add_all(first_, region);
-  for (const NodeId id : graph_.regions[region].nodes) {
-    add_all(before_, id);
-    if (!replacements_.contains(id)) nodes.push_back(id);
-  }
-  add_all(last_, region);
+  for (const auto* part : {&first_[region], &graph_.regions[region].nodes, &last_[region]}) list(*part, nodes);
   graph_.regions[region].nodes = std::move(nodes);
 }
 

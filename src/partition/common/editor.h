@@ -27,6 +27,7 @@ class Editor {
 
  private:
   NodeId add(RegionId region, Node node);
+  void list(const std::vector<NodeId>& nodes, std::vector<NodeId>& into) const;
   void relist(RegionId region);
   void apply_replacements();
 

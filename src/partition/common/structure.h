@@ -52,6 +52,7 @@ inline ByteView constant_bytes(const Graph& graph, const Node& constant) {
   return graph.constants[constant.attrs[0]].bytes().substr(load_offset(constant), constant.type.bytes());
 }
 /// A tape holds its own copy of a small constant. Larger ones get a slot, so that blocks share them.
-inline bool is_embedded(const Node& node) { return node.op == Op::constant && node.type.bytes() <= 64; }
+constexpr int64_t kMostEmbeddedBytes = 64;
+inline bool is_embedded(const Node& node) { return node.op == Op::constant && node.type.bytes() <= kMostEmbeddedBytes; }
 
 }  // namespace loomsplit::partition

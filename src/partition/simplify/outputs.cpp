@@ -4,6 +4,7 @@
 #include <span>
 #include <utility>
 
+#include "graph/attributes.h"
 #include "partition/common/editor.h"
 
 namespace loomsplit::partition {
@@ -15,13 +16,14 @@ Operands parts_of(const Graph& graph, NodeId value) {
   while (graph[whole].op == Op::reshape) whole = graph[whole].operands[0];
   const Node& node = graph[whole];
   if (node.op != Op::concatenate) return {value};
-  const auto outer = std::span(node.type.shape).first(node.attrs[0]);
+  const auto outer = std::span(node.type.shape).first(axis_of(node));
   return std::ranges::all_of(outer, [](int64_t extent) { return extent == 1; }) ? node.operands : Operands{value};
 }
 
 }  // namespace
 
-OutputParts::OutputParts(Graph& graph, uint64_t most_gathered_bytes) : originals_(std::exchange(graph.outputs, {})) {
+void OutputParts::split(Graph& graph, uint64_t most_gathered_bytes) {
+  originals_ = std::exchange(graph.outputs, {});
   for (uint32_t output = 0; output < originals_.size(); ++output) {
     const auto& [name, value] = originals_[output];
     const bool large = std::cmp_greater(graph[value].type.bytes(), most_gathered_bytes);

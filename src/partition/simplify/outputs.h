@@ -12,7 +12,7 @@ namespace loomsplit::partition {
 /// The other passes see each part as an output of its own.
 class OutputParts {
  public:
-  OutputParts(Graph& graph, uint64_t most_gathered_bytes);
+  void split(Graph& graph, uint64_t most_gathered_bytes);
 
   /// Gives the plan the original outputs again, with each part as a range of one.
   void rejoin(plan::Plan& plan) const;

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "partition/common/graph_checker.h"
+
+namespace loomsplit::partition {
+
+/// Sees the graph after each pass, before it is checked.
+using PassWatcher = std::function<void(std::string_view pass, const Graph& graph)>;
+
+/// Rewrites a copy of a graph, and checks it after each pass. An internal error names the pass.
+class PassRunner {
+ public:
+  PassRunner(const Graph& source, size_t workers, PassWatcher watcher = {});
+
+  /// Calls `pass(graph, arguments...)`.
+  void run(std::string_view name, const auto& pass, const auto&... arguments) {
+    run_and_check(name, [&] { pass(graph_, arguments...); });
+  }
+  /// The passes from here on must leave every node placed.
+  void require_ranks() { checker_.require_ranks(); }
+
+  Graph finish() && { return std::move(graph_); }
+
+ private:
+  void run_and_check(std::string_view name, const std::function<void()>& pass);
+
+  Graph graph_;
+  GraphChecker checker_;
+  PassWatcher watcher_;
+};
+
+}  // namespace loomsplit::partition

@@ -15,7 +15,13 @@ from .catalog import Problem, WrongAnswer
 from .measure import Measurement
 from .peers import runners
 
-GROUPS = {"main": catalog.MAIN, "held-out": catalog.HELD_OUT, "sharded": catalog.SHARDED, "all": catalog.ALL}
+GROUPS = {
+    "main": catalog.MAIN,
+    "held-out": catalog.HELD_OUT,
+    "sharded": catalog.SHARDED,
+    "solvers": catalog.SOLVERS,
+    "all": catalog.ALL,
+}
 
 
 def positive(text: str) -> int:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Any
 
-from . import held_out, sharded, solves, workloads
+from . import held_out, sharded, solvers, solves, workloads
 from .workloads import Data, Workload, checksum
 
 FULL_DEVICES = 64
@@ -52,8 +52,14 @@ SHARDED = {
     "nested-sharded": replace(MAIN["nested"], build=sharded.nested),
     "matrix-cg": Entry(sharded.matrix_cg, {"n": 32}, {"iterations": 1504}, 609182576.913),
 }
+SOLVERS = {
+    "multigrid": Entry(solvers.multigrid, {"levels": 5}, {"iterations": 13}, 9681950131.53),
+    "admm": Entry(solvers.admm, {"agents": 4, "features": 8, "limit": 20}, {"iterations": 86}, 4.93476998843),
+    "lanczos": Entry(solvers.lanczos, {"n": 16, "limit": 12}, {"iterations": 100}, 489.782979698),
+    "wave": Entry(solvers.wave, {"lines": 4, "width": 16, "end": 5.0}, {"iterations": 1636}, -25379.4127757),
+}
 OTHERS = {"solves": Entry(solves.solves, {"width": 4, "count": 10}, {"iterations": 948}, 165464.325585)}
-ALL = MAIN | HELD_OUT | SHARDED | OTHERS
+ALL = MAIN | HELD_OUT | SHARDED | SOLVERS | OTHERS
 
 
 def default_size(name: str) -> Size:

@@ -105,8 +105,10 @@ std::string describe(const Graph& graph, const Path& path) {
 
 std::string describe_failure(const Graph& graph, NodeId node, const Path& path, std::string_view cause) {
   if (graph.nodes.at(node).op == Op::check) cause = graph.strings[graph[node].attrs[0]];
-  return fmt::format("{} failed{}{}: {}", describe(graph, node), path.empty() ? "" : " in ", describe(graph, path),
-                     cause);
+  // No type is named, since the node may be one piece of the user's operation.
+  const std::string& source = graph.strings[graph[node].source];
+  return fmt::format("{}{}{} failed{}{}: {}", name_of(graph[node].op), source.empty() ? "" : " at ", source,
+                     path.empty() ? "" : " in ", describe(graph, path), cause);
 }
 
 }  // namespace loomsplit

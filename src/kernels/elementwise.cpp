@@ -2,7 +2,7 @@
 #include <bit>
 #include <cstring>
 
-#include "base/error.h"
+#include "kernels/cutoff.h"
 #include "kernels/families.h"
 #include "kernels/scalar.h"
 #include "kernels/walk.h"
@@ -42,7 +42,7 @@ template <class T>
 KernelPtr refusing_negative_exponents(KernelPtr power, int64_t exponents) {
   return kernel_from([power = std::move(power), exponents](void* result, Operands in, void* workspace) {
     for (const T exponent : std::span(static_cast<const T*>(in[1]), exponents)) {
-      if (exponent < 0) fail(ErrorKind::run_failed, "an integer cannot be raised to the negative power {}", exponent);
+      if (exponent < 0) fail_run("an integer cannot be raised to the negative power {}", exponent);
     }
     power->run(result, in, workspace);
   });

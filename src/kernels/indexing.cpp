@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/error.h"
+#include "kernels/cutoff.h"
 #include "kernels/families.h"
 #include "kernels/indices.h"
 #include "kernels/scalar.h"
@@ -97,8 +97,7 @@ struct Window {
       const int64_t extent = is_banded ? band->whole_extent : shape[axis];
       int64_t start = *static_cast<const int64_t*>(starts[axis]);
       if (start < 0 || start > extent - sizes[axis]) {
-        fail(ErrorKind::run_failed, "a slice of size {} at index {} is out of range for an axis of size {}",
-             sizes[axis], start, extent);
+        fail_run("a slice of size {} at index {} is out of range for an axis of size {}", sizes[axis], start, extent);
       }
       if (is_banded) start -= band->first;
       inside &= !is_banded || (start >= 0 && start < shape[axis]);
@@ -162,8 +161,8 @@ KernelPtr make_spmv(const Signature& signature) {
     for (int64_t row = 0; row < rows; ++row) {
       const int64_t first = starts[row], end = starts[row + 1];
       if (first < 0 || end < first || end > entries) {
-        fail(ErrorKind::run_failed, "indptr gives row {} the entries {} to {}, which is out of range for {} entries",
-             row, first, end, entries);
+        fail_run("indptr gives row {} the entries {} to {}, which is out of range for {} entries", row, first, end,
+                 entries);
       }
       T sum = 0;
       for (int64_t i = first; i < end; ++i)

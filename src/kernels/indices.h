@@ -4,12 +4,12 @@
 #include <cstdint>
 #include <span>
 
-#include "base/error.h"
+#include "kernels/cutoff.h"
 
 namespace loomsplit::kernels {
 
 [[noreturn]] inline void out_of_range(int64_t index, int64_t size) {
-  fail(ErrorKind::run_failed, "index {} is out of range for an axis of size {}", index, size);
+  fail_run("index {} is out of range for an axis of size {}", index, size);
 }
 
 inline int64_t checked(int64_t index, int64_t size) {

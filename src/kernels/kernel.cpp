@@ -4,8 +4,8 @@
 #include <cmath>
 #include <limits>
 
-#include "base/error.h"
 #include "base/float_environment.h"
+#include "kernels/cutoff.h"
 #include "kernels/families.h"
 
 namespace loomsplit::kernels {
@@ -14,7 +14,7 @@ namespace {
 KernelPtr make_check(int64_t count) {
   return kernel_from([count](void*, Operands in, void*) {
     const std::span holds(bytes(in[0]), count);
-    if (std::ranges::find(holds, 0) != holds.end()) fail(ErrorKind::run_failed, "a check failed");
+    if (std::ranges::find(holds, 0) != holds.end()) fail_run("a check failed");
   });
 }
 

@@ -29,8 +29,8 @@ class Kernel {
  public:
   virtual ~Kernel() = default;
 
-  /// Allocates nothing. Pointers are aligned to their dtype, and `workspace` to 64 bytes.
-  /// Throws `ErrorKind::run_failed` with the cause alone, such as "index 7 is out of range for an axis of size 5".
+  /// Allocates nothing, so that a `Cutoff` can stop it anywhere. Pointers are aligned to their dtype, and `workspace`
+  /// to 64 bytes. Calls `fail_run` with the cause alone, such as "index 7 is out of range for an axis of size 5".
   virtual void run(void* result, const void* const* operands, void* workspace) const = 0;
 };
 

@@ -10,6 +10,7 @@
 #include "partition/lower/memory.h"
 #include "partition/lower/overlap.h"
 #include "partition/lower/peers.h"
+#include "partition/lower/positions.h"
 #include "partition/lower/routes.h"
 #include "partition/lower/tasks.h"
 #include "partition/place/placement.h"
@@ -37,6 +38,7 @@ plan::Plan lower(Graph graph, const Target& target) {
   plan::Plan plan{.loops = summarize_loops(graph, participants, blocks)};
   plan.graph = std::move(graph);
   for (LoweredWorker& worker : workers) list_peers(plan.workers.emplace_back(std::move(worker.plan)), target);
+  add_positions(plan);
   plan_memory(plan, target);
   return plan;
 }

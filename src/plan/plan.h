@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "graph/attributes.h"
 #include "graph/graph.h"
+#include "plan/order.h"
 #include "tape/tape.h"
 
 namespace loomsplit::plan {
@@ -83,8 +84,12 @@ struct Task {
   /// The tasks of a strand run one at a time, in the order of the frame, step after step. A carry, which takes no
   /// memory, may go before its turn.
   std::optional<uint32_t> strand;
+  /// Of its logged value, branch or loop, or of its first operation that can fail. Other tasks have the last.
+  Position position = kLastPosition;
 
-  void serialize(auto& archive) { archive(kind, scope, target, inputs, outputs, nanoseconds, urgent, strand); }
+  void serialize(auto& archive) {
+    archive(kind, scope, target, inputs, outputs, nanoseconds, urgent, strand, position);
+  }
 };
 
 struct BranchScopes {

@@ -86,8 +86,18 @@ struct LoggedValue {
 struct Logged {
   AttemptId attempt;
   std::vector<LoggedValue> values;
+  /// The worker has now told of all that it logs, or that fails on it, before this moment. It may repeat an old one.
+  plan::Moment frontier;
 
-  void serialize(auto& archive) { archive(attempt, values); }
+  void serialize(auto& archive) { archive(attempt, values, frontier); }
+};
+
+/// The worker carries on, and sends its frontier once that is past the failure.
+struct OperationFailed {
+  AttemptId attempt;
+  runtime::Fault fault;
+
+  void serialize(auto& archive) { archive(attempt, fault); }
 };
 
 struct AttemptFinished {
@@ -101,7 +111,6 @@ struct AttemptFinished {
 };
 
 enum class FailureKind : uint8_t {
-  program,                ///< See `fault`. Another attempt would fail too.
   peer_closed,            ///< See `peer`.
   peer_silent,            ///< See `peer`.
   checkpoint_unreadable,  ///< See `checkpoint`.
@@ -113,14 +122,20 @@ struct AttemptFailed {
   AttemptId attempt;
   FailureKind kind = FailureKind::internal;
   std::string message;
-  runtime::Fault fault;
   plan::Rank peer = 0;
   runtime::CheckpointName checkpoint;
 
-  void serialize(auto& archive) { archive(attempt, kind, message, fault, peer, checkpoint); }
+  void serialize(auto& archive) { archive(attempt, kind, message, peer, checkpoint); }
 };
 
-using ToScheduler =
-    std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished, AttemptFailed>;
+/// The answer to `EndAttempt`, once the attempt computes no more and its memory is free.
+struct AttemptGone {
+  AttemptId attempt;
+
+  void serialize(auto& archive) { archive(attempt); }
+};
+
+using ToScheduler = std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished,
+                                 AttemptFailed, OperationFailed, AttemptGone>;
 
 }  // namespace loomsplit::protocol

@@ -60,9 +60,11 @@ struct StartAttempt {
   bool timeline = false;
   uint32_t seat = 0;  ///< Among the attempt's `seats` workers on this worker's machine.
   uint32_t seats = 1;
+  bool logs = false;  ///< Some worker logs values, so each keeps sending its frontier.
 
   void serialize(auto& archive) {
-    archive(attempt, plan_key, plan, stored_plan, peers, inputs, resumes, checkpoint_every, timeline, seat, seats);
+    archive(attempt, plan_key, plan, stored_plan, peers, inputs, resumes, checkpoint_every, timeline, seat, seats,
+            logs);
   }
 };
 
@@ -81,6 +83,14 @@ struct CheckpointSettled {
   void serialize(auto& archive) { archive(attempt, loop); }
 };
 
-using ToWorker = std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled>;
+/// An operation failed at this moment. The worker sends its frontier once that is past it.
+struct FailureFound {
+  AttemptId attempt;
+  plan::Moment moment;
+
+  void serialize(auto& archive) { archive(attempt, moment); }
+};
+
+using ToWorker = std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled, FailureFound>;
 
 }  // namespace loomsplit::protocol

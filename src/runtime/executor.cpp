@@ -28,13 +28,15 @@ class Executor::Engine {
 
   bool run(Duration budget) {
     advance_frames();
-    for (bool first = true; !context_.ready.empty() && (first || budget > Duration::zero()); first = false) {
-      const ReadyTask ready = context_.ready.pop();
-      if (!ReadyQueue::is_quick(*ready.task)) flush();
+    for (bool first = true; can_run() && (first || budget > Duration::zero()); first = false) {
+      const ReadyTask ready = context_.ready.pop(/*slow_first=*/passed_over_ > kMostPassedOver);
+      const bool quick = ReadyQueue::is_quick(*ready.task);
+      if (!quick) flush();
       if (unflushed_ > plan_->plan.linger) flush_values();
       const bool values_wait = !context_.outbox.empty();
-      ready.frame->run(*ready.step, *ready.task);
       const Duration cost = kTaskOverhead + std::chrono::nanoseconds(ready.task->nanoseconds);
+      passed_over_ = quick && context_.ready.has_slow() ? passed_over_ + cost : Duration::zero();
+      quick ? ready.frame->run(*ready.step, *ready.task) : run_slow(ready, cost);
       budget -= cost;
       if (values_wait) unflushed_ += cost;
       ++tasks_;
@@ -42,7 +44,25 @@ class Executor::Engine {
     }
     flush();
     finished_ = root_->todo == 0;
-    return !context_.ready.empty();
+    return can_run();
+  }
+
+  bool has_long_block() const { return long_block_.has_value(); }
+
+  void compute_long_block() {
+    long_failure_ = long_block_->frame->compute_block(*long_block_->task, context_.start.cutoff);
+  }
+
+  void finish_long_block() {
+    const auto [frame, step, task] = *std::exchange(long_block_, std::nullopt);
+    frame->end_block(*step, *task, long_failure_);
+  }
+
+  plan::Moment frontier() const { return context_.frames.front()->lane_of(0).frontier_within(nullptr).value(); }
+
+  void skip_from(const plan::Moment& failure) {
+    if (!context_.failure || failure < *context_.failure) context_.failure = failure;
+    if (long_block_) limit_work(*long_block_);
   }
 
   void checkpoint_settled(LoopId loop) {
@@ -79,6 +99,31 @@ class Executor::Engine {
 
  private:
   static constexpr std::chrono::nanoseconds kTaskOverhead{30};
+  /// A slow task waits for this much quick work at most, or a loop that never ends could hide its failure.
+  static constexpr std::chrono::microseconds kMostPassedOver{50};
+  /// A block runs under the cutoff if it takes this long, and this much more for each step, which hides the cost.
+  static constexpr std::chrono::microseconds kWatchedBlock{100}, kWatchedStep{2};
+
+  bool can_run() const { return !context_.ready.empty() && !long_block_; }
+
+  void limit_work(const ReadyTask& block) const {
+    context_.start.cutoff->set_limit(block.frame->first_unwanted(*block.step));
+  }
+
+  void run_slow(const ReadyTask& ready, Duration cost) {
+    const auto [frame, step, task] = ready;
+    if (task->kind != plan::TaskKind::compute || context_.start.cutoff == nullptr) return frame->run(*step, *task);
+    const bool is_long = cost >= context_.start.long_block;
+    const auto steps = std::ssize(plan_->plan.tapes[task->target].steps);
+    if (!is_long && cost < kWatchedBlock + steps * kWatchedStep) return frame->run(*step, *task);
+    limit_work(ready);
+    frame->begin_block(*step, *task);
+    if (is_long) {
+      long_block_ = ready;
+    } else {
+      frame->end_block(*step, *task, frame->compute_block(*task, context_.start.cutoff));
+    }
+  }
 
   void advance_frames() {
     while (!context_.awake.empty()) {
@@ -103,7 +148,10 @@ class Executor::Engine {
   std::shared_ptr<const LinkedPlan> plan_;
   Context context_;
   Step* root_ = nullptr;
-  Duration unflushed_{};  ///< The work done since the oldest value in the outbox was made.
+  Duration unflushed_{};    ///< The work done since the oldest value in the outbox was made.
+  Duration passed_over_{};  ///< The quick work done in a row while a slow task was ready.
+  std::optional<ReadyTask> long_block_;
+  std::optional<tape::Failure> long_failure_;
   uint64_t received_ = 0;
   uint64_t tasks_ = 0;
   bool finished_ = false;
@@ -116,6 +164,11 @@ Executor::~Executor() = default;
 
 void Executor::receive(plan::Rank from, ByteView packet) { engine_->receive(from, packet); }
 bool Executor::run(Duration budget) { return engine_->run(budget); }
+bool Executor::has_long_block() const { return engine_->has_long_block(); }
+void Executor::compute_long_block() { engine_->compute_long_block(); }
+void Executor::finish_long_block() { engine_->finish_long_block(); }
+plan::Moment Executor::frontier() const { return engine_->frontier(); }
+void Executor::skip_from(const plan::Moment& failure) { engine_->skip_from(failure); }
 void Executor::checkpoint_settled(LoopId loop) { engine_->checkpoint_settled(loop); }
 bool Executor::finished() const { return engine_->finished(); }
 std::vector<ByteView> Executor::outputs() { return engine_->outputs(); }

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "kernels/cutoff.h"
 #include "plan/plan.h"
 #include "runtime/records.h"
 
@@ -32,6 +33,10 @@ class Host {
 
   /// The value of an `emit` node, with its NaNs as they are.
   virtual void emit(NodeId node, const Path& path, ByteView data) = 0;
+
+  /// An operation failed, earlier in program order than any that is known here. The executor carries on, with zeros
+  /// for its result, so that a still earlier failure can come to light.
+  virtual void failed(const Fault& fault) = 0;
 };
 
 /// Watches blocks run, for timelines and tests.
@@ -53,6 +58,10 @@ struct Start {
   std::vector<Resume> resumes;   ///< At most one for each instance.
   std::optional<Duration> checkpoint_every;
   Observer* observer = nullptr;
+  /// Blocks that take a while run under this, so that any thread can abandon them. The executor sets its limit.
+  kernels::Cutoff* cutoff = nullptr;
+  /// With a cutoff: a block that is estimated to take this long is left to `compute_long_block`.
+  Duration long_block = Duration::max();
 };
 
 /// A plan with its tapes bound to this processor. Immutable, so that attempts can share it.
@@ -70,8 +79,20 @@ class Executor {
   void receive(plan::Rank from, ByteView packet);
 
   /// Runs ready tasks until none is left, or their estimated cost passes `budget` (at least one runs), and sends what
-  /// they made. Returns whether more are ready. Throws `Fault` if an operation fails; the executor is then spent.
+  /// they made. Returns whether more can run. After an exception the executor is spent.
   bool run(Duration budget);
+
+  /// `run` has come to a long block. Until `finish_long_block`, it only passes messages on.
+  bool has_long_block() const;
+  /// For any thread, side by side with other calls.
+  void compute_long_block();
+  /// Once that has returned. Follow it with `run`.
+  void finish_long_block();
+
+  /// All that can fail or log here before this moment has run, and the host has been told. It never goes back.
+  plan::Moment frontier() const;
+  /// The run fails at this moment or earlier, so what comes later needn't be computed.
+  void skip_from(const plan::Moment& failure);
 
   /// On a loop's leader: the last checkpoint is stored or given up, so the next may be marked. Follow it with `run`.
   void checkpoint_settled(LoopId loop);

@@ -95,10 +95,8 @@ void FrameRunner::release_inputs(Step& step, std::span<const plan::Operand> inpu
 }
 
 void FrameRunner::finish_task(Step& step, const plan::Task& task) {
-  if (task.strand) {
-    step.missing[id_of(task)] = Step::kDone;
-    advance_strand(*task.strand);
-  }
+  step.missing[id_of(task)] = Step::kDone;
+  if (task.strand) advance_strand(*task.strand);
   count_done(step);
 }
 
@@ -110,8 +108,8 @@ void FrameRunner::run(Step& step, const plan::Task& task) {
   const auto predicate = [&] { return *buffer_of(step, task.inputs.front())->data != 0; };
   switch (task.kind) {
     case TaskKind::compute:
-      compute(step, task);
-      break;
+      begin_block(step, task);
+      return end_block(step, task, compute_block(task, nullptr));
     case TaskKind::carry:
       pass_on(step, task, *step.next);
       break;
@@ -129,6 +127,7 @@ void FrameRunner::run(Step& step, const plan::Task& task) {
       break;
     }
     case TaskKind::emit: {
+      if (task.position >= first_unwanted(step)) break;
       const Buffer& buffer = *buffer_of(step, task.inputs.front());
       context_.host.emit(task.target, path_of(step), {buffer.data, context_.plan.size_classes[buffer.size_class]});
       break;
@@ -138,6 +137,10 @@ void FrameRunner::run(Step& step, const plan::Task& task) {
       context_.frames[*context_.plan.find(task.target)]->resolve_site(step.ordinal, &step);
       return;
   }
+  end_run(step, task);
+}
+
+void FrameRunner::end_run(Step& step, const plan::Task& task) {
   release_inputs(step, task.inputs);
   control_.task_ran(id_of(task));
   finish_task(step, task);
@@ -160,7 +163,7 @@ void FrameRunner::separate_twins(Step& step, const plan::Task& task) {
   }
 }
 
-void FrameRunner::compute(Step& step, const plan::Task& task) {
+void FrameRunner::begin_block(Step& step, const plan::Task& task) {
   if (task.strand) separate_twins(step, task);
   const auto& overwrites = context_.plan.plan.tapes[task.target].overwrites;
   const auto buffer_for_output = [&](size_t output) {
@@ -175,16 +178,27 @@ void FrameRunner::compute(Step& step, const plan::Task& task) {
   for (size_t output = 0; output < task.outputs.size(); ++output) {
     *buffers++ = (step.slots[task.outputs[output]].buffer = buffer_for_output(output))->data;
   }
+  if (Observer* observer = context_.start.observer) observer->block_started(frame_.id, id_of(task), path_of(step));
+}
 
-  Observer* observer = context_.start.observer;
-  if (observer != nullptr) observer->block_started(frame_.id, id_of(task), path_of(step));
+std::optional<tape::Failure> FrameRunner::compute_block(const plan::Task& task, kernels::Cutoff* cutoff) const {
+  const tape::Program& program = context_.plan.programs[task.target];
+  char* const* buffers = context_.block_buffers.data();
   try {
-    context_.plan.programs[task.target].run(context_.block_buffers.data(), context_.scratch.get());
+    cutoff ? program.run(buffers, context_.scratch.get(), *cutoff) : program.run(buffers, context_.scratch.get());
   } catch (const tape::Failure& failure) {
-    throw Fault{failure.node, path_of(step), failure.cause};
+    return failure;
   }
-  if (observer != nullptr) observer->block_ended();
+  return std::nullopt;
+}
+
+// A block that failed passes its values on like any other, since earlier operations may share a block with their
+// readers.
+void FrameRunner::end_block(Step& step, const plan::Task& task, const std::optional<tape::Failure>& failure) {
+  if (Observer* observer = context_.start.observer) observer->block_ended();
+  if (failure) report_failure(step, *failure);
   publish(step, linked_.publications[id_of(task)]);
+  end_run(step, task);
 }
 
 void FrameRunner::pass_on(Step& step, const plan::Task& task, Step& target) {

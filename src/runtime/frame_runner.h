@@ -1,5 +1,6 @@
 // Runs one lane of one frame on one worker. frame_dataflow.cpp has what happens within a step, and frame_lifecycle.cpp
-// how instances are entered, and steps gated and retired. frame_strands.cpp gives the tasks of strands their turns.
+// how instances are entered, and steps gated and retired. frame_strands.cpp gives the tasks of strands their turns,
+// and frame_order.cpp says where steps stand in program order.
 #pragma once
 
 #include <cstdint>
@@ -34,6 +35,7 @@ struct Context {
   std::vector<FrameRunner*> awake;    ///< Frames that may be able to enter, gate or retire.
   std::vector<FrameRunner*> talking;  ///< Frames that may have control records to send.
   uint64_t steps_reached = 0;
+  std::optional<plan::Moment> failure;  ///< The earliest that is known, here or elsewhere.
 };
 
 class FrameRunner {
@@ -51,6 +53,16 @@ class FrameRunner {
   void admit(Step& parent);
 
   void run(Step& step, const plan::Task& task);
+
+  /// `run` for a `compute` task, in three parts. The second touches only the block's buffers and the scratch.
+  void begin_block(Step& step, const plan::Task& task);
+  std::optional<tape::Failure> compute_block(const plan::Task& task, kernels::Cutoff* cutoff) const;
+  void end_block(Step& step, const plan::Task& task, const std::optional<tape::Failure>& failure);
+
+  /// The position from which nothing in this step matters, since the run fails before it.
+  plan::Position first_unwanted(const Step& step) const;
+  /// If the oldest step here belongs to that step of the parent frame: the first moment that may yet fail or log.
+  std::optional<plan::Moment> frontier_within(const Step* parent) const;
 
   /// Enters, gates and retires as far as it can.
   void advance();
@@ -74,8 +86,8 @@ class FrameRunner {
   void release_inputs(Step& step, std::span<const plan::Operand> inputs);
   void finish_task(Step& step, const plan::Task& task);
   void count_done(Step& step);
+  void end_run(Step& step, const plan::Task& task);
   void separate_twins(Step& step, const plan::Task& task);
-  void compute(Step& step, const plan::Task& task);
   void pass_on(Step& step, const plan::Task& task, Step& target);
   Buffer* copy_for(plan::SlotId slot, ByteView data);
   ByteView view(const Step& step, plan::SlotId slot) const;
@@ -101,6 +113,10 @@ class FrameRunner {
   CheckpointName checkpoint_name(const Step& step) const;
   FrameRunner& parent() const;
   const plan::Task& entry_task() const { return parent().frame_.tasks[linked_.entry]; }
+
+  // In program order.
+  plan::Moment moment_of(const Step& step, plan::Position position) const;
+  void report_failure(const Step& step, const tape::Failure& failure);
 
   Context& context_;
   const LinkedFrame& linked_;

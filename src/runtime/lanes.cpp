@@ -18,6 +18,13 @@ void Lanes::resolve_site(uint64_t parent_ordinal, Step* parent) {
   }
 }
 
+std::optional<plan::Moment> Lanes::frontier_within(const Step& parent) const {
+  for (const FrameRunner& lane : lanes_) {
+    if (auto frontier = lane.frontier_within(&parent)) return frontier;
+  }
+  return std::nullopt;
+}
+
 LoopStats Lanes::stats() const {
   LoopStats total;
   for (const FrameRunner& lane : lanes_) {

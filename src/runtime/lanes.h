@@ -18,6 +18,9 @@ class Lanes {
 
   FrameRunner& lane_of(uint64_t instance) { return lanes_[instance % lanes_.size()]; }
 
+  /// The frontier in the instance that this step of the parent frame holds, if that is under way.
+  std::optional<plan::Moment> frontier_within(const Step& parent) const;
+
   void checkpoint_settled() { saving_ = false; }
   LoopStats stats() const;
 

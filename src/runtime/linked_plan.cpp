@@ -142,6 +142,14 @@ void link_strands(LinkedFrame& linked) {
   }
 }
 
+void link_landmarks(LinkedFrame& linked) {
+  const std::vector<plan::Task>& tasks = linked.plan->tasks;
+  for (TaskId id = 0; id < tasks.size(); ++id) {
+    if (tasks[id].position != plan::kLastPosition) linked.landmarks.push_back(id);
+  }
+  std::ranges::sort(linked.landmarks, {}, [&](TaskId id) { return tasks[id].position; });
+}
+
 }  // namespace
 
 LinkedPlan::LinkedPlan(plan::WorkerPlan worker_plan) : plan(std::move(worker_plan)), frames(plan.frames.size()) {
@@ -174,6 +182,7 @@ LinkedPlan::LinkedPlan(plan::WorkerPlan worker_plan) : plan(std::move(worker_pla
       for (const plan::ArrayRange& output : plan.outputs) ++linked.counters.slots[output.slot].uses;
     }
     link_publications(linked, readers);
+    link_landmarks(linked);
   }
   for (const tape::Tape& tape : plan.tapes) {
     programs.emplace_back(tape);

@@ -51,6 +51,7 @@ struct LinkedFrame {
   std::vector<Publication> publications;  ///< One for each task's outputs, and then those of single slots.
   std::vector<std::vector<plan::TaskId>> strands;
   std::vector<plan::SlotId> kept_for_gate;  ///< Params that the body doesn't read.
+  std::vector<plan::TaskId> landmarks;      ///< The tasks that have a position, in its order.
   Counters counters;
 };
 

@@ -35,9 +35,13 @@ class ReadyQueue {
     }
   }
 
-  ReadyTask pop() {
-    const ReadyTask ready = quick_.empty() ? slow_.top() : quick_.front();
-    if (quick_.empty()) {
+  bool has_slow() const { return !slow_.empty(); }
+
+  /// `slow_first` needs `has_slow`.
+  ReadyTask pop(bool slow_first) {
+    const bool slow = slow_first || quick_.empty();
+    const ReadyTask ready = slow ? slow_.top() : quick_.front();
+    if (slow) {
       slow_.pop();
     } else {
       quick_.pop_front();

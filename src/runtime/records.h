@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "graph/graph.h"
+#include "plan/order.h"
 
 namespace loomsplit::runtime {
 
@@ -19,13 +20,14 @@ struct CheckpointName {
   void serialize(auto& archive) { archive(loop, path, iteration); }
 };
 
-/// An operation that failed the run.
+/// An operation that failed. Only the earliest counts: later ones may have read the zeros that stand for its result.
 struct Fault {
   NodeId node = 0;  ///< In `Plan::graph`.
   Path path;
   std::string cause;
+  plan::Moment moment;
 
-  void serialize(auto& archive) { archive(node, path, cause); }
+  void serialize(auto& archive) { archive(node, path, cause, moment); }
 };
 
 /// One worker's view of one loop in one attempt.

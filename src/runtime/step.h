@@ -34,7 +34,7 @@ struct Counters {
 
   std::vector<SlotState> slots;
   /// For each task: its unfilled inputs, plus one until its scope opens and one until it has its turn in a strand.
-  /// `kDone` once a task of a strand is done.
+  /// `kDone` once it is done.
   std::vector<uint32_t> missing;
   std::vector<ScopeState> scopes;
 };

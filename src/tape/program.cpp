@@ -1,5 +1,7 @@
 #include "tape/program.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace loomsplit::tape {
@@ -10,15 +12,6 @@ Program::Program(const Tape& tape, Engine engine)
   for (const Call& call : tape.calls) kernels_.push_back(kernels::make_kernel(call.signature, engine.isa));
   interpreters_.reserve(tape.formulas.size());
   for (const Formula& formula : tape.formulas) interpreters_.emplace_back(formula, engine.isa);
-}
-
-void Program::run_call(uint32_t call, char* const* pointers, char* workspace) const {
-  try {
-    kernels_[call]->run(pointers[0], reinterpret_cast<const void* const*>(pointers + 1), workspace);
-  } catch (const Error& error) {
-    if (error.kind() != ErrorKind::run_failed) throw;
-    throw Failure{.node = tape_->calls[call].node, .cause = error.what()};
-  }
 }
 
 /// Leaves the pointers as it found them.
@@ -40,7 +33,22 @@ void Program::run_rows(const Step& step, size_t axis, char** pointers, char* wor
   if (last > 0) advance(-last);
 }
 
-void Program::run(char* const* buffers, char* scratch) const {
+inline void Program::run_formula(const Step& step, char** pointers, char* workspace) const {
+  if (step.rows) {
+    run_rows(step, 0, pointers, workspace);
+  } else if (const MachineCode::Function function = code_.function(step.target)) {
+    function(pointers);
+  } else {
+    interpreters_[step.target].run(pointers, nullptr, 1, workspace);
+  }
+}
+
+/// `perform(position, work)` says whether it did the work.
+void Program::run_steps(char* const* buffers, char* scratch, auto perform) const {
+  const auto insist = [&](const auto& work) {
+    if (!perform(kernels::Cutoff::kAlwaysWanted, work)) fail(ErrorKind::unavailable, "the work was abandoned");
+  };
+  std::optional<Failure> failure;
   // Constants are only read.
   char* const own[] = {scratch, const_cast<char*>(reinterpret_cast<const char*>(tape_->constants.data()))};
   auto** pointers = reinterpret_cast<char**>(scratch);
@@ -52,16 +60,35 @@ void Program::run(char* const* buffers, char* scratch) const {
       pointers[k] =
           *(base < Location::kFirstBuffer ? own + base : buffers + (base - Location::kFirstBuffer)) + argument->offset;
     }
-    if (step.kind == Step::Kind::call) {
-      run_call(step.target, pointers, workspace);
-    } else if (step.rows) {
-      run_rows(step, 0, pointers, workspace);
-    } else if (const MachineCode::Function function = code_.function(step.target)) {
-      function(pointers);
-    } else {
-      interpreters_[step.target].run(pointers, nullptr, 1, workspace);
+    if (step.kind != Step::Kind::call) {
+      insist([&] { run_formula(step, pointers, workspace); });
+      continue;
     }
+    const Call& call = tape_->calls[step.target];
+    const auto operands = reinterpret_cast<const void* const*>(pointers + 1);
+    try {
+      if (!failure && perform(call.position, [&] { kernels_[step.target]->run(pointers[0], operands, workspace); })) {
+        continue;
+      }
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::run_failed) throw;
+      failure = {call.node, call.position, error.what()};
+    }
+    insist([&] { std::fill_n(pointers[0], call.signature.result.bytes(), 0); });
   }
+  if (failure) throw Failure(*std::move(failure));
+}
+
+void Program::run(char* const* buffers, char* scratch) const {
+  run_steps(buffers, scratch, [](uint32_t /*position*/, const auto& work) {
+    work();
+    return true;
+  });
+}
+
+void Program::run(char* const* buffers, char* scratch, kernels::Cutoff& cutoff) const {
+  const kernels::Cutoff::Watch watch(cutoff);
+  run_steps(buffers, scratch, [&](uint32_t position, const auto& work) { return watch.run(position, work); });
 }
 
 }  // namespace loomsplit::tape

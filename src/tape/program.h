@@ -4,15 +4,17 @@
 #include <string>
 #include <vector>
 
+#include "kernels/cutoff.h"
 #include "tape/interpreter.h"
 #include "tape/machine_code.h"
 #include "tape/tape.h"
 
 namespace loomsplit::tape {
 
-/// Thrown when an operation fails the run.
+/// The first operation of a tape that failed.
 struct Failure {
   NodeId node = 0;
+  uint32_t position = 0;
   std::string cause;
 };
 
@@ -29,10 +31,15 @@ class Program {
   explicit Program(const Tape& tape, Engine engine = {});
 
   /// `buffers` holds the block's inputs, then its outputs, each aligned to its dtype. `scratch` is aligned to 64.
+  /// Throws `Failure`, but only at the end: the call that failed and all later ones give zeros, and the values before
+  /// them are right.
   void run(char* const* buffers, char* scratch) const;
+  /// Unwanted calls give zeros too. Throws `ErrorKind::unavailable` if all work is abandoned.
+  void run(char* const* buffers, char* scratch, kernels::Cutoff& cutoff) const;
 
  private:
-  void run_call(uint32_t call, char* const* pointers, char* workspace) const;
+  void run_steps(char* const* buffers, char* scratch, auto perform) const;
+  void run_formula(const Step& step, char** pointers, char* workspace) const;
   void run_rows(const Step& step, size_t axis, char** pointers, char* workspace) const;
 
   const Tape* tape_;

@@ -35,8 +35,9 @@ struct Location {
 struct Call {
   NodeId node = 0;
   kernels::Signature signature;
+  uint32_t position = 1;  ///< In the program. A tape's calls are in that order.
 
-  void serialize(auto& archive) { archive(node, signature); }
+  void serialize(auto& archive) { archive(node, signature, position); }
 };
 
 /// A number for each of the axes over which a formula is repeated, outermost first.

@@ -19,6 +19,8 @@ constexpr size_t kLogBatchBytes = 256 << 10;
 constexpr size_t kMaxUnsentBytes = 512 << 10;
 constexpr Duration kReportPeriod = 100ms;
 constexpr Duration kThrottledReportPeriod = 1ms;
+/// Every worker of a run that logs sends its frontier this often, and logged values wait for the last of them.
+constexpr Duration kFrontierPeriod = 250ms;
 
 const AttemptFailed kInternalFailure{.kind = FailureKind::internal};
 const AttemptFailed kStoreFailure{.kind = FailureKind::store};
@@ -34,7 +36,11 @@ std::vector<transport::Peer> peers_of(const protocol::StartAttempt& order, const
 }  // namespace
 
 Attempt::Attempt(const Context& context, const protocol::StartAttempt& order, std::shared_ptr<net::Channel> scheduler)
-    : context_(context), id_(order.attempt), seat_{order.seat, order.seats}, scheduler_(std::move(scheduler)) {
+    : context_(context),
+      id_(order.attempt),
+      seat_{order.seat, order.seats},
+      logs_(order.logs),
+      scheduler_(std::move(scheduler)) {
   session_ = context.mesh.open(
       {id_.run, id_.number}, peers_of(order, context.machine), [this](const transport::PeerFailure& failure) {
         const FailureKind kind = failure.silent ? FailureKind::peer_silent : FailureKind::peer_closed;
@@ -42,16 +48,11 @@ Attempt::Attempt(const Context& context, const protocol::StartAttempt& order, st
       });
 }
 
-Attempt::~Attempt() = default;
-
 template <class Work>
 bool Attempt::guarded(const AttemptFailed& failure, const Work& work) noexcept {
   try {
     work();
     return true;
-  } catch (const runtime::Fault& fault) {
-    guarded(kInternalFailure, std::function<void()>([this] { flush_log(); }));
-    fail_attempt({.kind = FailureKind::program, .message = fault.cause, .fault = fault});
   } catch (const Error& error) {
     fail_attempt({.kind = failure.kind, .message = error.what(), .checkpoint = failure.checkpoint});
   } catch (const std::bad_alloc&) {
@@ -62,8 +63,18 @@ bool Attempt::guarded(const AttemptFailed& failure, const Work& work) noexcept {
   return false;
 }
 
+Attempt::~Attempt() {
+  session_->close();
+  cutoff_.abandon();
+  long_block_.reset();
+  executor_.reset();
+  inputs_ = {};
+  guarded(kInternalFailure, [&] { tell(protocol::AttemptGone{id_}); });
+}
+
 void Attempt::fail_attempt(AttemptFailed failure) noexcept {
   if (over_.exchange(true)) return;
+  cutoff_.abandon();
   failure.attempt = id_;
   try {
     spdlog::info("attempt {} of run {} failed here: {}", id_.number, id_.run, failure.message);
@@ -85,7 +96,8 @@ bool Attempt::load(const protocol::StartAttempt& order) {
     return false;
   }
   const plan::WorkerPlan& plan = runtime::plan_of(*plan_);
-  runtime::Start start{.checkpoint_every = order.checkpoint_every};
+  runtime::Start start{
+      .checkpoint_every = order.checkpoint_every, .cutoff = &cutoff_, .long_block = LongBlock::kShortest};
   guarded(kStoreFailure, [&] { inputs_ = context_.loader.inputs(plan, order.inputs, over_); });
   for (const protocol::ResumePoint& point : order.resumes) {
     if (over_) break;
@@ -102,30 +114,65 @@ bool Attempt::load(const protocol::StartAttempt& order) {
 
 void Attempt::end() {
   over_ = true;
+  cutoff_.abandon();
   session_->close();
 }
 
 protocol::AttemptPulse Attempt::pulse() const {
   const std::lock_guard lock(stats_mutex_);
   // An attempt with tasks ready hasn't stalled, however long it waits for its turn.
-  const bool working = loading_ || ready_ || storing_outputs_ || throttled_ || session_->receiving();
+  const bool working =
+      loading_ || ready_ || long_block_moves_ || storing_outputs_ || throttled_ || session_->receiving();
   return {id_, !over_ && working, stats_, effort_.read(Clock::now())};
 }
 
 void Attempt::start() {
   set_ready(true);
   loading_ = false;
+  started_ = true;
+  if (failure_) executor_->skip_from(*failure_);
   effort_.start(Clock::now());
   session_->start(*this);
 }
 
 void Attempt::run(Duration budget) {
   guarded(kInternalFailure, [&] {
-    if (timeline_) timeline_->wait_ended();
+    if (long_block_ && long_block_->done()) {
+      long_block_.reset();
+      long_block_moves_ = false;
+      if (over_) return;
+      executor_->finish_long_block();
+    }
+    if (timeline_ && !long_block_) timeline_->wait_ended();
     set_ready(executor_->run(budget));
     memory_bytes_ = executor_->peak_memory_bytes();
     if (executor_->finished()) return finish();
-    if (timeline_ && !ready_) timeline_->wait_started();
+    if (!long_block_ && executor_->has_long_block()) begin_long_block();
+    if (timeline_ && !ready_ && !long_block_) timeline_->wait_started();
+    const bool passed_failure = failure_ && frontier_ <= *failure_ && *failure_ < executor_->frontier();
+    if (passed_failure || (logs_ && frontier_due_ == Instant())) send_frontier();
+  });
+}
+
+void Attempt::begin_long_block() {
+  long_block_moves_ = true;
+  long_block_.emplace([this] { guarded(kInternalFailure, [&] { executor_->compute_long_block(); }); },
+                      [this] { context_.wake(); });
+}
+
+void Attempt::failed(const runtime::Fault& fault) {
+  failure_ = fault.moment;
+  tell(protocol::OperationFailed{id_, fault});
+}
+
+void Attempt::failure_found(const plan::Moment& moment) {
+  if (over_) return;
+  if (!failure_ || moment < *failure_) failure_ = moment;
+  guarded(kInternalFailure, [&] {
+    if (finished_) return send_frontier();
+    if (!started_) return;
+    executor_->skip_from(moment);
+    set_ready(true);
   });
 }
 
@@ -135,7 +182,9 @@ void Attempt::checkpoint_settled(LoopId loop) {
 
 Duration Attempt::report() {
   guarded(kInternalFailure, [&] {
-    flush_log();
+    const bool due = logs_ && Clock::now() >= frontier_due_;
+    if (due || !log_.empty() || (finished_ && (logs_ || failure_))) send_frontier();
+    if (long_block_) long_block_moves_ = long_block_->has_moved();
     if (throttled_) throttled_ = scheduler_->queued_bytes() > kMaxUnsentBytes;
     runtime::Stats stats = executor_->stats();
     const std::lock_guard lock(stats_mutex_);
@@ -161,11 +210,18 @@ void Attempt::emit(NodeId node, const Path& path, ByteView data) {
   if (log_bytes_ >= kLogBatchBytes) flush_log();
 }
 
+void Attempt::send_frontier() {
+  frontier_due_ = Clock::now() + kFrontierPeriod;
+  plan::Moment frontier = finished_ ? plan::end_of_run() : executor_->frontier();
+  if (frontier == frontier_ && log_.empty()) return;
+  frontier_ = std::move(frontier);
+  flush_log();
+}
+
 void Attempt::flush_log() {
-  if (log_.empty()) return;
   log_bytes_ = 0;
   const bool behind = scheduler_->queued_bytes() > kMaxUnsentBytes;
-  tell(protocol::Logged{id_, std::exchange(log_, {})});
+  tell(protocol::Logged{id_, std::exchange(log_, {}), frontier_});
   throttled_ = behind;
 }
 
@@ -182,7 +238,8 @@ void Attempt::save_piece(const runtime::CheckpointName& name, const StatePart& p
 }
 
 void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
-  flush_log();
+  if (!log_.empty()) flush_log();
+  frontier_due_ = {};  // The checkpoint counts only once those values are in the log.
   auto saved = checkpoints_.extract(name);
   if (!saved) return tell(protocol::CheckpointPart{id_, name, protocol::SavedPieces()});
   // A slow store mustn't keep an ended attempt's memory either, so the job holds on to the attempt only weakly.
@@ -200,10 +257,10 @@ void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
 }
 
 void Attempt::finish() {
-  storing_outputs_ = true;
+  storing_outputs_ = !failure_;
   finished_ = true;
   report();
-  context_.background.submit([self = shared_from_this()] { self->store_outputs(); });
+  if (!failure_) context_.background.submit([self = shared_from_this()] { self->store_outputs(); });
   session_->finish();
 }
 

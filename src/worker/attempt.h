@@ -12,6 +12,7 @@
 #include "worker/background.h"
 #include "worker/effort_meter.h"
 #include "worker/loader.h"
+#include "worker/long_block.h"
 #include "worker/timeline.h"
 
 namespace loomsplit::worker {
@@ -29,6 +30,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
     store::Client& store;
     Loader& loader;
     Background& background;
+    std::function<void()> wake;  ///< Has the compute thread look at its attempts again.
   };
 
   /// Starts to connect to the peers. It reports only over `scheduler`, so a later scheduler never hears of it.
@@ -39,6 +41,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
 
   /// Blocks. Returns false if it failed, or had to ask for its plan, in which case call it again with the answer.
   bool load(const protocol::StartAttempt& order);
+  /// Whatever it is computing stops at once.
   void end();
   protocol::AttemptPulse pulse() const;
 
@@ -47,7 +50,11 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   void start();
   /// False once it has finished, failed or ended.
   bool running() const { return !over_.load(std::memory_order_relaxed) && !finished_; }
-  bool ready() const { return ready_.load(std::memory_order_relaxed) && !throttled() && running(); }
+  bool ready() const {
+    return (ready_.load(std::memory_order_relaxed) || (long_block_ && long_block_->done())) && !throttled() &&
+           running();
+  }
+  bool in_long_block() const { return long_block_.has_value(); }
   /// It waits for the scheduler to take its logged values, and only `report` notices when that has happened.
   bool throttled() const { return throttled_.load(std::memory_order_relaxed); }
   void run(Duration budget);
@@ -57,6 +64,8 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   bool spans_machines() const { return session_->spans_machines(); }
   EffortMeter& effort() { return effort_; }
   void checkpoint_settled(LoopId loop);
+  /// This one may come while it is still loading, or once it has finished.
+  void failure_found(const plan::Moment& moment);
   /// Publishes its counts and sends its logged values. Returns how soon to call it again.
   Duration report();
 
@@ -71,6 +80,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   void save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) override;
   void checkpoint_reached(const runtime::CheckpointName& name) override;
   void emit(NodeId node, const Path& path, ByteView data) override;
+  void failed(const runtime::Fault& fault) override;
   void receive(transport::Rank from, ByteView packet) noexcept override;
 
   /// Fails the attempt if `work` throws. An `Error` is reported as `failure`.
@@ -81,12 +91,15 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
 
   void set_ready(bool ready) { ready_.store(ready, std::memory_order_relaxed); }
   void flush_log();
+  void send_frontier();
+  void begin_long_block();
   void finish();
   void store_outputs();
 
   const Context context_;
   const protocol::AttemptId id_;
   const transport::Seat seat_;
+  const bool logs_;
   const std::shared_ptr<net::Channel> scheduler_;
 
   std::atomic<bool> over_ = false;
@@ -94,6 +107,8 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   std::atomic<bool> storing_outputs_ = false;
   std::atomic<bool> throttled_ = false;
   std::atomic<bool> ready_ = false;
+  std::atomic<bool> long_block_moves_ = false;
+  kernels::Cutoff cutoff_;
   mutable std::mutex stats_mutex_;
   runtime::Stats stats_;
   EffortMeter effort_;
@@ -103,10 +118,15 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   std::unique_ptr<Timeline> timeline_;
   std::unique_ptr<runtime::Executor> executor_;
   uint64_t memory_bytes_ = 0;  ///< The most that the executor has held.
+  std::optional<LongBlock> long_block_;
+  bool started_ = false;
   bool finished_ = false;
   std::map<runtime::CheckpointName, Checkpoint> checkpoints_;
   std::vector<protocol::LoggedValue> log_;
   size_t log_bytes_ = 0;
+  std::optional<plan::Moment> failure_;  ///< The earliest that is known, here or elsewhere.
+  plan::Moment frontier_;                ///< The last that was sent.
+  Instant frontier_due_;
 
   std::unique_ptr<transport::Session> session_;  ///< Last, since it calls into the rest.
 };

@@ -26,8 +26,8 @@ void ComputeLoop::run(const std::stop_token& stop) {
     const Instant deadline = tidy(now);
     if (const Attempts::Choice choice = rota_.choose(now); choice.share != nullptr) {
       if (run_batch(choice, now)) mesh_.poll();
-    } else if (rota_.shares().empty()) {
-      mesh_.sleep(deadline - now);
+    } else if (rota_.shares().empty() || std::ranges::any_of(rota_.shares(), &Attempt::in_long_block, &Share::job)) {
+      mesh_.sleep(std::min(deadline, choice.look_again) - now);  // Polling would take the core from a long block.
     } else {
       waiter_.wait(now, std::min(deadline, choice.look_again), interrupted_);
     }
@@ -46,6 +46,10 @@ void ComputeLoop::checkpoint_settled(std::shared_ptr<Attempt> attempt, LoopId lo
   post([this, attempt = std::move(attempt), loop] {
     if (std::ranges::count(rota_.shares(), attempt, &Share::job) > 0) attempt->checkpoint_settled(loop);
   });
+}
+
+void ComputeLoop::failure_found(std::shared_ptr<Attempt> attempt, plan::Moment moment) {
+  post([attempt = std::move(attempt), moment = std::move(moment)] { attempt->failure_found(moment); });
 }
 
 void ComputeLoop::interrupt() {
@@ -103,10 +107,10 @@ bool ComputeLoop::run_batch(Attempts::Choice choice, Instant start) {
 /// Returns when it ended.
 Instant ComputeLoop::run_slice(Share& share, Instant start) {
   vitals_.set_computing(true);
-  share.job->effort().resume(start);
+  if (!share.job->in_long_block()) share.job->effort().resume(start);
   share.job->run(kSlice);
   const Instant end = Clock::now();
-  share.job->effort().pause(end);
+  if (!share.job->in_long_block()) share.job->effort().pause(end);
   vitals_.set_computing(false);
   rota_.ran(share, start, end);
   return end;

@@ -1,6 +1,7 @@
 // A worker's threads, besides the transport's and the channels':
 //
 //   compute      runs executors, and moves their packets
+//   long block   one for each attempt that is in a long block
 //   link         finds the scheduler, sends heartbeats, and watches the compute thread
 //   orders       starts and ends attempts, in the scheduler's order
 //   background   loads and stores
@@ -39,7 +40,7 @@ class Worker {
         inputs_(options.memory_bytes),
         loader_(store_, inputs_),
         compute_(mesh_, board_, vitals_, options.count),
-        context_{options.machine, mesh_, store_, loader_, background_},
+        context_{options.machine, mesh_, store_, loader_, background_, [this] { compute_.interrupt(); }},
         link_(options.coordinators, options.credentials,
               {options.id, incarnation_, options.machine, getpid(), mesh_.address(), options.memory_bytes,
                options.shared_memory, options.index},
@@ -79,6 +80,10 @@ class Worker {
 
   void obey(const protocol::CheckpointSettled& order, const Scheduler& /*scheduler*/) {
     if (auto attempt = find(order.attempt)) compute_.checkpoint_settled(std::move(attempt), order.loop);
+  }
+
+  void obey(const protocol::FailureFound& order, const Scheduler& /*scheduler*/) {
+    if (auto attempt = find(order.attempt)) compute_.failure_found(std::move(attempt), order.moment);
   }
 
   void obey(const protocol::Welcome& /*order*/, const Scheduler& /*scheduler*/) {}

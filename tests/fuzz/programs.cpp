@@ -146,8 +146,6 @@ std::vector<Bytes> operation_seeds() {
 void survive(const auto& play) {
   try {
     play();
-  } catch (const runtime::Fault& fault) {
-    fail(ErrorKind::run_failed, "{}", fault.cause);
   } catch (const Error& error) {
     fail(ErrorKind::run_failed, "{}", error.what());
   }

@@ -25,6 +25,7 @@ class Rehearsal::Player : public runtime::Host {
   }
   void checkpoint_reached(const runtime::CheckpointName& /*name*/) override {}
   void emit(NodeId /*node*/, const Path& /*path*/, ByteView /*data*/) override {}
+  void failed(const runtime::Fault& /*fault*/) override {}
 
   std::optional<runtime::Executor> executor;
 

@@ -16,6 +16,7 @@ Attempt::Attempt(World& world, const Program& program, const Truth& truth, Order
       program_(program),
       orders_(std::move(orders)),
       plan_(*orders_.plan),
+      order_(plan_.graph),
       truth_(after_resuming(truth, orders_.resumes)),
       store_(store),
       coverage_(coverage),
@@ -23,9 +24,10 @@ Attempt::Attempt(World& world, const Program& program, const Truth& truth, Order
       collector_(plan_),
       watched_(world.random().chance(0.9)),
       repeats_(world.random().among({0.0, 0.1, 0.1, 0.5})),
-      save_time_(world.random().among<Duration>({5us, 200us, 200us, 20ms})) {
+      save_time_(world.random().among<Duration>({5us, 200us, 200us, 20ms})),
+      frontiers_(plan_.workers.size()) {
   Random& random = world.random();
-  const double stalled = random.among({0.0, 0.0, 0.1});
+  const double stalled = orders_.endless ? 0 : random.among({0.0, 0.0, 0.1});
   link_delays_.resize(plan_.workers.size() * plan_.workers.size());
   for (Duration& delay : link_delays_) {
     delay = random.chance(stalled) ? 100ms : random.among<Duration>({1us, 10us, 10us, 30us, 1ms});
@@ -40,12 +42,15 @@ Attempt::Attempt(World& world, const Program& program, const Truth& truth, Order
       start.inputs.push_back(whole.substr(range.offset, range.bytes));
     }
     Surroundings& surroundings = *this;
-    workers_.push_back(std::make_shared<Worker>(world, surroundings, part, std::move(start), watched_));
+    workers_.push_back(
+        std::make_shared<Worker>(world, surroundings, part, std::move(start), watched_, orders_.endless));
     later(200us, [this, rank = part.rank] { workers_[rank]->wake(); });
   }
 }
 
-bool Attempt::over() const { return fault_ || std::ranges::all_of(workers_, &Worker::finished); }
+bool Attempt::over() const {
+  return fault_ ? fault_->moment < frontier() : std::ranges::all_of(workers_, &Worker::finished);
+}
 
 void Attempt::later(Duration scale, std::function<void()> action) {
   world_.after(world_.delay(scale), [alive = std::weak_ptr(alive_), action = std::move(action)] {
@@ -82,12 +87,21 @@ void Attempt::checkpoint_reached(Rank rank, const CheckpointName& name) {
     coverage_.note(Feature::failed_save);
     later(save_time_, [this, name] { settle(name); });
   } else if (whole) {
-    later(save_time_, [this, name] {
-      coverage_.note(Feature::checkpoint);
-      collector_.commit(name, store_);
-      settle(name);
-    });
+    later(save_time_, [this, name] { commit(name); });
   }
+}
+
+void Attempt::commit(const CheckpointName& name) {
+  Path path = name.path;
+  path.push_back({name.loop, name.iteration});
+  if (fault_ && fault_->moment < order_.start_of(path)) return;
+  // The scheduler may record one that comes after a failure which it has yet to hear of. Its state is then arbitrary.
+  const plan::ProgramOrder order(program_.graph);
+  const bool tainted = truth_.fault && order.moment_of(truth_.fault->node, truth_.fault->path) < order.start_of(path);
+  if (tainted) store_.erase(name);
+  coverage_.note(tainted ? Feature::checkpoint_past_fault : Feature::checkpoint);
+  collector_.commit(name, store_);
+  settle(name);
 }
 
 void Attempt::settle(const CheckpointName& name) {
@@ -96,9 +110,11 @@ void Attempt::settle(const CheckpointName& name) {
 
 void Attempt::emit(NodeId node, const Path& path, ByteView data) {
   const uint32_t name = plan_.graph[node].attrs[0];
-  const Logged log{name, path, Bytes(data)};
-  expect(logs_.insert(log).second && (truth_.fault || truth_.logs.contains(log)),
-         "logs: '{}' at '{}' is repeated or wrong", plan_.graph.strings.at(name), describe(plan_.graph, path));
+  const plan::Moment moment = order_.moment_of(node, path);
+  expect(frontiers_[plan_.graph[node].rank] <= moment &&
+             held_logs_.emplace(moment, Logged{name, path, Bytes(data)}).second,
+         "logs: '{}' at '{}' is repeated, or behind its worker's frontier", plan_.graph.strings.at(name),
+         describe(plan_.graph, path));
   coverage_.note(Feature::logged);
 }
 
@@ -107,7 +123,24 @@ void Attempt::block_started(Rank rank, plan::FrameId frame, plan::TaskId task, c
 }
 
 void Attempt::failed(const runtime::Fault& fault) {
-  if (!fault_) fault_ = fault;
+  expect(frontier() <= fault.moment, "fault: an operation fails behind every frontier");
+  if (fault_ && fault_->moment <= fault.moment) return;
+  coverage_.note(Feature::earlier_fault, fault_.has_value());
+  coverage_.note(Feature::fault_in_lanes, !fault.path.empty() && plan_.loops[fault.path.back().loop].lanes > 1);
+  fault_ = fault;
+  for (size_t rank = 0; rank < workers_.size(); ++rank) {
+    later(300us, [this, rank, moment = fault.moment] { workers_[rank]->failure_found(moment); });
+  }
+}
+
+void Attempt::passed(Rank rank, plan::Moment frontier) {
+  expect(frontiers_[rank] <= frontier, "fault: the frontier of worker {} goes back", rank);
+  frontiers_[rank] = std::move(frontier);
+  if (held_logs_.empty()) return;
+  const plan::Moment bound = std::min(this->frontier(), fault_ ? fault_->moment : plan::end_of_run());
+  while (!held_logs_.empty() && held_logs_.begin()->first < bound) {
+    check_next_log(held_logs_.extract(held_logs_.begin()).mapped());
+  }
 }
 
 }  // namespace loomsplit::sim

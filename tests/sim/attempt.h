@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "sim/checkpoints.h"
@@ -13,6 +14,7 @@ struct Orders {
   std::shared_ptr<const plan::Plan> plan;
   std::vector<runtime::CheckpointName> resumes;
   std::optional<Duration> checkpoint_every;
+  bool endless = false;  ///< A loop may spin for as long as any packet takes.
 };
 
 /// The workers of one attempt, and the network and storage between them. It moves only as the world steps, so
@@ -22,7 +24,7 @@ class Attempt : private Surroundings {
   Attempt(World& world, const Program& program, const Truth& truth, Orders orders, CheckpointStore& store,
           Coverage& coverage);
 
-  /// All workers have finished, or one has failed.
+  /// All workers have finished, or all are past the earliest failure.
   bool over() const;
 
   /// What must hold at any moment.
@@ -37,14 +39,18 @@ class Attempt : private Surroundings {
   void emit(NodeId node, const Path& path, ByteView data) override;
   void block_started(plan::Rank rank, plan::FrameId frame, plan::TaskId task, const Path& path) override;
   void failed(const runtime::Fault& fault) override;
+  void passed(plan::Rank rank, plan::Moment frontier) override;
 
   /// After a delay of this scale, unless the attempt has crashed by then.
   void later(Duration scale, std::function<void()> action);
   void settle(const runtime::CheckpointName& name);
+  void commit(const runtime::CheckpointName& name);
+  plan::Moment frontier() const { return std::ranges::min(frontiers_); }
 
   // verdict.cpp
   void check_memory() const;
   void check_fault() const;
+  void check_next_log(const Logged& log);
   void check_outputs() const;
   void check_counts() const;
 
@@ -52,6 +58,7 @@ class Attempt : private Surroundings {
   const Program& program_;
   const Orders orders_;
   const plan::Plan& plan_;
+  const plan::ProgramOrder order_;
   const Truth truth_;  ///< Less what the resumes skip.
   CheckpointStore& store_;
   Coverage& coverage_;
@@ -62,8 +69,10 @@ class Attempt : private Surroundings {
   const Duration save_time_;
   std::vector<Duration> link_delays_;
   std::vector<std::shared_ptr<Worker>> workers_;
-  std::set<Logged> logs_;
-  std::optional<runtime::Fault> fault_;
+  std::vector<plan::Moment> frontiers_;
+  std::map<plan::Moment, Logged> held_logs_;  ///< Those that some frontier has yet to pass.
+  size_t logs_ = 0;                           ///< The others.
+  std::optional<runtime::Fault> fault_;       ///< The earliest so far.
   std::shared_ptr<const bool> alive_ = std::make_shared<bool>();
 };
 

@@ -35,7 +35,8 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(mirror) X(sliced_input) X(overwrite) X(shrunk_window) X(spread_unpinned)                                         \
   /* Of a run. */                                                                                                    \
   X(zero_trips) X(logged) X(fault) X(repeated_packet) X(window_full) X(wide_window_full) X(over_window_plus_one)     \
-  X(checkpoint) X(failed_save) X(crash) X(resumed) X(resumed_nested) X(resumed_at_exit) X(resumed_mirror)
+  X(checkpoint) X(failed_save) X(crash) X(resumed) X(resumed_nested) X(resumed_at_exit) X(resumed_mirror)       \
+  X(earlier_fault) X(fault_in_lanes) X(fault_after_resume) X(checkpoint_past_fault) X(logged_past_fault)
 
 #define LOOMSPLIT_SIM_ARRAY_FEATURES(X)                                                                              \
   X(divided_state) X(divided_on_two_axes) X(long_sum_in_pieces) X(long_product_in_pieces) X(resumed_divided)     \
@@ -50,7 +51,7 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(fenced_write) X(failed_write) X(unseen_write) X(rejoined) X(late_message) X(late_packet) X(plan_forgotten)       \
   X(shared_worker) X(restarted) X(restarted_nested) X(damaged_checkpoint) X(piece_not_saved) X(submitted_again)      \
   X(cancelled) X(timed_out) X(resumed_by_user) X(program_failed) X(collected) X(long_flat_loop) X(long_outer_loop)   \
-  X(spans_machines) X(spans_after_restart) X(spans_shared_workers) X(late_request) X(overtaken)
+  X(spans_machines) X(spans_after_restart) X(spans_shared_workers) X(late_request) X(overtaken) X(failed_after_restart)
 // clang-format on
 
 #define LOOMSPLIT_SIM_ENUMERATOR(name) name,

@@ -17,6 +17,7 @@ LEADER = "runtime/leader.cpp"
 LIFECYCLE = "runtime/frame_lifecycle.cpp"
 EXPAND = "partition/expand/"
 RULES = "graph/layout_rules.cpp"
+ORDER = "runtime/frame_order.cpp"
 SCHEDULER = "coordinator/scheduler/"
 
 MUTANTS = [
@@ -71,6 +72,14 @@ MUTANTS = [
         " if (frame_.carried.empty() && std::exchange(early->marked, false))"
         " context_.host.checkpoint_reached(checkpoint_name(*early)); }"}),
     Mutant("mark_while_saving", LEADER, {"saving_ || ": ""}),
+    # Failures.
+    Mutant("first_met_failure_wins", ORDER, {"context_.failure && *context_.failure <= moment": "context_.failure"}),
+    Mutant("frontier_skips_the_body", ORDER, {"awaits_go && ": "false && "}),
+    Mutant("frontier_of_any_lane", ORDER, {" || step.instance->parent != parent": ""}),
+    Mutant("skip_the_failing_step", ORDER, {"failure[first.size() - 1]": "1"}),
+    Mutant("failed_block_stays_silent", DATAFLOW, {"if (failure) report_": "if (failure) return report_"}),
+    Mutant("tape_stops_at_a_failure", "tape/program.cpp", {"failure = {call.node,": "throw Failure{call.node,"}),
+    Mutant("quick_tasks_starve_slow_ones", "runtime/executor.cpp", {"passed_over_ > kMostPassedOver": "false"}),
     # The partitioner.
     Mutant("hoist_what_can_fail", "partition/simplify/invariants.cpp", {"!can_fail(node.op, node.type.dtype)": "true"}),
     Mutant("drop_swapped_state", "partition/simplify/invariants.cpp", {
@@ -109,9 +118,15 @@ MUTANTS = [
     Mutant("keep_damaged_checkpoint", SCHEDULER + "run_messages.cpp", {"kept.name == name": "false"},
            cluster=True),
     Mutant("ignore_complaints", SCHEDULER + "attempt.cpp", {"now >= verdict_at_": "false"}, cluster=True),
-    Mutant("log_again_after_restart", SCHEDULER + "log_order.cpp", {"value.path <= latest->second": "false"},
+    Mutant("log_again_after_restart", SCHEDULER + "log_order.cpp", {" || has_passed(log_, stream, place)": ""},
            cluster=True),
-    Mutant("log_in_lanes", "partition/lower/overlap.cpp", {"|| graph[node].op == Op::emit": ""}, cluster=True),
+    Mutant("log_ignores_turns", SCHEDULER + "log_order.cpp", {"place.push_back({turn});": ""}, cluster=True),
+    Mutant("log_past_the_failure", SCHEDULER + "attempt.cpp", {"std::min(frontier_, fault_->moment)": "frontier_"},
+           cluster=True),
+    Mutant("first_heard_failure_wins", SCHEDULER + "attempt.cpp", {"fault_ && fault_->moment <= fault.moment": "fault_"},
+           cluster=True),
+    Mutant("fail_at_once", SCHEDULER + "attempt.cpp", {" || frontier_ <= fault_->moment": ""}, cluster=True),
+    Mutant("checkpoint_loses_values", SCHEDULER + "attempt.cpp", {" && !log_.would_lose(name)": ""}, cluster=True),
     Mutant("checkpoints_are_no_roots", SCHEDULER + "stored.cpp", {"append_chunks(part.blob, chunks);": "{}"},
            cluster=True),
     Mutant("outputs_are_no_roots", SCHEDULER + "attempt.cpp", {"coordinator::append_chunks(output, chunks);": "{}"},

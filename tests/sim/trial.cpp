@@ -11,6 +11,7 @@
 #include "sim/arrays/author.h"
 #include "sim/attempt.h"
 #include "sim/coverage.h"
+#include "sim/hazards.h"
 
 namespace loomsplit::sim {
 namespace {
@@ -18,6 +19,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint64_t kMaxOperations = 20'000;
+constexpr uint64_t kMaxHazardOperations = 2000;
 constexpr uint64_t kMaxEvents = 3'000'000;
 constexpr int kMaxWorkers = 20;
 
@@ -29,7 +31,12 @@ partition::LinkCost random_link(Random& random) {
 /// Plays the scheduler.
 class Trial {
  public:
-  Trial(uint64_t seed, Subject subject) : subject_(subject), world_(seed), random_(world_.random()) {}
+  Trial(uint64_t seed, Subject subject)
+      : subject_(subject),
+        world_(seed),
+        random_(world_.random()),
+        hazardous_(subject != Subject::arrays && seed % 5 == 0),
+        endless_(hazardous_ && seed % 10 == 0) {}
 
   Outcome run() && {
     try {
@@ -54,8 +61,10 @@ class Trial {
   void choose_program() {
     std::optional<Truth> truth;
     while (!truth || truth->operations < 10) {
-      program_ = subject_ == Subject::arrays ? arrays::generate(random_) : generate(random_);
-      truth = find_truth(program_, kMaxOperations);
+      program_ = hazardous_                    ? generate_hazards(random_, endless_)
+                 : subject_ == Subject::arrays ? arrays::generate(random_)
+                                               : generate(random_);
+      truth = find_truth(program_, hazardous_ ? kMaxHazardOperations : kMaxOperations);
     }
     truth_ = std::move(*truth);
     note_graph(program_.graph, outcome_.coverage);
@@ -96,6 +105,7 @@ class Trial {
   uint64_t run_attempt(Orders orders, std::optional<uint64_t> crash_after) {
     replan();
     orders.plan = plan_;
+    orders.endless = endless_;
     for (const auto& [loop, path, iteration] : orders.resumes) {
       diary_ += fmt::format("  resumes loop {} at '{}' from {}\n", loop, describe(program_.graph, path), iteration);
     }
@@ -119,6 +129,8 @@ class Trial {
   Subject subject_;
   World world_;
   Random& random_;
+  const bool hazardous_;
+  const bool endless_;
   Program program_;
   Truth truth_;
   std::shared_ptr<const plan::Plan> plan_;

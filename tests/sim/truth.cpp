@@ -24,11 +24,11 @@ class Recorder : public reference::Observer {
     truth.instances[loop].push_back({.path = path, .trips = trips});
   }
   void on_emit(NodeId node, const Path& path, ByteView value) override {
-    truth.logs.insert({static_cast<uint32_t>(graph_[node].attrs[0]), path, Bytes(value)});
+    truth.logs.push_back({static_cast<uint32_t>(graph_[node].attrs[0]), path, Bytes(value)});
   }
 
   Truth truth;
-  runtime::Fault latest;
+  Failure latest;
 
  private:
   const Graph& graph_;
@@ -52,7 +52,7 @@ std::optional<Truth> find_truth(const Program& program, uint64_t max_operations)
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::run_failed) throw;
     recorder.truth.fault = recorder.latest;
-    recorder.truth.fault->cause = error.what();
+    recorder.truth.fault->error = error.what();
   }
   return std::move(recorder.truth);
 }

@@ -25,11 +25,17 @@ struct Logged {
   auto operator<=>(const Logged&) const = default;
 };
 
+struct Failure {
+  NodeId node = 0;
+  Path path;
+  std::string error;
+};
+
 struct Truth {
   reference::Arrays outputs;
-  std::optional<runtime::Fault> fault;           ///< The first in program order. The rest of the truth ends there.
+  std::optional<Failure> fault;                  ///< The first in program order. The rest of the truth ends there.
   std::vector<std::vector<Instance>> instances;  ///< For each loop, in order.
-  std::set<Logged> logs;
+  std::vector<Logged> logs;                      ///< In order.
   uint64_t operations = 0;
 };
 

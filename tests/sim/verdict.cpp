@@ -11,22 +11,22 @@ namespace loomsplit::sim {
 void Attempt::check_so_far() const {
   monitor_.check_bounds(coverage_);
   check_memory();
-  if (fault_) check_fault();
+  if (fault_) expect(truth_.fault.has_value(), "fault: the reference succeeds, but the run says: {}", fault_->cause);
 }
 
 void Attempt::check_end() const {
   check_so_far();
-  if (fault_) return;
+  if (fault_) return check_fault();
   std::vector<plan::Rank> stuck;
   for (const plan::WorkerPlan& part : plan_.workers) {
     if (!workers_[part.rank]->finished()) stuck.push_back(part.rank);
   }
   expect(stuck.empty(), "hang: workers {} never finish", fmt::join(stuck, ", "));
-  if (truth_.fault) expect(false, "fault: the run succeeds, but the reference says: {}", truth_.fault->cause);
+  if (truth_.fault) expect(false, "fault: the run succeeds, but the reference says: {}", truth_.fault->error);
   check_outputs();
   check_memory();  // Reading the outputs may have copied some.
   check_counts();
-  expect(logs_ == truth_.logs, "logs: {} values are logged, not {}", logs_.size(), truth_.logs.size());
+  expect(logs_ == truth_.logs.size(), "logs: {} values are logged, not {}", logs_, truth_.logs.size());
   if (watched_) monitor_.check_all_blocks_ran();
 }
 
@@ -44,16 +44,22 @@ void Attempt::check_memory() const {
   }
 }
 
-/// Workers run ahead of one another, so the failure that they meet need not be the first in program order.
 void Attempt::check_fault() const {
-  const std::string story = describe_failure(plan_.graph, fault_->node, fault_->path, fault_->cause);
-  expect(truth_.fault.has_value(), "fault: the reference succeeds, but the run says: {}", story);
-  const auto risky = [](const Node& node) { return has_kernel(node.op) && can_fail(node.op, node.type.dtype); };
-  const bool sole_risk = std::ranges::count_if(program_.graph.nodes, risky) == 1;
-  const bool same_op = plan_.graph[fault_->node].op == program_.graph[truth_.fault->node].op;
-  expect(risky(plan_.graph[fault_->node]) && (!sole_risk || (same_op && fault_->path >= truth_.fault->path)),
-         "fault: the run says: {}; the reference says: {}", story, truth_.fault->cause);
+  const std::string error = describe_failure(plan_.graph, fault_->node, fault_->path, fault_->cause);
+  expect(over(), "hang: not all workers get past the failure: {}", error);
+  expect(error == truth_.fault->error, "fault: the run says: {}; the reference says: {}", error, truth_.fault->error);
+  expect(logs_ == truth_.logs.size(), "logs: {} values are logged before the failure, not {}", logs_,
+         truth_.logs.size());
   coverage_.note(Feature::fault);
+  coverage_.note(Feature::fault_after_resume, !orders_.resumes.empty());
+  coverage_.note(Feature::logged_past_fault, !held_logs_.empty());
+}
+
+void Attempt::check_next_log(const Logged& log) {
+  expect(logs_ < truth_.logs.size() && log == truth_.logs[logs_],
+         "logs: entry {}, of '{}' at '{}', isn't the reference's", logs_, plan_.graph.strings.at(log.name),
+         describe(plan_.graph, log.path));
+  ++logs_;
 }
 
 void Attempt::check_outputs() const {

@@ -7,7 +7,7 @@ namespace loomsplit::sim {
 using namespace std::chrono_literals;
 
 Worker::Worker(World& world, Surroundings& surroundings, const plan::WorkerPlan& plan, runtime::Start start,
-               bool watched)
+               bool watched, bool sluggish)
     : world_(world),
       surroundings_(surroundings),
       rank_(plan.rank),
@@ -16,6 +16,12 @@ Worker::Worker(World& world, Surroundings& surroundings, const plan::WorkerPlan&
       clock_offset_(world.random().between(0, 1000) * 1s),
       lingers_(world.random().chance(0.3)) {
   const auto linked = runtime::link(plan::decode_worker_plan(plan::encode(plan)));
+  if (sluggish) {
+    slowness_ = 300us;
+    budget_ = std::min<Duration>(budget_, 300ns);
+  }
+  start.cutoff = &cutoff_;
+  if (world.random().chance(0.5)) start.long_block = 0s;
   if (watched) start.observer = this;
   const ChargeTo charge(&heap_);
   executor_ = std::make_unique<runtime::Executor>(linked, std::move(start), static_cast<Host&>(*this));
@@ -35,15 +41,42 @@ void Worker::run() {
   try {
     const ChargeTo charge(&heap_);
     more = executor_->run(budget_);
-  } catch (const runtime::Fault& fault) {
-    failed_ = true;
-    return surroundings_.failed(fault);
   } catch (const std::exception& error) {
     throw Violation(error.what());  // A copy, since the original is on an account that is about to end.
   }
   expect(executor_->finished() || !finished_, "end: worker {} had finished, and no longer has", rank_);
   finished_ = executor_->finished();
+  surroundings_.passed(rank_, executor_->frontier());
   if (more) wake();
+  if (executor_->has_long_block() && !std::exchange(in_long_block_, true)) compute_long_block();
+}
+
+/// Packets arrive both before the work and between it and its end.
+void Worker::compute_long_block() {
+  world_.after(world_.delay(10 * slowness_), [weak = weak_from_this()] {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->executor_->compute_long_block();
+    self->finish_long_block();
+  });
+}
+
+void Worker::finish_long_block() {
+  world_.after(world_.delay(slowness_), [weak = weak_from_this()] {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->in_long_block_ = false;
+    self->wake();
+    const ChargeTo charge(&self->heap_);
+    self->executor_->finish_long_block();
+  });
+}
+
+void Worker::failure_found(const plan::Moment& moment) { executor_->skip_from(moment); }
+
+void Worker::failed(const runtime::Fault& fault) {
+  const ChargeTo nobody(nullptr);
+  surroundings_.failed(fault);
 }
 
 void Worker::receive(plan::Rank from, ByteView packet) {

@@ -19,19 +19,23 @@ class Surroundings {
   virtual void emit(NodeId node, const Path& path, ByteView data) = 0;
   virtual void block_started(plan::Rank rank, plan::FrameId frame, plan::TaskId task, const Path& path) = 0;
   virtual void failed(const runtime::Fault& fault) = 0;
+  virtual void passed(plan::Rank rank, plan::Moment frontier) = 0;
 };
 
 /// A real executor in virtual time, with a speed, a clock and a heap account of its own.
 /// Events that it has queued do nothing once it is destroyed, which is how it crashes.
 class Worker : public std::enable_shared_from_this<Worker>, private runtime::Host, private runtime::Observer {
  public:
-  /// The plan goes through its encoding first. `watched` says whether blocks are reported.
-  Worker(World& world, Surroundings& surroundings, const plan::WorkerPlan& plan, runtime::Start start, bool watched);
+  /// The plan goes through its encoding first. `watched` says whether blocks are reported. A `sluggish` worker does
+  /// little while a packet travels.
+  Worker(World& world, Surroundings& surroundings, const plan::WorkerPlan& plan, runtime::Start start, bool watched,
+         bool sluggish);
 
   /// Has it run soon.
   void wake();
   void receive(plan::Rank from, ByteView packet);
   void checkpoint_settled(LoopId loop);
+  void failure_found(const plan::Moment& moment);
 
   bool finished() const { return finished_; }
   runtime::Executor& executor() const { return *executor_; }
@@ -39,13 +43,16 @@ class Worker : public std::enable_shared_from_this<Worker>, private runtime::Hos
 
  private:
   void run();
-  bool listens() const { return !failed_ && (!finished_ || lingers_); }
+  void compute_long_block();
+  void finish_long_block();
+  bool listens() const { return !finished_ || lingers_; }
 
   void send(plan::Rank peer, ByteView packet) override;
   Instant now() override { return world_.now() + clock_offset_; }
   void save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) override;
   void checkpoint_reached(const runtime::CheckpointName& name) override;
   void emit(NodeId node, const Path& path, ByteView data) override;
+  void failed(const runtime::Fault& fault) override;
   void block_started(plan::FrameId frame, plan::TaskId task, const Path& path) override;
   void block_ended() override {}
 
@@ -58,7 +65,8 @@ class Worker : public std::enable_shared_from_this<Worker>, private runtime::Hos
   bool lingers_;  ///< It is still handed packets once it has finished.
   bool awake_ = false;
   bool finished_ = false;
-  bool failed_ = false;
+  bool in_long_block_ = false;
+  kernels::Cutoff cutoff_;
   HeapAccount heap_;
   std::unique_ptr<runtime::Executor> executor_;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/scheduler/blame.h"
+#include "graph/text.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -93,6 +94,7 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
   const RankPlan& part = plan_->ranks[rank];
   const Submission& submission = *detail_.submission;
   protocol::StartAttempt start{.attempt = id_, .plan_key = part.key, .timeline = submission.options.timeline};
+  start.logs = !plan_->logged.empty();
   for (const plan::Rank peer : part.peers) {
     const protocol::Hello& hello = members_[peer].worker->hello;
     start.peers.push_back({peer, hello.id, hello.incarnation, hello.machine, hello.address, hello.place});
@@ -119,10 +121,13 @@ void Attempt::send_settled(LoopId loop) {
   context_.host.send(members_[plan_->loops[loop].leader].worker->channel, protocol::CheckpointSettled{id_, loop});
 }
 
-void Attempt::send_end() {
+void Attempt::send_end(bool returning) {
   if (!started_) return;
   for (const Member& member : members_) {
-    if (member.worker->connected()) context_.host.send(member.worker->channel, protocol::EndAttempt{id_});
+    Worker& worker = *member.worker;
+    if (!worker.connected()) continue;
+    context_.host.send(worker.channel, protocol::EndAttempt{id_});
+    if (!member.finished) worker.leaving[id_] = {worker.seats.at(id_.run).bytes, returning};
   }
 }
 
@@ -136,12 +141,46 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
   member.effort.update(pulse.effort);
 }
 
-std::optional<CheckpointLedger::Gathered> Attempt::add_part(plan::Rank rank, protocol::CheckpointPart part) {
-  require(part.name.loop < plan_->loops.size(), "a checkpoint names a loop that the graph doesn't have");
+void Attempt::add_part(plan::Rank rank, protocol::CheckpointPart part) {
+  const auto is_known = [&](LoopId loop) { return loop < plan_->loops.size(); };
+  require(is_known(part.name.loop) && std::ranges::all_of(part.name.path, is_known, &LoopIteration::loop),
+          "a checkpoint names a loop that the graph doesn't have");
   const plan::LoopSummary& loop = plan_->loops[part.name.loop];
-  auto gathered = ledger_.add(loop, rank, std::move(part));
-  if (gathered) log_.release_before(gathered->checkpoint.name);
-  return gathered;
+  ledger_.add(loop, rank, std::move(part));
+}
+
+std::optional<CheckpointLedger::Gathered> Attempt::take_checkpoint() {
+  return ledger_.take([&](const runtime::CheckpointName& name) {
+    const bool follows_fault = fault_ && fault_->moment < plan_->skipped_by(name).second;
+    return !follows_fault && !log_.would_lose(name);
+  });
+}
+
+void Attempt::add_logged(plan::Rank rank, protocol::Logged logged) {
+  for (protocol::LoggedValue& value : logged.values) log_.add(std::move(value));
+  advance_frontier(members_[rank], std::move(logged.frontier));
+}
+
+void Attempt::advance_frontier(Member& member, plan::Moment frontier) {
+  if (frontier <= member.frontier) return;
+  member.frontier = std::move(frontier);
+  frontier_ = std::ranges::min_element(members_, {}, &Member::frontier)->frontier;
+  log_.release_before(fault_ ? std::min(frontier_, fault_->moment) : frontier_);
+}
+
+void Attempt::add_fault(runtime::Fault fault) {
+  require(fault.node < plan_->graph.nodes.size() && fault.moment == plan_->order.moment_of(fault.node, fault.path),
+          "a fault names a place that the graph doesn't have");
+  if (fault_ && fault_->moment <= fault.moment) return;
+  for (const Member& member : members_) {
+    context_.host.send(member.worker->channel, protocol::FailureFound{id_, fault.moment});
+  }
+  fault_ = std::move(fault);
+}
+
+std::optional<std::string> Attempt::error() const {
+  if (!fault_ || frontier_ <= fault_->moment) return std::nullopt;
+  return describe_failure(plan_->graph, fault_->node, fault_->path, fault_->cause);
 }
 
 void Attempt::complain(plan::Rank rank, plan::Rank peer, bool closed) {
@@ -158,6 +197,7 @@ bool Attempt::finish(plan::Rank rank, protocol::AttemptFinished finished) {
   member.stats = std::move(finished.stats);
   member.effort.update(finished.effort);
   member.finished = std::move(finished);
+  advance_frontier(member, plan::end_of_run());
   last_work_ = context_.now();
   return finished_ == members_.size();
 }
@@ -237,7 +277,6 @@ void Attempt::collect_result() {
   detail_.outputs = assemble_outputs();
   detail_.timeline = {};
   for (const Member& member : members_) coordinator::append_chunks(member.finished->timeline, detail_.timeline.chunks);
-  log_.release_all();
 }
 
 void Attempt::check_agreement() const {

@@ -26,7 +26,6 @@ class Attempt {
 
   const protocol::AttemptId& id() const { return id_; }
   const CompiledPlan& plan() const { return *plan_; }
-  LogOrder& log() { return log_; }
 
   /// Once the attempt's number is durable. No worker hears of it before, since another scheduler could use it again.
   void start();
@@ -35,13 +34,21 @@ class Attempt {
   /// A worker couldn't use the store, which may have lost a part of the plan.
   void doubt_plan() { context_.plans.doubt(plan_); }
   void send_settled(LoopId loop);
-  void send_end();
+  /// `returning` says that the run wants workers again.
+  void send_end(bool returning);
 
   void pulse(plan::Rank rank, const protocol::AttemptPulse& pulse);
-  std::optional<CheckpointLedger::Gathered> add_part(plan::Rank rank, protocol::CheckpointPart part);
+  void add_part(plan::Rank rank, protocol::CheckpointPart part);
+  void add_logged(plan::Rank rank, protocol::Logged logged);
+  void add_fault(runtime::Fault fault);
   void complain(plan::Rank rank, plan::Rank peer, bool closed);
   /// Returns whether all have now finished.
   bool finish(plan::Rank rank, protocol::AttemptFinished finished);
+
+  /// A whole checkpoint, once resuming from it could skip neither a failure nor a value that the log lacks.
+  std::optional<CheckpointLedger::Gathered> take_checkpoint();
+  /// The run's error, once no earlier operation can still fail. The log is then complete.
+  std::optional<std::string> error() const;
 
   /// Weighs the complaints and the watchdog.
   std::optional<Setback> judge();
@@ -62,6 +69,7 @@ class Attempt {
     Shared<runtime::Stats> stats;
     EffortHistory effort;
     std::optional<protocol::AttemptFinished> finished;
+    plan::Moment frontier;
   };
   struct Complaint {
     plan::Rank reporter = 0;
@@ -69,6 +77,7 @@ class Attempt {
     bool closed = false;
   };
 
+  void advance_frontier(Member& member, plan::Moment frontier);
   Setback weigh_complaints();
   std::vector<Shared<runtime::Stats>> all_stats() const;
   void check_agreement() const;
@@ -82,6 +91,8 @@ class Attempt {
   const Shared<std::vector<Checkpoint>> resumes_;
   CheckpointLedger ledger_;
   LogOrder log_;
+  plan::Moment frontier_;                ///< The earliest of the members'.
+  std::optional<runtime::Fault> fault_;  ///< The earliest so far.
   bool started_ = false;
   size_t finished_ = 0;
   Instant last_work_;

@@ -20,19 +20,25 @@ bool skipped_by(const CheckpointName& inner, const CheckpointName& outer) {
 
 }  // namespace
 
-std::optional<CheckpointLedger::Gathered> CheckpointLedger::add(const plan::LoopSummary& loop, plan::Rank rank,
-                                                                protocol::CheckpointPart part) {
-  if (!std::ranges::binary_search(loop.participants, rank)) return std::nullopt;
+void CheckpointLedger::add(const plan::LoopSummary& loop, plan::Rank rank, protocol::CheckpointPart part) {
+  if (!std::ranges::binary_search(loop.participants, rank)) return;
   Pending& pending = pending_[part.name];
-  if (!pending.heard.insert(rank).second) return std::nullopt;
+  if (!pending.heard.insert(rank).second) return;
   if (!part.saved) {
     pending.stored = false;
   } else if (!part.saved->pieces.empty()) {
     pending.parts.push_back(std::move(*part.saved));
   }
-  if (pending.heard.size() < loop.participants.size()) return std::nullopt;
-  Pending whole = std::move(pending_.extract(part.name).mapped());
-  return Gathered{{part.name, std::move(whole.parts)}, whole.stored};
+  pending.whole = pending.heard.size() == loop.participants.size();
+}
+
+std::optional<CheckpointLedger::Gathered> CheckpointLedger::take(
+    const std::function<bool(const CheckpointName&)>& may_count) {
+  const auto found =
+      std::ranges::find_if(pending_, [&](const auto& entry) { return entry.second.whole && may_count(entry.first); });
+  if (found == pending_.end()) return std::nullopt;
+  auto taken = pending_.extract(found);
+  return Gathered{{taken.key(), std::move(taken.mapped().parts)}, taken.mapped().stored};
 }
 
 void CheckpointLedger::append_chunks(std::vector<store::ChunkRef>& chunks) const {

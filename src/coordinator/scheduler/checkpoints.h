@@ -1,6 +1,7 @@
 // Which checkpoints count, which are garbage, and which an attempt resumes from.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -18,8 +19,9 @@ class CheckpointLedger {
     bool stored = true;  ///< Whether every part is durable.
   };
 
-  /// Gives the checkpoint once all of the loop's participants have been heard.
-  std::optional<Gathered> add(const plan::LoopSummary& loop, plan::Rank rank, protocol::CheckpointPart part);
+  void add(const plan::LoopSummary& loop, plan::Rank rank, protocol::CheckpointPart part);
+  /// Takes out a checkpoint that `may_count`, and of whose loop all participants have been heard.
+  std::optional<Gathered> take(const std::function<bool(const runtime::CheckpointName&)>& may_count);
   void append_chunks(std::vector<store::ChunkRef>& chunks) const;
 
  private:
@@ -27,6 +29,7 @@ class CheckpointLedger {
     std::vector<protocol::SavedPieces> parts;
     bool stored = true;
     std::set<plan::Rank> heard;
+    bool whole = false;
   };
 
   std::map<runtime::CheckpointName, Pending> pending_;

@@ -5,6 +5,7 @@
 
 #include "base/parallel.h"
 #include "graph/prune.h"
+#include "partition/common/structure.h"
 #include "partition/partition.h"
 #include "partition/place/granularity.h"
 #include "store/digest.h"
@@ -25,29 +26,21 @@ uint64_t footprint_of(const Graph& graph) {
   return bytes;
 }
 
-std::optional<LoopId> loop_around(const Graph& graph, RegionId region) {
-  while (region != kRootRegion) {
-    const Node& owner = graph[graph.regions[region].owner];
-    if (owner.op == Op::loop) return static_cast<LoopId>(owner.attrs[0]);
-    region = owner.region;
-  }
-  return std::nullopt;
-}
-
-std::map<LogStream, LoggedStream> logged_streams(const plan::Plan& plan) {
-  std::map<LogStream, LoggedStream> streams;
-  for (NodeId id = 0; id < plan.graph.nodes.size(); ++id) {
-    const Node& node = plan.graph[id];
-    if (node.op != Op::emit) continue;
-    const std::optional<LoopId> loop = loop_around(plan.graph, node.region);
-    LoggedStream& stream = streams[{static_cast<uint32_t>(node.attrs[0]), loop}];
-    stream.types.emplace(id, plan.graph[node.operands[0]].type);
-    if (node.rank != plan.graph[stream.types.begin()->first].rank) stream.on_one_worker = false;
-    for (const plan::Frame& frame : plan.workers.at(node.rank).frames) {
-      if (loop && frame.id == plan::frame_of(*loop)) stream.max_steps = frame.max_steps;
-    }
-  }
-  return streams;
+std::map<NodeId, LoggedNode> logged_nodes(const Graph& graph) {
+  std::map<NodeId, LoggedNode> nodes;
+  std::map<LogStream, uint32_t> turns;
+  partition::for_each_node(graph, [&](NodeId id) {
+    const Node& node = graph[id];
+    if (node.op != Op::emit) return;
+    const plan::FrameId frame = partition::frame_of_region(graph, node.region);
+    const LogStream stream{node.attrs[0],
+                           frame == plan::kRootFrame ? std::nullopt : std::optional(plan::loop_of(frame))};
+    LoggedNode& logged = nodes[id];
+    logged.stream = stream;
+    logged.turn = turns[stream]++;
+    logged.type = graph[node.operands[0]].type;
+  });
+  return nodes;
 }
 
 RankPlan make_rank(const plan::WorkerPlan& worker) {
@@ -134,6 +127,14 @@ NamedPath CompiledPlan::named(const Path& path) const {
   return names;
 }
 
+std::pair<plan::Moment, plan::Moment> CompiledPlan::skipped_by(const runtime::CheckpointName& checkpoint) const {
+  Path path = checkpoint.path;
+  path.push_back({checkpoint.loop, 0});
+  plan::Moment first = order.start_of(path);
+  path.back().iteration = checkpoint.iteration;
+  return {std::move(first), order.start_of(path)};
+}
+
 GraphPtr prepare_graph(const Graph& graph, store::Blob file) {
   auto prepared = std::make_shared<PreparedGraph>(PreparedGraph{.graph = prune(graph), .file = std::move(file)});
   prepared->appetite = {partition::default_workers(prepared->graph),
@@ -145,7 +146,8 @@ GraphPtr prepare_graph(const Graph& graph, store::Blob file) {
 PlanPtr make_compiled(plan::Plan plan, const store::Blob& file, const std::function<store::Blob(ByteView)>& put,
                       uint64_t most_sent_bytes) {
   auto compiled = std::make_shared<CompiledPlan>();
-  compiled->logged = logged_streams(plan);
+  compiled->order = plan::ProgramOrder(plan.graph);
+  compiled->logged = logged_nodes(plan.graph);
   compiled->layout = layout_of(plan);
   compiled->graph = std::move(plan.graph);
   compiled->loops = std::move(plan.loops);

@@ -44,17 +44,18 @@ struct RankPlan {
   std::vector<plan::ArrayRange> outputs;
 };
 
-struct LoggedStream {
-  std::map<NodeId, Type> types;  ///< For each operation that logs to it.
-  bool on_one_worker = true;
-  uint32_t max_steps = 1;  ///< How many of its loop's iterations a worker can have unfinished.
+struct LoggedNode {
+  LogStream stream;
+  uint32_t turn = 0;  ///< Among the operations that log to the stream, in program order. It is the same in every plan.
+  Type type;
 };
 
 struct CompiledPlan {
   Graph graph;
   std::vector<plan::LoopSummary> loops;
   std::vector<RankPlan> ranks;
-  std::map<LogStream, LoggedStream> logged;
+  plan::ProgramOrder order;
+  std::map<NodeId, LoggedNode> logged;
   Layout layout;
   /// The large constants that the partitioner made, and large plans. It must be kept for as long as this is.
   store::Blob annex;
@@ -62,6 +63,8 @@ struct CompiledPlan {
 
   uint64_t most_memory_bytes() const;
   NamedPath named(const Path& path) const;
+  /// Where the iterations before a checkpoint begin and end.
+  std::pair<plan::Moment, plan::Moment> skipped_by(const runtime::CheckpointName& checkpoint) const;
 };
 
 using GraphPtr = std::shared_ptr<const PreparedGraph>;

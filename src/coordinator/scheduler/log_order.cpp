@@ -1,10 +1,20 @@
 #include "coordinator/scheduler/log_order.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "kernels/kernel.h"
 
 namespace loomsplit::coordinator {
+namespace {
+
+bool has_passed(const Log& log, const LogStream& stream, const Path& place) {
+  const auto latest = log.latest.find(stream);
+  if (latest == log.latest.end()) return false;
+  return !std::ranges::lexicographical_compare(latest->second, place | std::views::take(latest->second.size()));
+}
+
+}  // namespace
 
 uint64_t footprint_of(const LogEntry& entry) {
   constexpr uint64_t kFixedBytes = 64;
@@ -13,74 +23,42 @@ uint64_t footprint_of(const LogEntry& entry) {
 }
 
 void LogOrder::add(protocol::LoggedValue value) {
-  const Graph& graph = plan_->graph;
-  require(value.node < graph.nodes.size() && graph[value.node].op == Op::emit, "a worker logged for the wrong node");
-  const LogStream stream{graph[value.node].attrs[0],
-                         value.path.empty() ? std::nullopt : std::optional(value.path.back().loop)};
-  const auto known = plan_->logged.find(stream);
-  require(known != plan_->logged.end() && known->second.types.contains(value.node),
-          "a worker logged a value that the graph doesn't have");
-  const Type& type = known->second.types.at(value.node);
+  const auto known = plan_->logged.find(value.node);
+  require(known != plan_->logged.end(), "a worker logged a value that the graph doesn't have");
+  const auto& [stream, turn, type] = known->second;
   require(type.bytes() == std::ssize(value.data), "a logged value has the wrong size");
-  const auto latest = log_.latest.find(stream);
-  if (log_.truncated || (latest != log_.latest.end() && value.path <= latest->second)) return;
+  plan::Moment moment = plan_->order.moment_of(value.node, value.path);
+  Path place = value.path;
+  place.push_back({turn});
+  if (log_.truncated || moment >= overflow_ || has_passed(log_, stream, place)) return;
 
-  LogEntry entry{graph.strings[stream.first], plan_->named(value.path), type, std::move(value.data)};
-  if (log_.bytes + held_bytes_ + footprint_of(entry) > max_bytes_) {
-    release_all();
-    log_.truncated = true;
-    return;
-  }
-  kernels::canonicalize_nans(type.dtype, entry.data.data(), type.elements());
-  held_bytes_ += footprint_of(entry);
-  Held& held = held_[stream];
-  held[std::move(value.path)].emplace(value.node, std::move(entry));
-  while (!held.empty() && first_is_ready(stream, held)) release_first(stream, held);
-}
-
-bool LogOrder::first_is_ready(const LogStream& stream, const Held& held) const {
-  const LoggedStream& known = plan_->logged.at(stream);
-  const auto& [path, entries] = *held.begin();
-  const bool whole = entries.size() == known.types.size();
-  if (whole && is_next(stream, path)) return true;
-  // A worker that has logged for so many later iterations has finished those before. Several workers don't keep step.
-  return known.on_one_worker && held.size() >= known.max_steps + (whole ? 0 : 1);
-}
-
-void LogOrder::release_before(const runtime::CheckpointName& checkpoint) {
-  Path bound = checkpoint.path;
-  bound.push_back({checkpoint.loop, checkpoint.iteration});
-  const auto is_before = [&](const Path& path) {
-    return path.size() >= bound.size() && path[bound.size() - 1].loop == checkpoint.loop && path < bound;
-  };
-  for (auto& [stream, held] : held_) {
-    while (!held.empty() && is_before(held.begin()->first)) release_first(stream, held);
+  kernels::canonicalize_nans(type.dtype, value.data.data(), type.elements());
+  LogEntry entry{plan_->graph.strings[stream.first], plan_->named(value.path), type, std::move(value.data)};
+  const auto [held, fresh] = held_.try_emplace(std::move(moment), Held{stream, std::move(place), std::move(entry)});
+  if (fresh) held_bytes_ += footprint_of(held->second.entry);
+  // The latest go, so that where the log ends doesn't depend on the order of arrival.
+  while (!held_.empty() && log_.bytes + held_bytes_ > max_bytes_) {
+    auto last = held_.extract(std::prev(held_.end()));
+    held_bytes_ -= footprint_of(last.mapped().entry);
+    overflow_ = std::move(last.key());
   }
 }
 
-void LogOrder::release_all() {
-  for (auto& [stream, held] : held_) {
-    while (!held.empty()) release_first(stream, held);
-  }
-}
-
-bool LogOrder::is_next(const LogStream& stream, const Path& path) const {
-  const auto latest = log_.latest.find(stream);
-  if (latest == log_.latest.end()) return std::ranges::all_of(path, [](auto step) { return step.iteration == 0; });
-  Path next = latest->second;
-  ++next.back().iteration;
-  return path == next;
-}
-
-void LogOrder::release_first(const LogStream& stream, Held& held) {
-  auto first = held.extract(held.begin());
-  log_.latest[stream] = std::move(first.key());
-  for (auto& [node, entry] : first.mapped()) {
+void LogOrder::release_before(const plan::Moment& moment) {
+  while (!held_.empty() && held_.begin()->first < moment) {
+    auto [stream, place, entry] = std::move(held_.extract(held_.begin()).mapped());
+    log_.latest[stream] = std::move(place);
     held_bytes_ -= footprint_of(entry);
     log_.bytes += footprint_of(entry);
     ++log_.entries;
     log_.tail.push_back(std::move(entry));
   }
+  log_.truncated = log_.truncated || overflow_ < moment;
+}
+
+bool LogOrder::would_lose(const runtime::CheckpointName& checkpoint) const {
+  const auto [first, end] = plan_->skipped_by(checkpoint);
+  return held_.lower_bound(first) != held_.lower_bound(end) || (overflow_ < end && !log_.truncated);
 }
 
 }  // namespace loomsplit::coordinator

@@ -33,7 +33,7 @@ void start_at_least_led(std::vector<Machine>& machines) {
 /// `candidates` are in rank order, and at least `width` many.
 std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width) {
   std::vector<size_t> loads;
-  for (const Worker* worker : candidates) loads.push_back(worker->seats.size());
+  for (const Worker* worker : candidates) loads.push_back(worker->load());
   std::ranges::nth_element(loads, loads.begin() + static_cast<ptrdiff_t>(width) - 1);
   const size_t highest_load = loads[width - 1];
 
@@ -42,8 +42,8 @@ std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width) 
   for (size_t i = 0; i < candidates.size(); ++i) {
     Worker* worker = candidates[i];
     if (i == 0 || worker->hello.machine != candidates[i - 1]->hello.machine) machines.emplace_back();
-    if (worker->seats.size() == highest_load) machines.back().spare.push_back(worker);
-    if (worker->seats.size() < highest_load) {
+    if (worker->load() == highest_load) machines.back().spare.push_back(worker);
+    if (worker->load() < highest_load) {
       machines.back().taken.push_back(worker);
       --wanted;
     }
@@ -68,12 +68,12 @@ std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width) 
 }  // namespace
 
 double speed_on(const std::vector<Worker*>& workers) {
-  const Worker* busiest = std::ranges::max(workers, {}, [](const Worker* worker) { return worker->seats.size(); });
-  return static_cast<double>(workers.size()) / static_cast<double>(busiest->seats.size() + 1);
+  const Worker* busiest = std::ranges::max(workers, {}, [](const Worker* worker) { return worker->load(); });
+  return static_cast<double>(workers.size()) / static_cast<double>(busiest->load() + 1);
 }
 
 size_t Placement::idle() {
-  if (!idle_) idle_ = std::ranges::count_if(usable_, [](const Worker* worker) { return worker->seats.empty(); });
+  if (!idle_) idle_ = std::ranges::count_if(usable_, [](const Worker* worker) { return worker->load() == 0; });
   return *idle_;
 }
 

@@ -158,12 +158,12 @@ void Run::use_plan(const PlanPtr& plan) {
   }));
 }
 
-void Run::release_workers() {
+void Run::release_workers(bool returning) {
   if (attempt_) {
     detail_->get().report = attempt_->report();
     detail_->get().report.activity.computing = attempt_->computing_overall();
     detail_->get().layout = attempt_->plan().layout;
-    attempt_->send_end();
+    attempt_->send_end(returning);
     context_.host.discard(std::move(attempt_));
   }
   for (Worker* worker : workers_) worker->seats.erase(id_);
@@ -173,7 +173,7 @@ void Run::release_workers() {
 }
 
 void Run::wait_again() {
-  release_workers();
+  release_workers(/*returning=*/true);
   enter(Phase::waiting);
   if (record().state == RunState::queued) context_.queue.add(record());
 }
@@ -233,16 +233,16 @@ void Run::tick() {
   }
 }
 
-/// The run succeeds in the same change of its record that names the detail with the outputs.
-void Run::store_result() {
-  detail_->save(in_this_phase([this](bool saved) {
-    if (!saved) return store_result();
-    end(RunState::succeeded, "", /*resumable=*/false);
+/// The run ends in the same change of its record that names the detail with the outputs and the whole log.
+void Run::store_outcome(RunState state, std::string error) {
+  release_workers();
+  enter(Phase::storing);
+  detail_->save(in_this_phase([this, state, error = std::move(error)](bool saved) {
+    saved ? end(state, error, /*resumable=*/false) : store_outcome(state, error);
   }));
 }
 
 void Run::end(RunState state, std::string error, bool resumable) {
-  if (attempt_ && !resumable) attempt_->log().release_all();
   release_workers();
   enter(Phase::ended);
   context_.queue.remove(record());

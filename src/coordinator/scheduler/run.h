@@ -43,6 +43,7 @@ class Run : public std::enable_shared_from_this<Run> {
   void receive(plan::Rank rank, protocol::Logged logged);
   void receive(plan::Rank rank, protocol::AttemptFinished finished);
   void receive(plan::Rank rank, const protocol::AttemptFailed& failed);
+  void receive(plan::Rank rank, protocol::OperationFailed failed);
   bool is_executing(const protocol::AttemptId& attempt) const {
     return phase_ == Phase::executing && attempt_->id() == attempt;
   }
@@ -81,10 +82,12 @@ class Run : public std::enable_shared_from_this<Run> {
   void end_fetch();
   void stumble(const Problem& problem, std::string_view doing);
   void use_plan(const PlanPtr& plan);
-  void release_workers();
+  void release_workers(bool returning = false);
   void wait_again();
   void note_failure(const Setback& setback);
-  void store_result();
+  void draw_conclusions();
+  void keep_checkpoint(CheckpointLedger::Gathered gathered);
+  void store_outcome(RunState state, std::string error);
   void if_store_works(std::function<void()> action);
 
   Context& context_;

@@ -2,7 +2,6 @@
 #include <algorithm>
 
 #include "coordinator/scheduler/run.h"
-#include "graph/text.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -18,18 +17,31 @@ void Run::receive(plan::Rank rank, const protocol::NeedPlan& /*request*/) {
   attempt_->send_start(rank, /*with_plan=*/true);
 }
 
-void Run::receive(plan::Rank /*rank*/, protocol::Logged logged) {
-  for (protocol::LoggedValue& value : logged.values) attempt_->log().add(std::move(value));
+void Run::receive(plan::Rank rank, protocol::Logged logged) {
+  attempt_->add_logged(rank, std::move(logged));
+  draw_conclusions();
+}
+
+void Run::receive(plan::Rank /*rank*/, protocol::OperationFailed failed) {
+  attempt_->add_fault(std::move(failed.fault));
 }
 
 void Run::receive(plan::Rank rank, protocol::CheckpointPart part) {
-  const LoopId loop = part.name.loop;
-  auto gathered = attempt_->add_part(rank, std::move(part));
-  if (!gathered) return;
-  const runtime::CheckpointName name = gathered->checkpoint.name;
+  attempt_->add_part(rank, std::move(part));
+  draw_conclusions();
+}
+
+void Run::draw_conclusions() {
+  if (std::optional<std::string> error = attempt_->error()) return store_outcome(RunState::failed, std::move(*error));
+  while (auto gathered = attempt_->take_checkpoint()) keep_checkpoint(std::move(*gathered));
+}
+
+void Run::keep_checkpoint(CheckpointLedger::Gathered gathered) {
+  const runtime::CheckpointName name = gathered.checkpoint.name;
+  const LoopId loop = name.loop;
   uint64_t bytes = 0;
-  for (const protocol::SavedPieces& saved : *gathered->checkpoint.parts) bytes += saved.blob.bytes();
-  if (!gathered->stored || !record_checkpoint(detail_->get().checkpoints, std::move(gathered->checkpoint))) {
+  for (const protocol::SavedPieces& saved : *gathered.checkpoint.parts) bytes += saved.blob.bytes();
+  if (!gathered.stored || !record_checkpoint(detail_->get().checkpoints, std::move(gathered.checkpoint))) {
     return attempt_->send_settled(loop);
   }
   detail_->save(in_this_phase([this, loop, name, bytes](bool saved) {
@@ -44,30 +56,20 @@ void Run::receive(plan::Rank rank, protocol::CheckpointPart part) {
 }
 
 void Run::receive(plan::Rank rank, protocol::AttemptFinished finished) {
-  if (!attempt_->finish(rank, std::move(finished))) return;
+  if (!attempt_->finish(rank, std::move(finished)) || attempt_->error()) return draw_conclusions();
   try {
     attempt_->collect_result();
   } catch (const Error& error) {
     // This attempt's checkpoints can't be trusted either, so there is no second try.
     return end(RunState::failed, fmt::format("internal error: {}", error.what()), /*resumable=*/false);
   }
-  release_workers();
-  enter(Phase::storing);
-  store_result();
+  store_outcome(RunState::succeeded, "");
 }
 
 void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
   using protocol::FailureKind;
   const protocol::WorkerId reporter = workers_[rank]->hello.id;
   switch (failed.kind) {
-    case FailureKind::program: {
-      const Graph& graph = attempt_->plan().graph;
-      const auto& [node, path, cause] = failed.fault;
-      require(node < graph.nodes.size() &&
-                  std::ranges::all_of(path, [&](LoopIteration step) { return step.loop < graph.loops.size(); }),
-              "a fault names a place that the graph doesn't have");
-      return end(RunState::failed, describe_failure(graph, node, path, cause), /*resumable=*/false);
-    }
     case FailureKind::peer_closed:
     case FailureKind::peer_silent:
       attempt_->complain(rank, failed.peer, failed.kind == FailureKind::peer_closed);

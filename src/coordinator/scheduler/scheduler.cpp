@@ -39,6 +39,8 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
             fail(ErrorKind::invalid, "it said hello twice");
           } else if constexpr (std::is_same_v<Message, protocol::WorkerHeartbeat>) {
             hear(*worker, content);
+          } else if constexpr (std::is_same_v<Message, protocol::AttemptGone>) {
+            if (worker->leaving.erase(content.attempt) > 0) context_.admission_due = true;
           } else {
             deliver(*worker, std::move(content));
           }

@@ -40,6 +40,7 @@ using LogStream = std::pair<uint32_t, std::optional<LoopId>>;
 struct Log {
   std::vector<LogSegment> segments;
   std::deque<LogEntry> tail;
+  /// The path of each stream's last entry. One more step may give, as its `loop`, the `LoggedNode::turn` that made it.
   std::map<LogStream, Path> latest;
   uint64_t entries = 0;
   uint64_t bytes = 0;

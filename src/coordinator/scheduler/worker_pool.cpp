@@ -24,16 +24,22 @@ uint32_t Worker::seats_taken(bool express) const {
   return std::ranges::count_if(seats, [&](const auto& seat) { return seat.second.express == express; });
 }
 
+size_t Worker::load() const {
+  return seats.size() + std::ranges::count_if(leaving, [](const auto& entry) { return !entry.second.returning; });
+}
+
 uint64_t Worker::planned_bytes() const {
   uint64_t total = 0;
   for (const auto& [run, seat] : seats) total += seat.bytes;
+  for (const auto& [attempt, rest] : leaving) total += rest.bytes;
   return total;
 }
 
 std::string_view Worker::state() const {
   if (!connected() || stuck) return "lost";
-  if (drained) return seats.empty() ? "drained" : "draining";
-  return seats.empty() ? "idle" : "busy";
+  const bool free = seats.empty() && leaving.empty();
+  if (drained) return free ? "drained" : "draining";
+  return free ? "idle" : "busy";
 }
 
 bool Worker::remember_plan(const store::Digest& key) {
@@ -69,6 +75,7 @@ Worker& WorkerPool::join(ChannelId channel, protocol::Hello hello, Instant now) 
 void WorkerPool::lose(Worker& worker, Instant now) {
   channels_.erase(std::exchange(worker.channel, 0));
   worker.heard = now;
+  worker.leaving.clear();
   cuts_.forget(worker.hello.id);
   if (channels_.empty()) expect_rejoining(now);
 }

@@ -23,6 +23,12 @@ struct Seat {
   uint64_t held_back_bytes = 0;  ///< Reserved for a run that was ahead of this one.
 };
 
+/// An attempt that has ended, and that its worker has yet to let go of.
+struct Leaving {
+  uint64_t bytes = 0;
+  bool returning = false;  ///< Its run restarts, and does best on the workers that have its inputs.
+};
+
 struct Worker {
   protocol::Hello hello;
   ChannelId channel = 0;  ///< 0 once it is lost.
@@ -32,11 +38,14 @@ struct Worker {
   std::optional<Instant> benched_until;
   double round_trip_us = 0;
   std::map<RunId, Seat> seats;
+  std::map<protocol::AttemptId, Leaving> leaving;
   std::deque<store::Digest> plans;  ///< Those that it was sent last.
 
   bool connected() const { return channel != 0; }
   bool suspect(Instant now) const { return now - heard > kSuspectAfter; }
   uint32_t seats_taken(bool express) const;
+  /// How many runs a new one would share it with.
+  size_t load() const;
   uint64_t planned_bytes() const;
   std::string_view state() const;
   /// Returns whether it probably has the plan already.

@@ -117,7 +117,8 @@ class Cutter {
       const Node& node = graph_[id];
       if (!has_kernel(node.op)) continue;
       const bool shrinks = node.op == Op::add_n || node.op == Op::partial_sum || is_reduction(node.op);
-      uint8_t length = is_light(node.op) && !shrinks ? 0 : kLongestSunkChain;
+      // A failure must not wait for a later loop, which may never end.
+      uint8_t length = is_light(node.op) && !shrinks && !can_fail(node.op, node.type.dtype) ? 0 : kLongestSunkChain;
       for (const NodeId operand : node.operands) {
         if (graph_[operand].region == node.region && blocks_.keys[operand].stage == blocks_.keys[id].stage) {
           length = std::max(length, lengths[operand]);

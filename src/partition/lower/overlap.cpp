@@ -97,7 +97,7 @@ uint32_t count_lanes(const Graph& graph, const Blocks& blocks, LoopId id) {
   const Loop& loop = graph.loops[id];
   const plan::FrameId parent = frame_of_region(graph, graph[loop.node].region);
   if (parent == plan::kRootFrame || blocks.counted[id] || !blocks.counted[plan::loop_of(parent)]) return 1;
-  // The scheduler puts logged values in order by relying on a loop's steps to retire in order, which lanes don't.
+  // A later instance's logged values, and so its checkpoint, would wait for the earlier instances.
   bool needs_order = false;
   for (const RegionId region : regions_of(graph, loop.node)) {
     for_each_node(

@@ -47,30 +47,22 @@ void audit_start(Stage& stage, uint64_t epoch, const protocol::StartAttempt& ord
 }
 
 void audit_log(const Job& job, const std::vector<coordinator::LogEntry>& entries, bool complete) {
-  // Workers run ahead of a failure, and the truth ends there.
-  if (job.truth.fault) return;
   const Graph& graph = job.program.graph;
-  std::map<std::string_view, std::set<Logged>::const_iterator> next;
-  for (auto value = job.truth.logs.begin(); value != job.truth.logs.end(); ++value) {
-    next.emplace(graph.strings[value->name], value);
-  }
   const auto same_step = [&](const auto& named, LoopIteration step) {
     return named.first == graph.loops[step.loop].name && named.second == step.iteration;
   };
-  for (const coordinator::LogEntry& entry : entries) {
-    expect(next.contains(entry.name), "logs: the reference never logs '{}'", entry.name);
-    auto& value = next.at(entry.name);
-    expect(value != job.truth.logs.end() && graph.strings[value->name] == entry.name && value->data == entry.data &&
-               std::ranges::equal(entry.path, value->path, same_step),
-           "logs: entry {}, of '{}', is wrong, repeated or out of order", &entry - entries.data(), entry.name);
-    ++value;
-  }
+  const auto same = [&](const coordinator::LogEntry& entry, const Logged& value) {
+    return graph.strings[value.name] == entry.name && value.data == entry.data &&
+           std::ranges::equal(entry.path, value.path, same_step);
+  };
+  const auto wrong = std::ranges::mismatch(entries, job.truth.logs, same).in1;
+  expect(wrong == entries.end(), "logs: entry {} isn't the reference's", wrong - entries.begin());
   expect(!complete || entries.size() == job.truth.logs.size(), "logs: {} values are logged, not {}", entries.size(),
          job.truth.logs.size());
 }
 
 void audit_outputs(const Stage& stage, const Job& job, const coordinator::NamedArrays& outputs) {
-  if (job.truth.fault) expect(false, "fault: the run succeeds, but the reference says: {}", job.truth.fault->cause);
+  if (job.truth.fault) expect(false, "fault: the run succeeds, but the reference says: {}", job.truth.fault->error);
   reference::Arrays arrays;
   for (const auto& [name, array] : outputs) arrays[name] = {array.type, stage.store.read(array.blob)};
   expect(arrays == job.truth.outputs, "output: the result differs from the reference's");

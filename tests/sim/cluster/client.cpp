@@ -73,7 +73,7 @@ void Client::check(const RunView& view) {
   // Collection may have taken a detail that was replaced while the answer waited.
   if (stage_.store.was_collected(record.detail.blob)) return;
   const RunDetail detail = stage_.store.read(record.detail);
-  check_log(stage_.store.read(detail.log), record.state == RunState::succeeded);
+  check_log(stage_.store.read(detail.log), !record.may_execute());
   if (record.state == RunState::succeeded) audit_outputs(stage_, job, detail.outputs);
   if (record.state == RunState::cancelled) {
     expect(may_be_cancelled_, "fault: run {} is cancelled unasked", run_);
@@ -81,9 +81,10 @@ void Client::check(const RunView& view) {
   }
   if (record.state == RunState::failed) {
     const bool timed_out = job.options.time_limit && record.error.find("time limit") != std::string::npos;
-    const bool faulty = job.truth.fault && !record.resumable && !record.error.starts_with("internal");
+    const bool faulty = job.truth.fault && !record.resumable && record.error == job.truth.fault->error;
     expect(timed_out || faulty, "fault: run {} fails: {}", run_, record.error);
     stage_.coverage.note(timed_out ? Feature::timed_out : Feature::program_failed);
+    stage_.coverage.note(Feature::failed_after_restart, faulty && record.attempts > 1 && !log_.empty());
   }
   done_ = !record.may_execute() && view.at_rest;
 }

@@ -47,11 +47,11 @@ Values nest(GraphBuilder& builder, Values strips, std::span<const int64_t> trips
 
 }  // namespace
 
-Job random_job(Random& random) {
+Job random_job(Random& random, Program (*write)(Random&)) {
   Job job;
   std::optional<Truth> truth;
   while (!truth || truth->operations < 30) {
-    job.program = generate(random);
+    job.program = write(random);
     truth = find_truth(job.program, kMaxOperations);
   }
   job.truth = std::move(*truth);

@@ -24,7 +24,7 @@ struct Job {
 };
 
 /// A random program, slowed down to take seconds.
-Job random_job(Random& random);
+Job random_job(Random& random, Program (*write)(Random&) = generate);
 
 /// Counted loops, one to three deep, that take about 25 s. Each innermost iteration logs one value.
 Job timed_job(Random& random);

@@ -74,6 +74,7 @@ void Node::beat() {
                                       .round_trip_us = stage_.round_trip_us};
   for (const auto& [id, part] : parts_) {
     part->count_silence();
+    part->send_frontier();
     heartbeat.attempts.push_back(part->pulse());
   }
   tell(std::move(heartbeat));
@@ -135,9 +136,15 @@ void Node::receive(const Channel& channel, const protocol::ToWorker& message) {
   if (&channel != scheduler_) return;
   silent_periods_ = 0;
   if (const auto* order = std::get_if<protocol::StartAttempt>(&message)) start(*order);
-  if (const auto* order = std::get_if<protocol::EndAttempt>(&message)) end(order->attempt);
+  if (const auto* order = std::get_if<protocol::EndAttempt>(&message)) {
+    end(order->attempt);
+    tell(protocol::AttemptGone{order->attempt});
+  }
   if (const auto* order = std::get_if<protocol::CheckpointSettled>(&message)) {
     take(order->attempt, [loop = order->loop](Part& part) { part.checkpoint_settled(loop); });
+  }
+  if (const auto* order = std::get_if<protocol::FailureFound>(&message)) {
+    take(order->attempt, [moment = order->moment](Part& part) { part.failure_found(moment); });
   }
 }
 

@@ -80,17 +80,15 @@ void Part::wake() {
 void Part::run() {
   if (!running()) return;
   if (node_.stuck()) return node_.after(100ms, [this] { run(); });
-  bool more = false;
-  try {
-    for (const Action& event : std::exchange(inbox_, {})) event();
-    more = executor_->run(0s);
-  } catch (const runtime::Fault& fault) {
-    effects_.emplace_back([this, fault] { give_up({.kind = FailureKind::program, .fault = fault}); });
-  }
+  for (const Action& event : std::exchange(inbox_, {})) event();
+  const bool more = executor_->run(0s);
   node_.after(busy_, [this, more] {
     busy_ = {};
     take_effect();
     if (over_) return;
+    frontier_ = executor_->frontier();
+    const bool passed_failure = failure_ && frontier_sent_ <= *failure_ && *failure_ < frontier_;
+    if (std::exchange(frontier_due_, false) || passed_failure) send_frontier();
     if (executor_->finished()) return finish();
     awake_ = false;
     if (more || !inbox_.empty()) wake();
@@ -127,6 +125,23 @@ void Part::checkpoint_settled(LoopId loop) {
   wake();
 }
 
+void Part::failed(const runtime::Fault& fault) {
+  failure_ = fault.moment;
+  effects_.emplace_back([this, fault] { node_.tell(protocol::OperationFailed{order_.attempt, fault}); });
+}
+
+void Part::failure_found(const plan::Moment& moment) {
+  failure_ = std::min(moment, failure_.value_or(moment));
+  send_frontier();
+  inbox_.emplace_back([this, moment] { executor_->skip_from(moment); });
+  wake();
+}
+
+void Part::send_frontier() {
+  if (over_ || !(order_.logs || failure_) || std::exchange(frontier_sent_, frontier_) == frontier_) return;
+  node_.tell(protocol::Logged{order_.attempt, {}, frontier_});
+}
+
 void Part::emit(NodeId node, const Path& path, ByteView data) {
   effects_.emplace_back([this, value = protocol::LoggedValue{node, path, Bytes(data)}] {
     if (job_.iteration_time > 0s && !job_.first_done.try_emplace(value.path, stage_.world.now()).second) {
@@ -143,6 +158,7 @@ void Part::save_piece(const CheckpointName& name, const StatePart& part, ByteVie
 }
 
 void Part::checkpoint_reached(const CheckpointName& name) {
+  frontier_due_ = true;
   effects_.emplace_back([this, name] {
     if (order_.attempt.number == 1) job_.unsettled.emplace(name.path).push_back({name.loop, name.iteration});
     use_store([this, name](bool reached) {
@@ -161,6 +177,8 @@ void Part::finish() {
     if (peer.node == nullptr) continue;
     node_.send(*peer.node, order_.attempt, [from = plan_.rank](Part& to) { to.peers_.at(from).said_goodbye = true; });
   }
+  send_frontier();
+  if (failure_) return;
   use_store([this](bool reached) {
     if (!reached) return give_up({.kind = FailureKind::store});
     protocol::AttemptFinished result{.attempt = order_.attempt, .stats = executor_->stats()};

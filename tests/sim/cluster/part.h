@@ -22,6 +22,9 @@ class Part : private runtime::Host, private runtime::Observer {
 
   void end() { over_ = true; }
   void checkpoint_settled(LoopId loop);
+  void failure_found(const plan::Moment& moment);
+  /// If it is news, and the scheduler wants it.
+  void send_frontier();
   void notice_closed_peers();
   /// Once in each heartbeat period.
   void count_silence();
@@ -45,6 +48,7 @@ class Part : private runtime::Host, private runtime::Observer {
   void save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) override;
   void checkpoint_reached(const runtime::CheckpointName& name) override;
   void emit(NodeId node, const Path& path, ByteView data) override;
+  void failed(const runtime::Fault& fault) override;
   void block_started(plan::FrameId frame, plan::TaskId task, const Path& path) override;
   void block_ended() override {}
 
@@ -63,6 +67,9 @@ class Part : private runtime::Host, private runtime::Observer {
   Duration busy_{};
   std::set<Path> charged_;
   std::map<runtime::CheckpointName, std::pair<Bytes, std::vector<runtime::SavedPiece>>> checkpoints_;
+  std::optional<plan::Moment> failure_;
+  plan::Moment frontier_, frontier_sent_;
+  bool frontier_due_ = false;
   bool awake_ = true;
   bool finished_ = false;
   bool over_ = false;

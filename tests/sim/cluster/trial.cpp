@@ -4,6 +4,7 @@
 
 #include "graph/text.h"
 #include "sim/cluster/cluster.h"
+#include "sim/hazards.h"
 
 namespace loomsplit::sim::cluster {
 namespace {
@@ -64,6 +65,8 @@ class Trial {
     }
     stage_.requests_stray = true;
     for (int64_t scribes = random_.between(0, 3); scribes > 0; --scribes) cluster.add_scribe(random_.between(1, 20));
+    const auto hazards = [](Random& random) { return generate_hazards(random, /*endless=*/false); };
+    if (seed_ % 2 == 0) cluster.submit(random_job(random_, hazards), up_to(4s));
     if (seed_ % 50 == 0) cluster.submit(solves_job(), 0s);
     for (int64_t faults = random_.between(1, 12); faults > 0; --faults) {
       pass(up_to(random_.among<Duration>({10ms, 1s, 5s})));

@@ -123,12 +123,27 @@ TEST(Log, HasEachIterationOnceInOrderUnderReorderingAndRestarts) {
         const auto next = left.begin() + static_cast<ptrdiff_t>(random() % in_flight);
         order.add(loss(*next / 10, *next % 10));
         left.erase(next);
-        if (!left.empty() && random() % 8 == 0) order.release_before(inner(left[0] / 10, left[0] % 10));
+        if (!left.empty() && random() % 8 == 0) order.release_before(moment_of(kLoss, left[0] / 10, left[0] % 10));
       }
-      if (left.empty()) order.release_all();
+      if (left.empty()) order.release_before(plan::end_of_run());
     }
     ASSERT_EQ(positions(log.tail), expected) << "seed " << seed;
   }
+}
+
+TEST(Log, EndsAtItsBoundWhateverTheOrderOfArrival) {
+  const PlanPtr plan = fake_plan(1, 0);
+  const uint64_t room = 3 * footprint_of({"loss", {{"outer", 0}, {"inner", 0}}, {}, "x"});
+  Log log;
+  LogOrder order(plan, log, room);
+  for (const int64_t iteration : {5, 4, 3, 1, 6, 0, 2}) order.add(loss(0, iteration));
+  order.release_before(moment_of(kTake, 0, 2));
+  EXPECT_THAT(positions(log.tail), ElementsAre(0, 1, 2));
+  EXPECT_FALSE(log.truncated) << "a failure here would lose nothing";
+  EXPECT_TRUE(order.would_lose(outer(1)));
+  order.release_before(plan::end_of_run());
+  EXPECT_EQ(log.entries, 3);
+  EXPECT_TRUE(log.truncated);
 }
 
 TEST(Log, WhatACheckpointSkipsSurvivesTheScheduler) {
@@ -136,6 +151,9 @@ TEST(Log, WhatACheckpointSkipsSurvivesTheScheduler) {
   const RunId run = world.submit();
   world.say(0, protocol::Logged{world.order(run).attempt, {loss(0, 3), loss(1, 2)}});
   world.checkpoint(run, outer(1));
+  EXPECT_THAT(world.durable_detail(run).checkpoints, IsEmpty());
+  world.say(0, protocol::Logged{world.order(run).attempt, {}, moment_of(kLoss, 1, 0)});
+  EXPECT_THAT(names(world.durable_detail(run).checkpoints), ElementsAre(outer(1)));
   world.replace_scheduler();
   world.join(0);
   world.say(0, protocol::Logged{world.order(run).attempt, {loss(1, 2), loss(1, 1)}});
@@ -147,7 +165,7 @@ TEST(Log, WakesAReaderOnceEntriesAreDurable) {
   World world(1);
   const RunId run = world.submit();
   const auto reader = world.start_call({{"ann"}, call::Watch{run, 20s, 0}});
-  world.say(0, protocol::Logged{world.order(run).attempt, {loss(0, 0)}});
+  world.say(0, protocol::Logged{world.order(run).attempt, {loss(0, 0)}, moment_of(kTake, 0, 0)});
   EXPECT_FALSE(*reader);
   world.pass(kTick);
   EXPECT_EQ(std::get<RunView>(reader->value()).record.logged, 1);
@@ -157,7 +175,7 @@ TEST(Log, MovesToTheStoreInSegmentsAndStopsAtItsBound) {
   World world(1, {.max_logged_bytes = 1 << 20});
   const RunId run = world.submit();
   for (int64_t batch = 0; batch < 20; ++batch) {
-    protocol::Logged logged{world.order(run).attempt};
+    protocol::Logged logged{world.order(run).attempt, {}, moment_of(kLoss, 0, (batch + 1) * 500)};
     for (int64_t i = 0; i < 500; ++i) logged.values.push_back(loss(0, batch * 500 + i));
     world.say(0, logged);
     world.pass(600ms);

@@ -92,7 +92,7 @@ TEST(Failure, MessagesOfAnOldAttemptChangeNothing) {
   world.crash(2);
   world.say(0, part);
   world.say(0, finished);
-  world.say(0, AttemptFailed{.attempt = finished.attempt, .kind = FailureKind::program});
+  world.say(0, AttemptFailed{.attempt = finished.attempt});
   EXPECT_EQ(world.record(run).state, RunState::running);
   EXPECT_THAT(world.durable_detail(run).checkpoints, IsEmpty());
 }
@@ -165,17 +165,47 @@ TEST(Failure, ACompileThatBreaksDownKeepsTheCheckpoints) {
   EXPECT_EQ(world.order(run).resumes.at(0).name.iteration, 7);
 }
 
-TEST(Failure, AProgramFaultEndsTheRunAndNamesThePlace) {
+TEST(Failure, TheEarliestFaultEndsTheRunOnceAllWorkersArePastItAndTheLogIsDurable) {
   World world(2);
   const RunId run = world.submit();
-  world.say(1, AttemptFailed{.attempt = world.order(run).attempt,
-                             .kind = FailureKind::program,
-                             .fault = {0, {{kOuter, 2}, {kInner, 17}}, "index 9 is out of range"}});
+  const protocol::AttemptId id = world.order(run).attempt;
+  const auto fault = [&](int64_t inner) {
+    return protocol::OperationFailed{
+        id, {kTake, {{kOuter, 2}, {kInner, inner}}, "index 9 is out of range", moment_of(kTake, 2, inner)}};
+  };
+  const auto loss = [](int64_t inner) { return protocol::LoggedValue{kLoss, {{kOuter, 2}, {kInner, inner}}, "\1"}; };
+  world.say(1, fault(18));
+  world.say(1, protocol::Logged{id, {loss(17), loss(18)}, plan::end_of_run()});
+  world.say(0, protocol::Logged{id, {}, moment_of(kTake, 2, 17)});
+  world.say(0, fault(17));
+  world.checkpoint(run, {kOuter, {}, 3});
+  EXPECT_TRUE(world.executing(run));
+  EXPECT_THAT(world.durable_detail(run).checkpoints, IsEmpty());
+  world.store_down = true;
+  world.say(0, protocol::Logged{id, {}, plan::end_of_run()});
+  EXPECT_EQ(world.record(run).state, RunState::running);
+  world.store_down = false;
+  world.pass(1s);
+  EXPECT_EQ(world.durable_detail(run).log.entries, 1);
   EXPECT_FALSE(world.executing(run));
   for (const char* part : {"take", "solver.py:12", "inner iteration 17", "index 9"}) {
     EXPECT_THAT(world.record(run).error, HasSubstr(part));
   }
   EXPECT_EQ(kind_thrown([&] { world.ask(call::Resume{run}); }), ErrorKind::invalid);
+}
+
+TEST(Failure, AWorkerIsBusyUntilItHasLetGoOfACancelledRun) {
+  World world(2);
+  world.workers[0].lets_go = false;
+  const RunId run = world.submit({.devices = 1, .bytes = 1000});
+  const protocol::AttemptId id = world.order(run).attempt;
+  world.ask(call::Cancel{run});
+  const auto first = [&] { return world.ask(call::Workers{}).at(0); };
+  EXPECT_EQ(first().state, "busy");
+  EXPECT_EQ(first().planned_bytes, 1000);
+  EXPECT_THAT(world.crew(world.submit({.devices = 1})), ElementsAre(1));
+  world.say(0, protocol::AttemptGone{id});
+  EXPECT_EQ(first().state, "idle");
 }
 
 TEST(Failure, AWorkerThatTalksNonsenseIsDropped) {

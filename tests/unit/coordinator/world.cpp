@@ -18,10 +18,15 @@ PlanPtr fake_plan(size_t ranks, uint64_t bytes) {
   plan->graph.nodes = {{.op = Op::take, .source = 2, .type = {DType::boolean, {static_cast<int64_t>(ranks)}}}};
   plan->graph.nodes.push_back({.op = Op::emit, .attrs = {1}});
   plan->graph.strings = {"", "loss", "solver.py:12"};
-  plan->graph.loops = {{.name = "outer"}, {.name = "inner"}};
+  plan->graph.nodes.push_back({.op = Op::loop, .attrs = {kOuter}});
+  plan->graph.nodes.push_back({.op = Op::loop, .attrs = {kInner}});
+  plan->graph.loops = {{.name = "outer", .condition = 1, .body = 2}, {.name = "inner", .condition = 1, .body = 3}};
+  plan->graph.regions = {{.nodes = {2}}, {}, {.nodes = {3}}, {.nodes = {kLoss, kTake}}};
+  plan->order = plan::ProgramOrder(plan->graph);
   plan->graph.inputs = {{"x", 0}};
   plan->graph.outputs = {{"y", 0}};
-  plan->logged[{1, kInner}] = {.types = {{kLoss, {DType::boolean, {}}}}, .max_steps = 4};
+  plan->logged[kLoss].stream = {1, kInner};
+  plan->logged[kLoss].type.dtype = DType::boolean;
   plan->loops.resize(2);
   for (plan::Rank rank = 0; rank < ranks; ++rank) {
     for (plan::LoopSummary& loop : plan->loops) loop.participants.push_back(rank);
@@ -37,6 +42,10 @@ PlanPtr fake_plan(size_t ranks, uint64_t bytes) {
     plan->ranks.push_back(std::move(part));
   }
   return plan;
+}
+
+plan::Moment moment_of(NodeId node, int64_t outer, int64_t inner) {
+  return fake_plan(1, 0)->order.moment_of(node, {{kOuter, outer}, {kInner, inner}});
 }
 
 World::World(size_t worker_count, Policy rules, size_t per_machine) : policy(rules), workers(worker_count) {
@@ -173,6 +182,10 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
   if (const auto* end = std::get_if<protocol::EndAttempt>(&message)) {
     EXPECT_GE(records.at(end->attempt.run).attempts, end->attempt.number) << "the number must be durable first";
     worker->attempts.erase(end->attempt.run);
+    if (worker->lets_go) {
+      others_.emplace_back(
+          [this, channel, id = end->attempt] { scheduler_->receive(channel, protocol::AttemptGone{id}); });
+    }
   }
   if (const auto* settled = std::get_if<protocol::CheckpointSettled>(&message))
     worker->settled.push_back(settled->loop);

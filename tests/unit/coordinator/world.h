@@ -38,6 +38,7 @@ struct FakeWorker {
   bool beating = true;
   bool working = true;
   bool stuck = false;
+  bool lets_go = true;  ///< It answers `EndAttempt` at once.
   std::map<RunId, protocol::StartAttempt> attempts;
   std::vector<LoopId> settled;
 };
@@ -133,8 +134,10 @@ inline ErrorKind kind_thrown(const std::function<void()>& action) {
 /// With one slot a worker and no express lane, the order of starts is plain to see.
 inline Policy exclusive() { return {.runs_per_worker = 1, .express_workers = 0}; }
 
-/// `loss` is logged in the inner loop, by the node `kLoss`.
+/// `loss` is logged in the inner loop, by the node `kLoss`. Then comes `kTake`, which can fail.
 PlanPtr fake_plan(size_t ranks, uint64_t bytes);
+constexpr NodeId kTake = 0;
 constexpr NodeId kLoss = 1;
+plan::Moment moment_of(NodeId node, int64_t outer, int64_t inner);
 
 }  // namespace loomsplit::coordinator

@@ -125,7 +125,7 @@ TEST(Prune, ChangesNothingTheSecondTime) {
 TEST(Text, WordsAFailure) {
   const Graph graph = example_graph();
   EXPECT_EQ(describe_failure(graph, first(graph, Op::take), {{0, 3}}, "index 3 is out of range"),
-            "take (float64[]) at solver.py:12 failed in solve iteration 3: index 3 is out of range");
+            "take at solver.py:12 failed in solve iteration 3: index 3 is out of range");
 }
 
 TEST(Validate, NamesEachKindOfDamage) {

@@ -56,7 +56,7 @@ TEST(Interpreter, ShowsTheObserverWhatRunsAndWhere) {
 
 TEST(Interpreter, NamesTheOperationAndIterationThatFailed) {
   EXPECT_THAT([] { run_local(example_graph(), example_inputs(9)); },
-              is_rejected("take (float64[]) at solver.py:12 failed in solve iteration 3: index 3"));
+              is_rejected("take at solver.py:12 failed in solve iteration 3: index 3"));
 }
 
 TEST(Interpreter, RefusesDataThatIsNotOfItsType) {

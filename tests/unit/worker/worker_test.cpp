@@ -205,8 +205,50 @@ TEST_F(Workers, ReportAFailedOperation) {
   b.check(b.op(Op::less, {limit, b.scalar(int64_t{0})}), "too large");
   b.output("limit", limit);
   start(plan_for(prune(b.finish())), {1, 1}, 1);
-  const auto failed = lines_[0]->next<AttemptFailed>();
-  EXPECT_EQ(failed.kind, FailureKind::program);
+  const runtime::Fault fault = lines_[0]->next<OperationFailed>().fault;
+  EXPECT_GT(lines_[0]->next<Logged>().frontier, fault.moment);
+}
+
+/// One kernel call that would take minutes, on little memory.
+NodeId long_product(GraphBuilder& b, NodeId limit) {
+  const NodeId seed = b.op(Op::cast, {limit}, {static_cast<int64_t>(DType::int32)});
+  const NodeId left = b.op(Op::broadcast, {seed}, {400, 1, 4, 50'000});
+  const NodeId right = b.op(Op::broadcast, {seed}, {1, 400, 50'000, 4});
+  return b.op(Op::max, {b.op(Op::matmul, {left, right})}, {0, 1, 2, 3});
+}
+
+class LongKernels : public Workers {
+ protected:
+  void await_work(Line& line) {
+    while (std::ranges::none_of(line.next<WorkerHeartbeat>().attempts,
+                                [](const AttemptPulse& pulse) { return pulse.effort.computing > 0.3; })) {
+    }
+  }
+};
+
+TEST_F(LongKernels, LetOtherAttemptsRunAndStopWhenTheirsEnds) {
+  add_workers(1);
+  GraphBuilder b;
+  b.output("product", long_product(b, b.input("limit", {DType::int64})));
+  start(plan_for(prune(b.finish())), {1, 1}, 1);
+  await_work(*lines_[0]);
+  start(plan_for(counting_graph(1)), {2, 1}, 5);
+  EXPECT_EQ(lines_[0]->next<AttemptFinished>().attempt.run, 2);
+  lines_[0]->say(EndAttempt{{1, 1}});
+  EXPECT_EQ(lines_[0]->next<AttemptGone>().attempt.run, 1);
+}
+
+TEST_F(LongKernels, AreDroppedOnceTheRunIsKnownToFailBeforeThem) {
+  add_workers(1);
+  GraphBuilder b;
+  const NodeId limit = b.input("limit", {DType::int64});
+  b.emit("product", long_product(b, limit));
+  b.output("limit", limit);
+  start(plan_for(prune(b.finish())), {1, 1}, 1);
+  await_work(*lines_[0]);
+  lines_[0]->say(FailureFound{{1, 1}, {1}});
+  lines_[0]->next<Logged>();
+  EXPECT_TRUE(eventually([&] { return !lines_[0]->next<WorkerHeartbeat>().attempts.at(0).working; }));
 }
 
 TEST_F(Workers, ReportAPeerThatHasGone) {

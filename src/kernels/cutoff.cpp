@@ -1,0 +1,79 @@
+#include "kernels/cutoff.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <csetjmp>
+#include <csignal>
+
+namespace loomsplit::kernels {
+namespace {
+
+/// Nothing else here uses it, and debuggers pass it on silently.
+constexpr int kSignal = SIGURG;
+
+struct Stoppable {
+  const Cutoff* cutoff;
+  uint32_t position;
+  sigjmp_buf exit;
+};
+
+thread_local std::atomic<Stoppable*> current = nullptr;
+
+/// Only this thread's own signal handler reads it.
+void set_current(Stoppable* work) {
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  current.store(work, std::memory_order_relaxed);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
+}  // namespace
+
+void Cutoff::set_limit(uint32_t first_unwanted) {
+  if (limit_.exchange(first_unwanted) > first_unwanted) alert();
+}
+
+void Cutoff::abandon() {
+  abandoned_ = true;
+  alert();
+}
+
+void Cutoff::alert() {
+  const std::lock_guard lock(mutex_);
+  if (!watcher_) return;
+  struct sigaction action {};
+  action.sa_handler = on_signal;
+  action.sa_flags = SA_RESTART | SA_NODEFER;  // With the mask unchanged, the jump has none to restore.
+  sigaction(kSignal, &action, nullptr);
+  pthread_kill(*watcher_, kSignal);
+}
+
+void Cutoff::on_signal(int /*signal*/) {
+  Stoppable* work = current.load(std::memory_order_relaxed);
+  if (work != nullptr && work->cutoff->stops(work->position)) siglongjmp(work->exit, 1);
+}
+
+Cutoff::Watch::Watch(Cutoff& cutoff) : cutoff_(cutoff) {
+  const std::lock_guard lock(cutoff_.mutex_);
+  cutoff_.watcher_ = pthread_self();
+}
+
+Cutoff::Watch::~Watch() {
+  const std::lock_guard lock(cutoff_.mutex_);
+  cutoff_.watcher_.reset();
+}
+
+bool Cutoff::Watch::run(uint32_t position, absl::FunctionRef<void()> work) const {
+  Stoppable stoppable;
+  stoppable.cutoff = &cutoff_;
+  stoppable.position = position;
+  const absl::Cleanup shield = shield_from_cutoff;
+  if (sigsetjmp(stoppable.exit, 0) != 0) return false;
+  set_current(&stoppable);
+  if (cutoff_.stops(position)) return false;
+  work();
+  return true;
+}
+
+void shield_from_cutoff() { set_current(nullptr); }
+
+}  // namespace loomsplit::kernels

@@ -1,0 +1,65 @@
+// Stops a thread in the middle of a kernel or a generated loop.
+//
+// Those allocate nothing, take no lock and write only to memory that they were handed. So a signal handler can jump out
+// of any of them at any instruction, and none has to poll. Throwing does allocate: kernels do it through `fail_run`.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <pthread.h>
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <optional>
+
+#include "base/error.h"
+
+namespace loomsplit::kernels {
+
+/// Says which work is no longer wanted, by its position in the program. One thread at a time may work under it.
+class Cutoff {
+ public:
+  /// The position of work that only `abandon` stops.
+  static constexpr uint32_t kAlwaysWanted = 0;
+  static constexpr uint32_t kNoLimit = UINT32_MAX;
+
+  /// These two are for any thread. A limit holds until the next, and `abandon` for good.
+  void set_limit(uint32_t first_unwanted);
+  void abandon();
+
+  /// While it lives, the thread that made it is told of changes.
+  class Watch {
+   public:
+    explicit Watch(Cutoff& cutoff);
+    Watch(const Watch&) = delete;
+    ~Watch();
+
+    /// Returns false if `work` wasn't begun, or was left half done, since it is unwanted.
+    bool run(uint32_t position, absl::FunctionRef<void()> work) const;
+
+   private:
+    Cutoff& cutoff_;
+  };
+
+ private:
+  bool stops(uint32_t position) const { return abandoned_ || position >= limit_; }
+  void alert();
+  static void on_signal(int signal);
+
+  std::atomic<uint32_t> limit_ = kNoLimit;
+  std::atomic<bool> abandoned_ = false;
+  std::mutex mutex_;
+  std::optional<pthread_t> watcher_;
+};
+
+/// The work that this thread is doing under a `Cutoff`, if any, can't be stopped from here on.
+void shield_from_cutoff();
+
+/// How a kernel fails the run.
+template <class... Args>
+[[noreturn]] void fail_run(fmt::format_string<Args...> cause, Args&&... args) {
+  shield_from_cutoff();
+  fail(ErrorKind::run_failed, cause, std::forward<Args>(args)...);
+}
+
+}  // namespace loomsplit::kernels

@@ -1,0 +1,44 @@
+#include "partition/lower/positions.h"
+
+#include <algorithm>
+
+namespace loomsplit::partition {
+namespace {
+
+/// The first node of the task that can fail, logs, or holds others.
+std::optional<NodeId> landmark_of(const Graph& graph, const plan::WorkerPlan& worker, const plan::Frame& frame,
+                                  const plan::Task& task) {
+  switch (task.kind) {
+    case plan::TaskKind::compute:
+      for (const tape::Call& call : worker.tapes[task.target].calls) {
+        if (can_fail(call.signature.op, call.signature.result.dtype)) return call.node;
+      }
+      return std::nullopt;
+    case plan::TaskKind::emit:
+      return task.target;
+    case plan::TaskKind::branch:
+      return frame.branches[task.target].node;
+    case plan::TaskKind::enter:
+      return graph.loops[plan::loop_of(task.target)].node;
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+void add_positions(plan::Plan& plan) {
+  const plan::ProgramOrder order(plan.graph);
+  for (plan::WorkerPlan& worker : plan.workers) {
+    for (tape::Tape& tape : worker.tapes) {
+      for (tape::Call& call : tape.calls) call.position = order.position_of(call.node);
+    }
+    for (plan::Frame& frame : worker.frames) {
+      for (plan::Task& task : frame.tasks) {
+        if (const auto node = landmark_of(plan.graph, worker, frame, task)) task.position = order.position_of(*node);
+      }
+    }
+  }
+}
+
+}  // namespace loomsplit::partition

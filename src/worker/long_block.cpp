@@ -1,0 +1,25 @@
+#include "worker/long_block.h"
+
+#include <pthread.h>
+
+#include <utility>
+
+#include "worker/watchdog.h"
+
+namespace loomsplit::worker {
+
+LongBlock::LongBlock(std::function<void()> work, std::function<void()> wake)
+    : thread_([this, work = std::move(work), wake = std::move(wake)] {
+        work();
+        done_ = true;
+        wake();
+      }) {}
+
+bool LongBlock::has_moved() {
+  clockid_t clock{};
+  if (done_ || pthread_getcpuclockid(thread_.native_handle(), &clock) != 0) return true;
+  const Duration used = read_clock(clock);
+  return std::exchange(used_, used) != used;
+}
+
+}  // namespace loomsplit::worker

@@ -1,4 +1,3 @@
-// The one place that calls METIS.
 #pragma once
 
 #include <cstdint>
@@ -15,7 +14,7 @@ struct WeightedGraph {
 };
 
 /// Gives each vertex one of two or more parts, with about equal work in each and little weight between them.
-/// Equal graphs give equal answers.
+/// Equal graphs give equal answers, whatever else the process does.
 std::vector<int32_t> balanced_cut(WeightedGraph graph, int32_t parts);
 
 }  // namespace loomsplit::partition

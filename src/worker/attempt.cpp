@@ -239,7 +239,7 @@ void Attempt::save_piece(const runtime::CheckpointName& name, const StatePart& p
 
 void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
   if (!log_.empty()) flush_log();
-  frontier_due_ = {};  // The checkpoint counts only once those values are in the log.
+  frontier_due_ = {};  // Or the checkpoint would have to carry those values.
   auto saved = checkpoints_.extract(name);
   if (!saved) return tell(protocol::CheckpointPart{id_, name, protocol::SavedPieces()});
   // A slow store mustn't keep an ended attempt's memory either, so the job holds on to the attempt only weakly.

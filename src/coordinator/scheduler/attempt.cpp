@@ -80,6 +80,8 @@ Attempt::Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, const s
       resumes_(resume_list(detail.checkpoints)),
       log_(plan_, detail.log, context.policy.max_logged_bytes) {
   for (Worker* worker : workers) members_.push_back({.worker = worker});
+  if (resumes_.empty()) detail.early_values.clear();
+  log_.restore(detail.early_values);
 }
 
 void Attempt::start() {
@@ -150,10 +152,12 @@ void Attempt::add_part(plan::Rank rank, protocol::CheckpointPart part) {
 }
 
 std::optional<CheckpointLedger::Gathered> Attempt::take_checkpoint() {
-  return ledger_.take([&](const runtime::CheckpointName& name) {
+  auto gathered = ledger_.take([&](const runtime::CheckpointName& name) {
     const bool follows_fault = fault_ && fault_->moment < plan_->skipped_by(name).second;
-    return !follows_fault && !log_.would_lose(name);
+    return !follows_fault && log_.can_keep(name);
   });
+  if (gathered) detail_.early_values = log_.keep(gathered->checkpoint.name);
+  return gathered;
 }
 
 void Attempt::add_logged(plan::Rank rank, protocol::Logged logged) {

@@ -45,7 +45,7 @@ class Attempt {
   /// Returns whether all have now finished.
   bool finish(plan::Rank rank, protocol::AttemptFinished finished);
 
-  /// A whole checkpoint, once resuming from it could skip neither a failure nor a value that the log lacks.
+  /// A whole checkpoint, once resuming from it could skip neither a failure nor a logged value that isn't stored.
   std::optional<CheckpointLedger::Gathered> take_checkpoint();
   /// The run's error, once no earlier operation can still fail. The log is then complete.
   std::optional<std::string> error() const;

@@ -8,6 +8,9 @@
 namespace loomsplit::coordinator {
 namespace {
 
+/// Kept values are written again with each save, on the scheduler's thread.
+constexpr uint64_t kMaxKeptBytes = 4 << 20;
+
 bool has_passed(const Log& log, const LogStream& stream, const Path& place) {
   const auto latest = log.latest.find(stream);
   if (latest == log.latest.end()) return false;
@@ -46,7 +49,7 @@ void LogOrder::add(protocol::LoggedValue value) {
 
 void LogOrder::release_before(const plan::Moment& moment) {
   while (!held_.empty() && held_.begin()->first < moment) {
-    auto [stream, place, entry] = std::move(held_.extract(held_.begin()).mapped());
+    auto [stream, place, entry, kept] = std::move(held_.extract(held_.begin()).mapped());
     log_.latest[stream] = std::move(place);
     held_bytes_ -= footprint_of(entry);
     log_.bytes += footprint_of(entry);
@@ -56,9 +59,32 @@ void LogOrder::release_before(const plan::Moment& moment) {
   log_.truncated = log_.truncated || overflow_ < moment;
 }
 
-bool LogOrder::would_lose(const runtime::CheckpointName& checkpoint) const {
+bool LogOrder::can_keep(const runtime::CheckpointName& checkpoint) const {
   const auto [first, end] = plan_->skipped_by(checkpoint);
-  return held_.lower_bound(first) != held_.lower_bound(end) || (overflow_ < end && !log_.truncated);
+  if (overflow_ < end && !log_.truncated) return false;
+  return held_bytes_ <= kMaxKeptBytes || held_.lower_bound(first) == held_.lower_bound(end);
+}
+
+std::vector<EarlyValue> LogOrder::keep(const runtime::CheckpointName& checkpoint) {
+  const auto [first, end] = plan_->skipped_by(checkpoint);
+  for (auto skipped = held_.lower_bound(first); skipped != held_.end() && skipped->first < end; ++skipped) {
+    skipped->second.kept = true;
+  }
+  std::vector<EarlyValue> values;
+  for (const auto& [moment, held] : held_) {
+    if (held.kept) values.push_back({held.stream, held.place, held.entry.data});
+  }
+  return values;
+}
+
+void LogOrder::restore(const std::vector<EarlyValue>& values) {
+  if (values.empty()) return;
+  std::map<std::pair<LogStream, uint32_t>, NodeId> nodes;
+  for (const auto& [node, logged] : plan_->logged) nodes[{logged.stream, logged.turn}] = node;
+  for (const auto& [stream, place, data] : values) {
+    add({nodes.at({stream, place.back().loop}), Path(place.begin(), place.end() - 1), data});
+  }
+  for (auto& [moment, held] : held_) held.kept = true;
 }
 
 }  // namespace loomsplit::coordinator

@@ -18,14 +18,21 @@ class LogOrder {
   void add(protocol::LoggedValue value);
   /// All values before this moment have been added, and nothing before it fails.
   void release_before(const plan::Moment& moment);
-  /// Whether resuming from this checkpoint would skip a value that has yet to reach the log.
-  bool would_lose(const runtime::CheckpointName& checkpoint) const;
+
+  /// The values that a checkpoint skips must be stored with it, even if they wait for an earlier loop. This says
+  /// whether those are all at hand, and few enough.
+  bool can_keep(const runtime::CheckpointName& checkpoint) const;
+  /// Returns them, with what is left of those that were kept before.
+  std::vector<EarlyValue> keep(const runtime::CheckpointName& checkpoint);
+  /// Takes up what an earlier attempt kept.
+  void restore(const std::vector<EarlyValue>& values);
 
  private:
   struct Held {
     LogStream stream;
     Path place;  ///< For `Log::latest`.
     LogEntry entry;
+    bool kept = false;
   };
 
   PlanPtr plan_;

@@ -49,6 +49,15 @@ struct Log {
   void serialize(auto& archive) { archive(segments, tail, latest, entries, bytes, truncated); }
 };
 
+/// A logged value that a checkpoint skips, and that the log has yet to reach.
+struct EarlyValue {
+  LogStream stream;
+  Path place;  ///< As in `Log::latest`.
+  Bytes data;
+
+  void serialize(auto& archive) { archive(stream, place, data); }
+};
+
 struct LoopReport {
   std::string name;
   uint32_t window = 0;
@@ -114,8 +123,11 @@ struct RunDetail {
   store::Blob timeline;
   Layout layout;      ///< Of the same attempt as `report`.
   std::string build;  ///< The one that wrote `checkpoints`.
+  std::vector<EarlyValue> early_values;
 
-  void serialize(auto& archive) { archive(submission, checkpoints, log, report, outputs, timeline, layout, build); }
+  void serialize(auto& archive) {
+    archive(submission, checkpoints, log, report, outputs, timeline, layout, build, early_values);
+  }
 };
 
 /// An encoded `RunDetail`: here if it is that of a small submission, or else a range of a blob that a batch shares.

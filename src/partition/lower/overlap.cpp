@@ -97,14 +97,13 @@ uint32_t count_lanes(const Graph& graph, const Blocks& blocks, LoopId id) {
   const Loop& loop = graph.loops[id];
   const plan::FrameId parent = frame_of_region(graph, graph[loop.node].region);
   if (parent == plan::kRootFrame || blocks.counted[id] || !blocks.counted[plan::loop_of(parent)]) return 1;
-  // A later instance's logged values, and so its checkpoint, would wait for the earlier instances.
-  bool needs_order = false;
+  bool has_loop = false;
   for (const RegionId region : regions_of(graph, loop.node)) {
     for_each_node(
-        graph, [&](NodeId node) { needs_order |= graph[node].op == Op::loop || graph[node].op == Op::emit; }, region);
+        graph, [&](NodeId node) { has_loop |= graph[node].op == Op::loop; }, region);
   }
   const uint32_t most = std::min(graph.loops[plan::loop_of(parent)].window, kMostLanes);
-  return needs_order ? 1 : std::clamp(loop.window / kWindowALane, 1U, most);
+  return has_loop ? 1 : std::clamp(loop.window / kWindowALane, 1U, most);
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ Job random_job(Random& random, Program (*write)(Random&) = generate);
 /// Counted loops, one to three deep, that take about 25 s. Each innermost iteration logs one value.
 Job timed_job(Random& random);
 
-/// A counted loop of independent solves that log, which could overlap in lanes. Random programs hardly ever are.
+/// A counted loop of independent solves that log, which overlap in lanes. Random programs hardly ever are.
 Job solves_job();
 
 /// Whether this task of a timed job does the work of an innermost iteration.

@@ -140,7 +140,7 @@ TEST(Log, EndsAtItsBoundWhateverTheOrderOfArrival) {
   order.release_before(moment_of(kTake, 0, 2));
   EXPECT_THAT(positions(log.tail), ElementsAre(0, 1, 2));
   EXPECT_FALSE(log.truncated) << "a failure here would lose nothing";
-  EXPECT_TRUE(order.would_lose(outer(1)));
+  EXPECT_FALSE(order.can_keep(outer(1)));
   order.release_before(plan::end_of_run());
   EXPECT_EQ(log.entries, 3);
   EXPECT_TRUE(log.truncated);
@@ -151,9 +151,8 @@ TEST(Log, WhatACheckpointSkipsSurvivesTheScheduler) {
   const RunId run = world.submit();
   world.say(0, protocol::Logged{world.order(run).attempt, {loss(0, 3), loss(1, 2)}});
   world.checkpoint(run, outer(1));
-  EXPECT_THAT(world.durable_detail(run).checkpoints, IsEmpty());
-  world.say(0, protocol::Logged{world.order(run).attempt, {}, moment_of(kLoss, 1, 0)});
   EXPECT_THAT(names(world.durable_detail(run).checkpoints), ElementsAre(outer(1)));
+  EXPECT_THAT(world.durable_detail(run).log.tail, IsEmpty()) << "no frontier has passed the values yet";
   world.replace_scheduler();
   world.join(0);
   world.say(0, protocol::Logged{world.order(run).attempt, {loss(1, 2), loss(1, 1)}});

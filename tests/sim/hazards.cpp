@@ -42,9 +42,9 @@ class Saboteur {
     builder_.set_source(fmt::format("hazards.py:{}", ++lines_));
   }
 
-  NodeId op(Op op, Operands operands, Attrs attrs = {}) {
+  NodeId op(Op op, const Operands& operands, const Attrs& attrs = {}) {
     if (random_.chance(0.5)) move();
-    return builder_.op(op, std::move(operands), std::move(attrs));
+    return builder_.op(op, operands, attrs);
   }
 
   /// Gives a sum of all that it makes, so that nothing is pruned.

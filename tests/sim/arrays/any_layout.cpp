@@ -50,9 +50,7 @@ void check_any_layout(const Program& program, const Truth& truth, Random& random
   }
 
   const Truth found = *find_truth(divided, UINT64_MAX);
-  const auto error_of = [](const Truth& run) {
-    return run.fault ? run.fault->cause.substr(run.fault->cause.find(" failed")) : "none";
-  };
+  const auto error_of = [](const Truth& run) { return run.fault ? run.fault->error : "none"; };
   expect(error_of(found) == error_of(truth), "pieces: the error is '{}', not '{}'", error_of(found), error_of(truth));
   expect(found.logs == truth.logs, "pieces: the logs differ");
   for (const auto& [name, array] : truth.outputs) expect(found.outputs.at(name) == array, "pieces: {} differs", name);

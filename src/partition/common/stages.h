@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <tuple>
 #include <vector>
 
 #include "graph/graph.h"
@@ -14,7 +15,9 @@ struct Stage {
   uint32_t hops = 0;   ///< Messages, one after another.
   uint32_t after = 0;  ///< The latest loop or branch, counting from 1 in program order.
 
-  auto operator<=>(const Stage&) const = default;
+  bool operator==(const Stage&) const = default;
+  /// Loops count first, so that nothing takes its turn behind a later loop, which may never end.
+  auto operator<=>(const Stage& other) const { return std::tie(after, hops) <=> std::tie(other.after, other.hops); }
 };
 
 /// For each node. A loop or branch has a stage of its own, later than all that it reads at any depth.

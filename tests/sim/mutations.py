@@ -126,7 +126,7 @@ MUTANTS = [
     Mutant("first_heard_failure_wins", SCHEDULER + "attempt.cpp", {"fault_ && fault_->moment <= fault.moment": "fault_"},
            cluster=True),
     Mutant("fail_at_once", SCHEDULER + "attempt.cpp", {" || frontier_ <= fault_->moment": ""}, cluster=True),
-    Mutant("checkpoint_loses_values", SCHEDULER + "attempt.cpp", {"log_.restore(detail.early_values);": ""}, cluster=True),
+    Mutant("checkpoint_loses_values", SCHEDULER + "attempt.cpp", {"log_.restore(*detail.early_values);": ""}, cluster=True),
     Mutant("checkpoints_are_no_roots", SCHEDULER + "stored.cpp", {"append_chunks(part.blob, chunks);": "{}"},
            cluster=True),
     Mutant("outputs_are_no_roots", SCHEDULER + "attempt.cpp", {"coordinator::append_chunks(output, chunks);": "{}"},

@@ -80,8 +80,8 @@ Attempt::Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, const s
       resumes_(resume_list(detail.checkpoints)),
       log_(plan_, detail.log, context.policy.max_logged_bytes) {
   for (Worker* worker : workers) members_.push_back({.worker = worker});
-  if (resumes_.empty()) detail.early_values.clear();
-  log_.restore(detail.early_values);
+  if (detail.checkpoints.empty()) detail.early_values = {};
+  log_.restore(*detail.early_values);
 }
 
 void Attempt::start() {

@@ -123,7 +123,7 @@ struct RunDetail {
   store::Blob timeline;
   Layout layout;      ///< Of the same attempt as `report`.
   std::string build;  ///< The one that wrote `checkpoints`.
-  std::vector<EarlyValue> early_values;
+  Shared<std::vector<EarlyValue>> early_values;
 
   void serialize(auto& archive) {
     archive(submission, checkpoints, log, report, outputs, timeline, layout, build, early_values);

@@ -54,7 +54,10 @@ class IdleWorker {
 
   void obey(const protocol::ToWorker& order) {
     const std::lock_guard lock(mutex_);
-    if (const auto* end = std::get_if<protocol::EndAttempt>(&order)) attempts_.erase(end->attempt);
+    if (const auto* end = std::get_if<protocol::EndAttempt>(&order)) {
+      attempts_.erase(end->attempt);
+      tell(protocol::AttemptGone{end->attempt});
+    }
     const auto* start = std::get_if<protocol::StartAttempt>(&order);
     if (start == nullptr) return;
     if (!start->plan.empty()) outputs_[start->plan_key] = plan::decode_worker_plan(start->plan).outputs.size();

@@ -18,6 +18,7 @@ constexpr Duration kTickPeriod = 1s;
 constexpr Duration kSealCheckPeriod = 20s;
 constexpr Duration kWitnessGrace = 3s;
 constexpr Duration kStopGrace = 1s;  // Enough to hand over etcd's leadership. Killing it loses nothing.
+constexpr Duration kLongestGivingWay = 30s;
 constexpr Duration kSettledAge = 30s;
 constexpr int kHopelessCrashes = 3;
 
@@ -101,12 +102,17 @@ void EtcdKeeper::try_to_start() {
               .proposer = config_.name == std::ranges::min(config_.coordinators, {}, &CoordinatorRef::name).name,
               .waited = waited,
               .keeps_crashing = crashes_ >= kHopelessCrashes,
+              .gave_way = giving_way_since_ && Clock::now() - *giving_way_since_ > kLongestGivingWay,
               .others_commit = [&] { return commits(config_, others(peers)); }});
+  if (decision.step == Decision::wait) giving_way_since_.reset();
   switch (decision.step) {
     case Decision::wait:
       witness_.remember();
       if (waited) report("waiting: " + decision.reason);
       return;
+    case Decision::give_way:
+      giving_way_since_ = giving_way_since_.value_or(Clock::now());
+      return witness_.remember();
     case Decision::found:
       return found(decision);
     case Decision::resume:
@@ -190,9 +196,11 @@ void EtcdKeeper::watch() {
     spdlog::warn("{}: etcd {}", config_.name, exit->description);
     if (etcd_->age() > kSettledAge) crashes_ = 0;
     if (!exit->by_signal) ++crashes_;
+    witness_.set_failing(crashes_ > 0);
     backoff_.note_exit(etcd_->age());
     return end_etcd();
   }
+  if (etcd_->age() > kSettledAge) witness_.set_failing(false);
   if (Clock::now() < next_tick_) return;
   next_tick_ = Clock::now() + kTickPeriod;
   has_opened_log_ = has_opened_log_ || answers(config_);

@@ -48,6 +48,7 @@ class EtcdKeeper {
   std::optional<Auditor> auditor_;
   Backoff backoff_;
   int crashes_ = 0;
+  std::optional<Instant> giving_way_since_;
   Instant next_tick_;
   Instant next_seal_check_;
   std::string last_report_;

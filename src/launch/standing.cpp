@@ -10,9 +10,10 @@
 
 namespace loomsplit::launch {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogSeal, file, bytes, crc)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, disk, founders, marks, old, learner, recovering, etcd, seal, has_log,
-                                   running, has_started, has_voted, informed)
+                                   running, has_started, has_voted, informed, failing, log_end)
 
 namespace {
 
@@ -67,6 +68,17 @@ std::optional<Founders> founders_to_start_with(const Situation& now) {
   return founders ? std::optional(*founders) : std::nullopt;
 }
 
+/// Marks miss a rollback of a disk's last second or two. But if only the members with the longest logs start, and they
+/// are just a majority, their leader has all that any of them has.
+bool others_go_first(const Situation& now) {
+  const Standing& self = now.self;
+  const auto is_ahead = [&](const Standing& peer) {
+    if (!peer.has_log || peer.old || peer.failing || peer.learner != 0 || peer.founders != self.founders) return false;
+    return peer.has_voted || std::tie(peer.log_end, peer.name) > std::tie(self.log_end, self.name);
+  };
+  return !now.gave_way && count(now.peers, is_ahead) > now.coordinators / 2;
+}
+
 Decision decide_without_usable_data(const Situation& now) {
   const bool all_blank = is_blank(now.self) && count(now.peers, is_blank) == now.peers.size();
   if (all_blank && (now.self.has_started || count(now.peers, &Standing::has_started) > 0)) {
@@ -119,12 +131,12 @@ Standing standing_from_json(std::string_view text) {
       const nlohmann::json checksum = json.at("checksum");
       json.erase("checksum");
       require(checksum == checksum_of(json), "it is damaged: its checksum is wrong");
-    } else if (json.is_object()) {
-      json.update(
-          {{"etcd", ""}, {"seal", LogSeal{}}, {"has_voted", json.value("running", false)}, {"informed", false}});
     }
+    nlohmann::json whole = Standing{};
     if (json.at("version") > kVersion) fail(ErrorKind::refused, "it was written by a newer version of Loomsplit");
-    return json.get<Standing>();
+    require(json.contains("marks"), "it is damaged: it has no marks");
+    whole.update(json);
+    return whole.get<Standing>();
   } catch (const nlohmann::json::exception& error) {
     fail(ErrorKind::invalid, "it is damaged: {}", absl::CEscape(error.what()));
   }
@@ -139,7 +151,8 @@ bool is_informed(const Standing& self, std::span<const Standing> peers, size_t s
   };
   if (fellows(std::mem_fn(&Standing::informed)) > 0) return true;
   // Every majority has a member among these, whose memory can't have been rolled back.
-  if (fellows(std::mem_fn(&Standing::has_voted)) + self.has_voted >= majority) return true;
+  if (fellows([](const Standing& peer) { return peer.has_voted || peer.running; }) + self.has_voted >= majority)
+    return true;
   // Every majority has two disks among these and this one, of which at most one was rolled back.
   const auto is_current = [&](const Standing& peer) {
     return peer.has_log && !peer.old && peer.mark_of(peer.name) >= self.mark_of(peer.name);
@@ -167,7 +180,8 @@ Decision decide(const Situation& now) {
   if (others_work(now, majority)) {
     return now.keeps_crashing ? rejoin(now, "etcd keeps failing on this data") : Decision{Decision::resume};
   }
-  if (self.informed || self.has_voted) return {Decision::resume};
+  if (self.has_voted) return {Decision::resume};
+  if (self.informed) return {others_go_first(now) ? Decision::give_way : Decision::resume};
   return {Decision::wait,
           fmt::format("{} of {} coordinators answer, and a missing one may hold changes that these disks have lost or "
                       "never had. Start it, or if it is gone for good, see `loomsplit recover --help`",

@@ -14,7 +14,7 @@
 #include <span>
 #include <string>
 
-#include "launch/log_seal.h"
+#include "launch/etcd_log.h"
 
 namespace loomsplit::launch {
 
@@ -47,6 +47,8 @@ struct Standing {
   bool has_started = false;  ///< The machine has had data, on whatever disk.
   bool has_voted = false;    ///< This process has run etcd, so its memory vouches for the disk.
   bool informed = false;
+  bool failing = false;  ///< Its etcd has just ended with an error.
+  LogPosition log_end;   ///< When this process started.
 
   uint64_t mark_of(const std::string& coordinator) const;
   /// Takes over a witness's marks for the others, and learns from it whether this disk is old.
@@ -69,11 +71,12 @@ struct Situation {
   bool proposer = false;  ///< Only one coordinator may name the founders.
   bool waited = false;    ///< Others that are starting at the same time have had their chance to object to a recovery.
   bool keeps_crashing = false;
+  bool gave_way = false;                ///< Members with longer logs have had long enough to show that they hang.
   std::function<bool()> others_commit;  ///< Tries a write without this member. It may take seconds.
 };
 
 struct Decision {
-  enum Step : uint8_t { wait, found, resume, rejoin, recover };
+  enum Step : uint8_t { wait, give_way, found, resume, rejoin, recover };
   Step step = wait;
   std::string reason;
   std::map<std::string, std::string> founders;  ///< For `found` and `rejoin`.

@@ -30,6 +30,8 @@ Bytes read_saved(const Config& config) {
 /// Leaves out what describes the moment, so that a start needs no write, which a full disk would refuse.
 Standing lasting_part(Standing standing) {
   standing.has_log = standing.running = standing.has_started = standing.has_voted = standing.informed = false;
+  standing.failing = false;
+  standing.log_end = {};
   return standing;
 }
 
@@ -72,6 +74,7 @@ std::future<net::RpcResult> ask(net::RpcClient& peer, ByteView request, Instant 
 Witness::Witness(const Config& config)
     : config_(config), credentials_(config.member_credentials().among_coordinators()), saved_(read_saved(config)) {
   standing_ = load(config, saved_);
+  standing_.log_end = last_entry(etcd_log_folder(config));
   remember();
   const net::RpcServerOptions options{.address = config.listen_address(config.own_coordinator()->at(&Ports::keeper)),
                                       .credentials = credentials_,
@@ -137,6 +140,11 @@ void Witness::set_running(bool running) {
   const std::lock_guard lock(mutex_);
   standing_.running = running;
   standing_.has_voted |= running;
+}
+
+void Witness::set_failing(bool failing) {
+  const std::lock_guard lock(mutex_);
+  standing_.failing = failing;
 }
 
 Standing Witness::hear(ByteView message) {

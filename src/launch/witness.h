@@ -26,6 +26,7 @@ class Witness {
     update([](Standing&) {});
   }
   void set_running(bool running);
+  void set_failing(bool failing);
 
   /// Tells all others, and returns the standing of those that answer promptly.
   std::vector<Standing> exchange();

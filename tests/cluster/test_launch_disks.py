@@ -126,6 +126,21 @@ def test_a_rolled_back_disk_and_a_stale_one_wait_for_the_third(cluster, stale_by
     assert a.has("confirmed") and b.has("confirmed")
 
 
+def test_a_rollback_too_short_for_the_marks_loses_nothing_when_all_restart(cluster):
+    a, b, c = cluster
+    b.kill()
+    a.put("while b is away")
+    c.process.send_signal(signal.SIGSTOP)  # Its keeper hears no further marks, and its etcd goes on.
+    a.send(signal.SIGSTOP)
+    shutil.copytree(a.data, a.folder / "copy")
+    a.send(signal.SIGCONT)
+    a.put("confirmed")
+    kill(a, c)
+    a.put_old_disk_back()
+    start(*cluster)
+    assert all(machine.has("confirmed") for machine in cluster)
+
+
 def test_recover_ends_the_wait_for_a_coordinator_that_is_gone(cluster):
     a, b, _ = cluster
     kill(*cluster)

@@ -18,6 +18,7 @@ Standing member(const std::string& name, uint64_t time) {
   standing.founders = kFounders;
   standing.marks = {{"a", time}, {"b", time}, {"c", time}};
   standing.has_log = true;
+  standing.log_end = {1, name == "a" ? 2 * time + 1 : 2 * time};
   return standing;
 }
 
@@ -40,7 +41,7 @@ struct World {
 Decision::Step step(Standing self, std::vector<Standing> peers, World world = {}) {
   for (const Standing& peer : peers) self.hear(peer);
   self.informed = is_informed(self, peers, 2 - peers.size(), 3);
-  return decide({self, peers, 3, self.name == "a", world.waited, world.keeps_crashing,
+  return decide({self, peers, 3, self.name == "a", world.waited, world.keeps_crashing, false,
                  [&] { return world.majority_works; }})
       .step;
 }
@@ -103,6 +104,15 @@ TEST(Standing, AWitnessStaysInformedUnlessAMajorityCouldWorkUnheard) {
   EXPECT_FALSE(is_informed(self, std::vector{informed(member("b", 9))}, /*silent=*/3, 5));
 }
 
+TEST(Standing, TheShortestLogStartsLast) {
+  std::vector peers = {member("a", 9), member("c", 9)};
+  EXPECT_EQ(step(member("b", 9), peers), Decision::give_way);
+  EXPECT_EQ(step(member("c", 9), {member("a", 9), member("b", 9)}), Decision::resume);
+  EXPECT_EQ(step(member("b", 9), {running(peers[0]), running(peers[1])}, {.majority_works = true}), Decision::resume);
+  peers[0].failing = true;
+  EXPECT_EQ(step(member("b", 9), peers), Decision::resume);
+}
+
 TEST(Standing, FourOfFiveDisksLeaveNoDoubt) {
   std::vector peers = {member("b", 9), member("c", 9)};
   EXPECT_FALSE(is_informed(member("a", 9), peers, 2, 5));
@@ -125,7 +135,7 @@ TEST(Standing, DataOfAnotherClusterYieldsToTheMajority) {
 TEST(Standing, DataThatCrashesEtcdIsGivenUpOnlyIfTheOthersWork) {
   const std::vector<Standing> peers = {running(member("b", 9)), running(member("c", 9))};
   EXPECT_EQ(step(member("a", 9), peers, {.majority_works = true, .keeps_crashing = true}), Decision::rejoin);
-  EXPECT_EQ(step(member("a", 9), peers, {.keeps_crashing = true}), Decision::resume);
+  EXPECT_EQ(step(running(member("a", 9)), peers, {.keeps_crashing = true}), Decision::resume);
 }
 
 TEST(Standing, ARecoveryNeverOverridesAWorkingCluster) {

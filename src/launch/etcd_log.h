@@ -1,0 +1,33 @@
+// What the keeper reads from etcd's write-ahead log, given its folder.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+namespace loomsplit::launch {
+
+/// Of a Raft entry. The log with the greater last one is the more recent.
+struct LogPosition {
+  uint64_t term = 0;
+  uint64_t index = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+/// Zero if there is no entry. A torn or damaged one may count.
+LogPosition last_entry(const std::filesystem::path& folder);
+
+/// A checksum of the start of the log's newest file. etcd notices damage to the earlier files. But it takes a shortened
+/// or zeroed end for a write that a power cut tore, and then votes as if it had never confirmed those entries.
+struct LogSeal {
+  std::string file;  ///< Empty if nothing is sealed yet.
+  uint64_t bytes = 0;
+  uint32_t crc = 0;
+
+  /// Also covers the records that were appended since, and makes them durable. etcd must have opened the log since the
+  /// machine started, and so have dropped what was really torn.
+  LogSeal extended(const std::filesystem::path& folder) const;
+  bool holds(const std::filesystem::path& folder) const;
+};
+
+}  // namespace loomsplit::launch

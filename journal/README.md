@@ -44,4 +44,5 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [values.md](values.md) | `x += y`, nested results, and arrays that would lose their meaning |
 | [weak-state.md](weak-state.md) | Python scalars in a loop's state |
 | [web.md](web.md) | Showing a run, and finding the worker that others wait for |
+| [memory.md](memory.md) | Plans that claim about what a run uses |
 | [window.md](window.md) | Why the window counts across all workers and all instances |

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "base/system.h"
 #include "graph/uses.h"
 
 namespace loomsplit::reference {
@@ -15,6 +16,10 @@ constexpr size_t kAlignment = 64;
 
 using Values = LastUses::Values;
 using ValueSet = absl::flat_hash_set<NodeId>;
+
+[[noreturn]] void lack(size_t bytes) {
+  fail(ErrorKind::run_failed, "the run needs {} MiB of memory, which isn't available", bytes >> 20);
+}
 
 /// Walks each region backwards, so the first use that it meets is the last.
 class Finder {
@@ -92,8 +97,15 @@ class Finder {
 
 Memory allocate(size_t bytes) {
   Memory memory(static_cast<char*>(std::aligned_alloc(kAlignment, (bytes / kAlignment + 1) * kAlignment)), &std::free);
-  if (!memory) fail(ErrorKind::run_failed, "the run needs {} MiB of memory, which isn't available", bytes >> 20);
+  if (!memory) lack(bytes);
   return memory;
+}
+
+Buffer* Buffers::grow(Shelf& shelf, size_t bytes) {
+  // The system would grant each buffer alone, and end the process once they were filled.
+  static const uint64_t limit = memory_limit();
+  if ((bytes_ += bytes) > limit) lack(bytes_);
+  return &buffers_.emplace_back(Buffer{allocate(bytes), shelf});
 }
 
 LastUses find_last_uses(const Graph& graph) { return Finder(graph).find(); }

@@ -34,7 +34,7 @@ class Buffers {
   Shelf& shelf(size_t bytes) { return shelves_[bytes]; }
 
   Buffer* take(Shelf& shelf, size_t bytes) {
-    if (shelf.empty()) return share(&buffers_.emplace_back(Buffer{allocate(bytes), shelf}));
+    if (shelf.empty()) return share(grow(shelf, bytes));
     Buffer* buffer = shelf.back();
     shelf.pop_back();
     return share(buffer);
@@ -50,6 +50,9 @@ class Buffers {
   }
 
  private:
+  Buffer* grow(Shelf& shelf, size_t bytes);
+
+  size_t bytes_ = 0;
   absl::node_hash_map<size_t, Shelf> shelves_;
   std::deque<Buffer> buffers_;
 };

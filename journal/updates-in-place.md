@@ -19,3 +19,20 @@ version.
 `scatter` takes flat places among an array's leading axes, and not an axis, so that a column or a pair of index arrays
 needs no transpose or reshape of the large array. `ravel_index` makes the places, and checks each axis: without it,
 `x[0, 3]` in a matrix of three columns would be `x[1, 0]`.
+
+## Branches, inner loops and reads
+
+Filling 8,000 rows under a `cond` took 17 times as long as 2,000 in `run_local`, and in an inner loop 15 times. The causes:
+
+| Cause | Change |
+| --- | --- |
+| The reference gave each param and result a fixed buffer, and copied into it. | It counts the holders of buffers, and lets go of each value after its last use on the path taken. |
+| On a worker, the dead arm's reader and a loop's entry held the array until the step ended. | They let go at once. |
+| The program read the old array after updating it. | `prune` moves the read up, so all ways of running agree on the order. |
+| A read waited for another worker, was sunk into a later block, or was left a view. | The update waits for earlier reads, in its step by `EarlierReads` and across steps by a [strand](memory.md). |
+| A reshape that left its block was a copy. | It calls the kernel, which does nothing in place. |
+
+A read isn't moved past a `check` or a logged value, since it could then fail before them. Such a program still copies.
+
+Counting holders has a price where operations are tiny: `run_local` takes 1.2 to 2 times the processor time on `tidewell`
+and `refine` with 4 devices (best of five, on a loaded machine).

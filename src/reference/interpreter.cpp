@@ -46,6 +46,9 @@ class Interpreter {
     Buffers::Shelf* shelf = nullptr;
     size_t bytes = 0;
     std::optional<NodeId> overwritable;  ///< An operand that ends here.
+    uint32_t first = 0;                  ///< In `lists_`: its operands, and then the values that end here.
+    uint32_t operands = 0;
+    uint32_t ending = 0;
     int64_t work = kWorkPerNode;
   };
 
@@ -55,7 +58,7 @@ class Interpreter {
     for (NodeId id = 0; id < graph_.nodes.size(); ++id) {
       const Node& node = graph_[id];
       if (node.op == Op::constant) load(id, graph_.constants[node.attrs[0]].bytes());
-      if (!has_kernel(node.op)) continue;
+      if (!has_kernel(node.op) || node.op == Op::reshape) continue;
       const kernels::Signature signature = kernels::signature_of(graph_, id);
       auto& kernel = kernels_[{signature.op, signature.attrs, signature.operands}];
       if (!kernel) {
@@ -64,6 +67,11 @@ class Interpreter {
       }
       const size_t bytes = node.type.bytes();
       steps_[id] = {kernel.get(), &buffers_.shelf(bytes), bytes, find_overwritable(id, signature)};
+      steps_[id].first = lists_.size();
+      steps_[id].operands = node.operands.size();
+      steps_[id].ending = last_.after_node[id].size();
+      std::ranges::copy(node.operands, std::back_inserter(lists_));
+      std::ranges::copy(last_.after_node[id], std::back_inserter(lists_));
       steps_[id].work += node.type.bytes();
       for (const NodeId operand : node.operands) steps_[id].work += graph_[operand].type.bytes();
       operands_.resize(std::max(operands_.size(), node.operands.size()));
@@ -123,6 +131,11 @@ class Interpreter {
     for (size_t i = 0; i < nodes.size(); ++i) {
       if (steps_[nodes[i]].kernel != nullptr) {
         run_kernel(nodes[i]);
+        continue;
+      }
+      if (graph_[nodes[i]].op == Op::reshape) {
+        if (options_.observer != nullptr) options_.observer->on_node(nodes[i], path_);
+        values_[nodes[i]] = Buffers::share(values_[graph_[nodes[i]].operands[0]]);
       } else if (!has_value(graph_[nodes[i]].op)) {
         run_control(nodes[i], nodes.subspan(i + 1));
       }
@@ -133,17 +146,17 @@ class Interpreter {
   void run_kernel(NodeId id) {
     if (options_.observer != nullptr) options_.observer->on_node(id, path_);
     const Step& step = steps_[id];
-    const Node& node = graph_[id];
-    if (node.op == Op::reshape) return pass(node.operands, {&id, 1}, {});
     const bool in_place = step.overwritable && values_[*step.overwritable]->holders == 1;
     values_[id] = in_place ? Buffers::share(values_[*step.overwritable]) : buffers_.take(*step.shelf, step.bytes);
     if (options_.observer != nullptr && !in_place) options_.observer->on_new_buffer(id);
-    std::ranges::transform(node.operands, operands_.begin(), [&](NodeId operand) { return data(operand); });
+    const NodeId* list = lists_.data() + step.first;
+    for (uint32_t k = 0; k < step.operands; ++k) operands_[k] = data(list[k]);
     try {
       step.kernel->run(data(id), operands_.data(), workspace_.get());
     } catch (const Error& error) {
       throw Error(error.kind(), describe_failure(graph_, id, path_, error.what()));
     }
+    release({list + step.operands, step.ending});
     count_work(step.work);
   }
 
@@ -191,6 +204,7 @@ class Interpreter {
   Memory workspace_{nullptr, &std::free};
   absl::flat_hash_map<std::tuple<Op, Attrs, std::vector<Type>>, std::unique_ptr<kernels::Kernel>> kernels_;
   std::vector<Step> steps_;  ///< By node.
+  std::vector<NodeId> lists_;
   std::vector<const void*> operands_;
   Path path_;
   int64_t work_ = 0;

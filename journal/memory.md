@@ -1,0 +1,49 @@
+# Plans that claim about what a run uses
+
+**Problem.** A plan counted every slot in each of a frame's *K + L* steps, and each carried value twice more. That was
+true, since any task may run as soon as it is ready, but runs that fit were refused and idle clusters blocked.
+
+| Run: MiB on the fullest worker | Planned before | Planned now | Growth of peak RSS now |
+| --- | --- | --- | --- |
+| A map over 128 MiB a worker, ending before its first checkpoint | 8,960 | 448 | 256 |
+| The same, with checkpoints | 8,960 | 448 | 450 |
+| Heavy `tidewell`, 60 iterations, 8 workers | 33,462 | 528 | 356 |
+| A ring that passes on 64 MiB a worker | 8,961 | 586 | 477 |
+| A scan that stacks 512 MiB | | 1,097 | 581 |
+| The gradient of 50 Sinkhorn steps on 1,500 points, no checkpoint | | 1,862 | 928 |
+| 16 GiB of state on 8 workers of 8 GiB, no checkpoint | | 4,164 | 2,052 |
+
+One run each, on one machine with one storage node. A run that ends before its first checkpoint leaves that copy unused,
+which is the factor of 2 in the last rows. The 2 MiB over the plan are threads and pages of the program.
+
+## Options
+
+Only the last was built. The others were reasoned about.
+
+| Option | Why not |
+| --- | --- |
+| Narrow every window to 1 or 2 | It still counts each slot, so an array that is updated in place costs two to six times its size. It doesn't stop an update from overtaking a read. |
+| A budget at run time, which only the oldest task may exceed | The executor would have to know the oldest task across frames and lanes, at every step. Whether an update copies would depend on timing. |
+| One fixed order for all of a worker's tasks | A worker that is both the first and the last stage of a pipeline would empty it, and lanes couldn't overlap. |
+| **Strands: a fixed order for the tasks that touch large values** | Light loops keep their freedom, and a pipeline orders only its state. |
+
+The plan's order is one that all workers share, so a strand adds no cycle. The walk counts each filled slot as a buffer,
+which spares it an analysis of sharing. That has one exception: two inputs of a block that are one buffer, as `r` and `p`
+are when conjugate gradient starts. Neither can be overwritten, so the block would take a third. `separate_twins` copies
+one first. The simulator's `memory` check compares buffers with their own part of the plan, since its values are so small
+that the allowance for tables would hide dozens.
+
+## What went wrong on the way
+
+- The first plans left out the store's client. A checkpoint of 128 MiB took 64 MiB more, in requests.
+- Windows were first narrowed whenever they cost over 4 MiB, with an exception for workers that only feed others. That
+  changed the window of small benchmarks for no gain. Leaving plans under 64 MiB alone replaced the exception too.
+- `pipeline`, `solves`, `nested` and `refine` keep their windows. Timings beside a load of 50 varied fivefold between
+  runs of one commit, so they show nothing about speed.
+
+## What is still loose
+
+- Loops that follow one another each have room for a checkpoint, since a restart loads all their ends at once.
+- A restart that resumes more than two instances of one inner loop loads more than the plan allows, until it has entered
+  them. Loading each checkpoint when its instance is reached would settle both.
+- A large value from another worker is counted in every step of the window, at both ends.

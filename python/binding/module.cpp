@@ -1,4 +1,5 @@
 // `loomsplit._core`, whose types are in _core.pyi. Arrays cross as plain buffers, so no NumPy version is compiled in.
+#include <pybind11/functional.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
@@ -13,7 +14,6 @@
 #include "graph/text.h"
 #include "graph/validate.h"
 #include "net/local_user.h"
-#include "partition/place/balanced_cut.h"
 #include "reference/interpreter.h"
 
 namespace py = pybind11;
@@ -124,32 +124,6 @@ py::dict run(const Graph& traced, const std::map<std::string, std::pair<Type, py
   return outputs;
 }
 
-template <class T>
-std::vector<T> vector_of(const py::buffer& buffer) {
-  const py::buffer_info info = buffer.request();
-  require(info.itemsize == sizeof(T) && PyBuffer_IsContiguous(info.view(), 'C') != 0, "an array has the wrong form");
-  return {static_cast<const T*>(info.ptr), static_cast<const T*>(info.ptr) + info.size};
-}
-
-py::bytes balanced_cut(const py::buffer& starts, const py::buffer& neighbours, const py::buffer& work, int32_t parts) {
-  partition::WeightedGraph graph{vector_of<int32_t>(starts), vector_of<int32_t>(neighbours), vector_of<double>(work)};
-  const std::vector<int32_t> part = without_gil([&] { return partition::balanced_cut(std::move(graph), parts); });
-  return {reinterpret_cast<const char*>(part.data()), part.size() * sizeof(int32_t)};
-}
-
-Type result_type(std::string_view name, const std::vector<Type>& operands, const Attrs& attrs) {
-  std::vector<const Type*> types;
-  types.reserve(operands.size());
-  for (const Type& type : operands) types.push_back(&type);
-  return infer_type(parse_op(name), types, attrs);
-}
-
-void bind_sharding(py::module_& module) {
-  module.def("balanced_cut", &balanced_cut);
-  module.def("result_type", &result_type);
-  module.def("is_elementwise", [](std::string_view name) { return is_elementwise(parse_op(name)); });
-}
-
 /// Lets NumPy use an array's bytes where they are.
 struct Storage {
   Bytes bytes;
@@ -206,22 +180,20 @@ void bind_builder(py::module_& module) {
              const NodeId node = builder.op(parse_op(name), std::move(operands), std::move(attrs));
              return std::pair(node, builder.type_of(node));
            })
-      .def("sees", &GraphBuilder::sees)
-      .def("constant_data",
-           [](const GraphBuilder& builder, NodeId value) -> py::object {
-             const auto data = builder.constant_data(value);
-             return data ? py::object(py::bytes(data->data(), data->size())) : py::none();
-           })
       .def("check", &GraphBuilder::check)
       .def("emit", &GraphBuilder::emit)
       .def("begin_loop", &GraphBuilder::begin_loop)
       .def("begin_body", &GraphBuilder::begin_body)
+      .def("add_state", &GraphBuilder::add_state)
       .def("end_loop", &GraphBuilder::end_loop)
       .def("begin_branch", &GraphBuilder::begin_branch)
       .def("begin_else", &GraphBuilder::begin_else)
+      .def("amend_if_true", &GraphBuilder::amend_if_true)
       .def("end_branch", &GraphBuilder::end_branch)
       .def("abandon", &GraphBuilder::abandon)
-      .def("add_outside", [](GraphBuilder& builder, const py::function& add) { builder.add_outside([&] { add(); }); })
+      .def("depth", &GraphBuilder::depth)
+      .def("depth_of", &GraphBuilder::depth_of)
+      .def("add_outside", &GraphBuilder::add_outside)
       .def("output", &GraphBuilder::output)
       .def("finish", &GraphBuilder::finish);
 }
@@ -237,5 +209,4 @@ PYBIND11_MODULE(_core, module) {
   loomsplit::bind_files(module);
   loomsplit::bind_graph(module);
   loomsplit::bind_builder(module);
-  loomsplit::bind_sharding(module);
 }

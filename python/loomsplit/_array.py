@@ -5,14 +5,12 @@ from __future__ import annotations
 import math
 import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import TYPE_CHECKING, Any, NoReturn, TypeAlias
+from typing import TYPE_CHECKING, Any, NoReturn, TypeAlias, TypeVar
 
 import numpy as np
 import numpy.typing as npt
 
-import loomsplit as ls
-
-from . import _numpy_calls, _scipy
+from . import _scipy
 from ._arguments import Shape
 from ._conversion import refuse_numpy_matrix, to_numpy
 from ._dtypes import CODES, DTYPES, PYTHON_SCALARS, DType, NDArray, promote, supported
@@ -21,18 +19,28 @@ from ._tracing import Trace, current_trace
 from .errors import Invalid, InvalidType
 
 if TYPE_CHECKING:
-    from ._sharding import Layout
     from ._updates import Indexer
 
 ArrayLike: TypeAlias = "Array | npt.ArrayLike | Sequence[Any]"
 Operand: TypeAlias = Any  # what `operand` gives: an Array, a NumPy array or a Python scalar
+Made = TypeVar("Made")
+
+FUNCTIONS: dict[str, Callable[..., Any]] = {}  # What Array's methods call. `_methods` fills it.
+
+
+def _call(function: str, *args: Any, **options: Any) -> Array:
+    result: Array = FUNCTIONS[function](*args, **options)
+    return result
 
 
 def _operator(function: str, reflected: bool = False) -> Callable[..., Array]:
     """Calls `ls.<function>`. Python's operators on Python scalars give Python scalars, so weak stays weak."""
 
     def method(self: Array, *others: ArrayLike) -> Array:
-        result: Array = getattr(ls, function)(*others, self) if reflected else getattr(ls, function)(self, *others)
+        operands = (*others, self) if reflected else (self, *others)
+        if others and type(others[0]) is not Array and _scipy.is_sparse(others[0]):
+            return _call("sparse", function, *operands)
+        result: Array = FUNCTIONS[function](*operands)
         return result.with_weakness(True) if self.weak and all(map(is_weak, others)) else result
 
     return method
@@ -54,8 +62,7 @@ def _augmented(operator: Callable[..., Array], symbol: str) -> Callable[..., Arr
 
 def _method(function: str) -> Callable[..., Array]:
     def method(self: Array, *args: Any, **options: Any) -> Array:
-        result: Array = getattr(ls, function)(self, *args, **options)
-        return result
+        return _call(function, self, *args, **options)
 
     method.__doc__ = f"As `ls.{function}`."
     return method
@@ -69,7 +76,6 @@ class Array:
 
     __slots__ = ("trace", "node", "dtype", "_shape", "weak", "scope", "view", "writes")
     __pandas_priority__ = 5000  # pandas then leaves `series * x` to this class.
-    layout: Layout | None = None  # how a sharded array is split
 
     def __init__(self, trace: Trace, node: int, dtype: DType, shape: Shape, weak: bool = False) -> None:
         self.trace, self.node, self.dtype, self._shape, self.weak = trace, node, dtype, shape, weak
@@ -118,30 +124,29 @@ class Array:
 
     @property
     def T(self) -> Array:
-        return ls.transpose(self)
+        return _call("transpose", self)
 
     @property
     def mT(self) -> Array:
-        return ls.swapaxes(self, -1, -2)
+        return _call("swapaxes", self, -1, -2)
 
     @property
     def at(self) -> Indexer:
         """For `x.at[key].set(value)`, and likewise `add`, `subtract`, `multiply`, `min` and `max`."""
-        from ._updates import Indexer  # It needs this module.
-
-        return Indexer(self)
+        indexer: Indexer = FUNCTIONS["at"](self)
+        return indexer
 
     def astype(self, dtype: npt.DTypeLike) -> Array:
         return convert(self.with_weakness(False), supported(dtype)).copy()
 
     def flatten(self) -> Array:
-        return ls.ravel(self).copy()
+        return _call("ravel", self).copy()
 
     def reshape(self, *shape: Any) -> Array:
-        return ls.reshape(self, shape[0] if len(shape) == 1 else shape)
+        return _call("reshape", self, shape[0] if len(shape) == 1 else shape)
 
     def transpose(self, *axes: Any) -> Array:
-        return ls.transpose(self, axes[0] if len(axes) == 1 else axes or None)
+        return _call("transpose", self, axes[0] if len(axes) == 1 else axes or None)
 
     sum, mean, max, min = _method("sum"), _method("mean"), _method("max"), _method("min")
     argmax, argmin, any, all = _method("argmax"), _method("argmin"), _method("any"), _method("all")
@@ -184,7 +189,7 @@ class Array:
         return self.__rfloordiv__(other), self.__rmod__(other)
 
     def __getitem__(self, key: Any) -> Array:
-        return ls._indexing.index(self, key)
+        return _call("index", self, key)
 
     def __setitem__(self, key: Any, value: Any) -> NoReturn:
         raise InvalidType("an array can't be changed in place; write x = x.at[key].set(value)")
@@ -223,10 +228,10 @@ class Array:
 
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *args: Any, **options: Any) -> Any:
         name = ufunc.__name__ if method == "__call__" else f"{ufunc.__name__}.{method}"
-        return _numpy_calls.call("numpy", name, args, options)
+        return _call("numpy_call", "numpy", name, args, options)
 
     def __array_function__(self, function: Any, types: Any, args: Any, options: Any) -> Any:
-        return _numpy_calls.call(function.__module__, function.__name__, args, options)
+        return _call("numpy_call", function.__module__, function.__name__, args, options)
 
     def __repr__(self) -> str:
         return f"Array({type_name(self.dtype, self.shape)})"
@@ -249,7 +254,7 @@ def operand(value: Any) -> Operand:
     if isinstance(value, Array) or type(value) in PYTHON_SCALARS:
         return value
     if _holds_arrays(value):
-        return ls.stack(value)
+        return _call("stack", value)
     data = _constant(value)
     return data.astype(supported(data.dtype), copy=False)
 
@@ -257,8 +262,8 @@ def operand(value: Any) -> Operand:
 def _constant(value: Any) -> NDArray:
     if type(value).__module__.startswith("jax") and type(value).__name__.endswith("Tracer"):
         raise InvalidType("Loomsplit's operations can't take a value that JAX is tracing; to use them, call ls.trace")
-    if ls._sharding.is_sparse(value):
-        raise InvalidType("a sparse matrix can only multiply an array, as in A @ x")
+    if _scipy.is_sparse(value):
+        raise InvalidType("a sparse matrix is no array; use A @ x, A.data or A.toarray()")
     refuse_numpy_matrix(value)
     return to_numpy(value)
 
@@ -341,9 +346,15 @@ def node_of(array: Array, trace: Trace) -> int:
 
 def apply(op: str, operands: Sequence[Array], attrs: Sequence[int] = ()) -> Array:
     """Adds one operation of src/graph/op.h, whose rule checks the operands and gives the result's type."""
-    for array in operands:
-        if array.layout is not None:
-            return ls._sharding.expand(op, operands, attrs)
     trace = current_trace()
     node, (code, shape) = trace.here().op(op, [node_of(array, trace) for array in operands], attrs)
     return Array(trace, node, DTYPES[code], shape)
+
+
+def hoisted(make: Callable[[], Made], *operands: Array) -> Made:
+    """Traces `make`, which reads only `operands`, before the open loops and branches that those lie outside of.
+
+    The compiler can't do that for an operation that may fail, such as one with indices.
+    """
+    trace = current_trace()
+    return trace.outside(max(trace.builder.depth_of(node_of(array, trace)) for array in operands), make)

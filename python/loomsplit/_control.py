@@ -1,8 +1,7 @@
 """Loops and branches.
 
-A Python scalar in a loop's state, or in a branch's results, takes its dtype from the other side, and a plain array
-is sharded if the other side is. When that shows a guess to have been wrong, the half-built loop or branch is
-abandoned and traced again.
+A Python scalar in a loop's state, or in a branch's results, takes its dtype from the other side. Only that makes a
+body be called twice: it has seen the scalar's first dtype, and may have done anything with it.
 """
 
 import contextlib
@@ -20,9 +19,15 @@ from ._array import (
 from ._dtypes import KIND_ORDER, DType, promote
 from ._elementwise import less
 from ._nest import copy_nest, leaves, map_leaves, rebuild
-from ._sharding import Layout, Sharded, cut, finer
+from ._scipy import is_sparse
+from ._shapes import zeros
+from ._sparse.matrix import SparseMatrix, csr_matrix
 from ._tracing import Trace, current_trace
 from .errors import Invalid, InvalidType
+
+
+def _have_one_pattern(a: SparseMatrix | None, b: SparseMatrix | None) -> bool:
+    return a is not None and b is not None and a.has_pattern_of(b)
 
 
 class _Slot(NamedTuple):
@@ -31,44 +36,50 @@ class _Slot(NamedTuple):
     dtype: DType
     shape: Shape
     weak: bool
-    layout: Layout | None = None
+    matrix: SparseMatrix | None = None  # Only its entries are carried.
 
     @staticmethod
     def of(value: Operand) -> "_Slot":
-        return _Slot(dtype_of(value), shape_of(value), is_weak(value), getattr(value, "layout", None))
+        return _Slot(dtype_of(value), shape_of(value), is_weak(value), value if is_sparse(value) else None)
 
     def join(self, other: "_Slot", path: str) -> "_Slot":
         """The type that holds both. Only a weak side may give way."""
+        if (self.matrix or other.matrix) and not _have_one_pattern(self.matrix, other.matrix):
+            raise InvalidType(f"{path} must keep its sparse pattern; to change the entries, use A.with_data(values)")
         dtype = promote([(self.dtype, self.weak), (other.dtype, other.weak)])
         if self.shape != other.shape or any(not side.weak and side.dtype != dtype for side in (self, other)):
             first, second = type_name(self.dtype, self.shape), type_name(other.dtype, other.shape)
             raise InvalidType(f"{path} must keep its shape and dtype, but is {first} and then {second}")
-        return _Slot(dtype, self.shape, self.weak and other.weak, finer(self.layout, other.layout))
+        return _Slot(dtype, self.shape, self.weak and other.weak, self.matrix)
 
-    def nodes(self, value: Operand) -> list[int]:
-        """One for each shard."""
-        array = convert(value, self.dtype)
-        return [array.node] if self.layout is None else [part.node for part in cut(array, self.layout)]
+    def node(self, value: Operand) -> int:
+        return convert(value.data if self.matrix else value, self.dtype).node
 
-    def array(self, trace: Trace, nodes: Iterator[int]) -> Array:
-        """Takes as many nodes as `self.nodes` gives."""
-        if self.layout is None:
-            return Array(trace, next(nodes), self.dtype, self.shape, self.weak)
-        return Sharded.of_nodes(nodes, self.dtype, self.shape, self.layout)
+    def stand_in(self) -> int:
+        return zeros(self.matrix.nnz if self.matrix else self.shape, self.dtype).node
 
-
-class _Retrace(Exception):
-    pass
+    def value(self, trace: Trace, node: int) -> Any:
+        if self.matrix:
+            return self.matrix.with_data(Array(trace, node, self.dtype, (self.matrix.nnz,)))
+        return Array(trace, node, self.dtype, self.shape, self.weak)
 
 
 @contextlib.contextmanager
 def _abandoned_on_error(trace: Trace) -> Iterator[None]:
     try:
         yield
-    except BaseException as error:
+    except BaseException:
         trace.builder.abandon()
-        if not isinstance(error, _Retrace):
-            raise
+        raise
+
+
+@contextlib.contextmanager
+def _on_trial(trace: Trace, on_trial: bool) -> Iterator[None]:
+    outer, trace.on_trial = trace.on_trial, on_trial
+    try:
+        yield
+    finally:
+        trace.on_trial = outer
 
 
 def _by_value(nest: Any) -> Any:
@@ -77,7 +88,7 @@ def _by_value(nest: Any) -> Any:
 
 
 def _operands(nest: Any, like: Any, path: str) -> list[tuple[str, Operand]]:
-    return [(place, snapshot(leaf)) for place, leaf in leaves(nest, like, path)]
+    return [(place, csr_matrix(x) if is_sparse(x) else snapshot(x)) for place, x in leaves(nest, like, path)]
 
 
 def _joined(slots: Sequence[_Slot], values: Sequence[tuple[str, Operand]]) -> list[_Slot]:
@@ -85,58 +96,74 @@ def _joined(slots: Sequence[_Slot], values: Sequence[tuple[str, Operand]]) -> li
 
 
 def _nodes(values: Sequence[tuple[str, Operand]], slots: Sequence[_Slot]) -> list[int]:
-    return [node for (_, value), slot in zip(values, slots) for node in slot.nodes(value)]
+    return [slot.node(value) for (_, value), slot in zip(values, slots)]
 
 
-def _arrays(trace: Trace, nodes: Sequence[int], slots: Sequence[_Slot]) -> list[Array]:
-    remaining = iter(nodes)
-    return [slot.array(trace, remaining) for slot in slots]
+def _values(trace: Trace, nodes: Sequence[int], slots: Sequence[_Slot]) -> list[Any]:
+    return [slot.value(trace, node) for node, slot in zip(nodes, slots)]
 
 
-def _stored_differently(before: Sequence[_Slot], after: Sequence[_Slot]) -> bool:
-    return any(old.dtype != new.dtype or old.layout != new.layout for old, new in zip(before, after))
+def _changes(before: Sequence[_Slot], after: Sequence[_Slot]) -> list[tuple[_Slot, _Slot]]:
+    return [(old, new) for old, new in zip(before, after) if (old.dtype, old.weak) != (new.dtype, new.weak)]
 
 
-def _must_retrace(before: Sequence[_Slot], after: Sequence[_Slot], narrowed: bool) -> bool:
-    """Whether the body would come out differently with the types `after`. Most don't, and large ones are slow."""
-    changed = [(old, new) for old, new in zip(before, after) if old != new]
-    if not changed:
-        return False
-    if narrowed or _stored_differently(before, after):
-        return True
-    # A value that still seems weak may have been computed from one that no longer is, if that is of no higher kind.
-    lowest = min(KIND_ORDER[new.dtype.kind] or len(KIND_ORDER) for _, new in changed)
-    return any(slot.weak and KIND_ORDER[slot.dtype.kind] >= lowest for slot in after)
+def _is_settled(changes: Sequence[tuple[_Slot, _Slot]], slots: Sequence[_Slot]) -> bool:
+    """A value that still seems weak may have been computed from one that no longer is, if that is of no higher kind."""
+    lowest = min((KIND_ORDER[new.dtype.kind] or len(KIND_ORDER) for _, new in changes), default=len(KIND_ORDER))
+    return not any(slot.weak and KIND_ORDER[slot.dtype.kind] >= lowest for slot in slots)
 
 
 def _loop(
-    cond: Callable[..., ArrayLike], body: Callable[..., Any], init: Any, counter: Sequence[Operand], window: int,
-    name: str | None,
-) -> Any:
-    """`cond` and `body` take the counter, if there is one, and the state. The counter goes up by one."""
+    cond: Callable[..., ArrayLike], body: Callable[..., tuple[Any, Sequence[Array]]], init: Any,
+    counter: Sequence[Operand], window: int, name: str | None,
+) -> tuple[Any, list[Array]]:
+    """`cond` and `body` take the counter, if there is one, and the state. The counter goes up by one.
+
+    `body` gives the next state, and the next values of what it has added by `new_state`. So does the loop, of the last.
+    """
     trace = current_trace()
     window, name = integer(window, "a loop's window"), "loop" if name is None else text(name, "a loop's name")
     path, counters = f"in loop {name!r}, state", len(counter)
     init = copy_nest(init)
     initial = [("counter", start) for start in counter] + _operands(init, init, path)
     slots = [_Slot.of(value) for _, value in initial]
+    on_trial = trace.on_trial or any(slot.weak for slot in slots[counters:])
     while True:
         nodes = _nodes(initial, slots)
-        params = _arrays(trace, trace.here().begin_loop(nodes, name, window), slots)
+        params = _values(trace, trace.here().begin_loop(nodes, name, window), slots)
+        narrowings, stand_ins, index, state = trace.narrowings, trace.stand_ins, params[:counters], params[counters:]
         with _abandoned_on_error(trace):
-            narrowings, index, state = trace.narrowings, params[:counters], params[counters:]
-            with trace.inner_scope():
+            with trace.inner_scope(), _on_trial(trace, on_trial):
                 given = _by_value(state)
                 trace.builder.begin_body(asarray(cond(*index, rebuild(init, given))).node)
-                if any(array.writes for array in given):
+                if any(isinstance(array, Array) and array.writes for array in given):
                     raise Invalid(f"the condition of loop {name!r} can't change the state; do that in the body")
-                following = [("counter", i + 1) for i in index]
-                following += _operands(body(*index, rebuild(init, _by_value(state))), init, path)
+                counted = [("counter", i + 1) for i in index]
+                next_state, added = body(*index, rebuild(init, _by_value(state)))
+                following = counted + _operands(next_state, init, path)
             traced_with, slots = slots, _joined(slots, following)
-            nodes = _nodes(following, slots)
-            if _must_retrace(traced_with, slots, trace.narrowings != narrowings):
-                raise _Retrace
-            return rebuild(init, _arrays(trace, trace.here().end_loop(nodes), slots)[counters:])
+            nodes = _nodes(following, slots) + [array.node for array in added]
+        changes, all_slots = _changes(traced_with, slots), slots + [_Slot.of(array) for array in added]
+        settled, narrowed = _is_settled(changes, slots), trace.narrowings != narrowings
+        if settled and trace.stand_ins == stand_ins and not any(narrowed or a.dtype != b.dtype for a, b in changes):
+            nodes = trace.here().end_loop(nodes)
+            break
+        trace.builder.abandon()
+        # Or else each level of a nest would double the time. What a scan stacks may still depend on the new dtypes.
+        if settled and trace.on_trial and not (added and changes):
+            trace.stand_ins += 1
+            nodes = [slot.stand_in() for slot in all_slots]
+            break
+        on_trial, trace.stand_ins = trace.on_trial, stand_ins
+    results = _values(trace, nodes, all_slots)
+    return rebuild(init, results[counters:]), results[len(slots):]
+
+
+def new_state(initial: Callable[[], Array]) -> Array:
+    """One more value for the innermost open loop to carry. `initial` is traced before that loop."""
+    trace = current_trace()
+    start = trace.outside(trace.builder.depth() - 1, initial)
+    return Array(trace, trace.builder.add_state(start.node), start.dtype, start.shape)
 
 
 def _expect_arguments(function: Callable[..., Any], what: str, *names: str) -> None:
@@ -159,7 +186,7 @@ def while_loop(
     """
     _expect_arguments(cond, "the condition of while_loop", "state")
     _expect_arguments(body, "the body of while_loop", "state")
-    return _loop(cond, body, init, [], window, name)
+    return _loop(cond, lambda state: (body(state), ()), init, [], window, name)[0]
 
 
 def fori_loop(
@@ -171,6 +198,14 @@ def fori_loop(
     The bounds may be computed. The enclosing `ls.device`, if any, counts and leads the loop.
     """
     _expect_arguments(body, "the body of fori_loop", "i", "state")
+    return counted_loop(lo, hi, lambda i, state: (body(i, state), ()), init, window, name)[0]
+
+
+def counted_loop(
+    lo: ArrayLike, hi: ArrayLike, body: Callable[[Array, Any], tuple[Any, Sequence[Array]]], init: Any, window: int,
+    name: str | None,
+) -> tuple[Any, list[Array]]:
+    """`body` and the result are as for `_loop`."""
     start, stop = operand(lo), operand(hi)
     for bound in (start, stop):
         if dtype_of(bound).kind != "i" or shape_of(bound):
@@ -190,22 +225,20 @@ def fori_loop(
 def cond(pred: ArrayLike, if_true: Callable[..., Any], if_false: Callable[..., Any], *operands: Any) -> Any:
     """`if_true(*operands)` or `if_false(*operands)`. Both are traced, and must give like results; only one runs."""
     trace, predicate, path = current_trace(), asarray(pred), "across the arms of cond, result"
-    slots: list[_Slot] | None = None
 
     def arm(function: Callable[..., Any]) -> Any:
         with trace.inner_scope():
             return copy_nest(function(*_by_value(operands)))
 
-    while True:
-        trace.here().begin_branch(predicate.node)
-        with _abandoned_on_error(trace):
-            like = arm(if_true)
-            first = _operands(like, like, path)
-            traced_with = [_Slot.of(value) for _, value in first] if slots is None else _joined(slots, first)
-            trace.builder.begin_else(_nodes(first, traced_with))
-            second = _operands(arm(if_false), like, path)
-            slots = _joined(traced_with, second)
-            if _stored_differently(traced_with, slots):
-                raise _Retrace
-            nodes = _nodes(second, slots)
-            return rebuild(like, _arrays(trace, trace.here().end_branch(nodes), slots))
+    trace.here().begin_branch(predicate.node)
+    with _abandoned_on_error(trace):
+        like = arm(if_true)
+        first = _operands(like, like, path)
+        alone = [_Slot.of(value) for _, value in first]
+        trace.builder.begin_else(_nodes(first, alone))
+        second = _operands(arm(if_false), like, path)
+        slots = _joined(alone, second)
+        if any(old.dtype != new.dtype for old, new in zip(alone, slots)):
+            trace.builder.amend_if_true(lambda: _nodes(first, slots))
+        nodes = _nodes(second, slots)
+        return rebuild(like, _values(trace, trace.here().end_branch(nodes), slots))

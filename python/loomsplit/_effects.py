@@ -11,8 +11,7 @@ from .errors import InvalidType
 
 def check(condition: ArrayLike, message: str) -> None:
     """Fails the run with `message`, the line and the iteration, unless every element of `condition` is true."""
-    array = asarray(condition)
-    node = (array.all() if array.layout and array.dtype == bool else array).node
+    node = asarray(condition).node
     current_trace().here().check(node, text(message, "the message of ls.check"))
 
 

@@ -9,7 +9,8 @@ from ._arguments import text
 from ._array import Array, ArrayLike, promoted
 from ._composed.matrices import diagonal
 from ._dtypes import BOOL, INT64
-from ._reductions import matmul, sum
+from ._products import matmul
+from ._reductions import sum
 from ._shapes import broadcast_to, reshape, transpose
 from .errors import Invalid
 

@@ -15,7 +15,8 @@ from ._dtypes import CODES, DTYPES, ArrayType, NDArray
 from ._inputs import argument_type, as_input, blamed_on_input, flat_inputs, map_arguments, type_of
 from ._outputs import STRUCTURE, flat_outputs, nested_outputs
 from ._scipy import as_csr, csr_inputs, is_scipy_sparse
-from ._sharding import Rows, ShardedMatrix, SparseInput
+from ._sparse.matrix import SparseMatrix
+from ._sparse.pattern import Pattern
 from ._tracing import current_trace, new_trace
 from .errors import Invalid, InvalidType
 
@@ -103,16 +104,18 @@ def _input(name: str, like: ArrayType, columns: int | None = None) -> Array:
     return Array(tracing, tracing.builder.input(name, _core_type(like), columns), like.dtype, like.shape)
 
 
-def _symbol(name: str, value: Any) -> Any:
+def _symbol(name: str, value: Any) -> Array | SparseMatrix:
     """What the traced function gets for a leaf of its arguments."""
-    if isinstance(value, ShardedMatrix):
-        return ShardedMatrix(_symbol(name, value.matrix), value.devices)
-    if not is_scipy_sparse(value):
-        return _input(name, argument_type(name, value))
+    if isinstance(value, SparseMatrix):
+        return value.as_argument(lambda csr: _sparse_input(name, csr))
+    return _sparse_input(name, value) if is_scipy_sparse(value) else _input(name, argument_type(name, value))
+
+
+def _sparse_input(name: str, value: Any) -> SparseMatrix:
     with blamed_on_input(name):
         csr = as_csr(value)
     indptr, indices, data = ((part, type_of(array)) for part, array in csr_inputs(name, csr, {}).items())
-    return SparseInput(name, csr, Rows(_input(*indptr), _input(*indices, csr.shape[1]), _input(*data)))
+    return SparseMatrix(Pattern(_input(*indptr), _input(*indices, csr.shape[1]), csr.shape), _input(*data))
 
 
 def trace(fn: Callable[..., Any], /, *unnamed: NoReturn, **arrays: Any) -> Graph:

@@ -31,8 +31,6 @@ def as_view(result: Array, base: Array, box: Box = ()) -> Array:
     """Scalars never share memory."""
     if result is base or not result.shape or not base.shape:
         return result
-    if result.layout is not None or base.layout is not None:
-        result = result.copy()  # It may be a part that other arrays hold.
     result.view = View(base, box, _owner(base))
     return result
 

@@ -4,8 +4,7 @@ import inspect
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
-import loomsplit as ls
-
+from . import _namespace, linalg
 from .errors import InvalidType
 
 _ALIASES = {
@@ -25,9 +24,10 @@ _OTHER_MEANINGS = {"load", "trace"}
 
 
 def _counterpart(module: str, name: str) -> Callable[..., Any] | None:
-    namespace = ls if module == "numpy" else ls.linalg if module == "numpy.linalg" else None
     name = _ALIASES.get(name, name)
-    return getattr(namespace, name) if namespace and name in namespace.__all__ and name not in _OTHER_MEANINGS else None
+    if module == "numpy.linalg":
+        return getattr(linalg, name) if name in linalg.__all__ else None
+    return vars(_namespace).get(name) if module == "numpy" and name not in _OTHER_MEANINGS else None
 
 
 def call(module: str, name: str, arguments: Sequence[Any], options: Mapping[str, Any]) -> Any:

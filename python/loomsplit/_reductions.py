@@ -1,20 +1,16 @@
-"""Reductions, products and orderings."""
+"""Reductions and orderings."""
 
 import math
-from typing import Any, cast
 
 import numpy as np
 import numpy.typing as npt
 
-from . import _sharding
 from ._arguments import Ints, integer, many_axes
-from ._array import Array, ArrayLike, apply, asarray, promoted
+from ._array import Array, ArrayLike, apply, asarray
 from ._dtypes import BOOL, FLOAT64, INT64, inexact
 from ._elementwise import exp, isfinite, logarithm, where
 from ._indexing import take_along_axis
-from ._scipy import as_csr, is_scipy_sparse
-from ._shapes import expand_dims, flat_if_no_axis, full, reshape, transpose
-from .errors import Invalid
+from ._shapes import expand_dims, flat_if_no_axis, full
 
 
 def _reduce(op: str, x: Array, axis: Ints | None, keepdims: bool) -> Array:
@@ -106,45 +102,5 @@ def argsort(x: ArrayLike, axis: int | None = -1) -> Array:
 def top_k(x: ArrayLike, k: int) -> tuple[Array, Array]:
     """The `k` greatest values along the last axis, greatest first, and their indices. A tie goes to the lower index."""
     array = asarray(x)
-    if isinstance(array, _sharding.Sharded):
-        return _sharding.top_k(array, integer(k, "k"))
     indices = apply("top_k", [array], [integer(k, "k")])
     return take_along_axis(array, indices, -1), indices
-
-
-def _expect_inner_sizes(function: str, a: Array, b: Array) -> None:
-    if not a.shape or not b.shape or a.shape[-1] != b.shape[-2:][0]:
-        raise Invalid(f"{function} can't multiply {a!r} by {b!r}: the inner sizes must match")
-
-
-def matmul(a: ArrayLike, b: ArrayLike) -> Array:
-    """One of the two may be a SciPy sparse matrix."""
-    if _sharding.is_sparse(a):
-        return _sharding.sparse_product(a, asarray(b))
-    if _sharding.is_sparse(b):
-        x, matrix = transpose(a), cast(Any, b)
-        if is_scipy_sparse(matrix):
-            matrix = as_csr(matrix, np.promote_types(matrix.dtype, x.dtype))
-        return matmul(matrix.T, x).T
-    x, y = promoted((a, b))
-    _expect_inner_sizes("matmul", x, y)
-    if x.dtype == BOOL:
-        return matmul(x.astype(INT64), y.astype(INT64)).astype(BOOL)
-    if x.ndim == y.ndim == 1:
-        return sum(x * y, dtype=x.dtype)
-    product = apply("matmul", [x[None] if x.ndim == 1 else x, y[:, None] if y.ndim == 1 else y])
-    *batch, rows, columns = product.shape
-    return reshape(product, batch + [rows] * (x.ndim > 1) + [columns] * (y.ndim > 1))
-
-
-def dot(a: ArrayLike, b: ArrayLike) -> Array:
-    if _sharding.is_sparse(a) or _sharding.is_sparse(b):
-        return matmul(a, b)
-    x, y = promoted((asarray(a), asarray(b)))
-    if not x.shape or not y.shape:
-        return x * y
-    _expect_inner_sizes("dot", x, y)
-    if y.ndim <= 2:
-        return matmul(x, y)
-    y = transpose(y, [-2, *range(y.ndim - 2), -1])
-    return reshape(matmul(x, reshape(y, (y.shape[0], math.prod(y.shape[1:])))), x.shape[:-1] + y.shape[1:])

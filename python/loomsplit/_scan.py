@@ -4,11 +4,10 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from ._arguments import integer
-from ._array import Array, asarray, convert
-from ._control import fori_loop
+from ._array import Array, asarray
+from ._control import counted_loop, new_state
 from ._nest import leaves, rebuild
 from ._shapes import zeros
-from ._tracing import current_trace
 from .errors import Invalid, InvalidType
 
 
@@ -25,6 +24,10 @@ def _length(xs: Sequence[Array], length: int | None) -> int:
     return lengths.pop()
 
 
+def _new_stack(count: int, row: Array) -> Array:
+    return new_state(lambda: zeros((count, *row.shape), row.dtype))
+
+
 def scan(
     f: Callable[[Any, Any], tuple[Any, Any]], init: Any, xs: Any = None, length: int | None = None,
     reverse: bool = False, *, window: int = 32, name: str | None = None,
@@ -33,30 +36,18 @@ def scan(
 
     The carry, `xs` and `y` are nests, and may be `None`. The enclosing `ls.device`, if any, counts and leads the loop.
     """
-    trace, inputs, name = current_trace(), _arrays(xs, "xs"), "scan" if name is None else name
+    inputs, name = _arrays(xs, "xs"), "scan" if name is None else name
     count = _length(inputs, length)
     last_y: Any = None
-    ys: list[Array] = []
 
-    def step(i: Array, state: tuple[Any, list[Array]]) -> tuple[Any, list[Array]]:
-        nonlocal last_y, ys
-        carry, stacks = state
+    def step(i: Array, carry: Any) -> tuple[Any, list[Array]]:
+        nonlocal last_y
         row = count - 1 - i if reverse else i
         pair = f(carry, rebuild(xs, [x[row].copy() for x in inputs]))
         if not isinstance(pair, tuple | list) or len(pair) != 2:
             raise InvalidType("the function of scan must return a pair: the carry and an output, which may be None")
         carry, last_y = pair
-        ys = _arrays(last_y, "y")
-        return carry, [stack.at[row].set(convert(y, stack.dtype)) for stack, y in zip(stacks, ys)]
+        return carry, [_new_stack(count, y).at[row].set(y) for y in _arrays(last_y, "y")]
 
-    def loop(stacks: list[Array]) -> Any:
-        return fori_loop(0, count, step, (init, stacks), window=window, name=name)
-
-    # The stacks must exist before the loop, but only tracing it shows their types. So it is traced once to be dropped.
-    trace.here().begin_branch(asarray(True).node)
-    try:
-        loop([])
-    finally:
-        trace.builder.abandon()
-    carry, stacks = loop([zeros((count, *y.shape), y.dtype) for y in ys])
+    carry, stacks = counted_loop(0, count, step, init, window, name)
     return carry, rebuild(last_y, stacks)

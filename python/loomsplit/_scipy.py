@@ -23,6 +23,14 @@ def is_scipy_sparse(value: Any) -> bool:
     return sparse is not None and bool(sparse.issparse(value))
 
 
+class Sparse:
+    """The base of Loomsplit's own sparse matrix, by which the modules below that know it."""
+
+
+def is_sparse(value: Any) -> bool:
+    return isinstance(value, Sparse) or is_scipy_sparse(value)
+
+
 def opaque_operand(frame: FrameType | None) -> NDArray | None:
     """What NumPy must make of a traced `x`, if `frame` is at work on a sparse `A @ x`, for SciPy to leave that to `x`.
 

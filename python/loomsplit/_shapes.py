@@ -7,8 +7,6 @@ from typing import Any
 import numpy as np
 import numpy.typing as npt
 
-import loomsplit as ls
-
 from ._arguments import Ints, integer, integers, many_axes, one_axis
 from ._array import Array, ArrayLike, apply, asarray, dtype_of, operand, promoted, shape_of
 from ._conversion import to_numpy
@@ -31,8 +29,6 @@ def ones(shape: Ints, dtype: npt.DTypeLike = FLOAT64) -> Array:
 
 def full_like(x: ArrayLike, fill_value: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
     like = operand(x)
-    if isinstance(like, ls._sharding.Sharded) and not shape_of(fill := operand(fill_value)):
-        return ls._sharding.map_parts(lambda part: full_like(part, fill, dtype), like.layout, like.parts)
     return full(shape_of(like), fill_value, dtype_of(like) if dtype is None else dtype)
 
 
@@ -97,12 +93,7 @@ def transpose(x: ArrayLike, axes: Ints | None = None) -> Array:
 
 def broadcast_to(x: ArrayLike, shape: Ints) -> Array:
     array, sizes = asarray(x), integers(shape, "a size")
-    if sizes == array.shape:
-        return array
-    result = apply("broadcast", [array], sizes)
-    if array.layout is None and array.size == 1:
-        result.trace.fills[result.node] = array
-    return as_view(result, array)
+    return array if sizes == array.shape else as_view(apply("broadcast", [array], sizes), array)
 
 
 def flat_if_no_axis(x: ArrayLike, axis: int | None) -> tuple[Array, int]:
@@ -134,7 +125,7 @@ def stack(arrays: Iterable[ArrayLike], axis: int = 0) -> Array:
         if part.shape != shape:
             raise Invalid(f"stack needs arrays of one shape, but got {parts[0]!r} and {part!r}")
     axis = one_axis(axis, len(shape) + 1)
-    if axis == len(shape) or any(part.layout for part in parts):
+    if axis == len(shape):
         parts = [expand_dims(part, axis) for part in parts]
     return reshape(concatenate(parts, axis), (*shape[:axis], len(parts), *shape[axis:]))
 

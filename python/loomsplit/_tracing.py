@@ -4,14 +4,16 @@ import contextlib
 import functools
 import os
 import sys
-from collections.abc import Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from contextvars import ContextVar
 from types import FrameType
-from typing import Any, SupportsIndex
+from typing import Any, SupportsIndex, TypeVar
 
 from . import _core
 from ._arguments import integer
 from .errors import Invalid
+
+Made = TypeVar("Made")
 
 _UNPINNED = -1
 _CALLERS = ("numpy", "pandas", "scipy")
@@ -25,8 +27,9 @@ class Trace:
     def __init__(self) -> None:
         self.builder = _core.Builder()
         self.narrowings = 0  # how often a weak array has given way to a 32-bit dtype
-        self.memo: dict[Hashable, Any] = {}  # what sharded arrays have worked out so far
-        self.fills: dict[int, Any] = {}  # for each node that repeats one element, that element
+        self.memo: dict[Hashable, Any] = {}  # what has been worked out from sparse patterns
+        self.on_trial = False  # whether an open loop may yet be traced again
+        self.stand_ins = 0  # how many loops have left their tracing to that second time
         self.scope = object()  # stands for the innermost open loop or branch
         self._device = _UNPINNED
         self._place = ""
@@ -38,6 +41,12 @@ class Trace:
             yield
         finally:
             self.scope = outer
+
+    def outside(self, depth: int, make: Callable[[], Made]) -> Made:
+        """Traces `make` before all but the outermost `depth` open loops and branches."""
+        made: list[Made] = []
+        self.builder.add_outside(lambda: made.append(make()), depth)
+        return made[0]
 
     def here(self) -> _core.Builder:
         """The builder, set to the current device and the user's line."""
@@ -56,10 +65,6 @@ def current_trace() -> Trace:
     if trace is None:
         raise Invalid("Loomsplit's operations work only inside a function that ls.trace is calling")
     return trace
-
-
-def current_device() -> int | None:
-    return None if _device.get() == _UNPINNED else _device.get()
 
 
 @contextlib.contextmanager

@@ -96,6 +96,22 @@ void GraphBuilder::begin_body(NodeId predicate) {
   enter(loop.body);
 }
 
+NodeId GraphBuilder::add_state(NodeId initial) {
+  const size_t index = innermost(Op::loop);
+  Loop& loop = graph_.loops[index];
+  require(depth_of(initial) < depth(), "the state of loop '{}' must start from a value outside it", loop.name);
+  const NodeId param =
+      add_node(Op::param, graph_[initial].type, {}, {static_cast<int64_t>(index), std::ssize(loop.params)});
+  graph_.regions[open_.back()].nodes.pop_back();
+  graph_[param].region = loop.condition;
+  Values& condition = graph_.regions[loop.condition].nodes;
+  condition.insert(condition.begin() + std::ssize(loop.params), param);
+  loop.params.push_back(param);
+  graph_[loop.node].operands.push_back(initial);
+  has_garbage_ = true;  // The nodes' numbers are out of order.
+  return param;
+}
+
 GraphBuilder::Values GraphBuilder::end_loop(const Values& next) {
   const Loop& loop = graph_.loops[innermost(Op::loop)];
   require(open_.back() == loop.body, "loop '{}' has no body yet", loop.name);
@@ -122,6 +138,15 @@ void GraphBuilder::begin_else(const Values& results_if_true) {
   enter(branch.arms[0]);
 }
 
+void GraphBuilder::amend_if_true(const std::function<Values()>& results) {
+  const auto [if_false, if_true] = graph_.branches[innermost(Op::branch)].arms;
+  require(open_.back() == if_false, "the branch has no second arm yet");
+  leave({});
+  enter(if_true);
+  has_garbage_ = true;
+  begin_else(results());
+}
+
 GraphBuilder::Values GraphBuilder::end_branch(const Values& results_if_false) {
   const Branch& branch = graph_.branches[innermost(Op::branch)];
   require(open_.back() == branch.arms[0], "the branch has no second arm yet");
@@ -144,14 +169,23 @@ void GraphBuilder::abandon() {
   has_garbage_ = true;
 }
 
-void GraphBuilder::add_outside(const std::function<void()>& add) {
-  if (open_.size() == 1) return add();
-  const std::vector<RegionId> open = std::exchange(open_, {kRootRegion});
-  for (const RegionId region : open) is_open_[region] = region == kRootRegion;
-  graph_.regions[kRootRegion].nodes.pop_back();
-  has_garbage_ = true;  // The nodes' numbers are out of order.
+size_t GraphBuilder::depth_of(NodeId value) const {
+  expect_visible(value);
+  const NodeId owner = graph_.regions[graph_[value].region].owner;
+  if (graph_[value].region == kRootRegion) return 0;
+  const auto is_owned = [&](RegionId region) { return graph_.regions[region].owner == owner; };
+  return std::find_if(open_.begin() + 1, open_.end(), is_owned) - open_.begin();
+}
+
+void GraphBuilder::add_outside(const std::function<void()>& add, size_t depth) {
+  if (depth + 1 >= open_.size()) return add();
+  const std::vector<RegionId> open = open_;
+  open_.resize(depth + 1);
+  for (size_t level = depth + 1; level < open.size(); ++level) is_open_[open[level]] = false;
+  graph_.regions[open[depth]].nodes.pop_back();
+  has_garbage_ = true;
   const absl::Cleanup reopen = [&] {
-    graph_.regions[kRootRegion].nodes.push_back(graph_.regions[open[1]].owner);
+    graph_.regions[open[depth]].nodes.push_back(graph_.regions[open[depth + 1]].owner);
     for (const RegionId region : open) is_open_[region] = true;
     open_ = open;
   };
@@ -169,11 +203,6 @@ bool GraphBuilder::sees(NodeId value) const {
   require(value < graph_.nodes.size() && has_value(graph_[value].op), "there is no value number {}", value);
   const Node& node = graph_[value];
   return is_open_[node.region] || (node.op == Op::param && is_open_[graph_.loops[node.attrs[0]].body]);
-}
-
-std::optional<ByteView> GraphBuilder::constant_data(NodeId value) const {
-  if (!sees(value) || graph_[value].op != Op::constant) return std::nullopt;
-  return graph_.constants[graph_[value].attrs[0]].bytes();
 }
 
 void GraphBuilder::expect_visible(NodeId value) const {

@@ -47,34 +47,40 @@ class GraphBuilder {
   /// Opens the condition, and gives the params. A name that is taken gets a suffix: "cg", "cg_2".
   Values begin_loop(const Values& initial, std::string_view name = "loop", int64_t window = 32);
   void begin_body(NodeId predicate);
+  /// Gives the open loop one more param. `initial` must come from outside it.
+  NodeId add_state(NodeId initial);
   Values end_loop(const Values& next);
 
   /// Opens the arm for true.
   void begin_branch(NodeId predicate);
   void begin_else(const Values& results_if_true);
+  /// Opens the arm for true again, while `results` adds to it and gives its new results.
+  void amend_if_true(const std::function<Values()>& results);
   Values end_branch(const Values& results_if_false);
 
-  /// Discards the innermost open loop or branch. Only after this or `add_outside` does `finish` renumber the nodes.
+  /// Discards the innermost open loop or branch. Only after this, or after adding out of order, does `finish` renumber.
   void abandon();
 
-  /// Calls `add`, whose nodes go before the open loops and branches. So they run once, and see only outer values.
-  void add_outside(const std::function<void()>& add);
+  /// How many loops and branches are open.
+  size_t depth() const { return open_.size() - 1; }
+  /// How many of them the value lies in.
+  size_t depth_of(NodeId value) const;
+  /// Calls `add`, whose nodes go before all but the outermost `depth` open loops and branches.
+  void add_outside(const std::function<void()>& add, size_t depth = 0);
 
   void output(std::string_view name, NodeId value);
 
   /// Throws unless `value` may be used here.
   void expect_visible(NodeId value) const;
   Type type_of(NodeId value) const { return graph_.nodes.at(value).type; }
-  /// Whether the next operation may read the value.
-  bool sees(NodeId value) const;
-  /// Good until the next node is added. Nothing unless the value is a constant.
-  std::optional<ByteView> constant_data(NodeId value) const;
 
   /// Leaves the builder empty.
   Graph finish();
 
  private:
   NodeId scalar(DType dtype, const void* value);
+  /// Whether the next operation may read the value.
+  bool sees(NodeId value) const;
   uint32_t intern(std::string_view text);
   NodeId add_node(Op op, Type type, Operands operands, Attrs attrs);
   RegionId add_region(NodeId owner);

@@ -10,7 +10,7 @@ from .._arguments import integer, many_axes
 from .._array import Array, ArrayLike, asarray, promoted
 from .._dtypes import FLOAT64
 from .._elementwise import equal, where
-from .._reductions import matmul
+from .._products import matmul
 from .._shapes import arange, ravel, reshape, transpose, zeros
 from ..errors import Invalid
 from .movement import moveaxis

@@ -5,8 +5,7 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-import loomsplit as ls
-
+from .. import _namespace as ls
 from .._array import Array
 
 Combine: TypeAlias = Callable[[Array, Array], Array]

@@ -7,8 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-import loomsplit as ls
-
+from .. import _namespace as ls
 from .._array import type_name
 from .._dtypes import DType, NDArray
 from .._graph import trace_flat

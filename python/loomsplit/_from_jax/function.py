@@ -6,14 +6,13 @@ from typing import Any
 import jax
 import numpy as np
 
-import loomsplit as ls
-
+from .. import _namespace as ls
 from .._dtypes import CODES, FLOAT64, INT32, INT64, PYTHON_SCALARS
 from .._foreign.program import Block, Op, Rule, Step, Value, values
 from .._foreign.replay import collector_paused, to_graph
 from .._inputs import argument_type, map_arguments
 from .._outputs import flat_outputs
-from .._sharding import is_sparse
+from .._scipy import is_sparse
 from ..errors import Invalid, InvalidType
 from .jaxpr import inline
 

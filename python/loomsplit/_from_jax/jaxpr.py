@@ -10,8 +10,7 @@ import numpy as np
 from jax.extend import source_info_util
 from jax.extend.core import ClosedJaxpr, Literal
 
-import loomsplit as ls
-
+from .. import _namespace as ls
 from .._dtypes import CODES
 from .._foreign.program import DEFAULT_WINDOW, Block, Branch, Declared, Loop, Op, Rule, Step, Value, values
 from .._tracing import _place

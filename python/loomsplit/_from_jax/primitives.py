@@ -7,8 +7,7 @@ from typing import Any
 
 import numpy as np
 
-import loomsplit as ls
-
+from .. import _namespace as ls
 from .._array import Array
 from .._dtypes import CODES, INT64, DType
 from .._foreign import arithmetic

@@ -7,8 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-import loomsplit as ls
-
+from .. import _namespace as ls
 from .._array import Array, Operand
 from .._foreign.arithmetic import Combine, flat_index, positions
 from .._foreign.program import Rule

@@ -9,8 +9,7 @@ from typing import Any
 import numpy as np
 import tensorflow as tf
 
-import loomsplit as ls
-
+from .. import _namespace as ls
 from .._dtypes import CODES
 from .._foreign.program import Block, Branch, Declared, Loop, Op, Rule, Step, Value, values
 from ..errors import Invalid

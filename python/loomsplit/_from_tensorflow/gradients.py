@@ -2,8 +2,7 @@
 
 import numpy as np
 
-import loomsplit as ls
-
+from .. import _namespace as ls
 from .._array import Array, Operand
 from .._dtypes import NDArray
 from .._foreign.program import Rule

@@ -5,8 +5,7 @@ from typing import Any
 
 import tensorflow as tf
 
-import loomsplit as ls
-
+from .. import _namespace as ls
 from .._arguments import text
 from .._foreign.program import Block, Step, Value
 from .._foreign.replay import collector_paused, to_graph

@@ -7,8 +7,7 @@ from typing import Any
 
 import numpy as np
 
-import loomsplit as ls
-
+from .. import _namespace as ls
 from .._array import Array, Operand
 from .._foreign.program import Rule
 from .._foreign.replay import static

@@ -4,8 +4,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-import loomsplit as ls
-
+from .. import _namespace as ls
 from .._arguments import one_axis
 from .._array import Array, Operand
 from .._dtypes import CODES

@@ -5,8 +5,7 @@ from typing import Any
 import numpy as np
 import tensorflow as tf
 
-import loomsplit as ls
-
+from .. import _namespace as ls
 from .._array import Array, Operand
 from .._composed.matrices import diagonal_numbers
 from .._dtypes import NDArray

@@ -1,4 +1,4 @@
-"""Operations on sharded arrays give what NumPy gives on whole ones."""
+"""Each operation, hinted along any axes, gives NumPy's values and `run_local`'s bits on real workers."""
 
 import hypothesis.extra.numpy as hnp
 import hypothesis.strategies as st
@@ -6,39 +6,40 @@ import numpy as np
 import pytest
 import scipy.sparse
 import scipy.special
-from hypothesis import given, settings
-from numpy_oracle import DTYPES, NUMBERS, arrays, assert_same, draw_axis, numpy_2_promotion, run, summable
+from hypothesis import HealthCheck, given, settings
+from numpy_oracle import DTYPES, NUMBERS, arrays, assert_same, draw_axis, numpy_2_promotion, summable
+from numpy_oracle import run as local
 
 import loomsplit as ls
-from loomsplit._sharding import Layout, Sharded, cut
-from loomsplit._sharding.split import Order, Split
 
-many = settings(max_examples=4 * settings.default.max_examples)
+few = settings(max_examples=15, deadline=None, database=None, derandomize=True, suppress_health_check=list(HealthCheck))
 SHAPES = hnp.array_shapes(max_dims=3, max_side=7) | st.tuples(st.integers(8, 40), st.integers(1, 3)).map(tuple)
 
 
-@st.composite
-def splitters(draw, shape, may_be_plain=False):
-    """A function that shards an array: evenly, or in any order of rows, as a matrix would."""
-    if not shape or 0 in shape or (may_be_plain and draw(st.booleans())):
-        return lambda x: x
-    axis = draw(st.integers(0, len(shape) - 1))
-    devices = draw(st.integers(1, 6) | st.lists(st.integers(0, 7), min_size=1, max_size=4, unique=True))
-    if draw(st.integers(0, 2)):
-        return lambda x: ls.shard(x, devices, axis)
-    owners = draw(hnp.arrays("int64", shape[axis], elements=st.integers(0, 3), fill=st.nothing()))
-    sizes = zip(np.bincount(owners).tolist(), range(4))
-    order = Order(np.argsort(owners, kind="stable"))
-    layout = Layout(axis, Split.of_sizes(sizes, Split.even(len(owners), range(4)), order))
-    return lambda x: Sharded.of(cut(x, layout), layout)
+@pytest.fixture(scope="module", autouse=True)
+def _workers(cluster):
+    run.cluster = cluster
+
+
+def run(fn, *values, workers=4):
+    inputs = {f"x{i}": value for i, value in enumerate(values)}
+    graph = ls.trace(lambda **symbols: {"y": fn(*symbols.values())}, **inputs)
+    got = run.cluster.submit(graph, inputs, workers=workers).result(120)["y"]
+    assert got.tobytes() == ls.run_local(graph, inputs)["y"].tobytes()
+    return got
+
+
+def hinted_axes(shape, may_be_plain):
+    return st.lists(st.integers(0, len(shape) - 1), min_size=not may_be_plain, unique=True) if shape else st.just([])
 
 
 def agree(data, fn, *values, want=None, **tolerance):
     """`fn(module, *arrays)` gives the same however the arrays are sharded."""
-    splits = [data.draw(splitters(value.shape, len(values) > 1)) for value in values]
+    hints = [data.draw(hinted_axes(value.shape, len(values) > 1)) for value in values]
     with numpy_2_promotion():
         want = fn(np, *values) if want is None else want
-    got = run(lambda *symbols: fn(ls, *(split(x) for split, x in zip(splits, symbols))), *values)
+    workers = data.draw(st.integers(2, 4))
+    got = run(lambda *xs: fn(ls, *(ls.shard(x, axis=axes) for axes, x in zip(hints, xs))), *values, workers=workers)
     assert_same(got, want, **tolerance)
 
 
@@ -50,14 +51,14 @@ def numbered(shape):
     return np.arange(1.0, 1 + np.prod(shape)).reshape(shape)
 
 
-@many
+@few
 @given(st.data(), hnp.mutually_broadcastable_shapes(num_shapes=3, max_dims=3, min_side=0, max_side=6))
 def test_elementwise_operations_broadcast(data, shapes):
     a, b, c = (draw_array(data, NUMBERS, shapes=st.just(shape)) for shape in shapes.input_shapes)
     agree(data, lambda m, a, b, c: m.where(a > b, -a * 2, c + b) + m.ones_like(c), a, b, c)
 
 
-@many
+@few
 @given(st.data(), st.sampled_from(["sum", "max", "min", "any", "all"]), st.booleans())
 def test_reductions(data, name, keepdims):
     x = draw_array(data, values=summable)
@@ -65,7 +66,7 @@ def test_reductions(data, name, keepdims):
     agree(data, lambda m, x: getattr(m, name)(x, axes, keepdims=keepdims), x, signed_zeros=False)
 
 
-@many
+@few
 @given(st.data(), st.sampled_from(["argmax", "argmin", "cumsum", "sort"]))
 def test_functions_along_an_axis(data, name):
     x = draw_array(data, values=summable)
@@ -73,6 +74,7 @@ def test_functions_along_an_axis(data, name):
     agree(data, lambda m, x: getattr(m, name)(x, axis), x, signed_zeros=False)
 
 
+@few
 @given(st.data())
 def test_logsumexp(data):
     x = np.sin(numbered(data.draw(SHAPES))) + 1000
@@ -80,15 +82,15 @@ def test_logsumexp(data):
     agree(data, lambda m, x: m.logsumexp(x, axis), x, want=scipy.special.logsumexp(x, axis), ulps=4)
 
 
-@many
+@few
 @given(st.data(), st.integers(0, 1))
 def test_top_k_is_as_unsharded_with_ties_and_nans(data, which):
     x = draw_array(data, values=summable)
     k = data.draw(st.integers(0, x.shape[-1]))
-    agree(data, lambda m, x: m.top_k(x, k)[which], x, want=run(lambda x: ls.top_k(x, k)[which], x))
+    agree(data, lambda m, x: m.top_k(x, k)[which], x, want=local(lambda x: ls.top_k(x, k)[which], x))
 
 
-@many
+@few
 @given(st.data(), hnp.mutually_broadcastable_shapes(signature=np.matmul.signature, max_dims=2, max_side=6))
 def test_matmul(data, shapes):
     dtype = data.draw(st.sampled_from(DTYPES))
@@ -119,7 +121,7 @@ def moves(draw, x):
     ]))
 
 
-@settings(max_examples=12 * settings.default.max_examples)
+@few
 @given(st.data())
 def test_chains_of_slices_pads_rolls_and_reshapes(data):
     x = y = numbered(data.draw(SHAPES))
@@ -136,7 +138,7 @@ def test_chains_of_slices_pads_rolls_and_reshapes(data):
     agree(data, chain, x)
 
 
-@many
+@few
 @given(st.data(), st.booleans())
 def test_take(data, known):
     x = draw_array(data)
@@ -149,19 +151,19 @@ def test_take(data, known):
         agree(data, lambda m, x, indices: m.take(x, indices, axis), x, indices)
 
 
-@many
+@few
 @given(st.data(), st.sampled_from([ls.segment_sum, ls.segment_max]), st.integers(1, 12), st.booleans())
 def test_segments(data, function, count, known):
     x = draw_array(data, NUMBERS, summable)
     ids = data.draw(hnp.arrays("int64", len(x), elements=st.integers(0, count - 1)))
-    options = {"want": run(lambda x: function(x, ids, count), x), "signed_zeros": False}
+    options = {"want": local(lambda x: function(x, ids, count), x), "signed_zeros": False}
     if known:
         agree(data, lambda m, x: function(x, ids, count), x, **options)
     else:
         agree(data, lambda m, x, ids: function(x, ids, count), x, ids, **options)
 
 
-@many
+@few
 @given(st.data(), st.booleans())
 def test_blocks_at_computed_and_constant_starts(data, known):
     x = numbered(data.draw(SHAPES))
@@ -173,7 +175,7 @@ def test_blocks_at_computed_and_constant_starts(data, known):
     agree(data, lambda m, x, u, at: m.dynamic_update_slice(x, u, starts if known else at), x, update, starts, want=want)
 
 
-@many
+@few
 @given(st.data(), st.integers(1, 40), st.integers(1, 40), st.sampled_from(["csr", "csc", "coo", "lil"]), st.booleans())
 def test_a_sparse_matrix_times_an_array(data, rows, columns, form, square):
     shape = (columns if square else rows, columns)
@@ -185,6 +187,7 @@ def test_a_sparse_matrix_times_an_array(data, rows, columns, form, square):
     agree(data, lambda m, x: x @ matrix.T, x.T, want=x.T @ dense.T, signed_zeros=False)
 
 
+@few
 @given(st.data())
 def test_sharded_state_in_loops_and_branches(data):
     shape = data.draw(SHAPES)
@@ -210,7 +213,7 @@ def test_sharded_state_in_loops_and_branches(data):
     agree(data, traced, u, v, want=np.stack(state))
 
 
-@many
+@few
 @given(st.data(), st.sampled_from([
     lambda x: x.at[1:].multiply(x[:-1]),
     lambda x: x.at[[0, -1, 0]].add(x[0]),
@@ -221,7 +224,7 @@ def test_sharded_state_in_loops_and_branches(data):
 ]))
 def test_composed_functions_are_as_unsharded(data, fn):
     x = 1.5 + np.sin(numbered(data.draw(SHAPES)))
-    agree(data, lambda m, x: fn(x), x, want=run(fn, x), ulps=16)
+    agree(data, lambda m, x: fn(x), x, want=local(fn, x), ulps=16)
 
 
 def test_a_view_serves_inside_and_after_a_loop():
@@ -258,21 +261,3 @@ def test_a_check_sees_every_shard():
     run(fn, numbered([7]))
     with pytest.raises(ls.RunFailed, match="too large"):
         run(fn, numbered([8]))
-
-
-@pytest.mark.parametrize("fn, cause", [
-    (lambda x: ls.shard(x, 0), "from 1 to 65536 devices, not 0"),
-    (lambda x: ls.shard(x, [1, 1]), "different devices"),
-    (lambda x: ls.shard(x, 2.5), "must be an integer"),
-    (lambda x: ls.shard(x, 2, axis=1), "axis 1 is out of range"),
-    (lambda x: ls.shard(x[0], 2), "out of range for an array of 0 axes"),
-    (lambda x: ls.shard(x, 2) + x[1:], r"add\(float64\[6\], float64\[5\]\): the shapes don't broadcast"),
-    (lambda x: scipy.sparse.eye(5) @ ls.shard(x, 2), r"sparse matrix of shape \(5, 5\) by Array\(float64\[6\]"),
-    (lambda x: scipy.sparse.eye(6, dtype=complex) @ x, "complex128 is not supported"),
-    (lambda x: scipy.sparse.csr_matrix(([1.0], [9], [0, 1]), (1, 6)) @ x, "malformed"),
-    (lambda x: ls.shard(scipy.sparse.eye(6), 2, axis=1), "only by rows"),
-    (lambda x: np.asarray(ls.shard(x, 2)), "NumPy can't use it"),
-])
-def test_a_mistake_is_named_with_its_line(fn, cause):
-    with pytest.raises(ls.Invalid, match=f"{cause}.*at test_sharding.py"):
-        run(fn, np.ones(6))

@@ -1,6 +1,4 @@
-"""Sharded graphs on real workers."""
-
-import re
+"""Hinted graphs on real workers."""
 
 import numpy as np
 import pytest
@@ -31,17 +29,6 @@ def test_any_number_of_workers_gives_the_local_bits(cluster, workers):
     inputs = dict(u=uniform(1, 23, 5), weights=uniform(2, 5, 5), table=uniform(3, 900, 5), ids=np.arange(23) % 4)
     graph = ls.trace(mixed, **inputs)
     assert digest(cluster.submit(graph, inputs, workers=workers).result(120)) == digest(ls.run_local(graph, inputs))
-
-
-def test_an_input_is_put_in_the_matrixs_order_once_and_not_in_each_iteration(cli, tmp_path):
-    def traffic(step):
-        def fn(x, d):
-            return {"x": ls.fori_loop(0, 9, lambda _, x: step(MATRIX @ x, d), ls.shard(x, 4))}
-
-        ls.trace(fn, x=np.ones(900), d=np.ones(900)).save(tmp_path / "graph")
-        return re.search(r"each iteration: \d+ blocks, (.*)", cli("explain", "graph", "--workers", 4).stdout)[1]
-
-    assert traffic(lambda y, d: y * (1 / d) + ls.shard(d, 4)) == traffic(lambda y, d: y)
 
 
 @pytest.mark.parametrize("index", [3, -4])

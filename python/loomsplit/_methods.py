@@ -1,0 +1,9 @@
+"""Tells `Array` which functions its methods and operators stand for. They are built on it, so it can't import them."""
+
+from . import _namespace, _numpy_calls
+from ._array import FUNCTIONS
+from ._indexing import index
+from ._sparse.matrix import sparse_operator
+from ._updates import Indexer
+
+FUNCTIONS.update(vars(_namespace), index=index, at=Indexer, numpy_call=_numpy_calls.call, sparse=sparse_operator)

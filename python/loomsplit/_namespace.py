@@ -1,0 +1,40 @@
+"""All that a traced function can call. The importers know it as `ls`."""
+
+from numpy import float32, float64, inf, int32, int64, nan, newaxis, pi
+
+from . import linalg, random
+from ._array import Array, array, asarray
+from ._composed.elementwise import (
+    arctanh, ceil, cosh, divmod, isclose, isinf, logaddexp, logical_xor, nan_to_num, relu, round, sigmoid, sinh, trunc,
+)
+from ._composed.matrices import diag, diagonal, eye, inner, outer, tensordot, tril, triu, vdot
+from ._composed.movement import (
+    append, column_stack, flip, hstack, moveaxis, one_hot, repeat, split, swapaxes, tile, unravel_index, vstack,
+)
+from ._composed.reductions import allclose, count_nonzero, diff, log_softmax, prod, softmax, std, var
+from ._control import cond, fori_loop, while_loop
+from ._dtypes import ArrayType
+from ._effects import check, log
+from ._einsum import einsum
+from ._elementwise import (
+    abs, add, add_n, bitwise_and, bitwise_or, bitwise_xor, clip, cos, divide, equal, exp, expm1, floor, floor_divide,
+    greater, greater_equal, invert, isfinite, isnan, left_shift, less, less_equal, log10, log1p, log2, logical_and,
+    logical_not, logical_or, maximum, minimum, mod, multiply, negative, not_equal, power, right_shift, sign, sin, sqrt,
+    square, subtract, tanh, where,
+)
+from ._graph import Graph, load, run_local, trace
+from ._hints import shard
+from ._indexing import dynamic_slice, dynamic_update_slice, segment_max, segment_sum, spmv, take, take_along_axis
+from ._products import dot, matmul
+from ._reductions import all, any, argmax, argmin, argsort, cumsum, logsumexp, max, mean, min, sort, sum, top_k
+from ._scan import scan
+from ._shapes import (
+    arange, broadcast_to, concatenate, expand_dims, full, full_like, ones, ones_like, pad, ravel, reshape, roll,
+    squeeze, stack, transpose, zeros, zeros_like,
+)
+from ._sparse.matrix import SparseMatrix, csr_matrix
+from ._tracing import device
+from .errors import (
+    Denied, Invalid, InvalidIndex, InvalidType, LoomsplitError, NotFound, Refused, RunFailed, Unavailable,
+)
+from .linalg import cholesky, norm, solve, solve_triangular

@@ -1,0 +1,47 @@
+"""What the package's modules import."""
+
+import ast
+import graphlib
+import importlib.util
+import subprocess
+import sys
+from pathlib import Path
+
+import loomsplit as ls
+
+ROOT = Path(ls.__file__).parents[1]
+MODULES = {
+    ".".join(path.relative_to(ROOT).with_suffix("").parts).removesuffix(".__init__"): path
+    for path in (ROOT / "loomsplit").rglob("*.py")
+}
+
+
+def imported_by(node, package):
+    """Those inside functions count too. Those that only a type checker sees don't."""
+    if isinstance(node, ast.Import):
+        yield from (alias.name for alias in node.names)
+    elif isinstance(node, ast.ImportFrom):
+        source = importlib.util.resolve_name("." * node.level + (node.module or ""), package)
+        for name in (f"{source}.{alias.name}" for alias in node.names):
+            yield name if name in MODULES or name == "loomsplit._core" else source
+    elif not (isinstance(node, ast.If) and ast.unparse(node.test) == "TYPE_CHECKING"):
+        for child in ast.iter_child_nodes(node):
+            yield from imported_by(child, package)
+
+
+def test_no_modules_import_each_other_in_a_circle():
+    imports = {
+        name: set(imported_by(ast.parse(path.read_text()), ".".join(path.parent.relative_to(ROOT).parts)))
+        for name, path in MODULES.items()
+    }
+    assert "loomsplit._array" in imports["loomsplit._shapes"]
+    graphlib.TopologicalSorter(imports).prepare()  # Its error names the circle.
+
+
+def test_scipy_is_not_imported():
+    program = """if True:
+        import sys, numpy as np, loomsplit as ls
+        ls.trace(lambda x: {"y": ls.shard(x, 2) @ x}, x=np.ones(4))
+        assert "scipy" not in sys.modules
+    """
+    subprocess.run([sys.executable, "-c", program], env={"PYTHONPATH": str(ROOT)}, check=True, timeout=120)

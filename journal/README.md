@@ -9,6 +9,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [assumptions.md](assumptions.md) | The code against etcd's and the libraries' sources, and the defaults that were unsafe |
 | [baseline.md](baseline.md) | The first whole version, and its figures |
 | [blocks.md](blocks.md) | Cutting a worker's operations into blocks by hop count, over pooled buffers |
+| [boxes.md](boxes.md) | State and loads in boxes, checking the graph after each pass, and canonical forms |
 | [checkpoints.md](checkpoints.md) | Why a checkpoint is a fact about one loop, and names no worker |
 | [cores.md](cores.md) | 64 workers on 32 cores: binding, yielding, the radix, and the gap that is left |
 | [damage.md](damage.md) | Damaged disks, the wait after a possible rollback, and etcd's releases |

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "cli/run_display.h"
+#include "graph/attributes.h"
 #include "graph/text.h"
 
 namespace loomsplit::cli {
@@ -48,7 +49,7 @@ void print_logs(const Context& context, const std::string& run, bool follow, con
 void LogPrinter::on_emit(NodeId id, const Path& path, ByteView value) {
   const Node& node = graph_[id];
   Json entry = api::to_json(graph_[node.operands[0]].type);
-  entry["name"] = graph_.strings[node.attrs[0]];
+  entry["name"] = graph_.strings[string_of(node)];
   entry["data"] = absl::Base64Escape({value.data(), value.size()});
   entry["path"] = Json::array();
   for (const auto& [loop, iteration] : path) {

@@ -6,6 +6,17 @@ namespace loomsplit {
 
 void Attributed::refuse() const { fail(ErrorKind::internal, "{} has no such attribute", name_of(op_)); }
 
+std::optional<Cutout> cutout_of(const Node& node) {
+  const auto attrs = Attributed(node).of(Op::input, Op::constant);
+  if (attrs.size() <= 2) return std::nullopt;
+  return Cutout{Shape(attrs.begin() + 2, attrs.end()), node.type.shape};
+}
+
+void set_cutout(Node& node, const Shape& outer) {
+  node.attrs = load_attrs(array_of(node), load_offset(node));
+  node.attrs.insert(node.attrs.end(), outer.begin(), outer.end());
+}
+
 StatePart part_of(const Node& param) {
   const auto attrs = Attributed(param).of(Op::param);
   if (attrs.size() == 2) return {static_cast<uint32_t>(attrs[1]), Box::whole(param.type.shape)};

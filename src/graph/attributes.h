@@ -5,7 +5,7 @@
 #include <optional>
 #include <span>
 
-#include "graph/box.h"
+#include "graph/box_runs.h"
 #include "graph/graph.h"
 
 namespace loomsplit {
@@ -51,6 +51,9 @@ inline int64_t load_offset(const Node& node) {
   return attrs.size() > 1 ? attrs[1] : 0;
 }
 inline Attrs load_attrs(uint32_t array, int64_t offset) { return {array, offset}; }
+/// Set if an input or constant node skips bytes of its array. It counts from `load_offset`.
+std::optional<Cutout> cutout_of(const Node& node);
+void set_cutout(Node& node, const Shape& outer);
 
 /// Which elements of a loop's state, as the user wrote it, a param holds. The boxes of a position, less its mirrors,
 /// tile its value.

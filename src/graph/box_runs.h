@@ -41,6 +41,20 @@ class BoxRuns {
   uint64_t count_ = 1;
 };
 
+/// A box that starts with the first element of a larger array, and so isn't one range of its bytes.
+struct Cutout {
+  Shape outer;
+  Shape size;
+
+  BoxRuns runs(DType dtype) const { return {Box::whole(outer), Box::whole(size), size_of(dtype)}; }
+  /// From its first byte to its last.
+  uint64_t reach(DType dtype) const {
+    const BoxRuns all = runs(dtype);
+    return all.start_of(all.count() - 1) + all.run_bytes();
+  }
+  void serialize(auto& archive) { archive(outer, size); }
+};
+
 /// The elements of `box`, out of all those of an array.
 Bytes cut_box(const Type& type, ByteView array, const Box& box);
 

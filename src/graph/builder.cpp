@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "graph/attributes.h"
 #include "graph/prune.h"
 #include "graph/text.h"
 #include "graph/validate.h"
@@ -40,7 +41,7 @@ NodeId GraphBuilder::constant(const Type& type, ByteView data) {
   validate(type, data);
   Values& alike = constants_by_hash_[absl::HashOf(type, data)];
   for (const NodeId node : alike) {
-    if (graph_[node].type == type && graph_.constants[graph_[node].attrs[0]].bytes() == data) return node;
+    if (graph_[node].type == type && graph_.constants[array_of(graph_[node])].bytes() == data) return node;
   }
   alike.push_back(add_node(Op::constant, type, {}, {std::ssize(graph_.constants)}));
   graph_.constants.emplace_back(Bytes(data));
@@ -202,7 +203,7 @@ void GraphBuilder::output(std::string_view name, NodeId value) {
 bool GraphBuilder::sees(NodeId value) const {
   require(value < graph_.nodes.size() && has_value(graph_[value].op), "there is no value number {}", value);
   const Node& node = graph_[value];
-  return is_open_[node.region] || (node.op == Op::param && is_open_[graph_.loops[node.attrs[0]].body]);
+  return is_open_[node.region] || (node.op == Op::param && is_open_[graph_.loops[loop_id_of(node)].body]);
 }
 
 void GraphBuilder::expect_visible(NodeId value) const {

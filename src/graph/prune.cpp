@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "graph/attributes.h"
 #include "graph/read_order.h"
 
 namespace loomsplit {
@@ -38,13 +39,14 @@ class Liveness {
 
   void mark_needs_of(const Node& node) {
     if (node.region != kRootRegion) mark(graph_.regions[node.region].owner);
-    if (node.op == Op::loop) return mark(graph_.regions[graph_.loops[node.attrs[0]].condition].results[0]);
+    if (node.op == Op::loop) return mark(graph_.regions[graph_.loops[loop_id_of(node)].condition].results[0]);
     for (const NodeId operand : node.operands) mark(operand);
-    if (node.op == Op::param) mark_carried(graph_.loops[node.attrs[0]], node.attrs[1]);
+    if (node.op == Op::param) mark_carried(graph_.loops[loop_id_of(node)], position_of(node));
     if (node.op != Op::result) return;
     const Node& owner = graph_[node.operands[0]];
-    if (owner.op == Op::loop) return mark(graph_.loops[owner.attrs[0]].params[node.attrs[0]]);
-    for (const RegionId arm : graph_.branches[owner.attrs[0]].arms) mark(graph_.regions[arm].results[node.attrs[0]]);
+    if (owner.op == Op::loop) return mark(graph_.loops[loop_id_of(owner)].params[position_of(node)]);
+    for (const RegionId arm : graph_.branches[branch_id_of(owner)].arms)
+      mark(graph_.regions[arm].results[position_of(node)]);
   }
 
   void mark_carried(const Loop& loop, size_t position) {
@@ -89,11 +91,11 @@ class Copier {
       }
       position = 0;
       if (old.op == Op::input) to_[id].attrs.resize(1);  // A matrix's columns only serve to check what is supplied.
-      if (old.op == Op::loop) copy_loop(from_.loops[old.attrs[0]], id);
-      if (old.op == Op::branch) copy_branch(from_.branches[old.attrs[0]], id, nodes.subspan(i + 1));
+      if (old.op == Op::loop) copy_loop(from_.loops[loop_id_of(old)], id);
+      if (old.op == Op::branch) copy_branch(from_.branches[branch_id_of(old)], id, nodes.subspan(i + 1));
       if (old.op == Op::constant) {
         to_[id].attrs = {std::ssize(to_.constants)};
-        to_.constants.push_back(from_.constants[old.attrs[0]]);
+        to_.constants.push_back(from_.constants[array_of(old)]);
       }
     }
   }

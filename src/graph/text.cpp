@@ -5,17 +5,20 @@
 #include <cstring>
 #include <span>
 
+#include "graph/attributes.h"
+
 namespace loomsplit {
 namespace {
 
-std::string format_constant(const Type& type, const Constant& constant) {
-  constexpr int64_t kShown = 4;
-  const Bytes data = constant.read(0, std::min(type.elements(), kShown) * size_of(type.dtype));
+std::string format_constant(const Node& node, const Constant& constant) {
+  const Type& type = node.type;
+  const int64_t shown = cutout_of(node) ? 1 : 4;
+  const Bytes data = constant.read(load_offset(node), std::min(type.elements(), shown) * size_of(type.dtype));
   std::vector<std::string> words;
-  for (int64_t i = 0; i < std::min(type.elements(), kShown); ++i) {
+  for (int64_t i = 0; i < std::min(type.elements(), shown); ++i) {
     words.push_back(format_element(type.dtype, data.data() + i * size_of(type.dtype)));
   }
-  if (type.elements() > kShown) words.emplace_back("...");
+  if (type.elements() > shown) words.emplace_back("...");
   return fmt::format("{{{}}}", fmt::join(words, ", "));
 }
 
@@ -23,19 +26,31 @@ std::string format_values(std::span<const NodeId> values) {
   return values.empty() ? "" : fmt::format(" %{}", fmt::join(values, " %"));
 }
 
+/// What the partitioner has added to a load or a param.
+std::string format_part(const Node& node) {
+  if (node.op == Op::param && node.attrs.size() > 2) {
+    const auto [position, box, mirror] = part_of(node);
+    return fmt::format(" {} value {} from [{}]", mirror ? "mirrors" : "holds", position, fmt::join(box.start, ","));
+  }
+  if (node.op != Op::input && node.op != Op::constant) return "";
+  const auto cutout = cutout_of(node);
+  return (load_offset(node) > 0 ? fmt::format(" [{}]", load_offset(node)) : "") +
+         (cutout ? fmt::format(" cut from [{}]", fmt::join(cutout->outer, ",")) : "");
+}
+
 std::string format_attrs(const Graph& graph, const Node& node) {
   switch (node.op) {
     case Op::input:
-      return fmt::format(" '{}'", graph.inputs[node.attrs[0]].name);
+      return fmt::format(" '{}'", graph.inputs[array_of(node)].name);
     case Op::constant:
-      return " " + format_constant(node.type, graph.constants[node.attrs[0]]);
+      return " " + format_constant(node, graph.constants[array_of(node)]);
     case Op::param:
-      return fmt::format(" [{}]", node.attrs[1]);
+      return fmt::format(" [{}]", position_of(node));
     case Op::loop:
-      return fmt::format(" '{}' window {}", graph.loops[node.attrs[0]].name, graph.loops[node.attrs[0]].window);
+      return fmt::format(" '{}' window {}", graph.loops[loop_id_of(node)].name, graph.loops[loop_id_of(node)].window);
     case Op::emit:
     case Op::check:
-      return fmt::format(" '{}'", graph.strings[node.attrs[0]]);
+      return fmt::format(" '{}'", graph.strings[string_of(node)]);
     case Op::branch:
     case Op::cast:
       return "";
@@ -53,18 +68,18 @@ void write_nodes(const Graph& graph, RegionId region, const std::string& indent,
   for (const NodeId id : graph.regions[region].nodes) {
     const Node& node = graph[id];
     out += fmt::format("{}%{} = {}{}{}", indent, id, name_of(node.op), format_values(node.operands),
-                       format_attrs(graph, node));
+                       format_attrs(graph, node) + format_part(node));
     if (has_value(node.op)) out += " : " + to_string(node.type);
     if (node.pin != kUnpinned) out += fmt::format(" @{}", static_cast<int32_t>(node.pin));
     if (node.rank != kUnplaced) out += fmt::format(" on worker {}", node.rank);
     if (node.source != 0) out += "  # " + graph.strings[node.source];
     out += '\n';
     if (node.op == Op::loop) {
-      write_region("while", graph.loops[node.attrs[0]].condition);
-      write_region("do", graph.loops[node.attrs[0]].body);
+      write_region("while", graph.loops[loop_id_of(node)].condition);
+      write_region("do", graph.loops[loop_id_of(node)].body);
     } else if (node.op == Op::branch) {
-      write_region("then", graph.branches[node.attrs[0]].arms[1]);
-      write_region("else", graph.branches[node.attrs[0]].arms[0]);
+      write_region("then", graph.branches[branch_id_of(node)].arms[1]);
+      write_region("else", graph.branches[branch_id_of(node)].arms[0]);
     }
   }
 }
@@ -89,7 +104,7 @@ std::string to_string(const Graph& graph) {
 std::string describe(const Graph& graph, NodeId id) {
   const Node& node = graph[id];
   std::string text(name_of(node.op));
-  if (node.op == Op::loop) text += fmt::format(" '{}'", graph.loops[node.attrs[0]].name);
+  if (node.op == Op::loop) text += fmt::format(" '{}'", graph.loops[loop_id_of(node)].name);
   if (has_value(node.op) && node.op != Op::check) text += fmt::format(" ({})", to_string(node.type));
   if (node.source != 0) text += " at " + graph.strings[node.source];
   return text;
@@ -104,7 +119,7 @@ std::string describe(const Graph& graph, const Path& path) {
 }
 
 std::string describe_failure(const Graph& graph, NodeId node, const Path& path, std::string_view cause) {
-  if (graph.nodes.at(node).op == Op::check) cause = graph.strings[graph[node].attrs[0]];
+  if (graph.nodes.at(node).op == Op::check) cause = graph.strings[string_of(graph[node])];
   // No type is named, since the node may be one piece of the user's operation.
   const std::string& source = graph.strings[graph[node].source];
   return fmt::format("{}{}{} failed{}{}: {}", name_of(graph[node].op), source.empty() ? "" : " at ", source,

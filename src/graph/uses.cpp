@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "graph/attributes.h"
+
 namespace loomsplit {
 namespace {
 
@@ -17,8 +19,9 @@ Uses::Uses(const Graph& graph) : graph_(graph) { visit(kRootRegion); }
 void Uses::visit(RegionId region) {
   for (const NodeId id : graph_.regions[region].nodes) {
     const Node& node = graph_[id];
-    if (node.op == Op::loop) summarize(id, {graph_.loops[node.attrs[0]].condition, graph_.loops[node.attrs[0]].body});
-    if (node.op == Op::branch) summarize(id, graph_.branches[node.attrs[0]].arms);
+    if (node.op == Op::loop)
+      summarize(id, {graph_.loops[loop_id_of(node)].condition, graph_.loops[loop_id_of(node)].body});
+    if (node.op == Op::branch) summarize(id, graph_.branches[branch_id_of(node)].arms);
   }
 }
 
@@ -33,7 +36,7 @@ void Uses::summarize(NodeId control, const std::array<RegionId, 2>& regions) {
     if (is_outside(array)) {
       if (graph_[control].op == Op::branch) summary.updates.push_back(array);
     } else if (node.op == Op::param) {
-      summary.updates.push_back(graph_[control].operands[node.attrs[1]]);
+      summary.updates.push_back(graph_[control].operands[position_of(node)]);
     }
   };
   for (const RegionId region : regions) {

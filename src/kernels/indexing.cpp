@@ -7,6 +7,7 @@
 #include "kernels/indices.h"
 #include "kernels/scalar.h"
 #include "kernels/strided_copy.h"
+#include "graph/attributes.h"
 
 namespace loomsplit::kernels {
 namespace {
@@ -14,7 +15,7 @@ namespace {
 /// Copies rows of `kBytes`, if that isn't 0. A short copy of a known size needs no call.
 template <int64_t kBytes = 64>
 KernelPtr make_take(const Signature& signature) {
-  const AroundAxis shape = around_axis(signature.operands[0].shape, signature.attrs[0]);
+  const AroundAxis shape = around_axis(signature.operands[0].shape, axis_of(signature));
   const int64_t row_bytes = shape.inner * size_of(signature.result.dtype);
   if constexpr (kBytes > 0) {
     if (row_bytes != kBytes)
@@ -61,7 +62,7 @@ KernelPtr make_banded_take(const Signature& signature, Band band) {
 template <class T>
 KernelPtr make_take_along_axis(const Signature& signature) {
   const Shape &x = signature.operands[0].shape, &shape = signature.result.shape;
-  const int64_t axis = signature.attrs[0], length = x[axis];
+  const int64_t axis = axis_of(signature), length = x[axis];
   Shape strides = broadcast_strides(x, shape.size(), 1);
   const int64_t stride = std::exchange(strides[axis], 0);
   Walk<3> walk(shape,
@@ -135,7 +136,7 @@ KernelPtr make_dynamic_update_slice(const Signature& signature) {
 template <class T, T (*kCombine)(T, T)>
 KernelPtr make_segment(const Signature& signature, MapLoop combine_rows, T identity) {
   const AroundAxis shape = around_axis(signature.operands[0].shape, 0);
-  return kernel_from([=, segments = signature.attrs[0]](void* result, Operands operands, void*) {
+  return kernel_from([=, segments = signature.result.shape[0]](void* result, Operands operands, void*) {
     T* out = static_cast<T*>(result);
     const T* in = static_cast<const T*>(operands[0]);
     const int64_t inner = shape.inner;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 
+#include "graph/attributes.h"
 #include "kernels/families.h"
 
 namespace loomsplit::kernels {
@@ -97,7 +98,7 @@ KernelPtr make_typed(const Signature& signature) {
   const int64_t n = signature.operands[0].shape.back(), columns = signature.result.shape.back();
   const int64_t batch = signature.result.elements() / (n * columns);
   if (signature.op == Op::solve_triangular) {
-    const Triangle triangle{n, columns, signature.attrs[0] != 0, signature.attrs[1] != 0};
+    const Triangle triangle{n, columns, triangle_of(signature).lower, triangle_of(signature).unit_diagonal};
     return kernel_from([=](void* result, Operands in, void*) {
       for (int64_t i = 0; i < batch; ++i) {
         triangle.solve(static_cast<T*>(result) + i * n * columns, static_cast<const T*>(in[0]) + i * n * n,

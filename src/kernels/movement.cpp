@@ -2,6 +2,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "graph/attributes.h"
 #include "kernels/families.h"
 #include "kernels/strided_copy.h"
 
@@ -42,7 +43,7 @@ Shape strides_of(const Type& type) { return dense_strides(type.shape, size_of(ty
 void add_transposed(const Signature& signature, Pieces& pieces) {
   const Shape dense = strides_of(signature.operands[0]);
   Shape strides;
-  for (const int64_t axis : signature.attrs) strides.push_back(dense[axis]);
+  for (const int64_t axis : permutation_of(signature)) strides.push_back(dense[axis]);
   pieces.add(0, signature.result.shape, 0, 0, strides);
 }
 
@@ -50,14 +51,14 @@ void add_sliced(const Signature& signature, Pieces& pieces) {
   Shape strides = strides_of(signature.operands[0]);
   int64_t from = 0;
   for (size_t axis = 0; axis < strides.size(); ++axis) {
-    from += signature.attrs[3 * axis] * strides[axis];
-    if (signature.result.shape[axis] > 1) strides[axis] *= signature.attrs[3 * axis + 1];
+    from += slice_along(signature, axis).start * strides[axis];
+    if (signature.result.shape[axis] > 1) strides[axis] *= slice_along(signature, axis).step;
   }
   pieces.add(0, signature.result.shape, 0, from, strides);
 }
 
 void add_concatenated(const Signature& signature, Pieces& pieces) {
-  const int64_t axis = signature.attrs[0];
+  const size_t axis = axis_of(signature);
   int64_t to = 0;
   for (size_t i = 0; i < signature.operands.size(); ++i) {
     const Type& part = signature.operands[i];
@@ -73,10 +74,10 @@ void add_padded(const Signature& signature, Pieces& pieces) {
   Shape box = signature.result.shape;
   int64_t to = 0;
   for (size_t axis = 0; axis < box.size(); ++axis) {
-    box[axis] = signature.attrs[2 * axis];
+    box[axis] = padding_along(signature, axis).before;
     pieces.add(1, box, to, 0, repeat);
     to += box[axis] * pieces.stride(axis);
-    box[axis] = signature.attrs[2 * axis + 1];
+    box[axis] = padding_along(signature, axis).after;
     pieces.add(1, box, to + x.shape[axis] * pieces.stride(axis), 0, repeat);
     box[axis] = x.shape[axis];
   }

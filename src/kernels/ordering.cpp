@@ -3,6 +3,7 @@
 #include <array>
 #include <bit>
 
+#include "graph/attributes.h"
 #include "kernels/families.h"
 #include "kernels/scalar.h"
 
@@ -104,18 +105,19 @@ KernelPtr make_top_k(AroundAxis shape, int64_t k, TopLoop top_few, SearchLoop fi
 }  // namespace
 
 size_t ordering_workspace(const Signature& signature) {
-  const int64_t attr = signature.attrs[0];
   const Shape& shape = signature.operands[0].shape;
-  return 2 * sizeof(Entry) * (signature.op == Op::top_k ? std::min(2 * attr, shape.back()) : shape[attr]);
+  return 2 * sizeof(Entry) *
+         (signature.op == Op::top_k ? std::min(2 * signature.result.shape.back(), shape.back())
+                                    : shape[axis_of(signature)]);
 }
 
 KernelPtr make_ordering(const Signature& signature, const Loops& loops) {
   const Type& x = signature.operands[0];
   return with_type(x.dtype, [&]<class T>() {
     if (signature.op == Op::top_k)
-      return make_top_k<T>(around_axis(x.shape, x.shape.size() - 1), signature.attrs[0], loops.top_few(x.dtype),
-                           loops.first_above(x.dtype));
-    return make_sort<T>(around_axis(x.shape, signature.attrs[0]), signature.op == Op::argsort);
+      return make_top_k<T>(around_axis(x.shape, x.shape.size() - 1), signature.result.shape.back(),
+                           loops.top_few(x.dtype), loops.first_above(x.dtype));
+    return make_sort<T>(around_axis(x.shape, axis_of(signature)), signature.op == Op::argsort);
   });
 }
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "graph/attributes.h"
 #include "graph/sum_order.h"
 #include "kernels/families.h"
 #include "kernels/scalar.h"
@@ -79,7 +80,7 @@ KernelPtr make_reduction(const Signature& signature, const Loops& loops) {
 
 KernelPtr make_arg_reduction(const Signature& signature, const Loops& loops) {
   const Type& x = signature.operands[0];
-  const AroundAxis shape = around_axis(x.shape, signature.attrs[0]);
+  const AroundAxis shape = around_axis(x.shape, axis_of(signature));
   if (shape.inner == 1) {
     return kernel_from([shape, loop = loops.reduce(signature.op, x.dtype)](void* result, Operands in, void*) {
       loop(result, in[0], shape.outer, shape.length);
@@ -95,7 +96,7 @@ KernelPtr make_arg_reduction(const Signature& signature, const Loops& loops) {
 
 KernelPtr make_cumsum(const Signature& signature, const Loops& loops) {
   const DType dtype = signature.result.dtype;
-  const AroundAxis shape = around_axis(signature.result.shape, signature.attrs[0]);
+  const AroundAxis shape = around_axis(signature.result.shape, axis_of(signature));
   if (shape.inner == 1) return with_type(dtype, [&]<class T>() { return make_cumsum_along_rows<T>(shape); });
   const int64_t row = shape.inner * size_of(dtype);
   return kernel_from([=, add = map_loop(loops, Op::add, dtype)](void* result, Operands operands, void*) {

@@ -1,6 +1,7 @@
 // Updates at computed places, applied one after another.
 #include <algorithm>
 
+#include "graph/attributes.h"
 #include "kernels/families.h"
 #include "kernels/indices.h"
 #include "kernels/scalar.h"
@@ -20,7 +21,8 @@ T replace(T /*old*/, T update) {
 template <class T, T (*kCombine)(T, T)>
 KernelPtr make_combining(const Signature& signature, MapLoop combine_rows) {
   const std::span<const int64_t> shape = signature.result.shape;
-  const int64_t rows = product(shape.first(signature.attrs[0])), length = product(shape.subspan(signature.attrs[0]));
+  const int64_t rows = product(shape.first(indexed_axes(signature))),
+                length = product(shape.subspan(indexed_axes(signature)));
   const std::optional<Band> band = band_of(signature);
   const int64_t first_row = band ? rows / shape[0] * band->first : 0;
   const int64_t all_rows = band ? rows / shape[0] * band->whole_extent : rows;

@@ -18,6 +18,7 @@
 #include "partition/simplify/invariants.h"
 #include "partition/simplify/loads.h"
 #include "partition/simplify/outputs.h"
+#include "partition/traffic/box_loads.h"
 #include "partition/traffic/exchanges.h"
 #include "partition/traffic/mirrors.h"
 #include "partition/traffic/shared_loads.h"
@@ -76,6 +77,7 @@ plan::Plan partition(const Graph& source, const Target& target, const KnownInput
   passes.run("mirror_halos", mirror_halos);
   passes.run("narrow_mirrors", narrow_loads);
   passes.run("exchange_among_machines", exchange_among_machines, target);
+  passes.run("load_boxes", load_boxes);
   passes.run("share_loads", share_loads);
 
   plan::Plan plan = lower(std::move(passes).finish(), target);

@@ -155,8 +155,10 @@ struct ArrayRange {
   uint64_t offset = 0;
   uint64_t bytes = 0;
   SlotId slot = 0;
+  std::optional<Cutout> cutout;  ///< Of what is loaded, from `offset` on. `bytes` counts only what is kept.
 
-  void serialize(auto& archive) { archive(array, dtype, offset, bytes, slot); }
+  uint64_t end() const { return offset + (cutout ? cutout->reach(dtype) : bytes); }
+  void serialize(auto& archive) { archive(array, dtype, offset, bytes, slot, cutout); }
 };
 
 /// A worker loads large constants just as it does inputs, so they are numbered on from those.

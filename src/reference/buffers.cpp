@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/system.h"
+#include "graph/attributes.h"
 #include "graph/uses.h"
 
 namespace loomsplit::reference {
@@ -58,11 +59,11 @@ class Finder {
       use(id, open, last);
       if (node.op == Op::loop) {
         for (const NodeId value : uses_.captures(id)) use(value, open, last);
-        walk_loop(graph_.loops[node.attrs[0]], open);
+        walk_loop(graph_.loops[loop_id_of(node)], open);
       } else if (node.op == Op::branch) {
         Values ending;
         uses_.for_each_read(id, [&](NodeId value) { use(value, open, ending); });
-        for (const RegionId arm : graph_.branches[node.attrs[0]].arms) walk_with(arm, ending);
+        for (const RegionId arm : graph_.branches[branch_id_of(node)].arms) walk_with(arm, ending);
       } else {
         for (const NodeId operand : node.operands) use(operand, open, last);
       }

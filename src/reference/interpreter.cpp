@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/float_environment.h"
+#include "graph/attributes.h"
 #include "graph/text.h"
 #include "graph/validate.h"
 #include "kernels/kernel.h"
@@ -57,7 +58,7 @@ class Interpreter {
     steps_.resize(graph_.nodes.size());
     for (NodeId id = 0; id < graph_.nodes.size(); ++id) {
       const Node& node = graph_[id];
-      if (node.op == Op::constant) load(id, graph_.constants[node.attrs[0]].bytes());
+      if (node.op == Op::constant) load(id, graph_.constants[array_of(node)].bytes());
       if (!has_kernel(node.op) || node.op == Op::reshape) continue;
       const kernels::Signature signature = kernels::signature_of(graph_, id);
       auto& kernel = kernels_[{signature.op, signature.attrs, signature.operands}];
@@ -165,9 +166,9 @@ class Interpreter {
     if (options_.observer != nullptr) options_.observer->on_node(id, path_);
     const Node& node = graph_[id];
     if (node.op == Op::loop) {
-      run_loop(node.attrs[0], results);
+      run_loop(loop_id_of(node), results);
     } else if (node.op == Op::branch) {
-      const RegionId arm = graph_.branches[node.attrs[0]].arms[holds(node.operands[0]) ? 1 : 0];
+      const RegionId arm = graph_.branches[branch_id_of(node)].arms[holds(node.operands[0]) ? 1 : 0];
       run_for_results(arm, results);
     } else if (options_.observer != nullptr) {
       options_.observer->on_emit(id, path_, read(node.operands[0]));

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "graph/attributes.h"
 #include "graph/sum_order.h"
 #include "tape/view.h"
 
@@ -14,10 +15,7 @@ namespace {
 bool fits_a_view(const Type& type) { return type.shape.size() <= kViewRank && type.elements() > 0; }
 
 bool has_unit_steps(const Node& slice) {
-  for (size_t i = 0; i < slice.attrs.size(); i += 3) {
-    if (slice.attrs[i + 1] != 1 && slice.attrs[i + 2] > 1) return false;
-  }
-  return true;
+  return std::ranges::all_of(progressions_of(slice), &Progression::is_unbroken);
 }
 
 /// The kernel does as well on scalars, and a loop that reads too many arrays defeats the cache.
@@ -27,7 +25,8 @@ bool is_worth_fusing(const Node& add_n) {
 }
 
 bool sums_trailing_axes(const Node& sum, const Type& terms) {
-  return is_float(terms.dtype) && terms.elements() > sum.type.elements() && sum.attrs[0] == std::ssize(sum.type.shape);
+  return is_float(terms.dtype) && terms.elements() > sum.type.elements() &&
+         reduced_axes(sum)[0] == std::ssize(sum.type.shape);
 }
 
 bool sums_trailing_runs(const Node& partial_sum, const Type& terms) {

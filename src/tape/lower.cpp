@@ -2,6 +2,7 @@
 #include <bit>
 #include <deque>
 
+#include "graph/attributes.h"
 #include "graph/sum_order.h"
 #include "tape/grouping.h"
 #include "tape/interpreter.h"
@@ -15,11 +16,12 @@ constexpr size_t kMostPieces = 12;
 constexpr uint32_t kMostUsesOfPieces = 32;
 constexpr int64_t kMostBoxes = 64;
 
-/// Every third (or second) attribute from `first` on, as one number for each axis of a view.
-Extents per_axis(const Attrs& attrs, size_t first, size_t step) {
+/// One number for each axis of a view, from those for the node's own axes.
+template <class Along>
+Extents per_axis(const Node& node, Along (*along)(Attributed, size_t), int64_t Along::*number) {
   Extents numbers{};
-  const size_t rank = attrs.size() / step;
-  for (size_t axis = 0; axis < rank; ++axis) numbers[kViewRank - rank + axis] = attrs[first + axis * step];
+  const size_t rank = node.type.shape.size();
+  for (size_t axis = 0; axis < rank; ++axis) numbers[kViewRank - rank + axis] = along(node, axis).*number;
   return numbers;
 }
 
@@ -69,7 +71,7 @@ class Lowering {
 
   void embed_if_constant(ValueId value) {
     if (!states_[value].storage)
-      states_[value].storage = memory_.add_constant(graph_.constants[values_[value].node->attrs[0]].bytes());
+      states_[value].storage = memory_.add_constant(graph_.constants[array_of(*values_[value].node)].bytes());
   }
 
   StorageId storage_for(ValueId value) {
@@ -105,11 +107,13 @@ class Lowering {
     }
     View view = view_of(operands[0]);
     if (node.op == Op::broadcast) view.broadcast(shape);
-    if (node.op == Op::slice) view.slice(per_axis(node.attrs, 0, 3), shape);
-    if (node.op == Op::pad) view.pad(per_axis(node.attrs, 0, 2), per_axis(node.attrs, 1, 2), view_of(operands[1]));
+    if (node.op == Op::slice) view.slice(per_axis(node, slice_along, &Progression::start), shape);
+    if (node.op == Op::pad)
+      view.pad(per_axis(node, padding_along, &Padding::before), per_axis(node, padding_along, &Padding::after),
+               view_of(operands[1]));
     if (node.op == Op::concatenate) {
       for (const ValueId part : operands.subspan(1))
-        view.append(view_of(part), kViewRank - node.type.shape.size() + node.attrs[0]);
+        view.append(view_of(part), kViewRank - node.type.shape.size() + axis_of(node));
     }
     return view;
   }

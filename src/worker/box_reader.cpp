@@ -51,6 +51,8 @@ std::vector<Stretch> wanted_in(const Visit& visit) {
   std::ranges::sort(each, {}, &Stretch::begin);
   std::vector<Stretch> joined;
   for (const Stretch stretch : each) extend(joined, stretch);
+  // Only a whole chunk can be taken from a file on this machine.
+  if (joined.size() == 1 && joined[0].end - joined[0].begin > visit.chunk.bytes / 10 * 9) return {visit.whole};
   return joined;
 }
 

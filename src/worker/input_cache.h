@@ -17,8 +17,9 @@ namespace loomsplit::worker {
 /// What an attempt uses is part of its plan's memory. The rest is idle, and the least recently used goes first.
 class InputCache {
  public:
-  /// By content, so that it holds across runs: the chunks that a stretch touches, its offset in them, and its length.
-  using Key = std::tuple<std::vector<store::ChunkRef>, uint64_t, uint64_t>;
+  /// By content, so that it holds across runs: the chunks that a stretch touches, its offset in them, and the bytes
+  /// that are kept. A cutout adds its outer shape, its size and the bytes of an element.
+  using Key = std::tuple<std::vector<store::ChunkRef>, uint64_t, uint64_t, std::vector<int64_t>>;
   using Buffer = std::shared_ptr<const char[]>;
 
   /// Up to `kLastingBytes` stay for as long as there is room. Anything more goes once it has been idle for `kKeepFor`.

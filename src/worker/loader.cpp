@@ -17,11 +17,38 @@ constexpr size_t kPlanOverheadBytes = 64 << 10;
 /// A gap this small is cheaper to read than to skip, and adds little to the planned memory.
 constexpr uint64_t kMaxGapBytes = 1024;
 
-InputCache::Key key_of(const store::Excerpt& array, const Extent& extent) {
+InputCache::Key key_of(const store::Excerpt& array, const Extent& extent, const plan::ArrayRange& first) {
   require(extent.offset >= array.from && extent.offset + extent.bytes <= array.from + array.bytes,
           "an input is shorter than the plan expects");
   store::Excerpt part = store::BlobIndex(array.blob).excerpt(extent.offset - array.from, extent.bytes, array.skip);
-  return {std::move(part.blob.chunks), part.skip, part.bytes};
+  if (!first.cutout) return {std::move(part.blob.chunks), part.skip, part.bytes, {}};
+  std::vector<int64_t> form(first.cutout->outer.begin(), first.cutout->outer.end());
+  form.insert(form.end(), first.cutout->size.begin(), first.cutout->size.end());
+  form.push_back(size_of(first.dtype));
+  return {std::move(part.blob.chunks), part.skip, first.bytes, std::move(form)};
+}
+
+/// All together, since cutouts of one array share chunks.
+void load_cutouts(const plan::WorkerPlan& plan, const std::map<uint32_t, store::Excerpt>& arrays,
+                  std::span<const Extent> extents, InputCache::Lease& lease, InputReader& reader) {
+  std::vector<store::Blob> sources;
+  std::map<uint32_t, uint32_t> source_of;
+  std::vector<runtime::BoxCopy> copies;
+  std::map<size_t, runtime::AlignedBytes> buffers;
+  for (size_t index = 0; index < extents.size(); ++index) {
+    const plan::ArrayRange& range = plan.inputs[extents[index].ranges[0]];
+    if (!range.cutout || lease.data(index) != nullptr) continue;
+    const store::Excerpt& array = arrays.at(range.array);
+    const auto [source, added] = source_of.try_emplace(range.array, sources.size());
+    if (added) sources.push_back(array.blob);
+    buffers[index] = runtime::allocate_aligned(range.bytes);
+    copies.push_back({source->second, array.skip + range.offset - array.from, range.cutout->runs(range.dtype),
+                      buffers[index].get()});
+  }
+  read_boxes(copies, sources, [&](const store::ChunkRef& chunk, uint64_t offset, std::span<char> out) {
+    reader.read({&chunk, 1}, offset, out);
+  });
+  for (auto& [index, buffer] : buffers) lease.fill(index, std::move(buffer));
 }
 
 }  // namespace
@@ -33,7 +60,7 @@ std::vector<Extent> merge_ranges(std::span<const plan::ArrayRange> ranges) {
   std::vector<Extent> extents;
   for (const size_t index : order) {
     const plan::ArrayRange& range = ranges[index];
-    if (range.bytes == 0) continue;
+    if (range.bytes == 0 || range.cutout) continue;
     if (extents.empty() || extents.back().array != range.array ||
         extents.back().offset + extents.back().bytes + kMaxGapBytes < range.offset) {
       extents.push_back({range.array, range.offset});
@@ -41,6 +68,10 @@ std::vector<Extent> merge_ranges(std::span<const plan::ArrayRange> ranges) {
     Extent& extent = extents.back();
     extent.bytes = std::max(extent.bytes, range.offset + range.bytes - extent.offset);
     extent.ranges.push_back(index);
+  }
+  for (const size_t index : order) {
+    const plan::ArrayRange& range = ranges[index];
+    if (range.cutout) extents.push_back({range.array, range.offset, range.end() - range.offset, {index}});
   }
   return extents;
 }
@@ -63,16 +94,17 @@ Inputs Loader::inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, sto
   std::vector<InputCache::Key> keys;
   for (const Extent& extent : extents) {
     require(arrays.contains(extent.array), "the plan reads input {}, which is missing", extent.array);
-    keys.push_back(key_of(arrays.at(extent.array), extent));
+    keys.push_back(key_of(arrays.at(extent.array), extent, plan.inputs[extent.ranges[0]]));
   }
   auto lease = std::make_unique<InputCache::Lease>(cache_, plan.memory.total(), std::move(keys));
+  InputReader reader(store_, abandoned);
+  load_cutouts(plan, arrays, extents, *lease, reader);
   std::vector<size_t> misses;
   for (size_t index = 0; index < extents.size(); ++index) {
     if (lease->data(index) == nullptr) misses.push_back(index);
   }
-  InputReader reader(store_, abandoned);
   parallel_for(misses.size(), kStoreCallsAtOnce, [&](size_t miss) {
-    const auto& [chunks, offset, bytes] = lease->key(misses[miss]);
+    const auto& [chunks, offset, bytes, form] = lease->key(misses[miss]);
     runtime::AlignedBytes buffer = runtime::allocate_aligned(bytes);
     reader.read(chunks, offset, {buffer.get(), bytes});
     lease->fill(misses[miss], std::move(buffer));

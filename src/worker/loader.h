@@ -24,7 +24,7 @@ struct Extent {
   std::vector<size_t> ranges;  ///< Their indices.
 };
 
-/// Joins ranges that overlap or nearly touch, so that each extent costs one read.
+/// Joins ranges that overlap or nearly touch, so that each extent costs one read. A cutout has an extent to itself.
 std::vector<Extent> merge_ranges(std::span<const plan::ArrayRange> ranges);
 
 struct Inputs {

@@ -74,7 +74,7 @@ void compare_with_reference(const Graph& graph, const std::vector<Bytes>& patter
     for (size_t index = 0; index < plan.outputs.size(); ++index) {
       const plan::ArrayRange& range = plan.outputs[index];
       const Bytes& whole = truth->outputs.at(program.graph.outputs[range.array].name).data;
-      ensure(rehearsal.executor(plan.rank).output(index) == whole.substr(range.offset, range.bytes),
+      ensure(rehearsal.executor(plan.rank).outputs()[index] == whole.substr(range.offset, range.bytes),
              "the split run has other bits than the reference");
     }
   }

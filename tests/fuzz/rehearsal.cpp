@@ -2,6 +2,7 @@
 
 #include "partition/partition.h"
 #include "partition/verify.h"
+#include "sim/loads.h"
 
 namespace loomsplit::fuzz {
 
@@ -48,7 +49,7 @@ Rehearsal::Rehearsal(const Split& split, const std::vector<Bytes>& inputs, const
     for (const plan::ArrayRange& range : plan.inputs) {
       const Constant* constant = plan::constant_in(split.planned, range.array);
       const ByteView whole = constant ? constant->bytes() : inputs.at(range.array);
-      start.inputs.push_back(whole.substr(range.offset, range.bytes));
+      start.inputs.push_back(inputs_.emplace_back(sim::load(range, whole.substr(range.offset))));
     }
     Player& player = *players_.emplace_back(std::make_unique<Player>(*this, plan.rank));
     player.executor.emplace(linked, std::move(start), player);
@@ -75,6 +76,6 @@ void Rehearsal::deliver(const Packet& packet) {
   players_[packet.to % players_.size()]->executor->receive(packet.from, packet.bytes);
 }
 
-const runtime::Executor& Rehearsal::executor(plan::Rank rank) const { return *players_.at(rank)->executor; }
+runtime::Executor& Rehearsal::executor(plan::Rank rank) { return *players_.at(rank)->executor; }
 
 }  // namespace loomsplit::fuzz

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "reference/interpreter.h"
@@ -39,13 +40,14 @@ class Rehearsal {
   /// In a round each worker gets its packets and runs one task. Returns whether all have finished.
   bool play(size_t rounds);
   void deliver(const Packet& packet);
-  const runtime::Executor& executor(plan::Rank rank) const;
+  runtime::Executor& executor(plan::Rank rank);
 
   std::vector<Packet> in_flight;
   std::map<runtime::CheckpointName, Checkpoint> checkpoints;
 
  private:
   class Player;
+  std::deque<Bytes> inputs_;
   std::vector<std::unique_ptr<Player>> players_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "graph/text.h"
+#include "sim/loads.h"
 
 namespace loomsplit::sim {
 
@@ -39,7 +40,7 @@ Attempt::Attempt(World& world, const Program& program, const Truth& truth, Order
       const Constant* constant = plan::constant_in(plan_.graph, range.array);
       const ByteView whole =
           constant ? constant->bytes() : program.inputs.at(plan_.graph.inputs[range.array].name).data;
-      start.inputs.push_back(whole.substr(range.offset, range.bytes));
+      start.inputs.push_back(inputs_.emplace_back(load(range, whole.substr(range.offset))));
     }
     Surroundings& surroundings = *this;
     workers_.push_back(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <memory>
 
 #include "sim/checkpoints.h"
@@ -68,6 +69,7 @@ class Attempt : private Surroundings {
   const double repeats_;  ///< The share of packets that arrive twice.
   const Duration save_time_;
   std::vector<Duration> link_delays_;
+  std::deque<Bytes> inputs_;
   std::vector<std::shared_ptr<Worker>> workers_;
   std::vector<plan::Moment> frontiers_;
   std::map<plan::Moment, Logged> held_logs_;  ///< Those that some frontier has yet to pass.

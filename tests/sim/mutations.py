@@ -87,7 +87,7 @@ MUTANTS = [
     Mutant("sum_in_another_order", "partition/traffic/sums.cpp", {
         "std::bit_floor(terms.size() - 1)": "terms.size() / 2"}),
     Mutant("load_from_the_start", "partition/simplify/loads.cpp", {
-        "part.attrs[1] += static_cast<int64_t>(offset);": ""}),
+        " + static_cast<int64_t>(offset)": ""}),
     Mutant("mirror_resumes_from_the_start", "partition/traffic/mirrors.cpp", {
         "box_of_slice(graph_[halo.value])->outside(part.box)": "Box::whole(shape)"}),
     Mutant("blocks_ignore_hops", "partition/common/stages.cpp", {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/parallel.h"
+#include "graph/attributes.h"
 #include "graph/prune.h"
 #include "partition/common/structure.h"
 #include "partition/partition.h"
@@ -20,7 +21,7 @@ uint64_t footprint_of(const Graph& graph) {
   for (const Node& node : graph.nodes) {
     if (node.op != Op::constant || graph.constants.empty()) continue;
     // The partitioner brings indices into memory, and leaves weights in the file.
-    const Constant& constant = graph.constants[node.attrs[0]];
+    const Constant& constant = graph.constants[array_of(node)];
     if (!constant.file_offset() || !is_float(node.type.dtype)) bytes += constant.size();
   }
   return bytes;
@@ -33,7 +34,7 @@ std::map<NodeId, LoggedNode> logged_nodes(const Graph& graph) {
     const Node& node = graph[id];
     if (node.op != Op::emit) return;
     const plan::FrameId frame = partition::frame_of_region(graph, node.region);
-    const LogStream stream{node.attrs[0],
+    const LogStream stream{string_of(node),
                            frame == plan::kRootFrame ? std::nullopt : std::optional(plan::loop_of(frame))};
     LoggedNode& logged = nodes[id];
     logged.stream = stream;
@@ -52,7 +53,7 @@ RankPlan make_rank(const plan::WorkerPlan& worker) {
   for (const plan::ArrayRange& input : worker.inputs) {
     if (input.bytes == 0) continue;
     ByteSpan& span = rank.inputs[input.array];
-    span = {std::min(span.begin, input.offset), std::max(span.end, input.offset + input.bytes)};
+    span = {std::min(span.begin, input.offset), std::max(span.end, input.end())};
   }
   for (const plan::Frame& frame : worker.frames) {
     for (const plan::Carried& carried : frame.carried) {

@@ -84,7 +84,9 @@ void GraphChecker::check_load(NodeId id) const {
   const auto size = node.op == Op::input ? source_[source_.inputs.at(array).node].type.bytes()
                                          : static_cast<int64_t>(graph_.constants.at(array).size());
   ensure(node.region == kRootRegion, "%{} is loaded outside the root region", id);
-  ensure(load_offset(node) >= 0 && load_offset(node) + node.type.bytes() <= size, "%{} lies outside its array", id);
+  const auto cutout = cutout_of(node);
+  const int64_t reach = cutout ? static_cast<int64_t>(cutout->reach(node.type.dtype)) : node.type.bytes();
+  ensure(load_offset(node) >= 0 && load_offset(node) + reach <= size, "%{} lies outside its array", id);
 }
 
 void GraphChecker::check_result(NodeId id) const {

@@ -22,16 +22,16 @@ void find_members(const Graph& graph, Participants& result) {
     if (!is_control(node)) {
       in_region[node.region].set(node.rank);
       if (node.op == Op::result && graph[node.operands[0]].op == Op::branch) {
-        result.of_branch[graph[node.operands[0]].attrs[0]].set(node.rank);
+        result.of_branch[branch_id_of(graph[node.operands[0]])].set(node.rank);
       }
       return;
     }
     const auto [first, second] = regions_of(graph, id);
-    RankSet& members = (node.op == Op::loop ? result.of_loop : result.of_branch)[node.attrs[0]];
+    RankSet& members = node.op == Op::loop ? result.of_loop[loop_id_of(node)] : result.of_branch[branch_id_of(node)];
     members = in_region[first] | in_region[second];
     if (node.op == Op::loop) {
-      result.leaders[node.attrs[0]] = choose_leader(graph, loop_at(graph, id), members);
-      members.set(result.leaders[node.attrs[0]]);
+      result.leaders[loop_id_of(node)] = choose_leader(graph, loop_at(graph, id), members);
+      members.set(result.leaders[loop_id_of(node)]);
     }
     in_region[node.region] |= members;
   });
@@ -48,7 +48,7 @@ void find_readers(const Graph& graph, Participants& result) {
     } else if (node.op == Op::param || node.op == Op::result) {
       for (const NodeId source : sources_of(graph, id)) read(node.rank, source);
     } else if (node.op == Op::loop) {
-      read(result.leaders[node.attrs[0]], predicate_of(graph, loop_at(graph, id)));
+      read(result.leaders[loop_id_of(node)], predicate_of(graph, loop_at(graph, id)));
     } else if (node.op == Op::branch) {
       for (const Rank rank : ranks_in(result.of(node))) read(rank, node.operands[0]);
     }

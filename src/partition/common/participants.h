@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "graph/attributes.h"
 #include "graph/graph.h"
 #include "partition/common/tree.h"
 
@@ -19,7 +20,7 @@ struct Participants {
   absl::flat_hash_map<NodeId, RankSet> remote_readers;
 
   const RankSet& of(const Node& control) const {
-    return (control.op == Op::loop ? of_loop : of_branch)[control.attrs[0]];
+    return control.op == Op::loop ? of_loop[loop_id_of(control)] : of_branch[branch_id_of(control)];
   }
   bool reads_remotely(plan::Rank rank, NodeId value) const {
     const auto readers = remote_readers.find(value);

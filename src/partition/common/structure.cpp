@@ -9,21 +9,21 @@ std::array<RegionId, 2> regions_of(const Graph& graph, NodeId control) {
 }
 
 absl::InlinedVector<NodeId, 2> sources_of(const Graph& graph, NodeId node) {
-  const Attrs& attrs = graph[node].attrs;
+  const size_t position = position_of(graph[node]);
   if (graph[node].op == Op::param) {
-    const Loop& loop = graph.loops[attrs[0]];
-    return {graph.regions[loop.body].results[attrs[1]], graph[loop.node].operands[attrs[1]]};
+    const Loop& loop = loop_at(graph, node);
+    return {graph.regions[loop.body].results[position], graph[loop.node].operands[position]};
   }
   const NodeId owner = graph[node].operands[0];
-  if (graph[owner].op == Op::loop) return {loop_at(graph, owner).params[attrs[0]]};
+  if (graph[owner].op == Op::loop) return {loop_at(graph, owner).params[position]};
   const auto [if_false, if_true] = branch_at(graph, owner).arms;
-  return {graph.regions[if_true].results[attrs[0]], graph.regions[if_false].results[attrs[0]]};
+  return {graph.regions[if_true].results[position], graph.regions[if_false].results[position]};
 }
 
 plan::FrameId frame_of_region(const Graph& graph, RegionId region) {
   while (region != kRootRegion) {
     const Node& owner = graph[graph.regions[region].owner];
-    if (owner.op == Op::loop) return plan::frame_of(owner.attrs[0]);
+    if (owner.op == Op::loop) return plan::frame_of(loop_id_of(owner));
     region = owner.region;
   }
   return plan::kRootFrame;

@@ -13,12 +13,16 @@ namespace loomsplit::partition {
 
 /// Inputs and constants have no home: whoever reads one loads it.
 inline bool is_ambient(const Node& node) { return node.op == Op::input || node.op == Op::constant; }
+/// Whether workers load it from the store, and not from their plans.
+inline bool is_stored(const Graph& graph, const Node& node) {
+  return node.op == Op::input || (node.op == Op::constant && graph.constants[array_of(node)].is_large());
+}
 inline bool is_control(const Node& node) { return node.op == Op::loop || node.op == Op::branch; }
 /// Whether the node is work that a worker must be chosen for.
 inline bool is_work(const Node& node) { return has_kernel(node.op) || node.op == Op::emit; }
 
-inline const Loop& loop_at(const Graph& graph, NodeId node) { return graph.loops[graph[node].attrs[0]]; }
-inline const Branch& branch_at(const Graph& graph, NodeId node) { return graph.branches[graph[node].attrs[0]]; }
+inline const Loop& loop_at(const Graph& graph, NodeId node) { return graph.loops[loop_id_of(graph[node])]; }
+inline const Branch& branch_at(const Graph& graph, NodeId node) { return graph.branches[branch_id_of(graph[node])]; }
 inline NodeId predicate_of(const Graph& graph, const Loop& loop) { return graph.regions[loop.condition].results[0]; }
 inline bool is_directly_in(const Node& node, const Loop& loop) {
   return node.region == loop.condition || node.region == loop.body;
@@ -49,7 +53,7 @@ std::optional<uint64_t> contiguous_offset(const Type& whole, const Node& slice);
 
 /// This brings the whole constant into memory, so it is for indices: see `Constant::bytes`.
 inline ByteView constant_bytes(const Graph& graph, const Node& constant) {
-  return graph.constants[constant.attrs[0]].bytes().substr(load_offset(constant), constant.type.bytes());
+  return graph.constants[array_of(constant)].bytes().substr(load_offset(constant), constant.type.bytes());
 }
 /// A tape holds its own copy of a small constant. Larger ones get a slot, so that blocks share them.
 constexpr int64_t kMostEmbeddedBytes = 64;

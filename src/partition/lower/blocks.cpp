@@ -75,7 +75,7 @@ class Cutter {
         const Node& node = graph_[id];
         if (node.op == Op::param && pass == 0) {
           const NodeId next = sources_of(graph_, id).front();
-          if (graph_[next].region == graph_.loops[node.attrs[0]].body) blocks_.keys[next].can_wait = false;
+          if (graph_[next].region == graph_.loops[loop_id_of(node)].body) blocks_.keys[next].can_wait = false;
         }
         if (!has_kernel(node.op)) continue;
         for (const NodeId operand : node.operands) {

@@ -119,7 +119,7 @@ void add_control(const Graph& graph, const Participants& participants, const Blo
   std::map<plan::FrameId, Tree> inner_trees;
   for_each_node(graph, [&](NodeId node) {
     if (graph[node].op != Op::loop) return;
-    const auto loop = static_cast<LoopId>(graph[node].attrs[0]);
+    const auto loop = loop_id_of(graph[node]);
     const plan::FrameId id = plan::frame_of(loop);
     const Rank leader = participants.leaders[loop];
     const RankSet& members = participants.of_loop[loop];

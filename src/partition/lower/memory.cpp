@@ -35,7 +35,7 @@ uint64_t live_executions(const plan::Plan& plan, RegionId region) {
   if (region == kRootRegion) return 1;
   const Node& owner = plan.graph[plan.graph.regions[region].owner];
   if (owner.op == Op::branch) return live_executions(plan, owner.region);
-  const auto loop = static_cast<LoopId>(owner.attrs[0]);
+  const auto loop = loop_id_of(owner);
   return region == plan.graph.loops[loop].body ? plan.loops[loop].window : max_steps(plan, loop);
 }
 

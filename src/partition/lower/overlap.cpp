@@ -75,7 +75,7 @@ class Schedule {
       for (const NodeId result : graph_.regions[inner].results) note_read(result, hops);
     }
     if (node.op != Op::loop) return;
-    const plan::LoopSummary& inner = loops_[node.attrs[0]];
+    const plan::LoopSummary& inner = loops_[loop_id_of(node)];
     for (const plan::Rank rank : inner.participants) {
       by_stage_[hops][rank] += kInnerLoopNanoseconds;
       by_worker_[rank] += kInnerLoopNanoseconds / inner.lanes;

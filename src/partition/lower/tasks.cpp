@@ -38,7 +38,7 @@ std::vector<Share> deal(const Graph& graph, const Participants& participants, si
   for_each_node(graph, [&](NodeId id) {
     const Node& node = graph[id];
     if (is_work(node)) shares[node.rank].work[node.region].push_back(id);
-    if (node.op == Op::param) shares[node.rank].params[graph.loops[node.attrs[0]].node].push_back(id);
+    if (node.op == Op::param) shares[node.rank].params[graph.loops[loop_id_of(node)].node].push_back(id);
     if (node.op == Op::result) shares[node.rank].results[node.operands[0]].push_back(id);
     if (!is_control(node)) return;
     for (const Rank rank : ranks_in(participants.of(node))) shares[rank].work[node.region].push_back(id);
@@ -111,13 +111,12 @@ class Lowerer {
     if (!added) return id;
     const Node& node = graph_[value];
     frame().slots.push_back({value, static_cast<uint64_t>(node.type.bytes()), scope_of_.at(node.region)});
-    if (node.op == Op::constant && graph_.constants[node.attrs[0]].is_large()) {
-      worker_.plan.inputs.push_back(
-          range(value, plan::array_of_constant(graph_, node.attrs[0]), load_offset(node), id));
+    if (is_stored(graph_, node)) {
+      const uint32_t array = node.op == Op::input ? array_of(node) : plan::array_of_constant(graph_, array_of(node));
+      worker_.plan.inputs.emplace_back(range(value, array, load_offset(node), id)).cutout = cutout_of(node);
     } else if (node.op == Op::constant) {
       worker_.plan.constants.push_back({.slot = id});
     }
-    if (node.op == Op::input) worker_.plan.inputs.push_back(range(value, node.attrs[0], load_offset(node), id));
     return id;
   }
 
@@ -205,7 +204,7 @@ class Lowerer {
   }
 
   void lower_loop(NodeId id, ScopeId scope) {
-    const auto loop_id = static_cast<LoopId>(graph_[id].attrs[0]);
+    const auto loop_id = loop_id_of(graph_[id]);
     const Loop& loop = graph_.loops[loop_id];
     absl::flat_hash_map<NodeId, SlotId> result_of_param;
     const std::vector<NodeId> results = std::move(share_.results[id]);

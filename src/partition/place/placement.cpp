@@ -123,7 +123,7 @@ void settle_homes(Graph& graph, const std::vector<NodeId>& nodes) {
     if (is_work(graph[id])) return std::nullopt;
     const NodeId source = sources_of(graph, id).front();
     if (graph[id].op == Op::param) {
-      return graph[source].region == graph.loops[graph[id].attrs[0]].body ? std::optional(source) : std::nullopt;
+      return graph[source].region == graph.loops[loop_id_of(graph[id])].body ? std::optional(source) : std::nullopt;
     }
     return graph[graph[id].operands[0]].op == Op::loop ? std::optional(source) : std::nullopt;
   };

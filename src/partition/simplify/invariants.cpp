@@ -45,7 +45,7 @@ bool is_safe_take(const Graph& graph, const Node& node) {
   const Node& indices = graph[node.operands[1]];
   std::vector<int64_t> values(indices.type.elements());
   std::ranges::copy(constant_bytes(graph, indices), reinterpret_cast<char*>(values.data()));
-  const int64_t size = graph[node.operands[0]].type.shape[node.attrs[0]];
+  const int64_t size = graph[node.operands[0]].type.shape[axis_of(node)];
   return std::ranges::all_of(values, [&](int64_t index) { return index >= -size && index < size; });
 }
 
@@ -86,11 +86,11 @@ void drop_unchanging_state(Graph& graph) {
   std::vector<Survivor> survivors;  // Of the loop whose results are being visited.
   for_each_node(graph, [&](NodeId id) {
     Node& node = graph[id];
-    if (node.op == Op::loop) survivors = drop_from_loop(graph, node.attrs[0], editor);
+    if (node.op == Op::loop) survivors = drop_from_loop(graph, loop_id_of(node), editor);
     if (node.op != Op::result || graph[node.operands[0]].op != Op::loop) return;
-    const Survivor& survivor = survivors[node.attrs[0]];
+    const Survivor& survivor = survivors[position_of(node)];
     if (survivor.position) {
-      node.attrs[0] = static_cast<int64_t>(*survivor.position);
+      node.attrs = {static_cast<int64_t>(*survivor.position)};
     } else {
       editor.replace(id, survivor.initial);
     }

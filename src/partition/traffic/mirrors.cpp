@@ -50,7 +50,7 @@ class Mirrorer {
 
  private:
   NodeId next_of(const Halo& halo) const { return sources_of(graph_, halo.param).front(); }
-  const Loop& loop_of(const Halo& halo) const { return graph_.loops[graph_[halo.param].attrs[0]]; }
+  const Loop& loop_of(const Halo& halo) const { return graph_.loops[loop_id_of(graph_[halo.param])]; }
 
   std::map<Halo, std::vector<NodeId>> find_halos(const Loop& loop) const {
     std::map<Halo, std::vector<NodeId>> halos;

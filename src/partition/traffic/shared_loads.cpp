@@ -48,7 +48,7 @@ void share(Graph& graph, Editor& editor, const Loads& loads) {
   Node all = graph[graph[loads.reads[0].reader].operands[loads.reads[0].operand]];
   const int64_t element = size_of(all.type.dtype);
   all.type.shape = {(loads.end - loads.begin) / element};
-  all.attrs = {all.attrs[0], loads.begin};
+  all.attrs = load_attrs(array_of(all), loads.begin);
   const NodeId shared = editor.prepend(kRootRegion, std::move(all));
 
   for (const auto [reader, operand] : loads.reads) {
@@ -80,8 +80,8 @@ void share_loads(Graph& graph) {
     if (!has_kernel(reader.op)) return;
     for (size_t operand = 0; operand < reader.operands.size(); ++operand) {
       const Node& range = graph[reader.operands[operand]];
-      if (!is_ambient(range) || is_embedded(range) || range.type.bytes() == 0) continue;
-      by_worker_and_array[{reader.rank, range.op, range.attrs[0]}].add(graph, {id, operand});
+      if (!is_ambient(range) || is_embedded(range) || range.type.bytes() == 0 || cutout_of(range)) continue;
+      by_worker_and_array[{reader.rank, range.op, array_of(range)}].add(graph, {id, operand});
     }
   });
   Editor editor(graph);

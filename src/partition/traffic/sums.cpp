@@ -41,7 +41,7 @@ class SumSplitter {
   /// A term from further out comes once for many executions, so its home has no part in the sum.
   Rank holder(NodeId term) const {
     const Node& node = graph_[term];
-    const bool is_own_param = node.op == Op::param && graph_.loops[node.attrs[0]].body == sum_.region;
+    const bool is_own_param = node.op == Op::param && graph_.loops[loop_id_of(node)].body == sum_.region;
     return !is_ambient(node) && (node.region == sum_.region || is_own_param) ? node.rank : sum_.rank;
   }
 

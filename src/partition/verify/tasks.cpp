@@ -122,7 +122,7 @@ class PartCheck {
       expect(range.array < graph.inputs.size() + graph.constants.size(), part_, "input {} doesn't exist", range.array);
       const Constant* constant = plan::constant_in(graph, range.array);
       const uint64_t size = constant ? constant->size() : graph[graph.inputs[range.array].node].type.bytes();
-      expect(range.offset + range.bytes <= size, part_, "it reads past the end of input {}", range.array);
+      expect(range.end() <= size, part_, "it reads past the end of input {}", range.array);
       produce(range.slot, plan::kOpeningScope, range.bytes);
     }
     for (const plan::ConstantSlot& constant : worker().constants) {

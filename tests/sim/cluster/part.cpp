@@ -4,6 +4,7 @@
 
 #include "sim/checkpoints.h"
 #include "sim/cluster/node.h"
+#include "sim/loads.h"
 
 namespace loomsplit::sim::cluster {
 
@@ -41,7 +42,7 @@ void Part::load() {
     for (const plan::ArrayRange& range : plan_.inputs) {
       const store::Excerpt array =
           range.bytes > 0 ? order_.inputs.at(range.array) : store::Excerpt{.from = range.offset};
-      inputs_.push_back(stage_.store.read(array).substr(range.offset - array.from, range.bytes));
+      inputs_.push_back(sim::load(range, stage_.store.read(array).substr(range.offset - array.from)));
     }
     for (const protocol::ResumePoint& point : order_.resumes) {
       failure = {.kind = FailureKind::checkpoint_unreadable, .checkpoint = point.name};

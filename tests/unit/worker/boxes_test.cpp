@@ -112,6 +112,37 @@ TEST_F(Boxes, ThatLeaveAGapAreNoCheckpoint) {
   EXPECT_EQ(lines_[0]->next<AttemptFailed>().kind, FailureKind::checkpoint_unreadable);
 }
 
+TEST_F(Boxes, OfAnInputAreAllThatAWorkerKeeps) {
+  add_workers(3);
+  const Type type{DType::int64, {1200, 1000}};
+  const std::vector<int64_t> array = counting(type.elements());
+  // Columns; two tiles that overlap; and nearly all of several chunks.
+  const std::vector<std::pair<Rank, Box>> reads{
+      {0, {{0, 7}, {1200, 2}}}, {1, {{500, 10}, {99, 50}}}, {1, {{501, 11}, {99, 50}}}, {2, {{3, 0}, {1100, 999}}}};
+  GraphBuilder b;
+  const NodeId x = b.input("x", type);
+  for (size_t index = 0; index < reads.size(); ++index) {
+    b.set_device(reads[index].first);
+    b.output(std::to_string(index), b.op(Op::abs, {b.op(Op::slice, {x}, slice_attrs(reads[index].second))}));
+  }
+  const plan::Plan plan = plan_for(b.finish());
+  EXPECT_EQ(plan.workers[0].memory.inputs, 1200 * 2 * 8);
+  EXPECT_EQ(plan.workers[1].memory.inputs, 100 * 51 * 8);
+  const store::Blob blob = store_.put(bytes_of(array));
+  for (const uint32_t attempt : {1, 2}) {  // The second finds them in the cache.
+    for (const plan::WorkerPlan& part : plan.workers) {
+      StartAttempt order = order_for(part, {1, attempt});
+      order.inputs[0] = store::Excerpt::whole(blob);
+      lines_[part.rank]->say(order);
+      const auto finished = lines_[part.rank]->next<AttemptFinished>();
+      for (size_t index = 0; index < part.outputs.size(); ++index) {
+        EXPECT_TRUE(store_.read(finished.outputs.at(index)) ==
+                    cut_box(type, bytes_of(array), reads[part.outputs[index].array].second));
+      }
+    }
+  }
+}
+
 TEST(ReadBoxes, CopiesEveryElementAndSkipsLongGaps) {
   const Type type{DType::int64, {5, 40, 1000}};
   const std::vector<int64_t> array = counting(type.elements());

@@ -12,7 +12,7 @@ namespace {
 constexpr uint64_t kMiB = 1 << 20;
 using Lease = InputCache::Lease;
 
-InputCache::Key key(uint64_t name, uint64_t bytes) { return {{}, name, bytes}; }
+InputCache::Key key(uint64_t name, uint64_t bytes) { return {{}, name, bytes, {}}; }
 
 /// Runs an attempt with one input. The result expires when that is freed.
 std::weak_ptr<const char[]> use(InputCache& cache, const InputCache::Key& input) {

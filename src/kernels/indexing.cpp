@@ -2,12 +2,12 @@
 #include <algorithm>
 #include <cstring>
 
+#include "graph/attributes.h"
 #include "kernels/cutoff.h"
 #include "kernels/families.h"
 #include "kernels/indices.h"
 #include "kernels/scalar.h"
 #include "kernels/strided_copy.h"
-#include "graph/attributes.h"
 
 namespace loomsplit::kernels {
 namespace {

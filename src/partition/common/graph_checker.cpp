@@ -15,11 +15,28 @@ uint64_t mix(uint64_t hash, uint64_t number) {
   return hash ^ (hash >> 32);
 }
 
-/// Never 0.
+/// In scope, but with no value: a loop, a branch or an `emit`.
+constexpr uint64_t kNoValue = 2;
+
+/// Always odd.
 uint64_t hash_of(const Type& type) {
   uint64_t hash = mix(type.shape.size() << 8, static_cast<uint64_t>(type.dtype));
   for (const int64_t extent : type.shape) hash = mix(hash, extent);
   return hash | 1;
+}
+
+/// The type of each value of the state that the loop's params tile.
+std::vector<Type> state_of(const Graph& graph, const Loop& loop) {
+  std::vector<Type> state(loop.params.size());
+  for (const NodeId param : loop.params) {
+    const auto [position, box, mirror] = part_of(graph[param]);
+    if (mirror) continue;
+    Type& whole = state.at(position);
+    whole.dtype = graph[param].type.dtype;
+    whole.shape.resize(box.rank());
+    for (size_t axis = 0; axis < box.rank(); ++axis) whole.shape[axis] = std::max(whole.shape[axis], box.end(axis));
+  }
+  return state;
 }
 
 }  // namespace
@@ -41,8 +58,7 @@ void GraphChecker::close(RegionId region) {
 }
 
 uint64_t GraphChecker::use(NodeId value) const {
-  ensure(value < in_scope_.size() && in_scope_[value] != 0 && has_value(graph_[value].op),
-         "%{} is used outside its scope", value);
+  ensure(value < in_scope_.size() && in_scope_[value] % 2 == 1, "%{} is used outside its scope", value);
   return in_scope_[value];
 }
 
@@ -67,7 +83,7 @@ void GraphChecker::check_node(NodeId id, RegionId region) {
     if (node.op == Op::loop) check_loop(id);
     if (node.op == Op::branch) check_branch(id);
   }
-  in_scope_[id] = type_hash;
+  in_scope_[id] = has_value(node.op) ? type_hash : kNoValue;
 }
 
 void GraphChecker::check_kernel(NodeId id, uint64_t type_hash) {
@@ -131,18 +147,18 @@ void GraphChecker::check_loop(NodeId id) {
 
 /// A value that never changes has no params. `verify` sees that no two boxes overlap.
 void GraphChecker::check_state(LoopId loop) const {
-  const std::vector<NodeId>& wholes = source_.loops.at(loop).params;
+  const std::vector<Type> wholes = state_of(source_, source_.loops.at(loop));
   std::vector<std::optional<int64_t>> saved(wholes.size());
   for (const NodeId param : graph_.loops[loop].params) {
     const auto [position, box, mirror] = part_of(graph_[param]);
-    const Type& whole = source_[wholes.at(position)].type;
+    const Type& whole = wholes.at(position);
     ensure(graph_[param].type.dtype == whole.dtype && box.start.size() == box.rank() &&
                box.rank() == whole.shape.size() && intersection(box, Box::whole(whole.shape)) == box,
            "%{} is no box of value {} of its loop's state", param, position);
     saved[position] = saved[position].value_or(0) + (mirror ? 0 : box.elements());
   }
   for (size_t position = 0; position < wholes.size(); ++position) {
-    ensure(!saved[position] || saved[position] == source_[wholes[position]].type.elements(),
+    ensure(!saved[position] || saved[position] == wholes[position].elements(),
            "the params of loop '{}' don't tile value {} of its state", graph_.loops[loop].name, position);
   }
 }

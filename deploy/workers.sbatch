@@ -6,6 +6,10 @@
 #SBATCH --job-name=loomsplit
 #SBATCH --ntasks-per-node=1
 #SBATCH --exclusive
+# An exclusive job gets all processors, but not all memory unless it asks.
+#SBATCH --mem=0
+# A node that fails takes only its own workers. The job and the step each need this.
+#SBATCH --no-kill
 #SBATCH --time=08:00:00
 # The workers leave half a minute before the time is up, and their runs move on.
 #SBATCH --signal=TERM@30
@@ -13,6 +17,7 @@ set -euo pipefail
 
 config=${1:?give the path of a shared node.toml}
 
-# Each node expands the inner variables itself. The job's id keeps two jobs on one node apart.
-srun --cpus-per-task="$SLURM_CPUS_ON_NODE" bash -c \
+# Whatever the site's defaults, the other tasks go on when one ends. Each gets all of its node's processors, however
+# many that has, and expands the inner variables itself. The job's id keeps two jobs on one node apart.
+srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none bash -c \
   'exec loomsplit node --config "$1" --name "$SLURMD_NODENAME-$SLURM_JOB_ID" --worker-port 0' loomsplit "$config"

@@ -19,11 +19,13 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [fault-tests.md](fault-tests.md) | How the fault suite is built, and what it found |
 | [first-use.md](first-use.md) | Three tasks written from the docs alone, and what got in the way |
 | [frameworks.md](frameworks.md) | One program form between JAX, TensorFlow and the tracer |
+| [handover.md](handover.md) | A scheduler that is cut from its workers, and repair that tells the truth |
 | [fusion.md](fusion.md) | Generated machine code, with an interpreter behind it |
 | [graph-file.md](graph-file.md) | The graph file's encoding, against the general codec |
 | [hops.md](hops.md) | Fewer hops an iteration: mirrored halos, exchanged sums and lanes |
 | [input-files.md](input-files.md) | Reading CSV and Matrix Market |
 | [kernels.md](kernels.md) | Fixed lanes, three instruction sets, and SLEEF |
+| [large-constants.md](large-constants.md) | Constants that stay in the store, and what the scheduler's thread may do |
 | [light-runs.md](light-runs.md) | Why a busy cluster gives a run one machine, and how that took a day from hours to minutes |
 | [loading.md](loading.md) | Large inputs: a nearby node's files, and a cache in memory that isn't promised |
 | [long-sums.md](long-sums.md) | An order for long sums that any split reproduces: binned leaves, against binning every term |

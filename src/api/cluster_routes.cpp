@@ -9,6 +9,7 @@ net::HttpResponse health(const Call& call) {
   const coordinator::Health health = call.services.runs.health();
   Json body{{"ok", health.ok},           {"elected", health.elected},    {"scheduler", health.scheduler},
             {"workers", health.workers}, {"version", LOOMSPLIT_VERSION}, {"build", protocol::this_build()}};
+  body["warnings"] = health.warnings;
   if (!health.ok) body["error"] = to_json(Error(ErrorKind::unavailable, health.problem));
   net::HttpResponse response = reply(body);
   response.status = health.ok ? 200 : 503;

@@ -162,7 +162,9 @@ struct Server::Parts {
 Server::Server(const ServerOptions& options, coordinator::Coordinator& coordinator) {
   check_is_safe(options);
   parts_ = std::make_unique<Parts>(options, coordinator);
-  coordinator.set_extra_roots([&uploads = parts_->services.uploads] { return uploads.live_chunks(); });
+  coordinator.set_extra_roots(
+      [&uploads = parts_->services.uploads] { return uploads.live_chunks(); },
+      [&uploads = parts_->services.uploads](const auto& lost) { return uploads.holders_of(lost); });
 }
 
 Server::~Server() { parts_->coordinator.set_extra_roots({}); }

@@ -169,4 +169,17 @@ coordinator::UploadedChunks Uploads::live_chunks() {
   return found;
 }
 
+std::vector<std::string> Uploads::holders_of(const std::vector<store::ChunkRef>& lost) {
+  const auto is_hit = [&](const store::Blob& blob) {
+    return std::ranges::any_of(blob.chunks, [&](const auto& chunk) { return std::ranges::binary_search(lost, chunk); });
+  };
+  std::vector<std::string> holders;
+  for (const state::Entry& entry : etcd_.range(state::KeyRange::with_prefix(Bytes(kPrefix)))) {
+    const Json record = decode_record(entry.value);
+    if (!is_hit(blob_from(list_field(record, "chunk_list"))) && !is_hit(*chunks_of(record))) continue;
+    holders.push_back(fmt::format("upload {} of user '{}'", field<std::string>(record, "id"), user_in(entry.key)));
+  }
+  return holders;
+}
+
 }  // namespace loomsplit::api

@@ -42,6 +42,8 @@ class Uploads {
 
   /// For the store's collector. It also forgets what has expired.
   coordinator::UploadedChunks live_chunks();
+  /// See `coordinator::NameHolders`.
+  std::vector<std::string> holders_of(const std::vector<store::ChunkRef>& lost);
 
  private:
   void check_room_for_another(const std::string& user);

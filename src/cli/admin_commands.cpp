@@ -33,8 +33,11 @@ void workers(const Context& context, const Arguments&) {
 
 void health(const Context& context, const Arguments&) {
   context.print(context.session.get("/v1/health"), [](const Json& health) {
-    return fmt::format("ok: {} schedules {} workers\nbuild {}\n", cell(health.at("scheduler")),
-                       cell(health.at("workers")), cell(health.at("build")));
+    const Json warnings = health.value("warnings", Json::array());
+    std::string text = fmt::format("{}: {} schedules {} workers\nbuild {}\n", warnings.empty() ? "ok" : "degraded",
+                                   cell(health.at("scheduler")), cell(health.at("workers")), cell(health.at("build")));
+    for (const Json& warning : warnings) text += fmt::format("warning: {}\n", warning.get<std::string>());
+    return text;
   });
 }
 

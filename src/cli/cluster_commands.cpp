@@ -218,9 +218,12 @@ void add_await_repair(CLI::App& app) {
       ->check(CLI::Range(0.0, 1e9).description(""))
       ->capture_default_str();
   await.callback([arguments] {
-    launch::await_repair(launch::read_config(arguments->file), from_seconds(arguments->seconds),
-                         [](const std::string& cause) { fmt::print(stderr, "waiting: {}\n", cause); });
+    const double hashed =
+        launch::await_repair(launch::read_config(arguments->file), from_seconds(arguments->seconds),
+                             [](const std::string& cause) { fmt::print(stderr, "waiting: {}\n", cause); });
     fmt::print("Every coordinator votes, and the store has all its copies.\n");
+    if (hashed < 1)
+      fmt::print("There was time to hash {:.0f}% of them; the nodes go on with the rest.\n", 100 * hashed);
   });
 }
 

@@ -1,6 +1,7 @@
 #include "coordinator/coordinator.h"
 
 #include "coordinator/service/front.h"
+#include "coordinator/service/lookout.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -29,31 +30,42 @@ struct Coordinator::Parts {
   explicit Parts(const Options& options)
       : etcd(options.etcd),
         store(options.storage_nodes, options.credentials),
+        store_watch(options.storage_nodes, options.credentials),
         driver(checked(options.policy), etcd, store),
-        workers(options.listen, options.credentials, [this](const auto& channel) { return driver.accept(channel); }),
+        workers(options.listen, options.credentials,
+                [this](const auto& channel) {
+                  std::optional<net::ChannelHandlers> handlers = driver.accept(channel);
+                  return handlers ? std::move(*handlers) : doorman.turn_away(channel);
+                }),
         peers({.address = options.peer_listen,
                .credentials = options.credentials.among_coordinators(),
                .max_threads = kMaxForwardedCalls},
               [this](ByteView request) { return answer_forwarded(driver, request); }),
         election(std::in_place, etcd, election_options(options, peers.address(), driver)),
         router(driver, *election, options.credentials.among_coordinators()),
-        janitor(std::in_place, router, etcd, store),
+        lookout(std::in_place, router, *election, doorman, store_watch),
+        janitor(std::in_place, router, etcd, store,
+                JanitorOptions{.next_return = [this] { return store_watch.next_return(); }}),
         front(router, etcd, store, *janitor) {}
 
   /// Ending the term lets forwarded calls return, and keeps the workers' leaving from being recorded as their failure.
   ~Parts() {
     janitor.reset();
+    lookout.reset();
     election.reset();
     driver.end_term();
   }
 
   state::Etcd etcd;
   store::Client store;
+  store::NodeWatch store_watch;
+  Doorman doorman;
   Driver driver;
   net::ChannelServer workers;
   net::RpcServer peers;
   std::optional<state::Election> election;
   Router router;
+  std::optional<Lookout> lookout;
   std::optional<Janitor> janitor;
   Front front;
 };
@@ -66,6 +78,8 @@ Graph Coordinator::open_graph(const store::Blob& file) { return parts_->driver.o
 store::Client& Coordinator::store() { return parts_->store; }
 state::Etcd& Coordinator::etcd() { return parts_->etcd; }
 net::Address Coordinator::address() const { return parts_->workers.address(); }
-void Coordinator::set_extra_roots(UsersLiveChunks roots) { parts_->janitor->set_extra_roots(std::move(roots)); }
+void Coordinator::set_extra_roots(UsersLiveChunks roots, NameHolders name_holders) {
+  parts_->janitor->set_extra_roots(std::move(roots), std::move(name_holders));
+}
 
 }  // namespace loomsplit::coordinator

@@ -45,7 +45,7 @@ class Coordinator {
   /// Names the chunks that something other than a run keeps, such as users' uploads. Call it on every coordinator:
   /// nothing is collected before that. `roots` is called from another thread; an empty one withdraws it, and returns
   /// once no call is in progress.
-  void set_extra_roots(UsersLiveChunks roots);
+  void set_extra_roots(UsersLiveChunks roots, NameHolders name_holders = {});
 
  private:
   struct Parts;

@@ -129,15 +129,18 @@ struct UploadedChunks {
 };
 /// Promises what `store::LiveChunks` does.
 using UsersLiveChunks = std::function<UploadedChunks()>;
+/// Says in words which things need any of these chunks, which are sorted.
+using NameHolders = std::function<std::vector<std::string>(const std::vector<store::ChunkRef>&)>;
 
 struct Health {
-  bool ok = false;        ///< An elected scheduler answers, and it can reach a majority.
+  bool ok = false;        ///< An elected scheduler answers, reaches a majority, and isn't about to hand over.
   bool elected = false;   ///< This coordinator is that scheduler.
   std::string scheduler;  ///< Its name.
   uint32_t workers = 0;   ///< Those that are connected.
   std::string problem;    ///< Why not `ok`.
+  std::vector<std::string> warnings;  ///< Workers or storage nodes that are out of reach.
 
-  void serialize(auto& archive) { archive(ok, elected, scheduler, workers, problem); }
+  void serialize(auto& archive) { archive(ok, elected, scheduler, workers, problem, warnings); }
 };
 
 }  // namespace loomsplit::coordinator

@@ -1,5 +1,6 @@
 #include "launch/upkeep.h"
 
+#include "base/parallel.h"
 #include "launch/auditor.h"
 #include "launch/etcd_keeper.h"
 #include "store/maintenance.h"
@@ -14,37 +15,78 @@ store::Client coordinators_client(const Config& config, Duration timeout) {
   return {config.storage_nodes(), config.member_credentials(), {.timeout = timeout}};
 }
 
-std::optional<std::string> obstacle(const Config& config, store::Client& store) {
-  for (const CoordinatorRef& coordinator : config.coordinators) {
-    if (!commits(config, {coordinator})) return fmt::format("the coordinator {} doesn't vote", coordinator.name);
-    if (const state::Finding copy = audit_copy(config, coordinator); copy.kind != state::Finding::sound) {
-      return fmt::format("the records on {} are in doubt: {}", coordinator.name, copy.detail);
+constexpr Duration kLongestScrub = 60s;
+/// However short the timeout, a cluster in which nothing is wrong gets this long to show it.
+constexpr Duration kLeastForAPass = 10s;
+
+/// Takes the store through one scrub and one pass.
+class RepairCheck {
+ public:
+  RepairCheck(const Config& config, Duration scrub_time)
+      : config_(config), store_(coordinators_client(config, /*timeout=*/5s)), scrub_time_(scrub_time) {}
+
+  /// Throws `not_found` if chunks are lost.
+  std::optional<std::string> obstacle() {
+    for (const CoordinatorRef& coordinator : config_.coordinators) {
+      if (!commits(config_, {coordinator})) return fmt::format("the coordinator {} doesn't vote", coordinator.name);
+      if (const state::Finding copy = audit_copy(config_, coordinator); copy.kind != state::Finding::sound) {
+        return fmt::format("the records on {} are in doubt: {}", coordinator.name, copy.detail);
+      }
     }
-  }
-  std::optional<std::string> unrepaired;
-  try {
-    // All are asked, since one that is down holds up the repair of the others.
-    for (size_t node = 0; node < store.nodes().size(); ++node) {
-      if (store::Maintenance(store).was_repaired(node)) continue;
-      unrepaired = fmt::format("the store on {} hasn't been repaired since it started", store.nodes()[node].name);
+    std::vector<std::optional<std::string>> losses;
+    try {
+      // All are asked, since one that is down holds up the repair of the others.
+      for (size_t node = 0; node < store_.nodes().size(); ++node)
+        losses.push_back(maintenance_.loss_after_repair(node));
+      if (!asked_at_) {
+        ask();
+        losses.assign(losses.size(), std::nullopt);
+      }
+    } catch (const Error& error) {
+      return error.what();
     }
-  } catch (const Error& error) {
-    return error.what();
+    if (std::ranges::count(losses, std::optional<std::string>()) > 0) return "the store is being checked and repaired";
+    for (const std::optional<std::string>& loss : losses) {
+      if (!loss->empty()) fail(ErrorKind::not_found, "{}. All other chunks have their copies.", *loss);
+    }
+    return std::nullopt;
   }
-  return unrepaired;
-}
+
+  bool has_just_asked() const { return asked_at_ && Clock::now() < *asked_at_ + kLeastForAPass; }
+  double scrubbed() const { return scrubbed_; }
+
+ private:
+  void ask() {
+    const Instant deadline = Clock::now() + scrub_time_;
+    std::vector<double> shares(store_.nodes().size());
+    parallel_for(shares.size(), shares.size(), [&](size_t node) { shares[node] = maintenance_.scrub(node, deadline); });
+    scrubbed_ = std::ranges::min(shares);
+    for (size_t node = 0; node < shares.size(); ++node) maintenance_.want_repair(node);
+    asked_at_ = Clock::now();
+  }
+
+  const Config& config_;
+  store::Client store_;
+  store::Maintenance maintenance_{store_};
+  const Duration scrub_time_;
+  std::optional<Instant> asked_at_;
+  double scrubbed_ = 0;
+};
 
 }  // namespace
 
-void await_repair(const Config& config, Duration timeout, const std::function<void(const std::string&)>& on_wait) {
-  store::Client store = coordinators_client(config, /*timeout=*/3s);
+double await_repair(const Config& config, Duration timeout, const std::function<void(const std::string&)>& on_wait) {
+  RepairCheck check(config, std::min(kLongestScrub, timeout / 2));
   const Instant deadline = Clock::now() + timeout;
   std::string last;
-  while (const std::optional<std::string> cause = obstacle(config, store)) {
-    if (Clock::now() >= deadline) fail(ErrorKind::unavailable, "after {:g} s, {}", to_seconds(timeout), *cause);
+  while (const std::optional<std::string> cause = check.obstacle()) {
+    if (Clock::now() >= deadline && !check.has_just_asked()) {
+      fail(ErrorKind::unavailable, "after {:g} s, {}", to_seconds(timeout), *cause);
+    }
     if (std::exchange(last, *cause) != *cause) on_wait(*cause);
-    std::this_thread::sleep_for(1s);
+    std::this_thread::sleep_for(500ms);
   }
+  return check.scrubbed();
 }
 
 void hold_store(const Config& config, uint32_t seconds) {

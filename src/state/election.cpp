@@ -20,6 +20,10 @@ Leader decode_leader(const Entry& entry) {
   return {static_cast<uint64_t>(entry.modified), record.at("name"), record.at("address")};
 }
 
+Bytes encode_leader(const std::string& name, const std::string& address) {
+  return nlohmann::json{{"version", kRecordVersion}, {"name", name}, {"address", address}}.dump();
+}
+
 Revision modified(const std::optional<Entry>& entry) { return entry ? entry->modified : 0; }
 
 /// Decides from a candidate's polls when the leader has been silent for too long.
@@ -79,6 +83,11 @@ std::optional<Term> Election::term() const {
   return term_;
 }
 
+bool Election::hand_over(const Term& term, const std::string& name, const std::string& address) {
+  const Transaction naming{.when = {term.fence}, .then = {Operation::put(leader_key_, encode_leader(name, address))}};
+  return etcd_.commit(naming, Clock::now() + kCallTimeout).succeeded;
+}
+
 void Election::campaign() {
   while (const std::optional<Term> term = follow()) {
     spdlog::info("elected as the scheduler, in epoch {}", term->epoch);
@@ -120,11 +129,11 @@ std::optional<Term> Election::follow() {
 }
 
 std::optional<Term> Election::claim(Revision last_beat, Revision last_epoch) {
-  const nlohmann::json record = {{"version", kRecordVersion}, {"name", options_.name}, {"address", options_.address}};
+  const Bytes record = encode_leader(options_.name, options_.address);
   // A beat that waits for a slow disk is ahead of this in etcd's log, and so defeats it.
   const Outcome outcome =
       etcd_.commit({.when = {Compare::modified_at(beat_key_, last_beat), Compare::modified_at(leader_key_, last_epoch)},
-                    .then = {Operation::put(leader_key_, record.dump()), Operation::put(beat_key_, "")}},
+                    .then = {Operation::put(leader_key_, record), Operation::put(beat_key_, "")}},
                    Clock::now() + options_.replace_after);
   if (!outcome.succeeded) return std::nullopt;
   return Term{static_cast<uint64_t>(outcome.revision), Compare::modified_at(leader_key_, outcome.revision)};

@@ -59,6 +59,10 @@ class Election {
   std::optional<Leader> leader() const;
   /// Set while this process leads.
   std::optional<Term> term() const;
+  const ElectionOptions& options() const { return options_; }
+
+  /// Ends the term in favour of another candidate, which then succeeds its own name. Returns false if it was over.
+  bool hand_over(const Term& term, const std::string& name, const std::string& address);
 
  private:
   void campaign();

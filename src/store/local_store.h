@@ -29,7 +29,6 @@ class LocalStore {
 
   std::vector<Digest> list(uint32_t shard);
   uint64_t begin_sweep() { return guard_.begin_sweep(Clock::now()); }
-  bool is_latest(uint64_t sweep) const { return guard_.is_latest(sweep); }
   bool remove(uint64_t sweep, const Digest& digest);
 
   /// Verifies the copy on the disk. Returns how many bytes that took.

@@ -21,7 +21,8 @@ class Pass {
  public:
   Pass(NodeSet& nodes, std::stop_token stop) : nodes_(nodes), stop_(std::move(stop)), views_(nodes.refs().size()) {}
 
-  MaintenanceReport run(const LiveChunks& live_chunks, const std::function<bool()>& may_collect) {
+  MaintenanceReport run(const LiveChunks& live_chunks, const std::function<bool()>& may_collect,
+                        const DescribeLoss& describe) {
     // The order matters: see `SweepGuard`.
     begin_sweeps();
     live_ = live_chunks();
@@ -37,10 +38,16 @@ class Pass {
     for (size_t node = 0; node < views_.size(); ++node) {
       if (!views_[node].reachable) report_.unreachable_nodes.push_back(nodes_.refs()[node].name);
     }
+    if (!report_.lost.empty()) {
+      std::ranges::sort(report_.lost);
+      report_.loss = fmt::format("the store has no copy left of {} chunks that are in use", report_.lost.size());
+      if (describe) report_.loss += ": " + describe(report_.lost);
+    }
     // No amount of waiting brings back a lost chunk.
     if (report_.unreachable_nodes.empty() && report_.short_of_copies == report_.lost.size()) {
-      on_each_node(
-          [this](size_t node) { call(nodes_, node, encode_request(RepairedRequest{views_[node].sweep}), stop_); });
+      on_each_node([this](size_t node) {
+        call(nodes_, node, encode_request(RepairedRequest{views_[node].sweep, report_.loss}), stop_);
+      });
     }
     return std::move(report_);
   }
@@ -220,9 +227,9 @@ class Pass {
 }  // namespace
 
 MaintenanceReport Maintenance::run(const LiveChunks& live, const std::stop_token& stop,
-                                   const std::function<bool()>& may_collect) {
+                                   const std::function<bool()>& may_collect, const DescribeLoss& describe) {
   try {
-    return Pass(*client_.nodes_, stop).run(live, may_collect);
+    return Pass(*client_.nodes_, stop).run(live, may_collect, describe);
   } catch (const Error&) {
     if (stop.stop_requested()) return {};
     throw;
@@ -240,8 +247,19 @@ void Maintenance::hold(uint32_t seconds) {
   if (failure) throw *failure;
 }
 
-bool Maintenance::was_repaired(size_t node) {
-  return codec::decode<bool>(call(*client_.nodes_, node, encode_request(WasRepairedRequest{}), {}));
+double Maintenance::scrub(size_t node, Instant deadline) {
+  std::optional<Digest> next = Digest{};
+  do {
+    next = codec::decode<std::optional<Digest>>(call(*client_.nodes_, node, encode_request(ScrubRequest{*next}), {}));
+  } while (next && Clock::now() < deadline);
+  return next ? static_cast<double>(next->front()) / kShards : 1;
+}
+
+void Maintenance::want_repair(size_t node) { call(*client_.nodes_, node, encode_request(WantRepairRequest{}), {}); }
+
+std::optional<std::string> Maintenance::loss_after_repair(size_t node) {
+  return codec::decode<std::optional<std::string>>(
+      call(*client_.nodes_, node, encode_request(WasRepairedRequest{}), {}));
 }
 
 }  // namespace loomsplit::store

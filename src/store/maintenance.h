@@ -10,6 +10,8 @@ namespace loomsplit::store {
 /// Every chunk that is referred to at some moment during the call, and stays so. Repeats are fine. It must throw
 /// rather than give a stale or partial answer, as a scheduler that may have been deposed would.
 using LiveChunks = std::function<std::vector<ChunkRef>()>;
+/// Says what needs these lost chunks, which are sorted.
+using DescribeLoss = std::function<std::string(const std::vector<ChunkRef>&)>;
 
 struct MaintenanceReport {
   uint64_t live_chunks = 0;
@@ -18,6 +20,7 @@ struct MaintenanceReport {
   uint64_t copies_removed = 0;
   uint64_t short_of_copies = 0;  ///< Live chunks that still lack a copy on one of their homes.
   std::vector<ChunkRef> lost;    ///< Live chunks of which all nodes say that they hold no copy.
+  std::string loss;              ///< The same in words, or empty.
   std::vector<std::string> unreachable_nodes;
 };
 
@@ -32,11 +35,17 @@ class Maintenance {
   /// `may_collect` is asked after `live`; if it says no, the pass only repairs.
   MaintenanceReport run(
       const LiveChunks& live, const std::stop_token& stop = {},
-      const std::function<bool()>& may_collect = [] { return true; });
+      const std::function<bool()>& may_collect = [] { return true; }, const DescribeLoss& describe = {});
 
-  /// Whether any process has made a pass, wholly after this node started, that left every chunk on all its homes.
-  /// `node` is an index into the client's nodes. Throws if it doesn't answer.
-  bool was_repaired(size_t node);
+  // In these three, `node` is an index into the client's nodes. They throw if it doesn't answer.
+
+  /// Has the node hash its copies and remove the damaged ones. Gives the share that it got through by the deadline.
+  double scrub(size_t node, Instant deadline);
+  /// Has the node ask for a new pass.
+  void want_repair(size_t node);
+  /// Set once any process has made a pass, wholly after that and after the node started, that left every chunk on all
+  /// its homes, except for those that are lost. It is that pass's `MaintenanceReport::loss`.
+  std::optional<std::string> loss_after_repair(size_t node);
 
   /// For a backup: spares for `seconds` what is stored now or in the next two minutes. If a node doesn't answer, the
   /// others still do so, and it throws.

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <atomic>
+#include <mutex>
 #include <random>
 #include <thread>
 
@@ -20,6 +20,13 @@ constexpr size_t kThreads = 64;
 constexpr size_t kListingChunks = 100'000;
 /// What opening a file costs the scrubber, in bytes.
 constexpr uint64_t kScrubOverheadBytes = uint64_t{64} << 10;
+
+/// What has happened since the node started, or was last asked to want repair.
+struct Repair {
+  Bytes mark = net::random_bytes(8);
+  std::optional<uint64_t> sweep;    ///< The latest.
+  std::optional<std::string> loss;  ///< Set once a pass has ended.
+};
 
 }  // namespace
 
@@ -65,7 +72,10 @@ class StoreNode::Impl {
     return held;
   }
 
-  Bytes answer(const BeginSweepRequest&, ByteView) { return codec::encode(store_.begin_sweep()); }
+  Bytes answer(const BeginSweepRequest&, ByteView) {
+    const std::lock_guard lock(repair_mutex_);
+    return codec::encode(repair_.sweep.emplace(store_.begin_sweep()));
+  }
 
   Bytes answer(const ListRequest& request, ByteView) {
     Listing listing{.next_shard = request.first_shard};
@@ -84,11 +94,38 @@ class StoreNode::Impl {
   Bytes answer(const DirectoryRequest&, ByteView) { return std::filesystem::absolute(options_.directory); }
 
   Bytes answer(const RepairedRequest& request, ByteView) {
-    if (store_.is_latest(request.sweep)) repaired_ = true;
+    const std::lock_guard lock(repair_mutex_);
+    if (repair_.sweep == request.sweep) repair_.loss = request.loss;
     return {};
   }
 
-  Bytes answer(const WasRepairedRequest&, ByteView) { return codec::encode(repaired_.load()); }
+  Bytes answer(const WasRepairedRequest&, ByteView) {
+    const std::lock_guard lock(repair_mutex_);
+    return codec::encode(repair_.loss);
+  }
+
+  Bytes answer(const WantRepairRequest&, ByteView) {
+    const std::lock_guard lock(repair_mutex_);
+    repair_ = {};
+    return {};
+  }
+
+  Bytes answer(const PingRequest&, ByteView) {
+    const std::lock_guard lock(repair_mutex_);
+    return repair_.mark;
+  }
+
+  Bytes answer(const ScrubRequest& request, ByteView) {
+    const Instant deadline = Clock::now() + std::chrono::seconds(1);
+    for (uint32_t shard = request.from[0]; shard < kShards; ++shard) {
+      for (const Digest& digest : store_.list(shard)) {
+        if (digest < request.from) continue;
+        if (Clock::now() > deadline) return codec::encode(std::optional(digest));
+        store_.scrub(digest);
+      }
+    }
+    return codec::encode(std::optional<Digest>());
+  }
 
   Bytes answer(const HoldRequest& request, ByteView) {
     store_.hold(std::chrono::seconds(request.seconds));
@@ -116,7 +153,8 @@ class StoreNode::Impl {
 
   const NodeOptions options_;
   LocalStore store_;
-  std::atomic<bool> repaired_ = false;
+  std::mutex repair_mutex_;
+  Repair repair_;
   net::RpcServer server_;
   std::jthread scrubber_;
 };

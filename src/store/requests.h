@@ -1,6 +1,8 @@
 // What a client asks of a storage node.
 #pragma once
 
+#include <optional>
+#include <string>
 #include <variant>
 
 #include "base/bytes.h"
@@ -72,19 +74,40 @@ struct HoldRequest {
   void serialize(auto& archive) { archive(seconds); }
 };
 
-/// Tells that the pass which began this sweep has left every chunk on all its homes. The reply is empty.
+/// Tells that the pass which began this sweep has left every chunk that it could find on all its homes. The reply is
+/// empty.
 struct RepairedRequest {
   uint64_t sweep = 0;
-  void serialize(auto& archive) { archive(sweep); }
+  std::string loss;  ///< Says what needs the chunks that it couldn't find, if there are any.
+  void serialize(auto& archive) { archive(sweep, loss); }
 };
 
-/// The reply is a `bool`: whether such a pass has begun and ended since the node started.
+/// The reply is an `std::optional<std::string>`: the `loss` of the latest such pass, if one has begun and ended since
+/// the node started or was asked to want repair.
 struct WasRepairedRequest {
   void serialize(auto&) {}
 };
 
-using Request = std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest,
-                             DirectoryRequest, RepairedRequest, WasRepairedRequest, HoldRequest>;
+/// Makes the node forget earlier passes, and ask for another. The reply is empty.
+struct WantRepairRequest {
+  void serialize(auto&) {}
+};
+
+/// The reply is a mark that changes whenever the node starts or wants repair.
+struct PingRequest {
+  void serialize(auto&) {}
+};
+
+/// Hashes copies in order for about a second, and removes those that are damaged. The reply is an
+/// `std::optional<Digest>`: where to go on from, unless that was all.
+struct ScrubRequest {
+  Digest from{};
+  void serialize(auto& archive) { archive(from); }
+};
+
+using Request =
+    std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest, DirectoryRequest,
+                 RepairedRequest, WasRepairedRequest, HoldRequest, WantRepairRequest, PingRequest, ScrubRequest>;
 
 /// Workers may add chunks, and read those whose digests they know. All else is for coordinators.
 inline bool is_for_any_member(const Request& request) {

@@ -17,11 +17,6 @@ uint64_t SweepGuard::begin_sweep(Instant now) {
   return sweep_.emplace(std::uniform_int_distribution<uint64_t>()(random));
 }
 
-bool SweepGuard::is_latest(uint64_t sweep) const {
-  const std::lock_guard lock(mutex_);
-  return sweep == sweep_;
-}
-
 bool SweepGuard::may_remove(uint64_t sweep, const Digest& digest) const {
   const std::lock_guard lock(mutex_);
   return sweep == sweep_ && !protected_until_.contains(digest);

@@ -19,7 +19,6 @@ class SweepGuard {
   void protect(const Digest& digest, Instant until);
   /// The id is random, so that none is good after a restart.
   uint64_t begin_sweep(Instant now);
-  bool is_latest(uint64_t sweep) const;
   bool may_remove(uint64_t sweep, const Digest& digest) const;
 
  private:

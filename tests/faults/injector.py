@@ -20,6 +20,7 @@ from testbed import run, wait_until
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 WAIT_FOR_THREADS = 0x40000000
 COORDINATOR_PORTS, FIRST_WORKER_PORT = range(7070, 7077), 7100
+STORE_PORT = 7073
 
 
 class Kind(NamedTuple):
@@ -248,6 +249,27 @@ def scheduler_parted(scene):
     """Workers and clients still reach it, while the other two replace it."""
     scheduler = scene.cluster.scheduler()
     yield from _parted(scheduler, [each for each in scene.cluster.coordinators if each is not scheduler])
+
+
+@fault("coordinator", 15)
+def scheduler_stranded(scene):
+    """The other coordinators and clients still reach it, so etcd sees nothing wrong."""
+    yield from _parted(scene.cluster.scheduler(), scene.cluster.worker_machines)
+
+
+@fault("coordinator", 15)
+def scheduler_nearly_stranded(scene):
+    """It keeps the smallest machine."""
+    yield from _parted(scene.cluster.scheduler(), sorted(scene.cluster.worker_machines, key=lambda m: m.workers)[1:])
+
+
+@fault("coordinator", 15)
+def scheduler_without_store(scene):
+    """It reaches only its own storage node, and so can save nothing."""
+    scheduler = scene.cluster.scheduler()
+    scheduler.stop_hearing_port(STORE_PORT)
+    yield scheduler.host
+    scheduler.reconnect()
 
 
 @fault("majority", 31)

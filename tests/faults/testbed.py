@@ -111,6 +111,10 @@ class Machine:
         match = f"ip saddr {{ {', '.join(hosts)} }}" if hosts else 'iifname "eth0"'
         self._drop("input", match)
 
+    def stop_hearing_port(self, port):
+        """Drops what other machines send from this port."""
+        self._drop("input", f'iifname "eth0" tcp sport {port}')
+
     def stop_sending(self):
         self._drop("postrouting", 'oifname "eth0"')
 

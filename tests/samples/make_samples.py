@@ -56,11 +56,16 @@ def fill(login, graph):
     return {"build": build, "login": user, **ids}
 
 
-def write_cluster(folder, kind, graph):
+def pack(root, folder):
     def state_only(member):
         member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
         return None if any(map(Path(member.name).match, NOT_STATE)) else member
 
+    with tarfile.open(folder / f"{root.name}.tar.xz", "w:xz") as archive:
+        archive.add(root, root.name, filter=state_only)
+
+
+def write_cluster(folder, kind, graph):
     with tempfile.TemporaryDirectory() as scratch:
         root = Path(scratch) / kind
         if kind == "shared":
@@ -69,8 +74,7 @@ def write_cluster(folder, kind, graph):
         with KINDS[kind](root) as login:
             contents = fill(login, graph)
         (folder / f"{kind}.json").write_text(json.dumps(contents, indent=2) + "\n")
-        with tarfile.open(folder / f"{kind}.tar.xz", "w:xz") as archive:
-            archive.add(root, kind, filter=state_only)
+        pack(root, folder)
 
 
 def main(folder):

@@ -91,3 +91,21 @@ def test_a_cancelled_run_resumes_to_the_right_result(sample):
         assert run.status()["resumed_from"]
     elif run.status()["attempts"] == status["attempts"] + 1:
         assert not run.status()["resumed_from"]
+
+
+def test_unfinished_runs_end_with_one_builds_results_and_logs(release, tmp_path):
+    subprocess.run(["tar", "-xf", release / "unfinished.tar.xz", "--no-same-owner", "-C", tmp_path], check=True)
+    contents, graph = json.loads((release / "unfinished.json").read_text()), ls.load(release / "unfinished.graph")
+    with KINDS["local"](tmp_path / "unfinished") as login, ls.connect(**login, user="ada") as client:
+        runs = [client.run(name) for name in contents["rounds"]]
+        for run, rounds in zip(runs, contents["rounds"].values()):
+            log = []
+            expected = ls.run_local(graph, {"rounds": rounds}, on_log=lambda _, value, __: log.append(value.tobytes()))
+            assert digest(run.result(timeout=PATIENCE)) == digest(expected)
+            assert [value.tobytes() for _, value, _ in run.logs()] == log
+        assert runs[0].status()["attempts"] > 1
+        if contents["build"] != client.health()["build"]:
+            with pytest.raises(ls.Invalid, match="read it again"):
+                client._session.call("GET", f"/v1/runs/{runs[0].id}/logs", first=10)
+    for log in tmp_path.rglob("*.wal"):
+        log.unlink()

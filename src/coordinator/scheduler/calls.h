@@ -89,8 +89,28 @@ struct Census {
   uint64_t retained = 0;
   uint32_t connected = 0;
   std::map<std::string, uint32_t> workers;  ///< By state.
+  std::string outdone;                      ///< Why another coordinator is about to take over, if one is.
+  std::vector<std::string> problems;
 
-  void serialize(auto& archive) { archive(counters, unfinished, waiting, retained, connected, workers); }
+  void serialize(auto& archive) {
+    archive(counters, unfinished, waiting, retained, connected, workers, outdone, problems);
+  }
+};
+
+/// A worker that keeps calling a coordinator which isn't elected, and so has no scheduler.
+struct StrandedWorker {
+  protocol::WorkerId id;
+  std::string machine;
+
+  void serialize(auto& archive) { archive(id, machine); }
+};
+
+struct Successor {
+  std::string name;
+  std::string address;
+  std::string reason;
+
+  void serialize(auto& archive) { archive(name, address, reason); }
 };
 
 struct RootDocument {
@@ -264,21 +284,35 @@ struct Apply {
   void serialize(auto& archive) { archive(write, read_under); }
 };
 
+/// What one coordinator reaches. Only the elected one is ever answered with a successor.
+struct Reach {
+  using Answer = std::optional<Successor>;
+  std::string name;
+  std::string address;
+  bool elected = false;
+  std::vector<StrandedWorker> stranded;  ///< Sorted.
+  std::vector<std::string> silent_nodes;
+  uint32_t store_shortfall = 0;  ///< See `NodeWatch::shortfall`.
+
+  void serialize(auto& archive) { archive(name, address, elected, stranded, silent_nodes, store_shortfall); }
+};
+
 }  // namespace call
 
 struct Request {
   Caller caller;
   std::variant<call::Submit, call::Watch, call::Cancel, call::Resume, call::List, call::Workers, call::Drain,
                call::Limits, call::Count, call::FindRoots, call::Outline, call::Queue, call::Erase, call::Storage,
-               call::ReportStorage, call::Recall, call::Renew, call::VoidLeases, call::Apply>
+               call::ReportStorage, call::Recall, call::Renew, call::VoidLeases, call::Apply, call::Reach>
       call;
   std::optional<Ticket> ticket;  ///< With one, the reply is `Settled`.
 
   void serialize(auto& archive) { archive(caller, call, ticket); }
 };
 
-using Reply = std::variant<Problem, std::vector<Receipt>, RunView, RunPage, std::vector<WorkerView>, std::monostate,
-                           UserLimits, Census, Roots, QueueView, uint64_t, Settled, Lease, JsonText>;
+using Reply =
+    std::variant<Problem, std::vector<Receipt>, RunView, RunPage, std::vector<WorkerView>, std::monostate, UserLimits,
+                 Census, Roots, QueueView, uint64_t, Settled, Lease, JsonText, std::optional<Successor>>;
 
 /// Checks the submission's options, and gives it an inline document. Throws `invalid`.
 NewRun make_new_run(Submission submission);

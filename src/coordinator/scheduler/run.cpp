@@ -28,6 +28,14 @@ void forget_last_attempt(RunDetail& detail) {
   detail.layout = {};
 }
 
+/// Another build may number loops and pieces differently, or round differently.
+void forget_other_build(RunDetail& detail) {
+  if (std::exchange(detail.build, protocol::this_build()) == protocol::this_build()) return;
+  detail.checkpoints.clear();
+  detail.log.start_again();
+  detail.early_values = {};
+}
+
 }  // namespace
 
 Run::Run(Context& context, RunId id)
@@ -73,6 +81,7 @@ void Run::fetch_detail() {
     end_fetch();
     if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "reading the submission");
     detail_ = std::make_shared<DetailKeeper>(context_, id_, std::get<RunDetail>(result));
+    forget_other_build(detail_->get());
     if (restarting()) forget_last_attempt(detail_->get());
   };
   const Document& document = record().detail;
@@ -149,8 +158,6 @@ void Run::use_plan(const PlanPtr& plan) {
   ++context_.counters.attempts;
   RunDetail& detail = detail_->get();
   forget_last_attempt(detail);
-  // Another build may number loops and pieces differently, or round differently.
-  if (std::exchange(detail.build, protocol::this_build()) != protocol::this_build()) detail.checkpoints.clear();
   attempt_ = std::make_unique<Attempt>(context_, protocol::AttemptId{id_, ++record.attempts}, plan, workers_, detail);
   context_.registry.when_durable(in_this_phase([this] {
     enter(Phase::executing);

@@ -145,7 +145,7 @@ void Scheduler::tend_workers() {
   for (auto& [id, worker] : context_.pool.all()) {
     if (!worker.connected()) continue;
     if (now - worker.heard > protocol::kSilenceTimeout) {
-      lose(worker, "went silent");
+      lose(worker, handover_.is_stranded(id, now) ? "was cut off from the scheduler" : "went silent");
       continue;
     }
     if (beat) context_.host.send(worker.channel, protocol::SchedulerHeartbeat{});

@@ -7,6 +7,7 @@
 
 #include "coordinator/scheduler/admission.h"
 #include "coordinator/scheduler/calls.h"
+#include "coordinator/scheduler/handover.h"
 #include "coordinator/scheduler/leases.h"
 
 namespace loomsplit::coordinator {
@@ -71,6 +72,7 @@ class Scheduler {
   uint64_t answer(const Caller& caller, const call::Storage& storage);
   std::monostate answer(const Caller& caller, call::ReportStorage& report);
   Census answer(const Caller& caller, const call::Count& count);
+  std::optional<Successor> answer(const Caller& caller, call::Reach& reach);
   Roots answer(const Caller& caller, const call::FindRoots& find);
   RunId accept(const std::string& user, NewRun submission);
   void check_room_in_queue(const std::string& user);
@@ -86,6 +88,7 @@ class Scheduler {
   Context context_;
   const uint64_t epoch_;
   Admission admission_;
+  Handover handover_{context_.pool};
   /// Those at the head of a queue, under way, or not yet at rest. The others are just records.
   std::map<RunId, std::shared_ptr<Run>> runs_;
   std::multimap<RunId, Watcher> watchers_;

@@ -24,8 +24,9 @@ void Scheduler::call(Request request, Respond respond) {
     }
   }
   Reply outcome = carry_out(request);
-  // A lease of a scheduler that has been replaced is harmless.
-  if (std::holds_alternative<Lease>(outcome)) return respond(std::move(outcome));
+  // A lease of a scheduler that has been replaced is harmless, and so is its choice of a successor.
+  if (std::holds_alternative<Lease>(outcome) || std::holds_alternative<call::Reach>(request.call))
+    return respond(std::move(outcome));
   // Even "no such run" would be false from one.
   reply(std::move(respond), std::move(outcome));
 }
@@ -267,7 +268,13 @@ Census Scheduler::answer(const Caller& /*caller*/, const call::Count& /*count*/)
                 .connected = static_cast<uint32_t>(context_.pool.connected())};
   census.counters.compiles = context_.plans.compiles();
   for (const auto& [id, worker] : context_.pool.all()) ++census.workers[std::string(worker.state())];
+  handover_.describe(census, context_.now());
   return census;
+}
+
+std::optional<Successor> Scheduler::answer(const Caller& caller, call::Reach& reach) {
+  require_admin(caller, "say what a coordinator reaches");
+  return handover_.hear(std::move(reach), context_.now());
 }
 
 Roots Scheduler::answer(const Caller& caller, const call::FindRoots& /*find*/) {

@@ -46,6 +46,13 @@ struct Log {
   uint64_t bytes = 0;
   bool truncated = false;
 
+  /// Drops all entries. A segment with no blob keeps their positions, so that a reader is never given two logs as one.
+  void start_again() {
+    *this = {.entries = entries};
+    if (entries > 0) segments.push_back({.entries = entries});
+  }
+  uint64_t dropped() const { return !segments.empty() && segments[0].blob.chunks.empty() ? segments[0].entries : 0; }
+
   void serialize(auto& archive) { archive(segments, tail, latest, entries, bytes, truncated); }
 };
 
@@ -122,7 +129,7 @@ struct RunDetail {
   NamedArrays outputs;
   store::Blob timeline;
   Layout layout;      ///< Of the same attempt as `report`.
-  std::string build;  ///< The one that wrote `checkpoints`.
+  std::string build;  ///< The one that wrote `checkpoints` and `log`.
   Shared<std::vector<EarlyValue>> early_values;
 
   void serialize(auto& archive) {

@@ -63,7 +63,7 @@ Worker& WorkerPool::join(ChannelId channel, protocol::Hello hello, Instant now) 
   Worker& worker = workers_[hello.id];
   // A worker that keeps crashing and coming back must not hold everything up.
   if (worker.hello.id.empty() || worker.hello.incarnation == hello.incarnation) last_arrival_ = now;
-  const bool drained = drained_.contains(hello.id) || drained_.contains(hello.machine);
+  const bool drained = is_drained(hello.id, hello.machine);
   worker = {.hello = std::move(hello), .channel = channel, .heard = now, .drained = drained};
   channels_[channel] = &worker;
   ordered_.clear();
@@ -86,7 +86,7 @@ void WorkerPool::bench(const protocol::WorkerId& id, Instant now) {
 
 void WorkerPool::set_drained(const std::set<std::string>& names) {
   drained_ = names;
-  for (auto& [id, worker] : workers_) worker.drained = names.contains(id) || names.contains(worker.hello.machine);
+  for (auto& [id, worker] : workers_) worker.drained = is_drained(id, worker.hello.machine);
 }
 
 const std::vector<Worker*>& WorkerPool::ordered() {

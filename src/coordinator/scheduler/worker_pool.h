@@ -72,6 +72,9 @@ class WorkerPool {
   /// Leaves a worker out for a while, unless that would leave none.
   void bench(const protocol::WorkerId& id, Instant now);
   void set_drained(const std::set<std::string>& names);
+  bool is_drained(const protocol::WorkerId& id, const std::string& machine) const {
+    return drained_.contains(id) || drained_.contains(machine);
+  }
 
   const std::vector<Worker*>& ordered();
   /// Those that may be given work, in rank order.

@@ -96,10 +96,9 @@ bool Driver::elected() const { return impl_->session() != nullptr; }
 
 Graph Driver::open_graph(const store::Blob& file) { return impl_->graphs().check(file, /*keep=*/elected()); }
 
-net::ChannelHandlers Driver::accept(const std::shared_ptr<net::Channel>& channel) {
+std::optional<net::ChannelHandlers> Driver::accept(const std::shared_ptr<net::Channel>& channel) {
   if (const auto session = impl_->session()) return session->accept(channel);
-  channel->close();
-  return {.on_message = [](const Bytes&) {}, .on_close = [](const Error&) {}};
+  return std::nullopt;
 }
 
 std::future<Reply> Driver::call(Request request) {

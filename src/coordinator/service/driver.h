@@ -26,8 +26,8 @@ class Driver {
   /// See `Coordinator::open_graph`.
   Graph open_graph(const store::Blob& file);
 
-  /// Takes a worker's channel, or closes it if there is no scheduler here.
-  net::ChannelHandlers accept(const std::shared_ptr<net::Channel>& channel);
+  /// Takes a worker's channel, unless there is no scheduler here.
+  std::optional<net::ChannelHandlers> accept(const std::shared_ptr<net::Channel>& channel);
 
   /// The promise is broken if there is no scheduler here, or it goes before it can answer.
   std::future<Reply> call(Request request);

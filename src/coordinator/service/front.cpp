@@ -85,10 +85,14 @@ LogPage Front::logged(const Caller& caller, RunId run, uint64_t from, Duration w
   LogPage page{.next = from};
   if (has_no_news()) return page;
   Log log = read_detail(store_, view.record.detail).log;
+  require(from == 0 || from > log.dropped(), "an upgrade has started the log of run {} afresh: read it again from 0",
+          run);
+  const uint64_t first = std::max(from, log.dropped());
   page.truncated = log.truncated;
-  page.entries = read_log(store_, std::move(log), from);
-  page.next += page.entries.size();
-  page.complete = view.at_rest && page.next >= view.record.logged;
+  page.entries = read_log(store_, std::move(log), first);
+  if (!page.entries.empty()) page.next = first + page.entries.size();
+  page.complete = view.at_rest && first + page.entries.size() >= view.record.logged;
+  if (page.entries.empty() && !view.at_rest) router_.call(caller, call::Watch{run, capped(wait), first});
   return page;
 }
 
@@ -160,8 +164,11 @@ std::string Front::metrics() {
 Health Front::health() {
   Health health;
   try {
-    health.workers = router_.call({}, call::Count{}, kProbeTimeout).connected;
-    health.ok = true;
+    const Census census = router_.call({}, call::Count{}, kProbeTimeout);
+    health = {.ok = census.outdone.empty(),
+              .workers = census.connected,
+              .problem = census.outdone,
+              .warnings = census.problems};
   } catch (const Error& error) {
     health.problem = error.what();
   }

@@ -1,6 +1,7 @@
 #include "coordinator/service/janitor.h"
 
 #include <absl/strings/escaping.h>
+#include <fmt/ranges.h>
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
@@ -18,6 +19,11 @@ constexpr int kRestPerWork = 10;
 constexpr Duration kLongestRest = std::chrono::minutes(5);
 /// A new scheduler reads every run's detail before it can repair anything.
 constexpr size_t kDetailsAtOnce = 8;
+constexpr Duration kLookEvery = std::chrono::milliseconds(500);
+/// Restarting runs go first, and a pass that failed isn't repeated at once.
+constexpr Duration kShortRest = std::chrono::seconds(2);
+constexpr int kUrgentTries = 3;
+constexpr size_t kMostHoldersNamed = 50;
 
 }  // namespace
 
@@ -26,9 +32,10 @@ Duration rest_after(Duration pass, const std::optional<store::MaintenanceReport>
   return is_rebuilding ? Duration{} : std::min(kRestPerWork * pass, kLongestRest);
 }
 
-void Janitor::set_extra_roots(UsersLiveChunks roots) {
+void Janitor::set_extra_roots(UsersLiveChunks roots, NameHolders name_holders) {
   const std::lock_guard lock(roots_mutex_);
   extra_roots_ = std::move(roots);
+  name_holders_ = std::move(name_holders);
 }
 
 std::optional<store::MaintenanceReport> Janitor::last_report() const {
@@ -65,31 +72,68 @@ void Janitor::compact(const std::stop_token& stop) {
   }
 }
 
+/// A storage node's return, or a new term in which one may have gone unseen, calls for a pass soon. A return also
+/// interrupts a routine pass, but no other, so that a node which comes and goes can't keep all from ending.
 void Janitor::maintain(const std::stop_token& stop) {
   Instant next_pass;
-  for (std::optional<state::Leader> last_leader; sleep_for(options_.maintain_every, stop);) {
+  int urgent_tries = 0;
+  std::stop_token returned = options_.next_return();
+  for (std::optional<state::Leader> last_leader; sleep_for(std::min(options_.maintain_every, kLookEvery), stop);) {
     const std::optional<state::Leader> leader = router_.leader();
-    const bool is_new_term = std::exchange(last_leader, leader) != leader;
+    const Duration short_rest = std::min(options_.maintain_every, kShortRest);
+    if (std::exchange(last_leader, leader) != leader) {
+      next_pass = Clock::now() + short_rest;
+      urgent_tries = kUrgentTries;
+    } else if (returned.stop_requested() && urgent_tries == 0) {
+      urgent_tries = kUrgentTries;
+      next_pass = Clock::now();
+    }
     if (!router_.elected()) {
       known_.clear();
-    } else if (const Instant began = Clock::now(); is_new_term || began >= next_pass) {
-      pass(leader, stop);
-      next_pass = Clock::now() + rest_after(Clock::now() - began, last_report());
+    } else if (const Instant began = Clock::now(); began >= next_pass) {
+      returned = options_.next_return();
+      const bool done = pass(leader, stop, urgent_tries > 0 ? std::stop_token() : returned);
+      const Duration rest = rest_after(Clock::now() - began, last_report());
+      urgent_tries = done ? 0 : std::max(0, urgent_tries - 1);
+      const bool hurry = urgent_tries > 0 || (done && rest == Duration{});
+      next_pass = hurry ? Clock::now() + short_rest : std::max(Clock::now() + rest, began + options_.maintain_every);
     }
   }
 }
 
-void Janitor::pass(const std::optional<state::Leader>& leader, const std::stop_token& stop) {
+bool Janitor::pass(const std::optional<state::Leader>& leader, const std::stop_token& stop,
+                   const std::stop_token& interrupt) {
+  std::stop_source either;
+  const auto end = [&] { either.request_stop(); };
+  const std::stop_callback on_stop(stop, end), on_interrupt(interrupt, end);
   try {
-    store::MaintenanceReport report =
-        store::Maintenance(store_).run([&] { return live_chunks(stop); }, stop, [this] { return may_collect(); });
-    if (!report.lost.empty()) spdlog::error("the store has lost {} chunks that are in use", report.lost.size());
+    store::MaintenanceReport report = store::Maintenance(store_).run(
+        [&] { return live_chunks(either.get_token()); }, either.get_token(), [this] { return may_collect(); },
+        std::bind_front(&Janitor::describe_loss, this));
+    if (either.stop_requested()) return false;
+    if (!report.loss.empty()) spdlog::error("{}", report.loss);
     const std::lock_guard lock(report_mutex_);
     last_report_ = std::move(report);
     reported_by_ = leader;
+    return true;
   } catch (const std::exception& error) {
     spdlog::warn("the store wasn't repaired and collected this time: {}", error.what());
+    return false;
   }
+}
+
+std::string Janitor::describe_loss(const std::vector<store::ChunkRef>& lost) {
+  const auto is_lost = [&](const store::ChunkRef& chunk) { return std::ranges::binary_search(lost, chunk); };
+  const std::lock_guard lock(roots_mutex_);
+  std::vector<std::string> holders = name_holders_ ? name_holders_(lost) : std::vector<std::string>();
+  for (const auto& [run, known] : known_) {
+    if (std::ranges::any_of(known.chunks, is_lost))
+      holders.push_back(fmt::format("run {} of user '{}'", run, known.user));
+  }
+  if (holders.empty()) return "plans, or what running runs have yet to record";
+  const size_t more = holders.size() - std::min(holders.size(), kMostHoldersNamed);
+  holders.resize(holders.size() - more);
+  return fmt::format("{}{}", fmt::join(holders, ", "), more > 0 ? fmt::format(" and {} more", more) : "");
 }
 
 std::vector<store::ChunkRef> Janitor::live_chunks(const std::stop_token& stop) {
@@ -145,7 +189,7 @@ UploadedChunks Janitor::uploaded_chunks() {
 }
 
 Janitor::Known Janitor::read(RootDocument root) {
-  Known known;
+  Known known{.user = root.user};
   append_chunks(root.document.blob, known.chunks);
   try {
     append_chunks(read_detail(store_, root.document), root.may_execute, known.chunks);

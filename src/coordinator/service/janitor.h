@@ -18,31 +18,36 @@ struct JanitorOptions {
   Duration maintain_every = std::chrono::seconds(15);
   /// At its quota of 8 GiB, etcd would stop the whole cluster. This leaves room for the accepted runs to end.
   uint64_t max_etcd_bytes = uint64_t{6} << 30;
+  /// See `store::NodeWatch`. A return ends any rest.
+  std::function<std::stop_token()> next_return = [] { return std::stop_token(); };
 };
 
 /// While this coordinator is elected: compacts etcd's history, repairs and collects the store, and tells the scheduler
 /// how much of it each user has. Thread-safe.
 class Janitor {
  public:
-  Janitor(Router& router, state::Etcd& etcd, store::Client& store, const JanitorOptions& options = {})
-      : router_(router), etcd_(etcd), store_(store), options_(options) {}
+  Janitor(Router& router, state::Etcd& etcd, store::Client& store, JanitorOptions options = {})
+      : router_(router), etcd_(etcd), store_(store), options_(std::move(options)) {}
 
   /// On any coordinator: throws if etcd had too much in use when it was last asked. The error is `unavailable`, since
   /// `refused` would be false of a repeated submission.
   void check_room_in_etcd() const;
-  void set_extra_roots(UsersLiveChunks roots);
+  void set_extra_roots(UsersLiveChunks roots, NameHolders name_holders = {});
   /// Of this term: an earlier one's says nothing about what the store has been through since.
   std::optional<store::MaintenanceReport> last_report() const;
 
  private:
   struct Known {
-    RootDocument root;
+    RootDocument root;  ///< Not set if the document is lost.
+    std::string user;
     std::vector<store::ChunkRef> chunks;
   };
 
   void compact(const std::stop_token& stop);
   void maintain(const std::stop_token& stop);
-  void pass(const std::optional<state::Leader>& leader, const std::stop_token& stop);
+  /// Returns whether it got through.
+  bool pass(const std::optional<state::Leader>& leader, const std::stop_token& stop, const std::stop_token& interrupt);
+  std::string describe_loss(const std::vector<store::ChunkRef>& lost);
   std::vector<store::ChunkRef> live_chunks(const std::stop_token& stop);
   UploadedChunks uploaded_chunks();
   bool may_collect();
@@ -60,6 +65,7 @@ class Janitor {
 
   std::mutex roots_mutex_;
   UsersLiveChunks extra_roots_;
+  NameHolders name_holders_;
   mutable std::mutex report_mutex_;
   std::optional<store::MaintenanceReport> last_report_;
   std::optional<state::Leader> reported_by_;

@@ -20,7 +20,7 @@ constexpr Duration kCollectEvery = 2s;
 Cluster::Cluster(Stage& stage, int workers) : stage_(stage), workers_per_machine_(stage.random.among({1, 2, 8})) {
   policy_.expected_workers = stage.random.among({0, workers});
   policy_.runs_per_worker = stage.random.among({1, 2, 2});
-  terms_.push_back(std::make_unique<Term>(stage_, policy_));
+  terms_.push_back(std::make_unique<Term>(stage_, policy_, 0));
   stage.nodes.resize(workers);
   for (Party party = 0; party < workers; ++party) start_worker(party);
   collect();
@@ -33,8 +33,42 @@ void Cluster::start_worker(Party party) {
 
 void Cluster::elect_after(Duration delay) {
   stage_.world.after(delay, [this, fence = stage_.etcd.fence] {
-    if (stage_.etcd.fence == fence) terms_.push_back(std::make_unique<Term>(stage_, policy_));
+    if (stage_.etcd.fence != fence) return;
+    terms_.push_back(std::make_unique<Term>(stage_, policy_, (terms_.back()->seat() + 1) % kCoordinatorCount));
   });
+}
+
+void Cluster::post_lookouts() { lookouts_.emplace(stage_, std::bind_front(&Cluster::hand_over, this)); }
+
+void Cluster::hand_over(int successor) {
+  // A cut takes this long to be forgotten.
+  constexpr Duration kAftermath = 4s;
+  Term& term = *terms_.back();
+  const std::optional<Instant> until = stranded_until_[term.seat()];
+  expect(until && stage_.world.now() < *until + kAftermath, "flap: a scheduler that isn't cut off hands over");
+  stage_.world.after(stage_.world.delay(100ms), [this, &term, successor] {
+    if (&term != terms_.back().get()) return;
+    ++handovers_;
+    terms_.push_back(std::make_unique<Term>(stage_, policy_, successor));
+    stage_.world.after(kNoticeTime / 2, [&term] { term.end(/*closes_connections=*/true); });
+  });
+}
+
+void Cluster::strand_scheduler(Duration lasting) {
+  const int seat = terms_.back()->seat();
+  const Party victim = coordinator_party(seat);
+  stranded_until_[seat] = std::max(stranded_until_[seat].value_or(Instant{}), stage_.world.now() + lasting);
+  const int64_t workers = std::ssize(stage_.nodes);
+  const int64_t parted = stage_.random.among({int64_t{0}, workers / 2 + 1, workers});
+  stage_.write(fmt::format("coordinator {} is cut from {} for {:.1f} s", seat,
+                           parted == 0 ? "the store" : fmt::format("{} workers", parted), to_seconds(lasting)));
+  stage_.coverage.note(parted == 0 ? Feature::cut_from_store : Feature::cut_from_workers);
+  if (parted == 0) return cut(victim, kCoordinators, lasting);
+  const int64_t ways = stage_.random.between(1, 3);
+  for (Party worker = 0; worker < parted; ++worker) {
+    if (ways != 1) cut(victim, worker, lasting);
+    if (ways != 2) cut(worker, victim, lasting);
+  }
 }
 
 void Cluster::submit(Job job, Duration delay) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sim/cluster/client.h"
+#include "sim/cluster/lookouts.h"
 #include "sim/cluster/node.h"
 #include "sim/cluster/scribe.h"
 
@@ -20,10 +21,17 @@ class Cluster {
   /// `fault` is one of the features that name a fault. `other` is the far end of a cut between two workers.
   void inflict(Feature fault, Party victim, Party other, Duration lasting);
 
+  /// Lets schedulers hand over. One that does so with no cause breaks a rule.
+  void post_lookouts();
+  /// Cuts the scheduler's coordinator alone from the store, or from all or most workers.
+  void strand_scheduler(Duration lasting);
+  size_t handovers() const { return handovers_; }
+
  private:
   void start_worker(Party party);
   /// Unless another term has begun by then.
   void elect_after(Duration delay);
+  void hand_over(int successor);
   void collect();
   void cut(Party from, Party to, Duration lasting);
   void cut_from_all(Party victim, bool inwards, bool outwards, Duration lasting);
@@ -32,6 +40,9 @@ class Cluster {
   Stage& stage_;
   coordinator::Policy policy_;
   const int workers_per_machine_;
+  std::optional<Lookouts> lookouts_;
+  size_t handovers_ = 0;
+  std::array<std::optional<Instant>, kCoordinatorCount> stranded_until_;
   std::vector<std::unique_ptr<Node>> nodes_;
   std::vector<std::unique_ptr<Term>> terms_;
   std::vector<std::unique_ptr<Client>> clients_;

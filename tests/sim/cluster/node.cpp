@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sim/cluster/lookouts.h"
+
 namespace loomsplit::sim::cluster {
 namespace {
 
@@ -84,9 +86,10 @@ void Node::search() {
   after(kCallPeriod, [this] { search(); });
   if (scheduler_ != nullptr && silent_periods_ < kPeriodsUntilSearch) return;
   if (!stage_.reaches(party_, kCoordinators) || !stage_.reaches(kCoordinators, party_)) return;
+  if (stage_.lookouts != nullptr) stage_.lookouts->call_all(party_, hello_);
   for (Term* term : stage_.terms) {
     const bool known = (scheduler_ && scheduler_->term == term) || std::ranges::count(calling_, term, &Channel::term);
-    if (known || !term->alive()) continue;
+    if (known || !term->alive() || !stage_.talk(party_, coordinator_party(term->seat()))) continue;
     const Channel& channel = *calling_.emplace_back(&term->accept(*this));
     channel.up->send([this, &channel] { channel.term->receive(channel, hello_); });
   }

@@ -7,12 +7,16 @@
 
 namespace loomsplit::sim::cluster {
 
+class Lookouts;
 class Node;
 class Term;
 
 /// A worker's number, or the coordinators with their store.
 using Party = int;
 constexpr Party kCoordinators = -1;
+constexpr int kCoordinatorCount = 3;
+/// One of them alone. To be cut from `kCoordinators` is for it to be cut from the store.
+constexpr Party coordinator_party(int number) { return -2 - number; }
 
 /// One of the API's keys, which a scribe writes.
 struct Register {
@@ -33,6 +37,10 @@ struct Stage {
   Stage(uint64_t seed, Coverage& seen) : world(seed), coverage(seen) {}
 
   bool reaches(Party from, Party to) const { return !cuts.contains({from, to}); }
+  bool talk(Party one, Party other) const { return reaches(one, other) && reaches(other, one); }
+  bool reaches_store(int coordinator) const {
+    return store.outages == 0 && talk(coordinator_party(coordinator), kCoordinators);
+  }
   /// A submission's key is the number of its job.
   Job& job_of(coordinator::RunId run) { return jobs.at(std::stoul(etcd.runs.at(run).key)); }
   double seconds() const { return to_seconds(world.now().time_since_epoch()); }
@@ -51,6 +59,7 @@ struct Stage {
   std::vector<Node*> nodes;                        ///< Each worker's latest process.
   std::vector<Term*> terms;                        ///< Oldest first.
   std::map<protocol::AttemptId, uint64_t> epochs;  ///< Of the term that started each attempt.
+  Lookouts* lookouts = nullptr;                    ///< Only where single coordinators may be cut off.
   std::string diary;
 };
 

@@ -21,8 +21,8 @@ Changes first_part_of(Changes changes, Random& random) {
 
 }  // namespace
 
-Term::Term(Stage& stage, const Policy& policy)
-    : stage_(stage), epoch_(++stage.etcd.fence), clock_error_(stage.random.between(0, 1000)) {
+Term::Term(Stage& stage, const Policy& policy, int seat)
+    : stage_(stage), seat_(seat), epoch_(++stage.etcd.fence), clock_error_(stage.random.between(0, 1000)) {
   stage.write(fmt::format("term {} begins", epoch_));
   Snapshot snapshot{.cluster = stage.etcd.cluster};
   for (const auto& [id, record] : stage.etcd.runs) snapshot.runs.push_back(record);
@@ -61,8 +61,13 @@ void Term::end(bool closes_connections) {
 
 Channel& Term::accept(Node& node) {
   open_.insert(channels_.size() + 1);
-  const auto up = [this, &node] { return stage_.reaches(node.party(), kCoordinators); };
-  const auto down = [this, &node] { return stage_.reaches(kCoordinators, node.party()) && !node.paused(); };
+  const auto up = [this, &node] {
+    return stage_.reaches(node.party(), kCoordinators) && stage_.reaches(node.party(), coordinator_party(seat_));
+  };
+  const auto down = [this, &node] {
+    return stage_.reaches(kCoordinators, node.party()) && stage_.reaches(coordinator_party(seat_), node.party()) &&
+           !node.paused();
+  };
   return *channels_.emplace_back(
       std::make_unique<Channel>(Channel{&node, this, channels_.size() + 1, std::make_shared<Wire>(stage_.world, up),
                                         std::make_shared<Wire>(stage_.world, down)}));
@@ -140,10 +145,10 @@ void Term::apply(const Changes& changes) {
 
 template <class T>
 void Term::use_store(std::function<T()> work, Done<T> done) {
-  stage_.world.after(stage_.world.delay(stage_.store.outages > 0 ? 100ms : 5ms), [=, this] {
+  stage_.world.after(stage_.world.delay(stage_.reaches_store(seat_) ? 5ms : 100ms), [=, this] {
     if (!alive_) return;
     const Result<T> result =
-        stage_.store.outages > 0 ? Result<T>(Problem{ErrorKind::unavailable, "the store is down"}) : work();
+        !stage_.reaches_store(seat_) ? Result<T>(Problem{ErrorKind::unavailable, "the store is down"}) : work();
     post([=] { done(result); });
   });
 }
@@ -165,7 +170,7 @@ void Term::compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done)
   stage_.world.after(stage_.world.delay(10ms), [=, this] {
     if (!alive_) return;
     // These plans are all small, so for some graphs they count as large.
-    const bool through_store = graph->file.chunks.at(0).digest[0] % 3 == 0 && stage_.store.outages == 0;
+    const bool through_store = graph->file.chunks.at(0).digest[0] % 3 == 0 && stage_.reaches_store(seat_);
     const PlanPtr plan = make_compiled(
         partition::partition(graph->graph, target), graph->file,
         [&](ByteView annex) { return stage_.store.put(annex); }, through_store ? 0 : kMostSentPlanBytes);

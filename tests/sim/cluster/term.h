@@ -19,7 +19,7 @@ class Term : private coordinator::Host {
   /// Gets nothing if the term ends first. The call may then have taken effect or not.
   using Respond = std::function<void(std::optional<coordinator::Reply>)>;
 
-  Term(Stage& stage, const coordinator::Policy& policy);
+  Term(Stage& stage, const coordinator::Policy& policy, int seat);
 
   Channel& accept(Node& node);
   void receive(const Channel& channel, protocol::ToScheduler message);
@@ -31,6 +31,8 @@ class Term : private coordinator::Host {
   void doom_next_commit(Action then) { after_doomed_commit_ = std::move(then); }
   /// A machine that dies closes no connections.
   void end(bool closes_connections);
+  /// The number of its coordinator.
+  int seat() const { return seat_; }
   bool alive() const { return alive_; }
 
  private:
@@ -54,6 +56,7 @@ class Term : private coordinator::Host {
   void use_store(std::function<T()> work, coordinator::Done<T> done);
 
   Stage& stage_;
+  const int seat_;
   const uint64_t epoch_;
   const double clock_error_;
   bool alive_ = true;

@@ -27,7 +27,11 @@ class Trial {
 
   Outcome run() && {
     try {
-      random_.chance(0.3) ? drill() : storm();
+      if (seed_ % 16 == 5) {
+        stranding();
+      } else {
+        random_.chance(0.3) ? drill() : storm();
+      }
     } catch (const std::exception& error) {
       outcome_.violation = error.what();
       for (const Job& job : stage_.jobs) outcome_.story += to_string(job.program.graph) + "\n";
@@ -68,7 +72,9 @@ class Trial {
     const auto hazards = [](Random& random) { return generate_hazards(random, /*endless=*/false); };
     if (seed_ % 2 == 0) cluster.submit(random_job(random_, hazards), up_to(4s));
     if (seed_ % 50 == 0) cluster.submit(solves_job(), 0s);
+    if (seed_ % 4 == 3) cluster.post_lookouts();
     for (int64_t faults = random_.between(1, 12); faults > 0; --faults) {
+      if (seed_ % 8 == 3 && random_.chance(0.3)) cluster.strand_scheduler(up_to(20s));
       pass(up_to(random_.among<Duration>({10ms, 1s, 5s})));
       const auto fault = static_cast<Feature>(random_.between(int(worker_crash), int(etcd_fails)));
       const Party victim = random_.below(workers);
@@ -95,6 +101,29 @@ class Trial {
     expect(job.iterating > 1, "recovery: the run isn't iterating again after {} s", to_seconds(recovery_limit(fault)));
     finish(cluster);
     check_rework(job, fault, struck);
+  }
+
+  /// A scheduler that is cut off hands over, once. One whose workers or store are gone for everyone stays.
+  void stranding() {
+    const int workers = random_.between(3, 5);
+    Cluster cluster(stage_, workers);
+    cluster.post_lookouts();
+    cluster.submit(timed_job(random_), 0s);
+    pass(4s + up_to(6s));
+    const bool stranded = random_.chance(0.75);
+    if (stranded) {
+      cluster.strand_scheduler(60s);
+      pass(10s);
+      const Job& job = stage_.jobs[0];
+      expect(cluster.handovers() > 0 && stage_.epochs.at({1, job.iterating}) > 1,
+             "recovery: the run isn't iterating under another scheduler after 10 s");
+    } else {
+      outcome_.coverage.note(workers_gone);
+      const Feature fault = random_.among({worker_crash, worker_pause, full_cut, store_outage});
+      for (Party worker = 0; worker < workers; ++worker) cluster.inflict(fault, worker, 0, 20s);
+    }
+    finish(cluster);
+    expect(cluster.handovers() == (stranded ? 1 : 0), "flap: there were {} handovers", cluster.handovers());
   }
 
   /// Two workers that exchange packets.

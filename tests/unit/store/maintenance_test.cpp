@@ -31,7 +31,8 @@ TEST(Repair, CountsForANodeOnlyIfItIsWholeAndBeganAfterTheNodeStarted) {
   const Chunks live = put_many(cluster, client, 3);
   const auto was_repaired = [&] {
     bool repaired = false;
-    EXPECT_TRUE(eventually([&] { return !error_of([&] { repaired = Maintenance(client).was_repaired(0); }); }));
+    EXPECT_TRUE(
+        eventually([&] { return !error_of([&] { repaired = Maintenance(client).loss_after_repair(0) == ""; }); }));
     return repaired;
   };
   Maintenance(client).run([&] {
@@ -51,6 +52,12 @@ TEST(Repair, CountsForANodeOnlyIfItIsWholeAndBeganAfterTheNodeStarted) {
   EXPECT_FALSE(was_repaired());
   maintain(client, live);
   EXPECT_TRUE(was_repaired());
+
+  Maintenance(client).run([&] {
+    Maintenance(client).want_repair(0);
+    return live;
+  });
+  EXPECT_FALSE(was_repaired());
 }
 
 TEST(Collection, SparesWhatWasStoredBeforeOrJustAfterAHold) {

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "coordinator/scheduler/handover.h"
+#include "coordinator/service/router.h"
+#include "store/node_watch.h"
+
+namespace loomsplit::coordinator {
+
+/// Takes the calls of workers while this coordinator isn't elected. Thread-safe.
+class Doorman {
+ public:
+  /// Notes who it is, and closes the channel.
+  net::ChannelHandlers turn_away(const std::shared_ptr<net::Channel>& channel);
+  std::vector<StrandedWorker> stranded();
+
+ private:
+  std::mutex mutex_;
+  Callers callers_;
+};
+
+/// Keeps telling the scheduler what this coordinator reaches, and gives up the election when the scheduler says so.
+class Lookout {
+ public:
+  Lookout(Router& router, state::Election& election, Doorman& doorman, const store::NodeWatch& store)
+      : router_(router), election_(election), doorman_(doorman), store_(store) {}
+
+ private:
+  void watch(const std::stop_token& stop);
+  void report();
+
+  Router& router_;
+  state::Election& election_;
+  Doorman& doorman_;
+  const store::NodeWatch& store_;
+  std::jthread thread_{[this](const std::stop_token& stop) { watch(stop); }};
+};
+
+}  // namespace loomsplit::coordinator

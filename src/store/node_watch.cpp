@@ -1,0 +1,84 @@
+#include "store/node_watch.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/sleep.h"
+#include "net/rpc.h"
+#include "store/placement.h"
+#include "store/requests.h"
+
+namespace loomsplit::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPeriod = 250ms;
+constexpr Duration kTimeout = 1200ms;
+constexpr Duration kSilentAfter = 2500ms;
+
+}  // namespace
+
+NodeWatch::NodeWatch(std::vector<NodeRef> nodes, net::Credentials credentials)
+    : nodes_(std::move(nodes)), credentials_(std::move(credentials)), states_(nodes_.size()) {}
+
+std::vector<std::string> NodeWatch::silent() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> names;
+  for (size_t node = 0; node < nodes_.size(); ++node) {
+    if (states_[node].silent) names.push_back(nodes_[node].name);
+  }
+  return names;
+}
+
+size_t NodeWatch::doubtful() const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::count_if(states_, [](const State& state) { return state.misses > 0; });
+}
+
+uint32_t NodeWatch::shortfall(size_t missing) const {
+  const size_t spare = (std::min(kCopies, nodes_.size()) - 1) / 2;
+  return missing - std::min(missing, spare);
+}
+
+std::stop_token NodeWatch::next_return() const {
+  const std::lock_guard lock(mutex_);
+  return next_return_.get_token();
+}
+
+/// After a miss it connects afresh, since TCP's own retries could hide the end of a cut for seconds.
+void NodeWatch::watch(const std::stop_token& stop) {
+  enum class Call : uint8_t { failed, under_way, answered };
+  struct Line {
+    std::atomic<Call> last = Call::failed;
+    std::optional<net::RpcClient> client;
+  };
+  const Bytes request = encode_request(PingRequest{});
+  std::vector<Line> lines(nodes_.size());
+  do {
+    for (size_t node = 0; node < nodes_.size(); ++node) {
+      Line& line = lines[node];
+      const Call last = line.last.exchange(Call::under_way);
+      if (last == Call::under_way) continue;
+      if (last == Call::failed) line.client.emplace(nodes_[node].address, credentials_.towards(nodes_[node].name));
+      line.client->start_call(request, kTimeout, [this, node, &line](net::RpcResult result) {
+        const Bytes* mark = std::get_if<Bytes>(&result);
+        note(states_[node], mark != nullptr ? std::optional(*mark) : std::nullopt);
+        line.last = mark != nullptr ? Call::answered : Call::failed;
+      });
+    }
+  } while (sleep_for(kPeriod, stop));
+}
+
+/// One miss is no silence, since this process may have been paused.
+void NodeWatch::note(State& state, const std::optional<Bytes>& mark) {
+  const std::lock_guard lock(mutex_);
+  if (!mark) {
+    state.silent = ++state.misses > 1 && Clock::now() - state.answered > kSilentAfter;
+    return;
+  }
+  if (state.silent || state.mark != *mark) std::exchange(next_return_, {}).request_stop();
+  state = {.misses = 0, .mark = *mark};
+}
+
+}  // namespace loomsplit::store

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <mutex>
+#include <stop_token>
+#include <thread>
+
+#include "store/client.h"
+
+namespace loomsplit::store {
+
+/// Keeps asking every storage node whether it is there, on connections that carry no data. Thread-safe.
+class NodeWatch {
+ public:
+  NodeWatch(std::vector<NodeRef> nodes, net::Credentials credentials);
+
+  /// Those that have failed to answer for a few seconds.
+  std::vector<std::string> silent() const;
+  /// Those, and any that failed to answer just now.
+  size_t doubtful() const;
+  /// How many nodes must come back, of `missing`, before every chunk can be written.
+  uint32_t shortfall(size_t missing) const;
+
+  /// Is stopped when next a node comes back, turns out to have restarted, or asks for repair.
+  std::stop_token next_return() const;
+
+ private:
+  struct State {
+    uint32_t misses = 1;
+    Instant answered = Clock::now();
+    Bytes mark;
+    bool silent = false;
+  };
+
+  void watch(const std::stop_token& stop);
+  void note(State& state, const std::optional<Bytes>& mark);
+
+  const std::vector<NodeRef> nodes_;
+  const net::Credentials credentials_;
+  mutable std::mutex mutex_;
+  std::vector<State> states_;
+  std::stop_source next_return_;
+  std::jthread thread_{[this](const std::stop_token& stop) { watch(stop); }};
+};
+
+}  // namespace loomsplit::store

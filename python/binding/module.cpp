@@ -165,6 +165,11 @@ void bind_graph(py::module_& module) {
       .def("save", [](const Graph& graph) { return py::bytes(save_graph(graph)); })
       .def("run", &run);
   module.def("load", &load_graph);
+  module.def("sizes_to_send", [](ByteView file) {
+    std::vector<size_t> sizes;
+    for (const ByteView part : parts_to_send(file)) sizes.push_back(part.size());
+    return sizes;
+  });
 }
 
 void bind_builder(py::module_& module) {

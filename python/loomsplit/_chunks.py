@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import hashlib
+import itertools
 import json
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +12,7 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from . import _core
 from ._http import Json, MissingChunks, Session
 from ._progress import byte_bar
 from .errors import LoomsplitError, Invalid, Unavailable
@@ -41,9 +43,14 @@ def bytes_of(array: NDArray[Any]) -> memoryview:
     return array.reshape(-1).view(np.uint8).data
 
 
-def cut(data: memoryview) -> list[Chunk]:
-    pieces = [data[start : start + CHUNK_BYTES] for start in range(0, len(data), CHUNK_BYTES)]
+def cut(*parts: memoryview) -> list[Chunk]:
+    pieces = [part[start : start + CHUNK_BYTES] for part in parts for start in range(0, len(part), CHUNK_BYTES)]
     return _in_parallel(lambda piece: Chunk(hashlib.sha256(piece).hexdigest(), piece), pieces)
+
+
+def cut_graph(file: bytes) -> list[Chunk]:
+    ends = itertools.accumulate(_core.sizes_to_send(file), initial=0)
+    return cut(*(memoryview(file)[start:end] for start, end in itertools.pairwise(ends)))
 
 
 def _requests(chunks: Sequence[Chunk]) -> Iterator[slice]:

@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike
 
-from ._chunks import Chunk, Outbox, cut
+from ._chunks import Chunk, Outbox, cut_graph
 from ._conversion import to_numpy
 from ._dtypes import supported
 from ._graph import Graph
@@ -272,7 +272,7 @@ def _request(
     if not isinstance(graph, Graph):
         raise InvalidType(f"a run needs a Graph from ls.trace or ls.load, not {type(graph).__name__}")
     if graph not in _graph_chunks:
-        _graph_chunks[graph] = cut(memoryview(graph.to_bytes()))
+        _graph_chunks[graph] = cut_graph(graph.to_bytes())
     return {
         "graph": outbox.add(_graph_chunks[graph]),
         "workers": workers,

@@ -3,6 +3,7 @@
 #include "cli/run_display.h"
 #include "cli/run_files.h"
 #include "cli/run_logs.h"
+#include "graph/file.h"
 #include "graph/prune.h"
 #include "graph/validate.h"
 
@@ -50,7 +51,9 @@ std::string submit(client::Session& session, const Arguments& arguments, const G
   const coordinator::RunOptions& options = arguments.options;
   require(std::isfinite(options.time_limit.value_or(0) + options.checkpoint_every.value_or(0)), "times must be finite");
   client::Outbox outbox;
-  Json body{{"graph", outbox.add(file.bytes)},
+  Json graph = Json::array();
+  for (const ByteView part : parts_to_send(file.bytes)) std::ranges::copy(outbox.add(part), std::back_inserter(graph));
+  Json body{{"graph", graph},
             {"inputs", inputs.handles},
             {"workers", api::or_null(options.workers)},
             {"checkpoint_every", api::or_null(options.checkpoint_every)},

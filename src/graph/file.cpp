@@ -283,6 +283,11 @@ Header checked_header(const StoredFile& file) {
   return header;
 }
 
+std::shared_ptr<const StoredFile> view_of(ByteView bytes) {
+  const auto read = [bytes](uint64_t offset, std::span<char> out) { bytes.copy(out.data(), out.size(), offset); };
+  return std::make_shared<StoredFile>(StoredFile{bytes.size(), read});
+}
+
 Graph decode(const std::shared_ptr<const StoredFile>& file, LargeConstants large) {
   Decoder decoder(file, large);
   Graph graph;
@@ -311,10 +316,26 @@ Bytes save_graph(const Graph& graph) {
 }
 
 Graph load_graph(ByteView bytes) {
-  const auto file = std::make_shared<StoredFile>(StoredFile{
-      bytes.size(), [bytes](uint64_t offset, std::span<char> out) { bytes.copy(out.data(), out.size(), offset); }});
+  const auto file = view_of(bytes);
   verify_graph_file(*file);
   return decode(file, LargeConstants::load);
+}
+
+/// Smaller files stay whole, as older clients sent them: a submission's key is tied to its list of chunks.
+std::vector<ByteView> parts_to_send(ByteView file) {
+  constexpr uint64_t kLeastPartBytes = 4 << 20;
+  if (file.size() <= limits::kMaxOutlineBytes) return {file};
+  std::vector<ByteView> parts;
+  uint64_t end = 0;
+  for (const Graph graph = open_graph(view_of(file)); const Constant& constant : graph.constants) {
+    if (constant.size() < kLeastPartBytes) continue;
+    const uint64_t begin = constant.file_offset().value();
+    parts.push_back(file.substr(end, begin - end));
+    parts.push_back(file.substr(begin, constant.size()));
+    end = begin + constant.size();
+  }
+  parts.push_back(file.substr(end));
+  return parts;
 }
 
 Graph open_graph(const std::shared_ptr<const StoredFile>& file) {

@@ -1,6 +1,9 @@
 // The graph file, which docs/graph-format.md describes.
 #pragma once
 
+#include <memory>
+#include <vector>
+
 #include "base/bytes.h"
 #include "graph/graph.h"
 
@@ -11,6 +14,10 @@ Bytes save_graph(const Graph& graph);
 
 /// Safe on any bytes: gives a graph that has passed `validate`, or throws `ErrorKind::invalid`.
 Graph load_graph(ByteView file);
+
+/// A valid file, in the parts that a client should cut into chunks one by one. In a very large file each constant that
+/// fills a chunk is a part, so that it is sent only once, whatever graphs it is in.
+std::vector<ByteView> parts_to_send(ByteView file);
 
 /// Like `load_graph`, but leaves the large constants in the file, and so the checksum to `verify_graph_file`.
 Graph open_graph(const std::shared_ptr<const StoredFile>& file);

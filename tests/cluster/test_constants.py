@@ -6,6 +6,7 @@ import pytest
 
 import loomsplit as ls
 from bench.reference import digest
+from loomsplit._chunks import CHUNK_BYTES, cut_graph
 
 
 @pytest.fixture(scope="module")
@@ -64,10 +65,17 @@ def test_the_coordinator_never_holds_large_weights(cluster, weights, cli, tmp_pa
     assert coordinators_peak_bytes(cluster) < len(weights.to_bytes())
 
 
+def test_large_weights_have_the_same_chunks_in_any_graph():
+    table = np.arange(34 << 20)
+    graphs = [ls.trace(lambda: {name: ls.asarray(table)}) for name in ("y", "a longer name")]
+    first, second = ({chunk.sha256 for chunk in cut_graph(graph.to_bytes())} for graph in graphs)
+    assert len(first & second) >= table.nbytes // CHUNK_BYTES
+
+
 def test_damage_to_large_weights_fails_the_run(cluster, weights):
     damaged = ls.Graph(weights._core)
     file = bytearray(weights.to_bytes())
     file[len(file) // 2] ^= 1
-    damaged._file = file
+    damaged._file = bytes(file)
     with pytest.raises(ls.RunFailed, match="the graph file is damaged"):
         cluster.submit(damaged, {"x": np.ones(1 << 17)}).result()

@@ -131,6 +131,11 @@ MUTANTS = [
            cluster=True),
     Mutant("outputs_are_no_roots", SCHEDULER + "attempt.cpp", {"coordinator::append_chunks(output, chunks);": "{}"},
            cluster=True),
+    Mutant("plans_are_no_roots", SCHEDULER + "plan_cache.cpp", {"coordinator::append_chunks(plan.annex, chunks);": ""},
+           cluster=True),
+    Mutant("never_hand_over", SCHEDULER + "handover.cpp", {"stranded <= served": "true"}, cluster=True),
+    Mutant("hand_over_at_a_tie", SCHEDULER + "handover.cpp", {
+        "rival.store_shortfall < own_.store_shortfall": "own_.store_shortfall > 0"}, cluster=True),
     Mutant("release_whole_window", LEADER, {"std::ceil(iterations)": "window_"}, cluster=True),
     Mutant("mark_every_other_iteration", LEADER, {"released == saved_iteration_": "released <= saved_iteration_ + 1"},
            cluster=True),

@@ -74,7 +74,8 @@ std::optional<Bytes> evaluate(const Graph& graph, NodeId operation) {
   std::vector<std::vector<Line>> copies;
   std::vector<const void*> operands;
   for (const NodeId operand : node.operands) {
-    const ByteView data = constant_bytes(graph, graph[operand]);
+    const Node& constant = graph[operand];
+    const Bytes data = graph.constants[array_of(constant)].read(load_offset(constant), constant.type.bytes());
     char* copy = reinterpret_cast<char*>(copies.emplace_back(aligned(data.size())).data());
     data.copy(copy, data.size());
     operands.push_back(copy);

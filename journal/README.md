@@ -16,6 +16,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [dead-regions.md](dead-regions.md) | Why an untaken region is dead as a whole |
 | [design-review.md](design-review.md) | Two reviews of the code, a search and a reading of every line: what they mended, and what they left |
 | [etcd.md](etcd.md) | The election, and disks that come back empty or old |
+| [failure-order.md](failure-order.md) | Failing and logging in program order, with zeros and frontiers |
 | [fault-tests.md](fault-tests.md) | How the fault suite is built, and what it found |
 | [first-use.md](first-use.md) | Three tasks written from the docs alone, and what got in the way |
 | [frameworks.md](frameworks.md) | One program form between JAX, TensorFlow and the tracer |
@@ -29,6 +30,8 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [light-runs.md](light-runs.md) | Why a busy cluster gives a run one machine, and how that took a day from hours to minutes |
 | [loading.md](loading.md) | Large inputs: a nearby node's files, and a cache in memory that isn't promised |
 | [long-sums.md](long-sums.md) | An order for long sums that any split reproduces: binned leaves, against binning every term |
+| [long-kernels.md](long-kernels.md) | Stopping a kernel with a signal, and a thread for each long block |
+| [metis.md](metis.md) | METIS in a process of its own, against Scotch |
 | [operating.md](operating.md) | Rehearsing backup, restore, upgrade and replacement, and what a worker or a local user may do |
 | [stalls.md](stalls.md) | Two stalls in the main job, and the options for its iterations that lost |
 | [overhead.md](overhead.md) | All of a run that isn't iterating |

@@ -1,6 +1,7 @@
 #include "runtime/executor.h"
 
 #include <algorithm>
+#include <map>
 
 #include "kernels/kernel.h"
 #include "runtime/lanes.h"
@@ -53,10 +54,7 @@ class Executor::Engine {
     long_failure_ = long_block_->frame->compute_block(*long_block_->task, context_.start.cutoff);
   }
 
-  void finish_long_block() {
-    const auto [frame, step, task] = *std::exchange(long_block_, std::nullopt);
-    frame->end_block(*step, *task, long_failure_);
-  }
+  void finish_long_block() { end_watched_block(*std::exchange(long_block_, std::nullopt), long_failure_); }
 
   plan::Moment frontier() const { return context_.frames.front()->lane_of(0).frontier_within(nullptr).value(); }
 
@@ -113,16 +111,23 @@ class Executor::Engine {
   void run_slow(const ReadyTask& ready, Duration cost) {
     const auto [frame, step, task] = ready;
     if (task->kind != plan::TaskKind::compute || context_.start.cutoff == nullptr) return frame->run(*step, *task);
-    const bool is_long = cost >= context_.start.long_block;
     const auto steps = std::ssize(plan_->plan.tapes[task->target].steps);
-    if (!is_long && cost < kWatchedBlock + steps * kWatchedStep) return frame->run(*step, *task);
+    if (cost < std::min<Duration>(kWatchedBlock + steps * kWatchedStep, context_.start.long_block)) {
+      return frame->run(*step, *task);
+    }
     limit_work(ready);
     frame->begin_block(*step, *task);
-    if (is_long) {
+    block_began_ = context_.host.now();
+    if (durations_.try_emplace(task, cost).first->second >= context_.start.long_block) {
       long_block_ = ready;
     } else {
-      frame->end_block(*step, *task, frame->compute_block(*task, context_.start.cutoff));
+      end_watched_block(ready, frame->compute_block(*task, context_.start.cutoff));
     }
+  }
+
+  void end_watched_block(const ReadyTask& block, const std::optional<tape::Failure>& failure) {
+    durations_[block.task] = context_.host.now() - block_began_;
+    block.frame->end_block(*block.step, *block.task, failure);
   }
 
   void advance_frames() {
@@ -148,8 +153,10 @@ class Executor::Engine {
   std::shared_ptr<const LinkedPlan> plan_;
   Context context_;
   Step* root_ = nullptr;
-  Duration unflushed_{};    ///< The work done since the oldest value in the outbox was made.
-  Duration passed_over_{};  ///< The quick work done in a row while a slow task was ready.
+  Duration unflushed_{};                             ///< The work done since the oldest value in the outbox was made.
+  Duration passed_over_{};                           ///< The quick work done in a row while a slow task was ready.
+  std::map<const plan::Task*, Duration> durations_;  ///< Of watched blocks, the last time. Estimates can be far out.
+  Instant block_began_;
   std::optional<ReadyTask> long_block_;
   std::optional<tape::Failure> long_failure_;
   uint64_t received_ = 0;

@@ -60,7 +60,7 @@ struct Start {
   Observer* observer = nullptr;
   /// Blocks that take a while run under this, so that any thread can abandon them. The executor sets its limit.
   kernels::Cutoff* cutoff = nullptr;
-  /// With a cutoff: a block that is estimated to take this long is left to `compute_long_block`.
+  /// With a cutoff: a block that is likely to take this long is left to `compute_long_block`.
   Duration long_block = Duration::max();
 };
 

@@ -104,7 +104,8 @@ void FrameRunner::count_done(Step& step) {
   if (--step.todo == 0) wake();
 }
 
-void FrameRunner::run(Step& step, const plan::Task& task) {
+// Tiny tasks spend as long in the calls between the parts as in the parts.
+[[gnu::flatten]] void FrameRunner::run(Step& step, const plan::Task& task) {
   const auto predicate = [&] { return *buffer_of(step, task.inputs.front())->data != 0; };
   switch (task.kind) {
     case TaskKind::compute:

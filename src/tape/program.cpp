@@ -1,6 +1,7 @@
 #include "tape/program.h"
 
 #include <algorithm>
+#include <exception>
 
 #include "base/error.h"
 
@@ -48,7 +49,7 @@ void Program::run_steps(char* const* buffers, char* scratch, auto perform) const
   const auto insist = [&](const auto& work) {
     if (!perform(kernels::Cutoff::kAlwaysWanted, work)) fail(ErrorKind::unavailable, "the work was abandoned");
   };
-  std::optional<Failure> failure;
+  std::exception_ptr failure;
   // Constants are only read.
   char* const own[] = {scratch, const_cast<char*>(reinterpret_cast<const char*>(tape_->constants.data()))};
   auto** pointers = reinterpret_cast<char**>(scratch);
@@ -72,11 +73,11 @@ void Program::run_steps(char* const* buffers, char* scratch, auto perform) const
       }
     } catch (const Error& error) {
       if (error.kind() != ErrorKind::run_failed) throw;
-      failure = {call.node, call.position, error.what()};
+      failure = std::make_exception_ptr(Failure{call.node, call.position, error.what()});
     }
     insist([&] { std::fill_n(pointers[0], call.signature.result.bytes(), 0); });
   }
-  if (failure) throw Failure(*std::move(failure));
+  if (failure) std::rethrow_exception(failure);
 }
 
 void Program::run(char* const* buffers, char* scratch) const {

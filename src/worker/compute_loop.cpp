@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 constexpr Duration kSlice = 100us;
 /// A packet may wait about this long for other attempts' packets to the same peer.
 constexpr Duration kBatch = 300us;
+/// Giving this much back to the system takes milliseconds, which other attempts shouldn't wait for.
+constexpr uint64_t kSlowToFreeBytes = 64 << 20;
 
 }  // namespace
 
@@ -77,7 +79,12 @@ void ComputeLoop::run_posted() {
 
 /// Drops the attempts that have stopped, and lets the others report. Returns when it is next due.
 Instant ComputeLoop::tidy(Instant now) {
-  std::erase_if(rota_.shares(), [](const Share& share) { return !share.job->running(); });
+  for (Share& share : rota_.shares()) {
+    if (share.job->running()) continue;
+    std::shared_ptr<Attempt> stopped = std::move(share.job);
+    if (stopped->memory_bytes() >= kSlowToFreeBytes) background_.submit([stopped = std::move(stopped)] {});
+  }
+  std::erase_if(rota_.shares(), [](const Share& share) { return share.job == nullptr; });
   Instant due = now + Vitals::kMaxSleep;
   transport::Seat widest;
   for (Share& share : rota_.shares()) {

@@ -16,8 +16,8 @@ namespace loomsplit::worker {
 /// What the compute thread does: it runs attempts in small slices, moves their packets, and waits.
 class ComputeLoop {
  public:
-  ComputeLoop(transport::Mesh& mesh, transport::Board& board, Vitals& vitals, uint32_t workers)
-      : mesh_(mesh), vitals_(vitals), waiter_(mesh, board, workers) {}
+  ComputeLoop(transport::Mesh& mesh, transport::Board& board, Vitals& vitals, Background& background, uint32_t workers)
+      : mesh_(mesh), vitals_(vitals), background_(background), waiter_(mesh, board, workers) {}
 
   void run(const std::stop_token& stop);
 
@@ -42,6 +42,7 @@ class ComputeLoop {
 
   transport::Mesh& mesh_;
   Vitals& vitals_;
+  Background& background_;
   transport::Waiter waiter_;
   Attempts rota_;
 

@@ -12,8 +12,8 @@ namespace loomsplit::worker {
 /// A thread for one long block, so that the compute thread stays free for messages and for other attempts.
 class LongBlock {
  public:
-  /// Handing a block over takes some tens of microseconds, which is lost in this.
-  static constexpr Duration kShortest = std::chrono::milliseconds(20);
+  /// A new thread, and its cold caches, cost up to a millisecond.
+  static constexpr Duration kShortest = std::chrono::milliseconds(50);
 
   /// `wake` follows `work`, once `done` holds. Neither may throw.
   LongBlock(std::function<void()> work, std::function<void()> wake);

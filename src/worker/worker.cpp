@@ -39,7 +39,7 @@ class Worker {
         store_(options.storage_nodes, options.credentials, {.max_awaited_bytes = 2 * store::kMaxChunkBytes}),
         inputs_(options.memory_bytes),
         loader_(store_, inputs_),
-        compute_(mesh_, board_, vitals_, options.count),
+        compute_(mesh_, board_, vitals_, background_, options.count),
         context_{options.machine, mesh_, store_, loader_, background_, [this] { compute_.interrupt(); }},
         link_(options.coordinators, options.credentials,
               {options.id, incarnation_, options.machine, getpid(), mesh_.address(), options.memory_bytes,

@@ -219,7 +219,11 @@ NodeId long_product(GraphBuilder& b, NodeId limit) {
 
 class LongKernels : public Workers {
  protected:
-  void await_work(Line& line) {
+#ifdef __SANITIZE_THREAD__
+  void SetUp() override { GTEST_SKIP() << "this sanitizer holds signals back until a kernel is over"; }
+#endif
+
+  static void await_work(Line& line) {
     while (std::ranges::none_of(line.next<WorkerHeartbeat>().attempts,
                                 [](const AttemptPulse& pulse) { return pulse.effort.computing > 0.3; })) {
     }

@@ -36,6 +36,9 @@ void spin(std::atomic<bool>& begun) {
 }
 
 TEST(Cutoff, StopsWorkAtAnyInstructionOnceItIsUnwanted) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "this sanitizer holds signals back";
+#endif
   Cutoff cutoff;
   std::atomic<bool> first = false, second = false, go_on = false, third = false;
   auto done = std::async(std::launch::async, [&] {

@@ -1,4 +1,4 @@
-"""Workloads written with `ls.shard` and no `ls.device`. Two are the twins of ones that workloads.py pins by hand."""
+"""Workloads on whole arrays, with no annotation. Two are the twins of ones that workloads.py pins by hand."""
 
 import math
 from collections.abc import Callable
@@ -32,7 +32,7 @@ def cg(ls: Any, devices: int, *, n: int = 1024, tol: float = 1e-8, limit: int = 
         return 4.0 * p - (wide[1:-1, :-2] + wide[1:-1, 2:] + wide[:-2, 1:-1] + wide[2:, 1:-1])
 
     def fn(b: Array, limit: Array) -> Outputs:
-        return _solve(ls, apply, ls.shard(b, devices), tol, limit, window)
+        return _solve(ls, apply, b, tol, limit, window)
 
     return fn, {"b": uniform(2, n, n), "limit": np.asarray(limit, np.int64)}
 
@@ -43,11 +43,9 @@ def nested(
     """The twin of `workloads.nested`."""
 
     def fn(x0: Array, source: Array, limit: Array) -> Outputs:
-        b = ls.shard(source, devices)
-
         def sweep(_: Array, state: Any) -> Any:
             trips, x = state
-            return trips + 1, 0.25 * (ls.roll(x, 1, 0) + ls.roll(x, -1, 0)) + 0.5 * x + b
+            return trips + 1, 0.25 * (ls.roll(x, 1, 0) + ls.roll(x, -1, 0)) + 0.5 * x + source
 
         def body(state: Any) -> Any:
             k, _, total, old = state
@@ -55,8 +53,7 @@ def nested(
             return k + 1, ls.sum((x - old) ** 2), total + trips, x
 
         k, residual, total, x = ls.while_loop(
-            lambda s: (s[1] > 1e-12) & (s[0] < limit), body, (0, math.inf, 0, ls.shard(x0, devices)), window=window,
-            name="outer",
+            lambda s: (s[1] > 1e-12) & (s[0] < limit), body, (0, math.inf, 0, x0), window=window, name="outer"
         )
         return {"x": x, "iterations": total, "outer": k, "residual": residual}
 
@@ -65,7 +62,7 @@ def nested(
 
 
 def shuffled_poisson(n: int) -> Any:
-    """The 5-point matrix of n x n points, numbered at random, so that no run of rows makes a good shard."""
+    """The 5-point matrix of n x n points, numbered at random, so that no run of rows has a small halo."""
     import scipy.sparse
 
     line = scipy.sparse.diags([-1.0, 2.0, -1.0], [-1, 0, 1], (n, n))
@@ -80,6 +77,6 @@ def matrix_cg(
     matrix = shuffled_poisson(n)
 
     def fn(b: Array, limit: Array) -> Outputs:
-        return _solve(ls, lambda p: matrix @ p, ls.shard(b, devices), tol, limit, window)
+        return _solve(ls, lambda p: matrix @ p, b, tol, limit, window)
 
     return fn, {"b": uniform(31, n * n), "limit": np.asarray(limit, np.int64)}

@@ -1,29 +1,24 @@
-"""Shortest paths by message passing: each of four workers holds some of the edges, until no distance changes."""
+"""Shortest paths by message passing: distances flow along the edges until none changes."""
 
 import numpy as np
 
 import loomsplit as ls
 
-DEVICES, VERTICES, EDGES_A_DEVICE = 4, 2000, 3000
+VERTICES, EDGES = 20_000, 120_000
 
 State = tuple[ls.Array, ls.Array, ls.Array]
 
 
 def shortest_paths(source: ls.Array, target: ls.Array, length: ls.Array) -> dict[str, ls.Array]:
-    """The distances from vertex 0. Each input has one row of edges for each device."""
+    """The distances from vertex 0."""
 
     def changed(state: State) -> ls.Array:
         return state[1]
 
     def step(state: State) -> State:
         rounds, _, old = state
-        new = old
-        for d in range(DEVICES):
-            with ls.device(d):
-                messages = ls.take(old, source[d], axis=0) + length[d]
-                best_offer = -ls.segment_max(-messages, target[d], VERTICES)
-            with ls.device(0):
-                new = ls.minimum(new, best_offer)
+        best_offer = -ls.segment_max(-(old[source] + length), target, VERTICES)
+        new = ls.minimum(old, best_offer)
         return rounds + 1, ls.any(new < old), new
 
     start = (ls.asarray(0), ls.asarray(True), ls.where(ls.arange(VERTICES) == 0, 0.0, np.inf))
@@ -33,12 +28,13 @@ def shortest_paths(source: ls.Array, target: ls.Array, length: ls.Array) -> dict
 
 if __name__ == "__main__":
     random = np.random.default_rng(2)
-    source, target = random.integers(VERTICES, size=(2, DEVICES, EDGES_A_DEVICE))
+    source, target = random.integers(VERTICES, size=(2, EDGES))
+    target.sort()  # Each worker's edges then lead to its own vertices.
     length = random.uniform(1, 10, source.shape)
     inputs = {"source": source, "target": target, "length": length}
     graph = ls.trace(shortest_paths, **inputs)
-    with ls.LocalCluster(workers=DEVICES) as cluster:
-        out = cluster.submit(graph, inputs).result()
+    with ls.LocalCluster(workers=4) as cluster:
+        out = cluster.submit(graph, inputs, workers=4).result()
 
     # Distances are shortest if each, but the first, equals the best that any edge offers.
     distance, best = out["distance"], np.where(np.arange(VERTICES) == 0, 0.0, np.inf)

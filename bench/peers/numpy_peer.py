@@ -18,9 +18,6 @@ class Eager:
     def device(self, d: int) -> contextlib.AbstractContextManager[None]:
         return contextlib.nullcontext()
 
-    def shard(self, x: Array, devices: int) -> Array:
-        return x
-
     def while_loop(self, cond: Callable[..., Any], body: Callable[..., Any], init: Any, **_: Any) -> Any:
         state = tuple(np.asarray(v)[()] if isinstance(v, int | float) else v for v in init)
         while cond(state):

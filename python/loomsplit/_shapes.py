@@ -14,6 +14,8 @@ from ._dtypes import FLOAT64
 from ._in_place import as_view
 from .errors import Invalid
 
+_SPLITTABLE_ELEMENTS = 2048
+
 
 def full(shape: Ints, fill_value: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
     return broadcast_to(asarray(fill_value, dtype), shape).copy()
@@ -125,7 +127,8 @@ def stack(arrays: Iterable[ArrayLike], axis: int = 0) -> Array:
         if part.shape != shape:
             raise Invalid(f"stack needs arrays of one shape, but got {parts[0]!r} and {part!r}")
     axis = one_axis(axis, len(shape) + 1)
-    if axis == len(shape):
+    # Joining first saves an operation for each part, but the compiler could then split only the new axis.
+    if axis == len(shape) or parts[0].size >= _SPLITTABLE_ELEMENTS:
         parts = [expand_dims(part, axis) for part in parts]
     return reshape(concatenate(parts, axis), (*shape[:axis], len(parts), *shape[axis:]))
 

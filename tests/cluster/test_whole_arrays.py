@@ -1,7 +1,9 @@
-"""Hinted graphs on real workers."""
+"""Whole programs split with any hints or none: they keep their bits, and send little."""
 
 import numpy as np
 import pytest
+from traffic import NEEDS_INPUTS, assert_split_with_little_traffic
+from whole_programs import PROGRAMS
 
 import loomsplit as ls
 from bench.reference import digest
@@ -9,6 +11,42 @@ from bench.sharded import shuffled_poisson
 from bench.workloads import uniform
 
 MATRIX = shuffled_poisson(30)
+HINTS = {
+    "none": lambda x, axis=0: x,
+    "apt": lambda x, axis=0: ls.shard(x, axis=axis),
+    "all axes": lambda x, axis=0: ls.shard(x, 3, tuple(range(x.ndim)) if isinstance(x, ls.Array) else 0),
+}
+
+
+def traced(name, hint):
+    fn, inputs, most_bytes = PROGRAMS[name](HINTS[hint])
+    return ls.trace(lambda **arrays: {"y": fn(**arrays)}, **inputs), inputs, most_bytes
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_the_bits_depend_on_neither_hints_nor_workers(cluster, name):
+    want = digest(ls.run_local(*traced(name, "none")[:2]))
+    for hint, workers in zip(HINTS, (3, 2, 4)):
+        graph, inputs, _ = traced(name, hint)
+        assert digest(cluster.submit(graph, inputs, workers=workers).result(120)) == want
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+@pytest.mark.parametrize("workers, hint", [(7, "none"), (32, "none"), (32, "apt"), (256, "none")])
+def test_only_halos_and_sums_cross(name, workers, hint, tmp_path, request):
+    if name in ("sparse_cg", "normal_equations", "computed_matrix", "message_passing"):
+        request.applymarker(NEEDS_INPUTS)
+    if workers == 256 and name in ("cube", "stencil_cg"):
+        request.applymarker(pytest.mark.xfail(reason="with at most three rows for each worker, the split is uneven"))
+    graph, inputs, most_bytes = traced(name, hint)
+    assert_split_with_little_traffic(graph, inputs, workers, workers * most_bytes, tmp_path)
+
+
+@pytest.mark.parametrize("workers", [1, 4])
+def test_column_means_of_a_million_float32_rows_are_exact(cluster, workers):
+    inputs = {"x": np.tile(np.float32([100, -100]), (10**6, 1))}
+    graph = ls.trace(lambda x: {"y": x.mean(0)}, **inputs)
+    assert cluster.submit(graph, inputs, workers=workers).result(120)["y"].tolist() == [100, -100]
 
 
 def mixed(u, weights, table, ids):

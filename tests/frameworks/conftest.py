@@ -5,5 +5,6 @@ import os
 
 os.environ.setdefault("TF_CPP_MIN_LOG_LEVEL", "2")
 os.environ.setdefault("JAX_PLATFORMS", "cpu")
+os.environ.setdefault("JAX_NUM_CPU_DEVICES", "4")
 
 collect_ignore_glob = [f"test_{name}*.py" for name in ("jax", "tensorflow") if importlib.util.find_spec(name) is None]

@@ -147,5 +147,5 @@ def test_arange(start, stop, step):
     ],
 )
 def test_an_index_out_of_range_fails_the_run(op, fn, bad):
-    with pytest.raises(ls.RunFailed, match=rf"^{op} .* at test_numpy_movement.py:\d+ failed: "):
+    with pytest.raises(ls.RunFailed, match=rf"^{op} at test_numpy_movement.py:\d+ failed: "):
         run(fn, np.ones(3), np.int64(bad))

@@ -14,7 +14,7 @@ from .._inputs import argument_type, map_arguments
 from .._outputs import flat_outputs
 from .._scipy import is_sparse
 from ..errors import Invalid, InvalidType
-from .jaxpr import inline
+from .jaxpr import hinted, inline
 
 
 def _as_output(name: str, value: Any) -> Any:
@@ -46,21 +46,28 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
 
     map_arguments(declare, arguments)
     with jax.enable_x64(jax.config.jax_enable_x64 or any(like.dtype == FLOAT64 for like in declared.values())):
-        examples = [jax.ShapeDtypeStruct(*declared[name]) if name in declared else x for name, x in arrays.items()]
-        traced = jax.make_jaxpr(flat)(*examples)
-    return _converted(traced, list(arrays), declared, names)
+        examples = [_example(x, declared[name]) if name in declared else x for name, x in arrays.items()]
+        return _converted(jax.make_jaxpr(flat)(*examples), dict(zip(arrays, examples)), declared, names)
+
+
+def _example(value: Any, like: ls.ArrayType) -> Any:
+    sharding = getattr(value, "sharding", None)
+    return jax.ShapeDtypeStruct(*like, sharding=sharding if isinstance(sharding, jax.NamedSharding) else None)
 
 
 @collector_paused()
-def _converted(traced: Any, input_names: list[str], declared: Mapping[str, ls.ArrayType], names: list[str]) -> ls.Graph:
+def _converted(
+    traced: Any, examples: Mapping[str, Any], declared: Mapping[str, ls.ArrayType], names: list[str]
+) -> ls.Graph:
     steps: list[Step] = []
-    inputs, arguments = {}, values(len(input_names))
-    for name, seen, argument in zip(input_names, traced.in_avals, arguments):
+    inputs, arguments = {}, []
+    for (name, example), seen, argument in zip(examples.items(), traced.in_avals, values(len(examples))):
         like = declared.get(name, ls.ArrayType((), seen.dtype))
         inputs[name] = argument, like
         if like.dtype == INT64 and seen.dtype == INT32:
             inputs[name] = (wide := Value()), like
             steps.append(Op("input", Rule(_narrowed), [wide], [argument], f"input {name!r}", {"name": name}))
+        arguments.append(hinted(argument, seen, getattr(example, "sharding", None), steps, f"input {name!r}"))
     results = inline(traced, arguments, steps, None)
     for name, seen, result in zip(names, traced.out_avals, results):
         if seen.dtype not in CODES:

@@ -8,28 +8,27 @@ from typing import Any
 import jax
 import numpy as np
 from jax.extend import source_info_util
-from jax.extend.core import ClosedJaxpr, Literal
+from jax.extend.core import Literal
 
 from .. import _namespace as ls
 from .._dtypes import CODES
 from .._foreign.program import DEFAULT_WINDOW, Block, Branch, Declared, Loop, Op, Rule, Step, Value, values
 from .._tracing import _place
-from .primitives import options_for, rule_for
+from .calls import callee, opened
+from .primitives import options_for, rule_for, vdot
+from .shard_map import as_whole_arrays, mesh_axes
 
 _JAX_FOLDER = os.path.dirname(jax.__file__) + os.sep
 _SUMMARY = re.compile(r"(.*?):(\d+)(?::\d+)? \(.*\)")
 
-_IDENTITIES = {"copy", "device_put", "name", "optimization_barrier", "sharding_constraint", "stop_gradient"}
-# The parameter that holds the function.
-_CALLS = {
-    "checkpoint": "jaxpr", "closed_call": "call_jaxpr", "custom_jvp_call": "call_jaxpr",
-    "custom_vjp_call": "call_jaxpr", "jit": "jaxpr", "remat2": "jaxpr",
-}
+_IDENTITIES = {"copy", "name", "optimization_barrier", "stop_gradient"}
+# The parameter that holds the sharding, or one for each operand.
+_ANNOTATIONS = {"device_put": "devices", "reshard": "dst_sharding", "sharding_constraint": "sharding"}
 
 
 def inline(function: Any, arguments: Sequence[Value], steps: list[Step], place: str | None) -> list[Value]:
     """Adds a jaxpr's equations to `steps`, and gives its results. A `place` replaces the equations' own."""
-    jaxpr, constants = (function.jaxpr, function.consts) if isinstance(function, ClosedJaxpr) else (function, [])
+    jaxpr, constants = opened(function)
     known = dict(zip(jaxpr.invars, arguments, strict=True))
     known.update((var, _constant(data, var)) for var, data in zip(jaxpr.constvars, constants, strict=True))
 
@@ -39,6 +38,16 @@ def inline(function: Any, arguments: Sequence[Value], steps: list[Step], place: 
     for equation in jaxpr.eqns:
         known.update(zip(equation.outvars, _Equation(equation, steps, place).convert(read(equation.invars))))
     return read(jaxpr.outvars)
+
+
+def hinted(value: Value, like: Any, sharding: Any, steps: list[Step], place: str) -> Value:
+    """With a hint on the axes that a sharding or a `PartitionSpec` splits."""
+    spec = sharding if isinstance(sharding, jax.P) else getattr(sharding, "spec", ())
+    axes = [axis for axis, entry in enumerate(spec) if mesh_axes(entry)]
+    if not axes or like.dtype not in CODES:
+        return value
+    steps.append(Op("sharding", Rule(ls.shard), [value], [output := Value()], place, {"axis": axes}))
+    return output
 
 
 def _constant(data: Any, atom: Any) -> Value:
@@ -68,13 +77,18 @@ class _Equation:
         kind = self.equation.primitive.name
         if kind in _IDENTITIES:
             return inputs
-        if kind in _CALLS:
-            return self.call(self.params[_CALLS[kind]], inputs)
-        if kind == "custom_linear_solve":
-            lengths = self.params["const_lengths"]
-            start = lengths.matvec + lengths.vecmat
-            arguments = inputs[start : start + lengths.solve] + inputs[sum(lengths) :]
-            return inline(self.params["jaxprs"].solve, arguments, self.steps, self.imposed_place)
+        if kind in _ANNOTATIONS:
+            shardings = self.params[_ANNOTATIONS[kind]]
+            return self.hinted(inputs, self.equation.invars, shardings if kind == "device_put" else [shardings])
+        if kind == "jit":
+            inputs = self.hinted(inputs, self.equation.invars, self.params["in_shardings"])
+            results = self.call(self.params["jaxpr"], inputs)
+            return self.hinted(results, self.equation.outvars, self.params["out_shardings"])
+        if kind == "shard_map":
+            inputs = self.hinted(inputs, self.equation.invars, self.params["in_specs"])
+            return inline(as_whole_arrays(self.equation), inputs, self.steps, self.imposed_place)
+        if call := callee(self.equation, inputs):
+            return self.call(*call) if kind != "custom_linear_solve" else inline(*call, self.steps, self.imposed_place)
         if kind == "while":
             return self.while_loop(inputs)
         if kind == "scan":
@@ -84,8 +98,22 @@ class _Equation:
         outputs, has_effect = values(len(self.equation.outvars)), bool(self.equation.effects)
         (kind, rule), types = rule_for(self.equation), [_declared(var.aval) for var in self.equation.outvars]
         options = options_for(self.equation)
+        if rule and kind == "dot_general" and (arrays := self.before_flattening(inputs)):
+            rule, inputs = Rule(vdot), arrays
         self.steps.append(Op(kind, rule, inputs, outputs, self.place, options, has_effect=has_effect, types=types))
         return outputs
+
+    def hinted(self, arrays: list[Value], atoms: Sequence[Any], shardings: Sequence[Any]) -> list[Value]:
+        return [hinted(x, atom.aval, how, self.steps, self.place) for x, atom, how in zip(arrays, atoms, shardings)]
+
+    def before_flattening(self, vectors: list[Value]) -> list[Value] | None:
+        """For `vdot`, whose arrays can be split on any axis and fused with their stencils only if they keep a shape."""
+        sources = {
+            step.outputs[0]: step.inputs[0] for step in self.steps[-len(vectors):]
+            if isinstance(step, Op) and step.kind == "reshape" and step.options["dimensions"] is None
+        }
+        is_dot = [var.aval.ndim for var in (*self.equation.invars, *self.equation.outvars)] == [1, 1, 0]
+        return [sources[x] for x in vectors] if is_dot and sources.keys() >= set(vectors) else None
 
     def call(self, function: Any, inputs: list[Value]) -> list[Value]:
         # JAX caches the jaxprs of its own functions, such as `where`, with the lines of their first caller.

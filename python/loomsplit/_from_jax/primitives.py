@@ -15,6 +15,7 @@ from .._foreign.arithmetic import along, positions
 from .._foreign.program import Rule
 from ..errors import Invalid
 from . import windows
+from .products import dot_general
 
 
 def _without_parameters(function: Callable[..., Array]) -> Rule:
@@ -92,19 +93,12 @@ def _running(combine: arithmetic.Combine) -> Rule:
 def _dot_general(a: Array, b: Array, dimension_numbers: Any, dtype: DType, **_: Any) -> Array:
     if a.dtype == b.dtype != dtype and not np.can_cast(a.dtype, dtype):
         return _convert(_dot_general(a, b, dimension_numbers, a.dtype), dtype)
-    a, b = _convert(a, dtype), _convert(b, dtype)
-    (a_inner, b_inner), (a_batch, b_batch) = dimension_numbers
-    a_free = [axis for axis in range(a.ndim) if axis not in (*a_batch, *a_inner)]
-    b_free = [axis for axis in range(b.ndim) if axis not in (*b_batch, *b_inner)]
+    return dot_general(_convert(a, dtype), _convert(b, dtype), dimension_numbers)
 
-    def as_matrices(x: Array, batch: Sequence[int], *groups: Sequence[int]) -> Array:
-        sizes = [x.shape[axis] for axis in batch] + [math.prod(x.shape[axis] for axis in group) for group in groups]
-        return x.transpose([*batch, *groups[0], *groups[1]]).reshape(sizes)
 
-    if a.ndim == b.ndim == len(a_inner) == 1:
-        return a @ b
-    result = as_matrices(a, a_batch, a_free, a_inner) @ as_matrices(b, b_batch, b_inner, b_free)
-    return result.reshape([*result.shape[:-2], *(a.shape[axis] for axis in a_free), *(b.shape[i] for i in b_free)])
+def vdot(a: Array, b: Array, dtype: DType, **_: Any) -> Array:
+    axes = range(a.ndim)
+    return _dot_general(a, b.reshape(a.shape), ((axes, axes), ((), ())), dtype)
 
 
 def _sparse_dot(
@@ -214,9 +208,10 @@ _RULES: dict[str, Rule] = {
     "convert_element_type": Rule(_convert),
     "integer_pow": Rule(_integer_pow),
     "round": Rule(_round),
-    "reduce_sum": _reduction(lambda x, axes: ls.sum(x, axes, x.dtype)),
-    "reduce_max": _reduction(ls.max),
-    "reduce_min": _reduction(ls.min),
+    # `vmap` leaves collectives along the axes of an array.
+    **dict.fromkeys(["reduce_sum", "psum"], _reduction(lambda x, axes: ls.sum(x, axes, x.dtype))),
+    **dict.fromkeys(["reduce_max", "pmax"], _reduction(ls.max)),
+    **dict.fromkeys(["reduce_min", "pmin"], _reduction(ls.min)),
     "reduce_prod": _reduction(arithmetic.product),
     "reduce_and": _logical_reduction(ls.all),
     "reduce_or": _logical_reduction(ls.any),

@@ -72,10 +72,11 @@ class _Windows(NamedTuple):
         offsets = flat_index([positions(window, i) for i in range(len(window))], shape)
         return corner.reshape([*self.batch, *[1] * len(window)]) + offsets
 
-    def keep_inside(self, blocks: Array, otherwise: Any) -> Array:
+    def keep_inside(self, blocks: Array, otherwise: Any, before: int = 0) -> Array:
+        """`before` axes of the blocks precede the batch."""
         if self.inside is None:
             return blocks
-        return ls.where(ls.expand_dims(self.inside, range(len(self.batch), blocks.ndim)), blocks, otherwise)
+        return ls.where(ls.expand_dims(self.inside, range(len(self.batch), blocks.ndim - before)), blocks, otherwise)
 
 
 def _merged(x: Array, span: range) -> Array:
@@ -93,18 +94,21 @@ def _gather(
     batching = dict(zip(numbers.operand_batching_dims, numbers.start_indices_batching_dims))
     windows = _Windows.of(x, indices, numbers.start_index_map, batching, slice_sizes, mode.name == "FILL_OR_DROP")
     dropped = {*numbers.collapsed_slice_dims, *batching}
-    shape = [*windows.batch, *(size for axis, size in enumerate(slice_sizes) if axis not in dropped)]
+    kept = [axis for axis in range(x.ndim) if axis not in dropped]
+    window, before = [slice_sizes[axis] for axis in kept], 0
     if not windows.batch:
         blocks = ls.dynamic_slice(x, windows.corner(), slice_sizes)
     else:
         span = windows.span(x)
         blocks = ls.take(_merged(x, span), windows.places(x, span), span.start)
-        batch_axes = range(span.start, span.start + len(windows.batch))
-        blocks = blocks.transpose([*batch_axes, *range(span.start), *range(batch_axes.stop, blocks.ndim)])
-    blocks = blocks.reshape(shape)
+        before = sum(axis < span.start for axis in kept)
+    # The batch stays where `take` puts it, which is mostly where it is wanted.
+    blocks = blocks.reshape([*window[:before], *windows.batch, *window[before:]])
     if windows.inside is not None:
-        blocks = windows.keep_inside(blocks, np.asarray(fill_value, x.dtype))
-    return blocks.transpose(np.argsort(_batch_first(len(shape), numbers.offset_dims)).tolist())
+        blocks = windows.keep_inside(blocks, np.asarray(fill_value, x.dtype), before)
+    wanted = _batch_first(blocks.ndim, numbers.offset_dims)
+    batch, offsets = wanted[:len(windows.batch)], wanted[len(windows.batch):]
+    return blocks.transpose(np.argsort([*offsets[:before], *batch, *offsets[before:]]).tolist())
 
 
 def _scatter(

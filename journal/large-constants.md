@@ -48,3 +48,14 @@ values, and the lists of chunks that workers wrote, at 40 bytes for 4 MiB.
 With the 40 MiB table on 64 workers, the run succeeded in its first attempt after 1 s, and the coordinator's peak was 129 MiB.
 Another user's tiny runs took 27 ms at the median and 0.4 s at most, and a third's long run didn't restart. That is one run, on
 32 cores at a load of about 30.
+
+These ran on 17 workers, once each at a load of 34, while another user asked for the list of workers 60 times a second. No
+run restarted. The median call took 5 ms in all of them.
+
+| Run | Slowest call |
+| --- | --- |
+| 1.2 GB of closed-over weights (the coordinator's peak was 202 MiB) | 16 ms |
+| 40 logged values of 60 MiB | 38 ms |
+| 1.5 million logged numbers | 240 ms |
+| 2,000 loops on 16 workers, with `status` polled | 52 ms |
+| 384,000 operations | 125 ms |

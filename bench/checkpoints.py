@@ -23,7 +23,7 @@ def main() -> None:
     digests = set()
     with ls.LocalCluster(workers=options.workers) as cluster:
         for interval in (0, *INTERVALS * options.repeats):
-            run = cluster.submit(graph, inputs, checkpoint_every=interval, progress=False)
+            run = cluster.submit(graph, inputs, workers=options.workers, checkpoint_every=interval, progress=False)
             digests.add(digest(run.result(progress=False)))
             seconds[interval].append(run.report()["seconds"]["execute"])
     if len(digests) > 1:

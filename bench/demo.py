@@ -47,7 +47,7 @@ def main() -> int:
 
     print(f"Starting etcd, a store, a coordinator and {FULL_DEVICES} worker processes.", flush=True)
     with ls.LocalCluster(workers=FULL_DEVICES) as cluster:
-        run = cluster.submit(graph, inputs)
+        run = cluster.submit(graph, inputs, workers=FULL_DEVICES)
         show_progress(run, ALL[problem.name].counts["iterations"] if problem.is_full_size else None)
         np.savez(RESULT, **run.result())
         report = run.report()

@@ -80,7 +80,7 @@ def inputs(cluster: Cluster, options: Namespace, figures: Figures) -> None:
     with cluster.new_users([0])[0].connect() as client:
         for name in ("first", "second"):
             before, started = _received_bytes(cluster), time.monotonic()
-            run = client.submit(graph, {"x": x}, progress=False)
+            run = client.submit(graph, {"x": x}, workers=cluster.workers, progress=False)
             submitted = time.monotonic()
             figures.require(np.array_equal(run.result()["sums"], x.sum(axis=1)), f"the {name} run's sums are wrong")
             rates.append(x.nbytes / (submitted - started))
@@ -122,7 +122,7 @@ def soak(cluster: Cluster, options: Namespace, figures: Figures) -> None:
     graph = ls.trace(_ring(cluster.workers), x0=x0, step=step, limit=np.int64(0))
 
     def execute(limit: int) -> dict[str, Any]:
-        run = cluster.admin.submit(graph, {"x0": x0, "step": step, "limit": limit})
+        run = cluster.admin.submit(graph, {"x0": x0, "step": step, "limit": limit}, workers=cluster.workers)
         expected = np.roll(x0, 100 * limit, axis=0) + 100 * limit * step
         figures.require(np.array_equal(run.result(progress=False)["x"], expected), f"run {run.id} is wrong")
         return run.status()

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <sched.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <atomic>
 #include <cstddef>
@@ -8,6 +11,12 @@
 #include <vector>
 
 namespace loomsplit {
+
+/// Those that this thread may run on.
+inline uint32_t processor_count() {
+  cpu_set_t allowed;
+  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : sysconf(_SC_NPROCESSORS_ONLN);
+}
 
 /// Calls `work(i)` for each `i` below `count`, on up to `threads` threads, of which the caller's is one. After an
 /// exception it starts no more, and passes one on.

@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "base/parallel.h"
 #include "launch/config_file.h"
 #include "launch/etcd_upgrade.h"
 #include "launch/host.h"
@@ -78,7 +79,7 @@ void add_up(CLI::App& app) {
   add_settings(up, options.settings);
   up.callback([arguments, &options] {
     options.workers.shared_memory = arguments->transport == "auto";
-    options.workers.count = options.workers.count.value_or(launch::processor_count());
+    options.workers.count = options.workers.count.value_or(processor_count());
     launch::run_local_cluster(options, std::bind_front(print_ready, arguments->json, options.temporary));
   });
 }

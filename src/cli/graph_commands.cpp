@@ -1,7 +1,9 @@
 // `explain` and `show`, which need no cluster.
 #include <fmt/format.h>
 
+#include "base/parallel.h"
 #include "cli/run_files.h"
+#include "coordinator/service/json.h"
 #include "graph/prune.h"
 #include "graph/text.h"
 #include "partition/explain.h"
@@ -14,6 +16,8 @@ struct Arguments {
   std::filesystem::path graph;
   std::optional<uint32_t> workers;
   uint32_t machines = 1;
+  uint32_t cores = std::min(processor_count(), partition::kMaxWorkers);
+  double round_trip_us = 2 * partition::Target{}.between_machines.latency_us;
   std::string transport = "auto";
   std::string after;
   bool dot = false;
@@ -75,20 +79,51 @@ void print_after(const std::string& wanted, const Graph& source, const partition
           fmt::join(passes, ", "));
 }
 
-void explain(const Arguments& arguments) {
-  Graph graph = prune(read_graph_file(arguments.graph).graph);
-  const uint32_t workers = arguments.workers.value_or(partition::default_workers(graph));
+/// Machines of typical speed.
+partition::Target imagine_cluster(const Arguments& arguments) {
+  const uint32_t workers = arguments.workers.value_or(arguments.machines * arguments.cores);
   require(arguments.machines <= workers, "{} workers can't fill {} machines", workers, arguments.machines);
-  partition::Target target;
-  target.machines.resize(workers);
-  for (uint32_t rank = 0; rank < workers; ++rank) target.machines[rank] = rank * arguments.machines / workers;
-  if (arguments.transport == "tcp") target.within_machine = partition::kLoopbackTcp;
+  partition::Target cluster{.machines = std::vector<uint32_t>(workers),
+                            .use_every_worker = arguments.workers.has_value()};
+  for (uint32_t rank = 0; rank < workers; ++rank) cluster.machines[rank] = rank * arguments.machines / workers;
+  cluster.speeds.assign(arguments.machines, {.cores = arguments.cores});
+  if (arguments.transport == "tcp") cluster.within_machine = partition::kLoopbackTcp;
+  cluster.between_machines.latency_us = arguments.round_trip_us / 2;
+  return cluster;
+}
 
+void explain(const Arguments& arguments) {
+  const Graph graph = prune(read_graph_file(arguments.graph).graph);
+  partition::CandidateSearch search(
+      partition::first_workers(imagine_cluster(arguments), partition::most_workers(graph)));
+  std::map<size_t, plan::Plan> plans;
+  for (std::vector<size_t> round; !(round = search.next()).empty();) {
+    for (const size_t index : round) {
+      const partition::Target target = search.candidates()[index].target;
+      const plan::Plan& plan = plans[index] = partition::partition(graph, target);
+      search.learn(index, partition::predict(plan, target), plan.graph.nodes.size());
+    }
+  }
+  const size_t chosen = partition::quickest(search.candidates());
+  const partition::Target& target = search.candidates()[chosen].target;
   if (!arguments.after.empty()) return print_after(arguments.after, graph, target);
-  const plan::Plan plan = partition::partition(graph, target);
-  fmt::print("{}", arguments.json  ? api::to_text(to_json(partition::explain(plan))) + "\n"
-                   : arguments.dot ? partition::explain_graphviz(plan)
-                                   : partition::explain_text(plan));
+  const plan::Plan plan = plans.contains(chosen) ? std::move(plans[chosen]) : partition::partition(graph, target);
+  if (arguments.dot) return fmt::print("{}", partition::explain_graphviz(plan));
+
+  partition::PlacementReport placement = partition::report_placement(plan, target);
+  placement.add_alternatives(search.candidates());
+  if (!arguments.json) return fmt::print("{}", partition::explain_text(plan, placement));
+  Json json = to_json(partition::explain(plan));
+  json["placement"] = Json::parse(coordinator::placement_json(placement));
+  json["divided"] = Json::array();
+  for (const auto& [type, parts, source, count] : plan.divided) {
+    json["divided"].push_back({{"dtype", name_of(type.dtype)},
+                               {"shape", type.shape},
+                               {"parts", parts},
+                               {"line", plan.graph.strings[source]},
+                               {"count", count}});
+  }
+  fmt::print("{}\n", api::to_text(json));
 }
 
 void show(const Arguments& arguments) {
@@ -108,8 +143,11 @@ void add_graph_commands(CLI::App& app) {
   };
   const CLI::Range counts(1U, partition::kMaxWorkers);
   CLI::App* command = add("explain", "Show how a graph is split: placement, control, messages and memory", explain);
-  command->add_option("--workers", arguments->workers, "By default, one for each device")->check(counts);
+  command->add_option("--workers", arguments->workers, "By default, the quickest number")->check(counts);
   command->add_option("--machines", arguments->machines, "Spread the workers over this many machines")->check(counts);
+  command->add_option("--cores", arguments->cores, "Of each machine; by default, this one's")->check(counts);
+  command->add_option("--round-trip", arguments->round_trip_us, "Between machines, in microseconds")
+      ->check(CLI::Range(1.0, 1e7));
   command->add_option("--transport", arguments->transport, "Between workers of one machine")
       ->check(CLI::IsMember({"auto", "tcp"}));
   CLI::Option* dot = command->add_flag("--dot", arguments->dot, "Print a drawing for Graphviz");

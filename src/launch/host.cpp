@@ -1,6 +1,5 @@
 #include "launch/host.h"
 
-#include <sched.h>
 #include <sys/un.h>
 #include <unistd.h>
 
@@ -26,11 +25,6 @@ std::string host_name() {
   char name[HOST_NAME_MAX + 1] = {};
   ensure(gethostname(name, HOST_NAME_MAX) == 0, "can't tell this machine's name");
   return name;
-}
-
-uint32_t processor_count() {
-  cpu_set_t allowed;
-  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : sysconf(_SC_NPROCESSORS_ONLN);
 }
 
 std::string address_towards(const net::Address& remote) {

@@ -12,9 +12,6 @@ namespace loomsplit::launch {
 
 std::string host_name();
 
-/// Those that this process may run on.
-uint32_t processor_count();
-
 /// This machine's address on the route to `remote`. Sends nothing.
 std::string address_towards(const net::Address& remote);
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/parallel.h"
 #include "base/system.h"
 #include "launch/config_file.h"
 #include "launch/etcd_upgrade.h"

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "partition/placement_report.h"
 #include "plan/plan.h"
 
 namespace loomsplit::partition {
@@ -57,7 +58,7 @@ struct Explanation {
 Explanation explain(const plan::Plan& plan);
 
 /// For a terminal. Workers that are alike share a line.
-std::string explain_text(const plan::Plan& plan);
+std::string explain_text(const plan::Plan& plan, const PlacementReport& placement = {});
 
 /// In the DOT language: a cluster for each loop, with its control subgraph and the data between its participants.
 std::string explain_graphviz(const plan::Plan& plan);

@@ -1,10 +1,15 @@
 // The passes, in order. Each group has a folder, and includes only from common/ and the groups before it.
 #include "partition/partition.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "base/error.h"
+#include "partition/common/cost.h"
+#include "partition/common/structure.h"
 #include "partition/expand/expand.h"
+#include "partition/layout/divided_arrays.h"
 #include "partition/lower/blocks.h"
 #include "partition/lower/control.h"
 #include "partition/lower/memory.h"
@@ -46,8 +51,20 @@ plan::Plan lower(Graph graph, const Target& target) {
 
 }  // namespace
 
-uint32_t default_workers(const Graph& graph) {
-  return std::min<size_t>(std::max(wanted_workers(graph), workers_for_arrays(graph)), kMaxWorkers);
+uint32_t most_workers(const Graph& graph) {
+  absl::flat_hash_set<Device> devices;
+  double ways = 1;
+  for_each_node(graph, [&](NodeId id) {
+    const Node& node = graph[id];
+    if (!is_work(node)) return;
+    if (node.pin != kUnpinned) devices.insert(node.pin);
+    ways = std::max(ways, static_cast<double>(node.type.elements()));
+    for (const NodeId operand : node.operands)
+      ways = std::max(ways, static_cast<double>(graph[operand].type.elements()));
+  });
+  if (!devices.empty()) return std::min<size_t>(devices.size(), kMaxWorkers);
+  for (const RegionWork& region : measure_regions(graph)) ways = std::max(ways, region.parallelism() + 0.5);
+  return static_cast<uint32_t>(std::min<double>(ways, kMaxWorkers));
 }
 
 plan::Plan partition(const Graph& source, const Target& target, const KnownInputs& known, const PassWatcher& watcher) {
@@ -61,16 +78,19 @@ plan::Plan partition(const Graph& source, const Target& target, const KnownInput
   passes.run("hoist_invariants", hoist_invariants);
 
   std::vector<plan::Gather> gathers;
+  std::vector<plan::DividedArrays> divided;
   OutputParts outputs;
   passes.run("fold_devices", fold_devices, workers);
   passes.run("expand", [&](Graph& graph) {
     Patterns patterns(graph, known);
-    gathers = expand(graph, lay_out(graph, patterns, target), patterns, target);
+    const Layouts layouts = lay_out(graph, patterns, target);
+    divided = list_divided_arrays(graph, layouts);
+    gathers = expand(graph, layouts, patterns, target);
   });
   passes.run("narrow_loads", narrow_loads);
   passes.run("split_outputs", [&](Graph& graph) { outputs.split(graph, target.most_gathered_bytes); });
   passes.require_ranks();
-  passes.run("place", place, workers);
+  passes.run("place", place, target);
 
   passes.run("slice_at_producers", slice_at_producers);
   passes.run("split_sums", split_sums, target);
@@ -83,6 +103,7 @@ plan::Plan partition(const Graph& source, const Target& target, const KnownInput
   plan::Plan plan = lower(std::move(passes).finish(), target);
   outputs.rejoin(plan);
   plan.gathers = std::move(gathers);
+  plan.divided = std::move(divided);
   verify(plan);
   return plan;
 }

@@ -10,8 +10,8 @@
 
 namespace loomsplit::partition {
 
-/// The workers that a run gets by default: one for each device, or for a graph with no pins, what its work can use.
-uint32_t default_workers(const Graph& graph);
+/// No plan has work for more workers than this: one for each device, if the graph has pins.
+uint32_t most_workers(const Graph& graph);
 
 /// Splits a valid, pruned graph. The same arguments give the same plan.
 plan::Plan partition(const Graph& source, const Target& target, const KnownInputs& known = {},

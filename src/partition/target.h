@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <vector>
@@ -19,9 +20,23 @@ struct LinkCost {
 constexpr LinkCost kLoopbackTcp{.latency_us = 10, .message_us = 6, .byte_ns = 0.5};
 constexpr LinkCost kSharedMemory{.latency_us = 1, .message_us = 0.3, .byte_ns = 0.2};
 
+struct MachineSpeed {
+  uint32_t cores = kMaxWorkers;
+  double arithmetic = 1;  ///< Of one core, as a multiple of the speed that common/cost.h assumes.
+  double core_cache_bytes = 1 << 20;
+  double shared_cache_bytes = 32 << 20;
+  double core_bytes_a_ns = 20;      ///< From memory, with one core reading.
+  double machine_bytes_a_ns = 100;  ///< With all of them.
+
+  bool operator==(const MachineSpeed&) const = default;
+  void serialize(auto& archive) {
+    archive(cores, arithmetic, core_cache_bytes, shared_cache_bytes, core_bytes_a_ns, machine_bytes_a_ns);
+  }
+};
+
 /// The workers that a plan is for. Nothing here affects a run's bits.
 struct Target {
-  /// For each rank, a number for its machine. Ranks of one machine should be neighbours.
+  /// For each rank, its machine, counting from 0. Ranks of one machine should be neighbours.
   std::vector<uint32_t> machines{0};
   LinkCost within_machine = kSharedMemory;
   LinkCost between_machines{.latency_us = 100, .message_us = 10};
@@ -33,6 +48,11 @@ struct Target {
   uint64_t most_gathered_bytes = uint64_t{16} << 20;
   /// Divide the heaviest work among all the workers even where that seems slower, as the user asked for them.
   bool use_every_worker = true;
+  std::vector<MachineSpeed> speeds;  ///< By machine. One that isn't listed is typical.
+
+  MachineSpeed speed_of(uint32_t machine) const { return machine < speeds.size() ? speeds[machine] : MachineSpeed{}; }
+  uint32_t workers_on(uint32_t machine) const { return std::ranges::count(machines, machine); }
+  uint32_t machine_count() const { return std::ranges::max(machines) + 1; }
 
   bool operator==(const Target&) const = default;
 };

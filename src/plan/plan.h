@@ -218,6 +218,14 @@ struct Gather {
   bool by_every_piece = false;  ///< The operation itself is divided.
 };
 
+/// Alike arrays that the compiler divided alike.
+struct DividedArrays {
+  Type type;
+  Shape parts;          ///< Along each axis.
+  uint32_t source = 0;  ///< Of the first, in `Graph::strings`. For an input it is that of the reader.
+  uint32_t count = 1;
+};
+
 struct Plan {
   /// The graph after the partitioner's passes, with `Node::rank` set. Loops, inputs, outputs and strings
   /// keep their indices, so paths and failures can be put into words with it.
@@ -225,6 +233,7 @@ struct Plan {
   std::vector<LoopSummary> loops;
   std::vector<WorkerPlan> workers;
   std::vector<Gather> gathers;
+  std::vector<DividedArrays> divided;  ///< The largest few.
 };
 
 uint64_t carried_bytes(const Frame& frame);

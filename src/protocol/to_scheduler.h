@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "net/address.h"
+#include "partition/target.h"
 #include "plan/plan.h"
 #include "protocol/build.h"
 #include "protocol/common.h"
@@ -24,10 +25,12 @@ struct Hello {
   uint64_t memory_bytes = 0;
   bool shared_memory = true;  ///< Whether it reaches the workers of its machine without sockets.
   uint32_t place = 0;         ///< Its index among the workers of its machine.
+  /// Only the first worker of a machine measures it. The others give its cores.
+  partition::MachineSpeed speed;
   std::string build = this_build();
 
   void serialize(auto& archive) {
-    archive(build, id, incarnation, machine, pid, address, memory_bytes, shared_memory, place);
+    archive(build, id, incarnation, machine, pid, address, memory_bytes, shared_memory, place, speed);
   }
 };
 
@@ -135,7 +138,11 @@ struct AttemptGone {
   void serialize(auto& archive) { archive(attempt); }
 };
 
+struct ProbeHeard {
+  void serialize(auto& /*archive*/) {}
+};
+
 using ToScheduler = std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished,
-                                 AttemptFailed, OperationFailed, AttemptGone>;
+                                 AttemptFailed, OperationFailed, AttemptGone, ProbeHeard>;
 
 }  // namespace loomsplit::protocol

@@ -91,6 +91,14 @@ struct FailureFound {
   void serialize(auto& archive) { archive(attempt, moment); }
 };
 
-using ToWorker = std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled, FailureFound>;
+/// The worker answers at once, which shows how long so many bytes take.
+struct LinkProbe {
+  Bytes padding;
+
+  void serialize(auto& archive) { archive(padding); }
+};
+
+using ToWorker =
+    std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled, FailureFound, LinkProbe>;
 
 }  // namespace loomsplit::protocol

@@ -13,8 +13,10 @@
 
 #include <cstdlib>
 
+#include "base/parallel.h"
 #include "worker/compute_loop.h"
 #include "worker/scheduler_link.h"
+#include "worker/speed.h"
 
 namespace loomsplit::worker {
 namespace {
@@ -31,7 +33,7 @@ uint64_t new_incarnation() {
 
 class Worker {
  public:
-  explicit Worker(const Options& options)
+  Worker(const Options& options, const partition::MachineSpeed& speed)
       : board_(options.board, options.index),
         mesh_({incarnation_, options.credentials, options.listen, options.shared_memory, protocol::kSilenceTimeout,
                &board_}),
@@ -43,7 +45,7 @@ class Worker {
         context_{options.machine, mesh_, store_, loader_, background_, [this] { compute_.interrupt(); }},
         link_(options.coordinators, options.credentials,
               {options.id, incarnation_, options.machine, getpid(), mesh_.address(), options.memory_bytes,
-               options.shared_memory, options.index},
+               options.shared_memory, options.index, speed},
               {std::bind_front(&Worker::queue_order, this), [this] { orders_.submit([this] { end_all(); }); },
                [this] { return heartbeat(); }}) {}
 
@@ -84,6 +86,10 @@ class Worker {
 
   void obey(const protocol::FailureFound& order, const Scheduler& /*scheduler*/) {
     if (auto attempt = find(order.attempt)) compute_.failure_found(std::move(attempt), order.moment);
+  }
+
+  void obey(const protocol::LinkProbe& /*order*/, const Scheduler& scheduler) {
+    scheduler->send(protocol::encode(protocol::ProbeHeard{}));
   }
 
   void obey(const protocol::Welcome& /*order*/, const Scheduler& /*scheduler*/) {}
@@ -170,7 +176,8 @@ class Worker {
 
 void run(const Options& options, std::stop_token stop) {
   mallopt(M_ARENA_MAX, 1);  // `malloc_trim` leaves the free tops of any further arenas alone.
-  Worker(options).run(stop);
+  const partition::MachineSpeed unmeasured{.cores = processor_count()};
+  Worker(options, options.index == 0 ? measure_speed(options.count) : unmeasured).run(stop);
 }
 
 }  // namespace loomsplit::worker

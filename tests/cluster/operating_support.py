@@ -74,7 +74,7 @@ class Site:
 
     def submit(self, trips, **options):
         graph = ls.trace(_generators, seeds=SEEDS, trips=0)
-        run = self.user().submit(graph, {"seeds": SEEDS, "trips": trips}, **options)
+        run = self.user().submit(graph, {"seeds": SEEDS, "trips": trips}, workers=256, **options)
         self.trips[run.id] = trips
         return run
 

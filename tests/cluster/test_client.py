@@ -24,7 +24,7 @@ def bytes_received(cluster):
 
 
 def test_a_run_gives_the_reference_bits_and_a_report(cluster, job):
-    run = cluster.submit(job.graph, job.inputs)
+    run = cluster.submit(job.graph, job.inputs, workers=2)
     job.check(run.result())
     job.check(ls.connect(cluster.url).run(run.id).result())
     assert run.status()["state"] == "succeeded"

@@ -41,7 +41,7 @@ def test_every_dtype_and_any_slice_of_a_large_constant_has_the_right_bits(cluste
 
     inputs = {"ids": rng.integers(250_000, size=1000)}
     graph = ls.trace(program, **inputs)
-    assert digest(cluster.submit(graph, inputs).result()) == digest(ls.run_local(graph, inputs))
+    assert digest(cluster.submit(graph, inputs, workers=256).result()) == digest(ls.run_local(graph, inputs))
 
 
 @pytest.fixture(scope="module")

@@ -32,7 +32,7 @@ def iterations_of(run, loop):
 
 def assert_workers_are_free(cluster, job):
     wait_for(lambda: not any(worker["runs"] or worker["planned_bytes"] for worker in cluster.workers()))
-    job.check(cluster.submit(job.graph, job.inputs).result(PATIENCE))
+    job.check(cluster.submit(job.graph, job.inputs, workers=2).result(PATIENCE))
 
 
 def memory_of(pid, field):
@@ -64,7 +64,7 @@ def test_a_slow_or_paused_consumer_keeps_memory_within_the_plan(cli, tmp_path, t
     with ls.LocalCluster(workers=2, transport=transport) as cluster:
         pids = {worker["id"]: worker["pid"] for worker in cluster.workers()}
         idle = {worker: memory_of(pid, "VmRSS") for worker, pid in pids.items()}
-        run = cluster.submit(graph, inputs)
+        run = cluster.submit(graph, inputs, workers=2)
         wait_for(lambda: iterations_of(run, "feed") > 100)
         ranks = run.report()["workers"]
         consumer = psutil.Process(pids[ranks[1]])
@@ -143,7 +143,7 @@ def test_a_ring_in_which_all_send_more_than_a_socket_holds(transport):
     inputs = {"seed": np.arange(1.0, devices + 1)}
     graph = ls.trace(ring, **inputs)
     with ls.LocalCluster(workers=devices, transport=transport) as cluster:
-        run = cluster.submit(graph, inputs)
+        run = cluster.submit(graph, inputs, workers=256)
         assert digest(run.result(PATIENCE)) == digest(ls.run_local(graph, inputs))
         assert run.report()["attempts"] == 1
         assert run.report()["messages"]["data"] >= 6 * devices
@@ -169,7 +169,7 @@ def test_an_index_out_of_range_names_its_place_and_frees_the_workers(cluster, jo
         return {"x": ls.stack(ls.fori_loop(0, 1000, body, [0.0] * 4, name="walk"))}
 
     inputs = {"table": np.arange(37.0)}
-    run = cluster.submit(ls.trace(walk_off_the_end, **inputs), inputs)
+    run = cluster.submit(ls.trace(walk_off_the_end, **inputs), inputs, workers=256)
     with pytest.raises(ls.RunFailed) as failure:
         run.result(PATIENCE)
     for part in ("index 37 is out of range", "take", "walk", "iteration 37", Path(__file__).name):
@@ -190,7 +190,7 @@ def test_an_endless_loop_can_be_cancelled(cluster, job, workers):
 
 
 def test_an_endless_loop_ends_at_its_time_limit(cluster, job):
-    run = cluster.submit(job.graph, job.endless, time_limit=1)
+    run = cluster.submit(job.graph, job.endless, workers=2, time_limit=1)
     with pytest.raises(ls.RunFailed, match="time limit of 1 s"):
         run.result(PATIENCE)
     assert run.status()["seconds"]["total"] >= 1
@@ -199,7 +199,7 @@ def test_an_endless_loop_ends_at_its_time_limit(cluster, job):
 
 def test_a_full_queue_refuses_until_there_is_room(job):
     with ls.LocalCluster(workers=2, max_queued=4) as cluster:
-        runs = [cluster.submit(job.graph, job.endless) for _ in range(4)]
+        runs = [cluster.submit(job.graph, job.endless, workers=2) for _ in range(4)]
         with pytest.raises(ls.Refused, match="queue is full"):
             cluster.submit(job.graph, job.inputs)
         assert len(cluster.runs()) == 4
@@ -222,5 +222,5 @@ def test_idle_workers_give_back_the_memory_between_them():
 
     x = np.zeros(1 << 18)
     with ls.LocalCluster(workers=2) as cluster:
-        assert cluster.submit(ls.trace(pass_round, x=x), {"x": x}).result()["x"].min() == 3
+        assert cluster.submit(ls.trace(pass_round, x=x), {"x": x}, workers=256).result()["x"].min() == 3
         eventually(lambda: max(map(shared_kib, cluster.workers())) < 256)

@@ -57,7 +57,7 @@ def test_logged_nans_are_canonical(cluster, cli):
 
     inputs = {"x": np.array([0.0, 1.0])}
     graph = ls.trace(program, **inputs)
-    run = cluster.submit(graph, inputs)
+    run = cluster.submit(graph, inputs, workers=256)
     want = [(dtype, np.array([np.nan, np.inf, np.nan, -np.inf], dtype), {}) for dtype in ("float64", "float32")]
     assert streams(run.logs(follow=True)) == streams(local_run(graph, inputs)[1]) == streams(want)
     assert cli("logs", run.id, url=cluster.url).stdout.count("nan inf nan -inf") == 2
@@ -78,7 +78,7 @@ def test_one_name_from_several_places_is_live_typed_and_in_program_order(cluster
 
     inputs = {"x": np.zeros(50000), "steps": 2**62}
     graph = ls.trace(lambda x, steps: {"x": ls.fori_loop(0, steps, body, x)}, **inputs)
-    run = cluster.submit(graph, inputs, checkpoint_every=0, time_limit=30)
+    run = cluster.submit(graph, inputs, workers=256, checkpoint_every=0, time_limit=30)
     got = list(itertools.islice(run.logs(follow=True), 100))
     assert run.status()["state"] == "running"
     run.cancel()
@@ -122,7 +122,7 @@ def test_values_arrive_live_and_once_each_across_a_kill(checkpoint_every):
     inputs = {"x": np.random.default_rng(0).random((2, 500)), "steps": 2**62}
     graph = ls.trace(relaxation, **inputs)
     with ls.LocalCluster(workers=3) as cluster:
-        run = cluster.submit(graph, inputs, checkpoint_every=checkpoint_every)
+        run = cluster.submit(graph, inputs, workers=3, checkpoint_every=checkpoint_every)
         live = run.logs(follow=True)
         seen = [next(live) for _ in range(20)]
         victim = next(worker for worker in cluster.workers() if worker["id"] in run.report()["workers"])

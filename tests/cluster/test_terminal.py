@@ -21,7 +21,7 @@ SHELLS = {
 def test_the_command_line_shows_an_upload_and_a_runs_progress(program, cluster, job, tmp_path):
     job.graph.save(tmp_path / "job.graph")
     np.savez(tmp_path / "in.npz", **job.endless)
-    command = [program, "run", "job.graph", "-i", "in.npz", "--out", "out.npz", "--url", cluster.url]
+    command = [program, "run", "job.graph", "-i", "in.npz", "--out", "out.npz", "--workers", "2", "--url", cluster.url]
     with on_terminal(command, cwd=tmp_path) as terminal:
         terminal.expect(r"\r\w+ \[#+ *\] ")
         first = terminal.expect(r"\rrun \d+ running on 2 workers.*? halve ([1-9]\d*)\x1b")[1]

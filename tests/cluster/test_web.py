@@ -56,7 +56,7 @@ def lopsided(x, trips):
 
 def submit_lopsided(client, trips=ENDLESS, **options):
     inputs = {"x": np.ones((3, 64)), "trips": trips}
-    return client.submit(ls.trace(lopsided, **inputs), inputs, **options)
+    return client.submit(ls.trace(lopsided, **inputs), inputs, workers=3, **options)
 
 
 def get(cluster, path, user="admin"):
@@ -157,7 +157,7 @@ def test_many_and_odd_values_are_plotted(browser, cluster):
 def test_the_queue_gives_places_and_reasons(browser, own_cluster, job):
     ada = ls.connect(own_cluster.url, user="ada")
     own_cluster.set_limits("ada", max_workers=2)
-    blocker = ada.submit(job.graph, job.endless)
+    blocker = ada.submit(job.graph, job.endless, workers=2)
     browser.get(own_cluster.url)
     browser.find(".runs .badge", "running")
     later, sooner = (ada.submit(job.graph, job.inputs, priority=priority) for priority in (0, 5))
@@ -184,7 +184,7 @@ def test_users_text_stays_text(browser, cluster):
 
         return {"x": ls.fori_loop(0, 9, body, x, name=MARKUP, window=1)}
 
-    run = cluster.submit(ls.trace(marked_up, x=0.0), {"x": 0.0})
+    run = cluster.submit(ls.trace(marked_up, x=0.0), {"x": 0.0}, workers=2)
     browser.get(f"{cluster.url}/#/runs/{run.id}")
     for place in ("main .notice", "figcaption", ".loops td", ".partition option"):
         browser.find(place, MARKUP)

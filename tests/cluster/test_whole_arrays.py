@@ -75,9 +75,9 @@ def test_a_take_that_would_fail_stays_in_its_loop(cluster, index):
         return {"y": ls.fori_loop(0, trips, lambda _, y: y + ls.take(x, [0, index]), ls.zeros(2))}
 
     graph = ls.trace(fn, x=np.ones(3), trips=0)
-    assert cluster.submit(graph, {"x": np.ones(3), "trips": 0}).result(120)["y"].tolist() == [0, 0]
+    assert cluster.submit(graph, {"x": np.ones(3), "trips": 0}, workers=256).result(120)["y"].tolist() == [0, 0]
     with pytest.raises(ls.RunFailed, match="iteration 0"):
-        cluster.submit(graph, {"x": np.ones(3), "trips": 1}).result(120)
+        cluster.submit(graph, {"x": np.ones(3), "trips": 1}, workers=256).result(120)
 
 
 def test_a_sweep_over_a_matrix_that_is_an_input(cluster):

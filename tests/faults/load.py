@@ -25,8 +25,8 @@ from relay import Relay
 ENDED = ("succeeded", "failed", "cancelled")
 POLL_SECONDS = 0.2
 FINISHING_SECONDS = 180  # What hasn't ended this long after the load stops is left for the checker to report.
-# A busy cluster keeps these light graphs to one machine, unless they ask for a number of workers.
-WIDTHS, LONG_WIDTHS = [None, None, 1, 2, 4, 8, 8], [8, None, 8]
+# These light graphs span machines only if they ask for a number of workers.
+WIDTHS, LONG_WIDTHS = [None, 256, 256, 1, 2, 4, 8, 8], [8, 256, 8]
 LIMITED_USER, LIMITED_QUEUE = "limited", 2
 
 

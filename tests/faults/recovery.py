@@ -98,7 +98,7 @@ class RelayScene(Scene):
 def measure(scene, graph, inputs, name):
     """Gives the seconds until the run iterates again, and the seconds of work that it does twice."""
     cluster = scene.cluster
-    watched = cluster.admin.submit(graph, inputs)
+    watched = cluster.admin.submit(graph, inputs, workers=256)
     observer = Observer(cluster, watched.id)
     wait_until(lambda: sample_of(watched.status()).iterations, 60)
     time.sleep(scene.rng.uniform(4, 7))

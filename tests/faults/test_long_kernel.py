@@ -33,7 +33,7 @@ def size_that_takes(seconds):
 def test_a_kernel_of_a_minute_is_no_failure():
     size = size_that_takes(60)
     with ls.LocalCluster(workers=2) as cluster:
-        run = cluster.submit(*product(size))
+        run = cluster.submit(*product(size), workers=2)
         assert run.result()["total"] == 2 * size**2
         report = run.report()
     assert report["failures"] == []

@@ -27,7 +27,7 @@ def assert_close(found, expected):
 
 def run_on(cluster, graph, inputs):
     """Asserts that the cluster gives the bits of the local run."""
-    run = cluster.submit(graph, inputs)
+    run = cluster.submit(graph, inputs, workers=len(cluster.workers()))
     found, expected = run.result(timeout=240), ls.run_local(graph, inputs)
     assert digest(found) == digest(expected)
     return found, run.report()

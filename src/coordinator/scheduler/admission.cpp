@@ -5,6 +5,11 @@
 namespace loomsplit::coordinator {
 namespace {
 
+/// A run whose iteration is longer than this may as well take the least busy workers of any machines.
+constexpr double kRoundTripsNotMinded = 50;
+/// A queue may be gone long before a run ends, so a longer one counts for no more.
+constexpr double kMostWaitingAWorker = 4;
+
 /// On one machine a run hardly waits, so more at once would gain nothing.
 uint32_t slots_for(const Policy& policy, bool several_machines) {
   constexpr uint32_t kOnOneMachine = 3, kOnSeveral = 16;
@@ -18,8 +23,9 @@ void Admission::pass(const std::vector<Run*>& restarts) {
   const Instant now = context_.now();
   const std::vector<Worker*> usable = context_.pool.usable(now);
   const bool several_machines = !usable.empty() && usable.front()->hello.machine != usable.back()->hello.machine;
-  round_trip_us_ = several_machines ? 2 * context_.pool.latency_between_machines() : 0;
-  Placement placement(usable, slots_for(context_.policy, several_machines));
+  context_.pool.update_speeds();
+  Placement placement(context_.pool, usable, slots_for(context_.policy, several_machines));
+  survey(placement);
   for (Run* run : restarts) {
     const Try result = try_to_start(*run, placement);
     if (result.outcome == Outcome::waits_for_room) placement.reserve(result.demand);
@@ -32,7 +38,7 @@ void Admission::pass(const std::vector<Run*>& restarts) {
 
   while (!turns.empty()) {
     Turn turn = *turns.begin();
-    if (standing && (turn.user == standing->user || run_(turn.head).wanted_workers() < standing->width)) {
+    if (standing && (turn.user == standing->user || width_of(run_(turn.head), placement) < standing->width)) {
       turn = turn_of(std::exchange(standing, std::nullopt)->user, now);
     }
     turns.erase(turn);
@@ -45,6 +51,18 @@ void Admission::pass(const std::vector<Run*>& restarts) {
   }
 }
 
+void Admission::survey(const Placement& placement) {
+  partition::Target cluster = context_.pool.target_for(placement.largest_first());
+  if (!cluster_ || *cluster_ != cluster) cluster_ = std::make_shared<partition::Target>(std::move(cluster));
+}
+
+/// 0 if that isn't known yet.
+uint32_t Admission::width_of(Run& run, Placement& placement) const {
+  return run.most_workers() && run.last_forecast() != nullptr
+             ? choose_demand(run, *run.last_forecast(), placement).width
+             : 0;
+}
+
 Admission::Turn Admission::turn_of(const std::string& user, Instant now) const {
   return {context_.queue.usage(user, now) / *context_.limits_of(user).share, *context_.queue.head(user), user};
 }
@@ -54,49 +72,57 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement) {
     run.wait_because(std::move(reason));
     return result;
   };
-  const std::optional<uint32_t> asked = run.wanted_workers();
-  if (!asked) return {has_ended(run.record().state) ? Outcome::left_queue : Outcome::waits};
+  const auto not_ready = [&] { return Try{has_ended(run.record().state) ? Outcome::left_queue : Outcome::waits}; };
+  const std::optional<uint32_t> most = run.most_workers();
+  if (!most) return not_ready();
 
   const std::string& user = run.record().user;
   const uint32_t allowed = *context_.limits_of(user).max_workers;
-  const uint32_t wanted = std::min(*asked, allowed);
-  const auto width = static_cast<uint32_t>(std::min<size_t>(wanted, placement.usable()));
-  if (width == 0) return wait("no worker is available");
-  if (width < wanted && context_.pool.gathering()) return wait("workers are still joining");
-  if (!run.restarting() && uint64_t{context_.queue.held(user)} + width > allowed) {
+  const uint32_t wanted = std::min(*most, allowed);
+  const auto widest = static_cast<uint32_t>(std::min<size_t>(wanted, placement.usable()));
+  if (widest == 0) return wait("no worker is available");
+  if (widest < wanted && context_.pool.gathering()) return wait("workers are still joining");
+  const Forecast* forecast = run.forecast(cluster_, widest);
+  if (forecast == nullptr) return not_ready();
+
+  const Demand demand = choose_demand(run, *forecast, placement);
+  if (!run.restarting() && uint64_t{context_.queue.held(user)} + demand.width > allowed) {
     return wait(fmt::format("its user may use at most {} workers at once", allowed));
   }
-
-  const Demand demand{width, run.needed_bytes(width)};
-  if (demand.bytes > 0 && placement.large_enough(demand.bytes) < width) {
-    return settle_too_large(run, demand, wanted, placement);
-  }
+  if (placement.large_enough(demand) < demand.width) return settle_too_large(run, demand, wanted, placement);
   Lane lane = run.restarting() ? Lane::restart : Lane::normal;
-  std::vector<Worker*> workers = find_workers(run, demand, lane, placement);
-  if (workers.empty() && may_go_express(run, demand))
-    workers = find_workers(run, demand, lane = Lane::express, placement);
+  std::vector<Worker*> workers = placement.choose(demand, lane);
+  if (workers.empty() && may_go_express(run, demand)) workers = placement.choose(demand, lane = Lane::express);
   if (workers.empty()) {
     const std::string memory = demand.bytes > 0 ? " and " + in_mebibytes(demand.bytes) : "";
-    return wait(fmt::format("it needs a free slot{} on {} workers", memory, width), {Outcome::waits_for_room, demand});
+    return wait(fmt::format("it needs a free slot{} on {} workers", memory, demand.width),
+                {Outcome::waits_for_room, demand});
   }
   run.start(std::move(workers), lane, placement);
   return {Outcome::left_queue};
 }
 
-/// A run that would mostly wait for the network keeps to one machine. It gives up workers for that only if it left
-/// their number to the cluster, and would have had to share them.
-std::vector<Worker*> Admission::find_workers(const Run& run, const Demand& demand, Lane lane,
-                                             Placement& placement) const {
-  if (const std::optional<uint32_t> enough = run.workers_that_outrun(round_trip_us_);
-      enough && *enough <= demand.width) {
-    const bool must_share = placement.idle() < demand.width;
-    const bool may_narrow = must_share && !run.chose_its_width();
-    std::vector<Worker*> workers =
-        placement.choose_on_one_machine(may_narrow ? *enough : demand.width, demand.width, lane);
-    // Otherwise runs would pile up on the one machine that is large enough, beside idle ones.
-    if (!workers.empty() && (must_share || speed_on(workers) >= *enough)) return workers;
+/// A candidate costs its own time, which grows with the runs whose workers it would share, and the time that it would
+/// take from those and from the runs that wait.
+Demand Admission::choose_demand(const Run& run, const Forecast& forecast, Placement& placement) const {
+  const auto workers = static_cast<double>(placement.usable());
+  const auto waiting = static_cast<double>(context_.queue.size() - (run.restarting() ? 0 : 1));
+  std::vector<Demand> demands;
+  std::vector<double> costs;
+  for (const partition::Candidate& candidate : forecast.candidates) {
+    const partition::Prediction& time = candidate.prediction;
+    const uint32_t width = std::clamp<size_t>(placement.usable(), 1, candidate.width());
+    const bool minds_the_network = time.iteration < kRoundTripsNotMinded * 1e-6 * context_.pool.round_trip_us();
+    Demand& demand = demands.emplace_back(
+        Demand{width, run.needed_bytes(width), minds_the_network && candidate.target.machine_count() == 1});
+    if (placement.large_enough(demand) < width) demand.one_machine = false;
+    const bool fits = candidate.fits() && placement.large_enough(demand) >= width;
+    const auto sharers = static_cast<double>(placement.crowd(demand));
+    const double harm =
+        (sharers / placement.usual_width() + std::min(waiting / workers, kMostWaitingAWorker)) * width * time.busiest;
+    costs.push_back(fits ? time.total() + sharers * time.busiest + harm : std::numeric_limits<double>::infinity());
   }
-  return placement.choose(demand, lane);
+  return demands[partition::cheapest(costs)];
 }
 
 /// Workers that are away may bring the memory back. Otherwise waiting is of no use.
@@ -110,7 +136,7 @@ Admission::Try Admission::settle_too_large(Run& run, const Demand& demand, uint3
   }
   const std::string need = fmt::format(
       "it needs {} of memory on each of {} workers, even with windows of 1, and {} have that much (the largest has {})",
-      in_mebibytes(demand.bytes), demand.width, placement.large_enough(demand.bytes), in_mebibytes(largest));
+      in_mebibytes(demand.bytes), demand.width, placement.large_enough(demand), in_mebibytes(largest));
   const bool could_widen = demand.width < wanted && context_.pool.all().size() > placement.usable();
   if (could_widen || large_enough >= demand.width || context_.pool.gathering()) {
     run.wait_because(need + "; it waits for more workers");

@@ -40,14 +40,16 @@ class Admission {
 
   Turn turn_of(const std::string& user, Instant now) const;
   Try try_to_start(Run& run, Placement& placement);
-  std::vector<Worker*> find_workers(const Run& run, const Demand& demand, Lane lane, Placement& placement) const;
+  uint32_t width_of(Run& run, Placement& placement) const;
+  void survey(const Placement& placement);
+  Demand choose_demand(const Run& run, const Forecast& forecast, Placement& placement) const;
   Try settle_too_large(Run& run, const Demand& demand, uint32_t wanted, const Placement& placement);
   bool may_go_express(const Run& run, const Demand& demand) const;
 
   Context& context_;
   std::function<Run&(RunId)> run_;
   std::optional<Reservation> reservation_;
-  double round_trip_us_ = 0;  ///< Between machines, as of this pass. 0 if there is only one, or it isn't known.
+  std::shared_ptr<const partition::Target> cluster_;  ///< The usable workers. It is replaced only when it differs.
 };
 
 }  // namespace loomsplit::coordinator

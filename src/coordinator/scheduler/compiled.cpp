@@ -8,7 +8,6 @@
 #include "graph/prune.h"
 #include "partition/common/structure.h"
 #include "partition/partition.h"
-#include "partition/place/granularity.h"
 #include "store/digest.h"
 
 namespace loomsplit::coordinator {
@@ -138,18 +137,18 @@ std::pair<plan::Moment, plan::Moment> CompiledPlan::skipped_by(const runtime::Ch
 
 GraphPtr prepare_graph(const Graph& graph, store::Blob file) {
   auto prepared = std::make_shared<PreparedGraph>(PreparedGraph{.graph = prune(graph), .file = std::move(file)});
-  prepared->appetite = {partition::default_workers(prepared->graph),
-                        partition::work_between_round_trips(prepared->graph) / 1000};
+  prepared->most_workers = partition::most_workers(prepared->graph);
   prepared->footprint = footprint_of(prepared->graph);
   return prepared;
 }
 
-PlanPtr make_compiled(plan::Plan plan, const store::Blob& file, const std::function<store::Blob(ByteView)>& put,
-                      uint64_t most_sent_bytes) {
+PlanPtr make_compiled(plan::Plan plan, const partition::Target& target, const store::Blob& file,
+                      const std::function<store::Blob(ByteView)>& put, uint64_t most_sent_bytes) {
   auto compiled = std::make_shared<CompiledPlan>();
   compiled->order = plan::ProgramOrder(plan.graph);
   compiled->logged = logged_nodes(plan.graph);
   compiled->layout = layout_of(plan);
+  compiled->placement = partition::report_placement(plan, target);
   compiled->graph = std::move(plan.graph);
   compiled->loops = std::move(plan.loops);
   compiled->ranks.resize(plan.workers.size());

@@ -8,21 +8,16 @@
 #include <set>
 
 #include "coordinator/scheduler/stored.h"
+#include "partition/placement_report.h"
 #include "plan/plan.h"
 #include "store/excerpt.h"
 
 namespace loomsplit::coordinator {
 
-/// What decides a run's workers, before there is a plan.
-struct Appetite {
-  uint32_t workers = 1;  ///< By default.
-  double work_between_round_trips_us = std::numeric_limits<double>::infinity();
-};
-
 struct PreparedGraph {
   Graph graph;  ///< Valid and pruned.
   store::Blob file;
-  Appetite appetite;
+  uint32_t most_workers = 1;
   uint64_t footprint = 0;  ///< About how many bytes this takes.
 };
 
@@ -57,6 +52,7 @@ struct CompiledPlan {
   plan::ProgramOrder order;
   std::map<NodeId, LoggedNode> logged;
   Layout layout;
+  partition::PlacementReport placement;
   /// The large constants that the partitioner made, and large plans. It must be kept for as long as this is.
   store::Blob annex;
   uint64_t footprint = 0;
@@ -76,7 +72,7 @@ constexpr uint64_t kMostSentPlanBytes = uint64_t{8} << 20;
 
 GraphPtr prepare_graph(const Graph& graph, store::Blob file);
 /// `file` is that of the graph. `put` stores the annex, if one is needed.
-PlanPtr make_compiled(plan::Plan plan, const store::Blob& file, const std::function<store::Blob(ByteView)>& put,
-                      uint64_t most_sent_bytes = kMostSentPlanBytes);
+PlanPtr make_compiled(plan::Plan plan, const partition::Target& target, const store::Blob& file,
+                      const std::function<store::Blob(ByteView)>& put, uint64_t most_sent_bytes = kMostSentPlanBytes);
 
 }  // namespace loomsplit::coordinator

@@ -30,12 +30,18 @@ void start_at_least_led(std::vector<Machine>& machines) {
                       }));
 }
 
+/// The runs on the busiest of the `width` least busy, or the maximum if there are too few.
+size_t crowd_among(const std::vector<Worker*>& workers, size_t width) {
+  if (workers.size() < width) return SIZE_MAX;
+  std::vector<size_t> loads(workers.size());
+  std::ranges::transform(workers, loads.begin(), [](const Worker* worker) { return worker->load(); });
+  std::ranges::nth_element(loads, loads.begin() + static_cast<ptrdiff_t>(width) - 1);
+  return loads[width - 1];
+}
+
 /// `candidates` are in rank order, and at least `width` many.
 std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width) {
-  std::vector<size_t> loads;
-  for (const Worker* worker : candidates) loads.push_back(worker->load());
-  std::ranges::nth_element(loads, loads.begin() + static_cast<ptrdiff_t>(width) - 1);
-  const size_t highest_load = loads[width - 1];
+  const size_t highest_load = crowd_among(candidates, width);
 
   std::vector<Machine> machines;
   size_t wanted = width;
@@ -67,70 +73,87 @@ std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width) 
 
 }  // namespace
 
-double speed_on(const std::vector<Worker*>& workers) {
-  const Worker* busiest = std::ranges::max(workers, {}, [](const Worker* worker) { return worker->load(); });
-  return static_cast<double>(workers.size()) / static_cast<double>(busiest->load() + 1);
+Placement::Placement(const WorkerPool& pool, std::vector<Worker*> usable, uint32_t runs_per_worker)
+    : usable_(std::move(usable)), runs_per_worker_(runs_per_worker) {
+  std::multimap<double, Workers, std::greater<>> by_speed;
+  auto machine = by_speed.end();
+  for (Worker* worker : usable_) {
+    if (machine == by_speed.end() || machine->second.front()->hello.machine != worker->hello.machine) {
+      machine = by_speed.emplace(pool.speed_of(*worker).arithmetic, Workers{});
+    }
+    machine->second.push_back(worker);
+  }
+  for (auto& [speed, workers] : by_speed) machines_.push_back(std::move(workers));
+
+  double seats = 0, runs = 0;
+  for (const Worker* worker : usable_) {
+    seats += static_cast<double>(worker->seats.size());
+    for (const auto& [run, seat] : worker->seats) runs += seat.rank == 0 ? 1 : 0;
+  }
+  if (runs > 0) usual_width_ = seats / runs;
 }
 
-size_t Placement::idle() {
-  if (!idle_) idle_ = std::ranges::count_if(usable_, [](const Worker* worker) { return worker->load() == 0; });
-  return *idle_;
+std::vector<Worker*> Placement::largest_first() const {
+  std::vector<Workers> machines = machines_;
+  std::ranges::stable_sort(machines, std::greater{}, &Workers::size);
+  Workers workers;
+  for (const Workers& machine : machines) workers.insert(workers.end(), machine.begin(), machine.end());
+  return workers;
 }
 
-size_t Placement::large_enough(uint64_t bytes) const {
-  return std::ranges::count_if(usable_, [&](const Worker* worker) { return worker->hello.memory_bytes >= bytes; });
+std::span<const Placement::Workers> Placement::groups(const Demand& demand) const {
+  return demand.one_machine ? std::span(machines_) : std::span(&usable_, 1);
+}
+
+size_t Placement::large_enough(const Demand& demand) const {
+  const auto is_large = [&](const Worker* worker) { return worker->hello.memory_bytes >= demand.bytes; };
+  size_t most = 0;
+  for (const Workers& group : groups(demand)) most = std::max<size_t>(most, std::ranges::count_if(group, is_large));
+  return most;
+}
+
+size_t Placement::crowd(const Demand& demand) {
+  const auto [least, is_new] = crowds_.try_emplace({demand.width, demand.one_machine}, SIZE_MAX);
+  if (!is_new) return least->second;
+  for (const Workers& group : groups(demand)) least->second = std::min(least->second, crowd_among(group, demand.width));
+  return least->second;
 }
 
 std::vector<Worker*> Placement::choose(const Demand& demand, Lane lane) {
-  const auto refused = refused_.find(lane);
+  const auto refused = refused_.find({lane, demand.one_machine});
   if (refused != refused_.end() && demand.width >= refused->second.width && demand.bytes >= refused->second.bytes) {
     return {};
   }
-  std::vector<Worker*> candidates;
-  std::ranges::copy_if(usable_, std::back_inserter(candidates),
-                       [&](const Worker* worker) { return has_room(*worker, demand.bytes, lane); });
-  if (candidates.size() >= demand.width) {
-    idle_.reset();
-    return pack(candidates, demand.width);
-  }
-  refused_[lane] = {static_cast<uint32_t>(candidates.size() + 1), demand.bytes};
-  return {};
-}
-
-std::vector<Worker*> Placement::choose_on_one_machine(uint32_t fewest, uint32_t width, Lane lane) {
-  if (refused_on_one_machine_.contains({fewest, width, lane})) return {};
-  std::vector<Worker*> best;
-  double best_speed = 0;
-  for (auto first = usable_.begin(); first != usable_.end();) {
-    const auto end = std::find_if(
-        first, usable_.end(), [&](const Worker* worker) { return worker->hello.machine != (*first)->hello.machine; });
-    const size_t count = std::min<size_t>(width, end - first);
-    std::vector<Worker*> candidates;
-    std::copy_if(std::exchange(first, end), end, std::back_inserter(candidates),
-                 [&](const Worker* worker) { return has_room(*worker, 0, lane); });
-    if (count < fewest || candidates.size() < count) continue;
-    std::vector<Worker*> chosen = pack(candidates, count);
-    if (const double speed = speed_on(chosen); speed > best_speed) {
-      best = std::move(chosen);
-      best_speed = speed;
-    }
+  Workers best;
+  size_t most_with_room = 0;
+  for (const Workers& group : groups(demand)) {
+    Workers with_room;
+    std::ranges::copy_if(group, std::back_inserter(with_room),
+                         [&](const Worker* worker) { return has_room(*worker, demand.bytes, lane); });
+    most_with_room = std::max(most_with_room, with_room.size());
+    if (crowd_among(with_room, demand.width) < crowd_among(best, demand.width)) best = std::move(with_room);
   }
   if (best.empty()) {
-    refused_on_one_machine_.emplace(fewest, width, lane);
-  } else {
-    idle_.reset();
+    refused_[{lane, demand.one_machine}] = {static_cast<uint32_t>(most_with_room + 1), demand.bytes};
+    return {};
   }
-  return best;
+  crowds_.clear();
+  return pack(best, demand.width);
 }
 
 void Placement::reserve(const Demand& demand) {
-  std::vector<Worker*> nearest = usable_;
-  std::erase_if(nearest, [&](const Worker* worker) { return worker->hello.memory_bytes < demand.bytes; });
-  std::ranges::stable_sort(nearest, {}, [&](const Worker* worker) {
+  const auto distance = [&](const Worker* worker) {
     return std::pair(!has_room(*worker, demand.bytes, Lane::normal), worker->seats_taken(false));
-  });
-  nearest.resize(std::min<size_t>(demand.width, nearest.size()));
-  for (const Worker* worker : nearest) reserved_bytes_[worker] += demand.bytes;
+  };
+  Workers best;
+  for (Workers nearest : groups(demand)) {
+    std::erase_if(nearest, [&](const Worker* worker) { return worker->hello.memory_bytes < demand.bytes; });
+    if (nearest.size() < demand.width) continue;
+    std::ranges::stable_sort(nearest, {}, distance);
+    nearest.resize(demand.width);
+    if (best.empty() || distance(nearest.back()) < distance(best.back())) best = std::move(nearest);
+  }
+  for (const Worker* worker : best) reserved_bytes_[worker] += demand.bytes;
 }
 
 uint64_t Placement::reserved_bytes(const Worker& worker) const {

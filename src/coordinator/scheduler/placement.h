@@ -1,7 +1,7 @@
 // Which workers a run gets.
 #pragma once
 
-#include <set>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
@@ -12,6 +12,7 @@ namespace loomsplit::coordinator {
 struct Demand {
   uint32_t width = 0;
   uint64_t bytes = 0;  ///< On each worker. 0 until a plan has said.
+  bool one_machine = false;
 };
 
 enum class Lane : uint8_t {
@@ -20,39 +21,44 @@ enum class Lane : uint8_t {
   restart,  ///< Needs no free slot: the run had one, and its place in the queue was long ago.
 };
 
-/// How many idle workers these are worth to one more run, which goes at the pace of its share of the busiest.
-double speed_on(const std::vector<Worker*>& workers);
-
 /// Lives for one pass over the queue.
 class Placement {
  public:
-  Placement(std::vector<Worker*> usable, uint32_t runs_per_worker)
-      : usable_(std::move(usable)), runs_per_worker_(runs_per_worker) {}
+  /// `usable` is in rank order.
+  Placement(const WorkerPool& pool, std::vector<Worker*> usable, uint32_t runs_per_worker);
 
   size_t usable() const { return usable_.size(); }
-  size_t idle();
-  /// How many workers would have that much memory if they were idle.
-  size_t large_enough(uint64_t bytes) const;
+  /// The largest machines first, and among equals the quickest.
+  std::vector<Worker*> largest_first() const;
+  /// How many workers would have the memory if they were idle. They are of one machine, if the demand says so.
+  size_t large_enough(const Demand& demand) const;
+  /// How many runs the busiest worker has, of the least busy that would do. It leaves slots and memory aside.
+  size_t crowd(const Demand& demand);
+  /// The mean of the runs that had workers when the pass began, or 1.
+  double usual_width() const { return usual_width_; }
 
   /// In rank order, or none if too few have room. The least busy come first; among equals, the fewest machines.
   std::vector<Worker*> choose(const Demand& demand, Lane lane);
-  /// From the least busy machine that can seat `width`, or else all of its workers if those are `fewest` or more.
-  std::vector<Worker*> choose_on_one_machine(uint32_t fewest, uint32_t width, Lane lane);
 
   /// Holds a slot and memory on the workers nearest to having room, so that narrower runs can't starve this one.
   void reserve(const Demand& demand);
   uint64_t reserved_bytes(const Worker& worker) const;
 
  private:
+  using Workers = std::vector<Worker*>;
+
+  /// The sets within which a demand may be met.
+  std::span<const Workers> groups(const Demand& demand) const;
   bool has_room(const Worker& worker, uint64_t bytes, Lane lane) const;
 
-  std::vector<Worker*> usable_;
+  Workers usable_;
+  std::vector<Workers> machines_;  ///< The quickest first.
   uint32_t runs_per_worker_;
+  double usual_width_ = 1;
   std::unordered_map<const Worker*, uint64_t> reserved_bytes_;
   /// Room only shrinks during a pass, so thousands of waiting users cost a few scans.
-  std::map<Lane, Demand> refused_;
-  std::set<std::tuple<uint32_t, uint32_t, Lane>> refused_on_one_machine_;
-  std::optional<size_t> idle_;  ///< Counted again once workers have been chosen.
+  std::map<std::pair<Lane, bool>, Demand> refused_;
+  std::map<std::pair<uint32_t, bool>, size_t> crowds_;  ///< Counted again once workers have been chosen.
 };
 
 }  // namespace loomsplit::coordinator

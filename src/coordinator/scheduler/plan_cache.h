@@ -76,14 +76,27 @@ class OnceCache {
   std::list<Entry> entries_;
 };
 
+/// How long a graph would take with each placement that a cluster offers.
+struct Forecast {
+  std::vector<partition::Candidate> candidates;
+  uint64_t footprint = 0;
+};
+
+using ForecastPtr = std::shared_ptr<const Forecast>;
+
 class PlanCache {
  public:
   PlanCache(Host& host, uint64_t budget_bytes)
-      : host_(host), graphs_(host, budget_bytes / 4), plans_(host, budget_bytes - budget_bytes / 4) {}
+      : host_(host),
+        graphs_(host, budget_bytes / 4),
+        plans_(host, budget_bytes - budget_bytes / 4),
+        forecasts_(host, kForecastBytes) {}
 
-  /// Both may call `done` before they return.
+  /// These three may call `done` before they return.
   void graph(const store::Blob& blob, Done<GraphPtr> done);
   void plan(const store::Blob& blob, const partition::Target& target, Done<PlanPtr> done);
+  /// Compiles the plans that `partition::CandidateSearch` asks for. `cluster` is cut to the graph's `most_workers`.
+  void forecast(const store::Blob& blob, const partition::Target& cluster, Done<ForecastPtr> done);
 
   /// Its annex may be lost, and compiling again replaces that.
   void doubt(const PlanPtr& plan);
@@ -92,9 +105,15 @@ class PlanCache {
   uint64_t compiles() const { return compiles_; }
 
  private:
+  static constexpr uint64_t kForecastBytes = 16 << 20;
+
+  struct Search;
+  void advance(const std::shared_ptr<Search>& search);
+
   Host& host_;
   OnceCache<store::Blob, GraphPtr> graphs_;
   OnceCache<std::pair<store::Blob, partition::Target>, PlanPtr> plans_;
+  OnceCache<std::pair<store::Blob, partition::Target>, ForecastPtr> forecasts_;
   uint64_t compiles_ = 0;
 };
 

@@ -2,7 +2,6 @@
 #include "coordinator/scheduler/run.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace loomsplit::coordinator {
 namespace {
@@ -49,31 +48,48 @@ void Run::enter(Phase phase) {
   count_time();
   phase_ = phase;
   ++step_;
-  fetching_ = false;
+  fetching_ = forecasting_ = false;
   reason_.clear();
 }
 
 void Run::count_time() {
   const Instant now = context_.now();
   const double elapsed = to_seconds(now - std::exchange(counted_until_, now));
-  if (phase_ == Phase::compiling) context_.registry.seconds(id_).compile += elapsed;
+  if (phase_ == Phase::compiling || (forecasting_ && fetching_)) context_.registry.seconds(id_).compile += elapsed;
   if (phase_ >= Phase::numbering && phase_ <= Phase::storing) context_.registry.seconds(id_).execute += elapsed;
 }
 
-std::optional<uint32_t> Run::wanted_workers() {
+std::optional<uint32_t> Run::most_workers() {
   const auto may_fetch = [&] { return phase_ == Phase::waiting && !fetching_ && !not_before_; };
   if (!detail_ && may_fetch()) fetch_detail();
-  if (detail_ && !appetite_ && may_fetch()) fetch_graph();
-  if (!appetite_ || !may_fetch()) return std::nullopt;
-  const uint32_t cap = detail_->get().submission->options.workers.value_or(partition::kMaxWorkers);
-  return std::min({appetite_->workers, cap, partition::kMaxWorkers});
+  if (detail_ && !most_workers_ && may_fetch()) fetch_graph();
+  if (!most_workers_ || !may_fetch()) return std::nullopt;
+  return std::min(*most_workers_, detail_->get().submission->options.workers.value_or(partition::kMaxWorkers));
 }
 
-std::optional<uint32_t> Run::workers_that_outrun(double round_trip_us) const {
-  const double workers = std::ceil(appetite_->work_between_round_trips_us / round_trip_us);
-  // A plan that lacked memory would lack more on fewer workers.
-  if (known_need_.bytes > 0 || !(workers <= partition::kMaxWorkers)) return std::nullopt;
-  return std::max(1U, static_cast<uint32_t>(workers));
+bool Run::chose_its_width() const { return detail_->get().submission->options.workers.has_value(); }
+
+const Forecast* Run::forecast(const std::shared_ptr<const partition::Target>& cluster, uint32_t width) {
+  // One that has just come is used even if it is out of date, or a cluster that keeps changing would start nothing.
+  if (std::exchange(forecasting_, false) && forecast_) return forecast_.get();
+  if (forecast_ && forecast_for_ == std::pair(cluster, width)) return forecast_.get();
+  forecast_.reset();
+  forecast_for_ = {cluster, width};
+  partition::Target target = partition::first_workers(*cluster, width);
+  target.use_every_worker = chose_its_width();
+  context_.plans.forecast(detail_->get().submission->graph, target,
+                          in_this_phase([this](const Result<ForecastPtr>& result) {
+                            count_time();
+                            end_fetch();
+                            if (const auto* problem = std::get_if<Problem>(&result))
+                              return stumble(*problem, "compiling");
+                            forecast_ = std::get<ForecastPtr>(result);
+                          }));
+  if (forecast_ || phase_ != Phase::waiting || not_before_) return forecast_.get();
+  count_time();
+  fetching_ = forecasting_ = true;
+  reason_ = "it is being compiled";
+  return nullptr;
 }
 
 void Run::fetch_detail() {
@@ -95,10 +111,10 @@ void Run::fetch_graph() {
   const auto keep = [this](const Result<GraphPtr>& result) {
     end_fetch();
     if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "reading the graph");
-    appetite_ = std::get<GraphPtr>(result)->appetite;
+    most_workers_ = std::get<GraphPtr>(result)->most_workers;
   };
   context_.plans.graph(detail_->get().submission->graph, in_this_phase(keep));
-  if (appetite_) return;
+  if (most_workers_) return;
   fetching_ = true;
   reason_ = "its graph is being read";
 }
@@ -133,8 +149,9 @@ void Run::start(std::vector<Worker*> workers, Lane lane, const Placement& placem
   }
   enter(Phase::compiling);
   reason_ = fmt::format("it is being compiled for {} workers", workers_.size());
-  context_.plans.plan(detail_->get().submission->graph, context_.pool.target_for(workers_),
-                      in_this_phase([this](const Result<PlanPtr>& result) {
+  partition::Target target = context_.pool.target_for(workers_);
+  target.use_every_worker = chose_its_width();
+  context_.plans.plan(detail_->get().submission->graph, target, in_this_phase([this](const Result<PlanPtr>& result) {
                         if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");
                         use_plan(std::get<PlanPtr>(result));
                       }));
@@ -149,7 +166,7 @@ void Run::use_plan(const PlanPtr& plan) {
     fits = fits && worker.planned_bytes() + seat.held_back_bytes <= worker.hello.memory_bytes;
   }
   if (!fits) {
-    known_need_ = {static_cast<uint32_t>(workers_.size()), plan->most_memory_bytes()};
+    known_needs_[workers_.size()] = plan->most_memory_bytes();
     return wait_again();
   }
   enter(Phase::numbering);
@@ -167,7 +184,7 @@ void Run::use_plan(const PlanPtr& plan) {
 
 void Run::release_workers(bool returning) {
   if (attempt_) {
-    detail_->get().report = attempt_->report();
+    detail_->get().report = attempt_report();
     detail_->get().report.activity.computing = attempt_->computing_overall();
     detail_->get().layout = attempt_->plan().layout;
     attempt_->send_end(returning);
@@ -279,9 +296,16 @@ void Run::resume(std::optional<double> time_limit) {
   wait_again();
 }
 
+Report Run::attempt_report() const {
+  Report report = attempt_->report();
+  report.placement = attempt_->plan().placement;
+  report.placement.add_alternatives(forecast_->candidates);
+  return report;
+}
+
 void Run::describe(RunView& view) const {
   if (attempt_) {
-    view.report = attempt_->report();
+    view.report = attempt_report();
   } else if (detail_) {
     view.report = detail_->get().report;
   } else if (restarting()) {

@@ -26,14 +26,14 @@ class Run : public std::enable_shared_from_this<Run> {
   bool restarting() const { return phase_ == Phase::waiting && record().state == RunState::running; }
   bool at_rest() const { return phase_ == Phase::ended && (!detail_ || detail_->at_rest()); }
 
-  /// Fetches what is needed to say how many workers the run wants. Gives nothing while that, or a back-off, lasts.
-  std::optional<uint32_t> wanted_workers();
-  /// These two are for once `wanted_workers` has given a number.
-  bool chose_its_width() const { return detail_->get().submission->options.workers.has_value(); }
-  /// How many workers of one machine would be as quick as any number on machines that are so far apart.
-  std::optional<uint32_t> workers_that_outrun(double round_trip_us) const;
+  /// Fetches what is needed to say how many workers the run could use. Gives nothing while that, or a back-off, lasts.
+  std::optional<uint32_t> most_workers();
+  /// Once that has given a number: the run's candidates among the first `width` of `cluster`, or null while they are
+  /// being compiled.
+  const Forecast* forecast(const std::shared_ptr<const partition::Target>& cluster, uint32_t width);
+  const Forecast* last_forecast() const { return forecast_.get(); }
   /// What a plan for that many workers was found to need on each, or 0.
-  uint64_t needed_bytes(uint32_t width) const { return known_need_.width == width ? known_need_.bytes : 0; }
+  uint64_t needed_bytes(uint32_t width) const { return known_needs_.contains(width) ? known_needs_.at(width) : 0; }
   void wait_because(std::string reason) { reason_ = std::move(reason); }
   void start(std::vector<Worker*> workers, Lane lane, const Placement& placement);
 
@@ -80,6 +80,8 @@ class Run : public std::enable_shared_from_this<Run> {
   void fetch_detail();
   void fetch_graph();
   void end_fetch();
+  bool chose_its_width() const;
+  Report attempt_report() const;
   void stumble(const Problem& problem, std::string_view doing);
   void use_plan(const PlanPtr& plan);
   void release_workers(bool returning = false);
@@ -97,10 +99,13 @@ class Run : public std::enable_shared_from_this<Run> {
   Instant counted_until_;
 
   std::shared_ptr<DetailKeeper> detail_;
-  std::optional<Appetite> appetite_;
+  std::optional<uint32_t> most_workers_;
+  ForecastPtr forecast_;
+  std::pair<std::shared_ptr<const partition::Target>, uint32_t> forecast_for_;
+  bool forecasting_ = false;
   bool fetching_ = false;
   std::optional<Instant> not_before_;
-  Demand known_need_;
+  std::map<uint32_t, uint64_t> known_needs_;  ///< By width.
   std::string reason_;
   Instant workers_seen_;
 

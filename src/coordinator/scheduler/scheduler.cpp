@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "coordinator/scheduler/link_prober.h"
+
 namespace loomsplit::coordinator {
 
 Scheduler::Scheduler(Host& host, const Policy& policy, uint64_t epoch, Snapshot snapshot)
@@ -39,6 +41,8 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
             fail(ErrorKind::invalid, "it said hello twice");
           } else if constexpr (std::is_same_v<Message, protocol::WorkerHeartbeat>) {
             hear(*worker, content);
+          } else if constexpr (std::is_same_v<Message, protocol::ProbeHeard>) {
+            hear_probe(*worker, context_.host);
           } else if constexpr (std::is_same_v<Message, protocol::AttemptGone>) {
             if (worker->leaving.erase(content.attempt) > 0) context_.admission_due = true;
           } else {
@@ -124,6 +128,7 @@ void Scheduler::advance() {
 void Scheduler::tick() {
   const Instant now = context_.now();
   tend_workers();
+  probe_links(context_.pool, context_.host);
   for (const auto& [id, run] : runs_) run->tick();
   for (const auto& [id, watcher] : watchers_) {
     if (now >= watcher.deadline) context_.touched.insert(id);

@@ -11,6 +11,7 @@ template <class T>
 constexpr uint8_t kFormatVersion = std::same_as<T, RunDetail> ? 2 : 1;
 
 /// In version 1 a checkpoint's pieces were whole values, and had no boxes. Only the build that saved them reads them.
+/// A report had no placement.
 struct DetailVersion1 {
   struct Piece {
     runtime::SavedPiece piece;
@@ -22,7 +23,11 @@ struct DetailVersion1 {
   std::vector<std::pair<runtime::CheckpointName, Parts>> checkpoints;
 
   void serialize(auto& archive) {
-    archive(rest.submission, checkpoints, rest.log, rest.report, rest.outputs, rest.timeline, rest.layout, rest.build);
+    Report& report = rest.report;
+    archive(rest.submission, checkpoints, rest.log);
+    archive(report.workers, report.peak_memory_bytes, report.resumed_from, report.loops, report.messages,
+            report.activity);
+    archive(rest.outputs, rest.timeline, rest.layout, rest.build);
   }
 };
 

@@ -12,6 +12,7 @@
 #include "coordinator/records.h"
 #include "coordinator/scheduler/layout.h"
 #include "coordinator/ticket.h"
+#include "partition/placement_report.h"
 #include "protocol/common.h"
 #include "runtime/records.h"
 
@@ -116,8 +117,11 @@ struct Report {
   Shared<std::vector<LoopReport>> loops;
   std::vector<Messages> messages;
   Activity activity;
+  partition::PlacementReport placement;
 
-  void serialize(auto& archive) { archive(workers, peak_memory_bytes, resumed_from, loops, messages, activity); }
+  void serialize(auto& archive) {
+    archive(workers, peak_memory_bytes, resumed_from, loops, messages, activity, placement);
+  }
 };
 
 /// The part of a run whose size has no small bound. It is replaced as a whole, so its parts always fit together.

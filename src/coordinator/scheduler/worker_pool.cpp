@@ -1,7 +1,6 @@
 #include "coordinator/scheduler/worker_pool.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace loomsplit::coordinator {
 namespace {
@@ -132,34 +131,40 @@ bool WorkerPool::tick(Instant now) {
   return cuts_.update(now) || changed;
 }
 
-partition::Target WorkerPool::target_for(const std::vector<Worker*>& workers) {
+void WorkerPool::update_speeds() {
+  std::vector<double> round_trips, byte_times;
+  std::vector<partition::MachineSpeed> speeds;
+  measured_.clear();
+  for (const auto& [id, worker] : workers_) {
+    if (worker.connected()) round_trips.push_back(worker.round_trip_us);
+    byte_times.push_back(worker.byte_ns);
+    if (worker.hello.place == 0) speeds.push_back(measured_[worker.hello.machine] = worker.hello.speed);
+  }
+  round_trip_us_.update(std::move(round_trips));
+  byte_ns_.update(std::move(byte_times));
+  speeds_.update(speeds);
+}
+
+partition::MachineSpeed WorkerPool::speed_of(const Worker& worker) const {
+  const auto measured = measured_.find(worker.hello.machine);
+  return speeds_.steadied(measured == measured_.end() ? worker.hello.speed : measured->second);
+}
+
+partition::Target WorkerPool::target_for(const std::vector<Worker*>& workers) const {
   partition::Target target{.machines = {}};
-  uint32_t machine = 0;
   for (size_t rank = 0; rank < workers.size(); ++rank) {
     const protocol::Hello& hello = workers[rank]->hello;
-    if (rank > 0 && hello.machine != workers[rank - 1]->hello.machine) ++machine;
-    target.machines.push_back(machine);
+    if (rank == 0 || hello.machine != workers[rank - 1]->hello.machine)
+      target.speeds.push_back(speed_of(*workers[rank]));
+    target.machines.push_back(target.speeds.size() - 1);
     target.memory_bytes = std::min(target.memory_bytes, hello.memory_bytes);
     if (!hello.shared_memory) target.within_machine = partition::kLoopbackTcp;
   }
-  if (const double latency = machine > 0 ? latency_between_machines() : 0; latency > 0) {
-    target.between_machines.latency_us = latency;
-  }
+  if (target.speeds.size() < 2) return target;
+  partition::LinkCost& link = target.between_machines;
+  link.latency_us = round_trip_us_.value_or(2 * link.latency_us) / 2;
+  link.byte_ns = byte_ns_.value_or(link.byte_ns);
   return target;
-}
-
-/// A power of two that moves only when the median measurement is far from it, since each move costs every graph a
-/// compile.
-double WorkerPool::latency_between_machines() {
-  std::vector<double> one_way;
-  for (const auto& [id, worker] : workers_) {
-    if (worker.connected() && worker.round_trip_us > 0) one_way.push_back(worker.round_trip_us / 2);
-  }
-  if (one_way.empty()) return latency_us_;
-  const auto middle = one_way.begin() + std::ssize(one_way) / 2;
-  std::ranges::nth_element(one_way, middle);
-  if (*middle > 3 * latency_us_ || *middle < latency_us_ / 3) latency_us_ = std::exp2(std::round(std::log2(*middle)));
-  return latency_us_;
 }
 
 }  // namespace loomsplit::coordinator

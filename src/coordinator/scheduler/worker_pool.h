@@ -9,6 +9,7 @@
 #include "coordinator/scheduler/calls.h"
 #include "coordinator/scheduler/cuts.h"
 #include "coordinator/scheduler/host.h"
+#include "coordinator/scheduler/speeds.h"
 #include "protocol/to_scheduler.h"
 
 namespace loomsplit::coordinator {
@@ -29,6 +30,12 @@ struct Leaving {
   bool returning = false;  ///< Its run restarts, and does best on the workers that have its inputs.
 };
 
+struct Probing {
+  std::optional<Instant> sent;  ///< Of the probe that is under way.
+  uint32_t count = 0;
+  Duration quickest = Duration::max();
+};
+
 struct Worker {
   protocol::Hello hello;
   ChannelId channel = 0;  ///< 0 once it is lost.
@@ -37,6 +44,8 @@ struct Worker {
   bool drained = false;
   std::optional<Instant> benched_until;
   double round_trip_us = 0;
+  Probing probing;
+  double byte_ns = 0;  ///< From the scheduler, if that has been probed.
   std::map<RunId, Seat> seats;
   std::map<protocol::AttemptId, Leaving> leaving;
   std::deque<store::Digest> plans;  ///< Those that it was sent last.
@@ -86,10 +95,13 @@ class WorkerPool {
   /// Returns whether more could start than before.
   bool tick(Instant now);
 
+  /// Takes in the workers' latest measurements. The next three go by those.
+  void update_speeds();
+  partition::MachineSpeed speed_of(const Worker& worker) const;
+  /// Between machines, in microseconds, or 0 if it isn't known.
+  double round_trip_us() const { return round_trip_us_.value_or(0); }
   /// The machines are numbered in the order given.
-  partition::Target target_for(const std::vector<Worker*>& workers);
-  /// One way, in microseconds, or 0 if it isn't known.
-  double latency_between_machines();
+  partition::Target target_for(const std::vector<Worker*>& workers) const;
 
  private:
   std::map<protocol::WorkerId, Worker> workers_;
@@ -101,7 +113,9 @@ class WorkerPool {
   uint32_t expected_;
   bool gathering_ = true;
   Instant last_arrival_;
-  double latency_us_ = 0;
+  SteadyMedian round_trip_us_, byte_ns_;
+  MachineSpeeds speeds_;
+  std::map<std::string, partition::MachineSpeed> measured_;  ///< By machine.
 };
 
 }  // namespace loomsplit::coordinator

@@ -66,6 +66,34 @@ Json activity(const Report& report) {
           {"waiting_for", bottleneck ? Json(report.workers[*bottleneck]) : Json()}};
 }
 
+Json option_of(const partition::PlacementOption& option) {
+  return {{"workers", option.workers},
+          {"machines", option.machines},
+          {"iteration_seconds", option.prediction.iteration},
+          {"limit", name_of(option.prediction.limit)}};
+}
+
+Json placement_of(const partition::PlacementReport& placement) {
+  if (placement.chosen.workers == 0) return {};
+  Json json = option_of(placement.chosen), alternatives = Json::array(), gathers = Json::array();
+  for (const partition::PlacementOption& option : placement.alternatives) {
+    alternatives.push_back(option_of(option));
+    alternatives.back().update({{"compiled", option.compiled}, {"fits", option.fits}});
+  }
+  for (const partition::GatherNote& gather : placement.gathers) {
+    gathers.push_back({{"line", gather.line},
+                       {"operation", gather.operation},
+                       {"loop", or_null(gather.loop)},
+                       {"bytes", gather.bytes},
+                       {"by_every_worker", gather.by_every_worker}});
+  }
+  json.update({{"loop", or_null(placement.chosen.prediction.loop)},
+               {"requested", placement.requested},
+               {"alternatives", std::move(alternatives)},
+               {"gathers", std::move(gathers)}});
+  return json;
+}
+
 Json common(const RunView& view) {
   Json json = summary(view.record);
   json["seconds"] = seconds(view);
@@ -79,6 +107,7 @@ Json common(const RunView& view) {
   }
   json["resumed_from"] = resumed_from(*view.report);
   json.update(activity(*view.report));
+  json["placement"] = placement_of(view.report->placement);
   if (view.waiting) json["queue"] = place_of(*view.waiting);
   return json;
 }
@@ -125,6 +154,8 @@ JsonText report_json(const RunView& view) {
   json["peak_memory_bytes"] = std::move(memory);
   return text_of(json);
 }
+
+JsonText placement_json(const partition::PlacementReport& placement) { return text_of(placement_of(placement)); }
 
 JsonText partition_json(const Layout& layout, const Report& report) {
   Json workers = Json::array();

@@ -160,7 +160,7 @@ void Session::compile(GraphPtr graph, partition::Target target, Done<PlanPtr> do
   offload<PlanPtr>(
       backstage_.for_compiling,
       [this, graph = std::move(graph), target = std::move(target)] {
-        return make_compiled(partition::partition(graph->graph, target), graph->file,
+        return make_compiled(partition::partition(graph->graph, target), target, graph->file,
                              std::bind_front(put_annex, std::ref(backstage_.store)));
       },
       std::move(done));

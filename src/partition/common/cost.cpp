@@ -12,72 +12,104 @@ namespace {
 constexpr double kAssumedTrips = 32;
 constexpr double kCall = 3;
 constexpr double kLightElement = 0.12;
+constexpr double kMultiplyAdd = 0.036;
+/// Moving an element of a matrix into place for a product.
+constexpr double kPackedElement = 0.05;
+constexpr double kTransposedElement = 0.8;
+constexpr double kReducedRow = 4;
+constexpr double kFusedElement = 0.025;
+constexpr double kFusedDivision = 0.3;
 
 double nanoseconds_an_element(Op op) {
   switch (op) {
     case Op::exp:
     case Op::log:
-    case Op::log1p:
-    case Op::expm1:
     case Op::log2:
     case Op::log10:
+      return 1.6;
+    case Op::log1p:
+    case Op::expm1:
     case Op::threefry:
     case Op::tanh:
     case Op::sin:
     case Op::cos:
+      return 2.3;
     case Op::pow:
     case Op::floor_div:
     case Op::mod:
-      return 3;
+      return 4;
+    case Op::segment_sum:
+    case Op::segment_max:
+      return 2;
     default:
       return is_elementwise(op) || is_reduction(op) || is_movement(op) ? kLightElement : 1;
   }
 }
 
+/// A vector holds twice as many of the narrow dtypes.
+double width_of(DType dtype) { return size_of(dtype) == 8 ? 1 : 0.5; }
+
 }  // namespace
 
 bool is_light(Op op) { return nanoseconds_an_element(op) == kLightElement; }
 
-double estimate_nanoseconds(const Graph& graph, NodeId id) {
-  const Node& node = graph[id];
-  if (!has_kernel(node.op) || node.op == Op::reshape || node.op == Op::shard) return 0;
-  const auto elements_of = [&](size_t operand) {
-    return static_cast<double>(graph[node.operands[operand]].type.elements());
+double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const Type&(size_t)> operand,
+                            size_t operands) {
+  if (!has_kernel(op) || op == Op::reshape || op == Op::shard) return 0;
+  const auto elements_of = [&](size_t index) { return static_cast<double>(operand(index).elements()); };
+  const auto elements = static_cast<double>(result.elements());
+  const auto product = [&](double results) {
+    return width_of(operand(0).dtype) * (kMultiplyAdd * results * static_cast<double>(operand(0).shape.back()) +
+                                         kPackedElement * (elements_of(0) + elements_of(1)));
   };
-  const auto elements = static_cast<double>(node.type.elements());
-  if (is_scatter(node.op)) return kCall + elements_of(2);
-  switch (node.op) {
+  if (is_scatter(op)) return kCall + 2 * elements_of(2);
+  if (is_reduction(op))
+    return kCall + kLightElement * elements_of(0) + std::min(kReducedRow * elements, elements_of(0));
+  switch (op) {
     case Op::lu:
     case Op::cholesky:
     case Op::solve_triangular:
-      return kCall + elements * (1 + kLightElement * static_cast<double>(graph[node.operands[0]].type.shape.back()));
+      return kCall + elements * (1 + kLightElement * static_cast<double>(operand(0).shape.back()));
     case Op::matmul:
-      return kCall + kLightElement * elements * static_cast<double>(graph[node.operands[0]].type.shape.back());
+      return kCall + product(elements);
     case Op::partial_matmul:
-      return kCall + elements / kAccumulatorWords *
-                         (kCall + kLightElement * static_cast<double>(graph[node.operands[0]].type.shape.back()));
+      return kCall + kCall * elements / kAccumulatorWords + product(elements / kAccumulatorWords);
+    case Op::transpose:
+      return kCall + kTransposedElement * elements;
     case Op::partial_sum:
       return kCall + elements + kLightElement * elements_of(0);
     case Op::merge_sums:
-      return kCall + 0.5 * elements * static_cast<double>(node.operands.size());
+      return kCall + 0.5 * elements * static_cast<double>(operands);
     case Op::round_sum:
       return kCall + 10 * elements;
     case Op::add_n:
-      return kCall + (1 + kLightElement * elements) * static_cast<double>(node.operands.size());
+      return kCall + (1 + kLightElement * elements) * static_cast<double>(operands);
     case Op::spmv:
       return kCall + elements + elements_of(2);
     case Op::sort:
     case Op::argsort:
-      return kCall + 3 * elements * std::log2(elements + 2);
+      return kCall + 2 * elements * std::log2(elements + 2);
     case Op::slice:
     case Op::dynamic_slice:
     case Op::take:
     case Op::take_along_axis:
     case Op::iota:
-      return kCall + nanoseconds_an_element(node.op) * elements;
+      return kCall + nanoseconds_an_element(op) * elements;
     default:
-      return kCall + nanoseconds_an_element(node.op) * std::max(elements, elements_of(0));
+      return kCall + nanoseconds_an_element(op) * std::max(elements, elements_of(0));
   }
+}
+
+double estimate_nanoseconds(const Graph& graph, NodeId id) {
+  const Node& node = graph[id];
+  const auto operand = [&](size_t index) -> const Type& { return graph[node.operands[index]].type; };
+  return estimate_nanoseconds(node.op, node.type, operand, node.operands.size());
+}
+
+double fused_nanoseconds(Op op, DType dtype) {
+  const double width = width_of(dtype);
+  if (op == Op::div || op == Op::sqrt) return width * kFusedDivision;
+  return width * (is_light(op) || !has_kernel(op) ? kFusedElement : nanoseconds_an_element(op));
 }
 
 double repeats(const Graph& graph, RegionId region) {

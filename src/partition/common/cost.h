@@ -1,11 +1,17 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "graph/graph.h"
 
 namespace loomsplit::partition {
 
 /// Roughly how long one execution of a node takes. It orders and balances work; no result depends on it.
 double estimate_nanoseconds(const Graph& graph, NodeId id);
+double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const Type&(size_t)> operand, size_t operands);
+
+/// For each element, of an operation within a fused loop, where its operands are in registers.
+double fused_nanoseconds(Op op, DType dtype);
 
 /// Whether the node does next to nothing for each element, so that its cost is that of moving its data.
 bool is_light(Op op);

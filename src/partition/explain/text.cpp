@@ -113,6 +113,52 @@ std::string placement_text(const std::vector<WorkerFigures>& workers) {
          placement_table(workers, (workers.size() + kMaxRows - 1) / kMaxRows).text();
 }
 
+std::string time_text(double seconds) {
+  if (seconds >= 1) return fmt::format("{:.1f} s", seconds);
+  return seconds >= 1e-3 ? fmt::format("{:.1f} ms", 1e3 * seconds) : fmt::format("{:.1f} us", 1e6 * seconds);
+}
+
+std::string prediction_text(const PlacementReport& placement) {
+  if (placement.chosen.workers == 0) return "";
+  const std::string& loop = placement.chosen.prediction.loop;
+  std::string text =
+      fmt::format("Predicted time of {}\n", loop.empty() ? "the run" : "an iteration of " + in_quotes(loop));
+  std::vector<PlacementOption> options = placement.alternatives;
+  options.push_back(placement.chosen);
+  std::ranges::sort(options, {}, &PlacementOption::workers);
+  for (const PlacementOption& option : options) {
+    const std::string verdict = !option.fits      ? "needs more memory"
+                                : option.compiled ? fmt::format("limited by {}", name_of(option.prediction.limit))
+                                                  : "estimated";
+    text += fmt::format(
+        "  {:<28}{:>9}  {}{}\n", counted(option.workers, "worker") + " on " + counted(option.machines, "machine"),
+        time_text(option.prediction.iteration), verdict, option.workers == placement.chosen.workers ? " (chosen)" : "");
+  }
+  return text + '\n';
+}
+
+std::string divided_text(const plan::Plan& plan) {
+  if (plan.divided.empty()) return "";
+  std::string text = "The largest divided arrays\n";
+  for (const auto& [type, parts, source, count] : plan.divided) {
+    text += fmt::format("  {} in {} parts, at {}{}\n", to_string(type), fmt::join(parts, " x "),
+                        absl::Utf8SafeCEscape(plan.graph.strings[source]),
+                        count > 1 ? fmt::format(", and {} alike", count - 1) : "");
+  }
+  return text + '\n';
+}
+
+std::string gathers_text(const std::vector<GatherNote>& gathers) {
+  if (gathers.empty()) return "";
+  std::string text = "Operations that need a divided array whole\n";
+  for (const GatherNote& gather : gathers) {
+    text += fmt::format("  {} at {} gathers {} on {} worker{}\n", gather.operation, absl::Utf8SafeCEscape(gather.line),
+                        size_text(gather.bytes), gather.by_every_worker ? "every" : "one",
+                        gather.loop.empty() ? "" : ", in each iteration of " + in_quotes(gather.loop));
+  }
+  return text + '\n';
+}
+
 std::string control_nodes(const ParticipantFigures& participant) {
   return fmt::format("{}, gate{}{}{}", participant.decisions_from ? "receive" : "decide",
                      participant.decisions_to.empty() ? "" : ", relay",
@@ -162,12 +208,13 @@ std::string loop_text(const LoopFigures& loop) {
 
 }  // namespace
 
-std::string explain_text(const plan::Plan& plan) {
+std::string explain_text(const plan::Plan& plan, const PlacementReport& placement) {
   const Explanation figures = explain(plan);
   std::string text = fmt::format("{} and {} on {}\n", counted(figures.operations, "operation"),
                                  counted(figures.loops.size(), "loop"), counted(figures.workers.size(), "worker"));
   text += fmt::format("Sent outside loops: {} ({})\n\n", counted(figures.values_outside_loops, "value"),
                       size_text(figures.bytes_outside_loops));
+  text += prediction_text(placement) + divided_text(plan) + gathers_text(placement.gathers);
   text += placement_text(figures.workers);
   for (const LoopFigures& loop : figures.loops) text += loop_text(loop);
   return text;

@@ -66,12 +66,6 @@ std::vector<SiteId> heaviest_sites(const Graph& graph, const Sites& sites, const
 
 }  // namespace
 
-size_t workers_for_arrays(const Graph& graph) {
-  constexpr double kLeastNanosecondsAWorker = 8000;
-  const double most = std::ranges::max(measure_regions(graph), {}, &RegionWork::nanoseconds).nanoseconds;
-  return static_cast<size_t>(std::min<double>(most / kLeastNanosecondsAWorker, kMaxWorkers));
-}
-
 Layouts lay_out(const Graph& graph, Patterns& patterns, const Target& target) {
   if (target.machines.size() == 1 || !has_unpinned_arrays(graph)) return {};
   const Sites sites(graph, patterns);

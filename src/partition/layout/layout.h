@@ -36,7 +36,4 @@ struct Layouts {
 /// Pins must have become ranks. A pinned operation stays whole, unless a hint names one of its axes.
 Layouts lay_out(const Graph& graph, Patterns& patterns, const Target& target);
 
-/// How many workers the unpinned arrays could keep busy.
-size_t workers_for_arrays(const Graph& graph);
-
 }  // namespace loomsplit::partition

@@ -35,9 +35,6 @@ struct Survey {
       }
     });
   }
-
-  /// 1 if the free work is too little to balance, and stays beside its neighbours.
-  size_t free_workers(const Graph& graph) const { return free_work > fixed_work / 4 ? useful_workers(graph) : 1; }
 };
 
 /// Grows the placed nodes outward, always along the strongest tie.
@@ -158,20 +155,17 @@ void fold_devices(Graph& graph, uint32_t workers) {
   });
 }
 
-void place(Graph& graph, uint32_t workers) {
+void place(Graph& graph, const Target& target) {
   const Survey found(graph, &Node::rank, kUnplaced);
   const Affinity affinity(graph);
-  const size_t free_workers = found.free_workers(graph);
+  // Free work that is too little to balance stays beside its neighbours.
+  const bool balances = found.free_work > found.fixed_work / 4;
+  const size_t free_workers = balances ? useful_workers(graph, target.use_every_worker && found.fixed.empty()) : 1;
   const size_t ranks_taken = found.fixed.empty() ? 0 : found.fixed.rbegin()->first + 1;
-  const size_t parts = std::min<size_t>(workers, std::max(ranks_taken, free_workers));
+  const size_t parts = std::min(target.machines.size(), std::max(ranks_taken, free_workers));
   if (free_workers > 1 && parts > 1 && found.free_nodes >= parts) spread(graph, affinity, parts);
   Attacher(graph, affinity).run();
   settle_homes(graph, affinity.nodes());
-}
-
-size_t wanted_workers(const Graph& graph) {
-  const Survey found(graph, &Node::pin, kUnpinned);
-  return std::max(found.fixed.size(), found.free_workers(graph));
 }
 
 }  // namespace loomsplit::partition

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "graph/graph.h"
+#include "partition/target.h"
 
 namespace loomsplit::partition {
 
@@ -11,9 +12,6 @@ void fold_devices(Graph& graph, uint32_t workers);
 
 /// Gives a rank to every operation, param and result that is still `kUnplaced`. A carried value lives where its next
 /// value is made.
-void place(Graph& graph, uint32_t workers);
-
-/// The most workers that `place` would give work to.
-size_t wanted_workers(const Graph& graph);
+void place(Graph& graph, const Target& target);
 
 }  // namespace loomsplit::partition

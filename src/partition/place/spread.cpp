@@ -5,13 +5,13 @@
 #include "partition/common/cost.h"
 #include "partition/common/structure.h"
 #include "partition/place/balanced_cut.h"
+#include "partition/target.h"
 
 namespace loomsplit::partition {
 namespace {
 
 /// Less work than this for a worker, in one pass over a region, is lost in the cost of a message.
-constexpr double kLeastNanosecondsAWorker = 8000;
-constexpr uint32_t kMostDefaultWorkers = 64;
+constexpr double kLeastNanosecondsAWorker = 2000;
 
 /// The placed nodes of rank `r` together are vertex `r`. Each other node is a vertex of its own.
 struct Vertices {
@@ -58,12 +58,13 @@ std::vector<int32_t> cut(const Graph& graph, const Affinity& affinity, const Ver
 
 }  // namespace
 
-uint32_t useful_workers(const Graph& graph) {
+uint32_t useful_workers(const Graph& graph, bool at_any_cost) {
   double most = 1;
   for (const RegionWork& region : measure_regions(graph)) {
-    most = std::max(most, std::min(region.nanoseconds / kLeastNanosecondsAWorker, region.parallelism() + 0.5));
+    const double paid_for = at_any_cost ? kMaxWorkers : region.nanoseconds / kLeastNanosecondsAWorker;
+    most = std::max(most, std::min(paid_for, region.parallelism() + 0.5));
   }
-  return static_cast<uint32_t>(std::min<double>(most, kMostDefaultWorkers));
+  return static_cast<uint32_t>(std::min<double>(most, kMaxWorkers));
 }
 
 void spread(Graph& graph, const Affinity& affinity, uint32_t workers) {

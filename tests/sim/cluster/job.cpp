@@ -6,6 +6,7 @@
 
 #include "graph/builder.h"
 #include "graph/prune.h"
+#include "partition/target.h"
 
 namespace loomsplit::sim::cluster {
 namespace {
@@ -57,6 +58,8 @@ Job random_job(Random& random, Program (*write)(Random&)) {
   job.truth = std::move(*truth);
   job.task_time = from_seconds(std::min(1.0, random.among({0.1, 10.0, 30.0, 60.0}) / job.truth.operations));
   if (random.chance(0.7)) job.options.checkpoint_every = random.among({0.0, 0.05, 0.3, 0.3, 1.0});
+  // Left to the cluster, these light programs would nearly all get one worker.
+  if (job.truth.operations % 4 != 0) job.options.workers = partition::kMaxWorkers;
   if (random.chance(0.3)) job.options.workers = random.between(1, 4);
   if (random.chance(0.1)) job.options.time_limit = 2;
   job.options.priority = random.between(0, 1);
@@ -74,6 +77,7 @@ Job timed_job(Random& random) {
   }
   job.iteration_time = from_seconds(kTimedSeconds / iterations);
   job.options.checkpoint_every = random.among({1.0, 2.0});
+  job.options.workers = partition::kMaxWorkers;
 
   GraphBuilder builder;
   const int strips = random.between(2, 3);

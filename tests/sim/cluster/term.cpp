@@ -172,7 +172,7 @@ void Term::compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done)
     // These plans are all small, so for some graphs they count as large.
     const bool through_store = graph->file.chunks.at(0).digest[0] % 3 == 0 && stage_.reaches_store(seat_);
     const PlanPtr plan = make_compiled(
-        partition::partition(graph->graph, target), graph->file,
+        partition::partition(graph->graph, target), target, graph->file,
         [&](ByteView annex) { return stage_.store.put(annex); }, through_store ? 0 : kMostSentPlanBytes);
     post([=] { done(plan); });
   });

@@ -69,19 +69,42 @@ class DistantMachines : public ::testing::Test {
   World world{12, {.runs_per_worker = 3, .express_workers = 0}, /*per_machine=*/4};
 };
 
-TEST_F(DistantMachines, ALightRunGetsEveryWorkerIfIdleAndOtherwiseTheLeastBusyMachine) {
-  const Job light{.devices = 12, .work_us = 4000};
-  EXPECT_EQ(crew_of(light).size(), 12);
+TEST_F(DistantMachines, ALightRunGetsTheLeastBusyMachine) {
+  const Job light{.devices = 12, .work_us = 2000};
   EXPECT_THAT(crew_of(light), ElementsAre(0, 1, 2, 3));
   EXPECT_THAT(crew_of(light), ElementsAre(4, 5, 6, 7));
   EXPECT_THAT(crew_of(light), ElementsAre(8, 9, 10, 11));
   EXPECT_THAT(crew_of(light), ElementsAre(0, 1, 2, 3));
 }
 
-TEST_F(DistantMachines, ARunKeepsItsWidthIfItAskedForItOrOneMachineWouldBeSlower) {
+TEST_F(DistantMachines, AHeavyRunGetsThemAllAndSaysWhatElseItCouldHaveHad) {
+  const RunId run = world.submit({.devices = 12, .work_us = 48'000});
+  EXPECT_EQ(world.crew(run).size(), 12);
+  const partition::PlacementReport placement = world.view(run).report->placement;
+  EXPECT_DOUBLE_EQ(placement.chosen.prediction.iteration, 5024e-6);
+  EXPECT_THAT(placement.alternatives, ::testing::Contains(::testing::Field(&partition::PlacementOption::workers, 4)));
+  world.finish(run);
+  EXPECT_EQ(world.durable_detail(run).report.placement.chosen.machines, 3);
+}
+
+TEST_F(DistantMachines, ARunKeepsTheWidthThatItAskedFor) {
   world.submit({.devices = 1});
-  EXPECT_EQ(crew_of({.devices = 12, .work_us = 4200}).size(), 12);
   EXPECT_EQ(crew_of({.devices = 12, .work_us = 10, .options = {.workers = 12}}).size(), 12);
+}
+
+TEST_F(DistantMachines, ARunTakesIdleWorkersRatherThanSlowOthersDown) {
+  EXPECT_EQ(crew_of({.devices = 4}).size(), 4);
+  EXPECT_THAT(crew_of({.devices = 12, .work_us = 1e6}), ElementsAre(4, 5, 6, 7, 8, 9, 10, 11));
+}
+
+TEST_F(DistantMachines, ARunThatOthersWaitBehindWastesFewWorkers) {
+  const Job job{.devices = 12, .work_us = 12'000};
+  std::vector<RunId> runs(60);
+  for (RunId& run : runs) run = world.submit(job);
+  EXPECT_EQ(world.crew(runs.front()).size(), 12);
+  EXPECT_FALSE(world.executing(runs.back()));
+  for (const RunId run : std::span(runs).first(10)) world.finish(run);
+  EXPECT_LE(world.crew(runs[10]).size(), 4);
 }
 
 TEST_F(DistantMachines, ALightRunSharesOneMachineRatherThanSpanIdleWorkers) {
@@ -89,18 +112,28 @@ TEST_F(DistantMachines, ALightRunSharesOneMachineRatherThanSpanIdleWorkers) {
   EXPECT_THAT(crew_of({.devices = 3, .work_us = 10, .options = {.workers = 3}}), ElementsAre(0, 1, 3));
 }
 
-TEST_F(DistantMachines, ALightRunThatOneMachineLacksMemoryForIsSpread) {
-  world.submit({.devices = 1});
-  EXPECT_EQ(crew_of({.devices = 12, .bytes = 6 * kWorkerMemory, .work_us = 10}).size(), 12);
+TEST_F(DistantMachines, ALightRunThatOneMachineLacksMemoryForGetsAsManyAsItNeeds) {
+  EXPECT_EQ(crew_of({.devices = 12, .bytes = 6 * kWorkerMemory, .work_us = 10}).size(), 8);
 }
 
 TEST_F(DistantMachines, ALightRunWaitsWhenNoMachineHasASlotAndTakesTheFirstThatHas) {
-  const Job light{.devices = 12, .work_us = 10};
-  std::vector<RunId> runs(8);
+  const Job light{.devices = 4, .work_us = 10, .options = {.workers = 4}};
+  std::vector<RunId> runs(10);
   for (RunId& run : runs) run = world.submit(light);
   EXPECT_FALSE(world.executing(runs.back()));
-  world.finish(runs[2]);
+  world.finish(runs[1]);
   EXPECT_THAT(world.crew(runs.back()), ElementsAre(4, 5, 6, 7));
+}
+
+TEST_F(DistantMachines, ALightRunGetsTheQuickestMachine) {
+  world.crash(8);
+  world.workers[8].hello.speed.arithmetic = 2;
+  for (size_t worker = 9; worker < 12; ++worker) {
+    world.crash(worker);
+    world.workers[worker].hello.place = worker - 8;
+  }
+  for (size_t worker = 8; worker < 12; ++worker) world.join(worker);
+  EXPECT_THAT(crew_of({.devices = 12, .work_us = 100}), ElementsAre(8, 9, 10, 11));
 }
 
 TEST(Placement, LightRunsDontPileUpOnTheOnlyLargeMachineWhileOthersAreIdle) {
@@ -114,8 +147,7 @@ TEST(Placement, LightRunsDontPileUpOnTheOnlyLargeMachineWhileOthersAreIdle) {
   world.pass(1s);
   const Job light{.devices = 4, .work_us = 2000};
   EXPECT_THAT(world.crew(world.submit(light)), ElementsAre(0, 1, 2, 3));
-  EXPECT_THAT(world.crew(world.submit(light)), ElementsAre(0, 1, 2, 3));
-  EXPECT_THAT(world.crew(world.submit(light)), ElementsAre(4, 5, 6, 7));
+  EXPECT_THAT(world.crew(world.submit(light)), ElementsAre(4, 5));
 }
 
 TEST(Slots, AreMoreWhenWorkersAreOnSeveralMachines) {
@@ -172,12 +204,26 @@ TEST(Plans, AreCompiledOnceAndSentOnce) {
 
 TEST(Plans, SurviveJitterInTheMeasuredLatency) {
   World world(2, {}, /*per_machine=*/1);
-  for (const double round_trip : {170, 190, 350, 120, 5000}) {
+  for (const double round_trip : {170, 190, 250, 120, 5000}) {
     for (size_t i = 0; i < 2; ++i) world.say(i, protocol::WorkerHeartbeat{.round_trip_us = round_trip});
     world.finish(world.submit());
   }
   ASSERT_EQ(world.compiled.size(), 2);
-  EXPECT_EQ(world.compiled[1].between_machines.latency_us, 2048);
+  EXPECT_EQ(world.compiled[1].between_machines.latency_us, 2500);
+}
+
+TEST(Plans, AreForTheBandwidthThatProbesFound) {
+  World world(2, {}, /*per_machine=*/1);
+  world.round_trip_us = 1000;
+  world.pass(2 * kTick);
+  size_t probes = 0;
+  while (const size_t bytes = std::exchange(world.workers[1].probed_bytes, 0)) {
+    EXPECT_EQ(world.workers[0].probed_bytes, 0) << "probes must not share the scheduler's link";
+    world.pause_scheduler(1ms + bytes * (++probes == 1 ? 50ns : 8ns));
+    world.say(1, protocol::ProbeHeard{});
+  }
+  world.submit();
+  EXPECT_NEAR(world.compiled.back().between_machines.byte_ns, 8, 0.01);
 }
 
 TEST(Queue, GoesByPriorityThenAgeAndShowsPlaces) {

@@ -45,8 +45,9 @@ class Annex : public testing::Test {
 
   PlanPtr compile(const Graph& graph, const store::Blob& file, uint64_t most_sent_bytes = kMostSentPlanBytes) {
     const auto put_annex = [this](ByteView annex) { return put(annex); };
-    const PlanPtr plan = make_compiled(partition::partition(prepare_graph(graph, file)->graph, {.machines = {0, 0}}),
-                                       file, put_annex, most_sent_bytes);
+    const partition::Target target{.machines = {0, 0}};
+    const PlanPtr plan = make_compiled(partition::partition(prepare_graph(graph, file)->graph, target), target, file,
+                                       put_annex, most_sent_bytes);
     for (const size_t rank : {0, 1}) {
       EXPECT_THAT(plan->ranks[rank].constants, testing::SizeIs(1));
       EXPECT_EQ(read(plan->ranks[rank].constants.at(0)), table_.substr(rank * kRow * 8, kRow * 8));

@@ -11,9 +11,24 @@ size_t rank_in(const protocol::StartAttempt& start) {
   return rank;
 }
 
+/// Of a million iterations.
+partition::PlacementOption fake_option(const Job& job, const partition::Target& target) {
+  const auto width = static_cast<uint32_t>(target.machines.size());
+  const double work = job.work_us.value_or(1e9);
+  const double waits = target.machine_count() > 1 ? 2 * target.between_machines.latency_us : 0;
+  return {width,
+          target.machine_count(),
+          {.iteration = (work / width + waits) / 1e6,
+           .executing = work / width + waits,
+           .busiest = work / width + waits / 2,
+           .work = work,
+           .workers = width,
+           .memory_bytes = job.bytes / width}};
+}
+
 }  // namespace
 
-PlanPtr fake_plan(size_t ranks, uint64_t bytes) {
+std::shared_ptr<CompiledPlan> fake_plan(size_t ranks, uint64_t bytes) {
   auto plan = std::make_shared<CompiledPlan>();
   plan->graph.nodes = {{.op = Op::take, .source = 2, .type = {DType::boolean, {static_cast<int64_t>(ranks)}}}};
   plan->graph.nodes.push_back({.op = Op::emit, .attrs = {1}});
@@ -118,9 +133,11 @@ std::shared_ptr<std::optional<Reply>> World::start_call(Request request) {
 }
 
 Request World::submission(const Job& job) {
-  const store::Blob graph = blob_of(fmt::format("{} {} {}", job.devices, job.bytes, job.work_us));
+  const store::Blob graph = blob_of(fmt::format("{} {} {}", job.devices, job.bytes, job.work_us.value_or(0)));
+  RunOptions options = job.options;
+  if (!job.work_us && !options.workers) options.workers = partition::kMaxWorkers;
   jobs_[graph.chunks[0].digest] = job;
-  const Submission submission{graph, {{"x", {.blob = blob_of("input")}}}, job.options, job.key};
+  const Submission submission{graph, {{"x", {.blob = blob_of("input")}}}, options, job.key};
   return {{job.user}, call::Submit{{make_new_run(submission)}}};
 }
 
@@ -182,11 +199,12 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
   if (const auto* end = std::get_if<protocol::EndAttempt>(&message)) {
     EXPECT_GE(records.at(end->attempt.run).attempts, end->attempt.number) << "the number must be durable first";
     worker->attempts.erase(end->attempt.run);
-    if (worker->lets_go) {
+    if (worker->lets_go && worker->beating) {
       others_.emplace_back(
           [this, channel, id = end->attempt] { scheduler_->receive(channel, protocol::AttemptGone{id}); });
     }
   }
+  if (const auto* probe = std::get_if<protocol::LinkProbe>(&message)) worker->probed_bytes = probe->padding.size();
   if (const auto* settled = std::get_if<protocol::CheckpointSettled>(&message))
     worker->settled.push_back(settled->loop);
 }
@@ -231,9 +249,8 @@ void World::load_detail(Document document, Done<RunDetail> done) {
 void World::load_graph(store::Blob blob, Done<GraphPtr> done) {
   others_.emplace_back([=, this] {
     if (store_down) return done(kStoreDown);
-    const Job& job = jobs_.at(blob.chunks[0].digest);
     done(std::make_shared<PreparedGraph>(
-        PreparedGraph{.graph = {.constants = {std::to_string(job.bytes)}}, .appetite = {job.devices, job.work_us}}));
+        PreparedGraph{.file = blob, .most_workers = jobs_.at(blob.chunks[0].digest).devices}));
   });
 }
 
@@ -241,7 +258,10 @@ void World::compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done
   compiled.push_back(target);
   compiles_.emplace_back([=, this] {
     if (compiler_broken) return done(Problem{ErrorKind::internal, "out of memory"});
-    done(fake_plan(target.machines.size(), std::stoull(Bytes(graph->graph.constants[0].bytes()))));
+    const Job& job = jobs_.at(graph->file.chunks[0].digest);
+    const auto plan = fake_plan(target.machines.size(), job.bytes);
+    plan->placement.chosen = fake_option(job, target);
+    done(plan);
   });
 }
 

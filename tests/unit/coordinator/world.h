@@ -25,8 +25,9 @@ inline store::Blob blob_of(ByteView bytes) { return {{{store::digest_of(bytes), 
 /// Every graph is two nested loops that all ranks take part in, with one logged value and one output.
 struct Job {
   uint32_t devices = 2;
-  uint64_t bytes = 0;    ///< Split among the workers.
-  double work_us = 1e9;  ///< Between round trips.
+  uint64_t bytes = 0;  ///< Split among the workers.
+  /// Of an iteration, which also waits for a round trip. Without it, the job asks for all the workers it can use.
+  std::optional<double> work_us;
   std::string user = "ann";
   RunOptions options;
   std::string key;
@@ -41,6 +42,7 @@ struct FakeWorker {
   bool lets_go = true;  ///< It answers `EndAttempt` at once.
   std::map<RunId, protocol::StartAttempt> attempts;
   std::vector<LoopId> settled;
+  size_t probed_bytes = 0;  ///< Of the probe that it has yet to answer.
 };
 
 class World : public Host {
@@ -135,7 +137,7 @@ inline ErrorKind kind_thrown(const std::function<void()>& action) {
 inline Policy exclusive() { return {.runs_per_worker = 1, .express_workers = 0}; }
 
 /// `loss` is logged in the inner loop, by the node `kLoss`. Then comes `kTake`, which can fail.
-PlanPtr fake_plan(size_t ranks, uint64_t bytes);
+std::shared_ptr<CompiledPlan> fake_plan(size_t ranks, uint64_t bytes);
 constexpr NodeId kTake = 0;
 constexpr NodeId kLoss = 1;
 plan::Moment moment_of(NodeId node, int64_t outer, int64_t inner);

@@ -10,7 +10,7 @@
 #include "graph/builder.h"
 #include "graph/prune.h"
 #include "partition/common/tree.h"
-#include "partition/place/granularity.h"
+#include "partition/prediction.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -122,12 +122,19 @@ Graph converging(int devices, bool over_all) {
   return prune(b.finish());
 }
 
-TEST(Granularity, IsOneIterationUnderAGlobalConditionAndOtherwiseAWindow) {
-  const double sines = 8 * 3.0 * kWidth;
-  EXPECT_NEAR(work_between_round_trips(converging(8, true)), sines, 0.1 * sines);
-  EXPECT_NEAR(work_between_round_trips(converging(8, false)), 32 * sines, 3.2 * sines);
-  EXPECT_NEAR(work_between_round_trips(chain(8, false)), 32 * sines, 3.2 * sines);
-  EXPECT_EQ(work_between_round_trips(converging(1, true)), std::numeric_limits<double>::infinity());
+double iteration_us(const Graph& graph, const Target& target) {
+  return 1e6 * predict(partition(graph, target), target).iteration;
+}
+
+TEST(Prediction, AGlobalConditionCostsARoundTripAnIterationAndAnyOtherOneAWindow) {
+  EXPECT_NEAR(iteration_us(converging(8, true), distant_machines(8)), 4500, 1500);
+  EXPECT_NEAR(iteration_us(converging(8, false), distant_machines(8)), 4500.0 / 32, 50);
+}
+
+TEST(Prediction, IterationsOverlapAlongAChainButNotRoundARing) {
+  const double ring = iteration_us(chain(8, true), distant_machines(8));
+  EXPECT_GT(ring, 8000);
+  EXPECT_LT(iteration_us(chain(8, false), distant_machines(8)), ring / 5);
 }
 
 TEST(Partition, FoldsNeighbouringDevicesEvenly) {
@@ -180,7 +187,7 @@ TEST(Partition, SpreadsUnpinnedStripsWithoutCuttingThem) {
   const Graph graph = b.counted([&](const Values& x) {
     return b.map([&](int d) { return b.op(Op::exp, {b.op(Op::sin, {b.op(Op::cos, {x[d]})})}); });
   });
-  ASSERT_GE(default_workers(graph), 8);
+  ASSERT_GE(most_workers(graph), 8);
   for (const plan::WorkerPlan& worker : partition(graph, one_machine(8)).workers) {
     EXPECT_THAT(arrivals(worker.frames.at(1)), ElementsAre());
     EXPECT_NEAR(worker.frames.at(1).carried.size(), 4, 1);

@@ -1,0 +1,1 @@
+"""Times the default placement against each width."""

@@ -1,0 +1,139 @@
+#include "partition/candidates.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+#include <set>
+
+namespace loomsplit::partition {
+namespace {
+
+/// Once the plans that were tried have so many nodes together, the search makes do with estimates.
+constexpr size_t kMostNodesCompiled = 150'000;
+
+bool spans_machines(const Candidate& candidate) { return candidate.target.machine_count() > 1; }
+
+uint32_t cores_of(const Target& target) {
+  uint32_t cores = 0;
+  for (uint32_t machine = 0; machine < target.machine_count(); ++machine) {
+    cores += std::min(target.workers_on(machine), target.speed_of(machine).cores);
+  }
+  return cores;
+}
+
+/// Powers of two on the first machine, all its cores, all its workers, and then two machines, four, and so on.
+std::set<uint32_t> list_widths(const Target& cluster) {
+  const uint32_t on_first = cluster.workers_on(0);
+  std::set<uint32_t> widths{std::min(on_first, cluster.speed_of(0).cores), on_first};
+  for (uint32_t width = 1; width < on_first; width *= 2) widths.insert(width);
+  for (uint32_t machines = 2; machines < cluster.machine_count(); machines *= 2) {
+    widths.insert(std::ranges::lower_bound(cluster.machines, machines) - cluster.machines.begin());
+  }
+  widths.insert(cluster.machines.size());
+  return widths;
+}
+
+/// Work is shared among the cores there are. Waits shrink with the width, and one worker has none.
+Prediction scale(const Candidate& from, const Target& to) {
+  const Prediction& known = from.prediction;
+  const auto width = static_cast<uint32_t>(to.machines.size());
+  const double ratio = std::min(1.0, static_cast<double>(width) / known.workers);
+  const double share = known.work / cores_of(to),
+               known_share = known.work / std::min(cores_of(from.target), known.workers);
+  const double waits = width == 1 ? 0 : std::max(0.0, known.executing - known_share) * std::sqrt(ratio);
+  Prediction scaled = known;
+  scaled.executing = share + (known.workers == 1 ? 0 : waits);
+  scaled.iteration *= known.executing > 0 ? scaled.executing / known.executing : 1;
+  scaled.busiest = share;
+  scaled.workers = width;
+  scaled.memory_bytes = 0;
+  if (share > waits && known.limit != Limit::memory) scaled.limit = Limit::arithmetic;
+  return scaled;
+}
+
+}  // namespace
+
+Target first_workers(const Target& cluster, uint32_t width) {
+  Target target = cluster;
+  target.machines.resize(std::min<size_t>(width, cluster.machines.size()));
+  target.speeds.resize(std::min<size_t>(target.speeds.size(), target.machine_count()));
+  // Then a plan for one machine outlasts a change in the network.
+  if (target.machine_count() == 1) target.between_machines = Target{}.between_machines;
+  return target;
+}
+
+CandidateSearch::CandidateSearch(const Target& cluster) {
+  if (cluster.use_every_worker) {
+    candidates_ = {{cluster}};
+    first_round_ = {0};
+    return;
+  }
+  const uint32_t cores = std::min(cluster.workers_on(0), cluster.speed_of(0).cores);
+  for (const uint32_t width : list_widths(cluster)) {
+    if (width == cores || (width == cluster.machines.size() && cluster.machine_count() > 1)) {
+      first_round_.push_back(candidates_.size());
+    }
+    candidates_.push_back({first_workers(cluster, width)});
+  }
+}
+
+std::vector<size_t> CandidateSearch::next() const {
+  if (!candidates_[first_round_.front()].compiled) return first_round_;
+  const Candidate& best = candidates_[quickest(candidates_)];
+  std::optional<size_t> hope;
+  double least = std::numeric_limits<double>::infinity();
+  for (size_t index = 0; index < candidates_.size(); ++index) {
+    const Candidate& candidate = candidates_[index];
+    if (candidate.compiled && candidate.fits()) least = std::min(least, candidate.prediction.total());
+    if (!candidate.compiled && &candidate == &best) hope = index;
+  }
+  // Whichever looks best would have to be compiled anyway, if nothing else fits.
+  if (hope && (nodes_compiled_ < kMostNodesCompiled || std::isinf(least))) return {*hope};
+  return {};
+}
+
+void CandidateSearch::learn(size_t candidate, const Prediction& prediction, size_t nodes) {
+  Candidate& learnt = candidates_[candidate];
+  learnt.prediction = prediction;
+  learnt.compiled = true;
+  nodes_compiled_ += nodes;
+  if (learnt.target.use_every_worker && prediction.workers < learnt.width()) {
+    learnt = {first_workers(learnt.target, prediction.workers)};
+    return;
+  }
+  estimate_the_rest();
+}
+
+void CandidateSearch::estimate_the_rest() {
+  const Candidate* wider = nullptr;
+  for (Candidate& candidate : candidates_ | std::views::reverse) {
+    if (candidate.compiled) wider = &candidate;
+    if (candidate.compiled || wider == nullptr || spans_machines(candidate) != spans_machines(*wider)) continue;
+    candidate.prediction = scale(*wider, candidate.target);
+    if (!wider->fits()) candidate.prediction.memory_bytes = wider->prediction.memory_bytes;
+  }
+  // More workers than cores are no quicker, but they have more memory.
+  const Candidate& filled = candidates_[first_round_.front()];
+  for (Candidate& candidate : candidates_) {
+    if (candidate.compiled || spans_machines(candidate) || candidate.width() < filled.width()) continue;
+    candidate.prediction = filled.prediction;
+    candidate.prediction.workers = candidate.width();
+    candidate.prediction.memory_bytes = 0;
+  }
+}
+
+size_t cheapest(std::span<const double> costs) {
+  const double least = std::ranges::min(costs);
+  if (!std::isfinite(least)) return costs.size() - 1;
+  return std::ranges::find_if(costs, [&](double cost) { return cost <= kCloseEnough * least; }) - costs.begin();
+}
+
+size_t quickest(std::span<const Candidate> candidates) {
+  std::vector<double> costs;
+  for (const Candidate& candidate : candidates) {
+    costs.push_back(candidate.fits() ? candidate.prediction.total() : std::numeric_limits<double>::infinity());
+  }
+  return cheapest(costs);
+}
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,234 @@
+#include "partition/predict/frame_time.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "partition/predict/tape_cost.h"
+#include "partition/predict/trips.h"
+
+namespace loomsplit::partition {
+namespace {
+
+using JobId = Timetable::JobId;
+using plan::TaskKind;
+
+constexpr double kStartingATask = 60;
+constexpr double kPassingAValue = 6;
+constexpr double kPackingAValue = 20;
+/// Bounds the time that a prediction takes.
+constexpr size_t kMostTurns = 60'000;
+
+/// How often a scope opens in an iteration. Each arm of a branch is taken to be as likely as the other.
+double likelihood(plan::ScopeId scope) { return scope > plan::kBodyScope ? 0.5 : 1; }
+
+class FrameModel {
+ public:
+  FrameModel(const plan::Plan& plan, const Hardware& hardware, std::span<const FramePart> parts,
+             std::vector<FrameTime>& times)
+      : plan_(plan),
+        hardware_(hardware),
+        parts_(parts),
+        id_(parts.front()->id),
+        times_(times),
+        time_(times[id_]),
+        members_(hardware.workers()) {}
+
+  void run() {
+    time_.loads.resize(2 * hardware_.workers());
+    if (id_ != plan::kRootFrame) time_.trips = expected_trips(plan_.graph, plan_.graph.loops[plan::loop_of(id_)]);
+    std::vector<double> working_sets(hardware_.workers());
+    for (const FramePart& part : parts_) working_sets[part.rank] = enrol(part);
+    byte_times_ = hardware_.byte_times(working_sets);
+    for (const FramePart& part : parts_) add_tasks(part);
+    for (const FramePart& part : parts_) {
+      order_tasks(part);
+      add_control(part);
+    }
+    play();
+  }
+
+ private:
+  struct Source {
+    JobId job = 0;
+    uint32_t lag = 0;
+  };
+  struct Member {
+    const plan::Frame* frame = nullptr;
+    std::vector<TapeCost> costs;  ///< By task, as are `starts` and `ends`.
+    std::vector<JobId> starts, ends;
+    std::vector<absl::InlinedVector<Source, 1>> sources;  ///< By slot.
+    JobId go = 0, done = 0;
+  };
+
+  /// Returns the bytes that the worker goes through in each iteration.
+  double enrol(const FramePart& part) {
+    Member& member = members_[part.rank];
+    member = {.frame = part.frame, .go = table_.add(), .done = table_.add()};
+    member.sources.resize(part->slots.size());
+    absl::flat_hash_map<std::pair<bool, uint32_t>, double> read;
+    double scratch = 0, total = 0;
+    for (const plan::Task& task : part->tasks) {
+      TapeCost& cost = member.costs.emplace_back();
+      if (task.kind != TaskKind::compute) continue;
+      const tape::Tape& tape = plan_.workers[part.rank].tapes[task.target];
+      cost = cost_of(tape, task.inputs.size());
+      scratch = std::max(scratch, static_cast<double>(tape.scratch_bytes) + cost.written_bytes);
+      for (size_t input = 0; input < task.inputs.size(); ++input) {
+        double& most = read[{task.inputs[input].captured, task.inputs[input].index}];
+        total += std::max(0.0, cost.read_bytes[input] - most);
+        most = std::max(most, cost.read_bytes[input]);
+      }
+      for (size_t output = 0; output < task.outputs.size(); ++output) {
+        if (const auto input = tape.overwrites[output]) read[{false, task.outputs[output]}] = cost.read_bytes[*input];
+      }
+    }
+    return total + scratch;
+  }
+
+  JobId occupy(Timetable::Resource resource, double Load::*cause, double duration,
+               Timetable::Priority priority = Timetable::Priority::message) {
+    time_.loads[resource].*cause += duration;
+    return table_.add(resource, duration, priority);
+  }
+
+  void add_tasks(const FramePart& part) {
+    Member& member = members_[part.rank];
+    for (plan::TaskId id = 0; id < part->tasks.size(); ++id) {
+      const plan::Task& task = part->tasks[id];
+      const auto [start, end] =
+          task.kind == TaskKind::enter ? add_inner_loop(part.rank, task) : add_work(part.rank, task, member.costs[id]);
+      member.starts.push_back(start);
+      member.ends.push_back(end);
+      deliver(part.rank, task.outputs, {end, task.kind == TaskKind::carry ? 1U : 0U}, likelihood(task.scope));
+    }
+  }
+
+  std::pair<JobId, JobId> add_work(Rank rank, const plan::Task& task, const TapeCost& cost) {
+    const auto values = static_cast<double>(task.inputs.size() + task.outputs.size());
+    const double arithmetic =
+        (kStartingATask + kPassingAValue * values + cost.nanoseconds) / hardware_.arithmetic_of(rank);
+    const double memory = cost.bytes * byte_times_[rank];
+    // The two overlap, but not perfectly.
+    const double duration = likelihood(task.scope) * std::hypot(arithmetic, memory);
+    const bool is_urgent = task.urgent || task.kind != TaskKind::compute;
+    const JobId job = occupy(hardware_.core_of(rank), memory > arithmetic ? &Load::memory : &Load::arithmetic, duration,
+                             is_urgent ? Timetable::Priority::urgent : Timetable::Priority::normal);
+    return {job, job};
+  }
+
+  /// An inner loop starts once all its workers have come to it. Instances in other lanes fill its waits.
+  std::pair<JobId, JobId> add_inner_loop(Rank rank, const plan::Task& task) {
+    FrameTime& inner = times_[task.target];
+    inner.instances = likelihood(task.scope);
+    const Timetable::Resource core = hardware_.core_of(rank);
+    const auto [entry, is_new] = entries_.try_emplace(task.target);
+    if (is_new) entry->second = table_.add();
+    const auto [job, is_first_on_core] = inner_jobs_.try_emplace({task.target, core});
+    if (is_first_on_core) {
+      const double whole = inner.instances * inner.instance();
+      const double busy = inner.instances * inner.trips * inner.loads[core].total();
+      const double held = std::max(busy, whole / plan_.loops[plan::loop_of(task.target)].lanes);
+      time_.loads[core].inner_loops += busy;
+      const JobId holding = table_.add(core, held, Timetable::Priority::normal);
+      job->second = table_.add();
+      table_.order(entry->second, holding);
+      table_.order(holding, job->second, std::max(0.0, whole - held));
+    }
+    return {entry->second, job->second};
+  }
+
+  /// The values that one job fills share a packet to each peer, which may pass them on.
+  void deliver(Rank rank, std::span<const plan::SlotId> slots, Source source, double share) {
+    Member& member = members_[rank];
+    std::map<Rank, std::pair<std::vector<plan::SlotId>, double>> packets;
+    for (const plan::SlotId id : slots) {
+      member.sources[id].push_back(source);
+      for (const plan::Send& send : member.frame->slots[id].sends) {
+        packets[send.peer].first.push_back(send.slot);
+        packets[send.peer].second += static_cast<double>(member.frame->slots[id].bytes);
+      }
+    }
+    for (const auto& [peer, packet] : packets) {
+      const auto& [values, bytes] = packet;
+      const Hardware::Passage passage = hardware_.passage(rank, peer, bytes);
+      const double handling = share * (passage.at_each_end + kPackingAValue * static_cast<double>(values.size()));
+      JobId sent = occupy(hardware_.core_of(rank), &Load::messages, handling);
+      table_.order(source.job, sent, 0, source.lag);
+      if (passage.at_port > 0) {
+        const JobId left = occupy(hardware_.port_of(rank), &Load::messages, share * passage.at_port);
+        table_.order(std::exchange(sent, left), left);
+      }
+      const JobId received = occupy(hardware_.core_of(peer), &Load::messages, handling);
+      table_.order(sent, received, share * passage.latency);
+      deliver(peer, values, {received, 0}, share);
+    }
+  }
+
+  void order_tasks(const FramePart& part) {
+    const Member& member = members_[part.rank];
+    std::vector<Source> openers(std::max<size_t>(part->scopes, 2), {member.go, 0});
+    openers[plan::kOpeningScope].lag = 1;
+    for (plan::TaskId id = 0; id < part->tasks.size(); ++id) {
+      const plan::Task& task = part->tasks[id];
+      table_.order(openers[task.scope].job, member.starts[id], 0, openers[task.scope].lag);
+      table_.order(member.ends[id], member.done);
+      for (const plan::Operand& input : task.inputs) {
+        if (input.captured) continue;
+        for (const auto [job, lag] : member.sources[input.index]) table_.order(job, member.starts[id], 0, lag);
+      }
+      if (task.kind == TaskKind::branch) {
+        for (const plan::ScopeId arm : part->branches[task.target].arms) openers[arm] = {member.ends[id], 0};
+      }
+      if (task.kind == TaskKind::decide) {
+        table_.order(member.ends[id], member.go);
+        table_.order(member.done, member.go, 0, part->window);
+      }
+    }
+  }
+
+  /// Control mostly rides on data or covers many iterations at once, so only its latency counts.
+  void add_control(const FramePart& part) {
+    const Member& member = members_[part.rank];
+    const auto latency = [&](Rank peer) { return hardware_.passage(part.rank, peer, 0).latency; };
+    for (const plan::ControlLink& link : part->control.decisions_to) {
+      table_.order(member.go, members_[link.peer].go, latency(link.peer));
+    }
+    if (const auto& link = part->control.progress_to)
+      table_.order(member.done, members_[link->peer].done, latency(link->peer));
+  }
+
+  /// A full window can move in bursts, so the period is taken over the second of two windows.
+  void play() {
+    const size_t most = std::min<size_t>(parts_.front()->window, kMostTurns / 2 / table_.size());
+    const size_t half = id_ == plan::kRootFrame ? 0 : std::max<size_t>(most, 2);
+    const std::vector<double> ends = table_.play(std::max<size_t>(2 * half, 1));
+    time_.first = ends.front();
+    if (half == 0) return;
+    const double busiest = std::ranges::max(time_.loads, {}, &Load::total).total();
+    time_.period = std::max(busiest, (ends.back() - ends[half - 1]) / static_cast<double>(half));
+    // Urgent work of later iterations may have gone ahead of the first one's end.
+    time_.first = std::min(time_.first, table_.play(1).front());
+  }
+
+  const plan::Plan& plan_;
+  const Hardware& hardware_;
+  std::span<const FramePart> parts_;
+  plan::FrameId id_;
+  std::vector<FrameTime>& times_;
+  FrameTime& time_;
+  Timetable table_;
+  std::vector<Member> members_;  ///< By rank, as are `byte_times_`.
+  std::vector<double> byte_times_;
+  std::map<plan::FrameId, JobId> entries_;
+  std::map<std::pair<plan::FrameId, Timetable::Resource>, JobId> inner_jobs_;
+};
+
+}  // namespace
+
+void time_frame(const plan::Plan& plan, const Hardware& hardware, std::span<const FramePart> parts,
+                std::vector<FrameTime>& times) {
+  FrameModel(plan, hardware, parts, times).run();
+}
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <vector>
+
+#include "partition/common/frame_index.h"
+#include "partition/predict/hardware.h"
+
+namespace loomsplit::partition {
+
+/// The nanoseconds for which a core or a port is occupied, by cause.
+struct Load {
+  double arithmetic = 0;
+  double memory = 0;
+  double messages = 0;
+  double inner_loops = 0;
+
+  double computing() const { return arithmetic + memory; }
+  double total() const { return computing() + messages + inner_loops; }
+};
+
+/// In nanoseconds. The root frame makes one trip.
+struct FrameTime {
+  double trips = 1;
+  double first = 0;         ///< Until the first iteration has ended everywhere.
+  double period = 0;        ///< From one iteration to the next, once they are in their stride.
+  std::vector<Load> loads;  ///< Of one iteration, by the resources of `Hardware`.
+  double instances = 1;     ///< For each iteration of the parent frame.
+
+  double instance() const { return first + (trips - 1) * period; }
+};
+
+/// Plays the frame's tasks, packets and control. `times` is by frame, and must have those of the inner loops.
+void time_frame(const plan::Plan& plan, const Hardware& hardware, std::span<const FramePart> parts,
+                std::vector<FrameTime>& times);
+
+}  // namespace loomsplit::partition

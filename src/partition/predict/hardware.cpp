@@ -1,0 +1,74 @@
+#include "partition/predict/hardware.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace loomsplit::partition {
+namespace {
+
+constexpr double kCoreCacheByte = 0.007;
+constexpr double kSharedCacheByte = 0.015;
+/// Other programs use the shared cache too.
+constexpr double kUsableCache = 0.7;
+/// Long loops that also write get these shares of the bandwidth that a short burst of reading showed.
+constexpr double kSustainedByACore = 0.7;
+constexpr double kSustainedByAMachine = 0.45;
+constexpr double kHandlingAPacket = 300;
+/// The latency that is measured is the least. The usual one is longer, and a step waits for the slowest of its packets.
+constexpr double kUsualLatency = 1.15;
+constexpr double kSlowestADoubling = 0.25;
+/// A worker that shares its core must get it back before it sees a message.
+constexpr double kSwitchingWorkers = 1500;
+/// Copying and encrypting, at each end of a link between machines.
+constexpr double kSocketByte = 0.4;
+
+/// The share of a working set that a cache doesn't hold.
+double missed(double working_set, double cache) { return working_set > cache ? 1 - cache / working_set : 0; }
+
+}  // namespace
+
+Hardware::Hardware(const Target& target)
+    : target_(target), spread_(kUsualLatency + kSlowestADoubling * std::log2(target.machine_count())) {
+  std::vector<uint32_t> seen(target.machine_count());
+  std::vector<size_t> first(seen.size());
+  for (const uint32_t machine : target.machines) {
+    if (seen[machine] == 0) first[machine] = cores_.size();
+    const uint32_t workers = target.workers_on(machine), cores = std::min(workers, target.speed_of(machine).cores);
+    cores_.push_back(first[machine] + seen[machine]++ * cores / workers);
+    crowded_.push_back(workers > cores);
+  }
+}
+
+std::vector<double> Hardware::byte_times(std::span<const double> working_sets) const {
+  std::vector<double> of_core(workers()), past_cores(target_.machine_count()), readers(past_cores.size());
+  for (Rank rank = 0; rank < workers(); ++rank) of_core[core_of(rank)] += working_sets[rank];
+  for (Rank rank = 0; rank < workers(); ++rank) {
+    const uint32_t machine = target_.machines[rank];
+    const double overflow = missed(of_core[core_of(rank)], target_.speed_of(machine).core_cache_bytes);
+    past_cores[machine] += overflow * working_sets[rank];
+    if (overflow > 0) readers[machine] += working_sets[rank] / of_core[core_of(rank)];
+  }
+  std::vector<double> times;
+  for (Rank rank = 0; rank < workers(); ++rank) {
+    const uint32_t machine = target_.machines[rank];
+    const MachineSpeed speed = target_.speed_of(machine);
+    const double in_core = kCoreCacheByte / speed.arithmetic, in_shared = kSharedCacheByte / speed.arithmetic;
+    const double in_memory = std::max({in_shared, 1 / (kSustainedByACore * speed.core_bytes_a_ns),
+                                       readers[machine] / (kSustainedByAMachine * speed.machine_bytes_a_ns)});
+    const double past_core =
+        std::lerp(in_shared, in_memory, missed(past_cores[machine], kUsableCache * speed.shared_cache_bytes));
+    times.push_back(std::lerp(in_core, past_core, missed(of_core[core_of(rank)], speed.core_cache_bytes)));
+  }
+  return times;
+}
+
+Hardware::Passage Hardware::passage(Rank from, Rank to, double bytes) const {
+  const bool remote = target_.machines[from] != target_.machines[to];
+  const LinkCost& link = remote ? target_.between_machines : target_.within_machine;
+  return {.at_each_end =
+              kHandlingAPacket + (1000 * link.message_us + bytes * (remote ? 2 * kSocketByte : link.byte_ns)) / 2,
+          .at_port = remote ? bytes * link.byte_ns : 0,
+          .latency = 1000 * link.latency_us * (remote ? spread_ : 1) + (crowded_[to] ? kSwitchingWorkers : 0)};
+}
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,43 @@
+// A target's cores, memory and links, as the resources of a timetable.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "partition/predict/timetable.h"
+#include "partition/target.h"
+#include "plan/plan.h"
+
+namespace loomsplit::partition {
+
+/// All times are in nanoseconds.
+class Hardware {
+ public:
+  /// The target must outlive this.
+  explicit Hardware(const Target& target);
+
+  size_t workers() const { return cores_.size(); }
+  /// Workers share one where a machine has more of them than cores. These are numbered below `workers()`.
+  Timetable::Resource core_of(Rank rank) const { return cores_[rank]; }
+  /// A machine's workers share its way out to the network. These are numbered below twice `workers()`.
+  Timetable::Resource port_of(Rank rank) const { return workers() + target_.machines[rank]; }
+  double arithmetic_of(Rank rank) const { return target_.speed_of(target_.machines[rank]).arithmetic; }
+
+  /// For each rank, the time to read or write a byte, while each rank keeps going through so many.
+  std::vector<double> byte_times(std::span<const double> working_sets) const;
+
+  struct Passage {
+    double at_each_end = 0;  ///< Of the sender's core, and again of the receiver's.
+    double at_port = 0;
+    double latency = 0;
+  };
+  Passage passage(Rank from, Rank to, double bytes) const;
+
+ private:
+  const Target& target_;
+  double spread_;  ///< From the least latency between machines to the one that counts.
+  std::vector<Timetable::Resource> cores_;
+  std::vector<bool> crowded_;  ///< By rank: it shares its core.
+};
+
+}  // namespace loomsplit::partition

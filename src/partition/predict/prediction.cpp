@@ -1,0 +1,110 @@
+#include "partition/prediction.h"
+
+#include <algorithm>
+
+#include "partition/common/structure.h"
+#include "partition/predict/frame_time.h"
+
+namespace loomsplit::partition {
+namespace {
+
+constexpr double kSecondsANanosecond = 1e-9;
+constexpr double kStartingARun = 5e6;
+constexpr double kStartingAWorker = 1e5;
+constexpr double kHopsToConnect = 8;
+constexpr double kLoadingAByte = 1;
+
+double set_up_nanoseconds(const plan::Plan& plan, const Target& target) {
+  uint64_t most_bytes = 0;
+  for (const plan::WorkerPlan& worker : plan.workers) {
+    uint64_t bytes = 0;
+    for (const plan::ArrayRange& range : worker.inputs) bytes += range.bytes;
+    for (const plan::ArrayRange& range : worker.outputs) bytes += range.bytes;
+    most_bytes = std::max(most_bytes, bytes);
+  }
+  const double connecting = target.machine_count() > 1 ? kHopsToConnect * 1000 * target.between_machines.latency_us : 0;
+  return kStartingARun + kStartingAWorker * static_cast<double>(plan.workers.size()) + connecting +
+         kLoadingAByte * static_cast<double>(most_bytes);
+}
+
+double work_of(const FrameTime& time) {
+  double work = 0;
+  for (const Load& load : time.loads) work += load.computing();
+  return work;
+}
+
+Limit find_limit(const FrameTime& time, double period, const Hardware& hardware) {
+  const auto cores = std::span(time.loads).first(hardware.workers());
+  const Load core = std::ranges::max(cores, {}, &Load::total);
+  const double port = std::ranges::max(std::span(time.loads).subspan(cores.size()), {}, &Load::total).total();
+  if (port > std::max(period / 2, core.total())) return Limit::bandwidth;
+  if (core.total() < period / 2) return Limit::latency;
+  if (core.messages > core.computing()) return Limit::messages;
+  const auto core_count =
+      static_cast<double>(std::ranges::count_if(cores, [](const Load& load) { return load.total() > 0; }));
+  if (core.computing() * core_count > 2 * work_of(time)) return Limit::imbalance;
+  return core.memory > core.arithmetic ? Limit::memory : Limit::arithmetic;
+}
+
+bool has_work(const plan::WorkerPlan& worker) {
+  return std::ranges::any_of(worker.frames, [](const plan::Frame& frame) { return !frame.tasks.empty(); });
+}
+
+}  // namespace
+
+std::string_view name_of(Limit limit) {
+  switch (limit) {
+    case Limit::arithmetic:
+      return "arithmetic";
+    case Limit::memory:
+      return "memory";
+    case Limit::imbalance:
+      return "imbalance";
+    case Limit::messages:
+      return "messages";
+    case Limit::bandwidth:
+      return "bandwidth";
+    case Limit::latency:
+      return "latency";
+  }
+  return "unknown";
+}
+
+Prediction predict(const plan::Plan& plan, const Target& target) {
+  const FrameIndex index(plan);
+  const Hardware hardware(target);
+  std::vector<plan::FrameId> inner_first;
+  for_each_node(plan.graph, [&](NodeId id) {
+    if (plan.graph[id].op == Op::loop) inner_first.push_back(plan::frame_of(plan.graph[id].attrs[0]));
+  });
+  inner_first.push_back(plan::kRootFrame);
+  std::vector<FrameTime> times(plan.loops.size() + 1);
+  for (const plan::FrameId frame : inner_first) time_frame(plan, hardware, index.parts_of(frame), times);
+
+  const FrameTime& root = times[plan::kRootFrame];
+  Prediction prediction{.set_up = kSecondsANanosecond * set_up_nanoseconds(plan, target),
+                        .executing = kSecondsANanosecond * root.instance(),
+                        .busiest = kSecondsANanosecond * std::ranges::max(root.loads, {}, &Load::total).total(),
+                        .workers = std::max<uint32_t>(1, std::ranges::count_if(plan.workers, has_work))};
+  for (const plan::WorkerPlan& worker : plan.workers) {
+    prediction.memory_bytes = std::max(prediction.memory_bytes, worker.memory.total());
+  }
+
+  std::vector<double> iterations(times.size(), 1);
+  plan::FrameId heaviest = plan::kRootFrame;
+  double most_work = 0;
+  for (auto frame = inner_first.rbegin(); frame != inner_first.rend(); ++frame) {
+    const FrameTime& time = times[*frame];
+    iterations[*frame] = iterations[index.parts_of(*frame).front()->parent] * time.instances * time.trips;
+    const double work = iterations[*frame] * work_of(time);
+    prediction.work += kSecondsANanosecond * work;
+    if (*frame != plan::kRootFrame && work > most_work) std::tie(heaviest, most_work) = std::pair(*frame, work);
+  }
+  const double period = times[heaviest].instance() / times[heaviest].trips;
+  if (heaviest != plan::kRootFrame) prediction.loop = plan.graph.loops[plan::loop_of(heaviest)].name;
+  prediction.iteration = kSecondsANanosecond * period;
+  prediction.limit = find_limit(times[heaviest], period, hardware);
+  return prediction;
+}
+
+}  // namespace loomsplit::partition

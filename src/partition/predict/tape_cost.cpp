@@ -1,0 +1,121 @@
+#include "partition/predict/tape_cost.h"
+
+#include <algorithm>
+#include <span>
+
+#include "partition/common/cost.h"
+
+namespace loomsplit::partition {
+namespace {
+
+using tape::Instruction;
+using tape::Location;
+
+constexpr double kStartingALoop = 3;
+constexpr double kStartingARow = 1.5;
+
+class Meter {
+ public:
+  Meter(const tape::Tape& tape, size_t inputs) : tape_(tape), cost_{.read_bytes = std::vector<double>(inputs)} {}
+
+  TapeCost run() && {
+    std::span<const Location> rest = tape_.arguments;
+    for (const tape::Step& step : tape_.steps) {
+      arguments_ = rest.first(step.arguments);
+      rest = rest.subspan(step.arguments);
+      if (step.kind == tape::Step::Kind::call) {
+        add_call(tape_.calls[step.target].signature);
+      } else {
+        add_formula(tape_.formulas[step.target], step.rows ? &tape_.rows[*step.rows] : nullptr);
+      }
+    }
+    return std::move(cost_);
+  }
+
+ private:
+  void touch(const Location& where, double bytes) {
+    cost_.bytes += bytes;
+    if (where.base < Location::kFirstBuffer) return;
+    const size_t buffer = where.base - Location::kFirstBuffer, inputs = cost_.read_bytes.size();
+    if (buffer < inputs) {
+      cost_.read_bytes[buffer] = std::max(cost_.read_bytes[buffer], bytes);
+    } else if (!tape_.overwrites.at(buffer - inputs)) {
+      double& written = written_[buffer - inputs];
+      cost_.written_bytes += std::max(0.0, bytes - written);
+      cost_.bytes += std::max(0.0, bytes - written) / 2;  // A line is fetched before it is first written.
+      written = std::max(written, bytes);
+    }
+  }
+
+  void add_call(const kernels::Signature& call) {
+    const auto operand = [&](size_t index) -> const Type& { return call.operands[index]; };
+    const auto result_bytes = static_cast<double>(call.result.bytes());
+    const bool updates = call.op == Op::dynamic_update_slice || is_scatter(call.op);
+    const bool picks =
+        call.op == Op::slice || call.op == Op::dynamic_slice || call.op == Op::take || call.op == Op::take_along_axis;
+    if (updates) {
+      // The array is mostly changed where it lies.
+      const Type& update = operand(is_scatter(call.op) ? 2 : 1);
+      cost_.nanoseconds += estimate_nanoseconds(is_scatter(call.op) ? call.op : Op::slice, update, operand, 1);
+      cost_.bytes += 2 * static_cast<double>(update.bytes());
+      return;
+    }
+    cost_.nanoseconds += estimate_nanoseconds(call.op, call.result, operand, call.operands.size());
+    touch(arguments_[0], result_bytes);
+    for (size_t index = 0; index < call.operands.size(); ++index) {
+      const auto bytes = static_cast<double>(operand(index).bytes());
+      touch(arguments_[index + 1], picks ? std::min(bytes, result_bytes) : bytes);
+    }
+  }
+
+  /// Over all the rows, of which those that lie at one place count once.
+  static double distinct_rows(const tape::Rows* rows, size_t argument) {
+    double count = 1;
+    for (size_t axis = 0; rows != nullptr && axis < rows->counts.size(); ++axis) {
+      if (rows->strides[argument][axis] != 0) count *= static_cast<double>(rows->counts[axis]);
+    }
+    return count;
+  }
+
+  void add_formula(const tape::Formula& formula, const tape::Rows* rows) {
+    double an_element = formula.has_sum() ? fused_nanoseconds(Op::add, DType::float64) : 0;
+    // A stencil reads one array at several offsets, and memory delivers it once.
+    std::vector<Location> streams;
+    const auto stream = [&](size_t argument, int64_t columns, DType dtype) {
+      const double bytes = distinct_rows(rows, argument) * static_cast<double>(columns * size_of(dtype));
+      const Location& where = arguments_[argument];
+      const auto overlaps = [&](const Location& other) {
+        return other.base == where.base &&
+               std::abs(static_cast<double>(other.offset) - static_cast<double>(where.offset)) < bytes / 2;
+      };
+      if (std::ranges::any_of(streams, overlaps)) return;
+      streams.push_back(where);
+      touch(where, bytes);
+    };
+    for (const Instruction& instruction : formula.instructions) {
+      an_element += fused_nanoseconds(instruction.op, instruction.in);
+      if (instruction.op == Instruction::kLoad) {
+        for (size_t index = instruction.operands[0]; index < instruction.operands[1]; ++index) {
+          const tape::Segment& segment = formula.segments[index];
+          if (!segment.repeated) stream(segment.argument, segment.end - segment.begin, instruction.out);
+        }
+      }
+      if (instruction.store == Instruction::kNone) continue;
+      an_element += fused_nanoseconds(Instruction::kLoad, instruction.out);
+      stream(instruction.store, formula.length, instruction.out);
+    }
+    const double count = rows == nullptr ? 1 : static_cast<double>(rows->counts[0] * rows->counts[1] * rows->counts[2]);
+    cost_.nanoseconds += kStartingALoop + count * (kStartingARow + an_element * static_cast<double>(formula.length));
+  }
+
+  const tape::Tape& tape_;
+  std::span<const Location> arguments_;  ///< Of the step in hand.
+  TapeCost cost_;
+  std::vector<double> written_ = std::vector<double>(tape_.overwrites.size());  ///< By output.
+};
+
+}  // namespace
+
+TapeCost cost_of(const tape::Tape& tape, size_t inputs) { return Meter(tape, inputs).run(); }
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,44 @@
+// How long a plan will take. No result depends on it.
+#pragma once
+
+#include <string>
+
+#include "partition/target.h"
+#include "plan/plan.h"
+
+namespace loomsplit::partition {
+
+/// What takes most of an iteration. The numbers are stored.
+enum class Limit : uint8_t {
+  arithmetic,
+  memory,
+  imbalance,  ///< One worker has much more to do than the others.
+  messages,   ///< Sending and receiving them occupies a worker.
+  bandwidth,  ///< Of the links between machines.
+  latency,    ///< Workers wait for each other.
+};
+
+std::string_view name_of(Limit limit);
+
+/// Times are in seconds. Those of the whole run rest on guesses at any trip counts that aren't constants.
+struct Prediction {
+  std::string loop;      ///< The one with the most work. If the graph has none, the whole run is its one iteration.
+  double iteration = 0;  ///< Of that loop.
+  Limit limit = Limit::arithmetic;
+  double set_up = 0;  ///< Starting, loading inputs and storing outputs.
+  double executing = 0;
+  double busiest = 0;         ///< How much of `executing` the busiest core is occupied for.
+  double work = 0;            ///< Of all cores together, without their messages.
+  uint32_t workers = 1;       ///< That have any work.
+  uint64_t memory_bytes = 0;  ///< On the worker that needs most.
+
+  double total() const { return set_up + executing; }
+  void serialize(auto& archive) {
+    archive(loop, iteration, limit, set_up, executing, busiest, work, workers, memory_bytes);
+  }
+};
+
+/// The target has as many workers as the one that the plan was made for, but its speeds and links may differ.
+Prediction predict(const plan::Plan& plan, const Target& target);
+
+}  // namespace loomsplit::partition

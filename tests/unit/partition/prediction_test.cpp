@@ -1,0 +1,108 @@
+// How predictions respond to the hardware. Their accuracy is bench/placement's concern.
+#include <gmock/gmock.h>
+
+#include "graph/builder.h"
+#include "graph/prune.h"
+#include "partition/candidates.h"
+#include "partition/partition.h"
+#include "partition/predict/trips.h"
+
+namespace loomsplit::partition {
+namespace {
+
+Target cluster_of(uint32_t machines, uint32_t workers_each) {
+  Target cluster{.machines = {}, .between_machines{.latency_us = 1000, .message_us = 10}, .use_every_worker = false};
+  for (uint32_t rank = 0; rank < machines * workers_each; ++rank) cluster.machines.push_back(rank / workers_each);
+  cluster.speeds.assign(machines, {.cores = workers_each});
+  return cluster;
+}
+
+/// Each iteration maps an array by `op`, and scales it by its sum.
+Graph scaling(int64_t elements, Op op = Op::sin, int64_t trips = 10'000) {
+  GraphBuilder b;
+  const auto state = b.begin_loop({b.input("x", {DType::float64, {elements}}), b.scalar(int64_t{0})});
+  b.begin_body(b.op(Op::less, {state[1], b.scalar(trips)}));
+  const NodeId y = b.op(op, {state[0]});
+  const NodeId next = b.op(Op::mul, {y, b.op(Op::sum, {y}, {0})});
+  b.output("x", b.op(Op::sum, {b.end_loop({next, b.op(Op::add, {state[1], b.scalar(int64_t{1})})})[0]}, {0}));
+  return prune(b.finish());
+}
+
+struct Outcome {
+  Candidate chosen;
+  size_t compiles = 0;
+};
+
+Outcome search(const Graph& graph, const Target& cluster) {
+  CandidateSearch search(first_workers(cluster, most_workers(graph)));
+  size_t compiles = 0;
+  for (std::vector<size_t> round; !(round = search.next()).empty(); compiles += round.size()) {
+    for (const size_t index : round) {
+      const Target target = search.candidates()[index].target;
+      const plan::Plan plan = partition(graph, target);
+      search.learn(index, predict(plan, target), plan.graph.nodes.size());
+    }
+  }
+  return {search.candidates()[quickest(search.candidates())], compiles};
+}
+
+TEST(Trips, AreExactBetweenConstants) {
+  const Graph graph = scaling(8, Op::sin, 77);
+  EXPECT_EQ(expected_trips(graph, graph.loops[0]), 77);
+}
+
+TEST(Prediction, FollowsTheSpeedsThatItIsGiven) {
+  const Target usual = cluster_of(1, 8);
+  const plan::Plan plan = partition(scaling(1 << 18), usual);
+  const Prediction before = predict(plan, usual);
+  EXPECT_EQ(before.limit, Limit::arithmetic);
+  Target slow = usual, crowded = usual;
+  slow.speeds[0].arithmetic = 0.5;
+  crowded.speeds[0].cores = 2;
+  EXPECT_NEAR(predict(plan, slow).iteration / before.iteration, 2, 0.2);
+  EXPECT_NEAR(predict(plan, crowded).iteration / before.iteration, 4, 0.4);
+}
+
+TEST(Prediction, SharesAMachinesMemoryAmongItsWorkers) {
+  const Graph graph = scaling(1 << 26, Op::neg);
+  Target cluster = cluster_of(1, 32);
+  cluster.speeds[0].machine_bytes_a_ns = 4 * cluster.speeds[0].core_bytes_a_ns;
+  const Candidate chosen = search(graph, cluster).chosen;
+  EXPECT_EQ(chosen.prediction.limit, Limit::memory);
+  const Target four = first_workers(cluster, 4);
+  EXPECT_NEAR(predict(partition(graph, four), four).iteration / chosen.prediction.iteration, 1, 0.15);
+}
+
+TEST(Search, WidensWithTheWorkAndCompilesFewCandidates) {
+  for (const auto& [elements, width] : {std::pair{64, 1U}, {1 << 18, 8U}, {1 << 26, 64U}}) {
+    const Outcome outcome = search(scaling(elements), cluster_of(8, 8));
+    EXPECT_EQ(outcome.chosen.width(), width) << elements;
+    EXPECT_LE(outcome.compiles, 5) << elements;
+  }
+}
+
+TEST(Search, KeepsAShortRunNarrow) {
+  EXPECT_EQ(search(scaling(1 << 14, Op::sin, 2), cluster_of(1, 8)).chosen.width(), 1);
+}
+
+TEST(Search, TakesMoreWorkersThanCoresOnlyForTheirMemory) {
+  Target cluster = cluster_of(1, 16);
+  cluster.speeds[0].cores = 4;
+  const Graph graph = scaling(1 << 26);
+  const Candidate roomy = search(graph, cluster).chosen;
+  EXPECT_EQ(roomy.width(), 4);
+  cluster.memory_bytes = roomy.prediction.memory_bytes / 3;
+  EXPECT_EQ(search(graph, cluster).chosen.width(), 16);
+}
+
+TEST(Search, GivesAsManyWorkersAsWereAskedForAndHaveWork) {
+  Target cluster = cluster_of(8, 8);
+  cluster.use_every_worker = true;
+  EXPECT_EQ(search(scaling(1 << 18), cluster).chosen.width(), 64);
+  const Candidate few = search(scaling(3), cluster).chosen;
+  EXPECT_LE(few.width(), 3);
+  EXPECT_EQ(few.prediction.workers, few.width());
+}
+
+}  // namespace
+}  // namespace loomsplit::partition

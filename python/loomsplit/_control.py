@@ -113,7 +113,7 @@ def _is_settled(changes: Sequence[tuple[_Slot, _Slot]], slots: Sequence[_Slot]) 
     return not any(slot.weak and KIND_ORDER[slot.dtype.kind] >= lowest for slot in slots)
 
 
-def _loop(
+def trace_loop(
     cond: Callable[..., ArrayLike], body: Callable[..., tuple[Any, Sequence[Array]]], init: Any,
     counter: Sequence[Operand], window: int, name: str | None,
 ) -> tuple[Any, list[Array]]:
@@ -186,7 +186,7 @@ def while_loop(
     """
     _expect_arguments(cond, "the condition of while_loop", "state")
     _expect_arguments(body, "the body of while_loop", "state")
-    return _loop(cond, lambda state: (body(state), ()), init, [], window, name)[0]
+    return trace_loop(cond, lambda state: (body(state), ()), init, [], window, name)[0]
 
 
 def fori_loop(
@@ -205,7 +205,7 @@ def counted_loop(
     lo: ArrayLike, hi: ArrayLike, body: Callable[[Array, Any], tuple[Any, Sequence[Array]]], init: Any, window: int,
     name: str | None,
 ) -> tuple[Any, list[Array]]:
-    """`body` and the result are as for `_loop`."""
+    """`body` and the result are as for `trace_loop`."""
     start, stop = operand(lo), operand(hi)
     for bound in (start, stop):
         if dtype_of(bound).kind != "i" or shape_of(bound):
@@ -219,7 +219,7 @@ def counted_loop(
     def in_range(i: Array, _: Any) -> Array:
         return less(i, stop)
 
-    return _loop(in_range, body, init, [start], window, name)
+    return trace_loop(in_range, body, init, [start], window, name)
 
 
 def cond(pred: ArrayLike, if_true: Callable[..., Any], if_false: Callable[..., Any], *operands: Any) -> Any:

@@ -1,6 +1,7 @@
 """Traces a program with Loomsplit's own functions, folding what is constant on the way."""
 
 import contextlib
+import functools
 import gc
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -9,6 +10,7 @@ import numpy as np
 
 from .. import _namespace as ls
 from .._array import type_name
+from .._control import new_state, trace_loop
 from .._dtypes import DType, NDArray
 from .._graph import trace_flat
 from .._tracing import current_trace
@@ -24,10 +26,7 @@ class Unshaped(NamedTuple):
 
     rows: int
     dtype: DType
-
-
-class _Reshaped(Exception):
-    """A loop's body has shown the shapes of its Unshaped variables, so the loop must be traced again."""
+    start: Callable[[Sequence[int], DType], ls.Array] = ls.zeros  # Makes it, once its shape is known.
 
 
 def static(operand: Any) -> Any:
@@ -179,39 +178,32 @@ class _Replay:
             param.data = loop.outputs[i].data = start.data
             if param in self.needed and loop.body.results[i] is not param:
                 carried.append(i)
-        state = {i: _whole(loop.inputs[i].data) for i in carried}
-        try:
-            final = self.iterate(loop, state)
-        except _Reshaped:
-            final = self.iterate(loop, state)
-        for i, array in final.items():
-            loop.outputs[i].data = array
-
-    def iterate(self, loop: Loop, initial: dict[int, Any]) -> dict[int, ls.Array]:
-        """If it raises `_Reshaped`, it has replaced what was Unshaped in `initial`."""
-        unshaped = [i for i, x in initial.items() if isinstance(x, Unshaped)]
+        initial = {i: _whole(loop.inputs[i].data) for i in carried}
         shaped = {i: x for i, x in initial.items() if not isinstance(x, Unshaped)}
+        trace, late = current_trace(), dict[int, ls.Array]()
+        depth = trace.builder.depth() + 1
+
+        def carry_late(i: int, shape: Sequence[int], dtype: DType) -> ls.Array:
+            if i not in late:
+                late[i] = trace.outside(depth, lambda: new_state(lambda: initial[i].start(shape, dtype)))
+            return late[i]
 
         def condition(state: dict[int, ls.Array]) -> Any:
-            for i, array in state.items():
-                loop.params[i].data = array
+            for i, x in initial.items():
+                loop.params[i].data = state[i] if i in state else x._replace(start=functools.partial(carry_late, i))
             return self.results(loop.condition, [0], loop.place)[0]
 
-        def body(_: object) -> dict[int, Any]:
+        def body(_: object) -> tuple[dict[int, Any], list[ls.Array]]:
             following = dict(zip(initial, self.results(loop.body, list(initial), loop.place)))
-            if unshaped:
-                raise _Reshaped(following)
-            return following
+            for i in (i for i in initial if i not in shaped):
+                if isinstance(following[i], Unshaped):
+                    raise Invalid("it carries a TensorArray of unknown shape; give that an element_shape")
+                carry_late(i, following[i].shape, following[i].dtype)
+            return {i: following[i] for i in shaped}, [ls.asarray(following[i]) for i in late]
 
-        try:
-            final: dict[int, ls.Array] = ls.while_loop(condition, body, shaped, window=loop.window, name=loop.name)
-            return final
-        except _Reshaped as found:
-            for i in unshaped:
-                if isinstance(written := found.args[0][i], Unshaped):
-                    raise Invalid("it carries a TensorArray of unknown shape; give that an element_shape") from None
-                initial[i] = ls.zeros(written.shape, written.dtype)
-            raise
+        final, stacks = trace_loop(condition, body, shaped, [], loop.window, loop.name)
+        for i, array in (*final.items(), *zip(late, stacks)):
+            loop.outputs[i].data = array
 
     def branch(self, branch: Branch) -> None:
         positions = [i for i, output in enumerate(branch.outputs) if output in self.needed]

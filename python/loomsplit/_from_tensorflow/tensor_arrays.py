@@ -17,16 +17,21 @@ from .indexing import not_wrapped
 from .nodes import Node
 
 
-def _new(rows: int, shape: Any, dtype: DType) -> Array | Unshaped:
+def _is_known(shape: Any) -> bool:
     """`shape` is a list, in which an unknown size is -1, or else isn't known at all."""
-    return ls.zeros([rows, *shape], dtype) if isinstance(shape, list) and -1 not in shape else Unshaped(rows, dtype)
+    return isinstance(shape, list) and -1 not in shape
+
+
+def _new(rows: int, shape: Any, dtype: DType) -> Array | Unshaped:
+    return ls.zeros([rows, *shape], dtype) if _is_known(shape) else Unshaped(rows, dtype)
 
 
 def _with_rows_like(stack: Operand, shape: Any) -> Array:
-    array = _new(stack.rows, shape, stack.dtype) if isinstance(stack, Unshaped) else ls.asarray(stack)
-    if isinstance(array, Unshaped):
+    if not isinstance(stack, Unshaped):
+        return ls.asarray(stack)
+    if not _is_known(shape):
         raise Invalid("the TensorArray is read before its shape is known; give it an element_shape")
-    return array
+    return stack.start([stack.rows, *shape], stack.dtype)
 
 
 def _declared_shape(node: Node) -> list[int] | None:

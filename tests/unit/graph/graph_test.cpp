@@ -84,6 +84,21 @@ TEST(Builder, AbandoningALoopKeepsOneThatWasAddedOutsideIt) {
   EXPECT_THAT(b.finish().loops, testing::ElementsAre(testing::Field(&Loop::name, "kept")));
 }
 
+TEST(Builder, AddsStateFromJustOutsideAnInnerLoop) {
+  GraphBuilder b;
+  const auto outer = b.begin_loop({b.scalar(1.0)}, "outer");
+  b.begin_body(b.scalar(false));
+  b.begin_loop({}, "inner");
+  b.begin_body(b.scalar(false));
+  NodeId start = 0;
+  b.add_outside([&] { start = b.op(Op::neg, {outer[0]}); }, b.depth_of(outer[0]));
+  const NodeId next = b.op(Op::abs, {b.add_state(start)});
+  EXPECT_THAT([&] { b.add_state(next); }, is_rejected("must start from a value outside it"));
+  b.output("y", b.end_loop(b.end_loop({next}))[0]);
+  const Graph graph = b.finish();
+  EXPECT_EQ(graph[graph[graph.loops[1].node].operands[0]].region, graph.loops[0].body);
+}
+
 TEST(Prune, DropsUnusedStateAndResultsButKeepsInputsAndEffects) {
   EXPECT_EQ(to_string(prune(example_graph())), R"(%0 = input 'x' : float64[3]
 %1 = input 'limit' : int64[]

@@ -23,6 +23,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [handover.md](handover.md) | A scheduler that is cut from its workers, and repair that tells the truth |
 | [fusion.md](fusion.md) | Generated machine code, with an interpreter behind it |
 | [graph-file.md](graph-file.md) | The graph file's encoding, against the general codec |
+| [hints.md](hints.md) | Python without shards: sparse values, tracing once, and `shard_map` by way of `vmap` |
 | [hops.md](hops.md) | Fewer hops an iteration: mirrored halos, exchanged sums and lanes |
 | [input-files.md](input-files.md) | Reading CSV and Matrix Market |
 | [kernels.md](kernels.md) | Fixed lanes, three instruction sets, and SLEEF |
@@ -41,7 +42,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [routes.md](routes.md) | Routing sums and broadcasts by the costs of links |
 | [scale.md](scale.md) | What broke under ten times the load, and what would limit 10,000 workers |
 | [scheduler.md](scheduler.md) | Durable answers, turns and restarts |
-| [sharding.md](sharding.md) | Whole arrays, expanded while tracing |
+| [sharding.md](sharding.md) | Whole arrays, expanded while tracing: the first design |
 | [sharing.md](sharing.md) | Why many runs at once lost throughput: caches, turns and batched writes |
 | [simulator.md](simulator.md) | Random programs in virtual time, and the mutants that check the checks |
 | [store.md](store.md) | The store and the network layer |

@@ -16,7 +16,7 @@ Rules hang on the graph's operations (`apply`), not on the Python functions. So 
 ## Stencils
 
 Slices, `pad` and `concatenate` along the split axis are lazy views. Three choices sit on top of that, and
-`alternatives/sharding_choices.py` takes out one at a time. For `cg` on 64 workers, before the partitioner had mirrors:
+`alternatives/sharding_choices.py`, in commit `4eb0a45`, takes out one at a time. For `cg` on 64 workers, before the partitioner had mirrors:
 
 | Version | Operations in the plan | Sent in an iteration |
 | --- | --- | --- |

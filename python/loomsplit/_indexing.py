@@ -135,7 +135,7 @@ def segment_max(data: ArrayLike, segment_ids: ArrayLike, num_segments: int) -> A
 
 
 def spmv(indptr: ArrayLike, indices: ArrayLike, data: ArrayLike, x: ArrayLike) -> Array:
-    """A matrix in compressed sparse row form, times a vector."""
+    """A matrix in compressed sparse row form, times a vector or a dense matrix."""
     structure = [operand(indptr), operand(indices)]
     narrow = all(dtype_of(part) == INT32 for part in structure)
     return apply("spmv", [*(asarray(part) if narrow else _indices(part) for part in structure), *promoted((data, x))])

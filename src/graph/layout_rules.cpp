@@ -231,6 +231,7 @@ void segments(const Graph& graph, const Node& node, Factors& factors) {
 }
 
 void spmv(const Graph& graph, const Node& node, Factors& factors) {
+  if (node.type.shape.size() == 2) tie(factors, 3, 1, {1});
   if (!factors.indices_are_known) return;
   tie(factors, 0, 0, {0});
   for (const size_t operand : {1, 2, 3}) {

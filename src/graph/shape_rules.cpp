@@ -295,13 +295,17 @@ Type segments(Types operands, const Attrs& attrs) {
 Type spmv(Types operands, const Attrs& attrs) {
   expect_attrs(attrs, 0);
   const Type &indptr = *operands[0], &indices = *operands[1], &data = *operands[2];
-  for (const Type* operand : operands) require(operand->shape.size() == 1, "each operand must have one axis");
+  for (const Type* operand : operands.first(3))
+    require(operand->shape.size() == 1, "the matrix's arrays need one axis");
+  Shape shape = operands[3]->shape;
+  require(shape.size() == 1 || shape.size() == 2, "x must have one or two axes");
   expect_one_dtype(operands.first(2));
   expect_one_dtype(operands.last(2));
   require(data.dtype != DType::boolean, "the data can't be bool");
   require(indptr.shape[0] > 0, "indptr is empty, but needs one entry more than the matrix has rows");
   require(indices.shape == data.shape, "indices and data differ in length");
-  return {data.dtype, {indptr.shape[0] - 1}};
+  shape[0] = indptr.shape[0] - 1;
+  return {data.dtype, shape};
 }
 
 Type renumber(Types operands, const Attrs& attrs) {

@@ -54,6 +54,11 @@ def constant_sparse_cg(hint):
     return lambda b: cg(lambda p: A @ p, hint(b)), {"b": uniform(3, ROWS)}, 16 * SIDE + 2 * SUM
 
 
+def several_vectors(hint):
+    A = poisson()
+    return lambda b: cg(lambda p: A @ p, hint(b)), {"b": uniform(3, ROWS, 4)}, 64 * SIDE + 2 * SUM
+
+
 def sparse_cg(hint):
     return lambda A, b: cg(hint(A).dot, b), {"A": poisson(), "b": uniform(3, ROWS)}, 16 * SIDE + 2 * SUM
 
@@ -140,6 +145,6 @@ PROGRAMS = {
     "cube": _stencil(laplacian, 96, 96, 96),
     **{program.__name__: program for program in (
         stencil_cg, constant_sparse_cg, sparse_cg, normal_equations, dense_cg, computed_matrix, gmres_basis,
-        message_passing, scan, history, stacked,
+        message_passing, several_vectors, scan, history, stacked,
     )},
 }

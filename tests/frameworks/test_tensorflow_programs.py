@@ -67,7 +67,14 @@ def tensor_arrays(x, n):
     return rows, tf.scan(lambda total, row: total * 0.5 + row, rows), tf.foldl(tf.add, rows), filled.stack()
 
 
-PROGRAMS = [nested, loop_variables, conds, tensor_arrays]
+def nested_tensor_arrays(x, n):
+    def fill(i, array):
+        return repeat(2, lambda j, array: array.write(2 * i + j, tf.map_fn(lambda e: e * x[i] - x[j], x)), array)
+
+    return [repeat(2, fill, tf.TensorArray(x.dtype, 4)).stack()]
+
+
+PROGRAMS = [nested, loop_variables, conds, tensor_arrays, nested_tensor_arrays]
 
 
 @pytest.mark.parametrize("style", STYLES)

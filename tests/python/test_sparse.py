@@ -87,10 +87,10 @@ def test_a_later_matrix_may_have_another_pattern(removed, added):
     np.testing.assert_allclose(other @ ls.run_local(graph, {"A": other, "b": b})["x"], b)
 
 
-@pytest.mark.parametrize("more", [(), (3,)])
+@pytest.mark.parametrize("more", [0, 1, 3, 39])
 def test_every_way_to_multiply_has_the_same_bits(more):
-    A, x = scipy.sparse.random(90, 90, 0.2, "csr", random_state=1), np.sin(np.arange(270.0)).reshape(90, 3)
-    x = x if more else x[:, 0]
+    A, x = scipy.sparse.random(90, 90, 0.2, "csr", random_state=1), np.sin(np.arange(3600.0)).reshape(90, 40)
+    x = x[:, :more] if more else x[:, 0]
 
     def fn(B, x):
         return [A.T @ x, (x.T @ A).T, B.T @ x, B.T.tocsr() @ x, ls.csr_matrix(A).T @ x, ls.csr_matrix(A).T.tocsr() @ x]

@@ -200,7 +200,7 @@ class SparseMatrix(Sparse):
         if dtype == BOOL:
             return self._times(x.astype(INT64)).astype(BOOL)
         data, x = self.astype(dtype).data, x.astype(dtype)
-        if x.ndim == 1 and not self._by_columns:
+        if not self._by_columns:
             product = spmv(self._pattern.indptr, self._pattern.indices, data, x)
         else:
             terms = (data if x.ndim == 1 else data[:, None]) * x.take(self.col, 0)

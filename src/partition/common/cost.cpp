@@ -85,7 +85,9 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
     case Op::add_n:
       return kCall + (1 + kLightElement * elements) * static_cast<double>(operands);
     case Op::spmv:
-      return kCall + elements + elements_of(2);
+      return kCall + elements +
+             elements_of(2) *
+                 (node.type.shape.size() == 1 ? 1 : 1 + kLightElement * static_cast<double>(node.type.shape[1]));
     case Op::sort:
     case Op::argsort:
       return kCall + 2 * elements * std::log2(elements + 2);

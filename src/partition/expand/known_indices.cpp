@@ -35,7 +35,7 @@ NodeId KnownIndices::once(NodeId value, const Box& box, const Runs& runs, int pu
 
 NodeId KnownIndices::make_piece(const Node& node, const Pattern& pattern, const Cell& cell,
                                 const std::vector<Box>& boxes) {
-  if (node.op == Op::spmv) return product(node, pattern, cell);
+  if (node.op == Op::spmv) return product(node, pattern, cell, boxes);
   return node.op == Op::take ? lookups(node, pattern, cell, boxes) : segments(node, pattern, cell, boxes);
 }
 
@@ -49,7 +49,8 @@ NodeId KnownIndices::lookups(const Node& node, const Pattern& pattern, const Cel
   return pieces_.emitter().add(Op::take, {table, indices}, node.attrs, cell.rank);
 }
 
-NodeId KnownIndices::product(const Node& node, const Pattern& pattern, const Cell& cell) {
+NodeId KnownIndices::product(const Node& node, const Pattern& pattern, const Cell& cell,
+                             const std::vector<Box>& boxes) {
   const Run rows{cell.box.start[0], cell.box.end(0)}, entries = pattern.entries_of(rows);
   const NodeId x = node.operands[3];
   const Runs runs = with_small_gaps_filled(pattern.targets_of(rows), x, 0);
@@ -58,7 +59,7 @@ NodeId KnownIndices::product(const Node& node, const Pattern& pattern, const Cel
   const Operands operands{
       renumbered(node.operands[0], box_of({rows.begin, rows.end + 1}), {bounds}, narrowest, cell.rank),
       renumbered(node.operands[1], box_of(entries), runs, narrowest, cell.rank),
-      pieces_.fetch_dense(node.operands[2], box_of(entries), cell.rank), fetch_rows(x, 0, box_of({}), runs, cell.rank)};
+      pieces_.fetch_dense(node.operands[2], box_of(entries), cell.rank), fetch_rows(x, 0, boxes[3], runs, cell.rank)};
   return pieces_.emitter().add(Op::spmv, operands, {}, cell.rank);
 }
 

@@ -26,7 +26,7 @@ class KnownIndices {
   };
 
   NodeId lookups(const Node& node, const Pattern& pattern, const Cell& cell, const std::vector<Box>& boxes);
-  NodeId product(const Node& node, const Pattern& pattern, const Cell& cell);
+  NodeId product(const Node& node, const Pattern& pattern, const Cell& cell, const std::vector<Box>& boxes);
   NodeId segments(const Node& node, const Pattern& pattern, const Cell& cell, const std::vector<Box>& boxes);
 
   Owners owners_of(NodeId value, size_t axis) const;

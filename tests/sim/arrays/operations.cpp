@@ -248,7 +248,7 @@ NodeId Author::sparse(NodeId x) {
   const int64_t vertices = shape_of(x)[0], edges = vertices + random_.between(0, vertices);
   const bool sorted = random_.chance(0.6);
   const NodeId sources = indices({edges}, vertices);
-  if (shape_of(x).size() == 1 && sorted) {
+  if (shape_of(x).size() <= (edges % 2 == 0 ? 2 : 1) && sorted) {
     const NodeId starts = op(Op::sort, {indices({vertices + 1}, edges + 1)}, {0});
     return op(Op::sin, {op(Op::spmv, {starts, sources, pick({edges}), x})});
   }

@@ -180,7 +180,8 @@ class _Replay:
                 carried.append(i)
         initial = {i: _whole(loop.inputs[i].data) for i in carried}
         shaped = {i: x for i, x in initial.items() if not isinstance(x, Unshaped)}
-        trace, late = current_trace(), dict[int, ls.Array]()
+        late: dict[int, ls.Array] = {}
+        trace = current_trace()
         depth = trace.builder.depth() + 1
 
         def carry_late(i: int, shape: Sequence[int], dtype: DType) -> ls.Array:

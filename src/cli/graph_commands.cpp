@@ -14,6 +14,7 @@ namespace {
 
 struct Arguments {
   std::filesystem::path graph;
+  std::vector<std::string> inputs;
   std::optional<uint32_t> workers;
   uint32_t machines = 1;
   uint32_t cores = std::min(processor_count(), partition::kMaxWorkers);
@@ -70,9 +71,10 @@ Json to_json(const partition::Explanation& explanation) {
           {"loops", std::move(loops)}};
 }
 
-void print_after(const std::string& wanted, const Graph& source, const partition::Target& target) {
+void print_after(const std::string& wanted, const Graph& source, const partition::Target& target,
+                 const partition::KnownInputs& known) {
   std::vector<std::string> passes;
-  partition::partition(source, target, {}, [&](std::string_view pass, const Graph& graph) {
+  partition::partition(source, target, known, [&](std::string_view pass, const Graph& graph) {
     if (passes.emplace_back(pass) == wanted) fmt::print("{}", to_string(graph));
   });
   require(std::ranges::count(passes, wanted) > 0, "there is no pass '{}'; they are {}", wanted,
@@ -92,22 +94,42 @@ partition::Target imagine_cluster(const Arguments& arguments) {
   return cluster;
 }
 
+/// As the cluster would know them. Without them the plan is right, but may gather what it needn't.
+partition::KnownInputs known_among(const arrays::Arrays& given, const Graph& graph) {
+  partition::KnownInputs known;
+  for (const uint32_t input : partition::inputs_worth_knowing(graph)) {
+    const auto& [name, node] = graph.inputs[input];
+    const auto found = given.find(name);
+    if (found == given.end()) {
+      fmt::print(stderr, "A run's plan also depends on the indices in the input '{}'. Give it with -i.\n", name);
+      continue;
+    }
+    require(found->second.type == graph[node].type, "the input '{}' must be {}, but is {}", name,
+            to_string(graph[node].type), to_string(found->second.type));
+    known.emplace(input, found->second.data);
+  }
+  return known;
+}
+
 void explain(const Arguments& arguments) {
-  const Graph graph = prune(read_graph_file(arguments.graph).graph);
+  const Graph source = read_graph_file(arguments.graph).graph, graph = prune(source);
+  const arrays::Arrays inputs = read_inputs(arguments.inputs, source).arrays;
+  const partition::KnownInputs known = known_among(inputs, graph);
   partition::CandidateSearch search(
       partition::first_workers(imagine_cluster(arguments), partition::most_workers(graph)));
   std::map<size_t, plan::Plan> plans;
   for (std::vector<size_t> round; !(round = search.next()).empty();) {
     for (const size_t index : round) {
       const partition::Target target = search.candidates()[index].target;
-      const plan::Plan& plan = plans[index] = partition::partition(graph, target);
+      const plan::Plan& plan = plans[index] = partition::partition(graph, target, known);
       search.learn(index, partition::predict(plan, target), plan.graph.nodes.size());
     }
   }
   const size_t chosen = partition::quickest(search.candidates());
   const partition::Target& target = search.candidates()[chosen].target;
-  if (!arguments.after.empty()) return print_after(arguments.after, graph, target);
-  const plan::Plan plan = plans.contains(chosen) ? std::move(plans[chosen]) : partition::partition(graph, target);
+  if (!arguments.after.empty()) return print_after(arguments.after, graph, target, known);
+  const plan::Plan plan =
+      plans.contains(chosen) ? std::move(plans[chosen]) : partition::partition(graph, target, known);
   if (arguments.dot) return fmt::print("{}", partition::explain_graphviz(plan));
 
   partition::PlacementReport placement = partition::report_placement(plan, target);
@@ -143,6 +165,9 @@ void add_graph_commands(CLI::App& app) {
   };
   const CLI::Range counts(1U, partition::kMaxWorkers);
   CLI::App* command = add("explain", "Show how a graph is split: placement, control, messages and memory", explain);
+  command->add_option("-i,--input", arguments->inputs, "A sparse matrix, or other indices, as for `run`")
+      ->type_name("[NAME=]FILE")
+      ->allow_extra_args(false);
   command->add_option("--workers", arguments->workers, "By default, the quickest number")->check(counts);
   command->add_option("--machines", arguments->machines, "Spread the workers over this many machines")->check(counts);
   command->add_option("--cores", arguments->cores, "Of each machine; by default, this one's")->check(counts);

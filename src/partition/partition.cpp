@@ -62,7 +62,8 @@ uint32_t most_workers(const Graph& graph) {
     for (const NodeId operand : node.operands)
       ways = std::max(ways, static_cast<double>(graph[operand].type.elements()));
   });
-  if (!devices.empty()) return std::min<size_t>(devices.size(), kMaxWorkers);
+  const bool has_hints = std::ranges::count(graph.nodes, Op::shard, &Node::op) > 0;
+  if (!devices.empty() && !has_hints) return std::min<size_t>(devices.size(), kMaxWorkers);
   for (const RegionWork& region : measure_regions(graph)) ways = std::max(ways, region.parallelism() + 0.5);
   return static_cast<uint32_t>(std::min<double>(ways, kMaxWorkers));
 }

@@ -138,8 +138,15 @@ std::pair<plan::Moment, plan::Moment> CompiledPlan::skipped_by(const runtime::Ch
 GraphPtr prepare_graph(const Graph& graph, store::Blob file) {
   auto prepared = std::make_shared<PreparedGraph>(PreparedGraph{.graph = prune(graph), .file = std::move(file)});
   prepared->most_workers = partition::most_workers(prepared->graph);
+  prepared->inputs_worth_knowing = partition::inputs_worth_knowing(prepared->graph);
   prepared->footprint = footprint_of(prepared->graph);
   return prepared;
+}
+
+IndexDataPtr read_index_data(const IndexInputs& inputs, const std::function<Bytes(const store::Blob&)>& read) {
+  auto data = std::make_shared<IndexData>();
+  for (const auto& [input, blob] : inputs) data->footprint += (data->inputs[input] = read(blob)).size();
+  return data;
 }
 
 PlanPtr make_compiled(plan::Plan plan, const partition::Target& target, const store::Blob& file,

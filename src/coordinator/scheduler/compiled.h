@@ -8,6 +8,7 @@
 #include <set>
 
 #include "coordinator/scheduler/stored.h"
+#include "partition/known_inputs.h"
 #include "partition/placement_report.h"
 #include "plan/plan.h"
 #include "store/excerpt.h"
@@ -18,7 +19,18 @@ struct PreparedGraph {
   Graph graph;  ///< Valid and pruned.
   store::Blob file;
   uint32_t most_workers = 1;
+  std::vector<uint32_t> inputs_worth_knowing;
   uint64_t footprint = 0;  ///< About how many bytes this takes.
+};
+
+/// The inputs whose data a plan depends on, by their index in `Graph::inputs`.
+using IndexInputs = std::map<uint32_t, store::Blob>;
+
+struct IndexData {
+  std::map<uint32_t, Bytes> inputs;
+  uint64_t footprint = 0;
+
+  partition::KnownInputs known() const { return {inputs.begin(), inputs.end()}; }
 };
 
 /// From the first to the last byte that a worker reads of an array.
@@ -64,6 +76,7 @@ struct CompiledPlan {
 };
 
 using GraphPtr = std::shared_ptr<const PreparedGraph>;
+using IndexDataPtr = std::shared_ptr<const IndexData>;
 using PlanPtr = std::shared_ptr<const CompiledPlan>;
 
 /// A run's plans go to its workers through the store if they take more than this together. Heartbeats queue behind
@@ -71,6 +84,7 @@ using PlanPtr = std::shared_ptr<const CompiledPlan>;
 constexpr uint64_t kMostSentPlanBytes = uint64_t{8} << 20;
 
 GraphPtr prepare_graph(const Graph& graph, store::Blob file);
+IndexDataPtr read_index_data(const IndexInputs& inputs, const std::function<Bytes(const store::Blob&)>& read);
 /// `file` is that of the graph. `put` stores the annex, if one is needed.
 PlanPtr make_compiled(plan::Plan plan, const partition::Target& target, const store::Blob& file,
                       const std::function<store::Blob(ByteView)>& put, uint64_t most_sent_bytes = kMostSentPlanBytes);

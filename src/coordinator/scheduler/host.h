@@ -47,8 +47,10 @@ class Host {
   virtual void load_detail(Document document, Done<RunDetail> done) = 0;
   /// Loads the graph and calls `prepare_graph`.
   virtual void load_graph(store::Blob blob, Done<GraphPtr> done) = 0;
+  /// Calls `read_index_data`.
+  virtual void load_indices(IndexInputs inputs, Done<IndexDataPtr> done) = 0;
   /// Calls `partition::partition` and `make_compiled`.
-  virtual void compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) = 0;
+  virtual void compile(GraphPtr graph, IndexDataPtr indices, partition::Target target, Done<PlanPtr> done) = 0;
 
   /// Lets another thread free something that may be large.
   virtual void discard(std::shared_ptr<const void> /*garbage*/) {}

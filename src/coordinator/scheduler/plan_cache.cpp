@@ -2,31 +2,49 @@
 
 namespace loomsplit::coordinator {
 
+Source Source::of(const Submission& submission, const PreparedGraph& prepared) {
+  Source source{submission.graph};
+  for (const uint32_t input : prepared.inputs_worth_knowing) {
+    source.indices[input] = submission.inputs.at(prepared.graph.inputs[input].name).blob;
+  }
+  return source;
+}
+
 void PlanCache::graph(const store::Blob& blob, Done<GraphPtr> done) {
   graphs_.get(blob, std::move(done), [&](Done<GraphPtr> loaded) { host_.load_graph(blob, std::move(loaded)); });
 }
 
-void PlanCache::plan(const store::Blob& blob, const partition::Target& target, Done<PlanPtr> done) {
-  plans_.get({blob, target}, std::move(done), [&](Done<PlanPtr> compiled) {
-    graph(blob, [this, target, compiled = std::move(compiled)](const Result<GraphPtr>& loaded) {
+void PlanCache::plan(const Source& source, const partition::Target& target, Done<PlanPtr> done) {
+  plans_.get({source, target}, std::move(done), [&](Done<PlanPtr> compiled) {
+    graph(source.graph, [this, source, target, compiled = std::move(compiled)](const Result<GraphPtr>& loaded) {
       if (const auto* problem = std::get_if<Problem>(&loaded)) return compiled(*problem);
-      ++compiles_;
-      host_.compile(std::get<GraphPtr>(loaded), target, compiled);
+      compile(std::get<GraphPtr>(loaded), source.indices, target, compiled);
     });
   });
 }
 
+void PlanCache::compile(const GraphPtr& graph, const IndexInputs& indices, const partition::Target& target,
+                        const Done<PlanPtr>& done) {
+  const auto with_data = [=, this](const Result<IndexDataPtr>& data) {
+    if (const auto* problem = std::get_if<Problem>(&data)) return done(*problem);
+    ++compiles_;
+    host_.compile(graph, std::get<IndexDataPtr>(data), target, done);
+  };
+  if (indices.empty() || target.machines.size() == 1) return with_data(std::make_shared<IndexData>());
+  indices_.get(indices, with_data, [&](Done<IndexDataPtr> loaded) { host_.load_indices(indices, std::move(loaded)); });
+}
+
 struct PlanCache::Search {
-  store::Blob blob;
+  Source source;
   partition::CandidateSearch candidates;
   Done<ForecastPtr> done;
   size_t awaited = 0;
   std::optional<Problem> problem;
 };
 
-void PlanCache::forecast(const store::Blob& blob, const partition::Target& cluster, Done<ForecastPtr> done) {
-  forecasts_.get({blob, cluster}, std::move(done), [&](Done<ForecastPtr> made) {
-    advance(std::make_shared<Search>(Search{blob, partition::CandidateSearch(cluster), std::move(made)}));
+void PlanCache::forecast(const Source& source, const partition::Target& cluster, Done<ForecastPtr> done) {
+  forecasts_.get({source, cluster}, std::move(done), [&](Done<ForecastPtr> made) {
+    advance(std::make_shared<Search>(Search{source, partition::CandidateSearch(cluster), std::move(made)}));
   });
 }
 
@@ -43,7 +61,7 @@ void PlanCache::advance(const std::shared_ptr<Search>& search) {
   search->awaited = round.size();
   for (const size_t index : round) {
     const partition::Target target = search->candidates.candidates()[index].target;
-    plan(search->blob, target, [this, search, index](const Result<PlanPtr>& result) {
+    plan(search->source, target, [this, search, index](const Result<PlanPtr>& result) {
       if (const auto* compiled = std::get_if<PlanPtr>(&result)) {
         search->candidates.learn(index, (*compiled)->placement.chosen.prediction, (*compiled)->graph.nodes.size());
       } else {

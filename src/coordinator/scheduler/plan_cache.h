@@ -84,19 +84,29 @@ struct Forecast {
 
 using ForecastPtr = std::shared_ptr<const Forecast>;
 
+/// All of a submission that its plans depend on.
+struct Source {
+  store::Blob graph;
+  IndexInputs indices;
+
+  static Source of(const Submission& submission, const PreparedGraph& prepared);
+  bool operator==(const Source&) const = default;
+};
+
 class PlanCache {
  public:
   PlanCache(Host& host, uint64_t budget_bytes)
       : host_(host),
         graphs_(host, budget_bytes / 4),
-        plans_(host, budget_bytes - budget_bytes / 4),
+        indices_(host, budget_bytes / 4),
+        plans_(host, budget_bytes / 2),
         forecasts_(host, kForecastBytes) {}
 
   /// These three may call `done` before they return.
   void graph(const store::Blob& blob, Done<GraphPtr> done);
-  void plan(const store::Blob& blob, const partition::Target& target, Done<PlanPtr> done);
+  void plan(const Source& source, const partition::Target& target, Done<PlanPtr> done);
   /// Compiles the plans that `partition::CandidateSearch` asks for. `cluster` is cut to the graph's `most_workers`.
-  void forecast(const store::Blob& blob, const partition::Target& cluster, Done<ForecastPtr> done);
+  void forecast(const Source& source, const partition::Target& cluster, Done<ForecastPtr> done);
 
   /// Its annex may be lost, and compiling again replaces that.
   void doubt(const PlanPtr& plan);
@@ -108,12 +118,15 @@ class PlanCache {
   static constexpr uint64_t kForecastBytes = 16 << 20;
 
   struct Search;
+  void compile(const GraphPtr& graph, const IndexInputs& indices, const partition::Target& target,
+               const Done<PlanPtr>& done);
   void advance(const std::shared_ptr<Search>& search);
 
   Host& host_;
   OnceCache<store::Blob, GraphPtr> graphs_;
-  OnceCache<std::pair<store::Blob, partition::Target>, PlanPtr> plans_;
-  OnceCache<std::pair<store::Blob, partition::Target>, ForecastPtr> forecasts_;
+  OnceCache<IndexInputs, IndexDataPtr> indices_;
+  OnceCache<std::pair<Source, partition::Target>, PlanPtr> plans_;
+  OnceCache<std::pair<Source, partition::Target>, ForecastPtr> forecasts_;
   uint64_t compiles_ = 0;
 };
 

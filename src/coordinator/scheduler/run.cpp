@@ -77,8 +77,7 @@ const Forecast* Run::forecast(const std::shared_ptr<const partition::Target>& cl
   forecast_for_ = {cluster, width};
   partition::Target target = partition::first_workers(*cluster, width);
   target.use_every_worker = chose_its_width();
-  context_.plans.forecast(detail_->get().submission->graph, target,
-                          in_this_phase([this](const Result<ForecastPtr>& result) {
+  context_.plans.forecast(source_, target, in_this_phase([this](const Result<ForecastPtr>& result) {
                             count_time();
                             end_fetch();
                             if (const auto* problem = std::get_if<Problem>(&result))
@@ -112,6 +111,7 @@ void Run::fetch_graph() {
     end_fetch();
     if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "reading the graph");
     most_workers_ = std::get<GraphPtr>(result)->most_workers;
+    source_ = Source::of(*detail_->get().submission, *std::get<GraphPtr>(result));
   };
   context_.plans.graph(detail_->get().submission->graph, in_this_phase(keep));
   if (most_workers_) return;
@@ -151,7 +151,7 @@ void Run::start(std::vector<Worker*> workers, Lane lane, const Placement& placem
   reason_ = fmt::format("it is being compiled for {} workers", workers_.size());
   partition::Target target = context_.pool.target_for(workers_);
   target.use_every_worker = chose_its_width();
-  context_.plans.plan(detail_->get().submission->graph, target, in_this_phase([this](const Result<PlanPtr>& result) {
+  context_.plans.plan(source_, target, in_this_phase([this](const Result<PlanPtr>& result) {
                         if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");
                         use_plan(std::get<PlanPtr>(result));
                       }));

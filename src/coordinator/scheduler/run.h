@@ -100,6 +100,7 @@ class Run : public std::enable_shared_from_this<Run> {
 
   std::shared_ptr<DetailKeeper> detail_;
   std::optional<uint32_t> most_workers_;
+  Source source_;  ///< Set with `most_workers_`.
   ForecastPtr forecast_;
   std::pair<std::shared_ptr<const partition::Target>, uint32_t> forecast_for_;
   bool forecasting_ = false;

@@ -156,11 +156,18 @@ void Session::load_graph(store::Blob blob, Done<GraphPtr> done) {
       [this, blob = std::move(blob)] { return prepare_graph(backstage_.graphs.load(blob), blob); }, std::move(done));
 }
 
-void Session::compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) {
+void Session::load_indices(IndexInputs inputs, Done<IndexDataPtr> done) {
+  const auto read = [this](const store::Blob& blob) { return backstage_.store.read(blob); };
+  offload<IndexDataPtr>(
+      backstage_.for_graphs, [=, inputs = std::move(inputs)] { return read_index_data(inputs, read); },
+      std::move(done));
+}
+
+void Session::compile(GraphPtr graph, IndexDataPtr indices, partition::Target target, Done<PlanPtr> done) {
   offload<PlanPtr>(
       backstage_.for_compiling,
-      [this, graph = std::move(graph), target = std::move(target)] {
-        return make_compiled(partition::partition(graph->graph, target), target, graph->file,
+      [this, graph = std::move(graph), indices = std::move(indices), target = std::move(target)] {
+        return make_compiled(partition::partition(graph->graph, target, indices->known()), target, graph->file,
                              std::bind_front(put_annex, std::ref(backstage_.store)));
       },
       std::move(done));

@@ -55,7 +55,8 @@ class Session : public Host, public std::enable_shared_from_this<Session> {
   void save(std::function<Bytes()> encode, Done<store::Blob> done) override;
   void load_detail(Document document, Done<RunDetail> done) override;
   void load_graph(store::Blob blob, Done<GraphPtr> done) override;
-  void compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) override;
+  void load_indices(IndexInputs inputs, Done<IndexDataPtr> done) override;
+  void compile(GraphPtr graph, IndexDataPtr indices, partition::Target target, Done<PlanPtr> done) override;
   void discard(std::shared_ptr<const void> garbage) override;
   void note(const std::string& event) override;
 

@@ -166,13 +166,18 @@ void Term::load_graph(store::Blob blob, Done<GraphPtr> done) {
                       std::move(done));
 }
 
-void Term::compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) {
+void Term::load_indices(IndexInputs inputs, Done<IndexDataPtr> done) {
+  const auto read = [this](const store::Blob& blob) { return stage_.store.read(blob); };
+  use_store<IndexDataPtr>([=] { return read_index_data(inputs, read); }, std::move(done));
+}
+
+void Term::compile(GraphPtr graph, IndexDataPtr indices, partition::Target target, Done<PlanPtr> done) {
   stage_.world.after(stage_.world.delay(10ms), [=, this] {
     if (!alive_) return;
     // These plans are all small, so for some graphs they count as large.
     const bool through_store = graph->file.chunks.at(0).digest[0] % 3 == 0 && stage_.reaches_store(seat_);
     const PlanPtr plan = make_compiled(
-        partition::partition(graph->graph, target), target, graph->file,
+        partition::partition(graph->graph, target, indices->known()), target, graph->file,
         [&](ByteView annex) { return stage_.store.put(annex); }, through_store ? 0 : kMostSentPlanBytes);
     post([=] { done(plan); });
   });

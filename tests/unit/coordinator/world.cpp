@@ -254,7 +254,11 @@ void World::load_graph(store::Blob blob, Done<GraphPtr> done) {
   });
 }
 
-void World::compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) {
+void World::load_indices(IndexInputs /*inputs*/, Done<IndexDataPtr> done) {
+  others_.emplace_back([=] { done(std::make_shared<IndexData>()); });
+}
+
+void World::compile(GraphPtr graph, IndexDataPtr /*indices*/, partition::Target target, Done<PlanPtr> done) {
   compiled.push_back(target);
   compiles_.emplace_back([=, this] {
     if (compiler_broken) return done(Problem{ErrorKind::internal, "out of memory"});

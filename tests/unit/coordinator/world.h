@@ -108,7 +108,8 @@ class World : public Host {
   void save(std::function<Bytes()> encode, Done<store::Blob> done) override;
   void load_detail(Document document, Done<RunDetail> done) override;
   void load_graph(store::Blob blob, Done<GraphPtr> done) override;
-  void compile(GraphPtr graph, partition::Target target, Done<PlanPtr> done) override;
+  void load_indices(IndexInputs inputs, Done<IndexDataPtr> done) override;
+  void compile(GraphPtr graph, IndexDataPtr indices, partition::Target target, Done<PlanPtr> done) override;
   RunDetail detail_of(const Document& document) const;
 
   using Queue = std::deque<std::function<void()>>;

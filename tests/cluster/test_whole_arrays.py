@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from traffic import NEEDS_INPUTS, assert_split_with_little_traffic
+from traffic import assert_split_with_little_traffic
 from whole_programs import PROGRAMS
 
 import loomsplit as ls
@@ -34,8 +34,6 @@ def test_the_bits_depend_on_neither_hints_nor_workers(cluster, name):
 @pytest.mark.parametrize("name", PROGRAMS)
 @pytest.mark.parametrize("workers, hint", [(7, "none"), (32, "none"), (32, "apt"), (256, "none")])
 def test_only_halos_and_sums_cross(name, workers, hint, tmp_path, request):
-    if name in ("sparse_cg", "normal_equations", "computed_matrix", "message_passing"):
-        request.applymarker(NEEDS_INPUTS)
     if workers == 256 and name in ("cube", "stencil_cg"):
         request.applymarker(pytest.mark.xfail(reason="with at most three rows for each worker, the split is uneven"))
     graph, inputs, most_bytes = traced(name, hint)

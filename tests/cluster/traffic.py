@@ -4,11 +4,8 @@ import json
 import subprocess
 
 import numpy as np
-import pytest
 
 from loomsplit.cluster import find_program
-
-NEEDS_INPUTS = pytest.mark.xfail(raises=subprocess.CalledProcessError, reason="explain has no option -i")
 
 
 def explain(graph, inputs, workers, folder):

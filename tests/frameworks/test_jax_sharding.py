@@ -9,7 +9,7 @@ import pytest
 from agreement import assert_close, normal, run_on
 from jax import P, lax
 from jax.sharding import AxisType
-from traffic import NEEDS_INPUTS, assert_split_with_little_traffic
+from traffic import assert_split_with_little_traffic
 
 import loomsplit as ls
 
@@ -139,9 +139,7 @@ PROGRAMS = {
 
 
 @pytest.mark.parametrize("name", PROGRAMS)
-def test_an_import_sends_only_halos_and_sums(name, tmp_path, request):
-    if name == "messages":
-        request.applymarker(NEEDS_INPUTS)
+def test_an_import_sends_only_halos_and_sums(name, tmp_path):
     inputs = edges() if name == "messages" else {"u": normal(SIDE, SIDE)}
     graph = ls.from_jax(lambda **arrays: {"y": PROGRAMS[name](**arrays)}, **inputs)
     assert_split_with_little_traffic(graph, inputs, 4, inputs["u"].nbytes // 20, tmp_path)

@@ -86,8 +86,7 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
       return kCall + (1 + kLightElement * elements) * static_cast<double>(operands);
     case Op::spmv:
       return kCall + elements +
-             elements_of(2) *
-                 (node.type.shape.size() == 1 ? 1 : 1 + kLightElement * static_cast<double>(node.type.shape[1]));
+             elements_of(2) * (result.shape.size() == 1 ? 1 : 1 + kLightElement * static_cast<double>(result.shape[1]));
     case Op::sort:
     case Op::argsort:
       return kCall + 2 * elements * std::log2(elements + 2);

@@ -1,6 +1,76 @@
-# Damaged and rolled-back disks
+# Damaged and rolled-back disks, and etcd's releases
+
+Figures are from one 32-core machine at a load average of 33 to 66, with real processes and etcd 3.4.23. A "kill" keeps
+the page cache; no power was cut.
 
 ## Damage
 
 **Problem.** One bit of a digest was flipped in one member's database. That member's coordinator became the scheduler, and
 collected the real chunk from all three nodes. etcd checks its log and snapshots, but not its database.
+
+| Option | Verdict |
+| --- | --- |
+| A checksum in each value, over its key too | Built. Alone it misses a record that vanishes, a wrong revision, and all records of 0.1.0. It is all that a lone coordinator has, and it tells which of two copies is the bad one. |
+| Two members must give each answer | Built. It covers those cases, and needs no more members than a linearizable read does. |
+| etcd's own corruption check | Only read. It raises an alarm that stops all members. |
+| Compare etcd's `HashKV` between members | Begun, and dropped. In 3.4 it has the same path in the JSON gateway as `Hash`, and its result depends on the release and on compaction. |
+| Each member compares its pages with the others', at one revision | Built, as the audit. It works through ordinary reads, and names the key. |
+| Check each member only as it starts | Only reasoned about. etcd maps its file, so damage shows at once in a running member. |
+
+At first I meant to confirm reads only. But each member judges a transaction's conditions by its own copy, so a damaged one
+reports a write that the others never made: `damage_test.cpp` shows it. So conditional writes are read back.
+
+That costs time. This is a trivial run, from submission to result, on three coordinators with TLS: the median of 150 runs,
+and the middle of three interleaved tries. A lone coordinator pays nothing but the checksum.
+
+| | Time | CPU of the coordinators' machines |
+| --- | --- | --- |
+| One member answers (`read_confirmed` asking one, and no `confirm`) | 36 ms | 59 ms |
+| Writes read back from two members (the commit "Trust no one coordinator's disk") | 45 ms | 100 ms |
+| From one other member, and from two only if that one disagrees (kept) | 43 ms | 89 ms |
+
+The first row ranged from 21 to 37 ms as the load changed, and the second was up to 65% slower than it.
+
+**The log.** etcd takes a zeroed sector in a record for a torn write, and drops everything from there on. That is a rollback
+which the marks can't see. So the keeper notes a CRC of the log's whole records once a second. I rejected noting etcd's applied
+index, since a leader may apply an entry before its own disk has it. My first test zeroed a short record, and etcd's CRC caught
+that without my help.
+
+**Seeded damage.** Five harms to six kinds of file, and ten flips within records, with the victim running, stopped alone, or
+stopped with all: 80 rounds over two seeds, all healed. They found one fault: the warning about a damaged `standing.json`
+copied its raw bytes into the log. Some harms land on free pages, and change nothing.
+
+**Left.** A leader can send its damaged database to a lagging member before its audit has run. Checksums then stop both, and
+`recover` on the third is the way on; records of 0.1.0 that were never rewritten lack that protection. A lone coordinator's log
+isn't sealed. A lost list of chunks stops collection until its run or array is deleted or expires.
+
+## Rollback
+
+**Problem.** With a rolled back and b stale, the two waited 3 s for c, and then went on without a confirmed run.
+
+To a and b, that is exactly a power cut after which c stays away. No rule can tell them apart, so they wait. The question was
+how few other cases must wait with them.
+
+| Rule for a start | Verdict |
+| --- | --- |
+| All must answer | With one machine lost, no other could ever be restarted. |
+| Any running member may vouch | A paused or cut-off member is as stale as a stopped one. |
+| Record which pair is active, and let a third back only with both's consent | Only reasoned about. After b and then c are lost, b's return wouldn't help, though nothing is in doubt. |
+| A member vouches while no majority can have worked unheard | Chosen: `is_informed`. |
+
+The last rule counts a refused connection as proof that a coordinator is down, and silence as no proof. So one lost machine and
+another's restart is no doubt, but one lost machine and another's reboot is. A firewall that rejects, and doesn't drop, would fool it.
+
+**The last second.** Marks miss a rollback shorter than their period. I was going to leave that as a caveat, but with the
+keeper's hearing stopped to make the window certain, a restart of all lost the write in 3 tries of 8. Now the member with the
+shortest log starts only once the others commit, or one of them fails: 0 of 8. It gives up after 30 s, which takes a second bad disk.
+
+## etcd's releases
+
+Debian has 3.4.23, 3.5.16 and 3.5.30; conda-forge stops at 3.4.16. The tests of disks and damage passed under all three, and a
+cluster in use moved from 3.4.23 to 3.5.16 one machine at a time. For 3.6.14 and 3.7.1 I only compared our flags and the
+gateway's options with their source: one flag lost its prefix. The rule that 3.6 needs data from 3.5.26 comes from the changelog's
+fixes to promoted and removed members, which our replacements make.
+
+I considered converting automatically and keeping a copy. But going back to that copy is a rollback, so it takes a command. A package
+can also replace the program under a running node, so each restart of etcd asks for its version again.

@@ -182,11 +182,11 @@ Outcome Etcd::commit(const Transaction& transaction, Deadline deadline) {
   if (only_reads(transaction.then) && only_reads(transaction.otherwise)) {
     return outcome_of(gateway_->read_confirmed("/v3/kv/txn", request, limit));
   }
-  const Json reply = gateway_->write("/v3/kv/txn", request, limit);
+  const auto [reply, member] = gateway_->write("/v3/kv/txn", request, limit);
   try {
     Outcome outcome = outcome_of(reply);
     const bool depends_on_records = !transaction.when.empty() || !outcome.reads.empty();
-    if (depends_on_records && options_.endpoints.size() > 1) confirm(transaction, outcome, limit);
+    if (depends_on_records && options_.endpoints.size() > 1) confirm(transaction, outcome, member, limit);
     return outcome;
   } catch (const Error& error) {
     throw OutcomeUnknown(fmt::format("the coordinators didn't confirm a write: {}", error.what()));
@@ -195,7 +195,7 @@ Outcome Etcd::commit(const Transaction& transaction, Deadline deadline) {
 
 /// Each member judges a transaction's conditions by its own copy, so a damaged one can report a write that the others
 /// never made. What it left behind shows which way they went.
-void Etcd::confirm(const Transaction& transaction, const Outcome& outcome, Instant deadline) {
+void Etcd::confirm(const Transaction& transaction, const Outcome& outcome, size_t member, Instant deadline) {
   const Entries implied = implied_by(transaction, outcome);
   // A failure that wrote nothing shows only in its conditions.
   const bool judge_conditions = !outcome.succeeded && only_reads(transaction.otherwise);
@@ -207,16 +207,24 @@ void Etcd::confirm(const Transaction& transaction, const Outcome& outcome, Insta
   for (const auto& [key, entry] : found) {
     reads.push_back({{"request_range", {{"key", absl::Base64Escape(key)}, {"revision", outcome.revision}}}});
   }
-  Outcome seen = outcome_of(gateway_->read_confirmed("/v3/kv/txn", {{"success", std::move(reads)}}, deadline));
-  for (size_t i = 0; auto& [key, entry] : found) entry = std::move(seen.reads.at(i++));
+  const Json request = {{"success", std::move(reads)}};
 
   const auto holds = [&](const Compare& compare) {
     return found.at(compare.key).value_or(Entry{}).modified == compare.revision;
   };
   const auto is_found = [&](const auto& expected) { return found.at(expected.first) == expected.second; };
-  if (!std::ranges::all_of(implied, is_found) || (judge_conditions && std::ranges::all_of(transaction.when, holds))) {
-    fail(ErrorKind::unavailable, "the one that answered differs from the others");
-  }
+  const auto bears_out = [&](const Json& reply) {
+    for (size_t i = 0; auto& [key, entry] : found) {
+      const Json& range = reply.at("responses").at(i++).at("response_range");
+      entry = range.contains("kvs") ? std::optional(stored_entry(range["kvs"].at(0))) : std::nullopt;
+      if (entry) entry->value = without_checksum(entry->key, entry->value).value_or(entry->value);
+    }
+    return std::ranges::all_of(implied, is_found) &&
+           !(judge_conditions && std::ranges::all_of(transaction.when, holds));
+  };
+  const std::optional<Json> opinion = gateway_->second_opinion(member, "/v3/kv/txn", request, deadline);
+  if ((opinion && bears_out(*opinion)) || bears_out(gateway_->read_confirmed("/v3/kv/txn", request, deadline))) return;
+  fail(ErrorKind::unavailable, "the one that answered differs from the others");
 }
 
 Revision Etcd::put(Bytes key, Bytes value, Deadline deadline) {

@@ -83,7 +83,7 @@ class Etcd {
   DatabaseSize size(Deadline deadline = {});
 
  private:
-  void confirm(const Transaction& transaction, const Outcome& outcome, Instant deadline);
+  void confirm(const Transaction& transaction, const Outcome& outcome, size_t member, Instant deadline);
   Instant resolve(Deadline deadline) const { return deadline.value_or(Clock::now() + options_.timeout); }
 
   EtcdOptions options_;

@@ -117,13 +117,23 @@ void Gateway::prefer(const std::vector<size_t>& members) {
   std::ranges::stable_partition(order_, [&](size_t member) { return std::ranges::count(members, member) > 0; });
 }
 
-Json Gateway::write(const char* path, const Json& request, Instant deadline) {
+Gateway::Written Gateway::write(const char* path, const Json& request, Instant deadline) {
   const auto [member, stop] = member_for_write(deadline);
   try {
-    return call(member, path, request, deadline - Clock::now(), stop);
+    return {call(member, path, request, deadline - Clock::now(), stop), member};
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::unavailable) throw;
     throw OutcomeUnknown(fmt::format("the coordinators didn't confirm a write (etcd: {})", error.what()));
+  }
+}
+
+std::optional<Json> Gateway::second_opinion(size_t member, const char* path, const Json& request, Instant deadline) {
+  const std::vector<size_t> members = order();
+  try {
+    const Duration timeout = std::min(kHedgeAfter, (deadline - Clock::now()) / 2);
+    return call(members.at(members.front() == member ? 1 : 0), path, request, timeout, stop_);
+  } catch (const Error&) {
+    return std::nullopt;
   }
 }
 

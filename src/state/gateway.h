@@ -20,6 +20,11 @@ uint64_t integer_at(const Json& object, const char* name);
 
 class Gateway {
  public:
+  struct Written {
+    Json reply;
+    size_t member = 0;
+  };
+
   explicit Gateway(const EtcdOptions& options);
 
   /// For requests that are harmless to repeat. Asks further members while none has answered.
@@ -30,7 +35,10 @@ class Gateway {
   Json read_confirmed(const char* path, const Json& request, Instant deadline);
 
   /// Sends the request once, to a member that was in touch with a majority a moment ago.
-  Json write(const char* path, const Json& request, Instant deadline);
+  Written write(const char* path, const Json& request, Instant deadline);
+
+  /// Asks one member other than `member`, once and briefly.
+  std::optional<Json> second_opinion(size_t member, const char* path, const Json& request, Instant deadline);
 
  private:
   struct Member {

@@ -26,7 +26,7 @@ std::vector<Member> Membership::list() {
 
 std::vector<Member> Membership::add_learner(const std::string& peer_url) {
   const Json request = {{"peerURLs", Json::array({peer_url})}, {"isLearner", true}};
-  return members_of(gateway_->write("/v3/cluster/member/add", request, Clock::now() + timeout_));
+  return members_of(gateway_->write("/v3/cluster/member/add", request, Clock::now() + timeout_).reply);
 }
 
 void Membership::promote(uint64_t id) {

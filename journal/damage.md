@@ -37,8 +37,11 @@ index, since a leader may apply an entry before its own disk has it. My first te
 that without my help.
 
 **Seeded damage.** Five harms to six kinds of file, and ten flips within records, with the victim running, stopped alone, or
-stopped with all: 80 rounds over two seeds, all healed. They found one fault: the warning about a damaged `standing.json`
+stopped with all: 120 rounds over three seeds, all healed. They found one fault: the warning about a damaged `standing.json`
 copied its raw bytes into the log. Some harms land on free pages, and change nothing.
+
+The fault suite found another: a flipped record took 64 s to be noticed. The audit rested for 30 times as long as it had taken,
+and the first one had waited for etcd to start. It now rests by the number of records.
 
 **Left.** A leader can send its damaged database to a lagging member before its audit has run. Checksums then stop both, and
 `recover` on the third is the way on; records of 0.1.0 that were never rewritten lack that protection. A lone coordinator's log

@@ -12,7 +12,7 @@ using state::Finding;
 
 constexpr Duration kAuditPeriod = 10s;
 /// Many records are audited less often, so that audits take a small part of the time.
-constexpr int kRestPerWork = 30;
+constexpr Duration kRestPerRecord = 2ms;
 constexpr Duration kSecondLookAfter = 500ms;
 /// Each takes the timeout, so this is a minute or two. etcd may be reading a large database, or catching up.
 constexpr int kSilentAudits = 20;
@@ -41,14 +41,12 @@ void Auditor::run(const std::stop_token& stop) {
   Duration rest;
   int in_a_row = 0;
   do {
-    const Instant began = Clock::now();
     const Finding finding = audit_copy(config_, *config_.own_coordinator(), stop);
     in_a_row = std::exchange(last, finding.kind) == finding.kind ? in_a_row + 1 : 1;
     const bool is_sound = finding.kind == Finding::sound;
     const bool settled = is_sound || in_a_row >= (finding.kind == Finding::silent ? kSilentAudits : 2);
-    // Other findings may have waited for timeouts, which is no work.
-    const Duration earned = is_sound ? std::min<Duration>(kRestPerWork * (Clock::now() - began), 10min) : Duration{};
-    rest = settled ? std::max(kAuditPeriod, earned) : kSecondLookAfter;
+    rest = settled ? std::max(kAuditPeriod, kRestPerRecord * static_cast<int64_t>(finding.sound_records))
+                   : kSecondLookAfter;
     const std::lock_guard lock(mutex_);
     if (settled) verdict_ = finding;
   } while (sleep_for(rest, stop));

@@ -26,6 +26,7 @@ class Audit {
   }
 
   Finding run() {
+    size_t records = 0;
     for (KeyRange rest = KeyRange::with_prefix("");;) {
       Page page;
       try {
@@ -34,7 +35,9 @@ class Audit {
         const bool others_work = others_copies(rest, 0, nullptr).size() >= majority_;
         return {others_work ? Finding::silent : Finding::unknown, error.what()};
       }
-      if (Finding finding = judge(rest, page); finding.kind != Finding::sound || !page.rest) return finding;
+      if (Finding finding = judge(rest, page); finding.kind != Finding::sound) return finding;
+      records += page.entries.size();
+      if (!page.rest) return {.sound_records = records};
       rest = *page.rest;
     }
   }

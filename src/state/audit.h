@@ -16,6 +16,7 @@ struct Finding {
   };
   Kind kind = sound;
   std::string detail;
+  size_t sound_records = 0;
 };
 
 /// Audits the first of the endpoints, which must be all members. It reads every record, while writes go on. A

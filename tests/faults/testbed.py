@@ -214,4 +214,5 @@ def _records(machine, revision=0):
 
 def _vote_alike(machines):
     first = _records(machines[0])
-    return first and all(_records(each, first["header"]["revision"]).get("kvs") == first["kvs"] for each in machines[1:])
+    others = (_records(machine, first["header"]["revision"]) for machine in machines[1:])
+    return first and all(other.get("kvs") == first["kvs"] for other in others)

@@ -77,14 +77,14 @@ Layouts lay_out(const Graph& graph, Patterns& patterns, const Target& target) {
   };
 
   std::vector<Split> splits = search(1);
-  if (target.use_every_worker) {
-    const std::vector<SiteId> heaviest = heaviest_sites(graph, sites, free);
-    const auto divides = [&](const std::vector<Split>& tried) {
-      return std::ranges::any_of(heaviest, [&](SiteId site) { return !tried[site].axes.empty(); });
-    };
-    for (double overhead = 0.1; overhead > 1e-9 && !heaviest.empty() && !divides(splits); overhead /= 30) {
-      if (std::vector<Split> tried = search(overhead); divides(tried)) splits = std::move(tried);
-    }
+  // Prices are rough, so work that nearly pays is divided too: the plan's predicted time then decides on its width.
+  const double least_overhead = target.use_every_worker ? 1e-9 : 0.1;
+  const std::vector<SiteId> heaviest = heaviest_sites(graph, sites, free);
+  const auto divides = [&](const std::vector<Split>& tried) {
+    return std::ranges::any_of(heaviest, [&](SiteId site) { return !tried[site].axes.empty(); });
+  };
+  for (double overhead = 0.1; overhead >= least_overhead && !heaviest.empty() && !divides(splits); overhead /= 30) {
+    if (std::vector<Split> tried = search(overhead); divides(tried)) splits = std::move(tried);
   }
   return place_cuts(graph, sites, splits);
 }

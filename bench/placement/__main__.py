@@ -68,7 +68,7 @@ class Trial:
         trips = 4 * CHECKED_TRIPS
         while (seconds := extra(trips)[0]) < max(self._seconds / 4, base) and trips < MOST_TRIPS:
             trips = int(trips * min(max(self._seconds / seconds, 2), 30))
-        trips = int(trips * max(self._seconds / seconds, 1))
+        trips = int(trips * max(max(self._seconds, 4 * base) / seconds, 1))
         return first, lambda: float(operator.truediv(*extra(trips)))
 
     def time(self, widths: list[int | None], rounds: int) -> list[Timing]:

@@ -68,6 +68,26 @@ def sinkhorn(ls: Any, n: int) -> Workload:
     return iterate(ls, lambda v, k: 1.0 / ((1.0 / (k @ v)) @ k), np.ones(n, np.float32), k=kernel)
 
 
+def attention(ls: Any, tokens: int, width: int = 64) -> Workload:
+    """One layer of self-attention, applied over and over."""
+
+    def step(x: Array, w: Array) -> Array:
+        return 0.9 * x + 0.1 * ls.tanh(ls.softmax((x @ w) @ x.T, axis=1) @ x)
+
+    return iterate(ls, step, uniform(63, tokens, width) - 0.5, w=uniform(64, width, width) - 0.5)
+
+
+def life(ls: Any, n: int) -> Workload:
+    """The game of life on a torus of int32 cells."""
+
+    def step(x: Array) -> Array:
+        columns = x + ls.roll(x, 1, 0) + ls.roll(x, -1, 0)
+        near = columns + ls.roll(columns, 1, 1) + ls.roll(columns, -1, 1)
+        return ((near == 3) | ((near == 4) & (x == 1))).astype(np.int32)
+
+    return iterate(ls, step, np.round(uniform(65, n, n)).astype(np.int32))
+
+
 def ensemble(ls: Any, devices: int, members: int) -> Workload:
     """Pinned pendulums that never talk to each other."""
     blocks = Blocks(ls, devices)
@@ -111,6 +131,10 @@ HELD_OUT: dict[str, Program] = {
     "particles-200": partial(particles, n=200),
     "particles-8000": partial(particles, n=8000),
     "sinkhorn": partial(sinkhorn, n=2048),
+    "attention-64": partial(attention, tokens=64),
+    "attention-2048": partial(attention, tokens=2048),
+    "life-96": partial(life, n=96),
+    "life-3000": partial(life, n=3000),
     "unpinned": partial(held_out.unpinned, devices=64),
     "ensemble-light": partial(ensemble, devices=64, members=16),
     "ensemble-heavy": partial(ensemble, devices=64, members=8192),

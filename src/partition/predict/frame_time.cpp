@@ -16,6 +16,8 @@ using plan::TaskKind;
 constexpr double kStartingATask = 60;
 constexpr double kPassingAValue = 6;
 constexpr double kPackingAValue = 20;
+/// Control mostly rides on data, or covers several iterations at once.
+constexpr double kPacketsAControlLink = 0.3;
 /// Bounds the time that a prediction takes.
 constexpr size_t kMostTurns = 60'000;
 
@@ -187,15 +189,22 @@ class FrameModel {
     }
   }
 
-  /// Control mostly rides on data or covers many iterations at once, so only its latency counts.
   void add_control(const FramePart& part) {
     const Member& member = members_[part.rank];
-    const auto latency = [&](Rank peer) { return hardware_.passage(part.rank, peer, 0).latency; };
+    const auto cross = [&](Rank peer) {
+      const Hardware::Passage passage = hardware_.passage(part.rank, peer, 0);
+      for (const Rank end : {part.rank, peer}) {
+        const JobId handling = occupy(hardware_.core_of(end), &Load::messages,
+                                      kPacketsAControlLink * passage.at_each_end, Timetable::Priority::normal);
+        table_.order(members_[end].go, handling);
+      }
+      return passage.latency;
+    };
     for (const plan::ControlLink& link : part->control.decisions_to) {
-      table_.order(member.go, members_[link.peer].go, latency(link.peer));
+      table_.order(member.go, members_[link.peer].go, cross(link.peer));
     }
     if (const auto& link = part->control.progress_to)
-      table_.order(member.done, members_[link->peer].done, latency(link->peer));
+      table_.order(member.done, members_[link->peer].done, cross(link->peer));
   }
 
   /// A full window can move in bursts, so the period is taken over the second of two windows.

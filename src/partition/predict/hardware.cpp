@@ -13,6 +13,10 @@ constexpr double kUsableCache = 0.7;
 /// Long loops that also write get these shares of the bandwidth that a short burst of reading showed.
 constexpr double kSustainedByACore = 0.7;
 constexpr double kSustainedByAMachine = 0.45;
+/// A packet takes as much of a port's time as so many more bytes would.
+constexpr double kPacketAsBytes = 2000;
+/// Cores share hardware threads and power, so each is slower by this much when all of them work.
+constexpr double kSlowdownWhenFull = 0.2;
 constexpr double kHandlingAPacket = 300;
 /// The latency that is measured is the least. The usual one is longer, and a step waits for the slowest of its packets.
 constexpr double kUsualLatency = 1.15;
@@ -36,6 +40,8 @@ Hardware::Hardware(const Target& target)
     const uint32_t workers = target.workers_on(machine), cores = std::min(workers, target.speed_of(machine).cores);
     cores_.push_back(first[machine] + seen[machine]++ * cores / workers);
     crowded_.push_back(workers > cores);
+    const MachineSpeed speed = target.speed_of(machine);
+    arithmetic_.push_back(speed.arithmetic / (1 + kSlowdownWhenFull * (cores - 1) / speed.cores));
   }
 }
 
@@ -67,7 +73,7 @@ Hardware::Passage Hardware::passage(Rank from, Rank to, double bytes) const {
   const LinkCost& link = remote ? target_.between_machines : target_.within_machine;
   return {.at_each_end =
               kHandlingAPacket + (1000 * link.message_us + bytes * (remote ? 2 * kSocketByte : link.byte_ns)) / 2,
-          .at_port = remote ? bytes * link.byte_ns : 0,
+          .at_port = remote ? (bytes + kPacketAsBytes) * link.byte_ns : 0,
           .latency = 1000 * link.latency_us * (remote ? spread_ : 1) + (crowded_[to] ? kSwitchingWorkers : 0)};
 }
 

@@ -21,7 +21,7 @@ class Hardware {
   Timetable::Resource core_of(Rank rank) const { return cores_[rank]; }
   /// A machine's workers share its way out to the network. These are numbered below twice `workers()`.
   Timetable::Resource port_of(Rank rank) const { return workers() + target_.machines[rank]; }
-  double arithmetic_of(Rank rank) const { return target_.speed_of(target_.machines[rank]).arithmetic; }
+  double arithmetic_of(Rank rank) const { return arithmetic_[rank]; }
 
   /// For each rank, the time to read or write a byte, while each rank keeps going through so many.
   std::vector<double> byte_times(std::span<const double> working_sets) const;
@@ -37,6 +37,7 @@ class Hardware {
   const Target& target_;
   double spread_;  ///< From the least latency between machines to the one that counts.
   std::vector<Timetable::Resource> cores_;
+  std::vector<double> arithmetic_;
   std::vector<bool> crowded_;  ///< By rank: it shares its core.
 };
 

@@ -32,12 +32,12 @@ def is_sparse(value: Any) -> bool:
 
 
 def opaque_operand(frame: FrameType | None) -> NDArray | None:
-    """What NumPy must make of a traced `x`, if `frame` is at work on a sparse `A @ x`, for SciPy to leave that to `x`.
+    """What NumPy must make of a traced `x`, if `frame` is at work on a sparse operator, for SciPy to leave it to `x`.
 
     The operators give way to one opaque object. A `dot` refuses that, and otherwise goes on to `@`.
     """
     while frame is not None and frame.f_globals.get("__name__", "").partition(".")[0] == "scipy":
-        if (method := frame.f_code.co_name) in ("__matmul__", "__mul__", "dot"):
+        if (method := frame.f_code.co_name) in ("__matmul__", "__mul__", "__truediv__", "dot"):
             if is_scipy_sparse(frame.f_locals.get("self")):
                 return np.empty(0 if method == "dot" else (), object)
         frame = frame.f_back

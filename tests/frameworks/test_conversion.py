@@ -215,6 +215,14 @@ def test_other_uses_of_a_sparse_matrix_are_refused(use, form):
         ls.trace(lambda x: {"y": use(sp.eye(3, format=form), x)}, x=V)
 
 
+@pytest.mark.parametrize("kind", [sp.csr_array, sp.csc_matrix, sp.coo_array, sp.dia_array, sp.dok_array, sp.lil_array])
+def test_scipys_matrix_leaves_arithmetic_to_a_traced_operand(kind):
+    A = kind(np.diag([1.0, 2, 4]))
+    inputs = {"B": A, "s": 2.0, "x": V}
+    graph = ls.trace(lambda B, s, x: {"y": (s * A - A / s + (A + B) + (A - B)) @ x}, **inputs)
+    np.testing.assert_array_equal(ls.run_local(graph, inputs)["y"], 3.5 * (A @ V))
+
+
 def test_a_sparse_matrix_is_no_upload(cluster):
     with pytest.raises(ls.Invalid, match="pass a sparse matrix to submit"):
         cluster.upload(sp.eye(2))

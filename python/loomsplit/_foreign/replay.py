@@ -186,7 +186,8 @@ class _Replay:
 
         def carry_late(i: int, shape: Sequence[int], dtype: DType) -> ls.Array:
             if i not in late:
-                late[i] = trace.outside(depth, lambda: new_state(lambda: initial[i].start(shape, dtype)))
+                start = functools.partial(initial[i].start, shape, dtype)
+                late[i] = trace.outside(depth, functools.partial(new_state, start))
             return late[i]
 
         def condition(state: dict[int, ls.Array]) -> Any:

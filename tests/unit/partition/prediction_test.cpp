@@ -60,7 +60,7 @@ TEST(Prediction, FollowsTheSpeedsThatItIsGiven) {
   slow.speeds[0].arithmetic = 0.5;
   crowded.speeds[0].cores = 2;
   EXPECT_NEAR(predict(plan, slow).iteration / before.iteration, 2, 0.2);
-  EXPECT_NEAR(predict(plan, crowded).iteration / before.iteration, 4, 0.4);
+  EXPECT_NEAR(predict(plan, crowded).iteration / before.iteration, 3.7, 0.4);  // Fewer cores slow each other less.
 }
 
 TEST(Prediction, SharesAMachinesMemoryAmongItsWorkers) {

@@ -33,9 +33,7 @@ def test_the_bits_depend_on_neither_hints_nor_workers(cluster, name):
 
 @pytest.mark.parametrize("name", PROGRAMS)
 @pytest.mark.parametrize("workers, hint", [(7, "none"), (32, "none"), (32, "apt"), (256, "none")])
-def test_only_halos_and_sums_cross(name, workers, hint, tmp_path, request):
-    if workers == 256 and name in ("cube", "stencil_cg"):
-        request.applymarker(pytest.mark.xfail(reason="with at most three rows for each worker, the split is uneven"))
+def test_only_halos_and_sums_cross(name, workers, hint, tmp_path):
     graph, inputs, most_bytes = traced(name, hint)
     assert_split_with_little_traffic(graph, inputs, workers, workers * most_bytes, tmp_path)
 

@@ -83,7 +83,7 @@ class Cutter {
     for (const Split::Axis& axis : splits_[id].axes) {
       const Factor& factor = site.factors[axis.factor];
       const Dimension& dimension = sites_.dimensions[site.dimensions[axis.factor]];
-      const int64_t granule = dimension.granule * axis.parts <= 2 * factor.extent ? dimension.granule : 1;
+      const int64_t granule = dimension.granule_for(factor.extent, axis.parts);
       Cuts cuts = even_cuts(factor.extent, axis.parts, granule);
       if (dimension.pattern != nullptr && dimension.pattern->rows() == factor.extent) {
         cuts = balanced(std::move(cuts), *dimension.pattern, granule);

@@ -38,7 +38,7 @@ Halo shifted(const Tie& tie, int64_t operand_extent, int64_t factor_extent, uint
   const auto extent = static_cast<double>(operand_extent), first = static_cast<double>(tie.offset);
   const double span = static_cast<double>(factor_extent) * tie.scale;
   const double shift = std::max(std::abs(first), std::abs(first + span - extent));
-  return {std::min({shift, std::max(extent, std::abs(span)) / parts, extent, std::abs(span)})};
+  return {std::min({shift, std::ceil(std::max(extent, std::abs(span)) / parts), extent, std::abs(span)})};
 }
 
 Halo named(const Tie& tie, int64_t operand_extent, const Pattern& pattern, uint32_t parts) {
@@ -75,10 +75,14 @@ Prices::Prices(const Graph& graph, const Sites& sites, const Target& target, dou
   byte_ = overhead * link.byte_ns;
 }
 
+int64_t Prices::granule_of(const Site& site, const Split::Axis& axis) const {
+  return sites_.dimensions[site.dimensions[axis.factor]].granule_for(site.factors[axis.factor].extent, axis.parts);
+}
+
 /// The largest part of a factor, as a share of the whole.
 double Prices::share_of(const Site& site, const Split::Axis& axis) const {
   const Factor& factor = site.factors[axis.factor];
-  const auto granule = static_cast<double>(std::max(factor.granule, factor.least));
+  const auto granule = static_cast<double>(std::max({factor.granule, factor.least, granule_of(site, axis)}));
   const auto extent = static_cast<double>(factor.extent);
   return std::min(1.0, std::ceil(extent / granule / axis.parts) * granule / extent);
 }
@@ -119,10 +123,11 @@ double Prices::halos(const Site& site, const Split& split) const {
     for (size_t axis = 0; axis < ties.size(); ++axis) {
       const Split::Axis* divided = ties[axis] ? split.find(ties[axis]->factor) : nullptr;
       if (divided == nullptr) continue;
-      const Halo halo =
-          ties[axis]->through == Tie::Through::nothing
-              ? shifted(*ties[axis], type.shape[axis], site.factors[divided->factor].extent, divided->parts)
-              : named(*ties[axis], type.shape[axis], *site.pattern, divided->parts);
+      Halo halo = ties[axis]->through == Tie::Through::nothing
+                      ? shifted(*ties[axis], type.shape[axis], site.factors[divided->factor].extent, divided->parts)
+                      : named(*ties[axis], type.shape[axis], *site.pattern, divided->parts);
+      const int64_t leaf = site.factors[divided->factor].granule;
+      if (granule_of(site, *divided) % leaf != 0) halo.rows += static_cast<double>(leaf);
       if (halo.rows < 0.5) continue;
       const double row = static_cast<double>(type.bytes()) / static_cast<double>(type.shape[axis]);
       const double bytes = halo.rows * row * divided->parts / pieces_of(split);

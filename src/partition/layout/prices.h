@@ -33,6 +33,7 @@ class Prices {
   double of_edge(const Edge& edge, const Split& from, const Split& to) const;
 
  private:
+  int64_t granule_of(const Site& site, const Split::Axis& axis) const;
   double share_of(const Site& site, const Split::Axis& axis) const;
   double work(const Site& site, const Split& split) const;
   double halos(const Site& site, const Split& split) const;

@@ -44,6 +44,9 @@ struct Dimension {
   int64_t granule = 1;          ///< The largest of its factors'.
   bool hinted = false;
   const Pattern* pattern = nullptr;  ///< The one with the most entries, of those whose rows it runs over.
+
+  /// What a member's cuts are multiples of. Parts much smaller than a sum's leaves ignore them, and the sum gathers.
+  int64_t granule_for(int64_t extent, uint32_t parts) const { return granule * parts <= 2 * extent ? granule : 1; }
 };
 
 struct Sites {

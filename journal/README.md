@@ -28,6 +28,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [input-files.md](input-files.md) | Reading CSV and Matrix Market |
 | [kernels.md](kernels.md) | Fixed lanes, three instruction sets, and SLEEF |
 | [large-constants.md](large-constants.md) | Constants that stay in the store, and what the scheduler's thread may do |
+| [layouts.md](layouts.md) | Dividing whole arrays in the compiler: minimum cuts, halos as requests for boxes, and indices that are inputs |
 | [light-runs.md](light-runs.md) | Why a busy cluster gives a run one machine, and how that took a day from hours to minutes |
 | [loading.md](loading.md) | Large inputs: a nearby node's files, and a cache in memory that isn't promised |
 | [long-sums.md](long-sums.md) | An order for long sums that any split reproduces: binned leaves, against binning every term |

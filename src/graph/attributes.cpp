@@ -20,13 +20,20 @@ void set_cutout(Node& node, const Shape& outer) {
 StatePart part_of(const Node& param) {
   const auto attrs = Attributed(param).of(Op::param);
   if (attrs.size() == 2) return {static_cast<uint32_t>(attrs[1]), Box::whole(param.type.shape)};
-  ensure(attrs.size() >= 4, "a param has {} attributes", attrs.size());
-  return {static_cast<uint32_t>(attrs[2]), {Shape(attrs.begin() + 4, attrs.end()), param.type.shape}, attrs[3] != 0};
+  ensure(attrs.size() >= 6, "a param has {} attributes", attrs.size());
+  const Shape& shape = param.type.shape;
+  return {.position = static_cast<uint32_t>(attrs[2]),
+          .box = {Shape(attrs.begin() + 6, attrs.end()), Shape(shape.begin() + (attrs[4] > 1 ? 1 : 0), shape.end())},
+          .mirror = attrs[3] != 0,
+          .rows = static_cast<uint32_t>(attrs[4]),
+          .step = static_cast<uint32_t>(attrs[5])};
 }
 
 void set_part(Node& param, LoopId loop, size_t position_in_loop, const StatePart& part) {
   param.type.shape = part.box.size;
-  param.attrs = {loop, static_cast<int64_t>(position_in_loop), part.position, part.mirror ? 1 : 0};
+  if (part.rows > 1) param.type.shape.insert(param.type.shape.begin(), part.rows);
+  param.attrs = {loop,     static_cast<int64_t>(position_in_loop), part.position, part.mirror ? 1 : 0, part.rows,
+                 part.step};
   param.attrs.insert(param.attrs.end(), part.box.start.begin(), part.box.start.end());
 }
 

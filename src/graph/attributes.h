@@ -61,13 +61,17 @@ struct StatePart {
   uint32_t position = 0;
   Box box;
   bool mirror = false;  ///< A copy of what others save.
+  /// With more than one row, the param stacks this box of several values along a new first axis. Their positions
+  /// are `step` apart.
+  uint32_t rows = 1, step = 0;
 
+  StatePart row(uint32_t index) const { return {position + index * step, box, mirror}; }
   bool operator==(const StatePart&) const = default;
-  void serialize(auto& archive) { archive(position, box, mirror); }
+  void serialize(auto& archive) { archive(position, box, mirror, rows, step); }
 };
 /// The whole value at the param's own position, unless the partitioner has called `set_part`.
 StatePart part_of(const Node& param);
-/// Also gives the param the box's shape.
+/// Also gives the param its shape.
 void set_part(Node& param, LoopId loop, size_t position_in_loop, const StatePart& part);
 
 // Kernels.

@@ -99,6 +99,7 @@ constexpr std::array<Definition, kOpCount> kDefinitions{{
     {Op::argmin, "argmin", {1}, kAny, shape::arg_reduce, layout::reduce},
     {Op::cumsum, "cumsum", {1}, kNumbers, shape::along_axis, layout::along_axis},
     {Op::matmul, "matmul", {2}, kNumbers, shape::matmul, layout::matmul},
+    {Op::add_rows, "add_rows", {1}, kNumbers, shape::add_rows},
     {Op::partial_sum, "partial_sum", {1}, kFloats, shape::partial_sum, layout::whole},
     {Op::partial_matmul, "partial_matmul", {2}, kFloats, shape::partial_matmul, layout::whole},
     {Op::merge_sums, "merge_sums", at_least(1), only(DType::int64), shape::merge_sums, layout::whole},

@@ -42,6 +42,8 @@ enum class Op : uint8_t {
   cumsum,                   ///< (x) [axis]
   matmul,                   ///< (a[batch..., m, k], b[batch..., k, n]) The batch axes broadcast.
 
+  add_rows,  ///< (x) The `add_n` of its rows, which lie along the first axis. Only the compiler makes it.
+
   // A long float sum or product in pieces, which only the compiler makes: see sum_order.h. Accumulators are int64
   // arrays with the result's axes and one more.
   partial_sum,     ///< (piece) [see `SumLeaves`] Gives accumulators.

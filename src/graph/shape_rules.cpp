@@ -108,6 +108,14 @@ Type add_n(Types operands, const Attrs& attrs) {
   return *operands[0];
 }
 
+Type add_rows(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 0);
+  Type result = *operands[0];
+  require(!result.shape.empty() && result.shape[0] > 0, "it needs a row");
+  result.shape.erase(result.shape.begin());
+  return result;
+}
+
 Type reduce(Types operands, const Attrs& attrs) {
   require(std::ranges::adjacent_find(attrs, std::greater_equal{}) == attrs.end(), "axes must ascend, and not repeat");
   Type result = *operands[0];

@@ -10,7 +10,7 @@ namespace loomsplit::shape_rules {
 using Types = std::span<const Type* const>;
 using Rule = Type(Types operands, const Attrs& attrs);
 
-Rule elementwise, predicate, cast, where, add_n;
+Rule elementwise, predicate, cast, where, add_n, add_rows;
 Rule reduce, reduce_nonempty, arg_reduce, along_axis, argsort, top_k, matmul;
 Rule partial_sum, partial_matmul, merge_sums, round_sum;
 Rule reshape, shard, transpose, broadcast, slice, concatenate, pad, iota;

@@ -29,8 +29,11 @@ std::string format_values(std::span<const NodeId> values) {
 /// What the partitioner has added to a load or a param.
 std::string format_part(const Node& node) {
   if (node.op == Op::param && node.attrs.size() > 2) {
-    const auto [position, box, mirror] = part_of(node);
-    return fmt::format(" {} value {} from [{}]", mirror ? "mirrors" : "holds", position, fmt::join(box.start, ","));
+    const StatePart part = part_of(node);
+    const std::string values = part.rows == 1 ? fmt::format("value {}", part.position)
+                                              : fmt::format("values {}, {} ... {}", part.position, part.row(1).position,
+                                                            part.row(part.rows - 1).position);
+    return fmt::format(" {} {} from [{}]", part.mirror ? "mirrors" : "holds", values, fmt::join(part.box.start, ","));
   }
   if (node.op != Op::input && node.op != Op::constant) return "";
   const auto cutout = cutout_of(node);

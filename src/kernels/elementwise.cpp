@@ -48,12 +48,26 @@ KernelPtr refusing_negative_exponents(KernelPtr power, int64_t exponents) {
   });
 }
 
+/// The operands of an `add_n`, or the rows of the one operand of an `add_rows`.
+struct Terms {
+  explicit Terms(const Signature& signature)
+      : are_rows(signature.op == Op::add_rows),
+        count(are_rows ? signature.operands[0].shape[0] : signature.operands.size()),
+        size(signature.result.bytes()) {}
+
+  const char* at(Operands in, size_t term) const { return are_rows ? bytes(in[0]) + term * size : bytes(in[term]); }
+
+  bool are_rows;
+  size_t count;
+  int64_t size;
+};
+
 template <class T>
-KernelPtr make_scalar_add_n(size_t terms) {
+KernelPtr make_scalar_add_n(Terms terms) {
   return kernel_from([terms](void* result, Operands in, void* workspace) {
     T* sums = static_cast<T*>(workspace);
-    for (size_t i = 0; i < terms; ++i) sums[i] = *static_cast<const T*>(in[i]);
-    for (size_t count = terms; count > 1; count = (count + 1) / 2) {
+    for (size_t i = 0; i < terms.count; ++i) std::memcpy(&sums[i], terms.at(in, i), sizeof(T));
+    for (size_t count = terms.count; count > 1; count = (count + 1) / 2) {
       for (size_t i = 0; i < count / 2; ++i) sums[i] = scalar::add(sums[2 * i], sums[2 * i + 1]);
       if (count % 2 == 1) sums[count / 2] = sums[count - 1];
     }
@@ -61,17 +75,19 @@ KernelPtr make_scalar_add_n(size_t terms) {
   });
 }
 
-/// One tile of every term of an `add_n`.
+/// One tile of every term.
 struct TermTiles {
+  const Terms& terms;
+  Operands in;
   MapLoop add;
   int64_t offset, length;
 
   /// Gives where the sum is: in `out`, unless there is only one term. Each level takes two tiles of `spare`.
-  const void* sum(std::span<const void* const> terms, char* out, char* spare) const {
-    if (terms.size() == 1) return bytes(terms[0]) + offset;
-    const size_t left = std::bit_floor(terms.size() - 1);
-    const void* a = sum(terms.first(left), spare, spare + 2 * kTileBytes);
-    const void* b = sum(terms.subspan(left), spare + kTileBytes, spare + 2 * kTileBytes);
+  const void* sum(size_t first, size_t count, char* out, char* spare) const {
+    if (count == 1) return terms.at(in, first) + offset;
+    const size_t left = std::bit_floor(count - 1);
+    const void* a = sum(first, left, spare, spare + 2 * kTileBytes);
+    const void* b = sum(first + left, count - left, spare + kTileBytes, spare + 2 * kTileBytes);
     add(out, a, b, nullptr, length);
     return out;
   }
@@ -99,21 +115,22 @@ KernelPtr make_elementwise(const Signature& signature, const Loops& loops) {
 }
 
 size_t add_n_workspace(const Signature& signature) {
-  const size_t terms = signature.operands.size();
+  const size_t terms = Terms(signature).count;
   if (signature.result.elements() == 1) return terms * size_of(signature.result.dtype);
   return 2 * kTileBytes * std::bit_width(terms);
 }
 
 KernelPtr make_add_n(const Signature& signature, const Loops& loops) {
   const DType dtype = signature.result.dtype;
-  const size_t terms = signature.operands.size();
-  const int64_t size = signature.result.bytes();
-  if (terms == 1) return kernel_from([size](void* result, Operands in, void*) { std::memmove(result, in[0], size); });
+  const Terms terms(signature);
+  const int64_t size = terms.size;
+  if (terms.count == 1)
+    return kernel_from([size](void* result, Operands in, void*) { std::memmove(result, in[0], size); });
   if (signature.result.elements() == 1) return with_type(dtype, [&]<class T>() { return make_scalar_add_n<T>(terms); });
   return kernel_from([=, add = map_loop(loops, Op::add, dtype)](void* result, Operands in, void* workspace) {
     for (int64_t offset = 0; offset < size; offset += kTileBytes) {
-      const TermTiles tiles{add, offset, std::min(kTileBytes, size - offset) / size_of(dtype)};
-      tiles.sum({in, terms}, bytes(result) + offset, bytes(workspace));
+      const TermTiles tiles{terms, in, add, offset, std::min(kTileBytes, size - offset) / size_of(dtype)};
+      tiles.sum(0, terms.count, bytes(result) + offset, bytes(workspace));
     }
   });
 }

@@ -46,7 +46,7 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
   const Loops& loops = loops_for(isa);
   if (!has_kernel(op)) no_kernel(op);
   if (does_nothing(signature)) return kernel_from([](void*, Operands, void*) {});
-  if (op == Op::add_n) return make_add_n(signature, loops);
+  if (op == Op::add_n || op == Op::add_rows) return make_add_n(signature, loops);
   if (is_elementwise(op)) return make_elementwise(signature, loops);
   if (is_long_sum(signature)) return make_long_sum(signature, loops);
   if (is_reduction(op)) return make_reduction(signature, loops);
@@ -91,6 +91,7 @@ size_t workspace_bytes(const Signature& signature) {
   if (is_reduction(signature.op)) return reduction_workspace(signature);
   switch (signature.op) {
     case Op::add_n:
+    case Op::add_rows:
       return add_n_workspace(signature);
     case Op::matmul:
     case Op::partial_matmul:

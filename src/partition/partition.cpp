@@ -19,6 +19,7 @@
 #include "partition/lower/routes.h"
 #include "partition/lower/tasks.h"
 #include "partition/place/placement.h"
+#include "partition/reroll/reroll.h"
 #include "partition/simplify/canonicalize.h"
 #include "partition/simplify/invariants.h"
 #include "partition/simplify/loads.h"
@@ -98,6 +99,7 @@ plan::Plan partition(const Graph& source, const Target& target, const KnownInput
   passes.run("mirror_halos", mirror_halos);
   passes.run("narrow_mirrors", narrow_loads);
   passes.run("exchange_among_machines", exchange_among_machines, target);
+  passes.run("reroll", reroll);
   passes.run("load_boxes", load_boxes);
   passes.run("share_loads", share_loads);
 

@@ -157,7 +157,11 @@ bool FrameRunner::pass_gate() {
 // Called once for a param that is to be saved or is final: at the gate, or when it is filled, whichever is later.
 void FrameRunner::hand_over(Step& step, const plan::Carried& carried) {
   if (step.marked && !carried.part.mirror) {
-    context_.host.save_piece(checkpoint_name(step), carried.part, view(step, carried.param));
+    const CheckpointName name = checkpoint_name(step);
+    const ByteView rows = view(step, carried.param);
+    const size_t bytes = rows.size() / carried.part.rows;
+    for (uint32_t row = 0; row < carried.part.rows; ++row)
+      context_.host.save_piece(name, carried.part.row(row), rows.substr(row * bytes, bytes));
   }
   if (step.gate == Gate::exit && carried.result) {
     parent().fill(*step.instance->parent, *carried.result, BufferPool::share(step.slots[carried.param].buffer));

@@ -33,16 +33,19 @@ std::vector<BoxCopy> prepare_resume(const plan::WorkerPlan& plan, std::span<cons
     const Box& box = carried.part.box;
     Bytes& value = resume.carried.emplace_back(frame->slots[carried.param].bytes, '\0');
     if (value.empty()) continue;
-    const int64_t element_bytes = std::ssize(value) / box.elements();
-    uint64_t covered = 0;  // The saved boxes are disjoint.
-    for (const auto& [source, piece] : by_position[carried.part.position]) {
-      check_piece(*piece, box.rank(), element_bytes);
-      const BoxRuns runs(piece->box, box, element_bytes);
-      covered += runs.count() * runs.run_bytes();
-      if (runs.count() > 0) copies.push_back({source, piece->offset, runs, value.data()});
-    }
-    if (covered != value.size()) {
-      fail(ErrorKind::not_found, "the checkpoint lacks part of value {} of the loop's state", carried.part.position);
+    const uint64_t row_bytes = value.size() / carried.part.rows;
+    const int64_t element_bytes = static_cast<int64_t>(row_bytes) / box.elements();
+    for (uint32_t row = 0; row < carried.part.rows; ++row) {
+      const uint32_t position = carried.part.row(row).position;
+      uint64_t covered = 0;  // The saved boxes are disjoint.
+      for (const auto& [source, piece] : by_position[position]) {
+        check_piece(*piece, box.rank(), element_bytes);
+        const BoxRuns runs(piece->box, box, element_bytes);
+        covered += runs.count() * runs.run_bytes();
+        if (runs.count() > 0) copies.push_back({source, piece->offset, runs, value.data() + row * row_bytes});
+      }
+      if (covered != row_bytes)
+        fail(ErrorKind::not_found, "the checkpoint lacks part of value {} of the loop's state", position);
     }
   }
   return copies;

@@ -99,8 +99,11 @@ bool CheckpointCollector::reach(plan::Rank rank, const CheckpointName& name) {
   expect(frame && partial.reached.insert(rank).second, "checkpoint: worker {} has no vote left in loop {}", rank,
          name.loop);
   for (const plan::Carried& carried : frame->carried) {
-    expect(carried.part.mirror || holds(partial.saved, carried.part), "checkpoint: worker {} omits value {} of loop {}",
-           rank, carried.part.position, name.loop);
+    for (uint32_t row = 0; row < carried.part.rows; ++row) {
+      const StatePart part = carried.part.row(row);
+      expect(part.mirror || holds(partial.saved, part), "checkpoint: worker {} omits value {} of loop {}", rank,
+             part.position, name.loop);
+    }
   }
   return partial.reached.size() == plan_.loops[name.loop].participants.size();
 }

@@ -37,6 +37,10 @@ bool has_mirror(const plan::Frame& frame) {
   return std::ranges::any_of(frame.carried, &StatePart::mirror, &plan::Carried::part);
 }
 
+bool has_stack(const plan::Frame& frame, uint32_t least_step = 1) {
+  return std::ranges::any_of(frame.carried, [&](const plan::Carried& each) { return each.part.step >= least_step; });
+}
+
 /// The most axes along which a piece of the frame's state starts after the first element.
 int64_t divided_axes(const plan::Frame& frame) {
   int64_t most = 0;
@@ -54,6 +58,8 @@ void note_frame(const plan::Frame& frame, Coverage& coverage) {
     coverage.note(carried_control, link.carrier.has_value());
   }
   coverage.note(mirror, has_mirror(frame));
+  coverage.note(stacked_state, has_stack(frame));
+  coverage.note(interleaved_state, has_stack(frame, 2));
   coverage.note(divided_state, divided_axes(frame) > 0);
   coverage.note(divided_on_two_axes, divided_axes(frame) > 1);
 }
@@ -93,6 +99,7 @@ void note_plan(const plan::Plan& plan, const partition::Target& target, Coverage
   // The generator divides a carried value once, for the step of conjugate gradient. An exchange copies that.
   std::set<NodeId> dividends;
   for (const Node& node : plan.graph.nodes) {
+    coverage.note(added_rows, node.op == Op::add_rows);
     if (node.op != Op::div || plan.graph[node.operands[0]].op != Op::param) continue;
     coverage.note(exchange, !dividends.insert(node.operands[0]).second);
   }
@@ -126,6 +133,7 @@ void note_instances(const plan::Plan& plan, const Truth& truth, Coverage& covera
   for (const plan::WorkerPlan& worker : plan.workers) {
     for (const plan::Frame& frame : worker.frames) {
       coverage.note(resumed_mirror, resumed_frames.contains(frame.id) && has_mirror(frame));
+      coverage.note(resumed_stack, resumed_frames.contains(frame.id) && has_stack(frame));
       coverage.note(resumed_divided, resumed_frames.contains(frame.id) && divided_axes(frame) > 0);
     }
   }

@@ -42,6 +42,8 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(divided_state) X(divided_on_two_axes) X(long_sum_in_pieces) X(long_product_in_pieces) X(resumed_divided)     \
   X(known_indices) X(band)
 
+#define LOOMSPLIT_SIM_ROW_FEATURES(X) X(stacked_state) X(interleaved_state) X(resumed_stack) X(added_rows)
+
 #define LOOMSPLIT_SIM_CLUSTER_FEATURES(X)                                                                            \
   /* Faults, from `worker_crash` to `etcd_fails`. Those of the scheduler come last. */                               \
   X(worker_crash) X(worker_pause) X(worker_stuck) X(full_cut) X(one_way_cut) X(pair_cut) X(store_outage)             \
@@ -59,16 +61,19 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
 #define LOOMSPLIT_SIM_NAME(name) #name,
 enum class Feature {
   LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_SIM_ENUMERATOR) LOOMSPLIT_SIM_ARRAY_FEATURES(LOOMSPLIT_SIM_ENUMERATOR)
-      LOOMSPLIT_SIM_CLUSTER_FEATURES(LOOMSPLIT_SIM_ENUMERATOR)
+      LOOMSPLIT_SIM_ROW_FEATURES(LOOMSPLIT_SIM_ENUMERATOR) LOOMSPLIT_SIM_CLUSTER_FEATURES(LOOMSPLIT_SIM_ENUMERATOR)
 };
-constexpr std::string_view kFeatureNames[] = {LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_SIM_NAME) LOOMSPLIT_SIM_ARRAY_FEATURES(
-    LOOMSPLIT_SIM_NAME) LOOMSPLIT_SIM_CLUSTER_FEATURES(LOOMSPLIT_SIM_NAME)};
+constexpr std::string_view kFeatureNames[] = {
+    LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_SIM_NAME) LOOMSPLIT_SIM_ARRAY_FEATURES(LOOMSPLIT_SIM_NAME)
+        LOOMSPLIT_SIM_ROW_FEATURES(LOOMSPLIT_SIM_NAME) LOOMSPLIT_SIM_CLUSTER_FEATURES(LOOMSPLIT_SIM_NAME)};
 
-/// What a seed simulates: pinned programs rich in control flow, programs over whole arrays, or a cluster.
-enum class Subject { loops, arrays, cluster };
+/// What a seed simulates: pinned programs rich in control flow, programs over whole arrays, unrolled ones, or a
+/// cluster.
+enum class Subject { loops, arrays, rows, cluster };
 
 constexpr Subject subject_of(Feature feature) {
   if (feature >= Feature::worker_crash) return Subject::cluster;
+  if (feature >= Feature::stacked_state) return Subject::rows;
   return feature >= Feature::divided_state ? Subject::arrays : Subject::loops;
 }
 

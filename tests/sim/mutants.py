@@ -73,6 +73,8 @@ def first_failure(simulator: Path, mutant: Mutant, seeds: str) -> str | None:
         command.append("--cluster")
     if mutant.arrays:
         command.append("--arrays")
+    if mutant.rows:
+        command.append("--rows")
     done = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
     if done.returncode == 0:
         return None

@@ -9,6 +9,7 @@ class Mutant(NamedTuple):
     edits: dict[str, str]  # Each key must occur exactly once.
     cluster: bool = False  # It takes `simulate --cluster` to notice.
     arrays: bool = False  # Or `simulate --arrays`.
+    rows: bool = False  # Or `simulate --rows`.
 
 
 CONTROL = "runtime/control_loop.cpp"
@@ -16,6 +17,7 @@ DATAFLOW = "runtime/frame_dataflow.cpp"
 LEADER = "runtime/leader.cpp"
 LIFECYCLE = "runtime/frame_lifecycle.cpp"
 EXPAND = "partition/expand/"
+REROLL = "partition/reroll/"
 RULES = "graph/layout_rules.cpp"
 ORDER = "runtime/frame_order.cpp"
 SCHEDULER = "coordinator/scheduler/"
@@ -142,6 +144,16 @@ MUTANTS = [
            cluster=True),
     Mutant("speed_over_a_moment", LEADER, {"std::exchange(newer_, {now, progress})": "newer_ = {now, progress}"},
            cluster=True),
+    # Re-rolling.
+    Mutant("batch_across_depths", REROLL + "alike.cpp", {"share_a_block(id, operand) ? kinds_[operand]": "false ? id + operand"},
+           rows=True),
+    Mutant("batch_moves_failures", REROLL + "alike.cpp", {" || can_fail(node.op, node.type.dtype)": ""}, rows=True),
+    Mutant("rows_in_any_order", REROLL + "batches.cpp", {"one.index + 1 == other.index": "one.index < other.index"},
+           rows=True),
+    Mutant("stack_ignores_step", REROLL + "reroll.cpp", {
+        "part.step = part_of(graph_[batches_.members(row.batch)[1]]).position - part.position;": "part.step = 1;"},
+        rows=True),
+    Mutant("stack_saves_first_row", LIFECYCLE, {"rows.substr(row * bytes, bytes)": "rows.substr(0, bytes)"}, rows=True),
     # Whole arrays.
     Mutant("cut_inside_a_leaf", "partition/layout/cuts.cpp", {"cut -= cut % factor.granule;": "{}"}, arrays=True),
     Mutant("piece_of_one_column", RULES, {"factors.factors[rank - 1].least = 2;": ""}, arrays=True),

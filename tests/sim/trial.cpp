@@ -12,6 +12,7 @@
 #include "sim/attempt.h"
 #include "sim/coverage.h"
 #include "sim/hazards.h"
+#include "sim/rows.h"
 
 namespace loomsplit::sim {
 namespace {
@@ -35,7 +36,7 @@ class Trial {
       : subject_(subject),
         world_(seed),
         random_(world_.random()),
-        hazardous_(subject != Subject::arrays && seed % 5 == 0),
+        hazardous_(subject == Subject::loops && seed % 5 == 0),
         endless_(hazardous_ && seed % 10 == 0) {}
 
   Outcome run() && {
@@ -63,6 +64,7 @@ class Trial {
     while (!truth || truth->operations < 10) {
       program_ = hazardous_                    ? generate_hazards(random_, endless_)
                  : subject_ == Subject::arrays ? arrays::generate(random_)
+                 : subject_ == Subject::rows   ? generate_rows(random_)
                                                : generate(random_);
       truth = find_truth(program_, hazardous_ ? kMaxHazardOperations : kMaxOperations);
     }

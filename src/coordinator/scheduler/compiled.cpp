@@ -56,7 +56,8 @@ RankPlan make_rank(const plan::WorkerPlan& worker) {
   }
   for (const plan::Frame& frame : worker.frames) {
     for (const plan::Carried& carried : frame.carried) {
-      rank.state[{plan::loop_of(frame.id), carried.part.position}].push_back(carried.part.box);
+      for (uint32_t row = 0; row < carried.part.rows; ++row)
+        rank.state[{plan::loop_of(frame.id), carried.part.row(row).position}].push_back(carried.part.box);
     }
   }
   return rank;

@@ -84,6 +84,8 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
       return kCall + 10 * elements;
     case Op::add_n:
       return kCall + (1 + kLightElement * elements) * static_cast<double>(operands);
+    case Op::add_rows:
+      return kCall + (elements == 1 ? 1 : kLightElement) * elements_of(0);
     case Op::spmv:
       return kCall + elements +
              elements_of(2) * (result.shape.size() == 1 ? 1 : 1 + kLightElement * static_cast<double>(result.shape[1]));

@@ -29,9 +29,10 @@ uint64_t hash_of(const Type& type) {
 std::vector<Type> state_of(const Graph& graph, const Loop& loop) {
   std::vector<Type> state(loop.params.size());
   for (const NodeId param : loop.params) {
-    const auto [position, box, mirror] = part_of(graph[param]);
-    if (mirror) continue;
-    Type& whole = state.at(position);
+    const StatePart part = part_of(graph[param]);
+    const Box& box = part.box;
+    if (part.mirror) continue;
+    Type& whole = state.at(part.position);
     whole.dtype = graph[param].type.dtype;
     whole.shape.resize(box.rank());
     for (size_t axis = 0; axis < box.rank(); ++axis) whole.shape[axis] = std::max(whole.shape[axis], box.end(axis));
@@ -150,12 +151,16 @@ void GraphChecker::check_state(LoopId loop) const {
   const std::vector<Type> wholes = state_of(source_, source_.loops.at(loop));
   std::vector<std::optional<int64_t>> saved(wholes.size());
   for (const NodeId param : graph_.loops[loop].params) {
-    const auto [position, box, mirror] = part_of(graph_[param]);
-    const Type& whole = wholes.at(position);
-    ensure(graph_[param].type.dtype == whole.dtype && box.start.size() == box.rank() &&
-               box.rank() == whole.shape.size() && intersection(box, Box::whole(whole.shape)) == box,
-           "%{} is no box of value {} of its loop's state", param, position);
-    saved[position] = saved[position].value_or(0) + (mirror ? 0 : box.elements());
+    const StatePart part = part_of(graph_[param]);
+    const Box& box = part.box;
+    for (uint32_t row = 0; row < part.rows; ++row) {
+      const uint32_t position = part.row(row).position;
+      const Type& whole = wholes.at(position);
+      ensure(graph_[param].type.dtype == whole.dtype && box.start.size() == box.rank() &&
+                 box.rank() == whole.shape.size() && intersection(box, Box::whole(whole.shape)) == box,
+             "%{} is no box of value {} of its loop's state", param, position);
+      saved[position] = saved[position].value_or(0) + (part.mirror ? 0 : box.elements());
+    }
   }
   for (size_t position = 0; position < wholes.size(); ++position) {
     ensure(!saved[position] || saved[position] == wholes[position].elements(),

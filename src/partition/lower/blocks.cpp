@@ -129,6 +129,13 @@ class Cutter {
     return lengths;
   }
 
+  /// A reader takes such a value straight from its operands, and keeps little else alive by that.
+  bool is_whole_view(NodeId id) const {
+    const Node& node = graph_[id];
+    if (node.op != Op::slice) return node.op == Op::reshape || node.op == Op::concatenate;
+    return box_of_slice(node) && 4 * node.type.bytes() >= graph_[node.operands[0]].type.bytes();
+  }
+
   /// A light operation that only one block reads joins that block, where its value need never be stored.
   void sink_and_find_escapes() {
     const std::vector<uint8_t> lengths = chain_lengths();
@@ -136,7 +143,8 @@ class Cutter {
     for (const NodeId id : order_ | std::views::reverse) {
       if (!has_kernel(graph_[id].op)) continue;
       BlockKey& key = blocks_.keys[id];
-      if (read_by[id] && !blocks_.escapes[id] && lengths[id] <= kLongestSunkChain) key = *read_by[id];
+      const bool is_cheap = lengths[id] <= kLongestSunkChain || is_whole_view(id);
+      if (read_by[id] && !blocks_.escapes[id] && is_cheap) key = *read_by[id];
       if (read_by[id] && key != read_by[id]) blocks_.escapes[id] = true;
       for (const NodeId operand : graph_[id].operands) {
         if (read_by[operand] && read_by[operand] != key) blocks_.escapes[operand] = true;

@@ -24,25 +24,30 @@ Operands parts_of(const Graph& graph, NodeId value) {
 
 void OutputParts::split(Graph& graph, uint64_t most_gathered_bytes) {
   originals_ = std::exchange(graph.outputs, {});
-  for (uint32_t output = 0; output < originals_.size(); ++output) {
-    const auto& [name, value] = originals_[output];
+  for (const auto& [name, value] : originals_) {
     const bool large = std::cmp_greater(graph[value].type.bytes(), most_gathered_bytes);
-    uint64_t offset = 0;
-    for (const NodeId part : large ? parts_of(graph, value) : Operands{value}) {
-      graph.outputs.push_back({name, part});
-      parts_.push_back({output, offset});
-      offset += graph[part].type.bytes();
-    }
+    for (const NodeId part : large ? parts_of(graph, value) : Operands{value}) graph.outputs.push_back({name, part});
   }
   if (!std::ranges::equal(graph.outputs, originals_, {}, &NamedValue::node, &NamedValue::node)) unlist_unread(graph);
 }
 
 void OutputParts::rejoin(plan::Plan& plan) const {
+  struct Part {
+    uint32_t output = 0;
+    uint64_t offset = 0;
+  };
+  std::vector<Part> parts;
+  Part next;
+  for (const auto& [name, value] : plan.graph.outputs) {
+    if (name != originals_[next.output].name) next = {next.output + 1, 0};
+    parts.push_back(next);
+    next.offset += plan.graph[value].type.bytes();
+  }
   plan.graph.outputs = originals_;
   for (plan::WorkerPlan& worker : plan.workers) {
     for (plan::ArrayRange& range : worker.outputs) {
-      range.offset = parts_[range.array].offset;
-      range.array = parts_[range.array].output;
+      range.offset = parts[range.array].offset;
+      range.array = parts[range.array].output;
     }
   }
 }

@@ -9,7 +9,7 @@
 namespace loomsplit::partition {
 
 /// Lets workers store their own parts of a large output that is only a concatenation, so that none must hold it all.
-/// The other passes see each part as an output of its own.
+/// The other passes see each part as an output of its own, under the whole's name. They may join neighbouring parts.
 class OutputParts {
  public:
   void split(Graph& graph, uint64_t most_gathered_bytes);
@@ -18,13 +18,7 @@ class OutputParts {
   void rejoin(plan::Plan& plan) const;
 
  private:
-  struct Part {
-    uint32_t output = 0;
-    uint64_t offset = 0;
-  };
-
   std::vector<NamedValue> originals_;
-  std::vector<Part> parts_;
 };
 
 }  // namespace loomsplit::partition

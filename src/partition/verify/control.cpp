@@ -75,19 +75,23 @@ void check_pieces(std::span<const FramePart> parts) {
   absl::flat_hash_map<uint32_t, std::vector<const Box*>> saved;
   for (const FramePart& part : parts) {
     for (const plan::Carried& carried : part->carried) {
-      if (!carried.part.mirror) saved[carried.part.position].push_back(&carried.part.box);
+      for (uint32_t row = 0; row < carried.part.rows && !carried.part.mirror; ++row)
+        saved[carried.part.row(row).position].push_back(&carried.part.box);
     }
   }
   for (const FramePart& part : parts) {
     for (const plan::Carried& carried : part->carried) {
-      const auto& [position, box, mirror] = carried.part;
-      int64_t covered = 0;
-      for (const Box* home : saved[position]) {
-        expect(home->rank() == box.rank(), part, "its box of value {} has the wrong rank", position);
-        covered += intersection(*home, box).elements();
+      const Box& box = carried.part.box;
+      for (uint32_t row = 0; row < carried.part.rows; ++row) {
+        const uint32_t position = carried.part.row(row).position;
+        int64_t covered = 0;
+        for (const Box* home : saved[position]) {
+          expect(home->rank() == box.rank(), part, "its box of value {} has the wrong rank", position);
+          covered += intersection(*home, box).elements();
+        }
+        expect(covered >= box.elements(), part, "it mirrors elements of value {} that nobody saves", position);
+        expect(covered == box.elements(), part, "elements of value {} have two homes", position);
       }
-      expect(covered >= box.elements(), part, "it mirrors elements of value {} that nobody saves", position);
-      expect(covered == box.elements(), part, "elements of value {} have two homes", position);
     }
   }
 }

@@ -190,7 +190,9 @@ TEST(Partition, SpreadsUnpinnedStripsWithoutCuttingThem) {
   ASSERT_GE(most_workers(graph), 8);
   for (const plan::WorkerPlan& worker : partition(graph, one_machine(8)).workers) {
     EXPECT_THAT(arrivals(worker.frames.at(1)), ElementsAre());
-    EXPECT_NEAR(worker.frames.at(1).carried.size(), 4, 1);
+    uint32_t values = 0;
+    for (const plan::Carried& carried : worker.frames.at(1).carried) values += carried.part.rows;
+    EXPECT_NEAR(values, 4, 1);
   }
 }
 

@@ -1,0 +1,94 @@
+#include "partition/reroll/batches.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition {
+
+Batches::Batches(const Graph& graph) : graph_(graph), rows_(graph.nodes.size()), identities_(graph.nodes.size()) {
+  std::iota(identities_.begin(), identities_.end(), 0);
+  origins_ = identities_;
+  absl::flat_hash_map<std::pair<Type, ByteView>, NodeId> constants;
+  for_each_node(graph, [&](NodeId id) {
+    const Node& node = graph[id];
+    if (is_embedded(node)) {
+      identities_[id] = constants.try_emplace({node.type, constant_bytes(graph, node)}, id).first->second;
+    } else if (node.op == Op::result && graph[node.operands[0]].op == Op::loop) {
+      origins_[id] = sources_of(graph, id).front();
+    }
+  });
+}
+
+Row Batches::row_of(NodeId value) const {
+  Row row = rows_[origins_[value]];
+  row.is_final = origins_[value] != value;
+  return row;
+}
+
+void Batches::add(std::vector<NodeId> members) {
+  members_.emplace_back();
+  replace(size() - 1, std::move(members));
+}
+
+void Batches::replace(BatchId batch, std::vector<NodeId> members) {
+  for (const NodeId old : members_[batch]) {
+    if (rows_[old].batch == batch) rows_[old] = {};
+  }
+  const bool too_few = members.size() < kLeastRows;
+  for (uint32_t index = 0; index < members.size(); ++index) rows_[members[index]] = too_few ? Row{} : Row{batch, index};
+  members_[batch] = too_few ? std::vector<NodeId>() : std::move(members);
+}
+
+size_t Batches::arity(BatchId batch) const {
+  if (members_[batch].empty()) return 0;
+  const Node& first = graph_[members_[batch][0]];
+  return first.op == Op::param ? 2 : first.operands.size();
+}
+
+std::vector<NodeId> Batches::operands(BatchId batch, size_t position) const {
+  std::vector<NodeId> values;
+  values.reserve(members_[batch].size());
+  const bool are_params = graph_[members_[batch][0]].op == Op::param;
+  for (const NodeId id : members_[batch]) {
+    values.push_back(are_params ? sources_of(graph_, id)[position] : graph_[id].operands[position]);
+  }
+  return values;
+}
+
+bool Batches::follows(NodeId earlier, NodeId later) const {
+  if (const Row one = row_of(earlier), other = row_of(later); one.is_batched()) {
+    return one.shares_stack(other) && one.index + 1 == other.index;
+  }
+  const Node &one = graph_[earlier], &other = graph_[later];
+  return is_ambient(one) && !is_embedded(one) && one.op == other.op && one.type == other.type &&
+         array_of(one) == array_of(other) && load_offset(one) + one.type.bytes() == load_offset(other);
+}
+
+std::vector<Run> Batches::runs_of(std::span<const NodeId> values) const {
+  std::vector<Run> runs;
+  for (size_t k = 0; k < values.size(); ++k) {
+    const bool repeats = k > 0 && identity(values[k - 1]) == identity(values[k]);
+    const bool extends = repeats || (k > 0 && follows(values[k - 1], values[k]));
+    if (extends && (runs.back().count == 1 || runs.back().repeats == repeats)) {
+      runs.back() = {runs.back().first, runs.back().count + 1, repeats};
+    } else {
+      runs.push_back({values[k]});
+    }
+  }
+  return runs;
+}
+
+RegionId region_for_stacking(const Graph& graph, std::span<const NodeId> values, RegionId region) {
+  while (true) {
+    const plan::FrameId frame = frame_of_region(graph, region);
+    const auto is_made_there = [&](NodeId value) { return frame_of_region(graph, graph[value].region) == frame; };
+    if (frame == plan::kRootFrame || std::ranges::any_of(values, is_made_there)) return region;
+    region = graph[graph.loops[plan::loop_of(frame)].node].region;
+  }
+}
+
+}  // namespace loomsplit::partition

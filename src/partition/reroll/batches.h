@@ -1,0 +1,74 @@
+// Sets of alike nodes, each of which is to become one node whose value stacks theirs.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "graph/graph.h"
+
+namespace loomsplit::partition {
+
+using BatchId = uint32_t;
+constexpr BatchId kNoBatch = UINT32_MAX;
+
+/// Fewer alike nodes than this are left as they are.
+constexpr size_t kLeastRows = 4;
+
+/// Where a value is in a batch. A loop's result has its param's row, in a stack of its own.
+struct Row {
+  BatchId batch = kNoBatch;
+  uint32_t index = 0;
+  bool is_final = false;
+
+  bool is_batched() const { return batch != kNoBatch; }
+  bool shares_stack(const Row& other) const {
+    return is_batched() && batch == other.batch && is_final == other.is_final;
+  }
+};
+
+/// Values that can be read as one array without a copy: rows that follow one another in a stack, an input or a
+/// constant, or else one value over and over.
+struct Run {
+  NodeId first = 0;
+  uint32_t count = 1;
+  bool repeats = false;
+};
+
+class Batches {
+ public:
+  explicit Batches(const Graph& graph);
+
+  BatchId size() const { return members_.size(); }
+  /// In the order of their rows. None if the batch was given up.
+  std::span<const NodeId> members(BatchId batch) const { return members_[batch]; }
+  Row row_of(NodeId value) const;
+
+  /// These take the members out of any batch that they were in. Too few stay single.
+  void add(std::vector<NodeId> members);
+  void replace(BatchId batch, std::vector<NodeId> members);
+
+  /// A param's operands are its next value and its initial one.
+  static constexpr size_t kNext = 0, kInitial = 1;
+  size_t arity(BatchId batch) const;
+  /// That operand of each member.
+  std::vector<NodeId> operands(BatchId batch, size_t position) const;
+
+  std::vector<Run> runs_of(std::span<const NodeId> values) const;
+  /// The first of the small constants that are equal to this one, or else the value itself.
+  NodeId identity(NodeId value) const { return identities_[value]; }
+
+ private:
+  bool follows(NodeId earlier, NodeId later) const;
+
+  const Graph& graph_;
+  std::vector<std::vector<NodeId>> members_;
+  std::vector<Row> rows_;
+  std::vector<NodeId> identities_;
+  std::vector<NodeId> origins_;  ///< A loop result's param, or else the node itself.
+};
+
+/// The outermost region around `region` in which the values can be stacked without doing it more often.
+RegionId region_for_stacking(const Graph& graph, std::span<const NodeId> values, RegionId region);
+
+}  // namespace loomsplit::partition

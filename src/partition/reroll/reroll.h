@@ -1,0 +1,11 @@
+#pragma once
+
+#include "graph/graph.h"
+
+namespace loomsplit::partition {
+
+/// Turns alike operations of one block into one operation on stacked values, and alike carried values into one
+/// carried stack. So a program that holds each row of a grid as an array of its own runs as if it held whole strips.
+void reroll(Graph& graph);
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,123 @@
+// What re-rolling achieves. That it keeps the bits is the concern of `simulate --rows`.
+#include <gmock/gmock.h>
+
+#include <functional>
+
+#include "graph/builder.h"
+#include "graph/prune.h"
+#include "partition/partition.h"
+
+namespace loomsplit::partition {
+namespace {
+
+using Values = GraphBuilder::Values;
+
+constexpr int kDevices = 4;
+constexpr int64_t kWidth = 32;
+
+/// A loop that carries two fields, each row of each an array of its own.
+class Rows : public GraphBuilder {
+ public:
+  using Step = std::function<std::array<Values, 2>(Rows&, const Values&, const Values&)>;
+
+  Rows(int per_device, const Step& step) : count(kDevices * per_device), per_device_(per_device) {
+    const NodeId grid = input("grid", {DType::float64, {count * kWidth}});
+    const Values start = map([&](int i) { return op(Op::slice, {grid}, {i * kWidth, 1, kWidth}); });
+    const Values state = begin_loop(joined({start, start}, scalar(int64_t{0})));
+    set_device(0);
+    begin_body(op(Op::less, {state.back(), scalar(int64_t{10})}));
+    const auto next = step(*this, {&state[0], &state[count]}, {&state[count], &state.back()});
+    set_device(0);
+    const Values results = end_loop(joined(next, op(Op::add, {state.back(), scalar(int64_t{1})})));
+    output("fields", op(Op::concatenate, {results.begin(), results.end() - 1}, {0}));
+  }
+
+  Values map(const std::function<NodeId(int)>& make) {
+    Values values;
+    for (int row = 0; row < count; ++row) {
+      set_device(row / per_device_);
+      values.push_back(make(row));
+    }
+    return values;
+  }
+
+  NodeId dot(const Values& a, const Values& b) {
+    const Values terms = map([&](int i) { return op(Op::sum, {op(Op::mul, {a[i], b[i]})}, {0}); });
+    set_device(0);
+    return op(Op::add_n, {terms.begin(), terms.end()});
+  }
+
+  Values step_along(const Values& from, NodeId scale, const Values& direction) {
+    return map([&](int i) { return op(Op::add, {from[i], op(Op::mul, {scale, direction[i]})}); });
+  }
+
+  plan::Plan plan(size_t workers) {
+    return partition(prune(finish()), {.machines = std::vector<uint32_t>(workers), .most_gathered_bytes = 0});
+  }
+
+  const int count;
+
+ private:
+  static Values joined(const std::array<Values, 2>& fields, NodeId counter) {
+    Values state = fields[0];
+    state.insert(state.end(), fields[1].begin(), fields[1].end());
+    state.push_back(counter);
+    return state;
+  }
+
+  int per_device_;
+};
+
+/// Slots, tasks, steps, and ranges that are loaded or stored.
+size_t size_of(const plan::Plan& plan) {
+  size_t size = 0;
+  for (const plan::WorkerPlan& worker : plan.workers) {
+    size += worker.inputs.size() + worker.outputs.size();
+    for (const plan::Frame& frame : worker.frames) size += frame.slots.size() + frame.tasks.size();
+    for (const tape::Tape& tape : worker.tapes) size += tape.steps.size();
+  }
+  return size;
+}
+
+std::array<Values, 2> descend(Rows& b, const Values& x, const Values& p) {
+  const Values q = b.map([&](int i) {
+    NodeId sum = b.op(Op::mul, {p[i], b.scalar(2.5)});
+    for (const int j : {i - 1, i + 1}) {
+      if (j >= 0 && j < b.count) sum = b.op(Op::sub, {sum, p[j]});
+    }
+    return sum;
+  });
+  const NodeId scale = b.dot(p, q);
+  return {b.step_along(x, scale, p), b.step_along(p, scale, q)};
+}
+
+TEST(Reroll, APlanDoesNotGrowWithTheRows) {
+  for (const size_t workers : {1, 2, kDevices})
+    EXPECT_EQ(size_of(Rows(16, descend).plan(workers)), size_of(Rows(256, descend).plan(workers))) << workers;
+}
+
+TEST(Reroll, FieldsThatLookAlikeAreStackedApart) {
+  const auto step = [](Rows& b, const Values& x, const Values& r) -> std::array<Values, 2> {
+    const NodeId scale = b.dot(r, r);
+    return {b.step_along(x, scale, r), b.step_along(r, scale, r)};
+  };
+  const plan::Plan plan = Rows(16, step).plan(kDevices);
+  std::vector<StatePart> parts;
+  for (const plan::Carried& carried : plan.workers[1].frames[1].carried) parts.push_back(carried.part);
+  const Box row = Box::whole({kWidth});
+  EXPECT_THAT(parts, ::testing::ElementsAre(StatePart{16, row, false, 16, 1}, StatePart{80, row, false, 16, 1}));
+}
+
+TEST(Reroll, RowsThatAreReadInNoOrderStaySingle) {
+  const auto step = [](Rows& b, const Values& x, const Values& y) -> std::array<Values, 2> {
+    const auto mix = [&](const Values& a) {
+      return b.map([&](int i) { return b.op(Op::add, {a[i], a[(7 * i + 3) % b.count]}); });
+    };
+    return {mix(x), mix(y)};
+  };
+  const plan::Plan plan = Rows(16, step).plan(1);
+  for (const plan::Carried& carried : plan.workers[0].frames[1].carried) EXPECT_EQ(carried.part.rows, 1);
+}
+
+}  // namespace
+}  // namespace loomsplit::partition

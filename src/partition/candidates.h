@@ -15,7 +15,7 @@ constexpr double kCloseEnough = 1.07;
 struct Candidate {
   Target target;
   Prediction prediction;
-  bool compiled = false;  ///< Otherwise the prediction is scaled from that of a wider candidate, and is hopeful.
+  bool compiled = false;  ///< Otherwise the prediction is scaled from that of another candidate, and is hopeful.
 
   uint32_t width() const { return target.machines.size(); }
   bool fits() const { return prediction.memory_bytes <= target.memory_bytes; }

@@ -29,12 +29,13 @@ struct Prediction {
   double executing = 0;
   double busiest = 0;         ///< How much of `executing` the busiest core is occupied for.
   double work = 0;            ///< Of all cores together, without their messages.
+  double hops = 0;            ///< For a plan on one machine: the latencies that it would wait for if it were on two.
   uint32_t workers = 1;       ///< That have any work.
   uint64_t memory_bytes = 0;  ///< On the worker that needs most.
 
   double total() const { return set_up + executing; }
   void serialize(auto& archive) {
-    archive(loop, iteration, limit, set_up, executing, busiest, work, workers, memory_bytes);
+    archive(loop, iteration, limit, set_up, executing, busiest, work, hops, workers, memory_bytes);
   }
 };
 

@@ -39,7 +39,7 @@ size_t crowd_among(const std::vector<Worker*>& workers, size_t width) {
   return loads[width - 1];
 }
 
-/// `candidates` are in rank order, and at least `width` many.
+/// `candidates` are machine by machine, each in rank order, and at least `width` many.
 std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width) {
   const size_t highest_load = crowd_among(candidates, width);
 
@@ -79,11 +79,15 @@ Placement::Placement(const WorkerPool& pool, std::vector<Worker*> usable, uint32
   auto machine = by_speed.end();
   for (Worker* worker : usable_) {
     if (machine == by_speed.end() || machine->second.front()->hello.machine != worker->hello.machine) {
-      machine = by_speed.emplace(pool.speed_of(*worker).arithmetic, Workers{});
+      machine = by_speed.emplace(pool.quickness_of(*worker), Workers{});
     }
     machine->second.push_back(worker);
   }
-  for (auto& [speed, workers] : by_speed) machines_.push_back(std::move(workers));
+  usable_.clear();
+  for (auto& [speed, workers] : by_speed) {
+    usable_.insert(usable_.end(), workers.begin(), workers.end());
+    machines_.push_back(std::move(workers));
+  }
 
   double seats = 0, runs = 0;
   for (const Worker* worker : usable_) {

@@ -52,7 +52,7 @@ class Placement {
   bool has_room(const Worker& worker, uint64_t bytes, Lane lane) const;
 
   Workers usable_;
-  std::vector<Workers> machines_;  ///< The quickest first.
+  std::vector<Workers> machines_;  ///< The quickest first, and so is `usable_`.
   uint32_t runs_per_worker_;
   double usual_width_ = 1;
   std::unordered_map<const Worker*, uint64_t> reserved_bytes_;

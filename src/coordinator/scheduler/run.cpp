@@ -151,6 +151,10 @@ void Run::start(std::vector<Worker*> workers, Lane lane, const Placement& placem
   reason_ = fmt::format("it is being compiled for {} workers", workers_.size());
   partition::Target target = context_.pool.target_for(workers_);
   target.use_every_worker = chose_its_width();
+  // Machines of other speeds get the same plan, so the one that was compiled for the forecast serves.
+  for (const partition::Candidate& candidate : forecast_->candidates) {
+    if (candidate.target.machines == target.machines) target.speeds = candidate.target.speeds;
+  }
   context_.plans.plan(source_, target, in_this_phase([this](const Result<PlanPtr>& result) {
                         if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");
                         use_plan(std::get<PlanPtr>(result));

@@ -1,6 +1,7 @@
 #include "coordinator/scheduler/worker_pool.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace loomsplit::coordinator {
 namespace {
@@ -145,9 +146,15 @@ void WorkerPool::update_speeds() {
   speeds_.update(speeds);
 }
 
-partition::MachineSpeed WorkerPool::speed_of(const Worker& worker) const {
+const partition::MachineSpeed& WorkerPool::measured_speed(const Worker& worker) const {
   const auto measured = measured_.find(worker.hello.machine);
-  return speeds_.steadied(measured == measured_.end() ? worker.hello.speed : measured->second);
+  return measured == measured_.end() ? worker.hello.speed : measured->second;
+}
+
+double WorkerPool::quickness_of(const Worker& worker) const {
+  const partition::MachineSpeed& speed = measured_speed(worker);
+  const double quickness = speed.arithmetic * speed.core_bytes_a_ns;
+  return std::isfinite(quickness) ? quickness : 0;
 }
 
 partition::Target WorkerPool::target_for(const std::vector<Worker*>& workers) const {
@@ -155,7 +162,7 @@ partition::Target WorkerPool::target_for(const std::vector<Worker*>& workers) co
   for (size_t rank = 0; rank < workers.size(); ++rank) {
     const protocol::Hello& hello = workers[rank]->hello;
     if (rank == 0 || hello.machine != workers[rank - 1]->hello.machine)
-      target.speeds.push_back(speed_of(*workers[rank]));
+      target.speeds.push_back(speeds_.steadied(measured_speed(*workers[rank])));
     target.machines.push_back(target.speeds.size() - 1);
     target.memory_bytes = std::min(target.memory_bytes, hello.memory_bytes);
     if (!hello.shared_memory) target.within_machine = partition::kLoopbackTcp;

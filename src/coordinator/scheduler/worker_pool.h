@@ -97,13 +97,16 @@ class WorkerPool {
 
   /// Takes in the workers' latest measurements. The next three go by those.
   void update_speeds();
-  partition::MachineSpeed speed_of(const Worker& worker) const;
+  /// Of its machine, for telling which is quicker. It isn't steadied.
+  double quickness_of(const Worker& worker) const;
   /// Between machines, in microseconds, or 0 if it isn't known.
   double round_trip_us() const { return round_trip_us_.value_or(0); }
   /// The machines are numbered in the order given.
   partition::Target target_for(const std::vector<Worker*>& workers) const;
 
  private:
+  const partition::MachineSpeed& measured_speed(const Worker& worker) const;
+
   std::map<protocol::WorkerId, Worker> workers_;
   std::unordered_map<ChannelId, Worker*> channels_;
   std::vector<Worker*> ordered_;  ///< Empty when it is out of date.

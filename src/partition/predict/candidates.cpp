@@ -10,6 +10,10 @@ namespace {
 
 /// Once the plans that were tried have so many nodes together, the search makes do with estimates.
 constexpr size_t kMostNodesCompiled = 150'000;
+/// A smaller plan is quick to compile, so it is tried on all machines however unlikely that is to pay.
+constexpr size_t kLargePlanNodes = 30'000;
+/// A plan that is made for several machines saves up to this share of the hops of one that isn't.
+constexpr double kHopsSaved = 0.5;
 
 bool spans_machines(const Candidate& candidate) { return candidate.target.machine_count() > 1; }
 
@@ -33,22 +37,26 @@ std::set<uint32_t> list_widths(const Target& cluster) {
   return widths;
 }
 
-/// Work is shared among the cores there are. Waits shrink with the width, and one worker has none.
-Prediction scale(const Candidate& from, const Target& to) {
+/// The work is shared evenly among the target's cores, which also wait for so long.
+Prediction estimate(Prediction known, const Target& target, double waits) {
+  known.busiest = known.work / cores_of(target);
+  if (known.executing > 0) known.iteration *= (known.busiest + waits) / known.executing;
+  known.executing = known.busiest + waits;
+  known.workers = target.machines.size();
+  known.memory_bytes = 0;
+  known.limit = waits > known.busiest          ? Limit::latency
+                : known.limit == Limit::memory ? Limit::memory
+                                               : Limit::arithmetic;
+  return known;
+}
+
+/// Waits shrink with the width, and one worker has none.
+Prediction narrow(const Candidate& from, const Target& to) {
   const Prediction& known = from.prediction;
-  const auto width = static_cast<uint32_t>(to.machines.size());
-  const double ratio = std::min(1.0, static_cast<double>(width) / known.workers);
-  const double share = known.work / cores_of(to),
-               known_share = known.work / std::min(cores_of(from.target), known.workers);
-  const double waits = width == 1 ? 0 : std::max(0.0, known.executing - known_share) * std::sqrt(ratio);
-  Prediction scaled = known;
-  scaled.executing = share + (known.workers == 1 ? 0 : waits);
-  scaled.iteration *= known.executing > 0 ? scaled.executing / known.executing : 1;
-  scaled.busiest = share;
-  scaled.workers = width;
-  scaled.memory_bytes = 0;
-  if (share > waits && known.limit != Limit::memory) scaled.limit = Limit::arithmetic;
-  return scaled;
+  if (to.machines.size() == 1 || known.workers == 1) return estimate(known, to, 0);
+  const double waits = known.executing - known.work / std::min(cores_of(from.target), known.workers);
+  const double ratio = std::min(1.0, static_cast<double>(to.machines.size()) / known.workers);
+  return estimate(known, to, std::max(0.0, waits) * std::sqrt(ratio));
 }
 
 }  // namespace
@@ -70,9 +78,9 @@ CandidateSearch::CandidateSearch(const Target& cluster) {
   }
   const uint32_t cores = std::min(cluster.workers_on(0), cluster.speed_of(0).cores);
   for (const uint32_t width : list_widths(cluster)) {
-    if (width == cores || (width == cluster.machines.size() && cluster.machine_count() > 1)) {
-      first_round_.push_back(candidates_.size());
-    }
+    // One core says nothing of the waits between machines.
+    const bool is_widest = width == cluster.machines.size() && cluster.machine_count() > 1;
+    if (width == cores || (is_widest && cores == 1)) first_round_.push_back(candidates_.size());
     candidates_.push_back({first_workers(cluster, width)});
   }
 }
@@ -80,6 +88,8 @@ CandidateSearch::CandidateSearch(const Target& cluster) {
 std::vector<size_t> CandidateSearch::next() const {
   if (!candidates_[first_round_.front()].compiled) return first_round_;
   const Candidate& best = candidates_[quickest(candidates_)];
+  const bool may_spread = nodes_compiled_ < kLargePlanNodes || spans_machines(best);
+  if (may_spread && spans_machines(candidates_.back()) && !candidates_.back().compiled) return {candidates_.size() - 1};
   std::optional<size_t> hope;
   double least = std::numeric_limits<double>::infinity();
   for (size_t index = 0; index < candidates_.size(); ++index) {
@@ -109,16 +119,22 @@ void CandidateSearch::estimate_the_rest() {
   for (Candidate& candidate : candidates_ | std::views::reverse) {
     if (candidate.compiled) wider = &candidate;
     if (candidate.compiled || wider == nullptr || spans_machines(candidate) != spans_machines(*wider)) continue;
-    candidate.prediction = scale(*wider, candidate.target);
+    candidate.prediction = narrow(*wider, candidate.target);
     if (!wider->fits()) candidate.prediction.memory_bytes = wider->prediction.memory_bytes;
   }
-  // More workers than cores are no quicker, but they have more memory.
   const Candidate& filled = candidates_[first_round_.front()];
   for (Candidate& candidate : candidates_) {
-    if (candidate.compiled || spans_machines(candidate) || candidate.width() < filled.width()) continue;
-    candidate.prediction = filled.prediction;
-    candidate.prediction.workers = candidate.width();
-    candidate.prediction.memory_bytes = 0;
+    if (candidate.compiled || candidate.width() < filled.width()) continue;
+    if (!spans_machines(candidate)) {
+      // More workers than cores are no quicker, but they have more memory.
+      candidate.prediction = filled.prediction;
+      candidate.prediction.workers = candidate.width();
+      candidate.prediction.memory_bytes = 0;
+    } else if (!candidates_.back().compiled) {
+      const double hop = 1e-6 * candidate.target.between_machines.latency_us;
+      candidate.prediction =
+          estimate(filled.prediction, candidate.target, (1 - kHopsSaved) * filled.prediction.hops * hop);
+    }
   }
 }
 

@@ -19,7 +19,7 @@ constexpr double kPackingAValue = 20;
 /// Control mostly rides on data, or covers several iterations at once.
 constexpr double kPacketsAControlLink = 0.3;
 /// Bounds the time that a prediction takes.
-constexpr size_t kMostTurns = 60'000;
+constexpr size_t kMostTurns = 20'000;
 
 /// How often a scope opens in an iteration. Each arm of a branch is taken to be as likely as the other.
 double likelihood(plan::ScopeId scope) { return scope > plan::kBodyScope ? 0.5 : 1; }
@@ -207,7 +207,7 @@ class FrameModel {
       table_.order(member.done, members_[link->peer].done, cross(link->peer));
   }
 
-  /// A full window can move in bursts, so the period is taken over the second of two windows.
+  /// A full window can move in bursts, so the period is taken over the second of two, as far as time allows.
   void play() {
     const size_t most = std::min<size_t>(parts_.front()->window, kMostTurns / 2 / table_.size());
     const size_t half = id_ == plan::kRootFrame ? 0 : std::max<size_t>(most, 2);
@@ -215,9 +215,10 @@ class FrameModel {
     time_.first = ends.front();
     if (half == 0) return;
     const double busiest = std::ranges::max(time_.loads, {}, &Load::total).total();
-    time_.period = std::max(busiest, (ends.back() - ends[half - 1]) / static_cast<double>(half));
-    // Urgent work of later iterations may have gone ahead of the first one's end.
+    // Alone, since urgent work of later iterations may have gone ahead of the first one's end.
     time_.first = std::min(time_.first, table_.play(1).front());
+    const double played = (ends.back() - ends[half - 1]) / static_cast<double>(half);
+    time_.period = std::max({played, busiest, time_.first / parts_.front()->window});
   }
 
   const plan::Plan& plan_;

@@ -46,6 +46,31 @@ Limit find_limit(const FrameTime& time, double period, const Hardware& hardware)
   return core.memory > core.arithmetic ? Limit::memory : Limit::arithmetic;
 }
 
+/// Inner ones first.
+std::vector<plan::FrameId> list_frames(const Graph& graph) {
+  std::vector<plan::FrameId> frames;
+  for_each_node(graph, [&](NodeId id) {
+    if (graph[id].op == Op::loop) frames.push_back(plan::frame_of(graph[id].attrs[0]));
+  });
+  frames.push_back(plan::kRootFrame);
+  return frames;
+}
+
+std::vector<FrameTime> time_frames(const plan::Plan& plan, const FrameIndex& index, const Hardware& hardware) {
+  std::vector<FrameTime> times(plan.loops.size() + 1);
+  for (const plan::FrameId frame : list_frames(plan.graph)) time_frame(plan, hardware, index.parts_of(frame), times);
+  return times;
+}
+
+/// Plays the plan on two machines that are so far apart that nothing else counts.
+double count_hops(const plan::Plan& plan, const FrameIndex& index) {
+  Target apart{.machines = std::vector<uint32_t>(plan.workers.size()), .between_machines{.latency_us = 1e12}};
+  std::fill(apart.machines.begin() + std::ssize(plan.workers) / 2, apart.machines.end(), 1);
+  const Hardware hardware(apart);
+  return time_frames(plan, index, hardware)[plan::kRootFrame].instance() /
+         hardware.passage(0, plan.workers.size() - 1, 0).latency;
+}
+
 bool has_work(const plan::WorkerPlan& worker) {
   return std::ranges::any_of(worker.frames, [](const plan::Frame& frame) { return !frame.tasks.empty(); });
 }
@@ -73,19 +98,15 @@ std::string_view name_of(Limit limit) {
 Prediction predict(const plan::Plan& plan, const Target& target) {
   const FrameIndex index(plan);
   const Hardware hardware(target);
-  std::vector<plan::FrameId> inner_first;
-  for_each_node(plan.graph, [&](NodeId id) {
-    if (plan.graph[id].op == Op::loop) inner_first.push_back(plan::frame_of(plan.graph[id].attrs[0]));
-  });
-  inner_first.push_back(plan::kRootFrame);
-  std::vector<FrameTime> times(plan.loops.size() + 1);
-  for (const plan::FrameId frame : inner_first) time_frame(plan, hardware, index.parts_of(frame), times);
+  const std::vector<plan::FrameId> inner_first = list_frames(plan.graph);
+  const std::vector<FrameTime> times = time_frames(plan, index, hardware);
 
   const FrameTime& root = times[plan::kRootFrame];
   Prediction prediction{.set_up = kSecondsANanosecond * set_up_nanoseconds(plan, target),
                         .executing = kSecondsANanosecond * root.instance(),
                         .busiest = kSecondsANanosecond * std::ranges::max(root.loads, {}, &Load::total).total(),
                         .workers = std::max<uint32_t>(1, std::ranges::count_if(plan.workers, has_work))};
+  if (target.machine_count() == 1 && prediction.workers > 1) prediction.hops = count_hops(plan, index);
   for (const plan::WorkerPlan& worker : plan.workers) {
     prediction.memory_bytes = std::max(prediction.memory_bytes, worker.memory.total());
   }

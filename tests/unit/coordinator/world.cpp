@@ -22,6 +22,7 @@ partition::PlacementOption fake_option(const Job& job, const partition::Target& 
            .executing = work / width + waits,
            .busiest = work / width + waits / 2,
            .work = work,
+           .hops = 2e6,
            .workers = width,
            .memory_bytes = job.bytes / width}};
 }

@@ -131,6 +131,12 @@ TEST(Prediction, AGlobalConditionCostsARoundTripAnIterationAndAnyOtherOneAWindow
   EXPECT_NEAR(iteration_us(converging(8, false), distant_machines(8)), 4500.0 / 32, 50);
 }
 
+TEST(Prediction, APlanForOneMachineTellsTheHopsThatTwoWouldCost) {
+  const auto hops = [](const Graph& graph) { return predict(partition(graph, one_machine(8)), one_machine(8)).hops; };
+  EXPECT_NEAR(hops(scaled_stencil(8)), 10 * 3, 10);
+  EXPECT_LT(hops(chain(8, false)), 5);
+}
+
 TEST(Prediction, IterationsOverlapAlongAChainButNotRoundARing) {
   const double ring = iteration_us(chain(8, true), distant_machines(8));
   EXPECT_GT(ring, 8000);

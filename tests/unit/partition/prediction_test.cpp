@@ -81,6 +81,15 @@ TEST(Search, WidensWithTheWorkAndCompilesFewCandidates) {
   }
 }
 
+TEST(Search, SparesALargeGraphTheCompileForMachinesThatAreTooFarApart) {
+  for (const auto& [hops, compiles_widest] : {std::pair{1e5, false}, {10.0, true}}) {
+    CandidateSearch search(cluster_of(8, 8));
+    const size_t machine = search.next().at(0);
+    search.learn(machine, {.executing = 1, .busiest = 1, .work = 8, .hops = hops, .workers = 8}, 100'000);
+    EXPECT_EQ(search.next(), compiles_widest ? std::vector{search.candidates().size() - 1} : std::vector<size_t>{});
+  }
+}
+
 TEST(Search, KeepsAShortRunNarrow) {
   EXPECT_EQ(search(scaling(1 << 14, Op::sin, 2), cluster_of(1, 8)).chosen.width(), 1);
 }

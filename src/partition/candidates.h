@@ -1,7 +1,6 @@
 // The placements that a run could have, and the search for the quickest, which compiles only a few of them.
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 

@@ -14,6 +14,7 @@ constexpr size_t kMostNodesCompiled = 150'000;
 constexpr size_t kLargePlanNodes = 30'000;
 /// A plan that is made for several machines saves up to this share of the hops of one that isn't.
 constexpr double kHopsSaved = 0.5;
+constexpr double kWorthATry = 1.5;
 
 bool spans_machines(const Candidate& candidate) { return candidate.target.machine_count() > 1; }
 
@@ -87,18 +88,19 @@ CandidateSearch::CandidateSearch(const Target& cluster) {
 
 std::vector<size_t> CandidateSearch::next() const {
   if (!candidates_[first_round_.front()].compiled) return first_round_;
-  const Candidate& best = candidates_[quickest(candidates_)];
+  const size_t chosen = quickest(candidates_);
+  const Candidate& best = candidates_[chosen];
   const bool may_spread = nodes_compiled_ < kLargePlanNodes || spans_machines(best);
   if (may_spread && spans_machines(candidates_.back()) && !candidates_.back().compiled) return {candidates_.size() - 1};
-  std::optional<size_t> hope;
-  double least = std::numeric_limits<double>::infinity();
-  for (size_t index = 0; index < candidates_.size(); ++index) {
-    const Candidate& candidate = candidates_[index];
-    if (candidate.compiled && candidate.fits()) least = std::min(least, candidate.prediction.total());
-    if (!candidate.compiled && &candidate == &best) hope = index;
-  }
+  const auto is_known_to_fit = [](const Candidate& candidate) { return candidate.compiled && candidate.fits(); };
   // Whichever looks best would have to be compiled anyway, if nothing else fits.
-  if (hope && (nodes_compiled_ < kMostNodesCompiled || std::isinf(least))) return {*hope};
+  if (!best.compiled && (nodes_compiled_ < kMostNodesCompiled || std::ranges::none_of(candidates_, is_known_to_fit))) {
+    return {chosen};
+  }
+  // Estimates miss how much a narrower plan saves in messages.
+  const bool may_narrow = chosen > 0 && !candidates_[chosen - 1].compiled && candidates_[chosen - 1].fits() &&
+                          candidates_[chosen - 1].prediction.total() < kWorthATry * best.prediction.total();
+  if (may_narrow && nodes_compiled_ < kLargePlanNodes) return {chosen - 1};
   return {};
 }
 

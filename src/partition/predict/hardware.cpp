@@ -23,6 +23,8 @@ constexpr double kUsualLatency = 1.15;
 constexpr double kSlowestADoubling = 0.25;
 /// A worker that shares its core must get it back before it sees a message.
 constexpr double kSwitchingWorkers = 1500;
+/// On a machine of one core the network's own work holds up the worker, for this share of the latency a packet.
+constexpr double kYieldedToTheNetwork = 0.08;
 /// Copying and encrypting, at each end of a link between machines.
 constexpr double kSocketByte = 0.4;
 
@@ -71,8 +73,9 @@ std::vector<double> Hardware::byte_times(std::span<const double> working_sets) c
 Hardware::Passage Hardware::passage(Rank from, Rank to, double bytes) const {
   const bool remote = target_.machines[from] != target_.machines[to];
   const LinkCost& link = remote ? target_.between_machines : target_.within_machine;
-  return {.at_each_end =
-              kHandlingAPacket + (1000 * link.message_us + bytes * (remote ? 2 * kSocketByte : link.byte_ns)) / 2,
+  const bool yields = remote && target_.speed_of(target_.machines[to]).cores == 1;
+  const double handling = kHandlingAPacket + (yields ? kYieldedToTheNetwork * 1000 * link.latency_us : 0);
+  return {.at_each_end = handling + (1000 * link.message_us + bytes * (remote ? 2 * kSocketByte : link.byte_ns)) / 2,
           .at_port = remote ? (bytes + kPacketAsBytes) * link.byte_ns : 0,
           .latency = 1000 * link.latency_us * (remote ? spread_ : 1) + (crowded_[to] ? kSwitchingWorkers : 0)};
 }

@@ -16,8 +16,8 @@ using plan::TaskKind;
 constexpr double kStartingATask = 60;
 constexpr double kPassingAValue = 6;
 constexpr double kPackingAValue = 20;
-/// Control mostly rides on data, or covers several iterations at once.
-constexpr double kPacketsAControlLink = 0.3;
+/// Control rides on data, or covers several iterations at once: between machines, a whole window.
+constexpr double kPacketsALocalControlLink = 0.15;
 /// Bounds the time that a prediction takes.
 constexpr size_t kMostTurns = 20'000;
 
@@ -193,9 +193,10 @@ class FrameModel {
     const Member& member = members_[part.rank];
     const auto cross = [&](Rank peer) {
       const Hardware::Passage passage = hardware_.passage(part.rank, peer, 0);
+      const double packets = passage.at_port > 0 ? 1.0 / part->window : kPacketsALocalControlLink;
       for (const Rank end : {part.rank, peer}) {
-        const JobId handling = occupy(hardware_.core_of(end), &Load::messages,
-                                      kPacketsAControlLink * passage.at_each_end, Timetable::Priority::normal);
+        const JobId handling =
+            occupy(hardware_.core_of(end), &Load::messages, packets * passage.at_each_end, Timetable::Priority::normal);
         table_.order(members_[end].go, handling);
       }
       return passage.latency;

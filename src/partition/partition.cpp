@@ -37,7 +37,7 @@ namespace {
 
 plan::Plan lower(Graph graph, const Target& target) {
   const Participants participants = find_participants(graph);
-  const Blocks blocks = cut_blocks(graph, participants);
+  const Blocks blocks = cut_blocks(graph, participants, target);
   std::vector<LoweredWorker> workers = make_tasks(graph, participants, blocks, target.machines.size());
   add_routes(graph, participants, target, workers);
   add_control(graph, participants, blocks, target, workers);
@@ -99,7 +99,7 @@ plan::Plan partition(const Graph& source, const Target& target, const KnownInput
   passes.run("mirror_halos", mirror_halos);
   passes.run("narrow_mirrors", narrow_loads);
   passes.run("exchange_among_machines", exchange_among_machines, target);
-  passes.run("reroll", reroll);
+  passes.run("reroll", reroll, target);
   passes.run("load_boxes", load_boxes);
   passes.run("share_loads", share_loads);
 

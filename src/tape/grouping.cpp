@@ -63,6 +63,7 @@ Values::Values(const Graph& graph, const Block& block) {
   }
   for (const NodeId output : block.outputs) values_[outputs_.emplace_back(known.at(output))].stored = true;
   form_groups();
+  join_siblings();
 }
 
 Role Values::role_of(ValueId value) const {
@@ -115,6 +116,54 @@ void Values::form_groups() {
       others.fusable = fusable && (value.root < others.first || others.fusable);
       others.first = value.root;
     }
+  }
+}
+
+/// Two loops over one array become one, if nothing in the block reads what the first makes. It then runs in the
+/// place of the second.
+void Values::join_siblings() {
+  constexpr int64_t kLeastElements = 256, kShortestRow = 64;
+  constexpr size_t kMostMembers = 48;  // More would run out of registers, or of streams that the cache follows.
+  absl::flat_hash_map<ValueId, ValueId> loaded_by;
+  absl::flat_hash_map<ValueId, size_t> groups;  // The sizes of those that may join a later one, by root.
+  for (ValueId root = 0; root < values_.size(); ++root) {
+    Value& value = values_[root];
+    if (is_indexed_update(value.node->op)) loaded_by.clear();  // A read that is put off would force it to copy.
+    if (value.role != Role::fused || value.root != root) continue;
+    const bool sums = is_sum(value.node->op);
+    const Value& last = values_[sums ? operands(root)[0] : root];
+    const Type& type = last.node->type;
+    if (last.root != root || type.elements() < kLeastElements || type.shape.back() < kShortestRow) continue;
+
+    size_t members = 0;
+    absl::InlinedVector<ValueId, 8> loads;
+    bool is_uniform = true;
+    uint32_t uses = 0, own_uses = 0;
+    for (ValueId member = value.first_member; member != Value::kNone; member = values_[member].next_member) {
+      ++members;
+      uses += values_[member].uses;
+      for (const ValueId operand : operands(member)) {
+        const Value& read = values_[operand];
+        is_uniform &= read.node->type.dtype == type.dtype;
+        own_uses += read.root == root ? 1 : 0;
+        if (read.root != root && read.node->type == type) loads.push_back(operand);
+      }
+    }
+    if (!is_uniform) continue;
+    for (const ValueId load : loads) {
+      const auto sibling = loaded_by.find(load);
+      const auto first = sibling == loaded_by.end() ? groups.end() : groups.find(sibling->second);
+      if (first == groups.end() || first->second + members > kMostMembers) continue;
+      const ValueId head = values_[first->first].first_member;
+      for (ValueId member = head; member != Value::kNone; member = values_[member].next_member)
+        values_[member].root = root;
+      values_[first->first].next_member = std::exchange(value.first_member, head);
+      members += first->second;
+      groups.erase(first);
+    }
+    if (sums || uses > own_uses) continue;
+    groups[root] = members;
+    for (const ValueId load : loads) loaded_by[load] = root;
   }
 }
 

@@ -51,6 +51,7 @@ class Values {
  private:
   Role role_of(ValueId value) const;
   void form_groups();
+  void join_siblings();
 
   std::vector<Value> values_;
   std::vector<ValueId> operands_;

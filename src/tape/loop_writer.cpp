@@ -82,6 +82,8 @@ void LoopWriter::note_reads_and_writes() {
       read->last_use = std::max(read->last_use, aligned ? term.last_use : kNone);
     }
   }
+  // Where a loop updates several arrays, each result is nearest to its own.
+  std::stable_sort(reads.begin(), reads.end(), [](const Read& a, const Read& b) { return a.last_use > b.last_use; });
   for (size_t id = 0; id < terms_.size(); ++id) {
     if (!terms_[id].store) continue;
     StorageIds overwritable;
@@ -143,6 +145,12 @@ void LoopWriter::write_step() {
   }
   Step& step =
       tape_.steps.emplace_back(Step{Step::Kind::formula, share_formula(), static_cast<uint32_t>(strides_.size())});
+  step.continues_loop = begin_ != Extents{};
+  if (const size_t axis = std::ranges::find_if(shape_, [](int64_t extent) { return extent > 1; }) - shape_.begin();
+      axis < kLastAxis) {
+    step.from = static_cast<float>(begin_[axis]) / static_cast<float>(shape_[axis]);
+    step.to = static_cast<float>(end_[axis]) / static_cast<float>(shape_[axis]);
+  }
   const PerRowAxis counts = {end_[0] - begin_[0], end_[1] - begin_[1], end_[2] - begin_[2]};
   if (counts == PerRowAxis{1, 1, 1}) return;
   step.rows = tape_.rows.size();

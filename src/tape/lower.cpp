@@ -7,6 +7,7 @@
 #include "tape/grouping.h"
 #include "tape/interpreter.h"
 #include "tape/loop_writer.h"
+#include "tape/sweeps.h"
 
 namespace loomsplit::tape {
 namespace {
@@ -15,6 +16,8 @@ namespace {
 constexpr size_t kMostPieces = 12;
 constexpr uint32_t kMostUsesOfPieces = 32;
 constexpr int64_t kMostBoxes = 64;
+
+constexpr int64_t kShortestLargeRow = 128;
 
 /// One number for each axis of a view, from those for the node's own axes.
 template <class Along>
@@ -202,7 +205,7 @@ class Lowering {
     loops_.begin(extents_of(type_of(last).shape));
     ++collection_;
     for_each_member(root, [&](ValueId member) {
-      if (member <= last) add_member(member);
+      if (member != root || root == last) add_member(member);
     });
     term_for(last);
   }
@@ -219,7 +222,8 @@ class Lowering {
       collect_terms(root, last);
     }
     if (sums) return finish_with_sum(root, last);
-    loops_.join_rows();
+    // A large loop keeps its rows, by which it takes turns with others.
+    loops_.join_rows(type_of(last).bytes() >= kLargeArrayBytes ? kShortestLargeRow : INT64_MAX);
     loops_.finish();
   }
 

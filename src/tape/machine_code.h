@@ -4,14 +4,15 @@
 #include <span>
 
 #include "kernels/isa.h"
-#include "tape/formula.h"
+#include "tape/tape.h"
 
 namespace loomsplit::tape {
 
 /// Formulas as functions of this processor. Their memory is never writable and executable at once.
 class MachineCode {
  public:
-  using Function = void (*)(char* const* arguments);
+  /// Runs rows along the last of the row axes, and leaves the arguments at the last. `strides` may be null for one.
+  using Function = void (*)(char** arguments, const PerRowAxis* strides, int64_t rows);
 
   MachineCode(std::span<const Formula> formulas, kernels::Isa isa);
 

@@ -47,11 +47,12 @@ Memory::Storage* Memory::take_dying(const Write& write, auto suits) {
 /// Goes backwards, so that a whole chain of updates in place lives in its output, and that in its input.
 void Memory::place_in_outputs(Tape& tape) {
   tape.overwrites.resize(outputs_);
+  tape.first_output = Location::kFirstBuffer + inputs_;
   for (auto write = writes_.rbegin(); write != writes_.rend(); ++write) {
     const std::optional<Location> output = storages_[write->storage].location;
     if (!output) continue;
     if (const Storage* input = take_dying(*write, [](const Storage& other) { return other.disposable; })) {
-      tape.overwrites[output->base - Location::kFirstBuffer - inputs_] = input->location->base - Location::kFirstBuffer;
+      tape.overwrites[output->base - tape.first_output] = input->location->base - Location::kFirstBuffer;
     } else if (Storage* earlier = take_dying(*write, [](const Storage& other) { return !other.location; })) {
       earlier->location = output;
     }

@@ -8,37 +8,40 @@
 namespace loomsplit::tape {
 
 Program::Program(const Tape& tape, Engine engine)
-    : tape_(&tape), code_(tape.formulas, engine.generates_code ? engine.isa : kernels::Isa::baseline) {
+    : tape_(&tape),
+      turns_(plan_turns(tape, engine.turn_bytes)),
+      code_(tape.formulas, engine.generates_code ? engine.isa : kernels::Isa::baseline) {
   kernels_.reserve(tape.calls.size());
   for (const Call& call : tape.calls) kernels_.push_back(kernels::make_kernel(call.signature, engine.isa));
   interpreters_.reserve(tape.formulas.size());
   for (const Formula& formula : tape.formulas) interpreters_.emplace_back(formula, engine.isa);
 }
 
-/// Leaves the pointers as it found them.
-void Program::run_rows(const Step& step, size_t axis, char** pointers, char* workspace) const {
+/// Runs `count` rows along `axis`, and leaves the pointers as it found them.
+void Program::run_rows(const Step& step, size_t axis, int64_t count, char** pointers, char* workspace) const {
   const Rows& rows = tape_->rows[*step.rows];
-  const MachineCode::Function function = code_.function(step.target);
-  const bool innermost = axis + 1 == rows.counts.size();
-  if (innermost && function == nullptr) {
-    return interpreters_[step.target].run(pointers, rows.strides.data(), rows.counts[axis], workspace);
-  }
-  const auto advance = [&, strides = rows.strides.data(), count = step.arguments](int64_t by) {
-    for (uint32_t k = 0; k < count; ++k) pointers[k] += by * strides[k][axis];
+  const auto advance = [&, strides = rows.strides.data(), arguments = step.arguments](int64_t by) {
+    for (uint32_t k = 0; k < arguments; ++k) pointers[k] += by * strides[k][axis];
   };
-  const int64_t last = rows.counts[axis] - 1;
-  for (int64_t row = 0;; ++row, advance(1)) {
-    innermost ? function(pointers) : run_rows(step, axis + 1, pointers, workspace);
-    if (row == last) break;
+  if (axis + 1 < rows.counts.size()) {
+    for (int64_t row = 0; row < count; ++row, advance(row < count ? 1 : 0))
+      run_rows(step, axis + 1, rows.counts[axis + 1], pointers, workspace);
+  } else if (const MachineCode::Function function = code_.function(step.target)) {
+    function(pointers, rows.strides.data(), count);
+  } else {
+    return interpreters_[step.target].run(pointers, rows.strides.data(), count, workspace);
   }
-  if (last > 0) advance(-last);
+  advance(1 - count);
 }
 
-inline void Program::run_formula(const Step& step, char** pointers, char* workspace) const {
+inline void Program::run_formula(const Turn& turn, char** pointers, char* workspace) const {
+  const Step& step = tape_->steps[turn.step];
   if (step.rows) {
-    run_rows(step, 0, pointers, workspace);
+    const std::vector<PerRowAxis>& strides = tape_->rows[*step.rows].strides;
+    for (uint32_t k = 0; k < step.arguments && turn.first > 0; ++k) pointers[k] += turn.first * strides[k][turn.axis];
+    run_rows(step, turn.axis, turn.count, pointers, workspace);
   } else if (const MachineCode::Function function = code_.function(step.target)) {
-    function(pointers);
+    function(pointers, nullptr, 1);
   } else {
     interpreters_[step.target].run(pointers, nullptr, 1, workspace);
   }
@@ -54,15 +57,16 @@ void Program::run_steps(char* const* buffers, char* scratch, auto perform) const
   char* const own[] = {scratch, const_cast<char*>(reinterpret_cast<const char*>(tape_->constants.data()))};
   auto** pointers = reinterpret_cast<char**>(scratch);
   char* workspace = scratch + tape_->workspace;
-  const Location* argument = tape_->arguments.data();
-  for (const Step& step : tape_->steps) {
+  for (const Turn& turn : turns_) {
+    const Step& step = tape_->steps[turn.step];
+    const Location* argument = &tape_->arguments[turn.first_argument];
     for (uint32_t k = 0, count = step.arguments; k < count; ++k, ++argument) {
       const uint32_t base = argument->base;
       pointers[k] =
           *(base < Location::kFirstBuffer ? own + base : buffers + (base - Location::kFirstBuffer)) + argument->offset;
     }
     if (step.kind != Step::Kind::call) {
-      insist([&] { run_formula(step, pointers, workspace); });
+      insist([&] { run_formula(turn, pointers, workspace); });
       continue;
     }
     const Call& call = tape_->calls[step.target];

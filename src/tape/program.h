@@ -7,7 +7,7 @@
 #include "kernels/cutoff.h"
 #include "tape/interpreter.h"
 #include "tape/machine_code.h"
-#include "tape/tape.h"
+#include "tape/sweeps.h"
 
 namespace loomsplit::tape {
 
@@ -22,6 +22,7 @@ struct Failure {
 struct Engine {
   kernels::Isa isa = kernels::best_isa();
   bool generates_code = true;
+  int64_t turn_bytes = kLargeArrayBytes / 8;  ///< See `plan_turns`.
 };
 
 /// A tape bound to this processor's kernels. It keeps no state between calls, so runs can share it.
@@ -39,10 +40,11 @@ class Program {
 
  private:
   void run_steps(char* const* buffers, char* scratch, auto perform) const;
-  void run_formula(const Step& step, char** pointers, char* workspace) const;
-  void run_rows(const Step& step, size_t axis, char** pointers, char* workspace) const;
+  void run_formula(const Turn& turn, char** pointers, char* workspace) const;
+  void run_rows(const Step& step, size_t axis, int64_t count, char** pointers, char* workspace) const;
 
   const Tape* tape_;
+  std::vector<Turn> turns_;
   std::vector<std::unique_ptr<kernels::Kernel>> kernels_;  ///< One for each call.
   MachineCode code_;
   std::vector<Interpreter> interpreters_;  ///< One for each formula.

@@ -58,8 +58,10 @@ struct Step {
   uint32_t target = 0;           ///< An index in `Tape::calls` or `Tape::formulas`.
   uint32_t arguments = 0;        ///< How many of `Tape::arguments` it takes, after those of the steps before.
   std::optional<uint32_t> rows;  ///< An index in `Tape::rows`, if there is more than one row.
+  bool continues_loop = false;   ///< It does another box of the same fused loop as the step before.
+  float from = 0, to = 1;        ///< The part of that loop's outermost axis which it covers.
 
-  void serialize(auto& archive) { archive(kind, target, arguments, rows); }
+  void serialize(auto& archive) { archive(kind, target, arguments, rows, continues_loop, from, to); }
 };
 
 /// Plain data, the same for every processor: the partitioner makes it, and a worker turns it into a `Program`.
@@ -78,9 +80,14 @@ struct Tape {
   /// For each output, a disposable input of the same size whose buffer it may take. No input is named twice.
   /// The tape is right both if the two are one buffer and if they are apart.
   std::vector<std::optional<uint32_t>> overwrites;
+  uint32_t first_output = 0;  ///< As a `Location::base`.
+
+  /// Large loops start from their last rows, which the block before has left in the cache.
+  bool runs_backwards = false;
 
   void serialize(auto& archive) {
-    archive(steps, arguments, calls, formulas, rows, constants, workspace, scratch_bytes, overwrites);
+    archive(steps, arguments, calls, formulas, rows, constants, workspace, scratch_bytes, overwrites, first_output,
+            runs_backwards);
   }
 };
 

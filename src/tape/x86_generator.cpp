@@ -11,6 +11,7 @@
 
 #include "graph/sum_order.h"
 #include "kernels/loops.h"
+#include "tape/tape.h"
 #include "tape/x86_vectors.h"
 
 namespace loomsplit::tape {
@@ -25,7 +26,7 @@ constexpr int64_t kLongestRow = 1 << 27;
 
 /// A call must have this many elements to work on. The interpreter gives it more, by packing short rows together.
 constexpr int64_t kFewestInACall = 16;
-/// A calling function's frame has a place for each vector register, and then for four general ones.
+/// A calling function's frame has a place for each vector register, and then for six general ones.
 constexpr int kSpilledVectorBytes = 32 * 64;
 
 bool needs_call(const Instruction& step) { return step.op != Instruction::kLoad && !X86Vectors::covers(step); }
@@ -63,7 +64,7 @@ std::optional<int> lane_bytes(const Formula& formula) {
 
 /// The row is done in strides of several vectors. Strides in which no segment ends share the code of a loop.
 /// `rdi` points at the arguments, `rcx` is the stride's first column, `rsi` is where the next sum goes, and
-/// `r9` is the column at which its leaf ends.
+/// `r9` is the column at which its leaf ends. `r10` points at the strides, and `r11` counts the rows that are left.
 class Generator : X86Vectors {
  public:
   Generator(const Formula& formula, uint8_t* buffer, kernels::Isa isa, int item)
@@ -86,6 +87,24 @@ class Generator : X86Vectors {
       sub(rsp, kSpilledVectorBytes + 64);
       and_(rsp, -64);
     }
+    mov(r10, rsi);
+    mov(r11, rdx);
+    Xbyak::Label next_row, done;
+    L(next_row);
+    emit_row();
+    dec(r11);
+    jz(done, T_NEAR);
+    advance_arguments();
+    jmp(next_row, T_NEAR);
+    L(done);
+    vzeroupper();
+    if (calls > 0) leave();
+    ret();
+    return {getCode<const char*>(), getSize()};
+  }
+
+ private:
+  void emit_row() {
     xor_(ecx, ecx);
     if (formula_.has_sum()) {
       mov(rsi, argument(formula_.sums));
@@ -98,13 +117,20 @@ class Generator : X86Vectors {
       column = end;
     }
     if (formula_.has_sum() && !(formula_.has_leaves() && round_up(formula_.length) % formula_.leaf == 0)) finish_leaf();
-    vzeroupper();
-    if (calls > 0) leave();
-    ret();
-    return {getCode<const char*>(), getSize()};
   }
 
- private:
+  void advance_arguments() {
+    int arguments = formula_.has_sum() ? formula_.sums + 1 : 0;
+    for (const Segment& segment : formula_.segments) arguments = std::max(arguments, segment.argument + 1);
+    for (const Instruction& step : formula_.instructions) {
+      if (step.store != Instruction::kNone) arguments = std::max(arguments, step.store + 1);
+    }
+    for (int index = 0; index < arguments; ++index) {
+      mov(rax, ptr[r10 + (index + 1) * sizeof(PerRowAxis) - sizeof(int64_t)]);
+      add(argument(index), rax);
+    }
+  }
+
   Xbyak::Address argument(int index) const { return ptr[rdi + index * sizeof(char*)]; }
   Vector accumulator(int index) const { return vector(kSpareRegisters + index); }
   Vector value(int reg, int chain) const { return vector(kSpareRegisters + accumulators_ + reg * chains_ + chain); }
@@ -216,7 +242,7 @@ class Generator : X86Vectors {
         for (int chain = 0; chain < chains; ++chain) visit(value(reg, chain));
       }
     };
-    const Xbyak::Reg64 general[] = {rdi, rsi, rcx, r9}, operands[] = {rsi, rdx, rcx};
+    const Xbyak::Reg64 general[] = {rdi, rsi, rcx, r9, r10, r11}, operands[] = {rsi, rdx, rcx};
     for_each_held([&](int reg) { return is_live(reg, &step); },
                   [&](const Vector& reg) { vmovaps(ptr[spilled(reg)], reg); });
     for (size_t i = 0; i < std::size(general); ++i) mov(ptr[rsp + kSpilledVectorBytes + 8 * i], general[i]);

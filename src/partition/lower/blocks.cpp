@@ -8,6 +8,7 @@
 #include "partition/common/cost.h"
 #include "partition/common/earlier_reads.h"
 #include "partition/common/structure.h"
+#include "tape/sweeps.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -35,8 +36,9 @@ std::optional<absl::flat_hash_set<NodeId>> find_counter(const Graph& graph, cons
 
 class Cutter {
  public:
-  Cutter(const Graph& graph, const Participants& participants)
+  Cutter(const Graph& graph, const Participants& participants, const Target& target)
       : graph_(graph),
+        target_(target),
         participants_(participants),
         earlier_reads_(graph),
         blocks_{.escapes = std::vector<bool>(graph.nodes.size()), .counted = std::vector<bool>(graph.loops.size())} {
@@ -50,6 +52,7 @@ class Cutter {
       if (participants_.of_loop[loop].count() > 1) mark_control(loop);
     }
     spread_urgency();
+    for (const Loop& loop : graph_.loops) put_off_updates(loop);
     mark_structural_reads();
     sink_and_find_escapes();
     return std::move(blocks_);
@@ -84,6 +87,52 @@ class Cutter {
         }
         for (const NodeId read : earlier_reads_.of(id)) {
           if (blocks_.keys[read].stage == blocks_.keys[id].stage) blocks_.keys[read].can_wait = false;
+        }
+      }
+    }
+  }
+
+  /// Whether reading so much once more costs more than the wait for a global sum, which the pass could have filled.
+  bool outweighs_a_wait(int64_t bytes, Rank rank) const {
+    const uint32_t machine = target_.machines[rank];
+    const MachineSpeed speed = target_.speed_of(machine);
+    const double nanoseconds = static_cast<double>(bytes) * target_.workers_on(machine) / speed.machine_bytes_a_ns;
+    const double round_trip = target_.machine_count() > 1 ? 2000 * target_.between_machines.latency_us : 0;
+    return bytes >= tape::kLargeArrayBytes && nanoseconds >= round_trip;
+  }
+
+  /// An update that nothing waits for, such as `x += a * p`, moves to the last block that reads its operand anyway.
+  void put_off_updates(const Loop& loop) {
+    const auto is_large = [&](NodeId id) { return graph_[id].type.bytes() >= tape::kLargeArrayBytes; };
+    if (std::ranges::none_of(loop.params, is_large)) return;
+    absl::flat_hash_map<NodeId, std::vector<NodeId>> readers;
+    for (const RegionId region : regions_of(graph_, loop.node)) {
+      const auto note = [&](NodeId id) {
+        for (const NodeId operand : graph_[id].operands) readers[operand].push_back(id);
+      };
+      for_each_node(graph_, note, region);
+    }
+    for (const NodeId param : loop.params) {
+      const NodeId next = sources_of(graph_, param).front();
+      const Node& update = graph_[next];
+      BlockKey& key = blocks_.keys[next];
+      if (!is_large(param) || update.region != loop.body || !is_elementwise(update.op) || !key.can_wait) continue;
+      if (can_fail(update.op, update.type.dtype) || !readers[next].empty() || readers[param] != std::vector{next})
+        continue;
+      if (!outweighs_a_wait(update.type.bytes(), update.rank)) continue;
+      // What only the update reads follows it, by sinking.
+      std::vector<NodeId> pending(update.operands.begin(), update.operands.end());
+      for (size_t visits = 0; visits < pending.size() && visits < kLongestSunkChain; ++visits) {
+        const Node& operand = graph_[pending[visits]];
+        const std::vector<NodeId>& others = readers[pending[visits]];
+        if (operand.type != update.type) continue;
+        if (others.size() == 1 && is_elementwise(operand.op))
+          pending.insert(pending.end(), operand.operands.begin(), operand.operands.end());
+        for (const NodeId other : others) {
+          const Node& reader = graph_[other];
+          const bool is_pass = is_elementwise(reader.op) && reader.region == loop.body && reader.rank == update.rank;
+          if (is_pass && blocks_.keys[other].stage.after == key.stage.after && blocks_.keys[other].stage > key.stage)
+            key = blocks_.keys[other];
         }
       }
     }
@@ -154,6 +203,7 @@ class Cutter {
   }
 
   const Graph& graph_;
+  const Target& target_;
   const Participants& participants_;
   EarlierReads earlier_reads_;
   Blocks blocks_;
@@ -162,6 +212,8 @@ class Cutter {
 
 }  // namespace
 
-Blocks cut_blocks(const Graph& graph, const Participants& participants) { return Cutter(graph, participants).run(); }
+Blocks cut_blocks(const Graph& graph, const Participants& participants, const Target& target) {
+  return Cutter(graph, participants, target).run();
+}
 
 }  // namespace loomsplit::partition

@@ -5,6 +5,7 @@
 #include "graph/graph.h"
 #include "partition/common/participants.h"
 #include "partition/common/stages.h"
+#include "partition/target.h"
 
 namespace loomsplit::partition {
 
@@ -24,6 +25,6 @@ struct Blocks {
 };
 
 /// Groups the operations into blocks, so that what another worker or a decision waits for runs first.
-Blocks cut_blocks(const Graph& graph, const Participants& participants);
+Blocks cut_blocks(const Graph& graph, const Participants& participants, const Target& target);
 
 }  // namespace loomsplit::partition

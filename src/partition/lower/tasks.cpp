@@ -11,6 +11,7 @@
 #include "partition/common/cost.h"
 #include "partition/common/structure.h"
 #include "partition/lower/lifetimes.h"
+#include "tape/sweeps.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -25,6 +26,8 @@ using plan::TaskKind;
 /// Over all workers. The coordinator makes every worker's plan, so more could take all its memory.
 constexpr uint64_t kMostConstantBytes = uint64_t{8} << 30;
 constexpr size_t kNodesAThread = 4000;
+/// Blocks that pass over large arrays go forwards and backwards by turns. A quicker one only cuts out an edge.
+constexpr uint32_t kLeastPassNanoseconds = 4000;
 
 /// One worker's nodes, in program order.
 struct Share {
@@ -86,12 +89,16 @@ class Lowerer {
   /// Tapes come last, since only then is it known which block is the last to read each slot.
   std::vector<NodeId> close_frame() {
     const Lifetimes lifetimes(frame());
+    bool backwards = false;
     for (auto& [id, block] : open_.back().blocks) {
       Task& task = frame().tasks[id];
       for (const Operand input : task.inputs)
         block.disposable.push_back(!input.captured && lifetimes.is_last_read(id, input.index));
       task.target = worker_.plan.tapes.size();
       worker_.plan.tapes.push_back(tape::lower(graph_, block));
+      const auto is_large = [&](NodeId value) { return graph_[value].type.bytes() >= tape::kLargeArrayBytes; };
+      if (std::ranges::any_of(block.inputs, is_large) && task.nanoseconds > kLeastPassNanoseconds)
+        worker_.plan.tapes.back().runs_backwards = std::exchange(backwards, !backwards);
     }
     std::vector<NodeId> captures = std::move(open_.back().captures);
     open_.pop_back();

@@ -246,9 +246,9 @@ class Rewriter {
 
 }  // namespace
 
-void reroll(Graph& graph) {
+void reroll(Graph& graph, const Target& target) {
   const Participants participants = find_participants(graph);
-  const Blocks blocks = cut_blocks(graph, participants);
+  const Blocks blocks = cut_blocks(graph, participants, target);
   Batches batches = find_alike(graph, participants, blocks);
   drop_batches_without_gain(graph, batches);
   for (BatchId batch = 0; batch < batches.size(); ++batch) {

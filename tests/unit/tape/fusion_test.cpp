@@ -66,9 +66,12 @@ TEST(Fusion, RandomBlocksKeepTheKernelsBits) {
     testing::Random random(seed);
     const auto [graph, block] = testing::RandomBlock(random).finish();
     const std::vector<Bytes> values = run_unfused(graph, block, random);
-    const auto tape = codec::decode<Tape>(codec::encode(lower(graph, block)));
+    auto tape = codec::decode<Tape>(codec::encode(lower(graph, block)));
     for (const kernels::Isa isa : kernels::supported_isas()) expect_values(graph, block, tape, {isa}, values, random);
     expect_values(graph, block, tape, {.generates_code = false}, values, random);
+    // With turns this short, small arrays are swept as large ones are.
+    tape.runs_backwards = random.one_in(2);
+    expect_values(graph, block, tape, {.turn_bytes = random.pick({16, 100, 1000})}, values, random);
   }
 }
 
@@ -116,6 +119,37 @@ TEST_F(Lowered, AlikeStencilsAreOneStepEachAndShareTheirCode) {
   const Program program(tape);
   std::ifstream maps("/proc/self/maps");
   for (std::string line; std::getline(maps, line);) EXPECT_THAT(line, ::testing::Not(::testing::HasSubstr(" rwx")));
+}
+
+TEST_F(Lowered, UpdatesThatShareAnOperandAreOneLoopInPlace) {
+  const NodeId x = input({1000}), p = input({1000}), r = input({1000}), scale = input({});
+  block_.disposable[2] = false;
+  const NodeId new_x = op(Op::add, {x, op(Op::mul, {scale, p})}), new_p = op(Op::add, {r, op(Op::mul, {p, scale})});
+  const Tape tape = finish({new_x, new_p});
+  EXPECT_EQ(tape.steps.size(), 1);
+  EXPECT_THAT(tape.overwrites, ElementsAre(0, 1));
+  expect_right(tape);
+}
+
+TEST_F(Lowered, AStencilRunsJustBehindTheLoopThatFeedsIt) {
+  constexpr int64_t kRows = 512, kColumns = 256;
+  NodeId x = input({kRows, kColumns});
+  for (int sweep = 0; sweep < 4; ++sweep) {
+    const NodeId tall = op(Op::pad, {x, builder_.scalar(0.0)}, {1, 1, 0, 0});
+    x = op(Op::add, {op(Op::slice, {tall}, {0, 1, kRows, 0, 1, kColumns}),
+                     op(Op::slice, {tall}, {2, 1, kRows, 0, 1, kColumns})});
+  }
+  Tape tape = finish({x});
+  for (const bool backwards : {false, true}) {
+    tape.runs_backwards = backwards;
+    // Each sweep has three steps: the first row, the middle and the last row.
+    std::array<int64_t, 4> rows_done{};
+    for (const Turn& turn : plan_turns(tape, Engine().turn_bytes)) {
+      rows_done.at(turn.step / 3) += turn.count;
+      EXPECT_LE(rows_done[0] - rows_done[3], kRows / 4);
+    }
+    expect_right(tape);
+  }
 }
 
 TEST_F(Lowered, APartialSumStoresNoTerms) {

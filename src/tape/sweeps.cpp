@@ -1,0 +1,166 @@
+// Each turn gets a time: how far through its arrays it lies, or the latest time of an earlier loop's turn that it must
+// follow. Sorting by time keeps all that must be kept.
+#include "tape/sweeps.h"
+
+#include <algorithm>
+#include <map>
+#include <span>
+
+namespace loomsplit::tape {
+namespace {
+
+/// An array of fewer turns than this stays in the cache anyway.
+constexpr int64_t kLeastTurns = 8;
+/// Memory is tracked in pages, this many to a turn.
+constexpr int64_t kPagesATurn = 4;
+
+/// What one row of a formula touches through an argument.
+struct Use {
+  int64_t bytes = 0;
+  bool writes = false;
+};
+
+std::vector<Use> uses_of(const Formula& formula, uint32_t arguments) {
+  std::vector<Use> uses(arguments, {sizeof(int64_t)});  // A single value.
+  for (const Instruction& step : formula.instructions) {
+    const int64_t item = size_of(step.out);
+    if (step.store != Instruction::kNone) uses[step.store] = {formula.length * item, true};
+    if (step.op != Instruction::kLoad) continue;
+    for (size_t index = step.operands[0]; index < step.operands[1]; ++index) {
+      const Segment& segment = formula.segments[index];
+      if (!segment.repeated) uses[segment.argument].bytes = (segment.end - segment.begin) * item;
+    }
+  }
+  if (formula.has_sum()) {
+    uses[formula.sums] = {(formula.length / formula.leaf + 1) * size_of(formula.instructions.back().out), true};
+  }
+  return uses;
+}
+
+class Sweeper {
+ public:
+  Sweeper(const Tape& tape, int64_t turn_bytes) : tape_(tape), turn_bytes_(turn_bytes) {}
+
+  /// The turns are whole steps, all of formulas.
+  void sweep(std::span<const Turn> steps, std::vector<Turn>& order) {
+    const auto is_large = [&](const Turn& step) { return turns_in(step) >= kLeastTurns; };
+    const bool has_choice = tape_.runs_backwards || steps.size() > 1;
+    if (!has_choice || std::ranges::none_of(steps, is_large)) {
+      order.insert(order.end(), steps.begin(), steps.end());
+      return;
+    }
+    timed_.clear();
+    pages_.clear();
+    for (size_t noted = 0; const Turn& step : steps) {
+      // The steps of one loop never need an order among themselves.
+      for (; !tape_.steps[step.step].continues_loop && noted < timed_.size(); ++noted) note(timed_[noted]);
+      add_turns(step);
+    }
+    std::ranges::stable_sort(timed_, {}, &Timed::time);
+    for (const Timed& timed : timed_) order.push_back(timed.turn);
+  }
+
+ private:
+  struct Timed {
+    Turn turn;
+    float time = 0;
+  };
+  /// The latest times so far.
+  struct Page {
+    float written = 0, touched = 0;
+  };
+
+  int64_t turns_in(const Turn& step) const {
+    const std::optional<uint32_t> rows = tape_.steps[step.step].rows;
+    if (!rows) return 1;
+    int64_t stride = 0;
+    for (const PerRowAxis& strides : tape_.rows[*rows].strides) stride = std::max(stride, strides[step.axis]);
+    return std::clamp<int64_t>(stride * step.count / turn_bytes_, 1, step.count);
+  }
+
+  /// An output counts as the input whose buffer it may take.
+  uint32_t buffer_of(const Location& location) const {
+    if (location.base < tape_.first_output) return location.base;
+    const std::optional<uint32_t> input = tape_.overwrites[location.base - tape_.first_output];
+    return input ? Location::kFirstBuffer + *input : location.base;
+  }
+
+  void for_each_page(const Turn& turn, auto visit) {
+    const Step& step = tape_.steps[turn.step];
+    const auto [entry, is_new] = uses_.try_emplace(step.target);
+    if (is_new) entry->second = uses_of(tape_.formulas[step.target], step.arguments);
+    const int64_t page_bytes = std::max<int64_t>(turn_bytes_ / kPagesATurn, 1);
+    for (uint32_t k = 0; k < step.arguments; ++k) {
+      const Location& location = tape_.arguments[turn.first_argument + k];
+      const Use use = entry->second[k];
+      auto begin = static_cast<int64_t>(location.offset), bytes = use.bytes;
+      for (size_t axis = 0; step.rows && axis < PerRowAxis().size(); ++axis) {
+        const Rows& rows = tape_.rows[*step.rows];
+        if (axis == turn.axis) begin += turn.first * rows.strides[k][axis];
+        bytes += ((axis == turn.axis ? turn.count : rows.counts[axis]) - 1) * rows.strides[k][axis];
+      }
+      std::vector<Page>& pages = pages_[buffer_of(location)];
+      const size_t end = (begin + bytes - 1) / page_bytes + 1;
+      pages.resize(std::max(pages.size(), end));
+      for (size_t page = begin / page_bytes; page < end; ++page) visit(pages[page], use.writes);
+    }
+  }
+
+  void add_turns(const Turn& whole) {
+    const Step& step = tape_.steps[whole.step];
+    const int64_t turns = turns_in(whole);
+    for (int64_t count = 0; count < turns; ++count) {
+      const int64_t index = tape_.runs_backwards ? turns - 1 - count : count;
+      Turn turn = whole;
+      turn.first = whole.count * index / turns;
+      turn.count = whole.count * (index + 1) / turns - turn.first;
+      const float place =
+          step.from + (step.to - step.from) * (static_cast<float>(index) + 0.5F) / static_cast<float>(turns);
+      float time = tape_.runs_backwards ? 1 - place : place;
+      for_each_page(turn,
+                    [&](Page& page, bool writes) { time = std::max(time, writes ? page.touched : page.written); });
+      timed_.push_back({turn, time});
+    }
+  }
+
+  void note(const Timed& timed) {
+    for_each_page(timed.turn, [&](Page& page, bool writes) {
+      page.touched = std::max(page.touched, timed.time);
+      if (writes) page.written = std::max(page.written, timed.time);
+    });
+  }
+
+  const Tape& tape_;
+  int64_t turn_bytes_;
+  std::map<uint32_t, std::vector<Use>> uses_;    ///< By formula.
+  std::map<uint32_t, std::vector<Page>> pages_;  ///< By buffer.
+  std::vector<Timed> timed_;
+};
+
+}  // namespace
+
+std::vector<Turn> plan_turns(const Tape& tape, int64_t turn_bytes) {
+  Sweeper sweeper(tape, turn_bytes);
+  std::vector<Turn> order, loops;
+  order.reserve(tape.steps.size());
+  for (uint32_t index = 0, argument = 0; index < tape.steps.size(); argument += tape.steps[index++].arguments) {
+    const Step& step = tape.steps[index];
+    Turn turn{index, argument};
+    if (step.rows) {
+      const PerRowAxis& counts = tape.rows[*step.rows].counts;
+      while (counts[turn.axis] == 1) ++turn.axis;
+      turn.count = counts[turn.axis];
+    }
+    if (step.kind == Step::Kind::formula) {
+      loops.push_back(turn);
+      continue;
+    }
+    sweeper.sweep(loops, order);
+    loops.clear();
+    order.push_back(turn);
+  }
+  sweeper.sweep(loops, order);
+  return order;
+}
+
+}  // namespace loomsplit::tape

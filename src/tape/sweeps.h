@@ -1,0 +1,24 @@
+// The order in which a tape's rows are done. Loops over arrays that don't fit in the cache take turns, a few rows at
+// a time, so each finds what the one before it left. A stencil then runs just behind the loop that feeds it.
+#pragma once
+
+#include "tape/tape.h"
+
+namespace loomsplit::tape {
+
+/// A step, or some of its rows along the outermost axis that has several.
+struct Turn {
+  uint32_t step = 0;
+  uint32_t first_argument = 0;  ///< In `Tape::arguments`.
+  uint32_t axis = 0;
+  int64_t first = 0, count = 1;
+};
+
+/// An array this large is out of a core's cache by the time that another loop comes to it.
+constexpr int64_t kLargeArrayBytes = 256 << 10;
+
+/// Steps that touch the same bytes keep their order, unless both only read them. That holds whether or not the outputs
+/// take their inputs' buffers. A `turn_bytes` of each array is done at a time.
+std::vector<Turn> plan_turns(const Tape& tape, int64_t turn_bytes);
+
+}  // namespace loomsplit::tape

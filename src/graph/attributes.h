@@ -87,6 +87,7 @@ inline std::span<const int64_t> hinted_axes(Attributed node) { return node.of(Op
 inline std::span<const int64_t> permutation_of(Attributed node) { return node.of(Op::transpose); }
 /// How many leading axes a scatter's places index.
 inline size_t indexed_axes(Attributed node) { return node.of_family(is_scatter)[0]; }
+inline int64_t first_own_column(Attributed node) { return node.of(Op::interior_product)[1]; }
 /// The shape in which a `ravel_index` counts.
 inline std::span<const int64_t> raveled_shape(Attributed node) { return node.of(Op::ravel_index); }
 

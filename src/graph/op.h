@@ -74,6 +74,14 @@ enum class Op : uint8_t {
   /// ascending, and its new number. An index keeps its distance from the last run that starts at or before it.
   renumber,
 
+  // `spmv` of a matrix that a loop doesn't change, and a float vector: see packed_matrix.h.
+  pack_pattern,  ///< (indptr, indices) [see `PackedColumns`] Keeps any fault for the product to report.
+  pack_entries,  ///< (packed pattern, indptr, data)
+  /// (packed pattern, packed entries, own part of x) [rows, first own column] Only the rows that need no other part.
+  interior_product,
+  /// (interior product, packed pattern, packed entries, the three parts of x) Fills in the other rows.
+  boundary_product,
+
   // Stable orderings. NaN is the greatest value.
   sort, argsort,  ///< (x) [axis]
   top_k,          ///< (x) [k] The indices of the greatest along the last axis; a tie goes to the lower index.
@@ -104,6 +112,7 @@ constexpr bool is_elementwise(Op op) { return op >= Op::neg && op <= Op::add_n; 
 constexpr bool is_reduction(Op op) { return op >= Op::sum && op <= Op::all; }
 constexpr bool is_movement(Op op) { return op >= Op::reshape && op <= Op::iota; }
 constexpr bool has_computed_indices(Op op) { return op >= Op::take && op <= Op::spmv; }
+constexpr bool is_packed(Op op) { return op >= Op::pack_pattern && op <= Op::boundary_product; }
 constexpr bool is_scatter(Op op) { return op >= Op::scatter && op <= Op::scatter_max; }
 /// Its result is its first operand with a part changed, so it is cheap only in place.
 constexpr bool is_indexed_update(Op op) { return op == Op::dynamic_update_slice || is_scatter(op); }

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "graph/limits.h"
+#include "graph/packed_matrix.h"
 #include "graph/sum_order.h"
 
 namespace loomsplit::shape_rules {
@@ -323,6 +324,29 @@ Type renumber(Types operands, const Attrs& attrs) {
   Type result = cast(operands, attrs);
   require(result.dtype == DType::int32 || result.dtype == DType::int64, "it can't give {}", name_of(result.dtype));
   return result;
+}
+
+Type pack_pattern(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 3);
+  expect_one_dtype(operands);
+  return {DType::int32, {packed_pattern_words(operands[0]->elements() - 1, operands[1]->elements())}};
+}
+
+Type pack_entries(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 0);
+  return *operands[2];
+}
+
+Type interior_product(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 2);
+  expect_one_dtype(operands.last(2));
+  return {operands[1]->dtype, {checked_size(attrs[0])}};
+}
+
+Type boundary_product(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 0);
+  expect_one_dtype(operands.last(4));
+  return *operands[0];
 }
 
 Type ravel_index(Types operands, const Attrs& attrs) {

@@ -125,8 +125,9 @@ std::string describe_failure(const Graph& graph, NodeId node, const Path& path, 
   if (graph.nodes.at(node).op == Op::check) cause = graph.strings[string_of(graph[node])];
   // No type is named, since the node may be one piece of the user's operation.
   const std::string& source = graph.strings[graph[node].source];
-  return fmt::format("{}{}{} failed{}{}: {}", name_of(graph[node].op), source.empty() ? "" : " at ", source,
-                     path.empty() ? "" : " in ", describe(graph, path), cause);
+  const Op op = graph[node].op;
+  return fmt::format("{}{}{} failed{}{}: {}", name_of(is_packed(op) ? Op::spmv : op), source.empty() ? "" : " at ",
+                     source, path.empty() ? "" : " in ", describe(graph, path), cause);
 }
 
 }  // namespace loomsplit

@@ -73,6 +73,11 @@ KernelPtr make_indexing(const Signature& signature, const Loops& loops);
 KernelPtr make_ordering(const Signature& signature, const Loops& loops);
 KernelPtr make_ravel_index(const Signature& signature);
 KernelPtr make_renumber(const Signature& signature);
+KernelPtr make_spmv(const Signature& signature);
+KernelPtr make_pack_pattern(const Signature& signature);
+KernelPtr make_pack_entries(const Signature& signature);
+KernelPtr make_interior_product(const Signature& signature, const Loops& loops);
+KernelPtr make_boundary_product(const Signature& signature, const Loops& loops);
 KernelPtr make_scatter(const Signature& signature, const Loops& loops);
 KernelPtr make_linear_algebra(const Signature& signature);
 

@@ -1,6 +1,5 @@
 // Operations with computed indices. Each checks all of them, even when its result is empty.
 #include <algorithm>
-#include <array>
 #include <cstring>
 #include <span>
 
@@ -155,43 +154,6 @@ KernelPtr make_segment(const Signature& signature, MapLoop combine_rows, T ident
   });
 }
 
-/// Some columns of one row of a sparse product. Their count is fixed, so that their sums stay in registers.
-template <int64_t kCount, class T, class Index>
-void multiply_row(T* out, std::span<const Index> indices, const T* data, const T* x, int64_t height, int64_t width) {
-  std::array<T, kCount> sums{};
-  for (const Index index : indices) {
-    const T *row = x + checked(index, height) * width, entry = *data++;
-    for (int64_t i = 0; i < kCount; ++i) sums[i] = scalar::add(sums[i], scalar::mul(entry, row[i]));
-  }
-  std::ranges::copy(sums, out);
-}
-
-template <class T, class Index, bool kIsVector = true>
-KernelPtr make_spmv(const Signature& signature) {
-  const AroundAxis shape = around_axis(signature.operands[3].shape, 0);
-  if (kIsVector && shape.inner != 1) return make_spmv<T, Index, false>(signature);
-  const int64_t rows = signature.result.shape[0], entries = signature.operands[1].elements();
-  return kernel_from([=](void* result, Operands in, void*) {
-    const auto *starts = static_cast<const Index*>(in[0]), *indices = static_cast<const Index*>(in[1]);
-    const T *data = static_cast<const T*>(in[2]), *x = static_cast<const T*>(in[3]);
-    const int64_t height = shape.length, width = kIsVector ? 1 : shape.inner;
-    for (int64_t row = 0; row < rows; ++row) {
-      const int64_t first = starts[row], end = starts[row + 1];
-      if (first < 0 || end < first || end > entries) {
-        fail_run("indptr gives row {} the entries {} to {}, which is out of range for {} entries", row, first, end,
-                 entries);
-      }
-      const std::span<const Index> named(indices + first, indices + end);
-      T* out = static_cast<T*>(result) + row * width;
-      int64_t done = 0;
-      for (; done + 16 <= width; done += 16) multiply_row<16>(out + done, named, data + first, x + done, height, width);
-      for (; done + 4 <= width; done += 4) multiply_row<4>(out + done, named, data + first, x + done, height, width);
-      for (; done < width; ++done) multiply_row<1>(out + done, named, data + first, x + done, height, width);
-      if (width == 0) std::ranges::for_each(named, [&](Index index) { checked(index, height); });
-    }
-  });
-}
-
 }  // namespace
 
 KernelPtr make_indexing(const Signature& signature, const Loops& loops) {
@@ -210,11 +172,6 @@ KernelPtr make_indexing(const Signature& signature, const Loops& loops) {
         return make_segment<T, scalar::add<T>>(signature, map_loop(loops, Op::add, dtype), 0);
       case Op::segment_max:
         return make_segment<T, scalar::maximum<T>>(signature, map_loop(loops, Op::maximum, dtype), kLeast<T>);
-      case Op::spmv:
-        return with_type(signature.operands[0].dtype, [&]<class Index>() -> KernelPtr {
-          if constexpr (Integer<Index>) return make_spmv<T, Index>(signature);
-          no_kernel(Op::spmv);
-        });
       default:
         no_kernel(signature.op);
     }

@@ -51,6 +51,7 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
   if (is_long_sum(signature)) return make_long_sum(signature, loops);
   if (is_reduction(op)) return make_reduction(signature, loops);
   if (is_movement(op)) return make_movement(signature);
+  if (op == Op::spmv) return make_spmv(signature);
   if (has_computed_indices(op)) return make_indexing(signature, loops);
   if (is_scatter(op)) return make_scatter(signature, loops);
   switch (op) {
@@ -76,6 +77,14 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
       return make_linear_algebra(signature);
     case Op::renumber:
       return make_renumber(signature);
+    case Op::pack_pattern:
+      return make_pack_pattern(signature);
+    case Op::pack_entries:
+      return make_pack_entries(signature);
+    case Op::interior_product:
+      return make_interior_product(signature, loops);
+    case Op::boundary_product:
+      return make_boundary_product(signature, loops);
     case Op::ravel_index:
       return make_ravel_index(signature);
     case Op::check:
@@ -124,7 +133,7 @@ bool may_overwrite(const Signature& signature, size_t operand) {
   if (type.elements() != signature.result.elements() || type.bytes() != signature.result.bytes()) return false;
   return is_elementwise(op) || op == Op::merge_sums ||
          (operand == 0 && (op == Op::reshape || op == Op::shard || op == Op::cumsum || op == Op::dynamic_update_slice ||
-                           is_scatter(op)));
+                           op == Op::boundary_product || is_scatter(op)));
 }
 
 void canonicalize_nans(DType dtype, void* data, size_t elements) {

@@ -39,6 +39,10 @@ using TopLoop = bool (*)(int64_t* out, const void* row, int64_t length, int64_t 
 /// The first index from `from` on whose element is NaN or greater than element `bound`, or else `length`.
 using SearchLoop = int64_t (*)(const void* row, int64_t bound, int64_t from, int64_t length);
 
+struct PackedProduct;
+/// Multiplies some slices of a packed matrix by a vector.
+using SlicesLoop = void (*)(const PackedProduct& product);
+
 /// Each member finds a loop, or gives null if the operation doesn't take the dtype.
 struct Loops {
   /// `in` is the dtype of the last operand. If bit i of `repeated` is set, operand i is one value for all elements.
@@ -53,6 +57,7 @@ struct Loops {
   MatmulLoop (*matmul)(DType dtype);
   TopLoop (*top_few)(DType dtype);
   SearchLoop (*first_above)(DType dtype);
+  SlicesLoop (*slices)(DType dtype, bool interior);
 };
 
 /// `loops.map`, but an internal error in place of null.

@@ -14,6 +14,7 @@
 #include "partition/lower/control.h"
 #include "partition/lower/memory.h"
 #include "partition/lower/overlap.h"
+#include "partition/lower/packing.h"
 #include "partition/lower/peers.h"
 #include "partition/lower/positions.h"
 #include "partition/lower/routes.h"
@@ -102,6 +103,7 @@ plan::Plan partition(const Graph& source, const Target& target, const KnownInput
   passes.run("reroll", reroll, target);
   passes.run("load_boxes", load_boxes);
   passes.run("share_loads", share_loads);
+  passes.run("pack_matrices", pack_matrices);
 
   plan::Plan plan = lower(std::move(passes).finish(), target);
   outputs.rejoin(plan);

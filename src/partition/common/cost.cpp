@@ -16,6 +16,8 @@ constexpr double kMultiplyAdd = 0.036;
 /// Moving an element of a matrix into place for a product.
 constexpr double kPackedElement = 0.05;
 constexpr double kTransposedElement = 0.8;
+/// Between that of a stencil and that of a mesh.
+constexpr double kPackedEntry = 0.25;
 constexpr double kReducedRow = 4;
 constexpr double kFusedElement = 0.025;
 constexpr double kFusedDivision = 0.3;
@@ -89,6 +91,13 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
     case Op::spmv:
       return kCall + elements +
              elements_of(2) * (result.shape.size() == 1 ? 1 : 1 + kLightElement * static_cast<double>(result.shape[1]));
+    case Op::pack_pattern:
+    case Op::pack_entries:
+      return kCall + 2 * elements;
+    case Op::interior_product:
+      return kCall + kPackedEntry * elements_of(1);
+    case Op::boundary_product:
+      return kCall + kPackedEntry * elements_of(2) * std::min(1.0, (elements_of(3) + elements_of(5)) / (elements + 1));
     case Op::sort:
     case Op::argsort:
       return kCall + 2 * elements * std::log2(elements + 2);

@@ -61,9 +61,11 @@ class Meter {
       return;
     }
     cost_.nanoseconds += estimate_nanoseconds(call.op, call.result, operand, call.operands.size());
+    if (call.op == Op::boundary_product) return;  // Its bytes count with the interior's.
     touch(arguments_[0], result_bytes);
     for (size_t index = 0; index < call.operands.size(); ++index) {
-      const auto bytes = static_cast<double>(operand(index).bytes());
+      const bool is_partly_used = call.op == Op::interior_product && index == 0;
+      const double bytes = static_cast<double>(operand(index).bytes()) * (is_partly_used ? 0.25 : 1);
       touch(arguments_[index + 1], picks ? std::min(bytes, result_bytes) : bytes);
     }
   }

@@ -1,0 +1,1 @@
+"""Krylov solvers on sparse matrices, against PETSc. See __main__.py."""

@@ -1,0 +1,45 @@
+"""One rank of PETSc's solve. It reads the problem from the folder that is its first argument; the rest are PETSc's."""
+
+import json
+import sys
+from pathlib import Path
+from time import perf_counter
+
+import numpy as np
+import petsc4py
+
+petsc4py.init(sys.argv)
+from mpi4py import MPI  # noqa: E402
+from petsc4py import PETSc  # noqa: E402
+
+
+def main(folder: Path) -> None:
+    world, options = MPI.COMM_WORLD, PETSc.Options()
+    indptr, indices, data, b = (np.load(folder / f"{name}.npy", "r") for name in ("indptr", "indices", "data", "b"))
+    block = options.getInt("block", 1)
+    first, end = (len(b) // block * rank // world.size * block for rank in (world.rank, world.rank + 1))
+    entries = slice(indptr[first], indptr[end])
+    rows = indptr[first:end + 1] - indptr[first], indices[entries], data[entries]
+    A = PETSc.Mat().createAIJ([(end - first, len(b))] * 2, bsize=block, csr=rows)
+    if (storage := options.getString("storage")) != "aij":
+        A.setOption(PETSc.Mat.Option.SYMMETRIC, storage == "sbaij")
+        A = A.convert(storage)
+    x, rhs = A.createVecs()
+    rhs.array[:] = b[first:end]
+    solver = PETSc.KSP().create()
+    solver.setOperators(A)
+    solver.setFromOptions()
+    solver.solve(rhs, x)
+    pieces = world.gather(x.array)
+    if world.rank == 0:
+        np.save(folder / "x.npy", np.concatenate(pieces))
+        print("solved", flush=True)
+    world.Barrier()
+    start = perf_counter()
+    solver.solve(rhs, x)
+    if world.rank == 0:
+        print(json.dumps({"solve": perf_counter() - start, "iterations": solver.getIterationNumber()}), flush=True)
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]))

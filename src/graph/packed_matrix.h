@@ -1,0 +1,33 @@
+// The operations on a packed sparse matrix, which only the compiler makes. Kernels trust a packed pattern, so no graph
+// file may hold them.
+#pragma once
+
+#include <cstdint>
+
+#include "graph/op.h"
+
+namespace loomsplit {
+
+/// Rows are packed, and multiplied, this many at a time.
+constexpr int64_t kSliceRows = 8;
+/// Of rows, columns or entries. Their numbers must fit in 32 bits, and their differences too.
+constexpr int64_t kMostPackedCount = int64_t{1} << 30;
+
+/// The attributes of `pack_pattern`. The vector comes in three parts, of which the worker itself made the middle one.
+struct PackedColumns {
+  int64_t own_begin = 0;
+  int64_t own_end = 0;
+  int64_t count = 0;
+
+  static PackedColumns from(const Attrs& attrs) { return {attrs[0], attrs[1], attrs[2]}; }
+  Attrs attrs() const { return {own_begin, own_end, count}; }
+};
+
+constexpr int64_t slices_of(int64_t rows) { return (rows + kSliceRows - 1) / kSliceRows; }
+
+/// Room for any pattern, in 32-bit words. Most leave much of it untouched.
+constexpr int64_t packed_pattern_words(int64_t rows, int64_t entries) {
+  return 32 + 16 * slices_of(rows) + entries + entries / 8;
+}
+
+}  // namespace loomsplit

@@ -1,0 +1,71 @@
+// How a packed sparse matrix lies in memory.
+//
+// A slice is eight rows, one for each lane of a vector. It is multiplied in steps. A step has a mask of the rows that
+// add their next product, so each row keeps its order. The entries lie in the order of the steps, with no padding.
+// A pattern is a `PackedHeader`, a `Slice` for each slice, and then the words that those point to. Alike slices share
+// their words. Zeros, which a failed run leaves, are a pattern with no slices.
+#pragma once
+
+#include <cstdint>
+
+#include "graph/packed_matrix.h"
+
+namespace loomsplit::kernels {
+
+struct PackedHeader {
+  /// The first thing wrong with the matrix, for its product to report.
+  struct Fault {
+    enum Kind : int32_t { none, extent, index } kind;
+    int32_t row;
+    /// Each in two halves. `first` is also where a wrong index is kept.
+    int32_t first[2], end[2];
+  };
+
+  /// The slices that read only the worker's own part of the vector come first.
+  int32_t interior_slices, boundary_slices;
+  Fault fault;
+};
+
+struct Slice {
+  enum class Kind : uint16_t {
+    /// A `Diagonal` for each step. Stencils and bands need no index for an entry, and load neighbours together.
+    diagonals,
+    /// A byte of mask for each step, filled up to a word, and then each entry's column, less the slice's origin.
+    near_columns,  ///< In 16 bits.
+    far_columns,   ///< In 32 bits.
+    /// For rows of very unequal lengths: the eight lengths, and then the columns. The entries stay in their order.
+    rows,
+  };
+
+  int32_t first_row;
+  int32_t first_entry;
+  int32_t first_word;
+  int32_t origin;  ///< Columns count from here.
+  uint16_t steps;
+  Kind kind;
+};
+
+/// Lane `i` reads column `origin + offset + i`.
+struct Diagonal {
+  int32_t offset;
+  uint8_t mask;
+  uint8_t part;  ///< Of the vector: before the worker's own, that one, or after it.
+  uint16_t unused;
+};
+
+constexpr int64_t mask_words(int64_t steps) { return (steps + 3) / 4; }
+
+/// What a product reads and writes.
+struct PackedProduct {
+  void* out;
+  int64_t rows;
+  const int32_t* words;
+  const Slice* slices;
+  int64_t count;  ///< Of slices.
+  const void* entries;
+  /// For each part of the vector, the address that column 0 would have.
+  uintptr_t bases[3];
+  int32_t own_begin, own_end;
+};
+
+}  // namespace loomsplit::kernels

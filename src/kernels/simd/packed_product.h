@@ -1,0 +1,189 @@
+// The product of a packed matrix and a vector: see packed_pattern.h. Each lane of a vector sums one row.
+#pragma once
+
+#include "kernels/packed_pattern.h"
+#include "kernels/simd/vector.h"
+
+namespace loomsplit::kernels {
+namespace {
+
+template <class T>
+using SliceOf = Vector<T, kSliceRows * sizeof(T)>;
+
+/// Finds the elements of the vector. An interior slice needn't ask which part a column is in.
+template <class T, bool kIsInterior>
+struct Parts {
+  uintptr_t base_of(int64_t column) const {
+    return product.bases[kIsInterior ? 1 : (column >= product.own_begin) + (column >= product.own_end)];
+  }
+  static const T* at(uintptr_t base, int64_t column) {
+    return reinterpret_cast<const T*>(base + column * sizeof(T));  // NOLINT(performance-no-int-to-ptr)
+  }
+  T operator[](int64_t column) const { return *at(base_of(column), column); }
+
+  const PackedProduct& product;
+};
+
+template <class Column>
+Column column_at(const char* columns, int64_t index) {
+  Column column;
+  __builtin_memcpy(&column, columns + index * sizeof column, sizeof column);
+  return column;
+}
+
+#ifdef __AVX512BW__
+
+template <class T>
+struct RowSums {
+  static constexpr bool kIsWide = sizeof(T) == 8;
+
+  void add_diagonal(unsigned mask, const T* entries, const T* x) {
+    if constexpr (kIsWide) {
+      sums = _mm512_mask_add_pd(sums, mask, sums,
+                                _mm512_maskz_expandloadu_pd(mask, entries) * _mm512_maskz_loadu_pd(mask, x));
+    } else {
+      sums = _mm256_mask_add_ps(sums, mask, sums,
+                                _mm256_maskz_expandloadu_ps(mask, entries) * _mm256_maskz_loadu_ps(mask, x));
+    }
+  }
+
+  /// The products are made side by side, and then spread out to their rows.
+  template <class Column, bool kIsInterior>
+  void add_columns(unsigned mask, const T* entries, const char* columns, int32_t origin, Parts<T, kIsInterior> x) {
+    const __mmask8 first = (1U << __builtin_popcount(mask)) - 1;
+    const __m256i offsets = sizeof(Column) == 2 ? _mm256_cvtepu16_epi32(_mm_maskz_loadu_epi16(first, columns))
+                                                : _mm256_maskz_loadu_epi32(first, columns);
+    const SliceOf<T> found = gather(first, offsets, origin, x);
+    if constexpr (kIsWide) {
+      sums = _mm512_mask_add_pd(sums, mask, sums,
+                                _mm512_maskz_expand_pd(mask, _mm512_maskz_loadu_pd(first, entries) * found));
+    } else {
+      sums = _mm256_mask_add_ps(sums, mask, sums,
+                                _mm256_maskz_expand_ps(mask, _mm256_maskz_loadu_ps(first, entries) * found));
+    }
+  }
+
+  static SliceOf<T> gather(__mmask8 mask, __m256i offsets, int32_t origin, Parts<T, true> x) {
+    const T* base = x.at(x.base_of(0), origin);
+    if constexpr (kIsWide) return _mm512_mask_i32gather_pd(SliceOf<T>{}, mask, offsets, base, 8);
+    if constexpr (!kIsWide) return _mm256_mmask_i32gather_ps(SliceOf<T>{}, mask, offsets, base, 4);
+  }
+
+  static SliceOf<T> gather(__mmask8 mask, __m256i offsets, int32_t origin, Parts<T, false> x) {
+    using Words = Vector<int64_t>;
+    const auto base = [&](int part) { return splat(static_cast<int64_t>(x.product.bases[part])); };
+    const Words columns = (Words)_mm512_maskz_cvtepi32_epi64(mask, offsets) + origin;
+    const Words bases = columns < x.product.own_begin ? base(0) : columns < x.product.own_end ? base(1) : base(2);
+    const auto addresses = (__m512i)(bases + columns * int64_t{sizeof(T)});
+    if constexpr (kIsWide) return _mm512_mask_i64gather_pd(SliceOf<T>{}, mask, addresses, nullptr, 1);
+    if constexpr (!kIsWide) return _mm512_mask_i64gather_ps(SliceOf<T>{}, mask, addresses, nullptr, 1);
+  }
+
+  SliceOf<T> sums{};
+};
+
+#else
+
+template <class T>
+struct RowSums {
+  static constexpr unsigned kAllRows = (1U << kSliceRows) - 1;
+
+  void add_diagonal(unsigned mask, const T* entries, const T* x) {
+    if (mask == kAllRows) {
+      for (int lane = 0; lane < kSliceRows; ++lane) sums[lane] += entries[lane] * x[lane];
+      return;
+    }
+    for (; mask != 0; mask &= mask - 1) sums[__builtin_ctz(mask)] += *entries++ * x[__builtin_ctz(mask)];
+  }
+
+  template <class Column, bool kIsInterior>
+  void add_columns(unsigned mask, const T* entries, const char* columns, int32_t origin, Parts<T, kIsInterior> x) {
+    const auto term = [&](int entry) { return entries[entry] * x[origin + column_at<Column>(columns, entry)]; };
+    if (mask == kAllRows) {
+      for (int lane = 0; lane < kSliceRows; ++lane) sums[lane] += term(lane);
+      return;
+    }
+    for (int entry = 0; mask != 0; mask &= mask - 1) sums[__builtin_ctz(mask)] += term(entry++);
+  }
+
+  T sums[kSliceRows] = {};
+};
+
+#endif
+
+/// Memory delivers the entries sooner if it is asked this far ahead.
+inline void prefetch_entries(const void* entries) { __builtin_prefetch(static_cast<const char*>(entries) + 2048); }
+
+template <class T, bool kIsInterior>
+[[gnu::always_inline]] inline RowSums<T> sum_diagonals(const Slice& slice, const T* entries, const int32_t* words,
+                                                       Parts<T, kIsInterior> x) {
+  RowSums<T> rows;
+  const auto* steps = reinterpret_cast<const Diagonal*>(words);
+  for (const Diagonal *step = steps, *end = steps + slice.steps; step < end; ++step) {
+    prefetch_entries(entries);
+    const uintptr_t base = x.product.bases[kIsInterior ? 1 : step->part];
+    rows.add_diagonal(step->mask, entries, x.at(base, int64_t{slice.origin} + step->offset));
+    entries += __builtin_popcount(step->mask);
+  }
+  return rows;
+}
+
+template <class Column, class T, bool kIsInterior>
+[[gnu::always_inline]] inline RowSums<T> sum_columns(const Slice& slice, const T* entries, const int32_t* words,
+                                                     Parts<T, kIsInterior> x) {
+  RowSums<T> rows;
+  const auto* masks = reinterpret_cast<const uint8_t*>(words);
+  const auto* columns = reinterpret_cast<const char*>(words + (slice.steps + 3) / 4);
+  for (const uint8_t *mask = masks, *end = masks + slice.steps; mask < end; ++mask) {
+    prefetch_entries(entries);
+    rows.template add_columns<Column>(*mask, entries, columns, slice.origin, x);
+    entries += __builtin_popcount(*mask);
+    columns += __builtin_popcount(*mask) * sizeof(Column);
+  }
+  return rows;
+}
+
+template <class T, bool kIsInterior>
+void sum_rows_apart(T* out, int64_t rows, const Slice& slice, const T* entries, const int32_t* words,
+                    Parts<T, kIsInterior> x) {
+  const int32_t* column = words + kSliceRows;
+  for (int64_t row = 0; row < rows; ++row) {
+    T sum = 0;
+    for (const int32_t* end = column + words[row]; column < end; ++column)
+      sum += *entries++ * x[slice.origin + *column];
+    out[row] = sum;
+  }
+}
+
+template <class T, bool kIsInterior>
+void multiply_slices(const PackedProduct& given) {
+  const PackedProduct product = given;  // No store can change a copy.
+  const Parts<T, kIsInterior> x{product};
+  for (const Slice* slice = product.slices; slice < product.slices + product.count; ++slice) {
+    T* out = static_cast<T*>(product.out) + slice->first_row;
+    const T* entries = static_cast<const T*>(product.entries) + slice->first_entry;
+    const int32_t* words = product.words + slice->first_word;
+    const int64_t rows = lesser(kSliceRows, product.rows - slice->first_row);
+    if (slice->kind == Slice::Kind::rows) {
+      sum_rows_apart(out, rows, *slice, entries, words, x);
+      continue;
+    }
+    const RowSums<T> found = slice->kind == Slice::Kind::diagonals ? sum_diagonals(*slice, entries, words, x)
+                             : slice->kind == Slice::Kind::near_columns
+                                 ? sum_columns<uint16_t>(*slice, entries, words, x)
+                                 : sum_columns<int32_t>(*slice, entries, words, x);
+    if (rows == kSliceRows) {
+      __builtin_memcpy(out, &found.sums, sizeof found.sums);
+    } else {
+      for (int64_t row = 0; row < rows; ++row) out[row] = found.sums[row];
+    }
+  }
+}
+
+inline SlicesLoop find_slices(DType dtype, bool interior) {
+  if (dtype == DType::float32) return interior ? multiply_slices<float, true> : multiply_slices<float, false>;
+  return interior ? multiply_slices<double, true> : multiply_slices<double, false>;
+}
+
+}  // namespace
+}  // namespace loomsplit::kernels

@@ -1,0 +1,120 @@
+#include "partition/lower/packing.h"
+
+#include <algorithm>
+#include <map>
+#include <span>
+
+#include "graph/packed_matrix.h"
+#include "graph/validate.h"
+#include "partition/common/editor.h"
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition {
+namespace {
+
+using Nodes = std::span<const NodeId>;
+
+class Packer {
+ public:
+  explicit Packer(Graph& graph) : graph_(graph), editor_(graph) {}
+
+  void run() {
+    for_each_node(graph_, [&](NodeId id) {
+      if (can_pack(graph_[id])) pack(id);
+    });
+    editor_.finish();
+  }
+
+ private:
+  /// The parts of a vector, of which the worker itself has the one at `own`.
+  struct Vector {
+    Operands parts;
+    size_t own = 0;
+  };
+
+  int64_t elements_of(Nodes values) const {
+    int64_t elements = 0;
+    for (const NodeId value : values) elements += graph_[value].type.elements();
+    return elements;
+  }
+
+  bool can_pack(const Node& node) const {
+    const auto fits = [&](NodeId operand) { return graph_[operand].type.elements() < kMostPackedCount / 2; };
+    return node.op == Op::spmv && is_float(node.type.dtype) && node.type.shape.size() == 1 &&
+           node.type.elements() > 0 && std::ranges::all_of(node.operands, fits) &&
+           outermost_loop(node, Nodes(node.operands).first(3));
+  }
+
+  /// Of those around a node that make none of the values.
+  std::optional<NodeId> outermost_loop(const Node& node, Nodes values) const {
+    std::optional<NodeId> loop;
+    for (RegionId region = node.region; region != kRootRegion;) {
+      const NodeId owner = graph_.regions[region].owner;
+      const auto is_inside = [&](NodeId value) {
+        return graph_[value].region != kRootRegion && graph_.regions[graph_[value].region].owner == owner;
+      };
+      if (std::ranges::any_of(values, is_inside)) break;
+      if (graph_[owner].op == Op::loop) loop = owner;
+      region = graph_[owner].region;
+    }
+    return loop;
+  }
+
+  Vector parts_of(const Node& product) const {
+    const Node& x = graph_[product.operands[3]];
+    if (x.op != Op::concatenate || x.rank != product.rank || x.region != product.region) return {{product.operands[3]}};
+    const auto own_elements = [&](NodeId part) {
+      return graph_[part].rank == product.rank ? graph_[part].type.elements() : -1;
+    };
+    return {x.operands,
+            static_cast<size_t>(std::ranges::max_element(x.operands, {}, own_elements) - x.operands.begin())};
+  }
+
+  NodeId add(NodeId before, const Node& like, Op op, Operands operands, Attrs attrs) {
+    Type type = infer_type(graph_, op, operands, attrs);
+    return editor_.insert_before(before, {op, like.rank, kUnpinned, kRootRegion, like.source, std::move(type),
+                                          std::move(operands), std::move(attrs)});
+  }
+
+  /// Products of one matrix share it.
+  NodeId add_outside(const Node& product, Op op, const Operands& operands, const Attrs& attrs) {
+    const NodeId loop = *outermost_loop(product, operands);
+    const auto [made, added] = packed_.try_emplace({graph_[loop].region, product.rank, operands, attrs});
+    if (added) made->second = add(loop, product, op, operands, attrs);
+    return made->second;
+  }
+
+  NodeId joined(NodeId before, const Node& product, Nodes parts, NodeId own) {
+    if (parts.empty()) return add(before, product, Op::slice, {own}, slice_attrs(Box{{0}, {0}}));
+    return parts.size() == 1 ? parts[0] : add(before, product, Op::concatenate, {parts.begin(), parts.end()}, {0});
+  }
+
+  void pack(NodeId id) {
+    const Node product = graph_[id];
+    const NodeId indptr = product.operands[0], indices = product.operands[1], data = product.operands[2];
+    const auto [parts, position] = parts_of(product);
+    const Nodes before = Nodes(parts).first(position), after = Nodes(parts).subspan(position + 1);
+    const NodeId own = parts[position];
+    const PackedColumns columns{elements_of(before), elements_of(parts) - elements_of(after), elements_of(parts)};
+
+    const NodeId pattern = add_outside(product, Op::pack_pattern, {indptr, indices}, columns.attrs());
+    const NodeId entries = add_outside(product, Op::pack_entries, {pattern, indptr, data}, {});
+    NodeId rows =
+        add(id, product, Op::interior_product, {pattern, entries, own}, {product.type.elements(), columns.own_begin});
+    if (parts.size() > 1) {
+      const NodeId low = joined(id, product, before, own), high = joined(id, product, after, own);
+      rows = add(id, product, Op::boundary_product, {rows, pattern, entries, low, own, high}, {});
+    }
+    editor_.replace(id, rows);
+  }
+
+  Graph& graph_;
+  Editor editor_;
+  std::map<std::tuple<RegionId, Rank, Operands, Attrs>, NodeId> packed_;
+};
+
+}  // namespace
+
+void pack_matrices(Graph& graph) { Packer(graph).run(); }
+
+}  // namespace loomsplit::partition

@@ -41,9 +41,12 @@ and `life` were written after the first three.
 ## The last measurements
 
 Virtual machines with AMD EPYC cores, on hosts with other tenants. Their links are tunnels that use their cores, with a round trip of
-about 2 ms. Each cell is the predicted and then the measured microseconds of an iteration, the median of three turns. Every run
-of three iterations had `run_local`'s bits. The default is timed apart from the widths, so where it has the best width, its ratio
-shows the noise.
+about 2 ms. Each cell is the predicted and then the measured microseconds of an iteration, the median of three turns. A run
+of three iterations at each width had `run_local`'s bits. The default is timed apart from the widths, so where it has the best width, its ratio
+shows the noise, which reaches 1.6.
+
+The default was within 25% of the best in 53 of 59 cases. Two of the six misses had the best width. The median prediction was
+1.4 times off, and about 85% were within a factor of 2. `sparse` wasn't timed on 64 machines.
 
 ### One machine of 8 cores
 
@@ -136,6 +139,7 @@ the scheduler now takes the one that measured quickest.
 
 - `life` is 2 to 4 times slower than predicted on one worker, and so gets too few. The likely cause is that its boolean formulas
   are interpreted, and the model takes all to be machine code.
+- `attention-2048` on 64 machines gets 4 workers, at 1.6 times its time on one.
 - Among the fitted programs on one machine, `pipeline` gets 8 workers, at 1.4 times its time on 4.
 - Gathers over many machines vary most from turn to turn: `particles-8000` was 0.98, 1.03 and 1.75 times the best on 32 workers.
 - Machines are measured once, when they start. A slower machine gets an equal share.

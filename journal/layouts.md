@@ -55,3 +55,6 @@ which is the one float that adding never shows, so the candidates merge like any
   And a cut through a sum's leaves was priced as imbalance only: a plane of 768² sent 6.4 MiB an iteration in place of 3.0.
 - Thirty-two independent small arrays were each cut eight ways, since their `sin` made them look heavy. Whether to deal
   operations out whole now goes by the size of a piece, not by its time.
+- GMRES on a grid of 500² took 3.0 s against 1.3 s by hand. A product took its cuts from the vector, whose grid rows end
+  elsewhere than the basis's leaves, so every worker copied its whole piece of the basis to shift it by a few elements. Now the
+  larger operand decides. The traffic test had missed it: its basis had five rows.

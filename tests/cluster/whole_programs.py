@@ -86,15 +86,16 @@ def computed_matrix(hint):
 
 
 def gmres_basis(hint):
+    """The grid's rows and the sums' leaves end in different places. Only vectors may cross to make up for that."""
     def fn(b):
         def arnoldi(j, V):
             w = laplacian(V[j].reshape(SIDE, SIDE)).ravel()
             w = w - (V @ w) @ V
             return V.at[j + 1].set(w / ls.norm(w))
 
-        return ls.fori_loop(0, 4, arnoldi, hint(ls.zeros((5, ROWS)), axis=1).at[0].set(b / ls.norm(b)))
+        return ls.fori_loop(0, 4, arnoldi, hint(ls.zeros((31, ROWS)), axis=1).at[0].set(b / ls.norm(b)))
 
-    return fn, {"b": uniform(7, ROWS)}, 48 * SIDE + 6 * SUM
+    return fn, {"b": uniform(7, ROWS)}, 48 * SIDE + 32 * SUM
 
 
 def message_passing(hint):

@@ -58,10 +58,13 @@ class Cutter {
   Layouts run() && {
     for (const bool state : {true, false}) {
       for (SiteId site = splits_.size(); site-- > 0;) {
-        if ((node_of(site).op == Op::param) == state) layouts_[site] = cut(site, !state);
+        if ((node_of(site).op == Op::param) == state)
+          layouts_[site] = cut(site, !state && !reads_more_than_it_gives(site));
       }
     }
-    for (const Edge& edge : sites_.edges) follow_operand(edge);
+    std::vector<Edge> lightest_first = sites_.edges;
+    std::ranges::stable_sort(lightest_first, {}, [](const Edge& edge) { return edge.bytes * edge.repeats; });
+    for (const Edge& edge : lightest_first) follow_operand(edge);
     Layouts by_node;
     for (SiteId site = 0; site < splits_.size(); ++site) {
       if (!layouts_[site].empty()) by_node.divided[sites_.sites[site].node] = std::move(layouts_[site]);
@@ -76,6 +79,16 @@ class Cutter {
 
  private:
   const Node& node_of(SiteId site) const { return graph_[sites_.sites[site].node]; }
+
+  /// A kernel copies all of a piece that is off by a row, so the larger side decides.
+  bool reads_more_than_it_gives(SiteId site) const {
+    const Node& node = node_of(site);
+    const auto is_larger = [&](NodeId operand) {
+      return !is_ambient(graph_[operand]) && graph_[operand].type.bytes() > node.type.bytes();
+    };
+    const bool picks = has_computed_indices(node.op) && sites_.sites[site].pattern == nullptr;
+    return (picks || node.op == Op::matmul) && std::ranges::any_of(node.operands, is_larger);
+  }
 
   Layout cut(SiteId id, bool follows_readers) const {
     const Site& site = sites_.sites[id];
@@ -94,7 +107,7 @@ class Cutter {
     return layout;
   }
 
-  /// A reduction takes its terms where they lie.
+  /// A reduction takes its terms where they lie. Of a product's two operands, the last to be given here decides.
   void follow_operand(const Edge& edge) {
     const Factors& reader = sites_.sites[edge.to].factors;
     for (const Division& made : layouts_[edge.from]) {

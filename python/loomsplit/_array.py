@@ -51,9 +51,10 @@ def _augmented(operator: Callable[..., Array], symbol: str) -> Callable[..., Arr
 
     def method(self: Array, other: ArrayLike) -> Array:
         result = operator(self, other)
-        if not self.shape:
+        if self.is_scalar:
             return result
         result = result.astype(self.dtype if result.dtype.kind == self.dtype.kind else result.dtype)
+        result.is_scalar = False
         record_write(self, symbol)
         return result
 
@@ -74,11 +75,12 @@ class Array:
     A `weak` array stands for a Python scalar, such as a loop's counter, and gives way to other dtypes as one does.
     """
 
-    __slots__ = ("trace", "node", "dtype", "_shape", "weak", "scope", "view", "writes")
+    __slots__ = ("trace", "node", "dtype", "_shape", "weak", "is_scalar", "scope", "view", "writes")
     __pandas_priority__ = 5000  # pandas then leaves `series * x` to this class.
 
     def __init__(self, trace: Trace, node: int, dtype: DType, shape: Shape, weak: bool = False) -> None:
         self.trace, self.node, self.dtype, self._shape, self.weak = trace, node, dtype, shape, weak
+        self.is_scalar = not shape  # NumPy also has arrays without axes, which `+=` changes in place.
         self.own_memory()
 
     def own_memory(self) -> None:

@@ -1,12 +1,15 @@
 """How a user's value becomes a plain NumPy array. One that would lose some of its meaning on the way is refused."""
 
 import sys
+from collections import UserList, deque
 from typing import Any
 
 import numpy as np
 
 from ._dtypes import PYTHON_SCALARS, NDArray
 from .errors import InvalidType
+
+_SEQUENCES = list, tuple, deque, UserList
 
 
 def _is_pandas(value: Any) -> bool:
@@ -67,7 +70,7 @@ def to_numpy(value: Any) -> NDArray:
     """It may share the value's memory, and have any dtype but `object`."""
     if isinstance(value, np.ndarray):
         array = value if type(value) is np.ndarray else _from_subclass(value)
-    elif isinstance(value, list | tuple) and not holds_only_numbers(value, list | tuple):
+    elif isinstance(value, _SEQUENCES) and not holds_only_numbers(value, _SEQUENCES):
         array = _joined([to_numpy(item) for item in value])
     elif _is_pandas(value):
         array = _from_pandas(value)

@@ -108,7 +108,11 @@ def _symbol(name: str, value: Any) -> Array | SparseMatrix:
     """What the traced function gets for a leaf of its arguments."""
     if isinstance(value, SparseMatrix):
         return value.as_argument(lambda csr: _sparse_input(name, csr))
-    return _sparse_input(name, value) if is_scipy_sparse(value) else _input(name, argument_type(name, value))
+    if is_scipy_sparse(value):
+        return _sparse_input(name, value)
+    array = _input(name, argument_type(name, value))
+    array.is_scalar &= not isinstance(value, np.ndarray)
+    return array
 
 
 def _sparse_input(name: str, value: Any) -> SparseMatrix:

@@ -1,5 +1,6 @@
 """NumPy's subclasses, pandas and SciPy. `make test` has Debian's, and `make test-frameworks` new ones."""
 
+import collections
 import operator
 
 import numpy as np
@@ -78,6 +79,7 @@ ORDINARY = {
 LOSSY = {
     "mask": (np.ma.masked_equal(V, 10), "masked elements"),
     "masked rows": ([np.ma.masked_equal(V, 10)], "masked elements"),
+    "masked rows in a deque": (collections.deque([np.ma.masked_equal(V, 10)]), "masked elements"),
     "masked item": ([1.0, np.ma.masked, 2.0], "masked elements"),
     "hidden mask": (HidesAMask(), "masked elements"),
     "units": (V.view(Metres), "its own arithmetic"),

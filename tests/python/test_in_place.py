@@ -130,3 +130,14 @@ def test_state_and_operands_are_passed_by_value():
 def test_refusals(mistake, cause):
     with pytest.raises(ls.Invalid, match=cause):
         local(mistake)
+
+
+def test_an_argument_without_axes_changes_in_place_unless_it_is_a_scalar():
+    def fn(biases):
+        for bias in biases:
+            bias -= 1
+        return {"y": biases[0] * 2}
+
+    with pytest.raises(ls.Invalid, match="in NumPy, the -="):
+        ls.trace(fn, biases=(np.array(3.0),))
+    assert ls.run_local(ls.trace(fn, biases=(3.0,)), {"biases": (3.0,)})["y"] == 6

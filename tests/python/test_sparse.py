@@ -199,3 +199,27 @@ def test_a_dict_of_parameters():
     assert_same(ls.run_local(graph, {"p.scale": 3, "p.layer.w": np.ones(3)})["y"], [3.0, 3, 3])
     with pytest.raises(ls.Invalid, match="'p.scale' is given twice"):
         ls.run_local(graph, {"p": params, "p.scale": 1})
+
+
+BY_CELL = {
+    "abs": lambda A, B: abs(A), "square": lambda A, B: A.T.power(2), "bool": lambda A, B: A.astype(bool),
+    "inverse": lambda A, B: (A + B).power(-1.0), "difference": lambda A, B: abs(A - B),
+}
+
+
+@pytest.mark.parametrize("as_inputs", [False, True])
+@pytest.mark.parametrize("name", BY_CELL)
+def test_what_is_not_linear_sees_the_sum_of_a_cells_entries(name, as_inputs):
+    A = scipy.sparse.csr_matrix(([1.0, 4, -3, 2, 5], [1, 2, 1, 0, 2], [0, 3, 4, 5]))
+    fn, x = BY_CELL[name], np.arange(1.0, 4)
+    inputs = {"A": A, "B": banded(3)} if as_inputs else {}
+    graph = ls.trace(lambda A=A, B=banded(3): {"y": fn(ls.csr_matrix(A), ls.csr_matrix(B)) @ x}, **inputs)
+    np.testing.assert_allclose(ls.run_local(graph, inputs)["y"], fn(A.copy(), banded(3)) @ x)
+
+
+def test_a_negative_power_of_entries_that_cancel_is_refused():
+    inputs = {"A": banded(3), "B": 2.5 * scipy.sparse.eye(3)}
+    graph = ls.trace(lambda A, B, p: {"y": (A - B).power(p).toarray()}, p=1.0, **inputs)
+    assert ls.run_local(graph, {**inputs, "p": 2.0})["y"].sum() == 4
+    with pytest.raises(ls.RunFailed, match="test_sparse.py.*stores a zero"):
+        ls.run_local(graph, {**inputs, "p": -1.0})

@@ -12,11 +12,12 @@ import numpy.typing as npt
 from .._arguments import Ints, integer, integers, one_axis
 from .._array import Array, ArrayLike, Operand, apply, asarray, hoisted, operand, shape_of, snapshot
 from .._dtypes import BOOL, INT64, DType, supported
-from .._elementwise import abs, add, divide, multiply, negative, power, subtract, where
+from .._effects import check
+from .._elementwise import abs, add, divide, equal, multiply, negative, power, subtract, where
 from .._indexing import segment_sum, spmv
 from .._reductions import accumulable
 from .._scipy import Sparse, as_csr, is_scipy_sparse, is_sparse
-from .._shapes import broadcast_to, zeros
+from .._shapes import arange, broadcast_to, zeros
 from ..errors import Invalid, InvalidType
 from .pattern import Pattern, union
 
@@ -81,6 +82,8 @@ class SparseMatrix(Sparse):
         return self.with_data(self._data.copy())
 
     def astype(self, dtype: npt.DTypeLike) -> SparseMatrix:
+        if supported(dtype) == BOOL != self.dtype:
+            return self._mapped_by_cell(Array.astype, dtype)
         return self._mapped(Array.astype, dtype)
 
     def tocsr(self) -> SparseMatrix:
@@ -129,19 +132,24 @@ class SparseMatrix(Sparse):
 
     def power(self, exponent: ArrayLike) -> SparseMatrix:
         """Of each entry."""
-        return self._with_scalar(power, exponent)
+        p = _scalar(exponent)
+        if isinstance(p, Array) or p <= 0:
+            # SciPy drops the entries that cancel in a sum, so whether it would give an infinity can't be known.
+            zeros_held = _derived(Array.any, self._mapped_by_cell(equal, 0).data)
+            check(~zeros_held | (p > 0), "a sparse matrix that stores a zero needs a positive power")
+        return self._mapped_by_cell(power, p)
 
     def __mul__(self, scalar: ArrayLike) -> SparseMatrix:
-        return self._with_scalar(multiply, scalar)
+        return self._mapped(multiply, _scalar(scalar))
 
     def __truediv__(self, scalar: ArrayLike) -> SparseMatrix:
-        return self._with_scalar(divide, scalar)
+        return self._mapped(divide, _scalar(scalar))
 
     def __neg__(self) -> SparseMatrix:
         return self._mapped(negative)
 
     def __abs__(self) -> SparseMatrix:
-        return self._mapped(abs)
+        return self._mapped_by_cell(abs)
 
     def __add__(self, other: Any) -> Any:
         return _combined(add, self, other)
@@ -189,10 +197,16 @@ class SparseMatrix(Sparse):
     def _mapped(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
         return self.with_data(_derived(function, self.data, *others))
 
-    def _with_scalar(self, function: Callable[..., Array], scalar: ArrayLike) -> SparseMatrix:
-        if is_sparse(scalar) or shape_of(operand(scalar)):
-            raise InvalidType("a sparse matrix takes only a scalar here; write A @ x, or A.multiply(x) entry by entry")
-        return self._mapped(function, operand(scalar))
+    def _mapped_by_cell(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
+        """For a function that isn't linear: it gets the sum of a cell's entries, in the place of the first."""
+        if (firsts := self._pattern.firsts()) is None:
+            return self._mapped(function, *others)
+
+        def of_sums(data: Array, firsts: Array, *others: Operand) -> Array:
+            sums = zeros(self.nnz, data.dtype).at[firsts].add(data)
+            return where(equal(firsts, arange(self.nnz)), function(sums, *others), False)
+
+        return self._mapped(of_sums, firsts, *others)
 
     def _times(self, x: Array) -> Array:
         """Each row's products are added in their stored order, whichever of these ways is taken."""
@@ -211,6 +225,12 @@ class SparseMatrix(Sparse):
 def _derived(function: Callable[..., Array], *operands: Operand) -> Array:
     """It is computed when its operands change, and not in the loops that only use it."""
     return hoisted(lambda: function(*operands), *(x for x in operands if isinstance(x, Array)))
+
+
+def _scalar(value: ArrayLike) -> Operand:
+    if is_sparse(value) or shape_of(operand(value)):
+        raise InvalidType("a sparse matrix takes only a scalar here; write A @ x, or A.multiply(x) entry by entry")
+    return operand(value)
 
 
 def _of_scipy(matrix: Any, dtype: DType | None = None) -> SparseMatrix:
@@ -284,7 +304,7 @@ def sparse_operator(function: str, a: Any, b: Any) -> SparseMatrix | Array:
         return _combined(add if function == "add" else subtract, a, b)
     if function == "multiply":
         matrix, scalar = (a, b) if is_sparse(a) else (b, a)
-        return csr_matrix(matrix)._with_scalar(multiply, scalar)
+        return csr_matrix(matrix)._mapped(multiply, _scalar(scalar))
     if function == "divide" and is_sparse(a):
-        return csr_matrix(a)._with_scalar(divide, b)
+        return csr_matrix(a)._mapped(divide, _scalar(b))
     raise InvalidType(f"{function} can't take a sparse matrix; use A.data or A.toarray()")

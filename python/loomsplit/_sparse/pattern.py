@@ -48,6 +48,21 @@ class Pattern:
     def on_diagonal(self, k: int) -> Array:
         return _once(("diagonal", k), lambda: equal(self.columns(), self.rows() + k), self)
 
+    def firsts(self) -> Array | None:
+        """For each entry, the place of the first entry of its cell. `None` if it is known that no cell has two."""
+
+        def of_constants() -> Array | None:
+            cells = _constant_rows(self) * self.shape[1] + self.indices
+            _, firsts, groups = np.unique(cells, return_index=True, return_inverse=True)
+            return asarray(firsts[groups]) if len(firsts) < self.nnz else None
+
+        def traced() -> Array | None:
+            cells = self.rows() * self.shape[1] + self.columns()
+            order = argsort(cells)
+            return zeros(self.nnz, INT64).at[order].set(order.take(_first_equals(cells.take(order))))
+
+        return _once("firsts", of_constants if self.is_constant else traced, self)
+
     def transposed(self) -> tuple[Pattern, Array]:
         """The transpose's pattern, and for each of its entries the place of that entry here."""
 
@@ -101,12 +116,17 @@ def _merge(first: Pattern, second: Pattern) -> Union:
     cells = concatenate([part.rows() * width + part.columns() for part in (first, second)])
     order = argsort(cells)
     ordered = cells.take(order)
-    groups = cumsum(not_equal(ordered, concatenate([ordered[:1], ordered[:-1]])))
-    firsts = full(count, count).at[groups].min(arange(count))
-    places = zeros(count, INT64).at[order].set(firsts.take(groups))
+    places = zeros(count, INT64).at[order].set(_first_equals(ordered))
     dtype = INT32 if max(count, width) < 2**31 else INT64
     indptr = asarray(first.indptr).astype(dtype) + asarray(second.indptr).astype(dtype)
     return Union(Pattern(indptr, (ordered % width).astype(dtype), first.shape), places[:first.nnz], places[first.nnz:])
+
+
+def _first_equals(ordered: Array) -> Array:
+    """For each element of a sorted vector, the place of the first that equals it."""
+    count, groups = len(ordered), cumsum(not_equal(ordered, concatenate([ordered[:1], ordered[:-1]])))
+    firsts: Array = full(count, count).at[groups].min(arange(count)).take(groups)
+    return firsts
 
 
 def _once(what: Hashable, make: Callable[[], Made], *patterns: Pattern) -> Made:

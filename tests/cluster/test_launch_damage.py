@@ -81,19 +81,36 @@ def test_damage_to_any_file_heals_by_itself(tmp_path, seed):
         site.assert_nothing_is_lost()
 
 
+def hide_uploads(machine):
+    database = machine.data / FILES["database"]
+    eventually(lambda: b"api/arrays/" in database.read_bytes())
+    with open(database, "r+b") as file:
+        contents, at = file.read(), 0
+        while (at := contents.find(b"api/arrays/", at + 1)) > 0:
+            file.seek(at)
+            file.write(b"b")
+
+
 def test_a_record_that_vanishes_from_a_running_member_is_restored(tmp_path):
     with site_in_use(tmp_path, storage=0) as site:
         victim = site.coordinators[0]
-        database = victim.data / FILES["database"]
-        eventually(lambda: b"api/arrays/" in database.read_bytes())
-        with open(database, "r+b") as file:
-            contents, at = file.read(), 0
-            while (at := contents.find(b"api/arrays/", at + 1)) > 0:
-                file.seek(at)
-                file.write(b"b")
+        hide_uploads(victim)
         assert_heals(site, victim)
         assert victim.said("this disk is damaged: the record bpi/arrays/")
         site.assert_nothing_is_lost()
+
+
+def test_the_only_coordinator_notices_a_record_that_vanishes_when_etcd_restarts(tmp_path):
+    """Until then, etcd finds the record through the index in its memory."""
+    with site_in_use(tmp_path, coordinators=1, storage=0) as site:
+        (only,) = site.coordinators
+        site.await_repair()
+        hide_uploads(only)
+        for child in only.children():
+            if child.name() == "etcd" or "store" in child.cmdline():  # The store's return starts a pass.
+                child.kill()
+        log = only.data / "logs/coordinator.log"
+        eventually(lambda: "nothing is collected: the record bpi/arrays/" in log.read_text())
 
 
 def test_the_only_coordinator_names_a_damaged_record_and_collects_nothing(tmp_path):

@@ -173,10 +173,10 @@ std::vector<store::ChunkRef> Janitor::live_chunks(const std::stop_token& stop) {
 /// What a root refers to must outlast a doubt about it, since the root may yet be restored.
 bool Janitor::may_collect() {
   // A damaged key hides its record, and a lone member has no other to contradict it.
-  if (etcd_.options().endpoints.size() == 1 && !records_are_sound_) {
-    const std::vector<Bytes> damaged = etcd_.damaged_keys();
-    records_are_sound_ = damaged.empty();
-    for (const Bytes& key : damaged) doubts_.push_back(fmt::format("the record {} is damaged", absl::CEscape(key)));
+  if (etcd_.options().endpoints.size() == 1) {
+    for (const Bytes& key : etcd_.damaged_keys()) {
+      doubts_.push_back(fmt::format("the record {} is damaged", absl::CEscape(key)));
+    }
   }
   if (!doubts_.empty()) spdlog::error("nothing is collected: {} ({} such in all)", doubts_.front(), doubts_.size());
   return doubts_.empty();

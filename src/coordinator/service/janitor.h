@@ -61,7 +61,6 @@ class Janitor {
   /// What each run's detail refers to, so that a pass reads only those that have changed.
   std::map<RunId, Known> known_;
   std::vector<std::string> doubts_;  ///< Why the last list of live chunks may lack some.
-  bool records_are_sound_ = false;
 
   std::mutex roots_mutex_;
   UsersLiveChunks extra_roots_;

@@ -54,8 +54,9 @@ answers on record, a killed coordinator served again after 1.5 s instead of 0.2,
 
 ## What is left
 
-A read voids nothing: a submission that was given up can appear after a listing that lacked it. An admin who replaces
-their own token and loses the answer is denied on the repeat, and needs another admin.
+At first a read voided nothing, so a submission that was given up could appear after a listing that lacked it. Now the
+client that gave up voids it before it reads. A new process's read still doesn't, since every command would pay for that.
+An admin who replaces their own token and loses the answer is denied on the repeat, and so repeats it with the new token.
 
 ## Names
 

@@ -34,6 +34,16 @@ async function request(method, path, signal, extraHeaders) {
   return body;
 }
 
+const givenUp = new Set();
+
+/** It first voids the changes that were given up, and so shows whether they have happened. */
+async function read(path, signal) {
+  const changes = [...givenUp];
+  if (changes.length > 0) await request("DELETE", "lease", signal);
+  for (const each of changes) givenUp.delete(each);
+  return request("GET", path, signal);
+}
+
 /** Each change takes a new lease, which voids any earlier change that is still on its way. */
 async function change(path, signal) {
   const headers = {
@@ -44,6 +54,7 @@ async function change(path, signal) {
     try {
       return await request("POST", path, signal, headers);
     } catch (error) {
+      if (error.status === 0 || error.status >= 500) givenUp.add(headers);
       if (error.status !== STALE_LEASE || tries === MOST_LEASES) throw error;
       headers["Loomsplit-Lease"] = error.lease;
     }
@@ -57,7 +68,7 @@ export class Session {
     this.onTrouble = onTrouble;
   }
 
-  get = (path) => request("GET", path, this.signal);
+  get = (path) => read(path, this.signal);
   post = (path) => change(path, this.signal);
 
   /** Repeats `step` while the tab is in view, until it returns false or the API refuses it for good. */

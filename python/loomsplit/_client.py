@@ -8,7 +8,7 @@ import os
 import secrets
 import weakref
 from collections.abc import Iterable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from typing import Any, TypeVar
 
 import numpy as np
@@ -23,7 +23,7 @@ from ._http import Json, Session, segment
 from ._run import Run
 from ._scipy import is_scipy_sparse
 from ._sweep_cases import checked_cases
-from .errors import Invalid, InvalidType, LoomsplitError, Refused, Unavailable
+from .errors import Denied, Invalid, InvalidType, LoomsplitError, Refused, Unavailable
 
 DEFAULT_URL = "http://127.0.0.1:7070"
 _RUNS_PER_REQUEST = 100
@@ -76,7 +76,7 @@ class Client:
     ) -> Run:
         """Returns once the submission is durable, or raises `Refused`.
 
-        The run gets one worker for each device, or at most `workers`. Times are in seconds, and `None` takes the
+        The run gets the quickest number of workers, or at most `workers`. Times are in seconds, and `None` takes the
         cluster's default. The same `key` gives the same run. Of one user's runs, a higher `priority` goes first.
         """
         outbox = Outbox(self._session, progress)
@@ -197,7 +197,15 @@ class Client:
         """
         token = "loomsplit_" + secrets.token_urlsafe(32)
         body = {"token_hash": hashlib.sha256(token.encode()).hexdigest(), "admin": admin, "replace": replace}
-        self._session.call("PUT", f"/v1/users/{segment(name)}", body)
+        path = f"/v1/users/{segment(name)}"
+        try:
+            self._session.call("PUT", path, body)
+        except Denied:
+            if not (admin and replace):
+                raise
+            # A try whose answer was lost may have replaced the caller's own token.
+            with closing(self._session.with_token(token)) as successor:
+                successor.call("PUT", path, body)
         return token
 
     def remove_user(self, name: str) -> None:

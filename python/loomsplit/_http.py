@@ -153,8 +153,25 @@ class Session:
             data = b"" if body is None else json.dumps(body, allow_nan=False, default=_from_numpy).encode()
         except ValueError as error:
             raise Invalid(f"an option has a value that can't be used: {error}") from None
-        change = None if method == "GET" else Change(self._leases)
-        return json.loads(self.exchange(method, path, [memoryview(data)], "application/json", query, change))
+        exchange = partial(self.exchange, method, path, [memoryview(data)], "application/json", query)
+        if method == "GET":
+            self._void_lost_tries()
+            return json.loads(exchange())
+        change = Change(self._leases)
+        try:
+            return json.loads(exchange(change))
+        except BaseException:
+            change.give_up()
+            raise
+
+    def _void_lost_tries(self) -> None:
+        """So that a read settles whether a change that was given up has happened."""
+        if changes := self._leases.given_up.copy():
+            self.exchange("DELETE", "/v1/lease", [], "application/json", {})
+            self._leases.given_up -= changes
+
+    def with_token(self, token: str) -> Session:
+        return Session(",".join(self._urls), token, self._ca, None)
 
     def exchange(
         self,

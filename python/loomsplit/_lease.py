@@ -32,6 +32,7 @@ class LeaseKeeper:
     """The lease that a client's threads share."""
 
     def __init__(self) -> None:
+        self.given_up: set[Change] = set()  # Each has a try that may yet arrive.
         self.start_afresh()
 
     def start_afresh(self) -> None:
@@ -45,6 +46,10 @@ class Change:
     def __init__(self, leases: LeaseKeeper) -> None:
         self._leases = leases
         self._headers = {"Loomsplit-Request": secrets.token_hex(16)}
+
+    def give_up(self) -> None:
+        if "Loomsplit-First-Lease" in self._headers:
+            self._leases.given_up.add(self)
 
     def send(self, send: Callable[[dict[str, str]], Response], headers: dict[str, str]) -> Response:
         """Sends the request, and again at once for as long as it only lacks a fresh lease."""

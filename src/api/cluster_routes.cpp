@@ -25,6 +25,11 @@ net::HttpResponse openapi(const Call&) { return reply_with_text(std::string(open
 
 net::HttpResponse lease(const Call& call) { return reply({{"lease", to_string(call.services.runs.renew({}))}}); }
 
+net::HttpResponse void_leases(const Call& call) {
+  call.services.runs.void_leases(call.caller.user);
+  return reply(Json::object());
+}
+
 net::HttpResponse workers(const Call& call) {
   return reply_with_text(R"({"workers":)" + call.services.runs.workers(call.caller) + "}");
 }
@@ -96,6 +101,7 @@ constexpr Route kRoutes[] = {
     {"GET /v1/openapi.json", Access::anyone, openapi},
     {"GET /metrics", Access::user, metrics},
     {"GET /v1/lease", Access::user, lease},
+    {"DELETE /v1/lease", Access::user, void_leases},
     {"GET /v1/workers", Access::user, workers},
     {"POST /v1/drain", Access::admin, drain},
     {"GET /v1/users", Access::admin, list_users},

@@ -66,9 +66,16 @@ bool has_user(client::Session& session, const std::string& name) {
 /// The token is made here, so that it never reaches the cluster's disks, and a repeated request means the same.
 void add_user(const Context& context, const Arguments& arguments) {
   const std::string token = api::make_token();
-  context.session.send(
-      "PUT", arguments.user_path(),
-      {{"token_hash", api::hash_token(token)}, {"admin", arguments.admin}, {"replace", arguments.replace}});
+  const Json body{{"token_hash", api::hash_token(token)}, {"admin", arguments.admin}, {"replace", arguments.replace}};
+  try {
+    context.session.send("PUT", arguments.user_path(), body);
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::denied || !arguments.admin || !arguments.replace) throw;
+    // A try whose answer was lost may have replaced the caller's own token.
+    client::SessionOptions successor = context.session.options();
+    successor.token = token;
+    client::Session(successor).send("PUT", arguments.user_path(), body);
+  }
   context.print({{"name", arguments.name}, {"admin", arguments.admin}, {"token", token}}, [&](const Json&) {
     fmt::print(stderr, "This is the token of {}, for LOOMSPLIT_TOKEN. It can't be shown again.\n", arguments.name);
     return token + "\n";

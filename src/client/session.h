@@ -52,6 +52,8 @@ class Session {
  public:
   explicit Session(const SessionOptions& options);
 
+  const SessionOptions& options() const { return options_; }
+
   /// For reads and chunks, which do no harm if they are repeated or late.
   Bytes exchange(const Request& request) { return exchange(request, nullptr); }
   Json get(const std::string& target) { return api::parse_object(exchange({.target = target})); }

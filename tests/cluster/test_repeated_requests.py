@@ -123,6 +123,28 @@ def test_a_late_try_undoes_no_later_call(admin, relay, job, pair, gives_up, monk
     assert second_holds()
 
 
+def test_a_change_that_was_given_up_does_not_land_after_a_read(admin, relay, job, monkeypatch):
+    admin.submit(job.graph, job.inputs).wait()
+    relay.hold_next()
+    with monkeypatch.context() as patch, pytest.raises(ls.Unavailable):
+        patch.setattr(ls._http.Session, "_turns", lambda *_: iter([(0, 20)]))
+        admin.submit(job.graph, job.inputs)
+    newest = admin.runs()[0]["id"]
+    assert relay.release() == [412]
+    assert admin.runs()[0]["id"] == newest
+
+
+def test_an_admin_who_replaces_their_own_token_gets_it_though_the_answer_is_lost(relay, direct, cli):
+    first = direct.add_user("own", admin=True)
+    relay.lose_next_answer()
+    second = ls.connect(relay.url, first).add_user("own", admin=True, replace=True)
+    relay.lose_next_answer()
+    third = cli("user", "add", "own", "--admin", "--replace", url=relay.url, token=second).stdout.strip()
+    assert ls.connect(relay.url, third).limits("own")
+    with pytest.raises(ls.Denied):
+        ls.connect(relay.url, second).add_user("own", admin=True, replace=True)
+
+
 def test_a_late_try_of_a_killed_command_undoes_no_later_command(secure, relay, direct, program, cli):
     login = {"url": relay.url, "token": secure.admin["token"]}
     environment = {**os.environ, "LOOMSPLIT_URL": relay.url, "LOOMSPLIT_TOKEN": login["token"]}

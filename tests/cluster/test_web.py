@@ -106,6 +106,19 @@ def test_a_click_that_arrives_late_undoes_no_later_one(browser, cluster):
     run.cancel()
 
 
+def test_a_click_that_was_given_up_does_not_land_after_a_read(browser, cluster):
+    run = submit_lopsided(cluster)
+    run.cancel()
+    with Relay(cluster.url) as relay:
+        browser.get(f"{relay.url}/#/runs/{run.id}")
+        relay.hold_next()
+        browser.find("button.resume").click()
+        browser.find(".refusal", "answer")
+        browser.execute_script("location.hash = '#/'")
+        browser.find(".runs a", f"Run {run.id}")
+        assert relay.release() == [412]
+
+
 def test_an_ended_run_keeps_its_plots_and_partition(browser, cluster):
     run = submit_lopsided(cluster, trips=40)
     run.result()

@@ -243,3 +243,30 @@ would have rested for 5 minutes after each of the first three.
 that had finished the first rebuild, and a node's restart doesn't end a rest. So whoever replaces coordinators in turn may wait for up
 to 5 more minutes for each, with chunks short of a copy. Nothing was lost, and `await-repair` rightly waited.
 [docs/operating.md](../docs/operating.md#replacing-a-machine) now gives these times.
+
+## A check of the fixes for lost data and wrong values
+
+A checker who had written none of it tried further instances of each kind on bf41bfd, and compared each changed test with the
+one that it replaced. The long campaign wasn't run.
+
+| Tried | Seen |
+| --- | --- |
+| 242 random whole-array and sparse programs, each with two sets of inputs and a third with bad indices, on 2 to 7 workers | NumPy's values; `run_local`'s bits, errors and logs in all 726 runs |
+| 35 more, drained or killed from 6 workers down to 3 | All resumed from checkpoints, with the same bits and logs |
+| Upgrades from a8f4a36: at once, in turn, and with an old coordinator left beside a new scheduler | Nothing lost. Meanwhile only coordinators of the scheduler's build serve. |
+| The scheduler deaf to its workers, mute, or reset by a firewall | Iterating again in 7.7, 6.2 and 5.9 s |
+| Cancelling a long sort, Cholesky factor and product | The worker was idle within 0.4 s |
+
+| Found | Now |
+| --- | --- |
+| `(A + B).power(-1)` gave infinities, and `abs` and `power` took repeated entries one by one | Fixed |
+| A lone coordinator stopped looking for damaged keys once it had found none, so after a restart of etcd it went on collecting | Fixed |
+| A deque lost its arrays' masks; `-=` on an argument without axes changed no alias | Refused |
+| A change that was given up landed after a read; replacing one's own token could lose it | [Fixed](requests.md#what-is-left) |
+| Two tests had slipped to one worker with the new default | Given `workers` |
+| A rolled-back disk and a coordinator behind a firewall that sends TCP resets lost an acknowledged run. A plain `reject` made them wait. | Open. Not trusting refusals would stop a cluster whenever two coordinators were down and one stays so. |
+| A lone coordinator whose log lost its end only times out, until `recover`. Nothing was lost. | Open |
+| An error [waits for a later long block](failure-order.md#what-is-left) | Open |
+
+Two of my guesses were wrong. `await-repair` rightly said that all was well after every file of a chunk was zeroed, since it had
+restored them from a node's memory. And a running etcd still finds a record whose key is damaged, through its index.

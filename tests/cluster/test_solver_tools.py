@@ -92,7 +92,8 @@ def test_a_failed_check_is_the_same_everywhere_and_keeps_the_log(cluster):
         return x * 2
 
     graph = ls.trace(lambda x: {"y": ls.fori_loop(0, 100, body, x, name="double")}, x=1.0)
-    run, cause = cluster.submit(graph, {"x": 1.0}), r"test_solver_tools\.py:\d+ failed in double iteration 3: x grew"
+    run = cluster.submit(graph, {"x": 1.0}, workers=256)
+    cause = r"test_solver_tools\.py:\d+ failed in double iteration 3: x grew"
     for finish in (run.result, lambda: ls.run_local(graph, {"x": 1.0})):
         with pytest.raises(ls.RunFailed, match=cause):
             finish()

@@ -83,7 +83,7 @@ def test_a_sweep_over_a_matrix_that_is_an_input(cluster):
 
     b = np.cos(np.arange(MATRIX.shape[0]))
     graph, cases = ls.trace(smooth, A=MATRIX, b=b), [{"b": b}, {"b": b, "A": 2 * MATRIX}]
-    for run, case in zip(cluster.sweep(graph, cases, shared={"A": MATRIX}), cases):
+    for run, case in zip(cluster.sweep(graph, cases, shared={"A": MATRIX}, workers=4), cases):
         assert run.result()["x"].tobytes() == ls.run_local(graph, {"A": MATRIX, **case})["x"].tobytes()
 
 

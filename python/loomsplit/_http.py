@@ -18,6 +18,7 @@ import urllib3
 
 from . import _core
 from ._lease import Change, LeaseKeeper, Response
+from ._roster import Roster
 from .errors import Denied, LoomsplitError, Invalid, NotFound, Refused, RunFailed, Unavailable
 
 Json = Any
@@ -73,14 +74,17 @@ def _is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
-def _checked_authority(ca: str | os.PathLike[str] | None) -> str | None:
-    if ca is None:
-        return None
+def _tls_context(ca: str | os.PathLike[str] | None) -> ssl.SSLContext:
+    """All connections share it, since making one takes longer than a handshake."""
     try:
-        ssl.create_default_context(cafile=ca)
+        context = urllib3.util.ssl_.create_urllib3_context(cert_reqs=ssl.CERT_REQUIRED)
+        if ca is None:
+            context.load_default_certs()
+        else:
+            context.load_verify_locations(ca)
     except OSError as error:
         raise Invalid(f"can't use {ca} as the cluster's certificate authority: {error}") from None
-    return os.path.abspath(ca)
+    return context
 
 
 class _LoopbackConnection(urllib3.connection.HTTPConnection):
@@ -101,7 +105,7 @@ class _LoopbackPool(urllib3.HTTPConnectionPool):
     ConnectionCls = _LoopbackConnection
 
 
-def _open_pool(url: str, has_token: bool, ca: str | None) -> urllib3.HTTPConnectionPool:
+def _open_pool(url: str, has_token: bool, tls: ssl.SSLContext | None) -> urllib3.HTTPConnectionPool:
     try:
         parts = urlsplit(url)
         host, port = parts.hostname, parts.port
@@ -111,7 +115,7 @@ def _open_pool(url: str, has_token: bool, ca: str | None) -> urllib3.HTTPConnect
         raise Invalid(f"{url!r} is not a cluster's URL, such as https://host:7070")
     if parts.scheme == "https":
         return urllib3.HTTPSConnectionPool(
-            host, port, maxsize=_KEPT_CONNECTIONS, cert_reqs="CERT_REQUIRED", ca_certs=ca
+            host, port, maxsize=_KEPT_CONNECTIONS, cert_reqs="CERT_REQUIRED", ssl_context=tls
         )
     if _is_loopback(host):
         return _LoopbackPool(host, port, maxsize=_KEPT_CONNECTIONS)
@@ -126,10 +130,9 @@ class Session:
     def __init__(self, url: str, token: str | None, ca: str | os.PathLike[str] | None, user: str | None) -> None:
         self._urls = [part.strip() for part in url.split(",")]
         is_secure = any(each.lower().startswith("https:") for each in self._urls)
-        self._has_token, self._ca = token is not None, _checked_authority(ca) if is_secure else None
+        self._has_token, self._tls = token is not None, _tls_context(ca) if is_secure else None
         self._open_pools()
         self._leases = LeaseKeeper()
-        self._preferred = 0
         self._transfers_are_slow = False
         self._headers: dict[str, str] = {}
         if token is not None:
@@ -139,7 +142,8 @@ class Session:
         self._closed = False
 
     def _open_pools(self) -> None:
-        self._pools = [_open_pool(each, self._has_token, self._ca) for each in self._urls]
+        self._pools = [_open_pool(each, self._has_token, self._tls) for each in self._urls]
+        self._roster = Roster(len(self._pools))
         self._pools_owner = os.getpid()
 
     def close(self) -> None:
@@ -195,7 +199,8 @@ class Session:
             started = time.monotonic()
             send = partial(self._send, index, method, target, body, patience + given.get("wait", 0))
             try:
-                answer = self._read(index, change.send(send, headers) if change else send(headers))
+                with self._roster.asking(index):
+                    answer = self._read(index, change.send(send, headers) if change else send(headers))
             except _NoAnswer as problem:
                 problems.setdefault(self._urls[index], str(problem))
             except Unavailable as problem:
@@ -204,21 +209,22 @@ class Session:
                 if size > _SLOWEST_BYTES_PER_SECOND:
                     self._transfers_are_slow = time.monotonic() - started > FIRST_PATIENCE_SECONDS / 2
                 return answer
+            self._roster.failed(index)
         causes = "; ".join(f"{url}: {problem}" for url, problem in problems.items())
         raise Unavailable(f"the cluster has not been available for {GIVE_UP_SECONDS:.0f} s ({causes})")
 
     def _turns(self, size: int) -> Iterator[tuple[int, float]]:
         """Whom to ask next, and for how long to wait, until it is time to give up."""
         deadline = time.monotonic() + GIVE_UP_SECONDS
-        count, first = len(self._pools), self._preferred
-        patience, pause = FIRST_PATIENCE_SECONDS if count > 1 else GIVE_UP_SECONDS, 0.05
+        order = self._roster.order()
+        patience, pause = FIRST_PATIENCE_SECONDS if len(order) > 1 else GIVE_UP_SECONDS, 0.05
         while True:
             # Until there is a sign of a slow link or disk, silence more likely means a coordinator that has stopped.
             is_slow = self._transfers_are_slow or patience > FIRST_PATIENCE_SECONDS
-            for step in range(count):
+            for index in order:
                 if (left := deadline - time.monotonic()) <= 0:
                     return
-                yield (first + step) % count, min(patience, max(left, 1.0)) + is_slow * size / _SLOWEST_BYTES_PER_SECOND
+                yield index, min(patience, max(left, 1.0)) + is_slow * size / _SLOWEST_BYTES_PER_SECOND
             time.sleep(pause)
             patience, pause = min(4 * patience, GIVE_UP_SECONDS), min(2 * pause, 0.5)
 
@@ -246,7 +252,7 @@ class Session:
     def _read(self, index: int, response: Response) -> bytes:
         data: bytes = response.data
         if response.status < 500:
-            self._preferred = index
+            self._roster.answered(index)
         if response.status == 200:
             if len(data) != int(response.headers.get("Content-Length", len(data))):
                 raise _NoAnswer("the answer was cut short")

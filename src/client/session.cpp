@@ -1,5 +1,6 @@
 #include "client/session.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
@@ -40,7 +41,7 @@ std::string header_word(std::string_view what, const std::string& text) {
 
 }  // namespace
 
-Session::Session(const SessionOptions& options) : options_(options) {
+Session::Session(const SessionOptions& options) : options_(options), roster_(std::ranges::count(options.url, ',') + 1) {
   for (const auto part : absl::StrSplit(options.url, ',')) {
     const std::string text(absl::StripAsciiWhitespace(part));
     const net::Url url = net::parse_url(text);
@@ -60,12 +61,14 @@ Json Session::send(const std::string& method, const std::string& target, const J
 }
 
 std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, Change* change, std::string& problem) {
-  bool answered = false;
+  bool answered = false, served = false;
+  roster_.begin(server);
+  const absl::Cleanup at_exit = [&] { roster_.end(server, served); };
   try {
     net::HttpClient& http = *servers_[server].http;
     net::HttpReply reply = change != nullptr ? change->send(http, call) : http.call(call);
     answered = true;
-    if (reply.status < 500) preferred_ = server;
+    served = reply.status < 500;
     if (reply.status != 200) throw_failure(servers_[server].url, reply);
     return std::move(reply.body);
   } catch (const Error& error) {
@@ -89,15 +92,16 @@ Bytes Session::exchange(const Request& request, Change* change) {
   call.headers["Content-Type"] = request.content_type;
   const Instant deadline = Clock::now() + options_.give_up_after;
   std::vector<std::string> problems(servers_.size());
+  const std::vector<size_t> order = roster_.order();
   Duration patience = servers_.size() > 1 ? options_.first_patience : options_.give_up_after;
   const Duration slow_transfer =
       from_seconds(static_cast<double>(request.body.size() + request.answer_bytes) / kSlowestBytesPerSecond);
   for (Duration pause = 50ms; Clock::now() < deadline; pause = std::min<Duration>(2 * pause, 500ms)) {
     // Until there is a sign of a slow link or disk, silence more likely means a coordinator that has stopped.
     const bool is_slow = transfers_are_slow_ || patience > options_.first_patience;
-    for (size_t step = 0, first = preferred_; step < servers_.size() && Clock::now() < deadline; ++step) {
-      const size_t server = (first + step) % servers_.size();
+    for (const size_t server : order) {
       const Instant start = Clock::now();
+      if (start >= deadline) break;
       call.timeout = std::min(patience, std::max<Duration>(deadline - start, 1s)) + request.extra_time;
       if (is_slow) call.timeout += slow_transfer;
       if (auto answer = ask(server, call, change, problems[server])) {

@@ -9,6 +9,7 @@
 
 #include "api/json.h"
 #include "client/lease.h"
+#include "client/roster.h"
 #include "net/http_client.h"
 
 namespace loomsplit::client {
@@ -76,7 +77,7 @@ class Session {
   std::vector<Server> servers_;
   net::HttpHeaders headers_;
   LeaseKeeper leases_;
-  std::atomic<size_t> preferred_ = 0;
+  Roster roster_;
   std::atomic<bool> transfers_are_slow_ = false;
 };
 

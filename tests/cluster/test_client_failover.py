@@ -7,7 +7,9 @@ import json
 import re
 import socket
 import threading
+import time
 import urllib.request
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -132,10 +134,47 @@ def test_a_damaged_download_is_never_returned(cluster, run_job):
     assert "hash is wrong" in message
 
 
+def test_clients_start_at_any_coordinator(cluster, cli):
+    asked = Counter()
+
+    def counting(name):
+        return proxy(cluster.url, lambda path, status, body: asked.update([name]) or body)
+
+    with counting("first") as first, counting("second") as second:
+        for ask in (lambda url: ls.connect(url).runs(), lambda url: cli("list", url=url)):
+            asked.clear()
+            assert any(ask(f"{first},{second}") is not None and len(asked) == 2 for _ in range(30))
+
+
+def test_large_transfers_are_shared_among_coordinators(cluster, cli, tmp_path):
+    moved = set()
+
+    def noting(name):
+        def note(path, status, body):
+            if kind := "up" if path.startswith("/v1/chunks") else "down" if "/data" in path else None:
+                moved.add((name, kind))
+                time.sleep(0.2)  # So that requests overlap.
+            return body
+
+        return proxy(cluster.url, note)
+
+    x, y = np.random.default_rng().random((2, 4 << 20))
+    graph = ls.trace(lambda x: {"x": -x}, x=x)
+    graph.save(tmp_path / "job.graph")
+    np.savez(tmp_path / "in.npz", x=y)
+    with noting("first") as first, noting("second") as second:
+        np.testing.assert_array_equal(ls.connect(f"{first},{second}").submit(graph, {"x": x}).result()["x"], -x)
+        assert len(moved) == 4
+        moved.clear()
+        cli("run", "job.graph", "-i", "in.npz", "-o", "out.npz", url=f"{first},{second}")
+        np.testing.assert_array_equal(np.load(tmp_path / "out.npz")["x"], -y)
+        assert len(moved) == 4
+
+
 def test_dead_and_silent_coordinators_are_passed_over(cluster, run_job):
     with socket.socket() as dead, socket.create_server(("127.0.0.1", 0)) as silent:
         dead.bind(("127.0.0.1", 0))
-        urls = [f"http://127.0.0.1:{each.getsockname()[1]}" for each in (dead, silent)]
+        urls = [f"http://127.0.0.1:{each.getsockname()[1]}" for each in (*[dead] * 100, silent)]  # It starts anywhere.
         _, user = run_job(",".join([*urls, cluster.url]))
     assert len(cluster.runs(user=user)) == 1
 

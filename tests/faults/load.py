@@ -51,13 +51,19 @@ class Ending:
 
 def connect(token, rng):
     urls = os.environ["LOOMSPLIT_URL"].split(",")
-    return ls.connect(",".join(rng.sample(urls, len(urls))), token)
+    return connect_in_order(rng.sample(urls, len(urls)), token)
+
+
+def connect_in_order(urls, token):
+    client = ls.connect(",".join(urls), token)
+    client._session._roster.answered(0)
+    return client
 
 
 def connect_to_each(token):
     """For each coordinator, a client that asks it first."""
     urls = os.environ["LOOMSPLIT_URL"].split(",")
-    return [ls.connect(",".join(urls[first:] + urls[:first]), token) for first in range(len(urls))]
+    return [connect_in_order(urls[first:] + urls[:first], token) for first in range(len(urls))]
 
 
 class Person:
@@ -179,7 +185,7 @@ class Person:
         urls = os.environ["LOOMSPLIT_URL"].split(",")
         with Relay(self.rng.choice(urls), os.environ["LOOMSPLIT_CA"]) as relay:
             relay.hold_next()
-            with ls.connect(",".join([relay.url, *self.rng.sample(urls, len(urls))]), token) as client:
+            with connect_in_order([relay.url, *self.rng.sample(urls, len(urls))], token) as client:
                 yield client
             self.recorder.call("late_tries", relay.release)
 

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "base/time.h"
+
+namespace loomsplit::client {
+
+/// Which coordinator to ask next. Clients start at random, and stay with one that answers. Requests made at once are
+/// shared out. Thread-safe.
+class Roster {
+ public:
+  explicit Roster(size_t count);
+
+  /// Those that failed lately come last.
+  std::vector<size_t> order() const;
+  void begin(size_t server);
+  void end(size_t server, bool served);
+
+ private:
+  struct Standing {
+    size_t busy = 0;
+    Instant shunned_until;
+  };
+
+  mutable std::mutex mutex_;
+  std::vector<Standing> servers_;
+  size_t preferred_;
+};
+
+}  // namespace loomsplit::client

@@ -50,6 +50,7 @@ HELD_OUT = {
 SHARDED = {
     "cg-sharded": replace(MAIN["cg"], build=sharded.cg),
     "nested-sharded": replace(MAIN["nested"], build=sharded.nested),
+    "smoothed-cg": Entry(sharded.smoothed_cg, {"n": 32}, {"iterations": 592}, 607099181.626),
     "matrix-cg": Entry(sharded.matrix_cg, {"n": 32}, {"iterations": 1504}, 609182576.913),
 }
 SOLVERS = {

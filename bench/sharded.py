@@ -1,5 +1,6 @@
 """Workloads on whole arrays, with no annotation. Two are the twins of ones that workloads.py pins by hand."""
 
+import functools
 import math
 from collections.abc import Callable
 from typing import Any
@@ -7,6 +8,11 @@ from typing import Any
 import numpy as np
 
 from .workloads import Array, Data, Outputs, Workload, uniform
+
+
+def _poisson(ls: Any, p: Array) -> Array:
+    wide = ls.pad(p, 1)
+    return 4.0 * p - (wide[1:-1, :-2] + wide[1:-1, 2:] + wide[:-2, 1:-1] + wide[2:, 1:-1])
 
 
 def _solve(ls: Any, apply: Callable[[Array], Array], b: Array, tol: float, limit: Array, window: int) -> Outputs:
@@ -27,12 +33,41 @@ def _solve(ls: Any, apply: Callable[[Array], Array], b: Array, tol: float, limit
 def cg(ls: Any, devices: int, *, n: int = 1024, tol: float = 1e-8, limit: int = 5000, window: int = 32) -> Workload:
     """The twin of `workloads.cg`."""
 
-    def apply(p: Array) -> Array:
-        wide = ls.pad(p, 1)
-        return 4.0 * p - (wide[1:-1, :-2] + wide[1:-1, 2:] + wide[:-2, 1:-1] + wide[2:, 1:-1])
+    def fn(b: Array, limit: Array) -> Outputs:
+        return _solve(ls, lambda p: _poisson(ls, p), b, tol, limit, window)
+
+    return fn, {"b": uniform(2, n, n), "limit": np.asarray(limit, np.int64)}
+
+
+def smoothed_cg(
+    ls: Any, devices: int, *, n: int = 512, sweeps: int = 3, looped: int = 0, tol: float = 1e-8, limit: int = 5000,
+    window: int = 32,
+) -> Workload:
+    """`cg` with damped Jacobi sweeps as its preconditioner. They are unrolled, or with `looped=1` an inner loop."""
+
+    def smooth(r: Array) -> Array:
+        def sweep(_: Any, z: Array) -> Array:
+            return z + 0.2 * (r - _poisson(ls, z))
+
+        if looped:
+            return ls.fori_loop(0, sweeps, sweep, 0.2 * r, name="sweep")
+        return functools.reduce(lambda z, i: sweep(i, z), range(sweeps), 0.2 * r)
+
+    def body(state: Any) -> Any:
+        k, rz, x, r, p = state
+        q = _poisson(ls, p)
+        alpha = rz / ls.sum(p * q)
+        x, r = x + alpha * p, r - alpha * q
+        z = smooth(r)
+        rz_new = ls.sum(r * z)
+        return k + 1, rz_new, x, r, z + rz_new / rz * p
 
     def fn(b: Array, limit: Array) -> Outputs:
-        return _solve(ls, apply, b, tol, limit, window)
+        z = smooth(b)
+        bz = ls.sum(b * z)
+        goal, init = tol**2 * bz, (0, bz, ls.zeros_like(b), b, z)
+        k, _, x, _, _ = ls.while_loop(lambda s: (s[1] > goal) & (s[0] < limit), body, init, window=window, name="cg")
+        return {"x": x, "iterations": k}
 
     return fn, {"b": uniform(2, n, n), "limit": np.asarray(limit, np.int64)}
 

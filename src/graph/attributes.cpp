@@ -56,6 +56,14 @@ Attrs pad_attrs(std::span<const Padding> axes) {
   return attrs;
 }
 
+Attrs pad_attrs(const Box& inner, const Box& outer) {
+  std::vector<Padding> axes;
+  for (size_t axis = 0; axis < inner.rank(); ++axis) {
+    axes.push_back({inner.start[axis] - outer.start[axis], outer.end(axis) - inner.end(axis)});
+  }
+  return pad_attrs(axes);
+}
+
 Progressions progressions_of(Attributed slice) {
   Progressions axes(slice.of(Op::slice).size() / 3);
   for (size_t axis = 0; axis < axes.size(); ++axis) axes[axis] = slice_along(slice, axis);

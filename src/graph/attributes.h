@@ -120,6 +120,8 @@ inline Padding padding_along(Attributed node, size_t axis) {
   return {attrs[2 * axis], attrs[2 * axis + 1]};
 }
 Attrs pad_attrs(std::span<const Padding> axes);
+/// Those that widen a box to one around it.
+Attrs pad_attrs(const Box& inner, const Box& outer);
 
 /// The indices that a slice takes along one axis.
 struct Progression {

@@ -60,6 +60,9 @@ struct Loop {
 struct Branch {
   NodeId node = 0;
   std::array<RegionId, 2> arms{};  ///< For false, and for true.
+  /// Only the partitioner sets it. The predicate then counts only in the last of every so many iterations of the
+  /// enclosing loop, and is false in the others.
+  uint32_t period = 1;
 };
 
 struct NamedValue {

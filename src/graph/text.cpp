@@ -81,8 +81,9 @@ void write_nodes(const Graph& graph, RegionId region, const std::string& indent,
       write_region("while", graph.loops[loop_id_of(node)].condition);
       write_region("do", graph.loops[loop_id_of(node)].body);
     } else if (node.op == Op::branch) {
-      write_region("then", graph.branches[branch_id_of(node)].arms[1]);
-      write_region("else", graph.branches[branch_id_of(node)].arms[0]);
+      const Branch& branch = graph.branches[branch_id_of(node)];
+      write_region(branch.period == 1 ? "then" : fmt::format("then, once in {}", branch.period), branch.arms[1]);
+      write_region("else", branch.arms[0]);
     }
   }
 }

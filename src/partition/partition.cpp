@@ -9,6 +9,7 @@
 #include "partition/common/cost.h"
 #include "partition/common/structure.h"
 #include "partition/expand/expand.h"
+#include "partition/halos/halos.h"
 #include "partition/layout/divided_arrays.h"
 #include "partition/lower/blocks.h"
 #include "partition/lower/control.h"
@@ -27,7 +28,6 @@
 #include "partition/simplify/outputs.h"
 #include "partition/traffic/box_loads.h"
 #include "partition/traffic/exchanges.h"
-#include "partition/traffic/mirrors.h"
 #include "partition/traffic/shared_loads.h"
 #include "partition/traffic/slices.h"
 #include "partition/traffic/sums.h"
@@ -97,8 +97,8 @@ plan::Plan partition(const Graph& source, const Target& target, const KnownInput
 
   passes.run("slice_at_producers", slice_at_producers);
   passes.run("split_sums", split_sums, target);
-  passes.run("mirror_halos", mirror_halos);
-  passes.run("narrow_mirrors", narrow_loads);
+  passes.run("deepen_halos", deepen_halos, target);
+  passes.run("narrow_halo_loads", narrow_loads);
   passes.run("exchange_among_machines", exchange_among_machines, target);
   passes.run("reroll", reroll, target);
   passes.run("load_boxes", load_boxes);

@@ -95,8 +95,9 @@ struct Task {
 struct BranchScopes {
   NodeId node = 0;
   std::array<ScopeId, 2> arms{};
+  uint32_t period = 1;  ///< See `Branch::period`.
 
-  void serialize(auto& archive) { archive(node, arms); }
+  void serialize(auto& archive) { archive(node, arms, period); }
 };
 
 /// A carried value whose home is this worker.

@@ -122,9 +122,11 @@ void FrameRunner::count_done(Step& step) {
       wake();
       break;
     case TaskKind::branch: {
-      const auto [if_false, if_true] = frame_.branches[task.target].arms;
-      kill_scope(step, predicate() ? if_false : if_true);
-      open_scope(step, predicate() ? if_true : if_false);
+      const plan::BranchScopes& branch = frame_.branches[task.target];
+      const auto [if_false, if_true] = branch.arms;
+      const bool holds = predicate() && (step.tag.iteration + 1) % branch.period == 0;
+      kill_scope(step, holds ? if_false : if_true);
+      open_scope(step, holds ? if_true : if_false);
       break;
     }
     case TaskKind::emit: {

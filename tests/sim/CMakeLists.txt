@@ -6,6 +6,7 @@ target_link_libraries(simulate PRIVATE loomsplit_sim absl::strings)
 add_test(NAME simulate COMMAND simulate --seeds 1..10000 --require-coverage)
 add_test(NAME simulate_arrays COMMAND simulate --arrays --seeds 1..2000 --require-coverage)
 add_test(NAME simulate_rows COMMAND simulate --rows --seeds 1..1000 --require-coverage)
+add_test(NAME simulate_halos COMMAND simulate --halos --seeds 1..600 --require-coverage)
 add_test(NAME simulate_cluster COMMAND simulate --cluster --seeds 1..3000 --require-coverage)
 # Rare cases, which those seeds miss.
 foreach(seed 56900 78297 90322)

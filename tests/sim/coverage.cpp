@@ -51,6 +51,30 @@ int64_t divided_axes(const plan::Frame& frame) {
   return most;
 }
 
+/// Of the refreshes of the frame's mirrors, or 1.
+uint32_t period_of(const plan::Frame& frame) {
+  uint32_t period = 1;
+  for (const plan::BranchScopes& branch : frame.branches) period = std::max(period, branch.period);
+  return period;
+}
+
+bool has_mirror_with_result(const plan::Frame& frame) {
+  return std::ranges::any_of(frame.carried, [](const plan::Carried& one) { return one.part.mirror && one.result; });
+}
+
+void note_resumed_halos(const plan::Frame& frame, const Truth& truth, Coverage& coverage) {
+  const int64_t period = period_of(frame);
+  for (const Instance& instance : truth.instances[plan::loop_of(frame.id)]) {
+    if (instance.first == 0 || instance.first == instance.trips) continue;
+    coverage.note(resumed_in_short_loop, has_mirror_with_result(frame));
+    const int64_t phase = instance.first % period;
+    if (period == 1) continue;
+    coverage.note(phase == 0            ? resumed_after_refresh
+                  : phase == period - 1 ? resumed_before_refresh
+                                        : resumed_between_refreshes);
+  }
+}
+
 void note_frame(const plan::Frame& frame, Coverage& coverage) {
   for (const plan::Slot& slot : frame.slots) coverage.note(relayed_value, slot.sender && !slot.sends.empty());
   for (const plan::ControlLink& link : frame.control.decisions_to) {
@@ -60,6 +84,12 @@ void note_frame(const plan::Frame& frame, Coverage& coverage) {
   coverage.note(mirror, has_mirror(frame));
   coverage.note(stacked_state, has_stack(frame));
   coverage.note(interleaved_state, has_stack(frame, 2));
+  coverage.note(mirror_leaves_loop, has_mirror_with_result(frame));
+  if (period_of(frame) > 1) {
+    coverage.note(refreshed_mirror);
+    coverage.note(refreshed_on_two_axes, divided_axes(frame) > 1);
+    coverage.note(refreshed_in_inner_loop, frame.parent != plan::kRootFrame);
+  }
   coverage.note(divided_state, divided_axes(frame) > 0);
   coverage.note(divided_on_two_axes, divided_axes(frame) > 1);
 }
@@ -132,6 +162,7 @@ void note_instances(const plan::Plan& plan, const Truth& truth, Coverage& covera
   }
   for (const plan::WorkerPlan& worker : plan.workers) {
     for (const plan::Frame& frame : worker.frames) {
+      if (frame.id != plan::kRootFrame) note_resumed_halos(frame, truth, coverage);
       coverage.note(resumed_mirror, resumed_frames.contains(frame.id) && has_mirror(frame));
       coverage.note(resumed_stack, resumed_frames.contains(frame.id) && has_stack(frame));
       coverage.note(resumed_divided, resumed_frames.contains(frame.id) && divided_axes(frame) > 0);

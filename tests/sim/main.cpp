@@ -115,6 +115,8 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--rows", [&] { options.subject = Subject::rows; }, "Use programs that hold each row as an array of its own");
   app.add_flag_callback(
+      "--halos", [&] { options.subject = Subject::halos; }, "Use stencil programs, whose halos get deepened");
+  app.add_flag_callback(
       "--cluster", [&] { options.subject = Subject::cluster; },
       "Simulate a cluster, with the real scheduler and faults");
   CLI11_PARSE(app, argc, argv);

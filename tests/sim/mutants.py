@@ -75,6 +75,8 @@ def first_failure(simulator: Path, mutant: Mutant, seeds: str) -> str | None:
         command.append("--arrays")
     if mutant.rows:
         command.append("--rows")
+    if mutant.halos:
+        command.append("--halos")
     done = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
     if done.returncode == 0:
         return None

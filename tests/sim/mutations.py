@@ -10,6 +10,7 @@ class Mutant(NamedTuple):
     cluster: bool = False  # It takes `simulate --cluster` to notice.
     arrays: bool = False  # Or `simulate --arrays`.
     rows: bool = False  # Or `simulate --rows`.
+    halos: bool = False  # Or `simulate --halos`.
 
 
 CONTROL = "runtime/control_loop.cpp"
@@ -19,10 +20,29 @@ LIFECYCLE = "runtime/frame_lifecycle.cpp"
 EXPAND = "partition/expand/"
 REROLL = "partition/reroll/"
 RULES = "graph/layout_rules.cpp"
+HALOS = "partition/halos/"
 ORDER = "runtime/frame_order.cpp"
 SCHEDULER = "coordinator/scheduler/"
 
 MUTANTS = [
+    # Deep halos.
+    Mutant("mirror_resumes_from_the_start", HALOS + "rewrite.cpp", {
+        "copy.box.outside(part.box)": "Box::whole(copy.box.size)"}, halos=True),
+    Mutant("mirror_is_saved", HALOS + "rewrite.cpp", {"part.mirror = true;": ""}, halos=True),
+    Mutant("mirror_refreshed_late", HALOS + "rewrite.cpp", {
+        "copies_.policy().period}": "copies_.policy().period + 1}"}, halos=True),
+    Mutant("mirror_refreshed_with_old_state", HALOS + "rewrite.cpp", {
+        "next = sources_of(graph_, original).front();": "next = original;"}, halos=True),
+    Mutant("refresh_out_of_phase", DATAFLOW, {
+        "(step.tag.iteration + 1) % branch.period": "(step.tag.iteration + 1 + context_.plan.plan.rank) % branch.period"
+    }, halos=True),
+    Mutant("growing_mirror_never_refreshed", HALOS + "copies.cpp", {
+        " && (policy_.period > 1 || !decays(loop))": ""}, halos=True),
+    Mutant("short_loop_halo_too_thin", HALOS + "copies.cpp", {
+        "trip < survey_->trips_of(id)": "trip < std::max(survey_->trips_of(id), 2U) - 1"}, halos=True),
+    Mutant("trips_rounded_down", "partition/common/trips.cpp", {" + *step - 1": ""}, halos=True),
+    Mutant("copy_ignores_layout_rule", HALOS + "copies.cpp", {
+        "!factor.divisible || box.size[axis] < factor.least": "false"}, halos=True),
     # Order and agreement.
     Mutant("enter_in_any_order", "runtime/lanes.cpp", {"parent_ordinal - first_site_": "sites_.size()"}),
     Mutant("decisions_merge_across", CONTROL, {
@@ -31,7 +51,7 @@ MUTANTS = [
         "std::ranges::find(decisions_, instance_, &wire::Decision::instance)": "decisions_.begin()"}),
     Mutant("stale_decision_wins", CONTROL, {"decision.closed) <= std::tie(": "decision.closed) == std::tie("}),
     Mutant("exit_without_decision", LIFECYCLE, {"if (!goes && decision->closed == 0) return false;": ""}),
-    Mutant("dead_arm_untold", DATAFLOW, {"kill_scope(step, predicate() ? if_false : if_true);": ""}),
+    Mutant("dead_arm_untold", DATAFLOW, {"kill_scope(step, holds ? if_false : if_true);": ""}),
     Mutant("digest_ignores_trips", LIFECYCLE, {"sizeof step.tag.iteration,": "0,"}),
     # Tags.
     Mutant("no_watermark", DATAFLOW, {"if (retired_ && tag <= *retired_) return;": ""}),
@@ -90,8 +110,6 @@ MUTANTS = [
         "std::bit_floor(terms.size() - 1)": "terms.size() / 2"}),
     Mutant("load_from_the_start", "partition/simplify/loads.cpp", {
         " + static_cast<int64_t>(offset)": ""}),
-    Mutant("mirror_resumes_from_the_start", "partition/traffic/mirrors.cpp", {
-        "box_of_slice(graph_[halo.value])->outside(part.box)": "Box::whole(shape)"}),
     Mutant("blocks_ignore_hops", "partition/common/stages.cpp", {
         "remote || broadcast_[operand]": "broadcast_[operand]"}),
     Mutant("parent_lacks_participants", "partition/common/participants.cpp", {

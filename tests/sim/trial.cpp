@@ -13,6 +13,7 @@
 #include "sim/coverage.h"
 #include "sim/hazards.h"
 #include "sim/rows.h"
+#include "sim/stencils.h"
 
 namespace loomsplit::sim {
 namespace {
@@ -65,6 +66,7 @@ class Trial {
       program_ = hazardous_                    ? generate_hazards(random_, endless_)
                  : subject_ == Subject::arrays ? arrays::generate(random_)
                  : subject_ == Subject::rows   ? generate_rows(random_)
+                 : subject_ == Subject::halos  ? generate_stencils(random_)
                                                : generate(random_);
       truth = find_truth(program_, hazardous_ ? kMaxHazardOperations : kMaxOperations);
     }

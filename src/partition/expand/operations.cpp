@@ -54,15 +54,7 @@ class Divider {
   Shape shape_of(NodeId value) const { return graph_[value].type.shape; }
 
   std::vector<Box> operand_boxes(const Cell& cell) const {
-    std::vector<Box> boxes;
-    for (size_t operand = 0; operand < node_.operands.size(); ++operand) {
-      Box& box = boxes.emplace_back(Box::whole(shape_of(node_.operands[operand])));
-      for (size_t axis = 0; axis < box.rank(); ++axis) {
-        const std::optional<Tie>& tie = factors_.operands[operand][axis];
-        if (tie) box.set(axis, cell.box.start[tie->factor], cell.box.end(tie->factor));
-      }
-    }
-    return boxes;
+    return partition::operand_boxes(graph_, node_, factors_, cell.box);
   }
 
   Operands fetch_operands(const Cell& cell) {

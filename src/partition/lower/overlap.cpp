@@ -118,6 +118,12 @@ std::vector<plan::LoopSummary> summarize_loops(const Graph& graph, const Partici
   for (LoopId id = 0; id < graph.loops.size(); ++id) {
     if (blocks.counted[id]) loops[id].depth = Schedule(graph, blocks, loops, graph.loops[id]).depth();
   }
+  // Mirrors save hops only if the iterations between two refreshes are released together.
+  for (const Branch& branch : graph.branches) {
+    if (branch.period == 1) continue;
+    const LoopId id = plan::loop_of(frame_of_region(graph, graph[branch.node].region));
+    if (blocks.counted[id]) loops[id].depth = std::max(loops[id].depth, branch.period);
+  }
   return loops;
 }
 

@@ -8,9 +8,24 @@ namespace {
 /// Where every worker has a few readers, as in a stencil, relaying would add hops and save nobody a message.
 constexpr size_t kMostDirectReaders = 8;
 
-Tree route(const Node& value, const RankSet& readers, const Target& target) {
+/// Nor does it where every worker has many, as with a deep halo, unless they all read the same values.
+bool is_broadcast(const RankSet& readers, const RankSet& busy) {
+  if (readers.count() <= kMostDirectReaders) return false;
+  return 2 * (readers & busy).count() < readers.count() || (busy & ~readers).count() <= 1;
+}
+
+/// For each region, the homes of values with many readers.
+std::vector<RankSet> find_busy_workers(const Graph& graph, const Participants& participants) {
+  std::vector<RankSet> busy(graph.regions.size());
+  for (const auto& [value, readers] : participants.remote_readers) {
+    if (readers.count() > kMostDirectReaders) busy[graph[value].region].set(graph[value].rank);
+  }
+  return busy;
+}
+
+Tree route(const Node& value, const RankSet& readers, const RankSet& busy, const Target& target) {
   const Rank home = value.rank;
-  if (readers.count() > kMostDirectReaders) return span(target, home, readers, value.type.bytes());
+  if (is_broadcast(readers, busy)) return span(target, home, readers, value.type.bytes());
   Tree star;
   for (const plan::Rank reader : ranks_in(readers)) star.push_back({home, reader});
   return star;
@@ -20,9 +35,10 @@ Tree route(const Node& value, const RankSet& readers, const Target& target) {
 
 void add_routes(const Graph& graph, const Participants& participants, const Target& target,
                 std::vector<LoweredWorker>& workers) {
+  const std::vector<RankSet> busy = find_busy_workers(graph, participants);
   for (const auto& [value, readers] : participants.remote_readers) {
     const plan::FrameId frame = frame_of_region(graph, graph[value].region);
-    for (const auto [from, to] : route(graph[value], readers, target)) {
+    for (const auto [from, to] : route(graph[value], readers, busy[graph[value].region], target)) {
       const plan::SlotId arrival = workers[to].slot_of.at(value);
       workers[to].frame(frame).slots[arrival].sender = from;
       workers[from].frame(frame).slots[workers[from].slot_of.at(value)].sends.push_back({to, arrival});

@@ -199,7 +199,7 @@ class Lowerer {
   }
 
   void lower_branch(NodeId id, ScopeId scope) {
-    const plan::BranchScopes scopes{id, {frame().scopes, frame().scopes + 1}};
+    const plan::BranchScopes scopes{id, {frame().scopes, frame().scopes + 1}, branch_at(graph_, id).period};
     frame().scopes += 2;
     add_task(TaskKind::branch, scope, std::ssize(frame().branches), graph_[id].operands);
     frame().branches.push_back(scopes);

@@ -4,8 +4,8 @@
 #include <cmath>
 #include <map>
 
+#include "partition/common/trips.h"
 #include "partition/predict/tape_cost.h"
-#include "partition/predict/trips.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -21,8 +21,15 @@ constexpr double kPacketsALocalControlLink = 0.15;
 /// Bounds the time that a prediction takes.
 constexpr size_t kMostTurns = 20'000;
 
-/// How often a scope opens in an iteration. Each arm of a branch is taken to be as likely as the other.
-double likelihood(plan::ScopeId scope) { return scope > plan::kBodyScope ? 0.5 : 1; }
+/// How often a scope opens in an iteration. Without a period, each arm of a branch is taken to be as likely.
+double likelihood(const plan::Frame& frame, plan::ScopeId scope) {
+  for (const plan::BranchScopes& branch : frame.branches) {
+    if (branch.period == 1) continue;
+    if (scope == branch.arms[1]) return 1.0 / branch.period;
+    if (scope == branch.arms[0]) return 1 - 1.0 / branch.period;
+  }
+  return scope > plan::kBodyScope ? 0.5 : 1;
+}
 
 class FrameModel {
  public:
@@ -102,7 +109,8 @@ class FrameModel {
           task.kind == TaskKind::enter ? add_inner_loop(part.rank, task) : add_work(part.rank, task, member.costs[id]);
       member.starts.push_back(start);
       member.ends.push_back(end);
-      deliver(part.rank, task.outputs, {end, task.kind == TaskKind::carry ? 1U : 0U}, likelihood(task.scope));
+      deliver(part.rank, task.outputs, {end, task.kind == TaskKind::carry ? 1U : 0U},
+              likelihood(*part.frame, task.scope));
     }
   }
 
@@ -112,7 +120,7 @@ class FrameModel {
         (kStartingATask + kPassingAValue * values + cost.nanoseconds) / hardware_.arithmetic_of(rank);
     const double memory = cost.bytes * byte_times_[rank];
     // The two overlap, but not perfectly.
-    const double duration = likelihood(task.scope) * std::hypot(arithmetic, memory);
+    const double duration = likelihood(*members_[rank].frame, task.scope) * std::hypot(arithmetic, memory);
     const bool is_urgent = task.urgent || task.kind != TaskKind::compute;
     const JobId job = occupy(hardware_.core_of(rank), memory > arithmetic ? &Load::memory : &Load::arithmetic, duration,
                              is_urgent ? Timetable::Priority::urgent : Timetable::Priority::normal);
@@ -122,7 +130,7 @@ class FrameModel {
   /// An inner loop starts once all its workers have come to it. Instances in other lanes fill its waits.
   std::pair<JobId, JobId> add_inner_loop(Rank rank, const plan::Task& task) {
     FrameTime& inner = times_[task.target];
-    inner.instances = likelihood(task.scope);
+    inner.instances = likelihood(*members_[rank].frame, task.scope);
     const Timetable::Resource core = hardware_.core_of(rank);
     const auto [entry, is_new] = entries_.try_emplace(task.target);
     if (is_new) entry->second = table_.add();

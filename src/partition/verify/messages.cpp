@@ -5,16 +5,17 @@
 namespace loomsplit::partition::rules {
 namespace {
 
-/// Each worker numbers its scopes itself. This is the same on all: an arm's branch and side, or a fixed scope.
-using ScopeName = std::pair<std::optional<NodeId>, uint32_t>;
+/// Each worker numbers its scopes itself. This is the same on all: an arm's branch, side and period, or a fixed
+/// scope.
+using ScopeName = std::tuple<std::optional<NodeId>, uint32_t, uint32_t>;
 
 std::vector<ScopeName> name_scopes(const FramePart& part) {
   std::vector<ScopeName> names;
-  for (plan::ScopeId scope = 0; scope < part->scopes; ++scope) names.emplace_back(std::nullopt, scope);
+  for (plan::ScopeId scope = 0; scope < part->scopes; ++scope) names.emplace_back(std::nullopt, scope, 1);
   for (const plan::Task& task : part->tasks) {
     if (task.kind != plan::TaskKind::branch) continue;
     const plan::BranchScopes& branch = part->branches[task.target];
-    for (const uint32_t side : {0, 1}) names[branch.arms[side]] = {branch.node, side};
+    for (const uint32_t side : {0, 1}) names[branch.arms[side]] = {branch.node, side, branch.period};
   }
   return names;
 }

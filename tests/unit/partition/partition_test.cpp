@@ -90,7 +90,8 @@ Graph chain(int devices, bool ring) {
   Strips b(devices);
   return b.counted([&](const Values& x) {
     NodeId value = ring ? x[devices - 1] : x[0];
-    return b.map([&](int d) { return value = b.op(Op::sin, {b.op(Op::add, {x[d], value})}); });
+    // No worker repeats a neighbour's reduction, so the hops stay.
+    return b.map([&](int d) { return value = b.op(Op::sin, {b.op(Op::add, {x[d], b.op(Op::max, {value}, {0})})}); });
   });
 }
 

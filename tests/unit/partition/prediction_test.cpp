@@ -4,8 +4,8 @@
 #include "graph/builder.h"
 #include "graph/prune.h"
 #include "partition/candidates.h"
+#include "partition/common/trips.h"
 #include "partition/partition.h"
-#include "partition/predict/trips.h"
 
 namespace loomsplit::partition {
 namespace {

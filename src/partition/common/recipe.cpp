@@ -1,0 +1,203 @@
+#include "partition/common/recipe.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace loomsplit::partition {
+namespace {
+
+/// Axes of a reshape's operand and of its result that hold the same elements. Axes of extent 1 are in no group.
+struct Group {
+  Shape from, to;  ///< The axes' numbers.
+  int64_t elements = 1;
+};
+
+std::vector<Group> groups_of(const Shape& from, const Shape& to) {
+  std::vector<Group> groups;
+  int64_t from_elements = 1, to_elements = 1;
+  for (int64_t a = 0, b = 0; a < std::ssize(from) || b < std::ssize(to);) {
+    const bool takes_from = a < std::ssize(from) && from_elements <= to_elements;
+    const int64_t axis = takes_from ? a++ : b++, extent = (takes_from ? from : to)[axis];
+    if (extent == 1) continue;
+    if (from_elements == to_elements) groups.emplace_back();
+    (takes_from ? groups.back().from : groups.back().to).push_back(axis);
+    (takes_from ? from_elements : to_elements) *= extent;
+    if (takes_from) groups.back().elements *= extent;
+  }
+  return groups;
+}
+
+class Mover {
+ public:
+  Mover(const Graph& graph, const Node& node, const Box& box) : graph_(graph), node_(node), box_(box) {}
+
+  Recipe finish() && { return std::move(recipe_); }
+
+  void move() {
+    switch (node_.op) {
+      case Op::shard:
+        return read(0, box_);
+      case Op::iota:
+        return iota();
+      case Op::broadcast:
+        return broadcast();
+      case Op::slice:
+        return slice();
+      case Op::pad:
+        return pad();
+      case Op::concatenate:
+        return concatenate();
+      case Op::reshape:
+        return reshape();
+      default:
+        fail(ErrorKind::internal, "{} doesn't only move data", name_of(node_.op));
+    }
+  }
+
+  void update(const std::optional<Band>& band) {
+    Box part = Box::whole(shape_of(1));
+    bool is_constant = true;
+    for (size_t axis = 0; axis < box_.rank(); ++axis) {
+      const std::optional<int64_t> start = constant_start(graph_, node_, axis);
+      is_constant &= start.has_value();
+      if (!start) continue;
+      part.set(axis, std::max<int64_t>(box_.start[axis] - *start, 0),
+               std::min(box_.end(axis) - *start, part.size[axis]));
+    }
+    if (part.empty()) return read(0, box_);
+    if (is_constant && part.size == box_.size) return read(1, part);
+    read(0, box_);
+    read(1, part);
+    for (size_t axis = 0; axis < box_.rank(); ++axis) {
+      const std::optional<int64_t> start = constant_start(graph_, node_, axis);
+      start ? read_integer(*start + part.start[axis] - box_.start[axis]) : read(2 + axis, {});
+    }
+    apply(Op::dynamic_update_slice, band ? with_band({}, *band) : Attrs{});
+  }
+
+ private:
+  const Shape& shape_of(size_t operand) const { return graph_[node_.operands[operand]].type.shape; }
+  void read(size_t operand, const Box& box) { recipe_.ingredients.push_back({node_.operands[operand], box}); }
+  void read_integer(int64_t value) { recipe_.ingredients.push_back({.integer = value}); }
+
+  /// To the result so far, and all that was read since.
+  void apply(Op op, Attrs attrs = {}) {
+    const size_t read = recipe_.ingredients.size();
+    recipe_.steps.push_back({op, std::move(attrs), read - std::exchange(used_, read)});
+  }
+
+  void iota() {
+    apply(Op::iota, box_.size);
+    if (box_.start[0] == 0) return;
+    read_integer(box_.start[0]);
+    apply(Op::add);
+  }
+
+  void broadcast() {
+    Box from = Box::whole(shape_of(0));
+    const size_t added = box_.rank() - from.rank();
+    for (size_t axis = 0; axis < from.rank(); ++axis) {
+      if (from.size[axis] > 1) from.set(axis, box_.start[added + axis], box_.end(added + axis));
+    }
+    read(0, from);
+    apply(Op::broadcast, box_.size);
+  }
+
+  void slice() {
+    Box from = box_;
+    Progressions within;
+    for (size_t axis = 0; axis < box_.rank(); ++axis) {
+      const Progression whole = slice_along(node_, axis);
+      const int64_t first = whole.at(box_.start[axis]), last = whole.at(box_.end(axis) - 1);
+      from.set(axis, std::min(first, last), std::max(first, last) + 1);
+      within.push_back({first - from.start[axis], first == last ? 1 : whole.step, box_.size[axis]});
+    }
+    read(0, from);
+    if (!std::ranges::all_of(within, &Progression::is_unbroken)) apply(Op::slice, slice_attrs(within));
+  }
+
+  void pad() {
+    Box inside = Box::whole(shape_of(0));
+    for (size_t axis = 0; axis < box_.rank(); ++axis) inside.start[axis] = padding_along(node_, axis).before;
+    const Box part = intersection(box_, inside);
+    if (part == box_) return read(0, part.within(inside));
+    if (!part.empty()) read(0, part.within(inside));
+    read(1, {});
+    part.empty() ? apply(Op::broadcast, box_.size) : apply(Op::pad, pad_attrs(part, box_));
+  }
+
+  void concatenate() {
+    const size_t axis = axis_of(node_);
+    Box inside = Box::whole(node_.type.shape);
+    inside.size[axis] = 0;
+    for (size_t operand = 0; operand < node_.operands.size() && inside.end(axis) < box_.end(axis); ++operand) {
+      inside.set(axis, inside.end(axis), inside.end(axis) + shape_of(operand)[axis]);
+      const Box part = intersection(box_, inside);
+      if (!part.empty()) read(operand, part.within(inside));
+    }
+    if (recipe_.ingredients.size() > 1) apply(Op::concatenate, {static_cast<int64_t>(axis)});
+  }
+
+  /// In each group, the rows of the first axis that the box touches are one run of elements.
+  void reshape() {
+    const Shape& from_shape = shape_of(0);
+    Box from = Box::whole(from_shape), rows = Box::whole(node_.type.shape), runs;
+    Shape fetched_runs;
+    for (const Group& group : groups_of(from_shape, node_.type.shape)) {
+      const size_t from_axis = group.from[0], to_axis = group.to[0];
+      const int64_t from_row = group.elements / from_shape[from_axis], to_row = group.elements / rows.size[to_axis];
+      const int64_t begin = box_.start[to_axis] * to_row, end = box_.end(to_axis) * to_row;
+      rows.set(to_axis, box_.start[to_axis], box_.end(to_axis));
+      from.set(from_axis, begin / from_row, (end + from_row - 1) / from_row);
+      fetched_runs.push_back(from.size[from_axis] * from_row);
+      runs.start.push_back(begin % from_row);
+      runs.size.push_back(end - begin);
+    }
+    read(0, from);
+    Shape shape = from.size;
+    const auto reshape_and_slice = [&](const Shape& reshaped, const Box& kept) {
+      if (reshaped != shape) apply(Op::reshape, reshaped);
+      if (kept.size != reshaped) apply(Op::slice, slice_attrs(kept));
+      shape = kept.size;
+    };
+    if (runs.size != fetched_runs) reshape_and_slice(fetched_runs, runs);
+    reshape_and_slice(rows.size, box_.within(rows));
+  }
+
+  const Graph& graph_;
+  const Node& node_;
+  const Box& box_;
+  Recipe recipe_;
+  size_t used_ = 0;  ///< Of its ingredients, by its steps so far.
+};
+
+}  // namespace
+
+bool shifts_boxes(Op op) { return is_movement(op) && op != Op::transpose; }
+
+Recipe movement_recipe(const Graph& graph, const Node& node, const Box& box) {
+  Mover mover(graph, node, box);
+  mover.move();
+  return std::move(mover).finish();
+}
+
+Recipe update_recipe(const Graph& graph, const Node& node, const Box& box, const std::optional<Band>& band) {
+  Mover mover(graph, node, box);
+  mover.update(band);
+  return std::move(mover).finish();
+}
+
+std::vector<Box> operand_boxes(const Graph& graph, const Node& node, const Factors& factors, const Box& cell) {
+  std::vector<Box> boxes;
+  for (size_t operand = 0; operand < node.operands.size(); ++operand) {
+    Box& box = boxes.emplace_back(Box::whole(graph[node.operands[operand]].type.shape));
+    for (size_t axis = 0; axis < box.rank(); ++axis) {
+      const std::optional<Tie>& tie = factors.operands[operand][axis];
+      if (tie) box.set(axis, cell.start[tie->factor], cell.end(tie->factor));
+    }
+  }
+  return boxes;
+}
+
+}  // namespace loomsplit::partition

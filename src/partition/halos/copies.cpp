@@ -1,0 +1,289 @@
+#include "partition/halos/copies.h"
+
+#include <algorithm>
+
+#include "partition/common/cost.h"
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition::halos {
+namespace {
+
+/// Thin boxes make short loops, which are slower for each element, and each costs a call.
+constexpr double kSlowdown = 2;
+constexpr double kCopyNanoseconds = 6;
+constexpr double kMirrorNanoseconds = 60;
+/// For each copy, beyond those that vanish in the rest of a run's set-up.
+constexpr double kCompilingMicroseconds = 10;
+constexpr double kFreeCopies = 500;
+/// These bound the plan's size.
+constexpr size_t kMostCopiesANode = 4;
+constexpr size_t kSpareCopies = 30'000;
+/// Mirrors that still grow after this many iterations are taken never to stop.
+constexpr uint32_t kMostRounds = 4;
+constexpr int kLongestScalarChain = 4;
+
+bool is_safe(const Graph& graph, const Node& node) {
+  if (node.op != Op::dynamic_update_slice) return has_kernel(node.op) && !can_fail(node.op, node.type.dtype);
+  for (size_t axis = 0; axis < node.type.shape.size(); ++axis) {
+    if (!constant_start(graph, node, axis)) return false;
+  }
+  return node.attrs.empty();
+}
+
+bool follows_factors(Op op) { return !shifts_boxes(op) && op != Op::dynamic_update_slice; }
+
+/// The least box around `box` that the layout rule allows as a piece.
+Box widened(const Factors& factors, Box box) {
+  for (size_t axis = 0; axis < box.rank(); ++axis) {
+    const Factor& factor = factors[axis];
+    if (!factor.divisible || box.size[axis] < factor.least) box.set(axis, 0, factor.extent);
+  }
+  return box;
+}
+
+}  // namespace
+
+Copies::Copies(const Survey& survey, const Participants& participants, const Target& target, const Policy& policy)
+    : survey_(&survey),
+      graph_(&survey.graph()),
+      participants_(&participants),
+      target_(&target),
+      policy_(policy),
+      copies_(survey.size()),
+      crossings_(survey.crossings().size()),
+      nanoseconds_(target.machines.size()) {}
+
+double Copies::microseconds() const {
+  const double compiling = kCompilingMicroseconds * std::max(0.0, static_cast<double>(count_) - kFreeCopies);
+  return busiest_ / 1000 + compiling / survey_->iterations();
+}
+
+bool Copies::decays(const Loop& loop) const {
+  return std::ranges::any_of(loop.params, [&](NodeId param) {
+    return std::ranges::any_of(of(param), [](const Copy& mirror) { return mirror.derived != mirror.box; });
+  });
+}
+
+// What to copy.
+
+Source Copies::behind_slices(NodeId value, Box box) const {
+  while ((*graph_)[value].op == Op::slice && survey_->covers(value)) {
+    const std::optional<Box> taken = box_of_slice((*graph_)[value]);
+    if (!taken) break;
+    box = box.outside(*taken);
+    value = (*graph_)[value].operands[0];
+  }
+  return {value, std::move(box)};
+}
+
+bool Copies::may_copy(NodeId value, Rank rank) const {
+  const Node& node = (*graph_)[value];
+  if (policy_.depth == 0 || !survey_->covers(value) || node.rank == rank || node.type.elements() == 0) return false;
+  if (!policy_.within_machines && target_->machines[node.rank] == target_->machines[rank]) return false;
+  const bool enters_short_loops = policy_.depth == Policy::kUnlimited;
+  if (survey_->is_in_short_loop(value) && !enters_short_loops) return false;
+  if (!survey_->is_field(value)) return !participants_->reads_remotely(rank, value) && is_at_hand(value, rank, 0);
+  if (node.op == Op::param) return policy_.mirrors || survey_->is_in_short_loop(value);
+  if (node.op == Op::result) return enters_short_loops && survey_->trips_of(node.operands[0]) > 0;
+  return is_safe(*graph_, node);
+}
+
+/// Whether the worker can have it with no more messages in an iteration.
+bool Copies::is_at_hand(NodeId scalar, Rank rank, int depth) const {
+  const Node& node = (*graph_)[scalar];
+  if (!survey_->covers(scalar) || node.rank == rank || participants_->reads_remotely(rank, scalar)) return true;
+  return depth < kLongestScalarChain && is_elementwise(node.op) && node.op != Op::add_n && is_safe(*graph_, node) &&
+         std::ranges::all_of(node.operands, [&](NodeId operand) { return is_at_hand(operand, rank, depth + 1); });
+}
+
+bool Copies::is_sent_beside_a_sum(uint32_t after_epoch, uint32_t up_to_epoch) const {
+  return policy_.only_sum ? after_epoch < *policy_.only_sum && *policy_.only_sum <= up_to_epoch
+                          : after_epoch < up_to_epoch;
+}
+
+/// Whether the policy has an exchange between the two.
+bool Copies::is_cut(NodeId reader, Rank rank, NodeId value) const {
+  const Graph& graph = *graph_;
+  const bool is_in_short_loop = survey_->is_in_short_loop(reader);
+  if (is_in_short_loop && policy_.depth != Policy::kUnlimited) return true;
+  if (policy_.period > 1 || survey_->is_in_short_loop(value) || !survey_->is_field(value)) return false;
+  const Role &late = survey_->role_of(reader), &early = survey_->role_of(value);
+  if (early.epoch == late.epoch) {
+    // What comes before an epoch's first exchange goes with that one, which can then leave before the epoch starts.
+    const uint32_t first = std::max(survey_->exchanges_in(late.epoch), 1U) - 1;
+    if (std::min(early.level, first) / policy_.depth != std::min(late.level, first) / policy_.depth) return true;
+  }
+  if (graph[value].op != Op::param) return is_sent_beside_a_sum(early.epoch, late.epoch);
+  const NodeId next = sources_of(graph, value).front();
+  if (!survey_->covers(next)) return true;
+  const uint32_t updated = survey_->role_of(next).epoch;
+  // A copy of an update such as r - alpha * q keeps its own r.
+  if (graph[reader].rank != rank && graph[reader].rank == graph[value].rank && updated == late.epoch) return false;
+  return is_sent_beside_a_sum(0, late.epoch) || is_sent_beside_a_sum(updated, survey_->last_epoch());
+}
+
+Source Copies::source_for(NodeId reader, Rank rank, NodeId value, Box box) const {
+  Source source = behind_slices(value, std::move(box));
+  source.is_copy = !source.box.empty() && may_copy(source.value, rank) && !is_cut(reader, rank, source.value);
+  return source;
+}
+
+Source Copies::source_of_next(NodeId param, Rank rank, const Box& box) const {
+  Source source = behind_slices(sources_of(*graph_, param).front(), box);
+  source.is_copy = may_copy(source.value, rank);
+  return source;
+}
+
+Recipe Copies::recipe_for(NodeId operation, const Box& box) const {
+  const Node& node = (*graph_)[operation];
+  if (shifts_boxes(node.op)) return movement_recipe(*graph_, node, box);
+  if (!follows_factors(node.op)) return update_recipe(*graph_, node, box, std::nullopt);
+  const Factors factors = factors_of(*graph_, node);
+  Box cell = box;
+  for (size_t reduced = box.rank(); reduced < factors.size(); ++reduced) {
+    cell.start.push_back(0);
+    cell.size.push_back(factors[reduced].extent);
+  }
+  Recipe recipe{.steps = {{node.op, node.attrs, node.operands.size()}}};
+  for (Box& part : operand_boxes(*graph_, node, factors, cell)) {
+    recipe.ingredients.push_back({node.operands[recipe.ingredients.size()], std::move(part)});
+  }
+  return recipe;
+}
+
+// Following the reads. Each round adds the boxes that keep the mirrors right for one more iteration.
+
+bool Copies::find(double budget_us) {
+  budget_us_ = budget_us;
+  const Loop& loop = survey_->loop();
+  ask_for_crossings(loop);
+  sweep(loop);
+  const uint32_t rounds = policy_.period > 1 ? policy_.period : kMostRounds;
+  for (uint32_t round = 1; round < rounds && decays(loop) && is_affordable(); ++round) {
+    step_mirrors(loop);
+    sweep(loop);
+  }
+  return is_affordable() && (policy_.period > 1 || !decays(loop));
+}
+
+bool Copies::is_affordable() const {
+  return !gave_up_ && microseconds() <= budget_us_ && count_ <= kSpareCopies + kMostCopiesANode * survey_->size();
+}
+
+Copy::Input Copies::ask(const Source& source, Rank rank) {
+  const auto& [value, box, is_copy] = source;
+  if (is_copy) {
+    std::vector<Copy>& copies = copies_[survey_->index_of(value)];
+    const auto known = std::ranges::find(copies, rank, &Copy::rank);
+    if (known == copies.end()) {
+      copies.push_back({rank, box});
+      ++count_;
+    } else {
+      known->box = hull(known->box, box);
+    }
+  } else if (!is_ambient((*graph_)[value]) && (*graph_)[value].rank != rank) {
+    receive(value, rank, box);
+  }
+  return {value, is_copy, box.elements()};
+}
+
+/// Two boxes travel as one unless that is larger than both together.
+void Copies::receive(NodeId value, Rank rank, Box box) {
+  auto& boxes = receipts_[{value, rank}];
+  const auto joins = [&](const Box& other) { return hull(box, other).elements() <= box.elements() + other.elements(); };
+  for (auto* other = std::ranges::find_if(boxes, joins); other != boxes.end();
+       other = std::ranges::find_if(boxes, joins)) {
+    box = hull(box, *other);
+    boxes.erase(other);
+  }
+  boxes.push_back(std::move(box));
+}
+
+void Copies::ask_for_crossings(const Loop& loop) {
+  for (size_t crossing = 0; crossing < crossings_.size(); ++crossing) {
+    const auto [reader, value] = survey_->crossings()[crossing];
+    const Node& node = (*graph_)[reader];
+    if (!is_directly_in(node, loop)) continue;
+    Source source{value, Box::whole((*graph_)[value].type.shape)};
+    if (node.region == loop.body) source = source_for(reader, node.rank, value, source.box);
+    crossings_[crossing] = ask(source, node.rank);
+  }
+}
+
+void Copies::sweep(const Loop& loop) {
+  const std::span<const NodeId> nodes = graph_->regions[loop.body].nodes;
+  for (size_t place = nodes.size(); place-- > 0;) {
+    const NodeId id = nodes[place];
+    if (survey_->trips_of(id) > 0) sweep_short_loop(id, nodes.subspan(place + 1));
+    if (of(id).empty() || !has_kernel((*graph_)[id].op)) continue;
+    gave_up_ |= !is_affordable();
+    if (gave_up_) return;
+    for (size_t index = 0; index < of(id).size(); ++index) derive(id, index);
+  }
+}
+
+void Copies::derive(NodeId operation, size_t index) {
+  const Node& node = (*graph_)[operation];
+  Copy& copy = copies_[survey_->index_of(operation)][index];
+  if (copy.derived == copy.box) return;
+  if (follows_factors(node.op) && !is_elementwise(node.op)) copy.box = widened(factors_of(*graph_, node), copy.box);
+  copy.derived = copy.box;
+  copy.inputs.clear();
+  for (const auto& [value, box, integer] : recipe_for(operation, copy.box).ingredients) {
+    if (!integer) copy.inputs.push_back(ask(source_for(operation, copy.rank, value, box), copy.rank));
+  }
+  const double share = static_cast<double>(copy.box.elements()) / static_cast<double>(node.type.elements());
+  const double once = kCopyNanoseconds + kSlowdown * share * estimate_nanoseconds(*graph_, operation);
+  charge(copy, once * survey_->repeats_of(operation));
+}
+
+void Copies::charge(Copy& copy, double nanoseconds) {
+  nanoseconds_[copy.rank] += nanoseconds - std::exchange(copy.nanoseconds, nanoseconds);
+  busiest_ = std::max(busiest_, nanoseconds_[copy.rank]);
+}
+
+/// One param's next value may be another param, whose mirror must not take two steps in one round.
+void Copies::step_mirrors(const Loop& loop) {
+  std::vector<std::pair<Source, Rank>> wanted;
+  for (const NodeId param : loop.params) {
+    for (Copy& mirror : copies_[survey_->index_of(param)]) {
+      mirror.derived = mirror.box;
+      const Source& next = wanted.emplace_back(source_of_next(param, mirror.rank, mirror.box), mirror.rank).first;
+      mirror.inputs = {{next.value, next.is_copy, next.box.elements()}};
+      charge(mirror, kMirrorNanoseconds * survey_->repeats_of(param));
+    }
+  }
+  for (const auto& [source, rank] : wanted) ask(source, rank);
+}
+
+/// Its mirrors are deep enough to last all its iterations.
+void Copies::sweep_short_loop(NodeId id, std::span<const NodeId> following) {
+  const Loop& loop = loop_at(*graph_, id);
+  for (const RegionId region : {loop.condition, loop.body}) {
+    for (const NodeId inner : graph_->regions[region].nodes) {
+      for (Copy& copy : std::exchange(copies_[survey_->index_of(inner)], {})) {
+        charge(copy, 0);
+        --count_;
+      }
+    }
+  }
+  for (const NodeId result : following) {
+    if ((*graph_)[result].op != Op::result) break;
+    const NodeId param = sources_of(*graph_, result).front();
+    for (Copy& copy : copies_[survey_->index_of(result)]) copy.inputs = {ask({param, copy.box, true}, copy.rank)};
+  }
+  for (uint32_t trip = 0; trip < survey_->trips_of(id); ++trip) {
+    step_mirrors(loop);
+    if (trip == 0) ask_for_crossings(loop);
+    sweep(loop);
+  }
+  for (const NodeId param : loop.params) {
+    for (Copy& mirror : copies_[survey_->index_of(param)]) {
+      const NodeId initial = sources_of(*graph_, param).back();
+      if (!mirror.derived) mirror.inputs = {{param, true}};
+      mirror.inputs.push_back(ask(source_for(param, mirror.rank, initial, mirror.box), mirror.rank));
+    }
+  }
+}
+
+}  // namespace loomsplit::partition::halos

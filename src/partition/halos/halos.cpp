@@ -1,0 +1,110 @@
+#include "partition/halos/halos.h"
+
+#include <algorithm>
+#include <limits>
+#include <ranges>
+
+#include "partition/common/structure.h"
+#include "partition/halos/price.h"
+#include "partition/halos/rewrite.h"
+
+namespace loomsplit::partition {
+namespace halos {
+namespace {
+
+constexpr uint32_t kDepths[] = {1, 2, 3, 4, 6, 8, 12, 16, 24, 32};
+constexpr uint32_t kMostSumsTried = 4;
+
+class Chooser {
+ public:
+  Chooser(const Survey& survey, const Participants& participants, const Target& target)
+      : survey_(survey), participants_(participants), target_(target) {}
+
+  Copies run() && {
+    consider({.depth = 0});
+    const auto is_field = [&](const auto& receipt) { return survey_.is_field(receipt.first.first); };
+    if (std::ranges::none_of(best_->receipts(), is_field)) return std::move(*best_);
+    const std::vector<uint32_t>& machines = target_.machines;
+    const auto [first, last] = std::ranges::minmax(machines);
+    if (first != last) consider_all(false);
+    if (last - first + 1 < machines.size()) consider_all(true);
+    return std::move(*best_);
+  }
+
+ private:
+  /// Returns its price, if it has one.
+  std::optional<double> consider(const Policy& policy) {
+    Copies copies(survey_, participants_, target_, policy);
+    if (!copies.find(least_us_)) return std::nullopt;
+    if (best_ && copies.empty()) return unchanged_us_;
+    const double microseconds = price(copies, participants_, target_);
+    if (!best_) unchanged_us_ = microseconds;
+    if (microseconds < least_us_) {
+      least_us_ = microseconds;
+      best_ = std::move(copies);
+    }
+    return microseconds;
+  }
+
+  /// Tries deeper and deeper halos, until that stops gaining.
+  void descend(std::span<const uint32_t> depths, uint32_t limit, const auto& price_at) {
+    double previous_us = std::numeric_limits<double>::infinity();
+    for (const uint32_t depth : depths) {
+      const std::optional<double> microseconds = depth <= limit ? price_at(depth) : std::nullopt;
+      if (!microseconds || *microseconds >= std::exchange(previous_us, *microseconds)) break;
+    }
+  }
+
+  void consider_all(bool within_machines) {
+    // Mirrors can't keep up with a stencil that has no sum to hide behind. The body's exchanges can still be joined.
+    const auto joined = [&](uint32_t depth) {
+      const std::optional<double> microseconds = consider({within_machines, depth});
+      return microseconds ? microseconds
+                          : consider({.within_machines = within_machines, .depth = depth, .mirrors = false});
+    };
+    descend(kDepths, std::max(survey_.most_exchanges(), 1U) - 1, joined);
+    joined(Policy::kUnlimited);
+    if (survey_.last_epoch() > 1 && survey_.most_exchanges() > 1) {
+      for (uint32_t sum = 1; sum <= std::min(survey_.last_epoch(), kMostSumsTried); ++sum) {
+        consider({.within_machines = within_machines, .only_sum = sum});
+      }
+    }
+    if (survey_.is_decided_by_a_sum()) return;
+    // The leader releases half a window at a time, so a longer period would only wait for that.
+    descend(std::span(kDepths).subspan(1), survey_.loop().window / 2, [&](uint32_t period) {
+      const std::optional<double> microseconds = consider({.within_machines = within_machines, .period = period});
+      return microseconds < unchanged_us_ ? microseconds : std::nullopt;
+    });
+  }
+
+  const Survey& survey_;
+  const Participants& participants_;
+  const Target& target_;
+  std::optional<Copies> best_;
+  double least_us_ = std::numeric_limits<double>::infinity();
+  double unchanged_us_ = 0;
+};
+
+}  // namespace
+}  // namespace halos
+
+void deepen_halos(Graph& graph, const Target& target) {
+  const Participants participants = find_participants(graph);
+  std::vector<LoopId> inner_first;
+  for_each_node(graph, [&](NodeId id) {
+    if (graph[id].op == Op::loop) inner_first.push_back(loop_id_of(graph[id]));
+  });
+  halos::Survey survey(graph);
+  Editor editor(graph);
+  std::vector<bool> is_done(graph.loops.size());
+  for (const LoopId loop : inner_first | std::views::reverse) {
+    if (is_done[loop] || participants.of_loop[loop].count() < 2) continue;
+    survey.take(loop);
+    const halos::Copies copies = halos::Chooser(survey, participants, target).run();
+    if (copies.empty()) continue;
+    for (const LoopId inner : halos::rewrite(graph, editor, copies)) is_done[inner] = true;
+  }
+  editor.finish();
+}
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "graph/graph.h"
+#include "partition/target.h"
+
+namespace loomsplit::partition {
+
+/// Trades messages for repeated work. A worker that reads a box of a neighbour's array works that box out itself, from
+/// a larger box of an earlier array. So several exchanges become one, which travels beside a global sum if there is one
+/// before them. Where this reaches a loop's state, the worker carries a mirror of it. If the mirrors would have to grow
+/// with every iteration, they get a fixed depth, and are refreshed as often as that requires.
+///
+/// For each loop, `survey` finds the sums and exchanges, `copies` works out what each of several policies would
+/// repeat, `price` estimates its time, and `rewrite` carries out the quickest.
+void deepen_halos(Graph& graph, const Target& target);
+
+}  // namespace loomsplit::partition

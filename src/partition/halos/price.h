@@ -1,0 +1,11 @@
+#pragma once
+
+#include "partition/halos/copies.h"
+
+namespace loomsplit::partition::halos {
+
+/// The microseconds that an iteration spends on hops, messages and repeated work. Infinite if the copies would take
+/// much of a worker's memory.
+double price(const Copies& copies, const Participants& participants, const Target& target);
+
+}  // namespace loomsplit::partition::halos

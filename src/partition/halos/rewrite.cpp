@@ -1,0 +1,236 @@
+#include "partition/halos/rewrite.h"
+
+#include <algorithm>
+
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition::halos {
+namespace {
+
+class Rewriter {
+ public:
+  Rewriter(Graph& graph, Editor& editor, const Copies& copies)
+      : graph_(graph), editor_(editor), copies_(copies), survey_(copies.survey()) {}
+
+  std::vector<LoopId> run() && {
+    rewrite_loop(loop_id_of(graph_[survey_.loop().node]));
+    for (const auto& [reader, operands] : new_operands_) graph_[reader].operands = operands;
+    return std::move(changed_);
+  }
+
+ private:
+  /// Where new nodes go: before a node, or else at the end of a region.
+  struct Place {
+    RegionId region = kRootRegion;
+    std::optional<NodeId> before;
+  };
+  struct Held {
+    NodeId node = 0;
+    Box box;
+  };
+  struct Mirror {
+    NodeId original = 0;
+    const Copy* copy = nullptr;
+    NodeId param = 0;
+  };
+
+  Place before(NodeId id) const { return {graph_[id].region, id}; }
+
+  NodeId add(Op op, Operands operands, Attrs attrs, Rank rank, const Place& place) {
+    absl::InlinedVector<const Type*, 4> types;
+    for (const NodeId operand : operands) types.push_back(&graph_[operand].type);
+    Node node{op, rank, kUnpinned, place.region, source_, infer_type(op, types, attrs), std::move(operands), attrs};
+    return place.before ? editor_.insert_before(*place.before, node) : editor_.append(place.region, node);
+  }
+
+  NodeId constant(DType dtype, int64_t value) {
+    const auto [entry, added] = constants_.try_emplace({dtype, value});
+    if (!added) return entry->second;
+    graph_.constants.emplace_back(Bytes(reinterpret_cast<const char*>(&value), size_of(dtype)));
+    const Attrs attrs = load_attrs(graph_.constants.size() - 1, 0);
+    return entry->second = editor_.prepend(kRootRegion, {.op = Op::constant, .type = {dtype, {}}, .attrs = attrs});
+  }
+
+  /// Outside every loop around `place` that the value is outside of.
+  Place outside_loops(NodeId value, Place place) const {
+    const RegionId home = graph_[value].region;
+    for (RegionId region = place.region; region != kRootRegion;) {
+      const NodeId owner = graph_.regions[region].owner;
+      if (home != kRootRegion && graph_.regions[home].owner == owner) break;
+      if (graph_[owner].op == Op::loop) place = before(owner);
+      region = graph_[owner].region;
+    }
+    return place;
+  }
+
+  Held cut(const Held& held, const Box& box, Rank rank, const Place& place) {
+    if (box == held.box) return held;
+    const Box part = box.within(held.box);
+    const auto [entry, added] = slices_.try_emplace({held.node, part, rank});
+    if (added) entry->second = add(Op::slice, {held.node}, slice_attrs(part), rank, outside_loops(held.node, place));
+    return {entry->second, box};
+  }
+
+  /// What the worker gets of the value itself.
+  Held send(const Source& source, Rank rank, const Place& place) {
+    const Node& node = graph_[source.value];
+    Held whole{source.value, Box::whole(node.type.shape)};
+    if (is_ambient(node) || node.rank == rank) return whole;
+    return cut(whole, travelling_box(source, rank), node.rank, place);
+  }
+
+  NodeId fetch(const Source& source, Rank rank, const Place& place) {
+    const Held held = source.is_copy ? made_.at({source.value, rank}) : send(source, rank, place);
+    return cut(held, source.box, rank, place).node;
+  }
+
+  Box travelling_box(const Source& source, Rank rank) const {
+    const auto receipt = copies_.receipts().find({source.value, rank});
+    if (receipt == copies_.receipts().end()) return source.box;
+    const auto* around =
+        std::ranges::find_if(receipt->second, [&](const Box& box) { return hull(box, source.box) == box; });
+    return around == receipt->second.end() ? source.box : *around;
+  }
+
+  void rewrite_loop(LoopId id) {
+    const Loop& loop = graph_.loops[id];
+    const bool is_short = &loop != &survey_.loop();
+    const bool needs_refreshing = !is_short && copies_.decays(loop);
+    std::vector<Mirror> mirrors;
+    for (const NodeId param : std::vector(loop.params)) {
+      for (const Copy& copy : copies_.of(param)) mirrors.push_back({param, &copy, add_mirror(id, param, copy)});
+    }
+    const size_t made = made_.size(), redirected = new_operands_.size();
+    for (const NodeId node : std::vector(graph_.regions[loop.body].nodes)) rewrite_node(node);
+    if (is_short && (!mirrors.empty() || made_.size() > made || new_operands_.size() > redirected)) {
+      changed_.push_back(id);
+    }
+
+    std::vector<NodeId> next;
+    for (const Mirror& mirror : mirrors) next.push_back(step(loop, mirror));
+    if (needs_refreshing) next = refresh(loop, mirrors, next);
+    std::ranges::copy(next, std::back_inserter(graph_.regions[loop.body].results));
+  }
+
+  NodeId add_mirror(LoopId id, NodeId original, const Copy& copy) {
+    Loop& loop = graph_.loops[id];
+    const NodeId start = sources_of(graph_, original).back();
+    source_ = graph_[original].source;
+    const NodeId initial =
+        fetch(copies_.source_for(original, copy.rank, start, copy.box), copy.rank, before(loop.node));
+    Node param = graph_[original];
+    StatePart part = part_of(param);
+    part.box = copy.box.outside(part.box);
+    part.mirror = true;
+    set_part(param, id, loop.params.size(), part);
+    param.rank = copy.rank;
+    graph_[loop.node].operands.push_back(initial);
+    const NodeId mirror = loop.params.emplace_back(editor_.prepend(loop.condition, param));
+    made_[{original, copy.rank}] = {mirror, copy.box};
+    return mirror;
+  }
+
+  void rewrite_node(NodeId id) {
+    const Op op = graph_[id].op;
+    source_ = graph_[id].source;
+    if (op == Op::loop && survey_.trips_of(id) > 0) rewrite_loop(loop_id_of(graph_[id]));
+    if (has_kernel(op)) redirect(id);
+    for (const Copy& copy : copies_.of(id)) {
+      const Held held = op == Op::result ? copy_result(id, copy) : copy_operation(id, copy);
+      made_[{id, copy.rank}] = held;
+    }
+  }
+
+  /// The graph's operands change last, since sources are found by following them.
+  void redirect(NodeId reader) {
+    const Rank rank = graph_[reader].rank;
+    Operands operands = graph_[reader].operands;
+    for (NodeId& operand : operands) {
+      if (graph_[operand].rank == rank || !survey_.covers(operand)) continue;
+      const Source source = copies_.source_for(reader, rank, operand, Box::whole(graph_[operand].type.shape));
+      if (!source.is_copy && survey_.is_in_short_loop(reader)) continue;
+      // What travels is cut where it was before, which may be ahead of an update of its array.
+      if (!source.is_copy && source.value != operand) send(source, rank, before(operand));
+      operand = fetch(source, rank, before(reader));
+    }
+    if (operands != graph_[reader].operands) new_operands_.emplace_back(reader, std::move(operands));
+  }
+
+  Held copy_operation(NodeId id, const Copy& copy) {
+    const auto fetch_part = [&](const Recipe::Ingredient& part) {
+      if (part.integer) return constant(DType::int64, *part.integer);
+      return fetch(copies_.source_for(id, copy.rank, part.value, part.box), copy.rank, before(id));
+    };
+    const auto add_step = [&](Op op, const Operands& operands, const Attrs& attrs) {
+      return add(op, operands, attrs, copy.rank, before(id));
+    };
+    return {copies_.recipe_for(id, copy.box).follow(fetch_part, add_step), copy.box};
+  }
+
+  Held copy_result(NodeId id, const Copy& copy) {
+    const Held& mirror = made_.at({sources_of(graph_, id).front(), copy.rank});
+    Node result = graph_[id];
+    result.rank = copy.rank;
+    result.type.shape = mirror.box.size;
+    result.attrs = {static_cast<int64_t>(position_of(graph_[mirror.node]))};
+    return {editor_.insert_before(id, result), mirror.box};
+  }
+
+  /// Nothing that counts is ever made from the rest of the mirror, so that may hold anything.
+  NodeId step(const Loop& loop, const Mirror& mirror) {
+    const Copy& copy = *mirror.copy;
+    if (!copy.derived) return mirror.param;
+    const Place end{loop.body};
+    const NodeId next = fetch(copies_.source_of_next(mirror.original, copy.rank, *copy.derived), copy.rank, end);
+    if (copy.derived == copy.box) return next;
+    const NodeId zero = constant(graph_[next].type.dtype, 0);
+    return add(Op::pad, {next, zero}, pad_attrs(*copy.derived, copy.box), copy.rank, end);
+  }
+
+  /// A branch that gives the mirrors their originals' next values once in a period, and otherwise `stepped`.
+  std::vector<NodeId> refresh(const Loop& loop, const std::vector<Mirror>& mirrors,
+                              const std::vector<NodeId>& stepped) {
+    Node node{.op = Op::branch, .source = source_, .type = graph_[loop.node].type};
+    node.operands = {constant(DType::boolean, 1)};
+    node.attrs = {std::ssize(graph_.branches)};
+    const NodeId branch = editor_.append(loop.body, node);
+    const RegionId stale = graph_.regions.size(), fresh = stale + 1;
+    graph_.regions.resize(fresh + 1, {.owner = branch});
+    graph_.branches.push_back({branch, {stale, fresh}, copies_.policy().period});
+    graph_.regions[stale].results = stepped;
+
+    absl::flat_hash_map<std::tuple<NodeId, Box, Rank>, NodeId> sent;
+    std::vector<NodeId> results;
+    for (const auto& [original, copy, param] : mirrors) {
+      // Even a whole value is sliced, since only what is made within an arm travels only when that is taken.
+      const NodeId next = sources_of(graph_, original).front();
+      const Rank home = is_ambient(graph_[next]) ? copy->rank : graph_[next].rank;
+      const auto [entry, added] = sent.try_emplace({next, copy->box, home});
+      if (added) entry->second = add(Op::slice, {next}, slice_attrs(copy->box), home, {fresh});
+      graph_.regions[fresh].results.push_back(entry->second);
+      Node result{Op::result, copy->rank, kUnpinned, loop.body, source_, graph_[param].type, {branch}};
+      result.attrs = {std::ssize(results)};
+      results.push_back(editor_.append(loop.body, result));
+    }
+    return results;
+  }
+
+  Graph& graph_;
+  Editor& editor_;
+  const Copies& copies_;
+  const Survey& survey_;
+  uint32_t source_ = 0;  ///< The user's line for new nodes.
+  absl::flat_hash_map<std::pair<NodeId, Rank>, Held> made_;
+  absl::flat_hash_map<std::tuple<NodeId, Box, Rank>, NodeId> slices_;
+  absl::flat_hash_map<std::pair<DType, int64_t>, NodeId> constants_;
+  std::vector<std::pair<NodeId, Operands>> new_operands_;
+  std::vector<LoopId> changed_;
+};
+
+}  // namespace
+
+std::vector<LoopId> rewrite(Graph& graph, Editor& editor, const Copies& copies) {
+  return Rewriter(graph, editor, copies).run();
+}
+
+}  // namespace loomsplit::partition::halos

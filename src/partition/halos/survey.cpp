@@ -1,0 +1,140 @@
+#include "partition/halos/survey.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "partition/common/structure.h"
+#include "partition/common/trips.h"
+
+namespace loomsplit::partition::halos {
+namespace {
+
+constexpr int64_t kMostShortTrips = 8;
+/// An operation that shrinks an array less than this, as coarsening a grid does, still gives a field.
+constexpr int64_t kLeastShrinking = 16;
+
+bool sums_up(const Node& node, const Node& operand) {
+  if (is_elementwise(node.op) || is_movement(node.op) || is_indexed_update(node.op)) return false;
+  if (node.op == Op::partial_sum || node.op == Op::partial_matmul) return true;
+  return node.type.elements() <= 1 || kLeastShrinking * node.type.elements() <= operand.type.elements();
+}
+
+}  // namespace
+
+void Survey::take(LoopId loop) {
+  for (const NodeId id : std::exchange(nodes_, {})) index_[id] = kNotCovered;
+  entries_.clear();
+  own_reads_.clear();
+  crossings_.clear();
+  loop_ = loop;
+  latest_epoch_ = 0;
+  iterations_ = 1;
+  for (plan::FrameId frame = plan::frame_of(loop); frame != plan::kRootFrame;) {
+    const Loop& around = graph_.loops[plan::loop_of(frame)];
+    iterations_ *= expected_trips(graph_, around);
+    frame = frame_of_region(graph_, graph_[around.node].region);
+  }
+  cover(this->loop());
+  roles_.assign(nodes_.size(), {});
+  assign_roles(this->loop());
+  assign_levels();
+}
+
+void Survey::cover(const Loop& loop) {
+  for (const RegionId region : {loop.condition, loop.body}) {
+    for (const NodeId id : graph_.regions[region].nodes) {
+      index_[id] = nodes_.size();
+      nodes_.push_back(id);
+      entries_.push_back(list_reads(id));
+      if (graph_[id].op != Op::loop || region != this->loop().body) continue;
+      const Loop& inner = loop_at(graph_, id);
+      const int64_t trips = counted_trips(graph_, inner, predicate_of(graph_, inner)).value_or(0);
+      if (trips == 0 || trips > kMostShortTrips) continue;
+      entries_.back().trips = trips;
+      cover(inner);
+    }
+  }
+}
+
+Entry Survey::list_reads(NodeId id) {
+  const Node& node = graph_[id];
+  Entry entry{.op = node.op, .rank = node.rank};
+  entry.first_own = own_reads_.size();
+  entry.first_crossing = crossings_.size();
+  for (const NodeId operand : node.operands) {
+    if (!has_kernel(node.op) || !covers(operand)) continue;
+    entry_of(operand).rank == node.rank ? own_reads_.push_back(index_[operand]) : crossings_.push_back({id, operand});
+  }
+  entry.end_own = own_reads_.size();
+  entry.end_crossing = crossings_.size();
+  return entry;
+}
+
+bool Survey::is_in_short_loop(NodeId id) const { return !is_directly_in(graph_[id], loop()); }
+
+uint32_t Survey::repeats_of(NodeId id) const {
+  return is_in_short_loop(id) ? trips_of(graph_.regions[graph_[id].region].owner) : 1;
+}
+
+bool Survey::is_decided_by_a_sum() const {
+  const auto is_late = [&](NodeId value) {
+    if (covers(value) && graph_[value].op == Op::param) value = sources_of(graph_, value).front();
+    return covers(value) && role_of(value).epoch > 0;
+  };
+  const auto reads_late = [&](NodeId id) { return std::ranges::any_of(graph_[id].operands, is_late); };
+  return is_late(predicate_of(graph_, loop())) ||
+         std::ranges::any_of(graph_.regions[loop().condition].nodes, reads_late);
+}
+
+void Survey::assign_roles(const Loop& loop) {
+  for (const RegionId region : {loop.condition, loop.body}) {
+    for (const NodeId id : graph_.regions[region].nodes) {
+      if (graph_[id].op == Op::loop && trips_of(id) > 0) {
+        // Twice, so that the params take on the epochs of their next values.
+        for (int pass = 0; pass < 2; ++pass) assign_roles(loop_at(graph_, id));
+      }
+      roles_[index_[id]] = derive_role(id);
+      latest_epoch_ = std::max(latest_epoch_, role_of(id).epoch);
+    }
+  }
+}
+
+Role Survey::derive_role(NodeId id) const {
+  const Node& node = graph_[id];
+  const auto epoch_of = [&](NodeId value) { return covers(value) ? role_of(value).epoch : 0; };
+  Role role{.is_field = node.type.elements() > 1};
+  if (is_control(node)) return {.epoch = latest_epoch_ + (trips_of(id) > 0 ? 0 : 1)};
+  if (node.op == Op::result && trips_of(node.operands[0]) == 0) {
+    role.epoch = epoch_of(node.operands[0]);
+  } else if (node.op == Op::result || (node.op == Op::param && is_in_short_loop(id))) {
+    for (const NodeId source : sources_of(graph_, id)) role.epoch = std::max(role.epoch, epoch_of(source));
+  } else if (has_kernel(node.op)) {
+    role.is_field &= node.op == Op::broadcast || node.op == Op::iota;
+    bool sums = false;
+    for (const NodeId operand : node.operands) {
+      const bool is_summed = is_field(operand) && sums_up(node, graph_[operand]);
+      sums |= is_summed;
+      role.is_field |= is_field(operand);
+      role.epoch = std::max(role.epoch, epoch_of(operand) + (is_summed && covers(operand) ? 1 : 0));
+    }
+    role.is_field &= !sums;
+  }
+  return role;
+}
+
+void Survey::assign_levels() {
+  exchanges_.assign(latest_epoch_ + 1, 0);
+  for (const NodeId id : nodes_ | std::views::reverse) {
+    const Role role = role_of(id);
+    if (!role.is_field) continue;
+    exchanges_[role.epoch] = std::max(exchanges_[role.epoch], role.level * repeats_of(id));
+    for (const NodeId operand : graph_[id].operands) {
+      if (!covers(operand)) continue;
+      Role& earlier = roles_[index_[operand]];
+      const uint32_t level = role.level + (earlier.is_field && graph_[operand].rank != graph_[id].rank ? 1 : 0);
+      if (earlier.epoch == role.epoch) earlier.level = std::max(earlier.level, level);
+    }
+  }
+}
+
+}  // namespace loomsplit::partition::halos

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "graph/graph.h"
+
+namespace loomsplit::partition::halos {
+
+struct Role {
+  /// A part of an array, as opposed to a scalar or to what a sum makes of an array.
+  bool is_field = false;
+  uint32_t epoch = 0;  ///< How many sums, one after another, come before it in an iteration.
+  uint32_t level = 0;  ///< How many exchanges, one after another, follow it in its epoch.
+};
+
+/// A read of another worker's value.
+struct Crossing {
+  NodeId reader = 0;
+  NodeId value = 0;
+};
+
+/// A node, in the little memory that makes a walk over a large loop quick.
+struct Entry {
+  Op op = Op::constant;
+  uint8_t trips = 0;  ///< Of a short loop.
+  Rank rank = 0;
+  uint32_t first_own = 0, end_own = 0;            ///< In `Survey::own_reads`.
+  uint32_t first_crossing = 0, end_crossing = 0;  ///< In `Survey::crossings`.
+};
+
+/// Where one loop's sums and exchanges lie. It covers the nodes directly in the loop, and those of its *short loops*:
+/// the inner loops that count a few iterations between constants.
+class Survey {
+ public:
+  explicit Survey(const Graph& graph) : graph_(graph), index_(graph.nodes.size(), kNotCovered) {}
+
+  /// Forgets the previous loop.
+  void take(LoopId loop);
+
+  const Graph& graph() const { return graph_; }
+  const Loop& loop() const { return graph_.loops[loop_]; }
+  /// As many as the whole run is expected to make.
+  double iterations() const { return iterations_; }
+
+  /// Numbers the covered nodes from 0.
+  size_t size() const { return nodes_.size(); }
+  bool covers(NodeId id) const { return index_[id] != kNotCovered; }
+  uint32_t index_of(NodeId id) const { return index_[id]; }
+  const Entry& entry_of(NodeId id) const { return entries_[index_[id]]; }
+  const Role& role_of(NodeId id) const { return roles_[index_[id]]; }
+  bool is_field(NodeId id) const { return covers(id) ? role_of(id).is_field : graph_[id].type.elements() > 1; }
+
+  /// The covered operands of covered operations: the numbers of those on the same worker, and the others.
+  const std::vector<uint32_t>& own_reads() const { return own_reads_; }
+  const std::vector<Crossing>& crossings() const { return crossings_; }
+
+  /// Of a short loop's node, or 0 for any other.
+  uint32_t trips_of(NodeId id) const { return entry_of(id).trips; }
+  /// How often a covered node runs in one iteration of the surveyed loop.
+  uint32_t repeats_of(NodeId id) const;
+  bool is_in_short_loop(NodeId id) const;
+
+  bool is_decided_by_a_sum() const;
+  uint32_t last_epoch() const { return exchanges_.size() - 1; }
+  /// The longest chain of them.
+  uint32_t exchanges_in(uint32_t epoch) const { return exchanges_[epoch]; }
+  uint32_t most_exchanges() const { return std::ranges::max(exchanges_); }
+
+ private:
+  static constexpr uint32_t kNotCovered = UINT32_MAX;
+
+  void cover(const Loop& loop);
+  Entry list_reads(NodeId id);
+  void assign_roles(const Loop& loop);
+  Role derive_role(NodeId id) const;
+  void assign_levels();
+
+  const Graph& graph_;
+  LoopId loop_ = 0;
+  double iterations_ = 1;
+  std::vector<NodeId> nodes_;  ///< In program order.
+  std::vector<uint32_t> index_;
+  std::vector<Role> roles_;
+  std::vector<Entry> entries_;
+  std::vector<uint32_t> own_reads_;
+  std::vector<Crossing> crossings_;
+  std::vector<uint32_t> exchanges_;
+  uint32_t latest_epoch_ = 0;
+};
+
+}  // namespace loomsplit::partition::halos

@@ -91,7 +91,10 @@ export function effortChart(status) {
 export function history({ checkpoints, failures, resumed_from: resumed, attempts }) {
   const place = (point) => position([...point.path, point]);
   const events = [
-    ...checkpoints.map((saved) => ["saved", saved.at, "Checkpoint", `${place(saved)} · ${bytes(saved.bytes)}`]),
+    ...checkpoints.map((taken) => {
+      const level = taken.durable ? "saved" : "in memory";
+      return ["saved", taken.at, "Checkpoint", `${place(taken)} · ${bytes(taken.bytes)} · ${level}`];
+    }),
     ...failures.map(({ attempt, worker, cause, at }) => {
       return ["failure", at, `Attempt ${attempt} ended`, sentence(worker ? `worker ${worker} ${cause}` : cause)];
     }),

@@ -26,6 +26,7 @@ struct Policy {
   /// A user whose runs and uploads keep more than this in the store can add no more.
   uint64_t max_bytes_per_user = uint64_t{256} << 30;
 
+  /// Unless a run says. Costly checkpoints come less often.
   Duration checkpoint_every = std::chrono::seconds(2);
   Duration time_limit = std::chrono::hours(24);
   /// A run fails once this many attempts have failed with no new checkpoint.

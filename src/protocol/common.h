@@ -8,6 +8,7 @@
 
 #include "runtime/restore.h"
 #include "store/blob.h"
+#include "store/grace.h"
 
 namespace loomsplit::protocol {
 
@@ -34,6 +35,17 @@ struct SavedPieces {
   std::vector<runtime::SavedPiece> pieces;
 
   void serialize(auto& archive) { archive(blob, pieces); }
+};
+
+/// Names the pieces of one checkpoint that one worker took, end to end. They stay in its memory, and perhaps in a
+/// partner's, until the scheduler has them dropped. So they outlive their attempt.
+struct CopyId {
+  AttemptId attempt;
+  runtime::CheckpointName name;
+  plan::Rank rank = 0;
+
+  auto operator<=>(const CopyId&) const = default;
+  void serialize(auto& archive) { archive(attempt, name, rank); }
 };
 
 }  // namespace loomsplit::protocol

@@ -28,9 +28,10 @@ struct Hello {
   /// Only the first worker of a machine measures it. The others give its cores.
   partition::MachineSpeed speed;
   std::string build = this_build();
+  net::Address shelf;  ///< Where other workers write and read copies of checkpoints.
 
   void serialize(auto& archive) {
-    archive(build, id, incarnation, machine, pid, address, memory_bytes, shared_memory, place, speed);
+    archive(build, id, incarnation, machine, pid, address, memory_bytes, shared_memory, place, speed, shelf);
   }
 };
 
@@ -69,13 +70,43 @@ struct NeedPlan {
   void serialize(auto& archive) { archive(attempt); }
 };
 
-/// Sent by each participant of a loop, after the values that it logged in earlier iterations.
+/// Sent by each participant of a loop, after the values that it logged in earlier iterations. If it has any pieces, a
+/// `CopyHeld` came first.
 struct CheckpointPart {
   AttemptId attempt;
   runtime::CheckpointName name;
-  std::optional<SavedPieces> saved;  ///< Durable. Not set if the store failed.
+  std::vector<runtime::SavedPiece> pieces;
+  Duration pause{};  ///< For which it computed nothing, to copy them.
 
-  void serialize(auto& archive) { archive(attempt, name, saved); }
+  void serialize(auto& archive) { archive(attempt, name, pieces, pause); }
+};
+
+/// Sent when the worker gets a copy, and for each that it has when it joins.
+struct CopyHeld {
+  enum class State : uint8_t {
+    taken,     ///< Just now, into memory that the attempt's plan includes.
+    arriving,  ///< From a partner, so it can't be read yet.
+    kept,
+  };
+
+  CopyId copy;
+  uint64_t bytes = 0;
+  State state = State::kept;
+
+  void serialize(auto& archive) { archive(copy, bytes, state); }
+};
+
+/// The answer to `SpreadCopy`.
+struct CopySpread {
+  enum class Outcome : uint8_t { done, failed, no_room };
+
+  CopyId copy;
+  store::Claim claim = store::kNoClaim;
+  Outcome outcome = Outcome::failed;
+  store::Blob blob;  ///< If it went to the store. Durable.
+  Duration cost{};   ///< The most that the run can have lost by it.
+
+  void serialize(auto& archive) { archive(copy, claim, outcome, blob, cost); }
 };
 
 struct LoggedValue {
@@ -143,6 +174,6 @@ struct ProbeHeard {
 };
 
 using ToScheduler = std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished,
-                                 AttemptFailed, OperationFailed, AttemptGone, ProbeHeard>;
+                                 AttemptFailed, OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread>;
 
 }  // namespace loomsplit::protocol

@@ -40,11 +40,23 @@ struct Peer {
   void serialize(auto& archive) { archive(rank, id, incarnation, machine, address, place); }
 };
 
+/// Pieces that are read from workers' memory.
+struct HeldPieces {
+  CopyId copy;
+  uint64_t bytes = 0;
+  std::vector<net::Address> shelves;  ///< The likeliest to answer first.
+  std::vector<runtime::SavedPiece> pieces;
+
+  void serialize(auto& archive) { archive(copy, bytes, shelves, pieces); }
+};
+
+/// One of the two lists has at least the pieces that overlap what this worker carries.
 struct ResumePoint {
   runtime::CheckpointName name;
-  std::vector<SavedPieces> parts;  ///< At least the pieces that overlap what this worker carries.
+  std::vector<SavedPieces> parts;
+  std::vector<HeldPieces> held;
 
-  void serialize(auto& archive) { archive(name, parts); }
+  void serialize(auto& archive) { archive(name, parts, held); }
 };
 
 /// The worker starts at once. Peers' packets may reach it before this does.
@@ -60,11 +72,12 @@ struct StartAttempt {
   bool timeline = false;
   uint32_t seat = 0;  ///< Among the attempt's `seats` workers on this worker's machine.
   uint32_t seats = 1;
-  bool logs = false;  ///< Some worker logs values, so each keeps sending its frontier.
+  bool logs = false;                     ///< Some worker logs values, so each keeps sending its frontier.
+  std::map<LoopId, Duration> intervals;  ///< For loops that this worker leads, in place of `checkpoint_every`.
 
   void serialize(auto& archive) {
-    archive(attempt, plan_key, plan, stored_plan, peers, inputs, resumes, checkpoint_every, timeline, seat, seats,
-            logs);
+    archive(attempt, plan_key, plan, stored_plan, peers, inputs, resumes, checkpoint_every, timeline, seat, seats, logs,
+            intervals);
   }
 };
 
@@ -79,8 +92,31 @@ struct EndAttempt {
 struct CheckpointSettled {
   AttemptId attempt;
   LoopId loop = 0;
+  Duration interval{};  ///< From that checkpoint to the next.
 
-  void serialize(auto& archive) { archive(attempt, loop); }
+  void serialize(auto& archive) { archive(attempt, loop, interval); }
+};
+
+/// To leaders: each loop takes a checkpoint as soon as it can.
+struct CheckpointsWanted {
+  AttemptId attempt;
+
+  void serialize(auto& archive) { archive(attempt); }
+};
+
+/// Has the worker write a copy that it holds to a partner's shelf or, if there is none, to the store.
+struct SpreadCopy {
+  CopyId copy;
+  store::Claim claim = store::kNoClaim;  ///< It also tells the answer from those to earlier orders.
+  std::optional<net::Address> partner;
+
+  void serialize(auto& archive) { archive(copy, claim, partner); }
+};
+
+struct DropCopy {
+  CopyId copy;
+
+  void serialize(auto& archive) { archive(copy); }
 };
 
 /// An operation failed at this moment. The worker sends its frontier once that is past it.
@@ -98,7 +134,7 @@ struct LinkProbe {
   void serialize(auto& archive) { archive(padding); }
 };
 
-using ToWorker =
-    std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled, FailureFound, LinkProbe>;
+using ToWorker = std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled, FailureFound,
+                              LinkProbe, CheckpointsWanted, SpreadCopy, DropCopy>;
 
 }  // namespace loomsplit::protocol

@@ -64,7 +64,15 @@ class Executor::Engine {
   }
 
   void checkpoint_settled(LoopId loop) {
-    if (const auto index = plan_->find(plan::frame_of(loop))) context_.frames[*index]->checkpoint_settled();
+    if (const auto index = plan_->find(plan::frame_of(loop))) context_.frames[*index]->marking().open = false;
+  }
+
+  void space_checkpoints(LoopId loop, Duration interval) {
+    if (const auto index = plan_->find(plan::frame_of(loop))) context_.frames[*index]->marking().every = interval;
+  }
+
+  void want_checkpoints() {
+    for (const auto& frame : context_.frames) frame->marking().wanted = true;
   }
 
   bool finished() const { return finished_; }
@@ -177,6 +185,8 @@ void Executor::finish_long_block() { engine_->finish_long_block(); }
 plan::Moment Executor::frontier() const { return engine_->frontier(); }
 void Executor::skip_from(const plan::Moment& failure) { engine_->skip_from(failure); }
 void Executor::checkpoint_settled(LoopId loop) { engine_->checkpoint_settled(loop); }
+void Executor::space_checkpoints(LoopId loop, Duration interval) { engine_->space_checkpoints(loop, interval); }
+void Executor::want_checkpoints() { engine_->want_checkpoints(); }
 bool Executor::finished() const { return engine_->finished(); }
 std::vector<ByteView> Executor::outputs() { return engine_->outputs(); }
 Stats Executor::stats() const { return engine_->stats(); }

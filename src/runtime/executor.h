@@ -96,6 +96,10 @@ class Executor {
 
   /// On a loop's leader: the last checkpoint is stored or given up, so the next may be marked. Follow it with `run`.
   void checkpoint_settled(LoopId loop);
+  /// Replaces `Start::checkpoint_every` for one loop.
+  void space_checkpoints(LoopId loop, Duration interval);
+  /// If checkpoints are on, each loop that is led here marks one as soon as it can.
+  void want_checkpoints();
 
   /// This worker's part is done, and all that it owes to others has been handed to the host.
   bool finished() const;

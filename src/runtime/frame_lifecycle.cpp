@@ -9,10 +9,10 @@
 
 namespace loomsplit::runtime {
 
-FrameRunner::FrameRunner(Context& context, const LinkedFrame& linked, uint32_t lane, bool& saving)
+FrameRunner::FrameRunner(Context& context, const LinkedFrame& linked, uint32_t lane, Marking& marking)
     : context_(context), linked_(linked), frame_(*linked.plan), control_(frame_, lane), turns_(frame_.strands) {
   if (frame_.id != plan::kRootFrame && frame_.control.leads()) {
-    leader_.emplace(frame_, context.start.checkpoint_every, saving);
+    leader_.emplace(frame_, marking);
   }
 }
 

@@ -40,7 +40,7 @@ struct Context {
 
 class FrameRunner {
  public:
-  FrameRunner(Context& context, const LinkedFrame& linked, uint32_t lane, bool& saving);
+  FrameRunner(Context& context, const LinkedFrame& linked, uint32_t lane, Marking& marking);
 
   /// For the root frame, whose only step is never retired.
   Step& start_root();

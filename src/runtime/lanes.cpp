@@ -4,8 +4,8 @@
 
 namespace loomsplit::runtime {
 
-Lanes::Lanes(Context& context, const LinkedFrame& linked) {
-  for (uint32_t lane = 0; lane < linked.plan->lanes; ++lane) lanes_.emplace_back(context, linked, lane, saving_);
+Lanes::Lanes(Context& context, const LinkedFrame& linked) : marking_{context.start.checkpoint_every} {
+  for (uint32_t lane = 0; lane < linked.plan->lanes; ++lane) lanes_.emplace_back(context, linked, lane, marking_);
 }
 
 // An instance's number is right only once every earlier step of the parent is known to contain one or not.

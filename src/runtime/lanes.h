@@ -21,7 +21,7 @@ class Lanes {
   /// The frontier in the instance that this step of the parent frame holds, if that is under way.
   std::optional<plan::Moment> frontier_within(const Step& parent) const;
 
-  void checkpoint_settled() { saving_ = false; }
+  Marking& marking() { return marking_; }
   LoopStats stats() const;
 
  private:
@@ -30,11 +30,11 @@ class Lanes {
     Step* parent = nullptr;
   };
 
+  Marking marking_;
   std::deque<FrameRunner> lanes_;
   std::deque<Site> sites_;
   uint64_t first_site_ = 0;
   uint64_t instances_ = 0;
-  bool saving_ = false;  ///< On the leader: a checkpoint is marked, and not yet settled.
 };
 
 }  // namespace loomsplit::runtime

@@ -5,14 +5,19 @@
 #include <utility>
 
 namespace loomsplit::runtime {
+namespace {
 
-Leader::Leader(const plan::Frame& frame, std::optional<Duration> checkpoint_every, bool& saving)
+/// A checkpoint that is wanted now has to wait for the work that is released.
+constexpr Duration kMostAhead = std::chrono::milliseconds(250);
+
+}  // namespace
+
+Leader::Leader(const plan::Frame& frame, Marking& marking)
     : window_(frame.window / frame.lanes),
       depth_(frame.depth),
-      checkpoint_every_(checkpoint_every),
+      marking_(marking),
       decision_{.frame = frame.id},
-      limit_(checkpoint_every ? depth_ : window_),
-      saving_(saving) {}
+      limit_(marking.every ? depth_ : window_) {}
 
 void Leader::enter(Tag first, bool resumed, Instant now) {
   // `gos` and `wanted` run on, which is what makes the window hold across instances.
@@ -27,7 +32,7 @@ void Leader::enter(Tag first, bool resumed, Instant now) {
 }
 
 const wire::Decision& Leader::decide(bool predicate, uint64_t progress, Instant now) {
-  if (checkpoint_every_) {
+  if (marking_.every) {
     mark_if_due(!predicate, now);
     pace(progress, now);
   }
@@ -45,16 +50,17 @@ const wire::Decision& Leader::decide(bool predicate, uint64_t progress, Instant 
 }
 
 void Leader::mark_if_due(bool exits, Instant now) {
-  if (saving_ || decision_.released == saved_iteration_) return;
+  if (marking_.open || decision_.released == saved_iteration_) return;
   // Decisions run ahead of the work by a varying amount, so the clock alone can put two marks too far apart.
   const Duration unsaved = std::max(now - saved_at_, (decision_.released - saved_iteration_) * iteration_time_);
   // The next chance to mark is an iteration away.
-  const bool due = unsaved + iteration_time_ >= *checkpoint_every_;
+  const bool due = marking_.wanted || unsaved + iteration_time_ >= *marking_.every;
   // A long instance also saves its end, or a restart would redo its tail as well as that of the next.
   if (!due && !(exits && has_saved_)) return;
   decision_.mark = saved_iteration_ = decision_.released;
   saved_at_ = now;
-  has_saved_ = saving_ = true;
+  has_saved_ = marking_.open = true;
+  marking_.wanted = false;
 }
 
 // Only an unreleased iteration can be marked, so no more than half an interval of work is released ahead.
@@ -62,11 +68,11 @@ void Leader::mark_if_due(bool exits, Instant now) {
 void Leader::pace(uint64_t progress, Instant now) {
   if (progress <= newer_.progress) return;
   iteration_time_ = (now - older_.at) / static_cast<int64_t>(progress - older_.progress);
-  const Duration ahead = *checkpoint_every_ / 2;
+  const Duration ahead = std::min(*marking_.every / 2, kMostAhead);
   const double iterations = to_seconds(ahead) / to_seconds(iteration_time_ + Duration{1});
   limit_ = static_cast<uint32_t>(std::clamp<double>(std::ceil(iterations), depth_, window_));
   // A reading can be an iteration stale, so it takes a whole interval to tell the speed well enough.
-  if (now - newer_.at >= *checkpoint_every_) older_ = std::exchange(newer_, {now, progress});
+  if (now - newer_.at >= *marking_.every) older_ = std::exchange(newer_, {now, progress});
 }
 
 }  // namespace loomsplit::runtime

@@ -11,10 +11,16 @@
 
 namespace loomsplit::runtime {
 
+/// When a loop's leader marks checkpoints. The lanes of a frame share this.
+struct Marking {
+  std::optional<Duration> every;
+  bool open = false;    ///< A checkpoint is marked, and not yet settled.
+  bool wanted = false;  ///< The next is due, whatever the time.
+};
+
 class Leader {
  public:
-  /// The lanes of a frame share `saving`: whether a checkpoint is marked and not yet settled.
-  Leader(const plan::Frame& frame, std::optional<Duration> checkpoint_every, bool& saving);
+  Leader(const plan::Frame& frame, Marking& marking);
 
   void enter(Tag first, bool resumed, Instant now);
 
@@ -32,7 +38,7 @@ class Leader {
 
   uint32_t window_;
   uint32_t depth_;
-  std::optional<Duration> checkpoint_every_;
+  Marking& marking_;
   wire::Decision decision_;
   uint32_t limit_;  ///< The window, or less while iterations are long.
   uint32_t max_in_flight_ = 0;
@@ -48,7 +54,6 @@ class Leader {
   Instant saved_at_;
   int64_t saved_iteration_ = 0;
   bool has_saved_ = false;
-  bool& saving_;
 };
 
 }  // namespace loomsplit::runtime

@@ -75,8 +75,8 @@ void ChunkFiles::recover(uint32_t shard) {
   sync_directory(shard_path(shard));
 }
 
-void ChunkFiles::write(const Digest& digest, ByteView bytes) {
-  begin_write(digest, bytes.size());
+void ChunkFiles::write(const Digest& digest, ByteView bytes, uint64_t room_to_leave) {
+  begin_write(digest, bytes.size(), room_to_leave);
   try {
     write_file_durably(path_of(digest), bytes, kPrivateFile);
   } catch (const Error&) {
@@ -87,7 +87,7 @@ void ChunkFiles::write(const Digest& digest, ByteView bytes) {
   end_write(bytes.size(), true);
 }
 
-void ChunkFiles::begin_write(const Digest& digest, uint64_t bytes) {
+void ChunkFiles::begin_write(const Digest& digest, uint64_t bytes, uint64_t room_to_leave) {
   // Under the lock, so that no writer uses a new shard before its name is durable.
   const std::lock_guard lock(mutex_);
   create_directories_durably(shard_path(digest[0]), kPrivateDirectory);
@@ -96,14 +96,15 @@ void ChunkFiles::begin_write(const Digest& digest, uint64_t bytes) {
   if (::statvfs(options_.directory.c_str(), &disk) != 0) fail_on_file("examine", options_.directory);
   const uint64_t reserve = std::min<uint64_t>(options_.reserve_bytes, disk.f_blocks * disk.f_frsize / 10);
   const uint64_t free = disk.f_bavail * disk.f_frsize;
-  if (free < reserve + writing_bytes_ + bytes) {
+  const uint64_t needed = writing_bytes_ + bytes + room_to_leave;
+  if (free < reserve + needed) {
     fail(ErrorKind::refused, "the store's disk is full: {} MiB are free, and {} MiB are kept in reserve", free >> 20,
-         reserve >> 20);
+         (reserve + room_to_leave) >> 20);
   }
   if (disk.f_favail < std::min<uint64_t>(kReservedInodes, disk.f_files / 10)) {
     fail(ErrorKind::refused, "the store's disk is full: it has too many files");
   }
-  if (options_.capacity_bytes != 0 && stored_bytes_ + writing_bytes_ + bytes > options_.capacity_bytes) {
+  if (options_.capacity_bytes != 0 && stored_bytes_ + needed > options_.capacity_bytes) {
     fail(ErrorKind::refused, "the store is full: its capacity is {} bytes", options_.capacity_bytes);
   }
   writing_bytes_ += bytes;

@@ -19,8 +19,9 @@ class ChunkFiles {
   /// Afterwards every chunk in the directory is durable, whatever a crash interrupted.
   explicit ChunkFiles(const NodeOptions& options);
 
-  /// Durably, or not at all. The chunk must have no file. Throws `refused` if the disk is too full.
-  void write(const Digest& digest, ByteView bytes);
+  /// Durably, or not at all. The chunk must have no file. Throws `refused` if the disk is too full, or would have
+  /// less than `room_to_leave` for other chunks.
+  void write(const Digest& digest, ByteView bytes, uint64_t room_to_leave = 0);
   /// Throws `not_found` if there is no file.
   Bytes read(const Digest& digest) const;
   std::optional<uint64_t> size(const Digest& digest) const;
@@ -35,7 +36,7 @@ class ChunkFiles {
   std::filesystem::path path_of(const Digest& digest) const;
   void check_format() const;
   void recover(uint32_t shard);
-  void begin_write(const Digest& digest, uint64_t bytes);
+  void begin_write(const Digest& digest, uint64_t bytes, uint64_t room_to_leave);
   void end_write(uint64_t bytes, bool written);
 
   const NodeOptions options_;

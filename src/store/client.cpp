@@ -23,27 +23,27 @@ Client::Client(std::vector<NodeRef> nodes, const net::Credentials& credentials, 
 
 Client::~Client() = default;
 
-ChunkRef Client::put_chunk(ByteView bytes, Grace grace) {
+ChunkRef Client::put_chunk(ByteView bytes, Grace grace, Claim claim) {
   require(bytes.size() <= kMaxChunkBytes, "a chunk of {} bytes is over the limit of {}", bytes.size(), kMaxChunkBytes);
   const ChunkRef chunk = chunk_of(bytes);
-  write_copies(*nodes_, chunk.digest, bytes, grace);
+  write_copies(*nodes_, chunk.digest, bytes, grace, claim);
   return chunk;
 }
 
-Blob Client::put(ByteView bytes, Grace grace) {
+Blob Client::put(ByteView bytes, Grace grace, Claim claim) {
   const Instant start = Clock::now();
   Blob blob;
   blob.chunks.resize((bytes.size() + kMaxChunkBytes - 1) / kMaxChunkBytes);
   const auto put_one = [&](size_t i) {
     const ByteView chunk = bytes.substr(i * kMaxChunkBytes, kMaxChunkBytes);
-    if (chunk.size() < kLargeBytes) return put_chunk(chunk, grace);
+    if (chunk.size() < kLargeBytes) return put_chunk(chunk, grace, claim);
     large_puts_.acquire();
     const absl::Cleanup release = [this] { large_puts_.release(); };
-    return put_chunk(chunk, grace);
+    return put_chunk(chunk, grace, claim);
   };
   parallel_for(blob.chunks.size(), kPutsAtOnce, [&](size_t i) { blob.chunks[i] = put_one(i); });
   if (Clock::now() - start > kLongPut) {
-    for (const ChunkRef& chunk : missing(blob.chunks, grace)) {
+    for (const ChunkRef& chunk : missing(blob.chunks, grace, claim)) {
       put_one(static_cast<size_t>(std::ranges::find(blob.chunks, chunk) - blob.chunks.begin()));
     }
   }
@@ -81,12 +81,20 @@ void Client::read(const Blob& blob, uint64_t offset, std::span<char> out) {
   });
 }
 
-std::vector<ChunkRef> Client::missing(std::span<const ChunkRef> chunks, Grace grace) {
+std::vector<ChunkRef> Client::missing(std::span<const ChunkRef> chunks, Grace grace, Claim claim) {
   std::vector<ChunkRef> missing;
   for_each_batch(chunks, [&](std::span<const ChunkRef> batch) {
-    std::ranges::copy(keep_copies(*nodes_, batch, grace), std::back_inserter(missing));
+    std::ranges::copy(keep_copies(*nodes_, batch, grace, claim), std::back_inserter(missing));
   });
   return missing;
+}
+
+void Client::release(Claim claim) {
+  const Bytes request = encode_request(ReleaseRequest{claim});
+  Inquiry inquiry(*nodes_);
+  for (size_t node = 0; node < nodes().size(); ++node) inquiry.ask(node, request);
+  const Instant deadline = Clock::now() + nodes_->options().hedge_after;
+  while (inquiry.next(deadline)) continue;
 }
 
 std::vector<std::string> Client::directories() {

@@ -41,9 +41,9 @@ class Client {
   ~Client();
 
   /// Stores up to `kMaxChunkBytes`, and returns once a majority of the chunk's homes hold it durably.
-  ChunkRef put_chunk(ByteView bytes, Grace grace = Grace::lasting);
+  ChunkRef put_chunk(ByteView bytes, Grace grace = Grace::lasting, Claim claim = kNoClaim);
   /// Cuts the bytes into chunks, and stores several at a time. No bytes make no chunks.
-  Blob put(ByteView bytes, Grace grace = Grace::lasting);
+  Blob put(ByteView bytes, Grace grace = Grace::lasting, Claim claim = kNoClaim);
 
   Bytes read_chunk(const ChunkRef& chunk);
   Bytes read(const Blob& blob);
@@ -52,7 +52,11 @@ class Client {
 
   /// Those of `chunks`, in order, that a majority of their homes don't hold durably, with that size. The others need
   /// no upload: their grace starts again, as if they had just been put.
-  std::vector<ChunkRef> missing(std::span<const ChunkRef> chunks, Grace grace = Grace::lasting);
+  std::vector<ChunkRef> missing(std::span<const ChunkRef> chunks, Grace grace = Grace::lasting, Claim claim = kNoClaim);
+
+  /// For coordinators, once nothing refers to the claim's chunks through it. It never fails: what a node that doesn't
+  /// answer holds is left to collection.
+  void release(Claim claim);
 
   /// The directories, each on its own machine, of the nodes that answer within `hedge_after` of the first.
   std::vector<std::string> directories();

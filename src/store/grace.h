@@ -12,4 +12,9 @@ enum class Grace : uint8_t {
   extended,  ///< Two days: the API's receipts for what users have sent.
 };
 
+/// Names one writing of one checkpoint. A chunk that nobody else has put or asked for goes when its claims are
+/// released.
+using Claim = uint64_t;
+constexpr Claim kNoClaim = 0;
+
 }  // namespace loomsplit::store

@@ -35,15 +35,34 @@ LocalStore::LocalStore(const NodeOptions& options) : options_(options), files_(o
   protect_all(Clock::now() + options.lasting_grace);
 }
 
-void LocalStore::put(const Digest& digest, ByteView bytes, Grace grace) {
+void LocalStore::put(const Digest& digest, ByteView bytes, Grace grace, Claim claim) {
   require(bytes.size() <= kMaxChunkBytes && digest_of(bytes) == digest, "a chunk was damaged on its way to the store");
+  const bool claimed = claim != kNoClaim;
+  if (claimed && claims_.is_released(claim)) fail(ErrorKind::unavailable, "the checkpoint is no longer wanted");
   const Turn turn(*this, digest);
-  if (!has_good_copy(digest)) {
-    files_.remove(digest);
-    files_.write(digest, bytes);
+  if (has_good_copy(digest)) {
+    claims_.add_use(digest, claim);
+  } else {
+    erase(digest);
+    // Checkpoints leave as much room as they take.
+    files_.write(digest, bytes, /*room_to_leave=*/claimed ? claims_.bytes() + bytes.size() : 0);
     set_unreadable(digest, false);
+    if (claimed && !claims_.add_new({digest, bytes.size()}, claim)) erase(digest);
   }
   protect(digest, grace);
+}
+
+void LocalStore::release(Claim claim) {
+  for (const Digest& digest : claims_.release(claim)) {
+    const Turn turn(*this, digest);
+    if (claims_.is_garbage(digest)) erase(digest);
+  }
+}
+
+bool LocalStore::erase(const Digest& digest) {
+  claims_.forget(digest);
+  cache_.erase(digest);
+  return files_.remove(digest);
 }
 
 SharedBytes LocalStore::read(const ChunkRef& chunk) {
@@ -58,9 +77,10 @@ SharedBytes LocalStore::read(const ChunkRef& chunk) {
   return bytes;
 }
 
-bool LocalStore::keep(const ChunkRef& chunk, Grace grace) {
+bool LocalStore::keep(const ChunkRef& chunk, Grace grace, Claim claim) {
   const Turn turn(*this, chunk.digest);
   if (files_.size(chunk.digest) != chunk.bytes || is_unreadable(chunk.digest)) return false;
+  claims_.add_use(chunk.digest, claim);
   protect(chunk.digest, grace);
   return true;
 }
@@ -73,6 +93,7 @@ void LocalStore::hold(Duration time) {
     holding_new_until_ = now + kHoldNewChunksFor;
     held_until_ = now + time;
   }
+  claims_.forget_all();
   protect_all(now + time);
 }
 
@@ -84,9 +105,7 @@ std::vector<Digest> LocalStore::list(uint32_t shard) {
 
 bool LocalStore::remove(uint64_t sweep, const Digest& digest) {
   const Turn turn(*this, digest);
-  if (!guard_.may_remove(sweep, digest)) return false;
-  cache_.erase(digest);
-  return files_.remove(digest);
+  return guard_.may_remove(sweep, digest) && erase(digest);
 }
 
 uint64_t LocalStore::scrub(const Digest& digest) {
@@ -128,6 +147,7 @@ void LocalStore::protect(const Digest& digest, Grace grace) {
                                                    : options_.lasting_grace;
   const Instant now = Clock::now();
   const std::lock_guard lock(mutex_);
+  if (now < holding_new_until_) claims_.forget(digest);
   guard_.protect(digest, now < holding_new_until_ ? std::max(now + time, held_until_) : now + time);
 }
 

@@ -6,7 +6,7 @@
 
 #include "base/lru_cache.h"
 #include "store/chunk_files.h"
-#include "store/grace.h"
+#include "store/claims.h"
 #include "store/sweep_guard.h"
 
 namespace loomsplit::store {
@@ -19,11 +19,13 @@ class LocalStore {
  public:
   explicit LocalStore(const NodeOptions& options);
 
-  void put(const Digest& digest, ByteView bytes, Grace grace);
+  void put(const Digest& digest, ByteView bytes, Grace grace, Claim claim = kNoClaim);
   /// Verified. Throws `not_found` if there is no good copy.
   SharedBytes read(const ChunkRef& chunk);
   /// Restarts the chunk's grace, if it is here.
-  bool keep(const ChunkRef& chunk, Grace grace);
+  bool keep(const ChunkRef& chunk, Grace grace, Claim claim = kNoClaim);
+  /// See `ReleaseRequest`.
+  void release(Claim claim);
   /// See `HoldRequest`.
   void hold(Duration time);
 
@@ -40,6 +42,7 @@ class LocalStore {
   /// Null if there is no file, or there was a damaged one, which is now removed. Throws if the file can't be read.
   SharedBytes load(const Digest& digest);
   bool has_good_copy(const Digest& digest);
+  bool erase(const Digest& digest);
   void protect(const Digest& digest, Grace grace);
   void protect_all(Instant until);
   void set_unreadable(const Digest& digest, bool unreadable);
@@ -50,6 +53,7 @@ class LocalStore {
   /// The verified chunks that were read last, so that many readers of one chunk cost one hash.
   LruCache<Digest, Bytes> cache_;
   SweepGuard guard_;
+  Claims claims_;
 
   std::mutex mutex_;
   Instant holding_new_until_;

@@ -38,6 +38,7 @@ class Pass {
     for (size_t node = 0; node < views_.size(); ++node) {
       if (!views_[node].reachable) report_.unreachable_nodes.push_back(nodes_.refs()[node].name);
     }
+    if (!report_.lost.empty()) overlook_released(live_chunks());
     if (!report_.lost.empty()) {
       std::ranges::sort(report_.lost);
       report_.loss = fmt::format("the store has no copy left of {} chunks that are in use", report_.lost.size());
@@ -66,6 +67,13 @@ class Pass {
     size_t copies = 0;
     std::vector<size_t> lacking_homes;
   };
+
+  /// A checkpoint that was replaced during the pass is gone, and no loss.
+  void overlook_released(std::vector<ChunkRef> still_live) {
+    std::ranges::sort(still_live);
+    report_.short_of_copies -= std::erase_if(
+        report_.lost, [&](const ChunkRef& chunk) { return !std::ranges::binary_search(still_live, chunk); });
+  }
 
   void begin_sweeps() {
     const Bytes request = encode_request(BeginSweepRequest{});

@@ -29,7 +29,7 @@ class Maintenance {
  public:
   explicit Maintenance(Client& client) : client_(client) {}
 
-  /// One pass: calls `live` once, removes the other chunks whose grace is over, and copies live chunks to the homes
+  /// One pass: calls `live`, removes the other chunks whose grace is over, and copies live chunks to the homes
   /// that lack them. It blocks, so give it its own thread, and repeat it every 10 to 30 s. Nodes that don't answer
   /// are skipped. If `live` throws, nothing is removed and the exception passes on. A stopped pass reports nothing.
   /// `may_collect` is asked after `live`; if it says no, the pass only repairs.

@@ -55,7 +55,7 @@ class StoreNode::Impl {
   }
 
   Bytes answer(const PutRequest& request, ByteView payload) {
-    store_.put(request.digest, payload, request.grace);
+    store_.put(request.digest, payload, request.grace, request.claim);
     return {};
   }
 
@@ -68,7 +68,8 @@ class StoreNode::Impl {
 
   Bytes answer(const KeepRequest& request, ByteView) {
     Bytes held;
-    for (const ChunkRef& chunk : request.chunks) held.push_back(store_.keep(chunk, request.grace) ? 1 : 0);
+    for (const ChunkRef& chunk : request.chunks)
+      held.push_back(store_.keep(chunk, request.grace, request.claim) ? 1 : 0);
     return held;
   }
 
@@ -89,6 +90,11 @@ class StoreNode::Impl {
     uint64_t removed = 0;
     for (const Digest& digest : request.digests) removed += store_.remove(request.sweep, digest) ? 1 : 0;
     return codec::encode(removed);
+  }
+
+  Bytes answer(const ReleaseRequest& request, ByteView) {
+    store_.release(request.claim);
+    return {};
   }
 
   Bytes answer(const DirectoryRequest&, ByteView) { return std::filesystem::absolute(options_.directory); }

@@ -64,8 +64,8 @@ std::optional<Bytes> search(NodeSet& nodes, const ReadRequest& wanted, const std
 
 }  // namespace
 
-void write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace grace) {
-  const Bytes request = encode_request(PutRequest{digest, grace}, bytes);
+void write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace grace, Claim claim) {
+  const Bytes request = encode_request(PutRequest{digest, grace, claim}, bytes);
   Inquiry inquiry(nodes);
   for (const size_t home : nodes.homes(digest)) inquiry.ask(home, request);
 
@@ -90,7 +90,7 @@ Bytes read_any_copy(NodeSet& nodes, const ChunkRef& chunk, uint64_t offset, uint
   fail(ErrorKind::not_found, "no storage node has the chunk {}", to_hex(chunk.digest));
 }
 
-std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chunks, Grace grace) {
+std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chunks, Grace grace, Claim claim) {
   struct Tally {
     size_t held = 0;
     size_t answers = 0;
@@ -104,7 +104,7 @@ std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chun
   std::vector<Bytes> requests(asked_about.size());
   Inquiry inquiry(nodes);
   for (size_t node = 0; node < asked_about.size(); ++node) {
-    KeepRequest request{.grace = grace};
+    KeepRequest request{.grace = grace, .claim = claim};
     for (const size_t i : asked_about[node]) request.chunks.push_back(chunks[i]);
     if (!request.chunks.empty()) inquiry.ask(node, requests[node] = encode_request(request));
   }

@@ -6,13 +6,13 @@
 namespace loomsplit::store {
 
 /// Returns once a majority of the homes hold the chunk durably.
-void write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace grace);
+void write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace grace, Claim claim);
 
 /// Part or all of a chunk, from the first node to answer with a good copy.
 Bytes read_any_copy(NodeSet& nodes, const ChunkRef& chunk, uint64_t offset, uint64_t bytes,
                     const std::stop_token& stop = {});
 
 /// Restarts the grace of the chunks, and returns those that a majority of homes don't hold. At most `kBatchChunks`.
-std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chunks, Grace grace);
+std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chunks, Grace grace, Claim claim);
 
 }  // namespace loomsplit::store

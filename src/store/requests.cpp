@@ -4,7 +4,7 @@
 
 namespace loomsplit::store {
 
-constexpr uint32_t kProtocolVersion = 1;
+constexpr uint32_t kProtocolVersion = 2;
 
 Bytes encode_request(const Request& request, ByteView payload) {
   Bytes message;

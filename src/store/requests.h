@@ -20,7 +20,8 @@ constexpr size_t kBatchChunks = 4096;
 struct PutRequest {
   Digest digest{};
   Grace grace{};
-  void serialize(auto& archive) { archive(digest, grace); }
+  Claim claim = kNoClaim;
+  void serialize(auto& archive) { archive(digest, grace, claim); }
 };
 
 /// The reply is those bytes, from a copy that the node has verified as a whole.
@@ -35,7 +36,8 @@ struct ReadRequest {
 struct KeepRequest {
   std::vector<ChunkRef> chunks;
   Grace grace{};
-  void serialize(auto& archive) { archive(chunks, grace); }
+  Claim claim = kNoClaim;
+  void serialize(auto& archive) { archive(chunks, grace, claim); }
 };
 
 /// Ends the node's last sweep. The reply is the new one's `uint64_t` id.
@@ -105,9 +107,15 @@ struct ScrubRequest {
   void serialize(auto& archive) { archive(from); }
 };
 
-using Request =
-    std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest, DirectoryRequest,
-                 RepairedRequest, WasRepairedRequest, HoldRequest, WantRepairRequest, PingRequest, ScrubRequest>;
+/// Removes the chunks that have no other claim or use, and refuses later ones of this claim. The reply is empty.
+struct ReleaseRequest {
+  Claim claim = kNoClaim;
+  void serialize(auto& archive) { archive(claim); }
+};
+
+using Request = std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest,
+                             DirectoryRequest, RepairedRequest, WasRepairedRequest, HoldRequest, WantRepairRequest,
+                             PingRequest, ScrubRequest, ReleaseRequest>;
 
 /// Workers may add chunks, and read those whose digests they know. All else is for coordinators.
 inline bool is_for_any_member(const Request& request) {

@@ -109,6 +109,7 @@ bool Attempt::load(const protocol::StartAttempt& order) {
     start.inputs = inputs_.views;
     start.observer = timeline_.get();
     executor_ = std::make_unique<runtime::Executor>(plan_, std::move(start), static_cast<runtime::Host&>(*this));
+    for (const auto& [loop, interval] : order.intervals) executor_->space_checkpoints(loop, interval);
   });
 }
 
@@ -131,6 +132,7 @@ void Attempt::start() {
   loading_ = false;
   started_ = true;
   if (failure_) executor_->skip_from(*failure_);
+  if (wants_checkpoints_) executor_->want_checkpoints();
   effort_.start(Clock::now());
   session_->start(*this);
 }
@@ -176,8 +178,16 @@ void Attempt::failure_found(const plan::Moment& moment) {
   });
 }
 
-void Attempt::checkpoint_settled(LoopId loop) {
-  if (running()) set_ready(guarded(kInternalFailure, [&] { executor_->checkpoint_settled(loop); }));
+void Attempt::checkpoint_settled(LoopId loop, Duration interval) {
+  if (!running()) return;
+  executor_->space_checkpoints(loop, interval);
+  executor_->checkpoint_settled(loop);
+  set_ready(true);
+}
+
+void Attempt::want_checkpoints() {
+  wants_checkpoints_ = true;
+  if (started_ && running()) executor_->want_checkpoints();
 }
 
 Duration Attempt::report() {
@@ -226,34 +236,28 @@ void Attempt::flush_log() {
 }
 
 void Attempt::save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) {
+  const Instant start = Clock::now();
   Checkpoint& checkpoint = checkpoints_[name];
-  if (checkpoint.pieces.empty()) {
-    // The plan allows for one copy, and growing would make two.
+  if (!checkpoint.copy) {
     const auto& frames = runtime::plan_of(*plan_).frames;
-    checkpoint.bytes.reserve(
+    checkpoint.copy = context_.shelf.allocate(
         plan::carried_bytes(*std::ranges::find(frames, plan::frame_of(name.loop), &plan::Frame::id)));
   }
-  checkpoint.pieces.push_back({part.position, part.box, checkpoint.bytes.size(), data.size()});
-  checkpoint.bytes.append(data);
+  checkpoint.pieces.push_back({part.position, part.box, checkpoint.bytes, data.size()});
+  std::ranges::copy(data, checkpoint.copy->span().subspan(checkpoint.bytes).begin());
+  checkpoint.bytes += data.size();
+  checkpoint.pause += Clock::now() - start;
 }
 
 void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
   if (!log_.empty()) flush_log();
   frontier_due_ = {};  // Or the checkpoint would have to carry those values.
-  auto saved = checkpoints_.extract(name);
-  if (!saved) return tell(protocol::CheckpointPart{id_, name, protocol::SavedPieces()});
-  // A slow store mustn't keep an ended attempt's memory either, so the job holds on to the attempt only weakly.
-  context_.background.submit(
-      [weak = weak_from_this(), &store = context_.store, id = id_, name, checkpoint = std::move(saved.mapped())] {
-        if (weak.expired()) return;
-        protocol::CheckpointPart part{id, name};
-        try {
-          part.saved = {store.put(checkpoint.bytes, store::Grace::brief), checkpoint.pieces};
-        } catch (const std::exception& error) {
-          spdlog::warn("can't save a checkpoint of run {}: {}", id.run, error.what());
-        }
-        if (const auto self = weak.lock()) self->guarded(kInternalFailure, [&] { self->tell(std::move(part)); });
-      });
+  Checkpoint checkpoint = std::move(checkpoints_[name]);
+  checkpoints_.erase(name);
+  if (checkpoint.bytes == 0) return tell(protocol::CheckpointPart{id_, name});
+  checkpoint.copy->shorten(checkpoint.bytes);
+  context_.shelf.add_taken({id_, name, runtime::plan_of(*plan_).rank}, std::move(checkpoint.copy));
+  tell(protocol::CheckpointPart{id_, name, std::move(checkpoint.pieces), checkpoint.pause});
 }
 
 void Attempt::finish() {

@@ -29,6 +29,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
     transport::Mesh& mesh;
     store::Client& store;
     Loader& loader;
+    Shelf& shelf;
     Background& background;
     std::function<void()> wake;  ///< Has the compute thread look at its attempts again.
   };
@@ -63,7 +64,9 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   uint64_t memory_bytes() const { return memory_bytes_; }
   bool spans_machines() const { return session_->spans_machines(); }
   EffortMeter& effort() { return effort_; }
-  void checkpoint_settled(LoopId loop);
+  void checkpoint_settled(LoopId loop, Duration interval);
+  /// This one may come while it is still loading.
+  void want_checkpoints();
   /// This one may come while it is still loading, or once it has finished.
   void failure_found(const plan::Moment& moment);
   /// Publishes its counts and sends its logged values. Returns how soon to call it again.
@@ -71,8 +74,10 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
 
  private:
   struct Checkpoint {
-    Bytes bytes;
+    std::shared_ptr<Copy> copy;
+    uint64_t bytes = 0;
     std::vector<runtime::SavedPiece> pieces;
+    Duration pause{};
   };
 
   void send(plan::Rank peer, ByteView packet) override;
@@ -121,6 +126,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   std::optional<LongBlock> long_block_;
   bool started_ = false;
   bool finished_ = false;
+  bool wants_checkpoints_ = false;
   std::map<runtime::CheckpointName, Checkpoint> checkpoints_;
   std::vector<protocol::LoggedValue> log_;
   size_t log_bytes_ = 0;

@@ -23,6 +23,7 @@ struct Stretch {
 
 /// A chunk, and the copies that may have runs in it.
 struct Visit {
+  uint32_t source = 0;
   store::ChunkRef chunk;
   Stretch whole;
   std::vector<const BoxCopy*> copies;
@@ -66,7 +67,8 @@ std::vector<Visit> list_visits(std::span<const BoxCopy> copies, std::span<const 
     for (const store::ChunkRef& chunk : sources[copy.source].chunks) {
       whole = {whole.end, whole.end + chunk.bytes};
       if (whole.end <= begin || whole.begin >= end || chunk.bytes == 0) continue;
-      by_chunk.try_emplace({copy.source, whole.begin}, Visit{chunk, whole}).first->second.copies.push_back(&copy);
+      by_chunk.try_emplace({copy.source, whole.begin}, Visit{copy.source, chunk, whole})
+          .first->second.copies.push_back(&copy);
     }
     require(begin < end && end <= whole.end, "a stored array is shorter than the plan expects");
   }
@@ -76,15 +78,13 @@ std::vector<Visit> list_visits(std::span<const BoxCopy> copies, std::span<const 
   return visits;
 }
 
-}  // namespace
-
-void read_boxes(std::span<const BoxCopy> copies, std::span<const store::Blob> sources, const ChunkReader& read) {
-  const std::vector<Visit> visits = list_visits(copies, sources);
+/// `read` gets a visit, an offset in its source, and the span to fill.
+void make_visits(const std::vector<Visit>& visits, const auto& read) {
   parallel_for(visits.size(), kStoreCallsAtOnce, [&](size_t index) {
     const Visit& visit = visits[index];
     for (const auto [begin, end] : wanted_in(visit)) {
       const auto buffer = std::make_unique_for_overwrite<char[]>(end - begin);
-      read(visit.chunk, begin - visit.whole.begin, {buffer.get(), end - begin});
+      read(visit, begin, std::span(buffer.get(), end - begin));
       for (const BoxCopy* copy : visit.copies) {
         if (copy->offset >= end) continue;
         const uint64_t from = std::max(begin, copy->offset);
@@ -92,6 +92,25 @@ void read_boxes(std::span<const BoxCopy> copies, std::span<const store::Blob> so
       }
     }
   });
+}
+
+}  // namespace
+
+void read_boxes(std::span<const BoxCopy> copies, std::span<const store::Blob> sources, const ChunkReader& read) {
+  make_visits(list_visits(copies, sources), [&](const Visit& visit, uint64_t offset, std::span<char> out) {
+    read(visit.chunk, offset - visit.whole.begin, out);
+  });
+}
+
+void read_boxes(std::span<const BoxCopy> copies, std::span<const uint64_t> sizes, const SourceReader& read) {
+  std::vector<store::Blob> sources(sizes.size());
+  for (size_t source = 0; source < sizes.size(); ++source) {
+    for (uint64_t offset = 0; offset < sizes[source]; offset += store::kMaxChunkBytes) {
+      sources[source].chunks.push_back({.bytes = std::min(store::kMaxChunkBytes, sizes[source] - offset)});
+    }
+  }
+  make_visits(list_visits(copies, sources),
+              [&](const Visit& visit, uint64_t offset, std::span<char> out) { read(visit.source, offset, out); });
 }
 
 }  // namespace loomsplit::worker

@@ -19,4 +19,10 @@ using ChunkReader = std::function<void(const store::ChunkRef& chunk, uint64_t of
 void read_boxes(std::span<const runtime::BoxCopy> copies, std::span<const store::Blob> sources,
                 const ChunkReader& read);
 
+/// Fills `out`, from `offset` in the source.
+using SourceReader = std::function<void(uint32_t source, uint64_t offset, std::span<char> out)>;
+
+/// The same for sources of these sizes that aren't in the store.
+void read_boxes(std::span<const runtime::BoxCopy> copies, std::span<const uint64_t> sizes, const SourceReader& read);
+
 }  // namespace loomsplit::worker

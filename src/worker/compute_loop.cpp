@@ -44,10 +44,14 @@ void ComputeLoop::adopt(std::shared_ptr<Attempt> attempt) {
   });
 }
 
-void ComputeLoop::checkpoint_settled(std::shared_ptr<Attempt> attempt, LoopId loop) {
-  post([this, attempt = std::move(attempt), loop] {
-    if (std::ranges::count(rota_.shares(), attempt, &Share::job) > 0) attempt->checkpoint_settled(loop);
+void ComputeLoop::checkpoint_settled(std::shared_ptr<Attempt> attempt, LoopId loop, Duration interval) {
+  post([this, attempt = std::move(attempt), loop, interval] {
+    if (std::ranges::count(rota_.shares(), attempt, &Share::job) > 0) attempt->checkpoint_settled(loop, interval);
   });
+}
+
+void ComputeLoop::want_checkpoints(std::shared_ptr<Attempt> attempt) {
+  post([attempt = std::move(attempt)] { attempt->want_checkpoints(); });
 }
 
 void ComputeLoop::failure_found(std::shared_ptr<Attempt> attempt, plan::Moment moment) {

@@ -25,7 +25,8 @@ class ComputeLoop {
 
   /// Takes on a loaded attempt, until that stops running.
   void adopt(std::shared_ptr<Attempt> attempt);
-  void checkpoint_settled(std::shared_ptr<Attempt> attempt, LoopId loop);
+  void checkpoint_settled(std::shared_ptr<Attempt> attempt, LoopId loop, Duration interval);
+  void want_checkpoints(std::shared_ptr<Attempt> attempt);
   void failure_found(std::shared_ptr<Attempt> attempt, plan::Moment moment);
   /// Makes it look at its attempts now: one may have ended, or be ready again.
   void interrupt();

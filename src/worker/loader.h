@@ -13,6 +13,7 @@
 #include "store/client.h"
 #include "worker/box_reader.h"
 #include "worker/input_cache.h"
+#include "worker/shelf.h"
 
 namespace loomsplit::worker {
 
@@ -35,7 +36,7 @@ struct Inputs {
 /// Blocking and thread-safe.
 class Loader {
  public:
-  Loader(store::Client& store, InputCache& cache);
+  Loader(store::Client& store, InputCache& cache, Shelf& shelf);
 
   /// Null if the order has no plan, and the cache hasn't either.
   std::shared_ptr<const runtime::LinkedPlan> plan(const protocol::StartAttempt& order);
@@ -48,8 +49,11 @@ class Loader {
   runtime::Resume resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point);
 
  private:
+  runtime::Resume resume_from_memory(const plan::WorkerPlan& plan, const protocol::ResumePoint& point);
+
   store::Client& store_;
   InputCache& cache_;
+  Shelf& shelf_;
   LruCache<store::Digest, runtime::LinkedPlan> plans_;
 };
 

@@ -154,6 +154,7 @@ void SchedulerLink::on_welcome(Coordinator& from, const protocol::Welcome& welco
   epoch_ = welcome.epoch;
   silent_periods_ = 0;
   newly_welcomed_ = true;
+  handlers_.on_order(welcome, from.channel);
   changed_.notify_all();
 }
 

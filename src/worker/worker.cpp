@@ -40,12 +40,13 @@ class Worker {
         // A run's workers all read at the same moment.
         store_(options.storage_nodes, options.credentials, {.max_awaited_bytes = 2 * store::kMaxChunkBytes}),
         inputs_(options.memory_bytes),
-        loader_(store_, inputs_),
+        shelf_({options.listen.host, options.shelf_port}, options.credentials, store_, inputs_),
+        loader_(store_, inputs_, shelf_),
         compute_(mesh_, board_, vitals_, background_, options.count),
-        context_{options.machine, mesh_, store_, loader_, background_, [this] { compute_.interrupt(); }},
+        context_{options.machine, mesh_, store_, loader_, shelf_, background_, [this] { compute_.interrupt(); }},
         link_(options.coordinators, options.credentials,
               {options.id, incarnation_, options.machine, getpid(), mesh_.address(), options.memory_bytes,
-               options.shared_memory, options.index, speed},
+               options.shared_memory, options.index, speed, protocol::this_build(), shelf_.address()},
               {std::bind_front(&Worker::queue_order, this), [this] { orders_.submit([this] { end_all(); }); },
                [this] { return heartbeat(); }}) {}
 
@@ -81,7 +82,20 @@ class Worker {
   void obey(const protocol::EndAttempt& order, const Scheduler& /*scheduler*/) { end(order.attempt); }
 
   void obey(const protocol::CheckpointSettled& order, const Scheduler& /*scheduler*/) {
-    if (auto attempt = find(order.attempt)) compute_.checkpoint_settled(std::move(attempt), order.loop);
+    if (auto attempt = find(order.attempt)) compute_.checkpoint_settled(std::move(attempt), order.loop, order.interval);
+  }
+
+  void obey(const protocol::CheckpointsWanted& order, const Scheduler& /*scheduler*/) {
+    if (auto attempt = find(order.attempt)) compute_.want_checkpoints(std::move(attempt));
+  }
+
+  void obey(const protocol::SpreadCopy& order, const Scheduler& scheduler) {
+    background_.submit([this, order, scheduler] { scheduler->send(protocol::encode(shelf_.spread(order))); });
+  }
+
+  void obey(const protocol::DropCopy& order, const Scheduler& /*scheduler*/) {
+    shelf_.drop(order.copy);
+    dropped_copy_ = true;
   }
 
   void obey(const protocol::FailureFound& order, const Scheduler& /*scheduler*/) {
@@ -92,7 +106,7 @@ class Worker {
     scheduler->send(protocol::encode(protocol::ProbeHeard{}));
   }
 
-  void obey(const protocol::Welcome& /*order*/, const Scheduler& /*scheduler*/) {}
+  void obey(const protocol::Welcome& /*order*/, const Scheduler& scheduler) { shelf_.report_to(scheduler); }
   void obey(const protocol::SchedulerHeartbeat& /*order*/, const Scheduler& /*scheduler*/) {}
 
   std::shared_ptr<Attempt> find(const protocol::AttemptId& id) {
@@ -138,7 +152,8 @@ class Worker {
 
   /// Once an attempt is gone, and again a heartbeat later, when the links have freed their buffers too.
   void return_memory() {
-    const bool freed = std::erase_if(ended_, [](const auto& attempt) { return attempt.expired(); }) > 0;
+    bool freed = std::erase_if(ended_, [](const auto& attempt) { return attempt.expired(); }) > 0;
+    freed |= attempts_.empty() && dropped_copy_.exchange(false);
     if (std::exchange(just_freed_, freed) || freed) background_.submit([] { malloc_trim(0); });
   }
 
@@ -155,6 +170,7 @@ class Worker {
   transport::Mesh mesh_;
   store::Client store_;
   InputCache inputs_;
+  Shelf shelf_;
   Loader loader_;
   Vitals vitals_;
   Watchdog watchdog_;
@@ -164,6 +180,7 @@ class Worker {
   std::map<protocol::AttemptId, std::shared_ptr<Attempt>> attempts_;
   std::vector<std::weak_ptr<Attempt>> ended_;
   bool just_freed_ = false;
+  std::atomic<bool> dropped_copy_ = false;
   Instant next_expiry_ = Clock::now() + kExpiryPeriod;
 
   Background background_;

@@ -112,7 +112,8 @@ def test_a_large_run_uses_between_half_and_all_of_its_plan(cli, tmp_path, fn, wo
     plan = json.loads(cli("explain", "graph", "--workers", workers, "--json").stdout)
     planned = max(worker["memory_bytes"] for worker in plan["workers"])
 
-    with ls.LocalCluster(workers=workers, worker_memory="1GB") as cluster:
+    # With no memory to spare, there are no quick checkpoints. test_checkpoints.py measures those.
+    with ls.LocalCluster(workers=workers, worker_memory=f"{planned // MIB + 128}MiB") as cluster:
         idle = {worker["pid"]: memory_of(worker["pid"], "VmRSS") for worker in cluster.workers()}
         run = cluster.submit(graph, inputs, workers=workers, checkpoint_every=0.001)
         wait_for(lambda: run.status()["state"] == "succeeded" or run.status()["checkpoints"])

@@ -49,14 +49,14 @@ std::vector<Bytes> protocol_seeds() {
                            {{kName, {kPieces}}}};
   std::vector<Bytes> seeds;
   for (const ToWorker& message : std::vector<ToWorker>{Welcome{3}, start, EndAttempt{id}, CheckpointSettled{id, 1},
-                                                       FailureFound{id, {2, 3, 4}}}) {
+                                                       SpreadCopy{{id, kName}, 5}, FailureFound{id, {2, 3, 4}}}) {
     seeds.push_back('\0' + encode(message));
   }
-  for (const ToScheduler& message :
-       std::vector<ToScheduler>{Hello{"m/1", 5, "m"}, WorkerHeartbeat{{{id, true, kStats}}}, NeedPlan{id},
-                                CheckpointPart{id, kName, kPieces}, Logged{id, {{1, kName.path, "abcd"}}},
-                                AttemptFinished{id, {kBlob}, kStats}, AttemptFailed{id},
-                                OperationFailed{id, {1, kName.path, "why", {2}}}, AttemptGone{id}}) {
+  for (const ToScheduler& message : std::vector<ToScheduler>{
+           Hello{"m/1", 5, "m"}, WorkerHeartbeat{{{id, true, kStats}}}, NeedPlan{id},
+           CheckpointPart{id, kName, kPieces.pieces}, CopyHeld{{id, kName}, 48}, CopySpread{{id, kName}, 5, {}, kBlob},
+           Logged{id, {{1, kName.path, "abcd"}}}, AttemptFinished{id, {kBlob}, kStats}, AttemptFailed{id},
+           OperationFailed{id, {1, kName.path, "why", {2}}}, AttemptGone{id}}) {
     seeds.push_back('\1' + encode(message));
   }
   seeds.push_back('\2' + encode(Request{{"ann"}, call::Submit{{make_new_run(kSubmission)}}}));

@@ -93,7 +93,7 @@ MUTANTS = [
         "void FrameRunner::retire_steps() { for (auto& early : steps_) {"
         " if (frame_.carried.empty() && std::exchange(early->marked, false))"
         " context_.host.checkpoint_reached(checkpoint_name(*early)); }"}),
-    Mutant("mark_while_saving", LEADER, {"saving_ || ": ""}),
+    Mutant("mark_while_saving", LEADER, {"marking_.open || ": ""}),
     # Failures.
     Mutant("first_met_failure_wins", ORDER, {"context_.failure && *context_.failure <= moment": "context_.failure"}),
     Mutant("frontier_skips_the_body", ORDER, {"awaits_go && ": "false && "}),
@@ -135,7 +135,7 @@ MUTANTS = [
     Mutant("ignore_keys", SCHEDULER + "scheduler_calls.cpp", {"find(user, submission.key)": "find(0)"}, cluster=True),
     Mutant("start_before_durable", SCHEDULER + "run.cpp", {
         "context_.registry.when_durable(in_this_phase([this]": "std::invoke(in_this_phase([this]"}, cluster=True),
-    Mutant("keep_damaged_checkpoint", SCHEDULER + "run_messages.cpp", {"kept.name == name": "false"},
+    Mutant("keep_damaged_checkpoint", SCHEDULER + "checkpoint_keeper.cpp", {"kept.name == name": "false"},
            cluster=True),
     Mutant("ignore_complaints", SCHEDULER + "attempt.cpp", {"now >= verdict_at_": "false"}, cluster=True),
     Mutant("log_again_after_restart", SCHEDULER + "log_order.cpp", {" || has_passed(log_, stream, place)": ""},

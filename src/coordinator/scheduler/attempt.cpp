@@ -14,7 +14,6 @@ namespace {
 constexpr Duration kGatherClosed = std::chrono::milliseconds(200);
 /// Peers notice one silence up to a heartbeat apart.
 constexpr Duration kGatherSilent = protocol::kHeartbeatPeriod;
-constexpr size_t kCheckpointNotesKept = 8;
 
 /// Calls `visit(loop, rank, its stats, the leader's)` for each participant of each loop.
 void for_each_participant(const CompiledPlan& plan, const std::vector<Shared<runtime::Stats>>& by_rank, auto visit) {
@@ -54,7 +53,7 @@ std::map<uint32_t, store::Excerpt> excerpts_for(const RankPlan& rank, const Grap
   return excerpts;
 }
 
-protocol::ResumePoint resume_point(const Checkpoint& checkpoint, const RankPlan& rank) {
+protocol::ResumePoint resume_point(const Resumption& checkpoint, const RankPlan& rank) {
   protocol::ResumePoint point{.name = checkpoint.name};
   const auto is_needed = [&](const runtime::SavedPiece& piece) {
     const auto boxes = rank.state.find({checkpoint.name.loop, piece.position});
@@ -66,21 +65,25 @@ protocol::ResumePoint resume_point(const Checkpoint& checkpoint, const RankPlan&
     std::ranges::copy_if(part.pieces, std::back_inserter(needed), is_needed);
     if (!needed.empty()) point.parts.push_back({part.blob, std::move(needed)});
   }
+  for (const auto& [owner, whole] : checkpoint.held) {
+    protocol::HeldPieces held = whole;
+    std::ranges::copy_if(checkpoint.quick->pieces->at(owner), std::back_inserter(held.pieces), is_needed);
+    if (!held.pieces.empty()) point.held.push_back(std::move(held));
+  }
   return point;
 }
 
 }  // namespace
 
 Attempt::Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, const std::vector<Worker*>& workers,
-                 RunDetail& detail)
+                 RunDetail& detail, CheckpointOrders checkpoints)
     : context_(context),
       id_(id),
       plan_(std::move(plan)),
       detail_(detail),
-      resumes_(resume_list(detail.checkpoints)),
+      checkpoints_(std::move(checkpoints)),
       log_(plan_, detail.log, context.policy.max_logged_bytes) {
   for (Worker* worker : workers) members_.push_back({.worker = worker});
-  if (detail.checkpoints.empty()) detail.early_values = {};
   log_.restore(*detail.early_values);
 }
 
@@ -106,21 +109,21 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
   };
   start.seat = std::count_if(members_.begin(), members_.begin() + rank, is_beside);
   start.seats = std::ranges::count_if(members_, is_beside);
-  const double interval = submission.options.checkpoint_every.value_or(to_seconds(context_.policy.checkpoint_every));
-  if (interval > 0) start.checkpoint_every = from_seconds(interval);
-  context_.host.send_later(members_[rank].worker->channel, [start = std::move(start), plan = plan_, &part, with_plan,
-                                                            submitted = detail_.submission, resumes = resumes_] {
-    protocol::StartAttempt order = start;
-    if (with_plan) order.plan = part.encoded;
-    order.stored_plan = part.stored;
-    order.inputs = excerpts_for(part, plan->graph, submitted->inputs);
-    for (const Checkpoint& checkpoint : *resumes) order.resumes.push_back(resume_point(checkpoint, part));
-    return order;
-  });
-}
-
-void Attempt::send_settled(LoopId loop) {
-  context_.host.send(members_[plan_->loops[loop].leader].worker->channel, protocol::CheckpointSettled{id_, loop});
+  start.checkpoint_every = checkpoints_->every;
+  for (const auto& [loop, interval] : checkpoints_->intervals) {
+    if (plan_->loops[loop].leader == rank) start.intervals[loop] = interval;
+  }
+  context_.host.send_later(members_[rank].worker->channel,
+                           [start = std::move(start), plan = plan_, &part, with_plan, submitted = detail_.submission,
+                            checkpoints = checkpoints_] {
+                             protocol::StartAttempt order = start;
+                             if (with_plan) order.plan = part.encoded;
+                             order.stored_plan = part.stored;
+                             order.inputs = excerpts_for(part, plan->graph, submitted->inputs);
+                             for (const Resumption& resume : checkpoints->resumes)
+                               order.resumes.push_back(resume_point(resume, part));
+                             return order;
+                           });
 }
 
 void Attempt::send_end(bool returning) {
@@ -156,7 +159,7 @@ std::optional<CheckpointLedger::Gathered> Attempt::take_checkpoint() {
     const bool follows_fault = fault_ && fault_->moment < plan_->skipped_by(name).second;
     return !follows_fault && log_.can_keep(name);
   });
-  if (gathered) detail_.early_values = log_.keep(gathered->checkpoint.name);
+  if (gathered) detail_.early_values = log_.keep(gathered->name);
   return gathered;
 }
 
@@ -242,7 +245,7 @@ Report Attempt::report() const {
     report.peak_memory_bytes.push_back(member.stats->peak_memory_bytes);
     report.messages.push_back({member.stats->data_messages, member.stats->control_messages});
   }
-  for (const Checkpoint& checkpoint : *resumes_) {
+  for (const Resumption& checkpoint : checkpoints_->resumes) {
     const auto& [loop, path, iteration] = checkpoint.name;
     report.resumed_from.push_back({plan_->graph.loops[loop].name, plan_->named(path), iteration});
   }
@@ -267,13 +270,6 @@ std::vector<float> Attempt::computing_overall() const {
     shares.push_back(EffortHistory::share_of({total.computing, member.finished ? longest : total.elapsed}));
   }
   return shares;
-}
-
-void Attempt::note_checkpoint(const runtime::CheckpointName& name, uint64_t bytes) {
-  std::vector<CheckpointNote>& notes = detail_.report.activity.checkpoints;
-  if (notes.size() >= kCheckpointNotesKept) notes.erase(notes.begin());
-  const ResumedFrom point{plan_->graph.loops[name.loop].name, plan_->named(name.path), name.iteration};
-  notes.push_back({id_.number, point, bytes, context_.host.date()});
 }
 
 void Attempt::collect_result() {
@@ -324,10 +320,6 @@ NamedArrays Attempt::assemble_outputs() const {
 
 void Attempt::append_chunks(std::vector<store::ChunkRef>& chunks) const {
   coordinator::append_chunks(plan_->annex, chunks);
-  ledger_.append_chunks(chunks);
-  for (const Checkpoint& checkpoint : *resumes_) {
-    for (const protocol::SavedPieces& part : *checkpoint.parts) coordinator::append_chunks(part.blob, chunks);
-  }
   for (const Member& member : members_) {
     if (!member.finished) continue;
     for (const store::Blob& output : member.finished->outputs) coordinator::append_chunks(output, chunks);

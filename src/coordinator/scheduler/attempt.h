@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/scheduler/checkpoints.h"
+#include "coordinator/scheduler/checkpoint_keeper.h"
 #include "coordinator/scheduler/context.h"
 #include "coordinator/scheduler/effort.h"
 #include "coordinator/scheduler/log_order.h"
@@ -22,18 +22,18 @@ class Attempt {
  public:
   /// `detail` and the workers outlive this.
   Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, const std::vector<Worker*>& workers,
-          RunDetail& detail);
+          RunDetail& detail, CheckpointOrders checkpoints);
 
   const protocol::AttemptId& id() const { return id_; }
   const CompiledPlan& plan() const { return *plan_; }
 
   /// Once the attempt's number is durable. No worker hears of it before, since another scheduler could use it again.
   void start();
+  bool has_started() const { return started_; }
 
   void send_start(plan::Rank rank, bool with_plan);
   /// A worker couldn't use the store, which may have lost a part of the plan.
   void doubt_plan() { context_.plans.doubt(plan_); }
-  void send_settled(LoopId loop);
   /// `returning` says that the run wants workers again.
   void send_end(bool returning);
 
@@ -56,8 +56,6 @@ class Attempt {
   Report report() const;
   /// Each worker's share of the whole attempt, where `report` gives its share of recent time.
   std::vector<float> computing_overall() const;
-  /// Lists a checkpoint that has become durable in the reports from now on.
-  void note_checkpoint(const runtime::CheckpointName& name, uint64_t bytes);
   /// Once all have finished, puts the outputs and the timeline into the detail. Throws `internal`, and puts nothing,
   /// unless all participants of each loop agree on its trip counts and the outputs are whole.
   void collect_result();
@@ -88,7 +86,7 @@ class Attempt {
   PlanPtr plan_;
   RunDetail& detail_;
   std::vector<Member> members_;
-  const Shared<std::vector<Checkpoint>> resumes_;
+  const Shared<CheckpointOrders> checkpoints_;
   CheckpointLedger ledger_;
   LogOrder log_;
   plan::Moment frontier_;                ///< The earliest of the members'.

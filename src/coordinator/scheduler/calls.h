@@ -27,6 +27,14 @@ struct Waiting {
   void serialize(auto& archive) { archive(place, reason); }
 };
 
+/// Seconds of a run's work since its last checkpoint, and since its last durable one.
+struct WorkAtRisk {
+  double any = 0;
+  double durable = 0;
+
+  void serialize(auto& archive) { archive(any, durable); }
+};
+
 struct RunView {
   RunRecord record;
   std::optional<Waiting> waiting;
@@ -34,8 +42,9 @@ struct RunView {
   bool at_rest = false;          ///< The run has ended, and its detail is final.
   double date = 0;
   std::optional<Layout> layout;  ///< With `report`, for `call::Outline`.
+  std::optional<WorkAtRisk> work_at_risk;
 
-  void serialize(auto& archive) { archive(record, waiting, report, at_rest, date, layout); }
+  void serialize(auto& archive) { archive(record, waiting, report, at_rest, date, layout, work_at_risk); }
 };
 
 struct RunPage {

@@ -7,10 +7,6 @@ namespace {
 
 using runtime::CheckpointName;
 
-bool same_instance(const CheckpointName& left, const CheckpointName& right) {
-  return left.loop == right.loop && left.path == right.path;
-}
-
 /// Whether `inner` lies in an iteration that resuming from `outer` skips.
 bool skipped_by(const CheckpointName& inner, const CheckpointName& outer) {
   const size_t depth = outer.path.size();
@@ -24,11 +20,9 @@ void CheckpointLedger::add(const plan::LoopSummary& loop, plan::Rank rank, proto
   if (!std::ranges::binary_search(loop.participants, rank)) return;
   Pending& pending = pending_[part.name];
   if (!pending.heard.insert(rank).second) return;
-  if (!part.saved) {
-    pending.stored = false;
-  } else if (!part.saved->pieces.empty()) {
-    pending.parts.push_back(std::move(*part.saved));
-  }
+  pending.gathered.name = std::move(part.name);
+  pending.gathered.pause = std::max(pending.gathered.pause, part.pause);
+  if (!part.pieces.empty()) pending.gathered.pieces[rank] = std::move(part.pieces);
   pending.whole = pending.heard.size() == loop.participants.size();
 }
 
@@ -37,24 +31,29 @@ std::optional<CheckpointLedger::Gathered> CheckpointLedger::take(
   const auto found =
       std::ranges::find_if(pending_, [&](const auto& entry) { return entry.second.whole && may_count(entry.first); });
   if (found == pending_.end()) return std::nullopt;
-  auto taken = pending_.extract(found);
-  return Gathered{{taken.key(), std::move(taken.mapped().parts)}, taken.mapped().stored};
+  return std::move(pending_.extract(found).mapped().gathered);
 }
 
-void CheckpointLedger::append_chunks(std::vector<store::ChunkRef>& chunks) const {
-  for (const auto& [name, pending] : pending_) {
-    for (const auto& part : pending.parts) coordinator::append_chunks(part.blob, chunks);
-  }
+bool same_instance(const CheckpointName& left, const CheckpointName& right) {
+  return left.loop == right.loop && left.path == right.path;
+}
+
+bool supersedes(const CheckpointName& newer, const CheckpointName& older) {
+  return skipped_by(older, newer) || (same_instance(newer, older) && older.iteration < newer.iteration);
+}
+
+bool covers(const std::vector<Checkpoint>& checkpoints, const CheckpointName& name) {
+  return std::ranges::any_of(
+      checkpoints, [&](const Checkpoint& other) { return other.name == name || supersedes(other.name, name); });
 }
 
 bool record_checkpoint(std::vector<Checkpoint>& checkpoints, Checkpoint checkpoint) {
   const CheckpointName& name = checkpoint.name;
+  if (covers(checkpoints, name)) return false;
   int64_t fallback = -1;
   for (const Checkpoint& other : checkpoints) {
-    if (skipped_by(name, other.name)) return false;
     if (same_instance(name, other.name)) fallback = std::max(fallback, other.name.iteration);
   }
-  if (fallback >= name.iteration) return false;
   std::erase_if(checkpoints, [&](const Checkpoint& other) {
     return skipped_by(other.name, name) || (same_instance(other.name, name) && other.name.iteration < fallback);
   });

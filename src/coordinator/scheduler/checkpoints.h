@@ -11,29 +11,37 @@
 
 namespace loomsplit::coordinator {
 
+/// Where a checkpoint's second copy is: in a partner's memory, or in the store.
+enum class Level : uint8_t { quick, durable };
+
 /// Gathers the parts that one attempt's workers send.
 class CheckpointLedger {
  public:
   struct Gathered {
-    Checkpoint checkpoint;
-    bool stored = true;  ///< Whether every part is durable.
+    runtime::CheckpointName name;
+    std::map<plan::Rank, std::vector<runtime::SavedPiece>> pieces;
+    Duration pause{};  ///< The longest of any worker.
   };
 
   void add(const plan::LoopSummary& loop, plan::Rank rank, protocol::CheckpointPart part);
   /// Takes out a checkpoint that `may_count`, and of whose loop all participants have been heard.
   std::optional<Gathered> take(const std::function<bool(const runtime::CheckpointName&)>& may_count);
-  void append_chunks(std::vector<store::ChunkRef>& chunks) const;
 
  private:
   struct Pending {
-    std::vector<protocol::SavedPieces> parts;
-    bool stored = true;
+    Gathered gathered;
     std::set<plan::Rank> heard;
     bool whole = false;
   };
 
   std::map<runtime::CheckpointName, Pending> pending_;
 };
+
+bool same_instance(const runtime::CheckpointName& left, const runtime::CheckpointName& right);
+/// Whether resuming from `newer` skips the place of `older`.
+bool supersedes(const runtime::CheckpointName& newer, const runtime::CheckpointName& older);
+/// Whether one of `checkpoints` is that one, or supersedes it.
+bool covers(const std::vector<Checkpoint>& checkpoints, const runtime::CheckpointName& name);
 
 /// Adds `checkpoint` and drops those that it makes garbage, except for the previous one of its own instance: that is
 /// the fallback if this one proves unreadable. Returns false, and does nothing, if it is itself no advance.

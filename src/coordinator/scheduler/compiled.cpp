@@ -58,6 +58,7 @@ RankPlan make_rank(const plan::WorkerPlan& worker) {
     for (const plan::Carried& carried : frame.carried) {
       for (uint32_t row = 0; row < carried.part.rows; ++row)
         rank.state[{plan::loop_of(frame.id), carried.part.row(row).position}].push_back(carried.part.box);
+      rank.state_bytes[plan::loop_of(frame.id)] += frame.slots[carried.param].bytes;
     }
   }
   return rank;

@@ -48,6 +48,7 @@ struct RankPlan {
   std::map<uint32_t, ByteSpan> inputs;  ///< By `ArrayRange::array`, as are the large `constants`.
   std::map<uint32_t, store::Excerpt> constants;
   std::map<std::pair<LoopId, uint32_t>, std::vector<Box>> state;  ///< What it carries, by loop and position.
+  std::map<LoopId, uint64_t> state_bytes;
   std::vector<plan::ArrayRange> outputs;
 };
 

@@ -43,6 +43,8 @@ class Host {
 
   /// Another thread may call `encode`.
   virtual void save(std::function<Bytes()> encode, Done<store::Blob> done) = 0;
+  /// Frees the chunks of a checkpoint that no durable record names. If that fails, collection does it.
+  virtual void release(store::Claim /*claim*/) {}
   /// The document is not inline.
   virtual void load_detail(Document document, Done<RunDetail> done) = 0;
   /// Loads the graph and calls `prepare_graph`.

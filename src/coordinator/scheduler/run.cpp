@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kFailuresKept = 8;
 constexpr size_t kMaxCauseBytes = 300;
+/// With a tick on top, a cancelled run still frees its workers within a second.
+constexpr Duration kLastCheckpointWait = std::chrono::milliseconds(600);
 constexpr Duration kRetryFetchAfter = std::chrono::seconds(1);
 
 /// The first few restarts are immediate. A fault that lasts shouldn't use up the rest in a moment.
@@ -31,6 +33,7 @@ void forget_last_attempt(RunDetail& detail) {
 void forget_other_build(RunDetail& detail) {
   if (std::exchange(detail.build, protocol::this_build()) == protocol::this_build()) return;
   detail.checkpoints.clear();
+  detail.quick_checkpoints.clear();
   detail.log.start_again();
   detail.early_values = {};
 }
@@ -96,6 +99,7 @@ void Run::fetch_detail() {
     end_fetch();
     if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "reading the submission");
     detail_ = std::make_shared<DetailKeeper>(context_, id_, std::get<RunDetail>(result));
+    checkpoints_ = std::make_shared<CheckpointKeeper>(context_, id_, detail_);
     forget_other_build(detail_->get());
     if (restarting()) forget_last_attempt(detail_->get());
   };
@@ -179,9 +183,13 @@ void Run::use_plan(const PlanPtr& plan) {
   ++context_.counters.attempts;
   RunDetail& detail = detail_->get();
   forget_last_attempt(detail);
-  attempt_ = std::make_unique<Attempt>(context_, protocol::AttemptId{id_, ++record.attempts}, plan, workers_, detail);
+  for (Worker* worker : workers_) make_room(context_, *worker);
+  const protocol::AttemptId attempt{id_, ++record.attempts};
+  attempt_ = std::make_unique<Attempt>(context_, attempt, plan, workers_, detail,
+                                       checkpoints_->begin_attempt(attempt.number, plan, workers_));
   context_.registry.when_durable(in_this_phase([this] {
     enter(Phase::executing);
+    executing_since_ = context_.now();
     attempt_->start();
   }));
 }
@@ -192,6 +200,8 @@ void Run::release_workers(bool returning) {
     detail_->get().report.activity.computing = attempt_->computing_overall();
     detail_->get().layout = attempt_->plan().layout;
     attempt_->send_end(returning);
+    checkpoints_->end_attempt();
+    stop_.reset();
     context_.host.discard(std::move(attempt_));
   }
   for (Worker* worker : workers_) worker->seats.erase(id_);
@@ -207,6 +217,7 @@ void Run::wait_again() {
 }
 
 void Run::set_back(const Setback& setback) {
+  if (phase_ == Phase::ended) return finish_stop();
   const bool had_begun = phase_ != Phase::compiling;
   wait_again();
   if (!had_begun) return;
@@ -244,6 +255,8 @@ void Run::tick() {
   const Instant now = context_.now();
   count_time();
   if (detail_) detail_->tick();
+  if (detail_) checkpoints_->tick();
+  if (stop_ && now >= stop_->deadline) finish_stop();
   if (phase_ == Phase::ended) return;
   if (not_before_ && now >= *not_before_) {
     not_before_.reset();
@@ -263,7 +276,9 @@ void Run::tick() {
 
 /// The run ends in the same change of its record that names the detail with the outputs and the whole log.
 void Run::store_outcome(RunState state, std::string error) {
+  if (phase_ == Phase::ended) return finish_stop();
   release_workers();
+  if (state == RunState::succeeded) checkpoints_->abandon_transfers();
   enter(Phase::storing);
   detail_->save(in_this_phase([this, state, error = std::move(error)](bool saved) {
     saved ? end(state, error, /*resumable=*/false) : store_outcome(state, error);
@@ -271,7 +286,10 @@ void Run::store_outcome(RunState state, std::string error) {
 }
 
 void Run::end(RunState state, std::string error, bool resumable) {
-  release_workers();
+  stop_.reset();
+  const bool has_work = phase_ == Phase::executing && context_.now() - executing_since_ >= kTick;
+  const bool stops = resumable && has_work && stop_at_checkpoint(Level::durable, kLastCheckpointWait, {});
+  if (!stops) release_workers();
   enter(Phase::ended);
   context_.queue.remove(record());
   RunRecord& record = context_.registry.end(id_, state);
@@ -279,6 +297,11 @@ void Run::end(RunState state, std::string error, bool resumable) {
   record.resumable = resumable;
   if (record.attempts == 0) record.seconds.queued = record.ended_at - record.submitted_at - record.seconds.compile;
   if (detail_ && record.attempts > 0 && state != RunState::succeeded) detail_->save();
+  if (state == RunState::succeeded) {
+    checkpoints_->free_all();
+  } else if (detail_ && !stops) {
+    checkpoints_->secure(Level::durable, [](bool /*counts*/) {});
+  }
 
   Counters& counters = context_.counters;
   ++counters.ended[state];
@@ -289,7 +312,36 @@ void Run::end(RunState state, std::string error, bool resumable) {
   if (state == RunState::failed) context_.host.note(fmt::format("run {} failed: {}", id_, record.error));
 }
 
+bool Run::stop_at_checkpoint(Level level, Duration patience, std::function<void(bool)> done) {
+  if (phase_ != Phase::executing || stop_ || !checkpoints_->is_on() || attempt_->plan().loops.empty()) return false;
+  stop_ = {level, context_.now() + patience, std::move(done)};
+  checkpoints_->want_last_checkpoints();
+  return true;
+}
+
+void Run::finish_stop() {
+  Stop stop = std::move(stop_.value());
+  if (phase_ == Phase::ended) {
+    release_workers();
+    detail_->save();
+    return checkpoints_->secure(stop.level, [](bool /*counts*/) {});
+  }
+  wait_again();
+  fetching_ = true;
+  reason_ = "its checkpoint is being saved";
+  checkpoints_->secure(stop.level, in_this_phase([this, done = std::move(stop.done)](bool counts) {
+                         end_fetch();
+                         done(counts);
+                       }));
+}
+
+void Run::stop_saving() {
+  if (stop_) finish_stop();
+  if (detail_) checkpoints_->abandon_transfers();
+}
+
 void Run::resume(std::optional<double> time_limit) {
+  if (stop_) finish_stop();
   RunRecord& record = context_.registry.reopen(id_);
   record.error.clear();
   record.resumable = false;
@@ -315,6 +367,7 @@ void Run::describe(RunView& view) const {
   } else if (restarting()) {
     view.report = Report{};
   }
+  if (phase_ == Phase::executing) view.work_at_risk = checkpoints_->work_at_risk();
   if (phase_ == Phase::storing && !detail_->trouble().empty()) {
     view.waiting = Waiting{.reason = "its result can't be stored yet: " + detail_->trouble()};
   } else if (phase_ <= Phase::compiling && !reason_.empty()) {
@@ -331,6 +384,7 @@ std::optional<Layout> Run::layout() const {
 void Run::append_roots(Roots& roots) const {
   if (detail_) append_made_chunks(detail_->get(), record().may_execute(), roots.chunks);
   if (detail_ && record().may_execute()) roots.submissions.push_back(detail_->get().submission);
+  if (detail_) checkpoints_->append_chunks(roots.chunks);
   if (attempt_) attempt_->append_chunks(roots.chunks);
 }
 

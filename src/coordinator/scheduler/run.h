@@ -16,7 +16,8 @@ constexpr Duration kWorkerWait = std::chrono::minutes(5);
 ///
 ///     waiting -> compiling -> numbering -> executing -> storing -> ended
 ///
-/// It holds workers from `compiling` to `executing`, and any setback there leads back to `waiting`.
+/// It holds workers from `compiling` to `executing`, and any setback there leads back to `waiting`. A run that
+/// ends resumably keeps them a moment longer, for a last checkpoint.
 class Run : public std::enable_shared_from_this<Run> {
  public:
   Run(Context& context, RunId id);
@@ -24,7 +25,9 @@ class Run : public std::enable_shared_from_this<Run> {
   const RunRecord& record() const { return context_.registry.at(id_); }
   /// It has run before, and wants workers again.
   bool restarting() const { return phase_ == Phase::waiting && record().state == RunState::running; }
-  bool at_rest() const { return phase_ == Phase::ended && (!detail_ || detail_->at_rest()); }
+  bool at_rest() const {
+    return phase_ == Phase::ended && !attempt_ && (!detail_ || (detail_->at_rest() && checkpoints_->at_rest()));
+  }
 
   /// Fetches what is needed to say how many workers the run could use. Gives nothing while that, or a back-off, lasts.
   std::optional<uint32_t> most_workers();
@@ -45,8 +48,19 @@ class Run : public std::enable_shared_from_this<Run> {
   void receive(plan::Rank rank, const protocol::AttemptFailed& failed);
   void receive(plan::Rank rank, protocol::OperationFailed failed);
   bool is_executing(const protocol::AttemptId& attempt) const {
-    return phase_ == Phase::executing && attempt_->id() == attempt;
+    return attempt_ && attempt_->has_started() && attempt_->id() == attempt;
   }
+  /// These two outlast attempts.
+  void receive(protocol::CopySpread spread);
+  bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;
+
+  /// Ends the attempt at a checkpoint taken now: once an outermost loop has one or, after `patience`, at the latest
+  /// that there are. The run gives up its workers then, and once those checkpoints count at that level, or can't be
+  /// made to, `done` is told which and the run asks for workers again. This is no failure, and costs no strike.
+  ///
+  /// Returns false, and does nothing, unless it is executing with checkpoints on and isn't stopping already. `done` is
+  /// dropped if the attempt or the run ends in another way first.
+  bool stop_at_checkpoint(Level level, Duration patience, std::function<void(bool counts)> done);
 
   /// Gives up the workers, and waits for others.
   void set_back(const Setback& setback);
@@ -55,16 +69,27 @@ class Run : public std::enable_shared_from_this<Run> {
   void tick();
   void end(RunState state, std::string error, bool resumable);
   void resume(std::optional<double> time_limit);
+  /// Once it has ended: gives up the checkpoint that it is still taking or storing.
+  void stop_saving();
 
   void describe(RunView& view) const;
   /// Of the attempt that `describe` reports on.
   std::optional<Layout> layout() const;
   void append_roots(Roots& roots) const;
   /// Once it is at rest, and about to be destroyed.
-  void retire() { context_.host.discard(std::move(detail_)); }
+  void retire() {
+    checkpoints_.reset();
+    context_.host.discard(std::move(detail_));
+  }
 
  private:
   enum class Phase : uint8_t { waiting, compiling, numbering, executing, storing, ended };
+
+  struct Stop {
+    Level level = Level::durable;
+    Instant deadline;
+    std::function<void(bool)> done;
+  };
 
   /// Wraps a callback so that it is dropped if the phase changes first.
   template <class Callback>
@@ -88,7 +113,7 @@ class Run : public std::enable_shared_from_this<Run> {
   void wait_again();
   void note_failure(const Setback& setback);
   void draw_conclusions();
-  void keep_checkpoint(CheckpointLedger::Gathered gathered);
+  void finish_stop();
   void store_outcome(RunState state, std::string error);
   void if_store_works(std::function<void()> action);
 
@@ -99,6 +124,7 @@ class Run : public std::enable_shared_from_this<Run> {
   Instant counted_until_;
 
   std::shared_ptr<DetailKeeper> detail_;
+  std::shared_ptr<CheckpointKeeper> checkpoints_;  ///< Set with `detail_`.
   std::optional<uint32_t> most_workers_;
   Source source_;  ///< Set with `most_workers_`.
   ForecastPtr forecast_;
@@ -109,9 +135,11 @@ class Run : public std::enable_shared_from_this<Run> {
   std::map<uint32_t, uint64_t> known_needs_;  ///< By width.
   std::string reason_;
   Instant workers_seen_;
+  Instant executing_since_;
 
   std::vector<Worker*> workers_;
-  std::unique_ptr<Attempt> attempt_;  ///< While numbering or executing.
+  std::unique_ptr<Attempt> attempt_;  ///< While numbering, executing or stopping.
+  std::optional<Stop> stop_;
 };
 
 }  // namespace loomsplit::coordinator

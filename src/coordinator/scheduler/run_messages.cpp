@@ -33,30 +33,26 @@ void Run::receive(plan::Rank rank, protocol::CheckpointPart part) {
 
 void Run::draw_conclusions() {
   if (std::optional<std::string> error = attempt_->error()) return store_outcome(RunState::failed, std::move(*error));
-  while (auto gathered = attempt_->take_checkpoint()) keep_checkpoint(std::move(*gathered));
+  bool has_outermost = false;
+  while (auto gathered = attempt_->take_checkpoint()) {
+    has_outermost = has_outermost || gathered->name.path.empty();
+    checkpoints_->add(std::move(*gathered));
+  }
+  if (stop_ && has_outermost) finish_stop();
 }
 
-void Run::keep_checkpoint(CheckpointLedger::Gathered gathered) {
-  const runtime::CheckpointName name = gathered.checkpoint.name;
-  const LoopId loop = name.loop;
-  uint64_t bytes = 0;
-  for (const protocol::SavedPieces& saved : *gathered.checkpoint.parts) bytes += saved.blob.bytes();
-  if (!gathered.stored || !record_checkpoint(detail_->get().checkpoints, std::move(gathered.checkpoint))) {
-    return attempt_->send_settled(loop);
-  }
-  detail_->save(in_this_phase([this, loop, name, bytes](bool saved) {
-    if (!saved) return attempt_->send_settled(loop);
-    ++context_.counters.checkpoints;
-    context_.registry.edit(id_).strikes = 0;
-    context_.registry.when_durable(in_this_phase([this, loop, name, bytes] {
-      attempt_->note_checkpoint(name, bytes);
-      attempt_->send_settled(loop);
-    }));
-  }));
+void Run::receive(protocol::CopySpread spread) {
+  if (detail_) checkpoints_->hear(std::move(spread));
+}
+
+/// Until the detail is read, any copy may be of use.
+bool Run::wants(const protocol::CopyId& id, const HeldCopy& copy) const {
+  return !detail_ || checkpoints_->wants(id, copy);
 }
 
 void Run::receive(plan::Rank rank, protocol::AttemptFinished finished) {
   if (!attempt_->finish(rank, std::move(finished)) || attempt_->error()) return draw_conclusions();
+  if (phase_ == Phase::ended) return finish_stop();
   try {
     attempt_->collect_result();
   } catch (const Error& error) {
@@ -77,10 +73,8 @@ void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
       return;
     case FailureKind::checkpoint_unreadable:
       set_back({reporter, "couldn't read a checkpoint: " + failed.message});
-      return if_store_works([this, name = failed.checkpoint] {
-        std::erase_if(detail_->get().checkpoints, [&](const Checkpoint& kept) { return kept.name == name; });
-        detail_->save();
-      });
+      if (checkpoints_->forget_quick(failed.checkpoint)) return;
+      return if_store_works([this, name = failed.checkpoint] { checkpoints_->forget_durable(name); });
     case FailureKind::store:
       attempt_->doubt_plan();
       set_back({reporter, "couldn't use the store: " + failed.message});

@@ -45,6 +45,10 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
             hear_probe(*worker, context_.host);
           } else if constexpr (std::is_same_v<Message, protocol::AttemptGone>) {
             if (worker->leaving.erase(content.attempt) > 0) context_.admission_due = true;
+          } else if constexpr (std::is_same_v<Message, protocol::CopyHeld>) {
+            hear(*worker, content);
+          } else if constexpr (std::is_same_v<Message, protocol::CopySpread>) {
+            if (runs_.contains(content.copy.attempt.run)) run(content.copy.attempt.run).receive(std::move(content));
           } else {
             deliver(*worker, std::move(content));
           }
@@ -82,6 +86,19 @@ void Scheduler::hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat)
   if (std::exchange(worker.stuck, heartbeat.stuck) != heartbeat.stuck) context_.admission_due = true;
   if (worker.stuck) return evict(worker, {worker.hello.id, "is stuck"});
   for (const protocol::AttemptPulse& pulse : heartbeat.attempts) deliver(worker, pulse);
+}
+
+void Scheduler::hear(Worker& worker, const protocol::CopyHeld& held) {
+  using enum protocol::CopyHeld::State;
+  worker.copies[held.copy] = {held.bytes, held.state != arriving, held.state == taken, held.state == taken};
+}
+
+void Scheduler::tend_copies(Worker& worker) {
+  drop_copies(context_, worker, [this](const protocol::CopyId& id, const HeldCopy& copy) {
+    const auto live = runs_.find(id.attempt.run);
+    return live == runs_.end() || !live->second->wants(id, copy);
+  });
+  make_room(context_, worker);
 }
 
 /// Whatever belongs to an attempt that is over, or to one that this worker has no part in, is dropped.
@@ -154,6 +171,7 @@ void Scheduler::tend_workers() {
       continue;
     }
     if (beat) context_.host.send(worker.channel, protocol::SchedulerHeartbeat{});
+    tend_copies(worker);
     // With nowhere to go, runs finish where they are.
     if (worker.drained && !worker.seats.empty() && !context_.pool.usable(now).empty()) {
       evict(worker, {id, "was drained", /*strikes=*/0});

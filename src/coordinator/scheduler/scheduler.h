@@ -37,6 +37,8 @@ class Scheduler {
 
   void join(ChannelId channel, protocol::Hello hello);
   void hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat);
+  void hear(Worker& worker, const protocol::CopyHeld& held);
+  void tend_copies(Worker& worker);
   template <class Message>
   void deliver(Worker& worker, Message message);
   void lose(Worker& worker, const std::string& cause);

@@ -162,6 +162,7 @@ std::monostate Scheduler::answer(const Caller& caller, const call::Erase& erase)
   const RunRecord* record = context_.registry.find(erase.run);
   if (record == nullptr || !may_see(caller, *record)) return {};
   require(has_ended(record->state), "run {} is {}: cancel it first", record->id, name_of(record->state));
+  if (runs_.contains(record->id)) run(record->id).stop_saving();
   if (is_in_use(record->id)) fail(ErrorKind::unavailable, "run {} is still being put away", record->id);
   context_.registry.erase(record->id);
   return {};
@@ -202,7 +203,8 @@ std::vector<WorkerView> Scheduler::answer(const Caller& /*caller*/, const call::
   for (const Worker* worker : context_.pool.ordered()) {
     const protocol::Hello& hello = worker->hello;
     views.push_back({hello.id, hello.machine, hello.pid, net::to_string(hello.address), std::string(worker->state()),
-                     static_cast<uint32_t>(worker->seats.size()), hello.memory_bytes, worker->planned_bytes()});
+                     static_cast<uint32_t>(worker->seats.size()), hello.memory_bytes,
+                     worker->planned_bytes() + worker->spare_bytes()});
   }
   return views;
 }

@@ -11,22 +11,27 @@ template <class T>
 constexpr uint8_t kFormatVersion = std::same_as<T, RunDetail> ? 2 : 1;
 
 /// In version 1 a checkpoint's pieces were whole values, and had no boxes. Only the build that saved them reads them.
-/// A report had no placement.
+/// A report had no placement, and listed only durable checkpoints.
 struct DetailVersion1 {
   struct Piece {
     runtime::SavedPiece piece;
     void serialize(auto& archive) { archive(piece.position, piece.offset, piece.bytes); }
   };
+  struct Note {
+    CheckpointNote note;
+    void serialize(auto& archive) { archive(note.attempt, note.point, note.bytes, note.date); }
+  };
   using Parts = std::vector<std::pair<store::Blob, std::vector<Piece>>>;
 
   RunDetail rest;
   std::vector<std::pair<runtime::CheckpointName, Parts>> checkpoints;
+  std::vector<Note> notes;
 
   void serialize(auto& archive) {
     Report& report = rest.report;
     archive(rest.submission, checkpoints, rest.log);
     archive(report.workers, report.peak_memory_bytes, report.resumed_from, report.loops, report.messages,
-            report.activity);
+            report.activity.computing, notes);
     archive(rest.outputs, rest.timeline, rest.layout, rest.build);
   }
 };
@@ -40,6 +45,7 @@ RunDetail upgrade(DetailVersion1 old) {
     }
     old.rest.checkpoints.push_back({name, std::move(saved)});
   }
+  for (const auto& [note] : old.notes) old.rest.report.activity.checkpoints.push_back(note);
   return std::move(old.rest);
 }
 

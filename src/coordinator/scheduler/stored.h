@@ -13,6 +13,7 @@
 #include "coordinator/scheduler/layout.h"
 #include "coordinator/ticket.h"
 #include "partition/placement_report.h"
+#include "plan/plan.h"
 #include "protocol/common.h"
 #include "runtime/records.h"
 
@@ -24,8 +25,9 @@ using NamedPath = std::vector<std::pair<std::string, int64_t>>;
 struct Checkpoint {
   runtime::CheckpointName name;
   Shared<std::vector<protocol::SavedPieces>> parts;
+  store::Claim claim = store::kNoClaim;
 
-  void serialize(auto& archive) { archive(name, parts); }
+  void serialize(auto& archive) { archive(name, parts, claim); }
 };
 
 struct LogSegment {
@@ -83,6 +85,18 @@ struct ResumedFrom {
   void serialize(auto& archive) { archive(loop, path, iteration); }
 };
 
+/// A checkpoint in workers' memory. It serves for as long as some worker has each rank's copy.
+struct QuickCheckpoint {
+  runtime::CheckpointName name;
+  uint32_t attempt = 0;
+  Shared<std::map<plan::Rank, std::vector<runtime::SavedPiece>>> pieces;  ///< Of the ranks that have any.
+  ResumedFrom point;
+  double executed = 0;  ///< The run's `Seconds::execute` when it was taken.
+  bool counts = false;  ///< Partners have had their copies.
+
+  void serialize(auto& archive) { archive(name, attempt, pieces, point, executed, counts); }
+};
+
 /// The packets that one worker wrote.
 struct Messages {
   uint64_t data = 0;
@@ -91,14 +105,15 @@ struct Messages {
   void serialize(auto& archive) { archive(data, control); }
 };
 
-/// A checkpoint that became durable. This is for people to read: it may have been replaced since.
+/// A checkpoint that came to count. This is for people to read: it may have been replaced since.
 struct CheckpointNote {
   uint32_t attempt = 0;
   ResumedFrom point;
   uint64_t bytes = 0;
   double date = 0;
+  bool durable = true;
 
-  void serialize(auto& archive) { archive(attempt, point, bytes, date); }
+  void serialize(auto& archive) { archive(attempt, point, bytes, date, durable); }
 };
 
 /// What shows how a run is going, beside its report.
@@ -135,9 +150,10 @@ struct RunDetail {
   Layout layout;      ///< Of the same attempt as `report`.
   std::string build;  ///< The one that wrote `checkpoints` and `log`.
   Shared<std::vector<EarlyValue>> early_values;
+  std::vector<QuickCheckpoint> quick_checkpoints;
 
   void serialize(auto& archive) {
-    archive(submission, checkpoints, log, report, outputs, timeline, layout, build, early_values);
+    archive(submission, checkpoints, log, report, outputs, timeline, layout, build, early_values, quick_checkpoints);
   }
 };
 

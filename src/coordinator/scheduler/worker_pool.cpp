@@ -32,6 +32,13 @@ uint64_t Worker::planned_bytes() const {
   uint64_t total = 0;
   for (const auto& [run, seat] : seats) total += seat.bytes;
   for (const auto& [attempt, rest] : leaving) total += rest.bytes;
+  for (const auto& [id, copy] : copies) total += copy.spreading && !copy.planned ? copy.bytes : 0;
+  return total;
+}
+
+uint64_t Worker::spare_bytes() const {
+  uint64_t total = 0;
+  for (const auto& [id, copy] : copies) total += copy.spare() ? copy.bytes : 0;
   return total;
 }
 
@@ -76,6 +83,7 @@ void WorkerPool::lose(Worker& worker, Instant now) {
   channels_.erase(std::exchange(worker.channel, 0));
   worker.heard = now;
   worker.leaving.clear();
+  worker.copies.clear();
   cuts_.forget(worker.hello.id);
   if (channels_.empty()) expect_rejoining(now);
 }

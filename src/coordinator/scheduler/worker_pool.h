@@ -30,6 +30,18 @@ struct Leaving {
   bool returning = false;  ///< Its run restarts, and does best on the workers that have its inputs.
 };
 
+/// A copy of a checkpoint's pieces in a worker's memory. One that is neither planned nor being spread is spare: it goes
+/// if a run needs the room.
+struct HeldCopy {
+  uint64_t bytes = 0;
+  bool whole = false;
+  bool own = false;      ///< The worker is known to have taken it, and so to be no partner.
+  bool planned = false;  ///< Its attempt's plan allows for it, until its checkpoint is settled.
+  bool spreading = false;
+
+  bool spare() const { return !planned && !spreading; }
+};
+
 struct Probing {
   std::optional<Instant> sent;  ///< Of the probe that is under way.
   uint32_t count = 0;
@@ -48,6 +60,7 @@ struct Worker {
   double byte_ns = 0;  ///< From the scheduler, if that has been probed.
   std::map<RunId, Seat> seats;
   std::map<protocol::AttemptId, Leaving> leaving;
+  std::map<protocol::CopyId, HeldCopy> copies;
   std::deque<store::Digest> plans;  ///< Those that it was sent last.
 
   bool connected() const { return channel != 0; }
@@ -55,7 +68,9 @@ struct Worker {
   uint32_t seats_taken(bool express) const;
   /// How many runs a new one would share it with.
   size_t load() const;
+  /// All but the spare copies.
   uint64_t planned_bytes() const;
+  uint64_t spare_bytes() const;
   std::string_view state() const;
   /// Returns whether it probably has the plan already.
   bool remember_plan(const store::Digest& key);

@@ -54,7 +54,8 @@ Json activity(const Report& report) {
   Json checkpoints = Json::array();
   for (const CheckpointNote& note : notes) {
     checkpoints.push_back(point_of(note.point));
-    checkpoints.back().update({{"attempt", note.attempt}, {"bytes", note.bytes}, {"at", note.date}});
+    checkpoints.back().update(
+        {{"attempt", note.attempt}, {"bytes", note.bytes}, {"at", note.date}, {"durable", note.durable}});
   }
   Json computing = Json::object();
   for (size_t rank = 0; rank < shares.size(); ++rank) {
@@ -107,6 +108,8 @@ Json common(const RunView& view) {
   }
   json["resumed_from"] = resumed_from(*view.report);
   json.update(activity(*view.report));
+  if (const auto& risk = view.work_at_risk)
+    json["work_at_risk"] = {{"seconds", risk->any}, {"durable_seconds", risk->durable}};
   json["placement"] = placement_of(view.report->placement);
   if (view.waiting) json["queue"] = place_of(*view.waiting);
   return json;

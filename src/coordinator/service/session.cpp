@@ -144,6 +144,10 @@ void Session::save(std::function<Bytes()> encode, Done<store::Blob> done) {
       std::move(done));
 }
 
+void Session::release(store::Claim claim) {
+  backstage_.for_store.submit([&store = backstage_.store, claim] { store.release(claim); });
+}
+
 void Session::load_detail(Document document, Done<RunDetail> done) {
   offload<RunDetail>(
       backstage_.for_store, [this, document = std::move(document)] { return read_detail(backstage_.store, document); },

@@ -53,6 +53,7 @@ class Session : public Host, public std::enable_shared_from_this<Session> {
   void disconnect(ChannelId channel) override;
   void commit(Changes changes, std::function<void()> done) override;
   void save(std::function<Bytes()> encode, Done<store::Blob> done) override;
+  void release(store::Claim claim) override;
   void load_detail(Document document, Done<RunDetail> done) override;
   void load_graph(store::Blob blob, Done<GraphPtr> done) override;
   void load_indices(IndexInputs inputs, Done<IndexDataPtr> done) override;

@@ -72,6 +72,11 @@ void Cluster::strand_scheduler(Duration lasting) {
 }
 
 void Cluster::submit(Job job, Duration delay) {
+  // By the seed, so that the other draws stay as they were. Costly checkpoints are mostly quick ones.
+  if (const uint64_t kind = (stage_.seed / 7 + stage_.jobs.size()) % 3; kind > 0) {
+    job.quick_cost = kind == 1 ? 2ms : 30ms;
+    job.durable_cost = 120ms;
+  }
   stage_.jobs.push_back(std::move(job));
   const std::string user = stage_.random.among({"ann", "bob", "cyd"});
   clients_.push_back(std::make_unique<Client>(stage_, stage_.jobs.size() - 1, user, delay));
@@ -103,8 +108,10 @@ void Cluster::collect() {
 
 void Cluster::check_at_rest() {
   for (const auto& client : clients_) client->check_durable();
-  for (const Node* node : stage_.nodes)
+  for (Node* node : stage_.nodes) {
     expect(node->parts().empty(), "free: worker {} keeps an attempt", node->party());
+    expect(node->shelf().empty(), "free: worker {} keeps a checkpoint", node->party());
+  }
   std::optional<std::optional<Reply>> answer;
   terms_.back()->call({{.admin = true}, call::Workers{}}, [&](std::optional<Reply> reply) { answer = reply; });
   const Instant deadline = stage_.world.now() + 5s;

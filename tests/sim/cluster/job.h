@@ -12,8 +12,9 @@ struct Job {
   Program program;
   Truth truth;
   coordinator::RunOptions options;
-  Duration task_time{};       ///< The most that an ordinary task takes.
-  Duration iteration_time{};  ///< Of a timed job: what an innermost iteration takes on each worker.
+  Duration task_time{};                   ///< The most that an ordinary task takes.
+  Duration iteration_time{};              ///< Of a timed job: what an innermost iteration takes on each worker.
+  Duration quick_cost{}, durable_cost{};  ///< Of writing a checkpoint to a partner, and to the store.
 
   uint32_t iterating = 0;                      ///< The latest attempt in which all workers have begun.
   std::map<uint32_t, uint32_t> workers_begun;  ///< By attempt.

@@ -31,7 +31,8 @@ Node::Node(Stage& stage, Party party, std::string machine)
              .incarnation = stage.random.below(SIZE_MAX),
              .machine = machine,
              .address = {.port = static_cast<uint16_t>(party)},
-             .memory_bytes = uint64_t{1} << 32} {
+             .memory_bytes = uint64_t{1} << 32,
+             .shelf = {.port = static_cast<uint16_t>(party)}} {
   after(stage.world.delay(10ms), [this] { search(); });
   after(from_seconds(stage.random.fraction() / 2), [this] { beat(); });
 }
@@ -135,6 +136,7 @@ void Node::receive(const Channel& channel, const protocol::ToWorker& message) {
     lose_scheduler();
     scheduler_ = &channel;
     epoch_ = welcome->epoch;
+    shelf_.announce_all();
   }
   if (&channel != scheduler_) return;
   silent_periods_ = 0;
@@ -144,8 +146,12 @@ void Node::receive(const Channel& channel, const protocol::ToWorker& message) {
     tell(protocol::AttemptGone{order->attempt});
   }
   if (const auto* order = std::get_if<protocol::CheckpointSettled>(&message)) {
-    take(order->attempt, [loop = order->loop](Part& part) { part.checkpoint_settled(loop); });
+    take(order->attempt, [order = *order](Part& part) { part.checkpoint_settled(order.loop, order.interval); });
   }
+  if (const auto* order = std::get_if<protocol::CheckpointsWanted>(&message))
+    take(order->attempt, &Part::want_checkpoints);
+  if (const auto* order = std::get_if<protocol::SpreadCopy>(&message)) shelf_.spread(*order);
+  if (const auto* order = std::get_if<protocol::DropCopy>(&message)) shelf_.drop(order->copy);
   if (const auto* order = std::get_if<protocol::FailureFound>(&message)) {
     take(order->attempt, [moment = order->moment](Part& part) { part.failure_found(moment); });
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sim/cluster/part.h"
+#include "sim/cluster/shelf.h"
 #include "sim/cluster/term.h"
 
 namespace loomsplit::sim::cluster {
@@ -17,6 +18,7 @@ class Node {
   bool paused() const { return alive_ && pauses_ > 0; }
   bool stuck() const { return stalls_ > 0; }
   const std::map<protocol::AttemptId, Part*>& parts() const { return parts_; }
+  Shelf& shelf() { return shelf_; }
 
   void crash();
   void pause(Duration duration);
@@ -60,6 +62,7 @@ class Node {
   std::vector<protocol::ToScheduler> said_;
 
   std::map<store::Digest, std::shared_ptr<const runtime::LinkedPlan>> plans_;
+  Shelf shelf_{stage_, *this};
   std::vector<std::unique_ptr<Part>> all_parts_;
   std::map<protocol::AttemptId, Part*> parts_;
   std::set<protocol::AttemptId> ended_;

@@ -55,6 +55,7 @@ void Part::load() {
   }
   start.inputs.assign(inputs_.begin(), inputs_.end());
   executor_ = std::make_unique<runtime::Executor>(linked_, std::move(start), static_cast<Host&>(*this));
+  for (const auto& [loop, interval] : order_.intervals) executor_->space_checkpoints(loop, interval);
   const auto [run_id, number] = order_.attempt;
   const coordinator::RunRecord& record = stage_.etcd.runs.at(run_id);
   if (++job_.workers_begun[number] == record.workers && record.attempts == number) {
@@ -68,8 +69,11 @@ runtime::Resume Part::read(const protocol::ResumePoint& point) const {
   runtime::Resume resume{point.name};
   std::vector<std::vector<runtime::SavedPiece>> pieces;
   for (const protocol::SavedPieces& part : point.parts) pieces.push_back(part.pieces);
+  for (const protocol::HeldPieces& part : point.held) pieces.push_back(part.pieces);
   for (const runtime::BoxCopy& copy : expect_to_resume(plan_, pieces, resume)) {
-    copy.runs.copy(stage_.store.read(point.parts[copy.source].blob).substr(copy.offset), 0, copy.to);
+    const Bytes source = point.held.empty() ? stage_.store.read(point.parts[copy.source].blob)
+                                            : node_.shelf().read(point.held[copy.source]);
+    copy.runs.copy(source.substr(copy.offset), 0, copy.to);
   }
   return resume;
 }
@@ -120,9 +124,17 @@ void Part::send(plan::Rank peer, ByteView packet) {
   });
 }
 
-void Part::checkpoint_settled(LoopId loop) {
+void Part::checkpoint_settled(LoopId loop, Duration interval) {
   if (order_.attempt.number == 1 && job_.unsettled && job_.unsettled->back().loop == loop) job_.unsettled.reset();
-  inbox_.emplace_back([this, loop] { executor_->checkpoint_settled(loop); });
+  inbox_.emplace_back([this, loop, interval] {
+    executor_->space_checkpoints(loop, interval);
+    executor_->checkpoint_settled(loop);
+  });
+  wake();
+}
+
+void Part::want_checkpoints() {
+  inbox_.emplace_back([this] { executor_->want_checkpoints(); });
   wake();
 }
 
@@ -162,13 +174,10 @@ void Part::checkpoint_reached(const CheckpointName& name) {
   frontier_due_ = true;
   effects_.emplace_back([this, name] {
     if (order_.attempt.number == 1) job_.unsettled.emplace(name.path).push_back({name.loop, name.iteration});
-    use_store([this, name](bool reached) {
-      const auto [bytes, ranges] = std::exchange(checkpoints_[name], {});
-      protocol::CheckpointPart part{order_.attempt, name};
-      if (reached) part.saved = {stage_.store.put(bytes, Store::Use::piece), ranges};
-      stage_.coverage.note(Feature::piece_not_saved, !reached);
-      node_.tell(std::move(part));
-    });
+    auto [bytes, pieces] = std::exchange(checkpoints_[name], {});
+    if (bytes.empty()) return node_.tell(protocol::CheckpointPart{order_.attempt, name});
+    node_.shelf().add({order_.attempt, name, plan_.rank}, std::move(bytes), protocol::CopyHeld::State::taken);
+    node_.tell(protocol::CheckpointPart{order_.attempt, name, std::move(pieces)});
   });
 }
 

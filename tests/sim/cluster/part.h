@@ -21,7 +21,8 @@ class Part : private runtime::Host, private runtime::Observer {
   Part(Stage& stage, Node& node, protocol::StartAttempt order, std::shared_ptr<const runtime::LinkedPlan> linked);
 
   void end() { over_ = true; }
-  void checkpoint_settled(LoopId loop);
+  void checkpoint_settled(LoopId loop, Duration interval);
+  void want_checkpoints();
   void failure_found(const plan::Moment& moment);
   /// If it is news, and the scheduler wants it.
   void send_frontier();

@@ -34,7 +34,7 @@ struct Etcd {
 };
 
 struct Stage {
-  Stage(uint64_t seed, Coverage& seen) : world(seed), coverage(seen) {}
+  Stage(uint64_t number, Coverage& seen) : seed(number), world(seed), coverage(seen) {}
 
   bool reaches(Party from, Party to) const { return !cuts.contains({from, to}); }
   bool talk(Party one, Party other) const { return reaches(one, other) && reaches(other, one); }
@@ -46,6 +46,7 @@ struct Stage {
   double seconds() const { return to_seconds(world.now().time_since_epoch()); }
   void write(std::string_view event) { diary += fmt::format("{:8.3f} {}\n", seconds(), event); }
 
+  const uint64_t seed;
   World world;
   Random& random = world.random();
   Coverage& coverage;

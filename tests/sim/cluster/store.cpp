@@ -9,12 +9,19 @@ namespace loomsplit::sim::cluster {
 using coordinator::from_stored;
 using coordinator::LogEntry;
 
-store::Blob Store::put(ByteView bytes, Use use) {
+store::Blob Store::put(ByteView bytes, Use use, store::Claim claim) {
   if (bytes.empty()) return {};
   // A piece often equals an input, which must not be damaged with it.
   const store::ChunkRef chunk{store::digest_of(Bytes(bytes) + static_cast<char>(use)), bytes.size()};
-  chunks_[chunk] = {Bytes(bytes), use, world_.now() + kGrace};
+  Chunk& kept = chunks_[chunk];
+  kept = {Bytes(bytes), use, world_.now() + kGrace, /*damaged=*/false, kept.claims};
+  kept.claims.insert(claim);
   return {{chunk}};
+}
+
+void Store::release(store::Claim claim) {
+  for (auto& [name, chunk] : chunks_) chunk.claims.erase(claim);
+  std::erase_if(chunks_, [](const auto& entry) { return entry.second.claims.empty(); });
 }
 
 Bytes Store::read(const store::Blob& blob) const {

@@ -19,7 +19,8 @@ class Store {
 
   explicit Store(World& world) : world_(world) {}
 
-  store::Blob put(ByteView bytes, Use use = Use::other);
+  store::Blob put(ByteView bytes, Use use = Use::other, store::Claim claim = store::kNoClaim);
+  void release(store::Claim claim);
   /// Throws `not_found` if a chunk is damaged or collected.
   Bytes read(const store::Blob& blob) const;
   Bytes read(const store::Excerpt& excerpt) const { return read(excerpt.blob).substr(excerpt.skip, excerpt.bytes); }
@@ -40,6 +41,7 @@ class Store {
     Use use = Use::other;
     Instant safe_until;
     bool damaged = false;
+    std::set<store::Claim> claims;
   };
 
   World& world_;

@@ -157,6 +157,15 @@ void Term::save(std::function<Bytes()> encode, Done<store::Blob> done) {
   use_store<store::Blob>([this, encode = std::move(encode)] { return stage_.store.put(encode()); }, std::move(done));
 }
 
+void Term::release(store::Claim claim) {
+  stage_.world.after(stage_.world.delay(5ms), [=, this] {
+    if (!stage_.reaches_store(seat_)) return;
+    stage_.store.release(claim);
+    stage_.coverage.note(Feature::released);
+    for (const auto& [id, record] : stage_.etcd.runs) audit_chunks(stage_, record);
+  });
+}
+
 void Term::load_detail(Document document, Done<RunDetail> done) {
   use_store<RunDetail>([=, this] { return stage_.store.read(document); }, std::move(done));
 }

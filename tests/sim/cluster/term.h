@@ -42,6 +42,7 @@ class Term : private coordinator::Host {
   void disconnect(coordinator::ChannelId channel) override;
   void commit(coordinator::Changes changes, Action done) override;
   void save(std::function<Bytes()> encode, coordinator::Done<store::Blob> done) override;
+  void release(store::Claim claim) override;
   void load_detail(coordinator::Document document, coordinator::Done<coordinator::RunDetail> done) override;
   void load_graph(store::Blob blob, coordinator::Done<coordinator::GraphPtr> done) override;
   void load_indices(coordinator::IndexInputs inputs, coordinator::Done<coordinator::IndexDataPtr> done) override;

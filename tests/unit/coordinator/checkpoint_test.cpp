@@ -20,11 +20,11 @@ std::vector<CheckpointName> names(const List& list) {
 TEST(Checkpoint, IsSettledOnlyOnceEveryPartIsInAndItIsRecorded) {
   World world(2);
   const RunId run = world.submit();
-  world.say(0, world.part_of(run, 0, outer(4)));
-  world.say(0, world.part_of(run, 0, outer(4)));
+  world.take_part(run, 0, outer(4));
+  world.take_part(run, 0, outer(4));
   EXPECT_THAT(world.durable_detail(run).checkpoints, IsEmpty());
   world.hold_commits = true;
-  world.say(1, world.part_of(run, 1, outer(4)));
+  world.take_part(run, 1, outer(4));
   EXPECT_THAT(world.workers[0].settled, IsEmpty());
   world.hold_commits = false;
   world.settle();
@@ -42,15 +42,14 @@ TEST(Checkpoint, IsSettledOnlyOnceEveryPartIsInAndItIsRecorded) {
 }
 
 TEST(Checkpoint, ThatCannotBeStoredIsGivenUpSoThatTheNextCanCome) {
-  World world(2);
+  World world(1);
   const RunId run = world.submit();
-  world.say(0, world.part_of(run, 0, outer(1)));
-  world.say(1, protocol::CheckpointPart{world.order(run).attempt, outer(1)});
   world.store_down = true;
+  world.checkpoint(run, outer(1));
+  EXPECT_THAT(world.workers[0].copies, IsEmpty());
+  world.store_down = false;
   world.checkpoint(run, outer(2));
   EXPECT_THAT(world.workers[0].settled, ElementsAre(kOuter, kOuter));
-  world.store_down = false;
-  world.pass(1s);
   EXPECT_THAT(names(world.durable_detail(run).checkpoints), ElementsAre(outer(2)));
 }
 

@@ -87,7 +87,7 @@ TEST(Failure, MessagesOfAnOldAttemptChangeNothing) {
   World world(3);
   const RunId run = world.submit();
   const auto finished = world.result_of(run, 0);
-  const auto part = world.part_of(run, 0, {kOuter, {}, 9});
+  const protocol::CheckpointPart part{finished.attempt, {kOuter, {}, 9}};
   world.crash(1);
   world.crash(2);
   world.say(0, part);
@@ -211,7 +211,7 @@ TEST(Failure, AWorkerIsBusyUntilItHasLetGoOfACancelledRun) {
 TEST(Failure, AWorkerThatTalksNonsenseIsDropped) {
   World world(3);
   const RunId run = world.submit({.devices = 3});
-  world.say(1, world.part_of(run, 1, {99, {}, 1}));
+  world.say(1, protocol::CheckpointPart{world.order(run).attempt, {99, {}, 1}});
   EXPECT_THAT(world.crew(run), ElementsAre(0, 2));
 }
 

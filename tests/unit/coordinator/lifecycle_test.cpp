@@ -286,12 +286,12 @@ TEST(Retention, IgnoresTheDateAndCountsOnAcrossSchedulers) {
 TEST(Roots, CoverWhatAnAttemptHasStoredButNotYetRecorded) {
   World world(2);
   const RunId run = world.submit();
-  const protocol::CheckpointPart part = world.part_of(run, 0, {kOuter, {}, 3});
-  world.say(0, part);
+  world.workers[1].spreads = false;
+  world.checkpoint(run, {kOuter, {}, 3});
   world.say(0, world.result_of(run, 0));
   Roots roots = world.ask(call::FindRoots{});
   append_chunks(*roots.submissions.at(0), roots.chunks);
-  EXPECT_THAT(roots.chunks, ::testing::IsSupersetOf({blob_of("input").chunks[0], part.saved->blob.chunks[0],
+  EXPECT_THAT(roots.chunks, ::testing::IsSupersetOf({blob_of("input").chunks[0], blob_of("piece 0 at 3").chunks[0],
                                                      world.result_of(run, 0).outputs[0].chunks[0]}));
   world.say(1, world.result_of(run, 1));
   roots = world.ask(call::FindRoots{});

@@ -70,6 +70,7 @@ World::World(size_t worker_count, Policy rules, size_t per_machine) : policy(rul
   for (size_t i = 0; i < worker_count; ++i) {
     const std::string machine = fmt::format("m{}", i / per_machine);
     workers[i].hello = {.id = fmt::format("{}/{}", machine, i), .machine = machine, .memory_bytes = kWorkerMemory};
+    workers[i].hello.shelf.port = i;
     join(i);
   }
 }
@@ -84,12 +85,17 @@ void World::replace_scheduler() {
 }
 
 void World::join(size_t worker) {
-  workers[worker] = {.hello = workers[worker].hello, .channel = ++last_channel_};
-  say(worker, workers[worker].hello);
+  workers[worker] = {.hello = workers[worker].hello, .channel = ++last_channel_, .copies = workers[worker].copies};
+  scheduler_->receive(workers[worker].channel, workers[worker].hello);
+  for (const protocol::CopyId& copy : std::set(workers[worker].copies)) {
+    scheduler_->receive(workers[worker].channel, protocol::CopyHeld{copy, copy_bytes});
+  }
+  settle();
 }
 
 void World::crash(size_t worker) {
   ++workers[worker].hello.incarnation;
+  workers[worker].copies.clear();
   scheduler_->closed(workers[worker].channel);
   settle();
 }
@@ -174,15 +180,35 @@ void World::finish(RunId run) {
   for (size_t rank = 0; rank < members.size(); ++rank) say(members[rank], result_of(run, rank));
 }
 
-protocol::CheckpointPart World::part_of(RunId run, size_t rank, const runtime::CheckpointName& name) const {
-  const protocol::SavedPieces saved{blob_of(fmt::format("piece {} at {}", rank, name.iteration)),
-                                    {{.box = {{static_cast<int64_t>(rank)}, {1}}}}};
-  return {order(run).attempt, name, saved};
+void World::take_part(RunId run, size_t rank, const runtime::CheckpointName& name) {
+  const size_t worker = crew(run).at(rank);
+  const protocol::CopyId copy{order(run).attempt, name, static_cast<plan::Rank>(rank)};
+  workers[worker].copies.insert(copy);
+  say(worker, protocol::CopyHeld{copy, copy_bytes, protocol::CopyHeld::State::taken});
+  say(worker, protocol::CheckpointPart{copy.attempt, name, {{.box = {{static_cast<int64_t>(rank)}, {1}}}}});
 }
 
 void World::checkpoint(RunId run, const runtime::CheckpointName& name) {
-  const std::vector<size_t> members = crew(run);
-  for (size_t rank = 0; rank < members.size(); ++rank) say(members[rank], part_of(run, rank, name));
+  const size_t ranks = crew(run).size();
+  for (size_t rank = 0; rank < ranks; ++rank) take_part(run, rank, name);
+}
+
+void World::spread(ChannelId channel, const protocol::SpreadCopy& order) {
+  using enum protocol::CopySpread::Outcome;
+  protocol::CopySpread result{order.copy, order.claim, done};
+  if (order.partner) {
+    FakeWorker& partner = workers.at(order.partner->port);
+    result.cost = quick_cost;
+    partner.copies.insert(order.copy);
+    scheduler_->receive(partner.channel, protocol::CopyHeld{order.copy, copy_bytes});
+  } else if (store_down || store_full) {
+    result.outcome = store_down ? failed : no_room;
+  } else {
+    result.cost = durable_cost;
+    result.blob = blob_of(fmt::format("piece {} at {}", order.copy.rank, order.copy.name.iteration));
+    claims.insert(order.claim);
+  }
+  scheduler_->receive(channel, std::move(result));
 }
 
 void World::complain(RunId run, size_t reporter, size_t accused, protocol::FailureKind kind) {
@@ -205,14 +231,20 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
           [this, channel, id = end->attempt] { scheduler_->receive(channel, protocol::AttemptGone{id}); });
     }
   }
+  if (const auto* order = std::get_if<protocol::SpreadCopy>(&message); order && worker->spreads) {
+    others_.emplace_back([this, channel, order = *order] { spread(channel, order); });
+  }
+  if (const auto* drop = std::get_if<protocol::DropCopy>(&message)) worker->copies.erase(drop->copy);
   if (const auto* probe = std::get_if<protocol::LinkProbe>(&message)) worker->probed_bytes = probe->padding.size();
-  if (const auto* settled = std::get_if<protocol::CheckpointSettled>(&message))
+  if (const auto* settled = std::get_if<protocol::CheckpointSettled>(&message)) {
     worker->settled.push_back(settled->loop);
+    worker->interval = settled->interval;
+  }
 }
 
 void World::disconnect(ChannelId channel) {
   for (FakeWorker& worker : workers) {
-    if (worker.channel == channel) worker = {.hello = worker.hello};
+    if (worker.channel == channel) worker = {.hello = worker.hello, .copies = worker.copies};
   }
 }
 
@@ -265,6 +297,7 @@ void World::compile(GraphPtr graph, IndexDataPtr /*indices*/, partition::Target 
     if (compiler_broken) return done(Problem{ErrorKind::internal, "out of memory"});
     const Job& job = jobs_.at(graph->file.chunks[0].digest);
     const auto plan = fake_plan(target.machines.size(), job.bytes);
+    for (RankPlan& rank : plan->ranks) rank.state_bytes = {{kOuter, copy_bytes}, {kInner, copy_bytes}};
     plan->placement.chosen = fake_option(job, target);
     done(plan);
   });

@@ -40,8 +40,11 @@ struct FakeWorker {
   bool working = true;
   bool stuck = false;
   bool lets_go = true;  ///< It answers `EndAttempt` at once.
+  bool spreads = true;  ///< And `SpreadCopy`.
   std::map<RunId, protocol::StartAttempt> attempts;
   std::vector<LoopId> settled;
+  Duration interval{};  ///< From the last of those.
+  std::set<protocol::CopyId> copies;
   size_t probed_bytes = 0;  ///< Of the probe that it has yet to answer.
 };
 
@@ -81,7 +84,7 @@ class World : public Host {
   const protocol::StartAttempt& order(RunId run) const { return workers[crew(run).at(0)].attempts.at(run); }
   protocol::AttemptFinished result_of(RunId run, size_t rank) const;
   void finish(RunId run);
-  protocol::CheckpointPart part_of(RunId run, size_t rank, const runtime::CheckpointName& name) const;
+  void take_part(RunId run, size_t rank, const runtime::CheckpointName& name);
   void checkpoint(RunId run, const runtime::CheckpointName& name);
   void complain(RunId run, size_t reporter, size_t accused,
                 protocol::FailureKind kind = protocol::FailureKind::peer_silent);
@@ -97,6 +100,10 @@ class World : public Host {
   bool hold_commits = false;
   bool hold_compiles = false;
   bool store_down = false;
+  bool store_full = false;  ///< For checkpoints.
+  uint64_t copy_bytes = 1;  ///< Of each worker's pieces of a checkpoint.
+  Duration quick_cost{}, durable_cost{};
+  std::set<store::Claim> claims;  ///< Those that have chunks in the store.
   bool compiler_broken = false;
 
  private:
@@ -110,6 +117,8 @@ class World : public Host {
   void load_graph(store::Blob blob, Done<GraphPtr> done) override;
   void load_indices(IndexInputs inputs, Done<IndexDataPtr> done) override;
   void compile(GraphPtr graph, IndexDataPtr indices, partition::Target target, Done<PlanPtr> done) override;
+  void release(store::Claim claim) override { claims.erase(claim); }
+  void spread(ChannelId channel, const protocol::SpreadCopy& order);
   RunDetail detail_of(const Document& document) const;
 
   using Queue = std::deque<std::function<void()>>;

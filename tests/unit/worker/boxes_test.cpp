@@ -78,7 +78,7 @@ class Boxes : public Stage {
     for (const plan::Rank rank : plan.loops[0].participants) {
       const auto part = lines_[rank]->next<CheckpointPart>();
       point.name = part.name;
-      point.parts.push_back(part.saved.value());
+      if (!part.pieces.empty()) point.parts.push_back({lines_[rank]->spread(part, rank).blob, part.pieces});
     }
     for (const auto& line : lines_) line->say(EndAttempt{{1, 1}});
     return point;

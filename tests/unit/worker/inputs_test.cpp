@@ -83,7 +83,8 @@ class Loading : public Stage {
   plan::WorkerPlan plan_;
   std::atomic<bool> abandoned_ = false;
   InputCache cache_{1000 * kMiB};
-  Loader loader_{store_, cache_};
+  Shelf shelf_{{"127.0.0.1", 0}, credentials(), store_, cache_};
+  Loader loader_{store_, cache_, shelf_};
 };
 
 TEST_F(Loading, NeedsNoStoreTheSecondTime) {

@@ -34,6 +34,12 @@ struct Line {
     }
   }
 
+  /// Has the worker write its pieces of that checkpoint to the store, or to a partner.
+  protocol::CopySpread spread(const protocol::CheckpointPart& part, plan::Rank rank, const auto&... partner) {
+    say(protocol::SpreadCopy{{part.attempt, part.name, rank}, store::kNoClaim, partner.hello.shelf...});
+    return next<protocol::CopySpread>();
+  }
+
   std::shared_ptr<net::Channel> channel;
   protocol::Hello hello;
   Mailbox<protocol::ToScheduler> inbox;

@@ -122,10 +122,10 @@ TEST_F(Workers, ResumeFromTheCheckpointThatTheySaved) {
   const plan::Plan plan = plan_for(counting_graph(2));
   start(plan, {1, 1}, kEndless, [](StartAttempt& order) { order.checkpoint_every = 20ms; });
   ResumePoint point;
-  for (const auto& line : lines_) {
-    const auto part = line->next<CheckpointPart>();
+  for (plan::Rank rank = 0; rank < 2; ++rank) {
+    const auto part = lines_[rank]->next<CheckpointPart>();
     point.name = part.name;
-    point.parts.push_back(part.saved.value());
+    point.parts.push_back({lines_[rank]->spread(part, rank).blob, part.pieces});
   }
   lines_[plan.loops[0].leader]->say(CheckpointSettled{{1, 1}, 0});
   EXPECT_GT(lines_[0]->next<CheckpointPart>().name, point.name);
@@ -142,13 +142,39 @@ TEST_F(Workers, ResumeFromTheCheckpointThatTheySaved) {
   EXPECT_EQ(failed.checkpoint, point.name);
 }
 
+TEST_F(Workers, ResumeFromAPartnerWithoutTheStoreHavingThePieces) {
+  add_workers(2);
+  const plan::Plan plan = plan_for(counting_graph(2));
+  start(plan, {1, 1}, kEndless, [](StartAttempt& order) { order.checkpoint_every = 1h; });
+  lines_[plan.loops[0].leader]->say(CheckpointsWanted{{1, 1}});
+  ResumePoint point;
+  for (plan::Rank rank = 0; rank < 2; ++rank) {
+    const auto held = lines_[rank]->next<CopyHeld>();
+    const auto part = lines_[rank]->next<CheckpointPart>();
+    point.name = part.name;
+    point.held.push_back(
+        {held.copy, held.bytes, {lines_[rank]->hello.shelf, lines_[1 - rank]->hello.shelf}, part.pieces});
+  }
+  for (plan::Rank rank = 0; rank < 2; ++rank) {
+    EXPECT_EQ(lines_[rank]->spread({{1, 1}, point.name}, rank, *lines_[1 - rank]).outcome, CopySpread::Outcome::done);
+    lines_[rank]->say(DropCopy{point.held[rank].copy});
+  }
+  for (const auto& line : lines_) line->say(EndAttempt{{1, 1}});
+  start(plan, {1, 2}, point.name.iteration + 10, [&](StartAttempt& order) { order.resumes = {point}; });
+  EXPECT_EQ(total(), 2 * (point.name.iteration + 10));
+  EXPECT_EQ(results_[0].stats.loops.at(0).iterations, 10);
+
+  point.held[0].shelves.pop_back();
+  start(plan, {1, 3}, kEndless, [&](StartAttempt& order) { order.resumes = {point}; });
+  EXPECT_EQ(lines_[0]->next<AttemptFailed>().kind, FailureKind::checkpoint_unreadable);
+}
+
 TEST_F(Workers, KeepIteratingWhenTheStoreFails) {
   add_workers(1);
   start(plan_for(counting_graph(1)), {1, 1}, kEndless, [](StartAttempt& order) { order.checkpoint_every = 20ms; });
-  lines_[0]->next<CheckpointPart>();
+  const auto part = lines_[0]->next<CheckpointPart>();
   node_.reset();
-  lines_[0]->say(CheckpointSettled{{1, 1}, 0});
-  EXPECT_FALSE(lines_[0]->next<CheckpointPart>().saved);
+  EXPECT_EQ(lines_[0]->spread(part, 0).outcome, CopySpread::Outcome::failed);
   await_iterations(*lines_[0]);
 }
 

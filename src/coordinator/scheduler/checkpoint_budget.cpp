@@ -1,0 +1,59 @@
+#include "coordinator/scheduler/checkpoint_budget.h"
+
+#include <algorithm>
+
+namespace loomsplit::coordinator {
+namespace {
+
+constexpr double kShare = 0.03;
+/// Of that, where there are both levels.
+constexpr double kQuickShare = 0.02;
+
+/// For each byte: of a machine's copying, of its sending to partners, and of the whole run's storing.
+constexpr double kPauseNs = 0.2, kSendNs = 0.8, kStoreNs = 10;
+
+double share_of(Level level) { return level == Level::quick ? kQuickShare : kShare; }
+Duration time_to_earn(Duration cost, double share) { return from_seconds(to_seconds(cost) / share); }
+
+}  // namespace
+
+void CheckpointBudget::Price::guess(double nanoseconds) {
+  if (!measured) value = from_seconds(nanoseconds / 1e9);
+}
+
+void CheckpointBudget::Price::measure(Duration cost) {
+  value = std::exchange(measured, true) ? (value + cost) / 2 : cost;
+}
+
+void CheckpointBudget::estimate(LoopId loop, uint64_t bytes, uint64_t most_on_a_machine, double byte_ns) {
+  Prices& prices = prices_[loop];
+  prices.pause.guess(kPauseNs * static_cast<double>(most_on_a_machine));
+  prices.quick.guess(std::max(kSendNs, byte_ns) * static_cast<double>(most_on_a_machine));
+  prices.durable.guess(std::max(kStoreNs, byte_ns) * static_cast<double>(bytes));
+}
+
+double CheckpointBudget::promotions_share() const { return fixed_ ? kShare : kShare - kQuickShare; }
+
+bool CheckpointBudget::durable_is_cheap(LoopId loop) {
+  return time_to_earn(cost(loop, Level::durable), promotions_share()) <= interval_;
+}
+
+void CheckpointBudget::pay(Level level, Duration cost, Instant taken) {
+  paid_until_ = std::max(paid_until_ + time_to_earn(cost, share_of(level)), taken);
+}
+
+Duration CheckpointBudget::interval(LoopId loop, Level level, Instant taken) {
+  if (fixed_) return interval_;
+  const Duration next = prices_[loop].pause.value + cost(loop, level);
+  return std::max(interval_, paid_until_ - taken + time_to_earn(next, share_of(level)));
+}
+
+bool CheckpointBudget::may_promote(Duration cost, Instant now) const {
+  return promotions_paid_until_ + time_to_earn(cost, promotions_share()) <= now;
+}
+
+void CheckpointBudget::pay_for_promotion(Duration cost, Instant now) {
+  promotions_paid_until_ = std::max(promotions_paid_until_ + time_to_earn(cost, promotions_share()), now);
+}
+
+}  // namespace loomsplit::coordinator

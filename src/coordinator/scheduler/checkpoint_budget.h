@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+
+#include "coordinator/scheduler/checkpoints.h"
+
+namespace loomsplit::coordinator {
+
+/// Spaces one run's checkpoints by what they cost, so that all its loops and both levels take 3% of its time. The run
+/// earns a checkpoint before it takes one, so a short run pays no more than that either.
+class CheckpointBudget {
+ public:
+  /// If the interval is `fixed`, only the level is chosen. Otherwise it is the shortest.
+  CheckpointBudget(Duration interval, bool fixed, Instant now)
+      : interval_(interval), fixed_(fixed), paid_until_(now), promotions_paid_until_(now) {}
+
+  void begin_attempt(Instant now) { paid_until_ = now; }
+  /// Stands until a cost is measured. `byte_ns` is for the way to a partner.
+  void estimate(LoopId loop, uint64_t bytes, uint64_t most_on_a_machine, double byte_ns);
+  void measure_pause(LoopId loop, Duration pause) { prices_[loop].pause.measure(pause); }
+  void measure(LoopId loop, Level level, Duration cost) { prices_[loop].spread(level).measure(cost); }
+  Duration cost(LoopId loop, Level level) { return prices_[loop].spread(level).value; }
+
+  /// Whether every checkpoint of the loop can be durable.
+  bool durable_is_cheap(LoopId loop);
+  /// Pays for one that a loop took at that time.
+  void pay(Level level, Duration cost, Instant taken);
+  /// From that time until the loop has earned its next.
+  Duration interval(LoopId loop, Level level, Instant taken);
+
+  /// Whether the run has earned that much for making quick checkpoints durable.
+  bool may_promote(Duration cost, Instant now) const;
+  void pay_for_promotion(Duration cost, Instant now);
+
+ private:
+  struct Price {
+    Duration value{};
+    bool measured = false;
+
+    void guess(double nanoseconds);
+    void measure(Duration cost);
+  };
+  struct Prices {
+    Price pause, quick, durable;
+
+    Price& spread(Level level) { return level == Level::quick ? quick : durable; }
+  };
+
+  double promotions_share() const;
+
+  const Duration interval_;
+  const bool fixed_;
+  std::map<LoopId, Prices> prices_;
+  Instant paid_until_;  ///< The run's earnings up to this time are spent.
+  Instant promotions_paid_until_;
+};
+
+}  // namespace loomsplit::coordinator

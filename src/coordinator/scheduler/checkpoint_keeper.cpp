@@ -1,0 +1,233 @@
+#include "coordinator/scheduler/checkpoint_keeper.h"
+
+#include <algorithm>
+
+namespace loomsplit::coordinator {
+namespace {
+
+using runtime::CheckpointName;
+
+constexpr uint32_t kMostHalvings = 10;
+
+bool is_copy_of(const protocol::CopyId& id, const QuickCheckpoint& checkpoint) {
+  return id.attempt.number == checkpoint.attempt && id.name == checkpoint.name;
+}
+
+}  // namespace
+
+CheckpointKeeper::CheckpointKeeper(Context& context, RunId run, std::shared_ptr<DetailKeeper> detail)
+    : context_(context),
+      run_(run),
+      detail_(std::move(detail)),
+      interval_(from_seconds(
+          detail_->get().submission->options.checkpoint_every.value_or(to_seconds(context.policy.checkpoint_every)))) {}
+
+CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, std::vector<Worker*> workers) {
+  const Instant now = context_.now();
+  securing_.reset();
+  attempt_ = {number, std::move(plan), std::move(workers)};
+  CheckpointOrders orders{.resumes = choose_resumes()};
+  if (orders.resumes.empty() && transfers_.empty()) detail().early_values = {};
+  safe_until_.any = executed();
+  if (!budget_ || detail().quick_checkpoints.empty()) safe_until_.durable = executed();
+  if (!is_on()) return orders;
+
+  if (!budget_) budget_.emplace(interval_, detail().submission->options.checkpoint_every.has_value(), now);
+  budget_->begin_attempt(now);
+  orders.every = interval_;
+  // Faults that come sooner than the first checkpoint would otherwise keep the run where it is.
+  const int haste = 1 << std::min(context_.registry.at(run_).strikes, kMostHalvings);
+  for (LoopId loop = 0; loop < attempt_->plan->loops.size(); ++loop) {
+    estimate_costs(loop);
+    const Duration first = budget_->interval(loop, next_level({loop}), now) / haste;
+    if (first > interval_) orders.intervals[loop] = first;
+  }
+  return orders;
+}
+
+void CheckpointKeeper::end_attempt() {
+  attempt_.reset();
+  for (auto& [claim, transfer] : transfers_) transfer.open.reset();
+  for (auto& [name, worker] : context_.pool.all()) {
+    for (auto& [id, copy] : worker.copies) copy.planned = copy.planned && id.attempt.run != run_;
+  }
+}
+
+/// Those that can be read now, and that no other checkpoint supersedes.
+std::vector<QuickCheckpoint> CheckpointKeeper::latest_quick() {
+  std::vector<QuickCheckpoint> held;
+  std::ranges::copy_if(detail().quick_checkpoints, std::back_inserter(held),
+                       [&](const QuickCheckpoint& quick) { return find_holders(context_, run_, quick).has_value(); });
+  std::vector<QuickCheckpoint> latest;
+  std::ranges::copy_if(held, std::back_inserter(latest), [&](const QuickCheckpoint& quick) {
+    const auto is_newer = [&](const auto& other) { return supersedes(other.name, quick.name); };
+    return std::ranges::none_of(held, is_newer) && std::ranges::none_of(detail().checkpoints, is_newer);
+  });
+  return latest;
+}
+
+std::vector<Resumption> CheckpointKeeper::choose_resumes() {
+  std::erase_if(detail().quick_checkpoints,
+                [&](const QuickCheckpoint& quick) { return !find_holders(context_, run_, quick); });
+  const std::vector<QuickCheckpoint> latest = latest_quick();
+  std::vector<Resumption> resumes;
+  for (const QuickCheckpoint& quick : latest) {
+    Resumption& resume = resumes.emplace_back(Resumption{.name = quick.name, .quick = quick});
+    Holders holders = find_holders(context_, run_, quick).value();
+    for (auto& [rank, workers] : holders) {
+      // One that was left out of the attempt may be cut off from those in it.
+      std::ranges::stable_partition(workers, [&](const Worker* worker) { return worker->seats.contains(run_); });
+      protocol::HeldPieces& held = resume.held[rank] = {copy_id(run_, quick, rank)};
+      held.bytes = workers.front()->copies.at(held.copy).bytes;
+      for (const Worker* worker : workers) held.shelves.push_back(worker->hello.shelf);
+    }
+  }
+  for (const Checkpoint& durable : resume_list(detail().checkpoints)) {
+    const auto is_as_new = [&](const QuickCheckpoint& quick) {
+      return quick.name == durable.name || supersedes(quick.name, durable.name);
+    };
+    if (std::ranges::none_of(latest, is_as_new)) resumes.push_back({durable.name, durable.parts});
+  }
+  std::ranges::sort(resumes, {}, &Resumption::name);
+  return resumes;
+}
+
+void CheckpointKeeper::estimate_costs(LoopId loop) {
+  std::map<std::string_view, uint64_t> by_machine;
+  uint64_t bytes = 0, most = 0;
+  double byte_ns = 0;
+  for (const plan::Rank rank : attempt_->plan->loops[loop].participants) {
+    const auto& state_bytes = attempt_->plan->ranks[rank].state_bytes;
+    if (!state_bytes.contains(loop)) continue;
+    const Worker& worker = *attempt_->workers[rank];
+    bytes += state_bytes.at(loop);
+    most = std::max(most, by_machine[worker.hello.machine] += state_bytes.at(loop));
+    byte_ns = std::max(byte_ns, worker.byte_ns);
+  }
+  budget_->estimate(loop, bytes, most, byte_ns);
+}
+
+Level CheckpointKeeper::next_level(const CheckpointName& name) {
+  if (budget_->durable_is_cheap(name.loop) || context_.now() < attempt_->no_partners_until) return Level::durable;
+  std::vector<Sender> senders;
+  for (const plan::Rank rank : attempt_->plan->loops[name.loop].participants) {
+    const auto& state_bytes = attempt_->plan->ranks[rank].state_bytes;
+    if (state_bytes.contains(name.loop)) senders.push_back({attempt_->workers[rank], state_bytes.at(name.loop)});
+  }
+  return choose_partners(context_, run_, name, senders) ? Level::quick : Level::durable;
+}
+
+void CheckpointKeeper::add(CheckpointLedger::Gathered gathered) {
+  require(is_on(), "a worker took a checkpoint that nobody asked for");
+  const CheckpointName& name = gathered.name;
+  const CompiledPlan& plan = *attempt_->plan;
+  const QuickCheckpoint checkpoint{name,
+                                   attempt_->number,
+                                   std::move(gathered.pieces),
+                                   {plan.graph.loops[name.loop].name, plan.named(name.path), name.iteration},
+                                   executed()};
+  const Open open{context_.now(), gathered.pause};
+  attempt_->may_be_loading = false;
+  budget_->measure_pause(name.loop, gathered.pause);
+  if (covers(detail().checkpoints, name)) return settle(checkpoint, Level::durable, open);
+  detail().quick_checkpoints.push_back(checkpoint);
+  if (attempt_->stopping) return;
+  const bool quick = next_level(name) == Level::quick && start(checkpoint, Level::quick, open);
+  if (!quick && !start(checkpoint, Level::durable, open)) settle(checkpoint, Level::durable, open);
+}
+
+void CheckpointKeeper::settle(const QuickCheckpoint& checkpoint, Level level, const Open& open) {
+  // The plan has room for one copy, and the next checkpoint needs that.
+  std::erase_if(detail().quick_checkpoints,
+                [&](const QuickCheckpoint& quick) { return quick.name == checkpoint.name && !quick.counts; });
+  for (Worker* worker : attempt_->workers) {
+    for (auto& [id, copy] : worker->copies) copy.planned &= !(id.attempt.run == run_ && is_copy_of(id, checkpoint));
+  }
+  drop_unwanted();
+  const LoopId loop = checkpoint.name.loop;
+  budget_->pay(level, open.cost, open.taken);
+  const Duration interval = budget_->interval(loop, next_level(checkpoint.name), open.taken);
+  context_.host.send(attempt_->workers[attempt_->plan->loops[loop].leader]->channel,
+                     protocol::CheckpointSettled{{run_, attempt_->number}, loop, interval});
+}
+
+/// All together, since a restart reaches an inner loop's checkpoint only by way of those of the loops around it.
+void CheckpointKeeper::promote_if_due() {
+  const auto is_storing = [](const auto& entry) { return entry.second.level == Level::durable && !entry.second.open; };
+  if (std::ranges::any_of(transfers_, is_storing)) return;
+  std::vector<QuickCheckpoint> due = detail().quick_checkpoints;
+  std::erase_if(
+      due, [&](const QuickCheckpoint& quick) { return !quick.counts || covers(detail().checkpoints, quick.name); });
+  Duration cost{};
+  for (const QuickCheckpoint& quick : due) cost += budget_->cost(quick.name.loop, Level::durable);
+  if (!budget_->may_promote(cost, context_.now())) return;
+  for (const QuickCheckpoint& quick : due) start(quick, Level::durable);
+}
+
+void CheckpointKeeper::want_last_checkpoints() {
+  attempt_->stopping = true;
+  std::set<plan::Rank> leaders;
+  for (const plan::LoopSummary& loop : attempt_->plan->loops) leaders.insert(loop.leader);
+  for (const plan::Rank leader : leaders) {
+    context_.host.send(attempt_->workers[leader]->channel, protocol::CheckpointsWanted{{run_, attempt_->number}});
+  }
+}
+
+void CheckpointKeeper::secure(Level level, std::function<void(bool)> done) {
+  securing_ = {level, std::move(done)};
+  carry_on();
+}
+
+/// After a transfer has ended.
+void CheckpointKeeper::carry_on() {
+  context_.touched.insert(run_);
+  if (attempt_ && budget_ && !attempt_->stopping) promote_if_due();
+  if (!securing_) return;
+  bool all_count = true;
+  bool busy = false;
+  for (const QuickCheckpoint& quick : latest_quick()) {
+    if (covers(detail().checkpoints, quick.name) || (securing_->level == Level::quick && quick.counts)) continue;
+    all_count = false;
+    if (!is_in_transfer(copy_id(run_, quick, 0)) && securing_->tried.insert(quick.name).second) {
+      if (securing_->level == Level::durable || !start(quick, Level::quick)) start(quick, Level::durable);
+    }
+    busy = busy || is_in_transfer(copy_id(run_, quick, 0));
+  }
+  const auto is_being_recorded = [](const auto& entry) { return entry.second.awaited.empty(); };
+  if (busy || std::ranges::any_of(transfers_, is_being_recorded)) return;
+  std::exchange(securing_, std::nullopt)->done(all_count);
+}
+
+bool CheckpointKeeper::forget_quick(const CheckpointName& name) {
+  return std::erase_if(detail().quick_checkpoints, [&](const QuickCheckpoint& quick) { return quick.name == name; }) >
+         0;
+}
+
+void CheckpointKeeper::forget_durable(const CheckpointName& name) {
+  std::vector<Checkpoint> rest = detail().checkpoints;
+  std::erase_if(rest, [&](const Checkpoint& kept) { return kept.name == name; });
+  keep_durable(std::move(rest));
+  save([](bool /*saved*/) {});
+}
+
+bool CheckpointKeeper::is_in_transfer(const protocol::CopyId& id) const {
+  return std::ranges::any_of(transfers_, [&](const auto& entry) { return is_copy_of(id, entry.second.checkpoint); });
+}
+
+bool CheckpointKeeper::wants(const protocol::CopyId& id, const HeldCopy& copy) const {
+  if (copy.planned && attempt_ && id.attempt.number == attempt_->number) return true;
+  return is_in_transfer(id) || std::ranges::any_of(detail().quick_checkpoints, std::bind_front(is_copy_of, id));
+}
+
+void CheckpointKeeper::drop_unwanted() {
+  for (auto& [name, worker] : context_.pool.all()) {
+    drop_copies(context_, worker,
+                [&](const auto& id, const auto& copy) { return id.attempt.run == run_ && !wants(id, copy); });
+  }
+}
+
+WorkAtRisk CheckpointKeeper::work_at_risk() const {
+  return {executed() - safe_until_.any, executed() - safe_until_.durable};
+}
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,132 @@
+#pragma once
+
+#include "coordinator/scheduler/calls.h"
+#include "coordinator/scheduler/checkpoint_budget.h"
+#include "coordinator/scheduler/copies.h"
+#include "coordinator/scheduler/detail_keeper.h"
+
+namespace loomsplit::coordinator {
+
+/// A checkpoint that an attempt resumes from.
+struct Resumption {
+  runtime::CheckpointName name;
+  Shared<std::vector<protocol::SavedPieces>> parts;  ///< If it is read from the store.
+  std::optional<QuickCheckpoint> quick;
+  std::map<plan::Rank, protocol::HeldPieces> held;  ///< With no pieces: `quick` has them.
+};
+
+/// What an attempt's workers are first told about checkpoints.
+struct CheckpointOrders {
+  std::vector<Resumption> resumes;
+  std::optional<Duration> every;
+  std::map<LoopId, Duration> intervals;
+};
+
+/// Takes one run's checkpoints from their workers' memory to partners or the store, records them, and frees the old
+/// ones. It outlasts attempts, as the copies do.
+///
+///     taken ─▶ spread to partners ─▶ recorded as quick ─▶ now and then: stored ─▶ recorded as durable
+///        └───▶ stored, if that is cheap or there is no room ─▶ recorded as durable
+///
+/// checkpoint_keeper.cpp chooses what to do, and checkpoint_transfers.cpp sees each transfer through.
+class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
+ public:
+  CheckpointKeeper(Context& context, RunId run, std::shared_ptr<DetailKeeper> detail);
+
+  bool is_on() const { return interval_ > Duration::zero(); }
+  bool at_rest() const { return transfers_.empty(); }
+
+  /// The workers outlive the attempt.
+  CheckpointOrders begin_attempt(uint32_t number, PlanPtr plan, std::vector<Worker*> workers);
+  void end_attempt();
+
+  void add(CheckpointLedger::Gathered gathered);
+  void hear(protocol::CopySpread spread);
+  void tick();
+
+  /// Has every loop take a checkpoint now. Those stay where they are, until `secure`.
+  void want_last_checkpoints();
+  /// Between attempts: brings the latest checkpoints to that level, or a higher one. `done` is told whether they all
+  /// count, perhaps at once. It is dropped if another attempt or `secure` comes first.
+  void secure(Level level, std::function<void(bool)> done);
+  void abandon_transfers();
+  /// The run has succeeded.
+  void free_all();
+
+  /// Returns whether there was one.
+  bool forget_quick(const runtime::CheckpointName& name);
+  void forget_durable(const runtime::CheckpointName& name);
+
+  bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;
+  WorkAtRisk work_at_risk() const;
+  void append_chunks(std::vector<store::ChunkRef>& chunks) const;
+
+ private:
+  struct Current {
+    uint32_t number = 0;
+    PlanPtr plan;
+    std::vector<Worker*> workers;
+    bool may_be_loading = true;
+    bool stopping = false;
+    Instant no_partners_until;
+  };
+
+  /// A checkpoint whose leader waits for it to be settled.
+  struct Open {
+    Instant taken;
+    Duration cost{};
+    bool tried_a_level = false;
+  };
+
+  struct Transfer {
+    QuickCheckpoint checkpoint;
+    Level level = Level::quick;
+    std::optional<Open> open;
+    std::map<plan::Rank, ChannelId> awaited;  ///< Once there are none, it is being recorded.
+    std::map<plan::Rank, store::Blob> blobs;
+    uint64_t bytes = 0;
+    Duration cost{};
+  };
+
+  struct Securing {
+    Level level = Level::quick;
+    std::function<void(bool)> done;
+    std::set<runtime::CheckpointName> tried;
+  };
+
+  RunDetail& detail() const { return detail_->get(); }
+  double executed() const { return context_.registry.at(run_).seconds.execute; }
+  bool is_in_transfer(const protocol::CopyId& id) const;
+  std::vector<QuickCheckpoint> latest_quick();
+  std::vector<Resumption> choose_resumes();
+  void estimate_costs(LoopId loop);
+  Level next_level(const runtime::CheckpointName& name);
+  void settle(const QuickCheckpoint& checkpoint, Level level, const Open& open);
+  void promote_if_due();
+  void carry_on();
+  void drop_unwanted();
+
+  /// Returns false if the checkpoint lacks a holder, or partners.
+  bool start(const QuickCheckpoint& checkpoint, Level level, std::optional<Open> open = {});
+  Transfer take_out(store::Claim claim);
+  void fail(store::Claim claim);
+  void record(store::Claim claim);
+  void count(store::Claim claim, bool saved);
+  void note(const Transfer& transfer);
+  void keep_durable(std::vector<Checkpoint> checkpoints);
+  void save(std::function<void(bool)> done);
+
+  Context& context_;
+  const RunId run_;
+  const std::shared_ptr<DetailKeeper> detail_;
+  const Duration interval_;
+  std::optional<CheckpointBudget> budget_;  ///< From the first attempt on.
+  std::optional<Current> attempt_;
+  std::map<store::Claim, Transfer> transfers_;
+  std::optional<Securing> securing_;
+  std::vector<store::Claim> replaced_;  ///< Of checkpoints that the run's durable record may still name.
+  uint64_t transfers_begun_ = 0;
+  WorkAtRisk safe_until_;  ///< As `Seconds::execute`.
+};
+
+}  // namespace loomsplit::coordinator

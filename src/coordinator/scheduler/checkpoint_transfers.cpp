@@ -1,0 +1,200 @@
+// One checkpoint on its way to partners or the store, from the orders to the record.
+#include <algorithm>
+#include <cstring>
+
+#include "coordinator/scheduler/checkpoint_keeper.h"
+#include "store/digest.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+constexpr size_t kNotesKept = 8;
+/// Workers that can't write to their partners, as behind a firewall, don't try each time.
+constexpr Duration kNoPartnersFor = std::chrono::minutes(1);
+
+}  // namespace
+
+bool CheckpointKeeper::start(const QuickCheckpoint& checkpoint, Level level, std::optional<Open> open) {
+  const std::optional<Holders> holders = find_holders(context_, run_, checkpoint);
+  if (!holders) return false;
+  std::vector<Sender> senders;
+  for (const auto& [rank, workers] : *holders) {
+    senders.push_back({workers.front(), workers.front()->copies.at(copy_id(run_, checkpoint, rank)).bytes});
+  }
+  const auto partners =
+      level == Level::quick ? choose_partners(context_, run_, checkpoint.name, senders) : std::nullopt;
+  if (level == Level::quick && !partners) return false;
+
+  // The date tells this scheduler's claims from another's.
+  const store::Digest unique =
+      store::digest_of(fmt::format("{} {} {}", run_, context_.host.date(), ++transfers_begun_));
+  store::Claim claim = store::kNoClaim;
+  std::memcpy(&claim, unique.data(), sizeof claim);
+  Transfer& transfer = transfers_[claim] = {checkpoint, level, open};
+  for (size_t index = 0; const auto& [rank, workers] : *holders) {
+    protocol::SpreadCopy order{copy_id(run_, checkpoint, rank), claim};
+    if (partners) order.partner = (*partners)[index]->hello.shelf;
+    workers.front()->copies.at(order.copy).spreading = true;
+    transfer.awaited[rank] = workers.front()->channel;
+    transfer.bytes += senders[index++].bytes;
+    context_.host.send(workers.front()->channel, std::move(order));
+  }
+  if (transfer.awaited.empty()) record(claim);
+  return true;
+}
+
+void CheckpointKeeper::hear(protocol::CopySpread spread) {
+  using enum protocol::CopySpread::Outcome;
+  const auto found = transfers_.find(spread.claim);
+  if (found == transfers_.end() || found->second.awaited.erase(spread.copy.rank) == 0) return;
+  Transfer& transfer = found->second;
+  transfer.cost = std::max(transfer.cost, spread.cost);
+  if (spread.outcome == no_room) {
+    // The next one is worth more than a second to fall back on.
+    keep_durable(resume_list(detail().checkpoints));
+    save([](bool /*saved*/) {});
+  }
+  if (spread.outcome != done) return fail(spread.claim);
+  transfer.blobs[spread.copy.rank] = std::move(spread.blob);
+  if (transfer.awaited.empty()) record(spread.claim);
+}
+
+void CheckpointKeeper::tick() {
+  const auto has_lost_a_sender = [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.awaited,
+                               [&](const auto& sender) { return !context_.pool.find(sender.second); });
+  };
+  if (const auto lost = std::ranges::find_if(transfers_, has_lost_a_sender); lost != transfers_.end())
+    fail(lost->first);
+}
+
+CheckpointKeeper::Transfer CheckpointKeeper::take_out(store::Claim claim) {
+  Transfer transfer = std::move(transfers_.extract(claim).mapped());
+  for (auto& [name, worker] : context_.pool.all()) {
+    for (auto& [id, copy] : worker.copies) {
+      if (id.attempt.run != run_ || !copy.spreading || is_in_transfer(id)) continue;
+      copy.spreading = false;
+      context_.admission_due = context_.admission_due || !copy.planned;
+    }
+  }
+  if (transfer.open) transfer.open->cost += transfer.cost;
+  if (!transfer.open && transfer.level == Level::durable && budget_) {
+    budget_->pay_for_promotion(transfer.cost, context_.now());
+  }
+  return transfer;
+}
+
+void CheckpointKeeper::fail(store::Claim claim) {
+  Transfer transfer = take_out(claim);
+  if (transfer.level == Level::durable) context_.host.release(claim);
+  if (std::optional<Open>& open = transfer.open) {
+    if (transfer.level == Level::quick) attempt_->no_partners_until = context_.now() + kNoPartnersFor;
+    const Level other = transfer.level == Level::quick ? Level::durable : Level::quick;
+    if (!std::exchange(open->tried_a_level, true) && start(transfer.checkpoint, other, open)) return;
+    settle(transfer.checkpoint, transfer.level, *open);
+  }
+  context_.touched.insert(run_);
+  if (securing_) carry_on();
+}
+
+void CheckpointKeeper::abandon_transfers() {
+  securing_.reset();
+  std::vector<store::Claim> under_way;
+  for (const auto& [claim, transfer] : transfers_) {
+    if (!transfer.awaited.empty()) under_way.push_back(claim);
+  }
+  for (const store::Claim claim : under_way) fail(claim);
+}
+
+void CheckpointKeeper::free_all() {
+  abandon_transfers();
+  detail().quick_checkpoints.clear();
+  keep_durable({});
+  if (replaced_.empty()) return;
+  context_.registry.when_durable([&host = context_.host, claims = std::exchange(replaced_, {})] {
+    for (const store::Claim claim : claims) host.release(claim);
+  });
+}
+
+void CheckpointKeeper::record(store::Claim claim) {
+  Transfer& transfer = transfers_.at(claim);
+  const QuickCheckpoint& checkpoint = transfer.checkpoint;
+  if (budget_) budget_->measure(checkpoint.name.loop, transfer.level, transfer.cost);
+  if (transfer.level == Level::durable) {
+    std::vector<protocol::SavedPieces> parts;
+    for (auto& [rank, blob] : std::exchange(transfer.blobs, {}))
+      parts.push_back({std::move(blob), checkpoint.pieces->at(rank)});
+    std::vector<Checkpoint> kept = detail().checkpoints;
+    if (!record_checkpoint(kept, {checkpoint.name, std::move(parts), claim})) replaced_.push_back(claim);
+    keep_durable(std::move(kept));
+  } else {
+    for (QuickCheckpoint& quick : detail().quick_checkpoints) quick.counts |= quick.name == checkpoint.name;
+  }
+  save([this, claim](bool saved) { count(claim, saved); });
+}
+
+void CheckpointKeeper::count(store::Claim claim, bool saved) {
+  const Transfer transfer = take_out(claim);
+  const QuickCheckpoint& checkpoint = transfer.checkpoint;
+  // A quick one serves this scheduler even if the store can't record it.
+  if (saved || transfer.level == Level::quick) {
+    note(transfer);
+    if (!attempt_ || !attempt_->may_be_loading) {
+      std::erase_if(detail().quick_checkpoints,
+                    [&](const auto& older) { return supersedes(checkpoint.name, older.name); });
+    }
+  }
+  if (transfer.open) settle(checkpoint, transfer.level, *transfer.open);
+  carry_on();
+}
+
+void CheckpointKeeper::note(const Transfer& transfer) {
+  const QuickCheckpoint& checkpoint = transfer.checkpoint;
+  const bool durable = transfer.level == Level::durable;
+  ++context_.counters.checkpoints;
+  if (transfer.open && context_.registry.at(run_).strikes > 0) context_.registry.edit(run_).strikes = 0;
+  safe_until_.any = std::max(safe_until_.any, checkpoint.executed);
+  if (durable) safe_until_.durable = std::max(safe_until_.durable, checkpoint.executed);
+
+  std::vector<CheckpointNote>& notes = detail().report.activity.checkpoints;
+  notes.push_back({checkpoint.attempt, checkpoint.point, transfer.bytes, context_.host.date(), durable});
+  if (notes.size() > kNotesKept) {
+    const bool first_is_last_durable =
+        notes[0].durable && std::ranges::count(notes, true, &CheckpointNote::durable) == 1;
+    notes.erase(notes.begin() + (first_is_last_durable ? 1 : 0));
+  }
+  if (!attempt_ && context_.registry.at(run_).state != RunState::succeeded) detail_->save();
+}
+
+void CheckpointKeeper::keep_durable(std::vector<Checkpoint> checkpoints) {
+  for (const Checkpoint& old : std::exchange(detail().checkpoints, std::move(checkpoints))) {
+    const bool stays = std::ranges::count(detail().checkpoints, old.claim, &Checkpoint::claim) > 0;
+    if (!stays && old.claim != store::kNoClaim) replaced_.push_back(old.claim);
+  }
+}
+
+/// `done` waits until the run's record is durable too. Only then can what it no longer names be released.
+void CheckpointKeeper::save(std::function<void(bool)> done) {
+  const bool may_be_read = attempt_ && attempt_->may_be_loading;
+  std::vector<store::Claim> claims = may_be_read ? std::vector<store::Claim>() : std::exchange(replaced_, {});
+  detail_->save([this, weak = weak_from_this(), claims = std::move(claims), done = std::move(done)](bool saved) {
+    const auto self = weak.lock();
+    if (!self) return;
+    if (!saved) {
+      replaced_.insert(replaced_.end(), claims.begin(), claims.end());
+      return done(false);
+    }
+    context_.registry.when_durable([this, self, claims, done] {
+      for (const store::Claim claim : claims) context_.host.release(claim);
+      done(true);
+    });
+  });
+}
+
+void CheckpointKeeper::append_chunks(std::vector<store::ChunkRef>& chunks) const {
+  for (const auto& [claim, transfer] : transfers_) {
+    for (const auto& [rank, blob] : transfer.blobs) coordinator::append_chunks(blob, chunks);
+  }
+}
+
+}  // namespace loomsplit::coordinator

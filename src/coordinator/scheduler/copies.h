@@ -1,0 +1,32 @@
+// Where the copies of checkpoints are in workers' memory, and where more can go.
+#pragma once
+
+#include "coordinator/scheduler/context.h"
+
+namespace loomsplit::coordinator {
+
+/// For each rank that has pieces, the workers that hold all of its copy and are heard from.
+using Holders = std::map<plan::Rank, std::vector<Worker*>>;
+
+protocol::CopyId copy_id(RunId run, const QuickCheckpoint& checkpoint, plan::Rank rank);
+
+/// Nothing if some rank's copy has no holder. Of each, the worker that took it comes first while that is known.
+std::optional<Holders> find_holders(Context& context, RunId run, const QuickCheckpoint& checkpoint);
+
+struct Sender {
+  Worker* worker = nullptr;
+  uint64_t bytes = 0;
+};
+
+/// A partner for each sender: on the senders' next machine, or else on any other, or else beside it. Nothing if there
+/// is none, or if some worker has no room for two checkpoints of that instance.
+std::optional<std::vector<Worker*>> choose_partners(Context& context, RunId run, const runtime::CheckpointName& name,
+                                                    const std::vector<Sender>& senders);
+
+/// Has the worker drop the copies that `goes` picks.
+void drop_copies(Context& context, Worker& worker,
+                 const std::function<bool(const protocol::CopyId&, const HeldCopy&)>& goes);
+/// Drops spare copies until those that are left fit beside the worker's plans.
+void make_room(Context& context, Worker& worker);
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,97 @@
+"""The two levels of checkpoints, with real processes."""
+
+import os
+import signal
+from pathlib import Path
+
+import numpy as np
+import psutil
+from operating_support import eventually
+
+import loomsplit as ls
+
+MIB = 2**20
+LENGTH = 2**21  # 16 MiB on each device: too much for every checkpoint to be durable.
+DEVICES = 3
+
+
+def ring(seed, trips):
+    def on_each(make):
+        parts = []
+        for d in range(DEVICES):
+            with ls.device(d):
+                parts.append(make(d))
+        return parts
+
+    start = on_each(lambda d: ls.arange(LENGTH) * seed + d)
+    end = ls.fori_loop(0, trips, lambda _, old: on_each(lambda d: old[d] + old[d - 1][0] * 1e-9), start)
+    return {"sums": ls.stack(on_each(lambda d: ls.sum(end[d])))}
+
+
+GRAPH = ls.trace(ring, seed=0.1, trips=np.int64(1))
+ENDLESS = {"seed": 0.1, "trips": 2**62}
+
+
+def chunk_bytes(cluster):
+    total = 0
+    for path in Path(cluster.dir).rglob("chunks/*/*"):
+        try:
+            total += path.stat().st_size
+        except FileNotFoundError:
+            pass
+    return total
+
+
+def test_a_run_restarts_from_partners_with_the_same_bits():
+    with ls.LocalCluster(workers=DEVICES) as cluster:
+        inputs = {"seed": 0.1, "trips": 600}
+        run = cluster.submit(GRAPH, inputs, workers=DEVICES, checkpoint_every=0.05)
+        eventually(lambda: run.status()["checkpoints"])
+        os.kill(cluster.workers()[1]["pid"], signal.SIGKILL)
+        result = run.result()
+        status = run.status()
+        assert status["attempts"] == 2 and status["resumed_from"][0]["iteration"] > 0
+        assert not any(checkpoint["durable"] for checkpoint in status["checkpoints"] if checkpoint["attempt"] == 1)
+        assert result["sums"].tobytes() == cluster.submit(GRAPH, inputs, checkpoint_every=0).result()["sums"].tobytes()
+        eventually(lambda: not any(worker["planned_bytes"] for worker in cluster.workers()))
+
+
+def test_quick_checkpoints_add_at_most_three_copies_to_the_plan():
+    with ls.LocalCluster(workers=DEVICES) as cluster:
+        idle = {worker["pid"]: psutil.Process(worker["pid"]).memory_info().rss for worker in cluster.workers()}
+        run = cluster.submit(GRAPH, ENDLESS, workers=DEVICES, checkpoint_every=0)
+        eventually(lambda: run.status().get("loops"))
+        planned = max(worker["planned_bytes"] for worker in cluster.workers())
+        run.cancel()
+        run = cluster.submit(GRAPH, ENDLESS, workers=DEVICES, checkpoint_every=0.2)
+        eventually(lambda: len(run.status()["checkpoints"]) >= 4)
+        assert max(worker["planned_bytes"] for worker in cluster.workers()) >= planned + 2 * 8 * LENGTH
+        for pid, before in idle.items():
+            peak = int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) * 1024
+            assert peak - before <= planned + 3 * 8 * LENGTH + 8 * MIB
+
+
+def test_a_cancelled_run_saves_its_work_for_a_cluster_that_starts_afresh(tmp_path):
+    with ls.LocalCluster(workers=DEVICES, dir=tmp_path) as cluster:
+        run = cluster.submit(GRAPH, ENDLESS, workers=DEVICES, checkpoint_every=0.2)
+        eventually(lambda: run.status()["checkpoints"])
+        reached = run.cancel()["checkpoints"][-1]["iteration"]
+        list(run.logs(follow=True))  # It ends once the run is put away.
+        saved = run.status()["checkpoints"][-1]
+        assert saved["durable"] and saved["iteration"] >= reached
+    with ls.LocalCluster(workers=2, dir=tmp_path) as cluster:
+        run = cluster.run(run.id)
+        run.resume()
+        eventually(lambda: run.status()["attempts"] == 2)
+        assert run.status()["resumed_from"][0]["iteration"] == saved["iteration"]
+
+
+def test_the_store_holds_three_copies_at_most_and_none_after_success():
+    with ls.LocalCluster(workers=1) as cluster:
+        run = cluster.submit(GRAPH, {"seed": 0.1, "trips": 400}, checkpoint_every=0.01)
+        seen = set()
+        while (status := run.status())["state"] in ("queued", "running"):
+            seen |= {checkpoint["iteration"] for checkpoint in status["checkpoints"]}
+            assert chunk_bytes(cluster) < 3 * DEVICES * 8 * LENGTH + MIB
+        assert status["state"] == "succeeded" and seen
+        eventually(lambda: chunk_bytes(cluster) < MIB)

@@ -1,0 +1,148 @@
+#include "unit/coordinator/world.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+using runtime::CheckpointName;
+using ::testing::SizeIs;
+
+CheckpointName outer(int64_t iteration) { return {kOuter, {}, iteration}; }
+
+/// Four machines with a worker each, and a run whose checkpoints are too costly for all to be durable.
+class Levels : public testing::Test {
+ protected:
+  RunId submit(const Job& job = {.devices = 4}) {
+    world_.copy_bytes = 50 << 20;
+    world_.quick_cost = 100ms;
+    world_.durable_cost = 2s;
+    return run_ = world_.submit(job);
+  }
+
+  const protocol::ResumePoint& resume() const { return world_.order(run_).resumes.at(0); }
+  std::vector<Checkpoint> saved() { return world_.durable_detail(run_).checkpoints; }
+  FakeWorker& leader() { return world_.workers[world_.crew(run_).at(0)]; }
+
+  World world_{4, {}, /*per_machine=*/1};
+  RunId run_ = 0;
+};
+
+TEST_F(Levels, AQuickCheckpointSurvivesAMachineAndTheScheduler) {
+  submit();
+  for (const int iteration : {1, 2}) world_.checkpoint(run_, outer(iteration));
+  EXPECT_THAT(saved(), IsEmpty());
+  EXPECT_FALSE(world_.view(run_).report->activity.checkpoints.back().durable);
+  for (const FakeWorker& worker : world_.workers) EXPECT_THAT(worker.copies, SizeIs(2));
+  EXPECT_EQ(world_.ask(call::Workers{}).at(0).planned_bytes, 2 * world_.copy_bytes);
+
+  world_.crash(1);
+  EXPECT_EQ(resume().name, outer(2));
+  EXPECT_THAT(resume().held, SizeIs(1));
+  world_.replace_scheduler();
+  for (size_t worker = 0; worker < 4; ++worker) world_.join(worker);
+  EXPECT_EQ(resume().name, outer(2));
+
+  world_.finish(run_);
+  world_.pass(kTick);
+  for (const FakeWorker& worker : world_.workers) EXPECT_THAT(worker.copies, IsEmpty());
+}
+
+TEST_F(Levels, TheDurableOneServesWhenAMachineAndItsPartnerDie) {
+  submit();
+  world_.pass(300s);
+  for (const int iteration : {1, 2}) world_.checkpoint(run_, outer(iteration));
+  world_.crash(1);
+  world_.crash(2);
+  EXPECT_EQ(resume().name, outer(1));
+  EXPECT_THAT(resume().parts, SizeIs(1));
+}
+
+TEST_F(Levels, TogetherTakeThreePercent) {
+  submit();
+  Duration elapsed{}, spent{}, longest{};
+  size_t durable = 0;
+  for (int iteration = 1; elapsed < 1000s; ++iteration) {
+    const Duration interval = iteration == 1 ? world_.order(run_).intervals.at(kOuter) : leader().interval;
+    world_.pass(interval);
+    world_.checkpoint(run_, outer(iteration));
+    const bool promoted = !saved().empty() && saved().back().name == outer(iteration);
+    durable += promoted ? 1 : 0;
+    elapsed += interval;
+    spent += world_.quick_cost + (promoted ? world_.durable_cost : 0s);
+    longest = std::max(longest, interval);
+    EXPECT_LE(world_.claims.size(), 2);
+  }
+  EXPECT_NEAR(to_seconds(spent) / to_seconds(elapsed), 0.029, 0.002);
+  EXPECT_GE(durable, 4);
+  EXPECT_LT(longest, 8s);
+  world_.pass(3s);
+  EXPECT_NEAR(world_.view(run_).work_at_risk->any, 3, 0.2);
+  world_.finish(run_);
+  EXPECT_THAT(world_.claims, IsEmpty());
+}
+
+TEST_F(Levels, AGivenIntervalIsKept) {
+  submit({.devices = 4, .options = {.checkpoint_every = 0.5}});
+  world_.checkpoint(run_, outer(1));
+  EXPECT_THAT(world_.order(run_).intervals, IsEmpty());
+  EXPECT_EQ(leader().interval, 500ms);
+}
+
+TEST_F(Levels, ARunWithNoMemoryToSpareUsesTheStoreAlone) {
+  submit({.devices = 4, .bytes = 4 * (kWorkerMemory - (100 << 20))});
+  world_.checkpoint(run_, outer(1));
+  EXPECT_THAT(saved(), SizeIs(1));
+  EXPECT_THAT(leader().copies, IsEmpty());
+  EXPECT_GT(leader().interval, 60s);
+}
+
+TEST_F(Levels, CopiesMakeRoomForAnotherRun) {
+  submit();
+  world_.checkpoint(run_, outer(1));
+  EXPECT_TRUE(world_.executing(world_.submit({.devices = 4, .bytes = 4 * kWorkerMemory})));
+  EXPECT_THAT(leader().copies, IsEmpty());
+}
+
+TEST_F(Levels, AnUnreadableQuickOneLeavesTheDurableOneOfItsName) {
+  submit();
+  world_.pass(300s);
+  world_.checkpoint(run_, outer(1));
+  world_.crash(1);
+  world_.say(0, protocol::AttemptFailed{.attempt = world_.order(run_).attempt,
+                                        .kind = protocol::FailureKind::checkpoint_unreadable,
+                                        .checkpoint = outer(1)});
+  EXPECT_EQ(resume().name, outer(1));
+  EXPECT_THAT(resume().held, IsEmpty());
+}
+
+TEST_F(Levels, PartnersStandInForAFullStore) {
+  run_ = world_.submit({.devices = 4});
+  for (const int iteration : {1, 2}) world_.checkpoint(run_, outer(iteration));
+  world_.store_full = true;
+  world_.checkpoint(run_, outer(3));
+  EXPECT_THAT(world_.claims, SizeIs(1)) << "the fallback goes, to make room for the next";
+  EXPECT_EQ(world_.record(run_).attempts, 1);
+  world_.crash(1);
+  EXPECT_EQ(resume().name, outer(3));
+}
+
+TEST_F(Levels, CancellingSavesOneTakenThen) {
+  submit();
+  world_.pass(1s);
+  EXPECT_EQ(world_.ask(call::Cancel{run_}).record.state, RunState::cancelled);
+  world_.checkpoint(run_, outer(7));
+  EXPECT_FALSE(world_.executing(run_));
+  EXPECT_TRUE(world_.view(run_).at_rest);
+  EXPECT_EQ(saved().at(0).name, outer(7));
+  EXPECT_TRUE(world_.durable_detail(run_).report.activity.checkpoints.at(0).durable);
+}
+
+TEST_F(Levels, ATimeOutInALongIterationSavesTheLastQuickOne) {
+  submit({.devices = 4, .options = {.time_limit = 5}});
+  world_.checkpoint(run_, outer(1));
+  world_.pass(6s);
+  EXPECT_FALSE(world_.executing(run_));
+  EXPECT_EQ(saved().at(0).name, outer(1));
+}
+
+}  // namespace
+}  // namespace loomsplit::coordinator

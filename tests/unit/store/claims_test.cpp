@@ -1,0 +1,60 @@
+#include "unit/store/test_cluster.h"
+
+namespace loomsplit::store {
+namespace {
+
+class Claimed : public testing::Test {
+ protected:
+  ChunkRef put(ByteView bytes, Claim claim) { return client_.put_chunk(bytes, Grace::brief, claim); }
+  bool is_here(const ChunkRef& chunk) const { return cluster_.good_copies(chunk) == 1; }
+
+  TestCluster cluster_{1};
+  Client client_{cluster_.refs, cluster_.credentials, {.hedge_after = 10s}};
+};
+
+TEST_F(Claimed, AChunkGoesWithItsLastClaim) {
+  const ChunkRef chunk = put("piece", 1);
+  put("piece", 2);
+  client_.release(1);
+  EXPECT_TRUE(is_here(chunk));
+  client_.release(2);
+  EXPECT_FALSE(is_here(chunk));
+  EXPECT_THROW(put("late", 2), Error);
+}
+
+TEST_F(Claimed, AChunkWithAnyOtherUseStays) {
+  const std::vector chunks{client_.put_chunk("input"), put("result", 1), put("upload", 1)};
+  put("input", 1);
+  client_.put_chunk("result");
+  client_.missing({&chunks[2], 1});
+  client_.release(1);
+  for (const ChunkRef& chunk : chunks) EXPECT_TRUE(is_here(chunk));
+}
+
+TEST_F(Claimed, ABackupKeepsThem) {
+  const ChunkRef before = put("before", 1);
+  Maintenance(client_).hold(60);
+  const ChunkRef after = put("after", 1);
+  client_.release(1);
+  EXPECT_TRUE(is_here(before) && is_here(after));
+}
+
+TEST_F(Claimed, CheckpointsLeaveAsMuchRoomAsTheyTake) {
+  cluster_.start(0, /*capacity_bytes=*/10'000);
+  for (int count = 0; count < 5; ++count) put(net::random_bytes(1000), 1);
+  EXPECT_THROW(put(net::random_bytes(1000), 2), Error);
+  client_.put_chunk(net::random_bytes(5000));
+}
+
+TEST_F(Claimed, OneThatIsReleasedDuringAPassIsNoLoss) {
+  std::vector<ChunkRef> live{put("piece", 1)};
+  const MaintenanceReport report = Maintenance(client_).run([&] {
+    client_.release(1);
+    return std::exchange(live, {});
+  });
+  EXPECT_EQ(report.loss, "");
+  EXPECT_EQ(report.short_of_copies, 0);
+}
+
+}  // namespace
+}  // namespace loomsplit::store

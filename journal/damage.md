@@ -62,7 +62,12 @@ how few other cases must wait with them.
 | A member vouches while no majority can have worked unheard | Chosen: `is_informed`. |
 
 The last rule counts a refused connection as proof that a coordinator is down, and silence as no proof. So one lost machine and
-another's restart is no doubt, but one lost machine and another's reboot is. A firewall that rejects, and doesn't drop, would fool it.
+another's restart is no doubt, but one lost machine and another's reboot is. A firewall that answers with resets did fool it: an
+independent check lost a confirmed run that way. Now the refusals count only after the peer's connection ended in good order,
+which a dying process's does and a firewall's doesn't. That takes an idle connection: a process that dies with a question unread
+sends a reset too, which the first try met at once. Dropping the rule altogether would leave nothing to fool, but then the
+return of one of two crashed coordinators would not bring the cluster back. What remains needs such a firewall to go up while a
+coordinator is stopped, and then a rollback and the loss of the third.
 
 **The last second.** Marks miss a rollback shorter than their period. I was going to leave that as a caveat, but with the
 keeper's hearing stopped to make the window certain, a restart of all lost the write in 3 tries of 8. Now the member with the

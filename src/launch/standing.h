@@ -61,7 +61,7 @@ std::string to_json(const Standing& standing);
 Standing standing_from_json(std::string_view text);
 
 /// Whether `self`, having heard `peers`, knows how far each coordinator has come. `silent` others gave no sign, and may
-/// be working beyond a cut. The rest refused the connection, and so are down.
+/// be working beyond a cut. The rest are known to be down.
 bool is_informed(const Standing& self, std::span<const Standing> peers, size_t silent, size_t coordinators);
 
 struct Situation {

@@ -56,12 +56,6 @@ void write_standing(const Config& config, ByteView text) {
   write_file_durably(standing_file(config), text, 0600);
 }
 
-/// Its machine says that nothing listens there. etcd never outlives the process that would.
-bool is_down(const net::RpcResult& result) {
-  const Error* error = std::get_if<Error>(&result);
-  return error && std::string_view(error->what()).ends_with(std::strerror(ECONNREFUSED));
-}
-
 std::future<net::RpcResult> ask(net::RpcClient& peer, ByteView request, Instant deadline) {
   const auto reply = std::make_shared<std::promise<net::RpcResult>>();
   peer.start_call(request, deadline - Clock::now(),
@@ -70,6 +64,17 @@ std::future<net::RpcResult> ask(net::RpcClient& peer, ByteView request, Instant 
 }
 
 }  // namespace
+
+Witness::Peer::Peer(const net::Address& address, const net::Credentials& credentials)
+    : asked(address, credentials, kLimits), watched(address, credentials, kLimits) {}
+
+/// Its process was seen to end, and its machine says that nothing listens there. etcd never outlives that process.
+/// A refusal alone proves nothing, since a firewall gives those too.
+bool Witness::Peer::is_down(const net::RpcResult& result) const {
+  const Error* error = std::get_if<Error>(&result);
+  return error && watched.contact() == net::RpcClient::Contact::hung_up &&
+         std::string_view(error->what()).ends_with(std::strerror(ECONNREFUSED));
+}
 
 Witness::Witness(const Config& config)
     : config_(config), credentials_(config.member_credentials().among_coordinators()), saved_(read_saved(config)) {
@@ -86,7 +91,7 @@ Witness::Witness(const Config& config)
     return to_json(standing());
   });
   for (const CoordinatorRef& peer : config.coordinators) {
-    if (peer.name != config.name) peers_.emplace_back(peer.at(&Ports::keeper), credentials_, kLimits);
+    if (peer.name != config.name) peers_.emplace_back(peer.at(&Ports::keeper), credentials_);
   }
   asker_ = std::jthread([this](const std::stop_token& stop) { keep_informed(stop); });
 }
@@ -158,18 +163,20 @@ std::vector<Standing> Witness::exchange() {
   const Instant began = Clock::now(), deadline = began + kAnswerTimeout;
   const Bytes request = to_json(standing());
   std::vector<std::future<net::RpcResult>> replies;
-  for (net::RpcClient& peer : peers_) replies.push_back(ask(peer, request, deadline));
+  for (Peer& peer : peers_) replies.push_back(ask(peer.asked, request, deadline));
   std::vector<Standing> answers;
   size_t silent = 0;
-  for (auto reply = replies.begin(); net::RpcClient & peer : peers_) {
+  for (auto reply = replies.begin(); Peer & peer : peers_) {
     net::RpcResult result = reply++->get();
     // A process that dies in the middle of a call only breaks the connection.
-    if (std::holds_alternative<Error>(result) && !is_down(result)) {
-      result = ask(peer, request, Clock::now() + kAnswerTimeout / 10).get();
+    if (std::holds_alternative<Error>(result) && !peer.is_down(result)) {
+      result = ask(peer.asked, request, Clock::now() + kAnswerTimeout / 10).get();
     }
     if (const Bytes* message = std::get_if<Bytes>(&result)) {
       answers.push_back(hear(*message));
-    } else if (!is_down(result)) {
+      if (peer.watched.contact() != net::RpcClient::Contact::answered)
+        ask(peer.watched, request, Clock::now() + kAnswerTimeout);
+    } else if (!peer.is_down(result)) {
       ++silent;
     }
   }

@@ -32,6 +32,15 @@ class Witness {
   std::vector<Standing> exchange();
 
  private:
+  struct Peer {
+    Peer(const net::Address& address, const net::Credentials& credentials);
+
+    bool is_down(const net::RpcResult& result) const;
+
+    net::RpcClient asked;
+    net::RpcClient watched;  ///< Idle after one call, so that the end of the peer's process closes it in good order.
+  };
+
   Standing hear(ByteView message);
   void keep_informed(const std::stop_token& stop);
   void save(const Bytes& text);
@@ -42,7 +51,7 @@ class Witness {
   Standing standing_;
   std::optional<Instant> informed_at_;
   Bytes saved_;
-  std::list<net::RpcClient> peers_;
+  std::list<Peer> peers_;
   std::optional<net::RpcServer> server_;
   std::jthread asker_;
 };

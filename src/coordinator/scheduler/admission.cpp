@@ -9,6 +9,26 @@ namespace {
 constexpr double kRoundTripsNotMinded = 50;
 /// A queue may be gone long before a run ends, so a longer one counts for no more.
 constexpr double kMostWaitingAWorker = 4;
+/// A run that has had no room for this long may take the reservation out of turn, and one may do so this often.
+constexpr Duration kOverdue = std::chrono::seconds(10);
+/// How many of its user's runs are tried behind the one that has the reservation.
+constexpr size_t kLookAhead = 4;
+constexpr Duration kReviewEvery = std::chrono::milliseconds(250);
+
+std::string in_words(Shortage shortage, const Demand& demand) {
+  const std::string where = fmt::format("on {} worker{}{}", demand.width, demand.width == 1 ? "" : "s",
+                                        demand.one_machine && demand.width > 1 ? " of one machine" : "");
+  switch (shortage) {
+    case Shortage::slots:
+      return "it needs a free slot " + where;
+    case Shortage::memory:
+      return fmt::format("it needs {} of free memory {}", in_mebibytes(demand.bytes), where);
+    case Shortage::both:
+      return fmt::format("it needs a free slot and {} {}", in_mebibytes(demand.bytes), where);
+    default:
+      return "the room that it needs is reserved for a run that is ahead of it";
+  }
+}
 
 /// On one machine a run hardly waits, so more at once would gain nothing.
 uint32_t slots_for(const Policy& policy, bool several_machines) {
@@ -33,22 +53,60 @@ void Admission::pass(const std::vector<Run*>& restarts) {
 
   std::set<Turn> turns;
   for (const std::string& user : context_.queue.waiting_users()) turns.insert(turn_of(user, now));
+  promote_overdue(now);
   std::optional<Reservation> standing = std::exchange(reservation_, std::nullopt);
-  if (standing && !context_.queue.head(standing->user)) standing.reset();
+  if (standing && context_.queue.head(standing->user) != standing->run &&
+      (standing->firm || !context_.queue.head(standing->user)))
+    standing.reset();
+  blocked_.clear();
 
   while (!turns.empty()) {
     Turn turn = *turns.begin();
-    if (standing && (turn.user == standing->user || width_of(run_(turn.head), placement) < standing->width)) {
-      turn = turn_of(std::exchange(standing, std::nullopt)->user, now);
+    std::optional<Reservation> held;
+    if (standing &&
+        (standing->firm || turn.user == standing->user || width_of(run_(turn.head), placement) < standing->width)) {
+      held = std::exchange(standing, std::nullopt);
+      turn = turn_of(held->user, now);
     }
     turns.erase(turn);
-    const Try result = try_to_start(run_(turn.head), placement);
+    Run& run = run_(turn.head);
+    const Try result = try_to_start(run, placement);
     if (result.outcome == Outcome::left_queue && context_.queue.head(turn.user)) turns.insert(turn_of(turn.user, now));
-    if (result.outcome == Outcome::waits_for_room && !reservation_) {
-      reservation_ = {turn.user, result.demand.width};
-      placement.reserve(result.demand);
+    const bool keeps = held && held->run == turn.head;
+    if (result.outcome != Outcome::waits_for_room) continue;
+    blocked_.push_back({turn.head, turn.user, result.demand, run.lacks_room_since(now)});
+    if (reservation_) continue;
+    reservation_ = keeps ? held : Reservation{turn.user, turn.head, now};
+    reservation_->width = result.demand.width;
+    placement.reserve(result.demand);
+  }
+  if (!reservation_) return;
+  for (const RunId id : context_.queue.first(reservation_->user, 1 + kLookAhead)) {
+    // They add to its user's usage, which mustn't cost it its turn.
+    if (id != reservation_->run && try_to_start(run_(id), placement).outcome == Outcome::left_queue) {
+      reservation_->firm = true;
     }
   }
+}
+
+void Admission::tick() {
+  const Instant now = context_.now();
+  if (blocked_.empty() || context_.queue.size() == 0 || now < next_review_) return;
+  next_review_ = now + kReviewEvery;
+  context_.admission_due = true;
+}
+
+/// Usage alone could pass a run over for ever. This is rare enough to leave the shares as they are.
+void Admission::promote_overdue(Instant now) {
+  if (blocked_.empty() || now - promoted_ < kOverdue || (reservation_ && reservation_->firm)) return;
+  const Blocked& longest = *std::ranges::max_element(blocked_, {}, [&](const Blocked& blocked) {
+    // The wider a run is, the less likely it is to find room by chance.
+    const double weight = blocked.demand.width * *context_.limits_of(blocked.user).share;
+    return now - blocked.since < kOverdue ? 0 : weight * to_seconds(now - blocked.since);
+  });
+  if (now - longest.since < kOverdue) return;
+  reservation_ = {longest.user, longest.run, now, longest.demand.width, /*firm=*/true};
+  promoted_ = now;
 }
 
 void Admission::survey(const Placement& placement) {
@@ -94,9 +152,8 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement) {
   std::vector<Worker*> workers = placement.choose(demand, lane);
   if (workers.empty() && may_go_express(run, demand)) workers = placement.choose(demand, lane = Lane::express);
   if (workers.empty()) {
-    const std::string memory = demand.bytes > 0 ? " and " + in_mebibytes(demand.bytes) : "";
-    return wait(fmt::format("it needs a free slot{} on {} workers", memory, demand.width),
-                {Outcome::waits_for_room, demand});
+    const Shortage shortage = placement.shortage(demand, run.restarting() ? Lane::restart : Lane::normal);
+    return wait(in_words(shortage, demand), {Outcome::waits_for_room, demand});
   }
   run.start(std::move(workers), lane, placement);
   return {Outcome::left_queue};

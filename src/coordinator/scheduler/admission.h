@@ -13,6 +13,8 @@ class Admission {
 
   /// Restarts go first, and then users by their use of their share, but no narrower run passes the reservation.
   void pass(const std::vector<Run*>& restarts);
+  /// Asks for a pass now and then, since waiting long gives a run rights.
+  void tick();
 
  private:
   enum class Outcome : uint8_t {
@@ -35,10 +37,21 @@ class Admission {
   /// For the first user whose turn came when there was no room.
   struct Reservation {
     std::string user;
+    RunId run = 0;
+    Instant since;
     uint32_t width = 0;
+    bool firm = false;  ///< No run can take it, whoever's turn it is.
+  };
+  /// The head of a user's queue, if it lacks only room.
+  struct Blocked {
+    RunId run = 0;
+    std::string user;
+    Demand demand;
+    Instant since;
   };
 
   Turn turn_of(const std::string& user, Instant now) const;
+  void promote_overdue(Instant now);
   Try try_to_start(Run& run, Placement& placement);
   uint32_t width_of(Run& run, Placement& placement) const;
   void survey(const Placement& placement);
@@ -49,6 +62,8 @@ class Admission {
   Context& context_;
   std::function<Run&(RunId)> run_;
   std::optional<Reservation> reservation_;
+  std::vector<Blocked> blocked_;  ///< In the last pass, in turn.
+  Instant promoted_, next_review_;
   std::shared_ptr<const partition::Target> cluster_;  ///< The usable workers. It is replaced only when it differs.
 };
 

@@ -1,6 +1,7 @@
 #include "coordinator/scheduler/placement.h"
 
 #include <algorithm>
+#include <set>
 
 namespace loomsplit::coordinator {
 namespace {
@@ -69,6 +70,19 @@ std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width) 
   std::vector<Worker*> chosen;
   for (const Machine& machine : machines) chosen.insert(chosen.end(), machine.taken.begin(), machine.taken.end());
   return chosen;
+}
+
+/// The most that some of a worker's runs hold together, up to `limit`. If there are too many sums, it is `limit`.
+uint64_t most_held_within(const Worker& worker, uint64_t limit) {
+  constexpr size_t kMostSums = 256;
+  std::set<uint64_t> sums{0};
+  for (const auto& [run, seat] : worker.seats) {
+    for (const uint64_t sum : std::vector(sums.begin(), sums.end())) {
+      if (sum + seat.bytes <= limit) sums.insert(sum + seat.bytes);
+    }
+    if (sums.size() > kMostSums) return limit;
+  }
+  return *sums.rbegin();
 }
 
 }  // namespace
@@ -157,19 +171,44 @@ void Placement::reserve(const Demand& demand) {
     nearest.resize(demand.width);
     if (best.empty() || distance(nearest.back()) < distance(best.back())) best = std::move(nearest);
   }
-  for (const Worker* worker : best) reserved_bytes_[worker] += demand.bytes;
+  for (const Worker* worker : best) {
+    Reserved& reserved = reserved_[worker];
+    reserved.bytes += demand.bytes;
+    const uint64_t beside = worker->hello.memory_bytes - std::min(worker->hello.memory_bytes, reserved.bytes);
+    // Whichever runs end first, newcomers must not be what it then waits for. Those that go free a slot too.
+    reserved.slot = worker->planned_bytes() <= beside;
+    const uint64_t spare = beside - (reserved.slot ? worker->planned_bytes() : most_held_within(*worker, beside));
+    reserved.held_back_bytes = worker->free_bytes() - std::min(worker->free_bytes(), spare);
+  }
 }
 
-uint64_t Placement::reserved_bytes(const Worker& worker) const {
-  const auto reserved = reserved_bytes_.find(&worker);
-  return reserved == reserved_bytes_.end() ? 0 : reserved->second;
+uint64_t Placement::held_back_bytes(const Worker& worker) const {
+  const auto reserved = reserved_.find(&worker);
+  return reserved == reserved_.end() ? 0 : reserved->second.held_back_bytes;
 }
 
 bool Placement::has_room(const Worker& worker, uint64_t bytes, Lane lane) const {
-  const bool is_reserved = reserved_bytes_.contains(&worker);
-  if (worker.planned_bytes() + reserved_bytes(worker) + bytes > worker.hello.memory_bytes) return false;
+  const auto reserved = reserved_.find(&worker);
+  return has_room(worker, bytes, lane, reserved == reserved_.end() ? Reserved{} : reserved->second);
+}
+
+bool Placement::has_room(const Worker& worker, uint64_t bytes, Lane lane, const Reserved& reserved) const {
+  if (worker.planned_bytes() + reserved.held_back_bytes + bytes > worker.hello.memory_bytes) return false;
   if (lane == Lane::express) return worker.seats_taken(true) == 0;
-  return lane == Lane::restart || worker.seats_taken(false) + (is_reserved ? 1 : 0) < runs_per_worker_;
+  return lane == Lane::restart || worker.seats_taken(false) + (reserved.slot ? 1 : 0) < runs_per_worker_;
+}
+
+Shortage Placement::shortage(const Demand& demand, Lane lane) {
+  const auto [known, is_new] = shortages_.try_emplace({demand.width, demand.bytes, demand.one_machine, lane});
+  if (!is_new) return known->second;
+  const auto enough = [&](uint64_t bytes, Lane in) {
+    const auto would_do = [&](const Worker* worker) { return has_room(*worker, bytes, in, {}); };
+    return std::ranges::any_of(
+        groups(demand), [&](const Workers& group) { return std::ranges::count_if(group, would_do) >= demand.width; });
+  };
+  if (enough(demand.bytes, lane)) return known->second = Shortage::reserved;
+  const bool memory = enough(demand.bytes, Lane::restart), slots = enough(0, lane);
+  return known->second = memory == slots ? Shortage::both : memory ? Shortage::slots : Shortage::memory;
 }
 
 }  // namespace loomsplit::coordinator

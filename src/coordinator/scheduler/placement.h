@@ -21,6 +21,9 @@ enum class Lane : uint8_t {
   restart,  ///< Needs no free slot: the run had one, and its place in the queue was long ago.
 };
 
+/// Why a run has no room.
+enum class Shortage : uint8_t { slots, memory, both, reserved };
+
 /// Lives for one pass over the queue.
 class Placement {
  public:
@@ -39,25 +42,34 @@ class Placement {
 
   /// In rank order, or none if too few have room. The least busy come first; among equals, the fewest machines.
   std::vector<Worker*> choose(const Demand& demand, Lane lane);
+  /// Once that has given none.
+  Shortage shortage(const Demand& demand, Lane lane);
 
-  /// Holds a slot and memory on the workers nearest to having room, so that narrower runs can't starve this one.
+  /// Holds room on the workers nearest to having it. Later runs get only what can't delay this one.
   void reserve(const Demand& demand);
-  uint64_t reserved_bytes(const Worker& worker) const;
+  uint64_t held_back_bytes(const Worker& worker) const;
 
  private:
   using Workers = std::vector<Worker*>;
+  struct Reserved {
+    uint64_t bytes = 0;
+    uint64_t held_back_bytes = 0;  ///< Of the memory that is free now.
+    bool slot = false;
+  };
 
   /// The sets within which a demand may be met.
   std::span<const Workers> groups(const Demand& demand) const;
   bool has_room(const Worker& worker, uint64_t bytes, Lane lane) const;
+  bool has_room(const Worker& worker, uint64_t bytes, Lane lane, const Reserved& reserved) const;
 
   Workers usable_;
   std::vector<Workers> machines_;  ///< The quickest first, and so is `usable_`.
   uint32_t runs_per_worker_;
   double usual_width_ = 1;
-  std::unordered_map<const Worker*, uint64_t> reserved_bytes_;
+  std::unordered_map<const Worker*, Reserved> reserved_;
   /// Room only shrinks during a pass, so thousands of waiting users cost a few scans.
   std::map<std::pair<Lane, bool>, Demand> refused_;
+  std::map<std::tuple<uint32_t, uint64_t, bool, Lane>, Shortage> shortages_;
   std::map<std::pair<uint32_t, bool>, size_t> crowds_;  ///< Counted again once workers have been chosen.
 };
 

@@ -143,7 +143,7 @@ void Run::start(std::vector<Worker*> workers, Lane lane, const Placement& placem
   const uint64_t bytes = needed_bytes(workers_.size());
   for (size_t rank = 0; rank < workers_.size(); ++rank) {
     workers_[rank]->seats[id_] = {static_cast<plan::Rank>(rank), bytes, lane == Lane::express,
-                                  placement.reserved_bytes(*workers_[rank])};
+                                  placement.held_back_bytes(*workers_[rank])};
   }
   context_.queue.remove(record());
   context_.queue.charge(record().user, std::ssize(workers_), context_.now());
@@ -178,6 +178,7 @@ void Run::use_plan(const PlanPtr& plan) {
     return wait_again();
   }
   enter(Phase::numbering);
+  lacks_room_since_.reset();
   RunRecord& record = context_.registry.start(id_);
   record.workers = workers_.size();
   ++context_.counters.attempts;
@@ -343,6 +344,7 @@ void Run::stop_saving() {
 void Run::resume(std::optional<double> time_limit) {
   if (stop_) finish_stop();
   RunRecord& record = context_.registry.reopen(id_);
+  lacks_room_since_.reset();
   record.error.clear();
   record.resumable = false;
   record.strikes = 0;

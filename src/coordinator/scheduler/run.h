@@ -38,6 +38,8 @@ class Run : public std::enable_shared_from_this<Run> {
   /// What a plan for that many workers was found to need on each, or 0.
   uint64_t needed_bytes(uint32_t width) const { return known_needs_.contains(width) ? known_needs_.at(width) : 0; }
   void wait_because(std::string reason) { reason_ = std::move(reason); }
+  /// It has no room now. Returns when that began.
+  Instant lacks_room_since(Instant now) { return *(lacks_room_since_ = lacks_room_since_.value_or(now)); }
   void start(std::vector<Worker*> workers, Lane lane, const Placement& placement);
 
   void receive(plan::Rank rank, const protocol::AttemptPulse& pulse);
@@ -132,6 +134,7 @@ class Run : public std::enable_shared_from_this<Run> {
   bool forecasting_ = false;
   bool fetching_ = false;
   std::optional<Instant> not_before_;
+  std::optional<Instant> lacks_room_since_;
   std::map<uint32_t, uint64_t> known_needs_;  ///< By width.
   std::string reason_;
   Instant workers_seen_;

@@ -147,6 +147,7 @@ void Scheduler::tick() {
   tend_workers();
   probe_links(context_.pool, context_.host);
   for (const auto& [id, run] : runs_) run->tick();
+  admission_.tick();
   for (const auto& [id, watcher] : watchers_) {
     if (now >= watcher.deadline) context_.touched.insert(id);
   }

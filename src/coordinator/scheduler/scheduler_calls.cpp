@@ -126,8 +126,9 @@ bool Scheduler::is_satisfied(const call::Watch& watch) const {
 RunView Scheduler::view(RunId id) {
   RunView view{.record = context_.registry.at(id), .at_rest = is_at_rest(id), .date = context_.host.date()};
   if (const auto live = runs_.find(id); live != runs_.end()) live->second->describe(view);
-  if (view.record.state != RunState::queued) return view;
-  const uint32_t place = context_.queue.contains(view.record) ? context_.queue.place(view.record) : 1;
+  const bool in_queue = context_.queue.contains(view.record);
+  if (view.record.state != RunState::queued && !in_queue) return view;
+  const uint32_t place = in_queue ? context_.queue.place(view.record) : 1;
   if (place > 1)
     view.waiting = {place, fmt::format("{} of its user's runs {} ahead of it", place - 1, place == 2 ? "is" : "are")};
   if (!view.waiting) view.waiting = {place, "it is next among its user's runs"};

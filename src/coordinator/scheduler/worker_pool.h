@@ -71,6 +71,7 @@ struct Worker {
   /// All but the spare copies.
   uint64_t planned_bytes() const;
   uint64_t spare_bytes() const;
+  uint64_t free_bytes() const { return hello.memory_bytes - std::min(hello.memory_bytes, planned_bytes()); }
   std::string_view state() const;
   /// Returns whether it probably has the plan already.
   bool remember_plan(const store::Digest& key);

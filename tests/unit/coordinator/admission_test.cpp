@@ -294,6 +294,39 @@ TEST(Memory, ARunWaitsUntilItFitsAndSmallOnesLeaveItRoom) {
   EXPECT_EQ(world.record(large).attempts, 1);
 }
 
+TEST(Memory, AReservationLetsInWhatCannotDelayIt) {
+  World world(1, {.runs_per_worker = 5, .express_workers = 0});
+  const auto percent = [](uint64_t share) { return kWorkerMemory / 100 * share; };
+  const RunId first = world.submit({.bytes = percent(30)});
+  const RunId second = world.submit({.bytes = percent(30)});
+  world.submit({.bytes = percent(30)});
+  const RunId large = world.submit({.bytes = percent(65), .user = "bob"});
+  EXPECT_EQ(world.view(large).waiting->reason, "it needs 650.0 MiB of free memory on 1 worker");
+  EXPECT_THAT(world.view(world.submit({.bytes = percent(6), .user = "cy"})).waiting->reason, HasSubstr("reserved"));
+  EXPECT_TRUE(world.executing(world.submit({.bytes = percent(2), .user = "di"})));
+  const RunId behind = world.submit({.bytes = percent(2), .user = "bob"});
+  world.pass(300ms);
+  EXPECT_TRUE(world.executing(behind));
+  world.finish(first);
+  world.finish(second);
+  EXPECT_TRUE(world.executing(large));
+}
+
+TEST(Queue, PastUsageDelaysARunOnlySoLong) {
+  World world(2, exclusive());
+  const RunId past = world.submit();
+  world.pass(60s);
+  const RunId next = world.submit();
+  world.submit({.user = "bob"});
+  world.finish(past);
+  EXPECT_FALSE(world.executing(next));
+  for (int second = 0; second < 11 && !world.executing(next); ++second) {
+    world.submit({.user = std::to_string(second)});
+    finish_current(world);
+  }
+  EXPECT_TRUE(world.executing(next));
+}
+
 TEST(Memory, ARunThatCanNeverFitFailsAndLetsTheNextGo) {
   World world(2);
   const RunId huge = world.submit({.bytes = kWorkerMemory * 3});

@@ -83,6 +83,9 @@ inline size_t axis_of(Attributed node) {
 /// Ascending.
 inline std::span<const int64_t> reduced_axes(Attributed node) { return node.of_family(is_reduction); }
 inline std::span<const int64_t> hinted_axes(Attributed node) { return node.of(Op::shard); }
+/// The operation with which an `all_reduce` combines its terms.
+inline Op combiner_of(Attributed node) { return static_cast<Op>(node.of(Op::all_reduce)[0]); }
+inline Attrs all_reduce_attrs(Op combiner) { return {static_cast<int64_t>(combiner)}; }
 /// For each axis of the result, the operand's.
 inline std::span<const int64_t> permutation_of(Attributed node) { return node.of(Op::transpose); }
 /// How many leading axes a scatter's places index.

@@ -41,7 +41,8 @@ struct Node {
 };
 
 /// A node sees the earlier nodes of its region, and whatever its region's owner sees. A body also sees its loop's
-/// params, which open the condition's region. Inputs and constants are always in the root region.
+/// params, which open the condition's region; in the partitioner it sees all of that region. Inputs and constants are
+/// always in the root region.
 struct Region {
   std::vector<NodeId> nodes;    ///< In program order. A loop or branch is followed at once by its results.
   std::vector<NodeId> results;  ///< A condition's predicate, a body's next values, an arm's results.

@@ -104,6 +104,7 @@ constexpr std::array<Definition, kOpCount> kDefinitions{{
     {Op::partial_matmul, "partial_matmul", {2}, kFloats, shape::partial_matmul, layout::whole},
     {Op::merge_sums, "merge_sums", at_least(1), only(DType::int64), shape::merge_sums, layout::whole},
     {Op::round_sum, "round_sum", {1}, only(DType::int64), shape::round_sum, layout::whole},
+    {Op::all_reduce, "all_reduce", at_least(1), kAny, shape::all_reduce, layout::whole},
     {Op::reshape, "reshape", {1}, kAny, shape::reshape, layout::reshape},
     {Op::shard, "shard", {1}, kAny, shape::shard, layout::elementwise},
     {Op::transpose, "transpose", {1}, kAny, shape::transpose, layout::transpose},

@@ -51,6 +51,10 @@ enum class Op : uint8_t {
   merge_sums,      ///< (accumulators of one type...)
   round_sum,       ///< (accumulators) [dtype]
 
+  /// (terms of one type...) [`add_n`, `merge_sums`, `max`, `min`, `any` or `all`] Only the compiler makes it. It combines
+  /// terms that lie on several workers, element by element, as that operation would.
+  all_reduce,
+
   // Moving data.
   reshape,      ///< (x) [shape...]
   shard,        ///< (x) [axes, ascending...] Gives x. It hints that these axes should be divided among the workers.

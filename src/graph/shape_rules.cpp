@@ -196,6 +196,15 @@ Type round_sum(Types operands, const Attrs& attrs) {
   return result;
 }
 
+Type all_reduce(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  const auto is = [&](auto... ops) { return ((attrs[0] == static_cast<int64_t>(ops)) || ...); };
+  require(is(Op::add_n, Op::merge_sums, Op::max, Op::min, Op::any, Op::all), "it can't combine terms in that way");
+  if (is(Op::add_n, Op::merge_sums)) return infer_type(static_cast<Op>(attrs[0]), operands, {});
+  infer_type(static_cast<Op>(attrs[0]), operands.first(1), {});
+  return add_n(operands, {});
+}
+
 Type reshape(Types operands, const Attrs& attrs) {
   Type result{operands[0]->dtype, attrs};
   validate(result);

@@ -65,6 +65,7 @@ KernelPtr make_reduction(const Signature& signature, const Loops& loops);
 KernelPtr make_long_sum(const Signature& signature, const Loops& loops);
 KernelPtr make_merge_sums(const Signature& signature);
 KernelPtr make_round_sum(const Signature& signature);
+KernelPtr make_all_reduce(const Signature& signature, Isa isa);
 KernelPtr make_arg_reduction(const Signature& signature, const Loops& loops);
 KernelPtr make_cumsum(const Signature& signature, const Loops& loops);
 KernelPtr make_matmul(const Signature& signature, const Loops& loops);
@@ -82,6 +83,7 @@ KernelPtr make_scatter(const Signature& signature, const Loops& loops);
 KernelPtr make_linear_algebra(const Signature& signature);
 
 size_t add_n_workspace(const Signature& signature);
+size_t all_reduce_workspace(const Signature& signature);
 size_t reduction_workspace(const Signature& signature);
 size_t long_sum_workspace(const Signature& signature);
 size_t matmul_workspace(const Signature& signature);

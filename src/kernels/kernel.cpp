@@ -65,6 +65,8 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
       return make_matmul(signature, loops);
     case Op::merge_sums:
       return make_merge_sums(signature);
+    case Op::all_reduce:
+      return make_all_reduce(signature, isa);
     case Op::round_sum:
       return make_round_sum(signature);
     case Op::sort:
@@ -102,6 +104,8 @@ size_t workspace_bytes(const Signature& signature) {
     case Op::add_n:
     case Op::add_rows:
       return add_n_workspace(signature);
+    case Op::all_reduce:
+      return all_reduce_workspace(signature);
     case Op::matmul:
     case Op::partial_matmul:
       return matmul_workspace(signature);

@@ -26,11 +26,12 @@
 #include "partition/simplify/invariants.h"
 #include "partition/simplify/loads.h"
 #include "partition/simplify/outputs.h"
+#include "partition/traffic/all_reduces.h"
 #include "partition/traffic/box_loads.h"
-#include "partition/traffic/exchanges.h"
+#include "partition/traffic/early_halos.h"
+#include "partition/traffic/rotation.h"
 #include "partition/traffic/shared_loads.h"
 #include "partition/traffic/slices.h"
-#include "partition/traffic/sums.h"
 #include "partition/verify.h"
 
 namespace loomsplit::partition {
@@ -96,11 +97,13 @@ plan::Plan partition(const Graph& source, const Target& target, const KnownInput
   passes.run("place", place, target);
 
   passes.run("slice_at_producers", slice_at_producers);
-  passes.run("split_sums", split_sums, target);
+  passes.run("name_all_reduces", name_all_reduces);
   passes.run("deepen_halos", deepen_halos, target);
   passes.run("narrow_halo_loads", narrow_loads);
-  passes.run("exchange_among_machines", exchange_among_machines, target);
+  passes.run("route_all_reduces", route_all_reduces, target);
   passes.run("reroll", reroll, target);
+  passes.run("compute_halos_first", compute_halos_first);
+  passes.run("rotate_loops", rotate_loops, target);
   passes.run("load_boxes", load_boxes);
   passes.run("share_loads", share_loads);
   passes.run("pack_matrices", pack_matrices);

@@ -114,8 +114,11 @@ struct ControlLink {
   Rank peer = 0;
   /// A task of the body that sends to this peer in every iteration, so that control can ride with its data.
   std::optional<TaskId> carrier;
+  /// The last task of the condition that sends to this peer. It needs no `go`, so a step's own decision can ride with
+  /// it.
+  std::optional<TaskId> early_carrier;
 
-  void serialize(auto& archive) { archive(peer, carrier); }
+  void serialize(auto& archive) { archive(peer, carrier, early_carrier); }
 };
 
 /// This worker's nodes of a loop's control subgraph. Decisions go down one tree, and progress up another.

@@ -60,8 +60,9 @@ struct WorkerHeartbeat {
   bool stuck = false;
   /// The typical round trip to workers on other machines or, before it has met any, to the scheduler.
   double round_trip_us = 0;
+  double message_us = 0;  ///< What one more message to or from another machine adds. Zero until measured.
 
-  void serialize(auto& archive) { archive(attempts, stuck, round_trip_us); }
+  void serialize(auto& archive) { archive(attempts, stuck, round_trip_us, message_us); }
 };
 
 struct NeedPlan {

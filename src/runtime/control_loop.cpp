@@ -29,7 +29,7 @@ ControlLoop::ControlLoop(const plan::Frame& frame, uint32_t lane)
       runs_(frame.tasks.size()),
       instance_(lane),
       finished_below_(below_.empty() ? UINT64_MAX : 0) {
-  for (const plan::ControlLink& link : frame.control.decisions_to) children_.push_back({.link = link});
+  for (const plan::ControlLink& link : frame.control.decisions_to) children_.emplace_back().link = link;
 }
 
 void ControlLoop::hear(const wire::Decision& decision) {
@@ -65,10 +65,22 @@ bool ControlLoop::can_wait(const plan::ControlLink& link, uint64_t gos_known) co
   return link.carrier && runs_[*link.carrier] + kSlack <= gos_known;
 }
 
+uint64_t ControlLoop::steps_decided(const wire::Decision& decision) const {
+  return decision.gos + decision.instance / frame_.lanes + decision.closed;
+}
+
+// The early carrier runs once in each step, and needs only the decisions before that step, which the child has had.
+bool ControlLoop::can_ride_early(const Child& child) const {
+  if (!child.link.early_carrier || child.unsent.size() > 1) return false;
+  const uint64_t steps = steps_decided(child.unsent.front());
+  return steps == child.steps_told + 1 && runs_[*child.link.early_carrier] < steps;
+}
+
 void ControlLoop::relay(Child& child, Outbox& outbox) {
   for (const wire::Decision& decision : child.unsent) {
     outbox.add_control(child.link.peer, decision);
     child.gos_told = std::max(child.gos_told, decision.gos);
+    child.steps_told = std::max(child.steps_told, steps_decided(decision));
     child.instance_told = std::max(child.instance_told, decision.instance);
   }
   child.unsent.clear();
@@ -85,7 +97,7 @@ void ControlLoop::send_due(Outbox& outbox) {
     if (child.unsent.empty()) continue;
     // If a later instance's decision overtook one of these, the child can't use the `go`s that it was told.
     const bool overtaken = std::ranges::min(child.unsent, {}, &wire::Decision::instance).instance < child.instance_told;
-    if (overtaken || !can_wait(child.link, child.gos_told)) relay(child, outbox);
+    if (overtaken || !(can_wait(child.link, child.gos_told) || can_ride_early(child))) relay(child, outbox);
   }
   const auto& up = frame_.control.progress_to;
   if (up && reported_ < wanted_ && wanted_ <= progress() && !can_wait(*up, gos_heard_)) report(outbox);

@@ -47,10 +47,14 @@ class ControlLoop {
     plan::ControlLink link;
     Decisions unsent;
     uint64_t gos_told = 0;
+    uint64_t steps_told = 0;
     uint64_t instance_told = 0;
   };
 
   bool can_wait(const plan::ControlLink& link, uint64_t gos_known) const;
+  /// The steps of this lane, over all instances, that have their `go` or `exit` by then.
+  uint64_t steps_decided(const wire::Decision& decision) const;
+  bool can_ride_early(const Child& child) const;
   void relay(Child& child, Outbox& outbox);
   void report(Outbox& outbox);
 

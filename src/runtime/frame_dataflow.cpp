@@ -179,7 +179,7 @@ void FrameRunner::begin_block(Step& step, const plan::Task& task) {
   char** buffers = context_.block_buffers.data();
   for (const plan::Operand input : task.inputs) *buffers++ = buffer_of(step, input)->data;
   for (size_t output = 0; output < task.outputs.size(); ++output) {
-    *buffers++ = (step.slots[task.outputs[output]].buffer = buffer_for_output(output))->data;
+    *buffers++ = (context_.block_outputs[output] = buffer_for_output(output))->data;
   }
   if (Observer* observer = context_.start.observer) observer->block_started(frame_.id, id_of(task), path_of(step));
 }
@@ -200,6 +200,9 @@ std::optional<tape::Failure> FrameRunner::compute_block(const plan::Task& task, 
 void FrameRunner::end_block(Step& step, const plan::Task& task, const std::optional<tape::Failure>& failure) {
   if (Observer* observer = context_.start.observer) observer->block_ended();
   if (failure) report_failure(step, *failure);
+  for (size_t output = 0; output < task.outputs.size(); ++output) {
+    step.slots[task.outputs[output]].buffer = context_.block_outputs[output];
+  }
   publish(step, linked_.publications[id_of(task)]);
   end_run(step, task);
 }

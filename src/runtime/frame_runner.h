@@ -31,6 +31,8 @@ struct Context {
   ReadyQueue ready;
   AlignedBytes scratch = allocate_aligned(plan.scratch_bytes);
   std::vector<char*> block_buffers = std::vector<char*>(plan.max_block_buffers);
+  /// They fill their slots only when the block ends, since an `exit` may meanwhile take away all their readers.
+  std::vector<Buffer*> block_outputs = std::vector<Buffer*>(plan.max_block_buffers);
   std::vector<std::unique_ptr<Lanes>> frames;
   std::vector<FrameRunner*> awake;    ///< Frames that may be able to enter, gate or retire.
   std::vector<FrameRunner*> talking;  ///< Frames that may have control records to send.

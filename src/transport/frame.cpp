@@ -12,7 +12,7 @@ constexpr size_t kSharedChunkBytes = 64 << 10;
 FrameHeader read_header(ByteView bytes) {
   FrameHeader header;
   std::memcpy(&header, bytes.data(), sizeof header);
-  require(header.kind >= FrameKind::packet && header.kind <= FrameKind::pong && header.bytes <= kMaxBodyBytes,
+  require(header.kind >= FrameKind::packet && header.kind <= FrameKind::nudge && header.bytes <= kMaxBodyBytes,
           "the peer sent a malformed frame");
   return header;
 }

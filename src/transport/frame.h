@@ -25,6 +25,7 @@ enum class FrameKind : uint32_t {
   spanning,  ///< The attempt has workers on another machine.
   ping,      ///< The body is the sender's clock.
   pong,      ///< The body is the ping's.
+  nudge,     ///< Says nothing: see overdue.h.
 };
 
 struct FrameHeader {

@@ -18,6 +18,14 @@ constexpr uint64_t kTicksPerSample = 8;
 /// Seldom enough that runs which follow one another hardly pay for touching their rings' pages again.
 constexpr uint64_t kTicksPerReturn = 21;
 
+void publish_median(std::vector<Duration> times, std::atomic<Duration>& median) {
+  std::erase(times, Duration::zero());
+  if (times.empty()) return;
+  const auto middle = times.begin() + std::ssize(times) / 2;
+  std::ranges::nth_element(times, middle);
+  median = *middle;
+}
+
 }  // namespace
 
 void Switchboard::keep(const std::stop_token& stop) {
@@ -65,7 +73,7 @@ void Switchboard::tick() {
   for (SessionState* session : sessions_) session->receiving_ticks = std::max(session->receiving_ticks - 1, 0);
   for (auto next = neighbours_.begin(); next != neighbours_.end();) check(*std::shared_ptr((next++)->second));
   early_.expire(Clock::now() - options_.early_packet_timeout);
-  publish_round_trip();
+  publish_link_times();
 }
 
 void Switchboard::check(Neighbour& other) {
@@ -91,16 +99,20 @@ void Switchboard::check(Neighbour& other) {
   if ((watched && (!lively || sample)) || (activity.receiving && !activity.sent)) other.link.ping();
 }
 
-void Switchboard::publish_round_trip() {
-  std::vector<Duration> trips;
+void Switchboard::publish_link_times() {
+  std::vector<Duration> trips, messages;
+  std::vector<Link*> links;
   for (const auto& [incarnation, other] : neighbours_) {
-    const bool remote = other->destination.address.port != 0 && !other->destination.same_machine;
-    if (const auto trip = other->link.round_trip(); trip && remote) trips.push_back(*trip);
+    if (other->destination.address.port == 0 || other->destination.same_machine) continue;
+    links.push_back(&other->link);
+    trips.push_back(other->link.times().round_trip);
+    messages.push_back(other->link.times().message);
   }
-  if (trips.empty()) return;
-  const auto middle = trips.begin() + std::ssize(trips) / 2;
-  std::ranges::nth_element(trips, middle);
-  round_trip_ = *middle;
+  publish_median(std::move(trips), round_trip_);
+  publish_median(std::move(messages), message_time_);
+  // A run's own packets would get in the way of a train, and it in theirs.
+  const bool is_idle = sessions_.empty() && ticks_ % kTicksPerSample == 0;
+  if (is_idle && !links.empty()) links[ticks_ / kTicksPerSample % links.size()]->ping_in_a_train();
 }
 
 }  // namespace loomsplit::transport

@@ -3,16 +3,12 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
-#include <algorithm>
-
 #include "base/error.h"
 #include "transport/system.h"
 
 namespace loomsplit::transport {
 namespace {
 
-/// Taken back to back on a new connection.
-constexpr size_t kFirstSamples = 3;
 /// One TLS record.
 constexpr size_t kGatherBytes = 16 << 10;
 
@@ -77,6 +73,24 @@ void Link::ping() {
   if (stream_ && backlog_.empty()) send({}, FrameKind::ping, bytes_of(Clock::now()));
 }
 
+void Link::ping_in_a_train() {
+  if (!stream_ || !backlog_.empty() || timer_.is_new()) return;
+  const Instant now = Clock::now();
+  timer_.train_sent(now);
+  for (size_t sent = 0; sent < LinkTimer::kTrain; ++sent) send({}, FrameKind::ping, bytes_of(now));
+}
+
+Instant Link::watch_last_packet(Instant now) {
+  if (!timer_.is_new()) overdue_.packet_sent(now, times().round_trip);
+  return overdue_.due();
+}
+
+Instant Link::nudge_if_overdue(Instant now) {
+  if (!stream_) return Instant::max();
+  if (now >= overdue_.due() && overdue_.wants_nudge(now, send_state_of(stream_->fd()))) send({}, FrameKind::nudge, {});
+  return overdue_.due();
+}
+
 void Link::service(FrameSink sink) {
   try {
     stream_->read([&](ByteView bytes) { take_input(bytes, sink); });
@@ -100,7 +114,7 @@ void Link::take_input(ByteView bytes, FrameSink sink) {
       send({}, FrameKind::pong, body);
     } else if (header.kind == FrameKind::pong) {
       take_pong(body);
-    } else {
+    } else if (header.kind != FrameKind::nudge) {
       sink(header, body);
     }
   });
@@ -111,19 +125,15 @@ void Link::take_pong(ByteView body) {
   Instant sent;
   require(body.size() == sizeof sent, "the peer sent a malformed frame");
   std::memcpy(&sent, body.data(), sizeof sent);
-  round_trips_[pongs_++ % round_trips_.size()] = Clock::now() - sent;
-  if (pongs_ < kFirstSamples) ping();
+  const bool was_new = timer_.is_new();
+  timer_.pong(sent, Clock::now());
+  if (was_new) timer_.is_new() ? ping() : ping_in_a_train();
 }
 
 Link::Activity Link::take_activity() {
   if (!activity_.receiving) parser_.release();
   if (!activity_.sent) gathered_.shrink_to_fit();
   return std::exchange(activity_, {});
-}
-
-std::optional<Duration> Link::round_trip() const {
-  if (pongs_ < kFirstSamples) return std::nullopt;
-  return *std::min_element(round_trips_.begin(), round_trips_.begin() + std::min(pongs_, round_trips_.size()));
 }
 
 bool Link::flush() {

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <array>
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "base/time.h"
 #include "transport/frame.h"
+#include "transport/link_timer.h"
+#include "transport/overdue.h"
 #include "transport/shared_stream.h"
 
 namespace loomsplit::transport {
@@ -38,6 +38,11 @@ class Link {
   /// Never blocks or throws. A failure shows at the next `service`, after the input that came before it.
   void send(Tag tag, FrameKind kind, ByteView body);
   void ping();
+  void ping_in_a_train();
+
+  /// For a link between machines. Both return when `nudge_if_overdue` is next due.
+  Instant watch_last_packet(Instant now);
+  Instant nudge_if_overdue(Instant now);
 
   /// Gathered packets leave in one write: at `send_gathered`, or before the next frame that is sent.
   bool can_gather(ByteView packet) const;
@@ -53,8 +58,7 @@ class Link {
   /// Also frees the buffers that have had no use.
   Activity take_activity();
 
-  /// The least of the latest samples: the others include time in which one side was busy.
-  std::optional<Duration> round_trip() const;
+  LinkTimes times() const { return timer_.times(); }
 
  private:
   bool exchange_by_rings(FrameSink sink);
@@ -76,8 +80,8 @@ class Link {
   bool writable_ = true;
   bool watching_output_ = false;
   std::string write_error_;
-  std::array<Duration, 8> round_trips_{};
-  size_t pongs_ = 0;
+  LinkTimer timer_;
+  Overdue overdue_;
 };
 
 }  // namespace loomsplit::transport

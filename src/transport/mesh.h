@@ -7,7 +7,6 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +14,7 @@
 #include "net/credentials.h"
 #include "transport/board.h"
 #include "transport/frame.h"
+#include "transport/link_timer.h"
 
 namespace loomsplit::transport {
 
@@ -118,8 +118,8 @@ class Mesh {
   /// Any thread. Ends the current `sleep`, or else the next. Takes no lock.
   void wake();
 
-  /// The median over connected peers on other machines, if there are any. Takes no lock.
-  std::optional<Duration> round_trip() const;
+  /// The medians over connected peers on other machines. Takes no lock.
+  LinkTimes link_times() const;
 
  private:
   std::unique_ptr<Switchboard> switchboard_;

@@ -82,6 +82,7 @@ void Switchboard::send(SessionState& session, Rank peer, ByteView packet) {
     return other.link.gather(session.tag, packet);
   }
   other.link.send(session.tag, FrameKind::packet, packet);
+  watch_last_packet(other);
   if (options_.board != nullptr && other.link.rings() != nullptr) options_.board->note_work_for(other.place);
 }
 
@@ -93,7 +94,10 @@ void Switchboard::begin_batch() {
 void Switchboard::end_batch() {
   const Lock lock(mutex_);
   batching_ = false;
-  for (const auto& other : batched_) other->link.send_gathered();
+  for (const auto& other : batched_) {
+    other->link.send_gathered();
+    watch_last_packet(*other);
+  }
   batched_.clear();
 }
 
@@ -179,6 +183,7 @@ bool Switchboard::poll() {
   bool moved = holding_ && deliver_held();
   moved |= poll_rings(Delivery::direct);
   if (++polls_ % kPollsPerSocketCheck == 0 || busy_sockets_) moved |= poll_sockets(Delivery::direct);
+  nudge_overdue_links();
   return moved;
 }
 
@@ -188,6 +193,8 @@ void Switchboard::sleep(Duration timeout) {
   if (busy_links_changed_) list_busy_links();
   want_bells(true);
   if ((holding_ && deliver_held()) || poll_rings(Delivery::direct) || woken_.exchange(false)) return;
+  nudge_overdue_links();
+  if (next_nudge_ != Instant::max()) timeout = std::min(timeout, next_nudge_ - Clock::now());
   sleeping_ = true;
   lock.unlock();
   Events events;
@@ -204,9 +211,19 @@ void Switchboard::wake() {
   if (!woken_.exchange(true)) raise_event(wake_event_);
 }
 
-std::optional<Duration> Switchboard::round_trip() const {
-  const Duration latest = round_trip_;
-  return latest > Duration::zero() ? std::optional(latest) : std::nullopt;
+void Switchboard::watch_last_packet(Neighbour& neighbour) {
+  if (neighbour.destination.same_machine) return;
+  next_nudge_ = std::min(next_nudge_, neighbour.link.watch_last_packet(Clock::now()));
+}
+
+void Switchboard::nudge_overdue_links() {
+  if (next_nudge_ == Instant::max()) return;
+  const Instant now = Clock::now();
+  if (now < next_nudge_) return;
+  next_nudge_ = Instant::max();
+  for (const auto& [incarnation, other] : neighbours_) {
+    next_nudge_ = std::min(next_nudge_, other->link.nudge_if_overdue(now));
+  }
 }
 
 bool Switchboard::poll_rings(Delivery delivery) {

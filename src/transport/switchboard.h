@@ -67,7 +67,7 @@ class Switchboard {
   void end_batch();
   bool uses_only_rings() const { return !busy_sockets_.load(std::memory_order_relaxed); }
   void wake();
-  std::optional<Duration> round_trip() const;
+  LinkTimes link_times() const { return {round_trip_, message_time_}; }
 
  private:
   using Lock = std::unique_lock<std::recursive_mutex>;
@@ -80,6 +80,9 @@ class Switchboard {
   void dial_failed(Incarnation incarnation, const std::string& why);
   void drop(Neighbour& neighbour, bool silent, const std::string& why);
   void list_busy_links();
+
+  void watch_last_packet(Neighbour& neighbour);
+  void nudge_overdue_links();
 
   bool poll_rings(Delivery delivery);
   bool poll_sockets(Delivery delivery);
@@ -94,13 +97,13 @@ class Switchboard {
   void pump_for_compute_thread();
   void tick();
   void check(Neighbour& neighbour);
-  void publish_round_trip();
+  void publish_link_times();
 
   const MeshOptions options_;
   Descriptor poller_;
   Descriptor wake_event_;
   std::atomic<bool> woken_ = false;
-  std::atomic<Duration> round_trip_{};
+  std::atomic<Duration> round_trip_{}, message_time_{};
 
   std::recursive_mutex mutex_;  ///< Receivers send while it is held.
   absl::flat_hash_map<Incarnation, std::shared_ptr<Neighbour>> neighbours_;
@@ -110,6 +113,7 @@ class Switchboard {
   std::vector<std::shared_ptr<Neighbour>> busy_rings_;
   std::atomic<bool> busy_sockets_ = false;
   std::vector<std::shared_ptr<Neighbour>> batched_;  ///< Those whose links have gathered packets.
+  Instant next_nudge_ = Instant::max();              ///< No link is overdue before this.
   bool batching_ = false;
   bool busy_links_changed_ = false;
   bool bells_wanted_ = true;

@@ -94,7 +94,8 @@ Instant ComputeLoop::tidy(Instant now) {
   for (Share& share : rota_.shares()) {
     if (now >= share.next_report || share.job->throttled()) share.next_report = now + share.job->report();
     due = std::min(due, share.next_report);
-    if (widest < share.job->seat()) widest = share.job->seat();
+    // Where the network sets the pace, a worker that is bound to a core can't make way for the network's own threads.
+    if (!share.job->spans_machines()) widest = std::max(widest, share.job->seat());
   }
   waiter_.take_seat(widest);
   return due;

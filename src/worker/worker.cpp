@@ -139,7 +139,8 @@ class Worker {
       std::_Exit(EXIT_FAILURE);
     }
     protocol::WorkerHeartbeat heartbeat{.stuck = verdict == Watchdog::Verdict::stuck,
-                                        .round_trip_us = to_seconds(mesh_.round_trip().value_or(Duration())) * 1e6};
+                                        .round_trip_us = to_seconds(mesh_.link_times().round_trip) * 1e6,
+                                        .message_us = to_seconds(mesh_.link_times().message) * 1e6};
     const std::lock_guard lock(mutex_);
     for (const auto& [id, attempt] : attempts_) {
       // A long kernel holds up every attempt here, not only its own.

@@ -41,6 +41,15 @@ bool has_stack(const plan::Frame& frame, uint32_t least_step = 1) {
   return std::ranges::any_of(frame.carried, [&](const plan::Carried& each) { return each.part.step >= least_step; });
 }
 
+/// Only rotation lets a body read what its condition works out.
+bool is_rotated(const Graph& graph, const Loop& loop) {
+  const auto is_early = [&](NodeId value) {
+    return graph[value].region == loop.condition && has_kernel(graph[value].op);
+  };
+  return std::ranges::any_of(graph.regions[loop.body].nodes,
+                             [&](NodeId id) { return std::ranges::any_of(graph[id].operands, is_early); });
+}
+
 /// The most axes along which a piece of the frame's state starts after the first element.
 int64_t divided_axes(const plan::Frame& frame) {
   int64_t most = 0;
@@ -79,6 +88,7 @@ void note_frame(const plan::Frame& frame, Coverage& coverage) {
   for (const plan::Slot& slot : frame.slots) coverage.note(relayed_value, slot.sender && !slot.sends.empty());
   for (const plan::ControlLink& link : frame.control.decisions_to) {
     coverage.note(relayed_decision, !frame.control.leads());
+    coverage.note(early_carrier, link.early_carrier.has_value());
     coverage.note(carried_control, link.carrier.has_value());
   }
   coverage.note(mirror, has_mirror(frame));
@@ -123,6 +133,7 @@ void note_plan(const plan::Plan& plan, const partition::Target& target, Coverage
   for (LoopId loop = 0; loop < plan.loops.size(); ++loop) {
     coverage.note(sixteen_workers, plan.loops[loop].participants.size() >= 16);
     coverage.note(spread_unpinned, coverage.has(unpinned) && plan.loops[loop].participants.size() > 1);
+    coverage.note(rotated, is_rotated(plan.graph, plan.graph.loops[loop]));
     coverage.note(lanes, plan.loops[loop].lanes > 1);
     coverage.note(shrunk_window, plan.loops[loop].window < plan.graph.loops[loop].window);
   }
@@ -150,7 +161,10 @@ void note_plan(const plan::Plan& plan, const partition::Target& target, Coverage
 void note_instances(const plan::Plan& plan, const Truth& truth, Coverage& coverage) {
   std::set<plan::FrameId> resumed_frames;
   for (LoopId loop = 0; loop < truth.instances.size(); ++loop) {
+    const bool rotates = is_rotated(plan.graph, plan.graph.loops[loop]);
     for (const Instance& instance : truth.instances[loop]) {
+      coverage.note(rotated_without_trips, rotates && instance.trips == 0);
+      coverage.note(resumed_rotated, rotates && instance.first > 0);
       coverage.note(three_deep, instance.path.size() == 2 && instance.trips > 0);
       coverage.note(zero_trips, instance.trips == 0);
       if (instance.first == 0) continue;

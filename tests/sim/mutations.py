@@ -19,6 +19,7 @@ LEADER = "runtime/leader.cpp"
 LIFECYCLE = "runtime/frame_lifecycle.cpp"
 EXPAND = "partition/expand/"
 REROLL = "partition/reroll/"
+TRAFFIC = "partition/traffic/"
 RULES = "graph/layout_rules.cpp"
 HALOS = "partition/halos/"
 ORDER = "runtime/frame_order.cpp"
@@ -75,10 +76,16 @@ MUTANTS = [
         "void FrameRunner::lead() {":
         "void FrameRunner::lead() { if (!*verdict_ && control_.progress() < control_.finished()) return;"}),
     Mutant("control_always_waits", CONTROL, {"runs_[*link.carrier] + kSlack <= gos_known": "gos_known > 0"}),
+    Mutant("decision_awaits_a_later_step", CONTROL, {"early_carrier] < steps;": "early_carrier] <= steps;"}),
+    Mutant("two_decisions_wait", CONTROL, {
+        " || child.unsent.size() > 1": "", "steps == child.steps_told + 1 && ": ""}),
     Mutant("overtaken_decision_waits", CONTROL, {"overtaken || ": ""}),
     # Buffers.
     Mutant("overwrite_shared_buffer", DATAFLOW, {" && input.buffer->owners == 1": ""}),
     Mutant("overwrite_before_last_use", DATAFLOW, {"input.uses == 1 && ": ""}),
+    Mutant("exit_frees_a_running_block", DATAFLOW, {
+        "(context_.block_outputs[output] = ":
+            "(step.slots[task.outputs[output]].buffer = context_.block_outputs[output] = "}),
     Mutant("buffers_leak", DATAFLOW, {
         "context_.pool.release(std::exchange(slot.buffer, nullptr));": "slot.buffer = nullptr;"}),
     Mutant("strand_has_no_turns", "runtime/linked_plan.cpp", {
@@ -103,11 +110,16 @@ MUTANTS = [
     Mutant("tape_stops_at_a_failure", "tape/program.cpp", {"failure = std::make_exception_ptr(": "throw ("}),
     Mutant("quick_tasks_starve_slow_ones", "runtime/executor.cpp", {"passed_over_ > kMostPassedOver": "false"}),
     # The partitioner.
-    Mutant("hoist_what_can_fail", "partition/simplify/invariants.cpp", {"!can_fail(node.op, node.type.dtype)": "true"}),
+    Mutant("hoist_what_can_fail", "partition/simplify/invariants.cpp", {"!may_fail(graph, node)": "true"}),
     Mutant("drop_swapped_state", "partition/simplify/invariants.cpp", {
         "editor.current(next[position]) == param": "graph[editor.current(next[position])].op == Op::param"}),
-    Mutant("sum_in_another_order", "partition/traffic/sums.cpp", {
-        "std::bit_floor(terms.size() - 1)": "terms.size() / 2"}),
+    Mutant("sum_in_another_order", TRAFFIC + "partial_sums.cpp", {" && left.begin % (2 * half) == 0": ""}),
+    Mutant("butterfly_skips_a_short_run", TRAFFIC + "partial_sums.cpp", {
+        "run < std::min(first + group, hubs)": "run + hub % stride < std::min(first + group, hubs)"}),
+    Mutant("copied_param_is_saved", TRAFFIC + "followers.cpp", {"part.mirror = true;": ""}),
+    Mutant("rotate_what_can_fail", TRAFFIC + "rotation.cpp", {"may_fail(graph_, node) || ": ""}),
+    Mutant("rotate_past_an_operand", TRAFFIC + "rotation.cpp", {
+        " && std::ranges::all_of(node.operands, is_there)": ""}),
     Mutant("load_from_the_start", "partition/simplify/loads.cpp", {
         " + static_cast<int64_t>(offset)": ""}),
     Mutant("blocks_ignore_hops", "partition/common/stages.cpp", {

@@ -141,15 +141,17 @@ bool WorkerPool::tick(Instant now) {
 }
 
 void WorkerPool::update_speeds() {
-  std::vector<double> round_trips, byte_times;
+  std::vector<double> round_trips, message_times, byte_times;
   std::vector<partition::MachineSpeed> speeds;
   measured_.clear();
   for (const auto& [id, worker] : workers_) {
     if (worker.connected()) round_trips.push_back(worker.round_trip_us);
+    message_times.push_back(worker.message_us);
     byte_times.push_back(worker.byte_ns);
     if (worker.hello.place == 0) speeds.push_back(measured_[worker.hello.machine] = worker.hello.speed);
   }
   round_trip_us_.update(std::move(round_trips));
+  message_us_.update(std::move(message_times));
   byte_ns_.update(std::move(byte_times));
   speeds_.update(speeds);
 }
@@ -178,6 +180,7 @@ partition::Target WorkerPool::target_for(const std::vector<Worker*>& workers) co
   if (target.speeds.size() < 2) return target;
   partition::LinkCost& link = target.between_machines;
   link.latency_us = round_trip_us_.value_or(2 * link.latency_us) / 2;
+  link.message_us = message_us_.value_or(link.message_us);
   link.byte_ns = byte_ns_.value_or(link.byte_ns);
   return target;
 }

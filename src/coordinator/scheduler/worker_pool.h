@@ -56,6 +56,7 @@ struct Worker {
   bool drained = false;
   std::optional<Instant> benched_until;
   double round_trip_us = 0;
+  double message_us = 0;
   Probing probing;
   double byte_ns = 0;  ///< From the scheduler, if that has been probed.
   std::map<RunId, Seat> seats;
@@ -132,7 +133,7 @@ class WorkerPool {
   uint32_t expected_;
   bool gathering_ = true;
   Instant last_arrival_;
-  SteadyMedian round_trip_us_, byte_ns_;
+  SteadyMedian round_trip_us_, message_us_, byte_ns_;
   MachineSpeeds speeds_;
   std::map<std::string, partition::MachineSpeed> measured_;  ///< By machine.
 };

@@ -85,6 +85,7 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
     case Op::round_sum:
       return kCall + 10 * elements;
     case Op::add_n:
+    case Op::all_reduce:
       return kCall + (1 + kLightElement * elements) * static_cast<double>(operands);
     case Op::add_rows:
       return kCall + (elements == 1 ? 1 : kLightElement) * elements_of(0);

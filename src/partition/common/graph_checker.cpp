@@ -134,9 +134,6 @@ void GraphChecker::check_loop(NodeId id) {
   ensure(loop.node == id, "%{} is not the loop that it names", id);
   walk(loop.condition);
   validate_predicate(graph_[graph_.regions[loop.condition].results.at(0)].type);
-  for (const NodeId node : graph_.regions[loop.condition].nodes) {
-    if (graph_[node].op != Op::param) in_scope_[node] = 0;
-  }
   for (const NodeId param : loop.params) use(param);
   walk(loop.body);
   close(loop.body);

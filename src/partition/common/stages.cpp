@@ -53,10 +53,11 @@ class Stager {
     const Node& value = graph_[operand];
     if (is_ambient(value)) return {};
     const bool remote = value.rank != reader.rank;
-    if (value.region == reader.region) {
-      return {stages_[operand].hops + (remote || broadcast_[operand] ? 1 : 0), stages_[operand].after};
-    }
+    const uint32_t hops = stages_[operand].hops + (remote || broadcast_[operand] ? 1 : 0);
+    if (value.region == reader.region) return {hops, stages_[operand].after};
     note_read(operand);
+    const auto owner_of = [&](const Node& node) { return graph_.regions[node.region].owner; };
+    if (value.region != kRootRegion && owner_of(value) == owner_of(reader)) return {hops};  // A body, its condition.
     return {.hops =
                 remote && frame_of_region(graph_, value.region) == frame_of_region(graph_, reader.region) ? 1U : 0U};
   }

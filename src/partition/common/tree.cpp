@@ -1,6 +1,7 @@
 #include "partition/common/tree.h"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <span>
 
@@ -10,28 +11,8 @@ namespace {
 using plan::Rank;
 
 constexpr size_t kWidestRadix = 64;
-constexpr double kMicrosecondsAByte = 0.0003;
-/// Sizes below this all get one tree.
+/// Sizes below this all get one route.
 constexpr int64_t kSmallMessage = 1024;
-
-size_t best_radix(size_t members, const LinkCost& link, int64_t bytes) {
-  const double message_us =
-      link.message_us + (bytes > kSmallMessage ? kMicrosecondsAByte * static_cast<double>(bytes) : 0);
-  const auto time_us = [&](size_t radix) {
-    double total = 0;
-    for (size_t left = members; left > 1; left = (left + radix - 1) / radix) {
-      total += link.latency_us + message_us * static_cast<double>(std::min(left, radix) - 1);
-    }
-    return total;
-  };
-  size_t best = 2;
-  for (size_t radix = 4; radix <= kWidestRadix; radix *= 2) {
-    if (time_us(radix) <= time_us(best)) best = radix;
-  }
-  return best;
-}
-
-Rank head_of(std::span<const Rank> group, Rank root) { return std::ranges::count(group, root) > 0 ? root : group[0]; }
 
 void connect(std::span<const Rank> members, Rank root, size_t radix, Tree& tree) {
   if (members.size() == 1) return;
@@ -51,6 +32,24 @@ void connect(std::span<const Rank> members, Rank root, size_t radix, Tree& tree)
 
 }  // namespace
 
+Rank head_of(std::span<const Rank> group, Rank root) { return std::ranges::count(group, root) > 0 ? root : group[0]; }
+
+double message_us(const LinkCost& link, int64_t bytes) {
+  return link.message_us + (bytes > kSmallMessage ? link.byte_ns * static_cast<double>(bytes) / 1000 : 0);
+}
+
+Fan quickest_fan(size_t members, double level_us, double member_us) {
+  Fan best{.microseconds = std::numeric_limits<double>::infinity()};
+  for (size_t radix = 2; radix <= kWidestRadix; radix *= 2) {
+    double total = 0;
+    for (size_t left = members; left > 1; left = (left + radix - 1) / radix) {
+      total += level_us + member_us * static_cast<double>(std::min(left, radix) - 1);
+    }
+    if (total <= best.microseconds) best = {radix, total};
+  }
+  return best;
+}
+
 std::vector<Rank> ranks_in(const RankSet& set) {
   std::vector<Rank> ranks;
   for (size_t rank = 0; rank < set.size(); ++rank) {
@@ -67,10 +66,13 @@ Tree span(const Target& target, Rank root, RankSet members, int64_t bytes) {
   for (const auto& [machine, ranks] : machines) heads.push_back(head_of(ranks, root));
   std::ranges::sort(heads);
 
+  const auto best_radix = [&](size_t count, const LinkCost& link) {
+    return quickest_fan(count, link.latency_us, message_us(link, bytes)).radix;
+  };
   Tree tree;
-  connect(heads, root, best_radix(heads.size(), target.between_machines, bytes), tree);
+  connect(heads, root, best_radix(heads.size(), target.between_machines), tree);
   for (const auto& [machine, ranks] : machines) {
-    connect(ranks, head_of(ranks, root), best_radix(ranks.size(), target.within_machine, bytes), tree);
+    connect(ranks, head_of(ranks, root), best_radix(ranks.size(), target.within_machine), tree);
   }
   return tree;
 }

@@ -63,7 +63,7 @@ class Expander {
       return;
     }
     note_gather(id, layout);
-    if (layout != nullptr) return pieces_.store(id, divide_operation(pieces_, known_, id, *layout, target_));
+    if (layout != nullptr) return pieces_.store(id, divide_operation(pieces_, known_, id, *layout));
     const Rank rank = node.rank;
     if (shifts_boxes(node.op) && node.type.elements() > 0 && reads_replaced(node)) {
       // Only what it keeps of its operands needs to come.

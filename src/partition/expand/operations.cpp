@@ -1,12 +1,9 @@
 #include "partition/expand/operations.h"
 
 #include <algorithm>
-#include <map>
-#include <ranges>
 
 #include "graph/attributes.h"
 #include "graph/sum_order.h"
-#include "partition/common/tree.h"
 #include "partition/expand/movement.h"
 
 namespace loomsplit::partition {
@@ -14,12 +11,11 @@ namespace {
 
 class Divider {
  public:
-  Divider(Pieces& pieces, KnownIndices& known, NodeId id, const Target& target)
+  Divider(Pieces& pieces, KnownIndices& known, NodeId id)
       : pieces_(pieces),
         known_(known),
         emitter_(pieces.emitter()),
         graph_(pieces.graph()),
-        target_(target),
         id_(id),
         node_(graph_[id]),
         pattern_(known.pattern_of(id)),
@@ -110,29 +106,19 @@ class Divider {
       case Op::dynamic_slice:
         return merged(cells, Op::add_n);
       default:
-        return reduced_again(cells);
+        return merged(cells, node_.op);
     }
   }
 
-  /// Merges the cells' partial results, in any order, along the quickest tree to the first cell's worker.
-  NodeId up_a_tree(Cells cells, auto partial, auto merge) {
-    std::map<Rank, Operands> held;
-    RankSet holders;
-    for (const Cell& cell : cells) {
-      held[cell.rank].push_back(partial(cell));
-      holders.set(cell.rank);
-    }
-    const auto merged_at = [&](Rank rank) { return held[rank].size() == 1 ? held[rank][0] : merge(held[rank], rank); };
-    const Rank root = cells[0].rank;
-    const Tree tree = span(target_, root, holders, graph_[held[root][0]].type.bytes());
-    for (const Hop hop : tree | std::views::reverse) held[hop.from].push_back(merged_at(hop.to));
-    return merged_at(root);
+  /// The total is at the first cell's worker.
+  NodeId all_reduce(Cells cells, Op combiner, auto partial) {
+    Operands terms;
+    for (const Cell& cell : cells) terms.push_back(partial(cell));
+    return emitter_.add(Op::all_reduce, terms, all_reduce_attrs(combiner), cells[0].rank);
   }
 
-  NodeId merged(Cells cells, Op merge) {
-    return up_a_tree(
-        cells, [&](const Cell& cell) { return whole_piece(cell); },
-        [&](const Operands& parts, Rank rank) { return emitter_.add(merge, parts, {}, rank); });
+  NodeId merged(Cells cells, Op combiner) {
+    return all_reduce(cells, combiner, [&](const Cell& cell) { return whole_piece(cell); });
   }
 
   NodeId long_sum(Cells cells) {
@@ -140,22 +126,10 @@ class Divider {
     const Op op = node_.op == Op::sum ? Op::partial_sum : Op::partial_matmul;
     const Attrs attrs = node_.op == Op::sum ? partial_sum_attrs(first, node_.attrs)
                                             : partial_matmul_attrs(first, shape_of(node_.operands[1]));
-    const NodeId total = up_a_tree(
-        cells, [&](const Cell& cell) { return emitter_.add(op, fetch_operands(cell), attrs, cell.rank); },
-        [&](const Operands& parts, Rank rank) { return emitter_.add(Op::merge_sums, parts, {}, rank); });
+    const NodeId total = all_reduce(cells, Op::merge_sums, [&](const Cell& cell) {
+      return emitter_.add(op, fetch_operands(cell), attrs, cell.rank);
+    });
     return emitter_.add(Op::round_sum, {total}, {static_cast<int64_t>(node_.type.dtype)}, cells[0].rank);
-  }
-
-  /// For reductions that ignore order.
-  NodeId reduced_again(Cells cells) {
-    const Shape shape = result_box(cells[0]).size;
-    const Shape row{1, Type{.shape = shape}.elements()};
-    const auto reduce = [&](Operands parts, Rank rank) {
-      for (NodeId& part : parts) part = emitter_.reshape(part, row, rank);
-      return emitter_.reshape(emitter_.add(node_.op, {emitter_.concatenate(parts, 0, rank)}, {0}, rank), shape, rank);
-    };
-    return up_a_tree(
-        cells, [&](const Cell& cell) { return whole_piece(cell); }, reduce);
   }
 
   /// Each cell names its best, and the same operation chooses among those. They stay in order, which settles ties.
@@ -186,7 +160,6 @@ class Divider {
   KnownIndices& known_;
   Emitter& emitter_;
   const Graph& graph_;
-  const Target& target_;
   NodeId id_;
   const Node node_;
   const Pattern* pattern_;
@@ -196,8 +169,8 @@ class Divider {
 
 }  // namespace
 
-Tiles divide_operation(Pieces& pieces, KnownIndices& known, NodeId id, const Layout& layout, const Target& target) {
-  return Divider(pieces, known, id, target).run(layout);
+Tiles divide_operation(Pieces& pieces, KnownIndices& known, NodeId id, const Layout& layout) {
+  return Divider(pieces, known, id).run(layout);
 }
 
 }  // namespace loomsplit::partition

@@ -8,6 +8,7 @@
 #include "partition/common/cost.h"
 #include "partition/common/earlier_reads.h"
 #include "partition/common/structure.h"
+#include "partition/lower/early_sends.h"
 #include "tape/sweeps.h"
 
 namespace loomsplit::partition {
@@ -53,6 +54,7 @@ class Cutter {
     }
     spread_urgency();
     for (const Loop& loop : graph_.loops) put_off_updates(loop);
+    split_off_early_sends(graph_, participants_, blocks_.keys);
     mark_structural_reads();
     sink_and_find_escapes();
     return std::move(blocks_);

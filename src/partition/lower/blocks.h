@@ -14,6 +14,7 @@ struct BlockKey {
   Stage stage;
   bool can_wait = true;  ///< No other worker, and no decision, waits for it.
   bool is_data = true;   ///< It isn't part of a loop's counter.
+  bool is_bulk = true;   ///< It isn't a quick value that leaves ahead of a long block.
 
   auto operator<=>(const BlockKey&) const = default;
 };

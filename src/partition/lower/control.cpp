@@ -87,28 +87,65 @@ std::set<uint64_t> message_sizes(const plan::Frame& frame) {
   return sizes;
 }
 
+/// The tree by which word from the leader spreads soonest on the packets of the condition, if those reach everyone.
+std::optional<Tree> early_tree(plan::FrameId frame, Rank leader, const RankSet& members, const Blocks& blocks,
+                               std::vector<LoweredWorker>& workers) {
+  struct Packet {
+    Hop hop;
+    bool is_relay = false;
+  };
+  std::map<uint32_t, std::vector<Packet>> by_hops;
+  for (const Rank rank : ranks_in(members)) {
+    for (const plan::Slot& slot : workers[rank].frame(frame).slots) {
+      if (slot.scope != plan::kOpeningScope) continue;
+      for (const plan::Send& send : slot.sends) {
+        by_hops[blocks.keys[slot.value].stage.hops].push_back({{rank, send.peer}, slot.sender.has_value()});
+      }
+    }
+  }
+  Tree tree;
+  RankSet told = RankSet().set(leader);
+  for (const auto& [hops, packets] : by_hops) {
+    const RankSet told_before = told;
+    for (size_t edges = SIZE_MAX; std::exchange(edges, tree.size()) != tree.size();) {
+      for (const auto [hop, is_relay] : packets) {
+        if (told[hop.to] || !(is_relay ? told : told_before)[hop.from]) continue;
+        told.set(hop.to);
+        tree.push_back(hop);
+      }
+    }
+  }
+  return told == members ? std::optional(tree) : std::nullopt;
+}
+
 /// The tree of the loop's own sums and broadcasts, unless it has none and there is time to go by way of its data.
 Tree control_tree(const Target& target, Rank leader, const RankSet& members, const Edges& edges,
-                  const std::set<uint64_t>& sizes, uint32_t chain) {
+                  const std::set<uint64_t>& sizes, uint32_t chain, const std::optional<Tree>& also) {
   const auto with_data = [&](const Tree& tree) {
     return std::ranges::count_if(tree, [&](Hop hop) { return edges[hop.from][hop.to]; });
   };
   std::vector<Tree> trees;
   trees.reserve(sizes.size());
   for (const uint64_t bytes : sizes) trees.push_back(span(target, leader, members, static_cast<int64_t>(bytes)));
+  if (also) trees.push_back(*also);
   const Tree& best = *std::ranges::max_element(trees, {}, with_data);
   if (2 * with_data(best) >= std::ssize(best)) return best;
   return chain == 0 ? trees.front() : hubs_and_chains(target, leader, members, edges, chain);
 }
 
-plan::ControlLink link_to(const plan::Frame& frame, Rank peer) {
-  for (plan::TaskId id = 0; id < frame.tasks.size(); ++id) {
-    if (frame.tasks[id].scope != plan::kBodyScope) continue;
-    for (const plan::SlotId output : frame.tasks[id].outputs) {
-      if (std::ranges::count(frame.slots[output].sends, peer, &plan::Send::peer) > 0) return {peer, id};
-    }
+/// A counted loop's decisions run ahead, so they have nothing to gain from an early carrier.
+plan::ControlLink link_to(const plan::Frame& frame, Rank peer, bool counted) {
+  plan::ControlLink link{peer};
+  const auto goes_to_peer = [&](plan::SlotId slot) {
+    return std::ranges::count(frame.slots[slot].sends, peer, &plan::Send::peer) > 0;
+  };
+  for (plan::TaskId id = 0; id < frame.tasks.size() && !link.carrier; ++id) {
+    const plan::Task& task = frame.tasks[id];
+    if (task.scope > plan::kBodyScope || std::ranges::none_of(task.outputs, goes_to_peer)) continue;
+    if (task.scope == plan::kBodyScope) link.carrier = id;
+    if (task.scope == plan::kOpeningScope && !counted) link.early_carrier = id;
   }
-  return {peer};
+  return link;
 }
 
 }  // namespace
@@ -123,21 +160,23 @@ void add_control(const Graph& graph, const Participants& participants, const Blo
     const plan::FrameId id = plan::frame_of(loop);
     const Rank leader = participants.leaders[loop];
     const RankSet& members = participants.of_loop[loop];
-    const uint32_t chain =
-        blocks.counted[loop] ? std::min(graph.loops[loop].window / kWindowAChainEdge, kLongestChain) : 0;
+    const bool counted = blocks.counted[loop];
+    const uint32_t chain = counted ? std::min(graph.loops[loop].window / kWindowAChainEdge, kLongestChain) : 0;
     const std::set<uint64_t> sizes = message_sizes(workers[leader].frame(id));
     const Edges sends = steady_sends(id, members, workers);
+    const std::optional<Tree> early = counted ? std::nullopt : early_tree(id, leader, members, blocks, workers);
 
-    const Tree down =
-        inner_trees.contains(id) ? inner_trees[id] : control_tree(target, leader, members, sends, sizes, chain);
+    const Tree down = early                      ? *early
+                      : inner_trees.contains(id) ? inner_trees[id]
+                                                 : control_tree(target, leader, members, sends, sizes, chain, {});
     for (const auto [parent, child] : down) {
       plan::Frame& frame = workers[parent].frame(id);
-      frame.control.decisions_to.push_back(link_to(frame, child));
+      frame.control.decisions_to.push_back(link_to(frame, child, counted));
       workers[child].frame(id).control.decisions_from = parent;
     }
-    for (const auto [parent, child] : control_tree(target, leader, members, reversed(sends), sizes, chain)) {
+    for (const auto [parent, child] : control_tree(target, leader, members, reversed(sends), sizes, chain, early)) {
       plan::Frame& frame = workers[child].frame(id);
-      frame.control.progress_to = link_to(frame, parent);
+      frame.control.progress_to = link_to(frame, parent, counted);
       workers[parent].frame(id).control.progress_from.push_back(child);
     }
 

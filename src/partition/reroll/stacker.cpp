@@ -9,9 +9,10 @@ namespace loomsplit::partition {
 NodeId Stacker::add(const Reader& reader, Op op, Operands operands, Attrs attrs) {
   const auto id = static_cast<NodeId>(graph_.nodes.size());
   if (is_movement(op)) {
-    const auto [stage, can_wait, is_data] = reader.block;
+    const BlockKey& key = reader.block;
     const auto [known, is_new] = views_.try_emplace(
-        {op, operands, attrs, reader.region, reader.rank, stage.hops, stage.after, can_wait, is_data}, id);
+        {op, operands, attrs, reader.region, reader.rank, key.stage.hops, key.stage.after, key.can_wait, key.is_data},
+        id);
     if (!is_new) return known->second;
   }
   Node node{.op = op, .rank = reader.rank, .region = reader.region, .source = reader.source};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "partition/common/editor.h"
+#include "partition/common/failures.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -39,16 +40,6 @@ std::vector<Survivor> drop_from_loop(Graph& graph, LoopId id, Editor& editor) {
   return survivors;
 }
 
-/// A `take` can't fail if its indices are a constant, and all in range.
-bool is_safe_take(const Graph& graph, const Node& node) {
-  if (node.op != Op::take || graph[node.operands[1]].op != Op::constant) return false;
-  const Node& indices = graph[node.operands[1]];
-  std::vector<int64_t> values(indices.type.elements());
-  std::ranges::copy(constant_bytes(graph, indices), reinterpret_cast<char*>(values.data()));
-  const int64_t size = graph[node.operands[0]].type.shape[axis_of(node)];
-  return std::ranges::all_of(values, [&](int64_t index) { return index >= -size && index < size; });
-}
-
 bool is_worth_hoisting(const Graph& graph, const Node& node, const Loop& loop) {
   if (!has_kernel(node.op)) return false;
   int64_t operand_elements = 0;
@@ -56,7 +47,7 @@ bool is_worth_hoisting(const Graph& graph, const Node& node, const Loop& loop) {
     if (is_directly_in(graph[operand], loop)) return false;
     operand_elements += graph[operand].type.elements();
   }
-  return node.type.elements() <= operand_elements && (!can_fail(node.op, node.type.dtype) || is_safe_take(graph, node));
+  return node.type.elements() <= operand_elements && !may_fail(graph, node);
 }
 
 void hoist_within(Graph& graph, RegionId region) {

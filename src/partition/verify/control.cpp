@@ -62,9 +62,11 @@ void check_participant(const FramePart& part, const FramePart& leader, const pla
   }
   expect(decides == (part.rank == loop.leader ? 1 : 0), part, "only the leader decides, and it decides once");
   const auto check_carrier = [&](const plan::ControlLink& link) {
-    expect(
-        !link.carrier || (*link.carrier < part->tasks.size() && part->tasks[*link.carrier].scope == plan::kBodyScope),
-        part, "control for worker {} waits for a task that may not run", link.peer);
+    const auto is_in = [&](std::optional<plan::TaskId> task, plan::ScopeId scope) {
+      return !task || (*task < part->tasks.size() && part->tasks[*task].scope == scope);
+    };
+    expect(is_in(link.carrier, plan::kBodyScope) && is_in(link.early_carrier, plan::kOpeningScope), part,
+           "control for worker {} waits for a task that may not run", link.peer);
   };
   std::ranges::for_each(part->control.decisions_to, check_carrier);
   if (part->control.progress_to) check_carrier(*part->control.progress_to);

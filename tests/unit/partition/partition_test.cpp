@@ -4,73 +4,19 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/error.h"
 #include "graph/builder.h"
 #include "graph/prune.h"
 #include "partition/common/tree.h"
 #include "partition/prediction.h"
+#include "unit/partition/strips.h"
 
 namespace loomsplit::partition {
 namespace {
 
 using ::testing::Each;
 using ::testing::ElementsAre;
-using Values = GraphBuilder::Values;
-
-constexpr int64_t kWidth = 1024;
-
-Target one_machine(size_t workers) { return {.machines = std::vector<uint32_t>(workers)}; }
-
-Target distant_machines(size_t workers) {
-  Target target{.machines = std::vector<uint32_t>(workers), .between_machines{.latency_us = 1000, .message_us = 10}};
-  std::iota(target.machines.begin(), target.machines.end(), 0);
-  return target;
-}
-
-/// Writes graphs over one strip of an input for each device.
-class Strips : public GraphBuilder {
- public:
-  explicit Strips(int devices, bool pinned = true) : devices_(devices), pinned_(pinned) {
-    const NodeId whole = input("x", {DType::float64, {devices * kWidth}});
-    initial = map([&](int d) { return op(Op::slice, {whole}, {d * kWidth, 1, kWidth}); });
-  }
-
-  Values map(const std::function<NodeId(int)>& make) {
-    Values values;
-    for (int d = 0; d < devices_; ++d) {
-      if (pinned_) set_device(d);
-      values.push_back(make(d));
-    }
-    if (pinned_) set_device(0);
-    return values;
-  }
-
-  NodeId norm(const Values& parts) {
-    const Values sums = map([&](int d) { return op(Op::sum, {op(Op::mul, {parts[d], parts[d]})}, {0}); });
-    return op(Op::add_n, {sums.begin(), sums.end()});
-  }
-
-  /// Ten iterations of `body`.
-  Graph counted(const std::function<Values(const Values&)>& body) {
-    Values state = initial;
-    state.push_back(scalar(int64_t{0}));
-    state = begin_loop(state);
-    begin_body(op(Op::less, {state.back(), scalar(int64_t{10})}));
-    Values next = body(state);
-    next.push_back(op(Op::add, {state.back(), scalar(int64_t{1})}));
-    const Values results = end_loop(next);
-    output("x", op(Op::concatenate, {results.begin(), results.end() - 1}, {0}));
-    return prune(finish());
-  }
-
-  Values initial;
-
- private:
-  int devices_;
-  bool pinned_;
-};
 
 /// Each strip reads an end of the one before, and is then scaled by a global sum.
 Graph scaled_stencil(int devices) {
@@ -127,8 +73,8 @@ double iteration_us(const Graph& graph, const Target& target) {
   return 1e6 * predict(partition(graph, target), target).iteration;
 }
 
-TEST(Prediction, AGlobalConditionCostsARoundTripAnIterationAndAnyOtherOneAWindow) {
-  EXPECT_NEAR(iteration_us(converging(8, true), distant_machines(8)), 4500, 1500);
+TEST(Prediction, AGlobalConditionCostsARoundTripForTwoIterationsAndAnyOtherOneAWindow) {
+  EXPECT_NEAR(iteration_us(converging(8, true), distant_machines(8)), 4500.0 / 2, 750);
   EXPECT_NEAR(iteration_us(converging(8, false), distant_machines(8)), 4500.0 / 32, 50);
 }
 
@@ -163,11 +109,6 @@ TEST(Partition, SendsOnlyTheHaloAndMirrorsIt) {
     EXPECT_THAT(arrivals(loop), Each(8));
     EXPECT_EQ(std::ranges::count_if(loop.carried, &StatePart::mirror, &plan::Carried::part), 1);
   }
-}
-
-TEST(Partition, ExchangesASumOnlyAmongDistantMachines) {
-  EXPECT_EQ(partition(scaled_stencil(8), distant_machines(8)).workers[4].peers.size(), 7);
-  EXPECT_THAT(partition(scaled_stencil(8), one_machine(8)).workers[4].peers, ElementsAre(0, 3, 5));
 }
 
 TEST(Partition, SendsDecisionsDownTheTreeOfALargeBroadcast) {

@@ -93,7 +93,7 @@ std::array<Values, 2> descend(Rows& b, const Values& x, const Values& p) {
 
 TEST(Reroll, APlanDoesNotGrowWithTheRows) {
   for (const size_t workers : {1, 2, kDevices})
-    EXPECT_EQ(size_of(Rows(16, descend).plan(workers)), size_of(Rows(256, descend).plan(workers))) << workers;
+    EXPECT_EQ(size_of(Rows(256, descend).plan(workers)), size_of(Rows(1024, descend).plan(workers))) << workers;
 }
 
 TEST(Reroll, FieldsThatLookAlikeAreStackedApart) {

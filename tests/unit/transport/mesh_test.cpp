@@ -178,10 +178,10 @@ class Relayed : public testing::Test {
   Member low_{options_}, high_{options_};
   Relay relay_{high_.mesh.address()};
   Endpoint a_{low_, kTag, {relay_.in_place_of(high_.as_peer(1))}};
-  Endpoint b_{(eventually([&] { return low_.mesh.round_trip().has_value(); }), high_), kTag, {low_.as_peer(0)}};
+  Endpoint b_{(eventually([&] { return low_.mesh.link_times().round_trip > 0us; }), high_), kTag, {low_.as_peer(0)}};
 };
 
-TEST_F(Relayed, MeasuresTheRoundTripOfThePathThatPacketsTake) { EXPECT_GT(low_.mesh.round_trip(), 500us); }
+TEST_F(Relayed, MeasuresTheRoundTripOfThePathThatPacketsTake) { EXPECT_GT(low_.mesh.link_times().round_trip, 500us); }
 
 TEST_F(Relayed, NoticesAOneWayCut) {
   relay_.forward_bytes = 0;

@@ -1,0 +1,43 @@
+#include "partition/traffic/all_reduces.h"
+
+#include <map>
+
+#include "partition/common/structure.h"
+#include "partition/traffic/followers.h"
+#include "partition/traffic/partial_sums.h"
+
+namespace loomsplit::partition {
+
+void name_all_reduces(Graph& graph) {
+  for_each_node(graph, [&](NodeId id) {
+    Node& node = graph[id];
+    if (node.op != Op::add_n || holders_of_terms(graph, node).count() == 1) return;
+    node.attrs = all_reduce_attrs(std::exchange(node.op, Op::all_reduce));
+  });
+}
+
+void route_all_reduces(Graph& graph, const Target& target) {
+  std::vector<NodeId> sums;
+  for_each_node(graph, [&](NodeId id) {
+    if (graph[id].op == Op::all_reduce) sums.push_back(id);
+  });
+  if (sums.empty()) return;
+  Editor editor(graph);
+  Followers followers(graph, editor);
+  // The sums of one loop take alike routes, whoever reads each, so that those which are ready together share packets.
+  const auto frame_of = [&](NodeId sum) { return frame_of_region(graph, graph[sum].region); };
+  std::map<plan::FrameId, RankSet> readers_in;
+  for (const NodeId sum : sums) readers_in[frame_of(sum)] |= followers.readers_of(sum);
+  for (const NodeId sum : sums) {
+    const RankSet readers = followers.can_be_copied(sum) ? readers_in[frame_of(sum)] : RankSet();
+    const Node& node = graph[sum];
+    SumRoute route = choose_sum_route(target, node.rank, holders_of_terms(graph, node), readers, node.type.bytes());
+    std::vector<NodeId> totals = add_along_route(graph, editor, sum, route, target);
+    editor.replace(sum, totals[graph[sum].rank]);
+    followers.add_totals(sum, std::move(route), std::move(totals));
+  }
+  followers.copy_to_hubs();
+  editor.finish();
+}
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,79 @@
+#include "partition/traffic/early_halos.h"
+
+#include <algorithm>
+#include <map>
+
+#include "partition/common/cost.h"
+#include "partition/common/editor.h"
+#include "partition/common/stages.h"
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition {
+namespace {
+
+constexpr int64_t kLeastPassBytes = 256 << 10;
+/// The pass has at least this many times the halo's elements.
+constexpr int64_t kLeastRatio = 16;
+constexpr size_t kMostOperations = 8;
+
+/// The operations of a slice's own stage that lead to it, each after its operands. None unless all are elementwise.
+std::vector<NodeId> pass_behind(const Graph& graph, const std::vector<Stage>& stages, NodeId slice) {
+  const Node& whole = graph[graph[slice].operands[0]];
+  std::vector<NodeId> pass;
+  size_t visits = 0;
+  const auto trace = [&](NodeId id, const auto& trace_operand) -> bool {
+    const Node& node = graph[id];
+    if (node.type.elements() == 1 || std::ranges::count(pass, id) > 0) return true;
+    if (node.type.shape != whole.type.shape || !(is_ambient(node) || node.rank == graph[slice].rank)) return false;
+    if (is_ambient(node) || node.region != graph[slice].region || stages[id] < stages[slice]) return true;
+    if (!is_elementwise(node.op) || !is_light(node.op) || ++visits > kMostOperations) return false;
+    const auto is_traced = [&](NodeId operand) { return trace_operand(operand, trace_operand); };
+    if (!std::ranges::all_of(node.operands, is_traced)) return false;
+    pass.push_back(id);
+    return true;
+  };
+  return trace(graph[slice].operands[0], trace) ? pass : std::vector<NodeId>();
+}
+
+void repeat_on_box(Graph& graph, Editor& editor, NodeId id, const std::vector<NodeId>& pass) {
+  const Node slice = graph[id];
+  std::map<NodeId, NodeId> boxes;
+  const auto box_of = [&](NodeId value) {
+    if (graph[value].type.elements() == 1) return value;
+    if (boxes.contains(value)) return boxes[value];
+    Node cut = slice;
+    cut.operands = {value};
+    cut.type.dtype = graph[value].type.dtype;
+    return boxes[value] = editor.insert_before(id, std::move(cut));
+  };
+  for (const NodeId operation : pass) {
+    Node copy = graph[operation];
+    copy.type.shape = slice.type.shape;
+    for (NodeId& operand : copy.operands) operand = box_of(operand);
+    boxes[operation] = editor.insert_before(id, std::move(copy));
+  }
+  editor.replace(id, boxes[pass.back()]);
+}
+
+}  // namespace
+
+void compute_halos_first(Graph& graph) {
+  const Participants participants = find_participants(graph);
+  std::map<NodeId, std::vector<NodeId>> passes;
+  for (const auto& [value, readers] : participants.remote_readers) {
+    const NodeId halo = graph[value].op == Op::reshape ? graph[value].operands[0] : value;
+    if (graph[halo].op != Op::slice || graph[halo].region == kRootRegion) continue;
+    const Type& whole = graph[graph[halo].operands[0]].type;
+    if (whole.bytes() >= kLeastPassBytes && whole.bytes() >= kLeastRatio * graph[halo].type.bytes()) passes[halo];
+  }
+  if (passes.empty()) return;
+  const std::vector<Stage> stages = find_stages(graph, participants);
+  Editor editor(graph);
+  for (auto& [halo, pass] : passes) pass = pass_behind(graph, stages, halo);
+  for (const auto& [halo, pass] : passes) {
+    if (!pass.empty()) repeat_on_box(graph, editor, halo, pass);
+  }
+  editor.finish();
+}
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,137 @@
+#include "partition/traffic/followers.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "partition/common/cost.h"
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition {
+namespace {
+
+/// A butterfly moves more bytes than a tree does, and every hub keeps a copy.
+constexpr int64_t kMostCopiedBytes = 16 << 10;
+constexpr double kMostCopiedNanoseconds = 2000;
+/// Of an operand that follows from no all-reduce, and so is sent to every hub.
+constexpr int64_t kMostSentBytes = 64;
+constexpr size_t kMostFollowers = 4096;
+
+}  // namespace
+
+Followers::Followers(Graph& graph, Editor& editor) : graph_(graph), editor_(editor) {
+  for_each_node(graph, [&](NodeId id) { order_.push_back(id); });
+  const Participants participants = find_participants(graph);
+  const std::vector<Stage> stages = find_stages(graph, participants);
+  // A second pass goes round the loops, from a next value to its param.
+  for (int pass = 0; pass < 2; ++pass) {
+    for (const NodeId id : order_) consider(id, stages);
+  }
+  for (const auto& [value, readers] : participants.remote_readers) {
+    if (const auto found = followers_.find(value); found != followers_.end()) found->second.readers = readers;
+  }
+  for (int pass = 0; pass < 2; ++pass) {
+    for (const NodeId id : order_ | std::views::reverse) pass_readers_back(id);
+  }
+}
+
+void Followers::consider(NodeId id, const std::vector<Stage>& stages) {
+  const Node& node = graph_[id];
+  const bool is_candidate = has_kernel(node.op) || node.op == Op::param;
+  if (!is_candidate || (followers_.empty() && node.op != Op::all_reduce)) return;
+  const plan::FrameId frame = frame_of_region(graph_, node.region);
+  if (frame == plan::kRootFrame || node.type.bytes() > kMostCopiedBytes) return;
+  if (node.op == Op::all_reduce) {
+    followers_.try_emplace(id, Follower{id});
+    return;
+  }
+  const auto is_inside = [&](NodeId value) { return frame_of_region(graph_, graph_[value].region) == frame; };
+  const auto follows = [&](NodeId value) {
+    return graph_[value].rank == node.rank && followers_.contains(value) && is_inside(value);
+  };
+  const auto can_be_had = [&](NodeId value) {
+    if (follows(value)) return true;
+    if (!is_inside(value)) return graph_[value].type.bytes() <= kMostCopiedBytes;
+    return graph_[value].type.bytes() <= kMostSentBytes && stages[value].hops < stages[id].hops;
+  };
+  const Operands operands = node.op == Op::param ? Operands{sources_of(graph_, id).front()} : node.operands;
+  const auto* const leading = std::ranges::find_if(operands, follows);
+  if (leading == operands.end() || !std::ranges::all_of(operands, can_be_had)) return;
+  if (can_fail(node.op, node.type.dtype) || estimate_nanoseconds(graph_, id) > kMostCopiedNanoseconds) return;
+  if (followers_.size() < kMostFollowers) followers_.try_emplace(id, Follower{followers_.at(*leading).all_reduce});
+}
+
+void Followers::pass_readers_back(NodeId id) {
+  const auto reader = followers_.find(id);
+  const Node& node = graph_[id];
+  if (reader == followers_.end() || node.op == Op::all_reduce) return;
+  for (const NodeId value : node.op == Op::param ? Operands{sources_of(graph_, id).front()} : node.operands) {
+    const auto read = followers_.find(value);
+    if (read != followers_.end()) read->second.readers |= reader->second.readers;
+  }
+}
+
+RankSet Followers::readers_of(NodeId all_reduce) const {
+  const auto found = followers_.find(all_reduce);
+  return found == followers_.end() ? RankSet() : found->second.readers;
+}
+
+void Followers::add_totals(NodeId all_reduce, SumRoute route, std::vector<NodeId> totals) {
+  routed_[all_reduce] = {std::move(route), std::move(totals)};
+}
+
+void Followers::copy_to_hubs() {
+  if (std::ranges::none_of(routed_, [](const auto& sum) { return sum.second.route.hubs.size() > 1; })) return;
+  std::ranges::copy_if(order_, std::back_inserter(unfinished_), [&](NodeId id) { return !followers_.contains(id); });
+  while (!unfinished_.empty()) {
+    const NodeId reader = unfinished_.back();
+    unfinished_.pop_back();
+    if (graph_[reader].op != Op::all_reduce) read_nearby(reader);
+  }
+}
+
+void Followers::read_nearby(NodeId reader) {
+  const Rank rank = graph_[reader].rank;
+  if (graph_[reader].op == Op::param) {
+    const Loop& loop = graph_.loops[loop_id_of(graph_[reader])];
+    const size_t position = position_of(graph_[reader]);
+    const auto sources = sources_of(graph_, reader);
+    const NodeId next = near(rank, sources.front()), initial = near(rank, sources.back());
+    graph_.regions[loop.body].results[position] = next;
+    graph_[loop.node].operands[position] = initial;
+  } else if (is_work(graph_[reader])) {
+    for (size_t operand = 0; operand < graph_[reader].operands.size(); ++operand) {
+      const NodeId value = near(rank, graph_[reader].operands[operand]);
+      graph_[reader].operands[operand] = value;
+    }
+  }
+}
+
+NodeId Followers::near(Rank rank, NodeId value) {
+  const auto follower = followers_.find(value);
+  if (follower == followers_.end()) return value;
+  const auto& [route, totals] = routed_.at(follower->second.all_reduce);
+  const Rank hub = route.hub_of[rank];
+  if (graph_[value].op == Op::all_reduce) return totals[hub];
+  if (hub == graph_[value].rank) return value;
+  const auto [copy, is_new] = copies_.try_emplace({value, hub});
+  if (is_new) copy->second = unfinished_.emplace_back(add_copy(value, hub));
+  return copy->second;
+}
+
+/// The copy of a param is a mirror, which no checkpoint saves.
+NodeId Followers::add_copy(NodeId original, Rank hub) {
+  Node copy = graph_[original];
+  copy.rank = hub;
+  if (copy.op != Op::param) return editor_.insert_before(original, std::move(copy));
+  const LoopId id = loop_id_of(copy);
+  Loop& loop = graph_.loops[id];
+  StatePart part = part_of(copy);
+  part.mirror = true;
+  set_part(copy, id, loop.params.size(), part);
+  const auto sources = sources_of(graph_, original);
+  graph_.regions[loop.body].results.push_back(sources.front());
+  graph_[loop.node].operands.push_back(sources.back());
+  return loop.params.emplace_back(editor_.prepend(loop.condition, std::move(copy)));
+}
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,53 @@
+#include "transport/overdue.h"
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace loomsplit::transport {
+namespace {
+
+/// On a sound link, the next iteration's packet or an answer should come first.
+constexpr int kRoundTripsWhenSound = 4;
+/// TCP allows a quarter of a round trip for reordering, so an earlier nudge would only start another of its timers.
+constexpr int kShareWhenWary = 3;
+constexpr Duration kShortestRoundTrip = std::chrono::microseconds(200);
+/// Nudging every packet pays if more than about one in this many is lost.
+constexpr uint32_t kWaryPackets = 500;
+/// A nudge, its acknowledgement or the repeat can be lost too.
+constexpr uint32_t kMostNudges = 4;
+
+}  // namespace
+
+SendState send_state_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);  // A broken socket has nothing outstanding.
+  // A repeat that arrived twice was no loss.
+  return {info.tcpi_unacked > 0, info.tcpi_total_retrans - std::min(info.tcpi_dsack_dups, info.tcpi_total_retrans)};
+}
+
+void Overdue::packet_sent(Instant now, Duration round_trip) {
+  round_trip = std::max(round_trip, kShortestRoundTrip);
+  const Duration wait = wary_packets_ > 0 ? round_trip / kShareWhenWary : kRoundTripsWhenSound * round_trip;
+  wary_packets_ -= std::min(wary_packets_, 1U);
+  due_ = now + wait;
+  pause_ = std::max(wait, 2 * round_trip);
+  nudges_left_ = kMostNudges;
+}
+
+bool Overdue::wants_nudge(Instant now, SendState state) {
+  if (std::exchange(losses_, state.losses) < state.losses) wary_packets_ = kWaryPackets;
+  if (!state.outstanding || nudges_left_ == 0) {
+    due_ = Instant::max();
+    return false;
+  }
+  --nudges_left_;
+  due_ = now + std::exchange(pause_, 2 * pause_);
+  return true;
+}
+
+}  // namespace loomsplit::transport

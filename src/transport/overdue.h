@@ -1,0 +1,35 @@
+// TCP finds a lost segment by those that follow it. The last packet before a wait has none, so it would cost a timer of
+// 200 ms. This says when to send an empty frame after it, whose acknowledgement shows the gap.
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace loomsplit::transport {
+
+/// What the kernel knows of a connection.
+struct SendState {
+  bool outstanding = false;  ///< Some bytes are not yet acknowledged.
+  uint32_t losses = 0;       ///< So far.
+};
+
+SendState send_state_of(int socket);
+
+class Overdue {
+ public:
+  void packet_sent(Instant now, Duration round_trip);
+
+  /// When `wants_nudge` is next worth asking.
+  Instant due() const { return due_; }
+  bool wants_nudge(Instant now, SendState state);
+
+ private:
+  Instant due_ = Instant::max();
+  Duration pause_{};  ///< Between the next nudge and the one after it.
+  uint32_t nudges_left_ = 0;
+  uint32_t losses_ = 0;
+  uint32_t wary_packets_ = 0;  ///< How many more are followed at once, unless there is another loss.
+};
+
+}  // namespace loomsplit::transport

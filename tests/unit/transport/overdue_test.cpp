@@ -1,0 +1,61 @@
+#include "transport/overdue.h"
+
+#include <gtest/gtest.h>
+
+#include "transport/link_timer.h"
+
+namespace loomsplit::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRoundTrip = 3ms;
+constexpr Instant kStart{};
+
+TEST(Overdue, LeavesAnAcknowledgedPacketAlone) {
+  Overdue link;
+  EXPECT_EQ(link.due(), Instant::max());
+  link.packet_sent(kStart, kRoundTrip);
+  EXPECT_GT(link.due(), kStart + 2 * kRoundTrip);
+  EXPECT_FALSE(link.wants_nudge(link.due(), {.outstanding = false}));
+  EXPECT_EQ(link.due(), Instant::max());
+}
+
+TEST(Overdue, NudgesAFewTimesAndEverMoreSeldom) {
+  Overdue link;
+  link.packet_sent(kStart, kRoundTrip);
+  std::vector<Duration> nudges;
+  for (Instant now = link.due(); link.wants_nudge(now, {.outstanding = true}); now = link.due()) {
+    nudges.push_back(now - kStart);
+  }
+  EXPECT_EQ(nudges, (std::vector<Duration>{12ms, 24ms, 48ms, 96ms}));
+}
+
+TEST(Overdue, FollowsEveryPacketSoonWhileTheLinkLosesSome) {
+  Overdue link;
+  link.packet_sent(kStart, kRoundTrip);
+  link.wants_nudge(link.due(), {.losses = 1});
+  int wary = 0;
+  for (link.packet_sent(kStart, kRoundTrip); link.due() < kStart + kRoundTrip; link.packet_sent(kStart, kRoundTrip)) {
+    EXPECT_GT(link.due(), kStart + kRoundTrip / 4);
+    EXPECT_TRUE(link.wants_nudge(link.due(), {.outstanding = true, .losses = 1}));
+    ASSERT_LT(++wary, 10'000);
+  }
+  EXPECT_GT(wary, 100);
+}
+
+TEST(LinkTimer, TellsTheCostOfAMessageFromTheRoundTrip) {
+  LinkTimer timer;
+  for (const Duration trip : {5ms, 3ms, 4ms}) {
+    EXPECT_EQ(timer.times().round_trip, 0ms);
+    timer.pong(kStart, kStart + trip);
+  }
+  const Instant train = kStart + 1s;
+  timer.train_sent(train);
+  for (int ping = 0; ping < int{LinkTimer::kTrain}; ++ping) timer.pong(train, train + kRoundTrip + ping * 40us);
+  EXPECT_EQ(timer.times().round_trip, kRoundTrip);
+  EXPECT_EQ(timer.times().message, 20us);
+}
+
+}  // namespace
+}  // namespace loomsplit::transport

@@ -62,7 +62,9 @@ uint64_t ControlLoop::progress() const { return std::min(finished_, finished_bel
 
 // The carrier runs once for each `go`, so a packet is sure to leave that needs nothing which is held back here.
 bool ControlLoop::can_wait(const plan::ControlLink& link, uint64_t gos_known) const {
-  return link.carrier && runs_[*link.carrier] + kSlack <= gos_known;
+  if (!link.carrier) return false;
+  const bool is_loop = frame_.tasks[*link.carrier].kind == plan::TaskKind::enter;  // One instance sends many packets.
+  return runs_[*link.carrier] + (is_loop ? 1 : kSlack) <= gos_known;
 }
 
 uint64_t ControlLoop::steps_decided(const wire::Decision& decision) const {

@@ -189,6 +189,7 @@ void FrameRunner::retire(Step& step) {
   }
   latest_iteration_ = step.tag.iteration;
   parent().release_inputs(*step.instance->parent, std::span(entry_task().inputs).subspan(frame_.carried.size()));
+  parent().control_.task_ran(linked_.entry);
   parent().finish_task(*step.instance->parent, entry_task());
   instances_.pop_front();
 }

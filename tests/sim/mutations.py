@@ -75,7 +75,9 @@ MUTANTS = [
     Mutant("exit_awaits_the_tail", LIFECYCLE, {
         "void FrameRunner::lead() {":
         "void FrameRunner::lead() { if (!*verdict_ && control_.progress() < control_.finished()) return;"}),
-    Mutant("control_always_waits", CONTROL, {"runs_[*link.carrier] + kSlack <= gos_known": "gos_known > 0"}),
+    Mutant("control_always_waits", CONTROL, {
+        "runs_[*link.carrier] + (is_loop ? 1 : kSlack) <= gos_known": "gos_known > 0"}),
+    Mutant("decision_awaits_a_finished_loop", CONTROL, {"is_loop ? 1": "is_loop ? 0"}),
     Mutant("decision_awaits_a_later_step", CONTROL, {"early_carrier] < steps;": "early_carrier] <= steps;"}),
     Mutant("two_decisions_wait", CONTROL, {
         " || child.unsent.size() > 1": "", "steps == child.steps_told + 1 && ": ""}),

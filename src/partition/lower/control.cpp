@@ -148,12 +148,26 @@ plan::ControlLink link_to(const plan::Frame& frame, Rank peer, bool counted) {
   return link;
 }
 
+/// An inner loop with the same leader and participants.
+struct InnerLoop {
+  plan::FrameId frame = 0;
+  Tree decisions;
+};
+
+/// The task that enters it, if every iteration does.
+std::optional<plan::TaskId> entry_of(const plan::Frame& frame, const InnerLoop& inner) {
+  const auto entry = std::ranges::find_if(frame.tasks, [&](const plan::Task& task) {
+    return task.kind == plan::TaskKind::enter && task.target == inner.frame && task.scope == plan::kBodyScope;
+  });
+  return entry == frame.tasks.end() ? std::nullopt : std::optional<plan::TaskId>(entry - frame.tasks.begin());
+}
+
 }  // namespace
 
 void add_control(const Graph& graph, const Participants& participants, const Blocks& blocks, const Target& target,
                  std::vector<LoweredWorker>& workers) {
   // An outer loop's `go` starts its inner loop, so the two decisions can share a packet if they share a tree.
-  std::map<plan::FrameId, Tree> inner_trees;
+  std::map<plan::FrameId, InnerLoop> inner_loops;
   for_each_node(graph, [&](NodeId node) {
     if (graph[node].op != Op::loop) return;
     const auto loop = loop_id_of(graph[node]);
@@ -166,12 +180,14 @@ void add_control(const Graph& graph, const Participants& participants, const Blo
     const Edges sends = steady_sends(id, members, workers);
     const std::optional<Tree> early = counted ? std::nullopt : early_tree(id, leader, members, blocks, workers);
 
-    const Tree down = early                      ? *early
-                      : inner_trees.contains(id) ? inner_trees[id]
-                                                 : control_tree(target, leader, members, sends, sizes, chain, {});
+    const InnerLoop* inner = !early && inner_loops.contains(id) ? &inner_loops[id] : nullptr;
+    const Tree down = early   ? *early
+                      : inner ? inner->decisions
+                              : control_tree(target, leader, members, sends, sizes, chain, {});
     for (const auto [parent, child] : down) {
       plan::Frame& frame = workers[parent].frame(id);
-      frame.control.decisions_to.push_back(link_to(frame, child, counted));
+      plan::ControlLink& link = frame.control.decisions_to.emplace_back(link_to(frame, child, counted));
+      if (inner && !counted) link.carrier = entry_of(frame, *inner);
       workers[child].frame(id).control.decisions_from = parent;
     }
     for (const auto [parent, child] : control_tree(target, leader, members, reversed(sends), sizes, chain, early)) {
@@ -183,7 +199,7 @@ void add_control(const Graph& graph, const Participants& participants, const Blo
     const plan::FrameId outer = frame_of_region(graph, graph[node].region);
     if (outer != plan::kRootFrame && participants.leaders[plan::loop_of(outer)] == leader &&
         participants.of_loop[plan::loop_of(outer)] == members) {
-      inner_trees.try_emplace(outer, down);
+      inner_loops.try_emplace(outer, InnerLoop{id, down});
     }
   });
 }

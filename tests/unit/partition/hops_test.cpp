@@ -79,14 +79,19 @@ TEST(Hops, ConjugateGradientTakesTwoExchanges) {
 }
 
 TEST(Hops, DearMessagesMakeEachExchangeAButterfly) {
-  const Target target = machines_of(64, 1, 30);
+  const Target target = machines_of(64, 1, 60);
   EXPECT_EQ(hops_an_iteration(conjugate_gradient(64), target), 4);
   const plan::Frame loop = partition(conjugate_gradient(64), target).workers[0].frames.at(1);
   EXPECT_LT(loop.control.decisions_to.size(), 32);
 }
 
+TEST(Hops, MessagesThatCostMoreThanHopsGoByATree) {
+  const plan::Plan plan = partition(conjugate_gradient(16), machines_of(16, 1, 2000));
+  EXPECT_LE(plan.workers[5].peers.size(), 3);
+}
+
 TEST(Hops, EveryDecisionCanRideWithTheFirstExchange) {
-  for (const Target& target : {machines_of(8, 8), machines_of(64, 1, 30)}) {
+  for (const Target& target : {machines_of(8, 8), machines_of(64, 1, 60)}) {
     for (const plan::WorkerPlan& worker : partition(conjugate_gradient(64), target).workers) {
       for (const plan::ControlLink& link : worker.frames.at(1).control.decisions_to) EXPECT_TRUE(link.early_carrier);
     }

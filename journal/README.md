@@ -25,6 +25,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [graph-file.md](graph-file.md) | The graph file's encoding, against the general codec |
 | [hints.md](hints.md) | Python without shards: sparse values, tracing once, and `shard_map` by way of `vmap` |
 | [hops.md](hops.md) | Fewer hops an iteration: mirrored halos, exchanged sums and lanes |
+| [exchanges.md](exchanges.md) | All-reduces, loop rotation, lost packets, and why workers are unbound between machines |
 | [input-files.md](input-files.md) | Reading CSV and Matrix Market |
 | [kernels.md](kernels.md) | Fixed lanes, three instruction sets, and SLEEF |
 | [large-constants.md](large-constants.md) | Constants that stay in the store, and what the scheduler's thread may do |

@@ -34,7 +34,7 @@ condition has one owner, so the `go` needs its second hop anyway.
 | 16 | | 170, 175 | 139 |
 | 23 | **168, 168, 194** | 141, 168, 156 | 103–113 |
 
-The cost model said that the exchange would win up to about 50 machines. It was wrong. It charges a worker 10 µs a message,
+[exchanges.md](exchanges.md) has since replaced this pass. The cost model said that the exchange would win up to about 50 machines. It was wrong. It charges a worker 10 µs a message,
 but these links are tunnels whose cost the worker never sees, and every machine waits for the slowest of 500 messages instead
 of one waiting for the slowest of 22. The exchange now stops at 12 machines, a guess between the measured 8 and 16. The route
 through the leader is what larger runs use, so both options are live code.

@@ -142,7 +142,7 @@ TEST(Hops, AHaloLeavesBeforeALongBlock) {
     }));
     return b.map([&](int d) {
       const NodeId halo = b.op(Op::slice, {x[1 - d]}, {0, 1, 1});
-      return b.op(Op::sin, {b.op(Op::add, {b.op(Op::mul, {x[d], total}), halo})});
+      return b.op(Op::cumsum, {b.op(Op::add, {b.op(Op::mul, {x[d], total}), halo})}, {0});
     });
   });
   const plan::Frame loop = partition(graph, one_machine(2)).workers[1].frames.at(1);

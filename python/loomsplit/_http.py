@@ -77,7 +77,8 @@ def _is_loopback(host: str) -> bool:
 def _tls_context(ca: str | os.PathLike[str] | None) -> ssl.SSLContext:
     """All connections share it, since making one takes longer than a handshake."""
     try:
-        context = urllib3.util.ssl_.create_urllib3_context(cert_reqs=ssl.CERT_REQUIRED)
+        util: Any = urllib3.util.ssl_  # urllib3 1 has no annotations.
+        context: ssl.SSLContext = util.create_urllib3_context(cert_reqs=ssl.CERT_REQUIRED)
         if ca is None:
             context.load_default_certs()
         else:
@@ -131,6 +132,7 @@ class Session:
         self._urls = [part.strip() for part in url.split(",")]
         is_secure = any(each.lower().startswith("https:") for each in self._urls)
         self._has_token, self._tls = token is not None, _tls_context(ca) if is_secure else None
+        self._ca = ca and os.path.abspath(ca)
         self._open_pools()
         self._leases = LeaseKeeper()
         self._transfers_are_slow = False

@@ -18,6 +18,7 @@
 #include "partition/lower/packing.h"
 #include "partition/lower/peers.h"
 #include "partition/lower/positions.h"
+#include "partition/lower/recompute.h"
 #include "partition/lower/routes.h"
 #include "partition/lower/tasks.h"
 #include "partition/place/placement.h"
@@ -39,7 +40,8 @@ namespace {
 
 plan::Plan lower(Graph graph, const Target& target) {
   const Participants participants = find_participants(graph);
-  const Blocks blocks = cut_blocks(graph, participants, target);
+  Blocks blocks = cut_blocks(graph, participants, target);
+  recompute_large_values(graph, blocks, target);
   std::vector<LoweredWorker> workers = make_tasks(graph, participants, blocks, target.machines.size());
   add_routes(graph, participants, target, workers);
   add_control(graph, participants, blocks, target, workers);

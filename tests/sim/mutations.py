@@ -177,15 +177,19 @@ MUTANTS = [
     Mutant("speed_over_a_moment", LEADER, {"std::exchange(newer_, {now, progress})": "newer_ = {now, progress}"},
            cluster=True),
     # Re-rolling.
-    Mutant("batch_across_depths", REROLL + "alike.cpp", {"share_a_block(id, operand) ? kinds_[operand]": "false ? id + operand"},
-           rows=True),
-    Mutant("batch_moves_failures", REROLL + "alike.cpp", {" || can_fail(node.op, node.type.dtype)": ""}, rows=True),
+    Mutant("batch_sums_down_columns", REROLL + "batching.cpp", {"axis : attrs) ++axis;": """axis : attrs)
+        axis += node.op != Op::cumsum;"""}, rows=True),
     Mutant("rows_in_any_order", REROLL + "batches.cpp", {"one.index + 1 == other.index": "one.index < other.index"},
            rows=True),
     Mutant("stack_ignores_step", REROLL + "reroll.cpp", {
         "part.step = part_of(graph_[batches_.members(row.batch)[1]]).position - part.position;": "part.step = 1;"},
         rows=True),
     Mutant("stack_saves_first_row", LIFECYCLE, {"rows.substr(row * bytes, bytes)": "rows.substr(0, bytes)"}, rows=True),
+    Mutant("recompute_differs", "partition/lower/recompute.cpp", {
+        "Node copy = graph_[operation];": "Node copy = graph_[operation]; if (copy.op == Op::sub) copy.op = Op::add;"},
+        rows=True),
+    Mutant("update_moves_earlier", "partition/lower/blocks.cpp", {
+        "blocks_.keys[other].stage > key.stage": "blocks_.keys[other].stage < key.stage"}, rows=True),
     # Whole arrays.
     Mutant("cut_inside_a_leaf", "partition/layout/cuts.cpp", {"cut -= cut % factor.granule;": "{}"}, arrays=True),
     Mutant("piece_of_one_column", RULES, {"factors.factors[rank - 1].least = 2;": ""}, arrays=True),

@@ -189,6 +189,17 @@ class RowsAuthor {
     }
   }
 
+  /// A step of conjugate gradient, from the last three fields to three new ones.
+  void descend(Fields& fields) {
+    const Field p = fields.end()[-1], r = fields.end()[-2], x = fields.end()[-3], q = stencil(p);
+    const auto along = [&](const Field& from, NodeId scale, const Field& direction) {
+      return map([&](int i) { return op(Op::add, {from[i], op(Op::mul, {scale, direction[i]})}); });
+    };
+    const NodeId alpha = dot(p, q);
+    const Field new_x = along(x, alpha, p), new_r = along(r, alpha, q);
+    fields.insert(fields.end(), {along(new_r, dot(new_r, new_r), p), new_r, new_x});
+  }
+
   void grow(Fields& fields, int64_t statements, int depth) {
     for (; statements > 0; --statements) fields.push_back(statement(fields, depth));
   }
@@ -219,7 +230,7 @@ class RowsAuthor {
     NodeId more = op(Op::less, {state.back(), integer(random_.between(0, depth == 0 ? 7 : 3))});
     if (random_.chance(0.2)) more = op(Op::bit_and, {more, op(Op::less, {dot(fields[1], fields[1]), real(0.99)})});
     builder_.begin_body(more);
-    grow(fields, random_.between(1, 5), depth + 1);
+    count == 3 && random_.chance(0.6) ? descend(fields) : grow(fields, random_.between(1, 5), depth + 1);
     pin(0);
     return unpack(builder_.end_loop(pack(fields, op(Op::add, {state.back(), integer(1)}))), {});
   }

@@ -85,6 +85,9 @@ class Trial {
     if (plan_ && random_.chance(0.15)) target.memory_bytes = plan_->workers[0].memory.total() * random_.fraction();
     if (random_.chance(0.5)) target.spare_bytes = random_.among({0, 0, 300, 3000, 30000});
     if (random_.chance(0.5)) target.most_gathered_bytes = 0;
+    // On such a machine, short rows get the treatment of large arrays.
+    const partition::MachineSpeed cramped{.core_cache_bytes = 8, .shared_cache_bytes = 8, .core_bytes_a_ns = 1e-6};
+    if (subject_ == Subject::rows && random_.chance(0.5)) target.speeds.assign(target.machine_count(), cramped);
     return target;
   }
 

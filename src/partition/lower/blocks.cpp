@@ -9,7 +9,6 @@
 #include "partition/common/earlier_reads.h"
 #include "partition/common/structure.h"
 #include "partition/lower/early_sends.h"
-#include "tape/sweeps.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -94,19 +93,21 @@ class Cutter {
     }
   }
 
+  /// A few such arrays fill a core's cache.
+  bool is_large(NodeId value) const {
+    const MachineSpeed speed = target_.speed_of(target_.machines[graph_[value].rank]);
+    return static_cast<double>(graph_[value].type.bytes()) >= speed.core_cache_bytes / 4;
+  }
+
   /// Whether reading so much once more costs more than the wait for a global sum, which the pass could have filled.
   bool outweighs_a_wait(int64_t bytes, Rank rank) const {
-    const uint32_t machine = target_.machines[rank];
-    const MachineSpeed speed = target_.speed_of(machine);
-    const double nanoseconds = static_cast<double>(bytes) * target_.workers_on(machine) / speed.machine_bytes_a_ns;
     const double round_trip = target_.machine_count() > 1 ? 2000 * target_.between_machines.latency_us : 0;
-    return bytes >= tape::kLargeArrayBytes && nanoseconds >= round_trip;
+    return static_cast<double>(bytes) * nanoseconds_a_byte(target_, rank) >= round_trip;
   }
 
   /// An update that nothing waits for, such as `x += a * p`, moves to the last block that reads its operand anyway.
   void put_off_updates(const Loop& loop) {
-    const auto is_large = [&](NodeId id) { return graph_[id].type.bytes() >= tape::kLargeArrayBytes; };
-    if (std::ranges::none_of(loop.params, is_large)) return;
+    if (std::ranges::none_of(loop.params, [&](NodeId param) { return is_large(param); })) return;
     absl::flat_hash_map<NodeId, std::vector<NodeId>> readers;
     for (const RegionId region : regions_of(graph_, loop.node)) {
       const auto note = [&](NodeId id) {
@@ -213,6 +214,12 @@ class Cutter {
 };
 
 }  // namespace
+
+double nanoseconds_a_byte(const Target& target, Rank rank) {
+  const uint32_t machine = target.machines[rank];
+  const MachineSpeed speed = target.speed_of(machine);
+  return std::max(1 / speed.core_bytes_a_ns, target.workers_on(machine) / speed.machine_bytes_a_ns);
+}
 
 Blocks cut_blocks(const Graph& graph, const Participants& participants, const Target& target) {
   return Cutter(graph, participants, target).run();

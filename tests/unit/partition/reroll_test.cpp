@@ -119,5 +119,26 @@ TEST(Reroll, RowsThatAreReadInNoOrderStaySingle) {
   for (const plan::Carried& carried : plan.workers[0].frames[1].carried) EXPECT_EQ(carried.part.rows, 1);
 }
 
+TEST(Reroll, ABatchMovesNothingThatCanFail) {
+  const auto step = [&](Rows& b, const Values& x, const Values& y) -> std::array<Values, 2> {
+    const NodeId scale = b.dot(x, x);
+    const auto look_up = [&](NodeId row) {
+      return b.op(Op::take, {row, b.op(Op::cast, {row}, {static_cast<int64_t>(DType::int64)})}, {0});
+    };
+    // The last row of a batch reads a lookup that comes after a check.
+    const Values next = b.map([&](int i) {
+      if (i == 15) b.check(b.op(Op::less, {y[0], y[1]}), "first");
+      return b.op(Op::mul, {i == 15 ? look_up(x[i]) : x[i], scale});
+    });
+    return {next, y};
+  };
+  const plan::Plan plan = Rows(16, step).plan(kDevices);
+  std::vector<Op> failing;
+  for (const NodeId id : plan.graph.regions[plan.graph.loops[0].body].nodes) {
+    if (can_fail(plan.graph[id].op, plan.graph[id].type.dtype)) failing.push_back(plan.graph[id].op);
+  }
+  EXPECT_THAT(failing, ::testing::ElementsAre(Op::check, Op::take));
+}
+
 }  // namespace
 }  // namespace loomsplit::partition

@@ -1,0 +1,159 @@
+#include "partition/lower/recompute.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "partition/common/cost.h"
+#include "partition/common/editor.h"
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition {
+namespace {
+
+constexpr size_t kMostOperations = 48;
+constexpr int64_t kTripsOfAStoredByte = 3;
+
+class Recomputer {
+ public:
+  Recomputer(Graph& graph, Blocks& blocks, const Target& target)
+      : graph_(graph), blocks_(blocks), target_(target), editor_(graph) {}
+
+  void run() {
+    std::vector<NodeId> candidates;
+    for_each_node(graph_, [&](NodeId id) {
+      const Node& node = graph_[id];
+      if (is_elementwise(node.op) && blocks_.escapes[id] && is_out_of_cache(node)) candidates.push_back(id);
+    });
+    if (candidates.empty()) return;
+    find_readers();
+    for (const NodeId value : candidates) {
+      const std::vector<NodeId> readers = later_readers(value);
+      Recipe recipe;
+      if (!readers.empty() && trace(value, value, recipe) && pays(value, recipe, readers[0]))
+        recompute(value, recipe, readers);
+    }
+    editor_.finish();
+  }
+
+ private:
+  struct Recipe {
+    std::vector<NodeId> operations;  ///< Each after its operands.
+    std::set<NodeId> arrays;         ///< What they read.
+  };
+
+  bool is_out_of_cache(const Node& node) const {
+    const uint32_t machine = target_.machines[node.rank];
+    const MachineSpeed speed = target_.speed_of(machine);
+    const auto bytes = static_cast<double>(node.type.bytes());
+    return bytes >= speed.core_cache_bytes && bytes * target_.workers_on(machine) >= speed.shared_cache_bytes / 2;
+  }
+
+  void find_readers() {
+    readers_.resize(graph_.nodes.size());
+    is_kept_.resize(graph_.nodes.size());
+    for_each_node(graph_, [&](NodeId id) {
+      for (const NodeId operand : graph_[id].operands) readers_[operand].push_back(id);
+    });
+    for (const Region& region : graph_.regions) {
+      for (const NodeId result : region.results) is_kept_[result] = true;
+    }
+    for (const NamedValue& output : graph_.outputs) is_kept_[output.node] = true;
+  }
+
+  bool are_neighbours(NodeId one, NodeId other) const {
+    const Node &a = graph_[one], &b = graph_[other];
+    return has_kernel(a.op) && has_kernel(b.op) && a.region == b.region && a.rank == b.rank;
+  }
+  bool share_a_block(NodeId one, NodeId other) const {
+    return are_neighbours(one, other) && blocks_.keys[one] == blocks_.keys[other];
+  }
+
+  /// None unless fused loops alone read the value: some in its own block, and the others all in one block.
+  std::vector<NodeId> later_readers(NodeId value) const {
+    std::vector<NodeId> later;
+    for (const NodeId reader : readers_[value]) {
+      const Op op = graph_[reader].op;
+      const bool fuses = is_elementwise(op) || op == Op::sum || op == Op::partial_sum;
+      if (!fuses || !are_neighbours(value, reader)) return {};
+      if (share_a_block(value, reader)) continue;
+      if (!later.empty() && !share_a_block(later[0], reader)) return {};
+      later.push_back(reader);
+    }
+    return is_kept_[value] || later.size() == readers_[value].size() ? std::vector<NodeId>() : later;
+  }
+
+  bool trace(NodeId value, NodeId id, Recipe& recipe, size_t depth = 0) const {
+    if (id >= is_kept_.size()) return false;  // It is itself a copy.
+    if (!share_a_block(value, id) || (id != value && blocks_.escapes[id])) {
+      recipe.arrays.insert(id);
+      return true;
+    }
+    if (std::ranges::count(recipe.operations, id) > 0) return true;
+    const Node& node = graph_[id];
+    const bool is_view = node.op == Op::slice ? box_of_slice(node).has_value()
+                                              : node.op == Op::pad || node.op == Op::concatenate ||
+                                                    node.op == Op::reshape || node.op == Op::broadcast;
+    if (!(is_view || is_elementwise(node.op)) || can_fail(node.op, node.type.dtype)) return false;
+    for (const NodeId operand : node.operands) {
+      // A view of something computed here would have that stored again.
+      const bool stores =
+          is_view && share_a_block(value, operand) && !blocks_.escapes[operand] && is_elementwise(graph_[operand].op);
+      if (stores || depth > kMostOperations || !trace(value, operand, recipe, depth + 1)) return false;
+    }
+    recipe.operations.push_back(id);
+    return recipe.operations.size() <= kMostOperations;
+  }
+
+  /// A large array must outlive the reader anyway. Otherwise the value could have taken its place.
+  bool pays(NodeId value, const Recipe& recipe, NodeId reader) const {
+    const Node& node = graph_[value];
+    int64_t saved = kTripsOfAStoredByte * node.type.bytes();
+    for (const NodeId array : recipe.arrays) {
+      const auto is_later = [&](NodeId other) {
+        return are_neighbours(other, reader) && blocks_.keys[other] > blocks_.keys[reader];
+      };
+      const bool is_captured = frame_of_region(graph_, graph_[array].region) != frame_of_region(graph_, node.region);
+      const bool is_small = 4 * graph_[array].type.bytes() < node.type.bytes();
+      if (!is_small && !is_captured && !is_kept_[array] && std::ranges::none_of(readers_[array], is_later))
+        return false;
+      saved -= graph_[array].type.bytes();
+    }
+    double arithmetic = 0;
+    for (const NodeId id : recipe.operations) {
+      const Node& operation = graph_[id];
+      if (is_elementwise(operation.op))
+        arithmetic +=
+            fused_nanoseconds(operation.op, operation.type.dtype) * static_cast<double>(operation.type.elements());
+    }
+    return static_cast<double>(saved) * nanoseconds_a_byte(target_, node.rank) > arithmetic;
+  }
+
+  void recompute(NodeId value, const Recipe& recipe, const std::vector<NodeId>& readers) {
+    std::map<NodeId, NodeId> copy_of;
+    for (const NodeId operation : recipe.operations) {
+      Node copy = graph_[operation];
+      for (NodeId& operand : copy.operands) operand = copy_of.try_emplace(operand, operand).first->second;
+      copy_of[operation] = editor_.insert_before(readers[0], std::move(copy));
+      blocks_.keys.push_back(BlockKey(blocks_.keys[readers[0]]));
+      blocks_.escapes.push_back(false);
+    }
+    for (const NodeId reader : readers) std::ranges::replace(graph_[reader].operands, value, copy_of[value]);
+    blocks_.escapes[value] = false;
+  }
+
+  Graph& graph_;
+  Blocks& blocks_;
+  const Target& target_;
+  Editor editor_;
+  std::vector<std::vector<NodeId>> readers_;
+  std::vector<bool> is_kept_;  ///< It is a result of its region.
+};
+
+}  // namespace
+
+void recompute_large_values(Graph& graph, Blocks& blocks, const Target& target) {
+  Recomputer(graph, blocks, target).run();
+}
+
+}  // namespace loomsplit::partition

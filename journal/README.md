@@ -39,8 +39,10 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [stalls.md](stalls.md) | Two stalls in the main job, and the options for its iterations that lost |
 | [overhead.md](overhead.md) | All of a run that isn't iterating |
 | [packaging.md](packaging.md) | The wheel and the `.deb` |
+| [passes.md](passes.md) | Fewer passes over large arrays: putting off, sweeping and recomputing |
 | [placement.md](placement.md) | Predicting a run's time by playing its plan, and how far off that is |
 | [requests.md](requests.md) | Ids and leases against late requests, and what a user's name passes on |
+| [rerolling.md](rerolling.md) | Batching the alike operations of an unrolled program |
 | [routes.md](routes.md) | Routing sums and broadcasts by the costs of links |
 | [scale.md](scale.md) | What broke under ten times the load, and what would limit 10,000 workers |
 | [scheduler.md](scheduler.md) | Durable answers, turns and restarts |

@@ -59,8 +59,8 @@ and the loop does little else. With `tape_bench`, in microseconds:
 | `dot_rows`, 1,000 x 32 | 3.2 | 6.3 |
 | `matrix_vector`, 16 x 4,096 | 6.1 | 7.1 |
 
-Generated code is called once for each row. Moving the loop over rows into it might win some of that back, and wasn't
-tried. In return, a stencil on such a grid now sums as it goes, where it used to store its terms first.
+Generated code was called once for each row. Moving the loop over rows into it won some of that back
+([passes.md](passes.md)). In return, a stencil on such a grid now sums as it goes, where it used to store its terms first.
 
 ## What went wrong
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "partition/common/cost.h"
+#include "tape/sweeps.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -24,6 +25,7 @@ class Meter {
       arguments_ = rest.first(step.arguments);
       rest = rest.subspan(step.arguments);
       if (step.kind == tape::Step::Kind::call) {
+        swept_.clear();
         add_call(tape_.calls[step.target].signature);
       } else {
         add_formula(tape_.formulas[step.target], step.rows ? &tape_.rows[*step.rows] : nullptr);
@@ -92,6 +94,10 @@ class Meter {
       };
       if (std::ranges::any_of(streams, overlaps)) return;
       streams.push_back(where);
+      if (rows != nullptr && bytes >= tape::kLargeArrayBytes) {
+        if (std::ranges::any_of(swept_, overlaps)) return;
+        swept_.push_back(where);
+      }
       touch(where, bytes);
     };
     for (const Instruction& instruction : formula.instructions) {
@@ -112,6 +118,7 @@ class Meter {
 
   const tape::Tape& tape_;
   std::span<const Location> arguments_;  ///< Of the step in hand.
+  std::vector<Location> swept_;  ///< Large loops that follow one another take turns, and share these in the cache.
   TapeCost cost_;
   std::vector<double> written_ = std::vector<double>(tape_.overwrites.size());  ///< By output.
 };

@@ -64,6 +64,8 @@ Rows in generated code, by `tape_bench` on a busy machine, best of two or three:
 
 - **Huge pages** for large buffers took 0.1 s off heavy's start, and nothing off its iterations. On a machine whose host
   supplies pages on demand, clearing pages was then over a third of all processor time. See `alternatives/huge-buffers.patch`.
+- **Heavy's output** was meant to be stored in parts, but the reshapes of `ls.stack` were pinned, and took all 248 MiB to worker 0 first.
+  The figures above were taken before that was mended.
 - **`powerlaw` and binding.** Two workers to a core were suspected of slowing it. With 64 workers it takes 170 µs (159–194)
   bound, and 228 (204–240) unbound, so binding helps. It takes 109 on 32 workers, and 121 (100–155) on the 8 that it gets by default.
 
@@ -72,5 +74,3 @@ Rows in generated code, by `tape_bench` on a busy machine, best of two or three:
 - **Fusing the update of `p` into the next iteration's stencil** saves one more array. In the graph it changes the loop's state, which
   checkpoints name. In the executor, a block would have to stay undone while its outputs are passed on, and hold inputs that the memory plan has freed.
 - **Stores that bypass the cache** save what recomputing does here, but only with aligned rows. With constant coefficients they save half as much.
-
-The first and last workers of `tidewell` still store their product, since their odd row makes it two pieces.

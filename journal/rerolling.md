@@ -24,6 +24,7 @@ forwards by their operands and backwards by their readers, until they match.
 
 Exact matching, as in value numbering, would cut a stencil into single rows: the second row reads the first, which is
 special, and so on. So an operand from another block may lie in up to five pieces, which a fused loop reads through.
+Large stacks are cut alike all the same, stencils aside, since only arrays that match can share a pass.
 
 A batch that needs rows copied in or out in every iteration is given up, since a copy costs what the step did. That
 spreads to its neighbours, so irregular graphs such as `powerlaw` stay as they were.

@@ -27,7 +27,7 @@ using plan::TaskKind;
 constexpr uint64_t kMostConstantBytes = uint64_t{8} << 30;
 constexpr size_t kNodesAThread = 4000;
 /// Blocks that pass over large arrays go forwards and backwards by turns. A quicker one only cuts out an edge.
-constexpr uint32_t kLeastPassNanoseconds = 4000;
+constexpr int64_t kMostBytesANanosecond = 100;
 
 /// One worker's nodes, in program order.
 struct Share {
@@ -96,8 +96,11 @@ class Lowerer {
         block.disposable.push_back(!input.captured && lifetimes.is_last_read(id, input.index));
       task.target = worker_.plan.tapes.size();
       worker_.plan.tapes.push_back(tape::lower(graph_, block));
-      const auto is_large = [&](NodeId value) { return graph_[value].type.bytes() >= tape::kLargeArrayBytes; };
-      if (std::ranges::any_of(block.inputs, is_large) && task.nanoseconds > kLeastPassNanoseconds)
+      const auto is_passed_over = [&](NodeId value) {
+        const int64_t bytes = graph_[value].type.bytes();
+        return bytes >= tape::kLargeArrayBytes && task.nanoseconds * kMostBytesANanosecond >= bytes;
+      };
+      if (std::ranges::any_of(block.inputs, is_passed_over))
         worker_.plan.tapes.back().runs_backwards = std::exchange(backwards, !backwards);
     }
     std::vector<NodeId> captures = std::move(open_.back().captures);

@@ -12,6 +12,8 @@
 
 #include "partition/common/structure.h"
 #include "partition/reroll/batching.h"
+#include "partition/reroll/gain.h"
+#include "tape/sweeps.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -188,6 +190,17 @@ class Matcher {
     return std::ranges::count_if(labels, [&](Label label) { return ++counts[label] == kLeastRows; }) > 1;
   }
 
+  /// A pass over memory can be put off or recomputed only if its arrays match, and one more step costs it nothing.
+  /// Cutting a stencil, which reads parts of stacks, would go on row after row.
+  bool reads_whole_large_stacks(std::span<const NodeId> values) const {
+    if (graph_[values[0]].type.bytes() * std::ssize(values) < tape::kLargeArrayBytes) return false;
+    const std::vector<Run> runs = batches_.runs_of(values);
+    return are_few(runs, values.size()) && std::ranges::all_of(runs, [&](const Run& run) {
+             const Row row = batches_.row_of(run.first);
+             return run.count == (row.is_batched() ? batches_.members(row.batch).size() : 1);
+           });
+  }
+
   /// A stack of params needs positions that are evenly spaced: see `StatePart`.
   void cut_by_positions(BatchId batch) {
     const std::span<const NodeId> params = batches_.members(batch);
@@ -220,7 +233,9 @@ class Matcher {
           labels.push_back(label_of(values[k], repeats(k - 1) || repeats(k + 1)));
         }
         if (std::ranges::count(labels, labels[0]) == std::ssize(labels)) continue;
-        if (!needs_one_piece(batches_.members(batch)[0], position) && !has_several_sources(labels)) continue;
+        if (!needs_one_piece(batches_.members(batch)[0], position) && !has_several_sources(labels) &&
+            !reads_whole_large_stacks(values))
+          continue;
         std::ranges::copy(cut(batch, labels), std::back_inserter(pending));
       }
     }

@@ -10,14 +10,21 @@
 namespace loomsplit::partition {
 namespace {
 
+NodeId before_reshaping(const Graph& graph, NodeId value) {
+  while (graph[value].op == Op::reshape) value = graph[value].operands[0];
+  return value;
+}
+
 /// Values whose bytes, end to end, are those of `value`.
 Operands parts_of(const Graph& graph, NodeId value) {
-  NodeId whole = value;
-  while (graph[whole].op == Op::reshape) whole = graph[whole].operands[0];
-  const Node& node = graph[whole];
+  const Node& node = graph[before_reshaping(graph, value)];
   if (node.op != Op::concatenate) return {value};
   const auto outer = std::span(node.type.shape).first(axis_of(node));
-  return std::ranges::all_of(outer, [](int64_t extent) { return extent == 1; }) ? node.operands : Operands{value};
+  if (std::ranges::any_of(outer, [](int64_t extent) { return extent != 1; })) return {value};
+  // The reshapes of a `stack` are pinned with it, and would bring every part to that worker.
+  Operands parts = node.operands;
+  for (NodeId& part : parts) part = before_reshaping(graph, part);
+  return parts;
 }
 
 }  // namespace

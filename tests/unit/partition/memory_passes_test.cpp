@@ -48,7 +48,8 @@ std::vector<Pass> passes_of(int64_t rows, int64_t columns) {
   const auto is_large = [&](plan::SlotId slot) { return frame.slots[slot].bytes * kWorkers == rows * columns * 8UL; };
   std::vector<Pass> passes;
   for (const plan::Task& task : frame.tasks) {
-    if (task.kind != plan::TaskKind::compute) continue;
+    // A quick block only cuts out a halo.
+    if (task.kind != plan::TaskKind::compute || task.nanoseconds < rows * columns / kWorkers / 10) continue;
     Pass pass{.backwards = worker.tapes[task.target].runs_backwards};
     for (const plan::Operand input : task.inputs) pass.loads += !input.captured && is_large(input.index);
     pass.stores = std::ranges::count_if(task.outputs, is_large);

@@ -20,16 +20,19 @@ class Rows : public GraphBuilder {
  public:
   using Step = std::function<std::array<Values, 2>(Rows&, const Values&, const Values&)>;
 
-  Rows(int per_device, const Step& step) : count(kDevices * per_device), per_device_(per_device) {
-    const NodeId grid = input("grid", {DType::float64, {count * kWidth}});
-    const Values start = map([&](int i) { return op(Op::slice, {grid}, {i * kWidth, 1, kWidth}); });
+  Rows(int per_device, const Step& step, int64_t width = kWidth)
+      : count(kDevices * per_device), per_device_(per_device) {
+    const NodeId grid = input("grid", {DType::float64, {count * width}});
+    const Values start = map([&](int i) { return op(Op::slice, {grid}, {i * width, 1, width}); });
     const Values state = begin_loop(joined({start, start}, scalar(int64_t{0})));
     set_device(0);
     begin_body(op(Op::less, {state.back(), scalar(int64_t{10})}));
     const auto next = step(*this, {&state[0], &state[count]}, {&state[count], &state.back()});
     set_device(0);
     const Values results = end_loop(joined(next, op(Op::add, {state.back(), scalar(int64_t{1})})));
-    output("fields", op(Op::concatenate, {results.begin(), results.end() - 1}, {0}));
+    Operands rows;
+    for (int row = 0; row < 2 * count; ++row) rows.push_back(op(Op::reshape, {results[row]}, {1, width}));
+    output("fields", op(Op::concatenate, rows, {0}));
   }
 
   Values map(const std::function<NodeId(int)>& make) {
@@ -93,7 +96,28 @@ std::array<Values, 2> descend(Rows& b, const Values& x, const Values& p) {
 
 TEST(Reroll, APlanDoesNotGrowWithTheRows) {
   for (const size_t workers : {1, 2, kDevices})
-    EXPECT_EQ(size_of(Rows(256, descend).plan(workers)), size_of(Rows(1024, descend).plan(workers))) << workers;
+    EXPECT_EQ(size_of(Rows(1100, descend).plan(workers)), size_of(Rows(2200, descend).plan(workers))) << workers;
+}
+
+TEST(Reroll, EachWorkerStoresItsOwnRowsOfAStackedOutput) {
+  const plan::Plan plan = Rows(16, descend).plan(kDevices);
+  for (const plan::WorkerPlan& worker : plan.workers) {
+    uint64_t bytes = 0;
+    for (const plan::ArrayRange& range : worker.outputs) bytes += range.bytes;
+    EXPECT_EQ(bytes, 2 * 16 * kWidth * sizeof(double));
+  }
+}
+
+TEST(Reroll, LargeStacksAreCutAlikeInEveryField) {
+  const plan::Plan plan = Rows(16, descend, 16384).plan(kDevices);
+  for (const plan::WorkerPlan& worker : plan.workers) {
+    std::vector<uint32_t> stacks;
+    for (const plan::Carried& carried : worker.frames[1].carried) {
+      if (carried.part.rows > 1) stacks.push_back(carried.part.rows);
+    }
+    ASSERT_THAT(stacks, ::testing::ElementsAre(::testing::Ge(14), ::testing::Ge(14)));
+    EXPECT_EQ(stacks[0], stacks[1]);
+  }
 }
 
 TEST(Reroll, FieldsThatLookAlikeAreStackedApart) {

@@ -8,7 +8,7 @@ from whole_programs import PROGRAMS
 import loomsplit as ls
 from bench.reference import digest
 from bench.sharded import shuffled_poisson
-from bench.workloads import uniform
+from bench.workloads import cg, uniform
 
 MATRIX = shuffled_poisson(30)
 HINTS = {
@@ -103,3 +103,9 @@ def test_many_overlapping_slices_of_an_input_and_of_a_constant(cluster, workers)
     inputs = {"x": uniform(5, 30_040, 3)}
     graph = ls.trace(filtered, **inputs)
     assert digest(cluster.submit(graph, inputs, workers=workers).result(120)) == digest(ls.run_local(graph, inputs))
+
+
+def test_a_halo_that_is_worked_out_before_its_long_pass_has_the_same_bits(cluster):
+    fn, inputs = cg(ls, 4, n=512, limit=5)
+    graph = ls.trace(fn, **inputs)
+    assert digest(cluster.submit(graph, inputs, workers=4).result(120)) == digest(ls.run_local(graph, inputs))

@@ -14,6 +14,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [cores.md](cores.md) | 64 workers on 32 cores: binding, yielding, the radix, and the gap that is left |
 | [damage.md](damage.md) | Damaged disks, the wait after a possible rollback, and etcd's releases |
 | [dead-regions.md](dead-regions.md) | Why an untaken region is dead as a whole |
+| [deep-halos.md](deep-halos.md) | Repeating a neighbour's work to save exchanges, within a body and across iterations |
 | [design-review.md](design-review.md) | Two reviews of the code, a search and a reading of every line: what they mended, and what they left |
 | [etcd.md](etcd.md) | The election, and disks that come back empty or old |
 | [failure-order.md](failure-order.md) | Failing and logging in program order, with zeros and frontiers |

@@ -22,6 +22,7 @@ that no checkpoint saves and that a restart cuts from its original.
 | The same, shared memory, as it is now | 5,360, 7,730 | 7,030, 8,270 |
 
 Kept. A test of it found that the mirror's initial value made each worker load its neighbour's whole strip of the input.
+It is now the simplest case of [deep halos](deep-halos.md).
 
 ## The exchange: alpha in one hop
 

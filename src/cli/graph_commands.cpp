@@ -50,6 +50,7 @@ Json to_json(const partition::LoopFigures& loop) {
           {"values_per_iteration", loop.values_per_iteration},
           {"messages_per_iteration", loop.messages_per_iteration},
           {"bytes_per_iteration", loop.bytes_per_iteration},
+          {"halo_period", loop.halo_period},
           {"control_edges", loop.control_edges},
           {"control_edges_on_data", loop.control_edges_on_data}};
 }

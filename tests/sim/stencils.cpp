@@ -33,6 +33,10 @@ class StencilAuthor {
     zero_ = builder_.input("zero", integer);
     source_ = input("source");
     Field x = input("x");
+    if (!pinned_ && shape_.size() > 1 && random_.chance(0.6)) {
+      program_.devices = random_.among({4, 6, 9});
+      x[0] = op(Op::shard, {x[0]}, {0, 1});
+    }
     switch (random_.below(4)) {
       case 0:
         x = relax(x, random_.between(5, 40));
@@ -139,6 +143,12 @@ class StencilAuthor {
       const int64_t by = random_.among({1, 1, 1, 2});
       const Field after = shifted(x, axis, by), before = random_.chance(0.9) ? shifted(x, axis, -by) : source_;
       sum = map([&](size_t k) { return scaled(op(Op::add_n, {sum[k], after[k], before[k]}), 0.4); });
+    }
+    if (pinned_ && random_.chance(0.2)) {
+      const size_t parts = x.size();
+      sum = map([&](size_t k) {
+        return scaled(op(Op::add_n, {x[(k + parts - 1) % parts], sum[k], x[(k + 1) % parts]}), 0.3);
+      });
     }
     const size_t kind = random_.below(14), axis = random_.below(shape_.size());
     return map([&](size_t k) { return twist(sum[k], x[k], kind, axis); });

@@ -82,6 +82,9 @@ LoopFigures loop_figures(const plan::Plan& plan, LoopId loop, std::span<const Fr
   };
   for (const FramePart& part : parts) {
     figures.participants.push_back(participant_figures(part));
+    for (const plan::BranchScopes& branch : part->branches) {
+      figures.halo_period = std::max(figures.halo_period, branch.period);
+    }
     figures.blocks += figures.participants.back().blocks;
     std::ranges::for_each(part->control.decisions_to, count_edge);
     if (part->control.progress_to) count_edge(*part->control.progress_to);

@@ -197,6 +197,7 @@ std::string loop_text(const LoopFigures& loop) {
   }
   text += fmt::format("  leader {}, window {}, participants {}\n", loop.leader, loop.window, ranks_text(ranks));
   text += fmt::format("  each iteration: {}, {}\n", counted(loop.blocks, "block"), data_text(loop));
+  if (loop.halo_period > 1) text += fmt::format("  halos are deep, and go once in {} iterations\n", loop.halo_period);
   text += fmt::format("  control: {}, of which {} may wait for data to ride on\n", counted(loop.control_edges, "edge"),
                       loop.control_edges_on_data);
   for (const auto& [nodes, holders] : by_nodes) text += fmt::format("    {:<38} on {}\n", nodes, ranks_text(holders));

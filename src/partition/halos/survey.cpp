@@ -12,8 +12,11 @@ namespace {
 constexpr int64_t kMostShortTrips = 8;
 /// An operation that shrinks an array less than this, as coarsening a grid does, still gives a field.
 constexpr int64_t kLeastShrinking = 16;
+/// An `add_n` of this many workers' arrays may be a stencil.
+constexpr size_t kMostNeighbours = 9;
 
 bool sums_up(const Node& node, const Node& operand) {
+  if (node.op == Op::all_reduce) return node.operands.size() > kMostNeighbours;
   if (is_elementwise(node.op) || is_movement(node.op) || is_indexed_update(node.op)) return false;
   if (node.op == Op::partial_sum || node.op == Op::partial_matmul) return true;
   return node.type.elements() <= 1 || kLeastShrinking * node.type.elements() <= operand.type.elements();

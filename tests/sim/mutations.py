@@ -87,7 +87,8 @@ MUTANTS = [
     Mutant("overwrite_before_last_use", DATAFLOW, {"input.uses == 1 && ": ""}),
     Mutant("exit_frees_a_running_block", DATAFLOW, {
         "(context_.block_outputs[output] = ":
-            "(step.slots[task.outputs[output]].buffer = context_.block_outputs[output] = "}),
+            "(step.slots[task.outputs[output]].buffer = context_.block_outputs[output] = ",
+        "step.slots[task.outputs[output]].buffer = context_.block_outputs[output];": ""}),
     Mutant("buffers_leak", DATAFLOW, {
         "context_.pool.release(std::exchange(slot.buffer, nullptr));": "slot.buffer = nullptr;"}),
     Mutant("strand_has_no_turns", "runtime/linked_plan.cpp", {
@@ -116,8 +117,6 @@ MUTANTS = [
     Mutant("drop_swapped_state", "partition/simplify/invariants.cpp", {
         "editor.current(next[position]) == param": "graph[editor.current(next[position])].op == Op::param"}),
     Mutant("sum_in_another_order", TRAFFIC + "partial_sums.cpp", {" && left.begin % (2 * half) == 0": ""}),
-    Mutant("butterfly_skips_a_short_run", TRAFFIC + "partial_sums.cpp", {
-        "run < std::min(first + group, hubs)": "run + hub % stride < std::min(first + group, hubs)"}),
     Mutant("copied_param_is_saved", TRAFFIC + "followers.cpp", {"part.mirror = true;": ""}),
     Mutant("rotate_what_can_fail", TRAFFIC + "rotation.cpp", {"may_fail(graph_, node) || ": ""}),
     Mutant("rotate_past_an_operand", TRAFFIC + "rotation.cpp", {

@@ -15,6 +15,7 @@ struct LinkCost {
   double byte_ns = 1;     ///< The time that one more byte takes.
 
   bool operator==(const LinkCost&) const = default;
+  void serialize(auto& archive) { archive(latency_us, message_us, byte_ns); }
 };
 
 constexpr LinkCost kLoopbackTcp{.latency_us = 10, .message_us = 6, .byte_ns = 0.5};
@@ -55,6 +56,10 @@ struct Target {
   uint32_t machine_count() const { return std::ranges::max(machines) + 1; }
 
   bool operator==(const Target&) const = default;
+  void serialize(auto& archive) {
+    auto& [a, b, c, d, e, f, g, h] = *this;  // So that a new field can't be left out.
+    archive(a, b, c, d, e, f, g, h);
+  }
 };
 
 }  // namespace loomsplit::partition

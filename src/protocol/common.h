@@ -3,9 +3,14 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "partition/target.h"
+#include "plan/plan.h"
+#include "runtime/records.h"
 #include "runtime/restore.h"
 #include "store/blob.h"
 #include "store/grace.h"
@@ -16,6 +21,8 @@ namespace loomsplit::protocol {
 constexpr std::chrono::milliseconds kHeartbeatPeriod{500};
 /// Silence for this long is a failure. Time for which the listener itself was paused doesn't count.
 constexpr std::chrono::milliseconds kSilenceTimeout{3000};
+/// A worker that has had no scheduler for this long drops its attempts.
+constexpr std::chrono::seconds kOrphanTimeout{30};
 
 /// Stable across restarts of the process, such as "node-a/3".
 using WorkerId = std::string;
@@ -28,6 +35,19 @@ struct AttemptId {
   auto operator<=>(const AttemptId&) const = default;
   void serialize(auto& archive) { archive(run, number); }
 };
+
+/// What a worker keeps of an attempt's start, for a later scheduler that adopts it.
+struct Charter {
+  plan::Rank rank = 0;
+  uint64_t memory_bytes = 0;
+  std::optional<partition::Target> target;       ///< What the plan was compiled for. Only rank 0 has these two.
+  std::vector<runtime::CheckpointName> resumed;  ///< The checkpoints that the attempt began from.
+
+  void serialize(auto& archive) { archive(rank, memory_bytes, target, resumed); }
+};
+
+/// For each `emit`, the path of its last value among some.
+using LogMarks = std::map<NodeId, Path>;
 
 /// The pieces of one checkpoint that one worker saved, end to end.
 struct SavedPieces {

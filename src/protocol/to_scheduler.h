@@ -1,4 +1,4 @@
-// What a worker says to the scheduler, in order. When the channel is lost, the worker drops its attempts.
+// What a worker says to the scheduler, in order. Its attempts outlive the channel: see recap.h.
 #pragma once
 
 #include <optional>
@@ -16,6 +16,17 @@
 
 namespace loomsplit::protocol {
 
+/// The worker's part of an attempt that it has from an earlier scheduler, or an earlier channel.
+struct AttemptClaim {
+  AttemptId attempt;
+  store::Digest plan_key{};
+  Charter charter;
+  uint64_t saved_entries = 0;  ///< From the last `LogSaved`.
+  bool broken = false;         ///< It can't go on.
+
+  void serialize(auto& archive) { archive(attempt, plan_key, charter, saved_entries, broken); }
+};
+
 struct Hello {
   WorkerId id;
   uint64_t incarnation = 0;  ///< Random for each process.
@@ -29,9 +40,10 @@ struct Hello {
   partition::MachineSpeed speed;
   std::string build = this_build();
   net::Address shelf;  ///< Where other workers write and read copies of checkpoints.
+  std::vector<AttemptClaim> claims;
 
   void serialize(auto& archive) {
-    archive(build, id, incarnation, machine, pid, address, memory_bytes, shared_memory, place, speed, shelf);
+    archive(build, id, incarnation, machine, pid, address, memory_bytes, shared_memory, place, speed, shelf, claims);
   }
 };
 
@@ -110,6 +122,14 @@ struct CopySpread {
   void serialize(auto& archive) { archive(copy, claim, outcome, blob, cost); }
 };
 
+/// From a loop's leader, after `Adopt`: the other participants may repeat their parts of this one, which is over.
+struct SettledBefore {
+  AttemptId attempt;
+  runtime::CheckpointName name;
+
+  void serialize(auto& archive) { archive(attempt, name); }
+};
+
 struct LoggedValue {
   NodeId node = 0;  ///< An `emit`.
   Path path;
@@ -151,6 +171,7 @@ enum class FailureKind : uint8_t {
   checkpoint_unreadable,  ///< See `checkpoint`.
   store,                  ///< Inputs couldn't be read, or outputs written.
   internal,
+  not_adoptable,  ///< The answer to `Adopt`, if the worker can't repeat all that the scheduler has missed.
 };
 
 struct AttemptFailed {
@@ -174,7 +195,8 @@ struct ProbeHeard {
   void serialize(auto& /*archive*/) {}
 };
 
-using ToScheduler = std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished,
-                                 AttemptFailed, OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread>;
+using ToScheduler =
+    std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished, AttemptFailed,
+                 OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread, SettledBefore>;
 
 }  // namespace loomsplit::protocol

@@ -21,8 +21,10 @@ namespace loomsplit::protocol {
 struct Welcome {
   uint64_t epoch = 0;                ///< Grows with each election.
   std::string build = this_build();  ///< If the worker's differs, it hasn't joined.
+  /// Of those that it claimed: each will get `Adopt` or `EndAttempt`. The worker ends all its others at once.
+  std::vector<AttemptId> kept;
 
-  void serialize(auto& archive) { archive(epoch, build); }
+  void serialize(auto& archive) { archive(epoch, build, kept); }
 };
 
 struct SchedulerHeartbeat {
@@ -74,11 +76,29 @@ struct StartAttempt {
   uint32_t seats = 1;
   bool logs = false;                     ///< Some worker logs values, so each keeps sending its frontier.
   std::map<LoopId, Duration> intervals;  ///< For loops that this worker leads, in place of `checkpoint_every`.
+  Charter charter;
 
   void serialize(auto& archive) {
     archive(attempt, plan_key, plan, stored_plan, peers, inputs, resumes, checkpoint_every, timeline, seat, seats, logs,
-            intervals);
+            intervals, charter);
   }
+};
+
+/// The attempt is now this scheduler's. The worker repeats all that may not have been saved, and then reports as usual.
+struct Adopt {
+  AttemptId attempt;
+
+  void serialize(auto& archive) { archive(attempt); }
+};
+
+/// The worker needn't keep the logged values up to these marks, or any if the log is truncated.
+struct LogSaved {
+  AttemptId attempt;
+  LogMarks marks;
+  uint64_t entries = 0;  ///< How many the durable log has at least.
+  bool truncated = false;
+
+  void serialize(auto& archive) { archive(attempt, marks, entries, truncated); }
 };
 
 /// The attempt is over, whatever its outcome. The worker forgets it.
@@ -135,6 +155,6 @@ struct LinkProbe {
 };
 
 using ToWorker = std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled, FailureFound,
-                              LinkProbe, CheckpointsWanted, SpreadCopy, DropCopy>;
+                              LinkProbe, CheckpointsWanted, SpreadCopy, DropCopy, Adopt, LogSaved>;
 
 }  // namespace loomsplit::protocol

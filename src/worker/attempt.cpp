@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/parallel.h"
-#include "protocol/encoding.h"
 
 namespace loomsplit::worker {
 namespace {
@@ -15,8 +14,6 @@ using protocol::AttemptFailed;
 using protocol::FailureKind;
 
 constexpr size_t kLogBatchBytes = 256 << 10;
-/// With this much unsent, an attempt that logs stops computing. Heartbeats queue behind it, so it must be small.
-constexpr size_t kMaxUnsentBytes = 512 << 10;
 constexpr Duration kReportPeriod = 100ms;
 constexpr Duration kThrottledReportPeriod = 1ms;
 /// Every worker of a run that logs sends its frontier this often, and logged values wait for the last of them.
@@ -40,7 +37,7 @@ Attempt::Attempt(const Context& context, const protocol::StartAttempt& order, st
       id_(order.attempt),
       seat_{order.seat, order.seats},
       logs_(order.logs),
-      scheduler_(std::move(scheduler)) {
+      line_(order, std::move(scheduler)) {
   session_ = context.mesh.open(
       {id_.run, id_.number}, peers_of(order, context.machine), [this](const transport::PeerFailure& failure) {
         const FailureKind kind = failure.silent ? FailureKind::peer_silent : FailureKind::peer_closed;
@@ -80,11 +77,11 @@ void Attempt::fail_attempt(AttemptFailed failure) noexcept {
     spdlog::info("attempt {} of run {} failed here: {}", id_.number, id_.run, failure.message);
     tell(std::move(failure));
   } catch (const std::bad_alloc&) {
-    scheduler_->close();  // That tells it too.
+    line_.hang_up();
   }
 }
 
-void Attempt::tell(const protocol::ToScheduler& message) { scheduler_->send(protocol::encode(message)); }
+void Attempt::tell(const protocol::ToScheduler& message) { line_.tell(message); }
 
 bool Attempt::load(const protocol::StartAttempt& order) {
   if (over_ || loading_.exchange(true)) return false;
@@ -195,7 +192,7 @@ Duration Attempt::report() {
     const bool due = logs_ && Clock::now() >= frontier_due_;
     if (due || !log_.empty() || (finished_ && (logs_ || failure_))) send_frontier();
     if (long_block_) long_block_moves_ = long_block_->has_moved();
-    if (throttled_) throttled_ = scheduler_->queued_bytes() > kMaxUnsentBytes;
+    if (throttled_) throttled_ = line_.is_behind();
     runtime::Stats stats = executor_->stats();
     const std::lock_guard lock(stats_mutex_);
     stats_ = std::move(stats);
@@ -230,7 +227,7 @@ void Attempt::send_frontier() {
 
 void Attempt::flush_log() {
   log_bytes_ = 0;
-  const bool behind = scheduler_->queued_bytes() > kMaxUnsentBytes;
+  const bool behind = line_.is_behind();
   tell(protocol::Logged{id_, std::exchange(log_, {}), frontier_});
   throttled_ = behind;
 }

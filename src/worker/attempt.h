@@ -9,6 +9,7 @@
 #include "protocol/to_scheduler.h"
 #include "transport/mesh.h"
 #include "transport/seat.h"
+#include "worker/attempt_line.h"
 #include "worker/background.h"
 #include "worker/effort_meter.h"
 #include "worker/loader.h"
@@ -34,7 +35,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
     std::function<void()> wake;  ///< Has the compute thread look at its attempts again.
   };
 
-  /// Starts to connect to the peers. It reports only over `scheduler`, so a later scheduler never hears of it.
+  /// Starts to connect to the peers.
   Attempt(const Context& context, const protocol::StartAttempt& order, std::shared_ptr<net::Channel> scheduler);
   ~Attempt() override;
 
@@ -45,6 +46,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   /// Whatever it is computing stops at once.
   void end();
   protocol::AttemptPulse pulse() const;
+  AttemptLine& line() { return line_; }
 
   // The compute thread, once it is loaded.
 
@@ -105,7 +107,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   const protocol::AttemptId id_;
   const transport::Seat seat_;
   const bool logs_;
-  const std::shared_ptr<net::Channel> scheduler_;
+  AttemptLine line_;
 
   std::atomic<bool> over_ = false;
   std::atomic<bool> loading_ = false;

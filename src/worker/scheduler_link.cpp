@@ -18,6 +18,7 @@ constexpr Duration kCallPeriod = 200ms;
 /// The count of silent periods reaches 1 between any two heartbeats.
 constexpr int64_t kPeriodsUntilSearch = 3;
 constexpr int64_t kPeriodsUntilLost = kSilenceTimeout / kHeartbeatPeriod + 1;
+constexpr int64_t kPeriodsUntilOrphaned = protocol::kOrphanTimeout / kHeartbeatPeriod;
 
 /// The least time that it takes to open a connection: one round trip, which no busy thread at the other end delays.
 double measure_round_trip_us(const net::Address& address) {
@@ -42,8 +43,8 @@ double measure_round_trip_us(const net::Address& address) {
 }  // namespace
 
 SchedulerLink::SchedulerLink(const std::vector<net::Address>& coordinators, net::Credentials credentials,
-                             const protocol::Hello& hello, Handlers handlers)
-    : credentials_(std::move(credentials)), hello_(protocol::encode(hello)), handlers_(std::move(handlers)) {
+                             protocol::Hello hello, Handlers handlers)
+    : credentials_(std::move(credentials)), hello_(std::move(hello)), handlers_(std::move(handlers)) {
   require(!coordinators.empty(), "a worker needs at least one coordinator");
   for (const net::Address& address : coordinators) coordinators_.push_back({address});
   thread_ = std::thread([this] { serve(); });
@@ -87,6 +88,7 @@ void SchedulerLink::serve() {
 void SchedulerLink::beat(std::unique_lock<std::mutex>& lock) {
   const bool measure = std::exchange(newly_welcomed_, false);
   if (scheduler_ != nullptr && ++silent_periods_ >= kPeriodsUntilLost) lose_scheduler("it fell silent");
+  if (scheduler_ == nullptr && ++periods_alone_ == kPeriodsUntilOrphaned) handlers_.on_orphaned();
   const Coordinator* scheduler = scheduler_;
   const std::shared_ptr<net::Channel> channel = scheduler != nullptr ? scheduler->channel : nullptr;
   lock.unlock();
@@ -122,7 +124,9 @@ void SchedulerLink::call(Coordinator& coordinator, Instant now) {
       net::Channel::connect(coordinator.address, credentials_,
                             {.on_message = [this, &coordinator](const Bytes& bytes) { on_message(coordinator, bytes); },
                              .on_close = [this, &coordinator](const Error& why) { on_close(coordinator, why); }});
-  coordinator.channel->send(hello_);
+  protocol::Hello hello = hello_;
+  hello.claims = handlers_.claims();
+  coordinator.channel->send(protocol::encode(hello));
 }
 
 void SchedulerLink::hang_up(Coordinator& coordinator) {
@@ -152,7 +156,7 @@ void SchedulerLink::on_welcome(Coordinator& from, const protocol::Welcome& welco
   spdlog::debug("joined the scheduler at {}", net::to_string(from.address));
   scheduler_ = &from;
   epoch_ = welcome.epoch;
-  silent_periods_ = 0;
+  silent_periods_ = periods_alone_ = 0;
   newly_welcomed_ = true;
   handlers_.on_order(welcome, from.channel);
   changed_.notify_all();

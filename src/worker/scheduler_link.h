@@ -20,15 +20,18 @@ class SchedulerLink {
  public:
   /// None may block.
   struct Handlers {
-    /// `on_order` and `on_lost` are called one at a time, in order.
+    /// The first four are called one at a time, in order. A scheduler's first order is its `Welcome`.
     std::function<void(protocol::ToWorker order, const std::shared_ptr<net::Channel>& scheduler)> on_order;
     std::function<void()> on_lost;
+    /// There has been no scheduler for `kOrphanTimeout`.
+    std::function<void()> on_orphaned;
+    std::function<std::vector<protocol::AttemptClaim>()> claims;
     /// Called each `kHeartbeatPeriod`, with or without a scheduler. If it gives no round trip, the scheduler's is used.
     std::function<protocol::WorkerHeartbeat()> heartbeat;
   };
 
-  SchedulerLink(const std::vector<net::Address>& coordinators, net::Credentials credentials,
-                const protocol::Hello& hello, Handlers handlers);
+  SchedulerLink(const std::vector<net::Address>& coordinators, net::Credentials credentials, protocol::Hello hello,
+                Handlers handlers);
   ~SchedulerLink();
 
  private:
@@ -51,7 +54,7 @@ class SchedulerLink {
   void lose_scheduler(std::string_view why);
 
   const net::Credentials credentials_;
-  const Bytes hello_;
+  const protocol::Hello hello_;
   const Handlers handlers_;
 
   std::mutex mutex_;
@@ -60,6 +63,7 @@ class SchedulerLink {
   Coordinator* scheduler_ = nullptr;
   uint64_t epoch_ = 0;
   int64_t silent_periods_ = 0;
+  int64_t periods_alone_ = 0;
   bool newly_welcomed_ = false;
   double round_trip_us_ = 0;
   bool stopping_ = false;

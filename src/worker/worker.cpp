@@ -47,8 +47,11 @@ class Worker {
         link_(options.coordinators, options.credentials,
               {options.id, incarnation_, options.machine, getpid(), mesh_.address(), options.memory_bytes,
                options.shared_memory, options.index, speed, protocol::this_build(), shelf_.address()},
-              {std::bind_front(&Worker::queue_order, this), [this] { orders_.submit([this] { end_all(); }); },
-               [this] { return heartbeat(); }}) {}
+              {.on_order = std::bind_front(&Worker::queue_order, this),
+               .on_lost = [this] { orders_.submit([this] { detach_all(); }); },
+               .on_orphaned = [this] { orders_.submit([this] { end_all(); }); },
+               .claims = [this] { return claims(); },
+               .heartbeat = [this] { return heartbeat(); }}) {}
 
   void run(const std::stop_token& stop) {
     compute_.run(stop);
@@ -74,15 +77,41 @@ class Worker {
       const std::lock_guard lock(mutex_);
       attempts_.emplace(order.attempt, attempt);
     }
+    attempt->line().hear(order);
     background_.submit([this, attempt, order = std::move(order)] {
       if (attempt->load(order)) compute_.adopt(attempt);
     });
   }
 
-  void obey(const protocol::EndAttempt& order, const Scheduler& /*scheduler*/) { end(order.attempt); }
+  void obey(const protocol::Welcome& welcome, const Scheduler& scheduler) {
+    shelf_.report_to(scheduler);
+    for (const auto& [id, attempt] : attempts()) {
+      if (std::ranges::count(welcome.kept, id) == 0) end(id);
+    }
+  }
+
+  void obey(const protocol::Adopt& order, const Scheduler& scheduler) {
+    if (const auto attempt = find(order.attempt)) return attempt->line().hand_to(scheduler);
+    scheduler->send(protocol::encode(protocol::AttemptFailed{order.attempt, protocol::FailureKind::not_adoptable}));
+  }
+
+  void obey(const protocol::EndAttempt& order, const Scheduler& scheduler) {
+    if (const auto attempt = find(order.attempt)) {
+      attempt->line().redirect(scheduler);
+      return end(order.attempt);
+    }
+    scheduler->send(protocol::encode(protocol::AttemptGone{order.attempt}));
+  }
+
+  void obey(const protocol::LogSaved& order, const Scheduler& /*scheduler*/) {
+    if (const auto attempt = find(order.attempt)) attempt->line().hear(order);
+  }
 
   void obey(const protocol::CheckpointSettled& order, const Scheduler& /*scheduler*/) {
-    if (auto attempt = find(order.attempt)) compute_.checkpoint_settled(std::move(attempt), order.loop, order.interval);
+    auto attempt = find(order.attempt);
+    if (!attempt) return;
+    attempt->line().hear(order);
+    compute_.checkpoint_settled(std::move(attempt), order.loop, order.interval);
   }
 
   void obey(const protocol::CheckpointsWanted& order, const Scheduler& /*scheduler*/) {
@@ -106,7 +135,6 @@ class Worker {
     scheduler->send(protocol::encode(protocol::ProbeHeard{}));
   }
 
-  void obey(const protocol::Welcome& /*order*/, const Scheduler& scheduler) { shelf_.report_to(scheduler); }
   void obey(const protocol::SchedulerHeartbeat& /*order*/, const Scheduler& /*scheduler*/) {}
 
   std::shared_ptr<Attempt> find(const protocol::AttemptId& id) {
@@ -125,11 +153,24 @@ class Worker {
     ended_.push_back(attempt);
   }
 
+  std::map<protocol::AttemptId, std::shared_ptr<Attempt>> attempts() {
+    const std::lock_guard lock(mutex_);
+    return attempts_;
+  }
+
   void end_all() {
-    std::unique_lock lock(mutex_);
-    const auto attempts = attempts_;
-    lock.unlock();
-    for (const auto& [id, attempt] : attempts) end(id);
+    for (const auto& [id, attempt] : attempts()) end(id);
+  }
+
+  void detach_all() {
+    for (const auto& [id, attempt] : attempts()) attempt->line().redirect(nullptr);
+  }
+
+  std::vector<protocol::AttemptClaim> claims() {
+    std::vector<protocol::AttemptClaim> claims;
+    const std::lock_guard lock(mutex_);
+    for (const auto& [id, attempt] : attempts_) claims.push_back(attempt->line().claim());
+    return claims;
   }
 
   protocol::WorkerHeartbeat heartbeat() {

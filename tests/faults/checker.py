@@ -311,6 +311,22 @@ def interrupted_attempts(history):
     return dict(counts)
 
 
+def scheduler_faults_met(history):
+    """For each kind of fault of the scheduler, counts the runs that were seen iterating just before it and again once
+    a new scheduler could be there: in the same attempt, or in another."""
+    counts = {}
+    for fault in (each for each in history.faults if each["kind"].startswith("scheduler")):
+        tally = counts.setdefault(fault["kind"], Counter())
+        for run in history.submissions:
+            views = history.views(run)
+            before = [view["got"] for view in views if fault["start"] - 2 < view["end"] < fault["start"]]
+            after = [view["got"] for view in views if view["start"] > fault["start"] + SCHEDULER_TIMEOUT]
+            ended = [view["got"] for view in views[-1:] if view["start"] > fault["start"] + 2]
+            if before and before[-1]["state"] == "running" and before[-1]["loops"] and (after or ended):
+                tally["survived" if (after or ended)[0]["attempts"] == before[-1]["attempts"] else "restarted"] += 1
+    return {kind: dict(tally) for kind, tally in counts.items()}
+
+
 def spread(workers):
     return "several machines" if len({worker.rpartition("/")[0] for worker in workers}) > 1 else "one machine"
 
@@ -325,6 +341,7 @@ def summary(events):
         "runs": dict(Counter(report["state"] for report in reports)),
         "placed_on": dict(Counter(spread(report["workers"]) for report in reports if report["workers"])),
         "interrupted_on": interrupted_attempts(history),
+        "scheduler_faults": scheduler_faults_met(history),
         "restarted": sum(bool(report["failures"]) for report in reports),
         "resumed_from_checkpoints": sum(bool(report["resumed_from"]) for report in reports),
         "uploads": len(history.answered("upload")),

@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -25,6 +26,8 @@ def test_every_promise_holds_under_every_fault(tmp_path):
     assert exercised["faults"].keys() == KINDS.keys()
     assert exercised["restarted"] and exercised["resumed_from_checkpoints"] and exercised["uploads"]
     assert exercised["interrupted_on"].keys() == {"one machine", "several machines"}
+    met = sum(map(Counter, exercised["scheduler_faults"].values()), Counter())
+    assert met["survived"] > met["restarted"], "only a cancellation or a time limit should end an attempt meanwhile"
     assert exercised["sweeps"] and exercised["deletions"] and exercised["revocations"]
     assert exercised["late_tries"]
     assert {"Refused", "Unavailable", "RunFailed", "NotFound", "Denied"} <= exercised["errors"].keys()

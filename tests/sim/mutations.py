@@ -24,6 +24,8 @@ RULES = "graph/layout_rules.cpp"
 HALOS = "partition/halos/"
 ORDER = "runtime/frame_order.cpp"
 SCHEDULER = "coordinator/scheduler/"
+ADOPTION = SCHEDULER + "adoption.cpp"
+RECAP = "protocol/recap.cpp"
 
 MUTANTS = [
     # Deep halos.
@@ -170,6 +172,23 @@ MUTANTS = [
     Mutant("never_hand_over", SCHEDULER + "handover.cpp", {"stranded <= served": "true"}, cluster=True),
     Mutant("hand_over_at_a_tie", SCHEDULER + "handover.cpp", {
         "rival.store_shortfall < own_.store_shortfall": "own_.store_shortfall > 0"}, cluster=True),
+    # Adoption.
+    Mutant("never_adopt", ADOPTION, {"claim.attempt != id_ ||": "true ||"}, cluster=True),
+    Mutant("adopt_any_attempt", ADOPTION, {"claim.attempt != id_ ||": ""}, cluster=True),
+    Mutant("wait_for_claims_for_ever", ADOPTION, {"if (is_whole()) return false;": "return false;"}, cluster=True),
+    Mutant("blame_workers_for_own_pause", SCHEDULER + "scheduler.cpp", {"context_.clock.has_just_woken()": "false"},
+           cluster=True),
+    Mutant("collect_while_adopting", SCHEDULER + "run.cpp", {"roots.partial = true;": "{}"}, cluster=True),
+    Mutant("release_finishers_early", SCHEDULER + "run.cpp", {"attempt_->has_finished() &&": "false &&"}, cluster=True),
+    Mutant("acknowledge_unsaved_log", SCHEDULER + "run_messages.cpp", {
+        "!detail_->has_saved(log_receipt_->entries, log_receipt_->truncated)": "(log_receipt_->entries = 0)"},
+        cluster=True),
+    Mutant("recap_forgets_values", RECAP, {"path <= last->second": "true"}, cluster=True),
+    Mutant("recap_hides_dropped_values", RECAP, {"Path& last = dropped_[log_.front().node];": "Path last;"},
+           cluster=True),
+    Mutant("recap_forgets_fault", RECAP, {"if (fault_) messages.emplace_back(*fault_);": ""}, cluster=True),
+    Mutant("recap_forgets_checkpoints", RECAP, {"messages.emplace_back(part);": "{}"}, cluster=True),
+    Mutant("recap_forgets_result", RECAP, {"if (finished_) messages.emplace_back(*finished_);": ""}, cluster=True),
     Mutant("release_whole_window", LEADER, {"std::ceil(iterations)": "window_"}, cluster=True),
     Mutant("mark_every_other_iteration", LEADER, {"released == saved_iteration_": "released <= saved_iteration_ + 1"},
            cluster=True),

@@ -95,11 +95,22 @@ void Attempt::start() {
   }
 }
 
+void Attempt::adopt() {
+  started_ = adopted_ = true;
+  last_work_ = context_.now();
+  for (const Member& member : members_) context_.host.send(member.worker->channel, protocol::Adopt{id_});
+}
+
 void Attempt::send_start(plan::Rank rank, bool with_plan) {
   const RankPlan& part = plan_->ranks[rank];
   const Submission& submission = *detail_.submission;
   protocol::StartAttempt start{.attempt = id_, .plan_key = part.key, .timeline = submission.options.timeline};
   start.logs = !plan_->logged.empty();
+  start.charter = {rank, part.memory_bytes};
+  if (rank == 0) {
+    start.charter.target = plan_->target;
+    std::ranges::transform(checkpoints_->resumes, std::back_inserter(start.charter.resumed), &Resumption::name);
+  }
   for (const plan::Rank peer : part.peers) {
     const protocol::Hello& hello = members_[peer].worker->hello;
     start.peers.push_back({peer, hello.id, hello.incarnation, hello.machine, hello.address, hello.place});
@@ -124,6 +135,18 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
                                order.resumes.push_back(resume_point(resume, part));
                              return order;
                            });
+}
+
+std::optional<protocol::LogSaved> Attempt::log_receipt() {
+  protocol::LogMarks marks = log_.take_marks();
+  if (marks.empty()) return std::nullopt;
+  return protocol::LogSaved{id_, std::move(marks), detail_.log.entries, detail_.log.truncated};
+}
+
+void Attempt::send_log_receipt(const protocol::LogSaved& receipt) {
+  for (const Member& member : members_) {
+    if (member.logs) context_.host.send(member.worker->channel, receipt);
+  }
 }
 
 void Attempt::send_end(bool returning) {
@@ -164,6 +187,7 @@ std::optional<CheckpointLedger::Gathered> Attempt::take_checkpoint() {
 }
 
 void Attempt::add_logged(plan::Rank rank, protocol::Logged logged) {
+  members_[rank].logs |= !logged.values.empty();
   for (protocol::LoggedValue& value : logged.values) log_.add(std::move(value));
   advance_frontier(members_[rank], std::move(logged.frontier));
 }
@@ -206,7 +230,7 @@ bool Attempt::finish(plan::Rank rank, protocol::AttemptFinished finished) {
   member.finished = std::move(finished);
   advance_frontier(member, plan::end_of_run());
   last_work_ = context_.now();
-  return finished_ == members_.size();
+  return has_finished();
 }
 
 std::optional<Setback> Attempt::judge() {

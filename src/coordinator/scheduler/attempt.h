@@ -30,15 +30,24 @@ class Attempt {
   /// Once the attempt's number is durable. No worker hears of it before, since another scheduler could use it again.
   void start();
   bool has_started() const { return started_; }
+  /// In place of `start`, for an attempt that is under way.
+  void adopt();
+  bool was_adopted() const { return adopted_; }
+  bool has_finished() const { return finished_ == members_.size(); }
 
   void send_start(plan::Rank rank, bool with_plan);
   /// A worker couldn't use the store, which may have lost a part of the plan.
   void doubt_plan() { context_.plans.doubt(plan_); }
+  /// What the workers may forget once the log is durable as it is now, if there is anything new.
+  std::optional<protocol::LogSaved> log_receipt();
+  void send_log_receipt(const protocol::LogSaved& receipt);
   /// `returning` says that the run wants workers again.
   void send_end(bool returning);
 
   void pulse(plan::Rank rank, const protocol::AttemptPulse& pulse);
   void add_part(plan::Rank rank, protocol::CheckpointPart part);
+  void dismiss_checkpoint(const runtime::CheckpointName& name) { ledger_.dismiss(name); }
+  bool has_dismissed(const runtime::CheckpointName& name) const { return ledger_.has_dismissed(name); }
   void add_logged(plan::Rank rank, protocol::Logged logged);
   void add_fault(runtime::Fault fault);
   void complain(plan::Rank rank, plan::Rank peer, bool closed);
@@ -68,6 +77,7 @@ class Attempt {
     EffortHistory effort;
     std::optional<protocol::AttemptFinished> finished;
     plan::Moment frontier;
+    bool logs = false;
   };
   struct Complaint {
     plan::Rank reporter = 0;
@@ -92,6 +102,7 @@ class Attempt {
   plan::Moment frontier_;                ///< The earliest of the members'.
   std::optional<runtime::Fault> fault_;  ///< The earliest so far.
   bool started_ = false;
+  bool adopted_ = false;
   size_t finished_ = 0;
   Instant last_work_;
   std::vector<Complaint> complaints_;

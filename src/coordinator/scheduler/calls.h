@@ -81,13 +81,15 @@ struct Counters {
   std::map<RunState, uint64_t> ended;
   uint64_t attempts = 0;
   uint64_t attempts_failed = 0;
+  uint64_t attempts_adopted = 0;
   uint64_t checkpoints = 0;
   uint64_t compiles = 0;
   uint64_t workers_lost = 0;
   Seconds seconds;  ///< Summed over the runs that ended.
 
   void serialize(auto& archive) {
-    archive(submitted, refused, ended, attempts, attempts_failed, checkpoints, compiles, workers_lost, seconds);
+    archive(submitted, refused, ended, attempts, attempts_failed, attempts_adopted, checkpoints, compiles, workers_lost,
+            seconds);
   }
 };
 
@@ -137,8 +139,9 @@ struct Roots {
   std::vector<store::ChunkRef> chunks;
   std::vector<RootDocument> documents;
   std::vector<Shared<Submission>> submissions;
+  bool partial = false;  ///< An attempt that is being adopted may need others.
 
-  void serialize(auto& archive) { archive(chunks, documents, submissions); }
+  void serialize(auto& archive) { archive(chunks, documents, submissions, partial); }
 };
 
 /// What became of a try that had a ticket.

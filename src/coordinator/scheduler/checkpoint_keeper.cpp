@@ -32,17 +32,48 @@ CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, 
   if (!budget_ || detail().quick_checkpoints.empty()) safe_until_.durable = executed();
   if (!is_on()) return orders;
 
-  if (!budget_) budget_.emplace(interval_, detail().submission->options.checkpoint_every.has_value(), now);
-  budget_->begin_attempt(now);
+  begin_budget();
   orders.every = interval_;
   // Faults that come sooner than the first checkpoint would otherwise keep the run where it is.
   const int haste = 1 << std::min(context_.registry.at(run_).strikes, kMostHalvings);
   for (LoopId loop = 0; loop < attempt_->plan->loops.size(); ++loop) {
-    estimate_costs(loop);
     const Duration first = budget_->interval(loop, next_level({loop}), now) / haste;
     if (first > interval_) orders.intervals[loop] = first;
   }
   return orders;
+}
+
+void CheckpointKeeper::adopt_attempt(uint32_t number, PlanPtr plan, std::vector<Worker*> workers) {
+  attempt_ = {number, std::move(plan), std::move(workers)};
+  attempt_->recapping_until = context_.now() + protocol::kSilenceTimeout;
+  if (!budget_) {
+    // A durable checkpoint doesn't say when it was taken.
+    safe_until_ = {executed(), executed()};
+    for (const QuickCheckpoint& quick : detail().quick_checkpoints) {
+      safe_until_.durable = safe_until_.any = std::min(safe_until_.any, quick.executed);
+    }
+  }
+  if (is_on()) begin_budget();
+}
+
+void CheckpointKeeper::begin_budget() {
+  const Instant now = context_.now();
+  if (!budget_) budget_.emplace(interval_, detail().submission->options.checkpoint_every.has_value(), now);
+  budget_->begin_attempt(now);
+  for (LoopId loop = 0; loop < attempt_->plan->loops.size(); ++loop) estimate_costs(loop);
+}
+
+void CheckpointKeeper::mark_planned(plan::Rank rank, const CheckpointName& name) {
+  auto& copies = attempt_->workers[rank]->copies;
+  const auto copy = copies.find({{run_, attempt_->number}, name, rank});
+  if (copy != copies.end()) copy->second.planned = copy->second.own = true;
+}
+
+void CheckpointKeeper::unmark_planned(const CheckpointName& name) {
+  const protocol::AttemptId attempt{run_, attempt_->number};
+  for (Worker* worker : attempt_->workers) {
+    for (auto& [id, copy] : worker->copies) copy.planned &= !(id.attempt == attempt && id.name == name);
+  }
 }
 
 void CheckpointKeeper::end_attempt() {
@@ -130,6 +161,13 @@ void CheckpointKeeper::add(CheckpointLedger::Gathered gathered) {
   attempt_->may_be_loading = false;
   budget_->measure_pause(name.loop, gathered.pause);
   if (covers(detail().checkpoints, name)) return settle(checkpoint, Level::durable, open);
+  // The last scheduler may have come part of the way with this one.
+  const auto is_same = [&](const QuickCheckpoint& quick) {
+    return quick.name == name && quick.attempt == attempt_->number;
+  };
+  std::erase_if(detail().quick_checkpoints,
+                [&](const QuickCheckpoint& quick) { return is_same(quick) && !quick.counts; });
+  if (std::ranges::any_of(detail().quick_checkpoints, is_same)) return settle(checkpoint, Level::quick, open);
   detail().quick_checkpoints.push_back(checkpoint);
   if (attempt_->stopping) return;
   const bool quick = next_level(name) == Level::quick && start(checkpoint, Level::quick, open);
@@ -140,9 +178,7 @@ void CheckpointKeeper::settle(const QuickCheckpoint& checkpoint, Level level, co
   // The plan has room for one copy, and the next checkpoint needs that.
   std::erase_if(detail().quick_checkpoints,
                 [&](const QuickCheckpoint& quick) { return quick.name == checkpoint.name && !quick.counts; });
-  for (Worker* worker : attempt_->workers) {
-    for (auto& [id, copy] : worker->copies) copy.planned &= !(id.attempt.run == run_ && is_copy_of(id, checkpoint));
-  }
+  unmark_planned(checkpoint.name);
   drop_unwanted();
   const LoopId loop = checkpoint.name.loop;
   budget_->pay(level, open.cost, open.taken);
@@ -215,7 +251,8 @@ bool CheckpointKeeper::is_in_transfer(const protocol::CopyId& id) const {
 }
 
 bool CheckpointKeeper::wants(const protocol::CopyId& id, const HeldCopy& copy) const {
-  if (copy.planned && attempt_ && id.attempt.number == attempt_->number) return true;
+  const bool is_current = attempt_ && id.attempt.number == attempt_->number;
+  if (is_current && (copy.planned || context_.now() < attempt_->recapping_until)) return true;
   return is_in_transfer(id) || std::ranges::any_of(detail().quick_checkpoints, std::bind_front(is_copy_of, id));
 }
 

@@ -38,7 +38,11 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
 
   /// The workers outlive the attempt.
   CheckpointOrders begin_attempt(uint32_t number, PlanPtr plan, std::vector<Worker*> workers);
+  void adopt_attempt(uint32_t number, PlanPtr plan, std::vector<Worker*> workers);
   void end_attempt();
+  /// For a copy that was taken before the attempt was adopted, and whose checkpoint is yet to be settled.
+  void mark_planned(plan::Rank rank, const runtime::CheckpointName& name);
+  void unmark_planned(const runtime::CheckpointName& name);
 
   void add(CheckpointLedger::Gathered gathered);
   void hear(protocol::CopySpread spread);
@@ -69,6 +73,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     bool may_be_loading = true;
     bool stopping = false;
     Instant no_partners_until;
+    Instant recapping_until;  ///< Its workers may yet say that any of its copies is planned.
   };
 
   /// A checkpoint whose leader waits for it to be settled.
@@ -99,6 +104,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool is_in_transfer(const protocol::CopyId& id) const;
   std::vector<QuickCheckpoint> latest_quick();
   std::vector<Resumption> choose_resumes();
+  void begin_budget();
   void estimate_costs(LoopId loop);
   Level next_level(const runtime::CheckpointName& name);
   void settle(const QuickCheckpoint& checkpoint, Level level, const Open& open);

@@ -17,13 +17,18 @@ bool skipped_by(const CheckpointName& inner, const CheckpointName& outer) {
 }  // namespace
 
 void CheckpointLedger::add(const plan::LoopSummary& loop, plan::Rank rank, protocol::CheckpointPart part) {
-  if (!std::ranges::binary_search(loop.participants, rank)) return;
+  if (!std::ranges::binary_search(loop.participants, rank) || dismissed_.contains(part.name)) return;
   Pending& pending = pending_[part.name];
   if (!pending.heard.insert(rank).second) return;
   pending.gathered.name = std::move(part.name);
   pending.gathered.pause = std::max(pending.gathered.pause, part.pause);
   if (!part.pieces.empty()) pending.gathered.pieces[rank] = std::move(part.pieces);
   pending.whole = pending.heard.size() == loop.participants.size();
+}
+
+void CheckpointLedger::dismiss(const CheckpointName& name) {
+  dismissed_.insert(name);
+  pending_.erase(name);
 }
 
 std::optional<CheckpointLedger::Gathered> CheckpointLedger::take(

@@ -24,6 +24,9 @@ class CheckpointLedger {
   };
 
   void add(const plan::LoopSummary& loop, plan::Rank rank, protocol::CheckpointPart part);
+  /// An earlier scheduler was done with this one, so its parts are ignored.
+  void dismiss(const runtime::CheckpointName& name);
+  bool has_dismissed(const runtime::CheckpointName& name) const { return dismissed_.contains(name); }
   /// Takes out a checkpoint that `may_count`, and of whose loop all participants have been heard.
   std::optional<Gathered> take(const std::function<bool(const runtime::CheckpointName&)>& may_count);
 
@@ -35,6 +38,7 @@ class CheckpointLedger {
   };
 
   std::map<runtime::CheckpointName, Pending> pending_;
+  std::set<runtime::CheckpointName> dismissed_;
 };
 
 bool same_instance(const runtime::CheckpointName& left, const runtime::CheckpointName& right);

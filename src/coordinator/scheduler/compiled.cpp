@@ -157,6 +157,7 @@ PlanPtr make_compiled(plan::Plan plan, const partition::Target& target, const st
   compiled->order = plan::ProgramOrder(plan.graph);
   compiled->logged = logged_nodes(plan.graph);
   compiled->layout = layout_of(plan);
+  compiled->target = target;
   compiled->placement = partition::report_placement(plan, target);
   compiled->graph = std::move(plan.graph);
   compiled->loops = std::move(plan.loops);

@@ -65,6 +65,7 @@ struct CompiledPlan {
   plan::ProgramOrder order;
   std::map<NodeId, LoggedNode> logged;
   Layout layout;
+  partition::Target target;
   partition::PlacementReport placement;
   /// The large constants that the partitioner made, and large plans. It must be kept for as long as this is.
   store::Blob annex;

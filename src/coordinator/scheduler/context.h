@@ -25,18 +25,24 @@ class AwakeClock {
     const Instant real = host_.now();
     const Duration gap = real - std::exchange(last_, real);
     if (gap > 5 * kTick) asleep_ += gap - kTick;
-    overslept_ = overslept_ || gap > protocol::kSilenceTimeout - protocol::kHeartbeatPeriod;
+    if (gap > protocol::kSilenceTimeout - protocol::kHeartbeatPeriod) {
+      overslept_ = true;
+      drowsy_until_ = real + 2 * protocol::kHeartbeatPeriod;
+    }
     return real - asleep_;
   }
 
   /// Whether, since the last call, there was a pause long enough for workers to give up on the scheduler.
   bool overslept() { return std::exchange(overslept_, false); }
+  /// Such a pause ended a moment ago, so that news from its time may still be coming in.
+  bool has_just_woken() const { return last_ < drowsy_until_; }
 
  private:
   Host& host_;
   Instant last_;
   Duration asleep_{};
   bool overslept_ = false;
+  Instant drowsy_until_;
 };
 
 struct Context {

@@ -33,7 +33,7 @@ void DetailKeeper::save(std::function<void(bool)> done) {
 
 void DetailKeeper::tick() {
   if (saving_ || context_.now() < next_try_) return;
-  if (changed_ || detail_.log.entries > context_.registry.at(run_).logged) save();
+  if (changed_ || !has_saved(detail_.log.entries, detail_.log.truncated)) save();
 }
 
 void DetailKeeper::write() {
@@ -69,13 +69,14 @@ void DetailKeeper::seal_segment(size_t entries) {
 void DetailKeeper::write_detail() {
   changed_ = false;
   context_.host.save([detail = detail_] { return to_stored(detail); },
-                     [this, self = shared_from_this(), logged = detail_.log.entries,
+                     [this, self = shared_from_this(), logged = detail_.log.entries, truncated = detail_.log.truncated,
                       waiting = std::exchange(waiting_, {})](const Result<store::Blob>& result) {
                        if (const auto* blob = std::get_if<store::Blob>(&result)) {
                          RunRecord& record = context_.registry.edit(run_);
                          record.detail = Document::whole(*blob);
                          record.detail.text.shrink_to_fit();
                          record.logged = logged;
+                         saved_truncated_ = truncated;
                        }
                        finish(result, waiting);
                      });

@@ -20,6 +20,10 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   void save(std::function<void(bool saved)> done = {});
   /// Saves if the log has grown, or a save failed, and the last try isn't too recent.
   void tick();
+  /// Whether the record names a log that has come this far.
+  bool has_saved(uint64_t entries, bool truncated) const {
+    return context_.registry.at(run_).logged >= entries && (saved_truncated_ || !truncated);
+  }
   bool at_rest() const { return !saving_ && !changed_; }
   /// Why the last save failed, if it did.
   const std::string& trouble() const { return trouble_; }
@@ -38,6 +42,7 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   Waiting waiting_;
   bool changed_ = false;
   bool saving_ = false;
+  bool saved_truncated_ = detail_.log.truncated;
   Instant next_try_;
   std::string trouble_;
 };

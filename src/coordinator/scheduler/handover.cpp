@@ -70,6 +70,10 @@ std::optional<std::string> Handover::advantage_of(const call::Reach& rival, Inst
   if (rival.store_shortfall < own_.store_shortfall) {
     return fmt::format("the scheduler is cut off from storage nodes that {} reaches", rival.name);
   }
+  return outnumbering(rival, now);
+}
+
+std::optional<std::string> Handover::outnumbering(const call::Reach& rival, Instant now) const {
   const auto stranded = std::ranges::count_if(
       rival.stranded, [&](const StrandedWorker& worker) { return !pool_.is_drained(worker.id, worker.machine); });
   if (stranded == 0) return std::nullopt;
@@ -85,6 +89,12 @@ std::optional<std::string> Handover::advantage_of(const call::Reach& rival, Inst
 bool Handover::is_stranded(const protocol::WorkerId& worker, Instant now) const {
   return std::ranges::any_of(
       rivals_, [&](const auto& entry) { return entry.second.is_fresh(now) && lists(entry.second.reach, worker); });
+}
+
+bool Handover::most_are_stranded(Instant now) const {
+  return std::ranges::any_of(rivals_, [&](const auto& entry) {
+    return entry.second.is_fresh(now) && outnumbering(entry.second.reach, now).has_value();
+  });
 }
 
 void Handover::describe(Census& census, Instant now) const {

@@ -41,6 +41,8 @@ class Handover {
 
   /// Whether another coordinator hears this worker look for a scheduler.
   bool is_stranded(const protocol::WorkerId& worker, Instant now) const;
+  /// Whether one hears more such workers than the scheduler has.
+  bool most_are_stranded(Instant now) const;
   /// Fills in `outdone` and `problems`.
   void describe(Census& census, Instant now) const;
 
@@ -55,6 +57,7 @@ class Handover {
 
   /// Why it would do better, if it would.
   std::optional<std::string> advantage_of(const call::Reach& rival, Instant now) const;
+  std::optional<std::string> outnumbering(const call::Reach& rival, Instant now) const;
 
   WorkerPool& pool_;
   call::Reach own_;

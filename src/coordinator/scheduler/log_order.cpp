@@ -33,11 +33,13 @@ void LogOrder::add(protocol::LoggedValue value) {
   plan::Moment moment = plan_->order.moment_of(value.node, value.path);
   Path place = value.path;
   place.push_back({turn});
-  if (log_.truncated || moment >= overflow_ || has_passed(log_, stream, place)) return;
+  if (log_.truncated || has_passed(log_, stream, place)) return mark(value.node, place);
+  if (moment >= overflow_) return;
 
   kernels::canonicalize_nans(type.dtype, value.data.data(), type.elements());
   LogEntry entry{plan_->graph.strings[stream.first], plan_->named(value.path), type, std::move(value.data)};
-  const auto [held, fresh] = held_.try_emplace(std::move(moment), Held{stream, std::move(place), std::move(entry)});
+  const auto [held, fresh] =
+      held_.try_emplace(std::move(moment), Held{value.node, stream, std::move(place), std::move(entry)});
   if (fresh) held_bytes_ += footprint_of(held->second.entry);
   // The latest go, so that where the log ends doesn't depend on the order of arrival.
   while (!held_.empty() && log_.bytes + held_bytes_ > max_bytes_) {
@@ -49,7 +51,8 @@ void LogOrder::add(protocol::LoggedValue value) {
 
 void LogOrder::release_before(const plan::Moment& moment) {
   while (!held_.empty() && held_.begin()->first < moment) {
-    auto [stream, place, entry, kept] = std::move(held_.extract(held_.begin()).mapped());
+    auto [node, stream, place, entry, kept] = std::move(held_.extract(held_.begin()).mapped());
+    mark(node, place);
     log_.latest[stream] = std::move(place);
     held_bytes_ -= footprint_of(entry);
     log_.bytes += footprint_of(entry);
@@ -57,6 +60,12 @@ void LogOrder::release_before(const plan::Moment& moment) {
     log_.tail.push_back(std::move(entry));
   }
   log_.truncated = log_.truncated || overflow_ < moment;
+}
+
+void LogOrder::mark(NodeId node, const Path& place) {
+  Path& last = marks_[node];
+  const auto path = place | std::views::take(place.size() - 1);
+  if (std::ranges::lexicographical_compare(last, path)) last.assign(path.begin(), path.end());
 }
 
 bool LogOrder::can_keep(const runtime::CheckpointName& checkpoint) const {

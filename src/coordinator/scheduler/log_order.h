@@ -19,6 +19,9 @@ class LogOrder {
   /// All values before this moment have been added, and nothing before it fails.
   void release_before(const plan::Moment& moment);
 
+  /// How far the log has taken each operation's values, for those that have moved since the last call.
+  protocol::LogMarks take_marks() { return std::exchange(marks_, {}); }
+
   /// The values that a checkpoint skips must be stored with it, even if they wait for an earlier loop. This says
   /// whether those are all at hand, and few enough.
   bool can_keep(const runtime::CheckpointName& checkpoint) const;
@@ -29,17 +32,21 @@ class LogOrder {
 
  private:
   struct Held {
+    NodeId node = 0;
     LogStream stream;
     Path place;  ///< For `Log::latest`.
     LogEntry entry;
     bool kept = false;
   };
 
+  void mark(NodeId node, const Path& place);
+
   PlanPtr plan_;
   Log& log_;
   uint64_t max_bytes_;
   std::map<plan::Moment, Held> held_;
   uint64_t held_bytes_ = 0;
+  protocol::LogMarks marks_;
   plan::Moment overflow_ = plan::end_of_run();  ///< Of the first value that is known not to fit.
 };
 

@@ -52,6 +52,7 @@ void Run::enter(Phase phase) {
   phase_ = phase;
   ++step_;
   fetching_ = forecasting_ = false;
+  log_receipt_.reset();
   reason_.clear();
 }
 
@@ -59,11 +60,12 @@ void Run::count_time() {
   const Instant now = context_.now();
   const double elapsed = to_seconds(now - std::exchange(counted_until_, now));
   if (phase_ == Phase::compiling || (forecasting_ && fetching_)) context_.registry.seconds(id_).compile += elapsed;
-  if (phase_ >= Phase::numbering && phase_ <= Phase::storing) context_.registry.seconds(id_).execute += elapsed;
+  const bool under_way = adoption_ ? adoption_->has_claims() : phase_ >= Phase::numbering && phase_ <= Phase::storing;
+  if (under_way) context_.registry.seconds(id_).execute += elapsed;
 }
 
 std::optional<uint32_t> Run::most_workers() {
-  const auto may_fetch = [&] { return phase_ == Phase::waiting && !fetching_ && !not_before_; };
+  const auto may_fetch = [&] { return phase_ <= Phase::waiting && !fetching_ && !not_before_; };
   if (!detail_ && may_fetch()) fetch_detail();
   if (detail_ && !most_workers_ && may_fetch()) fetch_graph();
   if (!most_workers_ || !may_fetch()) return std::nullopt;
@@ -101,7 +103,7 @@ void Run::fetch_detail() {
     detail_ = std::make_shared<DetailKeeper>(context_, id_, std::get<RunDetail>(result));
     checkpoints_ = std::make_shared<CheckpointKeeper>(context_, id_, detail_);
     forget_other_build(detail_->get());
-    if (restarting()) forget_last_attempt(detail_->get());
+    if (record().state == RunState::running) forget_last_attempt(detail_->get());
   };
   const Document& document = record().detail;
   if (document.is_inline()) return keep(from_stored<RunDetail>(document.text));
@@ -133,7 +135,7 @@ void Run::stumble(const Problem& problem, std::string_view doing) {
   // A lack of memory, or a bug that only some sets of workers meet, mustn't cost the run its checkpoints.
   const bool resumable = problem.kind == ErrorKind::internal;
   if (problem.kind != ErrorKind::unavailable) return end(RunState::failed, message, resumable);
-  wait_again();
+  if (!adoption_) wait_again();
   not_before_ = context_.now() + kRetryFetchAfter;
   reason_ = message + "; it will be tried again";
 }
@@ -200,10 +202,18 @@ void Run::release_workers(bool returning) {
     detail_->get().report = attempt_report();
     detail_->get().report.activity.computing = attempt_->computing_overall();
     detail_->get().layout = attempt_->plan().layout;
-    attempt_->send_end(returning);
+    if (attempt_->has_finished() && !returning && phase_ == Phase::executing) {
+      std::ranges::transform(workers_, std::back_inserter(finishers_), &Worker::channel);
+    } else {
+      attempt_->send_end(returning);
+    }
     checkpoints_->end_attempt();
     stop_.reset();
     context_.host.discard(std::move(attempt_));
+  }
+  if (const std::unique_ptr<Adoption> adoption = std::move(adoption_)) {
+    adoption->dismiss(returning);
+    context_.queue.charge(record().user, -int64_t{record().workers}, context_.now());
   }
   for (Worker* worker : workers_) worker->seats.erase(id_);
   context_.queue.charge(record().user, -std::ssize(workers_), context_.now());
@@ -235,12 +245,6 @@ void Run::set_back(const Setback& setback) {
   }
 }
 
-void Run::inherit() {
-  const RunRecord& record = this->record();
-  if (!record.failures.empty() && record.failures.back().attempt == record.attempts) return;
-  note_failure({.cause = "the scheduler changed", .strikes = 0});
-}
-
 void Run::note_failure(const Setback& setback) {
   RunRecord& record = context_.registry.edit(id_);
   if (record.failures.size() == kFailuresKept) record.failures.erase(record.failures.begin());
@@ -263,7 +267,8 @@ void Run::tick() {
     not_before_.reset();
     context_.admission_due = true;
   }
-  if (!restarting() || context_.pool.connected() > 0) workers_seen_ = now;
+  if (!(restarting() || adoption_) || context_.pool.connected() > 0) workers_seen_ = now;
+  if (phase_ == Phase::executing) acknowledge_log();
 
   if (record().seconds.execute - record().limit_from > record().time_limit) {
     end(RunState::failed, fmt::format("it reached its time limit of {:g} s", record().time_limit), /*resumable=*/true);
@@ -302,6 +307,12 @@ void Run::end(RunState state, std::string error, bool resumable) {
     checkpoints_->free_all();
   } else if (detail_ && !stops) {
     checkpoints_->secure(Level::durable, [](bool /*counts*/) {});
+  }
+  if (!finishers_.empty()) {
+    context_.registry.when_durable([&host = context_.host, channels = std::exchange(finishers_, {}),
+                                    order = protocol::EndAttempt{{id_, record.attempts}}] {
+      for (const ChannelId channel : channels) host.send(channel, order);
+    });
   }
 
   Counters& counters = context_.counters;
@@ -357,7 +368,7 @@ void Run::resume(std::optional<double> time_limit) {
 Report Run::attempt_report() const {
   Report report = attempt_->report();
   report.placement = attempt_->plan().placement;
-  report.placement.add_alternatives(forecast_->candidates);
+  if (forecast_) report.placement.add_alternatives(forecast_->candidates);
   return report;
 }
 
@@ -366,7 +377,7 @@ void Run::describe(RunView& view) const {
     view.report = attempt_report();
   } else if (detail_) {
     view.report = detail_->get().report;
-  } else if (restarting()) {
+  } else if (restarting() || adoption_) {
     view.report = Report{};
   }
   if (phase_ == Phase::executing) view.work_at_risk = checkpoints_->work_at_risk();
@@ -374,13 +385,17 @@ void Run::describe(RunView& view) const {
     view.waiting = Waiting{.reason = "its result can't be stored yet: " + detail_->trouble()};
   } else if (phase_ <= Phase::compiling && !reason_.empty()) {
     view.waiting = Waiting{.reason = reason_};
+  } else if (adoption_) {
+    view.waiting = Waiting{.reason = context_.pool.connected() == 0 ? "no worker is available"
+                                     : adoption_->is_whole()        ? "the scheduler is taking over its attempt"
+                                                                    : "workers are still joining"};
   }
 }
 
 std::optional<Layout> Run::layout() const {
   if (attempt_) return attempt_->plan().layout;
   if (detail_) return detail_->get().layout;
-  return restarting() ? std::optional(Layout{}) : std::nullopt;
+  return restarting() || adoption_ ? std::optional(Layout{}) : std::nullopt;
 }
 
 void Run::append_roots(Roots& roots) const {
@@ -388,6 +403,7 @@ void Run::append_roots(Roots& roots) const {
   if (detail_ && record().may_execute()) roots.submissions.push_back(detail_->get().submission);
   if (detail_) checkpoints_->append_chunks(roots.chunks);
   if (attempt_) attempt_->append_chunks(roots.chunks);
+  if (adoption_) roots.partial = true;
 }
 
 }  // namespace loomsplit::coordinator

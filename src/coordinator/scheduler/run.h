@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "coordinator/scheduler/adoption.h"
 #include "coordinator/scheduler/attempt.h"
 #include "coordinator/scheduler/calls.h"
 #include "coordinator/scheduler/detail_keeper.h"
@@ -17,7 +18,8 @@ constexpr Duration kWorkerWait = std::chrono::minutes(5);
 ///     waiting -> compiling -> numbering -> executing -> storing -> ended
 ///
 /// It holds workers from `compiling` to `executing`, and any setback there leads back to `waiting`. A run that
-/// ends resumably keeps them a moment longer, for a last checkpoint.
+/// ends resumably keeps them a moment longer, for a last checkpoint. An attempt that has lost its scheduler is
+/// `adopting`, and from there goes on `executing`, or is set back.
 class Run : public std::enable_shared_from_this<Run> {
  public:
   Run(Context& context, RunId id);
@@ -45,10 +47,12 @@ class Run : public std::enable_shared_from_this<Run> {
   void receive(plan::Rank rank, const protocol::AttemptPulse& pulse);
   void receive(plan::Rank rank, const protocol::NeedPlan& request);
   void receive(plan::Rank rank, protocol::CheckpointPart part);
+  void receive(plan::Rank rank, const protocol::SettledBefore& settled);
   void receive(plan::Rank rank, protocol::Logged logged);
   void receive(plan::Rank rank, protocol::AttemptFinished finished);
   void receive(plan::Rank rank, const protocol::AttemptFailed& failed);
   void receive(plan::Rank rank, protocol::OperationFailed failed);
+  bool is_executing() const { return phase_ == Phase::executing; }
   bool is_executing(const protocol::AttemptId& attempt) const {
     return attempt_ && attempt_->has_started() && attempt_->id() == attempt;
   }
@@ -66,13 +70,23 @@ class Run : public std::enable_shared_from_this<Run> {
 
   /// Gives up the workers, and waits for others.
   void set_back(const Setback& setback);
-  /// The last scheduler is gone, and so is the attempt that it had started.
-  void inherit();
   void tick();
   void end(RunState state, std::string error, bool resumable);
   void resume(std::optional<double> time_limit);
   /// Once it has ended: gives up the checkpoint that it is still taking or storing.
   void stop_saving();
+
+  // These are in run_adoption.cpp.
+  /// The last scheduler is gone. The attempt that it started may not be.
+  void inherit();
+  /// The scheduler is about to drop all its workers, through no fault of theirs.
+  void orphan(const Setback& if_given_up);
+  /// Returns whether the worker should keep its part.
+  bool claim(Worker& worker, protocol::AttemptClaim claim);
+  /// The worker has a seat, and its channel is gone.
+  void lose(Worker& worker, const Setback& setback);
+  /// See `Adoption::is_hopeless`.
+  void pursue_adoption(bool stranded);
 
   void describe(RunView& view) const;
   /// Of the attempt that `describe` reports on.
@@ -85,7 +99,7 @@ class Run : public std::enable_shared_from_this<Run> {
   }
 
  private:
-  enum class Phase : uint8_t { waiting, compiling, numbering, executing, storing, ended };
+  enum class Phase : uint8_t { adopting, waiting, compiling, numbering, executing, storing, ended };
 
   struct Stop {
     Level level = Level::durable;
@@ -118,6 +132,9 @@ class Run : public std::enable_shared_from_this<Run> {
   void finish_stop();
   void store_outcome(RunState state, std::string error);
   void if_store_works(std::function<void()> action);
+  void acknowledge_log();
+  void await_claims(Setback if_given_up);
+  void adopt(const PlanPtr& plan);
 
   Context& context_;
   const RunId id_;
@@ -143,6 +160,9 @@ class Run : public std::enable_shared_from_this<Run> {
   std::vector<Worker*> workers_;
   std::unique_ptr<Attempt> attempt_;  ///< While numbering, executing or stopping.
   std::optional<Stop> stop_;
+  std::unique_ptr<Adoption> adoption_;             ///< While adopting.
+  std::optional<protocol::LogSaved> log_receipt_;  ///< For the workers, once the log that it speaks of is saved.
+  std::vector<ChannelId> finishers_;  ///< Workers that keep their finished parts until the result is durable.
 };
 
 }  // namespace loomsplit::coordinator

@@ -9,11 +9,14 @@ namespace {
 /// A bug is likely to repeat itself, so it uses up a third of the attempts at once.
 uint32_t strikes_for_a_bug(const Policy& policy) { return (policy.max_fruitless_attempts + 2) / 3; }
 
+const Setback kNotAdoptable{.cause = "the scheduler changed", .strikes = 0};
+
 }  // namespace
 
 void Run::receive(plan::Rank rank, const protocol::AttemptPulse& pulse) { attempt_->pulse(rank, pulse); }
 
 void Run::receive(plan::Rank rank, const protocol::NeedPlan& /*request*/) {
+  if (attempt_->was_adopted()) return set_back(kNotAdoptable);
   attempt_->send_start(rank, /*with_plan=*/true);
 }
 
@@ -27,8 +30,21 @@ void Run::receive(plan::Rank /*rank*/, protocol::OperationFailed failed) {
 }
 
 void Run::receive(plan::Rank rank, protocol::CheckpointPart part) {
+  if (attempt_->was_adopted() && !attempt_->has_dismissed(part.name)) checkpoints_->mark_planned(rank, part.name);
   attempt_->add_part(rank, std::move(part));
   draw_conclusions();
+}
+
+void Run::receive(plan::Rank /*rank*/, const protocol::SettledBefore& settled) {
+  attempt_->dismiss_checkpoint(settled.name);
+  checkpoints_->unmark_planned(settled.name);
+}
+
+void Run::acknowledge_log() {
+  if (!log_receipt_) log_receipt_ = attempt_->log_receipt();
+  if (!log_receipt_ || !detail_->has_saved(log_receipt_->entries, log_receipt_->truncated)) return;
+  context_.registry.when_durable(
+      in_this_phase([this, receipt = *std::exchange(log_receipt_, {})] { attempt_->send_log_receipt(receipt); }));
 }
 
 void Run::draw_conclusions() {
@@ -45,9 +61,9 @@ void Run::receive(protocol::CopySpread spread) {
   if (detail_) checkpoints_->hear(std::move(spread));
 }
 
-/// Until the detail is read, any copy may be of use.
+/// Until the detail is read and the attempt is adopted, any copy may be of use.
 bool Run::wants(const protocol::CopyId& id, const HeldCopy& copy) const {
-  return !detail_ || checkpoints_->wants(id, copy);
+  return !detail_ || adoption_ || checkpoints_->wants(id, copy);
 }
 
 void Run::receive(plan::Rank rank, protocol::AttemptFinished finished) {
@@ -79,6 +95,8 @@ void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
       attempt_->doubt_plan();
       set_back({reporter, "couldn't use the store: " + failed.message});
       return if_store_works([this, reporter] { context_.pool.bench(reporter, context_.now()); });
+    case FailureKind::not_adoptable:
+      return set_back(kNotAdoptable);
     default:
       return set_back({reporter, "had an internal error: " + failed.message, strikes_for_a_bug(context_.policy)});
   }

@@ -76,8 +76,15 @@ void Scheduler::join(ChannelId channel, protocol::Hello hello) {
   if (Worker* old = context_.pool.find(hello.id); old != nullptr && old->connected()) {
     lose(*old, old->hello.incarnation == hello.incarnation ? "lost its connection" : "was restarted");
   }
-  context_.pool.join(channel, std::move(hello), context_.now());
-  context_.host.send(channel, protocol::Welcome{epoch_});
+  std::vector<protocol::AttemptClaim> claims = std::exchange(hello.claims, {});
+  Worker& worker = context_.pool.join(channel, std::move(hello), context_.now());
+  protocol::Welcome welcome{epoch_};
+  for (protocol::AttemptClaim& claim : claims) {
+    const protocol::AttemptId attempt = claim.attempt;
+    const auto run = runs_.find(attempt.run);
+    if (run != runs_.end() && run->second->claim(worker, std::move(claim))) welcome.kept.push_back(attempt);
+  }
+  context_.host.send(channel, std::move(welcome));
   context_.admission_due = true;
 }
 
@@ -111,13 +118,34 @@ void Scheduler::deliver(Worker& worker, Message message) {
   if (addressee.is_executing(message.attempt)) addressee.receive(seat->second.rank, std::move(message));
 }
 
+/// If the fault may be its own, the scheduler ends no attempt. It has all workers join again with their claims, here or
+/// at its successor.
 void Scheduler::lose(Worker& worker, const std::string& cause) {
   context_.host.note(fmt::format("worker {} {}", worker.hello.id, cause));
+  ++context_.counters.workers_lost;
+  const Setback setback{worker.hello.id, cause};
+  const auto is_executing = [&](const auto& seat) { return run(seat.first).is_executing(); };
+  if (std::ranges::none_of(worker.seats, is_executing) || !is_out_of_touch()) return drop(worker, setback);
+  context_.host.note("it has lost touch with its workers, and waits for them to join again");
+  const Setback blameless{.cause = "the scheduler lost touch with its workers", .strikes = 0};
+  for (const auto& [id, run] : runs_) run->orphan(worker.seats.contains(id) ? setback : blameless);
+  for (auto& [id, other] : context_.pool.all()) {
+    if (other.connected()) drop(other, blameless);
+  }
+}
+
+void Scheduler::drop(Worker& worker, const Setback& setback) {
   context_.host.disconnect(worker.channel);
   context_.pool.lose(worker, context_.now());
-  ++context_.counters.workers_lost;
   context_.admission_due = true;
-  evict(worker, {worker.hello.id, cause});
+  while (!worker.seats.empty()) run(worker.seats.begin()->first).lose(worker, setback);
+}
+
+bool Scheduler::is_out_of_touch() {
+  const Instant now = context_.now();
+  const auto is_heard = [&](const auto& entry) { return entry.second.connected() && !entry.second.suspect(now); };
+  return context_.clock.has_just_woken() || std::ranges::none_of(context_.pool.all(), is_heard) ||
+         handover_.most_are_stranded(now);
 }
 
 void Scheduler::evict(Worker& worker, const Setback& setback) {
@@ -147,7 +175,11 @@ void Scheduler::tick() {
   const Instant now = context_.now();
   tend_workers();
   probe_links(context_.pool, context_.host);
-  for (const auto& [id, run] : runs_) run->tick();
+  const bool stranded = handover_.most_are_stranded(now);
+  for (const auto& [id, run] : runs_) {
+    run->pursue_adoption(stranded);
+    run->tick();
+  }
   admission_.tick();
   for (const auto& [id, watcher] : watchers_) {
     if (now >= watcher.deadline) context_.touched.insert(id);

@@ -42,6 +42,8 @@ class Scheduler {
   template <class Message>
   void deliver(Worker& worker, Message message);
   void lose(Worker& worker, const std::string& cause);
+  void drop(Worker& worker, const Setback& setback);
+  bool is_out_of_touch();
   void evict(Worker& worker, const Setback& setback);
   void tick();
   void tend_workers();

@@ -107,6 +107,7 @@ class WorkerPool {
   std::vector<Worker*> usable(Instant now);
   /// Whether workers that should be here may still be on their way.
   bool gathering() const { return gathering_; }
+  Instant last_arrival() const { return last_arrival_; }
   /// After a pause of the scheduler, workers may have given up on it. They will be back.
   void expect_rejoining(Instant now);
   /// Returns whether more could start than before.

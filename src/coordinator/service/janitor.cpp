@@ -138,6 +138,7 @@ std::string Janitor::describe_loss(const std::vector<store::ChunkRef>& lost) {
 
 std::vector<store::ChunkRef> Janitor::live_chunks(const std::stop_token& stop) {
   Roots roots = router_.call({.admin = true}, call::FindRoots{});
+  roots_are_partial_ = roots.partial;
   for (const Shared<Submission>& submission : roots.submissions) append_chunks(*submission, roots.chunks);
   std::erase_if(known_, [&](const auto& entry) {
     return !std::ranges::binary_search(roots.documents, entry.first, {}, &RootDocument::run);
@@ -179,7 +180,7 @@ bool Janitor::may_collect() {
     }
   }
   if (!doubts_.empty()) spdlog::error("nothing is collected: {} ({} such in all)", doubts_.front(), doubts_.size());
-  return doubts_.empty();
+  return doubts_.empty() && !roots_are_partial_;
 }
 
 UploadedChunks Janitor::uploaded_chunks() {

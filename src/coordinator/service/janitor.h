@@ -61,6 +61,7 @@ class Janitor {
   /// What each run's detail refers to, so that a pass reads only those that have changed.
   std::map<RunId, Known> known_;
   std::vector<std::string> doubts_;  ///< Why the last list of live chunks may lack some.
+  bool roots_are_partial_ = false;
 
   std::mutex roots_mutex_;
   UsersLiveChunks extra_roots_;

@@ -50,6 +50,7 @@ void add_census(Sheet& sheet, Census census) {
   }
   sheet.counter("attempts", "Attempts started", counters.attempts);
   sheet.counter("attempts_failed", "Attempts that were given up", counters.attempts_failed);
+  sheet.counter("attempts_adopted", "Attempts that went on after losing their scheduler", counters.attempts_adopted);
   sheet.counter("checkpoints", "Checkpoints recorded", counters.checkpoints);
   sheet.counter("compiles", "Plans compiled", counters.compiles);
   sheet.counter("workers_lost", "Times that a worker crashed or went silent", counters.workers_lost);

@@ -34,7 +34,7 @@ void Session::run(const Policy& policy) {
   }
 }
 
-/// Workers drop their attempts, and callers try again elsewhere.
+/// Workers and callers try again elsewhere.
 void Session::hang_up() {
   stop();
   mailbox_.close();

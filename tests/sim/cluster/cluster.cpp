@@ -54,7 +54,7 @@ void Cluster::hand_over(int successor) {
   });
 }
 
-void Cluster::strand_scheduler(Duration lasting) {
+bool Cluster::strand_scheduler(Duration lasting) {
   const int seat = terms_.back()->seat();
   const Party victim = coordinator_party(seat);
   stranded_until_[seat] = std::max(stranded_until_[seat].value_or(Instant{}), stage_.world.now() + lasting);
@@ -63,12 +63,22 @@ void Cluster::strand_scheduler(Duration lasting) {
   stage_.write(fmt::format("coordinator {} is cut from {} for {:.1f} s", seat,
                            parted == 0 ? "the store" : fmt::format("{} workers", parted), to_seconds(lasting)));
   stage_.coverage.note(parted == 0 ? Feature::cut_from_store : Feature::cut_from_workers);
-  if (parted == 0) return cut(victim, kCoordinators, lasting);
+  if (parted == 0) {
+    cut(victim, kCoordinators, lasting);
+    return true;
+  }
   const int64_t ways = stage_.random.between(1, 3);
   for (Party worker = 0; worker < parted; ++worker) {
     if (ways != 1) cut(victim, worker, lasting);
     if (ways != 2) cut(worker, victim, lasting);
   }
+  return ways != 1 || parted == workers;
+}
+
+void Cluster::lose_majority(Duration lasting) {
+  stage_.write(fmt::format("there is no majority for {:.1f} s", to_seconds(lasting)));
+  terms_.back()->end(/*closes_connections=*/stage_.random.chance(0.5));
+  elect_after(lasting);
 }
 
 void Cluster::submit(Job job, Duration delay) {
@@ -93,7 +103,7 @@ bool Cluster::done() const {
 void Cluster::collect() {
   const auto sweep = [this, began = stage_.world.now()](std::optional<Reply> reply) {
     stage_.world.after(kCollectEvery, [this] { collect(); });
-    if (!reply) return;
+    if (!reply || std::get<Roots>(*reply).partial) return;
     Roots& roots = std::get<Roots>(*reply);
     for (const RootDocument& root : roots.documents) {
       append_chunks(root.document.blob, roots.chunks);

@@ -23,8 +23,10 @@ class Cluster {
 
   /// Lets schedulers hand over. One that does so with no cause breaks a rule.
   void post_lookouts();
-  /// Cuts the scheduler's coordinator alone from the store, or from all or most workers.
-  void strand_scheduler(Duration lasting);
+  /// Cuts the scheduler's coordinator alone from the store, or from all or most workers. Returns false if those
+  /// workers look dead to everyone: they still hear the scheduler, so call no other, and some workers are left.
+  bool strand_scheduler(Duration lasting);
+  void lose_majority(Duration lasting);
   size_t handovers() const { return handovers_; }
 
  private:

@@ -11,6 +11,7 @@ using protocol::AttemptId;
 
 constexpr Duration kCallPeriod = 200ms;
 constexpr int kPeriodsUntilSearch = 3;
+constexpr int kPeriodsUntilOrphaned = protocol::kOrphanTimeout / protocol::kHeartbeatPeriod;
 
 /// The attempt that a message belongs to, if any.
 std::optional<AttemptId> attempt_of(const protocol::ToScheduler& message) {
@@ -51,6 +52,7 @@ bool Node::reaches_store() const {
 void Node::crash() {
   if (!std::exchange(alive_, false)) return;
   lose_scheduler();
+  end_all_but({});
   for (const Channel* channel : std::exchange(calling_, {})) hang_up(*channel);
   for (Node* peer : stage_.nodes) {
     peer->after(stage_.world.delay(300us), [peer] {
@@ -72,6 +74,10 @@ void Node::stall(Duration duration) {
 void Node::beat() {
   after(protocol::kHeartbeatPeriod, [this] { beat(); });
   if (++silent_periods_ > kSilentPeriods) lose_scheduler();
+  if (scheduler_ == nullptr && ++periods_alone_ == kPeriodsUntilOrphaned) {
+    stage_.coverage.note(Feature::let_go, !parts_.empty());
+    end_all_but({});
+  }
   stalled_periods_ = stuck() ? stalled_periods_ + 1 : 0;
   protocol::WorkerHeartbeat heartbeat{.stuck = stalled_periods_ > kSilentPeriods,
                                       .round_trip_us = stage_.round_trip_us};
@@ -92,7 +98,9 @@ void Node::search() {
     const bool known = (scheduler_ && scheduler_->term == term) || std::ranges::count(calling_, term, &Channel::term);
     if (known || !term->alive() || !stage_.talk(party_, coordinator_party(term->seat()))) continue;
     const Channel& channel = *calling_.emplace_back(&term->accept(*this));
-    channel.up->send([this, &channel] { channel.term->receive(channel, hello_); });
+    protocol::Hello hello = hello_;
+    for (const auto& [id, line] : lines_) hello.claims.push_back(line.recap.claim());
+    channel.up->send([&channel, hello] { channel.term->receive(channel, hello); });
   }
 }
 
@@ -102,7 +110,39 @@ void Node::hang_up(const Channel& channel) {
 
 void Node::lose_scheduler() {
   if (scheduler_ != nullptr) hang_up(*std::exchange(scheduler_, nullptr));
-  while (!parts_.empty()) end(parts_.begin()->first);
+  for (auto& [id, line] : lines_) line.attached = false;
+}
+
+void Node::end_all_but(const std::vector<AttemptId>& kept) {
+  for (const auto& [id, part] : std::map(parts_)) {
+    if (std::ranges::count(kept, id) == 0) end(id);
+  }
+}
+
+bool Node::holds_back(AttemptId attempt) const {
+  const Line& line = lines_.at(attempt);
+  const bool holds = !line.attached && line.recap.is_full();
+  stage_.coverage.note(Feature::log_held_back, holds);
+  return holds;
+}
+
+void Node::hand_over(AttemptId attempt) {
+  if (!lines_.contains(attempt))
+    return transmit(protocol::AttemptFailed{attempt, protocol::FailureKind::not_adoptable});
+  Line& line = lines_.at(attempt);
+  expect(!std::exchange(line.attached, true), "fence: a scheduler adopts what it already has");
+  stage_.write(fmt::format("term {} adopts run {} attempt {} on {}", epoch_, attempt.run, attempt.number, hello_.id));
+  Coverage& coverage = stage_.coverage;
+  coverage.note(Feature::adopted);
+  coverage.note(Feature::adopted_again, ++line.adoptions > 1);
+  coverage.note(Feature::adopted_in_term, std::exchange(line.epoch, epoch_) == epoch_);
+  coverage.note(Feature::adopted_resumed, !line.recap.claim().charter.resumed.empty());
+  for (protocol::ToScheduler& message : line.recap.replay()) {
+    coverage.note(Feature::adopted_finished, std::holds_alternative<protocol::AttemptFinished>(message));
+    coverage.note(Feature::adopted_fault, std::holds_alternative<protocol::OperationFailed>(message));
+    coverage.note(Feature::adopted_checkpoint, std::holds_alternative<protocol::CheckpointPart>(message));
+    transmit(std::move(message));
+  }
 }
 
 void Node::closed(const Channel& channel) {
@@ -111,6 +151,17 @@ void Node::closed(const Channel& channel) {
 }
 
 void Node::tell(protocol::ToScheduler message) {
+  if (const auto line = lines_.find(attempt_of(message).value_or(AttemptId{})); line != lines_.end()) {
+    protocol::Recap& recap = line->second.recap;
+    recap.said(message);
+    if (std::holds_alternative<protocol::Logged>(message))
+      stage_.coverage.note(Feature::log_dropped, recap.claim().broken);
+    if (!line->second.attached) return;
+  }
+  transmit(std::move(message));
+}
+
+void Node::transmit(protocol::ToScheduler message) {
   if (scheduler_ == nullptr) return;
   if (attempt_of(message)) said_.push_back(message);
   scheduler_->up->send([channel = scheduler_, message = std::move(message)]() mutable {
@@ -137,15 +188,23 @@ void Node::receive(const Channel& channel, const protocol::ToWorker& message) {
     scheduler_ = &channel;
     epoch_ = welcome->epoch;
     shelf_.announce_all();
+    periods_alone_ = 0;
+    end_all_but(welcome->kept);
   }
   if (&channel != scheduler_) return;
   silent_periods_ = 0;
   if (const auto* order = std::get_if<protocol::StartAttempt>(&message)) start(*order);
   if (const auto* order = std::get_if<protocol::EndAttempt>(&message)) {
+    stage_.coverage.note(Feature::not_adopted, lines_.contains(order->attempt) && !lines_.at(order->attempt).attached);
     end(order->attempt);
     tell(protocol::AttemptGone{order->attempt});
   }
+  if (const auto* order = std::get_if<protocol::Adopt>(&message)) hand_over(order->attempt);
+  if (const auto* order = std::get_if<protocol::LogSaved>(&message); order && lines_.contains(order->attempt)) {
+    lines_.at(order->attempt).recap.heard(*order);
+  }
   if (const auto* order = std::get_if<protocol::CheckpointSettled>(&message)) {
+    if (lines_.contains(order->attempt)) lines_.at(order->attempt).recap.heard(*order);
     take(order->attempt, [order = *order](Part& part) { part.checkpoint_settled(order.loop, order.interval); });
   }
   if (const auto* order = std::get_if<protocol::CheckpointsWanted>(&message))
@@ -173,6 +232,7 @@ void Node::start(const protocol::StartAttempt& order) {
     return tell(protocol::NeedPlan{order.attempt});
   }
   stage_.coverage.note(Feature::shared_worker, !parts_.empty());
+  lines_.emplace(order.attempt, Line{protocol::Recap(order, stage_.max_recap_bytes), epoch_});
   parts_[order.attempt] =
       all_parts_.emplace_back(std::make_unique<Part>(stage_, *this, order, plans_.at(order.plan_key))).get();
   for (auto& arrive : std::exchange(early_[order.attempt], {})) take(order.attempt, std::move(arrive));
@@ -181,6 +241,7 @@ void Node::start(const protocol::StartAttempt& order) {
 void Node::end(AttemptId attempt) {
   ended_.insert(attempt);
   early_.erase(attempt);
+  lines_.erase(attempt);
   if (const auto entry = parts_.extract(attempt)) entry.mapped()->end();
 }
 

@@ -37,8 +37,20 @@ class Node {
   /// Waits out pauses. Does nothing after a crash.
   void after(Duration delay, Action action);
   bool reaches_store() const;
+  /// It has logged all that it may without a scheduler.
+  bool holds_back(protocol::AttemptId attempt) const;
 
  private:
+  struct Line {
+    protocol::Recap recap;
+    uint64_t epoch = 0;  ///< Of the scheduler that started or adopted it.
+    bool attached = true;
+    int adoptions = 0;
+  };
+
+  void transmit(protocol::ToScheduler message);
+  void end_all_but(const std::vector<protocol::AttemptId>& kept);
+  void hand_over(protocol::AttemptId attempt);
   void beat();
   void search();
   void hang_up(const Channel& channel);
@@ -59,12 +71,14 @@ class Node {
   std::vector<const Channel*> calling_;
   uint64_t epoch_ = 0;
   int silent_periods_ = 0;
+  int periods_alone_ = 0;
   std::vector<protocol::ToScheduler> said_;
 
   std::map<store::Digest, std::shared_ptr<const runtime::LinkedPlan>> plans_;
   Shelf shelf_{stage_, *this};
   std::vector<std::unique_ptr<Part>> all_parts_;
   std::map<protocol::AttemptId, Part*> parts_;
+  std::map<protocol::AttemptId, Line> lines_;  ///< For each of `parts_`.
   std::set<protocol::AttemptId> ended_;
   std::map<protocol::AttemptId, std::vector<std::function<void(Part&)>>> early_;
   std::map<Node*, std::shared_ptr<Wire>> wires_;

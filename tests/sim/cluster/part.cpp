@@ -84,7 +84,7 @@ void Part::wake() {
 
 void Part::run() {
   if (!running()) return;
-  if (node_.stuck()) return node_.after(100ms, [this] { run(); });
+  if (node_.stuck() || node_.holds_back(order_.attempt)) return node_.after(100ms, [this] { run(); });
   for (const Action& event : std::exchange(inbox_, {})) event();
   const bool more = executor_->run(0s);
   node_.after(busy_, [this, more] {

@@ -1,6 +1,7 @@
 // What all parts of a simulated cluster share. Processes that die stay in memory, so events may point at them.
 #pragma once
 
+#include "protocol/recap.h"
 #include "sim/cluster/job.h"
 #include "sim/cluster/store.h"
 #include "sim/findings.h"
@@ -54,6 +55,7 @@ struct Stage {
   Etcd etcd;
   double round_trip_us = 200;  ///< Between machines, as workers report it.
   std::multiset<std::pair<Party, Party>> cuts;
+  size_t max_recap_bytes = protocol::Recap::kMaxLogBytes;
   bool requests_stray = false;
   uint64_t requests = 0;  ///< Numbers them.
   std::vector<Job> jobs;

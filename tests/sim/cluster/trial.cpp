@@ -29,6 +29,10 @@ class Trial {
     try {
       if (seed_ % 16 == 5) {
         stranding();
+      } else if (seed_ % 16 == 13) {
+        succession();
+      } else if (seed_ % 16 == 1 || seed_ % 16 == 14) {
+        interregnum();
       } else {
         random_.chance(0.3) ? drill() : storm();
       }
@@ -98,9 +102,72 @@ class Trial {
     const Instant struck = stage_.world.now();
     cluster.inflict(fault, victim, other, 12s);
     pass(recovery_limit(fault));
+    if (fault >= scheduler_crash) return expect_survival(cluster);
     expect(job.iterating > 1, "recovery: the run isn't iterating again after {} s", to_seconds(recovery_limit(fault)));
     finish(cluster);
     check_rework(job, fault, struck);
+  }
+
+  /// The first job's first attempt goes on taking checkpoints, and is its last.
+  void expect_survival(Cluster& cluster) {
+    const Job& job = stage_.jobs[0];
+    const std::optional<Path> unsettled = job.unsettled;
+    pass(5s);
+    expect(!unsettled || job.unsettled != unsettled || has_ended(stage_.etcd.runs.at(1).state),
+           "adoption: a checkpoint is never settled");
+    finish(cluster);
+    const coordinator::RunRecord& record = stage_.etcd.runs.at(1);
+    expect(record.attempts == 1 && record.failures.empty() && job.redone.empty(),
+           "adoption: the run took {} attempts, and did {} iterations twice", record.attempts, job.redone.size());
+  }
+
+  /// One scheduler after another fails, often in the middle of adopting, and nothing else does.
+  void succession() {
+    Cluster cluster(stage_, random_.between(3, 5));
+    cluster.submit(timed_job(random_), 0s);
+    pass(4s + up_to(20s));
+    for (int64_t faults = random_.between(1, 4); faults > 0; --faults) {
+      const Duration lasting = up_to(random_.among<Duration>({1s, 5s, 8s}));
+      const size_t terms = stage_.terms.size();
+      cluster.inflict(random_.among({scheduler_crash, scheduler_pause, etcd_fails}), 0, 0, lasting);
+      for (const Instant end = stage_.world.now() + lasting;
+           stage_.terms.size() == terms && stage_.world.now() < end;) {
+        pass(10ms);
+      }
+      pass(up_to(random_.among<Duration>({300ms, 2s})));
+    }
+    pass(10s);
+    expect_survival(cluster);
+  }
+
+  /// Any programs lose their scheduler again and again, with other faults before and while they are adopted.
+  void interregnum() {
+    stage_.round_trip_us = 0;
+    if (random_.chance(0.25)) stage_.max_recap_bytes = random_.between(100, 2000);
+    const int workers = random_.between(2, 6);
+    Cluster cluster(stage_, workers);
+    const auto hazards = [](Random& random) { return generate_hazards(random, /*endless=*/false); };
+    cluster.submit(random_.chance(0.5) ? timed_job(random_) : random_job(random_), 0s);
+    cluster.submit(random_job(random_, hazards), up_to(4s));
+    const auto harm = [&](Feature fault, Duration most) {
+      const Party victim = random_.below(workers);
+      cluster.inflict(fault, victim, (victim + 1) % workers, up_to(most));
+      pass(up_to(random_.among<Duration>({20ms, 500ms, 3s})));
+    };
+    for (int64_t rounds = random_.between(1, 6); rounds > 0; --rounds) {
+      pass(up_to(4s));
+      if (random_.chance(0.25)) harm(store_outage, 10s);
+      if (random_.chance(0.25)) harm(worker_crash, 500ms);
+      if (random_.chance(0.1)) {
+        const Duration lasting = up_to(40s);
+        cluster.lose_majority(lasting);
+        pass(lasting);
+      } else {
+        harm(random_.among({scheduler_crash, scheduler_crash, scheduler_pause, scheduler_deposed, etcd_fails}), 4s);
+      }
+      if (random_.chance(0.5)) harm(static_cast<Feature>(random_.between(int(worker_crash), int(etcd_fails))), 4s);
+    }
+    finish(cluster);
   }
 
   /// A scheduler that is cut off hands over, once. One whose workers or store are gone for everyone stays.
@@ -112,11 +179,13 @@ class Trial {
     pass(4s + up_to(6s));
     const bool stranded = random_.chance(0.75);
     if (stranded) {
-      cluster.strand_scheduler(60s);
+      const bool known_alive = cluster.strand_scheduler(60s);
       pass(10s);
       const Job& job = stage_.jobs[0];
-      expect(cluster.handovers() > 0 && stage_.epochs.at({1, job.iterating}) > 1,
+      const bool adopted = outcome_.coverage.has(Feature::adopted);
+      expect(cluster.handovers() > 0 && (adopted || stage_.epochs.at({1, job.iterating}) > 1),
              "recovery: the run isn't iterating under another scheduler after 10 s");
+      if (known_alive) expect_survival(cluster);
     } else {
       outcome_.coverage.note(workers_gone);
       const Feature fault = random_.among({worker_crash, worker_pause, full_cut, store_outage});
@@ -151,15 +220,12 @@ class Trial {
     const auto was_before_fault = [&](const Path& path) { return job.first_done.at(path) <= struck; };
     limit("undone", std::ranges::count_if(job.redone, was_before_fault), std::max(intervals, iteration));
 
-    // Workers go on until they notice that their scheduler is silent, and what they save meanwhile isn't recorded.
-    const double unnoticed =
-        fault >= scheduler_crash ? (kSilentPeriods + 1) * to_seconds(protocol::kHeartbeatPeriod) : 0;
     // A worker that goes silent as it saves looks like a slow store, for which a loop must not wait. So the others may
     // finish the iteration after that checkpoint, as well as the one before it, even if the bound has room for only
     // one.
-    const bool worker_silent = fault > worker_crash && fault < scheduler_crash;
+    const bool worker_silent = fault > worker_crash;
     const bool excused = worker_silent && iteration > intervals && std::ranges::count(job.redone, job.unsettled) > 0;
-    limit("rework", job.redone.size() - (excused ? 1 : 0), intervals + iteration + unnoticed);
+    limit("rework", job.redone.size() - (excused ? 1 : 0), intervals + iteration);
     const double outer_trips = job.truth.instances[0].at(0).trips;
     outcome_.coverage.note(long_flat_loop, depth == 1 && iteration > interval);
     outcome_.coverage.note(long_outer_loop, depth > 1 && outer_trips <= 5);

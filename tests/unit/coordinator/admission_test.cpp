@@ -31,10 +31,12 @@ TEST(Width, WaitsForWorkersThatAreStillJoining) {
     world.pass(1s);
     world.join(i);
   }
+  world.pass(kForClaims);
   EXPECT_EQ(world.crew(run).size(), 4);
 
   world.replace_scheduler();
   world.join(0);
+  world.pass(kTick);
   EXPECT_THAT(world.view(run).waiting->reason, HasSubstr("still joining"));
   world.pass(2500ms);
   EXPECT_EQ(world.crew(run).size(), 1);
@@ -364,6 +366,7 @@ TEST(Drain, MovesRunsOffWithoutAStrikeAndOutlivesTheScheduler) {
   EXPECT_EQ(world.record(run).strikes, 0);
   world.replace_scheduler();
   for (size_t i = 0; i < 4; ++i) world.join(i);
+  world.pass(kForClaims);
   EXPECT_EQ(world.ask(call::Workers{})[0].state, "drained");
 
   world.ask(call::Drain{"m1"});

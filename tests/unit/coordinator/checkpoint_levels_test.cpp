@@ -39,6 +39,7 @@ TEST_F(Levels, AQuickCheckpointSurvivesAMachineAndTheScheduler) {
   EXPECT_THAT(resume().held, SizeIs(1));
   world_.replace_scheduler();
   for (size_t worker = 0; worker < 4; ++worker) world_.join(worker);
+  world_.pass(kForClaims);
   EXPECT_EQ(resume().name, outer(2));
 
   world_.finish(run_);

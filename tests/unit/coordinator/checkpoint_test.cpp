@@ -34,6 +34,7 @@ TEST(Checkpoint, IsSettledOnlyOnceEveryPartIsInAndItIsRecorded) {
   world.replace_scheduler();
   world.join(0);
   world.join(1);
+  world.pass(kForClaims);
   const protocol::ResumePoint& point = world.workers[1].attempts.at(run).resumes.at(0);
   ASSERT_EQ(point.parts.size(), 1);
   EXPECT_EQ(point.parts[0].pieces[0].box.start[0], 1);
@@ -154,6 +155,7 @@ TEST(Log, WhatACheckpointSkipsSurvivesTheScheduler) {
   EXPECT_THAT(world.durable_detail(run).log.tail, IsEmpty()) << "no frontier has passed the values yet";
   world.replace_scheduler();
   world.join(0);
+  world.pass(kForClaims);
   world.say(0, protocol::Logged{world.order(run).attempt, {loss(1, 2), loss(1, 1)}});
   world.finish(run);
   EXPECT_THAT(positions(world.durable_detail(run).log.tail), ElementsAre(3, 11, 12));
@@ -198,6 +200,7 @@ TEST(Checkpoint, OfAnotherBuildIsNotResumedFrom) {
   world.replace_scheduler();
   world.join(0);
   world.join(1);
+  world.pass(kForClaims);
   EXPECT_THAT(world.order(run).resumes, IsEmpty());
 
   world.checkpoint(run, outer(2));

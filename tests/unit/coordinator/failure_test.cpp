@@ -57,6 +57,7 @@ TEST(Failure, WorkersThatGaveUpOnAPausedSchedulerAreWaitedFor) {
   world.pause_scheduler(4s);
   for (size_t i = 0; i < 3; ++i) world.crash(i);
   for (size_t i = 0; i < 3; ++i) world.join(i);
+  world.pass(kForClaims);
   EXPECT_EQ(world.crew(run).size(), 3);
   EXPECT_EQ(world.record(run).attempts, 2);
 }

@@ -199,6 +199,7 @@ TEST(Result, ThatWasNeverCommittedIsComputedAgain) {
   world.replace_scheduler();
   world.hold_commits = false;
   world.join(0);
+  world.pass(kForClaims);
   EXPECT_EQ(world.order(run).attempt.number, 2);
 }
 

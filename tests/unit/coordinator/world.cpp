@@ -298,6 +298,7 @@ void World::compile(GraphPtr graph, IndexDataPtr /*indices*/, partition::Target 
     const Job& job = jobs_.at(graph->file.chunks[0].digest);
     const auto plan = fake_plan(target.machines.size(), job.bytes);
     for (RankPlan& rank : plan->ranks) rank.state_bytes = {{kOuter, copy_bytes}, {kInner, copy_bytes}};
+    plan->target = target;
     plan->placement.chosen = fake_option(job, target);
     done(plan);
   });

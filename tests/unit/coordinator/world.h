@@ -18,6 +18,8 @@ using ::testing::IsEmpty;
 
 constexpr LoopId kOuter = 0;
 constexpr LoopId kInner = 1;
+/// A new scheduler waits less long than this for workers that might still have an attempt.
+constexpr Duration kForClaims = 700ms;
 constexpr uint64_t kWorkerMemory = 1000 << 20;
 
 inline store::Blob blob_of(ByteView bytes) { return {{{store::digest_of(bytes), bytes.size()}}}; }

@@ -55,6 +55,7 @@ class FakeCoordinator {
 
   std::atomic<uint64_t> epoch = 0;
   std::atomic<bool> silent = false;
+  std::atomic<bool> adopts = false;
   Mailbox<std::shared_ptr<Line>> joined;
 
  private:
@@ -69,7 +70,10 @@ class FakeCoordinator {
     if (epoch == 0) return line->channel->close();
     if (const auto* hello = std::get_if<protocol::Hello>(&message)) {
       line->hello = *hello;
-      line->say(protocol::Welcome{epoch});
+      protocol::Welcome welcome{epoch};
+      if (adopts)
+        std::ranges::transform(hello->claims, std::back_inserter(welcome.kept), &protocol::AttemptClaim::attempt);
+      line->say(welcome);
       return joined.put(line);
     }
     if (std::holds_alternative<protocol::WorkerHeartbeat>(message)) line->say(protocol::SchedulerHeartbeat{});

@@ -291,7 +291,7 @@ TEST_F(Workers, ReportAPeerThatHasGone) {
   EXPECT_EQ(failed.peer, 1);
 }
 
-TEST_F(Workers, LeaveTheirAttemptsBehindWhenTheyJoinANewScheduler) {
+TEST_F(Workers, EndTheAttemptsThatANewSchedulerDoesNotKeep) {
   add_workers(1);
   start(plan_for(counting_graph(1)), {1, 1}, kEndless);
   await_iterations(*lines_[0]);
@@ -304,6 +304,18 @@ TEST_F(Workers, LeaveTheirAttemptsBehindWhenTheyJoinANewScheduler) {
   const auto heartbeat = line->next<WorkerHeartbeat>();
   EXPECT_TRUE(heartbeat.attempts.empty());
   EXPECT_GT(heartbeat.round_trip_us, 0);
+}
+
+TEST_F(Workers, RepeatAResultToASchedulerThatAdoptsIt) {
+  add_workers(1);
+  start(plan_for(counting_graph(1)), {1, 1}, 10);
+  const auto outputs = lines_[0]->next<protocol::AttemptFinished>().outputs;
+  first_.silent = second_.adopts = true;
+  second_.epoch = 2;
+  const auto line = second_.joined.take();
+  ASSERT_EQ(line->hello.claims.size(), 1);
+  line->say(protocol::Adopt{line->hello.claims[0].attempt});
+  EXPECT_EQ(line->next<protocol::AttemptFinished>().outputs, outputs);
 }
 
 TEST_F(Workers, HangUpOnASilentSchedulerAndCallAgain) {

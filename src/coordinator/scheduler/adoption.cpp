@@ -1,0 +1,72 @@
+#include "coordinator/scheduler/adoption.h"
+
+#include <algorithm>
+
+namespace loomsplit::coordinator {
+namespace {
+
+/// A worker without a scheduler calls five times a second.
+constexpr Duration kForStragglers = std::chrono::milliseconds(500);
+
+}  // namespace
+
+Adoption::Adoption(Context& context, const RunRecord& record, Setback if_given_up)
+    : context_(context),
+      id_{record.id, record.attempts},
+      width_(record.workers),
+      if_given_up_(std::move(if_given_up)) {}
+
+bool Adoption::accept(Worker& worker, protocol::AttemptClaim claim) {
+  const plan::Rank rank = claim.charter.rank;
+  if (claim.attempt != id_ || rank >= width_ || members_.contains(rank) || worker.seats.contains(id_.run)) return false;
+  worker.seats[id_.run] = {rank, claim.charter.memory_bytes};
+  members_[rank] = {&worker, std::move(claim)};
+  changed_ = context_.now();
+  return true;
+}
+
+void Adoption::withdraw(Worker& worker) {
+  members_.erase(worker.seats.extract(id_.run).mapped().rank);
+  changed_ = context_.now();
+}
+
+bool Adoption::is_hopeless(bool stranded) const {
+  if (std::ranges::any_of(members_, [](const auto& entry) { return entry.second.claim.broken; })) return true;
+  if (is_whole()) return false;
+  const Instant now = context_.now();
+  if (now - began_ > protocol::kOrphanTimeout) return true;
+  const WorkerPool& pool = context_.pool;
+  return !stranded && !pool.gathering() && now - std::max(changed_, pool.last_arrival()) > kForStragglers;
+}
+
+/// The attempt may have resumed from a checkpoint that its scheduler had yet to save, with the values before it. And
+/// after a restore from a backup, the log may be shorter than the workers were told.
+bool Adoption::fits(const CompiledPlan& plan, const RunDetail& detail) const {
+  const auto is_covered = [&](const runtime::CheckpointName& name) {
+    return covers(detail.checkpoints, name) || std::ranges::any_of(detail.quick_checkpoints, [&](const auto& quick) {
+             return quick.name == name || supersedes(quick.name, name);
+           });
+  };
+  const auto agrees = [&](const auto& entry) {
+    const protocol::AttemptClaim& claim = entry.second.claim;
+    return claim.plan_key == plan.ranks[entry.first].key && claim.saved_entries <= detail.log.entries;
+  };
+  return plan.ranks.size() == width_ && std::ranges::all_of(members_, agrees) &&
+         std::ranges::all_of(charter().resumed, is_covered);
+}
+
+std::vector<Worker*> Adoption::workers() const {
+  std::vector<Worker*> workers;
+  for (const auto& [rank, member] : members_) workers.push_back(member.worker);
+  return workers;
+}
+
+void Adoption::dismiss(bool returning) {
+  for (Worker* worker : workers()) {
+    context_.host.send(worker->channel, protocol::EndAttempt{id_});
+    worker->leaving[id_] = {worker->seats.extract(id_.run).mapped().bytes, returning};
+  }
+  members_.clear();
+}
+
+}  // namespace loomsplit::coordinator

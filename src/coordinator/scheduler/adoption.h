@@ -1,0 +1,53 @@
+#pragma once
+
+#include "coordinator/scheduler/attempt.h"
+
+namespace loomsplit::coordinator {
+
+/// Gathers the workers of an attempt that has lost its scheduler, as they join and claim their parts.
+///
+/// An attempt's number is used once, and each of its ranks is given to one process. So a claim for each rank of the
+/// number on record shows that the whole attempt is there. Each claimant has a seat meanwhile.
+class Adoption {
+ public:
+  /// `if_given_up` is what then goes on record.
+  Adoption(Context& context, const RunRecord& record, Setback if_given_up);
+
+  /// Returns false if the claim is for another attempt.
+  bool accept(Worker& worker, protocol::AttemptClaim claim);
+  /// The worker is lost, and may come back.
+  void withdraw(Worker& worker);
+
+  bool has_claims() const { return !members_.empty(); }
+  bool is_whole() const { return members_.size() == width_; }
+  /// A part has failed, or the missing ones are no longer expected. `stranded` says that most workers are known to be
+  /// alive and out of reach, in which case the next scheduler may find the attempt whole.
+  bool is_hopeless(bool stranded) const;
+  const Setback& if_given_up() const { return if_given_up_; }
+
+  // Once it is whole.
+  const protocol::Charter& charter() const { return members_.at(0).claim.charter; }
+  /// Whether the workers run this plan, and have passed over no logged value that the detail lacks.
+  bool fits(const CompiledPlan& plan, const RunDetail& detail) const;
+  /// By rank. They keep their seats.
+  std::vector<Worker*> workers() const;
+
+  /// Ends the claimants' parts, and frees their seats.
+  void dismiss(bool returning);
+
+ private:
+  struct Member {
+    Worker* worker = nullptr;
+    protocol::AttemptClaim claim;
+  };
+
+  Context& context_;
+  const protocol::AttemptId id_;
+  const uint32_t width_;
+  const Setback if_given_up_;
+  const Instant began_ = context_.now();
+  Instant changed_ = began_;
+  std::map<plan::Rank, Member> members_;
+};
+
+}  // namespace loomsplit::coordinator

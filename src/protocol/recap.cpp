@@ -1,0 +1,81 @@
+#include "protocol/recap.h"
+
+#include <algorithm>
+
+namespace loomsplit::protocol {
+namespace {
+
+constexpr size_t kBatchBytes = 256 << 10;
+
+size_t bytes_of(const LoggedValue& value) {
+  return sizeof value + value.path.size() * sizeof(LoopIteration) + value.data.size();
+}
+
+}  // namespace
+
+void Recap::said(const ToScheduler& message) {
+  if (const auto* logged = std::get_if<Logged>(&message)) keep(*logged);
+  if (const auto* part = std::get_if<CheckpointPart>(&message)) parts_[part->name.loop] = *part;
+  if (const auto* fault = std::get_if<OperationFailed>(&message)) {
+    if (!fault_ || fault->fault.moment < fault_->fault.moment) fault_ = *fault;
+  }
+  if (const auto* finished = std::get_if<AttemptFinished>(&message)) finished_ = *finished;
+  if (const auto* failed = std::get_if<AttemptFailed>(&message)) failed_ = *failed;
+  if (std::holds_alternative<NeedPlan>(message)) lacks_plan_ = true;
+}
+
+void Recap::keep(const Logged& logged) {
+  frontier_ = std::max(frontier_, logged.frontier);
+  for (const LoggedValue& value : logged.values) log_bytes_ += bytes_of(log_.emplace_back(value));
+  for (; log_bytes_ > 2 * max_log_bytes_; log_.pop_front()) {
+    log_bytes_ -= bytes_of(log_.front());
+    Path& last = dropped_[log_.front().node];
+    last = std::max(last, log_.front().path);
+  }
+}
+
+void Recap::heard(const CheckpointSettled& order) {
+  if (const auto part = parts_.extract(order.loop)) settled_[order.loop] = part.mapped().name;
+}
+
+void Recap::heard(const LogSaved& order) {
+  const auto is_saved = [&](NodeId node, const Path& path) {
+    const auto last = order.marks.find(node);
+    return order.truncated || (last != order.marks.end() && path <= last->second);
+  };
+  claim_.saved_entries = order.entries;
+  std::erase_if(dropped_, [&](const auto& mark) { return is_saved(mark.first, mark.second); });
+  std::erase_if(log_, [&](const LoggedValue& value) { return is_saved(value.node, value.path); });
+  log_bytes_ = 0;
+  for (const LoggedValue& value : log_) log_bytes_ += bytes_of(value);
+}
+
+AttemptClaim Recap::claim() const {
+  AttemptClaim claim = claim_;
+  claim.broken = !is_whole() || (failed_ && !finished_);
+  return claim;
+}
+
+/// A checkpoint and a frontier each vouch for the values and the fault before them, so they come after those.
+std::vector<ToScheduler> Recap::replay() const {
+  const AttemptId attempt = claim_.attempt;
+  if (!is_whole()) return {AttemptFailed{.attempt = attempt, .kind = FailureKind::not_adoptable}};
+  std::vector<ToScheduler> messages;
+  size_t batch_bytes = kBatchBytes;
+  for (const LoggedValue& value : log_) {
+    if (batch_bytes >= kBatchBytes) {
+      messages.emplace_back(Logged{attempt});
+      batch_bytes = 0;
+    }
+    batch_bytes += bytes_of(std::get<Logged>(messages.back()).values.emplace_back(value));
+  }
+  if (fault_) messages.emplace_back(*fault_);
+  messages.emplace_back(Logged{attempt, {}, frontier_});
+  for (const auto& [loop, name] : settled_) messages.emplace_back(SettledBefore{attempt, name});
+  for (const auto& [loop, part] : parts_) messages.emplace_back(part);
+  if (finished_) messages.emplace_back(*finished_);
+  if (failed_) messages.emplace_back(*failed_);
+  return messages;
+}
+
+}  // namespace loomsplit::protocol

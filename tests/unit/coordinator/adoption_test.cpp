@@ -1,0 +1,63 @@
+#include "protocol/recap.h"
+#include "unit/coordinator/world.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+class Adoptions : public testing::Test {
+ protected:
+  /// Returns whether the attempt that the workers had is the run's again.
+  bool change_scheduler(const std::function<void(protocol::AttemptClaim&)>& alter = [](auto&) {}) {
+    std::vector<protocol::AttemptClaim> claims;
+    for (const FakeWorker& worker : world_.workers) claims.push_back(protocol::Recap(worker.attempts.at(run_)).claim());
+    alter(claims[0]);
+    world_.replace_scheduler();
+    for (size_t index = 0; index < claims.size(); ++index) {
+      world_.workers[index].hello.claims = {claims[index]};
+      world_.join(index);
+    }
+    world_.pass(1s);
+    const bool adopted = world_.ask(call::Count{}).counters.attempts_adopted == 1;
+    EXPECT_EQ(world_.record(run_).attempts, claims[1].attempt.number + (adopted ? 0 : 1));
+    return adopted;
+  }
+
+  World world_{2};
+  const RunId run_ = world_.submit();
+};
+
+TEST_F(Adoptions, KeepTheAttemptAndRecordNoFailure) {
+  EXPECT_TRUE(change_scheduler());
+  EXPECT_THAT(world_.record(run_).failures, IsEmpty());
+  EXPECT_EQ(world_.ask(call::Workers{})[0].state, "busy");
+}
+
+TEST_F(Adoptions, NeedThePlanThatCompilingGives) {
+  EXPECT_FALSE(change_scheduler([](protocol::AttemptClaim& claim) { claim.plan_key[0] ^= 1; }));
+}
+
+TEST_F(Adoptions, NeedTheCheckpointsThatTheAttemptBeganFrom) {
+  EXPECT_FALSE(change_scheduler([](protocol::AttemptClaim& claim) { claim.charter.resumed = {{kOuter, {}, 4}}; }));
+}
+
+TEST_F(Adoptions, NeedTheLogThatWorkersWereToldIsSaved) {
+  EXPECT_FALSE(change_scheduler([](protocol::AttemptClaim& claim) { claim.saved_entries = 1; }));
+}
+
+TEST(Recap, KeepsABoundedLogAndIsWholeAgainOnceThatIsSaved) {
+  constexpr size_t kLimit = 10'000;
+  protocol::Recap recap({}, kLimit);
+  for (int64_t iteration = 0; iteration < 100; ++iteration) {
+    recap.said(protocol::Logged{{}, {{kLoss, {{kOuter, iteration}}, Bytes(kLimit / 10, 'x')}}});
+  }
+  EXPECT_TRUE(recap.is_full());
+  EXPECT_TRUE(recap.claim().broken);
+  recap.heard(protocol::LogSaved{{}, {{kLoss, {{kOuter, 70}}}}});
+  EXPECT_TRUE(recap.claim().broken);
+  recap.heard(protocol::LogSaved{{}, {{kLoss, {{kOuter, 97}}}}});
+  EXPECT_FALSE(recap.is_full() || recap.claim().broken);
+  EXPECT_EQ(std::get<protocol::Logged>(recap.replay().at(0)).values.size(), 2);
+}
+
+}  // namespace
+}  // namespace loomsplit::coordinator

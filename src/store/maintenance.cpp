@@ -29,8 +29,7 @@ class Pass {
     std::ranges::sort(live_);
     live_.erase(std::unique(live_.begin(), live_.end()), live_.end());
 
-    on_each_node([this](size_t node) { list(node); });
-    if (may_collect()) on_each_node([this](size_t node) { remove_garbage(node); });
+    on_each_node([this, collect = may_collect()](size_t node) { go_through(node, collect); });
     survey();
     repair();
     on_each_node([this](size_t node) { remove_strays(node); });
@@ -58,7 +57,7 @@ class Pass {
     std::atomic<bool> reachable = false;
     std::atomic<bool> full = false;
     uint64_t sweep = 0;
-    std::vector<Digest> digests;   ///< Sorted.
+    std::vector<Digest> digests;   ///< Of the live chunks that are here. Sorted.
     std::vector<ChunkRef> strays;  ///< Live chunks that are here, and also on all their homes.
   };
 
@@ -107,20 +106,17 @@ class Pass {
     }
   }
 
-  void list(size_t node) {
+  /// A page at a time: most of a busy node's chunks are only waiting for their grace to end.
+  void go_through(size_t node, bool collect) {
     for (uint32_t shard = 0; shard < kShards;) {
       const auto listing = codec::decode<Listing>(call(nodes_, node, encode_request(ListRequest{shard}), stop_));
-      std::ranges::copy(listing.digests, std::back_inserter(views_[node].digests));
+      std::vector<Digest> garbage;
+      std::ranges::partition_copy(
+          listing.digests, std::back_inserter(views_[node].digests), std::back_inserter(garbage),
+          [this](const Digest& digest) { return std::ranges::binary_search(live_, digest, {}, &ChunkRef::digest); });
+      if (collect) remove(node, garbage);
       shard = listing.next_shard;
     }
-  }
-
-  void remove_garbage(size_t node) {
-    std::vector<Digest> garbage;
-    std::ranges::copy_if(views_[node].digests, std::back_inserter(garbage), [this](const Digest& digest) {
-      return !std::ranges::binary_search(live_, digest, {}, &ChunkRef::digest);
-    });
-    remove(node, garbage);
   }
 
   void remove(size_t node, std::span<const Digest> digests) {

@@ -1,0 +1,42 @@
+"""An attempt outlives its scheduler."""
+
+import itertools
+import time
+
+import psutil
+import pytest
+
+import loomsplit as ls
+
+
+def counting(x):
+    def body(i, x):
+        with ls.device(0):
+            ls.log("i", i)
+        with ls.device(1):
+            return ls.fori_loop(0, 100_000, lambda _, x: x + 1, x)
+
+    return {"x": ls.fori_loop(0, 2**62, body, x)}
+
+
+def pause(process):
+    process.suspend()
+    time.sleep(5)
+    process.resume()
+
+
+@pytest.mark.parametrize("coordinators, harm", [(3, psutil.Process.kill), (3, pause), (1, pause)])
+def test_a_run_goes_on_and_logs_each_value_once(coordinators, harm):
+    with ls.LocalCluster(workers=2, coordinators=coordinators) as cluster:
+        run = cluster.submit(ls.trace(counting, x=0.0), {"x": 0.0}, workers=2)
+        next(run.logs(follow=True))
+        machine = cluster.health()["scheduler"]
+        commands = {each: each.cmdline() for each in psutil.Process(cluster.pid).children()}
+        harm(next(each for each, words in commands.items() if "coordinator" in words and f"{machine}/" in str(words)))
+
+        shown = len(list(run.logs()))
+        next(itertools.islice(run.logs(follow=True), shown + 10, None))
+        status = run.cancel()
+        assert (status["attempts"], status["failures"]) == (1, [])
+        values = [int(entry.value) for entry in run.logs()]
+    assert values == list(range(len(values)))

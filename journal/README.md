@@ -6,6 +6,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | Entry | Subject |
 | --- | --- |
 | [acknowledgements.md](acknowledgements.md) | Where a submission's time went, why memory crept, and etcd's quota |
+| [adoption.md](adoption.md) | Attempts that outlive their scheduler |
 | [assumptions.md](assumptions.md) | The code against etcd's and the libraries' sources, and the defaults that were unsafe |
 | [baseline.md](baseline.md) | The first whole version, and its figures |
 | [blocks.md](blocks.md) | Cutting a worker's operations into blocks by hop count, over pooled buffers |

@@ -27,7 +27,7 @@ from programs import Job
 from testbed import Cluster, enter_namespaces, run, wait_until
 
 MAIN_LOOPS, SMALL_LOOPS = ("time", "newton", "cg"), ("outer", "middle", "inner")
-TIMED = [name for name in KINDS if name.startswith(("worker", "leader", "relay", "scheduler", "machine"))]
+TIMED = [name for name in KINDS if name.startswith(("worker", "leader", "relay", "machine"))]
 TIMED += ["no_majority", "everything_crashes"]
 
 

@@ -1,0 +1,45 @@
+# Attempts that outlive their scheduler
+
+The scheduler takes no part in an iteration, yet its loss restarted every run: 3.4 to 6.0 s without iterating, and up to
+2.2 s of work done twice. With large state, a restart costs far more.
+
+## Options
+
+Only the last was built. The others were reasoned about.
+
+| Option | Why not |
+| --- | --- |
+| Store each attempt's plan and workers before it starts | One more durable write in every run's start, for a rare event. |
+| Keep a standby scheduler in step | A second protocol among coordinators, and workers must still repeat what was on its way. |
+| Workers claim their parts when they join, and the scheduler compiles the plan again | Chosen. No stored format changes. |
+
+An attempt's number is durable and used once, and each rank goes to one process. So a claim for every rank proves that the
+attempt is whole. Rank 0 keeps the compile's target, so that no other worker's traffic grows with the width. Each worker's
+plan must have the digest that the new compile gives, or the run restarts.
+
+## What a worker repeats
+
+`protocol::Recap` keeps it, in the real worker and in the simulator alike.
+
+- **Logged values**, until a receipt says that they are durable. A worker doesn't know a value's place in program order,
+  so the receipt gives the last saved path of each `emit`. I first meant to stop a worker whose values pile up. That can
+  deadlock, since the log may be waiting for an earlier loop of the same worker. So it stops only while it has no
+  scheduler, and otherwise drops old values and can't be adopted until those are saved.
+- **Its latest part of each loop's checkpoint.** Only the leader hears that one is settled, so it names that one. Otherwise
+  the others' stale parts would wait for ever, or a second settling would put two checkpoints under way.
+- **Its fault, frontier and result.** A finished part stays until the result is durable.
+
+## What I nearly missed
+
+- An attempt may resume from a checkpoint that its scheduler never saved, and with it the values that it skips. Adopting
+  that would leave a gap in the log. A unit test covers this; 3,000 seeds didn't catch the mutant.
+- A scheduler that is paused or cut off used to blame its workers, and put the attempt's end on record before any
+  successor came. It now drops all workers, and adopts within its own term like a new one.
+- A new scheduler doesn't know the chunks of results that wait on workers, so nothing is collected while it adopts.
+
+## What still restarts
+
+A cut that blocks only the way from some workers to the scheduler looks like their death, if they still hear it and so
+call no other coordinator. So does any cut of a minority. A stop for a last checkpoint isn't carried over.
+
+When the workers have really gone too, the restart now waits 0.5 s for claims, or 2 s if the cluster's size isn't known.

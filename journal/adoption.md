@@ -37,6 +37,13 @@ plan must have the digest that the new compile gives, or the run restarts.
   successor came. It now drops all workers, and adopts within its own term like a new one.
 - A new scheduler doesn't know the chunks of results that wait on workers, so nothing is collected while it adopts.
 
+## With real processes
+
+In one campaign of the seven faults of the scheduler, at a load of about 80, 19 of the 20 runs that clients saw iterating
+just before a fault kept their attempt. The other was probably one that reached its time limit and was resumed. Ten more
+attempts were given up, all by the successors of stranded schedulers, which go on starting attempts for 2 s that no worker
+hears of.
+
 ## What still restarts
 
 A cut that blocks only the way from some workers to the scheduler looks like their death, if they still hear it and so

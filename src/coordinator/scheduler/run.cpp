@@ -383,12 +383,12 @@ void Run::describe(RunView& view) const {
   if (phase_ == Phase::executing) view.work_at_risk = checkpoints_->work_at_risk();
   if (phase_ == Phase::storing && !detail_->trouble().empty()) {
     view.waiting = Waiting{.reason = "its result can't be stored yet: " + detail_->trouble()};
-  } else if (phase_ <= Phase::compiling && !reason_.empty()) {
-    view.waiting = Waiting{.reason = reason_};
-  } else if (adoption_) {
+  } else if (adoption_ && !not_before_) {
     view.waiting = Waiting{.reason = context_.pool.connected() == 0 ? "no worker is available"
                                      : adoption_->is_whole()        ? "the scheduler is taking over its attempt"
                                                                     : "workers are still joining"};
+  } else if (phase_ <= Phase::compiling && !reason_.empty()) {
+    view.waiting = Waiting{.reason = reason_};
   }
 }
 

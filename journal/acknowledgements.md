@@ -137,3 +137,9 @@ at `4d67e39`, on a quiet machine. I stopped it after 780 s, so its answers weren
 etcd is level, with a highest sample of 572. The coordinator isn't, so "it levels off" above was said too soon. Its lowest samples
 rise too. A pass over the store holds every chunk's digest, and the store keeps each chunk for an hour, so both should grow for that
 hour. That is still a guess. An hour's run would settle it, and a pass that takes one shard at a time would remove it.
+
+heaptrack then followed a slower `mixed` (8 workers, `retention=10`, about 90 runs a second) for 440 s. Between passes the live heap
+stayed at 7 to 11 MB, of which remembered answers were under 2. At its peak of 16.6 MB, the largest part was a pass's list of chunks,
+with 4.4. A run left 2.3 files in the store, and a pass held each digest twice, in vectors that double. At 425 runs a second that makes 4 to
+7 MiB a minute, which fits. A pass now takes 100,000 digests at a time, and keeps only those of live chunks. The thirteen minutes haven't
+been repeated since. The store's own growth is another matter, and remains.

@@ -26,6 +26,11 @@ void Run::await_claims(Setback if_given_up) {
 }
 
 bool Run::claim(Worker& worker, protocol::AttemptClaim claim) {
+  // This scheduler may be deposed before the result is durable.
+  if (phase_ == Phase::storing && !finishers_.empty() && claim.attempt.number == record().attempts) {
+    finishers_.push_back(worker.channel);
+    return true;
+  }
   return adoption_ && adoption_->accept(worker, std::move(claim));
 }
 

@@ -4,6 +4,7 @@ import json
 import sys
 from pathlib import Path
 from time import perf_counter
+from typing import Any
 
 import numpy as np
 import petsc4py
@@ -11,6 +12,16 @@ import petsc4py
 petsc4py.init(sys.argv)
 from mpi4py import MPI  # noqa: E402
 from petsc4py import PETSc  # noqa: E402
+
+
+def upper_triangle(A: Any, block: int, longest_row: int) -> Any:
+    """With room set aside for the rows. `convert` takes over a minute for a million."""
+    room = longest_row // block
+    upper = PETSc.Mat().createSBAIJ(A.getSizes(), block, nnz=(room, room))
+    upper.setOption(PETSc.Mat.Option.IGNORE_LOWER_TRIANGULAR, True)
+    upper.setValuesCSR(*A.getValuesCSR())
+    upper.assemble()
+    return upper
 
 
 def main(folder: Path) -> None:
@@ -21,8 +32,9 @@ def main(folder: Path) -> None:
     entries = slice(indptr[first], indptr[end])
     rows = indptr[first:end + 1] - indptr[first], indices[entries], data[entries]
     A = PETSc.Mat().createAIJ([(end - first, len(b))] * 2, bsize=block, csr=rows)
-    if (storage := options.getString("storage")) != "aij":
-        A.setOption(PETSc.Mat.Option.SYMMETRIC, storage == "sbaij")
+    if (storage := options.getString("storage")) == "sbaij":
+        A = upper_triangle(A, block, int(np.diff(rows[0]).max()))
+    elif storage != "aij":
         A = A.convert(storage)
     x, rhs = A.createVecs()
     rhs.array[:] = b[first:end]

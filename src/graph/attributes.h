@@ -90,6 +90,14 @@ inline Attrs all_reduce_attrs(Op combiner) { return {static_cast<int64_t>(combin
 inline std::span<const int64_t> permutation_of(Attributed node) { return node.of(Op::transpose); }
 /// How many leading axes a scatter's places index.
 inline size_t indexed_axes(Attributed node) { return node.of_family(is_scatter)[0]; }
+struct SparseDiagonal {
+  int64_t offset = 0;
+  int64_t columns = 0;
+};
+inline SparseDiagonal diagonal_of(Attributed node) {
+  const auto attrs = node.of(Op::sparse_diagonal);
+  return {attrs[0], attrs[1]};
+}
 inline int64_t first_own_column(Attributed node) { return node.of(Op::interior_product)[1]; }
 /// The shape in which a `ravel_index` counts.
 inline std::span<const int64_t> raveled_shape(Attributed node) { return node.of(Op::ravel_index); }

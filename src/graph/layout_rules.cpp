@@ -234,7 +234,7 @@ void spmv(const Graph& graph, const Node& node, Factors& factors) {
   if (node.type.shape.size() == 2) tie(factors, 3, 1, {1});
   if (!factors.indices_are_known) return;
   tie(factors, 0, 0, {0});
-  for (const size_t operand : {1, 2, 3}) {
+  for (size_t operand = 1; operand < node.operands.size(); ++operand) {
     const auto way = operand == 3 ? Tie::Through::targets : Tie::Through::entries;
     tie(factors, operand, 0, through(way, factors, 0, shape_of(graph, node, operand)[0]));
   }

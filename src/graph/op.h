@@ -74,9 +74,13 @@ enum class Op : uint8_t {
   segment_max,           ///< (data[n, ...], ids[n]) [segments]
   spmv,                  ///< (indptr, indices, data, x) The first two are int32 or int64, alike.
 
+  /// (indptr, indices, data) [k, columns] For each row, the sum of its entries in the column that is k further on.
+  sparse_diagonal,
+
   /// (indices, table[runs, 2]) [dtype] Only the compiler makes it. Each row of the table has the first index of a run,
   /// ascending, and its new number. An index keeps its distance from the last run that starts at or before it.
   renumber,
+  take_runs,  ///< (x, the table of a `renumber`) [rows] The rows of x that the table numbers, in that order.
 
   // `spmv` of a matrix that a loop doesn't change, and a float vector: see packed_matrix.h.
   pack_pattern,  ///< (indptr, indices) [see `PackedColumns`] Keeps any fault for the product to report.
@@ -116,6 +120,8 @@ constexpr bool is_elementwise(Op op) { return op >= Op::neg && op <= Op::add_n; 
 constexpr bool is_reduction(Op op) { return op >= Op::sum && op <= Op::all; }
 constexpr bool is_movement(Op op) { return op >= Op::reshape && op <= Op::iota; }
 constexpr bool has_computed_indices(Op op) { return op >= Op::take && op <= Op::spmv; }
+/// Its first operands are a matrix's `indptr`, `indices` and `data`.
+constexpr bool reads_sparse_matrix(Op op) { return op == Op::spmv || op == Op::sparse_diagonal; }
 constexpr bool is_packed(Op op) { return op >= Op::pack_pattern && op <= Op::boundary_product; }
 constexpr bool is_scatter(Op op) { return op >= Op::scatter && op <= Op::scatter_max; }
 /// Its result is its first operand with a part changed, so it is cheap only in place.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 
 #include "base/error.h"
@@ -24,6 +25,11 @@ void expect_one_dtype(Types operands) {
 }
 
 void expect_indices(const Type& type) { require(type.dtype == DType::int64, "indices must be int64"); }
+
+void expect_runs(const Type& table) {
+  expect_indices(table);
+  require(table.shape.size() == 2 && table.shape[0] > 0 && table.shape[1] == 2, "the table needs rows of two numbers");
+}
 
 size_t checked_axis(const Type& type, int64_t axis) {
   require(axis >= 0 && axis < std::ssize(type.shape), "there is no axis {}", axis);
@@ -326,10 +332,24 @@ Type spmv(Types operands, const Attrs& attrs) {
   return {data.dtype, shape};
 }
 
+Type sparse_diagonal(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 2);
+  require(attrs[0] >= -limits::kMaxArrayBytes && attrs[0] <= limits::kMaxArrayBytes, "there is no diagonal {}",
+          attrs[0]);
+  const Type x{operands[2]->dtype, {checked_size(attrs[1])}};
+  return spmv(std::array{operands[0], operands[1], operands[2], &x}, {});
+}
+
+Type take_runs(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  expect_runs(*operands[1]);
+  Type result = *operands[0];
+  result.shape[checked_axis(result, 0)] = checked_size(attrs[0]);
+  return result;
+}
+
 Type renumber(Types operands, const Attrs& attrs) {
-  const Type& table = *operands[1];
-  expect_indices(table);
-  require(table.shape.size() == 2 && table.shape[0] > 0 && table.shape[1] == 2, "the table needs rows of two numbers");
+  expect_runs(*operands[1]);
   Type result = cast(operands, attrs);
   require(result.dtype == DType::int32 || result.dtype == DType::int64, "it can't give {}", name_of(result.dtype));
   return result;

@@ -15,7 +15,7 @@ Rule reduce, reduce_nonempty, arg_reduce, along_axis, argsort, top_k, matmul;
 Rule partial_sum, partial_matmul, merge_sums, round_sum, all_reduce;
 Rule reshape, shard, transpose, broadcast, slice, concatenate, pad, iota;
 Rule take, take_along_axis, dynamic_slice, dynamic_update_slice, segments, spmv, renumber, check;
-Rule pack_pattern, pack_entries, interior_product, boundary_product;
+Rule sparse_diagonal, take_runs, pack_pattern, pack_entries, interior_product, boundary_product;
 Rule ravel_index, scatter, lu, cholesky, solve_triangular;
 
 }  // namespace loomsplit::shape_rules

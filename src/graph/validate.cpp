@@ -148,7 +148,8 @@ class Validator {
 
   void check_kernel(NodeId id) {
     const Node& node = graph_[id];
-    require(!is_packed(node.op), "node {} is a {}, which only the compiler may make", id, name_of(node.op));
+    require(!is_packed(node.op) && node.op != Op::take_runs, "node {} is a {}, which only the compiler may make", id,
+            name_of(node.op));
     validate_operation(graph_, id);
     require(node.operands.empty() || !band_of(node.op, node.attrs, graph_[node.operands[0]].type.shape.size()),
             "node {} has too many attributes", id);

@@ -51,7 +51,7 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
   if (is_long_sum(signature)) return make_long_sum(signature, loops);
   if (is_reduction(op)) return make_reduction(signature, loops);
   if (is_movement(op)) return make_movement(signature);
-  if (op == Op::spmv) return make_spmv(signature);
+  if (op == Op::spmv) return make_spmv(signature, loops);
   if (has_computed_indices(op)) return make_indexing(signature, loops);
   if (is_scatter(op)) return make_scatter(signature, loops);
   switch (op) {
@@ -79,6 +79,10 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
       return make_linear_algebra(signature);
     case Op::renumber:
       return make_renumber(signature);
+    case Op::take_runs:
+      return make_take_runs(signature);
+    case Op::sparse_diagonal:
+      return make_sparse_diagonal(signature);
     case Op::pack_pattern:
       return make_pack_pattern(signature);
     case Op::pack_entries:
@@ -113,6 +117,8 @@ size_t workspace_bytes(const Signature& signature) {
     case Op::argsort:
     case Op::top_k:
       return ordering_workspace(signature);
+    case Op::renumber:
+      return (signature.operands[1].shape[0] + 1) * sizeof(int64_t);
     default:
       return 0;
   }

@@ -43,6 +43,13 @@ struct PackedProduct;
 /// Multiplies some slices of a packed matrix by a vector.
 using SlicesLoop = void (*)(const PackedProduct& product);
 
+/// Some rows of a sparse matrix, whose indices have been checked, and a dense matrix to multiply them by.
+struct SparseRows {
+  const void *starts, *indices, *data, *x;
+  int64_t rows, width;
+};
+using SparseRowsLoop = void (*)(void* out, const SparseRows& product);
+
 /// Each member finds a loop, or gives null if the operation doesn't take the dtype.
 struct Loops {
   /// `in` is the dtype of the last operand. If bit i of `repeated` is set, operand i is one value for all elements.
@@ -58,6 +65,7 @@ struct Loops {
   TopLoop (*top_few)(DType dtype);
   SearchLoop (*first_above)(DType dtype);
   SlicesLoop (*slices)(DType dtype, bool interior);
+  SparseRowsLoop (*sparse_rows)(DType dtype, DType index);
 };
 
 /// `loops.map`, but an internal error in place of null.

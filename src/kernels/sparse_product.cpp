@@ -16,37 +16,71 @@ namespace {
   fail_run("indptr gives row {} the entries {} to {}, which is out of range for {} entries", row, first, end, entries);
 }
 
-/// Some columns of one row of a sparse product. Their count is fixed, so that their sums stay in registers.
-template <int64_t kCount, class T, class Index>
-void multiply_row(T* out, std::span<const Index> indices, const T* data, const T* x, int64_t height, int64_t width) {
-  std::array<T, kCount> sums{};
-  for (const Index index : indices) {
-    const T *row = x + checked(index, height) * width, entry = *data++;
-    for (int64_t i = 0; i < kCount; ++i) sums[i] = scalar::add(sums[i], scalar::mul(entry, row[i]));
-  }
-  std::ranges::copy(sums, out);
-}
+/// A matrix in compressed rows, as a kernel is given it.
+template <class T, class Index>
+struct Compressed {
+  Compressed(Operands in, int64_t entries)
+      : starts(static_cast<const Index*>(in[0])),
+        indices(static_cast<const Index*>(in[1])),
+        data(static_cast<const T*>(in[2])),
+        entries(entries) {}
 
-template <class T, class Index, bool kIsVector = true>
-KernelPtr make_typed_spmv(const Signature& signature) {
-  const AroundAxis shape = around_axis(signature.operands[3].shape, 0);
-  if (kIsVector && shape.inner != 1) return make_typed_spmv<T, Index, false>(signature);
+  /// Calls `visit(column, entry)`, and checks both the row and its columns.
+  void for_each_in(int64_t row, int64_t columns, auto visit) const {
+    const int64_t first = starts[row], end = starts[row + 1];
+    if (first < 0 || end < first || end > entries) wrong_extent(row, first, end, entries);
+    for (int64_t entry = first; entry < end; ++entry) visit(checked(indices[entry], columns), data[entry]);
+  }
+
+  /// Whether `for_each_in` would pass some rows. This takes no branch for each row.
+  bool are_sound(int64_t first, int64_t count, int64_t columns) const {
+    const std::span bounds(starts + first, count + 1);
+    if (bounds.front() < 0 || bounds.back() > entries || !std::ranges::is_sorted(bounds)) return false;
+    const auto is_column = [=](Index index) { return static_cast<uint64_t>(index) < static_cast<uint64_t>(columns); };
+    return std::all_of(indices + bounds.front(), indices + bounds.back(), is_column);
+  }
+
+  const Index *starts, *indices;
+  const T* data;
+  int64_t entries;
+};
+
+/// `term(in, row, column, entry)` gives what an entry adds to its row.
+template <class T, class Index>
+KernelPtr make_row_sums(const Signature& signature, int64_t columns, auto term) {
   const int64_t rows = signature.result.shape[0], entries = signature.operands[1].elements();
   return kernel_from([=](void* result, Operands in, void*) {
-    const auto *starts = static_cast<const Index*>(in[0]), *indices = static_cast<const Index*>(in[1]);
-    const T *data = static_cast<const T*>(in[2]), *x = static_cast<const T*>(in[3]);
-    const int64_t height = shape.length, width = kIsVector ? 1 : shape.inner;
+    const Compressed<T, Index> matrix(in, entries);
     for (int64_t row = 0; row < rows; ++row) {
-      const int64_t first = starts[row], end = starts[row + 1];
-      if (first < 0 || end < first || end > entries) wrong_extent(row, first, end, entries);
-      const std::span<const Index> named(indices + first, indices + end);
-      T* out = static_cast<T*>(result) + row * width;
-      int64_t done = 0;
-      for (; done + 16 <= width; done += 16) multiply_row<16>(out + done, named, data + first, x + done, height, width);
-      for (; done + 4 <= width; done += 4) multiply_row<4>(out + done, named, data + first, x + done, height, width);
-      for (; done < width; ++done) multiply_row<1>(out + done, named, data + first, x + done, height, width);
-      if (width == 0) std::ranges::for_each(named, [&](Index index) { checked(index, height); });
+      T sum = 0;
+      matrix.for_each_in(row, columns,
+                         [&](int64_t column, T entry) { sum = scalar::add(sum, term(in, row, column, entry)); });
+      static_cast<T*>(result)[row] = sum;
     }
+  });
+}
+
+template <class T, class Index>
+KernelPtr make_product_with_vectors(const Signature& signature, SparseRowsLoop multiply) {
+  constexpr int64_t kRowsAtOnce = 512;  // Their indices are still in the cache after the check.
+  const AroundAxis shape = around_axis(signature.operands[3].shape, 0);
+  const int64_t rows = signature.result.shape[0], entries = signature.operands[1].elements();
+  return kernel_from([=](void* result, Operands in, void*) {
+    const Compressed<T, Index> matrix(in, entries);
+    for (int64_t first = 0; first < rows; first += kRowsAtOnce) {
+      const int64_t count = std::min(kRowsAtOnce, rows - first);
+      if (!matrix.are_sound(first, count, shape.length)) {
+        for (int64_t row = first; row < first + count; ++row) matrix.for_each_in(row, shape.length, [](int64_t, T) {});
+      }
+      multiply(static_cast<T*>(result) + first * shape.inner,
+               {matrix.starts + first, in[1], in[2], in[3], count, shape.inner});
+    }
+  });
+}
+
+KernelPtr with_types(const Signature& signature, auto make) {
+  return with_type(signature.result.dtype, [&]<class T>() {
+    return signature.operands[0].dtype == DType::int32 ? make(T{}, int32_t{}) : make(T{}, int64_t{});
   });
 }
 
@@ -77,10 +111,25 @@ uintptr_t base_of(const void* part, int64_t bytes_before) { return reinterpret_c
 
 }  // namespace
 
-KernelPtr make_spmv(const Signature& signature) {
-  return with_type(signature.result.dtype, [&]<class T>() {
-    return signature.operands[0].dtype == DType::int32 ? make_typed_spmv<T, int32_t>(signature)
-                                                       : make_typed_spmv<T, int64_t>(signature);
+KernelPtr make_spmv(const Signature& signature, const Loops& loops) {
+  const AroundAxis shape = around_axis(signature.operands[3].shape, 0);
+  return with_types(signature, [&]<class T, class Index>(T, Index) {
+    if (shape.inner != 1) {
+      return make_product_with_vectors<T, Index>(
+          signature, loops.sparse_rows(signature.result.dtype, signature.operands[0].dtype));
+    }
+    return make_row_sums<T, Index>(signature, shape.length, [](Operands in, int64_t, int64_t column, T entry) {
+      return scalar::mul(entry, static_cast<const T*>(in[3])[column]);
+    });
+  });
+}
+
+KernelPtr make_sparse_diagonal(const Signature& signature) {
+  const SparseDiagonal diagonal = diagonal_of(signature);
+  return with_types(signature, [&]<class T, class Index>(T, Index) {
+    return make_row_sums<T, Index>(signature, diagonal.columns, [=](Operands, int64_t row, int64_t column, T entry) {
+      return column == row + diagonal.offset ? entry : T{0};
+    });
   });
 }
 

@@ -1,6 +1,7 @@
 loomsplit_library(partition loomsplit_plan absl::strings)
 # GCC 12 gives this warning falsely within Abseil's inlined vectors and Boost's graph iterators.
 target_compile_options(loomsplit_partition PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+set_property(SOURCE layout/pattern.cpp PROPERTY COMPILE_OPTIONS -O3)  # It reads every index of a matrix.
 
 # See place/metis/process.h. Whatever carries the program names METIS too, so that packages know to depend on it.
 add_executable(metis_program place/metis/main.cpp)

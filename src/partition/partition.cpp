@@ -11,6 +11,7 @@
 #include "partition/expand/expand.h"
 #include "partition/halos/halos.h"
 #include "partition/layout/divided_arrays.h"
+#include "partition/layout/sparse_products.h"
 #include "partition/lower/blocks.h"
 #include "partition/lower/control.h"
 #include "partition/lower/memory.h"
@@ -81,6 +82,7 @@ plan::Plan partition(const Graph& source, const Target& target, const KnownInput
   PassRunner passes(source, workers, watcher);
   passes.run("drop_unchanging_state", drop_unchanging_state);
   passes.run("canonicalize", canonicalize);
+  passes.run("find_sparse_products", find_sparse_products, known);
   passes.run("hoist_invariants", hoist_invariants);
 
   std::vector<plan::Gather> gathers;

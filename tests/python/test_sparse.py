@@ -69,7 +69,7 @@ def test_what_depends_on_no_state_is_done_before_the_loops():
 
     before, outer, inner = re.split(r"= loop\b", str(ls.trace(fn, A=banded(40), B=banded(40), x=np.ones(40))))
     assert "argsort" in before and not re.search("sort|cumsum", outer + inner)
-    assert "segment_sum" in outer and not re.search("segment_sum|scatter|take", inner) and "spmv" in inner
+    assert "sparse_diagonal" in outer and not re.search("diagonal|segment_sum|scatter|take", inner) and "spmv" in inner
 
 
 def test_a_product_has_the_bits_of_the_constant_matrixs():

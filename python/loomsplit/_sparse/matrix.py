@@ -103,11 +103,14 @@ class SparseMatrix(Sparse):
         if self._pattern.is_constant and isinstance(self._data, np.ndarray):
             return self._to_scipy().diagonal(k)  # type: ignore[no-any-return]
 
-        def add_up(data: Array, on_it: Array, rows: Array) -> Array:
-            sums = segment_sum(accumulable(where(on_it, data, False), None), rows, self.shape[0]).astype(self.dtype)
+        def add_up(indptr: Array, indices: Array, data: Array) -> Array:
+            if indptr.dtype != indices.dtype:
+                indptr, indices = indptr.astype(INT64), indices.astype(INT64)
+            operands = [indptr, indices, data.astype(INT64) if data.dtype == BOOL else data]
+            sums = apply("sparse_diagonal", operands, [k, self.shape[1]]).astype(self.dtype)
             return sums[max(-k, 0):max(self.shape[1] - k, 0)]
 
-        return _derived(add_up, self.data, self._pattern.on_diagonal(k), self.row).copy()
+        return _derived(add_up, asarray(self._pattern.indptr), asarray(self._pattern.indices), self.data).copy()
 
     def sum(self, axis: int | None = None) -> Array:
         """Along an axis it gives a vector, as SciPy's sparse arrays do."""

@@ -13,7 +13,7 @@ import numpy as np
 
 from .._array import Array, Made, Operand, asarray, hoisted
 from .._dtypes import INT32, INT64, NDArray
-from .._elementwise import equal, not_equal
+from .._elementwise import not_equal
 from .._reductions import argsort, cumsum
 from .._shapes import arange, concatenate, full, zeros
 from .._tracing import current_trace, device
@@ -44,9 +44,6 @@ class Pattern:
 
     def columns(self) -> Array:
         return _once("columns", lambda: asarray(self.indices).astype(INT64), self)
-
-    def on_diagonal(self, k: int) -> Array:
-        return _once(("diagonal", k), lambda: equal(self.columns(), self.rows() + k), self)
 
     def firsts(self) -> Array | None:
         """For each entry, the place of the first entry of its cell. `None` if it is known that no cell has two."""

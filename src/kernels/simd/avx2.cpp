@@ -4,11 +4,12 @@
 #include "kernels/simd/matmul.h"
 #include "kernels/simd/packed_product.h"
 #include "kernels/simd/reduce.h"
+#include "kernels/simd/sparse_rows.h"
 #include "kernels/simd/top_k.h"
 
 namespace loomsplit::kernels {
 
-const Loops kAvx2Loops = {find_map,  find_reduce, find_reduce_columns, find_bin,         find_arg_columns,
-                          find_dots, find_matmul, find_top_few,        find_first_above, find_slices};
+const Loops kAvx2Loops = {find_map,    find_reduce,  find_reduce_columns, find_bin,    find_arg_columns, find_dots,
+                          find_matmul, find_top_few, find_first_above,    find_slices, find_sparse_rows};
 
 }  // namespace loomsplit::kernels

@@ -92,6 +92,8 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
     case Op::spmv:
       return kCall + elements +
              elements_of(2) * (result.shape.size() == 1 ? 1 : 1 + kLightElement * static_cast<double>(result.shape[1]));
+    case Op::sparse_diagonal:
+      return kCall + elements + elements_of(2);
     case Op::pack_pattern:
     case Op::pack_entries:
       return kCall + 2 * elements;
@@ -105,6 +107,7 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
     case Op::slice:
     case Op::dynamic_slice:
     case Op::take:
+    case Op::take_runs:
     case Op::take_along_axis:
     case Op::iota:
       return kCall + nanoseconds_an_element(op) * elements;

@@ -81,7 +81,7 @@ class Divider {
   }
 
   NodeId whole_piece(const Cell& cell) {
-    if (pattern_ != nullptr) return known_.make_piece(node_, *pattern_, cell, operand_boxes(cell));
+    if (pattern_ != nullptr) return known_.make_piece(id_, *pattern_, cell, operand_boxes(cell));
     const std::optional<Band> band = band_of(cell);
     if (node_.op == Op::dynamic_slice || node_.op == Op::dynamic_update_slice) {
       return move_dynamic_box(pieces_, id_, result_box(cell), operand_boxes(cell)[0], band, cell.rank);

@@ -49,7 +49,7 @@ std::vector<NodeId> recipe_for(const Graph& graph, NodeId value) {
 }  // namespace
 
 absl::InlinedVector<NodeId, 2> index_operands(const Graph& graph, const Node& node) {
-  if (node.op == Op::spmv) return {node.operands[0], node.operands[1]};
+  if (reads_sparse_matrix(node.op)) return {node.operands[0], node.operands[1]};
   const bool fills_rows =
       node.op == Op::segment_sum || node.op == Op::segment_max ||
       (is_scatter(node.op) && indexed_axes(node) == 1 && graph[node.operands[1]].type.shape.size() == 1);

@@ -23,6 +23,8 @@ struct Run {
 /// Ascending, and apart from one another.
 using Runs = std::vector<Run>;
 int64_t size_of(const Runs& runs);
+/// `run` lies after all of them.
+void append(Runs& runs, Run run);
 
 /// For each row of a result, the rows of an operand that it reads, in compressed form: a row has some entries, and
 /// each entry names a target. The indices of `take`, the ids of `segment_sum` and a matrix's pattern all fit this.
@@ -42,6 +44,9 @@ class Pattern {
   /// Whether entry `i` names target `i`, as it does for sorted ids.
   bool is_in_order() const { return in_order_; }
   const Runs& targets_of(Run rows) const;
+  Runs targets_of_entries(const Runs& entries) const;
+  /// Of all the entries.
+  Indices targets() const { return targets_; }
 
  private:
   int64_t start_of(int64_t row) const { return starts_.empty() ? row * width_ : starts_[row]; }

@@ -66,8 +66,10 @@ class Packer {
     const auto own_elements = [&](NodeId part) {
       return graph_[part].rank == product.rank ? graph_[part].type.elements() : -1;
     };
-    return {x.operands,
-            static_cast<size_t>(std::ranges::max_element(x.operands, {}, own_elements) - x.operands.begin())};
+    // With a small share among many parts, no row is interior, and the others' parts would be joined anyway.
+    const auto own = std::ranges::max_element(x.operands, {}, own_elements);
+    if (x.operands.size() > 3 && 2 * own_elements(*own) < x.type.elements()) return {{product.operands[3]}};
+    return {x.operands, static_cast<size_t>(own - x.operands.begin())};
   }
 
   NodeId add(NodeId before, const Node& like, Op op, Operands operands, Attrs attrs) {

@@ -1,0 +1,149 @@
+#include "partition/layout/sparse_products.h"
+
+#include <algorithm>
+
+#include "graph/validate.h"
+#include "partition/common/editor.h"
+#include "partition/common/structure.h"
+#include "partition/layout/pattern.h"
+
+namespace loomsplit::partition {
+namespace {
+
+/// What a sum over edges is made of.
+struct Messages {
+  NodeId lookup = 0;
+  std::optional<NodeId> weights;
+  std::vector<NodeId> masks;  ///< Conditions under which a message is kept. Imports guard their indices with them.
+  std::vector<NodeId> steps;  ///< From the terms back to the lookup.
+};
+
+bool adds_up_rows(const Graph& graph, const Node& node) {
+  return (node.op == Op::segment_sum || node.op == Op::scatter_add) && !index_operands(graph, node).empty() &&
+         node.type.dtype != DType::boolean && node.type.shape.size() <= 2 && node.type.elements() > 0;
+}
+
+class Finder {
+ public:
+  Finder(Graph& graph, const KnownInputs& known)
+      : graph_(graph), editor_(graph), values_(graph, known), patterns_(graph, known), readers_(graph.nodes.size()) {
+    for_each_node(graph, [&](NodeId id) {
+      for (const NodeId operand : graph[id].operands) ++readers_[operand];
+    });
+    for (const Region& region : graph.regions) {
+      for (const NodeId result : region.results) ++readers_[result];
+    }
+    for (const NamedValue& output : graph.outputs) ++readers_[output.node];
+  }
+
+  void run() {
+    for_each_node(graph_, [&](NodeId id) {
+      if (!adds_up_rows(graph_, graph_[id])) return;
+      if (const std::optional<Messages> messages = trace_back(graph_[id]); messages && is_sound(id, *messages)) {
+        rewrite(id, *messages);
+      }
+    });
+    editor_.finish();
+  }
+
+ private:
+  std::optional<Messages> trace_back(const Node& sum) const {
+    Messages messages;
+    NodeId id = sum.operands[sum.op == Op::segment_sum ? 0 : 2];
+    const Shape shape = graph_[id].type.shape;
+    const auto has_one_an_edge = [&](NodeId value) {
+      const Type& type = graph_[value].type;
+      return type.shape.size() == shape.size() && type.shape[0] == shape[0] && type.elements() == shape[0];
+    };
+    for (;;) {
+      const Node& node = graph_[id];
+      if (readers_[id] != 1 || node.region != sum.region || node.pin != sum.pin || node.type.shape != shape) break;
+      messages.steps.push_back(id);
+      if (node.op == Op::take && axis_of(node) == 0 && graph_[node.operands[1]].type.shape.size() == 1) {
+        messages.lookup = id;
+        return messages;
+      }
+      if (node.op == Op::where) {
+        messages.masks.push_back(node.operands[0]);
+        id = node.operands[1];
+      } else if (node.op == Op::mul && !messages.weights) {
+        const bool weights_first = !has_one_an_edge(node.operands[1]) ||
+                                   (has_one_an_edge(node.operands[0]) && graph_[node.operands[1]].op == Op::take &&
+                                    graph_[node.operands[1]].region == sum.region);
+        messages.weights = node.operands[weights_first ? 0 : 1];
+        if (!has_one_an_edge(*messages.weights)) break;
+        id = node.operands[weights_first ? 1 : 0];
+      } else {
+        break;
+      }
+    }
+    return std::nullopt;
+  }
+
+  /// Whether all bytes of a value are known to be this one.
+  bool is_filled_with(NodeId value, char byte) {
+    while (graph_[value].op == Op::broadcast) value = graph_[value].operands[0];
+    const std::optional<ByteView> data = values_.find(value);
+    return data && data->find_first_not_of(byte) == ByteView::npos;
+  }
+
+  bool is_sound(NodeId sum, const Messages& messages) {
+    return (graph_[sum].op == Op::segment_sum || is_filled_with(graph_[sum].operands[0], 0)) &&
+           graph_[messages.lookup].type.elements() > 0 &&
+           std::ranges::all_of(messages.masks, [&](NodeId mask) { return is_filled_with(mask, 1); }) &&
+           patterns_.of(sum) != nullptr && patterns_.of(messages.lookup) != nullptr;
+  }
+
+  NodeId constant(std::span<const int64_t> values) {
+    const Node node{.op = Op::constant,
+                    .type = {DType::int64, {std::ssize(values)}},
+                    .attrs = load_attrs(graph_.constants.size(), 0)};
+    graph_.constants.emplace_back(Bytes(reinterpret_cast<const char*>(values.data()), values.size_bytes()));
+    return editor_.prepend(kRootRegion, node);
+  }
+
+  void rewrite(NodeId id, const Messages& messages) {
+    const Node sum = graph_[id];
+    const auto add = [&](Op op, Operands operands, Attrs attrs) {
+      Type type = infer_type(graph_, op, operands, attrs);
+      return editor_.insert_before(
+          id, {op, kUnplaced, sum.pin, sum.region, sum.source, std::move(type), std::move(operands), std::move(attrs)});
+    };
+    const Pattern& pattern = *patterns_.of(id);
+    std::vector<int64_t> starts;
+    for (int64_t row = 0; row <= pattern.rows(); ++row) starts.push_back(pattern.entries_of({row, row}).begin);
+    const NodeId x = graph_[messages.lookup].operands[0], indptr = constant(starts);
+    NodeId sources = graph_[messages.lookup].operands[1];
+    const Attrs edges{pattern.entries()};
+    const auto one = [&] {
+      return add(Op::cast, {constant(std::array<int64_t, 1>{1})}, {static_cast<int64_t>(sum.type.dtype)});
+    };
+    NodeId weights =
+        messages.weights ? add(Op::reshape, {*messages.weights}, edges) : add(Op::broadcast, {one()}, edges);
+    if (!pattern.is_in_order()) {
+      const NodeId order = constant(std::get<std::span<const int64_t>>(pattern.targets()));
+      sources = add(Op::take, {sources, order}, {0});
+      if (messages.weights) weights = add(Op::take, {weights, order}, {0});
+    }
+    const NodeId product = add(Op::spmv, {indptr, sources, weights, x}, {});
+    editor_.replace(id, product);
+    // The lookup counts as able to fail, so it would stay although nothing reads it.
+    for (const NodeId step : messages.steps) editor_.replace(step, product);
+  }
+
+  Graph& graph_;
+  Editor editor_;
+  KnownValues values_;
+  Patterns patterns_;
+  std::vector<uint32_t> readers_;
+};
+
+}  // namespace
+
+void find_sparse_products(Graph& graph, const KnownInputs& known) {
+  if (std::ranges::any_of(graph.nodes, [&](const Node& node) { return adds_up_rows(graph, node); })) {
+    Finder(graph, known).run();
+  }
+}
+
+}  // namespace loomsplit::partition

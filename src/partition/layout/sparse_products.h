@@ -1,0 +1,11 @@
+#pragma once
+
+#include "partition/known_inputs.h"
+
+namespace loomsplit::partition {
+
+/// Turns message passing, `segment_sum(x[sources] * weights, ids)`, into one sparse product, which stores no message.
+/// The indices must be known and in range, so that neither form can fail. Both add a row's terms in the same order.
+void find_sparse_products(Graph& graph, const KnownInputs& known);
+
+}  // namespace loomsplit::partition

@@ -8,6 +8,7 @@ import loomsplit as ls
 Array = Any
 Map = Callable[[Array], Array]
 Go = Callable[[Array, Array], Array]
+Arnoldi = Callable[[Array], tuple[Array, Map]]  # Gives the Hessenberg matrix, and a way to combine the basis.
 RESTART = 30
 
 
@@ -44,7 +45,7 @@ def bicgstab(A: Array, M: Map, b: Array, go: Go) -> tuple[Array, Array]:
     return state[0], state[3]
 
 
-def _restarted(A: Array, M: Map, b: Array, go: Go, arnoldi: Callable[[Array], tuple[Array, Map]]) -> tuple[Array, Array]:
+def _restarted(A: Array, M: Map, b: Array, go: Go, arnoldi: Arnoldi) -> tuple[Array, Array]:
     """GMRES in whole cycles. The small problem goes by its normal equations."""
 
     def cycle(state: Any) -> Any:

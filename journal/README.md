@@ -55,6 +55,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [transport.md](transport.md) | Rings, sockets and waiting, between workers |
 | [updates-in-place.md](updates-in-place.md) | Indexed updates without a copy |
 | [uploads.md](uploads.md) | Shared chunks for separate users |
+| [sparse-products.md](sparse-products.md) | Packed matrices, shuffled ones, and how near PETSc the solvers come |
 | [values.md](values.md) | `x += y`, nested results, and arrays that would lose their meaning |
 | [weak-state.md](weak-state.md) | Python scalars in a loop's state |
 | [web.md](web.md) | Showing a run, and finding the worker that others wait for |

@@ -5,6 +5,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <ranges>
 
 #include "kernels/families.h"
 #include "kernels/packed_pattern.h"
@@ -157,8 +158,12 @@ class PatternPacker {
     slice.steps = extents.longest(), slice.kind = kind;
     int32_t* const start = words_ + used_;
     const int64_t for_masks = mask_words(slice.steps);
-    const int64_t words = for_masks + (extents.entries() * int64_t{sizeof(Column)} + 3) / 4;
-    start[for_masks - 1] = start[words - 1] = 0;
+    const auto in_last_step = std::ranges::count_if(std::views::iota(0, int{kSliceRows}), [&](int lane) {
+      return extents.end[lane] - extents.begin[lane] == slice.steps;
+    });
+    const int64_t columns = extents.entries() - in_last_step + kSliceRows;
+    const int64_t words = for_masks + (columns * int64_t{sizeof(Column)} + 3) / 4;
+    std::fill_n(start, words, 0);
     char* out = bytes(start + for_masks);
     for (int64_t step = 0; step < slice.steps; ++step) {
       unsigned mask = 0;

@@ -31,6 +31,7 @@ struct Slice {
     /// A `Diagonal` for each step. Stencils and bands need no index for an entry, and load neighbours together.
     diagonals,
     /// A byte of mask for each step, filled up to a word, and then each entry's column, less the slice's origin.
+    /// Zeros follow, so that eight columns can be read at every step.
     near_columns,  ///< In 16 bits.
     far_columns,   ///< In 32 bits.
     /// For rows of very unequal lengths: the eight lengths, and then the columns. The entries stay in their order.

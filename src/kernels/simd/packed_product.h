@@ -19,7 +19,7 @@ struct Parts {
   static const T* at(uintptr_t base, int64_t column) {
     return reinterpret_cast<const T*>(base + column * sizeof(T));  // NOLINT(performance-no-int-to-ptr)
   }
-  T operator[](int64_t column) const { return *at(base_of(column), column); }
+  T from(int64_t origin, int64_t offset) const { return at(base_of(origin + offset), origin)[offset]; }
 
   const PackedProduct& product;
 };
@@ -51,9 +51,9 @@ struct RowSums {
   template <class Column, bool kIsInterior>
   void add_columns(unsigned mask, const T* entries, const char* columns, int32_t origin, Parts<T, kIsInterior> x) {
     const __mmask8 first = (1U << __builtin_popcount(mask)) - 1;
-    const __m256i offsets = sizeof(Column) == 2 ? _mm256_cvtepu16_epi32(_mm_maskz_loadu_epi16(first, columns))
-                                                : _mm256_maskz_loadu_epi32(first, columns);
-    const SliceOf<T> found = gather(first, offsets, origin, x);
+    // Eight loads are quicker than a gather instruction. The spare ones read the next step's columns.
+    const auto at = [&](int lane) { return x.from(origin, column_at<Column>(columns, lane)); };
+    const SliceOf<T> found{at(0), at(1), at(2), at(3), at(4), at(5), at(6), at(7)};
     if constexpr (kIsWide) {
       sums = _mm512_mask_add_pd(sums, mask, sums,
                                 _mm512_maskz_expand_pd(mask, _mm512_maskz_loadu_pd(first, entries) * found));
@@ -61,22 +61,6 @@ struct RowSums {
       sums = _mm256_mask_add_ps(sums, mask, sums,
                                 _mm256_maskz_expand_ps(mask, _mm256_maskz_loadu_ps(first, entries) * found));
     }
-  }
-
-  static SliceOf<T> gather(__mmask8 mask, __m256i offsets, int32_t origin, Parts<T, true> x) {
-    const T* base = x.at(x.base_of(0), origin);
-    if constexpr (kIsWide) return _mm512_mask_i32gather_pd(SliceOf<T>{}, mask, offsets, base, 8);
-    if constexpr (!kIsWide) return _mm256_mmask_i32gather_ps(SliceOf<T>{}, mask, offsets, base, 4);
-  }
-
-  static SliceOf<T> gather(__mmask8 mask, __m256i offsets, int32_t origin, Parts<T, false> x) {
-    using Words = Vector<int64_t>;
-    const auto base = [&](int part) { return splat(static_cast<int64_t>(x.product.bases[part])); };
-    const Words columns = (Words)_mm512_maskz_cvtepi32_epi64(mask, offsets) + origin;
-    const Words bases = columns < x.product.own_begin ? base(0) : columns < x.product.own_end ? base(1) : base(2);
-    const auto addresses = (__m512i)(bases + columns * int64_t{sizeof(T)});
-    if constexpr (kIsWide) return _mm512_mask_i64gather_pd(SliceOf<T>{}, mask, addresses, nullptr, 1);
-    if constexpr (!kIsWide) return _mm512_mask_i64gather_ps(SliceOf<T>{}, mask, addresses, nullptr, 1);
   }
 
   SliceOf<T> sums{};
@@ -98,7 +82,7 @@ struct RowSums {
 
   template <class Column, bool kIsInterior>
   void add_columns(unsigned mask, const T* entries, const char* columns, int32_t origin, Parts<T, kIsInterior> x) {
-    const auto term = [&](int entry) { return entries[entry] * x[origin + column_at<Column>(columns, entry)]; };
+    const auto term = [&](int entry) { return entries[entry] * x.from(origin, column_at<Column>(columns, entry)); };
     if (mask == kAllRows) {
       for (int lane = 0; lane < kSliceRows; ++lane) sums[lane] += term(lane);
       return;
@@ -150,7 +134,7 @@ void sum_rows_apart(T* out, int64_t rows, const Slice& slice, const T* entries, 
   for (int64_t row = 0; row < rows; ++row) {
     T sum = 0;
     for (const int32_t* end = column + words[row]; column < end; ++column)
-      sum += *entries++ * x[slice.origin + *column];
+      sum += *entries++ * x.from(slice.origin, *column);
     out[row] = sum;
   }
 }

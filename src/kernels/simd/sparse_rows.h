@@ -19,7 +19,8 @@ void multiply_columns(T* out, const SparseRows& product, int64_t column) {
     Vector<T> sums[kVectors] = {};
     for (int64_t entry = starts[row], end = starts[row + 1]; entry < end; ++entry) {
       const T* later = x + indices[lesser(entry + kEntriesAhead, last)] * width;
-      for (int at = 0; at < kVectors * kVectorBytes; at += 64) __builtin_prefetch(reinterpret_cast<const char*>(later) + at);
+      for (int at = 0; at < kVectors * kVectorBytes; at += 64)
+        __builtin_prefetch(reinterpret_cast<const char*>(later) + at);
       const T* terms = x + indices[entry] * width;
       const Vector<T> factor = splat(data[entry]);
       for (int v = 0; v < kVectors - 1; ++v) sums[v] += factor * load(terms + v * kWidth<T>);
@@ -35,8 +36,10 @@ template <class T, class Index>
 void sparse_rows(void* result, const SparseRows& product) {
   T* out = static_cast<T*>(result);
   int64_t column = 0;
-  for (; product.width - column > 3 * kWidth<T>; column += 4 * kWidth<T>) multiply_columns<4, T, Index>(out, product, column);
-  for (; product.width - column > kWidth<T>; column += 2 * kWidth<T>) multiply_columns<2, T, Index>(out, product, column);
+  for (; product.width - column > 3 * kWidth<T>; column += 4 * kWidth<T>)
+    multiply_columns<4, T, Index>(out, product, column);
+  for (; product.width - column > kWidth<T>; column += 2 * kWidth<T>)
+    multiply_columns<2, T, Index>(out, product, column);
   if (column < product.width) multiply_columns<1, T, Index>(out, product, column);
 }
 

@@ -43,7 +43,7 @@ def main(folder: Path) -> None:
     solver.setFromOptions()
     solver.solve(rhs, x)
     pieces = world.gather(x.array)
-    if world.rank == 0:
+    if pieces is not None:
         np.save(folder / "x.npy", np.concatenate(pieces))
         print("solved", flush=True)
     world.Barrier()

@@ -22,7 +22,7 @@ def cg(A: Array, M: Map, b: Array, go: Go) -> tuple[Array, Array]:
         rz_new = r @ z
         return k + 1, r @ r, rz_new, x, r, z + rz_new / rz * p
 
-    state = ls.while_loop(lambda s: go(*s[:2]), step, (0, b @ b, b @ M(b), ls.zeros_like(b), b, M(b)))
+    state: Any = ls.while_loop(lambda s: go(*s[:2]), step, (0, b @ b, b @ M(b), ls.zeros_like(b), b, M(b)))
     return state[0], state[3]
 
 
@@ -41,7 +41,7 @@ def bicgstab(A: Array, M: Map, b: Array, go: Go) -> tuple[Array, Array]:
         p = r + rho_new / rho * alpha / omega * (p - omega * v)
         return k + 1, r @ r, rho_new, x + alpha * y + omega * z, r, p
 
-    state = ls.while_loop(lambda s: go(*s[:2]), step, (0, b @ b, b @ b, ls.zeros_like(b), b, b))
+    state: Any = ls.while_loop(lambda s: go(*s[:2]), step, (0, b @ b, b @ b, ls.zeros_like(b), b, b))
     return state[0], state[3]
 
 
@@ -55,7 +55,7 @@ def _restarted(A: Array, M: Map, b: Array, go: Go, arnoldi: Arnoldi) -> tuple[Ar
         r = b - A @ x
         return k + RESTART, r @ r, x, r
 
-    state = ls.while_loop(lambda s: go(*s[:2]), cycle, (0, b @ b, ls.zeros_like(b), b))
+    state: Any = ls.while_loop(lambda s: go(*s[:2]), cycle, (0, b @ b, ls.zeros_like(b), b))
     return state[0], state[2]
 
 

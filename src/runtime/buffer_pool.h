@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/huge_pages.h"
 
 namespace loomsplit::runtime {
 
@@ -18,9 +17,7 @@ struct AlignedDelete {
 using AlignedBytes = std::unique_ptr<char[], AlignedDelete>;
 
 inline AlignedBytes allocate_aligned(uint64_t bytes) {
-  AlignedBytes data(static_cast<char*>(::operator new[](bytes, std::align_val_t{64})));
-  prefer_huge_pages(data.get(), bytes);
-  return data;
+  return AlignedBytes(static_cast<char*>(::operator new[](bytes, std::align_val_t{64})));
 }
 
 /// Slots share a buffer instead of copying it. A block may overwrite one that only it can still read.

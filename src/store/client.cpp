@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "base/huge_pages.h"
 #include "base/parallel.h"
 #include "store/batches.h"
 #include "store/replicas.h"
@@ -55,10 +54,7 @@ Bytes Client::read_chunk(const ChunkRef& chunk) { return read_any_copy(*nodes_, 
 
 Bytes Client::read(const Blob& blob) {
   if (blob.chunks.size() == 1) return read_chunk(blob.chunks.front());
-  Bytes bytes;
-  bytes.reserve(blob.bytes());
-  prefer_huge_pages(bytes.data(), blob.bytes());
-  bytes.resize(blob.bytes());
+  Bytes bytes(blob.bytes(), '\0');
   read(blob, 0, bytes);
   return bytes;
 }

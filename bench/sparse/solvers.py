@@ -12,6 +12,11 @@ Arnoldi = Callable[[Array], tuple[Array, Map]]  # Gives the Hessenberg matrix, a
 RESTART = 30
 
 
+def _asks(go: Go) -> Callable[[Any], Array]:
+    """Each solver's state starts with the count of iterations and the squared residual."""
+    return lambda state: go(state[0], state[1])
+
+
 def cg(A: Array, M: Map, b: Array, go: Go) -> tuple[Array, Array]:
     def step(state: Any) -> Any:
         k, _, rz, x, r, p = state
@@ -22,7 +27,7 @@ def cg(A: Array, M: Map, b: Array, go: Go) -> tuple[Array, Array]:
         rz_new = r @ z
         return k + 1, r @ r, rz_new, x, r, z + rz_new / rz * p
 
-    state: Any = ls.while_loop(lambda s: go(*s[:2]), step, (0, b @ b, b @ M(b), ls.zeros_like(b), b, M(b)))
+    state: Any = ls.while_loop(_asks(go), step, (0, b @ b, b @ M(b), ls.zeros_like(b), b, M(b)))
     return state[0], state[3]
 
 
@@ -41,7 +46,7 @@ def bicgstab(A: Array, M: Map, b: Array, go: Go) -> tuple[Array, Array]:
         p = r + rho_new / rho * alpha / omega * (p - omega * v)
         return k + 1, r @ r, rho_new, x + alpha * y + omega * z, r, p
 
-    state: Any = ls.while_loop(lambda s: go(*s[:2]), step, (0, b @ b, b @ b, ls.zeros_like(b), b, b))
+    state: Any = ls.while_loop(_asks(go), step, (0, b @ b, b @ b, ls.zeros_like(b), b, b))
     return state[0], state[3]
 
 
@@ -55,7 +60,7 @@ def _restarted(A: Array, M: Map, b: Array, go: Go, arnoldi: Arnoldi) -> tuple[Ar
         r = b - A @ x
         return k + RESTART, r @ r, x, r
 
-    state: Any = ls.while_loop(lambda s: go(*s[:2]), cycle, (0, b @ b, ls.zeros_like(b), b))
+    state: Any = ls.while_loop(_asks(go), cycle, (0, b @ b, ls.zeros_like(b), b))
     return state[0], state[2]
 
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 import scipy.sparse
-from traffic import assert_split_with_little_traffic
+from traffic import assert_split_with_little_traffic, explanation
 
 import loomsplit as ls
 from bench.reference import digest
@@ -41,7 +41,7 @@ def test_a_shuffled_mesh_sends_its_vector_twice_and_not_to_everyone(tmp_path):
     assert_split_with_little_traffic(ls.trace(solver("cg"), **inputs), inputs, 8, 2.5 * inputs["b"].nbytes, tmp_path)
 
 
-def test_entries_that_an_outer_loop_changes_are_packed_again(cluster):
+def test_entries_that_an_outer_loop_changes_are_packed_again(cluster, tmp_path):
     def relax(A, b):
         def outer(i, x):
             B = A * (1 / (20 + i + ls.abs(x[0])))
@@ -51,6 +51,8 @@ def test_entries_that_an_outer_loop_changes_are_packed_again(cluster):
 
     inputs = problem("shuffled:21")
     graph = ls.trace(relax, **inputs)
+    before, outer, inner = explanation(graph, inputs, 4, tmp_path, "--after", "pack_matrices").split("= loop ")
+    assert "pack_pattern" in before and "pack_entries" in outer and "interior_product" in inner
     assert digest(cluster.submit(graph, inputs, workers=4).result(120)) == digest(ls.run_local(graph, inputs))
 
 
@@ -67,7 +69,7 @@ def test_a_wrong_matrix_fails_only_when_it_is_used(cluster):
 
 
 @pytest.mark.parametrize("width, weighted, in_order", [(16, True, True), (37, True, False), (3, False, False)])
-def test_message_passing_is_one_product(cluster, width, weighted, in_order):
+def test_message_passing_is_one_product(cluster, width, weighted, in_order, tmp_path):
     random = np.random.default_rng(0)
     edges = scipy.sparse.random(2000, 2000, 0.004, "csr", random_state=0).tocoo()
     order = np.arange(edges.nnz) if in_order else random.permutation(edges.nnz)
@@ -82,4 +84,5 @@ def test_message_passing_is_one_product(cluster, width, weighted, in_order):
     inputs = {"sources": edges.col[order], "ids": edges.row[order], "weights": edges.data[order],
               "x": random.normal(size=(2000, width))}
     graph = ls.trace(passing, **inputs)
+    assert "segment_sum" not in explanation(graph, inputs, 3, tmp_path, "--after", "expand")
     assert digest(cluster.submit(graph, inputs, workers=3).result(120)) == digest(ls.run_local(graph, inputs))

@@ -8,15 +8,19 @@ import numpy as np
 from loomsplit.cluster import find_program
 
 
-def explain(graph, inputs, workers, folder):
+def explanation(graph, inputs, workers, folder, *options):
     """It is shown the arrays of integers, since a plan depends on the indices."""
     graph.save(folder / "graph")
-    command = [find_program(), "explain", "graph", "--json", "--workers", str(workers)]
+    command = [find_program(), "explain", "graph", *options, "--workers", str(workers)]
     for name, array in graph.check_inputs(inputs).items():
         if array.dtype.kind == "i" and array.ndim:
             np.save(folder / f"{name}.npy", array)
             command += ["-i", f"{name}.npy"]
-    return json.loads(subprocess.run(command, cwd=folder, stdout=subprocess.PIPE, check=True, timeout=120).stdout)
+    return subprocess.run(command, cwd=folder, stdout=subprocess.PIPE, check=True, timeout=120, text=True).stdout
+
+
+def explain(graph, inputs, workers, folder):
+    return json.loads(explanation(graph, inputs, workers, folder, "--json"))
 
 
 def assert_split_with_little_traffic(graph, inputs, workers, most_bytes, folder):

@@ -39,8 +39,8 @@ MUTANTS = [
     Mutant("refresh_out_of_phase", DATAFLOW, {
         "(step.tag.iteration + 1) % branch.period": "(step.tag.iteration + 1 + context_.plan.plan.rank) % branch.period"
     }, halos=True),
-    Mutant("growing_mirror_never_refreshed", HALOS + "copies.cpp", {
-        " && (policy_.period > 1 || !decays(loop))": ""}, halos=True),
+    Mutant("growing_mirror_never_refreshed", HALOS + "rewrite.cpp", {
+        "!is_short && copies_.decays(loop)": "false"}, halos=True),
     Mutant("short_loop_halo_too_thin", HALOS + "copies.cpp", {
         "trip < survey_->trips_of(id)": "trip < std::max(survey_->trips_of(id), 2U) - 1"}, halos=True),
     Mutant("trips_rounded_down", "partition/common/trips.cpp", {" + *step - 1": ""}, halos=True),

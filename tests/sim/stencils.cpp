@@ -25,6 +25,11 @@ class StencilAuthor {
     const int64_t longest = shape_.size() == 1 ? 40 : shape_.size() == 2 ? 12 : 5;
     for (int64_t& extent : shape_) extent = 2 * random_.between(1, longest);
     if (pinned_) shape_[0] = random_.among({1, 2, 4, 8});
+    tiled_ = !pinned_ && random_.chance(0.4);
+    if (!tiled_) return;
+    // With more workers than rows or columns, both get divided.
+    program_.devices = random_.among({9, 12, 16});
+    shape_ = {random_.among({4, 6}), random_.among({4, 6})};
   }
 
   Program write() && {
@@ -33,10 +38,7 @@ class StencilAuthor {
     zero_ = builder_.input("zero", integer);
     source_ = input("source");
     Field x = input("x");
-    if (!pinned_ && shape_.size() > 1 && random_.chance(0.6)) {
-      program_.devices = random_.among({4, 6, 9});
-      x[0] = op(Op::shard, {x[0]}, {0, 1});
-    }
+    if (tiled_) x[0] = op(Op::shard, {x[0]}, {0, 1});
     switch (random_.below(4)) {
       case 0:
         x = relax(x, random_.between(5, 40));
@@ -233,6 +235,7 @@ class StencilAuthor {
   Random& random_;
   const bool pinned_;
   const bool wraps_;
+  bool tiled_ = false;
   GraphBuilder builder_;
   Program program_;
   Shape shape_;  ///< Of each part of a field.

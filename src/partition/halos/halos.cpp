@@ -69,7 +69,7 @@ class Chooser {
         consider({.within_machines = within_machines, .only_sum = sum});
       }
     }
-    if (survey_.is_decided_by_a_sum()) return;
+    if (survey_.waits_for_a_sum()) return;
     // The leader releases half a window at a time, so a longer period would only wait for that.
     descend(std::span(kDepths).subspan(1), survey_.loop().window / 2, [&](uint32_t period) {
       const std::optional<double> microseconds = consider({.within_machines = within_machines, .period = period});

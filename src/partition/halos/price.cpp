@@ -195,6 +195,8 @@ double price(const Copies& copies, const Participants& participants, const Targe
   for (const auto& [receipt, boxes] : copies.receipts()) {
     const auto [value, reader] = receipt;
     if (!survey.covers(value)) continue;
+    // Sums have no routes yet. Their home would seem the busiest worker, and hide all that a policy changes.
+    if (!survey.is_field(value) && participants.reads_remotely(reader, value)) continue;
     for (const Box& box : boxes) {
       traffic.add(graph[value].rank, reader, hops.ready(value), bytes_of(graph[value], box), survey.repeats_of(value));
     }

@@ -79,13 +79,14 @@ uint32_t Survey::repeats_of(NodeId id) const {
   return is_in_short_loop(id) ? trips_of(graph_.regions[graph_[id].region].owner) : 1;
 }
 
-bool Survey::is_decided_by_a_sum() const {
+bool Survey::waits_for_a_sum() const {
   const auto is_late = [&](NodeId value) {
     if (covers(value) && graph_[value].op == Op::param) value = sources_of(graph_, value).front();
     return covers(value) && role_of(value).epoch > 0;
   };
   const auto reads_late = [&](NodeId id) { return std::ranges::any_of(graph_[id].operands, is_late); };
-  return is_late(predicate_of(graph_, loop())) ||
+  const auto is_late_field = [&](NodeId param) { return is_field(param) && is_late(param); };
+  return std::ranges::any_of(loop().params, is_late_field) || is_late(predicate_of(graph_, loop())) ||
          std::ranges::any_of(graph_.regions[loop().condition].nodes, reads_late);
 }
 

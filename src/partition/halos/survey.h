@@ -61,7 +61,8 @@ class Survey {
   uint32_t repeats_of(NodeId id) const;
   bool is_in_short_loop(NodeId id) const;
 
-  bool is_decided_by_a_sum() const;
+  /// Whether an iteration's decision, or a field that it starts from, needs a sum of the iteration before.
+  bool waits_for_a_sum() const;
   uint32_t last_epoch() const { return exchanges_.size() - 1; }
   /// The longest chain of them.
   uint32_t exchanges_in(uint32_t epoch) const { return exchanges_[epoch]; }

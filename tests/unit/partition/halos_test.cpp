@@ -153,6 +153,12 @@ TEST(Halos, SweepsAndAProductShareOneExchange) {
   EXPECT_THAT(halos_of(partition(smoothed_descent(false), machines(1000)), 1), ElementsAre(4, 4));
 }
 
+TEST(Halos, TheyShareItAmongMachinesOfSeveralWorkersToo) {
+  Target target = machines(1000, 4 * kWorkers);
+  for (uint32_t& machine : target.machines) machine /= 4;
+  EXPECT_THAT(halos_of(partition(smoothed_descent(false), target), 1), ::testing::Contains(4));
+}
+
 TEST(Halos, SoDoSweepsInAnInnerLoop) {
   const plan::Plan plan = partition(smoothed_descent(true), machines(1000));
   EXPECT_THAT(halos_of(plan, 1), ElementsAre(4, 4));

@@ -34,8 +34,8 @@ struct LoopFigures {
   uint64_t blocks = 0;
   uint64_t values_per_iteration = 0;
   uint64_t messages_per_iteration = 0;  ///< At most: values that are ready together share a packet.
-  uint64_t bytes_per_iteration = 0;
-  uint32_t halo_period = 1;  ///< With deep halos, their messages go only once in this many iterations.
+  uint64_t bytes_per_iteration = 0;     ///< Those of deep halos are spread over their period.
+  uint32_t halo_period = 1;             ///< With deep halos, their messages go only once in this many iterations.
   uint64_t control_edges = 0;
   uint64_t control_edges_on_data = 0;  ///< Those whose records may wait for data that is sure to leave.
 };

@@ -18,6 +18,13 @@ struct Traffic {
   uint64_t messages = 0;
 };
 
+/// A scope that refreshes deep halos opens once in this many iterations.
+uint32_t period_of(const plan::Frame& frame, plan::ScopeId scope) {
+  const auto opens = [&](const plan::BranchScopes& branch) { return branch.arms[1] == scope; };
+  const auto branch = std::ranges::find_if(frame.branches, opens);
+  return branch == frame.branches.end() ? 1 : branch->period;
+}
+
 /// The values that one task makes for one peer share a packet.
 void add_traffic(const plan::Frame& frame, Traffic& traffic) {
   std::vector<size_t> batch(frame.slots.size());
@@ -29,7 +36,7 @@ void add_traffic(const plan::Frame& frame, Traffic& traffic) {
   for (size_t id = 0; id < batch.size(); ++id) {
     for (const plan::Send& send : frame.slots[id].sends) {
       ++traffic.values;
-      traffic.bytes += frame.slots[id].bytes;
+      traffic.bytes += frame.slots[id].bytes / period_of(frame, frame.slots[id].scope);
       packets.emplace(batch[id], send.peer);
     }
   }

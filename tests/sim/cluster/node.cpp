@@ -219,7 +219,9 @@ void Node::receive(const Channel& channel, const protocol::ToWorker& message) {
 void Node::start(const protocol::StartAttempt& order) {
   expect(!ended_.contains(order.attempt) && !parts_.contains(order.attempt),
          "fence: {} gets attempt {} of run {} twice", hello_.id, order.attempt.number, order.attempt.run);
-  if (order.stored_plan && !reaches_store()) {
+  // A deposed scheduler's order may come so late that its successor has collected the plan.
+  const bool is_late = epoch_ != stage_.etcd.fence;
+  if (order.stored_plan && (!reaches_store() || (is_late && stage_.store.was_collected(order.stored_plan->blob)))) {
     return tell(protocol::AttemptFailed{.attempt = order.attempt, .kind = protocol::FailureKind::store});
   }
   if (order.stored_plan || !order.plan.empty()) {

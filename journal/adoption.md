@@ -36,6 +36,8 @@ plan must have the digest that the new compile gives, or the run restarts.
 - A scheduler that is paused or cut off used to blame its workers, and put the attempt's end on record before any
   successor came. It now drops all workers, and adopts within its own term like a new one.
 - A new scheduler doesn't know the chunks of results that wait on workers, so nothing is collected while it adopts.
+  That too is left to a unit test.
+- A deposed scheduler that woke while it stored a result welcomed the workers back, and had them drop it (seed 2173).
 
 ## With real processes
 

@@ -65,3 +65,10 @@ cached results now name an account, which is random and survives a new token but
 under the name, since `replace` is meant to hand them over. Limits go when the name is taken again, and not at the removal,
 so that they still bind the runs that were left behind. A name that was removed under `a8f4a36` has no mark, and its limits
 look like ones that were set ahead, so they stay.
+
+## Which coordinator a client asks
+
+Every client asked the first in its list, so a flood's 512 new TLS connections filled that one. Clients now start at random, and
+give each request to the coordinator with the fewest of theirs under way. After two bursts over TLS on one machine, three
+coordinators had used 6.1, 6.0 and 11.7 s of processor time. The load was about 70, and both bursts missed their targets:
+0.25 s to an acknowledgement at p99, and 4.9 s to a small run's start. It has yet to be timed on quiet or separate machines.

@@ -178,7 +178,6 @@ MUTANTS = [
     Mutant("wait_for_claims_for_ever", ADOPTION, {"if (is_whole()) return false;": "return false;"}, cluster=True),
     Mutant("blame_workers_for_own_pause", SCHEDULER + "scheduler.cpp", {"context_.clock.has_just_woken()": "false"},
            cluster=True),
-    Mutant("collect_while_adopting", SCHEDULER + "run.cpp", {"roots.partial = true;": "{}"}, cluster=True),
     Mutant("release_finishers_early", SCHEDULER + "run.cpp", {"attempt_->has_finished() &&": "false &&"}, cluster=True),
     Mutant("acknowledge_unsaved_log", SCHEDULER + "run_messages.cpp", {
         "!detail_->has_saved(log_receipt_->entries, log_receipt_->truncated)": "(log_receipt_->entries = 0)"},

@@ -12,11 +12,13 @@ class Adoptions : public testing::Test {
     for (const FakeWorker& worker : world_.workers) claims.push_back(protocol::Recap(worker.attempts.at(run_)).claim());
     alter(claims[0]);
     world_.replace_scheduler();
+    EXPECT_TRUE(world_.ask(call::FindRoots{}).partial);
     for (size_t index = 0; index < claims.size(); ++index) {
       world_.workers[index].hello.claims = {claims[index]};
       world_.join(index);
     }
     world_.pass(1s);
+    EXPECT_FALSE(world_.ask(call::FindRoots{}).partial);
     const bool adopted = world_.ask(call::Count{}).counters.attempts_adopted == 1;
     EXPECT_EQ(world_.record(run_).attempts, claims[1].attempt.number + (adopted ? 0 : 1));
     return adopted;

@@ -48,7 +48,7 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
           } else if constexpr (std::is_same_v<Message, protocol::CopyHeld>) {
             hear(*worker, content);
           } else if constexpr (std::is_same_v<Message, protocol::CopySpread>) {
-            if (runs_.contains(content.copy.attempt.run)) run(content.copy.attempt.run).receive(std::move(content));
+            if (const RunId id = content.copy.attempt.run; runs_.contains(id)) run(id).receive(std::move(content));
           } else {
             deliver(*worker, std::move(content));
           }

@@ -60,6 +60,19 @@ machine, four sweeps over 512 x 128 x 128 points took 107 to 127 ms, and 55 to 7
 Rows in generated code, by `tape_bench` on a busy machine, best of two or three: `dot_rows` 5.1 to 4.0 µs, `short_rows` 3.3 to 1.9,
 `heat_3d` 17.6 to 14.4, `dot_3d` 6.0 to 5.1. The old order of sums took 3.2 and 3.9 for the two dot products.
 
+## With the later passes for halos and sums
+
+Three turns on a noisier machine, with the default placement, and with heavy's output mended (see below):
+
+| | Loomsplit | MPI, 32 ranks |
+| --- | --- | --- |
+| `tidewell`, each turn's best | 52, 64, 72 | 32, 32, 33 |
+| Heavy | 30,800 (30,500–32,400) | 33,000 (32,600–37,300) |
+
+Heavy with no trips then executed in 0.20 to 0.23 s, against 0.64 to 0.73. Outside executing it took 0.9 to 1.3 s with the upload and the compile,
+and 0.30 to 0.86 s without. `cg-sharded n=4096` fell back to 13,600 (12,600–21,900): halos that were computed first cut boxes
+out of the product, which was then stored. That pass now leaves large arrays alone on one machine. The plan is tested, but wasn't timed again.
+
 ## Wrong guesses
 
 - **Huge pages** for large buffers took 0.1 s off heavy's start, and nothing off its iterations. On a machine whose host
@@ -68,6 +81,8 @@ Rows in generated code, by `tape_bench` on a busy machine, best of two or three:
   The figures above were taken before that was mended.
 - **`powerlaw` and binding.** Two workers to a core were suspected of slowing it. With 64 workers it takes 170 µs (159–194)
   bound, and 228 (204–240) unbound, so binding helps. It takes 109 on 32 workers, and 121 (100–155) on the 8 that it gets by default.
+  I couldn't make it slower than `baseline`: on 64 workers, by turns, that took 198 to 237 and this 168 to 187 in the quietest turn. Turns
+  in which the host took cores away varied up to tenfold, and in the worst this was the slower, so such turns may be the cause.
 
 ## Only reasoned about
 

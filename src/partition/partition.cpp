@@ -106,7 +106,7 @@ plan::Plan partition(const Graph& source, const Target& target, const KnownInput
   passes.run("narrow_halo_loads", narrow_loads);
   passes.run("route_all_reduces", route_all_reduces, target);
   passes.run("reroll", reroll, target);
-  passes.run("compute_halos_first", compute_halos_first);
+  passes.run("compute_halos_first", compute_halos_first, target);
   passes.run("rotate_loops", rotate_loops, target);
   passes.run("load_boxes", load_boxes);
   passes.run("share_loads", share_loads);

@@ -57,13 +57,17 @@ void repeat_on_box(Graph& graph, Editor& editor, NodeId id, const std::vector<No
 
 }  // namespace
 
-void compute_halos_first(Graph& graph) {
+void compute_halos_first(Graph& graph, const Target& target) {
   const Participants participants = find_participants(graph);
   std::map<NodeId, std::vector<NodeId>> passes;
   for (const auto& [value, readers] : participants.remote_readers) {
     const NodeId halo = graph[value].op == Op::reshape ? graph[value].operands[0] : value;
     if (graph[halo].op != Op::slice || graph[halo].region == kRootRegion) continue;
     const Type& whole = graph[graph[halo].operands[0]].type;
+    // On one machine a hop is nothing beside a pass over memory, and cutting boxes out of the pass's operands would
+    // keep them from being recomputed.
+    const bool is_out_of_cache = static_cast<double>(whole.bytes()) >= target.speed_of(0).core_cache_bytes;
+    if (is_out_of_cache && target.machine_count() == 1) continue;
     if (whole.bytes() >= kLeastPassBytes && whole.bytes() >= kLeastRatio * graph[halo].type.bytes()) passes[halo];
   }
   if (passes.empty()) return;

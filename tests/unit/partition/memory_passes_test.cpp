@@ -59,7 +59,10 @@ std::vector<Pass> passes_of(int64_t rows, int64_t columns) {
 }
 
 TEST(MemoryPasses, OutOfCacheAnIterationTakesThreeAndStoresNoProduct) {
-  EXPECT_THAT(passes_of(4096, 4096), ::testing::ElementsAre(Pass{1, 0, false}, Pass{2, 1, true}, Pass{3, 2, false}));
+  // The short rows get mirrors, and the long ones don't.
+  for (const int64_t columns : {512, 4096})
+    EXPECT_THAT(passes_of((1 << 24) / columns, columns),
+                ::testing::ElementsAre(Pass{1, 0, false}, Pass{2, 1, true}, Pass{3, 2, false}));
 }
 
 TEST(MemoryPasses, InCacheTheUpdateOfXFillsTheWaitForASum) {

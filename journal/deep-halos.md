@@ -70,6 +70,8 @@ load was 50 on 32 cores, which favours fewer waits. A quiet machine was not meas
 - Pricing bytes only as a worker's load dropped the old mirror for long rows. A hidden halo hides its bytes' time too.
 - A sum's home counted as the busiest worker, which hid every saved message. So in the runs above `smoothed-cg` sent two
   halos, of depths 3 and 1, each beside a sum. It now sends one of depth 4, with the same hops; that was not timed.
+- Three workers passing arrays of many MiB round a ring each got a mirror of everything, since arithmetic seemed cheaper than
+  sending. Large mirrors are now at most half a worker's own state.
 - The first search doubled the main job's compile time on several machines, with walks over all its nodes for each
   policy. The survey now keeps compact lists, and policies that can't gain are skipped.
 

@@ -11,6 +11,9 @@ namespace {
 
 /// With all the iterations of a window in flight, mirrors and what they are made from stay below this share.
 constexpr double kShareOfMemory = 0.25;
+/// Beyond this, a worker's mirrors are at most half its own state. Repeating whole large arrays is bound by memory,
+/// which the price of work leaves out.
+constexpr int64_t kSmallMirrorBytes = 256 << 10;
 
 const LinkCost& link_between(const Target& target, Rank one, Rank other) {
   return target.machines[one] == target.machines[other] ? target.within_machine : target.between_machines;
@@ -171,9 +174,13 @@ int64_t bytes_of(const Node& node, const Box& box) { return Type{node.type.dtype
 bool fits_in_memory(const Copies& copies, const Target& target) {
   const Graph& graph = copies.survey().graph();
   const Loop& loop = copies.survey().loop();
-  std::vector<int64_t> bytes(target.machines.size());
+  std::vector<int64_t> bytes(target.machines.size()), own(bytes.size());
   for (const NodeId param : loop.params) {
+    own[graph[param].rank] += graph[param].type.bytes();
     for (const Copy& mirror : copies.of(param)) bytes[mirror.rank] += bytes_of(graph[param], mirror.box);
+  }
+  for (size_t rank = 0; rank < bytes.size(); ++rank) {
+    if (bytes[rank] > kSmallMirrorBytes + own[rank] / 2) return false;
   }
   for (const auto& [receipt, boxes] : copies.receipts()) {
     for (const Box& box : boxes) bytes[receipt.second] += bytes_of(graph[receipt.first], box);

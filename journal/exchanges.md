@@ -31,7 +31,7 @@ never won, so a machine keeps its tree. Even one level takes 8 µs: the cost is 
 it writes. Coming near one cache line for each worker needs a line that many read, outside the rings. That isn't built.
 
 Between machines the cost of a message is now measured, by a train of 16 pings. It was 62 to 107 µs, where 10 had been assumed.
-That explains why all to all lost on 23 machines, and the limit of 12 machines is gone.
+That would explain why all to all lost on 23 machines, and the limit of 12 machines is gone.
 
 | One sum among 8 machines, in ms | Measured | Model, with 1 ms a hop and 80 µs a message |
 | --- | --- | --- |
@@ -61,6 +61,21 @@ its output. A block's outputs now fill their slots when it ends.
 
 A sparse product can fail, so it moves only if its indices were inspected. Holding a failure back until `go` would cover the
 rest. It was only reasoned about.
+
+## On 64 machines it didn't pay
+
+The stand-alone program's sums took, in ms: butterflies of radix 8, 4 and 2, 6.8, 7.3 and 8.9; trees of radix 16, 8 and 4, 7.7, 10.4
+and 10.9; a star 8.9; all to all 11.4. The model chose a butterfly of radix 4.
+
+| 64 machines of 2 cores | Messages an iteration of `tidewell` | `tidewell` | `barrier` |
+| --- | --- | --- | --- |
+| Butterfly and rotation | 1,210 | 72, 73, 76 | 181, 192, after 51 while connecting |
+| The code before, with a star, two minutes later | 386 | 81, 84 | 151, 192 |
+
+So the new route meets the stand-alone program's limit of 74, and yet the old one was 11% quicker. That is within the drift, but it is
+the second time that a star has done better on many machines than a count of hops and messages says. Each level of a butterfly
+waits for the slowest of hundreds of packets, which the model leaves out. It wasn't refitted to five runs. The next step is to
+time the two routes by turns.
 
 ## Why `refine` and `barrier` had slowed down
 

@@ -71,4 +71,4 @@ look like ones that were set ahead, so they stay.
 Every client asked the first in its list, so a flood's 512 new TLS connections filled that one. Clients now start at random, and
 give each request to the coordinator with the fewest of theirs under way. After two bursts over TLS on one machine, three
 coordinators had used 6.1, 6.0 and 11.7 s of processor time. The load was about 70, and both bursts missed their targets:
-0.25 s to an acknowledgement at p99, and 4.9 s to a small run's start. It has yet to be timed on quiet or separate machines.
+0.25 s to an acknowledgement at p99, and 4.9 s to a small run's start. In a third, the small runs' p99 was 0.6 s. It has yet to be timed on quiet or separate machines.

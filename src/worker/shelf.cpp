@@ -93,7 +93,7 @@ protocol::CopySpread Shelf::spread(const protocol::SpreadCopy& order) {
   return result;
 }
 
-void Shelf::send(const net::Address& shelf, const CopyId& id, ByteView bytes) {
+void Shelf::send(const protocol::ShelfAddress& shelf, const CopyId& id, ByteView bytes) {
   const std::shared_ptr<net::RpcClient> client = client_for(shelf);
   const auto write = [&](uint64_t offset) {
     client->call(codec::encode(Call{true, id, offset, bytes.size()}).append(bytes.substr(offset, kCallBytes)),
@@ -103,7 +103,7 @@ void Shelf::send(const net::Address& shelf, const CopyId& id, ByteView bytes) {
   parallel_for((bytes.size() - 1) / kCallBytes, kCallsAtOnce, [&](size_t index) { write((index + 1) * kCallBytes); });
 }
 
-void Shelf::fetch(const net::Address& shelf, const CopyId& id, uint64_t offset, std::span<char> out) {
+void Shelf::fetch(const protocol::ShelfAddress& shelf, const CopyId& id, uint64_t offset, std::span<char> out) {
   const std::shared_ptr<net::RpcClient> client = client_for(shelf);
   for (uint64_t done = 0; done < out.size(); done += kCallBytes) {
     const uint64_t bytes = std::min(kCallBytes, out.size() - done);
@@ -113,12 +113,12 @@ void Shelf::fetch(const net::Address& shelf, const CopyId& id, uint64_t offset, 
   }
 }
 
-std::shared_ptr<net::RpcClient> Shelf::client_for(const net::Address& shelf) {
+std::shared_ptr<net::RpcClient> Shelf::client_for(const protocol::ShelfAddress& shelf) {
   decltype(clients_) stale;  // They wait for the network's thread as they go, so that must be after the lock.
   const std::lock_guard lock(mutex_);
   if (clients_.size() >= kMostClients) stale.swap(clients_);
   std::shared_ptr<net::RpcClient>& client = clients_[shelf];
-  if (!client) client = std::make_shared<net::RpcClient>(shelf, credentials_);
+  if (!client) client = std::make_shared<net::RpcClient>(shelf.address, credentials_.towards(shelf.machine));
   return client;
 }
 

@@ -39,6 +39,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [metis.md](metis.md) | METIS in a process of its own, against Scotch |
 | [operating.md](operating.md) | Rehearsing backup, restore, upgrade and replacement, and what a worker or a local user may do |
 | [stalls.md](stalls.md) | Two stalls in the main job, and the options for its iterations that lost |
+| [moves.md](moves.md) | Reservations, setting long runs aside, and moving runs to quicker workers |
 | [overhead.md](overhead.md) | All of a run that isn't iterating |
 | [packaging.md](packaging.md) | The wheel and the `.deb` |
 | [passes.md](passes.md) | Fewer passes over large arrays: putting off, sweeping and recomputing |

@@ -88,7 +88,7 @@ export function effortChart(status) {
   ];
 }
 
-export function history({ checkpoints, failures, resumed_from: resumed, attempts }) {
+export function history({ checkpoints, failures, moves, resumed_from: resumed, attempts }) {
   const place = (point) => position([...point.path, point]);
   const events = [
     ...checkpoints.map((taken) => {
@@ -98,6 +98,7 @@ export function history({ checkpoints, failures, resumed_from: resumed, attempts
     ...failures.map(({ attempt, worker, cause, at }) => {
       return ["failure", at, `Attempt ${attempt} ended`, sentence(worker ? `worker ${worker} ${cause}` : cause)];
     }),
+    ...moves.map(({ set_aside: aside, at, reason }) => ["saved", at, aside ? "Set aside" : "Moved", sentence(reason)]),
   ].sort((a, b) => b[1] - a[1]);
   if (!events.length && !resumed.length) return empty("There has been no checkpoint and no restart.");
   const item = ([kind, at, title, text]) => {

@@ -50,6 +50,10 @@ Table summarize(const Json& status) {
     rows.push_back({"failure", fmt::format("attempt {}{}: {}", cell(failure.at("attempt")),
                                            worker ? ", worker " + cell(*worker) : "", cell(failure.at("cause")))});
   }
+  for (const Json& move : status.value("moves", Json::array())) {
+    rows.push_back({move.at("set_aside") == true ? "set aside" : "moved",
+                    fmt::format("after attempt {}: {}", cell(move.at("attempt")), cell(move.at("reason")))});
+  }
   for (const Json& checkpoint : status.value("resumed_from", Json::array())) {
     rows.push_back({"resumed from", format_resumption(checkpoint)});
   }

@@ -220,6 +220,8 @@ def stalls(history, run):
         status = event.get("got", {})
         if status.get("state") != "running":
             return None
+        if any(move["set_aside"] and move["attempt"] == status["attempts"] for move in status.get("moves", [])):
+            return None  # It waits for its turn, like a queued run.
         iterating = "queue" not in status and any(loop["iterations"] for loop in status["loops"].values())
         return (status["attempts"], status["loops"]) if iterating else "starting"
 

@@ -169,6 +169,13 @@ MUTANTS = [
            cluster=True),
     Mutant("plans_are_no_roots", SCHEDULER + "plan_cache.cpp", {"coordinator::append_chunks(plan.annex, chunks);": ""},
            cluster=True),
+    Mutant("set_aside_unsaved", SCHEDULER + "run_moves.cpp", {"set_aside ? Level::durable :": ""}, cluster=True),
+    Mutant("set_aside_and_forgotten", SCHEDULER + "run_moves.cpp", {"context_.queue.add(record);": "{}"},
+           cluster=True),
+    Mutant("set_aside_until_election", SCHEDULER + "run_adoption.cpp", {"return wait_again();": "return;"},
+           cluster=True),
+    Mutant("move_to_slow_machine", SCHEDULER + "placement.cpp", {"std::ceil(worker->slowdown - 1)": "0"},
+           cluster=True),
     Mutant("never_hand_over", SCHEDULER + "handover.cpp", {"stranded <= served": "true"}, cluster=True),
     Mutant("hand_over_at_a_tie", SCHEDULER + "handover.cpp", {
         "rival.store_shortfall < own_.store_shortfall": "own_.store_shortfall > 0"}, cluster=True),

@@ -2,17 +2,18 @@
 
 #include <algorithm>
 
+#include "coordinator/scheduler/offers.h"
+#include "coordinator/scheduler/replanning.h"
+
 namespace loomsplit::coordinator {
 namespace {
 
-/// A run whose iteration is longer than this may as well take the least busy workers of any machines.
-constexpr double kRoundTripsNotMinded = 50;
-/// A queue may be gone long before a run ends, so a longer one counts for no more.
-constexpr double kMostWaitingAWorker = 4;
 /// A run that has had no room for this long may take the reservation out of turn, and one may do so this often.
 constexpr Duration kOverdue = std::chrono::seconds(10);
 /// How many of its user's runs are tried behind the one that has the reservation.
 constexpr size_t kLookAhead = 4;
+/// Time enough for a run that has moved to have its new workers.
+constexpr Duration kBetweenMoves = std::chrono::seconds(1);
 constexpr Duration kReviewEvery = std::chrono::milliseconds(250);
 
 std::string in_words(Shortage shortage, const Demand& demand) {
@@ -41,11 +42,7 @@ uint32_t slots_for(const Policy& policy, bool several_machines) {
 
 void Admission::pass(const std::vector<Run*>& restarts) {
   const Instant now = context_.now();
-  const std::vector<Worker*> usable = context_.pool.usable(now);
-  const bool several_machines = !usable.empty() && usable.front()->hello.machine != usable.back()->hello.machine;
-  context_.pool.update_speeds();
-  Placement placement(context_.pool, usable, slots_for(context_.policy, several_machines));
-  survey(placement);
+  Placement placement = survey();
   for (Run* run : restarts) {
     const Try result = try_to_start(*run, placement);
     if (result.outcome == Outcome::waits_for_room) placement.reserve(result.demand);
@@ -59,6 +56,7 @@ void Admission::pass(const std::vector<Run*>& restarts) {
       (standing->firm || !context_.queue.head(standing->user)))
     standing.reset();
   blocked_.clear();
+  is_patient_ = false;
 
   while (!turns.empty()) {
     Turn turn = *turns.begin();
@@ -74,7 +72,10 @@ void Admission::pass(const std::vector<Run*>& restarts) {
     if (result.outcome == Outcome::left_queue && context_.queue.head(turn.user)) turns.insert(turn_of(turn.user, now));
     const bool keeps = held && held->run == turn.head;
     if (result.outcome != Outcome::waits_for_room) continue;
-    blocked_.push_back({turn.head, turn.user, result.demand, run.lacks_room_since(now)});
+    const Instant since = run.lacks_room_since(now) + patience_of(run.record());
+    is_patient_ = is_patient_ || now < since;
+    if (now < since) continue;
+    blocked_.push_back({turn.head, turn.user, result.demand, since});
     if (reservation_) continue;
     reservation_ = keeps ? held : Reservation{turn.user, turn.head, now};
     reservation_->width = result.demand.width;
@@ -91,9 +92,41 @@ void Admission::pass(const std::vector<Run*>& restarts) {
 
 void Admission::tick() {
   const Instant now = context_.now();
-  if (blocked_.empty() || context_.queue.size() == 0 || now < next_review_) return;
+  if (now < next_review_) return;
   next_review_ = now + kReviewEvery;
-  context_.admission_due = true;
+  if (context_.queue.size() == 0) {
+    blocked_.clear();
+    reservation_.reset();
+  } else if (!blocked_.empty() || is_patient_) {
+    context_.admission_due = true;
+  }
+
+  std::vector<Run*> running;
+  for (const auto& [id, worker] : context_.pool.all()) {
+    for (const auto& [run, seat] : worker.seats) {
+      if (seat.rank == 0) running.push_back(&run_(run));
+    }
+  }
+  std::vector<Run*> due;
+  std::ranges::copy_if(running, std::back_inserter(due), &Run::measure);
+  // What one move does must be seen before another is weighed.
+  if (std::ranges::any_of(running, &Run::is_stopping) || context_.pool.gathering()) return;
+  const bool is_stagnant = reservation_ && now - reservation_->since >= kStagnantAfter;
+  if (due.empty() && !is_stagnant) return;
+  Placement placement = survey();
+  if (is_stagnant && make_way(running, placement)) return;
+  if (now < moved_ + kBetweenMoves) return;
+  if (std::ranges::any_of(due, [&](Run* run) { return replan(context_, *run, cluster_, placement); })) moved_ = now;
+}
+
+bool Admission::make_way(const std::vector<Run*>& running, const Placement& placement) {
+  std::vector<Blocked> waiting = blocked_;
+  std::erase_if(waiting, [&](const Blocked& blocked) { return context_.queue.head(blocked.user) != blocked.run; });
+  if (waiting.empty() || waiting.front().run != reservation_->run) return false;
+  const Blocked* first = set_aside_for_one(context_, waiting, running, placement);
+  if (first == nullptr) return false;
+  reservation_ = {first->user, first->run, context_.now(), first->demand.width, /*firm=*/true};
+  return true;
 }
 
 /// Usage alone could pass a run over for ever. This is rare enough to leave the shares as they are.
@@ -109,15 +142,20 @@ void Admission::promote_overdue(Instant now) {
   promoted_ = now;
 }
 
-void Admission::survey(const Placement& placement) {
+Placement Admission::survey() {
+  const std::vector<Worker*> usable = context_.pool.usable(context_.now());
+  const bool several_machines = !usable.empty() && usable.front()->hello.machine != usable.back()->hello.machine;
+  context_.pool.update_speeds();
+  Placement placement(context_.pool, usable, slots_for(context_.policy, several_machines));
   partition::Target cluster = context_.pool.target_for(placement.largest_first());
   if (!cluster_ || *cluster_ != cluster) cluster_ = std::make_shared<partition::Target>(std::move(cluster));
+  return placement;
 }
 
 /// 0 if that isn't known yet.
 uint32_t Admission::width_of(Run& run, Placement& placement) const {
   return run.most_workers() && run.last_forecast() != nullptr
-             ? choose_demand(run, *run.last_forecast(), placement).width
+             ? best_offer(context_, run, *run.last_forecast(), placement).demand.width
              : 0;
 }
 
@@ -137,13 +175,13 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement) {
   const std::string& user = run.record().user;
   const uint32_t allowed = *context_.limits_of(user).max_workers;
   const uint32_t wanted = std::min(*most, allowed);
-  const auto widest = static_cast<uint32_t>(std::min<size_t>(wanted, placement.usable()));
+  const auto widest = widest_for(run, wanted, placement);
   if (widest == 0) return wait("no worker is available");
   if (widest < wanted && context_.pool.gathering()) return wait("workers are still joining");
   const Forecast* forecast = run.forecast(cluster_, widest);
   if (forecast == nullptr) return not_ready();
 
-  const Demand demand = choose_demand(run, *forecast, placement);
+  const Demand demand = best_offer(context_, run, *forecast, placement).demand;
   if (!run.restarting() && uint64_t{context_.queue.held(user)} + demand.width > allowed) {
     return wait(fmt::format("its user may use at most {} workers at once", allowed));
   }
@@ -159,32 +197,14 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement) {
   return {Outcome::left_queue};
 }
 
-/// A candidate costs its own time, which grows with the runs whose workers it would share, and the time that it would
-/// take from those and from the runs that wait.
-Demand Admission::choose_demand(const Run& run, const Forecast& forecast, Placement& placement) const {
-  const auto workers = static_cast<double>(placement.usable());
-  const auto waiting = static_cast<double>(context_.queue.size() - (run.restarting() ? 0 : 1));
-  std::vector<Demand> demands;
-  std::vector<double> costs;
-  for (const partition::Candidate& candidate : forecast.candidates) {
-    const partition::Prediction& time = candidate.prediction;
-    const uint32_t width = std::clamp<size_t>(placement.usable(), 1, candidate.width());
-    const bool minds_the_network = time.iteration < kRoundTripsNotMinded * 1e-6 * context_.pool.round_trip_us();
-    Demand& demand = demands.emplace_back(
-        Demand{width, run.needed_bytes(width), minds_the_network && candidate.target.machine_count() == 1});
-    if (placement.large_enough(demand) < width) demand.one_machine = false;
-    const bool fits = candidate.fits() && placement.large_enough(demand) >= width;
-    const auto sharers = static_cast<double>(placement.crowd(demand));
-    const double harm =
-        (sharers / placement.usual_width() + std::min(waiting / workers, kMostWaitingAWorker)) * width * time.busiest;
-    costs.push_back(fits ? time.total() + sharers * time.busiest + harm : std::numeric_limits<double>::infinity());
-  }
-  return demands[partition::cheapest(costs)];
-}
-
 /// Workers that are away may bring the memory back. Otherwise waiting is of no use.
 Admission::Try Admission::settle_too_large(Run& run, const Demand& demand, uint32_t wanted,
                                            const Placement& placement) {
+  if (widest_for(run, wanted, placement) < std::min<size_t>(wanted, placement.usable())) {
+    run.take_every_worker();
+    context_.admission_due = true;
+    return {};
+  }
   uint64_t largest = 0;
   size_t large_enough = 0;
   for (const auto& [id, worker] : context_.pool.all()) {

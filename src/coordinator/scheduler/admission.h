@@ -1,9 +1,9 @@
-// Decides which waiting runs start now.
+// Decides which waiting runs start now, and when running ones are looked at again.
 #pragma once
 
 #include <functional>
 
-#include "coordinator/scheduler/run.h"
+#include "coordinator/scheduler/setting_aside.h"
 
 namespace loomsplit::coordinator {
 
@@ -13,7 +13,7 @@ class Admission {
 
   /// Restarts go first, and then users by their use of their share, but no narrower run passes the reservation.
   void pass(const std::vector<Run*>& restarts);
-  /// Asks for a pass now and then, since waiting long gives a run rights.
+  /// Sets long runs aside for those that wait, and moves runs to quicker placements.
   void tick();
 
  private:
@@ -42,20 +42,13 @@ class Admission {
     uint32_t width = 0;
     bool firm = false;  ///< No run can take it, whoever's turn it is.
   };
-  /// The head of a user's queue, if it lacks only room.
-  struct Blocked {
-    RunId run = 0;
-    std::string user;
-    Demand demand;
-    Instant since;
-  };
 
   Turn turn_of(const std::string& user, Instant now) const;
   void promote_overdue(Instant now);
   Try try_to_start(Run& run, Placement& placement);
   uint32_t width_of(Run& run, Placement& placement) const;
-  void survey(const Placement& placement);
-  Demand choose_demand(const Run& run, const Forecast& forecast, Placement& placement) const;
+  Placement survey();
+  bool make_way(const std::vector<Run*>& running, const Placement& placement);
   Try settle_too_large(Run& run, const Demand& demand, uint32_t wanted, const Placement& placement);
   bool may_go_express(const Run& run, const Demand& demand) const;
 
@@ -63,7 +56,8 @@ class Admission {
   std::function<Run&(RunId)> run_;
   std::optional<Reservation> reservation_;
   std::vector<Blocked> blocked_;  ///< In the last pass, in turn.
-  Instant promoted_, next_review_;
+  bool is_patient_ = false;       ///< Some run lacks room, and isn't yet among those.
+  Instant promoted_, moved_, next_review_;
   std::shared_ptr<const partition::Target> cluster_;  ///< The usable workers. It is replaced only when it differs.
 };
 

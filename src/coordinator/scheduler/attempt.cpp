@@ -278,6 +278,21 @@ Report Attempt::report() const {
   return report;
 }
 
+Reading Attempt::reading() const {
+  Reading reading;
+  for (const Member& member : members_) reading.efforts.push_back(member.effort.total());
+  for (LoopId loop = 0; loop < plan_->loops.size(); ++loop) {
+    const Member& leader = members_[plan_->loops[loop].leader];
+    const auto stats = std::ranges::find(leader.stats->loops, loop, &runtime::LoopStats::loop);
+    if (stats == leader.stats->loops.end()) continue;
+    reading.all_iterations += stats->iterations;
+    if (plan_->graph.loops[loop].name != plan_->placement.chosen.prediction.loop) continue;
+    reading.iterations += stats->iterations;
+    reading.elapsed = leader.effort.total().elapsed;
+  }
+  return reading;
+}
+
 std::vector<Shared<runtime::Stats>> Attempt::all_stats() const {
   std::vector<Shared<runtime::Stats>> stats;
   std::ranges::transform(members_, std::back_inserter(stats), &Member::stats);

@@ -4,6 +4,7 @@
 #include "coordinator/scheduler/context.h"
 #include "coordinator/scheduler/effort.h"
 #include "coordinator/scheduler/log_order.h"
+#include "coordinator/scheduler/pace.h"
 
 namespace loomsplit::coordinator {
 
@@ -63,6 +64,7 @@ class Attempt {
   std::optional<Setback> judge();
 
   Report report() const;
+  Reading reading() const;
   /// Each worker's share of the whole attempt, where `report` gives its share of recent time.
   std::vector<float> computing_overall() const;
   /// Once all have finished, puts the outputs and the timeline into the detail. Throws `internal`, and puts nothing,

@@ -1,6 +1,7 @@
 #include "coordinator/scheduler/placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 namespace loomsplit::coordinator {
@@ -31,26 +32,29 @@ void start_at_least_led(std::vector<Machine>& machines) {
                       }));
 }
 
-/// The runs on the busiest of the `width` least busy, or the maximum if there are too few.
-size_t crowd_among(const std::vector<Worker*>& workers, size_t width) {
+/// A machine that is three times slower is like one with two more runs.
+size_t burden(const Worker* worker) { return worker->load() + static_cast<size_t>(std::ceil(worker->slowdown - 1)); }
+
+/// The load of the busiest of the `width` least busy, or the maximum if there are too few.
+size_t crowd_among(const std::vector<Worker*>& workers, size_t width, auto load_of) {
   if (workers.size() < width) return SIZE_MAX;
   std::vector<size_t> loads(workers.size());
-  std::ranges::transform(workers, loads.begin(), [](const Worker* worker) { return worker->load(); });
+  std::ranges::transform(workers, loads.begin(), load_of);
   std::ranges::nth_element(loads, loads.begin() + static_cast<ptrdiff_t>(width) - 1);
   return loads[width - 1];
 }
 
 /// `candidates` are machine by machine, each in rank order, and at least `width` many.
 std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width) {
-  const size_t highest_load = crowd_among(candidates, width);
+  const size_t highest_load = crowd_among(candidates, width, burden);
 
   std::vector<Machine> machines;
   size_t wanted = width;
   for (size_t i = 0; i < candidates.size(); ++i) {
     Worker* worker = candidates[i];
     if (i == 0 || worker->hello.machine != candidates[i - 1]->hello.machine) machines.emplace_back();
-    if (worker->load() == highest_load) machines.back().spare.push_back(worker);
-    if (worker->load() < highest_load) {
+    if (burden(worker) == highest_load) machines.back().spare.push_back(worker);
+    if (burden(worker) < highest_load) {
       machines.back().taken.push_back(worker);
       --wanted;
     }
@@ -105,6 +109,8 @@ Placement::Placement(const WorkerPool& pool, std::vector<Worker*> usable, uint32
 
   double seats = 0, runs = 0;
   for (const Worker* worker : usable_) {
+    slowdown_ = std::max(slowdown_, worker->slowdown);
+    if (worker->slowdown == 1) ++quick_;
     seats += static_cast<double>(worker->seats.size());
     for (const auto& [run, seat] : worker->seats) runs += seat.rank == 0 ? 1 : 0;
   }
@@ -113,7 +119,9 @@ Placement::Placement(const WorkerPool& pool, std::vector<Worker*> usable, uint32
 
 std::vector<Worker*> Placement::largest_first() const {
   std::vector<Workers> machines = machines_;
-  std::ranges::stable_sort(machines, std::greater{}, &Workers::size);
+  std::ranges::stable_sort(machines, std::greater{}, [](const Workers& machine) {
+    return std::pair(machine.front()->slowdown == 1, machine.size());
+  });
   Workers workers;
   for (const Workers& machine : machines) workers.insert(workers.end(), machine.begin(), machine.end());
   return workers;
@@ -130,11 +138,60 @@ size_t Placement::large_enough(const Demand& demand) const {
   return most;
 }
 
-size_t Placement::crowd(const Demand& demand) {
-  const auto [least, is_new] = crowds_.try_emplace({demand.width, demand.one_machine}, SIZE_MAX);
+size_t Placement::crowd(const Demand& demand, std::optional<RunId> apart_from) {
+  const auto [least, is_new] = crowds_.try_emplace({demand.width, demand.one_machine, apart_from}, SIZE_MAX);
   if (!is_new) return least->second;
-  for (const Workers& group : groups(demand)) least->second = std::min(least->second, crowd_among(group, demand.width));
+  const auto others = [&](const Worker* worker) {
+    return worker->load() - (apart_from ? worker->seats.count(*apart_from) : 0);
+  };
+  for (Workers group : groups(demand)) {
+    if (demand.width <= quick_) std::erase_if(group, [](const Worker* worker) { return worker->slowdown > 1; });
+    least->second = std::min(least->second, crowd_among(group, demand.width, others));
+  }
   return least->second;
+}
+
+std::optional<std::set<RunId>> Placement::in_the_way(const Demand& demand, const Ranking& may_go) const {
+  std::optional<std::set<RunId>> fewest;
+  for (const Workers& group : groups(demand)) {
+    std::vector<std::vector<RunId>> ways;
+    for (const Worker* worker : group) {
+      if (auto runs = in_the_way(*worker, demand.bytes, may_go)) ways.push_back(std::move(*runs));
+    }
+    if (ways.size() < demand.width) continue;
+    std::ranges::stable_sort(ways, {}, &std::vector<RunId>::size);
+    std::set<RunId> all;
+    for (const std::vector<RunId>& runs : std::span(ways).first(demand.width)) all.insert(runs.begin(), runs.end());
+    if (!fewest || all.size() < fewest->size()) fewest = std::move(all);
+  }
+  return fewest;
+}
+
+/// Memory that no seat holds is about to be free.
+std::optional<std::vector<RunId>> Placement::in_the_way(const Worker& worker, uint64_t bytes,
+                                                        const Ranking& may_go) const {
+  std::vector<RunId> candidates, going;
+  uint32_t slots = worker.seats_taken(false) + 1;
+  for (const auto& [run, seat] : worker.seats) {
+    bytes += seat.bytes;
+    if (may_go.contains(run)) candidates.push_back(run);
+  }
+  const auto count = [&](RunId run, int sign) {
+    const Seat& seat = worker.seats.at(run);
+    bytes += sign * seat.bytes;
+    slots += seat.express ? 0 : sign;
+  };
+  const auto fits = [&] { return bytes <= worker.hello.memory_bytes && slots <= runs_per_worker_; };
+  for (const RunId run : candidates) count(run, -1);
+  if (!fits()) return std::nullopt;
+  std::ranges::sort(candidates, {}, [&](RunId run) { return std::pair(may_go.at(run), run); });
+  for (const RunId run : candidates) {
+    count(run, 1);
+    if (fits()) continue;
+    count(run, -1);
+    going.push_back(run);
+  }
+  return going;
 }
 
 std::vector<Worker*> Placement::choose(const Demand& demand, Lane lane) {
@@ -149,7 +206,9 @@ std::vector<Worker*> Placement::choose(const Demand& demand, Lane lane) {
     std::ranges::copy_if(group, std::back_inserter(with_room),
                          [&](const Worker* worker) { return has_room(*worker, demand.bytes, lane); });
     most_with_room = std::max(most_with_room, with_room.size());
-    if (crowd_among(with_room, demand.width) < crowd_among(best, demand.width)) best = std::move(with_room);
+    if (crowd_among(with_room, demand.width, burden) < crowd_among(best, demand.width, burden)) {
+      best = std::move(with_room);
+    }
   }
   if (best.empty()) {
     refused_[{lane, demand.one_machine}] = {static_cast<uint32_t>(most_with_room + 1), demand.bytes};

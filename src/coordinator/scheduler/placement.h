@@ -31,12 +31,15 @@ class Placement {
   Placement(const WorkerPool& pool, std::vector<Worker*> usable, uint32_t runs_per_worker);
 
   size_t usable() const { return usable_.size(); }
-  /// The largest machines first, and among equals the quickest.
+  /// Those that no run has found slow, and how slow the worst of the others is.
+  size_t quick() const { return quick_; }
+  double slowdown() const { return slowdown_; }
+  /// The largest machines first, and among equals the quickest. Slow ones come last.
   std::vector<Worker*> largest_first() const;
   /// How many workers would have the memory if they were idle. They are of one machine, if the demand says so.
   size_t large_enough(const Demand& demand) const;
   /// How many runs the busiest worker has, of the least busy that would do. It leaves slots and memory aside.
-  size_t crowd(const Demand& demand);
+  size_t crowd(const Demand& demand, std::optional<RunId> apart_from = {});
   /// The mean of the runs that had workers when the pass began, or 1.
   double usual_width() const { return usual_width_; }
 
@@ -44,6 +47,11 @@ class Placement {
   std::vector<Worker*> choose(const Demand& demand, Lane lane);
   /// Once that has given none.
   Shortage shortage(const Demand& demand, Lane lane);
+
+  /// Of the runs that may go, the higher go first.
+  using Ranking = std::map<RunId, double>;
+  /// The few runs whose going would make room, or nothing if not even all would. It leaves reservations aside.
+  std::optional<std::set<RunId>> in_the_way(const Demand& demand, const Ranking& may_go) const;
 
   /// Holds room on the workers nearest to having it. Later runs get only what can't delay this one.
   void reserve(const Demand& demand);
@@ -59,6 +67,7 @@ class Placement {
 
   /// The sets within which a demand may be met.
   std::span<const Workers> groups(const Demand& demand) const;
+  std::optional<std::vector<RunId>> in_the_way(const Worker& worker, uint64_t bytes, const Ranking& may_go) const;
   bool has_room(const Worker& worker, uint64_t bytes, Lane lane) const;
   bool has_room(const Worker& worker, uint64_t bytes, Lane lane, const Reserved& reserved) const;
 
@@ -66,11 +75,14 @@ class Placement {
   std::vector<Workers> machines_;  ///< The quickest first, and so is `usable_`.
   uint32_t runs_per_worker_;
   double usual_width_ = 1;
+  size_t quick_ = 0;
+  double slowdown_ = 1;
   std::unordered_map<const Worker*, Reserved> reserved_;
   /// Room only shrinks during a pass, so thousands of waiting users cost a few scans.
   std::map<std::pair<Lane, bool>, Demand> refused_;
   std::map<std::tuple<uint32_t, uint64_t, bool, Lane>, Shortage> shortages_;
-  std::map<std::pair<uint32_t, bool>, size_t> crowds_;  ///< Counted again once workers have been chosen.
+  std::map<std::tuple<uint32_t, bool, std::optional<RunId>>, size_t>
+      crowds_;  ///< Counted again once workers have been chosen.
 };
 
 }  // namespace loomsplit::coordinator

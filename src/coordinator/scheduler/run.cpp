@@ -69,7 +69,11 @@ std::optional<uint32_t> Run::most_workers() {
   if (!detail_ && may_fetch()) fetch_detail();
   if (detail_ && !most_workers_ && may_fetch()) fetch_graph();
   if (!most_workers_ || !may_fetch()) return std::nullopt;
-  return std::min(*most_workers_, detail_->get().submission->options.workers.value_or(partition::kMaxWorkers));
+  return wanted_workers();
+}
+
+uint32_t Run::wanted_workers() const {
+  return std::min(most_workers_.value(), detail_->get().submission->options.workers.value_or(partition::kMaxWorkers));
 }
 
 bool Run::chose_its_width() const { return detail_->get().submission->options.workers.has_value(); }
@@ -193,6 +197,7 @@ void Run::use_plan(const PlanPtr& plan) {
   context_.registry.when_durable(in_this_phase([this] {
     enter(Phase::executing);
     executing_since_ = context_.now();
+    stint_ = {executing_since_};
     attempt_->start();
   }));
 }
@@ -224,7 +229,7 @@ void Run::release_workers(bool returning) {
 void Run::wait_again() {
   release_workers(/*returning=*/true);
   enter(Phase::waiting);
-  if (record().state == RunState::queued) context_.queue.add(record());
+  if (record().takes_turns()) context_.queue.add(record());
 }
 
 void Run::set_back(const Setback& setback) {
@@ -377,7 +382,7 @@ void Run::describe(RunView& view) const {
     view.report = attempt_report();
   } else if (detail_) {
     view.report = detail_->get().report;
-  } else if (restarting() || adoption_) {
+  } else if (record().state == RunState::running) {
     view.report = Report{};
   }
   if (phase_ == Phase::executing) view.work_at_risk = checkpoints_->work_at_risk();
@@ -388,14 +393,15 @@ void Run::describe(RunView& view) const {
                                      : adoption_->is_whole()        ? "the scheduler is taking over its attempt"
                                                                     : "workers are still joining"};
   } else if (phase_ <= Phase::compiling && !reason_.empty()) {
-    view.waiting = Waiting{.reason = reason_};
+    const bool is_aside = record().state == RunState::running && record().takes_turns();
+    view.waiting = Waiting{.reason = (is_aside ? "it was set aside, and " : "") + reason_};
   }
 }
 
 std::optional<Layout> Run::layout() const {
   if (attempt_) return attempt_->plan().layout;
   if (detail_) return detail_->get().layout;
-  return restarting() || adoption_ ? std::optional(Layout{}) : std::nullopt;
+  return record().state == RunState::running ? std::optional(Layout{}) : std::nullopt;
 }
 
 void Run::append_roots(Roots& roots) const {

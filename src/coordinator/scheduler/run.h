@@ -7,11 +7,14 @@
 #include "coordinator/scheduler/calls.h"
 #include "coordinator/scheduler/detail_keeper.h"
 #include "coordinator/scheduler/placement.h"
+#include "coordinator/scheduler/stragglers.h"
 
 namespace loomsplit::coordinator {
 
 /// A run that has started fails, resumably, once there has been no worker at all for this long.
 constexpr Duration kWorkerWait = std::chrono::minutes(5);
+/// An attempt gets at least this long before it is moved or set aside.
+constexpr Duration kShortestStint = std::chrono::seconds(3);
 
 /// The life of one run, from when it reaches the head of its user's queue until it is at rest.
 ///
@@ -25,14 +28,20 @@ class Run : public std::enable_shared_from_this<Run> {
   Run(Context& context, RunId id);
 
   const RunRecord& record() const { return context_.registry.at(id_); }
-  /// It has run before, and wants workers again.
-  bool restarting() const { return phase_ == Phase::waiting && record().state == RunState::running; }
+  /// It has run before, and wants workers again without waiting for its turn.
+  bool restarting() const { return phase_ == Phase::waiting && !record().takes_turns(); }
   bool at_rest() const {
     return phase_ == Phase::ended && !attempt_ && (!detail_ || (detail_->at_rest() && checkpoints_->at_rest()));
   }
 
   /// Fetches what is needed to say how many workers the run could use. Gives nothing while that, or a back-off, lasts.
   std::optional<uint32_t> most_workers();
+  /// The same, once it is known.
+  uint32_t wanted_workers() const;
+  bool chose_its_width() const;
+  /// It lacks the memory without the slow machines.
+  bool needs_every_worker() const { return needs_every_worker_; }
+  void take_every_worker() { needs_every_worker_ = true; }
   /// Once that has given a number: the run's candidates among the first `width` of `cluster`, or null while they are
   /// being compiled.
   const Forecast* forecast(const std::shared_ptr<const partition::Target>& cluster, uint32_t width);
@@ -67,6 +76,42 @@ class Run : public std::enable_shared_from_this<Run> {
   /// Returns false, and does nothing, unless it is executing with checkpoints on and isn't stopping already. `done` is
   /// dropped if the attempt or the run ends in another way first.
   bool stop_at_checkpoint(Level level, Duration patience, std::function<void(bool counts)> done);
+
+  // These are in run_moves.cpp.
+  /// What is known of the attempt that is executing.
+  struct Stint {
+    Instant began;
+    LapTimer timer;
+    StragglerWatch stragglers;
+    uint64_t iterations = 0;      ///< Of every loop.
+    Duration counted{};           ///< The stint when that last grew.
+    Duration iteration{};         ///< What each then took.
+    uint32_t promising_laps = 0;  ///< In a row, after which another placement looked better.
+    ForecastPtr outlook;
+    std::pair<std::shared_ptr<const partition::Target>, uint32_t> outlook_for;
+  };
+  Stint& current_stint() { return stint_; }
+  const std::vector<Worker*>& crew() const { return workers_; }
+  const Corrections& corrections() const { return corrections_; }
+  /// For how long its attempt has been executing.
+  Duration stint() const { return phase_ == Phase::executing ? context_.now() - stint_.began : Duration{}; }
+  bool is_stopping() const { return stop_.has_value(); }
+  /// Takes in what the workers have said, and marks a machine that holds it up. Returns whether a lap has ended.
+  bool measure();
+  const partition::PlacementOption& placement() const { return attempt_->plan().placement.chosen; }
+  /// How many times slower other runs and slow machines should make it.
+  double hindrance() const;
+  /// In seconds, where it is.
+  double expected_iteration() const;
+  /// As `forecast`, while it is executing.
+  const Forecast* outlook(const std::shared_ptr<const partition::Target>& cluster, uint32_t width);
+  /// It has checkpoints, and has worked for long enough to repay one.
+  bool may_move() const;
+  /// Each recent move doubles the time until the next.
+  bool has_settled() const;
+  Duration cost_of_moving() const { return cost_of_moving_; }
+  /// Ends the attempt at a checkpoint. It then takes the best workers at once, or is set aside and waits for its turn.
+  void move(bool set_aside, std::string reason);
 
   /// Gives up the workers, and waits for others.
   void set_back(const Setback& setback);
@@ -121,7 +166,6 @@ class Run : public std::enable_shared_from_this<Run> {
   void fetch_detail();
   void fetch_graph();
   void end_fetch();
-  bool chose_its_width() const;
   Report attempt_report() const;
   void stumble(const Problem& problem, std::string_view doing);
   void use_plan(const PlanPtr& plan);
@@ -163,6 +207,12 @@ class Run : public std::enable_shared_from_this<Run> {
   std::unique_ptr<Adoption> adoption_;             ///< While adopting.
   std::optional<protocol::LogSaved> log_receipt_;  ///< For the workers, once the log that it speaks of is saved.
   std::vector<ChannelId> finishers_;  ///< Workers that keep their finished parts until the result is durable.
+
+  Stint stint_;
+  Corrections corrections_;
+  Duration cost_of_moving_{};
+  Instant stays_until_;
+  bool needs_every_worker_ = false;
 };
 
 }  // namespace loomsplit::coordinator

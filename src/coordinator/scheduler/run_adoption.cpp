@@ -6,6 +6,7 @@ namespace loomsplit::coordinator {
 /// An attempt whose end is on record stays ended: its chunks may have been collected since.
 void Run::inherit() {
   const RunRecord& record = this->record();
+  if (record.has_just_moved()) return wait_again();
   if (!record.failures.empty() && record.failures.back().attempt == record.attempts) return;
   context_.queue.charge(record.user, record.workers, context_.now());
   await_claims({.cause = "the scheduler changed", .strikes = 0});
@@ -53,6 +54,7 @@ void Run::pursue_adoption(bool stranded) {
 void Run::adopt(const PlanPtr& plan) {
   if (!adoption_->fits(*plan, detail_->get())) return set_back(Setback(adoption_->if_given_up()));
   enter(Phase::executing);
+  stint_ = {context_.now()};
   const std::unique_ptr<Adoption> adoption = std::move(adoption_);
   workers_ = adoption->workers();
   const protocol::AttemptId attempt{id_, record().attempts};

@@ -8,7 +8,12 @@ namespace loomsplit::coordinator {
 namespace {
 
 template <class T>
-constexpr uint8_t kFormatVersion = std::same_as<T, RunDetail> ? 2 : 1;
+constexpr uint8_t kFormatVersion = std::same_as<T, RunDetail> || std::same_as<T, RunRecord> ? 2 : 1;
+
+struct RecordVersion1 {
+  RunRecord record;
+  void serialize(auto& archive) { record.serialize_version_1(archive); }
+};
 
 /// In version 1 a checkpoint's pieces were whole values, and had no boxes. Only the build that saved them reads them.
 /// A report had no placement, and listed only durable checkpoints.
@@ -62,6 +67,9 @@ T from_stored(ByteView bytes) {
   const auto version = static_cast<uint8_t>(bytes.front());
   if constexpr (std::same_as<T, RunDetail>) {
     if (version == 1) return upgrade(codec::decode<DetailVersion1>(bytes.substr(1)));
+  }
+  if constexpr (std::same_as<T, RunRecord>) {
+    if (version == 1) return codec::decode<RecordVersion1>(bytes.substr(1)).record;
   }
   require(version == kFormatVersion<T>, "a stored record has format {}, and this Loomsplit reads format {}: upgrade it",
           version, kFormatVersion<T>);

@@ -179,6 +179,16 @@ struct Failure {
   void serialize(auto& archive) { archive(attempt, worker, cause, date); }
 };
 
+/// An attempt that the scheduler ended at a checkpoint, though nothing had failed.
+struct Move {
+  uint32_t attempt = 0;
+  bool set_aside = false;  ///< The run went back into its user's queue.
+  std::string reason;
+  double date = 0;
+
+  void serialize(auto& archive) { archive(attempt, set_aside, reason, date); }
+};
+
 struct Seconds {
   double queued = 0;  ///< Before the first attempt.
   double compile = 0;
@@ -209,9 +219,19 @@ struct RunRecord {
   double limit_from = 0;  ///< What `seconds.execute` was when the time limit began.
   uint64_t logged = 0;    ///< The log entries in `detail`.
   Document detail;
+  std::vector<Move> moves;
 
   bool may_execute() const { return !has_ended(state) || resumable; }
+  bool has_just_moved() const { return !moves.empty() && moves.back().attempt == attempts; }
+  /// Whether it waits for its turn, when it has no workers.
+  bool takes_turns() const {
+    return state == RunState::queued || (state == RunState::running && has_just_moved() && moves.back().set_aside);
+  }
   void serialize(auto& archive) {
+    serialize_version_1(archive);
+    archive(moves);
+  }
+  void serialize_version_1(auto& archive) {
     archive(id, user, key, fingerprint, priority, state, error, resumable, attempts, strikes, workers, failures,
             submitted_at, ended_at, ended_age, seconds, time_limit, limit_from, logged, detail);
   }

@@ -92,6 +92,15 @@ void WorkerPool::bench(const protocol::WorkerId& id, Instant now) {
   if (Worker* worker = find(id)) worker->benched_until = now + kBenchFor;
 }
 
+void WorkerPool::mark_slow(const std::string& machine, double slowdown, Instant now) {
+  constexpr uint32_t kMostDoublings = 4;
+  for (auto& [id, worker] : workers_) {
+    if (worker.hello.machine != machine || worker.slowdown > 1) continue;
+    worker.slowdown = slowdown;
+    worker.slow_until = now + std::chrono::minutes(1 << std::min(worker.times_slow++, kMostDoublings));
+  }
+}
+
 void WorkerPool::set_drained(const std::set<std::string>& names) {
   drained_ = names;
   for (auto& [id, worker] : workers_) worker.drained = is_drained(id, worker.hello.machine);
@@ -129,6 +138,7 @@ bool WorkerPool::tick(Instant now) {
   bool changed = std::erase_if(workers_, long_gone) > 0;
   if (changed) ordered_.clear();
   for (auto& [id, worker] : workers_) {
+    if (now >= worker.slow_until) worker.slowdown = 1;
     if (!worker.benched_until || now < *worker.benched_until) continue;
     worker.benched_until.reset();
     changed = true;

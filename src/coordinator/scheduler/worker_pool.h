@@ -46,6 +46,8 @@ struct Probing {
   std::optional<Instant> sent;  ///< Of the probe that is under way.
   uint32_t count = 0;
   Duration quickest = Duration::max();
+  uint32_t echoes_left = 0;  ///< Empty probes, which go first.
+  bool wanted = false;       ///< Afresh, since the link may have changed.
 };
 
 struct Worker {
@@ -55,10 +57,14 @@ struct Worker {
   bool stuck = false;
   bool drained = false;
   std::optional<Instant> benched_until;
+  double slowdown = 1;  ///< What its machine was seen to do to a run. It is believed until `slow_until`.
+  Instant slow_until;
+  uint32_t times_slow = 0;
   double round_trip_us = 0;
   double message_us = 0;
   Probing probing;
   double byte_ns = 0;  ///< From the scheduler, if that has been probed.
+  Duration echo{};     ///< The same for an empty message, there and back.
   std::map<RunId, Seat> seats;
   std::map<protocol::AttemptId, Leaving> leaving;
   std::map<protocol::CopyId, HeldCopy> copies;
@@ -97,6 +103,8 @@ class WorkerPool {
   void lose(Worker& worker, Instant now);
   /// Leaves a worker out for a while, unless that would leave none.
   void bench(const protocol::WorkerId& id, Instant now);
+  /// For a minute, and twice as long each time. Runs avoid the machine if they do better without it.
+  void mark_slow(const std::string& machine, double slowdown, Instant now);
   void set_drained(const std::set<std::string>& names);
   bool is_drained(const protocol::WorkerId& id, const std::string& machine) const {
     return drained_.contains(id) || drained_.contains(machine);

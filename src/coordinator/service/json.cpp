@@ -106,6 +106,10 @@ Json common(const RunView& view) {
                                 {"cause", failure.cause},
                                 {"at", failure.date}});
   }
+  json["moves"] = Json::array();
+  for (const auto& [attempt, set_aside, reason, date] : view.record.moves) {
+    json["moves"].push_back({{"attempt", attempt}, {"set_aside", set_aside}, {"reason", reason}, {"at", date}});
+  }
   json["resumed_from"] = resumed_from(*view.report);
   json.update(activity(*view.report));
   if (const auto& risk = view.work_at_risk)

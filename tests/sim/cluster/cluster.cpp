@@ -17,9 +17,11 @@ constexpr Duration kCollectEvery = 2s;
 
 }  // namespace
 
-Cluster::Cluster(Stage& stage, int workers) : stage_(stage), workers_per_machine_(stage.random.among({1, 2, 8})) {
+Cluster::Cluster(Stage& stage, int workers, bool tight)
+    : stage_(stage), workers_per_machine_(tight ? 1 : stage.random.among({1, 2, 8})) {
   policy_.expected_workers = stage.random.among({0, workers});
-  policy_.runs_per_worker = stage.random.among({1, 2, 2});
+  policy_.runs_per_worker = tight ? 1 : stage.random.among({1, 2, 2});
+  if (tight) policy_.express_workers = 0;
   terms_.push_back(std::make_unique<Term>(stage_, policy_, 0));
   stage.nodes.resize(workers);
   for (Party party = 0; party < workers; ++party) start_worker(party);
@@ -81,14 +83,14 @@ void Cluster::lose_majority(Duration lasting) {
   elect_after(lasting);
 }
 
-void Cluster::submit(Job job, Duration delay) {
+void Cluster::submit(Job job, Duration delay, std::string user) {
   // By the seed, so that the other draws stay as they were. Costly checkpoints are mostly quick ones.
   if (const uint64_t kind = (stage_.seed / 7 + stage_.jobs.size()) % 3; kind > 0) {
     job.quick_cost = kind == 1 ? 2ms : 30ms;
     job.durable_cost = 120ms;
   }
   stage_.jobs.push_back(std::move(job));
-  const std::string user = stage_.random.among({"ann", "bob", "cyd"});
+  if (user.empty()) user = stage_.random.among({"ann", "bob", "cyd"});
   clients_.push_back(std::make_unique<Client>(stage_, stage_.jobs.size() - 1, user, delay));
 }
 

@@ -10,9 +10,11 @@ namespace loomsplit::sim::cluster {
 /// Owns the processes, collects the store, and does harm on request.
 class Cluster {
  public:
-  Cluster(Stage& stage, int workers);
+  /// A tight one has a machine for each worker, and one slot on it.
+  Cluster(Stage& stage, int workers, bool tight = false);
 
-  void submit(Job job, Duration delay);
+  /// For some user, unless one is named.
+  void submit(Job job, Duration delay, std::string user = {});
   void add_scribe(uint64_t writes);
   bool done() const;
   /// For a cluster that has been left in peace since it was done.

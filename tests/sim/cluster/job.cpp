@@ -46,6 +46,26 @@ Values nest(GraphBuilder& builder, Values strips, std::span<const int64_t> trips
   return results;
 }
 
+Job strips_job(Random& random, std::span<const int64_t> trips, Duration iteration, int strips, double interval) {
+  Job job{.options = {.workers = partition::kMaxWorkers},
+          .task_time = std::chrono::microseconds(20),
+          .iteration_time = iteration};
+  job.options.checkpoint_every = interval;
+  GraphBuilder builder;
+  Values state;
+  for (int strip = 0; strip < strips; ++strip) {
+    const std::array<double, 5> data{random.fraction(), random.fraction(), 1, 2, 3};
+    const std::string name = fmt::format("x{}", strip);
+    job.program.inputs[name] = {kStripType, Bytes(reinterpret_cast<const char*>(data.data()), sizeof data)};
+    state.push_back(builder.input(name, kStripType));
+  }
+  state = nest(builder, state, trips, random.among({0, strips}));
+  for (int strip = 0; strip < strips; ++strip) builder.output(fmt::format("y{}", strip), state[strip]);
+  job.program.graph = prune(builder.finish());
+  job.truth = find_truth(job.program, UINT64_MAX).value();
+  return job;
+}
+
 }  // namespace
 
 Job random_job(Random& random, Program (*write)(Random&)) {
@@ -67,7 +87,6 @@ Job random_job(Random& random, Program (*write)(Random&)) {
 }
 
 Job timed_job(Random& random) {
-  Job job{.task_time = std::chrono::microseconds(20)};
   std::vector<int64_t> trips(random.between(1, 3));
   int64_t iterations = 1;
   for (int64_t& count : trips) {
@@ -75,24 +94,13 @@ Job timed_job(Random& random) {
     if (iterations * count > 400) count = 2;
     iterations *= count;
   }
-  job.iteration_time = from_seconds(kTimedSeconds / iterations);
-  job.options.checkpoint_every = random.among({1.0, 2.0});
-  job.options.workers = partition::kMaxWorkers;
+  const double interval = random.among({1.0, 2.0});
+  return strips_job(random, trips, from_seconds(kTimedSeconds / iterations), random.between(2, 3), interval);
+}
 
-  GraphBuilder builder;
-  const int strips = random.between(2, 3);
-  Values state;
-  for (int strip = 0; strip < strips; ++strip) {
-    const std::array<double, 5> data{random.fraction(), random.fraction(), 1, 2, 3};
-    const std::string name = fmt::format("x{}", strip);
-    job.program.inputs[name] = {kStripType, Bytes(reinterpret_cast<const char*>(data.data()), sizeof data)};
-    state.push_back(builder.input(name, kStripType));
-  }
-  state = nest(builder, state, trips, random.among({0, strips}));
-  for (int strip = 0; strip < strips; ++strip) builder.output(fmt::format("y{}", strip), state[strip]);
-  job.program.graph = prune(builder.finish());
-  job.truth = find_truth(job.program, UINT64_MAX).value();
-  return job;
+Job long_job(Random& random) {
+  const auto trips = random.among<std::vector<int64_t>>({{240}, {120, 2}, {3, 80}});
+  return strips_job(random, trips, std::chrono::milliseconds(250), 3, 2);
 }
 
 Job solves_job() {

@@ -30,6 +30,9 @@ Job random_job(Random& random, Program (*write)(Random&) = generate);
 /// Counted loops, one to three deep, that take about 25 s. Each innermost iteration logs one value.
 Job timed_job(Random& random);
 
+/// The same with three devices, iterations of at most 0.25 s, and a length of about a minute.
+Job long_job(Random& random);
+
 /// A counted loop of independent solves that log, which overlap in lanes. Random programs hardly ever are.
 Job solves_job();
 

@@ -86,9 +86,10 @@ void Part::run() {
   if (!running()) return;
   if (node_.stuck() || node_.holds_back(order_.attempt)) return node_.after(100ms, [this] { run(); });
   for (const Action& event : std::exchange(inbox_, {})) event();
+  ran_ = stage_.world.now();
   const bool more = executor_->run(0s);
   node_.after(busy_, [this, more] {
-    busy_ = {};
+    computed_ += std::exchange(busy_, {});
     take_effect();
     if (over_) return;
     frontier_ = executor_->frontier();
@@ -110,7 +111,9 @@ void Part::block_started(plan::FrameId id, plan::TaskId task, const Path& path) 
   take_effect();
   const plan::Frame& frame = *std::ranges::find(plan_.frames, id, &plan::Frame::id);
   const bool heavy = job_.iteration_time > 0s && is_heavy(frame, frame.tasks[task]) && charged_.insert(path).second;
-  busy_ += heavy ? job_.iteration_time : from_seconds(to_seconds(job_.task_time) * stage_.random.fraction());
+  const int64_t parts = stage_.work_divides ? std::ssize(peers_) + 1 : 1;
+  busy_ += heavy ? job_.iteration_time * stage_.slowdown(node_.machine()) / parts
+                 : from_seconds(to_seconds(job_.task_time) * stage_.random.fraction());
 }
 
 void Part::send(plan::Rank peer, ByteView packet) {
@@ -134,6 +137,7 @@ void Part::checkpoint_settled(LoopId loop, Duration interval) {
 }
 
 void Part::want_checkpoints() {
+  ++stage_.stops;
   inbox_.emplace_back([this] { executor_->want_checkpoints(); });
   wake();
 }
@@ -174,6 +178,7 @@ void Part::checkpoint_reached(const CheckpointName& name) {
   frontier_due_ = true;
   effects_.emplace_back([this, name] {
     if (order_.attempt.number == 1) job_.unsettled.emplace(name.path).push_back({name.loop, name.iteration});
+    stage_.last_taken[order_.attempt.run] = name;
     auto [bytes, pieces] = std::exchange(checkpoints_[name], {});
     if (bytes.empty()) return node_.tell(protocol::CheckpointPart{order_.attempt, name});
     node_.shelf().add({order_.attempt, name, plan_.rank}, std::move(bytes), protocol::CopyHeld::State::taken);
@@ -220,7 +225,11 @@ void Part::count_silence() {
 }
 
 protocol::AttemptPulse Part::pulse() const {
-  return {order_.attempt, !over_ && busy_ > 0s && !node_.stuck(), executor_ ? executor_->stats() : runtime::Stats{}};
+  const Instant now = stage_.world.now();
+  return {order_.attempt,
+          !over_ && busy_ > 0s && !node_.stuck(),
+          executor_ ? executor_->stats() : runtime::Stats{},
+          {to_seconds(computed_ + std::min(busy_, now - ran_)), to_seconds(now - began_)}};
 }
 
 }  // namespace loomsplit::sim::cluster

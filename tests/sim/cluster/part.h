@@ -66,6 +66,9 @@ class Part : private runtime::Host, private runtime::Observer {
   std::vector<Action> inbox_;    ///< For the executor, before its next task.
   std::vector<Action> effects_;  ///< Of the task under way, once its time has passed.
   Duration busy_{};
+  const Instant began_ = stage_.world.now();
+  Duration computed_{};  ///< Before the tasks under way, which began at `ran_`.
+  Instant ran_;
   std::set<Path> charged_;
   std::map<runtime::CheckpointName, std::pair<Bytes, std::vector<runtime::SavedPiece>>> checkpoints_;
   std::optional<plan::Moment> failure_;

@@ -1,6 +1,8 @@
 // What all parts of a simulated cluster share. Processes that die stay in memory, so events may point at them.
 #pragma once
 
+#include <deque>
+
 #include "protocol/recap.h"
 #include "sim/cluster/job.h"
 #include "sim/cluster/store.h"
@@ -44,6 +46,7 @@ struct Stage {
   }
   /// A submission's key is the number of its job.
   Job& job_of(coordinator::RunId run) { return jobs.at(std::stoul(etcd.runs.at(run).key)); }
+  int slowdown(const std::string& machine) const { return machine == slow_machine ? 3 : 1; }
   double seconds() const { return to_seconds(world.now().time_since_epoch()); }
   void write(std::string_view event) { diary += fmt::format("{:8.3f} {}\n", seconds(), event); }
 
@@ -56,9 +59,13 @@ struct Stage {
   double round_trip_us = 200;  ///< Between machines, as workers report it.
   std::multiset<std::pair<Party, Party>> cuts;
   size_t max_recap_bytes = protocol::Recap::kMaxLogBytes;
+  std::string slow_machine;
+  bool work_divides = false;  ///< A timed job is as many times quicker as it has workers, and is predicted to be.
+  uint64_t stops = 0;         ///< How often a worker was asked for a last checkpoint.
+  std::map<coordinator::RunId, runtime::CheckpointName> last_taken;
   bool requests_stray = false;
   uint64_t requests = 0;  ///< Numbers them.
-  std::vector<Job> jobs;
+  std::deque<Job> jobs;
   std::vector<Node*> nodes;                        ///< Each worker's latest process.
   std::vector<Term*> terms;                        ///< Oldest first.
   std::map<protocol::AttemptId, uint64_t> epochs;  ///< Of the term that started each attempt.

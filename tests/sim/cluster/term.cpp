@@ -188,7 +188,11 @@ void Term::compile(GraphPtr graph, IndexDataPtr indices, partition::Target targe
     const PlanPtr plan = make_compiled(
         partition::partition(graph->graph, target, indices->known()), target, graph->file,
         [&](ByteView annex) { return stage_.store.put(annex); }, through_store ? 0 : kMostSentPlanBytes);
-    post([=] { done(plan); });
+    if (!stage_.work_divides) return post([=] { done(plan); });
+    auto heavy = std::make_shared<CompiledPlan>(*plan);
+    partition::Prediction& time = heavy->placement.chosen.prediction;
+    time.iteration = time.executing = time.busiest = 1.0 / static_cast<double>(target.machines.size());
+    post([=] { done(heavy); });
   });
 }
 

@@ -33,6 +33,8 @@ class Trial {
         succession();
       } else if (seed_ % 16 == 1 || seed_ % 16 == 14) {
         interregnum();
+      } else if (seed_ % 16 == 9) {
+        moving();
       } else {
         random_.chance(0.3) ? drill() : storm();
       }
@@ -193,6 +195,56 @@ class Trial {
     }
     finish(cluster);
     expect(cluster.handovers() == (stranded ? 1 : 0), "flap: there were {} handovers", cluster.handovers());
+  }
+
+  /// A long run makes way, widens, or leaves a slow machine. Mostly a fault strikes as it does.
+  void moving() {
+    const Feature kind = random_.among({set_aside, widened, left_straggler});
+    const int workers = kind == left_straggler ? 5 : 3;
+    Cluster cluster(stage_, workers, /*tight=*/true);
+    Job job = long_job(random_);
+    if (kind == widened) cluster.inflict(worker_crash, 1, 0, 10s);
+    if (kind == widened) cluster.inflict(worker_crash, 2, 0, 10s);
+    stage_.round_trip_us = 0;
+    stage_.work_divides = kind == widened;
+    cluster.submit(std::move(job), 0s, "ann");
+    pass(10s);
+    if (kind == set_aside) cluster.submit(timed_job(random_), 0s, "bob");
+    if (kind == left_straggler) stage_.slow_machine = "m1";
+
+    const Instant deadline = stage_.world.now() + (kind == set_aside ? 5s : 15s);
+    while (stage_.stops == 0 && stage_.world.now() < deadline) pass(1ms);
+    expect(stage_.stops > 0, "move: the run stays where it is");
+    if (random_.chance(0.3)) {
+      pass(deadline - stage_.world.now());
+      check_move(kind);
+    } else {
+      pass(up_to(random_.among<Duration>({10ms, 300ms, 2s})));
+      const auto fault = static_cast<Feature>(random_.between(int(worker_crash), int(etcd_fails)));
+      const Party victim = random_.below(workers);
+      cluster.inflict(fault, victim, (victim + 1) % workers, up_to(8s));
+      outcome_.coverage.note(fault_in_move);
+    }
+    finish(cluster);
+  }
+
+  void check_move(Feature kind) {
+    const coordinator::RunRecord& record = stage_.etcd.runs.at(1);
+    expect(record.moves.size() == 1 && record.failures.empty() && record.strikes == 0,
+           "move: there are {} moves and {} failures on record", record.moves.size(), record.failures.size());
+    const Job& job = stage_.jobs[0];
+    if (kind == set_aside) {
+      expect(stage_.jobs[1].iterating > 0, "move: the other user's run hasn't started after 5 s");
+      expect(job.iterating == 1 || stage_.jobs[1].iterating > 1, "move: a run that was set aside didn't wait");
+      const std::vector<coordinator::Checkpoint> saved = stage_.store.read(record.detail).checkpoints;
+      expect(std::ranges::any_of(saved, [&](const auto& kept) { return kept.name == stage_.last_taken.at(1); }),
+             "move: a run is set aside, and its last checkpoint isn't durable");
+    } else {
+      expect(job.iterating == 2 && record.workers >= 3, "move: attempt {} has {} workers", job.iterating,
+             record.workers);
+      expect(kind == widened || stage_.nodes[1]->parts().empty(), "move: the run is on the slow machine");
+    }
+    outcome_.coverage.note(kind);
   }
 
   /// Two workers that exchange packets.

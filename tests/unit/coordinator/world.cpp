@@ -18,7 +18,8 @@ partition::PlacementOption fake_option(const Job& job, const partition::Target& 
   const double waits = target.machine_count() > 1 ? 2 * target.between_machines.latency_us : 0;
   return {width,
           target.machine_count(),
-          {.iteration = (work / width + waits) / 1e6,
+          {.loop = "inner",
+           .iteration = (work / width + waits) / 1e6,
            .executing = work / width + waits,
            .busiest = work / width + waits / 2,
            .work = work,
@@ -125,7 +126,11 @@ void World::pass(Duration duration) {
     for (const FakeWorker& worker : workers) {
       if (worker.channel == 0 || !worker.beating) continue;
       protocol::WorkerHeartbeat heartbeat{.stuck = worker.stuck, .round_trip_us = round_trip_us};
-      for (const auto& [run, start] : worker.attempts) heartbeat.attempts.push_back({start.attempt, worker.working});
+      for (const auto& [run, start] : worker.attempts) {
+        const auto pulse = worker.pulses.find(start.attempt);
+        heartbeat.attempts.push_back(
+            pulse != worker.pulses.end() ? pulse->second : protocol::AttemptPulse{start.attempt, worker.working});
+      }
       scheduler_->receive(worker.channel, heartbeat);
     }
   }
@@ -234,8 +239,14 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
   if (const auto* order = std::get_if<protocol::SpreadCopy>(&message); order && worker->spreads) {
     others_.emplace_back([this, channel, order = *order] { spread(channel, order); });
   }
+  if (const auto* wanted = std::get_if<protocol::CheckpointsWanted>(&message)) {
+    worker->stopping.insert(wanted->attempt.run);
+  }
   if (const auto* drop = std::get_if<protocol::DropCopy>(&message)) worker->copies.erase(drop->copy);
-  if (const auto* probe = std::get_if<protocol::LinkProbe>(&message)) worker->probed_bytes = probe->padding.size();
+  if (const auto* probe = std::get_if<protocol::LinkProbe>(&message)) {
+    worker->probed = true;
+    worker->probed_bytes = probe->padding.size();
+  }
   if (const auto* settled = std::get_if<protocol::CheckpointSettled>(&message)) {
     worker->settled.push_back(settled->loop);
     worker->interval = settled->interval;

@@ -47,6 +47,9 @@ struct FakeWorker {
   std::vector<LoopId> settled;
   Duration interval{};  ///< From the last of those.
   std::set<protocol::CopyId> copies;
+  std::set<RunId> stopping;                                      ///< Those that want a last checkpoint.
+  std::map<protocol::AttemptId, protocol::AttemptPulse> pulses;  ///< What it reports, if not just that it works.
+  bool probed = false;
   size_t probed_bytes = 0;  ///< Of the probe that it has yet to answer.
 };
 

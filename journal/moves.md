@@ -1,0 +1,55 @@
+# Letting runs wait fairly, make way and move
+
+Three cases showed the problem. Behind three endless runs of one user, another's run of ten iterations never started. A wide run
+whose user had been busy waited 140 s. And a reservation of memory held back all that was free, so a tiny run waited and was told
+that it lacked a slot. Apart from those, a run kept its first placement whatever the cluster did.
+
+## Reservations
+
+Backfilling as batch systems do it needs each run's length, which nobody knows here. So a newcomer may take only what delays the
+reserved run in no order in which the present ones could end. That is a subset sum over one worker's few runs.
+
+Ageing every user's usage was only reasoned about: with runs of minutes it would wipe out the shares. Instead one run is promoted
+every 10 s. Choosing it by its wait alone gave the wide run 28 s, as a hundred narrow ones had waited as long. Weighing by width gave 19 s.
+
+## Setting aside
+
+| Option | Verdict |
+| --- | --- |
+| More slots, or freezing a run in place | Only reasoned about. Neither frees memory. |
+| Making way whenever a run waits | Only reasoned about. A queue of short runs would be cut to pieces. |
+| Making way once a reservation has stood for 2 s | Chosen. While runs are short, none stands so long. |
+
+A run that was set aside claims no room for as long as it has executed, up to a minute. So two long runs that don't fit together
+take at most 16 attempts each in 20 minutes. That it was set aside is in its record, or a new scheduler would take it for a restart,
+which needs no slot.
+
+## Moving
+
+A run's remaining time is taken to be what it has had. An attempt counts by its best lap of 2 s, so noise can't make another
+placement look good; the price is that a cluster that slows down evenly moves nothing. A placement that was tried counts as measured
+for 10 minutes, which is what brings a run back from a widening that disappointed.
+
+Wrong guesses, of which the simulator found the first two:
+
+- One factor for all predictions made a run that computed all the time expect an eightfold gain from fewer hops. Computing and
+  waiting now have a factor each, and at one width only waits can be saved.
+- A plan whose pins left workers idle got its busy machine blamed. The prediction's `limit` doesn't tell such a plan, but its
+  busiest worker's share of the work does.
+- Blame for three laps in a row took 19.5 s on a loaded machine. A lap without blame now takes back only one.
+- Workers' round trips to each other are the least of 16 s, which is too late. The scheduler times a run's links itself when the run
+  slows down. That shows bandwidth only towards a machine.
+
+Giving a slow machine a smaller share would gain 5% over leaving it out, at three times slower on eight machines, and wasn't built.
+
+## Measured
+
+`tests/faults/moves.py`, once, on machines of one worker that were network namespaces. The host had 32 cores and a load of about 70,
+so the rates are rough. The processors were slowed by stopping them for 12 ms in 17, and the link by a cap of 40 Mbit/s.
+
+| Change | Moved after | Workers | Iterations a second before | After |
+| --- | --- | --- | --- | --- |
+| Six machines join | 6.4 s | 2, then 8 | 21 | 58 |
+| None, for 30 s | No move | 8 | 60 | 62 |
+| One machine's processors slow down | 10.3 s | 8, then 7 | 41 | 53 |
+| One link slows down | 8.1 s | 7, then 6 | 53 | 56 |

@@ -1,0 +1,53 @@
+#include "coordinator/scheduler/offers.h"
+
+#include <algorithm>
+
+namespace loomsplit::coordinator {
+namespace {
+
+/// A run whose iteration is longer than this may as well take the least busy workers of any machines.
+constexpr double kRoundTripsNotMinded = 50;
+/// A queue may be gone long before a run ends, so a longer one counts for no more.
+constexpr double kMostWaitingAWorker = 4;
+
+}  // namespace
+
+double crowding(const partition::Prediction& prediction, size_t sharers) {
+  return 1 + (prediction.executing > 0 ? static_cast<double>(sharers) * prediction.busiest / prediction.executing : 0);
+}
+
+uint32_t widest_for(const Run& run, uint32_t wanted, const Placement& placement) {
+  const size_t all = std::min<size_t>(wanted, placement.usable()), quick = std::min(all, placement.quick());
+  const bool gains = static_cast<double>(quick) * placement.slowdown() > static_cast<double>(all);
+  return gains && !run.chose_its_width() && !run.needs_every_worker() ? quick : all;
+}
+
+Offer best_offer(Context& context, const Run& run, const Forecast& forecast, Placement& placement) {
+  const auto workers = static_cast<double>(placement.usable());
+  const auto waiting = static_cast<double>(context.queue.size() - (context.queue.contains(run.record()) ? 1 : 0));
+  const auto own_seats = run.crew().empty() ? std::nullopt : std::optional(run.record().id);
+  const Instant now = context.now();
+  std::vector<Offer> offers;
+  std::vector<double> costs;
+  for (const partition::Candidate& candidate : forecast.candidates) {
+    const partition::Prediction& time = candidate.prediction;
+    const uint32_t width = std::clamp<size_t>(placement.usable(), 1, candidate.width());
+    const uint32_t machines = candidate.target.machine_count();
+    const bool minds_the_network = time.iteration < kRoundTripsNotMinded * 1e-6 * context.pool.round_trip_us();
+    Demand demand{width, run.needed_bytes(width), minds_the_network && machines == 1};
+    if (placement.large_enough(demand) < width) demand.one_machine = false;
+    const bool fits = candidate.fits() && placement.large_enough(demand) >= width;
+    const size_t crowd = placement.crowd(demand, own_seats);
+    const auto sharers = static_cast<double>(crowd);
+    const double harm =
+        (sharers / placement.usual_width() + std::min(waiting / workers, kMostWaitingAWorker)) * width * time.busiest;
+    const double slowdown = width > placement.quick() ? placement.slowdown() : 1;
+    const double correction = run.corrections().of(time, width, machines, now) * slowdown;
+    offers.push_back({demand, &candidate, correction * time.iteration * crowding(time, crowd), crowd, slowdown});
+    costs.push_back(fits ? correction * (time.total() + sharers * time.busiest + harm)
+                         : std::numeric_limits<double>::infinity());
+  }
+  return offers[partition::cheapest(costs)];
+}
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,70 @@
+#include "coordinator/scheduler/setting_aside.h"
+
+#include <algorithm>
+
+namespace loomsplit::coordinator {
+namespace {
+
+constexpr Duration kLongestTurn = std::chrono::minutes(1);
+constexpr size_t kMostTried = 8;
+
+double per_share(const Context& context, const std::string& user, double workers) {
+  return workers / *context.limits_of(user).share;
+}
+
+/// The other user mustn't then have the same right, or the two would keep changing places.
+bool goes_before(Context& context, const Blocked& waiter, const std::string& other) {
+  if (waiter.user == other) return false;
+  const FairQueue& queue = context.queue;
+  if (const uint32_t held = queue.held(waiter.user); held > 0) {
+    return per_share(context, waiter.user, held + waiter.demand.width) < per_share(context, other, queue.held(other));
+  }
+  const auto usage = [&](const std::string& user) {
+    return per_share(context, user, queue.usage(user, context.now()));
+  };
+  return context.registry.at(waiter.run).attempts == 0 || usage(waiter.user) < usage(other);
+}
+
+Placement::Ranking victims_for(Context& context, const Blocked& waiter, const std::vector<Run*>& running) {
+  Placement::Ranking victims;
+  for (const Run* run : running) {
+    const std::string& user = run->record().user;
+    if (!run->may_move() || !goes_before(context, waiter, user)) continue;
+    victims[run->record().id] = per_share(context, user, context.queue.held(user));
+  }
+  return victims;
+}
+
+/// Runs that came after it don't count, or a stream of them could pass it for ever.
+bool waits_for_old_runs(Context& context, const Blocked& waiter, const std::vector<Run*>& running,
+                        const Placement& placement) {
+  Placement::Ranking gone = victims_for(context, waiter, running);
+  for (const Run* run : running) {
+    if (run->stint() < std::max(context.now() - waiter.since, kShortestStint)) gone[run->record().id] = 0;
+  }
+  return !placement.in_the_way(waiter.demand, gone);
+}
+
+}  // namespace
+
+Duration patience_of(const RunRecord& run) {
+  return run.state == RunState::running ? std::min(from_seconds(run.seconds.execute), kLongestTurn) : Duration{};
+}
+
+const Blocked* set_aside_for_one(Context& context, const std::vector<Blocked>& waiting,
+                                 const std::vector<Run*>& running, const Placement& placement) {
+  const Blocked& holder = waiting.front();
+  const bool may_pass = waits_for_old_runs(context, holder, running, placement);
+  for (const Blocked& waiter : std::span(waiting).first(may_pass ? std::min(waiting.size(), kMostTried) : 1)) {
+    if (context.now() - waiter.since < kStagnantAfter) continue;
+    const auto victims = placement.in_the_way(waiter.demand, victims_for(context, waiter, running));
+    if (!victims || (victims->empty() && !goes_before(context, waiter, holder.user))) continue;
+    for (Run* run : running) {
+      if (victims->contains(run->record().id)) run->move(/*set_aside=*/true, "another user's run needed the room");
+    }
+    return &waiter;
+  }
+  return nullptr;
+}
+
+}  // namespace loomsplit::coordinator

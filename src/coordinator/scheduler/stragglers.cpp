@@ -1,0 +1,86 @@
+#include "coordinator/scheduler/stragglers.h"
+
+#include <algorithm>
+
+namespace loomsplit::coordinator {
+namespace {
+
+/// A run that is this much slower than it was looks for a cause.
+constexpr double kSlowed = 1.4;
+/// A figure that is this many times that of the other machines stands out.
+constexpr double kStandsOut = 1.8;
+/// With this share of its time spent computing, a machine that stands out is what the run waits for.
+constexpr double kFlatOut = 0.75;
+constexpr uint32_t kLapsToConvict = 3;
+
+}  // namespace
+
+/// Each as a multiple of the other machines' median, and at least 1.
+StragglerWatch::Figures StragglerWatch::relative(const Figures& figures) {
+  Figures result;
+  for (const Figure figure : {computing, round_trip, byte_time}) {
+    std::vector<double> known;
+    for (const auto& [machine, own] : figures) {
+      if (own[figure] > 0) known.push_back(own[figure]);
+    }
+    std::ranges::sort(known);
+    for (const auto& [machine, own] : figures) {
+      result[machine][figure] = known.empty() ? 1 : std::max(1.0, own[figure] / known[(known.size() - 1) / 2]);
+    }
+  }
+  return result;
+}
+
+std::optional<StragglerWatch::Verdict> StragglerWatch::suspect(const Figures& figures, double slowed,
+                                                               bool uneven) const {
+  std::optional<Verdict> verdict;
+  double worst = kStandsOut;
+  for (const auto& [machine, ratios] : relative(figures)) {
+    for (const Figure figure : {computing, round_trip, byte_time}) {
+      const double growth = ratios[figure] / (figure == computing && !uneven ? 1 : at_best_.at(machine)[figure]);
+      if (slowed < kSlowed || growth < worst) continue;
+      worst = growth;
+      verdict = {machine, slowed};
+    }
+    // It has been slow from the start.
+    const double busy = figures.at(machine)[computing];
+    if (!uneven && busy >= kFlatOut && ratios[computing] > worst) {
+      worst = ratios[computing];
+      verdict = {machine, 1 / (1 - busy + busy / worst)};
+    }
+  }
+  return verdict;
+}
+
+std::optional<StragglerWatch::Verdict> StragglerWatch::judge(const std::vector<Worker*>& crew, const Lap& lap,
+                                                             double slowed, bool uneven) {
+  Figures figures;
+  std::map<std::string, Worker*> firsts;
+  for (size_t rank = 0; rank < crew.size(); ++rank) {
+    Worker& worker = *crew[rank];
+    auto& own = figures[worker.hello.machine];
+    own[computing] = std::max(own[computing], lap.computing[rank]);
+    if (!firsts.try_emplace(worker.hello.machine, &worker).second) continue;
+    own[round_trip] = to_seconds(worker.echo);
+    own[byte_time] = worker.byte_ns;
+  }
+  if (figures.size() < 2) return std::nullopt;
+  if (slowed <= 1 || at_best_.empty()) at_best_ = relative(figures);
+
+  std::optional<Verdict> verdict = suspect(figures, slowed, uneven);
+  // One probe may be unlucky, so a suspect's link is timed in each lap.
+  for (const auto& [machine, worker] : firsts) {
+    if (verdict ? machine == verdict->machine : slowed >= kSlowed && !has_probed_) worker->probing.wanted = true;
+  }
+  has_probed_ = slowed >= kSlowed && (has_probed_ || !verdict);
+
+  // One lap in which noise hides it doesn't clear a suspect.
+  const uint32_t laps = verdict ? suspicion_[verdict->machine] + 1 : 0;
+  for (auto& [machine, count] : suspicion_) count -= std::min(count, 1U);
+  if (!verdict) return std::nullopt;
+  suspicion_[verdict->machine] = laps % kLapsToConvict;
+  if (laps < kLapsToConvict) return std::nullopt;
+  return verdict;
+}
+
+}  // namespace loomsplit::coordinator

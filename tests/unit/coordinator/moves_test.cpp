@@ -1,0 +1,243 @@
+#include <random>
+
+#include "protocol/recap.h"
+#include "unit/coordinator/world.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+using ::testing::Not;
+using ::testing::SizeIs;
+
+/// Every run has 100 ms of work an iteration, which its workers share equally. They wait for the slowest.
+class Moves : public ::testing::Test {
+ protected:
+  static Job heavy(uint32_t devices, std::string user = "ann") {
+    return {.devices = devices, .work_us = 1e5, .user = std::move(user)};
+  }
+
+  World& start(size_t workers, Policy policy = {}, size_t per_machine = 1) {
+    iterations_.clear();
+    slowdown.assign(workers, 1);
+    link.assign(workers, 1);
+    return world_.emplace(workers, policy, per_machine);
+  }
+
+  void work(Duration duration) {
+    World& world = *world_;
+    for (; duration > Duration{}; duration -= kTick) {
+      for (const auto& [run, record] : world.records) iterate(run);
+      world.pass(kTick);
+      for (size_t i = 0; i < world.workers.size(); ++i) answer(i);
+    }
+  }
+
+  std::vector<double> slowdown, link;  ///< By worker.
+  double wait_a_worker = 0;            ///< Which no prediction knows of.
+
+ private:
+  void iterate(RunId run) {
+    World& world = *world_;
+    const std::vector<size_t> crew = world.crew(run);
+    if (crew.empty()) return;
+    const auto width = static_cast<double>(crew.size());
+    double iteration = 0;
+    for (const size_t i : crew) iteration = std::max(iteration, 0.1 / width * slowdown[i] * link[i]);
+    iteration += wait_a_worker * width;
+    const protocol::AttemptId attempt = world.order(run).attempt;
+    const double done = iterations_[attempt] += 0.1 / iteration;
+    for (const size_t i : crew) {
+      protocol::AttemptPulse& pulse = world.workers[i].pulses[attempt];
+      pulse = {attempt, true, {.loops = {{kInner, 0, static_cast<uint64_t>(done)}}}, pulse.effort};
+      pulse.effort.elapsed += 0.1;
+      pulse.effort.computing += 0.1 * (0.1 / width * slowdown[i]) / iteration;
+    }
+  }
+
+  void answer(size_t i) {
+    World& world = *world_;
+    for (const RunId run : std::exchange(world.workers[i].stopping, {})) world.checkpoint(run, {kOuter, {}, ++saved_});
+    while (std::exchange(world.workers[i].probed, false)) {
+      world.pause_scheduler(from_seconds(world.workers[i].probed_bytes > 0 ? link[i] * 1e-3 : 1e-4));
+      world.say(i, protocol::ProbeHeard{});
+    }
+  }
+
+  std::optional<World> world_;
+  std::map<protocol::AttemptId, double> iterations_;
+  int64_t saved_ = 0;
+};
+
+TEST_F(Moves, ALongRunMakesWayAtADurableCheckpointAndComesBack) {
+  World& world = start(2, exclusive(), 2);
+  const RunId old = world.submit();
+  work(10s);
+  const RunId brief = world.submit({.user = "bob"});
+  work(3s);
+  ASSERT_TRUE(world.executing(brief));
+  EXPECT_THAT(world.durable_detail(old).checkpoints, SizeIs(1));
+  EXPECT_EQ(world.view(old).waiting->reason, "it was set aside, and it needs a free slot on 2 workers");
+  world.finish(brief);
+  EXPECT_THAT(world.order(old).resumes, SizeIs(1));
+  EXPECT_EQ(world.record(old).strikes, 0);
+  EXPECT_THAT(world.record(old).failures, IsEmpty());
+  EXPECT_TRUE(world.record(old).moves.at(0).set_aside);
+}
+
+TEST_F(Moves, OnlyAsManyGoAsTheMemoryNeeds) {
+  World& world = start(1, {.runs_per_worker = 8});
+  for (int i = 0; i < 4; ++i) world.submit({.bytes = kWorkerMemory / 4});
+  work(5s);
+  const RunId brief = world.submit({.bytes = kWorkerMemory / 3, .user = "bob"});
+  work(3s);
+  EXPECT_TRUE(world.executing(brief));
+  EXPECT_TRUE(world.executing(1) && world.executing(2));
+}
+
+TEST_F(Moves, ARunThatWasSetAsideStillWaitsUnderTheNextScheduler) {
+  World& world = start(2, exclusive(), 2);
+  const RunId old = world.submit();
+  work(10s);
+  const RunId other = world.submit({.user = "bob"});
+  work(3s);
+  for (FakeWorker& worker : world.workers) worker.hello.claims = {protocol::Recap(worker.attempts.at(other)).claim()};
+  world.replace_scheduler();
+  for (size_t i = 0; i < 2; ++i) world.join(i);
+  work(1s);
+  EXPECT_EQ(world.ask(call::Count{}).counters.attempts_adopted, 1);
+  EXPECT_FALSE(world.executing(old));
+  world.ask(call::Cancel{other});
+  world.pass(1s);
+  EXPECT_TRUE(world.executing(old));
+  EXPECT_THAT(world.record(old).failures, IsEmpty());
+}
+
+TEST_F(Moves, NoRunMakesWayForItsOwnUserOrWithoutCheckpoints) {
+  World& world = start(2, exclusive(), 2);
+  const RunId own = world.submit({.devices = 1, .user = "bob"});
+  const RunId unsaved = world.submit({.devices = 1, .options = {.checkpoint_every = 0}});
+  world.submit({.devices = 1, .user = "bob"});
+  work(30s);
+  for (const RunId run : {own, unsaved}) EXPECT_EQ(world.record(run).attempts, 1);
+}
+
+TEST_F(Moves, ARunWhoseCheckpointCannotBeStoredIsNotSetAside) {
+  World& world = start(2, exclusive(), 2);
+  const RunId old = world.submit();
+  work(10s);
+  world.store_full = true;
+  world.submit({.user = "bob"});
+  work(10s);
+  ASSERT_TRUE(world.executing(old));
+  EXPECT_THAT(world.order(old).resumes, SizeIs(1));
+  EXPECT_EQ(world.record(old).attempts, 2);
+}
+
+TEST_F(Moves, AReservationThatWaitsForItsOwnUsersRunsHoldsNobodyUp) {
+  World& world = start(2, exclusive(), 2);
+  world.submit({.devices = 1});
+  world.submit({.devices = 2});
+  work(20s);
+  const RunId brief = world.submit({.devices = 1, .user = "bob"});
+  work(3s);
+  EXPECT_TRUE(world.executing(brief));
+}
+
+TEST_F(Moves, TwoLongRunsThatDoNotFitTogetherTakeLongTurns) {
+  World& world = start(2, exclusive(), 2);
+  const RunId one = world.submit(), other = world.submit({.user = "bob"});
+  work(20min);
+  for (const RunId run : {one, other}) {
+    EXPECT_NEAR(world.record(run).seconds.execute, 600, 70);
+    EXPECT_LE(world.record(run).attempts, 16);
+  }
+}
+
+TEST_F(Moves, ARunWidensWhenMachinesJoinUnlessItChoseItsWidth) {
+  for (const bool chose : {false, true}) {
+    World& world = start(8);
+    for (size_t i = 2; i < 8; ++i) world.crash(i);
+    Job job = heavy(8);
+    if (chose) job.options.workers = 2;
+    const RunId run = world.submit(job);
+    work(10s);
+    for (size_t i = 2; i < 8; ++i) world.join(i);
+    work(8s);
+    EXPECT_THAT(world.crew(run), SizeIs(chose ? 2 : 8));
+    EXPECT_EQ(world.record(run).attempts, chose ? 1 : 2);
+    EXPECT_EQ(world.record(run).strikes, 0);
+  }
+}
+
+TEST_F(Moves, ARunWidensWhenAnotherEndsAndGoesBackIfThatIsSlower) {
+  World& world = start(8, {}, 4);
+  wait_a_worker = 0.01;
+  const RunId other = world.submit({.devices = 4, .user = "bob"});
+  const RunId run = world.submit(heavy(8));
+  work(10s);
+  ASSERT_THAT(world.crew(run), SizeIs(4));
+  wait_a_worker = 0;
+  work(10s);
+  world.finish(other);
+  for (int second = 0; second < 8 && world.crew(run).size() < 8; ++second) work(1s);
+  ASSERT_THAT(world.crew(run), SizeIs(8));
+  wait_a_worker = 0.1;
+  work(5min);
+  EXPECT_THAT(world.crew(run), SizeIs(Not(8)));
+  EXPECT_LE(world.record(run).attempts, 5);
+}
+
+TEST_F(Moves, ARunLeavesASlowMachineOrLinkAndStaysAway) {
+  for (std::vector<double>* fault : {&slowdown, &link}) {
+    World& world = start(8);
+    const RunId run = world.submit(heavy(8));
+    work(10s);
+    (*fault)[3] = 3;
+    work(13s);
+    EXPECT_THAT(world.crew(run), ElementsAre(0, 1, 2, 4, 5, 6, 7));
+    EXPECT_THAT(world.record(run).moves.at(0).reason, HasSubstr("machine m3"));
+    work(5min);
+    EXPECT_EQ(world.record(run).attempts, 2);
+  }
+}
+
+TEST_F(Moves, ARunThatChoseItsWidthLeavesASlowMachineOnlyForASpareOne) {
+  for (const uint32_t width : {7U, 8U}) {
+    World& world = start(8);
+    Job job = heavy(8);
+    job.options.workers = width;
+    slowdown[3] = 3;
+    const RunId run = world.submit(job);
+    work(15s);
+    EXPECT_THAT(world.crew(run), SizeIs(width));
+    EXPECT_EQ(std::ranges::count(world.crew(run), 3), width == 8 ? 1 : 0);
+    EXPECT_EQ(world.record(run).attempts, width == 8 ? 1 : 2);
+  }
+}
+
+TEST_F(Moves, ARunTakesASlowMachineIfItLacksTheMemoryWithout) {
+  World& world = start(8);
+  Job job = heavy(8);
+  job.bytes = kWorkerMemory * 15 / 2;
+  const RunId run = world.submit(job);
+  work(10s);
+  slowdown[3] = 3;
+  work(20s);
+  EXPECT_EQ(world.record(run).attempts, 1);
+  world.finish(run);
+  EXPECT_THAT(world.crew(world.submit(job)), SizeIs(8));
+}
+
+TEST_F(Moves, NoiseMovesNothing) {
+  World& world = start(8);
+  const RunId run = world.submit(heavy(8));
+  std::mt19937 random(1);
+  for (int second = 0; second < 600; ++second) {
+    for (double& factor : slowdown) factor = random() % 16 == 0 ? 3 : 1 + static_cast<double>(random() % 40) / 100;
+    work(1s);
+  }
+  EXPECT_EQ(world.record(run).attempts, 1);
+}
+
+}  // namespace
+}  // namespace loomsplit::coordinator

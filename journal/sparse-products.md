@@ -82,14 +82,17 @@ taken with huge pages on, and those marked * with the old diagonal.
 | `p7:40` GMRES, unrolled and as one array* | 0.24, 0.29 | 0.27 | | 0.33, 0.22 | 0.62 |
 | `p7:100` GMRES, the same* | 10.2, 13.3 | 11.1, 8.9 | | 3.43, 3.13 | 3.04, 2.68 |
 
-The 27-point stencil and large BiCGStab are well short of their limits, and why isn't known. Loomsplit's time to the
-solution leaves out starting the cluster, and PETSc's includes `mpirun`. No public matrix was timed.
+The two worst were timed again on a third machine, without huge pages, in three alternating turns. `p27:80` CG took
+2.69 ms (2.53 to 2.78) against AIJ's 4.80 (3.77 to 5.34), and `p7:100` BiCGStab 4.98 (4.16 to 5.70) against 5.81 (4.72 to
+6.70). From matrix to solution they took 1.29 s against 1.80, and 1.95 against 2.42. Loomsplit's time to the solution
+leaves out starting the cluster, and PETSc's includes `mpirun`. No public matrix was timed.
 
 ## What went wrong
 
 - The first kernel used the processor's gather instruction, and was hardly quicker than compressed rows on a mesh.
 - Huge pages for large buffers looked like a cure for the page faults of set-up. With them turned off, two solves were
-  15% quicker, in one turn each, so they were taken out.
+  15% quicker, in one turn each. That is within the noise, but no gain either, so they were taken out.
+- Prefetching the entries so that they pass the caches by gained nothing: 2.88 and 5.35 ms for those two solves.
 - Dealing gives a table of 110,000 runs, and renumbering by a plain binary search over it took longer than all else in
   set-up. A directory now narrows the search.
 - The product isn't fused with the dot product after it. That would save 16 bytes a row at most.

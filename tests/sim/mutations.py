@@ -26,6 +26,8 @@ ORDER = "runtime/frame_order.cpp"
 SCHEDULER = "coordinator/scheduler/"
 ADOPTION = SCHEDULER + "adoption.cpp"
 RECAP = "protocol/recap.cpp"
+KEEPER = SCHEDULER + "checkpoint_keeper.cpp"
+TRANSFERS = SCHEDULER + "checkpoint_transfers.cpp"
 
 MUTANTS = [
     # Deep halos.
@@ -150,8 +152,22 @@ MUTANTS = [
     Mutant("ignore_keys", SCHEDULER + "scheduler_calls.cpp", {"find(user, submission.key)": "find(0)"}, cluster=True),
     Mutant("start_before_durable", SCHEDULER + "run.cpp", {
         "context_.registry.when_durable(in_this_phase([this]": "std::invoke(in_this_phase([this]"}, cluster=True),
-    Mutant("keep_damaged_checkpoint", SCHEDULER + "checkpoint_keeper.cpp", {"kept.name == name": "false"},
+    Mutant("keep_damaged_checkpoint", KEEPER, {"kept.name == name": "false"}, cluster=True),
+    Mutant("partner_on_the_same_machine", SCHEDULER + "copies.cpp", {"machines.upper_bound": "machines.lower_bound"},
            cluster=True),
+    Mutant("drop_the_old_one_first", KEEPER, {
+        "detail().quick_checkpoints.push_back(checkpoint);": "detail().quick_checkpoints = {checkpoint};"},
+        cluster=True),
+    Mutant("forget_the_durable_level", KEEPER, {"std::ranges::none_of(latest, is_as_new)": "false && is_as_new({})"},
+           cluster=True),
+    Mutant("give_up_at_the_first_level", TRANSFERS, {"!std::exchange(open->tried_a_level, true)": "false"},
+           cluster=True),
+    Mutant("release_before_recording", TRANSFERS, {
+        "replaced_.push_back(old.claim);": "context_.host.release(old.claim);"}, cluster=True),
+    Mutant("release_nothing", TRANSFERS, {"replaced_.push_back(old.claim);": "{}"}, cluster=True),
+    Mutant("keep_copies_of_ended_runs", SCHEDULER + "scheduler.cpp", {
+        "live == runs_.end() || ": "live != runs_.end() && "}, cluster=True),
+    Mutant("cancel_takes_no_checkpoint", LEADER, {"marking_.wanted || ": ""}, cluster=True),
     Mutant("ignore_complaints", SCHEDULER + "attempt.cpp", {"now >= verdict_at_": "false"}, cluster=True),
     Mutant("log_again_after_restart", SCHEDULER + "log_order.cpp", {" || has_passed(log_, stream, place)": ""},
            cluster=True),

@@ -177,7 +177,7 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement) {
   const uint32_t wanted = std::min(*most, allowed);
   const auto widest = widest_for(run, wanted, placement);
   if (widest == 0) return wait("no worker is available");
-  if (widest < wanted && context_.pool.gathering()) return wait("workers are still joining");
+  if (context_.pool.gathering() && (widest < wanted || run.lacks_holders())) return wait("workers are still joining");
   const Forecast* forecast = run.forecast(cluster_, widest);
   if (forecast == nullptr) return not_ready();
 

@@ -84,6 +84,12 @@ void CheckpointKeeper::end_attempt() {
   }
 }
 
+bool CheckpointKeeper::lacks_holders() const {
+  return std::ranges::any_of(detail().quick_checkpoints, [&](const QuickCheckpoint& quick) {
+    return quick.counts && !find_holders(context_, run_, quick);
+  });
+}
+
 /// Those that can be read now, and that no other checkpoint supersedes.
 std::vector<QuickCheckpoint> CheckpointKeeper::latest_quick() {
   std::vector<QuickCheckpoint> held;

@@ -35,6 +35,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
 
   bool is_on() const { return interval_ > Duration::zero(); }
   bool at_rest() const { return transfers_.empty(); }
+  /// Whether a quick checkpoint has pieces that no worker is known to hold.
+  bool lacks_holders() const;
 
   /// The workers outlive the attempt.
   CheckpointOrders begin_attempt(uint32_t number, PlanPtr plan, std::vector<Worker*> workers);

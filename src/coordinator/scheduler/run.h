@@ -65,7 +65,8 @@ class Run : public std::enable_shared_from_this<Run> {
   bool is_executing(const protocol::AttemptId& attempt) const {
     return attempt_ && attempt_->has_started() && attempt_->id() == attempt;
   }
-  /// These two outlast attempts.
+  /// These outlast attempts.
+  bool lacks_holders() const { return checkpoints_->lacks_holders(); }
   void receive(protocol::CopySpread spread);
   bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;
 

@@ -99,6 +99,7 @@ void Scheduler::hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat)
 void Scheduler::hear(Worker& worker, const protocol::CopyHeld& held) {
   using enum protocol::CopyHeld::State;
   worker.copies[held.copy] = {held.bytes, held.state != arriving, held.state == taken, held.state == taken};
+  if (context_.pool.gathering()) context_.admission_due = true;
 }
 
 void Scheduler::tend_copies(Worker& worker) {

@@ -2,17 +2,21 @@
 
 #include <algorithm>
 
+#include "coordinator/scheduler/checkpoints.h"
+
 namespace loomsplit::sim::cluster {
 
 using coordinator::RunRecord;
 using coordinator::RunState;
 
-void audit_write(const Stage& stage, const RunRecord& record) {
+void audit_write(Stage& stage, const RunRecord& record) {
   audit_chunks(stage, record);
   for (const auto& [id, old] : stage.etcd.runs) {
     expect((id == record.id) == (old.key == record.key), "once: runs {} and {} have the keys {} and {}", id, record.id,
            old.key, record.key);
     if (id != record.id) continue;
+    if (record.attempts > old.attempts)
+      stage.saved_before[{id, record.attempts}] = stage.store.read(old.detail).checkpoints;
     expect(record.attempts >= old.attempts && record.logged >= old.logged, "lost: the record of run {} goes back", id);
     expect(old.may_execute() || record.state == old.state, "once: run {} had ended for good, and is now {}", id,
            name_of(record.state));
@@ -44,6 +48,13 @@ void audit_start(Stage& stage, uint64_t epoch, const protocol::StartAttempt& ord
          "fence: attempt {} of run {} starts before its number is durable", number, run);
   expect(stage.epochs.emplace(order.attempt, epoch).first->second == epoch,
          "fence: two schedulers start attempt {} of run {}", number, run);
+  if (stage.coverage.has(Feature::pieces_damaged)) return;
+  std::vector<coordinator::Checkpoint> resumes;
+  for (const protocol::ResumePoint& point : order.resumes) resumes.push_back({point.name});
+  for (const coordinator::Checkpoint& saved : stage.saved_before[order.attempt]) {
+    expect(coordinator::covers(resumes, saved.name), "saved: attempt {} of run {} starts before a saved checkpoint",
+           number, run);
+  }
 }
 
 void audit_log(const Job& job, const std::vector<coordinator::LogEntry>& entries, bool complete) {

@@ -23,6 +23,7 @@ Node* Shelf::reach(const protocol::ShelfAddress& shelf) const {
 void Shelf::spread(const protocol::SpreadCopy& order) {
   const auto copy = copies_.find(order.copy);
   if (copy == copies_.end()) return node_.tell(protocol::CopySpread{order.copy, order.claim});
+  stage_.spreading = node_.party();
   const Job& job = stage_.job_of(order.copy.attempt.run);
   const Duration cost = order.partner ? job.quick_cost : job.durable_cost;
   node_.after(cost + stage_.world.delay(5ms), [=, this, bytes = copy->second] { finish(order, bytes, cost); });

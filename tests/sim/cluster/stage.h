@@ -70,6 +70,9 @@ struct Stage {
   std::vector<Term*> terms;                        ///< Oldest first.
   std::map<protocol::AttemptId, uint64_t> epochs;  ///< Of the term that started each attempt.
   Lookouts* lookouts = nullptr;                    ///< Only where single coordinators may be cut off.
+  /// The durable checkpoints that each attempt's run had before the attempt got its number.
+  std::map<protocol::AttemptId, std::vector<coordinator::Checkpoint>> saved_before;
+  std::optional<Party> spreading;  ///< The last worker that began to spread a copy.
   std::string diary;
 };
 

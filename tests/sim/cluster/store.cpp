@@ -58,6 +58,12 @@ size_t Store::sweep(const std::vector<store::ChunkRef>& live, Instant began) {
       chunks_, [&](const auto& entry) { return entry.second.safe_until < began && !keep.contains(entry.first); });
 }
 
+size_t Store::claims() const {
+  std::set<store::Claim> all{store::kNoClaim};
+  for (const auto& [name, chunk] : chunks_) all.insert(chunk.claims.begin(), chunk.claims.end());
+  return all.size() - 1;
+}
+
 bool Store::was_collected(const store::Blob& blob) const {
   return std::ranges::any_of(blob.chunks, [&](const store::ChunkRef& chunk) { return !chunks_.contains(chunk); });
 }

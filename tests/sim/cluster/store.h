@@ -31,6 +31,8 @@ class Store {
   void damage_pieces(double probability);
   /// Removes the chunks that aren't live, and had no grace at `began`. Returns how many.
   size_t sweep(const std::vector<store::ChunkRef>& live, Instant began);
+  /// How many checkpoints have chunks here.
+  size_t claims() const;
   bool was_collected(const store::Blob& blob) const;
 
   int outages = 0;  ///< While there is one, nobody reaches the store.

@@ -35,6 +35,10 @@ class Trial {
         interregnum();
       } else if (seed_ % 16 == 9) {
         moving();
+      } else if (seed_ % 16 == 10) {
+        outage();
+      } else if (seed_ % 32 == 7) {
+        cancellation();
       } else {
         random_.chance(0.3) ? drill() : storm();
       }
@@ -100,7 +104,7 @@ class Trial {
     const Feature fault = random_.chance(0.4) ? worker_crash
                                               : random_.among({worker_pause, worker_stuck, full_cut, one_way_cut,
                                                                pair_cut, scheduler_crash, scheduler_pause});
-    const auto [victim, other] = random_edge();
+    const auto [victim, other] = random_edge(seed_ % 2 == 0 ? await_spreading() : std::nullopt);
     const Instant struck = stage_.world.now();
     cluster.inflict(fault, victim, other, 12s);
     pass(recovery_limit(fault));
@@ -228,6 +232,57 @@ class Trial {
     finish(cluster);
   }
 
+  /// A whole machine dies; or its partner too; or all workers and the scheduler.
+  void outage() {
+    Cluster cluster(stage_, random_.between(4, 6));
+    cluster.submit(timed_job(random_), 0s);
+    pass(4s + up_to(12s));
+    const Job& job = stage_.jobs[0];
+    const Party first = random_edge(random_.chance(0.5) ? await_spreading() : std::nullopt).first;
+    if (job.program.graph.loops.size() == 1) {
+      expect(stage_.store.claims() <= 3, "disk: the store has {} checkpoints of one loop", stage_.store.claims());
+    }
+    const Feature extent = random_.among({machine_lost, machine_lost, partner_lost_too, power_lost});
+    const auto machine_of = [&](Party party) { return stage_.nodes[party]->machine(); };
+    const Party workers = std::ssize(stage_.nodes);
+    Party partner = first;
+    for (Party step = 0; step < workers && machine_of(partner) == machine_of(first); ++step)
+      partner = (partner + 1) % workers;
+    const Instant struck = stage_.world.now();
+    for (Party party = 0; party < workers; ++party) {
+      const bool is_partner = extent == partner_lost_too && machine_of(party) == machine_of(partner);
+      if (extent == power_lost || is_partner || machine_of(party) == machine_of(first)) {
+        cluster.inflict(worker_crash, party, 0, 12s);
+      }
+    }
+    if (extent == power_lost) cluster.inflict(scheduler_crash, 0, 0, 12s);
+    outcome_.coverage.note(extent);
+    finish(cluster);
+    if (extent == machine_lost && machine_of(partner) != machine_of(first)) check_rework(job, worker_crash, struck);
+  }
+
+  /// It frees the workers within a second, and saves the work that was done.
+  void cancellation() {
+    Cluster cluster(stage_, random_.between(3, 5));
+    cluster.submit(timed_job(random_), 0s);
+    pass(4s + up_to(12s));
+    const Job& job = stage_.jobs[0];
+    const auto is_cancelled = [&] { return stage_.etcd.runs.at(1).state == coordinator::RunState::cancelled; };
+    int64_t done = 0;
+    cluster.inflict(cancel_asked, 0, 0, 0s);
+    for (; stage_.etcd.runs.at(1).state == coordinator::RunState::running; pass(1ms)) done = std::ssize(job.first_done);
+    pass(980ms);
+    for (const Node* node : stage_.nodes) expect(!node->parts().contains({1, 1}), "free: a cancelled run computes on");
+    pass(1s);
+    const coordinator::RunRecord& record = stage_.etcd.runs.at(1);
+    if (is_cancelled() && job.program.graph.loops.size() == 1 && job.iteration_time < 200ms) {
+      const auto saved = stage_.store.read(record.detail).checkpoints;
+      expect(!saved.empty() && saved.back().name.iteration >= done, "saved: a cancelled run loses work");
+      outcome_.coverage.note(saved_on_cancel);
+    }
+    finish(cluster);
+  }
+
   void check_move(Feature kind) {
     const coordinator::RunRecord& record = stage_.etcd.runs.at(1);
     expect(record.moves.size() == 1 && record.failures.empty() && record.strikes == 0,
@@ -247,10 +302,20 @@ class Trial {
     outcome_.coverage.note(kind);
   }
 
+  /// Stops just as some worker begins to write a copy to its partner or the store, if one does soon.
+  std::optional<Party> await_spreading() {
+    stage_.spreading.reset();
+    const Instant deadline = stage_.world.now() + 3s;
+    while (!stage_.spreading && stage_.world.now() < deadline) stage_.world.step();
+    outcome_.coverage.note(struck_while_spreading, stage_.spreading.has_value());
+    return stage_.spreading;
+  }
+
   /// Two workers that exchange packets.
-  std::pair<Party, Party> random_edge() {
+  std::pair<Party, Party> random_edge(std::optional<Party> from) {
     std::vector<std::pair<Party, Party>> edges;
     for (const Node* node : stage_.nodes) {
+      if (from && node->party() != from) continue;
       for (const auto& [attempt, part] : node->parts()) {
         for (const auto& [rank, peer] : part->peers()) edges.emplace_back(node->party(), peer.node->party());
       }

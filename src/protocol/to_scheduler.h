@@ -117,7 +117,7 @@ struct CopySpread {
   store::Claim claim = store::kNoClaim;
   Outcome outcome = Outcome::failed;
   store::Blob blob;  ///< If it went to the store. Durable.
-  Duration cost{};   ///< The most that the run can have lost by it.
+  Duration cost{};   ///< The time that it took, as far as that can have slowed the run.
 
   void serialize(auto& archive) { archive(copy, claim, outcome, blob, cost); }
 };

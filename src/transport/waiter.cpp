@@ -16,8 +16,10 @@ constexpr Duration kPollSettled = 10ms;
 constexpr Duration kPollCompeting = 1ms;
 /// The board knows nothing of other threads, so they get their chance this often.
 constexpr Duration kLongestTurn = 20us;
-/// Starting a run or writing a checkpoint takes a core for less than this. A busy program takes it for more.
+/// Starting a run takes a core for less than this. A busy program takes it for more.
 constexpr Duration kLossToLeaveHome = 10ms;
+
+constexpr Duration kOthersFinishWithin = 400ms;
 
 constexpr Duration kLongYield = 1ms;
 constexpr uint64_t kFewYields = 8;
@@ -124,7 +126,13 @@ void Waiter::give_way(int core) {
   last_yield_ = Clock::now();
 }
 
+void Waiter::end_own_work() {
+  excused_until_ = Clock::now() + kOthersFinishWithin;
+  --own_works_;
+}
+
 void Waiter::note_gap(int core, Duration gap) {
+  if (own_works_ > 0 || last_look_ < excused_until_.load()) return;
   const bool lately = last_look_ - gap - std::exchange(last_gap_, last_look_) < kLossToLeaveHome;
   lost_lately_ = (lately ? lost_lately_ : Duration()) + std::min(gap, kLossToLeaveHome / 2);
   const uint64_t yields = std::exchange(yields_, 0);

@@ -61,6 +61,11 @@ class Waiter {
   /// Whoever sets `interrupt` must then wake the mesh.
   void wait(Instant now, Instant deadline, const std::atomic<bool>& interrupt);
 
+  /// Any thread. Between these two, and for a moment after, this machine's workers write a checkpoint on other threads.
+  /// Those take every core in turn, so a worker that left its own for them would only be slow for longer.
+  void begin_own_work() { ++own_works_; }
+  void end_own_work();
+
  private:
   bool poll(Instant start, Instant deadline, const std::atomic<bool>& interrupt);
   void give_way(int core);
@@ -80,6 +85,8 @@ class Waiter {
   Instant last_gap_;
   Duration lost_lately_{};
   Duration longest_burst_{};  ///< Of work between two waits, lately.
+  std::atomic<int> own_works_ = 0;
+  std::atomic<Instant> excused_until_{};
 };
 
 }  // namespace loomsplit::transport

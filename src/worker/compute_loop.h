@@ -30,6 +30,7 @@ class ComputeLoop {
   void failure_found(std::shared_ptr<Attempt> attempt, plan::Moment moment);
   /// Makes it look at its attempts now: one may have ended, or be ready again.
   void interrupt();
+  transport::Waiter& waiter() { return waiter_; }
 
  private:
   using Attempts = Rota<std::shared_ptr<Attempt>>;

@@ -120,7 +120,12 @@ class Worker {
   }
 
   void obey(const protocol::SpreadCopy& order, const Scheduler& scheduler) {
-    background_.submit([this, order, scheduler] { scheduler->send(protocol::encode(shelf_.spread(order))); });
+    background_.submit([this, order, scheduler] {
+      compute_.waiter().begin_own_work();
+      const protocol::CopySpread result = shelf_.spread(order);
+      compute_.waiter().end_own_work();
+      scheduler->send(protocol::encode(result));
+    });
   }
 
   void obey(const protocol::DropCopy& order, const Scheduler& /*scheduler*/) {

@@ -11,6 +11,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [baseline.md](baseline.md) | The first whole version, and its figures |
 | [blocks.md](blocks.md) | Cutting a worker's operations into blocks by hop count, over pooled buffers |
 | [boxes.md](boxes.md) | State and loads in boxes, checking the graph after each pass, and canonical forms |
+| [checkpoint-levels.md](checkpoint-levels.md) | Why checkpoints go to partners, how they are spaced, and what they still cost |
 | [checkpoints.md](checkpoints.md) | Why a checkpoint is a fact about one loop, and names no worker |
 | [cores.md](cores.md) | 64 workers on 32 cores: binding, yielding, the radix, and the gap that is left |
 | [damage.md](damage.md) | Damaged disks, the wait after a possible rollback, and etcd's releases |

@@ -264,7 +264,12 @@ class Trial {
   /// It frees the workers within a second, and saves the work that was done.
   void cancellation() {
     Cluster cluster(stage_, random_.between(3, 5));
-    cluster.submit(timed_job(random_), 0s);
+    const auto is_brisk = [](const Job& job) {
+      return job.program.graph.loops.size() == 1 && job.iteration_time < 200ms;
+    };
+    Job drawn = timed_job(random_);
+    for (const bool brisk = random_.chance(0.5); brisk && !is_brisk(drawn);) drawn = timed_job(random_);
+    cluster.submit(std::move(drawn), 0s);
     pass(4s + up_to(12s));
     const Job& job = stage_.jobs[0];
     const auto is_cancelled = [&] { return stage_.etcd.runs.at(1).state == coordinator::RunState::cancelled; };
@@ -273,9 +278,8 @@ class Trial {
     for (; stage_.etcd.runs.at(1).state == coordinator::RunState::running; pass(1ms)) done = std::ssize(job.first_done);
     pass(980ms);
     for (const Node* node : stage_.nodes) expect(!node->parts().contains({1, 1}), "free: a cancelled run computes on");
-    pass(1s);
     const coordinator::RunRecord& record = stage_.etcd.runs.at(1);
-    if (is_cancelled() && job.program.graph.loops.size() == 1 && job.iteration_time < 200ms) {
+    if (is_cancelled() && is_brisk(job)) {
       const auto saved = stage_.store.read(record.detail).checkpoints;
       expect(!saved.empty() && saved.back().name.iteration >= done, "saved: a cancelled run loses work");
       outcome_.coverage.note(saved_on_cancel);

@@ -8,7 +8,6 @@
 #include <string>
 #include <vector>
 
-#include "net/address.h"
 #include "partition/target.h"
 #include "plan/plan.h"
 #include "runtime/records.h"
@@ -56,15 +55,6 @@ struct SavedPieces {
   std::vector<runtime::SavedPiece> pieces;
 
   void serialize(auto& archive) { archive(blob, pieces); }
-};
-
-/// Where other workers write and read a worker's copies of checkpoints.
-struct ShelfAddress {
-  net::Address address;
-  std::string machine;  ///< Whose certificate must answer there.
-
-  auto operator<=>(const ShelfAddress&) const = default;
-  void serialize(auto& archive) { archive(address, machine); }
 };
 
 /// Names the pieces of one checkpoint that one worker took, end to end. They stay in its memory, and perhaps in a

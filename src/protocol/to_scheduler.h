@@ -39,7 +39,7 @@ struct Hello {
   /// Only the first worker of a machine measures it. The others give its cores.
   partition::MachineSpeed speed;
   std::string build = this_build();
-  ShelfAddress shelf;
+  net::Address shelf;  ///< Where other workers write and read copies of checkpoints.
   std::vector<AttemptClaim> claims;
 
   void serialize(auto& archive) {

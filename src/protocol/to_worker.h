@@ -46,7 +46,7 @@ struct Peer {
 struct HeldPieces {
   CopyId copy;
   uint64_t bytes = 0;
-  std::vector<ShelfAddress> shelves;  ///< The likeliest to answer first.
+  std::vector<net::Address> shelves;  ///< The likeliest to answer first.
   std::vector<runtime::SavedPiece> pieces;
 
   void serialize(auto& archive) { archive(copy, bytes, shelves, pieces); }
@@ -128,7 +128,7 @@ struct CheckpointsWanted {
 struct SpreadCopy {
   CopyId copy;
   store::Claim claim = store::kNoClaim;  ///< It also tells the answer from those to earlier orders.
-  std::optional<ShelfAddress> partner;
+  std::optional<net::Address> partner;
 
   void serialize(auto& archive) { archive(copy, claim, partner); }
 };

@@ -92,7 +92,7 @@ protocol::CopySpread Shelf::spread(const protocol::SpreadCopy& order) {
   return result;
 }
 
-void Shelf::send(const protocol::ShelfAddress& shelf, const CopyId& id, ByteView bytes) {
+void Shelf::send(const net::Address& shelf, const CopyId& id, ByteView bytes) {
   const std::shared_ptr<net::RpcClient> client = client_for(shelf);
   for (uint64_t offset = 0; offset < bytes.size(); offset += kWriteBytes) {
     client->call(codec::encode(Call{true, id, offset, bytes.size()}).append(bytes.substr(offset, kWriteBytes)),
@@ -100,7 +100,7 @@ void Shelf::send(const protocol::ShelfAddress& shelf, const CopyId& id, ByteView
   }
 }
 
-void Shelf::fetch(const protocol::ShelfAddress& shelf, const CopyId& id, uint64_t offset, std::span<char> out) {
+void Shelf::fetch(const net::Address& shelf, const CopyId& id, uint64_t offset, std::span<char> out) {
   const std::shared_ptr<net::RpcClient> client = client_for(shelf);
   for (uint64_t done = 0; done < out.size(); done += kReadBytes) {
     const uint64_t bytes = std::min(kReadBytes, out.size() - done);
@@ -110,12 +110,12 @@ void Shelf::fetch(const protocol::ShelfAddress& shelf, const CopyId& id, uint64_
   }
 }
 
-std::shared_ptr<net::RpcClient> Shelf::client_for(const protocol::ShelfAddress& shelf) {
+std::shared_ptr<net::RpcClient> Shelf::client_for(const net::Address& shelf) {
   decltype(clients_) stale;  // They wait for the network's thread as they go, so that must be after the lock.
   const std::lock_guard lock(mutex_);
   if (clients_.size() >= kMostClients) stale.swap(clients_);
   std::shared_ptr<net::RpcClient>& client = clients_[shelf];
-  if (!client) client = std::make_shared<net::RpcClient>(shelf.address, credentials_.towards_any_member());
+  if (!client) client = std::make_shared<net::RpcClient>(shelf, credentials_.towards_any_member());
   return client;
 }
 

@@ -31,7 +31,7 @@ class Shelf {
   /// Blocks, and doesn't throw.
   protocol::CopySpread spread(const protocol::SpreadCopy& order);
   /// Blocks. Fills `out` from `offset` in the copy on another worker's shelf.
-  void fetch(const protocol::ShelfAddress& shelf, const protocol::CopyId& id, uint64_t offset, std::span<char> out);
+  void fetch(const net::Address& shelf, const protocol::CopyId& id, uint64_t offset, std::span<char> out);
 
  private:
   struct Entry {
@@ -43,8 +43,8 @@ class Shelf {
   Bytes serve(ByteView message);
   void accept(const Call& call, ByteView bytes);
   void announce(const protocol::CopyId& id, const Entry& entry, bool just_taken = false);
-  void send(const protocol::ShelfAddress& shelf, const protocol::CopyId& id, ByteView bytes);
-  std::shared_ptr<net::RpcClient> client_for(const protocol::ShelfAddress& shelf);
+  void send(const net::Address& shelf, const protocol::CopyId& id, ByteView bytes);
+  std::shared_ptr<net::RpcClient> client_for(const net::Address& shelf);
 
   const net::Credentials credentials_;
   store::Client& store_;
@@ -52,7 +52,7 @@ class Shelf {
   std::mutex mutex_;
   std::map<protocol::CopyId, Entry> entries_;
   std::shared_ptr<net::Channel> scheduler_;
-  std::map<protocol::ShelfAddress, std::shared_ptr<net::RpcClient>> clients_;
+  std::map<net::Address, std::shared_ptr<net::RpcClient>> clients_;
   net::RpcServer server_;  ///< Last, since it calls into the rest.
 };
 

@@ -46,8 +46,7 @@ class Worker {
         context_{options.machine, mesh_, store_, loader_, shelf_, background_, [this] { compute_.interrupt(); }},
         link_(options.coordinators, options.credentials,
               {options.id, incarnation_, options.machine, getpid(), mesh_.address(), options.memory_bytes,
-               options.shared_memory, options.index, speed, protocol::this_build(),
-               protocol::ShelfAddress{shelf_.address(), options.machine}},
+               options.shared_memory, options.index, speed, protocol::this_build(), shelf_.address()},
               {.on_order = std::bind_front(&Worker::queue_order, this),
                .on_lost = [this] { orders_.submit([this] { detach_all(); }); },
                .on_orphaned = [this] { orders_.submit([this] { end_all(); }); },
@@ -128,10 +127,7 @@ class Worker {
     });
   }
 
-  void obey(const protocol::DropCopy& order, const Scheduler& /*scheduler*/) {
-    shelf_.drop(order.copy);
-    dropped_copy_ = true;
-  }
+  void obey(const protocol::DropCopy& order, const Scheduler& /*scheduler*/) { shelf_.drop(order.copy); }
 
   void obey(const protocol::FailureFound& order, const Scheduler& /*scheduler*/) {
     if (auto attempt = find(order.attempt)) compute_.failure_found(std::move(attempt), order.moment);
@@ -200,8 +196,7 @@ class Worker {
 
   /// Once an attempt is gone, and again a heartbeat later, when the links have freed their buffers too.
   void return_memory() {
-    bool freed = std::erase_if(ended_, [](const auto& attempt) { return attempt.expired(); }) > 0;
-    freed |= attempts_.empty() && dropped_copy_.exchange(false);
+    const bool freed = std::erase_if(ended_, [](const auto& attempt) { return attempt.expired(); }) > 0;
     if (std::exchange(just_freed_, freed) || freed) background_.submit([] { malloc_trim(0); });
   }
 
@@ -228,7 +223,6 @@ class Worker {
   std::map<protocol::AttemptId, std::shared_ptr<Attempt>> attempts_;
   std::vector<std::weak_ptr<Attempt>> ended_;
   bool just_freed_ = false;
-  std::atomic<bool> dropped_copy_ = false;
   Instant next_expiry_ = Clock::now() + kExpiryPeriod;
 
   Background background_;

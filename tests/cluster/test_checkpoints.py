@@ -58,11 +58,12 @@ def test_a_run_restarts_from_partners_with_the_same_bits():
 
 def test_quick_checkpoints_add_at_most_three_copies_to_the_plan():
     with ls.LocalCluster(workers=DEVICES) as cluster:
-        idle = {worker["pid"]: psutil.Process(worker["pid"]).memory_info().rss for worker in cluster.workers()}
         run = cluster.submit(GRAPH, ENDLESS, workers=DEVICES, checkpoint_every=0)
         eventually(lambda: run.status().get("loops"))
         planned = max(worker["planned_bytes"] for worker in cluster.workers())
-        run.cancel()
+
+    with ls.LocalCluster(workers=DEVICES) as cluster:
+        idle = {worker["pid"]: psutil.Process(worker["pid"]).memory_info().rss for worker in cluster.workers()}
         run = cluster.submit(GRAPH, ENDLESS, workers=DEVICES, checkpoint_every=0.2)
         eventually(lambda: len(run.status()["checkpoints"]) >= 4)
         assert max(worker["planned_bytes"] for worker in cluster.workers()) >= planned + 2 * 8 * LENGTH

@@ -33,7 +33,7 @@ Node::Node(Stage& stage, Party party, std::string machine)
              .machine = machine,
              .address = {.port = static_cast<uint16_t>(party)},
              .memory_bytes = uint64_t{1} << 32,
-             .shelf = {{.port = static_cast<uint16_t>(party)}}} {
+             .shelf = {.port = static_cast<uint16_t>(party)}} {
   after(stage.world.delay(10ms), [this] { search(); });
   after(from_seconds(stage.random.fraction() / 2), [this] { beat(); });
 }

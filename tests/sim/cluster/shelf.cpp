@@ -15,8 +15,8 @@ void Shelf::announce_all() {
   for (const auto& [id, bytes] : copies_) node_.tell(protocol::CopyHeld{id, bytes.size()});
 }
 
-Node* Shelf::reach(const protocol::ShelfAddress& shelf) const {
-  Node* other = stage_.nodes[shelf.address.port];
+Node* Shelf::reach(const net::Address& shelf) const {
+  Node* other = stage_.nodes[shelf.port];
   return other->alive() && !other->paused() && stage_.talk(node_.party(), other->party()) ? other : nullptr;
 }
 
@@ -49,7 +49,7 @@ void Shelf::finish(const protocol::SpreadCopy& order, const Bytes& bytes, Durati
 Bytes Shelf::read(const protocol::HeldPieces& held) const {
   stage_.coverage.note(Feature::restarted_quick);
   if (copies_.contains(held.copy)) return copies_.at(held.copy);
-  for (const protocol::ShelfAddress& shelf : held.shelves) {
+  for (const net::Address& shelf : held.shelves) {
     Node* holder = reach(shelf);
     if (holder != nullptr && holder->shelf().copies_.contains(held.copy)) return holder->shelf().copies_.at(held.copy);
   }

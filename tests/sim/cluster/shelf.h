@@ -21,7 +21,7 @@ class Shelf {
 
  private:
   /// Null unless that process lives, and can talk with this one.
-  Node* reach(const protocol::ShelfAddress& shelf) const;
+  Node* reach(const net::Address& shelf) const;
   void finish(const protocol::SpreadCopy& order, const Bytes& bytes, Duration cost);
 
   Stage& stage_;

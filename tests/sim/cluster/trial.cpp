@@ -306,10 +306,11 @@ class Trial {
     outcome_.coverage.note(kind);
   }
 
-  /// Stops just as some worker begins to write a copy to its partner or the store, if one does soon.
+  /// Stops just as some worker begins to write a copy to its partner or the store, if one does in time.
   std::optional<Party> await_spreading() {
     stage_.spreading.reset();
-    const Instant deadline = stage_.world.now() + 3s;
+    // Later, a timed job may be in its last iteration, where a leader has finished and no fault of it matters.
+    const Instant deadline = Instant() + 16s;
     while (!stage_.spreading && stage_.world.now() < deadline) stage_.world.step();
     outcome_.coverage.note(struck_while_spreading, stage_.spreading.has_value());
     return stage_.spreading;

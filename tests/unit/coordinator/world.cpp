@@ -71,7 +71,7 @@ World::World(size_t worker_count, Policy rules, size_t per_machine) : policy(rul
   for (size_t i = 0; i < worker_count; ++i) {
     const std::string machine = fmt::format("m{}", i / per_machine);
     workers[i].hello = {.id = fmt::format("{}/{}", machine, i), .machine = machine, .memory_bytes = kWorkerMemory};
-    workers[i].hello.shelf.address.port = i;
+    workers[i].hello.shelf.port = i;
     join(i);
   }
 }
@@ -202,7 +202,7 @@ void World::spread(ChannelId channel, const protocol::SpreadCopy& order) {
   using enum protocol::CopySpread::Outcome;
   protocol::CopySpread result{order.copy, order.claim, done};
   if (order.partner) {
-    FakeWorker& partner = workers.at(order.partner->address.port);
+    FakeWorker& partner = workers.at(order.partner->port);
     result.cost = quick_cost;
     partner.copies.insert(order.copy);
     scheduler_->receive(partner.channel, protocol::CopyHeld{order.copy, copy_bytes});

@@ -48,6 +48,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [requests.md](requests.md) | Ids and leases against late requests, and what a user's name passes on |
 | [rerolling.md](rerolling.md) | Batching the alike operations of an unrolled program |
 | [routes.md](routes.md) | Routing sums and broadcasts by the costs of links |
+| [saves.md](saves.md) | Getting snapshots and a loop's state out of a run |
 | [scale.md](scale.md) | What broke under ten times the load, and what would limit 10,000 workers |
 | [scheduler.md](scheduler.md) | Durable answers, turns and restarts |
 | [sharding.md](sharding.md) | Whole arrays, expanded while tracing: the first design |

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/float_environment.h"
 #include "base/time.h"
+#include "graph/attributes.h"
 #include "graph/builder.h"
 #include "graph/file.h"
 #include "graph/limits.h"
@@ -81,20 +82,24 @@ py::dict types_of(const Graph& graph, const std::vector<NamedValue>& values) {
 
 class LogForwarder : public reference::Observer {
  public:
-  LogForwarder(const Graph& graph, py::object callback) : graph_(graph), callback_(std::move(callback)) {}
+  LogForwarder(const Graph& graph, py::object on_log, py::object on_save)
+      : graph_(graph), on_log_(std::move(on_log)), on_save_(std::move(on_save)) {}
 
   void on_emit(NodeId id, const Path& path, ByteView value) override {
+    const py::object& callback = is_save(graph_[id]) ? on_save_ : on_log_;
+    if (callback.is_none()) return;
     const py::gil_scoped_acquire gil;
     const StandardFloatEnvironment restored_afterwards;
     py::dict iterations;
     for (const auto& [loop, iteration] : path) iterations[py::str(graph_.loops[loop].name)] = iteration;
     const Node& node = graph_[id];
-    callback_(graph_.strings[node.attrs[0]], to_python(graph_[node.operands[0]].type, value), iterations);
+    callback(graph_.strings[node.attrs[0]], to_python(graph_[node.operands[0]].type, value), iterations);
   }
 
  private:
   const Graph& graph_;
-  py::object callback_;
+  py::object on_log_;
+  py::object on_save_;
 };
 
 /// Lets Ctrl-C through. It looks only now and then, since a busy Python thread is slow to give up the interpreter.
@@ -109,12 +114,12 @@ std::function<void()> signal_poller() {
 }
 
 py::dict run(const Graph& traced, const std::map<std::string, std::pair<Type, py::buffer>>& supplied,
-             const py::object& on_log) {
+             const py::object& on_log, const py::object& on_save) {
   reference::Arrays arrays;
   for (const auto& [name, array] : supplied) arrays[name] = {array.first, copy_of(array.second)};
   const Graph graph = prune(traced);
-  LogForwarder forwarder(graph, on_log);
-  const reference::Options options{on_log.is_none() ? nullptr : &forwarder, signal_poller()};
+  LogForwarder forwarder(graph, on_log, on_save);
+  const reference::Options options{on_log.is_none() && on_save.is_none() ? nullptr : &forwarder, signal_poller()};
   arrays = without_gil([&] { return reference::run_local(graph, arrays, options); });
   py::dict outputs;
   for (const NamedValue& output : graph.outputs) {
@@ -187,6 +192,8 @@ void bind_builder(py::module_& module) {
            })
       .def("check", &GraphBuilder::check)
       .def("emit", &GraphBuilder::emit)
+      .def("save", &GraphBuilder::save)
+      .def("describe_state", &GraphBuilder::describe_state)
       .def("begin_loop", &GraphBuilder::begin_loop)
       .def("begin_body", &GraphBuilder::begin_body)
       .def("add_state", &GraphBuilder::add_state)
@@ -209,6 +216,7 @@ void bind_builder(py::module_& module) {
 PYBIND11_MODULE(_core, module) {
   py::register_local_exception_translator(loomsplit::raise_in_python);
   module.attr("STRUCTURE_OUTPUT") = loomsplit::arrays::kStructureOutput;
+  module.attr("MAX_TEXT_BYTES") = loomsplit::limits::kMaxTextBytes;
   module.attr("MAX_DEVICES") = loomsplit::limits::kMaxDevices;
   module.def("check_local_server", &loomsplit::net::check_local_server);
   loomsplit::bind_files(module);

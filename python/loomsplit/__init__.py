@@ -6,27 +6,29 @@ from ._files import read_array, read_columns, read_inputs
 from ._from_jax import from_jax
 from ._from_tensorflow import from_tensorflow
 from ._namespace import *  # noqa: F403
-from .cluster import Client, LocalCluster, LoggedValue, Run, RunOutput, SweepRefused, UploadedArray, connect
+from .cluster import (
+    Client, LocalCluster, LoggedValue, LoopState, Run, RunOutput, SavedValues, SweepRefused, UploadedArray, connect,
+)
 
 __version__ = "0.1.0"
 
 __all__ = [  # noqa: F405
     "Array", "ArrayType", "Client", "Denied", "Graph", "Invalid", "InvalidIndex", "InvalidType", "LocalCluster",
-    "LoggedValue", "LoomsplitError", "NotFound", "Refused", "Run", "RunFailed", "RunOutput", "SparseMatrix",
-    "SweepRefused", "Unavailable", "UploadedArray", "abs", "add", "add_n", "all", "allclose", "any", "append", "arange",
-    "arctanh", "argmax", "argmin", "argsort", "array", "asarray", "bitwise_and", "bitwise_or", "bitwise_xor",
-    "broadcast_to", "ceil", "check", "cholesky", "clip", "column_stack", "concatenate", "cond", "connect", "cos",
-    "cosh", "count_nonzero", "csr_matrix", "cumsum", "device", "diag", "diagonal", "diff", "divide", "divmod", "dot",
-    "dynamic_slice", "dynamic_update_slice", "einsum", "equal", "exp", "expand_dims", "expm1", "eye", "flip", "float32",
-    "float64", "floor", "floor_divide", "fori_loop", "from_jax", "from_tensorflow", "full", "full_like", "greater",
-    "greater_equal", "hstack", "inf", "inner", "int32", "int64", "invert", "isclose", "isfinite", "isinf", "isnan",
-    "left_shift", "less", "less_equal", "linalg", "load", "log", "log10", "log1p", "log2", "log_softmax", "logaddexp",
-    "logical_and", "logical_not", "logical_or", "logical_xor", "logsumexp", "matmul", "max", "maximum", "mean", "min",
-    "minimum", "mod", "moveaxis", "multiply", "nan", "nan_to_num", "negative", "newaxis", "norm", "not_equal",
-    "one_hot", "ones", "ones_like", "outer", "pad", "pi", "power", "prod", "random", "ravel", "read_array",
-    "read_columns", "read_inputs", "relu", "repeat", "reshape", "right_shift", "roll", "round", "run_local", "scan",
-    "segment_max", "segment_sum", "shard", "sigmoid", "sign", "sin", "sinh", "softmax", "solve", "solve_triangular",
-    "sort", "split", "spmv", "sqrt", "square", "squeeze", "stack", "std", "subtract", "sum", "swapaxes", "take",
-    "take_along_axis", "tanh", "tensordot", "tile", "top_k", "trace", "transpose", "tril", "triu", "trunc",
-    "unravel_index", "var", "vdot", "vstack", "where", "while_loop", "zeros", "zeros_like",
+    "LoggedValue", "LoomsplitError", "LoopState", "NotFound", "Refused", "Run", "RunFailed", "RunOutput", "SavedValues",
+    "SparseMatrix", "SweepRefused", "Unavailable", "UploadedArray", "abs", "add", "add_n", "all", "allclose", "any",
+    "append", "arange", "arctanh", "argmax", "argmin", "argsort", "array", "asarray", "bitwise_and", "bitwise_or",
+    "bitwise_xor", "broadcast_to", "ceil", "check", "cholesky", "clip", "column_stack", "concatenate", "cond",
+    "connect", "cos", "cosh", "count_nonzero", "csr_matrix", "cumsum", "device", "diag", "diagonal", "diff", "divide",
+    "divmod", "dot", "dynamic_slice", "dynamic_update_slice", "einsum", "equal", "exp", "expand_dims", "expm1", "eye",
+    "flip", "float32", "float64", "floor", "floor_divide", "fori_loop", "from_jax", "from_tensorflow", "full",
+    "full_like", "greater", "greater_equal", "hstack", "inf", "inner", "int32", "int64", "invert", "isclose",
+    "isfinite", "isinf", "isnan", "left_shift", "less", "less_equal", "linalg", "load", "log", "log10", "log1p", "log2",
+    "log_softmax", "logaddexp", "logical_and", "logical_not", "logical_or", "logical_xor", "logsumexp", "matmul", "max",
+    "maximum", "mean", "min", "minimum", "mod", "moveaxis", "multiply", "nan", "nan_to_num", "negative", "newaxis",
+    "norm", "not_equal", "one_hot", "ones", "ones_like", "outer", "pad", "pi", "power", "prod", "random", "ravel",
+    "read_array", "read_columns", "read_inputs", "relu", "repeat", "reshape", "right_shift", "roll", "round",
+    "run_local", "save", "scan", "segment_max", "segment_sum", "shard", "sigmoid", "sign", "sin", "sinh", "softmax",
+    "solve", "solve_triangular", "sort", "split", "spmv", "sqrt", "square", "squeeze", "stack", "std", "subtract",
+    "sum", "swapaxes", "take", "take_along_axis", "tanh", "tensordot", "tile", "top_k", "trace", "transpose", "tril",
+    "triu", "trunc", "unravel_index", "var", "vdot", "vstack", "where", "while_loop", "zeros", "zeros_like",
 ]

@@ -134,3 +134,20 @@ def download(
 
         _in_parallel(fetch, list(_requests(chunks)))
     return results
+
+
+def download_parts(session: Session, path: str, query: dict[str, Any], described: Json) -> NDArray[Any]:
+    """Fetches an array that the cluster puts together, and serves in parts of `CHUNK_BYTES`."""
+    array: NDArray[Any] = np.empty(described["shape"], described["dtype"])
+    data = bytes_of(array)
+    with byte_bar("download", array.nbytes, None) as advance:
+
+        def fetch(start: int) -> None:
+            part = session.exchange(
+                "GET", path, [], "application/json", {**query, "first": start // CHUNK_BYTES, "count": 1}
+            )
+            data[start : start + CHUNK_BYTES] = part
+            advance(len(part))
+
+        _in_parallel(fetch, range(0, array.nbytes, CHUNK_BYTES))
+    return array

@@ -19,6 +19,7 @@ from ._array import (
 from ._dtypes import KIND_ORDER, DType, promote
 from ._elementwise import less
 from ._nest import copy_nest, leaves, map_leaves, rebuild
+from ._outputs import describe_state
 from ._scipy import is_sparse
 from ._shapes import zeros
 from ._sparse.matrix import SparseMatrix, csr_matrix
@@ -128,9 +129,12 @@ def trace_loop(
     initial = [("counter", start) for start in counter] + _operands(init, init, path)
     slots = [_Slot.of(value) for _, value in initial]
     on_trial = trace.on_trial or any(slot.weak for slot in slots[counters:])
+    structure = describe_state(counters > 0, init)
     while True:
         nodes = _nodes(initial, slots)
         params = _values(trace, trace.here().begin_loop(nodes, name, window), slots)
+        if structure:
+            trace.builder.describe_state(structure)
         narrowings, stand_ins, index, state = trace.narrowings, trace.stand_ins, params[:counters], params[counters:]
         with _abandoned_on_error(trace):
             with trace.inner_scope(), _on_trial(trace, on_trial):

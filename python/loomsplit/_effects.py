@@ -34,3 +34,9 @@ def log(x: Any, value: Any = None, /) -> Array | None:
     name, node = text(x, "the name in ls.log(name, value)"), asarray(value).node
     current_trace().here().emit(name, node)
     return None
+
+
+def save(name: str, value: ArrayLike) -> None:
+    """Stores a large value each time that the run gets here, without gathering it. `run.saved(name)` gives them."""
+    name, node = text(name, "the name in ls.save(name, value)"), asarray(value).node
+    current_trace().here().save(name, node)

@@ -157,11 +157,12 @@ def run_local(
     inputs: Mapping[str, Any] | None = None,
     *,
     on_log: Callable[[str, NDArray, dict[str, int]], object] | None = None,
+    on_save: Callable[[str, NDArray, dict[str, int]], object] | None = None,
 ) -> Any:
     """Runs the graph in this process, in program order, and gives the traced function's result.
 
     A cluster gives the same bits. `on_log(name, value, iterations)` gets each `ls.log`, with the iteration of each
-    enclosing loop by name.
+    enclosing loop by name. `on_save` gets each `ls.save` in the same way.
     """
     if not isinstance(graph, Graph):
         raise InvalidType(f"run_local needs a Graph from ls.trace or ls.load, not {type(graph).__name__}")
@@ -170,10 +171,9 @@ def run_local(
         if not isinstance(array, np.ndarray):
             raise InvalidType(f"run_local needs the data of the input {name!r}, but got {type(array).__name__}")
 
-    def forward(name: str, value: Any, iterations: dict[str, int]) -> None:
-        if on_log is not None:
-            on_log(name, _to_numpy(value), iterations)
+    def forward(to: Callable[..., object]) -> Callable[..., object]:
+        return lambda name, value, iterations: to(name, _to_numpy(value), iterations)
 
     typed = {name: (_core_type(array), array) for name, array in arrays.items()}
-    outputs = graph._core.run(typed, None if on_log is None else forward)
+    outputs = graph._core.run(typed, *(None if to is None else forward(to) for to in (on_log, on_save)))
     return nested_outputs({name: _to_numpy(array) for name, array in outputs.items()})

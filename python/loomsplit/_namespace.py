@@ -14,7 +14,7 @@ from ._composed.movement import (
 from ._composed.reductions import allclose, count_nonzero, diff, log_softmax, prod, softmax, std, var
 from ._control import cond, fori_loop, while_loop
 from ._dtypes import ArrayType
-from ._effects import check, log
+from ._effects import check, log, save
 from ._einsum import einsum
 from ._elementwise import (
     abs, add, add_n, bitwise_and, bitwise_or, bitwise_xor, clip, cos, divide, equal, exp, expm1, floor, floor_divide,

@@ -11,7 +11,7 @@ import functools
 import json
 import sys
 import weakref
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
@@ -41,15 +41,12 @@ def _literal(key: Any) -> str:
     return text
 
 
-def flat_outputs(result: Any) -> dict[str, Any]:
-    """The outputs by name."""
-    if result is None or children(result) is None:
-        found = type(result).__name__
-        raise InvalidType(f"a traced function must return a dict of outputs, or another nest, not {found}")
+def describe_nest(whole: Any, is_leaf: Callable[[Any], bool]) -> tuple[dict[str, Any], Any]:
+    """Its leaves by name, and its structure."""
     outputs: dict[str, Any] = {}
 
     def describe(name: str, nest: Any) -> Any:
-        items = None if nest is not result and is_list_of_numbers(nest) else children(nest)
+        items = None if is_leaf(nest) else children(nest)
         if items is None:
             if name in outputs or name == STRUCTURE:
                 raise Invalid(f"two outputs are named {name!r}")
@@ -63,7 +60,25 @@ def flat_outputs(result: Any) -> dict[str, Any]:
         base = "namedtuple" if isinstance(nest, tuple) else "dataclass"
         return {"kind": base, "items": parts, "module": kind.__module__, "class": kind.__qualname__}
 
-    structure = describe("", result)
+    return outputs, describe("", whole)
+
+
+def describe_state(counted: bool, state: Any) -> str | None:
+    """The structure of what a loop carries, if a graph can hold it."""
+    try:
+        _, structure = describe_nest({"counter": 0, "state": state} if counted else {"state": state}, lambda _: False)
+    except Invalid:
+        return None
+    text = json.dumps(structure, separators=(",", ":"))
+    return text if len(text) <= _core.MAX_TEXT_BYTES else None
+
+
+def flat_outputs(result: Any) -> dict[str, Any]:
+    """The outputs by name."""
+    if result is None or children(result) is None:
+        found = type(result).__name__
+        raise InvalidType(f"a traced function must return a dict of outputs, or another nest, not {found}")
+    outputs, structure = describe_nest(result, lambda nest: nest is not result and is_list_of_numbers(nest))
     if structure != {"kind": "dict", "items": [[repr(name), name] for name in outputs]}:
         text = json.dumps(structure, separators=(",", ":")).encode()
         outputs[STRUCTURE] = np.frombuffer(text + b" " * (-len(text) % 4), "<i4")
@@ -90,19 +105,20 @@ def _record_class(kind: str, module: str, name: str, fields: tuple[str, ...]) ->
     return _stand_in(kind, name, fields)
 
 
+def restore_nest(part: Any, leaves: Mapping[str, Any]) -> Any:
+    """The inverse of `describe_nest`."""
+    if isinstance(part, str):
+        return leaves[part]
+    items = {ast.literal_eval(key): restore_nest(item, leaves) for key, item in part["items"]}
+    kind = _CONTAINERS.get(part["kind"]) or _record_class(part["kind"], part["module"], part["class"], tuple(items))
+    return build(kind, items)
+
+
 def nested_outputs(outputs: Mapping[str, NDArray]) -> Any:
     """What the traced function returned, with these arrays as its leaves."""
     if STRUCTURE not in outputs:
         return outputs
-
-    def restore(part: Any) -> Any:
-        if isinstance(part, str):
-            return outputs[part]
-        items = {ast.literal_eval(key): restore(item) for key, item in part["items"]}
-        kind = _CONTAINERS.get(part["kind"]) or _record_class(part["kind"], part["module"], part["class"], tuple(items))
-        return build(kind, items)
-
     try:
-        return restore(json.loads(outputs[STRUCTURE].tobytes()))
+        return restore_nest(json.loads(outputs[STRUCTURE].tobytes()), outputs)
     except (ValueError, TypeError, KeyError, SyntaxError, AttributeError, RecursionError) as error:
         raise Invalid(f"the output {STRUCTURE} doesn't describe the others: {error!r}") from None

@@ -14,11 +14,13 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from ._arguments import text
 from ._chunks import download
 from ._handles import RunOutput
 from ._http import POLL_SECONDS, Json, Session, segment
 from ._outputs import nested_outputs
 from ._progress import is_shown, run_bar
+from ._values import LoopState, SavedValues, list_saved, read_state
 
 _ENDED = ("succeeded", "failed", "cancelled")
 _REDRAW_SECONDS = 0.25
@@ -90,6 +92,14 @@ class Run:
                     warnings.warn(f"run {self.id} logged more than the cluster keeps: the rest is lost", stacklevel=2)
                 return
             position = page["next"]
+
+    def saved(self, name: str) -> SavedValues:
+        """The values that `ls.save` has stored under this name so far, in order. Each is downloaded when it is used."""
+        return list_saved(self._session, self._path, text(name, "a saved value's name"))
+
+    def state(self, loop: str) -> LoopState:
+        """The state of the loop of this name at its latest durable checkpoint, unless the run has succeeded."""
+        return read_state(self._session, self._path, text(loop, "a loop's name"))
 
     def save_timeline(self, path: str | os.PathLike[str]) -> None:
         """Waits for a run that was submitted with `timeline=True`, and writes its trace in Chrome's format."""

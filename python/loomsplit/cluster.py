@@ -4,13 +4,16 @@ from ._client import Client, SweepRefused, connect
 from ._handles import RunOutput, UploadedArray
 from ._local_cluster import LocalCluster, find_program
 from ._run import LoggedValue, Run
+from ._values import LoopState, SavedValues
 
 __all__ = [
     "Client",
     "LocalCluster",
     "LoggedValue",
+    "LoopState",
     "Run",
     "RunOutput",
+    "SavedValues",
     "SweepRefused",
     "UploadedArray",
     "connect",

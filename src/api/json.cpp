@@ -74,6 +74,12 @@ store::Blob blob_from(const Json& list) {
   return blob;
 }
 
+Json to_json(const coordinator::NamedPath& path) {
+  Json steps = Json::array();
+  for (const auto& [loop, iteration] : path) steps.push_back({{"loop", loop}, {"iteration", iteration}});
+  return steps;
+}
+
 Json to_json(const Type& type) { return {{"dtype", name_of(type.dtype)}, {"shape", type.shape}}; }
 
 Type type_from(const Json& object) {

@@ -67,6 +67,9 @@ Json or_null(const std::optional<T>& value) {
 Json to_json(const store::Blob& blob);
 store::Blob blob_from(const Json& list);
 
+/// [{loop, iteration}]
+Json to_json(const coordinator::NamedPath& path);
+
 /// {dtype, shape}
 Json to_json(const Type& type);
 Type type_from(const Json& object);

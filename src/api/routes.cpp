@@ -44,7 +44,8 @@ Duration Call::wait() const {
 const std::vector<Route>& all_routes() {
   static const std::vector<Route> routes = [] {
     std::vector<Route> all;
-    for (const auto group : {run_routes(), submission_routes(), data_routes(), cluster_routes(), page_routes()}) {
+    for (const auto group :
+         {run_routes(), value_routes(), submission_routes(), data_routes(), cluster_routes(), page_routes()}) {
       all.insert(all.end(), group.begin(), group.end());
     }
     return all;

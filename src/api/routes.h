@@ -37,6 +37,7 @@ struct Route {
 
 std::span<const Route> submission_routes();
 std::span<const Route> run_routes();
+std::span<const Route> value_routes();
 std::span<const Route> data_routes();
 std::span<const Route> cluster_routes();
 std::span<const Route> page_routes();

@@ -61,10 +61,9 @@ net::HttpResponse logs(const Call& call) {
       call.services.runs.logged(call.caller, run_of(call), call.number("first").value_or(0), call.wait());
   Json entries = Json::array();
   for (const coordinator::LogEntry& entry : page.entries) {
-    Json path = Json::array();
-    for (const auto& [loop, iteration] : entry.path) path.push_back({{"loop", loop}, {"iteration", iteration}});
     entries.push_back(to_json(entry.type));
-    entries.back().update({{"name", entry.name}, {"path", std::move(path)}, {"data", absl::Base64Escape(entry.data)}});
+    entries.back().update(
+        {{"name", entry.name}, {"path", to_json(entry.path)}, {"data", absl::Base64Escape(entry.data)}});
   }
   return reply({{"entries", std::move(entries)},
                 {"next", page.next},

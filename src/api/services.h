@@ -21,6 +21,10 @@ struct Services {
   RequestMetrics metrics;
   /// The chunks of results that accounts were allowed to list, so that a download's many requests needn't ask again.
   Recent<std::tuple<std::string, bool, coordinator::RunId>, std::shared_ptr<const store::Blob>> results{kRecently};
+  /// The same for a saved value, or the values of a checkpoint.
+  Recent<std::tuple<std::string, bool, coordinator::RunId, std::string>,
+         std::shared_ptr<const std::vector<coordinator::TiledArray>>>
+      values{kRecently};
 };
 
 }  // namespace loomsplit::api

@@ -80,6 +80,7 @@ CLI::App& add_remote_command(CLI::App& parent, const std::string& name, const st
 void add_client_commands(CLI::App& app) {
   add_submit_commands(app);
   add_run_commands(app);
+  add_value_commands(app);
   add_upload_commands(app);
   add_graph_commands(app);
   add_admin_commands(app);

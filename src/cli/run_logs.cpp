@@ -48,6 +48,7 @@ void print_logs(const Context& context, const std::string& run, bool follow, con
 
 void LogPrinter::on_emit(NodeId id, const Path& path, ByteView value) {
   const Node& node = graph_[id];
+  if (is_save(node)) return;
   Json entry = api::to_json(graph_[node.operands[0]].type);
   entry["name"] = graph_.strings[string_of(node)];
   entry["data"] = absl::Base64Escape({value.data(), value.size()});

@@ -42,6 +42,7 @@ CLI::App& add_remote_command(CLI::App& parent, const std::string& name, const st
 
 void add_submit_commands(CLI::App& app);
 void add_run_commands(CLI::App& app);
+void add_value_commands(CLI::App& app);
 void add_upload_commands(CLI::App& app);
 void add_admin_commands(CLI::App& app);
 void add_graph_commands(CLI::App& app);

@@ -126,6 +126,19 @@ arrays::Arrays download_outputs(Session& session, const std::string& run, const 
   return results;
 }
 
+arrays::Array download_array(Session& session, const std::string& target, const Type& type) {
+  static constexpr uint64_t kPart = store::kMaxChunkBytes;
+  arrays::Array array{type, Bytes(type.bytes(), '\0')};
+  parallel_for((array.data.size() + kPart - 1) / kPart, kParallel, [&](size_t part) {
+    const uint64_t bytes = std::min(kPart, array.data.size() - part * kPart);
+    const Bytes body =
+        session.exchange({.target = fmt::format("{}&first={}&count=1", target, part), .answer_bytes = bytes});
+    ensure(body.size() == bytes, "the cluster sent a part of the wrong size");
+    body.copy(array.data.data() + part * kPart, bytes);
+  });
+  return array;
+}
+
 std::string run_path(const std::string& run) {
   require(!run.empty(), "a run's id can't be empty");
   return "/v1/runs/" + net::url_encode(run);

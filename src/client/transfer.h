@@ -34,6 +34,9 @@ class Outbox {
 /// Fetches the outputs of a run that has succeeded, and checks them against their hashes.
 arrays::Arrays download_outputs(Session& session, const std::string& run, const TransferOptions& options = {});
 
+/// Fetches an array that `target`, which has a query, serves in parts.
+arrays::Array download_array(Session& session, const std::string& target, const Type& type);
+
 /// Such as "/v1/runs/17".
 std::string run_path(const std::string& run);
 

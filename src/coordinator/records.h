@@ -92,9 +92,12 @@ struct RunQuery {
   void serialize(auto& archive) { archive(user, state, before, limit); }
 };
 
+/// Loops' names and iterations, outermost first.
+using NamedPath = std::vector<std::pair<std::string, int64_t>>;
+
 struct LogEntry {
   std::string name;
-  std::vector<std::pair<std::string, int64_t>> path;  ///< Loops' names and iterations, outermost first.
+  NamedPath path;
   Type type;
   Bytes data;
 

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "coordinator/ticket.h"
+#include "coordinator/tiled_array.h"
 
 namespace loomsplit::coordinator {
 
@@ -65,6 +66,13 @@ class RunService {
 
   /// Logged values from position `from` on. If there are none yet, waits for some, or for the run's end.
   virtual LogPage logged(const Caller& caller, RunId run, uint64_t from, Duration wait) = 0;
+
+  /// Some of the saved values from index `from` on, in order. None means that there are no more so far.
+  virtual std::vector<SavedValue> saved(const Caller& caller, RunId run, uint64_t from) = 0;
+
+  /// One for each durable checkpoint, the latest of each loop first. Throws `not_found` if `loop` is given and has
+  /// none.
+  virtual std::vector<LoopState> states(const Caller& caller, RunId run, const std::optional<std::string>& loop) = 0;
 
   /// Chrome trace events, each followed by a comma. Throws `invalid` unless the run asked for it and succeeded.
   virtual store::Blob timeline(const Caller& caller, RunId run) = 0;

@@ -17,6 +17,21 @@ void set_cutout(Node& node, const Shape& outer) {
   node.attrs.insert(node.attrs.end(), outer.begin(), outer.end());
 }
 
+SavedBox saved_box_of(const Graph& graph, const Node& save) {
+  const auto attrs = Attributed(save).of(Op::emit).subspan(2);
+  const Shape& size = graph[save.operands[0]].type.shape;
+  if (attrs.empty()) return {size, Box::whole(size)};
+  const auto middle = attrs.begin() + std::ssize(size);
+  return {Shape(attrs.begin(), middle), {Shape(middle, attrs.end()), size}};
+}
+
+Attrs save_attrs(uint32_t name, const SavedBox& piece) {
+  Attrs attrs{name, 1};
+  attrs.insert(attrs.end(), piece.whole.begin(), piece.whole.end());
+  attrs.insert(attrs.end(), piece.box.start.begin(), piece.box.start.end());
+  return attrs;
+}
+
 StatePart part_of(const Node& param) {
   const auto attrs = Attributed(param).of(Op::param);
   if (attrs.size() == 2) return {static_cast<uint32_t>(attrs[1]), Box::whole(param.type.shape)};

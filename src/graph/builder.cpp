@@ -72,6 +72,17 @@ NodeId GraphBuilder::emit(std::string_view name, NodeId value) {
   return add_node(Op::emit, no_value(), {value}, {intern(name)});
 }
 
+NodeId GraphBuilder::save(std::string_view name, NodeId value) {
+  const NodeId node = emit(name, value);
+  graph_[node].attrs.push_back(1);
+  return node;
+}
+
+void GraphBuilder::describe_state(std::string_view structure) {
+  const auto loop = static_cast<int64_t>(innermost(Op::loop));
+  graph_[graph_.loops[loop].node].attrs = {loop, intern(structure)};
+}
+
 GraphBuilder::Values GraphBuilder::begin_loop(const Values& initial, std::string_view name, int64_t window) {
   validate_window(window);
   validate_depth(open_.size());

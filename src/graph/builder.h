@@ -43,6 +43,9 @@ class GraphBuilder {
   NodeId op(Op op, Operands operands, Attrs attrs = {});
   NodeId check(NodeId condition, std::string_view message);
   NodeId emit(std::string_view name, NodeId value);
+  NodeId save(std::string_view name, NodeId value);
+  /// For the innermost open loop: see `structure_of`.
+  void describe_state(std::string_view structure);
 
   /// Opens the condition, and gives the params. A name that is taken gets a suffix: "cg", "cg_2".
   Values begin_loop(const Values& initial, std::string_view name = "loop", int64_t window = 32);

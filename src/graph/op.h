@@ -22,10 +22,10 @@ enum class Op : uint8_t {
   input,     ///< [index in Graph::inputs], and for a sparse matrix's `indices` perhaps its number of columns
   constant,  ///< [index in Graph::constants]
   param,     ///< [loop, position] A carried value, as the condition and the body see it.
-  loop,      ///< (initial values...) [index in Graph::loops] Has no value of its own.
+  loop,      ///< (initial values...) [index in Graph::loops], and perhaps its state's structure, in Graph::strings
   branch,    ///< (predicate) [index in Graph::branches] Has no value of its own.
   result,    ///< (a loop or branch) [position]
-  emit,      ///< (value) [name, in Graph::strings] Logs a value. Has no value of its own, and is never pruned.
+  emit,      ///< (value) [name, in Graph::strings], and a 1 if it saves the value rather than logs it. Never pruned.
 
   // Elementwise. Operands broadcast as in NumPy.
   neg, abs, sign, sqrt, exp, expm1, log, log1p, log2, log10, tanh, sin, cos, floor, is_nan, is_finite, bit_not,

@@ -159,8 +159,10 @@ class Copier {
 
 }  // namespace
 
+std::vector<bool> find_live_nodes(const Graph& graph) { return Liveness(graph).find(); }
+
 Graph prune(const Graph& graph) {
-  Graph live = Copier(graph, Liveness(graph).find()).copy();
+  Graph live = Copier(graph, find_live_nodes(graph)).copy();
   if (put_reads_before_updates(live)) return compact(live);
   return live;
 }

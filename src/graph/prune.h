@@ -9,6 +9,9 @@ namespace loomsplit {
 /// are numbered in program order; pruning it changes nothing.
 Graph prune(const Graph& graph);
 
+/// For each node, whether `prune` keeps it.
+std::vector<bool> find_live_nodes(const Graph& graph);
+
 /// Renumbers as `prune` does, but drops only the nodes that can't be reached through the regions.
 Graph compact(const Graph& graph);
 

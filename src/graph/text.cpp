@@ -52,6 +52,7 @@ std::string format_attrs(const Graph& graph, const Node& node) {
     case Op::loop:
       return fmt::format(" '{}' window {}", graph.loops[loop_id_of(node)].name, graph.loops[loop_id_of(node)].window);
     case Op::emit:
+      return fmt::format("{} '{}'", is_save(node) ? " saved" : "", graph.strings[string_of(node)]);
     case Op::check:
       return fmt::format(" '{}'", graph.strings[string_of(node)]);
     case Op::branch:

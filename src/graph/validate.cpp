@@ -25,8 +25,9 @@ void validate_names(const std::vector<Named>& items, std::string_view what) {
 /// The entry of `table` that the node's first attribute names. Only an input may have a second.
 template <class Entry>
 const Entry& entry_of(const Node& node, const std::vector<Entry>& table) {
-  const bool has_columns = node.op == Op::input && node.attrs.size() == 2 && node.attrs[1] >= 0;
-  require((node.attrs.size() == 1 || has_columns) && node.attrs[0] >= 0 && node.attrs[0] < std::ssize(table),
+  const bool may_have_two = node.op == Op::input || node.op == Op::loop || node.op == Op::emit;
+  const bool has_two = may_have_two && node.attrs.size() == 2 && node.attrs[1] >= 0;
+  require((node.attrs.size() == 1 || has_two) && node.attrs[0] >= 0 && node.attrs[0] < std::ssize(table),
           "a {} node refers to an entry that doesn't exist", name_of(node.op));
   return table[node.attrs[0]];
 }
@@ -125,6 +126,7 @@ class Validator {
     if (has_kernel(node.op)) return check_kernel(id);
     if (node.op == Op::emit) {
       require(node.operands.size() == 1, "emit takes one operand");
+      require(!is_save(node) || node.attrs[1] == 1, "an emit of an unknown kind");
       return validate_name(entry_of(node, graph_.strings));
     }
     require((node.op == Op::input || node.op == Op::constant) && node.region == kRootRegion && node.operands.empty(),
@@ -161,6 +163,8 @@ class Validator {
     const Node& node = graph_[id];
     const Loop& loop = entry_of(node, graph_.loops);
     require(loop.node == id, "node {} is not the loop that it names", id);
+    require(node.attrs.size() == 1 || node.attrs[1] < std::ssize(graph_.strings),
+            "loop {} names a text that doesn't exist", id);
     validate_window(loop.window);
     const Region& condition = enter(loop.condition, id);
     const size_t carried = loop.params.size();

@@ -187,7 +187,7 @@ struct Memory {
   uint64_t tables = 0;       ///< The runtime's records of steps and buffers.
   uint64_t scratch = 0;      ///< The largest tape's.
   uint64_t messages = 0;     ///< Packets on their way out and in.
-  uint64_t checkpoints = 0;  ///< Carried values being saved or restored, and requests to the store.
+  uint64_t checkpoints = 0;  ///< Values being saved or restored, and requests to the store.
 
   uint64_t total() const { return inputs + slots + tables + scratch + messages + checkpoints; }
   void serialize(auto& archive) { archive(inputs, slots, tables, scratch, messages, checkpoints); }

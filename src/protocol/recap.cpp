@@ -41,7 +41,7 @@ void Recap::heard(const CheckpointSettled& order) {
 void Recap::heard(const LogSaved& order) {
   const auto is_saved = [&](NodeId node, const Path& path) {
     const auto last = order.marks.find(node);
-    return order.truncated || (last != order.marks.end() && path <= last->second);
+    return (order.truncated && !saves_.contains(node)) || (last != order.marks.end() && path <= last->second);
   };
   claim_.saved_entries = order.entries;
   std::erase_if(dropped_, [&](const auto& mark) { return is_saved(mark.first, mark.second); });

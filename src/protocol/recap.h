@@ -19,7 +19,7 @@ class Recap {
   static constexpr size_t kMaxLogBytes = 16 << 20;
 
   explicit Recap(const StartAttempt& order, size_t max_log_bytes = kMaxLogBytes)
-      : claim_{order.attempt, order.plan_key, order.charter}, max_log_bytes_(max_log_bytes) {}
+      : claim_{order.attempt, order.plan_key, order.charter}, saves_(order.saves), max_log_bytes_(max_log_bytes) {}
 
   /// Whether or not a scheduler hears it.
   void said(const ToScheduler& message);
@@ -40,6 +40,7 @@ class Recap {
   void keep(const Logged& logged);
 
   AttemptClaim claim_;
+  std::set<NodeId> saves_;  ///< These go on when the log is truncated.
   size_t max_log_bytes_;
   bool spoilt_ = false;
   bool lacks_plan_ = false;

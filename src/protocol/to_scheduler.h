@@ -133,7 +133,7 @@ struct SettledBefore {
 struct LoggedValue {
   NodeId node = 0;  ///< An `emit`.
   Path path;
-  Bytes data;
+  Bytes data;  ///< For a piece of a saved value, the encoded `store::Blob` that holds it durably.
 
   void serialize(auto& archive) { archive(node, path, data); }
 };

@@ -1,8 +1,10 @@
 // What the scheduler says to a worker, in order, over the channel that the worker opened.
 #pragma once
 
+#include <cereal/types/set.hpp>
 #include <map>
 #include <optional>
+#include <set>
 #include <variant>
 #include <vector>
 
@@ -76,11 +78,12 @@ struct StartAttempt {
   uint32_t seats = 1;
   bool logs = false;                     ///< Some worker logs values, so each keeps sending its frontier.
   std::map<LoopId, Duration> intervals;  ///< For loops that this worker leads, in place of `checkpoint_every`.
+  std::set<NodeId> saves;                ///< This worker's `emit`s whose values go to the store.
   Charter charter;
 
   void serialize(auto& archive) {
     archive(attempt, plan_key, plan, stored_plan, peers, inputs, resumes, checkpoint_every, timeline, seat, seats, logs,
-            intervals, charter);
+            intervals, charter, saves);
   }
 };
 
@@ -95,7 +98,7 @@ struct Adopt {
 struct LogSaved {
   AttemptId attempt;
   LogMarks marks;
-  uint64_t entries = 0;  ///< How many the durable log has at least.
+  uint64_t entries = 0;  ///< How many logged and saved values are durable, at least.
   bool truncated = false;
 
   void serialize(auto& archive) { archive(attempt, marks, entries, truncated); }

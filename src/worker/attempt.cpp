@@ -37,7 +37,8 @@ Attempt::Attempt(const Context& context, const protocol::StartAttempt& order, st
       id_(order.attempt),
       seat_{order.seat, order.seats},
       logs_(order.logs),
-      line_(order, std::move(scheduler)) {
+      line_(order, std::move(scheduler)),
+      saving_nodes_(order.saves) {
   session_ = context.mesh.open(
       {id_.run, id_.number}, peers_of(order, context.machine), [this](const transport::PeerFailure& failure) {
         const FailureKind kind = failure.silent ? FailureKind::peer_silent : FailureKind::peer_closed;
@@ -117,10 +118,10 @@ void Attempt::end() {
 }
 
 protocol::AttemptPulse Attempt::pulse() const {
+  const bool storing = storing_outputs_ || !saves_.is_empty();
   const std::lock_guard lock(stats_mutex_);
   // An attempt with tasks ready hasn't stalled, however long it waits for its turn.
-  const bool working =
-      loading_ || ready_ || long_block_moves_ || storing_outputs_ || throttled_ || session_->receiving();
+  const bool working = loading_ || ready_ || long_block_moves_ || storing || throttled_ || session_->receiving();
   return {id_, !over_ && working, stats_, effort_.read(Clock::now())};
 }
 
@@ -197,7 +198,7 @@ Duration Attempt::report() {
     const std::lock_guard lock(stats_mutex_);
     stats_ = std::move(stats);
   });
-  return throttled_ ? kThrottledReportPeriod : kReportPeriod;
+  return throttled() ? kThrottledReportPeriod : kReportPeriod;
 }
 
 void Attempt::receive(transport::Rank from, ByteView packet) noexcept {
@@ -212,6 +213,11 @@ void Attempt::send(plan::Rank peer, ByteView packet) {
 }
 
 void Attempt::emit(NodeId node, const Path& path, ByteView data) {
+  if (saving_nodes_.contains(node)) {
+    const bool is_first = saves_.add({node, path, Bytes(data)});
+    if (is_first) context_.background.submit([self = shared_from_this()] { self->store_saves(); });
+    return;
+  }
   log_.push_back({node, path, Bytes(data)});
   log_bytes_ += sizeof(protocol::LoggedValue) + data.size();
   if (log_bytes_ >= kLogBatchBytes) flush_log();
@@ -228,7 +234,7 @@ void Attempt::send_frontier() {
 void Attempt::flush_log() {
   log_bytes_ = 0;
   const bool behind = line_.is_behind();
-  tell(protocol::Logged{id_, std::exchange(log_, {}), frontier_});
+  saves_.tell(protocol::Logged{id_, std::exchange(log_, {}), frontier_});
   throttled_ = behind;
 }
 
@@ -251,10 +257,10 @@ void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
   frontier_due_ = {};  // Or the checkpoint would have to carry those values.
   Checkpoint checkpoint = std::move(checkpoints_[name]);
   checkpoints_.erase(name);
-  if (checkpoint.bytes == 0) return tell(protocol::CheckpointPart{id_, name});
+  if (checkpoint.bytes == 0) return saves_.tell(protocol::CheckpointPart{id_, name});
   checkpoint.copy->shorten(checkpoint.bytes);
   context_.shelf.add_taken({id_, name, runtime::plan_of(*plan_).rank}, std::move(checkpoint.copy));
-  tell(protocol::CheckpointPart{id_, name, std::move(checkpoint.pieces), checkpoint.pause});
+  saves_.tell(protocol::CheckpointPart{id_, name, std::move(checkpoint.pieces), checkpoint.pause});
 }
 
 void Attempt::finish() {
@@ -263,6 +269,17 @@ void Attempt::finish() {
   report();
   if (!failure_) context_.background.submit([self = shared_from_this()] { self->store_outputs(); });
   session_->finish();
+}
+
+void Attempt::store_saves() {
+  const auto put = [&](std::span<const ByteView> pieces) {
+    std::vector<store::Blob> blobs(pieces.size());
+    parallel_for(blobs.size(), kStoreCallsAtOnce, [&](size_t i) { blobs[i] = context_.store.put(pieces[i]); });
+    return blobs;
+  };
+  guarded(kStoreFailure, [&] {
+    for (bool more = true; more && !over_; context_.wake()) more = saves_.store_next(put);
+  });
 }
 
 void Attempt::store_outputs() {
@@ -274,7 +291,7 @@ void Attempt::store_outputs() {
       if (!over_) result.outputs[index] = context_.store.put(outputs[index]);
     });
     if (timeline_ && !over_) result.timeline = context_.store.put(timeline_->render());
-    if (!over_) tell(std::move(result));
+    if (!over_) saves_.tell(std::move(result));
   });
   executor_.reset();
   inputs_ = {};

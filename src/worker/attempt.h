@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "net/channel.h"
+#include "protocol/save_queue.h"
 #include "protocol/to_scheduler.h"
 #include "transport/mesh.h"
 #include "transport/seat.h"
@@ -58,8 +59,8 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
            running();
   }
   bool in_long_block() const { return long_block_.has_value(); }
-  /// It waits for the scheduler to take its logged values, and only `report` notices when that has happened.
-  bool throttled() const { return throttled_.load(std::memory_order_relaxed); }
+  /// It waits for the scheduler to take its logged values, or for the store to take its saved ones.
+  bool throttled() const { return throttled_.load(std::memory_order_relaxed) || saves_.is_full(); }
   void run(Duration budget);
   uint64_t run_id() const { return id_.run; }
   transport::Seat seat() const { return seat_; }
@@ -102,12 +103,16 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   void begin_long_block();
   void finish();
   void store_outputs();
+  void store_saves();
 
   const Context context_;
   const protocol::AttemptId id_;
   const transport::Seat seat_;
   const bool logs_;
   AttemptLine line_;
+
+  const std::set<NodeId> saving_nodes_;
+  protocol::SaveQueue saves_{id_, [this](const protocol::ToScheduler& message) { tell(message); }};
 
   std::atomic<bool> over_ = false;
   std::atomic<bool> loading_ = false;

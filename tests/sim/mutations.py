@@ -216,6 +216,13 @@ MUTANTS = [
            cluster=True),
     Mutant("speed_over_a_moment", LEADER, {"std::exchange(newer_, {now, progress})": "newer_ = {now, progress}"},
            cluster=True),
+    # Saved values.
+    Mutant("checkpoint_overtakes_save", "protocol/save_queue.cpp", {
+        "if (entries_.empty()) return":
+            "if (entries_.empty() || std::holds_alternative<CheckpointPart>(message)) return"},
+        cluster=True),
+    Mutant("save_lacks_a_piece", SCHEDULER + "save_order.cpp", {"second.size() < count": "second.size() + 1 < count"},
+           cluster=True),
     # Re-rolling.
     Mutant("batch_sums_down_columns", REROLL + "batching.cpp", {"axis : attrs) ++axis;": """axis : attrs)
         axis += node.op != Op::cumsum;"""}, rows=True),

@@ -49,7 +49,7 @@ bool Adoption::fits(const CompiledPlan& plan, const RunDetail& detail) const {
   };
   const auto agrees = [&](const auto& entry) {
     const protocol::AttemptClaim& claim = entry.second.claim;
-    return claim.plan_key == plan.ranks[entry.first].key && claim.saved_entries <= detail.log.entries;
+    return claim.plan_key == plan.ranks[entry.first].key && claim.saved_entries <= detail.entries();
   };
   return plan.ranks.size() == width_ && std::ranges::all_of(members_, agrees) &&
          std::ranges::all_of(charter().resumed, is_covered);

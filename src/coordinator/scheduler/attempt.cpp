@@ -82,9 +82,11 @@ Attempt::Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, const s
       plan_(std::move(plan)),
       detail_(detail),
       checkpoints_(std::move(checkpoints)),
-      log_(plan_, detail.log, context.policy.max_logged_bytes) {
+      log_(plan_, detail.log, context.policy.max_logged_bytes),
+      saves_(plan_, detail.saved) {
   for (Worker* worker : workers) members_.push_back({.worker = worker});
   log_.restore(*detail.early_values);
+  saves_.whole().restore(*detail.early_saves);
 }
 
 void Attempt::start() {
@@ -106,6 +108,7 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
   const Submission& submission = *detail_.submission;
   protocol::StartAttempt start{.attempt = id_, .plan_key = part.key, .timeline = submission.options.timeline};
   start.logs = !plan_->logged.empty();
+  start.saves = part.saves;
   start.charter = {rank, part.memory_bytes};
   if (rank == 0) {
     start.charter.target = plan_->target;
@@ -139,8 +142,9 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
 
 std::optional<protocol::LogSaved> Attempt::log_receipt() {
   protocol::LogMarks marks = log_.take_marks();
+  marks.merge(saves_.take_marks());
   if (marks.empty()) return std::nullopt;
-  return protocol::LogSaved{id_, std::move(marks), detail_.log.entries, detail_.log.truncated};
+  return protocol::LogSaved{id_, std::move(marks), detail_.entries(), detail_.log.truncated};
 }
 
 void Attempt::send_log_receipt(const protocol::LogSaved& receipt) {
@@ -180,23 +184,34 @@ void Attempt::add_part(plan::Rank rank, protocol::CheckpointPart part) {
 std::optional<CheckpointLedger::Gathered> Attempt::take_checkpoint() {
   auto gathered = ledger_.take([&](const runtime::CheckpointName& name) {
     const bool follows_fault = fault_ && fault_->moment < plan_->skipped_by(name).second;
-    return !follows_fault && log_.can_keep(name);
+    return !follows_fault && log_.can_keep(name) && saves_.whole().can_keep(name);
   });
   if (gathered) detail_.early_values = log_.keep(gathered->name);
+  if (gathered) detail_.early_saves = saves_.whole().keep(gathered->name);
   return gathered;
 }
 
-void Attempt::add_logged(plan::Rank rank, protocol::Logged logged) {
+uint64_t Attempt::add_logged(plan::Rank rank, protocol::Logged logged) {
   members_[rank].logs |= !logged.values.empty();
-  for (protocol::LoggedValue& value : logged.values) log_.add(std::move(value));
+  uint64_t saved_bytes = 0;
+  for (protocol::LoggedValue& value : logged.values) {
+    if (plan_->saved_pieces.contains(value.node)) {
+      saved_bytes += saves_.add(value);
+    } else {
+      log_.add(std::move(value));
+    }
+  }
   advance_frontier(members_[rank], std::move(logged.frontier));
+  return saved_bytes;
 }
 
 void Attempt::advance_frontier(Member& member, plan::Moment frontier) {
   if (frontier <= member.frontier) return;
   member.frontier = std::move(frontier);
   frontier_ = std::ranges::min_element(members_, {}, &Member::frontier)->frontier;
-  log_.release_before(fault_ ? std::min(frontier_, fault_->moment) : frontier_);
+  const plan::Moment& certain = fault_ ? std::min(frontier_, fault_->moment) : frontier_;
+  log_.release_before(certain);
+  saves_.whole().release_before(certain);
 }
 
 void Attempt::add_fault(runtime::Fault fault) {
@@ -210,6 +225,9 @@ void Attempt::add_fault(runtime::Fault fault) {
 }
 
 std::optional<std::string> Attempt::error() const {
+  if (detail_.saved.truncated)
+    return fmt::format("it has saved {} values, and a run can list no more",
+                       detail_.saved.entries - detail_.saved.dropped());
   if (!fault_ || frontier_ <= fault_->moment) return std::nullopt;
   return describe_failure(plan_->graph, fault_->node, fault_->path, fault_->cause);
 }
@@ -359,6 +377,7 @@ NamedArrays Attempt::assemble_outputs() const {
 
 void Attempt::append_chunks(std::vector<store::ChunkRef>& chunks) const {
   coordinator::append_chunks(plan_->annex, chunks);
+  saves_.append_chunks(chunks);
   for (const Member& member : members_) {
     if (!member.finished) continue;
     for (const store::Blob& output : member.finished->outputs) coordinator::append_chunks(output, chunks);

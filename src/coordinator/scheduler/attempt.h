@@ -3,8 +3,8 @@
 #include "coordinator/scheduler/checkpoint_keeper.h"
 #include "coordinator/scheduler/context.h"
 #include "coordinator/scheduler/effort.h"
-#include "coordinator/scheduler/log_order.h"
 #include "coordinator/scheduler/pace.h"
+#include "coordinator/scheduler/save_order.h"
 
 namespace loomsplit::coordinator {
 
@@ -49,7 +49,8 @@ class Attempt {
   void add_part(plan::Rank rank, protocol::CheckpointPart part);
   void dismiss_checkpoint(const runtime::CheckpointName& name) { ledger_.dismiss(name); }
   bool has_dismissed(const runtime::CheckpointName& name) const { return ledger_.has_dismissed(name); }
-  void add_logged(plan::Rank rank, protocol::Logged logged);
+  /// Gives the size of the saved values that are new.
+  uint64_t add_logged(plan::Rank rank, protocol::Logged logged);
   void add_fault(runtime::Fault fault);
   void complain(plan::Rank rank, plan::Rank peer, bool closed);
   /// Returns whether all have now finished.
@@ -101,6 +102,7 @@ class Attempt {
   const Shared<CheckpointOrders> checkpoints_;
   CheckpointLedger ledger_;
   LogOrder log_;
+  SaveOrder saves_;
   plan::Moment frontier_;                ///< The earliest of the members'.
   std::optional<runtime::Fault> fault_;  ///< The earliest so far.
   bool started_ = false;

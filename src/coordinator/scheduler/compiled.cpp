@@ -26,12 +26,28 @@ uint64_t footprint_of(const Graph& graph) {
   return bytes;
 }
 
-std::map<NodeId, LoggedNode> logged_nodes(const Graph& graph) {
+std::map<NodeId, SavedNode> saved_nodes(const Graph& graph) {
+  std::map<NodeId, SavedNode> nodes;
+  std::vector<NodeId> pieces;
+  int64_t elements = 0;
+  partition::for_each_node(graph, [&](NodeId id) {
+    if (!is_save(graph[id])) return;
+    const auto [whole, box] = saved_box_of(graph, graph[id]);
+    pieces.push_back(id);
+    if ((elements += box.elements()) < Box::whole(whole).elements()) return;
+    for (const NodeId piece : pieces) nodes[piece] = {id, saved_box_of(graph, graph[piece]).box, pieces.size()};
+    pieces.clear();
+    elements = 0;
+  });
+  return nodes;
+}
+
+std::map<NodeId, LoggedNode> logged_nodes(const Graph& graph, const std::map<NodeId, SavedNode>& saved) {
   std::map<NodeId, LoggedNode> nodes;
   std::map<LogStream, uint32_t> turns;
   partition::for_each_node(graph, [&](NodeId id) {
     const Node& node = graph[id];
-    if (node.op != Op::emit) return;
+    if (node.op != Op::emit || (is_save(node) && saved.at(id).last != id)) return;
     const plan::FrameId frame = partition::frame_of_region(graph, node.region);
     const LogStream stream{string_of(node),
                            frame == plan::kRootFrame ? std::nullopt : std::optional(plan::loop_of(frame))};
@@ -39,6 +55,7 @@ std::map<NodeId, LoggedNode> logged_nodes(const Graph& graph) {
     logged.stream = stream;
     logged.turn = turns[stream]++;
     logged.type = graph[node.operands[0]].type;
+    if (is_save(node)) logged.type.shape = saved_box_of(graph, node).whole;
   });
   return nodes;
 }
@@ -155,7 +172,8 @@ PlanPtr make_compiled(plan::Plan plan, const partition::Target& target, const st
                       const std::function<store::Blob(ByteView)>& put, uint64_t most_sent_bytes) {
   auto compiled = std::make_shared<CompiledPlan>();
   compiled->order = plan::ProgramOrder(plan.graph);
-  compiled->logged = logged_nodes(plan.graph);
+  compiled->saved_pieces = saved_nodes(plan.graph);
+  compiled->logged = logged_nodes(plan.graph, compiled->saved_pieces);
   compiled->layout = layout_of(plan);
   compiled->target = target;
   compiled->placement = partition::report_placement(plan, target);
@@ -164,6 +182,8 @@ PlanPtr make_compiled(plan::Plan plan, const partition::Target& target, const st
   compiled->ranks.resize(plan.workers.size());
   parallel_for(plan.workers.size(), threads_for(compiled->graph.nodes.size(), kNodesAThread),
                [&](size_t rank) { compiled->ranks[rank] = make_rank(std::exchange(plan.workers[rank], {})); });
+  for (const auto& [node, piece] : compiled->saved_pieces)
+    compiled->ranks[compiled->graph[node].rank].saves.insert(node);
   AnnexContents contents;
   if (const Bytes annex = gather_annex(*compiled, most_sent_bytes, contents); !annex.empty())
     compiled->annex = put(annex);

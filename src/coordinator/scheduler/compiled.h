@@ -50,6 +50,7 @@ struct RankPlan {
   std::map<std::pair<LoopId, uint32_t>, std::vector<Box>> state;  ///< What it carries, by loop and position.
   std::map<LoopId, uint64_t> state_bytes;
   std::vector<plan::ArrayRange> outputs;
+  std::set<NodeId> saves;
 };
 
 struct LoggedNode {
@@ -58,12 +59,20 @@ struct LoggedNode {
   Type type;
 };
 
+/// One of the `count` boxes of a saved value. The `last` stands for the whole among the `LoggedNode`s.
+struct SavedNode {
+  NodeId last = 0;
+  Box box;
+  size_t count = 1;
+};
+
 struct CompiledPlan {
   Graph graph;
   std::vector<plan::LoopSummary> loops;
   std::vector<RankPlan> ranks;
   plan::ProgramOrder order;
   std::map<NodeId, LoggedNode> logged;
+  std::map<NodeId, SavedNode> saved_pieces;
   Layout layout;
   partition::Target target;
   partition::PlacementReport placement;

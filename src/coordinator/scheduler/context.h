@@ -73,6 +73,8 @@ struct Context {
   FairQueue queue;
   PlanCache plans;
   Counters counters;
+  /// By user, as of the last pass over the store in this term, with the values that runs have saved since.
+  std::map<std::string, uint64_t> stored_bytes;
   /// Something has happened that may let a waiting run start.
   bool admission_due = true;
   /// Runs whose watchers may now have their answer, or which may have come to rest.

@@ -33,53 +33,69 @@ void DetailKeeper::save(std::function<void(bool)> done) {
 
 void DetailKeeper::tick() {
   if (saving_ || context_.now() < next_try_) return;
-  if (changed_ || !has_saved(detail_.log.entries, detail_.log.truncated)) save();
+  if (changed_ || !has_saved(detail_.entries(), detail_.log.truncated)) save();
+}
+
+void DetailKeeper::append_chunks(std::vector<store::ChunkRef>& chunks) const {
+  chunks.insert(chunks.end(), sealed_chunks_.begin(), sealed_chunks_.end());
 }
 
 void DetailKeeper::write() {
   saving_ = true;
-  const Front front = front_of(detail_.log.tail);
-  return front.bytes > kMaxTailBytes ? seal_segment(front.entries) : write_detail();
+  seal_or_write(kMaxTailBytes);
+}
+
+void DetailKeeper::seal_or_write(uint64_t bytes) {
+  for (Log* log : {&detail_.saved, &detail_.log}) {
+    if (const Front front = front_of(log->tail); front.bytes > bytes) return seal_segment(*log, front.entries);
+  }
+  write_detail();
 }
 
 /// The entries are out of the detail meanwhile, which is not written then.
-void DetailKeeper::seal_segment(size_t entries) {
-  std::deque<LogEntry>& tail = detail_.log.tail;
+void DetailKeeper::seal_segment(Log& log, size_t entries) {
+  std::deque<LogEntry>& tail = log.tail;
   const auto end = tail.begin() + static_cast<ptrdiff_t>(entries);
   auto segment = std::make_shared<std::vector<LogEntry>>(std::move_iterator(tail.begin()), std::move_iterator(end));
   tail.erase(tail.begin(), end);
-  context_.host.save([segment] { return to_stored(*segment); },
-                     [this, self = shared_from_this(), segment](const Result<store::Blob>& result) mutable {
-                       Log& log = detail_.log;
-                       const auto* blob = std::get_if<store::Blob>(&result);
-                       if (blob == nullptr) {
-                         log.tail.insert(log.tail.begin(), std::move_iterator(segment->begin()),
-                                         std::move_iterator(segment->end()));
-                         return finish(result, std::exchange(waiting_, {}));
-                       }
-                       log.segments.push_back({*blob, segment->size()});
-                       context_.host.discard(std::move(segment));
-                       // Only a full segment is worth another at once: a fast logger must not keep the detail itself
-                       // from being saved.
-                       const Front next = front_of(log.tail);
-                       return next.bytes >= kMaxSegmentBytes ? seal_segment(next.entries) : write_detail();
-                     });
+  const size_t sealed_before = sealed_chunks_.size();
+  if (&log == &detail_.saved) {
+    for (const LogEntry& entry : *segment) append_tile_chunks(entry.data, sealed_chunks_);
+  }
+  context_.host.save(
+      [segment] { return to_stored(*segment); },
+      [this, self = shared_from_this(), segment, &log, sealed_before](const Result<store::Blob>& result) mutable {
+        const auto* blob = std::get_if<store::Blob>(&result);
+        if (blob == nullptr) {
+          sealed_chunks_.resize(sealed_before);
+          log.tail.insert(log.tail.begin(), std::move_iterator(segment->begin()), std::move_iterator(segment->end()));
+          return finish(result, std::exchange(waiting_, {}));
+        }
+        log.segments.push_back({*blob, segment->size()});
+        context_.host.discard(std::move(segment));
+        // Only a full segment is worth another at once: a fast logger must not keep the detail itself
+        // from being saved.
+        seal_or_write(kMaxSegmentBytes - 1);
+      });
 }
 
 void DetailKeeper::write_detail() {
   changed_ = false;
-  context_.host.save([detail = detail_] { return to_stored(detail); },
-                     [this, self = shared_from_this(), logged = detail_.log.entries, truncated = detail_.log.truncated,
-                      waiting = std::exchange(waiting_, {})](const Result<store::Blob>& result) {
-                       if (const auto* blob = std::get_if<store::Blob>(&result)) {
-                         RunRecord& record = context_.registry.edit(run_);
-                         record.detail = Document::whole(*blob);
-                         record.detail.text.shrink_to_fit();
-                         record.logged = logged;
-                         saved_truncated_ = truncated;
-                       }
-                       finish(result, waiting);
-                     });
+  context_.host.save(
+      [detail = detail_] { return to_stored(detail); },
+      [this, self = shared_from_this(), logged = detail_.log.entries, saves = detail_.saved.entries,
+       truncated = detail_.log.truncated, waiting = std::exchange(waiting_, {})](const Result<store::Blob>& result) {
+        if (const auto* blob = std::get_if<store::Blob>(&result)) {
+          RunRecord& record = context_.registry.edit(run_);
+          record.detail = Document::whole(*blob);
+          record.detail.text.shrink_to_fit();
+          record.logged = logged;
+          saved_truncated_ = truncated;
+          saves_written_ = saves;
+          sealed_chunks_.clear();
+        }
+        finish(result, waiting);
+      });
 }
 
 void DetailKeeper::finish(const Result<store::Blob>& result, const Waiting& waiting) {

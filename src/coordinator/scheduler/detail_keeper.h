@@ -10,7 +10,7 @@ namespace loomsplit::coordinator {
 class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
  public:
   DetailKeeper(Context& context, RunId run, RunDetail detail)
-      : context_(context), run_(run), detail_(std::move(detail)) {}
+      : context_(context), run_(run), detail_(std::move(detail)), saves_written_(detail_.saved.entries) {}
 
   RunDetail& get() { return detail_; }
   const RunDetail& get() const { return detail_; }
@@ -18,27 +18,33 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   /// Saves at once. `done` is told whether the record now names a detail that has all changes up to this call, so that
   /// what it changes in the record is committed with it. After a failure the save is repeated regardless.
   void save(std::function<void(bool saved)> done = {});
-  /// Saves if the log has grown, or a save failed, and the last try isn't too recent.
+  /// Saves if a log has grown, or a save failed, and the last try isn't too recent.
   void tick();
   /// Whether the record names a log that has come this far.
   bool has_saved(uint64_t entries, bool truncated) const {
-    return context_.registry.at(run_).logged >= entries && (saved_truncated_ || !truncated);
+    return context_.registry.at(run_).logged + saves_written_ >= entries && (saved_truncated_ || !truncated);
   }
   bool at_rest() const { return !saving_ && !changed_; }
   /// Why the last save failed, if it did.
   const std::string& trouble() const { return trouble_; }
+  /// Those of saved values that have left the tail for a segment which no stored detail names yet.
+  void append_chunks(std::vector<store::ChunkRef>& chunks) const;
 
  private:
   using Waiting = std::vector<std::function<void(bool)>>;
 
   void write();
-  void seal_segment(size_t entries);
+  /// Seals the front of a log's tail if that has more than `bytes`, and goes on to write the detail.
+  void seal_or_write(uint64_t bytes);
+  void seal_segment(Log& log, size_t entries);
   void write_detail();
   void finish(const Result<store::Blob>& result, const Waiting& waiting);
 
   Context& context_;
   RunId run_;
   RunDetail detail_;
+  uint64_t saves_written_;
+  std::vector<store::ChunkRef> sealed_chunks_;
   Waiting waiting_;
   bool changed_ = false;
   bool saving_ = false;

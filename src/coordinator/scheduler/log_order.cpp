@@ -29,14 +29,15 @@ void LogOrder::add(protocol::LoggedValue value) {
   const auto known = plan_->logged.find(value.node);
   require(known != plan_->logged.end(), "a worker logged a value that the graph doesn't have");
   const auto& [stream, turn, type] = known->second;
-  require(type.bytes() == std::ssize(value.data), "a logged value has the wrong size");
+  const bool is_saved = plan_->saved_pieces.contains(value.node);
+  require(is_saved || type.bytes() == std::ssize(value.data), "a logged value has the wrong size");
   plan::Moment moment = plan_->order.moment_of(value.node, value.path);
   Path place = value.path;
   place.push_back({turn});
   if (log_.truncated || has_passed(log_, stream, place)) return mark(value.node, place);
   if (moment >= overflow_) return;
 
-  kernels::canonicalize_nans(type.dtype, value.data.data(), type.elements());
+  if (!is_saved) kernels::canonicalize_nans(type.dtype, value.data.data(), type.elements());
   LogEntry entry{plan_->graph.strings[stream.first], plan_->named(value.path), type, std::move(value.data)};
   const auto [held, fresh] =
       held_.try_emplace(std::move(moment), Held{value.node, stream, std::move(place), std::move(entry)});
@@ -47,6 +48,13 @@ void LogOrder::add(protocol::LoggedValue value) {
     held_bytes_ -= footprint_of(last.mapped().entry);
     overflow_ = std::move(last.key());
   }
+}
+
+bool LogOrder::has(NodeId node, const Path& path) const {
+  const LoggedNode& logged = plan_->logged.at(node);
+  Path place = path;
+  place.push_back({logged.turn});
+  return has_passed(log_, logged.stream, place) || held_.contains(plan_->order.moment_of(node, path));
 }
 
 void LogOrder::release_before(const plan::Moment& moment) {

@@ -16,6 +16,11 @@ class LogOrder {
   LogOrder(PlanPtr plan, Log& log, uint64_t max_bytes) : plan_(std::move(plan)), log_(log), max_bytes_(max_bytes) {}
 
   void add(protocol::LoggedValue value);
+  /// Whether that value is in the log, or waits for it.
+  bool has(NodeId node, const Path& path) const;
+  void for_each_held(const auto& visit) const {
+    for (const auto& [moment, held] : held_) visit(held.entry);
+  }
   /// All values before this moment have been added, and nothing before it fails.
   void release_before(const plan::Moment& moment);
 

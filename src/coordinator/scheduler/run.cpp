@@ -36,6 +36,8 @@ void forget_other_build(RunDetail& detail) {
   detail.quick_checkpoints.clear();
   detail.log.start_again();
   detail.early_values = {};
+  detail.saved.start_again();
+  detail.early_saves = {};
 }
 
 }  // namespace
@@ -290,6 +292,8 @@ void Run::store_outcome(RunState state, std::string error) {
   if (phase_ == Phase::ended) return finish_stop();
   release_workers();
   if (state == RunState::succeeded) checkpoints_->abandon_transfers();
+  RunDetail& detail = detail_->get();
+  detail.keeps_state = state == RunState::failed && !(detail.checkpoints.empty() && detail.quick_checkpoints.empty());
   enter(Phase::storing);
   detail_->save(in_this_phase([this, state, error = std::move(error)](bool saved) {
     saved ? end(state, error, /*resumable=*/false) : store_outcome(state, error);
@@ -407,6 +411,7 @@ std::optional<Layout> Run::layout() const {
 void Run::append_roots(Roots& roots) const {
   if (detail_) append_made_chunks(detail_->get(), record().may_execute(), roots.chunks);
   if (detail_ && record().may_execute()) roots.submissions.push_back(detail_->get().submission);
+  if (detail_) detail_->append_chunks(roots.chunks);
   if (detail_) checkpoints_->append_chunks(roots.chunks);
   if (attempt_) attempt_->append_chunks(roots.chunks);
   if (adoption_) roots.partial = true;

@@ -21,7 +21,16 @@ void Run::receive(plan::Rank rank, const protocol::NeedPlan& /*request*/) {
 }
 
 void Run::receive(plan::Rank rank, protocol::Logged logged) {
-  attempt_->add_logged(rank, std::move(logged));
+  if (const uint64_t saved = attempt_->add_logged(rank, std::move(logged)); saved > 0) {
+    const std::string& user = record().user;
+    const uint64_t quota = context_.limits_of(user).max_bytes.value();
+    if ((context_.stored_bytes[user] += saved) > quota && phase_ != Phase::ended) {
+      return end(RunState::failed,
+                 fmt::format("its saved values have filled the quota of user '{}', {}: make room, and resume it", user,
+                             in_mebibytes(quota)),
+                 /*resumable=*/true);
+    }
+  }
   draw_conclusions();
 }
 

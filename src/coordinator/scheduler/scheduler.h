@@ -97,7 +97,6 @@ class Scheduler {
   std::map<RunId, std::shared_ptr<Run>> runs_;
   std::multimap<RunId, Watcher> watchers_;
   std::vector<std::pair<Request, Respond>> held_;  ///< Tries that wait for the next commit, or for an overtaken client.
-  std::map<std::string, uint64_t> stored_bytes_;   ///< By user, as of the last pass over the store in this term.
   std::set<std::string> other_builds_;             ///< Those that the log has named.
   Instant next_tick_;
   Instant next_heartbeat_;

@@ -94,8 +94,8 @@ void Scheduler::check_room_in_queue(const std::string& user) {
 }
 
 uint64_t Scheduler::stored_bytes(const std::string& user) const {
-  const auto found = stored_bytes_.find(user);
-  return found == stored_bytes_.end() ? 0 : found->second;
+  const auto found = context_.stored_bytes.find(user);
+  return found == context_.stored_bytes.end() ? 0 : found->second;
 }
 
 void Scheduler::check_quota(const std::string& user, uint64_t more) const {
@@ -259,7 +259,7 @@ uint64_t Scheduler::answer(const Caller& caller, const call::Storage& storage) {
 
 std::monostate Scheduler::answer(const Caller& caller, call::ReportStorage& report) {
   require_admin(caller, "say what users have stored");
-  stored_bytes_ = std::move(report.bytes);
+  context_.stored_bytes = std::move(report.bytes);
   return {};
 }
 

@@ -86,7 +86,7 @@ JsonText Scheduler::answer(const Caller& /*caller*/, call::Apply& apply) {
   if (write.newcomer) {
     context_.registry.edit_cluster().limits.erase(*write.newcomer);
     context_.queue.forget_usage(*write.newcomer);
-    stored_bytes_.erase(*write.newcomer);
+    context_.stored_bytes.erase(*write.newcomer);
   }
   return std::move(write.answer);
 }

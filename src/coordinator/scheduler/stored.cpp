@@ -81,11 +81,27 @@ template Bytes to_stored(const ClusterRecord&);
 template Bytes to_stored(const RequestRecord&);
 template Bytes to_stored(const RunDetail&);
 template Bytes to_stored(const std::vector<LogEntry>&);
+template Bytes to_stored(const std::vector<StoredTile>&);
 template RunRecord from_stored(ByteView);
 template ClusterRecord from_stored(ByteView);
 template RequestRecord from_stored(ByteView);
 template RunDetail from_stored(ByteView);
 template std::vector<LogEntry> from_stored(ByteView);
+
+std::vector<StoredTile> tiles_in(ByteView data) { return from_stored<std::vector<StoredTile>>(data); }
+
+void append_tile_chunks(ByteView data, std::vector<store::ChunkRef>& chunks) {
+  for (const StoredTile& tile : tiles_in(data)) append_chunks(tile.blob, chunks);
+}
+
+void append_sealed_chunks(const Log& saved, const std::function<Bytes(const store::Blob&)>& read,
+                          std::vector<store::ChunkRef>& chunks) {
+  for (const LogSegment& segment : saved.segments) {
+    if (segment.blob.chunks.empty()) continue;
+    for (const LogEntry& entry : from_stored<std::vector<LogEntry>>(read(segment.blob)))
+      append_tile_chunks(entry.data, chunks);
+  }
+}
 
 void append_chunks(const store::Blob& blob, std::vector<store::ChunkRef>& chunks) {
   chunks.insert(chunks.end(), blob.chunks.begin(), blob.chunks.end());
@@ -98,14 +114,17 @@ void append_chunks(const Submission& submission, std::vector<store::ChunkRef>& c
 
 void append_chunks(const RunDetail& detail, bool may_execute, std::vector<store::ChunkRef>& chunks) {
   append_made_chunks(detail, may_execute, chunks);
-  if (may_execute) append_chunks(*detail.submission, chunks);
+  if (may_execute || detail.keeps_state) append_chunks(*detail.submission, chunks);
 }
 
 void append_made_chunks(const RunDetail& detail, bool may_execute, std::vector<store::ChunkRef>& chunks) {
   for (const LogSegment& segment : detail.log.segments) append_chunks(segment.blob, chunks);
   for (const auto& [name, array] : detail.outputs) append_chunks(array.blob, chunks);
   append_chunks(detail.timeline, chunks);
-  if (!may_execute) return;
+  for (const LogSegment& segment : detail.saved.segments) append_chunks(segment.blob, chunks);
+  for (const LogEntry& entry : detail.saved.tail) append_tile_chunks(entry.data, chunks);
+  if (!may_execute && !detail.keeps_state) return;
+  for (const EarlyValue& value : *detail.early_saves) append_tile_chunks(value.data, chunks);
   for (const Checkpoint& checkpoint : detail.checkpoints) {
     for (const protocol::SavedPieces& part : *checkpoint.parts) append_chunks(part.blob, chunks);
   }

@@ -12,14 +12,13 @@
 #include "coordinator/records.h"
 #include "coordinator/scheduler/layout.h"
 #include "coordinator/ticket.h"
+#include "coordinator/tiled_array.h"
 #include "partition/placement_report.h"
 #include "plan/plan.h"
 #include "protocol/common.h"
 #include "runtime/records.h"
 
 namespace loomsplit::coordinator {
-
-using NamedPath = std::vector<std::pair<std::string, int64_t>>;
 
 /// Holds for every attempt, so nothing in it names a worker.
 struct Checkpoint {
@@ -151,9 +150,15 @@ struct RunDetail {
   std::string build;  ///< The one that wrote `checkpoints` and `log`.
   Shared<std::vector<EarlyValue>> early_values;
   std::vector<QuickCheckpoint> quick_checkpoints;
+  Log saved;  ///< The values of `ls.save`. The data of its entries, and of `early_saves`, is for `tiles_in`.
+  Shared<std::vector<EarlyValue>> early_saves;
+  bool keeps_state = false;  ///< The run has failed for good, and keeps what it takes to read its checkpoints.
 
+  /// Of both logs. Each only grows, so this tells which of two details has more.
+  uint64_t entries() const { return log.entries + saved.entries; }
   void serialize(auto& archive) {
-    archive(submission, checkpoints, log, report, outputs, timeline, layout, build, early_values, quick_checkpoints);
+    archive(submission, checkpoints, log, report, outputs, timeline, layout, build, early_values, quick_checkpoints,
+            saved, early_saves, keeps_state);
   }
 };
 
@@ -282,17 +287,23 @@ struct Changes {
   std::vector<RequestId> forgotten;
 };
 
-/// For the records above, `RunDetail` and `std::vector<LogEntry>`. The first byte is the format's version.
+/// For the records above, `RunDetail`, and vectors of `LogEntry` or `StoredTile`. The first byte is the format's
+/// version.
 template <class T>
 Bytes to_stored(const T& value);
 template <class T>
 T from_stored(ByteView bytes);
 
+std::vector<StoredTile> tiles_in(ByteView data);
+void append_tile_chunks(ByteView data, std::vector<store::ChunkRef>& chunks);
+/// Those of the saved values in full segments, which the functions below can't see.
+void append_sealed_chunks(const Log& saved, const std::function<Bytes(const store::Blob&)>& read,
+                          std::vector<store::ChunkRef>& chunks);
 void append_chunks(const store::Blob& blob, std::vector<store::ChunkRef>& chunks);
 void append_chunks(const Submission& submission, std::vector<store::ChunkRef>& chunks);
-/// Those that the run has made. Checkpoints count only if it may execute again.
+/// Those that the run has made. Checkpoints count only if it may execute again, or keeps its state.
 void append_made_chunks(const RunDetail& detail, bool may_execute, std::vector<store::ChunkRef>& chunks);
-/// The chunks that the detail needs. Inputs and checkpoints count only if the run may execute again.
+/// The chunks that the detail needs. Inputs count when checkpoints do.
 void append_chunks(const RunDetail& detail, bool may_execute, std::vector<store::ChunkRef>& chunks);
 
 }  // namespace loomsplit::coordinator

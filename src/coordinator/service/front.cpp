@@ -9,8 +9,6 @@ namespace loomsplit::coordinator {
 namespace {
 
 constexpr Duration kProbeTimeout = std::chrono::seconds(2);
-/// Less than clients wait for a coordinator. They ask again if it wasn't enough.
-constexpr Duration kLogSettlingTime = std::chrono::seconds(2);
 
 Duration capped(Duration wait) { return std::clamp<Duration>(wait, {}, kMaxWait); }
 
@@ -79,7 +77,7 @@ LogPage Front::logged(const Caller& caller, RunId run, uint64_t from, Duration w
   const auto has_no_news = [&] { return view.record.logged <= from && !view.at_rest; };
   // A run can end a moment before its last values are stored. A caller who doesn't wait stops at an empty page.
   const auto would_mislead = [&] { return wait <= Duration{} && has_ended(view.record.state) && has_no_news(); };
-  if (would_mislead()) view = router_.call(caller, call::Watch{run, kLogSettlingTime, from});
+  if (would_mislead()) view = router_.call(caller, call::Watch{run, kSettlingTime, from});
   if (would_mislead())
     fail(ErrorKind::unavailable, "run {} has ended, but the end of its log has yet to be stored", run);
   LogPage page{.next = from};

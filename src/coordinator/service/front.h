@@ -20,6 +20,8 @@ class Front : public RunService {
   JsonText queue(const Caller& caller) override;
   NamedArrays outputs(const Caller& caller, RunId run) override;
   LogPage logged(const Caller& caller, RunId run, uint64_t from, Duration wait) override;
+  std::vector<SavedValue> saved(const Caller& caller, RunId run, uint64_t from) override;
+  std::vector<LoopState> states(const Caller& caller, RunId run, const std::optional<std::string>& loop) override;
   store::Blob timeline(const Caller& caller, RunId run) override;
   JsonText cancel(const Change& change, RunId run) override;
   JsonText resume(const Change& change, RunId run, std::optional<double> time_limit) override;
@@ -38,7 +40,11 @@ class Front : public RunService {
   Health health() override;
 
  private:
+  /// Less than clients wait for a coordinator. They ask again if it wasn't enough.
+  static constexpr Duration kSettlingTime = std::chrono::seconds(2);
+
   RunView with_report(RunView view);
+  RunRecord settled_record(const Caller& caller, RunId run);
 
   Router& router_;
   state::Etcd& etcd_;

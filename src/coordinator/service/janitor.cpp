@@ -193,7 +193,10 @@ Janitor::Known Janitor::read(RootDocument root) {
   Known known{.user = root.user};
   append_chunks(root.document.blob, known.chunks);
   try {
-    append_chunks(read_detail(store_, root.document), root.may_execute, known.chunks);
+    const RunDetail detail = read_detail(store_, root.document);
+    append_chunks(detail, root.may_execute, known.chunks);
+    append_sealed_chunks(
+        detail.saved, [&](const store::Blob& blob) { return store_.read(blob); }, known.chunks);
     known.root = std::move(root);
   } catch (const Error& error) {
     // One lost detail must not stop the repair of everything else. It is tried again in the next pass.

@@ -7,6 +7,7 @@
 #include "partition/common/structure.h"
 #include "partition/expand/movement.h"
 #include "partition/expand/operations.h"
+#include "partition/expand/saves.h"
 #include "partition/layout/cuts.h"
 #include "partition/layout/views.h"
 
@@ -56,6 +57,7 @@ class Expander {
 
   void expand_operation(NodeId id) {
     const Node& node = graph_[id];
+    if (is_save(node) && divide_save(pieces_, layouts_, id, target_)) return;
     const Layout* layout = layouts_.of(id);
     const bool may_dissolve = node.rank == kUnplaced || layout != nullptr || node.op == Op::shard;
     if (may_dissolve && is_view(graph_, node) && pieces_.see_through(id)) {

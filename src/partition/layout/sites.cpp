@@ -39,7 +39,8 @@ void add_sites_and_edges(const Graph& graph, Patterns& patterns, Sites& result) 
   std::vector<SiteId> site_of(graph.nodes.size(), kNoSite);
   for_each_node(graph, [&](NodeId id) {
     const Node& node = graph[id];
-    if (is_ambient(node) || is_control(node)) return;
+    // A value is saved where it lies, so that has no say in its layout.
+    if (is_ambient(node) || is_control(node) || is_save(node)) return;
     if (node.op == Op::result && graph[node.operands[0]].op == Op::loop) {
       site_of[id] = site_of[sources_of(graph, id).front()];
       return;

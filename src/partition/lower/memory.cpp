@@ -94,8 +94,23 @@ uint64_t storing_bytes(const plan::WorkerPlan& worker) {
   return copies + std::max(nested, 2 * std::min(copies + outputs, kBytesBeingStored));
 }
 
+/// A worker stops computing once `SaveQueue::kFullBytes` wait behind the piece that it is storing.
+uint64_t saving_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker) {
+  constexpr uint64_t kWaitingBytes = 5 << 20;
+  uint64_t most = 0;
+  for (const plan::Frame& frame : worker.frames) {
+    for (const plan::Task& task : frame.tasks) {
+      if (task.kind != plan::TaskKind::emit || !is_save(plan.graph[task.target])) continue;
+      const uint64_t piece = plan.graph[plan.graph[task.target].operands[0]].type.bytes();
+      most = std::max(most, 2 * piece + kWaitingBytes + 2 * std::min(piece + kWaitingBytes, kBytesBeingStored));
+    }
+  }
+  return most;
+}
+
 plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker) {
   plan::Memory memory{.messages = message_bytes(plan, worker), .checkpoints = storing_bytes(worker)};
+  memory.checkpoints += saving_bytes(plan, worker);
   const auto add_buffers = [&](uint64_t bytes, uint64_t count) {
     memory.slots += bytes * count;
     memory.tables += kBytesABuffer * count;

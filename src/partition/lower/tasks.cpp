@@ -150,10 +150,17 @@ class Lowerer {
         const Node& node = graph_[id];
         if (node.op == Op::loop) lower_loop(id, scope);
         if (node.op == Op::branch) lower_branch(id, scope);
-        if (node.op == Op::emit) add_task(TaskKind::emit, scope, id, node.operands);
+        if (node.op == Op::emit) add_task(TaskKind::emit, scope, id, node.operands).nanoseconds = emit_cost(node);
       }
       rest = rest.subspan(group.size());
     }
+  }
+
+  /// A saved value is copied. Its cost also ends the executor's turn, so that the worker can hold back the next.
+  uint32_t emit_cost(const Node& node) const {
+    constexpr int64_t kNanosecondsToQueue = 2000, kBytesANanosecond = 4;
+    const int64_t cost = kNanosecondsToQueue + graph_[node.operands[0]].type.bytes() / kBytesANanosecond;
+    return is_save(node) ? std::min<int64_t>(cost, INT32_MAX) : 0;
   }
 
   Task& add_task(TaskKind kind, ScopeId scope, int64_t target, std::span<const NodeId> inputs,

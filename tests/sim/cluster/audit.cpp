@@ -3,11 +3,37 @@
 #include <algorithm>
 
 #include "coordinator/scheduler/checkpoints.h"
+#include "graph/attributes.h"
 
 namespace loomsplit::sim::cluster {
 
 using coordinator::RunRecord;
 using coordinator::RunState;
+
+namespace {
+
+void compare_emitted(const Job& job, bool saved, const std::vector<coordinator::LogEntry>& entries, bool complete) {
+  const Graph& graph = job.program.graph;
+  std::set<uint32_t> names;
+  for (const loomsplit::Node& node : graph.nodes) {
+    if (node.op == Op::emit && is_save(node) == saved) names.insert(string_of(node));
+  }
+  std::vector<Logged> truth = job.truth.logs;
+  std::erase_if(truth, [&](const Logged& value) { return !names.contains(value.name); });
+  const auto same_step = [&](const auto& named, LoopIteration step) {
+    return named.first == graph.loops[step.loop].name && named.second == step.iteration;
+  };
+  const auto same = [&](const coordinator::LogEntry& entry, const Logged& value) {
+    return graph.strings[value.name] == entry.name && value.data == entry.data &&
+           std::ranges::equal(entry.path, value.path, same_step);
+  };
+  const auto wrong = std::ranges::mismatch(entries, truth, same).in1;
+  expect(wrong == entries.end(), "logs: entry {} isn't the reference's", wrong - entries.begin());
+  expect(!complete || entries.size() == truth.size(), "logs: {} values are logged, not {}", entries.size(),
+         truth.size());
+}
+
+}  // namespace
 
 void audit_write(Stage& stage, const RunRecord& record) {
   audit_chunks(stage, record);
@@ -34,7 +60,10 @@ void audit_chunks(const Stage& stage, const RunRecord& record) {
   const coordinator::RunDetail detail = stage.store.read(record.detail);
   for (const auto& segment : detail.log.segments) need(segment.blob, "a part of the log");
   for (const auto& [name, array] : detail.outputs) need(array.blob, "an output");
-  if (!record.may_execute()) return;
+  store::Blob saved;
+  for (const auto& entry : stage.store.read(detail.saved)) coordinator::append_tile_chunks(entry.data, saved.chunks);
+  need(saved, "a saved value");
+  if (!record.may_execute() && !detail.keeps_state) return;
   need(detail.submission->graph, "the graph");
   for (const auto& [name, array] : detail.submission->inputs) need(array.blob, "an input");
   for (const auto& checkpoint : detail.checkpoints) {
@@ -58,18 +87,21 @@ void audit_start(Stage& stage, uint64_t epoch, const protocol::StartAttempt& ord
 }
 
 void audit_log(const Job& job, const std::vector<coordinator::LogEntry>& entries, bool complete) {
-  const Graph& graph = job.program.graph;
-  const auto same_step = [&](const auto& named, LoopIteration step) {
-    return named.first == graph.loops[step.loop].name && named.second == step.iteration;
-  };
-  const auto same = [&](const coordinator::LogEntry& entry, const Logged& value) {
-    return graph.strings[value.name] == entry.name && value.data == entry.data &&
-           std::ranges::equal(entry.path, value.path, same_step);
-  };
-  const auto wrong = std::ranges::mismatch(entries, job.truth.logs, same).in1;
-  expect(wrong == entries.end(), "logs: entry {} isn't the reference's", wrong - entries.begin());
-  expect(!complete || entries.size() == job.truth.logs.size(), "logs: {} values are logged, not {}", entries.size(),
-         job.truth.logs.size());
+  compare_emitted(job, /*saved=*/false, entries, complete);
+}
+
+size_t audit_saved(const Stage& stage, const Job& job, const coordinator::Log& saved, bool complete) {
+  std::vector<coordinator::LogEntry> entries = stage.store.read(saved);
+  size_t most_tiles = 0;
+  for (coordinator::LogEntry& entry : entries) {
+    const coordinator::TiledArray array{entry.type, coordinator::tiles_in(entry.data)};
+    most_tiles = std::max(most_tiles, array.tiles.size());
+    entry.data = array.read(0, entry.type.bytes(), [&](const store::Blob& blob, uint64_t offset, std::span<char> out) {
+      stage.store.read(blob).copy(out.data(), out.size(), offset);
+    });
+  }
+  compare_emitted(job, /*saved=*/true, entries, complete);
+  return most_tiles;
 }
 
 void audit_outputs(const Stage& stage, const Job& job, const coordinator::NamedArrays& outputs) {

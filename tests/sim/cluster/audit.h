@@ -14,6 +14,8 @@ void audit_start(Stage& stage, uint64_t epoch, const protocol::StartAttempt& ord
 
 /// Each name's values are the reference's first ones, or if `complete`, all of them.
 void audit_log(const Job& job, const std::vector<coordinator::LogEntry>& entries, bool complete);
+/// The same for saved values, which it reads from the store. Gives the most tiles that one has.
+size_t audit_saved(const Stage& stage, const Job& job, const coordinator::Log& saved, bool complete);
 void audit_outputs(const Stage& stage, const Job& job, const coordinator::NamedArrays& outputs);
 
 }  // namespace loomsplit::sim::cluster

@@ -74,6 +74,15 @@ void Client::check(const RunView& view) {
   if (stage_.store.was_collected(record.detail.blob)) return;
   const RunDetail detail = stage_.store.read(record.detail);
   check_log(stage_.store.read(detail.log), !record.may_execute());
+  expect(std::exchange(saved_, detail.saved.entries) <= detail.saved.entries, "lost: run {} shows fewer saved values",
+         run_);
+  if (saved_ > audited_ || !record.may_execute()) {
+    const size_t tiles = audit_saved(stage_, job, detail.saved, !record.may_execute());
+    stage_.coverage.note(Feature::saved_in_pieces, tiles > 1);
+    stage_.coverage.note(Feature::saved_after_restart,
+                         saved_ > audited_ && audited_ > 0 && !detail.report.resumed_from.empty());
+    audited_ = saved_;
+  }
   if (record.state == RunState::succeeded) audit_outputs(stage_, job, detail.outputs);
   if (record.state == RunState::cancelled) {
     expect(may_be_cancelled_, "fault: run {} is cancelled unasked", run_);

@@ -30,6 +30,8 @@ class Client {
   coordinator::RunId run_ = 0;
   std::optional<coordinator::RunRecord> last_;
   std::vector<coordinator::LogEntry> log_;
+  uint64_t saved_ = 0;
+  uint64_t audited_ = 0;  ///< Of the saved values.
   bool wants_cancel_ = false;
   bool may_be_cancelled_ = false;
   bool may_be_resumed_ = false;

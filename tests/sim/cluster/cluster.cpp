@@ -109,7 +109,10 @@ void Cluster::collect() {
     Roots& roots = std::get<Roots>(*reply);
     for (const RootDocument& root : roots.documents) {
       append_chunks(root.document.blob, roots.chunks);
-      append_chunks(stage_.store.read(root.document), root.may_execute, roots.chunks);
+      const RunDetail detail = stage_.store.read(root.document);
+      append_chunks(detail, root.may_execute, roots.chunks);
+      append_sealed_chunks(
+          detail.saved, [&](const store::Blob& blob) { return stage_.store.read(blob); }, roots.chunks);
     }
     if (stage_.store.sweep(roots.chunks, began) == 0) return;
     stage_.coverage.note(Feature::collected);

@@ -76,6 +76,9 @@ Job random_job(Random& random, Program (*write)(Random&)) {
     truth = find_truth(job.program, kMaxOperations);
   }
   job.truth = std::move(*truth);
+  for (loomsplit::Node& node : job.program.graph.nodes) {
+    if (node.op == Op::emit && (node.attrs[0] + job.truth.operations) % 3 == 0) node.attrs.push_back(1);
+  }
   job.task_time = from_seconds(std::min(1.0, random.among({0.1, 10.0, 30.0, 60.0}) / job.truth.operations));
   if (random.chance(0.7)) job.options.checkpoint_every = random.among({0.0, 0.05, 0.3, 0.3, 1.0});
   // Left to the cluster, these light programs would nearly all get one worker.
@@ -120,6 +123,27 @@ Job solves_job() {
 
   Job job{.program = {.graph = prune(builder.finish())}, .task_time = std::chrono::milliseconds(10)};
   job.options.checkpoint_every = 0;  // Or the outer leader might release one iteration at a time.
+  job.truth = find_truth(job.program, UINT64_MAX).value();
+  return job;
+}
+
+Job snapshots_job(Random& random) {
+  const Type type{DType::float64, {7, 6}};
+  std::vector<double> data(type.elements());
+  for (double& element : data) element = random.fraction();
+  GraphBuilder builder;
+  const NodeId start = builder.op(Op::shard, {builder.input("u", type)}, {random.between(0, 1)});
+  const Values state = builder.begin_loop({builder.scalar(int64_t{0}), start});
+  builder.begin_body(builder.op(Op::less, {state[0], builder.scalar(int64_t{30})}));
+  const NodeId next = builder.op(Op::sin, {state[1]});
+  builder.save("u", next);
+  builder.emit("step", state[0]);
+  builder.save("u", builder.op(Op::transpose, {next}, {1, 0}));
+  builder.output("u", builder.end_loop({builder.op(Op::add, {state[0], builder.scalar(int64_t{1})}), next})[1]);
+
+  Job job{.program = {.graph = prune(builder.finish())}, .task_time = std::chrono::milliseconds(200)};
+  job.program.inputs["u"] = {type, Bytes(reinterpret_cast<const char*>(data.data()), type.bytes())};
+  job.options = {.workers = partition::kMaxWorkers, .checkpoint_every = 0.3};
   job.truth = find_truth(job.program, UINT64_MAX).value();
   return job;
 }

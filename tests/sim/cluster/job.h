@@ -35,6 +35,8 @@ Job long_job(Random& random);
 
 /// A counted loop of independent solves that log, which overlap in lanes. Random programs hardly ever are.
 Job solves_job();
+/// A loop that saves a divided array, and a view of it, in each iteration.
+Job snapshots_job(Random& random);
 
 /// Whether this task of a timed job does the work of an innermost iteration.
 bool is_heavy(const plan::Frame& frame, const plan::Task& task);

@@ -17,7 +17,8 @@ Part::Part(Stage& stage, Node& node, protocol::StartAttempt order, std::shared_p
       job_(stage.job_of(order.attempt.run)),
       order_(std::move(order)),
       linked_(std::move(linked)),
-      plan_(runtime::plan_of(*linked_)) {
+      plan_(runtime::plan_of(*linked_)),
+      saves_(order_.attempt, [this](const protocol::ToScheduler& message) { node_.tell(message); }) {
   for (const protocol::Peer& peer : order_.peers) {
     Node* process = stage.nodes[peer.address.port];
     peers_[peer.rank] = {process->incarnation() == peer.incarnation ? process : nullptr};
@@ -84,7 +85,8 @@ void Part::wake() {
 
 void Part::run() {
   if (!running()) return;
-  if (node_.stuck() || node_.holds_back(order_.attempt)) return node_.after(100ms, [this] { run(); });
+  if (node_.stuck() || saves_.is_full() || node_.holds_back(order_.attempt))
+    return node_.after(100ms, [this] { run(); });
   for (const Action& event : std::exchange(inbox_, {})) event();
   ran_ = stage_.world.now();
   const bool more = executor_->run(0s);
@@ -156,15 +158,30 @@ void Part::failure_found(const plan::Moment& moment) {
 
 void Part::send_frontier() {
   if (over_ || !(order_.logs || failure_) || std::exchange(frontier_sent_, frontier_) == frontier_) return;
-  node_.tell(protocol::Logged{order_.attempt, {}, frontier_});
+  saves_.tell(protocol::Logged{order_.attempt, {}, frontier_});
 }
 
 void Part::emit(NodeId node, const Path& path, ByteView data) {
   effects_.emplace_back([this, value = protocol::LoggedValue{node, path, Bytes(data)}] {
+    if (order_.saves.contains(value.node)) return saves_.add(value) ? store_saves() : void();
     if (job_.iteration_time > 0s && !job_.first_done.try_emplace(value.path, stage_.world.now()).second) {
       job_.redone.push_back(value.path);
     }
-    node_.tell(protocol::Logged{order_.attempt, {value}});
+    saves_.tell(protocol::Logged{order_.attempt, {value}});
+  });
+}
+
+/// Slow enough for checkpoints and frontiers to come while a piece is on its way.
+void Part::store_saves() {
+  node_.after(stage_.world.delay(200ms), [this] {
+    if (over_) return;
+    if (!node_.reaches_store()) return give_up({.kind = FailureKind::store});
+    const bool more = saves_.store_next([&](std::span<const ByteView> pieces) {
+      std::vector<store::Blob> blobs;
+      for (const ByteView piece : pieces) blobs.push_back(stage_.store.put(piece));
+      return blobs;
+    });
+    if (more) store_saves();
   });
 }
 
@@ -180,9 +197,9 @@ void Part::checkpoint_reached(const CheckpointName& name) {
     if (order_.attempt.number == 1) job_.unsettled.emplace(name.path).push_back({name.loop, name.iteration});
     stage_.last_taken[order_.attempt.run] = name;
     auto [bytes, pieces] = std::exchange(checkpoints_[name], {});
-    if (bytes.empty()) return node_.tell(protocol::CheckpointPart{order_.attempt, name});
+    if (bytes.empty()) return saves_.tell(protocol::CheckpointPart{order_.attempt, name});
     node_.shelf().add({order_.attempt, name, plan_.rank}, std::move(bytes), protocol::CopyHeld::State::taken);
-    node_.tell(protocol::CheckpointPart{order_.attempt, name, std::move(pieces)});
+    saves_.tell(protocol::CheckpointPart{order_.attempt, name, std::move(pieces)});
   });
 }
 
@@ -198,7 +215,7 @@ void Part::finish() {
     if (!reached) return give_up({.kind = FailureKind::store});
     protocol::AttemptFinished result{.attempt = order_.attempt, .stats = executor_->stats()};
     for (const ByteView output : executor_->outputs()) result.outputs.push_back(stage_.store.put(Bytes(output)));
-    node_.tell(std::move(result));
+    saves_.tell(std::move(result));
   });
 }
 
@@ -227,7 +244,7 @@ void Part::count_silence() {
 protocol::AttemptPulse Part::pulse() const {
   const Instant now = stage_.world.now();
   return {order_.attempt,
-          !over_ && busy_ > 0s && !node_.stuck(),
+          !over_ && (busy_ > 0s || !saves_.is_empty()) && !node_.stuck(),
           executor_ ? executor_->stats() : runtime::Stats{},
           {to_seconds(computed_ + std::min(busy_, now - ran_)), to_seconds(now - began_)}};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/save_queue.h"
 #include "protocol/to_scheduler.h"
 #include "protocol/to_worker.h"
 #include "runtime/executor.h"
@@ -39,6 +40,7 @@ class Part : private runtime::Host, private runtime::Observer {
   void run();
   void take_effect();
   void finish();
+  void store_saves();
   void give_up(protocol::AttemptFailed failure);
   bool running() const { return !over_ && !finished_; }
   /// Calls `work` with whether the store could be reached.
@@ -62,6 +64,8 @@ class Part : private runtime::Host, private runtime::Observer {
   std::map<plan::Rank, Peer> peers_;
   std::vector<Bytes> inputs_;
   std::unique_ptr<runtime::Executor> executor_;
+
+  protocol::SaveQueue saves_;
 
   std::vector<Action> inbox_;    ///< For the executor, before its next task.
   std::vector<Action> effects_;  ///< Of the task under way, once its time has passed.

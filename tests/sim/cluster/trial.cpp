@@ -81,6 +81,7 @@ class Trial {
     for (int64_t scribes = random_.between(0, 3); scribes > 0; --scribes) cluster.add_scribe(random_.between(1, 20));
     const auto hazards = [](Random& random) { return generate_hazards(random, /*endless=*/false); };
     if (seed_ % 2 == 0) cluster.submit(random_job(random_, hazards), up_to(4s));
+    if (seed_ % 5 == 1) cluster.submit(snapshots_job(random_), up_to(4s));
     if (seed_ % 50 == 0) cluster.submit(solves_job(), 0s);
     if (seed_ % 4 == 3) cluster.post_lookouts();
     for (int64_t faults = random_.between(1, 12); faults > 0; --faults) {

@@ -1,0 +1,192 @@
+"""Getting data out of a run: `ls.save`, `run.saved` and `run.state`."""
+
+import json
+import os
+import signal
+from typing import NamedTuple
+
+import numpy as np
+import pytest
+import requests
+from operating_support import eventually
+
+import loomsplit as ls
+
+WORKERS = 3
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with ls.LocalCluster(workers=WORKERS) as started:
+        yield started
+
+
+def diffuse(u):
+    return u + 0.1 * (ls.roll(u, 1, 0) + ls.roll(u, -1, 1) - 2 * u)
+
+
+def stepper(u, axis, inner=1):
+    def program(u, steps):
+        def step(_, u):
+            u = ls.fori_loop(0, inner, lambda _, u: diffuse(u), u)
+            ls.save("u", u)
+            return u
+
+        return {"sum": ls.sum(ls.fori_loop(0, steps, step, ls.shard(u, axis=axis), name="time"))}
+
+    return ls.trace(program, u=u, steps=0)
+
+
+def saved_locally(graph, inputs):
+    saved = {}
+    ls.run_local(graph, inputs, on_save=lambda name, *rest: saved.setdefault(name, []).append(rest))
+    return saved
+
+
+def assert_saved(values, expected):
+    assert values.iterations == [iterations for _, iterations in expected]
+    assert [(x.dtype, x.shape, x.tobytes()) for x in values] == [(x.dtype, x.shape, x.tobytes()) for x, _ in expected]
+
+
+@pytest.mark.parametrize("axis", [0, 1, (0, 1)])
+def test_saved_values_are_those_of_run_local(cluster, axis):
+    def program(u):
+        def step(i, u):
+            u = diffuse(u)
+            ls.cond(i % 2 == 0, lambda: ls.save("u", u), lambda: None)
+            ls.log("u", u[0, 0])
+            for value in (u.T[::2], ls.sqrt(u - 0.5)[:3], u[:5] > 0.5, i, u[:0]):
+                ls.save("other", value)
+            return u
+
+        ls.save("u", u)
+        return {"sum": ls.sum(ls.fori_loop(0, 3, step, ls.shard(u, axis=axis), name="time"))}
+
+    inputs = {"u": np.random.default_rng(0).random((701, 803))}  # The first part of a download ends within a row.
+    graph = ls.trace(program, **inputs)
+    run = cluster.submit(graph, inputs, workers=WORKERS)
+    run.result()
+    for name, expected in saved_locally(graph, inputs).items():
+        assert_saved(run.saved(name), expected)
+    assert [entry.value.shape for entry in run.logs()] == [()] * 3
+    assert len(run.saved("none")) == 0
+    whole = requests.get(f"{cluster.url}/v1/runs/{run.id}/saved/data?index=0", timeout=60)
+    assert whole.content == inputs["u"].tobytes()
+
+
+def test_saved_values_come_once_each_through_a_crash_and_a_resume():
+    inputs = {"u": np.random.default_rng(1).random((90, 60)), "steps": 60}
+    graph = stepper(inputs["u"], axis=1, inner=2000)
+    with ls.LocalCluster(workers=WORKERS) as cluster:
+        run = cluster.submit(graph, inputs, workers=WORKERS, checkpoint_every=0.1)
+        eventually(lambda: len(run.saved("u")) and run.status()["checkpoints"])
+        early = run.saved("u")[0]
+        os.kill(cluster.workers()[1]["pid"], signal.SIGKILL)
+        eventually(lambda: run.status()["attempts"] > 1)
+        if run.cancel()["state"] == "cancelled":
+            run.resume()
+        run.result()
+        expected = saved_locally(graph, inputs)["u"]
+        assert_saved(run.saved("u"), expected)
+        assert np.array_equal(early, expected[0][0])
+
+
+def test_saved_values_count_against_the_quota(cluster):
+    inputs = {"u": np.random.default_rng(2).random((256, 512)), "steps": 24}
+    graph, user = stepper(inputs["u"], axis=0), ls.connect(cluster.url, user="modest")
+    cluster.set_limits("modest", max_bytes=8 << 20)
+    run = user.submit(graph, inputs, workers=WORKERS)
+    assert "quota" in run.wait()["error"]
+    cluster.set_limits("modest", max_bytes=1 << 30)
+    run.resume().result()
+    assert_saved(run.saved("u"), saved_locally(graph, inputs)["u"])
+    with pytest.raises(ls.NotFound):
+        ls.connect(cluster.url, user="another").run(run.id).saved("u")
+
+
+def test_a_long_list_of_saved_values_is_whole(cluster):
+    def program(x):
+        return {"x": ls.fori_loop(0, 1200, lambda i, x: (ls.save("x" * 200, x + i), x)[1], x)}
+
+    x, user = np.zeros(1000), ls.connect(cluster.url, user="lister")
+    run = user.submit(ls.trace(program, x=x), {"x": x})
+    run.result()
+    values = run.saved("x" * 200)
+    assert len(values) == 1200
+    assert [value[0] for value in values[::171]] == list(range(0, 1200, 171))
+
+
+class Fields(NamedTuple):
+    unused: object
+    given: object
+    u: object
+    derived: object
+    rest: object
+
+
+def carrier(u, steps, limit):
+    def step(i, s):
+        ls.check(i < limit, "too far")
+        u = diffuse(s.u) + 0 * (s.given + s.derived) * s.rest["scale"]
+        return Fields(s.unused + 1, s.given, u, s.derived, {"scale": s.rest["scale"], "n": s.rest["n"] + 2})
+
+    end = ls.fori_loop(0, steps, step, Fields(0.0, u, ls.shard(u, axis=1), u * 2, {"scale": 1.5, "n": 0}), name="time")
+    return {"u": end.u, "n": end.rest["n"]}
+
+
+U = np.random.default_rng(3).random((300, 400))
+CARRIER = ls.trace(carrier, u=U, steps=0, limit=0)
+
+
+def assert_state(state):
+    expected = ls.run_local(CARRIER, {"u": U, "steps": state.iteration, "limit": 2**62})
+    value = state.value
+    assert state.iteration > 0 and isinstance(value, Fields)
+    assert value.u.tobytes() == expected["u"].tobytes() and np.array_equal(value.given, U)
+    assert value.rest == {"scale": 1.5, "n": 2 * state.iteration}
+    assert value.unused is None and "isn't computed" in state.missing["state.unused"]
+    assert value.derived is None and "never changes" in state.missing["state.derived"]
+
+
+def test_the_state_of_a_running_and_of_a_cancelled_run(cluster, cli, tmp_path):
+    run = cluster.submit(CARRIER, {"u": U, "steps": 2**62, "limit": 2**62}, workers=WORKERS, checkpoint_every=0.3)
+    eventually(lambda: any(each["durable"] for each in run.status()["checkpoints"]))
+    running = run.state("time")
+    run.cancel()
+    state = run.state("time")
+    assert_state(running)
+    assert_state(state)
+    assert state.iteration == max(each["iteration"] for each in run.status()["checkpoints"] if each["durable"])
+    with pytest.raises(ls.NotFound, match=r"no loop 'tim'; it has \[time\]"):
+        run.state("tim")
+
+    printed = cli("state", run.id, "time", "--out", "state.npz", url=cluster.url).stdout
+    assert f"before iteration {state.iteration}" in printed and "is missing" in printed
+    assert np.array_equal(np.load(tmp_path / "state.npz")["state.u"], state.value.u)
+
+
+def test_the_state_of_a_run_that_failed_a_check(cluster):
+    run = cluster.submit(CARRIER, {"u": U, "steps": 2**62, "limit": 4000}, workers=WORKERS, checkpoint_every=0.02)
+    assert "too far" in run.wait()["error"]
+    state = run.state("time")
+    assert state.iteration <= 4000
+    assert_state(state)
+
+
+@pytest.mark.parametrize("limit, reason", [(9, "has succeeded"), (1, "before its first checkpoint")])
+def test_a_run_without_state_says_why(cluster, limit, reason):
+    run = cluster.submit(CARRIER, {"u": U, "steps": 3, "limit": limit}, checkpoint_every=0)
+    run.wait()
+    with pytest.raises(ls.NotFound, match=reason):
+        run.state("time")
+
+
+def test_the_command_line_fetches_saved_values(cluster, cli, tmp_path):
+    inputs = {"u": U, "steps": 2}
+    graph = stepper(U, axis=0)
+    run = cluster.submit(graph, inputs, workers=WORKERS)
+    run.result()
+    assert "time=1" in cli("saved", run.id, url=cluster.url).stdout
+    listed = json.loads(cli("saved", run.id, "u", "--out", "u", "--json", url=cluster.url).stdout)
+    fetched = [np.load(tmp_path / each["out"]) for each in listed]
+    assert np.array_equal(fetched, [value for value, _ in saved_locally(graph, inputs)["u"]])

@@ -3,64 +3,97 @@
 Each entry has one decision: the problem, the options with their numbers, and the wrong guesses. Figures are those of
 the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) keeps the code of options that lost.
 
+## Writing graphs
+
 | Entry | Subject |
 | --- | --- |
-| [acknowledgements.md](acknowledgements.md) | Where a submission's time went, why memory crept, and etcd's quota |
-| [adoption.md](adoption.md) | Attempts that outlive their scheduler |
-| [assumptions.md](assumptions.md) | The code against etcd's and the libraries' sources, and the defaults that were unsafe |
-| [baseline.md](baseline.md) | The first whole version, and its figures |
-| [blocks.md](blocks.md) | Cutting a worker's operations into blocks by hop count, over pooled buffers |
-| [boxes.md](boxes.md) | State and loads in boxes, checking the graph after each pass, and canonical forms |
-| [checkpoint-levels.md](checkpoint-levels.md) | Why checkpoints go to partners, how they are spaced, and what they still cost |
-| [checkpoints.md](checkpoints.md) | Why a checkpoint is a fact about one loop, and names no worker |
-| [cores.md](cores.md) | 64 workers on 32 cores: binding, yielding, the radix, and the gap that is left |
-| [damage.md](damage.md) | Damaged disks, the wait after a possible rollback, and etcd's releases |
-| [dead-regions.md](dead-regions.md) | Why an untaken region is dead as a whole |
-| [deep-halos.md](deep-halos.md) | Repeating a neighbour's work to save exchanges, within a body and across iterations |
-| [design-review.md](design-review.md) | Two reviews of the code, a search and a reading of every line: what they mended, and what they left |
-| [etcd.md](etcd.md) | The election, and disks that come back empty or old |
-| [failure-order.md](failure-order.md) | Failing and logging in program order, with zeros and frontiers |
-| [fault-tests.md](fault-tests.md) | How the fault suite is built, and what it found |
-| [first-use.md](first-use.md) | Three tasks written from the docs alone, and what got in the way |
-| [frameworks.md](frameworks.md) | One program form between JAX, TensorFlow and the tracer |
-| [handover.md](handover.md) | A scheduler that is cut from its workers, and repair that tells the truth |
-| [fusion.md](fusion.md) | Generated machine code, with an interpreter behind it |
-| [graph-file.md](graph-file.md) | The graph file's encoding, against the general codec |
-| [hints.md](hints.md) | Python without shards: sparse values, tracing once, and `shard_map` by way of `vmap` |
-| [hops.md](hops.md) | Fewer hops an iteration: mirrored halos, exchanged sums and lanes |
-| [exchanges.md](exchanges.md) | All-reduces, loop rotation, lost packets, and why workers are unbound between machines |
-| [input-files.md](input-files.md) | Reading CSV and Matrix Market |
-| [kernels.md](kernels.md) | Fixed lanes, three instruction sets, and SLEEF |
-| [large-constants.md](large-constants.md) | Constants that stay in the store, and what the scheduler's thread may do |
-| [layouts.md](layouts.md) | Dividing whole arrays in the compiler: minimum cuts, halos as requests for boxes, and indices that are inputs |
-| [light-runs.md](light-runs.md) | Why a busy cluster gives a run one machine, and how that took a day from hours to minutes |
-| [loading.md](loading.md) | Large inputs: a nearby node's files, and a cache in memory that isn't promised |
-| [long-sums.md](long-sums.md) | An order for long sums that any split reproduces: binned leaves, against binning every term |
-| [long-kernels.md](long-kernels.md) | Stopping a kernel with a signal, and a thread for each long block |
-| [metis.md](metis.md) | METIS in a process of its own, against Scotch |
-| [operating.md](operating.md) | Rehearsing backup, restore, upgrade and replacement, and what a worker or a local user may do |
-| [stalls.md](stalls.md) | Two stalls in the main job, and the options for its iterations that lost |
-| [moves.md](moves.md) | Reservations, setting long runs aside, and moving runs to quicker workers |
-| [overhead.md](overhead.md) | All of a run that isn't iterating |
-| [packaging.md](packaging.md) | The wheel and the `.deb` |
-| [passes.md](passes.md) | Fewer passes over large arrays: putting off, sweeping and recomputing |
-| [placement.md](placement.md) | Predicting a run's time by playing its plan, and how far off that is |
-| [requests.md](requests.md) | Ids and leases against late requests, and what a user's name passes on |
-| [rerolling.md](rerolling.md) | Batching the alike operations of an unrolled program |
-| [routes.md](routes.md) | Routing sums and broadcasts by the costs of links |
-| [saves.md](saves.md) | Getting snapshots and a loop's state out of a run |
-| [scale.md](scale.md) | What broke under ten times the load, and what would limit 10,000 workers |
-| [scheduler.md](scheduler.md) | Durable answers, turns and restarts |
-| [sharding.md](sharding.md) | Whole arrays, expanded while tracing: the first design |
-| [sharing.md](sharing.md) | Why many runs at once lost throughput: caches, turns and batched writes |
-| [simulator.md](simulator.md) | Random programs in virtual time, and the mutants that check the checks |
-| [store.md](store.md) | The store and the network layer |
-| [transport.md](transport.md) | Rings, sockets and waiting, between workers |
-| [updates-in-place.md](updates-in-place.md) | Indexed updates without a copy |
-| [uploads.md](uploads.md) | Shared chunks for separate users |
-| [sparse-products.md](sparse-products.md) | Packed matrices, shuffled ones, and how near PETSc the solvers come |
 | [values.md](values.md) | `x += y`, nested results, and arrays that would lose their meaning |
 | [weak-state.md](weak-state.md) | Python scalars in a loop's state |
-| [web.md](web.md) | Showing a run, and finding the worker that others wait for |
+| [hints.md](hints.md) | Python without shards: sparse values, tracing once, and `shard_map` by way of `vmap` |
+| [frameworks.md](frameworks.md) | One program form between JAX, TensorFlow and the tracer |
+| [input-files.md](input-files.md) | Reading CSV and Matrix Market |
+| [graph-file.md](graph-file.md) | The graph file's encoding, against the general codec |
+| [saves.md](saves.md) | Getting snapshots and a loop's state out of a run |
+| [first-use.md](first-use.md) | Three tasks written from the docs alone, and what got in the way |
+| [sharding.md](sharding.md) | Whole arrays, expanded while tracing: the first design |
+
+## The compiler
+
+| Entry | Subject |
+| --- | --- |
+| [layouts.md](layouts.md) | Dividing whole arrays in the compiler: minimum cuts, halos as requests for boxes, and indices that are inputs |
+| [boxes.md](boxes.md) | State and loads in boxes, checking the graph after each pass, and canonical forms |
+| [deep-halos.md](deep-halos.md) | Repeating a neighbour's work to save exchanges, within a body and across iterations |
+| [exchanges.md](exchanges.md) | All-reduces, loop rotation, lost packets, and why workers are unbound between machines |
+| [hops.md](hops.md) | Fewer hops an iteration: mirrored halos, exchanged sums and lanes |
+| [routes.md](routes.md) | Routing sums and broadcasts by the costs of links |
+| [rerolling.md](rerolling.md) | Batching the alike operations of an unrolled program |
+| [passes.md](passes.md) | Fewer passes over large arrays: putting off, sweeping and recomputing |
+| [sparse-products.md](sparse-products.md) | Packed matrices, shuffled ones, and how near PETSc the solvers come |
+| [blocks.md](blocks.md) | Cutting a worker's operations into blocks by hop count, over pooled buffers |
 | [memory.md](memory.md) | Plans that claim about what a run uses |
+| [metis.md](metis.md) | METIS in a process of its own, against Scotch |
+
+## Kernels
+
+| Entry | Subject |
+| --- | --- |
+| [kernels.md](kernels.md) | Fixed lanes, three instruction sets, and SLEEF |
+| [long-sums.md](long-sums.md) | An order for long sums that any split reproduces: binned leaves, against binning every term |
+| [fusion.md](fusion.md) | Generated machine code, with an interpreter behind it |
+| [updates-in-place.md](updates-in-place.md) | Indexed updates without a copy |
+| [long-kernels.md](long-kernels.md) | Stopping a kernel with a signal, and a thread for each long block |
+
+## Loops and workers
+
+| Entry | Subject |
+| --- | --- |
 | [window.md](window.md) | Why the window counts across all workers and all instances |
+| [dead-regions.md](dead-regions.md) | Why an untaken region is dead as a whole |
+| [failure-order.md](failure-order.md) | Failing and logging in program order, with zeros and frontiers |
+| [checkpoints.md](checkpoints.md) | Why a checkpoint is a fact about one loop, and names no worker |
+| [checkpoint-levels.md](checkpoint-levels.md) | Why checkpoints go to partners, how they are spaced, and what they still cost |
+| [transport.md](transport.md) | Rings, sockets and waiting, between workers |
+| [cores.md](cores.md) | 64 workers on 32 cores: binding, yielding, the radix, and the gap that is left |
+| [stalls.md](stalls.md) | Two stalls in the main job, and the options for its iterations that lost |
+| [sharing.md](sharing.md) | Why many runs at once lost throughput: caches, turns and batched writes |
+| [loading.md](loading.md) | Large inputs: a nearby node's files, and a cache in memory that isn't promised |
+
+## Scheduling
+
+| Entry | Subject |
+| --- | --- |
+| [scheduler.md](scheduler.md) | Durable answers, turns and restarts |
+| [placement.md](placement.md) | Predicting a run's time by playing its plan, and how far off that is |
+| [moves.md](moves.md) | Reservations, setting long runs aside, and moving runs to quicker workers |
+| [adoption.md](adoption.md) | Attempts that outlive their scheduler |
+| [handover.md](handover.md) | A scheduler that is cut from its workers, and repair that tells the truth |
+| [requests.md](requests.md) | Ids and leases against late requests, and what a user's name passes on |
+| [acknowledgements.md](acknowledgements.md) | Where a submission's time went, why memory crept, and etcd's quota |
+| [overhead.md](overhead.md) | All of a run that isn't iterating |
+| [large-constants.md](large-constants.md) | Constants that stay in the store, and what the scheduler's thread may do |
+| [scale.md](scale.md) | What broke under ten times the load, and what would limit 10,000 workers |
+| [light-runs.md](light-runs.md) | Keeping a run to one machine on a busy cluster: the first design of placement |
+
+## Storage and operation
+
+| Entry | Subject |
+| --- | --- |
+| [store.md](store.md) | The store and the network layer |
+| [uploads.md](uploads.md) | Shared chunks for separate users |
+| [etcd.md](etcd.md) | The election, and disks that come back empty or old |
+| [damage.md](damage.md) | Damaged disks, the wait after a possible rollback, and etcd's releases |
+| [operating.md](operating.md) | Rehearsing backup, restore, upgrade and replacement, and what a worker or a local user may do |
+| [packaging.md](packaging.md) | The wheel and the `.deb` |
+| [web.md](web.md) | Showing a run, and finding the worker that others wait for |
+
+## Tests, reviews and measurements
+
+| Entry | Subject |
+| --- | --- |
+| [simulator.md](simulator.md) | Random programs in virtual time, and the mutants that check the checks |
+| [fault-tests.md](fault-tests.md) | How the fault suite is built, and what it found |
+| [assumptions.md](assumptions.md) | The code against etcd's and the libraries' sources, and the defaults that were unsafe |
+| [design-review.md](design-review.md) | Two reviews of the code, a search and a reading of every line: what they mended, and what they left |
+| [baseline.md](baseline.md) | The first whole version, and its figures |
+| [release-0.1.0.md](release-0.1.0.md) | The first release's speed, capacity and recovery times, against its targets |

@@ -1,7 +1,7 @@
 # The baseline
 
 Commit `9e79682`, tagged `baseline`, is the first that ran the main job from start to finish: 64 worker processes, and a durable
-result with `run_local`'s bits. Later versions are measured against it, in [docs/performance.md](../docs/performance.md), which
+result with `run_local`'s bits. The first release is measured against it in [release-0.1.0.md](release-0.1.0.md), which
 also gives the machine and the method.
 
 ## Its figures

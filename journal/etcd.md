@@ -1,5 +1,7 @@
 # etcd: the election, and disks that forget
 
+*Its handling of rolled-back and damaged disks is superseded in part by [damage.md](damage.md).*
+
 All figures are from one 32-core machine that was busy with compilers (load average about 36 when I looked), with
 real processes on loopback addresses and etcd 3.4.23. `tests/cluster/measure_launch.py` repeats the tables. A "kill" is
 SIGKILL, which keeps the page cache: real power cuts and real networks are not measured here.

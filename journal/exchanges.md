@@ -111,3 +111,13 @@ gained nothing that two runs could show (25 and 32, against 29 and 30, with its 
 An iteration takes two hops: the hidden state goes out with the `go`, and the proposals come back. Its data allows one, if every
 machine gathered all proposals and made the selection itself. That needs 7 times the bytes and a copy of the 16 MiB embedding on
 each machine, and the selection's lookups can fail. It isn't built.
+
+## Against the targets
+
+| Work | Target | Measured | |
+| --- | --- | --- | --- |
+| `tidewell` | 2.4 times MPI | 1.7 on eight machines; 1.2 on 64 | **Missed** |
+| `refine` | 2.5 times MPI | 1.3 on eight machines; 1.0 on 64 | **Missed** |
+| `tidewell` with 1% of one machine's packets lost | At most 1.3 times slower | 1.28 | Met |
+
+On eight machines, the stand-alone program's hops would allow 435 to 476 iterations a second of `barrier`, and 854 of `refine`.

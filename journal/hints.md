@@ -1,5 +1,7 @@
 # Python without shards
 
+*What it leaves undone for shuffled matrices and message passing is superseded by [sparse-products.md](sparse-products.md).*
+
 Once the compiler split whole arrays, the expansion of [sharding.md](sharding.md) could go: 1,200 lines, and the reason
 for most of the package's import circle. Commit `4eb0a45` is the last that has it. Times below come from a 32-core machine
 at a load of 40 to 75, so trust only their ratios, and those roughly.

@@ -1,5 +1,7 @@
 # Fewer hops an iteration
 
+*Its mirrors are superseded by [deep-halos.md](deep-halos.md), and its exchange by [exchanges.md](exchanges.md). Loops that log now have lanes too.*
+
 ## The problem
 
 Between machines, an iteration of conjugate gradient is its hops. As traced, `tidewell` has five in a row: the halo of p, the

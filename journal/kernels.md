@@ -1,5 +1,7 @@
 # Kernels: fixed lanes, three instruction sets, SLEEF
 
+*Its order of long sums is superseded by [long-sums.md](long-sums.md).*
+
 ## The problem
 
 The bits may not depend on the processor, most arrays have 1 to 128 elements, and large ones must keep up with NumPy.

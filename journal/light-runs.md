@@ -1,5 +1,7 @@
 # Light runs keep to one machine
 
+*Superseded by [placement.md](placement.md): every run now gets the placement that is predicted to be quickest.*
+
 ## The problem
 
 Tidewell's day took 17 minutes on one machine of 32 cores. Then it met eight machines of 8 cores, with a round trip of about 3 ms.

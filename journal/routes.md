@@ -1,5 +1,7 @@
 # Routes come from link costs
 
+*Its routes for sums are superseded by [exchanges.md](exchanges.md).*
+
 ## The problem
 
 A global sum and its broadcast are most of an iteration of conjugate gradient. No one shape suits both one machine and many.

@@ -1,5 +1,7 @@
 # The scheduler
 
+*Superseded in part: its reservations by [moves.md](moves.md), its order of logged values by [failure-order.md](failure-order.md), and its restarts under a new scheduler by [adoption.md](adoption.md).*
+
 All figures are from one 32-core machine that was busy with compilers and tests (load average 70 to 160), so they
 are pessimistic and noisy. Where an option below has no numbers, it was reasoned about and not built.
 

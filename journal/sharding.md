@@ -1,5 +1,7 @@
 # Whole arrays
 
+*Superseded by [layouts.md](layouts.md) and [hints.md](hints.md): the compiler now splits whole arrays.*
+
 The aim: conjugate gradient in a dozen lines, within 10% of the version pinned by hand, with the same bits on any number of
 workers.
 

@@ -1,5 +1,7 @@
 # The window counts across all workers and all instances
 
+*Its bound on memory is superseded by [memory.md](memory.md).*
+
 ## The problem
 
 The users promise themselves 32 iterations in flight, and bounded memory behind a straggler. TensorFlow's

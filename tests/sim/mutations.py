@@ -219,8 +219,8 @@ MUTANTS = [
     # Saved values.
     Mutant("checkpoint_overtakes_save", "protocol/save_queue.cpp", {
         "if (entries_.empty()) return":
-            "if (entries_.empty() || std::holds_alternative<CheckpointPart>(message)) return"},
-        cluster=True),
+            "if (entries_.empty() || std::holds_alternative<CheckpointPart>(message)) return",
+    }, cluster=True),
     Mutant("save_lacks_a_piece", SCHEDULER + "save_order.cpp", {"second.size() < count": "second.size() + 1 < count"},
            cluster=True),
     # Re-rolling.

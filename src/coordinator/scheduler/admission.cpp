@@ -50,6 +50,11 @@ void Admission::pass(const std::vector<Run*>& restarts) {
 
   std::set<Turn> turns;
   for (const std::string& user : context_.queue.waiting_users()) turns.insert(turn_of(user, now));
+  // Or one of the user's later runs would take its place.
+  for (const Run* run : restarts) {
+    if (run->is_being_set_aside())
+      std::erase_if(turns, [&](const Turn& turn) { return turn.user == run->record().user; });
+  }
   promote_overdue(now);
   std::optional<Reservation> standing = std::exchange(reservation_, std::nullopt);
   if (standing && context_.queue.head(standing->user) != standing->run &&

@@ -96,6 +96,10 @@ class Run : public std::enable_shared_from_this<Run> {
   const Corrections& corrections() const { return corrections_; }
   /// For how long its attempt has been executing.
   Duration stint() const { return phase_ == Phase::executing ? context_.now() - stint_.began : Duration{}; }
+  /// It will be back in its user's queue once its checkpoint is saved.
+  bool is_being_set_aside() const {
+    return set_aside_after_ == record().attempts && phase_ == Phase::waiting && fetching_;
+  }
   bool is_stopping() const { return stop_.has_value(); }
   /// Takes in what the workers have said, and marks a machine that holds it up. Returns whether a lap has ended.
   bool measure();
@@ -213,6 +217,7 @@ class Run : public std::enable_shared_from_this<Run> {
   Corrections corrections_;
   Duration cost_of_moving_{};
   Instant stays_until_;
+  std::optional<uint32_t> set_aside_after_;  ///< That attempt.
   bool needs_every_worker_ = false;
 };
 

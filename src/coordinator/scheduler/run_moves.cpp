@@ -90,6 +90,7 @@ bool Run::has_settled() const {
 }
 
 void Run::move(bool set_aside, std::string reason) {
+  if (set_aside) set_aside_after_ = record().attempts;
   const auto note = [this, set_aside, reason = std::move(reason), began = context_.now()](bool counts) {
     cost_of_moving_ = context_.now() - began;
     // With its state in workers' memory alone, it must go on at once.

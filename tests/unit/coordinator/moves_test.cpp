@@ -84,6 +84,18 @@ TEST_F(Moves, ALongRunMakesWayAtADurableCheckpointAndComesBack) {
   EXPECT_TRUE(world.record(old).moves.at(0).set_aside);
 }
 
+TEST_F(Moves, ARunKeepsItsPlaceWhileItsCheckpointIsSaved) {
+  World& world = start(2, exclusive(), 2);
+  world.submit();
+  const RunId later = world.submit();
+  work(10s);
+  for (FakeWorker& worker : world.workers) worker.spreads = false;
+  const RunId brief = world.submit({.user = "bob"});
+  work(3s);
+  world.finish(brief);
+  EXPECT_FALSE(world.executing(later));
+}
+
 TEST_F(Moves, OnlyAsManyGoAsTheMemoryNeeds) {
   World& world = start(1, {.runs_per_worker = 8});
   for (int i = 0; i < 4; ++i) world.submit({.bytes = kWorkerMemory / 4});

@@ -246,7 +246,7 @@ to 5 more minutes for each, with chunks short of a copy. Nothing was lost, and `
 
 ## A check of the fixes for lost data and wrong values
 
-A checker who had written none of it tried further instances of each kind on bf41bfd, and compared each changed test with the
+A model that had written none of it tried further instances of each kind on bf41bfd, and compared each changed test with the
 one that it replaced. The long campaign wasn't run.
 
 | Tried | Seen |
@@ -264,7 +264,7 @@ one that it replaced. The long campaign wasn't run.
 | A deque lost its arrays' masks; `-=` on an argument without axes changed no alias | Refused |
 | A change that was given up landed after a read; replacing one's own token could lose it | [Fixed](requests.md#what-is-left) |
 | Two tests had slipped to one worker with the new default | Given `workers` |
-| A rolled-back disk and a coordinator behind a firewall that sends TCP resets lost an acknowledged run. A plain `reject` made them wait. | Open. Not trusting refusals would stop a cluster whenever two coordinators were down and one stays so. |
+| A rolled-back disk and a coordinator behind a firewall that sends TCP resets lost an acknowledged run. A plain `reject` made them wait. | Since [narrowed](damage.md). Not trusting refusals at all would stop a cluster whenever two coordinators were down and one stays so. |
 | A lone coordinator whose log lost its end only times out, until `recover`. Nothing was lost. | Open |
 | An error [waits for a later long block](failure-order.md#what-is-left) | Open |
 

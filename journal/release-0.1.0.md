@@ -143,7 +143,7 @@ started with `bench/peers/pmi_directory.py`. Every result was checked against `r
 
 #### Machines of 2 cores
 
-Up to 23, with one worker each and 46 devices. So many couldn't be had again, and these figures are from before `6a8a3cb`.
+Up to 23, with one worker each and 46 devices. These figures are from before `6a8a3cb`.
 
 | Workload | Machines | Loomsplit | `baseline` | MPI | Ratio to MPI | Target |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -324,3 +324,13 @@ Processor times on a busy 32-core x86-64 machine. `tests/frameworks/measure_impo
 | TensorFlow, `tidewell` (153,510 nodes) | 82,131 | 5.7 s | 51 s |
 
 The imported `tidewell` gives the bits of the one that `ls.trace` makes, and sends the same number of data messages.
+
+## Reading files
+
+The best of three, on one thread of a busy 32-core x86-64 machine:
+
+| File | `ls.read_inputs` or `ls.read_array` | `loomsplit run --local` | For comparison |
+| --- | --- | --- | --- |
+| CSV, 12 numbers | 0.02 ms | 14 ms | |
+| CSV, 2 million numbers, 40 MB | 0.32 s | 0.58 s | `np.loadtxt` (1.24): 0.46 s |
+| Matrix Market, 2 million entries, 66 MB | 0.49 s | 0.58 s | `scipy.io.mmread` and `tocsr` (1.10, one run): 2.1 s |

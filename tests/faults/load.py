@@ -18,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import loomsplit as ls
 from loomsplit.cluster import find_program
-from programs import draw_job
+from programs import draw_job, draw_whole_array_job
 from record import Recorder, describe_array, describe_logs, describe_outputs, read_record
 from relay import Relay
 
@@ -242,13 +242,13 @@ class Person:
         for run in filter(None, [self.submit(each, next(self.keys), **options) for each in jobs]):
             self.finish(run)
 
-    def work(self, long, think_seconds, widths):
+    def work(self, long, think_seconds, widths, draw=draw_job):
         habits = [self.plain] * 4 + [self.repeated_key, self.cancelled, self.timed_out, self.uploaded, self.spied_on]
         habits += [] if long else [self.swept, self.deleted, self.revoked]
         habits += [self.cancelled_late] + ([] if long else [self.submitted_late, self.deleted_late, self.replaced_late])
         while not self.ending.asked.wait(0 if long else self.rng.uniform(0, 2 * think_seconds)):
             habit = self.burst if self.user == LIMITED_USER else self.rng.choice(habits)
-            job, workers = draw_job(self.rng, long), self.rng.choice(widths)
+            job, workers = draw(self.rng, long), self.rng.choice(widths)
             habit(job, workers=workers, checkpoint_every=self.rng.choice([None, 0.3, 0.3, 0.05]))
 
     def read_back(self, events):
@@ -297,6 +297,9 @@ def main():
         long = number < options.long_clients
         widths = [LONG_WIDTHS[number % len(LONG_WIDTHS)]] if long else WIDTHS
         tasks.append((person.work, long, options.think, widths))
+    for name, long, widths in [("long-arrays", True, [8]), ("arrays", False, WIDTHS)]:
+        person = Person(name, users[-1], tokens, options, ending)
+        tasks.append((person.work, long, options.think, widths, draw_whole_array_job))
     print("loading", flush=True)
     all_at_once(tasks)
 

@@ -8,10 +8,12 @@ import functools
 from typing import NamedTuple
 
 import numpy as np
+import scipy.sparse
 
 import loomsplit as ls
 
 WIDTH = 64
+WIDENING = 32  # Whole-array programs make this many elements of each one in their input.
 CHECK_MESSAGE = "the planned failure"
 
 
@@ -23,10 +25,13 @@ def each(parts, function):
     return new
 
 
+def chaos(x):
+    return 3.97 * x * (1 - x)
+
+
 def stir(parts):
     def step(d, part):
-        mixed = 0.9 * part + 0.1 * parts[d - 1]
-        return 3.97 * mixed * (1 - mixed)
+        return chaos(0.9 * part + 0.1 * parts[d - 1])
 
     return each(parts, step)
 
@@ -122,7 +127,42 @@ def doomed(parts, trips, window):
     return ls.fori_loop(0, trips, body, parts, window=window, name="doomed"), {}
 
 
+def stencil(x, trips, window):
+    """Counted sweeps with no sum between them, which may share a deep halo."""
+
+    def sweep(_, state):
+        x = state[1]
+        return state[0] + 1, chaos(0.9 * x + 0.05 * (ls.roll(x, 1) + ls.roll(x, -1)))
+
+    def stage(_, state):
+        state = ls.fori_loop(0, trips, sweep, state, window=window, name="sweeps")
+        ls.log("level", ls.mean(state[1]))
+        return state
+
+    count, x = ls.fori_loop(0, 4, stage, (0, x), window=window, name="stages")
+    return x, {"sweeps": count}
+
+
+def sparse(x, trips, window):
+    """One sum decides the trips and another starts each iteration, so the loop is worth rotating."""
+    size = x.shape[0]
+    matrix = ls.csr_matrix(scipy.sparse.diags([0.03, 0.02, 0.9, 0.04], [-WIDTH, -1, 0, 1], (size, size)))
+
+    def body(state):
+        k, _, x = state
+        y = matrix @ x
+        x = chaos(y + 0.01 * (x @ y) / size)
+        return k + 1, ls.mean(x), x
+
+    def unsettled(state):
+        return (state[0] < trips // 4) | (state[1] * 1000 % 1 > 0.25)
+
+    k, _, x = ls.while_loop(unsettled, body, (0, 0.0, x), window=window, name="products")
+    return x, {"products": k}
+
+
 SHAPES = {shape.__name__: shape for shape in (nested, pipeline, search, doomed)}
+WHOLE_ARRAY_SHAPES = {shape.__name__: shape for shape in (stencil, sparse)}
 
 
 @functools.cache
@@ -131,7 +171,12 @@ def graph_of(shape, devices, window):
         parts, counts = SHAPES[shape](each(range(devices), lambda d, _: x[d]), trips, window)
         return {"x": ls.stack(parts), "first": parts[0], "last": parts[-1], **counts}
 
-    return ls.trace(program, x=np.zeros((devices, WIDTH)), trips=0)
+    def whole_array_program(x, trips):
+        wide = ls.reshape(ls.reshape(x, (-1, 1)) * np.linspace(0.5, 1, WIDENING), (-1,))
+        x, counts = WHOLE_ARRAY_SHAPES[shape](ls.shard(wide), trips, window)
+        return {"x": x, **counts}
+
+    return ls.trace(program if shape in SHAPES else whole_array_program, x=np.zeros((devices, WIDTH)), trips=0)
 
 
 class Job(NamedTuple):
@@ -157,3 +202,7 @@ def draw_job(rng, long):
         shape = rng.choices(list(SHAPES), weights=[4, 3, 3, 1])[0]
         devices, trips = rng.choice([2, 3, 5, 8]), rng.randrange(1, 400)
     return Job(shape, devices, rng.choice([1, 4, 32, 32]), trips, rng.getrandbits(48))
+
+
+def draw_whole_array_job(rng, long):
+    return draw_job(rng, long)._replace(shape=rng.choice(list(WHOLE_ARRAY_SHAPES)))

@@ -45,6 +45,29 @@ For places that only the run knows, the first design masked each owner's candida
 copy of the operation on an empty array. Giving the four kernels a *band* was shorter. An owner that lacks a row gives −0,
 which is the one float that adding never shows, so the candidates merge like any other sum.
 
+## Measured
+
+One quiet virtual machine of 32 AMD EPYC cores, with `a8f4a36` (release 0.1.0) and `e7058e1` by turns. `bench/annotations.py` on 8 workers
+gave these seconds from submit to result, each the best of three in one of three turns.
+
+| Program | 0.1.0, with `ls.shard` | Now, plain | Now, imported from JAX |
+| --- | --- | --- | --- |
+| `line`, a 1-D stencil | 0.64, 0.67, 0.67 | 0.64, 0.69, 0.65 | 0.64, 0.65, 0.70 |
+| `plane`, CG in 2-D | 0.34, 0.40, 0.41 | 0.36, 0.39, 0.39 | 0.36, 0.47, 0.38 |
+| `cube`, a 3-D smoother | 0.60, 0.63, 0.76 | 0.50, 0.56, 0.58 | 0.45, 0.62, 0.51 |
+| `sparse` CG | 0.64, 1.11, 1.10 | 0.59, 0.59, 0.53 | |
+| `dense` CG | 0.53, 0.77, 0.78 | 0.88, 0.63, 0.67 | 0.67, 0.62, 0.64 |
+| `gmres`, with its basis as one array | 0.69, 0.84, 1.21 | 0.64, 0.62, 0.65 | 0.59, 0.62, 0.62 |
+
+Two larger programs ran against `jax.jit` on the same 6 cores, with 6 workers, in three turns. Their scripts aren't in the repository.
+
+| Program | `jax.jit` | Imported | With hints |
+| --- | --- | --- | --- |
+| Beam search over a 6-layer transformer, tokens a second | 70.5, 59.8, 66.8 | 105, 97, 110 | 133, 113, 125 |
+| Message passing on a million edges, iterations a second | 69, 66, 57 | 257, 341, 259 | 258, 382, 295 |
+
+So hints still gain beam search a fifth.
+
 ## Traps
 
 - A sum over columns, and a product, change their order when one column is left. Pieces keep two. Two mutants hold this.

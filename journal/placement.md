@@ -135,6 +135,18 @@ Seconds, over three new graphs, each run twice. Set-up is all but executing, as 
 In earlier turns on the 64 machines it took 2.8 to 15 s, also on one worker. The slowest turns took the first machine by name, where
 the scheduler now takes the one that measured quickest.
 
+On one quiet machine of 32 cores with 64 workers, `a8f4a36` (release 0.1.0) and `e7058e1` took three turns each. Seconds, as medians with
+ranges. One of the release's turns was disturbed.
+
+| | 0.1.0, on 64 workers | Now, on the 32 that it picks |
+| --- | --- | --- |
+| To result, new | 0.96 (0.90–7.07) | 0.67 (0.60–0.78) |
+| To result, seen | 0.72 (0.57–2.46) | 0.30 (0.27–0.34) |
+| Set-up, new | 0.22 | 0.31 (0.30–0.42) |
+| Set-up of 410,000 operations, new | 0.98 (0.87–1.04) | 1.70 (1.63–1.71) |
+
+So set-up got slower.
+
 ## What is left
 
 - `life` is 2 to 4 times slower than predicted on one worker, and so gets too few. The likely cause is that its boolean formulas

@@ -223,3 +223,10 @@ def test_a_negative_power_of_entries_that_cancel_is_refused():
     assert ls.run_local(graph, {**inputs, "p": 2.0})["y"].sum() == 4
     with pytest.raises(ls.RunFailed, match="test_sparse.py.*stores a zero"):
         ls.run_local(graph, {**inputs, "p": -1.0})
+
+
+@pytest.mark.parametrize("scale", [lambda S: S * np.inf, lambda S: S.multiply(np.full((3, 3), -np.inf))])
+def test_the_spare_entries_of_a_sum_stay_zero_times_an_infinity(scale):
+    matrices = {"A": scipy.sparse.identity(3, format="csr"), "B": scipy.sparse.csr_matrix(np.tri(3))}
+    graph = ls.trace(lambda A, B: {"y": scale(A + B).toarray()}, **matrices)
+    assert np.array_equal(ls.run_local(graph, matrices)["y"], scale(matrices["A"] + matrices["B"]).toarray())

@@ -124,14 +124,14 @@ class SparseMatrix(Sparse):
         """Entry by entry, by an array that broadcasts to the matrix's shape."""
         factor = operand(other)
         if not shape_of(factor):
-            return self._mapped(multiply, factor)
+            return self._scaled(multiply, factor)
         broadcast_to(factor, self.shape)
 
         def scale(data: Array, rows: Array, columns: Array, factor: Array) -> Array:
             height, width = (1, *factor.shape)[-2:]
             return data * factor.ravel().take(rows if width == 1 else columns + rows * width if height > 1 else columns)
 
-        return self.with_data(_derived(scale, *self._entries(), asarray(factor)))
+        return self._scaled(scale, self.row, self.col, asarray(factor))
 
     def power(self, exponent: ArrayLike) -> SparseMatrix:
         """Of each entry."""
@@ -143,10 +143,10 @@ class SparseMatrix(Sparse):
         return self._mapped_by_cell(power, p)
 
     def __mul__(self, scalar: ArrayLike) -> SparseMatrix:
-        return self._mapped(multiply, _scalar(scalar))
+        return self._scaled(multiply, _scalar(scalar))
 
     def __truediv__(self, scalar: ArrayLike) -> SparseMatrix:
-        return self._mapped(divide, _scalar(scalar))
+        return self._scaled(divide, _scalar(scalar))
 
     def __neg__(self) -> SparseMatrix:
         return self._mapped(negative)
@@ -199,6 +199,12 @@ class SparseMatrix(Sparse):
 
     def _mapped(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
         return self.with_data(_derived(function, self.data, *others))
+
+    def _scaled(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
+        """Spare entries stay zero, even times an infinity."""
+        if not self._pattern.has_spares:
+            return self._mapped(function, *others)
+        return self._mapped(lambda data, *rest: where(equal(data, 0), False, function(data, *rest)), *others)
 
     def _mapped_by_cell(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
         """For a function that isn't linear: it gets the sum of a cell's entries, in the place of the first."""
@@ -307,7 +313,7 @@ def sparse_operator(function: str, a: Any, b: Any) -> SparseMatrix | Array:
         return _combined(add if function == "add" else subtract, a, b)
     if function == "multiply":
         matrix, scalar = (a, b) if is_sparse(a) else (b, a)
-        return csr_matrix(matrix)._mapped(multiply, _scalar(scalar))
+        return csr_matrix(matrix)._scaled(multiply, _scalar(scalar))
     if function == "divide" and is_sparse(a):
-        return csr_matrix(a)._mapped(divide, _scalar(b))
+        return csr_matrix(a)._scaled(divide, _scalar(b))
     raise InvalidType(f"{function} can't take a sparse matrix; use A.data or A.toarray()")

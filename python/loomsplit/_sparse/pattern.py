@@ -22,8 +22,10 @@ from .._tracing import current_trace, device
 class Pattern:
     """In compressed rows. The arrays are both NumPy's, or else traced. A row may be in any order, and have repeats."""
 
-    def __init__(self, indptr: Operand, indices: Operand, shape: tuple[int, int]) -> None:
+    def __init__(self, indptr: Operand, indices: Operand, shape: tuple[int, int], has_spares: bool = False) -> None:
+        """Spare entries only fill up the room of a sum, and are zero."""
         self.indptr, self.indices, self.shape, self.nnz = indptr, indices, shape, len(indices)
+        self.has_spares = has_spares
 
     @staticmethod
     def of_constants(indptr: NDArray, indices: NDArray, shape: tuple[int, int]) -> Pattern:
@@ -69,7 +71,7 @@ class Pattern:
 
         def traced() -> tuple[Pattern, Array]:
             order, indptr = argsort(self.columns()), cumsum(_counts(self.columns() + 1, self.shape[1] + 1))
-            return Pattern(indptr, self.rows().take(order), self.shape[::-1]), order
+            return Pattern(indptr, self.rows().take(order), self.shape[::-1], self.has_spares), order
 
         return _once("transposed", of_constants if self.is_constant else traced, self)
 
@@ -116,7 +118,8 @@ def _merge(first: Pattern, second: Pattern) -> Union:
     places = zeros(count, INT64).at[order].set(_first_equals(ordered))
     dtype = INT32 if max(count, width) < 2**31 else INT64
     indptr = asarray(first.indptr).astype(dtype) + asarray(second.indptr).astype(dtype)
-    return Union(Pattern(indptr, (ordered % width).astype(dtype), first.shape), places[:first.nnz], places[first.nnz:])
+    pattern = Pattern(indptr, (ordered % width).astype(dtype), first.shape, has_spares=True)
+    return Union(pattern, places[:first.nnz], places[first.nnz:])
 
 
 def _first_equals(ordered: Array) -> Array:

@@ -17,6 +17,8 @@ constexpr double kStartingAPiece = 20;
 constexpr double kShortenedRow = 4;
 /// A product reads all of an operand that isn't divided, however little of the arithmetic it does.
 constexpr double kStreamedByte = 0.08;
+/// A product makes its columns in panels of this many bytes, and a narrower piece takes as long.
+constexpr int64_t kPanelBytes = 128;
 /// A stencil's slices each count a halo, but wait for them together.
 constexpr double kHalosAHop = 4;
 /// More readers of one value than this get it down a tree.
@@ -82,7 +84,10 @@ int64_t Prices::granule_of(const Site& site, const Split::Axis& axis) const {
 /// The largest part of a factor, as a share of the whole.
 double Prices::share_of(const Site& site, const Split::Axis& axis) const {
   const Factor& factor = site.factors[axis.factor];
-  const auto granule = static_cast<double>(std::max({factor.granule, factor.least, granule_of(site, axis)}));
+  const Node& node = graph_[site.node];
+  const bool is_columns = node.op == Op::matmul && axis.factor + 1 == node.type.shape.size();
+  const int64_t panel = is_columns ? kPanelBytes / size_of(node.type.dtype) : 1;
+  const auto granule = static_cast<double>(std::max({factor.granule, factor.least, granule_of(site, axis), panel}));
   const auto extent = static_cast<double>(factor.extent);
   return std::min(1.0, std::ceil(extent / granule / axis.parts) * granule / extent);
 }

@@ -194,8 +194,8 @@ class Matcher {
   /// Cutting a stencil, which reads parts of stacks, would go on row after row.
   bool reads_whole_large_stacks(std::span<const NodeId> values) const {
     if (graph_[values[0]].type.bytes() * std::ssize(values) < tape::kLargeArrayBytes) return false;
-    const std::vector<Run> runs = batches_.runs_of(values);
-    return are_few(runs, values.size()) && std::ranges::all_of(runs, [&](const Run& run) {
+    const std::vector<BatchRun> runs = batches_.runs_of(values);
+    return are_few(runs, values.size()) && std::ranges::all_of(runs, [&](const BatchRun& run) {
              const Row row = batches_.row_of(run.first);
              return run.count == (row.is_batched() ? batches_.members(row.batch).size() : 1);
            });

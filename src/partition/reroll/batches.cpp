@@ -68,8 +68,8 @@ bool Batches::follows(NodeId earlier, NodeId later) const {
          array_of(one) == array_of(other) && load_offset(one) + one.type.bytes() == load_offset(other);
 }
 
-std::vector<Run> Batches::runs_of(std::span<const NodeId> values) const {
-  std::vector<Run> runs;
+std::vector<BatchRun> Batches::runs_of(std::span<const NodeId> values) const {
+  std::vector<BatchRun> runs;
   for (size_t k = 0; k < values.size(); ++k) {
     const bool repeats = k > 0 && identity(values[k - 1]) == identity(values[k]);
     const bool extends = repeats || (k > 0 && follows(values[k - 1], values[k]));

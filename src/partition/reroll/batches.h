@@ -29,7 +29,7 @@ struct Row {
 
 /// Values that can be read as one array without a copy: rows that follow one another in a stack, an input or a
 /// constant, or else one value over and over.
-struct Run {
+struct BatchRun {
   NodeId first = 0;
   uint32_t count = 1;
   bool repeats = false;
@@ -54,7 +54,7 @@ class Batches {
   /// That operand of each member.
   std::vector<NodeId> operands(BatchId batch, size_t position) const;
 
-  std::vector<Run> runs_of(std::span<const NodeId> values) const;
+  std::vector<BatchRun> runs_of(std::span<const NodeId> values) const;
   /// The first of the small constants that are equal to this one, or else the value itself.
   NodeId identity(NodeId value) const { return identities_[value]; }
 

@@ -66,7 +66,7 @@ class Judge {
     if (!is_fused && first.type.bytes() > kMostUnfusedRowBytes) return false;
     for (size_t position = 0; position < first.operands.size(); ++position) {
       const std::vector<NodeId> values = batches_.operands(batch, position);
-      const std::vector<Run> runs = batches_.runs_of(values);
+      const std::vector<BatchRun> runs = batches_.runs_of(values);
       const Node& operand = graph_[values[0]];
       if (!is_fused && operand.region == first.region && operand.type.bytes() > kMostUnfusedRowBytes) return false;
       if (first.op == Op::pad && position == 1 && !(runs.size() == 1 && runs[0].repeats)) return false;
@@ -85,7 +85,7 @@ class Judge {
     const std::vector<NodeId> next = batches_.operands(batch, Batches::kNext);
     const std::vector<NodeId> initial = batches_.operands(batch, Batches::kInitial);
     const Row row = batches_.row_of(next[0]);
-    const std::vector<Run> runs = batches_.runs_of(next);
+    const std::vector<BatchRun> runs = batches_.runs_of(next);
     return row.is_batched() && batches_.members(row.batch).size() == next.size() && runs.size() == 1 &&
            !runs[0].repeats && has_even_positions(batches_.members(batch)) &&
            (are_few(batches_.runs_of(initial), initial.size()) || is_small(initial));
@@ -108,14 +108,16 @@ class Judge {
 
 }  // namespace
 
-bool are_few(std::span<const Run> runs, size_t values) { return runs.size() <= std::min(kMostRuns, (values + 2) / 2); }
+bool are_few(std::span<const BatchRun> runs, size_t values) {
+  return runs.size() <= std::min(kMostRuns, (values + 2) / 2);
+}
 
 bool joins_runs(const Graph& graph, const Batches& batches, const Node& node) {
   const bool joins = node.op == Op::add_n || (node.op == Op::concatenate && axis_of(node) == 0);
   if (!joins || node.operands.size() < 2) return false;
   const auto is_batched = [&](NodeId value) { return batches.row_of(value).is_batched(); };
   if (std::ranges::none_of(node.operands, is_batched)) return false;
-  const std::vector<Run> runs = batches.runs_of(node.operands);
+  const std::vector<BatchRun> runs = batches.runs_of(node.operands);
   if (node.op == Op::concatenate) return runs.size() < node.operands.size();
   if (runs.size() == 1) return !runs[0].repeats;
   return are_few(runs, node.operands.size()) && graph[node.operands[0]].type.bytes() <= kTinyBytes;

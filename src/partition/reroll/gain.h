@@ -9,7 +9,7 @@ namespace loomsplit::partition {
 void drop_batches_without_gain(const Graph& graph, Batches& batches);
 
 /// Whether a reader of so many values can take them as these runs, with no copy that is worth avoiding.
-bool are_few(std::span<const Run> runs, size_t values);
+bool are_few(std::span<const BatchRun> runs, size_t values);
 
 /// Whether the node is an `add_n` or a concatenation that is better off with runs of rows for its operands.
 bool joins_runs(const Graph& graph, const Batches& batches, const Node& node);

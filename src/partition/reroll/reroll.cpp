@@ -84,15 +84,15 @@ class Rewriter {
       operands = {stacker_.stack(reader, operands)};
       graph_[id].op = Op::add_rows;
     } else {
-      const std::vector<Run> runs = batches_.runs_of(operands);
+      const std::vector<BatchRun> runs = batches_.runs_of(operands);
       operands.clear();
-      for (const Run& run : runs) operands.push_back(end_to_end(reader, run));
+      for (const BatchRun& run : runs) operands.push_back(end_to_end(reader, run));
     }
     graph_[id].operands = std::move(operands);
     list(id);
   }
 
-  NodeId end_to_end(const Reader& reader, const Run& run) {
+  NodeId end_to_end(const Reader& reader, const BatchRun& run) {
     if (run.count == 1) return stacker_.single(reader, run.first);
     Shape shape = graph_[run.first].type.shape;
     shape[0] *= run.count;
@@ -108,7 +108,7 @@ class Rewriter {
     bool has_rows = false;
     for (size_t position = operands.size(); position-- > 0;) {
       const std::vector<NodeId> values = batches_.operands(batch, position);
-      const std::vector<Run> runs = batches_.runs_of(values);
+      const std::vector<BatchRun> runs = batches_.runs_of(values);
       if (runs.size() == 1 && runs[0].repeats && takes_unbatched(first.op, position) && (has_rows || position > 0)) {
         operands[position] = stacker_.single(reader, values[0]);
         continue;
@@ -225,7 +225,7 @@ class Rewriter {
       const std::string& name = part->name;
       std::vector<NodeId> values;
       for (; part != outputs.end() && part->name == name; ++part) values.push_back(part->node);
-      for (size_t done = 0; const Run& run : batches_.runs_of(values)) {
+      for (size_t done = 0; const BatchRun& run : batches_.runs_of(values)) {
         if (run.count > 1 && !run.repeats && batches_.row_of(run.first).is_batched()) {
           graph_.outputs.push_back({name, stacker_.stack(home_of(run.first, kRootRegion), run)});
         } else {

@@ -58,7 +58,7 @@ NodeId Stacker::single(const Reader& reader, NodeId value) {
   return reshape(node.rank == reader.rank ? reader : Reader{node.region, node.rank, node.source}, part, shape);
 }
 
-NodeId Stacker::stack(const Reader& reader, const Run& run) {
+NodeId Stacker::stack(const Reader& reader, const BatchRun& run) {
   const Shape shape = stacked(graph_[run.first].type.shape, run.count);
   if (run.repeats) return add(reader, Op::broadcast, {single(reader, run.first)}, shape);
   if (const Row row = batches_.row_of(run.first); row.is_batched()) return rows(reader, row, run.count);
@@ -67,7 +67,7 @@ NodeId Stacker::stack(const Reader& reader, const Run& run) {
 
 NodeId Stacker::stack(const Reader& reader, std::span<const NodeId> values) {
   Operands parts;
-  for (const Run& run : batches_.runs_of(values)) parts.push_back(stack(reader, run));
+  for (const BatchRun& run : batches_.runs_of(values)) parts.push_back(stack(reader, run));
   return parts.size() == 1 ? parts[0] : add(reader, Op::concatenate, std::move(parts), {0});
 }
 

@@ -30,7 +30,7 @@ class Stacker {
   void set_stack(const Row& row, NodeId stack) { stacks_[row.batch][row.is_final ? 1 : 0] = stack; }
 
   NodeId single(const Reader& reader, NodeId value);
-  NodeId stack(const Reader& reader, const Run& run);
+  NodeId stack(const Reader& reader, const BatchRun& run);
   NodeId stack(const Reader& reader, std::span<const NodeId> values);
 
  private:

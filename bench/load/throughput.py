@@ -21,7 +21,7 @@ def _chosen(options: Namespace, devices: int) -> Program:
 
 
 def _at_full_width(options: Namespace) -> Job:
-    """It names its workers, since a busy cluster might otherwise keep it to one machine."""
+    """It names its workers, since the cluster might otherwise find fewer quicker."""
     return Job(0, _chosen(options, options.devices), [0], workers=options.devices)
 
 

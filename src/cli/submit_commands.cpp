@@ -27,7 +27,7 @@ void add_arguments(CLI::App& command, Arguments& arguments) {
                   "[NAME=]FILE (.npy, .npz, .mtx, .csv), NAME=NUMBER, NAME=upload:ID or NAME=run:ID/OUTPUT; repeatable")
       ->allow_extra_args(false);
   coordinator::RunOptions& options = arguments.options;
-  command.add_option("--workers", options.workers, "The most workers to use; by default, one for each device");
+  command.add_option("--workers", options.workers, "The workers to use; by default, the quickest number");
   command.add_option("--checkpoint-every", options.checkpoint_every, "Seconds between checkpoints; 0 turns them off");
   command.add_option("--time-limit", options.time_limit, "Seconds of running, after which the run is stopped");
   command.add_option("--priority", options.priority, "Of your own runs, a higher one goes first");

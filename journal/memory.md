@@ -14,7 +14,7 @@ true, since any task may run as soon as it is ready, but runs that fit were refu
 | 16 GiB of state on 8 workers of 8 GiB, no checkpoint | | 4,164 | 2,052 |
 
 One run each, on one machine with one storage node. A run that ends before its first checkpoint leaves that copy unused,
-which is the factor of 2 in the last rows. The 2 MiB over the plan are threads and pages of the program.
+which is the factor of 2 in the last rows. These plans precede the [overhead](#overhead).
 
 ## Options
 
@@ -41,8 +41,27 @@ that the allowance for tables would hide dozens.
 - `pipeline`, `solves`, `nested` and `refine` keep their windows. Timings beside a load of 50 varied fivefold between
   runs of one commit, so they show nothing about speed.
 
+## Overhead
+
+A worker that kept 1 MiB of state grew by 8.0 MiB against a plan of 6.1. Deep halos were blamed, and capping mirrors made the
+test pass. But a mirror had only removed the 32 messages whose allowance hid the gap: with a window of 1 it was back.
+
+| KiB on the worker that produces, one run each | Planned then | Grew |
+| --- | --- | --- |
+| With the mirror, and no checkpoint | 6,232 | 2,448 |
+| The same, with frequent checkpoints | 6,232 | 8,044 |
+| No mirror, a window of 1, frequent checkpoints | 9,309 | 10,008 |
+| 2 KiB of state | 46 | 1,012 |
+
+By `smaps`, the gap was three further copies for quick checkpoints, up to 0.5 MiB of rings, up to 0.7 MiB of the program's
+pages, and 0.1 to 0.3 MiB of stacks and heap. The speed probe ends before a worker joins. `Memory::overhead` now counts
+these. It is added after the windows are chosen, and only as far as the worker has room, so no run is narrowed or refused
+for it. It stops at 16 MiB: counting all the copies would more than double the plan of a large state, and a worker
+with 255 neighbours would charge each run 128 MiB for rings that they all share.
+
 ## What is still loose
 
+- Overhead beyond 16 MiB is in no plan. The scheduler counts quick checkpoints' copies by themselves, so small ones count twice.
 - Loops that follow one another each have room for a checkpoint, since a restart loads all their ends at once.
 - A restart that resumes more than two instances of one inner loop loads more than the plan allows, until it has entered
   them. Loading each checkpoint when its instance is reached would settle both.

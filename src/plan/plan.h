@@ -34,6 +34,8 @@ constexpr ScopeId kBodyScope = 1;
 
 /// A packet takes no further value once it holds this much.
 constexpr uint64_t kPacketBytes = 256 << 10;
+/// The rings, one each way, between two workers of a machine.
+constexpr uint64_t kBytesANearPeer = 516 << 10;
 
 struct Send {
   Rank peer = 0;
@@ -188,9 +190,11 @@ struct Memory {
   uint64_t scratch = 0;      ///< The largest tape's.
   uint64_t messages = 0;     ///< Packets on their way out and in.
   uint64_t checkpoints = 0;  ///< Values being saved or restored, and requests to the store.
+  uint64_t overhead = 0;     ///< The worker's, on the run's behalf: threads, shared rings and quick checkpoints.
 
-  uint64_t total() const { return inputs + slots + tables + scratch + messages + checkpoints; }
-  void serialize(auto& archive) { archive(inputs, slots, tables, scratch, messages, checkpoints); }
+  uint64_t without_overhead() const { return inputs + slots + tables + scratch + messages + checkpoints; }
+  uint64_t total() const { return without_overhead() + overhead; }
+  void serialize(auto& archive) { archive(inputs, slots, tables, scratch, messages, checkpoints, overhead); }
 };
 
 struct WorkerPlan {

@@ -14,6 +14,7 @@
 #include <cstdlib>
 
 #include "base/parallel.h"
+#include "transport/ring.h"
 #include "worker/compute_loop.h"
 #include "worker/scheduler_link.h"
 #include "worker/speed.h"
@@ -24,6 +25,7 @@ namespace {
 using Scheduler = std::shared_ptr<net::Channel>;
 
 constexpr Duration kExpiryPeriod = std::chrono::minutes(1);
+static_assert(2 * sizeof(transport::Ring) <= plan::kBytesANearPeer);
 
 uint64_t new_incarnation() {
   uint64_t incarnation = 0;

@@ -39,7 +39,7 @@ def memory_of(pid, field):
     return 1024 * int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
 
 
-def producer_and_consumer(x, w, trips):
+def producer_and_consumer(x, w, trips, window=32):
     """Device 0 leads, and makes 1 MiB with one addition. Device 1 multiplies that by a matrix."""
 
     def body(_, state):
@@ -49,7 +49,7 @@ def producer_and_consumer(x, w, trips):
             return made, ls.tanh((state[1] + made) @ w)
 
     with ls.device(0):
-        return {"x": ls.fori_loop(0, trips, body, (x, x), window=32, name="feed")[1]}
+        return {"x": ls.fori_loop(0, trips, body, (x, x), window=window, name="feed")[1]}
 
 
 @pytest.mark.parametrize("transport", TRANSPORTS)
@@ -77,6 +77,23 @@ def test_a_slow_or_paused_consumer_keeps_memory_within_the_plan(cli, tmp_path, t
 
     assert report["attempts"] == 1
     assert report["loops"]["feed"]["max_in_flight"] == 32
+    assert all(used <= bound for used, bound in zip(grown, predicted)), (grown, predicted)
+
+
+@pytest.mark.parametrize("rows", [1, 512, 1024])
+def test_a_tight_plan_covers_threads_rings_and_quick_checkpoints(cli, tmp_path, rows):
+    inputs = {"x": np.zeros((rows, 256)), "w": np.eye(256), "trips": 2**62}
+    graph = ls.trace(lambda **arrays: producer_and_consumer(**arrays, window=1), **inputs)
+    graph.save(tmp_path / "graph")
+    plan = json.loads(cli("explain", "graph", "--workers", 2, "--json").stdout)
+    predicted = [worker["memory_bytes"] for worker in plan["workers"]]
+
+    with ls.LocalCluster(workers=2) as cluster:
+        pids = {worker["id"]: worker["pid"] for worker in cluster.workers()}
+        idle = {worker: memory_of(pid, "VmRSS") for worker, pid in pids.items()}
+        run = cluster.submit(graph, inputs, workers=2, checkpoint_every=0.05)
+        wait_for(lambda: len(run.status()["checkpoints"]) >= 6)
+        grown = [memory_of(pids[worker], "VmHWM") - idle[worker] for worker in run.report()["workers"]]
     assert all(used <= bound for used, bound in zip(grown, predicted)), (grown, predicted)
 
 

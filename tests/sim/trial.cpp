@@ -82,7 +82,8 @@ class Trial {
     for (int rank = 1; rank < workers; ++rank) {
       target.machines.push_back(target.machines.back() + random_.chance(new_machine));
     }
-    if (plan_ && random_.chance(0.15)) target.memory_bytes = plan_->workers[0].memory.total() * random_.fraction();
+    if (plan_ && random_.chance(0.15))
+      target.memory_bytes = plan_->workers[0].memory.without_overhead() * random_.fraction();
     if (random_.chance(0.5)) target.spare_bytes = random_.among({0, 0, 300, 3000, 30000});
     if (random_.chance(0.5)) target.most_gathered_bytes = 0;
     // On such a machine, short rows get the treatment of large arrays.

@@ -33,8 +33,9 @@ void Attempt::check_end() const {
 void Attempt::check_memory() const {
   for (const plan::WorkerPlan& part : plan_.workers) {
     const int64_t used = workers_[part.rank]->peak_heap();
-    expect(std::cmp_less_equal(used, part.memory.total()), "memory: worker {} allocates {} bytes, over the planned {}",
-           part.rank, used, part.memory.total());
+    expect(std::cmp_less_equal(used, part.memory.without_overhead()),
+           "memory: worker {} allocates {} bytes, over the planned {}", part.rank, used,
+           part.memory.without_overhead());
     // The allowances for tables and packets would hide a buffer too many. A restored value is a checkpoint's.
     const plan::Memory& memory = part.memory;
     const uint64_t held = workers_[part.rank]->executor().peak_memory_bytes();

@@ -86,16 +86,17 @@ class WorkerTable {
 /// A row for each run of `group` neighbours, with the greatest of their figures.
 WorkerTable placement_table(const std::vector<WorkerFigures>& workers, size_t group) {
   WorkerTable table(
-      {"operations", "blocks", "peers", "memory", "inputs", "slots", "scratch", "messages", "checkpoints"});
+      {"operations", "blocks", "peers", "memory", "inputs", "slots", "scratch", "messages", "checkpoints", "overhead"});
   constexpr size_t kCounts = 3;
   for (size_t first = 0; first < workers.size(); first += group) {
     const size_t end = std::min(first + group, workers.size());
-    std::array<uint64_t, 9> most{};
+    std::array<uint64_t, 10> most{};
     for (size_t rank = first; rank < end; ++rank) {
       const auto& [_, operations, blocks, peers, memory] = workers[rank];
       const std::array figures{operations,     blocks,          peers,
                                memory.total(), memory.inputs,   memory.slots + memory.tables,
-                               memory.scratch, memory.messages, memory.checkpoints};
+                               memory.scratch, memory.messages, memory.checkpoints,
+                               memory.overhead};
       for (size_t k = 0; k < most.size(); ++k) most[k] = std::max(most[k], figures[k]);
     }
     std::vector<std::string> cells;

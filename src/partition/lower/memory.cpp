@@ -22,6 +22,10 @@ constexpr uint64_t kBytesARecord = 64;
 constexpr uint64_t kBytesAFrame = 8192;
 /// The most that the store's client has under way. It holds each byte in a request and in a connection's queue.
 constexpr uint64_t kBytesBeingStored = 32 << 20;
+/// Threads' stacks, pages of the program that hadn't run yet, and the requests that carry a quick checkpoint.
+constexpr uint64_t kBytesARun = 2 << 20;
+/// Beyond this, overhead keeps no other run out: runs share the rings, and quick checkpoints give way to them.
+constexpr uint64_t kMostOverheadBytes = 16 << 20;
 constexpr size_t kNodesAThread = 20000;
 /// A worker with little memory has less than `Target::spare_bytes` to spare: this share of it.
 constexpr uint64_t kSpareShare = 64;
@@ -83,10 +87,16 @@ uint64_t message_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker) {
   return total;
 }
 
+uint64_t state_bytes(const plan::WorkerPlan& worker) {
+  uint64_t bytes = 0;
+  for (const plan::Frame& frame : worker.frames) bytes += plan::carried_bytes(frame);
+  return bytes;
+}
+
 uint64_t storing_bytes(const plan::WorkerPlan& worker) {
-  uint64_t copies = 0, nested = 0, outputs = 0;
+  const uint64_t copies = state_bytes(worker);
+  uint64_t nested = 0, outputs = 0;
   for (const plan::Frame& frame : worker.frames) {
-    copies += plan::carried_bytes(frame);
     if (frame.parent != plan::kRootFrame) nested = std::max(nested, plan::carried_bytes(frame));
   }
   for (const plan::ArrayRange& output : worker.outputs) outputs += output.bytes;
@@ -185,9 +195,7 @@ void narrow_costly_windows(plan::Plan& plan, uint64_t spare_bytes) {
   }
 }
 
-}  // namespace
-
-void plan_memory(plan::Plan& plan, const Target& target) {
+void fit_windows(plan::Plan& plan, const Target& target) {
   const uint64_t spare_bytes = std::min(target.spare_bytes, target.memory_bytes / kSpareShare);
   uint64_t needed = apply_windows(plan, spare_bytes);
   if (needed > kSparesASmallPlan * spare_bytes) {
@@ -203,6 +211,27 @@ void plan_memory(plan::Plan& plan, const Target& target) {
     }
     needed = apply_windows(plan, spare_bytes);
   }
+}
+
+/// It never keeps a plan from fitting: a full worker takes no quick checkpoints, and has room for the program beside.
+void add_overhead(plan::Plan& plan, const Target& target) {
+  uint64_t largest_state = 0;
+  for (const plan::WorkerPlan& worker : plan.workers) largest_state = std::max(largest_state, state_bytes(worker));
+  for (plan::WorkerPlan& worker : plan.workers) {
+    const auto is_near = [&](plan::Rank peer) { return target.machines[peer] == target.machines[worker.rank]; };
+    const uint64_t rings = plan::kBytesANearPeer * std::ranges::count_if(worker.peers, is_near);
+    // The worker's last checkpoint, and the last and the next of the one whose partner it is.
+    const uint64_t quick_copies = state_bytes(worker) + (plan.workers.size() > 1 ? 2 * largest_state : 0);
+    const uint64_t room = target.memory_bytes - std::min(target.memory_bytes, worker.memory.without_overhead());
+    worker.memory.overhead = std::min({kBytesARun + rings + quick_copies, kMostOverheadBytes, room});
+  }
+}
+
+}  // namespace
+
+void plan_memory(plan::Plan& plan, const Target& target) {
+  fit_windows(plan, target);
+  add_overhead(plan, target);
 }
 
 }  // namespace loomsplit::partition

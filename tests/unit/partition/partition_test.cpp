@@ -153,7 +153,7 @@ TEST(Partition, StoresALargeOutputInParts) {
 
 TEST(Partition, ShrinksWindowsToFitMemory) {
   Target target = one_machine(4);
-  target.memory_bytes = partition(chain(4, false), target).workers[1].memory.total() / 2;
+  target.memory_bytes = partition(chain(4, false), target).workers[1].memory.without_overhead() / 2;
   const plan::Plan plan = partition(chain(4, false), target);
   EXPECT_LT(plan.loops[0].window, 32);
   for (const plan::WorkerPlan& worker : plan.workers) EXPECT_LE(worker.memory.total(), target.memory_bytes);

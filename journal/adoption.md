@@ -38,6 +38,8 @@ plan must have the digest that the new compile gives, or the run restarts.
 - A new scheduler doesn't know the chunks of results that wait on workers, so nothing is collected while it adopts.
   That too is left to a unit test.
 - A deposed scheduler that woke while it stored a result welcomed the workers back, and had them drop it (seed 2173).
+- Heartbeats were timed by the clock that stands still in a pause, and only one long pause counted as oversleeping. So pauses
+  of 0.8 and 2.3 s, 70 ms apart, let no heartbeat out, and the scheduler blamed the workers that hung up (seed 3325).
 
 ## With real processes
 

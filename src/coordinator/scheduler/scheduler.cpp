@@ -196,8 +196,7 @@ bool Scheduler::is_in_use(RunId id) const {
 
 void Scheduler::tend_workers() {
   const Instant now = context_.now();
-  const bool beat = now >= next_heartbeat_;
-  if (beat) next_heartbeat_ = now + protocol::kHeartbeatPeriod - kTick;
+  const bool beat = context_.clock.beat();
   if (context_.pool.tick(now)) context_.admission_due = true;
   for (auto& [id, worker] : context_.pool.all()) {
     if (!worker.connected()) continue;

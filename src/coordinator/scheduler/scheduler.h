@@ -99,7 +99,6 @@ class Scheduler {
   std::vector<std::pair<Request, Respond>> held_;  ///< Tries that wait for the next commit, or for an overtaken client.
   std::set<std::string> other_builds_;             ///< Those that the log has named.
   Instant next_tick_;
-  Instant next_heartbeat_;
 };
 
 }  // namespace loomsplit::coordinator

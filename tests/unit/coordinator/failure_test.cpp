@@ -51,6 +51,31 @@ TEST(Failure, TheSchedulersOwnPauseCondemnsNobody) {
   EXPECT_EQ(world.record(run).attempts, 1);
 }
 
+TEST(Failure, ASchedulerSendsHeartbeatsAfterEachPause) {
+  World world(1);
+  for (int pause = 0; pause < 5; ++pause) {
+    world.workers[0].heartbeats = 0;
+    world.pause_scheduler(1s);
+    world.settle();
+    EXPECT_EQ(world.workers[0].heartbeats, 1);
+  }
+}
+
+TEST(Failure, PausesAddUpWhileNoHeartbeatGetsOut) {
+  World world(0);
+  AwakeClock clock(world);
+  ASSERT_TRUE(clock.beat());
+  for (const bool too_long : {false, true}) {
+    world.pause_scheduler(2s);
+    clock.now();
+    EXPECT_EQ(clock.overslept(), too_long);
+  }
+  // What came meanwhile is still unread after one more.
+  world.pause_scheduler(2s);
+  clock.now();
+  EXPECT_TRUE(clock.has_just_woken());
+}
+
 TEST(Failure, WorkersThatGaveUpOnAPausedSchedulerAreWaitedFor) {
   World world(3);
   const RunId run = world.submit({.devices = 3});

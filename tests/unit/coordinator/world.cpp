@@ -242,6 +242,7 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
   if (const auto* wanted = std::get_if<protocol::CheckpointsWanted>(&message)) {
     worker->stopping.insert(wanted->attempt.run);
   }
+  if (std::holds_alternative<protocol::SchedulerHeartbeat>(message)) ++worker->heartbeats;
   if (const auto* drop = std::get_if<protocol::DropCopy>(&message)) worker->copies.erase(drop->copy);
   if (const auto* probe = std::get_if<protocol::LinkProbe>(&message)) {
     worker->probed = true;

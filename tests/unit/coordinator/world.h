@@ -49,6 +49,7 @@ struct FakeWorker {
   std::set<protocol::CopyId> copies;
   std::set<RunId> stopping;                                      ///< Those that want a last checkpoint.
   std::map<protocol::AttemptId, protocol::AttemptPulse> pulses;  ///< What it reports, if not just that it works.
+  int heartbeats = 0;                                            ///< From the scheduler.
   bool probed = false;
   size_t probed_bytes = 0;  ///< Of the probe that it has yet to answer.
 };

@@ -40,6 +40,9 @@ Wrong guesses, of which the simulator found the first two:
 - Workers' round trips to each other are the least of 16 s, which is too late. The scheduler times a run's links itself when the run
   slows down. That shows bandwidth only towards a machine.
 
+The simulator's own first version slowed a fixed machine. In 8 of 10,000 seeds that one had joined too late to be in the run,
+which rightly stayed. It now slows one that the run is on.
+
 Giving a slow machine a smaller share would gain 5% over leaving it out, at three times slower on eight machines, and wasn't built.
 
 ## Measured

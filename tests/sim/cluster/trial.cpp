@@ -215,7 +215,7 @@ class Trial {
     cluster.submit(std::move(job), 0s, "ann");
     pass(10s);
     if (kind == set_aside) cluster.submit(timed_job(random_), 0s, "bob");
-    if (kind == left_straggler) stage_.slow_machine = "m1";
+    if (kind == left_straggler) stage_.slow_machine = second_busy_machine();
 
     const Instant deadline = stage_.world.now() + (kind == set_aside ? 5s : 15s);
     while (stage_.stops == 0 && stage_.world.now() < deadline) pass(1ms);
@@ -288,6 +288,15 @@ class Trial {
     finish(cluster);
   }
 
+  /// A run gets the first workers that join, which may be any.
+  std::string second_busy_machine() const {
+    std::vector<std::string> machines;
+    for (const Node* node : stage_.nodes) {
+      if (!node->parts().empty()) machines.push_back(node->machine());
+    }
+    return machines.at(1);
+  }
+
   void check_move(Feature kind) {
     const coordinator::RunRecord& record = stage_.etcd.runs.at(1);
     expect(record.moves.size() == 1 && record.failures.empty() && record.strikes == 0,
@@ -302,7 +311,9 @@ class Trial {
     } else {
       expect(job.iterating == 2 && record.workers >= 3, "move: attempt {} has {} workers", job.iterating,
              record.workers);
-      expect(kind == widened || stage_.nodes[1]->parts().empty(), "move: the run is on the slow machine");
+      for (const Node* node : stage_.nodes) {
+        expect(node->machine() != stage_.slow_machine || node->parts().empty(), "move: the run is on the slow machine");
+      }
     }
     outcome_.coverage.note(kind);
   }

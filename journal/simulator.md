@@ -153,6 +153,9 @@ I first tried excusing only iterations shorter than the silence timeout. That fa
   window, and only luck had supplied those. One storm in 50 now has such a program, and the mutant falls within each of four
   stretches of 300 seeds. My first two versions of it had the default outer window, under which the scheduler holds back
   40 values, about all that one of its solves logs.
+- **`speed_over_a_moment` had come to survive** once at most 0.25 s of work was released, as slow iterations now go one at a
+  time. The rule is still needed: without it, iterations of 0.2 s that are reported in pairs get 32 released instead of 2.
+  A unit test of the leader holds that case, in the mutant's place.
 
 ## Fuzzing
 

@@ -214,8 +214,6 @@ MUTANTS = [
     Mutant("release_whole_window", LEADER, {"std::ceil(iterations)": "window_"}, cluster=True),
     Mutant("mark_every_other_iteration", LEADER, {"released == saved_iteration_": "released <= saved_iteration_ + 1"},
            cluster=True),
-    Mutant("speed_over_a_moment", LEADER, {"std::exchange(newer_, {now, progress})": "newer_ = {now, progress}"},
-           cluster=True),
     # Saved values.
     Mutant("checkpoint_overtakes_save", "protocol/save_queue.cpp", {
         "if (entries_.empty()) return":

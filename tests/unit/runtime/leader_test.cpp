@@ -1,0 +1,33 @@
+#include "runtime/leader.h"
+
+#include <gtest/gtest.h>
+
+namespace loomsplit::runtime {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Leader, ReportsThatArriveTogetherDoNotOpenTheWindow) {
+  Marking marking{.every = 1s};
+  Leader leader({.window = 32}, marking);
+  Instant now;
+  leader.enter({}, /*resumed=*/false, now);
+  uint64_t released = 0, progress = 0;
+  const auto release = [&] {
+    while (leader.may_release(progress)) released = leader.decide(true, progress, now).gos;
+  };
+  release();
+  // Iterations of 200 ms are reported in pairs. Two fill the quarter of a second that may be released.
+  for (int round = 0; round < 100; ++round) {
+    const uint64_t finished = std::min(released, progress + 2);
+    for (now += 200ms * (finished - progress); progress < finished; now += 1us) {
+      ++progress;
+      release();
+    }
+  }
+  EXPECT_GT(progress, 100);
+  EXPECT_EQ(leader.max_in_flight(), 2);
+}
+
+}  // namespace
+}  // namespace loomsplit::runtime

@@ -14,6 +14,8 @@ constexpr Duration kCallingFor = 300ms;
 constexpr Duration kFreshFor = 1s;
 /// Longer than calls and reports stay fresh, so that what has just healed moves nothing.
 constexpr Duration kBetterFor = 2s;
+/// A worker calls every coordinator until it has joined, and is still listed for this long after that.
+constexpr Duration kListedFor = kFreshFor + 2 * kReachPeriod;
 
 bool lists(const call::Reach& reach, const protocol::WorkerId& worker) {
   return std::ranges::binary_search(reach.stranded, worker, {}, &StrandedWorker::id);
@@ -74,12 +76,17 @@ std::optional<std::string> Handover::advantage_of(const call::Reach& rival, Inst
 }
 
 std::optional<std::string> Handover::outnumbering(const call::Reach& rival, Instant now) const {
-  const auto stranded = std::ranges::count_if(
-      rival.stranded, [&](const StrandedWorker& worker) { return !pool_.is_drained(worker.id, worker.machine); });
+  const auto has_just_joined = [&](const protocol::WorkerId& id) {
+    const auto found = pool_.all().find(id);
+    return found != pool_.all().end() && now - found->second.joined < kListedFor;
+  };
+  const auto stranded = std::ranges::count_if(rival.stranded, [&](const StrandedWorker& worker) {
+    return !pool_.is_drained(worker.id, worker.machine) && !has_just_joined(worker.id);
+  });
   if (stranded == 0) return std::nullopt;
   const auto served = std::ranges::count_if(pool_.all(), [&](const auto& entry) {
     const auto& [id, worker] = entry;
-    return worker.connected() && !worker.drained && !worker.suspect(now) && !lists(rival, id);
+    return worker.connected() && !worker.drained && !worker.suspect(now) && (!lists(rival, id) || has_just_joined(id));
   });
   if (stranded <= served) return std::nullopt;
   return fmt::format("the scheduler reaches {} workers, and is cut off from {} that reach {}", served, stranded,
@@ -101,8 +108,7 @@ void Handover::describe(Census& census, Instant now) const {
   std::set<protocol::WorkerId> cut_off;
   for (const auto& [name, rival] : rivals_) {
     if (!rival.is_fresh(now)) continue;
-    // Workers go on calling for a moment after an election, and are still listed for a second after that.
-    const bool lasts = rival.better_since && now - *rival.better_since > kFreshFor + 2 * kReachPeriod;
+    const bool lasts = rival.better_since && now - *rival.better_since > kListedFor;
     if (lasts) census.outdone = advantage_of(rival.reach, now).value_or(census.outdone);
     for (const StrandedWorker& stranded : rival.reach.stranded) {
       const Worker* worker = pool_.find(stranded.id);

@@ -71,7 +71,7 @@ Worker& WorkerPool::join(ChannelId channel, protocol::Hello hello, Instant now) 
   // A worker that keeps crashing and coming back must not hold everything up.
   if (worker.hello.id.empty() || worker.hello.incarnation == hello.incarnation) last_arrival_ = now;
   const bool drained = is_drained(hello.id, hello.machine);
-  worker = {.hello = std::move(hello), .channel = channel, .heard = now, .drained = drained};
+  worker = {.hello = std::move(hello), .channel = channel, .joined = now, .heard = now, .drained = drained};
   channels_[channel] = &worker;
   ordered_.clear();
   if (channels_.size() == 1) last_arrival_ = now;

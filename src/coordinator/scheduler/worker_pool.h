@@ -53,6 +53,7 @@ struct Probing {
 struct Worker {
   protocol::Hello hello;
   ChannelId channel = 0;  ///< 0 once it is lost.
+  Instant joined;
   Instant heard;
   bool stuck = false;
   bool drained = false;

@@ -40,6 +40,10 @@ plan must have the digest that the new compile gives, or the run restarts.
 - A deposed scheduler that woke while it stored a result welcomed the workers back, and had them drop it (seed 2173).
 - Heartbeats were timed by the clock that stands still in a pause, and only one long pause counted as oversleeping. So pauses
   of 0.8 and 2.3 s, 70 ms apart, let no heartbeat out, and the scheduler blamed the workers that hung up (seed 3325).
+- A worker that could hear but not be heard was only hung up on, so it computed on for an attempt that had ended (seed 15268).
+  It is now told first.
+- Other coordinators list a worker as calling for a second after it has joined. A crash in that second made a new scheduler
+  think itself cut off and drop all workers, whose further calls then caused a handover (seed 21067).
 
 ## With real processes
 

@@ -35,6 +35,7 @@ class Host {
   virtual void send(ChannelId channel, protocol::ToWorker message) = 0;
   /// In its turn among the channel's messages, but another thread may make it.
   virtual void send_later(ChannelId channel, const std::function<protocol::ToWorker()>& make) { send(channel, make()); }
+  /// After the channel's earlier messages.
   virtual void disconnect(ChannelId channel) = 0;
 
   /// `done` says that the changes are durable, and that no other scheduler had been elected at some time after this

@@ -126,7 +126,14 @@ void Scheduler::lose(Worker& worker, const std::string& cause) {
   ++context_.counters.workers_lost;
   const Setback setback{worker.hello.id, cause};
   const auto is_executing = [&](const auto& seat) { return run(seat.first).is_executing(); };
-  if (std::ranges::none_of(worker.seats, is_executing) || !is_out_of_touch()) return drop(worker, setback);
+  if (std::ranges::none_of(worker.seats, is_executing) || !is_out_of_touch()) {
+    // It may still hear, and would otherwise compute on in the hope of being adopted.
+    for (const auto& [id, seat] : worker.seats) {
+      if (!run(id).is_executing()) continue;
+      context_.host.send(worker.channel, protocol::EndAttempt{{id, run(id).record().attempts}});
+    }
+    return drop(worker, setback);
+  }
   context_.host.note("it has lost touch with its workers, and waits for them to join again");
   const Setback blameless{.cause = "the scheduler lost touch with its workers", .strikes = 0};
   for (const auto& [id, run] : runs_) run->orphan(worker.seats.contains(id) ? setback : blameless);

@@ -59,7 +59,7 @@ net::ChannelHandlers Session::accept(const std::shared_ptr<net::Channel>& channe
       fail(ErrorKind::unavailable, "the scheduler isn't listening");
   };
   const auto on_close = [self = shared_from_this(), id](const Error& /*why*/) {
-    self->disconnect(id);
+    self->close(id);
     self->mailbox_.post([id](Scheduler& scheduler) { scheduler.closed(id); });
   };
   return {.on_message = on_message, .on_close = on_close};
@@ -89,7 +89,7 @@ void Session::send_later(ChannelId channel, const std::function<protocol::ToWork
       if (!self->stop_.stop_requested()) self->transmit(channel, make());
     } catch (const std::exception& error) {
       spdlog::error("scheduler: can't make an order for a worker: {}", error.what());
-      self->disconnect(channel);
+      self->close(channel);
     }
   });
 }
@@ -101,6 +101,10 @@ void Session::transmit(ChannelId channel, const protocol::ToWorker& message) {
 }
 
 void Session::disconnect(ChannelId channel) {
+  backstage_.for_sending.submit([self = shared_from_this(), channel] { self->close(channel); });
+}
+
+void Session::close(ChannelId channel) {
   const std::lock_guard lock(channels_mutex_);
   if (const auto entry = channels_.extract(channel)) entry.mapped()->close();
 }

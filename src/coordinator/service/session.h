@@ -64,6 +64,7 @@ class Session : public Host, public std::enable_shared_from_this<Session> {
   template <class T>
   void offload(net::ThreadPool& pool, std::function<T()> work, Done<T> done);
   void transmit(ChannelId channel, const protocol::ToWorker& message);
+  void close(ChannelId channel);
   void hang_up();
 
   Backstage& backstage_;

@@ -42,9 +42,12 @@ class IdleWorker {
   void beat(int64_t count) {
     const std::lock_guard lock(mutex_);
     protocol::WorkerHeartbeat heartbeat;
-    for (const protocol::AttemptId& attempt : attempts_) {
+    for (const auto& [attempt, rank] : attempts_) {
       heartbeat.attempts.push_back({attempt, true, {.loops = {{}}}});
-      if (count % 4 == 0) tell(protocol::CheckpointPart{attempt, {0, {}, count}, protocol::SavedPieces{output_, {{}}}});
+      if (count % 4 != 0) continue;
+      const protocol::CopyId copy{attempt, {0, {}, count}, rank};
+      tell(protocol::CopyHeld{copy, sizeof(double), protocol::CopyHeld::State::taken});
+      tell(protocol::CheckpointPart{attempt, copy.name, {{}}});
     }
     tell(heartbeat);
   }
@@ -58,21 +61,25 @@ class IdleWorker {
       attempts_.erase(end->attempt);
       tell(protocol::AttemptGone{end->attempt});
     }
+    if (const auto* spread = std::get_if<protocol::SpreadCopy>(&order)) {
+      tell(protocol::CopySpread{spread->copy, spread->claim, protocol::CopySpread::Outcome::done, output_});
+    }
     const auto* start = std::get_if<protocol::StartAttempt>(&order);
     if (start == nullptr) return;
-    if (!start->plan.empty()) outputs_[start->plan_key] = plan::decode_worker_plan(start->plan).outputs.size();
+    if (!start->plan.empty()) plans_[start->plan_key] = plan::decode_worker_plan(start->plan);
+    const plan::WorkerPlan& plan = plans_.at(start->plan_key);
     if (start->checkpoint_every) {
-      attempts_.insert(start->attempt);
+      attempts_.emplace(start->attempt, plan.rank);
     } else {
-      tell(protocol::AttemptFinished{start->attempt, std::vector(outputs_.at(start->plan_key), output_)});
+      tell(protocol::AttemptFinished{start->attempt, std::vector(plan.outputs.size(), output_)});
     }
   }
 
   const store::Blob output_;
   std::mutex mutex_;
   std::shared_ptr<net::Channel> channel_;
-  std::set<protocol::AttemptId> attempts_;
-  std::map<store::Digest, size_t> outputs_;
+  std::map<protocol::AttemptId, plan::Rank> attempts_;
+  std::map<store::Digest, plan::WorkerPlan> plans_;
 };
 
 /// A loop in which each device doubles a number, and the sum of those numbers.
@@ -163,7 +170,7 @@ void bench(int count) {
                            .etcd = etcd.options(),
                            .storage_nodes = storage.refs,
                            .policy = {.expected_workers = kWorkers}});
-  coordinator.set_extra_roots([] { return ChunksByUser(); });
+  coordinator.set_extra_roots([] { return UploadedChunks(); });
   RunService& runs = coordinator.runs();
   runs.workers({});
 

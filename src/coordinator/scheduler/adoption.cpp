@@ -36,7 +36,10 @@ bool Adoption::is_hopeless(bool stranded) const {
   const Instant now = context_.now();
   if (now - began_ > protocol::kOrphanTimeout) return true;
   const WorkerPool& pool = context_.pool;
-  return !stranded && !pool.gathering() && now - std::max(changed_, pool.last_arrival()) > kForStragglers;
+  // With no claim at all the attempt has probably ended, and a new one needn't wait for more workers than it uses.
+  const bool could_start_anew = members_.empty() && pool.connected() >= width_;
+  return !stranded && (could_start_anew || !pool.gathering()) &&
+         now - std::max(changed_, pool.last_arrival()) > kForStragglers;
 }
 
 /// The attempt may have resumed from a checkpoint that its scheduler had yet to save, with the values before it. And

@@ -270,3 +270,37 @@ one that it replaced. The long campaign wasn't run.
 
 Two of my guesses were wrong. `await-repair` rightly said that all was well after every file of a chunk was zeroed, since it had
 restored them from a node's memory. And a running etcd still finds a record whose key is damaged, through its index.
+
+## The long run after those fixes
+
+Another checker, who had written none of it, ran the suite on virtual machines. **No result was wrong and nothing was lost, but the long
+run failed `no_hang`, and that is open.** The load gained two clients: a whole-array stencil that gets a deep halo, and a sparse loop
+that is rotated. Each cluster of namespaces had a machine of 8 cores to itself, which was 80 to 97% busy.
+
+| Run | Commit | Faults | Submissions | Runs | On several machines | Restarted | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Seeds 300 and 301 | 4a4c4a8 | 72 | 2,123 | 1,515 | 877 | 169 | 0 |
+| Separate machines, seed 321 | 4a4c4a8 | 10 | 1,233 | 902 | 443 | 42 | 0 |
+| Seeds 303 and 304, 13 kinds | 4a7353f | 26 | 716 | 502 | 312 | 72 | 0 |
+| Separate machines, seed 322 | 4a7353f | 5 | 530 | 385 | 176 | 24 | 0 |
+| Seed 399, two slots a worker, on a shared machine | 4a7353f | 3 | 74 | 62 | 37 | 6 | 0 |
+| **Seeds 411 to 418, `--faults 72`** | 66d2ba8 | 576 | 16,834 | 11,821 | 6,939 | 1,249 | **8** |
+| **Separate machines, seed 421** | 66d2ba8 | 21 | 2,449 | 1,800 | 869 | 35 | 0 |
+| Seeds 431 and 432, one and two slots a worker and no express slot | 66d2ba8 | 72 | 1,105 | 734 | 457 | 62 | **1** |
+| Seeds 506 to 509, five kinds chosen to provoke the stall | 66d2ba8 | 100 | 2,358 | 1,715 | 940 | 239 | **12** |
+| The same, with the shorter wait below | Not kept | 100 | 2,435 | 1,784 | 978 | 217 | **2** |
+| Seeds 440 to 442, `--faults 30` | 9d8b1b7 | 90 | 2,801 | 1,958 | 1,151 | 189 | 0 |
+
+The nine separate machines had power cuts (one, two, all), pauses, partitions, a slow and a lossy network, and an old and an empty disk. Twice
+I ran the checker on an incomplete record: before seed 322 was read back (13 violations), and with 13 of seed 421's faults left
+out (36). The table has the whole records.
+
+**Every violation is a stall of 10.2 to 13.8 s that spans two or three faults.** The next fault came before the run had restarted. In the
+long run's three episodes (seeds 414 to 416), the run was back within 8.3 s of the last fault's start. A new scheduler waits for 2 s without arrivals before it gives up
+adopting an attempt, even one that no worker claims, and that leaves the next fault time to strike. I tried giving up after 0.5 s if
+enough workers are there and none has a claim. Episodes fell from 4 to 2, which is too few to tell, so it wasn't kept. Either recovery must get
+quicker, or the promise must be for each fault; the checker counts from the first. The last row has no second round, where the long run failed, and so clears nothing.
+
+- The checker is as strict as at a8f4a36, except that a run that was set aside may wait for any time, if it ends. Default settings set none aside. With few slots, that happened 38 times.
+- In the long run, faults restarted 154 stencils and 88 sparse loops that spanned machines, and 283 runs were seen to hold a quick checkpoint.
+- Reading the earlier fixes found that `(A + B) * inf` gave NaN, which 6733fae fixed. For `astype` of repeated entries, SciPy 1.10 and 1.17 disagree with each other.

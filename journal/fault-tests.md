@@ -288,7 +288,7 @@ that is rotated. Each cluster of namespaces had a machine of 8 cores to itself, 
 | **Separate machines, seed 421** | 66d2ba8 | 21 | 2,449 | 1,800 | 869 | 35 | 0 |
 | Seeds 431 and 432, one and two slots a worker and no express slot | 66d2ba8 | 72 | 1,105 | 734 | 457 | 62 | **1** |
 | Seeds 506 to 509, five kinds chosen to provoke the stall | 66d2ba8 | 100 | 2,358 | 1,715 | 940 | 239 | **12** |
-| The same, with the shorter wait below | Not kept | 100 | 2,435 | 1,784 | 978 | 217 | **2** |
+| The same, with the shorter wait below | 66d2ba8 and that change | 100 | 2,435 | 1,784 | 978 | 217 | **2** |
 | Seeds 440 to 442, `--faults 30` | 9d8b1b7 | 90 | 2,801 | 1,958 | 1,151 | 189 | 0 |
 
 The nine separate machines had power cuts (one, two, all), pauses, partitions, a slow and a lossy network, and an old and an empty disk. Twice
@@ -296,9 +296,9 @@ I ran the checker on an incomplete record: before seed 322 was read back (13 vio
 out (36). The table has the whole records.
 
 **Every violation is a stall of 10.2 to 13.8 s that spans two or three faults.** The next fault came before the run had restarted. In the
-long run's three episodes (seeds 414 to 416), the run was back within 8.3 s of the last fault's start. A new scheduler waits for 2 s without arrivals before it gives up
-adopting an attempt, even one that no worker claims, and that leaves the next fault time to strike. I tried giving up after 0.5 s if
-enough workers are there and none has a claim. Episodes fell from 4 to 2, which is too few to tell, so it wasn't kept. Either recovery must get
+long run's three episodes (seeds 414 to 416), the run was back within 8.3 s of the last fault's start. A new scheduler waited for 2 s without arrivals before it gave up
+adopting an attempt, even one that no worker claimed, and that left the next fault time to strike. Since 9bd813a it gives up after 0.5 s if
+enough workers are there and none has a claim. With the same change, episodes fell from 4 to 2, so it is no cure. **The long run wasn't repeated on 9bd813a.** Either recovery must get
 quicker, or the promise must be for each fault; the checker counts from the first. The last row has no second round, where the long run failed, and so clears nothing.
 
 - The checker is as strict as at a8f4a36, except that a run that was set aside may wait for any time, if it ends. Default settings set none aside. With few slots, that happened 38 times.

@@ -298,7 +298,8 @@ out (36). The table has the whole records.
 **Every violation is a stall of 10.2 to 13.8 s that spans two or three faults.** The next fault came before the run had restarted. In the
 long run's three episodes (seeds 414 to 416), the run was back within 8.3 s of the last fault's start. A new scheduler waited for 2 s without arrivals before it gave up
 adopting an attempt, even one that no worker claimed, and that left the next fault time to strike. Since 9bd813a it gives up after 0.5 s if
-enough workers are there and none has a claim. With the same change, episodes fell from 4 to 2, so it is no cure. **The long run wasn't repeated on 9bd813a.** Either recovery must get
+enough workers are there and none has a claim. With the same change, episodes fell from 4 to 2, so it is no cure. The long run's three failing seeds were repeated on 9bd813a, once, side by side on one
+busy machine of 32 cores: 216 faults, 6,937 submissions, 488 restarted runs, and no violation. For faults that are chosen to follow one another, either recovery must get
 quicker, or the promise must be for each fault; the checker counts from the first. The last row has no second round, where the long run failed, and so clears nothing.
 
 - The checker is as strict as at a8f4a36, except that a run that was set aside may wait for any time, if it ends. Default settings set none aside. With few slots, that happened 38 times.

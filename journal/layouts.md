@@ -70,6 +70,8 @@ So hints still gain beam search a fifth.
 
 ## Traps
 
+- Attention was cut into pieces of ten columns, since eight heads divide badly by six. A product's columns are now priced by whole
+  panels. The values' cache then goes by heads, and a step sends 5.4 MiB in place of 5.9; the time wasn't measured on a quiet machine.
 - A sum over columns, and a product, change their order when one column is left. Pieces keep two. Two mutants hold this.
 - `max` gave "either zero", which depended on the order. It now puts −0 below +0.
 - An error named the failing operation's shape, which for a piece is the piece's. It was the only difference in the first

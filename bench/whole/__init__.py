@@ -1,0 +1,1 @@
+"""Solvers on whole arrays, against `jax.jit`. See __main__.py."""

@@ -31,7 +31,12 @@ def write_files(folder):
     graph.save(folder / "program.graph")
     np.savez(folder / "inputs.npz", **inputs)
     run("run", folder / "program.graph", "--local", "-i", folder / "inputs.npz", "--out", folder / "result.npz")
+    saving_graph().save(folder / "saving.graph")
     return graph
+
+
+def saving_graph():
+    return ls.trace(program.saving, **program.SAVING_INPUTS, rounds=0)
 
 
 def fill(login, graph):
@@ -44,15 +49,18 @@ def fill(login, graph):
     with ls.connect(**{**login, **user}) as client:
         upload = client.upload(program.INPUTS["seeds"], name="seeds", keep_for=3650 * 24 * 3600)
         inputs = {**program.INPUTS, "seeds": upload}
-        finished = client.submit(graph, {**inputs, "rounds": program.SHORT_ROUNDS}, key="finished")
+        finished = client.submit(graph, {**inputs, "rounds": program.SHORT_ROUNDS}, workers=2, key="finished")
         finished.result(timeout=120)
-        traced = client.submit(graph, {**inputs, "rounds": 2}, timeline=True)
+        traced = client.submit(graph, {**inputs, "rounds": 2}, workers=2, timeline=True)
         traced.result(timeout=120)
-        cancelled = client.submit(graph, {**inputs, "rounds": program.LONG_ROUNDS}, checkpoint_every=0.05)
+        cancelled = client.submit(graph, {**inputs, "rounds": program.LONG_ROUNDS}, workers=2, checkpoint_every=0.05)
         eventually(lambda: cancelled.status()["checkpoints"], pause=0.01)
         cancelled.cancel()
         assert cancelled.wait(60)["state"] == "cancelled", "the run ended too soon"
-    ids = {"upload": upload.id, "finished": finished.id, "traced": traced.id, "cancelled": cancelled.id}
+        saving = client.submit(saving_graph(), {**program.SAVING_INPUTS, "rounds": program.SAVING_ROUNDS}, workers=2)
+        saving.result(timeout=120)
+    runs = {"finished": finished, "traced": traced, "cancelled": cancelled, "saving": saving}
+    ids = {"upload": upload.id, **{name: run.id for name, run in runs.items()}}
     return {"build": build, "login": user, **ids}
 
 

@@ -45,8 +45,8 @@ def main(folder):
         with local(root) as login, ls.connect(**login, user="ada") as client:
             ls.connect(**login).set_limits("ada", max_workers=2)
             build = client.health()["build"]
-            running = client.submit(graph, {"rounds": ROUNDS}, checkpoint_every=0.02)
-            queued = client.submit(graph, {"rounds": 3})
+            running = client.submit(graph, {"rounds": ROUNDS}, workers=2, checkpoint_every=0.02)
+            queued = client.submit(graph, {"rounds": 3}, workers=2)
             eventually(lambda: running.status()["checkpoints"] and len(list(running.logs())) >= 20, pause=0.01)
             logged = len(list(running.logs()))
             assert [run.status()["state"] for run in (running, queued)] == ["running", "queued"] and logged < ROUNDS / 2

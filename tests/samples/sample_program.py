@@ -1,6 +1,7 @@
 """The program in the samples. Its arithmetic is exact, so no release may give it another answer."""
 
 import numpy as np
+import scipy.sparse
 
 import loomsplit as ls
 
@@ -50,3 +51,26 @@ def answer(rounds):
 
 def logged(rounds):
     return [pow(MULTIPLIER, STEPS * i, MODULUS) for i in range(rounds)]
+
+
+SAVING_INPUTS = {"A": scipy.sparse.csr_matrix(np.roll(np.eye(8), 1, 1) + np.eye(8)), "u": np.arange(8.0)}
+# Enough saved values to fill a segment of their list.
+SAVING_ROUNDS = 1100
+
+
+def saving(A, u, rounds):
+    """Has what graphs gained after 0.1.0: saves, nests, a hint, and a sparse argument's width and diagonal."""
+
+    def step(_, u):
+        ls.save("u", u)
+        return (A @ u + A.diagonal()) % 1009
+
+    return {"last": (ls.fori_loop(0, rounds, step, ls.shard(u), name="time"), rounds)}
+
+
+def saved(rounds):
+    """The values that `saving` saves, and then its result."""
+    values = [SAVING_INPUTS["u"]]
+    for _ in range(rounds):
+        values.append((SAVING_INPUTS["A"] @ values[-1] + 1) % 1009)
+    return np.array(values)

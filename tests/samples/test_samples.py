@@ -62,6 +62,18 @@ def test_a_finished_run_has_its_result_log_and_report(sample):
     assert trips == [program.SHORT_ROUNDS] * 2
 
 
+def test_saved_values_and_a_nested_result_are_kept(sample, release):
+    if not hasattr(sample, "saving"):
+        pytest.skip("this release had no ls.save")
+    run, expected = sample.client.run(sample.saving), program.saved(program.SAVING_ROUNDS)
+    saved = run.saved("u")
+    assert saved.iterations == [{"time": i} for i in range(program.SAVING_ROUNDS)]
+    assert np.array_equal(saved[::50], expected[:-1:50]) and np.array_equal(saved[-1], expected[-2])
+    local = ls.run_local(ls.load(release / "saving.graph"), {**program.SAVING_INPUTS, "rounds": program.SAVING_ROUNDS})
+    for last, rounds in (run.result()["last"], local["last"]):
+        assert np.array_equal(last, expected[-1]) and rounds == program.SAVING_ROUNDS
+
+
 def test_a_timeline_is_kept(sample, tmp_path):
     sample.client.run(sample.traced).save_timeline(tmp_path / "timeline.json")
     assert json.loads((tmp_path / "timeline.json").read_text())["traceEvents"]
@@ -74,7 +86,8 @@ def test_limits_uploads_and_keys_are_kept(sample, release):
 
     graph = ls.load(release / "program.graph")
     inputs = {**program.INPUTS, "seeds": upload, "rounds": program.SHORT_ROUNDS}
-    assert sample.client.submit(graph, inputs, key="finished").id == sample.finished
+    workers = None if release.name == "0.1.0" else 2
+    assert sample.client.submit(graph, inputs, workers=workers, key="finished").id == sample.finished
     new = sample.client.submit(graph, {**inputs, "rounds": 2})
     assert int(new.id) > int(sample.cancelled)
     assert_whole(new, 2)

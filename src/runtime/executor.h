@@ -3,6 +3,8 @@
 
 #include <memory>
 #include <optional>
+#include <span>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -13,14 +15,17 @@
 
 namespace loomsplit::runtime {
 
+/// Packets that leave together, each with its peer.
+using Packets = std::span<const std::pair<plan::Rank, ByteView>>;
+
 /// The executor's view of the world. No call may block, or call back into the executor.
 /// Views are valid during the call only.
 class Host {
  public:
   virtual ~Host() = default;
 
-  /// The packet must reach the peer's executor for this attempt at least once, whole, in any order.
-  virtual void send(plan::Rank peer, ByteView packet) = 0;
+  /// Each packet must reach its peer's executor for this attempt at least once, whole, in any order.
+  virtual void send(Packets packets) = 0;
 
   virtual Instant now() = 0;
 

@@ -14,7 +14,7 @@ class Outbox {
       : host_(host), packets_(plan.peers.empty() ? 0 : plan.peers.back() + 1) {}
 
   void add_value(plan::Rank peer, const wire::Value& header, const char* data) {
-    if (packets_[peer].bytes.size() >= plan::kPacketBytes) send(peer);
+    if (packets_[peer].bytes.size() >= plan::kPacketBytes) send({&peer, 1});
     Packet& packet = open(peer);
     if (header.bytes >= plan::kPacketBytes) make_room(packet.bytes, header.bytes + 2 * plan::kPacketBytes);
     wire::append(packet.bytes, header, data);
@@ -27,10 +27,9 @@ class Outbox {
   bool is_leaving(plan::Rank peer) const { return packets_[peer].listed; }
 
   void flush() {
-    for (const plan::Rank peer : leaving_) {
-      send(peer);
-      packets_[peer].listed = false;
-    }
+    if (leaving_.empty()) return;
+    send(leaving_);
+    for (const plan::Rank peer : leaving_) packets_[peer].listed = false;
     leaving_.clear();
   }
 
@@ -57,16 +56,20 @@ class Outbox {
     return packet;
   }
 
-  void send(plan::Rank peer) {
-    Packet& packet = packets_[peer];
-    ++(std::exchange(packet.has_value, false) ? data_messages_ : control_messages_);
-    host_.send(peer, packet.bytes);
-    packet.bytes.clear();
+  void send(std::span<const plan::Rank> peers) {
+    views_.clear();
+    for (const plan::Rank peer : peers) {
+      ++(std::exchange(packets_[peer].has_value, false) ? data_messages_ : control_messages_);
+      views_.emplace_back(peer, packets_[peer].bytes);
+    }
+    host_.send(views_);
+    for (const plan::Rank peer : peers) packets_[peer].bytes.clear();
   }
 
   Host& host_;
   std::vector<Packet> packets_;
   std::vector<plan::Rank> leaving_;
+  std::vector<Packets::value_type> views_;
   uint64_t data_messages_ = 0;
   uint64_t control_messages_ = 0;
 };

@@ -32,12 +32,13 @@ Board::Board(const Descriptor& memory, uint32_t place)
 void Board::Unmap::operator()(Memory* memory) const { munmap(memory, sizeof(Memory)); }
 
 void Board::note_work_for(uint32_t place) const {
-  memory_->flags[place % kPlaces].has_work.store(true, std::memory_order_release);
+  std::atomic<bool>& theirs = memory_->flags[place % kPlaces].has_work;
+  if (!theirs.load(std::memory_order_relaxed)) theirs.store(true, std::memory_order_release);
 }
 
 void Board::note_idle() const {
   std::atomic<bool>& mine = memory_->flags[place_].has_work;
-  if (mine.load(std::memory_order_relaxed)) mine.exchange(false);
+  if (!mates_.empty() && mine.load(std::memory_order_relaxed)) mine.exchange(false);
 }
 
 void Board::note_core(int core) {

@@ -19,12 +19,13 @@ class Board {
   /// `place` is this worker's index on the machine.
   Board(const Descriptor& memory, uint32_t place);
 
-  /// Any thread. Call it after the bytes are in the ring.
+  /// Any thread. Call it after the bytes are in the ring, and a fence.
   void note_work_for(uint32_t place) const;
 
   // The compute thread.
 
-  /// Look for input after this, not before.
+  /// Look for input after this, not before. A worker with a core to itself says nothing, which spares every packet
+  /// the journey of this flag.
   void note_idle() const;
   void note_busy() const { note_work_for(place_); }
   void note_core(int core);

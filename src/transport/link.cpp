@@ -34,6 +34,11 @@ void Link::close() {
 }
 
 void Link::send(Tag tag, FrameKind kind, ByteView body) {
+  send_quietly(tag, kind, body);
+  if (rings_ != nullptr) rings_->ring_bell();
+}
+
+void Link::send_quietly(Tag tag, FrameKind kind, ByteView body) {
   send_gathered();
   const FrameHeader header{tag.run, tag.attempt, kind, body.size()};
   activity_.sent |= kind == FrameKind::packet;
@@ -139,6 +144,7 @@ Link::Activity Link::take_activity() {
 bool Link::flush() {
   try {
     const bool moved = backlog_.flush(*stream_);
+    if (moved && rings_ != nullptr) rings_->ring_bell();
     watch(EPOLL_CTL_MOD);
     return moved;
   } catch (const std::exception& error) {

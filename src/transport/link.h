@@ -37,6 +37,8 @@ class Link {
 
   /// Never blocks or throws. A failure shows at the next `service`, after the input that came before it.
   void send(Tag tag, FrameKind kind, ByteView body);
+  /// Leaves it to the caller to ring the bell of `rings`.
+  void send_quietly(Tag tag, FrameKind kind, ByteView body);
   void ping();
   void ping_in_a_train();
 

@@ -10,7 +10,7 @@ Session::Session(Switchboard& switchboard, std::unique_ptr<SessionState> state)
 Session::~Session() { close(); }
 
 void Session::start(Receiver& receiver) { switchboard_.start(*state_, receiver); }
-void Session::send(Rank peer, ByteView packet) { switchboard_.send(*state_, peer, packet); }
+void Session::send(Packets packets) { switchboard_.send(*state_, packets); }
 void Session::finish() { switchboard_.finish(*state_); }
 void Session::close() { switchboard_.close(*state_); }
 bool Session::receiving() const { return state_->receiving_ticks > 0; }

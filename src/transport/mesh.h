@@ -7,7 +7,9 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/time.h"
@@ -20,6 +22,9 @@ namespace loomsplit::transport {
 
 /// A worker's number within an attempt.
 using Rank = uint16_t;
+
+/// Packets that leave together, each with its peer.
+using Packets = std::span<const std::pair<Rank, ByteView>>;
 
 struct Peer {
   Rank rank = 0;
@@ -70,7 +75,9 @@ class Session {
   void start(Receiver& receiver);
 
   /// Never blocks. What the connection can't take at once is kept, and goes out even after the session has closed.
-  void send(Rank peer, ByteView packet);
+  /// Within a machine, several packets take little longer than one does.
+  void send(Packets packets);
+  void send(Rank peer, ByteView packet) { send({{{peer, packet}}}); }
 
   /// This worker owes nothing more and needs nothing more, so its peers stop watching it. It still watches those that
   /// haven't finished, since they may lack its last packets.

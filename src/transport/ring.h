@@ -23,10 +23,19 @@ struct Ring {
   static constexpr size_t kWord = sizeof(uint64_t);
   /// Segments are no longer than this, and the reader gives back space in such steps.
   static constexpr size_t kStep = kBytes / 8;
+  /// Beyond this, the processor sees a stream by itself.
+  static constexpr size_t kMostPrefetched = 2 << 10;
 
   static constexpr size_t footprint(size_t length) { return (kWord + length + kLine - 1) / kLine * kLine; }
   std::atomic_ref<uint64_t> length_at(uint64_t position) { return std::atomic_ref(words[position % kBytes / kWord]); }
   char* payload_at(uint64_t position) { return reinterpret_cast<char*>(words) + position % kBytes + kWord; }
+
+  /// Asks for the lines that follow the one at `position`, so that they cross between cores side by side.
+  template <bool ForWriting>
+  void prefetch(uint64_t position, size_t bytes) {
+    for (size_t ahead = kLine; ahead <= std::min(bytes, kMostPrefetched); ahead += kLine)
+      __builtin_prefetch(payload_at(position + ahead), ForWriting);
+  }
 
   alignas(2 * kLine) std::atomic<uint64_t> freed;  ///< The reader is done with all before this position.
   alignas(2 * kLine) uint64_t words[kBytes / kWord];
@@ -48,11 +57,19 @@ class RingWriter {
       if (next >= limit_) limit_ = ring_.freed.load(std::memory_order_acquire) + Ring::kBytes;
       if (next >= limit_) break;
       ring_.length_at(next).store(0, std::memory_order_relaxed);
-      bytes.copy_front(ring_.payload_at(position_), length);
+      // The reader keeps taking the first line back, so that is written last, and all at once.
+      std::array<char, Ring::kLine - Ring::kWord> first{};
+      const size_t in_first = std::min(length, first.size());
+      bytes.copy_front(first.data(), in_first);
+      bytes.remove_front(in_first);
+      bytes.copy_front(ring_.payload_at(position_) + in_first, length - in_first);
+      bytes.remove_front(length - in_first);
+      std::memcpy(ring_.payload_at(position_), first.data(), first.size());
       ring_.length_at(position_).store(length, std::memory_order_release);
-      bytes.remove_front(length);
       position_ = next;
     }
+    // The next packet is likely to be as long.
+    ring_.prefetch</*ForWriting=*/true>(position_, position_ - start);
     return position_ != start;
   }
 
@@ -89,7 +106,7 @@ class RingReader {
       if (length == 0) break;
       require(length <= Ring::kBytes - position_ % Ring::kBytes - Ring::kWord, "a shared ring is damaged");
       const uint64_t next = position_ + Ring::footprint(length);
-      __builtin_prefetch(ring_.payload_at(next));
+      ring_.prefetch</*ForWriting=*/false>(position_, next - position_);
       sink({ring_.payload_at(position_), length});
       position_ = next;
       if (position_ - freed_ >= Ring::kStep) {

@@ -31,10 +31,6 @@ SharedStream::SharedStream(Descriptor socket, const Descriptor& memory, bool dia
       reader_(mine_.input),
       writer_(theirs_.input) {}
 
-void SharedStream::write(Gather& bytes) {
-  if (writer_.write(bytes)) ring_bell();
-}
-
 void SharedStream::read_ring(ByteSink sink) {
   if (reader_.read(sink)) ring_bell();
 }

@@ -18,8 +18,12 @@ class SharedStream final : public Stream {
   SharedStream(Descriptor socket, const Descriptor& memory, bool dialed);
 
   int fd() const override { return socket_.get(); }
-  void write(Gather& bytes) override;
+  /// Follow it with `ring_bell`.
+  void write(Gather& bytes) override { writer_.write(bytes); }
   void read(ByteSink sink) override;
+
+  /// Wakes the peer, unless it is looking.
+  void ring_bell();
 
   /// These two need no system call.
   bool has_input() const { return reader_.has_input(); }
@@ -38,8 +42,6 @@ class SharedStream final : public Stream {
   struct Unmap {
     void operator()(Memory* memory) const;
   };
-
-  void ring_bell();
 
   Descriptor socket_;
   std::unique_ptr<Memory, Unmap> memory_;

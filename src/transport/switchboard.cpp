@@ -72,18 +72,27 @@ void Switchboard::start(SessionState& session, Receiver& receiver) {
   holding_ = true;
 }
 
-void Switchboard::send(SessionState& session, Rank peer, ByteView packet) {
+// A bell needs a fence, which waits until every line that was written is this core's. So all rings are written first.
+void Switchboard::send(SessionState& session, Packets packets) {
   const Lock lock(mutex_);
   if (session.finished) return;
-  ensure(peer < session.peers.size() && session.peers[peer], "rank {} is not among this worker's peers", peer);
-  Neighbour& other = *session.peers[peer];
-  if (batching_ && other.link.can_gather(packet)) {
-    if (!other.link.has_gathered()) batched_.push_back(session.peers[peer]);
-    return other.link.gather(session.tag, packet);
+  for (const auto& [peer, packet] : packets) {
+    ensure(peer < session.peers.size() && session.peers[peer], "rank {} is not among this worker's peers", peer);
+    Neighbour& other = *session.peers[peer];
+    if (batching_ && other.link.can_gather(packet)) {
+      if (!other.link.has_gathered()) batched_.push_back(session.peers[peer]);
+      other.link.gather(session.tag, packet);
+    } else {
+      other.link.send_quietly(session.tag, FrameKind::packet, packet);
+      watch_last_packet(other);
+    }
   }
-  other.link.send(session.tag, FrameKind::packet, packet);
-  watch_last_packet(other);
-  if (options_.board != nullptr && other.link.rings() != nullptr) options_.board->note_work_for(other.place);
+  for (const auto& [peer, packet] : packets) {
+    const Neighbour& other = *session.peers[peer];
+    if (other.link.rings() == nullptr) continue;
+    other.link.rings()->ring_bell();
+    if (options_.board != nullptr) options_.board->note_work_for(other.place);
+  }
 }
 
 void Switchboard::begin_batch() {

@@ -58,7 +58,7 @@ class Switchboard {
   const net::Address& address() const { return connector_->address(); }
   void open(SessionState& session, const std::vector<Peer>& peers);
   void start(SessionState& session, Receiver& receiver);
-  void send(SessionState& session, Rank peer, ByteView packet);
+  void send(SessionState& session, Packets packets);
   void finish(SessionState& session);
   void close(SessionState& session);
   bool poll();

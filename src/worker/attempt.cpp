@@ -207,9 +207,11 @@ void Attempt::receive(transport::Rank from, ByteView packet) noexcept {
   set_ready(guarded(kInternalFailure, [&] { executor_->receive(from, packet); }));
 }
 
-void Attempt::send(plan::Rank peer, ByteView packet) {
-  if (timeline_) timeline_->sent(peer, packet.size());
-  session_->send(peer, packet);
+void Attempt::send(runtime::Packets packets) {
+  if (timeline_) {
+    for (const auto& [peer, packet] : packets) timeline_->sent(peer, packet.size());
+  }
+  session_->send(packets);
 }
 
 void Attempt::emit(NodeId node, const Path& path, ByteView data) {

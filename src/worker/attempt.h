@@ -83,7 +83,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
     Duration pause{};
   };
 
-  void send(plan::Rank peer, ByteView packet) override;
+  void send(runtime::Packets packets) override;
   Instant now() override { return Clock::now(); }
   void save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) override;
   void checkpoint_reached(const runtime::CheckpointName& name) override;

@@ -17,7 +17,9 @@ class Rehearsal::Player : public runtime::Host {
  public:
   Player(Rehearsal& rehearsal, plan::Rank rank) : rehearsal_(rehearsal), rank_(rank) {}
 
-  void send(plan::Rank peer, ByteView packet) override { rehearsal_.in_flight.push_back({rank_, peer, Bytes(packet)}); }
+  void send(runtime::Packets packets) override {
+    for (const auto& [peer, packet] : packets) rehearsal_.in_flight.push_back({rank_, peer, Bytes(packet)});
+  }
   Instant now() override { return now_ += std::chrono::milliseconds(1); }
   void save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) override {
     Checkpoint& checkpoint = rehearsal_.checkpoints.try_emplace(name, Checkpoint{name}).first->second;

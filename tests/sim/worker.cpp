@@ -96,9 +96,9 @@ void Worker::checkpoint_settled(LoopId loop) {
   wake();
 }
 
-void Worker::send(plan::Rank peer, ByteView packet) {
+void Worker::send(runtime::Packets packets) {
   const ChargeTo nobody(nullptr);
-  surroundings_.send(rank_, peer, packet);
+  for (const auto& [peer, packet] : packets) surroundings_.send(rank_, peer, packet);
 }
 
 void Worker::save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) {

@@ -47,7 +47,7 @@ class Worker : public std::enable_shared_from_this<Worker>, private runtime::Hos
   void finish_long_block();
   bool listens() const { return !finished_ || lingers_; }
 
-  void send(plan::Rank peer, ByteView packet) override;
+  void send(runtime::Packets packets) override;
   Instant now() override { return world_.now() + clock_offset_; }
   void save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) override;
   void checkpoint_reached(const runtime::CheckpointName& name) override;

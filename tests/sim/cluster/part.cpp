@@ -118,15 +118,17 @@ void Part::block_started(plan::FrameId id, plan::TaskId task, const Path& path) 
                  : from_seconds(to_seconds(job_.task_time) * stage_.random.fraction());
 }
 
-void Part::send(plan::Rank peer, ByteView packet) {
-  Node* node = peers_.at(peer).node;
-  if (node == nullptr) return;
-  effects_.emplace_back([this, node, packet = Bytes(packet)] {
-    node_.send(*node, order_.attempt, [from = plan_.rank, packet](Part& to) {
-      to.inbox_.emplace_back([&to, from, packet] { to.executor_->receive(from, packet); });
-      to.wake();
+void Part::send(runtime::Packets packets) {
+  for (const auto& [peer, bytes] : packets) {
+    Node* node = peers_.at(peer).node;
+    if (node == nullptr) continue;
+    effects_.emplace_back([this, node, packet = Bytes(bytes)] {
+      node_.send(*node, order_.attempt, [from = plan_.rank, packet](Part& to) {
+        to.inbox_.emplace_back([&to, from, packet] { to.executor_->receive(from, packet); });
+        to.wake();
+      });
     });
-  });
+  }
 }
 
 void Part::checkpoint_settled(LoopId loop, Duration interval) {

@@ -46,7 +46,7 @@ class Part : private runtime::Host, private runtime::Observer {
   /// Calls `work` with whether the store could be reached.
   void use_store(std::function<void(bool)> work);
 
-  void send(plan::Rank peer, ByteView packet) override;
+  void send(runtime::Packets packets) override;
   Instant now() override { return stage_.world.now() + busy_; }
   void save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) override;
   void checkpoint_reached(const runtime::CheckpointName& name) override;

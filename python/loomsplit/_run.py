@@ -75,14 +75,14 @@ class Run:
         """Attempts, workers, times, trip counts, messages and memory."""
         return dict(self._session.call("GET", f"{self._path}/report"))
 
-    def logs(self, *, follow: bool = False) -> Iterator[LoggedValue]:
+    def logs(self, *, follow: bool = False, build: str | None = None) -> Iterator[LoggedValue]:
         """The values that the graph has logged so far or, with `follow`, until the run ends.
 
         Warns at the end if the run logged more than the cluster keeps.
         """
-        position = 0
+        position, wait = 0, POLL_SECONDS if follow else 0
         while True:
-            page = self._session.call("GET", f"{self._path}/logs", first=position, wait=POLL_SECONDS if follow else 0)
+            page = self._session.call("GET", f"{self._path}/logs", first=position, wait=wait, build=build)
             for entry in page["entries"]:
                 value = np.frombuffer(base64.b64decode(entry["data"]), entry["dtype"]).reshape(entry["shape"])
                 iterations = {step["loop"]: step["iteration"] for step in entry["path"]}
@@ -93,9 +93,13 @@ class Run:
                 return
             position = page["next"]
 
-    def saved(self, name: str) -> SavedValues:
+    def saved(self, name: str, *, build: str | None = None) -> SavedValues:
         """The values that `ls.save` has stored under this name so far, in order. Each is downloaded when it is used."""
-        return list_saved(self._session, self._path, text(name, "a saved value's name"))
+        return list_saved(self._session, self._path, text(name, "a saved value's name"), build)
+
+    def builds(self) -> list[str]:
+        """Those whose values `logs` and `saved` can give, the oldest first. An upgrade during the run adds one."""
+        return list(self._session.call("GET", f"{self._path}/saved")["builds"])
 
     def state(self, loop: str) -> LoopState:
         """The state of the loop of this name at its latest durable checkpoint, unless the run has succeeded."""

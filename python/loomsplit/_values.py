@@ -24,7 +24,8 @@ def _iterations(described: Json) -> dict[str, int]:
 class SavedValues(Sequence[NDArray[Any]]):
     """What a run had saved under one name when this was made. Each value is downloaded whenever it is indexed."""
 
-    def __init__(self, session: Session, path: str, described: list[Json]) -> None:
+    def __init__(self, session: Session, path: str, described: list[Json], build: str) -> None:
+        self.build = build  # The one that computed them all.
         self._session, self._path, self._described = session, path, described
 
     @property
@@ -45,7 +46,7 @@ class SavedValues(Sequence[NDArray[Any]]):
 
     def __getitem__(self, index: int | slice) -> NDArray[Any] | SavedValues:
         if isinstance(index, slice):
-            return SavedValues(self._session, self._path, self._described[index])
+            return SavedValues(self._session, self._path, self._described[index], self.build)
         value = self._described[index]
         return download_parts(self._session, f"{self._path}/saved/data", {"index": value["index"]}, value)
 
@@ -53,13 +54,13 @@ class SavedValues(Sequence[NDArray[Any]]):
         return f"<{len(self)} saved values>"
 
 
-def list_saved(session: Session, path: str, name: str) -> SavedValues:
+def list_saved(session: Session, path: str, name: str, build: str | None) -> SavedValues:
     described, position = [], 0
     while position is not None:
-        page = session.call("GET", f"{path}/saved", name=name, first=position)
+        page = session.call("GET", f"{path}/saved", name=name, first=position, build=build)
         described += page["values"]
         position = page["next"]
-    return SavedValues(session, path, described)
+    return SavedValues(session, path, described, page["build"])
 
 
 @dataclass(frozen=True)

@@ -57,8 +57,8 @@ net::HttpResponse output_data(const Call& call) {
 }
 
 net::HttpResponse logs(const Call& call) {
-  const coordinator::LogPage page =
-      call.services.runs.logged(call.caller, run_of(call), call.number("first").value_or(0), call.wait());
+  const coordinator::LogPage page = call.services.runs.logged(
+      call.caller, run_of(call), call.number("first").value_or(0), call.wait(), call.text("build"));
   Json entries = Json::array();
   for (const coordinator::LogEntry& entry : page.entries) {
     entries.push_back(to_json(entry.type));

@@ -50,23 +50,21 @@ net::HttpResponse reply_with_array(const Call& call, std::shared_ptr<const Array
 net::HttpResponse saved(const Call& call) {
   const std::optional<std::string> name = call.text("name");
   Json values = Json::array(), next;
-  for (const coordinator::SavedValue& value :
-       call.services.runs.saved(call.caller, parse_run_id(call.name), call.number("first").value_or(0))) {
+  const coordinator::SavedPage page = call.services.runs.saved(call.caller, parse_run_id(call.name),
+                                                               call.number("first").value_or(0), call.text("build"));
+  for (const coordinator::SavedValue& value : page.values) {
     next = value.index + 1;
     if (value.name != name.value_or(value.name)) continue;
     values.push_back(to_json(value.array.type));
     values.back().update({{"name", value.name}, {"index", value.index}, {"path", to_json(value.path)}});
   }
-  return reply({{"values", std::move(values)}, {"next", std::move(next)}});
+  return reply(
+      {{"values", std::move(values)}, {"next", std::move(next)}, {"build", page.build}, {"builds", page.builds}});
 }
 
 net::HttpResponse saved_data(const Call& call) {
   const uint64_t index = given(call.number("index"), "index");
-  const auto find = [&] {
-    const auto values = call.services.runs.saved(call.caller, parse_run_id(call.name), index);
-    if (values.empty() || values[0].index != index) fail(ErrorKind::not_found, "there is no saved value {}", index);
-    return Arrays{values[0].array};
-  };
+  const auto find = [&] { return Arrays{call.services.runs.saved_value(call.caller, parse_run_id(call.name), index)}; };
   return reply_with_array(call, remembered(call, std::to_string(index), find), 0);
 }
 

@@ -13,6 +13,7 @@ constexpr int kStateTries = 3;
 struct Arguments {
   std::string run;
   std::string name;
+  std::string build;
   std::filesystem::path out;
 
   std::string path(std::string_view rest) const { return client::run_path(run) + std::string(rest); }
@@ -76,7 +77,8 @@ std::string format_saved(const Json& values) {
 
 void saved(const Context& context, const Arguments& arguments) {
   if (!arguments.out.empty()) std::filesystem::create_directories(arguments.out);
-  const std::string filter = arguments.name.empty() ? "" : "&name=" + net::url_encode(arguments.name);
+  std::string filter = arguments.name.empty() ? "" : "&name=" + net::url_encode(arguments.name);
+  if (!arguments.build.empty()) filter += "&build=" + net::url_encode(arguments.build);
   Json values = Json::array();
   for (Json next = 0; !next.is_null();) {
     const Json page = context.session.get(arguments.path(fmt::format("/saved?first={}{}", cell(next), filter)));
@@ -110,6 +112,7 @@ void add_value_commands(CLI::App& app) {
 
   command = add("saved", "List or fetch the values that a run has saved", saved);
   CLI::Option* name = command->add_option("name", arguments->name, "Only those of this name");
+  command->add_option("--build", arguments->build, "Those that this build saved, before an upgrade");
   command->add_option("-o,--out", arguments->out, "Fetch them into this folder, as 000000.npy and on")
       ->needs(name)
       ->type_name("DIR");

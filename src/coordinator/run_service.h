@@ -64,11 +64,17 @@ class RunService {
   /// Throws `run_failed` with the cause if the run failed or was cancelled, and `invalid` if it hasn't ended.
   virtual NamedArrays outputs(const Caller& caller, RunId run) = 0;
 
-  /// Logged values from position `from` on. If there are none yet, waits for some, or for the run's end.
-  virtual LogPage logged(const Caller& caller, RunId run, uint64_t from, Duration wait) = 0;
+  /// Logged values from position `from` on. If there are none yet, waits for some, or for the run's end. They are those
+  /// of `build`, or else of the run's latest.
+  virtual LogPage logged(const Caller& caller, RunId run, uint64_t from, Duration wait,
+                         const std::optional<std::string>& build) = 0;
 
-  /// Some of the saved values from index `from` on, in order. None means that there are no more so far.
-  virtual std::vector<SavedValue> saved(const Caller& caller, RunId run, uint64_t from) = 0;
+  /// Some of the saved values from index `from` on, in order. None means that there are no more so far. A list that
+  /// starts at 0 keeps to one build: `build`, or else the latest once it has ended the run or caught up.
+  virtual SavedPage saved(const Caller& caller, RunId run, uint64_t from, const std::optional<std::string>& build) = 0;
+
+  /// Of whichever build.
+  virtual TiledArray saved_value(const Caller& caller, RunId run, uint64_t index) = 0;
 
   /// One for each durable checkpoint, the latest of each loop first. Throws `not_found` if `loop` is given and has
   /// none.

@@ -37,6 +37,12 @@ struct SavedValue {
   TiledArray array;
 };
 
+struct SavedPage {
+  std::vector<SavedValue> values;
+  std::string build;                ///< The one that computed them.
+  std::vector<std::string> builds;  ///< All that have worked on the run and left values, the oldest first.
+};
+
 struct CarriedValue {
   TiledArray array;
   std::string missing;  ///< If not empty, why only the array's type is known.

@@ -5,11 +5,13 @@ import contextlib
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
 import subprocess
 import time
+from pathlib import Path
 
 import psutil
 import requests
@@ -23,6 +25,14 @@ PORTS_PER_MACHINE = 120
 
 def run_program(*arguments, program=PROGRAM, timeout=60, **options):
     return subprocess.run([program, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, **options)
+
+
+def program_of_another_build(build, folder):
+    """A copy of the program with another hash of its sources."""
+    digest, copy = re.search(r"\+(\w+)", build)[1].encode(), folder / "loomsplit"
+    copy.write_bytes(Path(PROGRAM).read_bytes().replace(digest, digest[::-1]))
+    copy.chmod(0o700)
+    return copy
 
 
 def free_ports():

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 import pytest
 import requests
-from operating_support import eventually
+from launch_support import eventually, program_of_another_build
 
 import loomsplit as ls
 
@@ -190,3 +190,40 @@ def test_the_command_line_fetches_saved_values(cluster, cli, tmp_path):
     listed = json.loads(cli("saved", run.id, "u", "--out", "u", "--json", url=cluster.url).stdout)
     fetched = [np.load(tmp_path / each["out"]) for each in listed]
     assert np.array_equal(fetched, [value for value, _ in saved_locally(graph, inputs)["u"]])
+
+
+def test_another_build_keeps_what_was_saved_and_logged_and_never_mixes_it_with_its_own(tmp_path, monkeypatch):
+    def count(u, steps):
+        def step(i, u):
+            ls.cond(i < 5, lambda: (ls.save("u", u), ls.log("i", i)) and None, lambda: None)
+            return u + 1
+
+        return {"u": ls.fori_loop(0, steps, step, u, name="time")}
+
+    u = np.arange(100.0)
+    with ls.LocalCluster(workers=1, dir=tmp_path / "cluster") as cluster:
+        run = cluster.submit(ls.trace(count, u=u, steps=0), {"u": u, "steps": 2**60})
+        eventually(lambda: len(run.saved("u")) == 5 and len(list(run.logs())) == 5)
+        old = cluster.health()["build"]
+        assert run.builds() == [old]
+        cluster.drain(cluster.workers()[0]["id"])
+
+    monkeypatch.setenv("LOOMSPLIT_BIN", str(program_of_another_build(old, tmp_path)))
+    with ls.LocalCluster(workers=1, dir=tmp_path / "cluster") as cluster:
+        run, new = cluster.run(run.id), cluster.health()["build"]
+        before = run.saved("u")
+        assert (len(before), before.build) == (5, old)
+        cluster.drain(cluster.workers()[0]["id"], False)
+
+        def caught_up():
+            values = run.saved("u")
+            assert [each["time"] for each in values.iterations] == [*range(5)]
+            return values.build == new and len(list(run.logs())) == 5
+
+        eventually(caught_up)
+        assert run.builds() == [old, new]
+        for values in (before, run.saved("u", build=old), run.saved("u")):
+            assert np.array_equal(list(values), u + np.arange(5)[:, None])
+        assert [entry.value for entry in run.logs(build=old)] == [*range(5)]
+        with pytest.raises(ls.NotFound, match="its builds are"):
+            run.saved("u", build="0.0.1")

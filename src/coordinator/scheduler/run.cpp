@@ -29,17 +29,6 @@ void forget_last_attempt(RunDetail& detail) {
   detail.layout = {};
 }
 
-/// Another build may number loops and pieces differently, or round differently.
-void forget_other_build(RunDetail& detail) {
-  if (std::exchange(detail.build, protocol::this_build()) == protocol::this_build()) return;
-  detail.checkpoints.clear();
-  detail.quick_checkpoints.clear();
-  detail.log.start_again();
-  detail.early_values = {};
-  detail.saved.start_again();
-  detail.early_saves = {};
-}
-
 }  // namespace
 
 Run::Run(Context& context, RunId id)
@@ -108,7 +97,7 @@ void Run::fetch_detail() {
     if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "reading the submission");
     detail_ = std::make_shared<DetailKeeper>(context_, id_, std::get<RunDetail>(result));
     checkpoints_ = std::make_shared<CheckpointKeeper>(context_, id_, detail_);
-    forget_other_build(detail_->get());
+    detail_->get().pass_to(protocol::this_build());
     if (record().state == RunState::running) forget_last_attempt(detail_->get());
   };
   const Document& document = record().detail;

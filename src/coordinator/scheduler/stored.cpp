@@ -8,11 +8,20 @@ namespace loomsplit::coordinator {
 namespace {
 
 template <class T>
-constexpr uint8_t kFormatVersion = std::same_as<T, RunDetail> || std::same_as<T, RunRecord> ? 2 : 1;
+constexpr uint8_t kFormatVersion = 1;
+template <>
+constexpr uint8_t kFormatVersion<RunRecord> = 2;
+template <>
+constexpr uint8_t kFormatVersion<RunDetail> = 3;
 
 struct RecordVersion1 {
   RunRecord record;
   void serialize(auto& archive) { record.serialize_version_1(archive); }
+};
+
+struct DetailVersion2 {
+  RunDetail detail;
+  void serialize(auto& archive) { detail.serialize_version_2(archive); }
 };
 
 /// In version 1 a checkpoint's pieces were whole values, and had no boxes. Only the build that saved them reads them.
@@ -54,7 +63,29 @@ RunDetail upgrade(DetailVersion1 old) {
   return std::move(old.rest);
 }
 
+/// Visits the log and the list of saved values of each build.
+void for_each_build(const RunDetail& detail, const auto& visit) {
+  for (const Emitted& earlier : *detail.earlier_builds) visit(earlier.log, earlier.saved);
+  visit(detail.log, detail.saved);
+}
+
 }  // namespace
+
+void RunDetail::pass_to(const std::string& next_build) {
+  if (build == next_build) return;
+  if (log.size() + saved.size() > 0) {
+    std::vector<Emitted> all = *earlier_builds;
+    all.push_back({build, log, saved});
+    earlier_builds = std::move(all);
+  }
+  build = next_build;
+  checkpoints.clear();
+  quick_checkpoints.clear();
+  log.start_again();
+  early_values = {};
+  saved.start_again();
+  early_saves = {};
+}
 
 template <class T>
 Bytes to_stored(const T& value) {
@@ -67,6 +98,7 @@ T from_stored(ByteView bytes) {
   const auto version = static_cast<uint8_t>(bytes.front());
   if constexpr (std::same_as<T, RunDetail>) {
     if (version == 1) return upgrade(codec::decode<DetailVersion1>(bytes.substr(1)));
+    if (version == 2) return codec::decode<DetailVersion2>(bytes.substr(1)).detail;
   }
   if constexpr (std::same_as<T, RunRecord>) {
     if (version == 1) return codec::decode<RecordVersion1>(bytes.substr(1)).record;
@@ -94,13 +126,15 @@ void append_tile_chunks(ByteView data, std::vector<store::ChunkRef>& chunks) {
   for (const StoredTile& tile : tiles_in(data)) append_chunks(tile.blob, chunks);
 }
 
-void append_sealed_chunks(const Log& saved, const std::function<Bytes(const store::Blob&)>& read,
+void append_sealed_chunks(const RunDetail& detail, const std::function<Bytes(const store::Blob&)>& read,
                           std::vector<store::ChunkRef>& chunks) {
-  for (const LogSegment& segment : saved.segments) {
-    if (segment.blob.chunks.empty()) continue;
-    for (const LogEntry& entry : from_stored<std::vector<LogEntry>>(read(segment.blob)))
-      append_tile_chunks(entry.data, chunks);
-  }
+  for_each_build(detail, [&](const Log& /*log*/, const Log& saved) {
+    for (const LogSegment& segment : saved.segments) {
+      if (segment.blob.chunks.empty()) continue;
+      for (const LogEntry& entry : from_stored<std::vector<LogEntry>>(read(segment.blob)))
+        append_tile_chunks(entry.data, chunks);
+    }
+  });
 }
 
 void append_chunks(const store::Blob& blob, std::vector<store::ChunkRef>& chunks) {
@@ -118,11 +152,13 @@ void append_chunks(const RunDetail& detail, bool may_execute, std::vector<store:
 }
 
 void append_made_chunks(const RunDetail& detail, bool may_execute, std::vector<store::ChunkRef>& chunks) {
-  for (const LogSegment& segment : detail.log.segments) append_chunks(segment.blob, chunks);
   for (const auto& [name, array] : detail.outputs) append_chunks(array.blob, chunks);
   append_chunks(detail.timeline, chunks);
-  for (const LogSegment& segment : detail.saved.segments) append_chunks(segment.blob, chunks);
-  for (const LogEntry& entry : detail.saved.tail) append_tile_chunks(entry.data, chunks);
+  for_each_build(detail, [&](const Log& log, const Log& saved) {
+    for (const LogSegment& segment : log.segments) append_chunks(segment.blob, chunks);
+    for (const LogSegment& segment : saved.segments) append_chunks(segment.blob, chunks);
+    for (const LogEntry& entry : saved.tail) append_tile_chunks(entry.data, chunks);
+  });
   if (!may_execute && !detail.keeps_state) return;
   for (const EarlyValue& value : *detail.early_saves) append_tile_chunks(value.data, chunks);
   for (const Checkpoint& checkpoint : detail.checkpoints) {

@@ -54,8 +54,18 @@ struct Log {
     if (entries > 0) segments.push_back({.entries = entries});
   }
   uint64_t dropped() const { return !segments.empty() && segments[0].blob.chunks.empty() ? segments[0].entries : 0; }
+  uint64_t size() const { return entries - dropped(); }
 
   void serialize(auto& archive) { archive(segments, tail, latest, entries, bytes, truncated); }
+};
+
+/// What one build has logged and saved for a run. Positions in both logs go on from those of the build before it.
+struct Emitted {
+  std::string build;
+  Log log;
+  Log saved;
+
+  void serialize(auto& archive) { archive(build, log, saved); }
 };
 
 /// A logged value that a checkpoint skips, and that the log has yet to reach.
@@ -153,10 +163,18 @@ struct RunDetail {
   Log saved;  ///< The values of `ls.save`. The data of its entries, and of `early_saves`, is for `tiles_in`.
   Shared<std::vector<EarlyValue>> early_saves;
   bool keeps_state = false;  ///< The run has failed for good, and keeps what it takes to read its checkpoints.
+  Shared<std::vector<Emitted>> earlier_builds;  ///< The oldest first.
 
+  /// Another build may number loops and pieces differently, or round differently, so the run starts from its beginning.
+  /// What users may have read moves to `earlier_builds`.
+  void pass_to(const std::string& next_build);
   /// Of both logs. Each only grows, so this tells which of two details has more.
   uint64_t entries() const { return log.entries + saved.entries; }
   void serialize(auto& archive) {
+    serialize_version_2(archive);
+    archive(earlier_builds);
+  }
+  void serialize_version_2(auto& archive) {
     archive(submission, checkpoints, log, report, outputs, timeline, layout, build, early_values, quick_checkpoints,
             saved, early_saves, keeps_state);
   }
@@ -297,7 +315,7 @@ T from_stored(ByteView bytes);
 std::vector<StoredTile> tiles_in(ByteView data);
 void append_tile_chunks(ByteView data, std::vector<store::ChunkRef>& chunks);
 /// Those of the saved values in full segments, which the functions below can't see.
-void append_sealed_chunks(const Log& saved, const std::function<Bytes(const store::Blob&)>& read,
+void append_sealed_chunks(const RunDetail& detail, const std::function<Bytes(const store::Blob&)>& read,
                           std::vector<store::ChunkRef>& chunks);
 void append_chunks(const store::Blob& blob, std::vector<store::ChunkRef>& chunks);
 void append_chunks(const Submission& submission, std::vector<store::ChunkRef>& chunks);

@@ -10,8 +10,6 @@ namespace {
 
 constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 
-Duration capped(Duration wait) { return std::clamp<Duration>(wait, {}, kMaxWait); }
-
 }  // namespace
 
 std::vector<Receipt> Front::submit_batch(const Change& change, std::vector<Submission> submissions) {
@@ -70,28 +68,6 @@ NamedArrays Front::outputs(const Caller& caller, RunId run) {
   require(has_ended(record.state), "run {} has no result yet: it is {}", run, name_of(record.state));
   if (record.state != RunState::succeeded) fail(ErrorKind::run_failed, "run {} has no result: {}", run, record.error);
   return read_detail(store_, record.detail).outputs;
-}
-
-LogPage Front::logged(const Caller& caller, RunId run, uint64_t from, Duration wait) {
-  RunView view = router_.call(caller, call::Watch{run, capped(wait), from});
-  const auto has_no_news = [&] { return view.record.logged <= from && !view.at_rest; };
-  // A run can end a moment before its last values are stored. A caller who doesn't wait stops at an empty page.
-  const auto would_mislead = [&] { return wait <= Duration{} && has_ended(view.record.state) && has_no_news(); };
-  if (would_mislead()) view = router_.call(caller, call::Watch{run, kSettlingTime, from});
-  if (would_mislead())
-    fail(ErrorKind::unavailable, "run {} has ended, but the end of its log has yet to be stored", run);
-  LogPage page{.next = from};
-  if (has_no_news()) return page;
-  Log log = read_detail(store_, view.record.detail).log;
-  require(from == 0 || from > log.dropped(), "an upgrade has started the log of run {} afresh: read it again from 0",
-          run);
-  const uint64_t first = std::max(from, log.dropped());
-  page.truncated = log.truncated;
-  page.entries = read_log(store_, std::move(log), first);
-  if (!page.entries.empty()) page.next = first + page.entries.size();
-  page.complete = view.at_rest && first + page.entries.size() >= view.record.logged;
-  if (page.entries.empty() && !view.at_rest) router_.call(caller, call::Watch{run, capped(wait), first});
-  return page;
 }
 
 store::Blob Front::timeline(const Caller& caller, RunId run) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "coordinator/run_service.h"
 #include "coordinator/service/janitor.h"
 #include "coordinator/service/router.h"
@@ -19,8 +21,10 @@ class Front : public RunService {
   JsonText partition(const Caller& caller, RunId run) override;
   JsonText queue(const Caller& caller) override;
   NamedArrays outputs(const Caller& caller, RunId run) override;
-  LogPage logged(const Caller& caller, RunId run, uint64_t from, Duration wait) override;
-  std::vector<SavedValue> saved(const Caller& caller, RunId run, uint64_t from) override;
+  LogPage logged(const Caller& caller, RunId run, uint64_t from, Duration wait,
+                 const std::optional<std::string>& build) override;
+  SavedPage saved(const Caller& caller, RunId run, uint64_t from, const std::optional<std::string>& build) override;
+  TiledArray saved_value(const Caller& caller, RunId run, uint64_t index) override;
   std::vector<LoopState> states(const Caller& caller, RunId run, const std::optional<std::string>& loop) override;
   store::Blob timeline(const Caller& caller, RunId run) override;
   JsonText cancel(const Change& change, RunId run) override;
@@ -43,6 +47,7 @@ class Front : public RunService {
   /// Less than clients wait for a coordinator. They ask again if it wasn't enough.
   static constexpr Duration kSettlingTime = std::chrono::seconds(2);
 
+  static Duration capped(Duration wait) { return std::clamp<Duration>(wait, {}, kMaxWait); }
   RunView with_report(RunView view);
   RunRecord settled_record(const Caller& caller, RunId run);
 

@@ -1,4 +1,6 @@
-// The large values that a run gives before its result: saved ones, and loops' states.
+// The values that a run gives before its result: logged ones, saved ones, and loops' states.
+#include <fmt/ranges.h>
+
 #include "coordinator/service/documents.h"
 #include "coordinator/service/front.h"
 #include "coordinator/service/graph_loader.h"
@@ -6,6 +8,73 @@
 #include "protocol/build.h"
 
 namespace loomsplit::coordinator {
+namespace {
+
+/// The oldest first, and the run's current one last.
+std::vector<Emitted> by_build(RunDetail detail) {
+  std::vector<Emitted> all = *detail.earlier_builds;
+  all.push_back({std::move(detail.build), std::move(detail.log), std::move(detail.saved)});
+  return all;
+}
+
+std::vector<std::string> builds_of(const std::vector<Emitted>& all) {
+  std::vector<std::string> builds;
+  for (const Emitted& one : all) {
+    if (!one.build.empty() && std::ranges::count(builds, one.build) == 0) builds.push_back(one.build);
+  }
+  return builds;
+}
+
+/// The latest of those that have come furthest. After a downgrade, one build can have had two turns.
+Emitted& longest(std::vector<Emitted>& all, Log Emitted::*log, const std::optional<std::string>& build) {
+  Emitted* found = nullptr;
+  for (Emitted& one : all) {
+    if (one.build == build.value_or(one.build) && (!found || (one.*log).size() >= (found->*log).size())) found = &one;
+  }
+  if (found) return *found;
+  fail(ErrorKind::not_found, "the run has no values of the build '{:.256}'; its builds are [{}]", build.value_or(""),
+       fmt::join(builds_of(all), ", "));
+}
+
+Emitted& holder_of(std::vector<Emitted>& all, uint64_t index) {
+  return *std::find_if(all.begin(), all.end() - 1, [&](const Emitted& one) { return index < one.saved.entries; });
+}
+
+}  // namespace
+
+LogPage Front::logged(const Caller& caller, RunId run, uint64_t from, Duration wait,
+                      const std::optional<std::string>& build) {
+  if (build) {
+    std::vector<Emitted> all = by_build(read_detail(store_, router_.call(caller, call::Watch{run}).record.detail));
+    if (Emitted& chosen = longest(all, &Emitted::log, build); &chosen != &all.back()) {
+      const uint64_t first = std::max(from, chosen.log.dropped()), end = chosen.log.entries;
+      LogPage page{.truncated = chosen.log.truncated};
+      page.entries = read_log(store_, std::move(chosen.log), first);
+      page.next = first + page.entries.size();
+      page.complete = page.next >= end;
+      return page;
+    }
+  }
+  RunView view = router_.call(caller, call::Watch{run, capped(wait), from});
+  const auto has_no_news = [&] { return view.record.logged <= from && !view.at_rest; };
+  // A run can end a moment before its last values are stored. A caller who doesn't wait stops at an empty page.
+  const auto would_mislead = [&] { return wait <= Duration{} && has_ended(view.record.state) && has_no_news(); };
+  if (would_mislead()) view = router_.call(caller, call::Watch{run, kSettlingTime, from});
+  if (would_mislead())
+    fail(ErrorKind::unavailable, "run {} has ended, but the end of its log has yet to be stored", run);
+  LogPage page{.next = from};
+  if (has_no_news()) return page;
+  Log log = read_detail(store_, view.record.detail).log;
+  require(from == 0 || from > log.dropped(), "an upgrade has started the log of run {} afresh: read it again from 0",
+          run);
+  const uint64_t first = std::max(from, log.dropped());
+  page.truncated = log.truncated;
+  page.entries = read_log(store_, std::move(log), first);
+  if (!page.entries.empty()) page.next = first + page.entries.size();
+  page.complete = view.at_rest && first + page.entries.size() >= view.record.logged;
+  if (page.entries.empty() && !view.at_rest) router_.call(caller, call::Watch{run, capped(wait), first});
+  return page;
+}
 
 /// A run can end a moment before its last values and its last checkpoint are stored.
 RunRecord Front::settled_record(const Caller& caller, RunId run) {
@@ -16,15 +85,26 @@ RunRecord Front::settled_record(const Caller& caller, RunId run) {
   return std::move(view.record);
 }
 
-std::vector<SavedValue> Front::saved(const Caller& caller, RunId run, uint64_t from) {
-  Log log = read_detail(store_, settled_record(caller, run).detail).saved;
-  require(from == 0 || from >= log.dropped(), "an upgrade has started run {} afresh: list its saved values again", run);
-  from = std::max(from, log.dropped());
-  std::vector<SavedValue> values;
-  for (LogEntry& entry : read_log(store_, std::move(log), from)) {
-    values.push_back({from++, std::move(entry.name), std::move(entry.path), {entry.type, tiles_in(entry.data)}});
+SavedPage Front::saved(const Caller& caller, RunId run, uint64_t from, const std::optional<std::string>& build) {
+  const RunRecord record = settled_record(caller, run);
+  std::vector<Emitted> all = by_build(read_detail(store_, record.detail));
+  Emitted& chosen = from > 0                        ? holder_of(all, from - 1)
+                    : build || record.may_execute() ? longest(all, &Emitted::saved, build)
+                                                    : all.back();
+  SavedPage page{.build = chosen.build, .builds = builds_of(all)};
+  from = std::max(from, chosen.saved.dropped());
+  for (LogEntry& entry : read_log(store_, std::move(chosen.saved), from)) {
+    page.values.push_back({from++, std::move(entry.name), std::move(entry.path), {entry.type, tiles_in(entry.data)}});
   }
-  return values;
+  return page;
+}
+
+TiledArray Front::saved_value(const Caller& caller, RunId run, uint64_t index) {
+  std::vector<Emitted> all = by_build(read_detail(store_, settled_record(caller, run).detail));
+  Log& log = holder_of(all, index).saved;
+  if (index < log.dropped() || index >= log.entries) fail(ErrorKind::not_found, "there is no saved value {}", index);
+  const LogEntry entry = read_log(store_, std::move(log), index).at(0);
+  return {entry.type, tiles_in(entry.data)};
 }
 
 std::vector<LoopState> Front::states(const Caller& caller, RunId run, const std::optional<std::string>& loop) {

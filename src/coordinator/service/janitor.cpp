@@ -196,7 +196,7 @@ Janitor::Known Janitor::read(RootDocument root) {
     const RunDetail detail = read_detail(store_, root.document);
     append_chunks(detail, root.may_execute, known.chunks);
     append_sealed_chunks(
-        detail.saved, [&](const store::Blob& blob) { return store_.read(blob); }, known.chunks);
+        detail, [&](const store::Blob& blob) { return store_.read(blob); }, known.chunks);
     known.root = std::move(root);
   } catch (const Error& error) {
     // One lost detail must not stop the repair of everything else. It is tried again in the next pass.

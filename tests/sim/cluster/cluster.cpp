@@ -112,7 +112,7 @@ void Cluster::collect() {
       const RunDetail detail = stage_.store.read(root.document);
       append_chunks(detail, root.may_execute, roots.chunks);
       append_sealed_chunks(
-          detail.saved, [&](const store::Blob& blob) { return stage_.store.read(blob); }, roots.chunks);
+          detail, [&](const store::Blob& blob) { return stage_.store.read(blob); }, roots.chunks);
     }
     if (stage_.store.sweep(roots.chunks, began) == 0) return;
     stage_.coverage.note(Feature::collected);

@@ -208,5 +208,21 @@ TEST(Checkpoint, OfAnotherBuildIsNotResumedFrom) {
   EXPECT_EQ(world.durable_detail(run).build, protocol::this_build());
 }
 
+TEST(Checkpoint, AnotherBuildKeepsTheChunksOfSavedValues) {
+  const store::Blob tile{{{.bytes = 8}}};
+  RunDetail detail{.build = "old"};
+  detail.saved.tail.push_back({.data = to_stored(std::vector<StoredTile>{{.blob = tile}})});
+  detail.saved.entries = 1;
+  detail.pass_to("new");
+  detail.pass_to("newer");
+  detail = from_stored<RunDetail>(to_stored(detail));
+
+  EXPECT_EQ(detail.saved.size(), 0);
+  EXPECT_EQ(detail.earlier_builds->size(), 1);
+  std::vector<store::ChunkRef> chunks;
+  append_made_chunks(detail, /*may_execute=*/false, chunks);
+  EXPECT_EQ(chunks, tile.chunks);
+}
+
 }  // namespace
 }  // namespace loomsplit::coordinator

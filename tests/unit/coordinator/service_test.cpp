@@ -135,7 +135,7 @@ TEST_F(Service, AnyCoordinatorAnswersAndASuccessorKnowsEverything) {
   EXPECT_EQ(runs.submit({ann}, submission(*second, 200, "larger")), receipts[2].run);
   EXPECT_TRUE(runs.health().elected);
   EXPECT_EQ(kind_thrown([&] { runs.outputs(ann, receipts[0].run); }), ErrorKind::run_failed);
-  EXPECT_TRUE(runs.logged(ann, receipts[0].run, 0, {}).complete);
+  EXPECT_TRUE(runs.logged(ann, receipts[0].run, 0, {}, {}).complete);
   EXPECT_TRUE(eventually([&] {
     return json::parse(runs.status(ann, receipts[2].run, {}))["queue"]["reason"] == "no worker is available";
   }));

@@ -78,9 +78,9 @@ constexpr std::string_view kFeatureNames[] = {LOOMSPLIT_SIM_FEATURES(LOOMSPLIT_S
     LOOMSPLIT_SIM_NAME) LOOMSPLIT_SIM_ROW_FEATURES(LOOMSPLIT_SIM_NAME) LOOMSPLIT_SIM_HALO_FEATURES(LOOMSPLIT_SIM_NAME)
                                                   LOOMSPLIT_SIM_CLUSTER_FEATURES(LOOMSPLIT_SIM_NAME)};
 
-/// What a seed simulates: pinned programs rich in control flow, programs over whole arrays, unrolled ones, stencils, or
-/// a cluster.
-enum class Subject { loops, arrays, rows, halos, cluster };
+/// What a seed simulates: pinned programs rich in control flow, programs over whole arrays, ones that mostly pass
+/// those on, unrolled ones, stencils, or a cluster.
+enum class Subject { loops, arrays, idle, rows, halos, cluster };
 
 constexpr Subject subject_of(Feature feature) {
   if (feature >= Feature::worker_crash) return Subject::cluster;

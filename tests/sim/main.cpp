@@ -113,6 +113,8 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--arrays", [&] { options.subject = Subject::arrays; }, "Use programs over whole arrays");
   app.add_flag_callback(
+      "--idle", [&] { options.subject = Subject::idle; }, "Use programs that mostly pass arrays on, and long chains");
+  app.add_flag_callback(
       "--rows", [&] { options.subject = Subject::rows; }, "Use programs that hold each row as an array of its own");
   app.add_flag_callback(
       "--halos", [&] { options.subject = Subject::halos; }, "Use stencil programs, whose halos get deepened");

@@ -43,7 +43,8 @@ class Trial {
   Outcome run() && {
     try {
       choose_program();
-      if (subject_ == Subject::arrays) arrays::check_any_layout(program_, truth_, random_, outcome_.coverage);
+      if (subject_ == Subject::arrays || subject_ == Subject::idle)
+        arrays::check_any_layout(program_, truth_, random_, outcome_.coverage);
       const uint64_t events = run_attempt({}, std::nullopt);
       store_.clear();
       for (int64_t crashes = random_.between(1, 3); crashes >= 0; --crashes) {
@@ -62,9 +63,10 @@ class Trial {
  private:
   void choose_program() {
     std::optional<Truth> truth;
-    while (!truth || truth->operations < 10) {
+    while (!truth || (truth->operations < 10 && subject_ != Subject::idle)) {
       program_ = hazardous_                    ? generate_hazards(random_, endless_)
                  : subject_ == Subject::arrays ? arrays::generate(random_)
+                 : subject_ == Subject::idle   ? arrays::generate_idle(random_)
                  : subject_ == Subject::rows   ? generate_rows(random_)
                  : subject_ == Subject::halos  ? generate_stencils(random_)
                                                : generate(random_);
@@ -86,6 +88,7 @@ class Trial {
       target.memory_bytes = plan_->workers[0].memory.without_overhead() * random_.fraction();
     if (random_.chance(0.5)) target.spare_bytes = random_.among({0, 0, 300, 3000, 30000});
     if (random_.chance(0.5)) target.most_gathered_bytes = 0;
+    if (subject_ == Subject::idle) target.use_every_worker = random_.chance(0.5);
     // On such a machine, short rows get the treatment of large arrays.
     const partition::MachineSpeed cramped{.core_cache_bytes = 8, .shared_cache_bytes = 8, .core_bytes_a_ns = 1e-6};
     if (subject_ == Subject::rows && random_.chance(0.5)) target.speeds.assign(target.machine_count(), cramped);

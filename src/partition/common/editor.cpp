@@ -36,10 +36,16 @@ void Editor::finish() {
 }
 
 void Editor::list(const std::vector<NodeId>& nodes, std::vector<NodeId>& into) const {
-  for (const NodeId id : nodes) {
-    if (const auto earlier = before_.find(id); earlier != before_.end()) list(earlier->second, into);
+  // Backwards, with a stack of its own: a chain of nodes may each have been put before the last.
+  const auto first = std::ssize(into);
+  for (std::vector<NodeId> left = nodes; !left.empty();) {
+    const NodeId id = left.back();
+    left.pop_back();
     if (!replacements_.contains(id)) into.push_back(id);
+    if (const auto earlier = before_.find(id); earlier != before_.end())
+      left.insert(left.end(), earlier->second.begin(), earlier->second.end());
   }
+  std::reverse(into.begin() + first, into.end());
 }
 
 void Editor::relist(RegionId region) {

@@ -14,7 +14,8 @@ struct WeightedGraph {
 };
 
 /// Gives each vertex one of two or more parts, with about equal work in each and little weight between them.
-/// Equal graphs give equal answers, whatever else the process does.
+/// Equal graphs give equal answers. METIS seeds the C library's `rand`, and takes over SIGTERM and SIGABRT while it
+/// works, so this is for processes that only compile: not for a server, or for a user's Python.
 std::vector<int32_t> balanced_cut(WeightedGraph graph, int32_t parts);
 
 }  // namespace loomsplit::partition

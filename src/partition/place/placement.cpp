@@ -161,7 +161,11 @@ void place(Graph& graph, const Target& target) {
   // Free work that is too little to balance stays beside its neighbours.
   const bool balances = found.free_work > found.fixed_work / 4;
   const size_t free_workers = balances ? useful_workers(graph, target.use_every_worker && found.fixed.empty()) : 1;
-  const size_t ranks_taken = found.fixed.empty() ? 0 : found.fixed.rbegin()->first + 1;
+  // A rank may hold nothing but state that a loop passes on.
+  size_t ranks_taken = 0;
+  for (const NodeId id : affinity.nodes()) {
+    if (graph[id].rank != kUnplaced) ranks_taken = std::max<size_t>(ranks_taken, graph[id].rank + 1);
+  }
   const size_t parts = std::min(target.machines.size(), std::max(ranks_taken, free_workers));
   if (free_workers > 1 && parts > 1 && found.free_nodes >= parts) spread(graph, affinity, parts);
   Attacher(graph, affinity).run();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "partition/common/cost.h"
 #include "partition/common/structure.h"
 #include "partition/place/balanced_cut.h"
@@ -23,6 +24,7 @@ Vertices number_vertices(const Graph& graph, const Affinity& affinity, uint32_t 
   Vertices vertices{std::vector<int32_t>(graph.nodes.size()), std::vector<std::vector<NodeId>>(workers)};
   for (const NodeId id : affinity.nodes()) {
     const bool placed = graph[id].rank != kUnplaced;
+    ensure(!placed || graph[id].rank < workers, "a node lies on rank {} of {}", graph[id].rank, workers);
     vertices.of_node[id] = placed ? graph[id].rank : static_cast<int32_t>(vertices.members.size());
     (placed ? vertices.members[graph[id].rank] : vertices.members.emplace_back()).push_back(id);
   }

@@ -10,7 +10,8 @@ namespace loomsplit::sim::arrays {
 
 class Author {
  public:
-  explicit Author(Random& random);
+  /// `idle` is the share of statements and results that only pass an array on. Such programs have long chains too.
+  Author(Random& random, double idle);
   Program write() &&;
 
  private:
@@ -23,6 +24,9 @@ class Author {
   Values fill(int64_t statements);
   Values loop();
   Values branch();
+  bool idles() { return idle_ > 0 && random_.chance(idle_); }
+  NodeId passed_on(const Shape& shape);
+  NodeId chain(NodeId x);
   Values results_like(const std::vector<Shape>& shapes, int64_t statements);
 
   // operations.cpp: each takes a float array, and gives one that stays finite and shows its operands' low bits.
@@ -56,10 +60,12 @@ class Author {
   absl::flat_hash_set<NodeId> used_;
   double pinned_ = 0;  ///< The share of statements that get a device.
   double risky_ = 0;   ///< The share of indices and checks that may fail.
+  double idle_;
   int depth_ = 0;
   int names_ = 0;
 };
 
 Program generate(Random& random);
+Program generate_idle(Random& random);
 
 }  // namespace loomsplit::sim::arrays

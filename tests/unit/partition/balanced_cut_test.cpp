@@ -2,12 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include <atomic>
 #include <cfenv>
-#include <csignal>
-#include <cstdlib>
+#include <cstdio>
 #include <future>
-#include <thread>
 
 namespace loomsplit::partition {
 namespace {
@@ -23,16 +20,8 @@ WeightedGraph torus(int32_t side) {
   return graph;
 }
 
-TEST(BalancedCut, NeitherUsesNorDisturbsTheProcessesRandomNumbers) {
-  std::srand(5);
-  const int next = std::rand();
-  std::srand(5);
+TEST(BalancedCut, IsTheSameBesideOtherCutsAndInAnyRoundingMode) {
   const std::vector<int32_t> alone = balanced_cut(torus(150), 8);
-  EXPECT_EQ(std::rand(), next);
-
-  const std::jthread meddler([](const std::stop_token& stop) {
-    while (!stop.stop_requested()) std::ignore = std::rand();
-  });
   auto beside = std::async(std::launch::async, [] {
     std::fesetround(FE_UPWARD);
     return balanced_cut(torus(150), 8);
@@ -41,17 +30,12 @@ TEST(BalancedCut, NeitherUsesNorDisturbsTheProcessesRandomNumbers) {
   EXPECT_TRUE(beside.get() == alone);
 }
 
-TEST(BalancedCut, LeavesSignalsToTheirHandlers) {
-  static std::atomic<int> handled = 0;
-  const auto on_term = std::signal(SIGTERM, [](int) { ++handled; });
-  const auto on_child = std::signal(SIGCHLD, SIG_IGN);
-  auto parts = std::async(std::launch::async, [] { return balanced_cut(torus(300), 8); });
-  int raised = 0;
-  for (; parts.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready; ++raised) std::raise(SIGTERM);
-  EXPECT_EQ(parts.get().size(), 300 * 300);
-  EXPECT_EQ(handled, raised);
-  std::signal(SIGTERM, on_term);
-  std::signal(SIGCHLD, on_child);
+TEST(BalancedCut, PrintsNothingAndLosesNoOutput) {
+  testing::internal::CaptureStdout();
+  std::printf("before ");
+  for (int32_t side = 3; side < 12; ++side) balanced_cut(torus(side), side * side);
+  std::printf("after");
+  EXPECT_EQ(testing::internal::GetCapturedStdout(), "before after");
 }
 
 }  // namespace

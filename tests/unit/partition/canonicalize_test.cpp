@@ -141,6 +141,15 @@ std::string outcome_of(const Graph& graph) {
   return outcome;
 }
 
+TEST(LongChains, OfSlicesAreMergedWhateverTheirLength) {
+  constexpr int64_t kLength = 300'000;
+  GraphBuilder b;
+  NodeId x = b.input("x", {DType::float64, {kLength + 2}});
+  for (int64_t left = kLength + 1; left > 1; --left) x = b.op(Op::slice, {x}, {1, 1, left});
+  b.output("y", x);
+  EXPECT_EQ(count_ops(canonical(b.finish())), 1);
+}
+
 TEST(CanonicalGraph, HasTheSameBitsAndFailures) {
   size_t before = 0, after = 0, failures = 0;
   constexpr uint32_t kPrograms = 3000;

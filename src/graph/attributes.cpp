@@ -35,20 +35,22 @@ Attrs save_attrs(uint32_t name, const SavedBox& piece) {
 StatePart part_of(const Node& param) {
   const auto attrs = Attributed(param).of(Op::param);
   if (attrs.size() == 2) return {static_cast<uint32_t>(attrs[1]), Box::whole(param.type.shape)};
-  ensure(attrs.size() >= 6, "a param has {} attributes", attrs.size());
+  ensure(attrs.size() >= 5 && attrs[4] >= 1 && std::ssize(attrs) >= 4 + attrs[4], "a param has {} attributes",
+         attrs.size());
   const Shape& shape = param.type.shape;
+  const auto later = attrs.subspan(5, attrs[4] - 1);
   return {.position = static_cast<uint32_t>(attrs[2]),
-          .box = {Shape(attrs.begin() + 6, attrs.end()), Shape(shape.begin() + (attrs[4] > 1 ? 1 : 0), shape.end())},
+          .box = {Shape(later.end(), attrs.end()), Shape(shape.begin() + (later.empty() ? 0 : 1), shape.end())},
           .mirror = attrs[3] != 0,
           .rows = static_cast<uint32_t>(attrs[4]),
-          .step = static_cast<uint32_t>(attrs[5])};
+          .later_positions = {later.begin(), later.end()}};
 }
 
 void set_part(Node& param, LoopId loop, size_t position_in_loop, const StatePart& part) {
   param.type.shape = part.box.size;
   if (part.rows > 1) param.type.shape.insert(param.type.shape.begin(), part.rows);
-  param.attrs = {loop,     static_cast<int64_t>(position_in_loop), part.position, part.mirror ? 1 : 0, part.rows,
-                 part.step};
+  param.attrs = {loop, static_cast<int64_t>(position_in_loop), part.position, part.mirror ? 1 : 0, part.rows};
+  param.attrs.insert(param.attrs.end(), part.later_positions.begin(), part.later_positions.end());
   param.attrs.insert(param.attrs.end(), part.box.start.begin(), part.box.start.end());
 }
 

@@ -75,13 +75,13 @@ struct StatePart {
   uint32_t position = 0;
   Box box;
   bool mirror = false;  ///< A copy of what others save.
-  /// With more than one row, the param stacks this box of several values along a new first axis. Their positions
-  /// are `step` apart.
-  uint32_t rows = 1, step = 0;
+  /// With more than one row, the param stacks this box of several values along a new first axis.
+  uint32_t rows = 1;
+  std::vector<uint32_t> later_positions;  ///< Of the rows after the first.
 
-  StatePart row(uint32_t index) const { return {position + index * step, box, mirror}; }
+  StatePart row(uint32_t index) const { return {index == 0 ? position : later_positions[index - 1], box, mirror}; }
   bool operator==(const StatePart&) const = default;
-  void serialize(auto& archive) { archive(position, box, mirror, rows, step); }
+  void serialize(auto& archive) { archive(position, box, mirror, rows, later_positions); }
 };
 /// The whole value at the param's own position, unless the partitioner has called `set_part`.
 StatePart part_of(const Node& param);

@@ -37,8 +37,14 @@ bool has_mirror(const plan::Frame& frame) {
   return std::ranges::any_of(frame.carried, &StatePart::mirror, &plan::Carried::part);
 }
 
-bool has_stack(const plan::Frame& frame, uint32_t least_step = 1) {
-  return std::ranges::any_of(frame.carried, [&](const plan::Carried& each) { return each.part.step >= least_step; });
+bool has_stack(const plan::Frame& frame) {
+  return std::ranges::any_of(frame.carried, [](const plan::Carried& each) { return each.part.rows > 1; });
+}
+
+bool has_scattered_stack(const plan::Frame& frame) {
+  return std::ranges::any_of(frame.carried, [](const plan::Carried& each) {
+    return each.part.rows > 1 && each.part.row(1).position != each.part.position + 1;
+  });
 }
 
 /// Only rotation lets a body read what its condition works out.
@@ -93,7 +99,7 @@ void note_frame(const plan::Frame& frame, Coverage& coverage) {
   }
   coverage.note(mirror, has_mirror(frame));
   coverage.note(stacked_state, has_stack(frame));
-  coverage.note(interleaved_state, has_stack(frame, 2));
+  coverage.note(interleaved_state, has_scattered_stack(frame));
   coverage.note(mirror_leaves_loop, has_mirror_with_result(frame));
   if (period_of(frame) > 1) {
     coverage.note(refreshed_mirror);

@@ -45,7 +45,8 @@ MUTANTS = [
         "!is_short && copies_.decays(loop)": "false"}, halos=True),
     Mutant("short_loop_halo_too_thin", HALOS + "copies.cpp", {
         "trip < survey_->trips_of(id)": "trip < std::max(survey_->trips_of(id), 2U) - 1"}, halos=True),
-    Mutant("trips_rounded_down", "partition/common/trips.cpp", {" + *step - 1": ""}, halos=True),
+    Mutant("one_trip_too_few", "partition/common/trips.cpp", {
+        "== wanted) return trip;\n      for": "== wanted) return trip - (trip > 1);\n      for"}, halos=True),
     Mutant("copy_ignores_layout_rule", HALOS + "copies.cpp", {
         "!factor.divisible || box.size[axis] < factor.least": "false"}, halos=True),
     # Order and agreement.
@@ -226,9 +227,8 @@ MUTANTS = [
         axis += node.op != Op::cumsum;"""}, rows=True),
     Mutant("rows_in_any_order", REROLL + "batches.cpp", {"one.index + 1 == other.index": "one.index < other.index"},
            rows=True),
-    Mutant("stack_ignores_step", REROLL + "reroll.cpp", {
-        "part.step = part_of(graph_[batches_.members(row.batch)[1]]).position - part.position;": "part.step = 1;"},
-        rows=True),
+    Mutant("stack_ignores_positions", REROLL + "reroll.cpp", {
+        "part_of(graph_[later]).position": "part.position + part.later_positions.size() + 1"}, rows=True),
     Mutant("stack_saves_first_row", LIFECYCLE, {"rows.substr(row * bytes, bytes)": "rows.substr(0, bytes)"}, rows=True),
     Mutant("recompute_differs", "partition/lower/recompute.cpp", {
         "Node copy = graph_[operation];": "Node copy = graph_[operation]; if (copy.op == Op::sub) copy.op = Op::add;"},

@@ -204,11 +204,14 @@ class RowsAuthor {
     for (; statements > 0; --statements) fields.push_back(statement(fields, depth));
   }
 
-  /// The state holds one field after another, or one row after another.
+  /// The state holds one field after another, or one row after another, and perhaps its rows backwards.
   Fields loop(const Fields& outer, int depth) {
     const size_t count = random_.between(1, 3);
-    const bool by_rows = random_.chance(0.3);
-    const auto place = [&](size_t field, size_t row) { return by_rows ? row * count + field : field * rows_ + row; };
+    const bool by_rows = random_.chance(0.3), backwards = random_.chance(0.3);
+    const auto place = [&](size_t field, size_t row) {
+      if (backwards) row = rows_ - 1 - row;
+      return by_rows ? row * count + field : field * rows_ + row;
+    };
     const auto pack = [&](const Fields& fields, NodeId counter) {
       std::vector<NodeId> state(count * rows_ + 1, counter);
       for (size_t field = 0; field < count; ++field) {

@@ -9,7 +9,6 @@
 namespace loomsplit::partition {
 namespace {
 
-constexpr double kAssumedTrips = 32;
 constexpr double kCall = 3;
 constexpr double kLightElement = 0.12;
 constexpr double kMultiplyAdd = 0.036;
@@ -126,16 +125,6 @@ double fused_nanoseconds(Op op, DType dtype) {
   const double width = width_of(dtype);
   if (op == Op::div || op == Op::sqrt) return width * kFusedDivision;
   return width * (is_light(op) || !has_kernel(op) ? kFusedElement : nanoseconds_an_element(op));
-}
-
-double repeats(const Graph& graph, RegionId region) {
-  double times = 1;
-  for (uint32_t depth = loop_depth(graph, region); depth > 0; --depth) times *= kAssumedTrips;
-  return times;
-}
-
-double weighted_work(const Graph& graph, NodeId node) {
-  return estimate_nanoseconds(graph, node) * repeats(graph, graph[node].region);
 }
 
 std::vector<RegionWork> measure_regions(const Graph& graph) {

@@ -16,10 +16,6 @@ double fused_nanoseconds(Op op, DType dtype);
 /// Whether the node does next to nothing for each element, so that its cost is that of moving its data.
 bool is_light(Op op);
 
-/// Trip counts are unknown, so each loop is taken to repeat its contents a fixed number of times.
-double repeats(const Graph& graph, RegionId region);
-double weighted_work(const Graph& graph, NodeId node);
-
 /// The unpinned operations of one pass over a region, without the regions within it.
 struct RegionWork {
   double operations = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "partition/common/failures.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -72,7 +73,7 @@ void unlist_unread(Graph& graph) {
   }
   const auto is_dead = [&](NodeId id) {
     const Node& node = graph[id];
-    return !read[id] && has_kernel(node.op) && !can_fail(node.op, node.type.dtype);
+    return !read[id] && has_kernel(node.op) && !may_fail(graph, node);
   };
   std::vector<NodeId> order;
   for_each_node(graph, [&](NodeId id) { order.push_back(id); });

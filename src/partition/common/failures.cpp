@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "graph/factors.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -9,11 +10,18 @@ namespace {
 
 bool takes_constant_rows(const Graph& graph, const Node& take) {
   const Node& indices = graph[take.operands[1]];
-  if (indices.op != Op::constant) return false;
+  if (indices.op != Op::constant || cutout_of(indices)) return false;
   std::vector<int64_t> values(indices.type.elements());
   std::ranges::copy(constant_bytes(graph, indices), reinterpret_cast<char*>(values.data()));
   const int64_t size = graph[take.operands[0]].type.shape[axis_of(take)];
   return std::ranges::all_of(values, [&](int64_t index) { return index >= -size && index < size; });
+}
+
+bool updates_a_constant_box(const Graph& graph, const Node& update) {
+  for (size_t axis = 0; axis < update.type.shape.size(); ++axis) {
+    if (!constant_start(graph, update, axis)) return false;
+  }
+  return !band_of(update.op, update.attrs, update.type.shape.size());
 }
 
 }  // namespace
@@ -23,6 +31,7 @@ bool may_fail(const Graph& graph, const Node& node) {
   const auto was_inspected = [&] { return graph[node.operands[1]].op == Op::renumber; };
   if (node.op == Op::take) return !was_inspected() && !takes_constant_rows(graph, node);
   if (node.op == Op::spmv) return !was_inspected();
+  if (node.op == Op::dynamic_update_slice) return !updates_a_constant_box(graph, node);
   return can_fail(node.op, node.type.dtype);
 }
 

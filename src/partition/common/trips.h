@@ -1,16 +1,33 @@
+// How often loops repeat. Every pass that weighs work by that asks here.
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "graph/graph.h"
 
 namespace loomsplit::partition {
 
-/// If `test` is `counter < constant`, for a counter of this loop with a constant start and step: exactly how many
-/// iterations pass before it is false.
-std::optional<int64_t> counted_trips(const Graph& graph, const Loop& loop, NodeId test);
+/// The iterations of every instance of a loop, if its condition follows from small constants alone and ends it within
+/// `most`. It is found by running the condition's own kernels, so a result may depend on it.
+std::optional<int64_t> exact_trips(const Graph& graph, const Loop& loop, int64_t most);
 
-/// The iterations of one instance of a loop: exact if it counts between constants, and otherwise a guess.
+/// The iterations of one instance, at least 1. A part of the condition that compares evenly changing numbers is solved,
+/// any other is run as far as it can be, and the rest is a guess. No result may depend on it.
 double expected_trips(const Graph& graph, const Loop& loop);
+
+/// How often each region is expected to run in a whole run. Both arms of a branch count in full.
+class Repeats {
+ public:
+  explicit Repeats(const Graph& graph);
+
+  double of(RegionId region) const { return times_[region]; }
+  /// The nanoseconds of all executions of a node.
+  double work(NodeId node) const;
+
+ private:
+  const Graph& graph_;
+  std::vector<double> times_;
+};
 
 }  // namespace loomsplit::partition

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "partition/common/cost.h"
+#include "partition/common/failures.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition::halos {
@@ -22,12 +23,9 @@ constexpr size_t kSpareCopies = 30'000;
 constexpr uint32_t kMostRounds = 4;
 constexpr int kLongestScalarChain = 4;
 
-bool is_safe(const Graph& graph, const Node& node) {
-  if (node.op != Op::dynamic_update_slice) return has_kernel(node.op) && !can_fail(node.op, node.type.dtype);
-  for (size_t axis = 0; axis < node.type.shape.size(); ++axis) {
-    if (!constant_start(graph, node, axis)) return false;
-  }
-  return node.attrs.empty();
+/// A piece of a sparse matrix is cut once and for all by `expand`.
+bool can_copy(const Graph& graph, const Node& node) {
+  return has_kernel(node.op) && !reads_sparse_matrix(node.op) && !may_fail(graph, node);
 }
 
 bool follows_factors(Op op) { return !shifts_boxes(op) && op != Op::dynamic_update_slice; }
@@ -85,14 +83,14 @@ bool Copies::may_copy(NodeId value, Rank rank) const {
   if (!survey_->is_field(value)) return !participants_->reads_remotely(rank, value) && is_at_hand(value, rank, 0);
   if (node.op == Op::param) return policy_.mirrors || survey_->is_in_short_loop(value);
   if (node.op == Op::result) return enters_short_loops && survey_->trips_of(node.operands[0]) > 0;
-  return is_safe(*graph_, node);
+  return can_copy(*graph_, node);
 }
 
 /// Whether the worker can have it with no more messages in an iteration.
 bool Copies::is_at_hand(NodeId scalar, Rank rank, int depth) const {
   const Node& node = (*graph_)[scalar];
   if (!survey_->covers(scalar) || node.rank == rank || participants_->reads_remotely(rank, scalar)) return true;
-  return depth < kLongestScalarChain && is_elementwise(node.op) && node.op != Op::add_n && is_safe(*graph_, node) &&
+  return depth < kLongestScalarChain && is_elementwise(node.op) && node.op != Op::add_n && can_copy(*graph_, node) &&
          std::ranges::all_of(node.operands, [&](NodeId operand) { return is_at_hand(operand, rank, depth + 1); });
 }
 

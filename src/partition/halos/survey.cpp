@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "partition/common/structure.h"
-#include "partition/common/trips.h"
 
 namespace loomsplit::partition::halos {
 namespace {
@@ -31,12 +30,6 @@ void Survey::take(LoopId loop) {
   crossings_.clear();
   loop_ = loop;
   latest_epoch_ = 0;
-  iterations_ = 1;
-  for (plan::FrameId frame = plan::frame_of(loop); frame != plan::kRootFrame;) {
-    const Loop& around = graph_.loops[plan::loop_of(frame)];
-    iterations_ *= expected_trips(graph_, around);
-    frame = frame_of_region(graph_, graph_[around.node].region);
-  }
   cover(this->loop());
   roles_.assign(nodes_.size(), {});
   assign_roles(this->loop());
@@ -51,8 +44,8 @@ void Survey::cover(const Loop& loop) {
       entries_.push_back(list_reads(id));
       if (graph_[id].op != Op::loop || region != this->loop().body) continue;
       const Loop& inner = loop_at(graph_, id);
-      const int64_t trips = counted_trips(graph_, inner, predicate_of(graph_, inner)).value_or(0);
-      if (trips == 0 || trips > kMostShortTrips) continue;
+      const int64_t trips = exact_trips(graph_, inner, kMostShortTrips).value_or(0);
+      if (trips == 0) continue;
       entries_.back().trips = trips;
       cover(inner);
     }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "graph/graph.h"
+#include "partition/common/trips.h"
 
 namespace loomsplit::partition::halos {
 
@@ -33,7 +34,7 @@ struct Entry {
 /// the inner loops that count a few iterations between constants.
 class Survey {
  public:
-  explicit Survey(const Graph& graph) : graph_(graph), index_(graph.nodes.size(), kNotCovered) {}
+  explicit Survey(const Graph& graph) : graph_(graph), repeats_(graph), index_(graph.nodes.size(), kNotCovered) {}
 
   /// Forgets the previous loop.
   void take(LoopId loop);
@@ -41,7 +42,7 @@ class Survey {
   const Graph& graph() const { return graph_; }
   const Loop& loop() const { return graph_.loops[loop_]; }
   /// As many as the whole run is expected to make.
-  double iterations() const { return iterations_; }
+  double iterations() const { return repeats_.of(loop().body); }
 
   /// Numbers the covered nodes from 0.
   size_t size() const { return nodes_.size(); }
@@ -78,8 +79,8 @@ class Survey {
   void assign_levels();
 
   const Graph& graph_;
+  const Repeats repeats_;
   LoopId loop_ = 0;
-  double iterations_ = 1;
   std::vector<NodeId> nodes_;  ///< In program order.
   std::vector<uint32_t> index_;
   std::vector<Role> roles_;

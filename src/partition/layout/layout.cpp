@@ -52,8 +52,9 @@ std::vector<SiteId> heaviest_sites(const Graph& graph, const Sites& sites, const
   std::vector<double> work(graph.regions.size()), free_work(graph.regions.size());
   for (SiteId id = 0; id < free.size(); ++id) {
     const NodeId node = sites.sites[id].node;
-    work[graph[node].region] += weighted_work(graph, node);
-    if (free[id]) free_work[graph[node].region] += weighted_work(graph, node);
+    const double nanoseconds = estimate_nanoseconds(graph, node) * sites.sites[id].repeats;
+    work[graph[node].region] += nanoseconds;
+    if (free[id]) free_work[graph[node].region] += nanoseconds;
   }
   const RegionId region = std::ranges::max_element(work) - work.begin();
   std::vector<SiteId> heaviest;

@@ -6,8 +6,8 @@
 #include <boost/pending/disjoint_sets.hpp>
 #include <numeric>
 
-#include "partition/common/cost.h"
 #include "partition/common/structure.h"
+#include "partition/common/trips.h"
 #include "partition/layout/views.h"
 
 namespace loomsplit::partition {
@@ -15,9 +15,9 @@ namespace {
 
 constexpr SiteId kNoSite = UINT32_MAX;
 
-Site site_for(const Graph& graph, Patterns& patterns, NodeId id) {
+Site site_for(const Graph& graph, Patterns& patterns, const Repeats& repeats, NodeId id) {
   const Node& node = graph[id];
-  Site site{.node = id, .pattern = patterns.of(id), .repeats = repeats(graph, node.region)};
+  Site site{.node = id, .pattern = patterns.of(id), .repeats = repeats.of(node.region)};
   site.factors =
       is_work(node) ? factors_of(graph, node, site.pattern != nullptr) : factors_of_choice(node.type.shape, 2);
   const auto is_empty = [&](NodeId value) { return graph[value].type.elements() == 0; };
@@ -36,6 +36,7 @@ double bytes_read(const Node& reader, const Node& value) {
 }
 
 void add_sites_and_edges(const Graph& graph, Patterns& patterns, Sites& result) {
+  const Repeats repeats(graph);
   std::vector<SiteId> site_of(graph.nodes.size(), kNoSite);
   for_each_node(graph, [&](NodeId id) {
     const Node& node = graph[id];
@@ -49,7 +50,7 @@ void add_sites_and_edges(const Graph& graph, Patterns& patterns, Sites& result) 
     const auto loadable = [&](NodeId value) {
       return site_of[value] == kNoSite || result.sites[site_of[value]].loadable;
     };
-    result.sites.push_back(site_for(graph, patterns, id));
+    result.sites.push_back(site_for(graph, patterns, repeats, id));
     result.sites.back().loadable = is_view(graph, node) && std::ranges::all_of(node.operands, loadable);
   });
   for (SiteId to = 0; to < result.sites.size(); ++to) {
@@ -62,7 +63,7 @@ void add_sites_and_edges(const Graph& graph, Patterns& patterns, Sites& result) 
         if (from == kNoSite || from == to || value.type.elements() <= 1) continue;
         for (const SiteId end : {from, to}) result.sites[end].edges.push_back(result.edges.size());
         result.edges.push_back({from, to, operand, bytes_read(reader, value),
-                                std::min(repeats(graph, value.region), result.sites[to].repeats)});
+                                std::min(repeats.of(value.region), result.sites[to].repeats)});
       }
     };
     is_work(reader) ? add_edges(reader.operands) : add_edges(sources_of(graph, id));

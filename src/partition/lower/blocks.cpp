@@ -7,6 +7,7 @@
 
 #include "partition/common/cost.h"
 #include "partition/common/earlier_reads.h"
+#include "partition/common/failures.h"
 #include "partition/common/structure.h"
 #include "partition/lower/early_sends.h"
 
@@ -120,8 +121,7 @@ class Cutter {
       const Node& update = graph_[next];
       BlockKey& key = blocks_.keys[next];
       if (!is_large(param) || update.region != loop.body || !is_elementwise(update.op) || !key.can_wait) continue;
-      if (can_fail(update.op, update.type.dtype) || !readers[next].empty() || readers[param] != std::vector{next})
-        continue;
+      if (may_fail(graph_, update) || !readers[next].empty() || readers[param] != std::vector{next}) continue;
       if (!outweighs_a_wait(update.type.bytes(), update.rank)) continue;
       // What only the update reads follows it, by sinking.
       std::vector<NodeId> pending(update.operands.begin(), update.operands.end());
@@ -170,7 +170,7 @@ class Cutter {
       if (!has_kernel(node.op)) continue;
       const bool shrinks = node.op == Op::add_n || node.op == Op::partial_sum || is_reduction(node.op);
       // A failure must not wait for a later loop, which may never end.
-      uint8_t length = is_light(node.op) && !shrinks && !can_fail(node.op, node.type.dtype) ? 0 : kLongestSunkChain;
+      uint8_t length = is_light(node.op) && !shrinks && !may_fail(graph_, node) ? 0 : kLongestSunkChain;
       for (const NodeId operand : node.operands) {
         if (graph_[operand].region == node.region && blocks_.keys[operand].stage == blocks_.keys[id].stage) {
           length = std::max(length, lengths[operand]);

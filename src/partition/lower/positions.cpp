@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "partition/common/failures.h"
+
 namespace loomsplit::partition {
 namespace {
 
@@ -11,7 +13,7 @@ std::optional<NodeId> landmark_of(const Graph& graph, const plan::WorkerPlan& wo
   switch (task.kind) {
     case plan::TaskKind::compute:
       for (const tape::Call& call : worker.tapes[task.target].calls) {
-        if (can_fail(call.signature.op, call.signature.result.dtype)) return call.node;
+        if (may_fail(graph, graph[call.node])) return call.node;
       }
       return std::nullopt;
     case plan::TaskKind::emit:

@@ -6,6 +6,7 @@
 
 #include "partition/common/cost.h"
 #include "partition/common/editor.h"
+#include "partition/common/failures.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -94,7 +95,7 @@ class Recomputer {
     const bool is_view = node.op == Op::slice ? box_of_slice(node).has_value()
                                               : node.op == Op::pad || node.op == Op::concatenate ||
                                                     node.op == Op::reshape || node.op == Op::broadcast;
-    if (!(is_view || is_elementwise(node.op)) || can_fail(node.op, node.type.dtype)) return false;
+    if (!(is_view || is_elementwise(node.op)) || may_fail(graph_, node)) return false;
     for (const NodeId operand : node.operands) {
       // A view of something computed here would have that stored again.
       const bool stores =

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "partition/common/cost.h"
 #include "partition/common/structure.h"
+#include "partition/common/trips.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -43,11 +43,10 @@ Affinity::Affinity(const Graph& graph) : starts_(graph.nodes.size() + 1) {
 
   std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
   ties_.resize(starts_.back());
-  std::vector<double> repeated(graph.regions.size());
-  for (RegionId region = 0; region < repeated.size(); ++region) repeated[region] = repeats(graph, region);
+  const Repeats repeats(graph);
   for (const auto [value, reader] : edges) {
     const Node& sent = graph[graph[reader].op == Op::slice ? reader : value];
-    const double times = std::min(repeated[graph[value].region], repeated[graph[reader].region]);
+    const double times = std::min(repeats.of(graph[value].region), repeats.of(graph[reader].region));
     // A value crosses to a worker once, however many of its readers are there.
     const double weight = times * (kBytesAMessage + static_cast<double>(sent.type.bytes())) / readers[value];
     ties_[--starts_[value]] = {reader, weight};

@@ -6,8 +6,8 @@
 #include <map>
 #include <queue>
 
-#include "partition/common/cost.h"
 #include "partition/common/structure.h"
+#include "partition/common/trips.h"
 #include "partition/place/affinity.h"
 #include "partition/place/spread.h"
 
@@ -23,9 +23,10 @@ struct Survey {
   size_t free_nodes = 0;
 
   Survey(const Graph& graph, Place Node::*place, Place nowhere) {
+    const Repeats repeats(graph);
     for_each_node(graph, [&](NodeId id) {
       if (!is_work(graph[id])) return;
-      const double work = weighted_work(graph, id) + 1;
+      const double work = repeats.work(id) + 1;
       if (graph[id].*place == nowhere) {
         free_work += work;
         ++free_nodes;

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "partition/common/cost.h"
 #include "partition/common/structure.h"
+#include "partition/common/trips.h"
 #include "partition/place/balanced_cut.h"
 #include "partition/target.h"
 
@@ -33,13 +34,14 @@ Vertices number_vertices(const Graph& graph, const Affinity& affinity, uint32_t 
 
 std::vector<int32_t> cut(const Graph& graph, const Affinity& affinity, const Vertices& vertices, int32_t parts) {
   auto count = static_cast<int32_t>(vertices.members.size());
+  const Repeats repeats(graph);
   WeightedGraph weighted;
   auto& [starts, neighbours, work, ties] = weighted;
   std::vector<size_t> listed_at(count, SIZE_MAX);
   for (int32_t vertex = 0; vertex < count; ++vertex) {
     work.push_back(0);
     for (const NodeId id : vertices.members[vertex]) {
-      work.back() += weighted_work(graph, id);
+      work.back() += repeats.work(id);
       for (const Affinity::Tie& tie : affinity.ties(id)) {
         const int32_t other = vertices.of_node[tie.node];
         if (other == vertex) continue;

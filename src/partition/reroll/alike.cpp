@@ -10,6 +10,7 @@
 #include <ranges>
 #include <tuple>
 
+#include "partition/common/failures.h"
 #include "partition/common/structure.h"
 #include "partition/reroll/batching.h"
 #include "partition/reroll/gain.h"
@@ -42,7 +43,6 @@ class Matcher {
     for (int round = 0; round < kMostRounds; ++round) {
       const BatchId before = batches_.size();
       for (const BatchId batch : in_program_order()) cut_by_operands(batch);
-      for (const BatchId batch : in_program_order()) cut_by_positions(batch);
       cut_backwards();
       if (batches_.size() == before) break;
     }
@@ -125,7 +125,7 @@ class Matcher {
       for (const NodeId operand : node.operands) {
         if (graph_[operand].region == node.region) barriers_[id] = std::max(barriers_[id], barriers_[operand]);
       }
-      if (is_control(node) || can_fail(node.op, node.type.dtype)) barriers_[id] = order.size();
+      if (is_control(node) || may_fail(graph_, node)) barriers_[id] = order.size();
       kinds_[id] = can_batch(id) ? *firsts.insert(id).first : id;
       ++counts[kinds_[id]];
     });
@@ -136,7 +136,11 @@ class Matcher {
       if (counts[kinds_[id]] >= kLeastRows) members[kinds_[id]].push_back(id);
     }
     for (const NodeId id : order) {
-      if (counts[id] >= kLeastRows) batches_.add(std::move(members[id]));
+      if (counts[id] < kLeastRows) continue;
+      // A stack of params takes its next values as they are made, however the state lists them.
+      const auto place_of_next = [&](NodeId param) { return places_[sources_of(graph_, param).front()]; };
+      if (graph_[id].op == Op::param) std::ranges::stable_sort(members[id], {}, place_of_next);
+      batches_.add(std::move(members[id]));
     }
   }
 
@@ -199,19 +203,6 @@ class Matcher {
              const Row row = batches_.row_of(run.first);
              return run.count == (row.is_batched() ? batches_.members(row.batch).size() : 1);
            });
-  }
-
-  /// A stack of params needs positions that are evenly spaced: see `StatePart`.
-  void cut_by_positions(BatchId batch) {
-    const std::span<const NodeId> params = batches_.members(batch);
-    if (params.empty() || graph_[params[0]].op != Op::param) return;
-    const auto position = [&](size_t row) -> int64_t { return part_of(graph_[params[row]]).position; };
-    std::vector<Label> firsts(params.size());
-    for (size_t row = 1; row < params.size(); ++row) {
-      const size_t first = firsts[row - 1];
-      firsts[row] = position(row) - position(row - 1) == position(first + 1) - position(first) ? first : row;
-    }
-    cut(batch, firsts);
   }
 
   /// Whether the members would lose by reading this operand in pieces.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "graph/attributes.h"
+#include "partition/common/failures.h"
 #include "tape/view.h"
 
 namespace loomsplit::partition {
@@ -21,7 +22,7 @@ bool has_batched_form(const Graph& graph, const Node& node) {
   const Op op = node.op;
   const bool has_rule = is_elementwise(op) || names_axes(op) || op == Op::matmul || op == Op::top_k ||
                         op == Op::reshape || op == Op::broadcast || op == Op::slice || op == Op::pad;
-  return has_rule && !can_fail(op, node.type.dtype) && fits_a_batch(node.type) &&
+  return has_rule && !may_fail(graph, node) && fits_a_batch(node.type) &&
          std::ranges::all_of(node.operands, [&](NodeId operand) { return fits_a_batch(graph[operand].type); });
 }
 

@@ -87,18 +87,7 @@ class Judge {
     const Row row = batches_.row_of(next[0]);
     const std::vector<BatchRun> runs = batches_.runs_of(next);
     return row.is_batched() && batches_.members(row.batch).size() == next.size() && runs.size() == 1 &&
-           !runs[0].repeats && has_even_positions(batches_.members(batch)) &&
-           (are_few(batches_.runs_of(initial), initial.size()) || is_small(initial));
-  }
-
-  /// See `StatePart`.
-  bool has_even_positions(std::span<const NodeId> params) const {
-    const auto position = [&](size_t row) -> int64_t { return part_of(graph_[params[row]]).position; };
-    for (size_t row = 1; row < params.size(); ++row) {
-      if (position(row) <= position(row - 1) || position(row) - position(row - 1) != position(1) - position(0))
-        return false;
-    }
-    return true;
+           !runs[0].repeats && (are_few(batches_.runs_of(initial), initial.size()) || is_small(initial));
   }
 
   const Graph& graph_;

@@ -158,7 +158,9 @@ class Rewriter {
                          batches_.operands(row.batch, Batches::kNext)});
         StatePart part = part_of(graph_[param]);
         part.rows = batches_.members(row.batch).size();
-        part.step = part_of(graph_[batches_.members(row.batch)[1]]).position - part.position;
+        for (const NodeId later : batches_.members(row.batch).subspan(1)) {
+          part.later_positions.push_back(part_of(graph_[later]).position);
+        }
         graph_.nodes.push_back(Node(graph_[param]));
         set_part(graph_.nodes.back(), loop, 0, part);
         stacker_.set_stack(row, ports.back().param);
@@ -201,7 +203,6 @@ class Rewriter {
       const Row row = batches_.row_of(old);
       const size_t position = position_of(graph_[old]);
       done_[old] = true;
-      // The rows of a batch are in the order of their positions.
       const size_t first = row.is_batched() ? position_of(graph_[batches_.members(row.batch)[0]]) : position;
       const size_t port = port_of_position[first];
       if (row.is_batched() && has_result[port]) continue;

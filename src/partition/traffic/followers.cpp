@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "partition/common/cost.h"
+#include "partition/common/failures.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -56,7 +57,7 @@ void Followers::consider(NodeId id, const std::vector<Stage>& stages) {
   const Operands operands = node.op == Op::param ? Operands{sources_of(graph_, id).front()} : node.operands;
   const auto* const leading = std::ranges::find_if(operands, follows);
   if (leading == operands.end() || !std::ranges::all_of(operands, can_be_had)) return;
-  if (can_fail(node.op, node.type.dtype) || estimate_nanoseconds(graph_, id) > kMostCopiedNanoseconds) return;
+  if (may_fail(graph_, node) || estimate_nanoseconds(graph_, id) > kMostCopiedNanoseconds) return;
   if (followers_.size() < kMostFollowers) followers_.try_emplace(id, Follower{followers_.at(*leading).all_reduce});
 }
 

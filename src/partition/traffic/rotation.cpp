@@ -9,14 +9,13 @@
 #include "partition/common/failures.h"
 #include "partition/common/participants.h"
 #include "partition/common/structure.h"
+#include "partition/common/trips.h"
 
 namespace loomsplit::partition {
 namespace {
 
 using Nodes = absl::flat_hash_set<NodeId>;
 
-/// Moved work is wasted once in each instance, and saves a hop in each of about this many iterations.
-constexpr double kAssumedTrips = 32;
 /// A next value that is made before `go` can't overwrite its param, and writing elsewhere takes about this much longer.
 constexpr double kNanosecondsAFreshByte = 0.1;
 /// How many hops an inner loop or a branch is taken to last.
@@ -48,7 +47,7 @@ class Rotator {
     const Nodes next_values(next.begin(), next.end());
     Nodes moved = choose(loop, {});
     if (!can_spare_state(moved, next_values)) moved = choose(loop, next_values);
-    if (pays(moved, leader)) move(loop, moved);
+    if (pays(moved, leader, expected_trips(graph_, loop))) move(loop, moved);
   }
 
  private:
@@ -113,11 +112,12 @@ class Rotator {
     return bytes * kNanosecondsAFreshByte <= 1000 * hop_ && bytes <= static_cast<double>(target_.spare_bytes);
   }
 
-  /// Where `go` comes with a broadcast that the far workers need anyway, they have nothing to start on.
-  bool pays(const Nodes& moved, Rank leader) const {
+  /// Where `go` comes with a broadcast that the far workers need anyway, they have nothing to start on. Moved work is
+  /// wasted once in each instance.
+  bool pays(const Nodes& moved, Rank leader, double trips) const {
     const auto starts_sooner = [&](NodeId id) { return latency(leader, graph_[id].rank) == hop_ && ready_[id] < go_; };
     const double wasted = most_on_a_worker(moved, [&](NodeId id) { return estimate_nanoseconds(graph_, id); });
-    return std::ranges::any_of(moved, starts_sooner) && wasted <= kAssumedTrips * 1000 * hop_;
+    return std::ranges::any_of(moved, starts_sooner) && wasted <= trips * 1000 * hop_;
   }
 
   void move(const Loop& loop, const Nodes& moved) {

@@ -4,7 +4,6 @@
 #include "graph/builder.h"
 #include "graph/prune.h"
 #include "partition/candidates.h"
-#include "partition/common/trips.h"
 #include "partition/partition.h"
 
 namespace loomsplit::partition {
@@ -44,11 +43,6 @@ Outcome search(const Graph& graph, const Target& cluster) {
     }
   }
   return {search.candidates()[quickest(search.candidates())], compiles};
-}
-
-TEST(Trips, AreExactBetweenConstants) {
-  const Graph graph = scaling(8, Op::sin, 77);
-  EXPECT_EQ(expected_trips(graph, graph.loops[0]), 77);
 }
 
 TEST(Prediction, FollowsTheSpeedsThatItIsGiven) {

@@ -20,18 +20,19 @@ class Rows : public GraphBuilder {
  public:
   using Step = std::function<std::array<Values, 2>(Rows&, const Values&, const Values&)>;
 
-  Rows(int per_device, const Step& step, int64_t width = kWidth)
-      : count(kDevices * per_device), per_device_(per_device) {
+  /// Neighbouring rows lie `stride` apart in the state.
+  Rows(int per_device, const Step& step, int64_t width = kWidth, int stride = 1)
+      : count(kDevices * per_device), per_device_(per_device), stride_(stride) {
     const NodeId grid = input("grid", {DType::float64, {count * width}});
     const Values start = map([&](int i) { return op(Op::slice, {grid}, {i * width, 1, width}); });
     const Values state = begin_loop(joined({start, start}, scalar(int64_t{0})));
     set_device(0);
     begin_body(op(Op::less, {state.back(), scalar(int64_t{10})}));
-    const auto next = step(*this, {&state[0], &state[count]}, {&state[count], &state.back()});
+    const auto next = step(*this, field_of(state, 0), field_of(state, 1));
     set_device(0);
     const Values results = end_loop(joined(next, op(Op::add, {state.back(), scalar(int64_t{1})})));
     Operands rows;
-    for (int row = 0; row < 2 * count; ++row) rows.push_back(op(Op::reshape, {results[row]}, {1, width}));
+    for (int row = 0; row < 2 * count; ++row) rows.push_back(op(Op::reshape, {results[place(row)]}, {1, width}));
     output("fields", op(Op::concatenate, rows, {0}));
   }
 
@@ -61,14 +62,21 @@ class Rows : public GraphBuilder {
   const int count;
 
  private:
-  static Values joined(const std::array<Values, 2>& fields, NodeId counter) {
-    Values state = fields[0];
-    state.insert(state.end(), fields[1].begin(), fields[1].end());
-    state.push_back(counter);
+  int place(int row) const { return row * stride_ % (2 * count); }
+
+  Values joined(const std::array<Values, 2>& fields, NodeId counter) const {
+    Values state(2 * count + 1, counter);
+    for (int row = 0; row < 2 * count; ++row) state[place(row)] = fields[row / count][row % count];
     return state;
   }
 
-  int per_device_;
+  Values field_of(const Values& state, int field) const {
+    Values rows;
+    for (int row = 0; row < count; ++row) rows.push_back(state[place(field * count + row)]);
+    return rows;
+  }
+
+  int per_device_, stride_;
 };
 
 /// Slots, tasks, steps, and ranges that are loaded or stored.
@@ -126,10 +134,16 @@ TEST(Reroll, FieldsThatLookAlikeAreStackedApart) {
     return {b.step_along(x, scale, r), b.step_along(r, scale, r)};
   };
   const plan::Plan plan = Rows(16, step).plan(kDevices);
-  std::vector<StatePart> parts;
-  for (const plan::Carried& carried : plan.workers[1].frames[1].carried) parts.push_back(carried.part);
-  const Box row = Box::whole({kWidth});
-  EXPECT_THAT(parts, ::testing::ElementsAre(StatePart{16, row, false, 16, 1}, StatePart{80, row, false, 16, 1}));
+  std::vector<std::pair<uint32_t, uint32_t>> ends;
+  for (const plan::Carried& carried : plan.workers[1].frames[1].carried) {
+    ASSERT_EQ(carried.part.rows, 16);
+    ends.emplace_back(carried.part.position, carried.part.row(15).position);
+  }
+  EXPECT_THAT(ends, ::testing::ElementsAre(std::pair(16, 31), std::pair(80, 95)));
+}
+
+TEST(Reroll, TheStateMayListItsRowsInAnyOrder) {
+  EXPECT_EQ(size_of(Rows(16, descend, kWidth, 37).plan(kDevices)), size_of(Rows(16, descend).plan(kDevices)));
 }
 
 TEST(Reroll, RowsThatAreReadInNoOrderStaySingle) {

@@ -170,6 +170,13 @@ void bind_graph(py::module_& module) {
       .def("save", [](const Graph& graph) { return py::bytes(save_graph(graph)); })
       .def("run", &run);
   module.def("load", &load_graph);
+  module.def("operations", [] {
+    std::vector<std::string_view> names;
+    for (size_t op = 0; op < kOpCount; ++op) {
+      if (has_kernel(static_cast<Op>(op))) names.push_back(name_of(static_cast<Op>(op)));
+    }
+    return names;
+  });
   module.def("sizes_to_send", [](ByteView file) {
     std::vector<size_t> sizes;
     for (const ByteView part : parts_to_send(file)) sizes.push_back(part.size());

@@ -62,7 +62,9 @@ Json to_json(const partition::Explanation& explanation) {
                        {"operations", worker.operations},
                        {"blocks", worker.blocks},
                        {"peers", worker.peers},
-                       {"memory_bytes", worker.memory.total()}});
+                       {"received_bytes", worker.received_bytes},
+                       {"memory_bytes", worker.memory.total()},
+                       {"array_bytes", worker.memory.inputs + worker.memory.slots + worker.memory.scratch}});
   }
   for (const auto& loop : explanation.loops) loops.push_back(to_json(loop));
   return {{"operations", explanation.operations},

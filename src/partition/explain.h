@@ -45,6 +45,7 @@ struct WorkerFigures {
   uint64_t operations = 0;
   uint64_t blocks = 0;
   uint64_t peers = 0;
+  uint64_t received_bytes = 0;  ///< Outside loops, and in one iteration of each.
   plan::Memory memory;
 };
 

@@ -85,7 +85,6 @@ plan::Plan partition(const Graph& source, const Target& target, const KnownInput
   passes.run("find_sparse_products", find_sparse_products, known);
   passes.run("hoist_invariants", hoist_invariants);
 
-  std::vector<plan::Gather> gathers;
   std::vector<plan::DividedArrays> divided;
   OutputParts outputs;
   passes.run("fold_devices", fold_devices, workers);
@@ -93,7 +92,7 @@ plan::Plan partition(const Graph& source, const Target& target, const KnownInput
     Patterns patterns(graph, known);
     const Layouts layouts = lay_out(graph, patterns, target);
     divided = list_divided_arrays(graph, layouts);
-    gathers = expand(graph, layouts, patterns, target);
+    expand(graph, layouts, patterns, target);
   });
   passes.run("narrow_loads", narrow_loads);
   passes.run("split_outputs", [&](Graph& graph) { outputs.split(graph, target.most_gathered_bytes); });
@@ -114,7 +113,6 @@ plan::Plan partition(const Graph& source, const Target& target, const KnownInput
 
   plan::Plan plan = lower(std::move(passes).finish(), target);
   outputs.rejoin(plan);
-  plan.gathers = std::move(gathers);
   plan.divided = std::move(divided);
   verify(plan);
   return plan;

@@ -219,13 +219,6 @@ struct LoopSummary {
   uint32_t depth = 1;
 };
 
-/// An operation that needs the whole of a large value which lies on several workers.
-struct Gather {
-  NodeId reader = 0;  ///< In `Plan::graph`, where it may be in no region.
-  uint64_t bytes = 0;
-  bool by_every_piece = false;  ///< The operation itself is divided.
-};
-
 /// Alike arrays that the compiler divided alike.
 struct DividedArrays {
   Type type;
@@ -240,7 +233,6 @@ struct Plan {
   Graph graph;
   std::vector<LoopSummary> loops;
   std::vector<WorkerPlan> workers;
-  std::vector<Gather> gathers;
   std::vector<DividedArrays> divided;  ///< The largest few.
 };
 

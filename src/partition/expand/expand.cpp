@@ -7,14 +7,12 @@
 #include "partition/common/structure.h"
 #include "partition/expand/movement.h"
 #include "partition/expand/operations.h"
+#include "partition/expand/outputs.h"
 #include "partition/expand/saves.h"
-#include "partition/layout/cuts.h"
 #include "partition/layout/views.h"
 
 namespace loomsplit::partition {
 namespace {
-
-constexpr int64_t kLeastNotedBytes = 64 << 10;
 
 /// One value of a loop's state or a branch's results, or one cell of it.
 struct Port {
@@ -32,13 +30,12 @@ class Expander {
         pieces_(graph, emitter_),
         known_(pieces_, layouts, patterns) {}
 
-  std::vector<plan::Gather> run() && {
+  void run() && {
     emitter_.open(kRootRegion);
     expand_nodes(std::vector(graph_.regions[kRootRegion].nodes));
-    for (NamedValue& output : graph_.outputs) output.node = fetch_output(output.node);
+    for (NamedValue& output : graph_.outputs) output.node = divide_output(pieces_, layouts_, output.node, target_);
     emitter_.close();
     unlist_unread(graph_);
-    return std::move(gathers_);
   }
 
  private:
@@ -64,7 +61,6 @@ class Expander {
       if (!pieces_.is_replaced(id)) emitter_.keep(id);
       return;
     }
-    note_gather(id, layout);
     if (layout != nullptr) return pieces_.store(id, divide_operation(pieces_, known_, id, *layout));
     const Rank rank = node.rank;
     if (shifts_boxes(node.op) && node.type.elements() > 0 && reads_replaced(node)) {
@@ -80,23 +76,6 @@ class Expander {
 
   bool reads_replaced(const Node& node) const {
     return std::ranges::any_of(node.operands, [&](NodeId operand) { return pieces_.is_replaced(operand); });
-  }
-
-  void note_gather(NodeId id, const Layout* layout) {
-    const Node& node = graph_[id];
-    if (node.op == Op::slice || !reads_replaced(node)) return;
-    const Factors factors = factors_of(graph_, node, layout != nullptr && known_.pattern_of(id) != nullptr);
-    const auto is_divided = [&](const std::optional<Tie>& tie) {
-      return tie && layout != nullptr && std::ranges::count(*layout, tie->factor, &Division::factor) > 0;
-    };
-    int64_t bytes = 0;
-    for (size_t operand = 0; operand < node.operands.size(); ++operand) {
-      const NodeId value = node.operands[operand];
-      if (pieces_.is_spread(value) && std::ranges::none_of(factors.operands[operand], is_divided)) {
-        bytes += graph_[value].type.bytes();
-      }
-    }
-    if (bytes >= kLeastNotedBytes) gathers_.push_back({id, static_cast<uint64_t>(bytes), layout != nullptr});
   }
 
   std::vector<Port> ports_of(Nodes values) const {
@@ -185,36 +164,19 @@ class Expander {
     add_results(id, ports, results);
   }
 
-  /// A large output becomes a concatenation of bands of rows, which their workers store themselves.
-  NodeId fetch_output(NodeId value) {
-    const Type type = graph_[value].type;
-    const size_t axis = outermost_axis(type.shape);
-    const bool is_small = std::cmp_less_equal(type.bytes(), target_.most_gathered_bytes) || axis == type.shape.size();
-    const Layout* layout = layouts_.of(value);
-    const bool is_in_bands =
-        !pieces_.tiles_of(value).empty() && layout != nullptr && layout->size() == 1 && layout->front().factor == axis;
-    if (is_small || is_in_bands || !pieces_.is_spread(value)) return pieces_.fetch_whole(value, kUnplaced);
-    Operands bands;
-    for (const Cell& cell : cells_of({{axis, 1, even_cuts(type.shape[axis], target_.machines.size())}}, type.shape)) {
-      bands.push_back(pieces_.fetch(value, cell.box, cell.rank));
-    }
-    return emitter_.concatenate(bands, axis, kUnplaced);
-  }
-
   Graph& graph_;
   const Layouts& layouts_;
   const Target& target_;
   Emitter emitter_;
   Pieces pieces_;
   KnownIndices known_;
-  std::vector<plan::Gather> gathers_;
 };
 
 }  // namespace
 
-std::vector<plan::Gather> expand(Graph& graph, const Layouts& layouts, Patterns& patterns, const Target& target) {
-  if (layouts.divided.empty() && std::ranges::count(graph.nodes, Op::shard, &Node::op) == 0) return {};
-  return Expander(graph, layouts, patterns, target).run();
+void expand(Graph& graph, const Layouts& layouts, Patterns& patterns, const Target& target) {
+  if (layouts.divided.empty() && std::ranges::count(graph.nodes, Op::shard, &Node::op) == 0) return;
+  Expander(graph, layouts, patterns, target).run();
 }
 
 }  // namespace loomsplit::partition

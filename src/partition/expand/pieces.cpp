@@ -23,6 +23,13 @@ Box rounded_up(Box part, const Shape& tile) {
 
 bool Pieces::is_loadable(NodeId value) const { return values_[value].loadable || is_ambient(graph_[value]); }
 
+std::vector<Cell> Pieces::cells_of(NodeId value, const Layouts& layouts) const {
+  std::vector<Cell> cells;
+  for (const Tile& tile : tiles_of(value)) cells.push_back({tile.box, graph_[tile.node].rank});
+  const Layout* layout = layouts.of(value);
+  return cells.empty() && layout != nullptr ? partition::cells_of(*layout, graph_[value].type.shape) : cells;
+}
+
 void Pieces::store(NodeId value, Tiles tiles) {
   const bool spread = tiles.size() > 1;
   values_[value] = {.tiles = std::move(tiles), .replaced = true, .spread = spread};

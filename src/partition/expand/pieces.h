@@ -22,6 +22,8 @@ class Pieces {
   /// Whether any worker can have any box of it with no message.
   bool is_loadable(NodeId value) const;
   const Tiles& tiles_of(NodeId value) const { return values_[value].tiles; }
+  /// Where it lies, or for a view, where its layout would have it. None if that is nowhere in particular.
+  std::vector<Cell> cells_of(NodeId value, const Layouts& layouts) const;
 
   /// The result may be a patchwork of views, which a fused loop reads with no copy.
   NodeId fetch(NodeId value, const Box& box, Rank rank);

@@ -11,12 +11,8 @@ std::vector<Cell> cells_to_save(const Pieces& pieces, const Layouts& layouts, No
   const Shape& shape = graph[value].type.shape;
   const size_t axis = outermost_axis(shape);
   if (graph[value].type.elements() <= 1) return {};
-  std::vector<Cell> cells;
-  for (const Tile& tile : pieces.tiles_of(value)) cells.push_back({tile.box, graph[tile.node].rank});
-  if (!cells.empty()) return cells;
-  // A view has no tiles of its own.
-  if (const Layout* layout = layouts.of(value)) return cells_of(*layout, shape);
-  if (!pieces.is_spread(value)) return {};
+  std::vector<Cell> cells = pieces.cells_of(value, layouts);
+  if (!cells.empty() || !pieces.is_spread(value)) return cells;
   return cells_of({{axis, 1, even_cuts(shape[axis], target.machines.size())}}, shape);
 }
 

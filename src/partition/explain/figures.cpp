@@ -109,7 +109,12 @@ Explanation explain(const plan::Plan& plan) {
   Explanation figures{.values_outside_loops = outside.values, .bytes_outside_loops = outside.bytes};
   for (const plan::WorkerPlan& worker : plan.workers) {
     figures.workers.push_back({.rank = worker.rank, .peers = worker.peers.size(), .memory = worker.memory});
-    for (const plan::Frame& frame : worker.frames) figures.workers.back().blocks += count_blocks(frame);
+    for (const plan::Frame& frame : worker.frames) {
+      figures.workers.back().blocks += count_blocks(frame);
+      for (const plan::Slot& slot : frame.slots) {
+        if (slot.sender) figures.workers.back().received_bytes += slot.bytes / period_of(frame, slot.scope);
+      }
+    }
   }
   for (const Region& region : plan.graph.regions) {
     for (const NodeId id : region.nodes) {

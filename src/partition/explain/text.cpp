@@ -92,7 +92,7 @@ WorkerTable placement_table(const std::vector<WorkerFigures>& workers, size_t gr
     const size_t end = std::min(first + group, workers.size());
     std::array<uint64_t, 10> most{};
     for (size_t rank = first; rank < end; ++rank) {
-      const auto& [_, operations, blocks, peers, memory] = workers[rank];
+      const auto& [_, operations, blocks, peers, received, memory] = workers[rank];
       const std::array figures{operations,     blocks,          peers,
                                memory.total(), memory.inputs,   memory.slots + memory.tables,
                                memory.scratch, memory.messages, memory.checkpoints,

@@ -1,0 +1,140 @@
+#include "partition/explain/gathers.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <map>
+
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition {
+namespace {
+
+constexpr size_t kMostGathers = 32;
+constexpr int64_t kLeastBytes = 64 << 10;
+
+/// What a worker puts together from parts of arrays.
+struct Assembly {
+  int64_t bytes = 0;
+  int64_t received = 0;
+  int64_t share = 0;  ///< The largest of the senders' pieces that a received part is cut from.
+};
+
+class Finder {
+ public:
+  Finder(const plan::Plan& plan, const Target& target) : plan_(plan), graph_(plan.graph), target_(target) {}
+
+  std::vector<GatherNote> run() && {
+    for_each_node(graph_, [&](NodeId id) { visit(id); });
+    for (const plan::WorkerPlan& worker : plan_.workers) {
+      for (const plan::ArrayRange& range : worker.outputs) {
+        if (range.bytes <= target_.most_gathered_bytes) continue;
+        const NodeId value = worker.frames[0].slots[range.slot].value;
+        note(value, worker.rank, {graph_[value].source, "output", plan::kRootFrame});
+      }
+    }
+    return notes();
+  }
+
+ private:
+  /// A source line, an operation and a loop.
+  using Where = std::tuple<uint32_t, std::string_view, plan::FrameId>;
+
+  static bool only_passes_on(const Node& node) { return is_movement(node.op) && node.op != Op::transpose; }
+
+  void visit(NodeId id) {
+    const Node& node = graph_[id];
+    if (only_passes_on(node)) return assemble(id);
+    if (node.op == Op::loop) {
+      for (const NodeId param : loop_at(graph_, id).params) {
+        for (const NodeId value : sources_of(graph_, param)) {
+          note(value, graph_[param].rank, where(graph_[value].source, "loop", value));
+        }
+      }
+    }
+    if (!is_work(node)) return;
+    for (const NodeId value : node.operands) note(value, node.rank, where(node.source, name_of(node.op), value));
+  }
+
+  /// What a loop doesn't change is gathered before it.
+  Where where(uint32_t source, std::string_view operation, NodeId value) const {
+    return {source, operation, frame_of_region(graph_, graph_[value].region)};
+  }
+
+  void assemble(NodeId id) {
+    const Node& node = graph_[id];
+    Assembly whole;
+    for (const NodeId operand : node.operands) {
+      const Assembly part = assembly_of(operand, node.rank);
+      whole = {whole.bytes + part.bytes, whole.received + part.received, std::max(whole.share, part.share)};
+    }
+    if (whole.received > 0) assemblies_[id] = whole;
+  }
+
+  Assembly assembly_of(NodeId value, Rank reader) const {
+    const Node& node = graph_[value];
+    const int64_t bytes = node.type.bytes();
+    const auto found = assemblies_.find(value);
+    if (found != assemblies_.end() && (node.rank == reader || is_gather(found->second))) return found->second;
+    return is_ambient(node) || node.rank == reader ? Assembly{bytes} : Assembly{bytes, bytes, piece_behind(value)};
+  }
+
+  /// The size of what the sender cuts or picks a value from.
+  int64_t piece_behind(NodeId value) const {
+    const Node* node = &graph_[value];
+    int64_t bytes = node->type.bytes();
+    while (node->op == Op::slice || node->op == Op::reshape || node->op == Op::take_runs ||
+           has_computed_indices(node->op)) {
+      node = &graph_[node->operands[0]];
+      bytes = std::max(bytes, node->type.bytes());
+    }
+    return bytes;
+  }
+
+  /// Of two workers, one receives only a share when it gathers.
+  bool is_gather(const Assembly& assembly) const {
+    const int64_t beyond_a_share = assembly.share + assembly.share / 2;
+    const bool has_both = plan_.workers.size() == 2 && assembly.received >= assembly.share;
+    return assembly.received >= kLeastBytes && (has_both ? assembly.bytes : assembly.received) > beyond_a_share;
+  }
+
+  void note(NodeId value, Rank reader, const Where& where) {
+    if (!assemblies_.contains(value)) return;
+    if (const Assembly assembly = assembly_of(value, reader); is_gather(assembly)) {
+      gathered_[where][reader][value] = assembly.bytes;
+    }
+  }
+
+  std::vector<GatherNote> notes() const {
+    std::vector<GatherNote> notes;
+    for (const auto& [where, readers] : gathered_) {
+      const auto [source, operation, frame] = where;
+      uint64_t most = 0;
+      for (const auto& [rank, values] : readers) {
+        uint64_t total = 0;
+        for (const auto& [value, bytes] : values) total += bytes;
+        most = std::max(most, total);
+      }
+      const std::string loop = frame == plan::kRootFrame ? "" : graph_.loops[plan::loop_of(frame)].name;
+      notes.push_back({graph_.strings[source], std::string(operation), loop, most, readers.size() > 1});
+    }
+    std::ranges::stable_sort(notes, std::greater{},
+                             [](const GatherNote& note) { return std::pair(!note.loop.empty(), note.bytes); });
+    notes.resize(std::min(notes.size(), kMostGathers));
+    return notes;
+  }
+
+  const plan::Plan& plan_;
+  const Graph& graph_;
+  const Target& target_;
+  absl::flat_hash_map<NodeId, Assembly> assemblies_;  ///< Of the values that have a received part.
+  std::map<Where, std::map<Rank, std::map<NodeId, int64_t>>> gathered_;
+};
+
+}  // namespace
+
+std::vector<GatherNote> find_gathers(const plan::Plan& plan, const Target& target) {
+  return Finder(plan, target).run();
+}
+
+}  // namespace loomsplit::partition

@@ -1,0 +1,87 @@
+"""The rows of test_no_cliffs.py, and how a row's plan is measured."""
+
+import functools
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+from traffic import explain
+
+import loomsplit as ls
+
+FEW, MANY = 4, 16
+
+
+class Row(NamedTuple):
+    """`fn(xp, x, i, **inputs)` is run in a loop, where `x` is float state and `i` the counter. `xp` is loomsplit."""
+
+    name: str
+    fn: Callable
+    shape: Callable  # of `x`, from the length `n` of a long axis
+    inputs: Callable = lambda n: {}  # more of them, such as indices that are known before the run
+    n: int = 1 << 22
+    cliff: str = ""  # why it can't be split, if so
+
+
+def along_each_axis(name, fn, *, cliff="", cliff_across=""):
+    """Rows for `fn(xp, x, i, axis)` on three axes, of which only one is long enough to split, and on a square.
+
+    `cliff` holds where the long axis is `axis`, and `cliff_across` where it is another.
+    """
+    rows = [
+        Row(f"{name}-axis{axis}-long{long}", functools.partial(fn, axis=axis), functools.partial(_one_long, long),
+            cliff=cliff if axis == long else cliff_across)
+        for axis, long in [(0, 0), (1, 1), (2, 2), (0, 1), (1, 2), (2, 0)]
+    ]
+    return rows + [on_a_square(f"{name}-axis{axis}-square", functools.partial(fn, axis=axis)) for axis in (0, 1)]
+
+
+def on_each_shape(name, fn, *, cliff=""):
+    """The same for `fn(xp, x, i)`, which has no axis of its own."""
+    rows = [Row(f"{name}-long{long}", fn, functools.partial(_one_long, long), cliff=cliff) for long in range(3)]
+    return [*rows, on_a_square(f"{name}-square", fn, cliff=cliff)]
+
+
+def on_a_square(name, fn, *, n=4096, cliff=""):
+    return Row(name, fn, lambda n: (n, n), n=n, cliff=cliff)
+
+
+def _one_long(long, n):
+    return tuple(n if axis == long else 3 for axis in range(3))
+
+
+def program(row, xp=ls, loop=ls.fori_loop):
+    def fn(x, trips, **inputs):
+        def step(i, state):
+            return xp.sin(state[0]), row.fn(xp, state[0], i, **inputs)
+
+        x, y = loop(0, trips, step, (x, xp.zeros_like(row.fn(xp, x, trips, **inputs))))
+        return {"x": x, "y": y}
+
+    return fn
+
+
+def trace(row, convert=ls.trace, **options):
+    """No memory is behind `x`."""
+    inputs = {"x": np.broadcast_to(0.0, row.shape(row.n)), "trips": 2, **row.inputs(row.n)}
+    return convert(program(row, **options), **inputs), inputs
+
+
+def check(row, graph, inputs, folder):
+    """A worker's memory and bytes received fall with the width, or else the plan names a line that gathers."""
+    few, many = (explain(graph, inputs, workers, folder) for workers in (FEW, MANY))
+    share = 8 * np.prod(row.shape(row.n)) / MANY
+
+    def falls(figure):
+        """The wider plan may have another layout, and then hold and move a few shares more."""
+        before, after = (max(worker[figure] for worker in plan["workers"]) for plan in (few, many))
+        assert after <= 1.25 * before * FEW / MANY + 3 * share, f"{figure} go from {before} to {after}"
+
+    gathers = many["placement"]["gathers"]
+    if row.cliff:
+        assert gathers, f"no gather is named, though {row.cliff}"
+        assert all(".py:" in gather["line"] and gather["bytes"] > share for gather in gathers)
+    else:
+        assert not gathers, gathers
+        falls("array_bytes")
+        falls("received_bytes")

@@ -1,0 +1,29 @@
+"""Every operation, along every axis and in every spelling, needs less of each worker as there are more of them."""
+
+import re
+
+import cliffs
+import pytest
+from cliffs import boxes, indices
+
+from loomsplit import _core
+
+ROWS = [*boxes.ROWS, *indices.ROWS]
+
+# Users can't write these. They are made of pieces that are already divided.
+MADE_BY_THE_COMPILER = {
+    "add_rows", "partial_sum", "partial_matmul", "merge_sums", "round_sum", "all_reduce",
+    "renumber", "take_runs", "pack_pattern", "pack_entries", "interior_product", "boundary_product",
+}
+
+
+@pytest.mark.parametrize("row", ROWS, ids=lambda row: row.name)
+def test_memory_and_bytes_received_fall_with_the_width(row, tmp_path):
+    if row.name.partition("-")[0] in boxes.NOT_YET:
+        pytest.skip("it isn't split yet")
+    cliffs.check(row, *cliffs.trace(row), tmp_path)
+
+
+def test_every_operation_has_a_row():
+    used = {name for row in ROWS for name in re.findall(r"= (\w+)", str(cliffs.trace(row)[0]))}
+    assert set(_core.operations()) - used <= MADE_BY_THE_COMPILER | indices.NOT_YET

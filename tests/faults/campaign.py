@@ -29,13 +29,15 @@ def inject(scene, recorder, name, seconds):
     """Returns whether the cluster became whole again, with no help."""
     start = time.time()
     with KINDS[name].inject(scene) as victim:
-        print(f"{time.time():.1f} {name} of {victim} for {seconds:.1f} s", flush=True)
+        struck = time.time()  # Finding a victim can take seconds.
+        print(f"{struck:.1f} {name} of {victim} for {seconds:.1f} s", flush=True)
         time.sleep(seconds)
     undone = time.time()
     healed = wait_until(scene.cluster.is_whole, HEALING_SECONDS)
     problems = scene.cluster.new_crashes() + ([] if healed else [f"it wasn't whole after {HEALING_SECONDS} s"])
     fields = {"kind": name, "scope": KINDS[name].scope, "victim": victim, "problems": problems}
-    recorder.write("fault", start, end=undone, healed=time.time(), **fields)
+    strikes = [struck, undone] if KINDS[name].strikes_twice else [struck]
+    recorder.write("fault", start, strikes=strikes, end=undone, healed=time.time(), **fields)
     time.sleep(KINDS[name].quiet_after)
     return healed
 

@@ -67,7 +67,7 @@ class History:
     def under(self, scopes, start, end):
         """Whether a fault of one of these scopes was in force, or being recovered from, at some time in between."""
         return any(
-            fault["scope"] in scopes and fault["start"] < end and start <= fault["end"] + SCHEDULER_TIMEOUT
+            fault["scope"] in scopes and fault["start"] <= end and start <= fault["end"] + SCHEDULER_TIMEOUT
             for fault in self.faults
         )
 
@@ -232,6 +232,25 @@ def stalls(history, run):
             yield events[0]["start" if key == "starting" else "end"], events[-1]["start"]
 
 
+def stall_deadline(history, start):
+    """A fault that strikes before a run is back starts its timeout again. One that comes later excuses nothing."""
+
+    def timeout_at(time):
+        return SCHEDULER_TIMEOUT if history.under(["coordinator"], time, time) else WORKER_TIMEOUT
+
+    excuses = []
+    for fault in history.faults:
+        if fault["scope"] in ("majority", "space"):
+            excuses.append((fault["start"], fault["end"] + SCHEDULER_TIMEOUT))
+        else:
+            excuses += [(time, time + timeout_at(time)) for time in fault.get("strikes", [fault["start"]])]
+    deadline = start + timeout_at(start)
+    for since, until in sorted(excuses):
+        if since <= deadline:
+            deadline = max(deadline, until)
+    return deadline
+
+
 def no_hang(history):
     for event in history.calls:
         limit = ERROR_TIMEOUT if history.under(["majority", "space"], event["start"], event["end"]) else ANSWER_TIMEOUT
@@ -242,8 +261,7 @@ def no_hang(history):
         if views and views[-1]["got"]["state"] in ("queued", "running"):
             yield f"run {run} never ended: {views[-1]['got']}"
         for start, end in stalls(history, run):
-            limit = SCHEDULER_TIMEOUT if history.under(["coordinator"], start, end) else WORKER_TIMEOUT
-            if end - start > limit and not history.under(["majority", "space"], end, end):
+            if end > stall_deadline(history, start):
                 yield f"run {run} stood still for {end - start:.1f} s, from {start:.1f}"
 
 

@@ -3,6 +3,8 @@
 
 Times run from the start of the fault until `status` first shows iterations of a later attempt. Workers report their
 iterations with their heartbeats, so each time includes up to half a second of that delay.
+
+A run doesn't stop when its scheduler fails. There the time is until a new scheduler shows it iterating.
 """
 
 import argparse
@@ -29,6 +31,7 @@ from testbed import Cluster, enter_namespaces, run, wait_until
 MAIN_LOOPS, SMALL_LOOPS = ("time", "newton", "cg"), ("outer", "middle", "inner")
 TIMED = [name for name in KINDS if name.startswith(("worker", "leader", "relay", "machine"))]
 TIMED += ["no_majority", "everything_crashes"]
+OF_SCHEDULER = [name for name in KINDS if name.startswith("scheduler")]
 
 
 class Sample(NamedTuple):
@@ -74,6 +77,12 @@ class Observer:
             raise RuntimeError("the run wasn't iterating after 60 s")
         return found
 
+    def iterating_since(self, moment):
+        found = wait_until(lambda: next((s for s in self.samples if s.time > moment and s.iterations), None), 60)
+        if found is None:
+            raise RuntimeError("the run wasn't shown iterating after 60 s")
+        return found
+
     def seconds_redone(self, attempt, resumed, until):
         """For how long the failed attempt had been past the place where the next one resumed."""
         past = (s.time for s in self.samples if s.attempt == attempt and s.position and s.position >= resumed)
@@ -95,14 +104,40 @@ class RelayScene(Scene):
         return self.team()[self.rng.choice(self.relays)]
 
 
+def start_watched(scene, graph, inputs):
+    """Gives a run that has been iterating for some seconds, its observer, and its latest sample."""
+    watched = scene.cluster.admin.submit(graph, inputs, workers=256)
+    observer = Observer(scene.cluster, watched.id)
+    observer.iterating_since(0)
+    time.sleep(scene.rng.uniform(4, 7))
+    return watched, observer, sample_of(watched.status())
+
+
+def finish(scene, watched, observer):
+    observer.done.set()
+    watched.cancel()
+    wait_until(scene.cluster.is_whole, 60)
+
+
+def measure_handover(scene, graph, inputs, name):
+    """Gives the seconds until a new scheduler shows the run iterating, and whether it kept its attempt."""
+    cluster = scene.cluster
+    watched, observer, before = start_watched(scene, graph, inputs)
+    old = cluster.scheduler()
+    other = next(client for client, machine in zip(cluster.direct, cluster.coordinators) if machine is not old)
+    began = time.monotonic()
+    with KINDS[name].inject(scene):
+        if not wait_until(lambda: other.health()["scheduler"] != old.host, 60):
+            raise RuntimeError("no new scheduler served after 60 s")
+        again = observer.iterating_since(time.monotonic())
+    finish(scene, watched, observer)
+    return again.time - began, again.attempt == before.attempt
+
+
 def measure(scene, graph, inputs, name):
     """Gives the seconds until the run iterates again, and the seconds of work that it does twice."""
     cluster = scene.cluster
-    watched = cluster.admin.submit(graph, inputs, workers=256)
-    observer = Observer(cluster, watched.id)
-    wait_until(lambda: sample_of(watched.status()).iterations, 60)
-    time.sleep(scene.rng.uniform(4, 7))
-    before = sample_of(watched.status())
+    watched, observer, before = start_watched(scene, graph, inputs)
     workers = [psutil.Process(worker["pid"]) for worker in cluster.ready_workers().values()]
     began = fault_began = time.monotonic()
     with KINDS[name].inject(scene):
@@ -115,9 +150,7 @@ def measure(scene, graph, inputs, name):
         else:
             observer.iterating(before)
     again = observer.iterating(before)
-    observer.done.set()
-    watched.cancel()
-    wait_until(cluster.is_whole, 60)
+    finish(scene, watched, observer)
     return again.time - began, observer.seconds_redone(before.attempt, again.resumed, fault_began)
 
 
@@ -143,16 +176,16 @@ def seconds_until_idle(workers):
     return time.monotonic() - start if wait_until(is_idle, 60) else math.inf
 
 
-def small_job():
+def small_job(workers):
     """Its counted outer loop has few iterations, of which even the first never ends."""
-    job = Job("nested", devices=64, window=32, trips=2**50, seed=1)
+    job = Job("nested", devices=workers, window=32, trips=2**50, seed=1)
     return job.graph, job.inputs
 
 
-def main_job():
+def main_job(workers):
     from bench.workloads import tidewell
 
-    function, inputs = tidewell(ls, 64, steps=1000)
+    function, inputs = tidewell(ls, workers, steps=1000)
     return ls.trace(function, **inputs), inputs
 
 
@@ -163,20 +196,26 @@ def spread(values):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="a new folder for the logs")
-    parser.add_argument("--machines", type=int, default=16, help="that share the 64 workers")
+    parser.add_argument("--machines", type=int, default=16, help="that share the workers")
+    parser.add_argument("--workers", type=int, default=64)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--main-job", action="store_true", help="run `tidewell`; needs the checkout on PYTHONPATH")
-    parser.add_argument("--kinds", nargs="+", choices=TIMED, default=TIMED)
+    parser.add_argument("--kinds", nargs="+", choices=TIMED + OF_SCHEDULER, default=TIMED + OF_SCHEDULER)
     options = parser.parse_args()
     enter_namespaces()
 
-    graph, inputs = main_job() if options.main_job else small_job()
-    scene = RelayScene(Cluster(options.folder, [64 // options.machines] * options.machines), random.Random(1))
+    graph, inputs = (main_job if options.main_job else small_job)(options.workers)
+    workers = [options.workers // options.machines] * options.machines
+    scene = RelayScene(Cluster(options.folder, workers), random.Random(1))
     scene.find_relays(graph)
     print("| Fault | Iterating again, s | Work done twice, s |\n| --- | --- | --- |")
-    for name in options.kinds:
+    for name in filter(TIMED.__contains__, options.kinds):
         again, redone = zip(*(measure(scene, graph, inputs, name) for _ in range(options.repeats)))
         print(f"| {name} | {spread(again)} | {spread(redone)} |", flush=True)
+    print("\n| Fault | Served again, s | Attempts kept |\n| --- | --- | --- |")
+    for name in filter(OF_SCHEDULER.__contains__, options.kinds):
+        again, kept = zip(*(measure_handover(scene, graph, inputs, name) for _ in range(options.repeats)))
+        print(f"| {name} | {spread(again)} | {sum(kept)} of {len(kept)} |", flush=True)
 
 
 if __name__ == "__main__":

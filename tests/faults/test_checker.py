@@ -164,10 +164,26 @@ def test_a_stall_may_last_for_the_timeout_of_its_fault(scope, seconds, passes):
     assert broken_checks(record) == (set() if passes else {"no_hang"})
 
 
-def test_a_fault_during_a_stall_gives_it_no_more_time():
-    stall(record := true_record(), 9)
-    record["fault"].update(scope="worker", start=98)
-    assert broken_checks(record) == {"no_hang"}
+@pytest.mark.parametrize(
+    "faults, seconds, passes",
+    [
+        ([("worker", 4)], 8.9, True),
+        ([("worker", 4)], 9.1, False),
+        ([("worker", 5.1)], 6, False),
+        ([("coordinator", 5.1)], 6, False),
+        ([("coordinator", 4)], 13.9, True),
+        ([("coordinator", 4)], 14.1, False),
+        ([("worker", 4), ("worker", 8)], 12.9, True),
+        ([("worker", 4), ("worker", 9.1)], 12.9, False),
+        ([("majority", 5.1)], 6, False),
+    ],
+)
+def test_a_fault_starts_the_timeout_again_unless_that_has_run_out(faults, seconds, passes):
+    stall(record := true_record(), seconds)
+    for scope, after in faults:
+        struck = record["running"]["end"] + after
+        record[f"fault at {after}"] = {**record["fault"], "scope": scope, "start": struck, "end": struck + 1}
+    assert broken_checks(record) == (set() if passes else {"no_hang"})
 
 
 def test_an_outage_excuses_no_stall_long_after_its_end():

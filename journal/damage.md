@@ -59,19 +59,28 @@ how few other cases must wait with them.
 | All must answer | With one machine lost, no other could ever be restarted. |
 | Any running member may vouch | A paused or cut-off member is as stale as a stopped one. |
 | Record which pair is active, and let a third back only with both's consent | Only reasoned about. After b and then c are lost, b's return wouldn't help, though nothing is in doubt. |
-| A member vouches while no majority can have worked unheard | Chosen: `is_informed`. |
+| A member vouches while no majority can have worked unheard | Built, and fooled twice. See below. |
+| Only answers count: the others commit without it, or a sound disk of every majority answers | Chosen: `is_informed`. |
 
-The last rule counts a refused connection as proof that a coordinator is down, and silence as no proof. So one lost machine and
-another's restart is no doubt, but one lost machine and another's reboot is. A firewall that answers with resets did fool it: an
-independent check lost a confirmed run that way. Now the refusals count only after the peer's connection ended in good order,
-which a dying process's does and a firewall's doesn't. That takes an idle connection: a process that dies with a question unread
-sends a reset too, which the first try met at once. Dropping the rule altogether would leave nothing to fool, but then the
-return of one of two crashed coordinators would not bring the cluster back. What remains needs such a firewall to go up while a
-coordinator is stopped, and then a rollback and the loss of the third.
+The fourth rule took a refused connection as proof that a coordinator was down, so that one lost machine and another's restart was no
+doubt. A firewall that answers with resets fooled it, and a confirmed run was lost. Counting refusals only after the peer's connection
+had ended in good order was fooled too, by a firewall that went up while the peer was stopped.
+
+Dropping only the refusals would have left a race: a restart that fitted between two of the witness's questions went unseen, and with it a rollback
+of the last second. But if every restart counts as a silence, a witness can vouch only when a majority without the restarted member answers,
+and then that majority can simply be asked to commit. So the whole mechanism went, with its thread and its second connection.
+
+The price is availability: with one of three coordinators away, another's restart now stops the cluster until the first is back, even with an empty
+disk. Since that is now met more often, the reason travels with the standing, and appears in `health` and in clients' errors.
 
 **The last second.** Marks miss a rollback shorter than their period. I was going to leave that as a caveat, but with the
 keeper's hearing stopped to make the window certain, a restart of all lost the write in 3 tries of 8. Now the member with the
-shortest log starts only once the others commit, or one of them fails: 0 of 8. It gives up after 30 s, which takes a second bad disk.
+shortest log starts only once the others commit: 0 of 8. It used to give up after 30 s, in case their etcd hung. That was the same mistake
+again, since a cut between those two looks alike. Now it goes ahead only when one of them says that its own etcd fails.
+
+**Members that differ.** When the third coordinator returned to the fooled pair, the audit did notice. But it called the only copy of the run
+damage, and replaced it without a word in `health`. Records that pass their checksums and are outvoted may be either damage or another history, and after a
+compaction nothing tells which. Waiting for an operator would end the healing of damage, so the member still rejoins, but its data is kept apart and `health` warns.
 
 ## etcd's releases
 

@@ -42,7 +42,7 @@ struct Coordinator::Parts {
                .max_threads = kMaxForwardedCalls},
               [this](ByteView request) { return answer_forwarded(driver, request); }),
         election(std::in_place, etcd, election_options(options, peers.address(), driver)),
-        router(driver, *election, options.credentials.among_coordinators()),
+        router(driver, *election, options.credentials.among_coordinators(), options.etcd_troubles),
         lookout(std::in_place, router, *election, doorman, store_watch),
         janitor(std::in_place, router, etcd, store,
                 JanitorOptions{.next_return = [this] { return store_watch.next_return(); }}),

@@ -23,6 +23,8 @@ struct Options {
   state::EtcdOptions etcd;                   ///< The coordinator uses the keys under "election/" and "scheduler/".
   std::vector<store::NodeRef> storage_nodes;
   Policy policy;
+  /// What those who keep etcd's members have to say, such as why one waits. Any thread may call it.
+  std::function<std::vector<std::string>()> etcd_troubles = [] { return std::vector<std::string>(); };
 };
 
 /// Works on its own threads from construction to destruction. It doesn't wait for etcd or the store to be up.

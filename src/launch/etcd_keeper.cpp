@@ -1,11 +1,13 @@
 #include "launch/etcd_keeper.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
 #include <ctime>
 
 #include "base/file.h"
+#include "net/http_client.h"
 #include "state/membership.h"
 
 namespace loomsplit::launch {
@@ -18,7 +20,6 @@ constexpr Duration kTickPeriod = 1s;
 constexpr Duration kSealCheckPeriod = 20s;
 constexpr Duration kWitnessGrace = 3s;
 constexpr Duration kStopGrace = 1s;  // Enough to hand over etcd's leadership. Killing it loses nothing.
-constexpr Duration kLongestGivingWay = 30s;
 constexpr Duration kSettledAge = 30s;
 constexpr int kHopelessCrashes = 3;
 
@@ -28,13 +29,26 @@ state::EtcdOptions keeper_options(const Config& config, const std::vector<Coordi
   return options;
 }
 
-/// Keeps the last replaced data for an operator's eyes.
-void set_aside(const fs::path& data) {
+/// Data that differed from the others' may hold the only copy of a change, so no routine replacement removes it.
+fs::path differing_data(const Config& config) { return config.data / "etcd" / "differed"; }
+
+/// Keeps the last data of its kind for an operator's eyes.
+void set_aside(const fs::path& data, const fs::path& place) {
   if (!fs::exists(data)) return;
-  const fs::path replaced = data.parent_path() / "replaced";
-  fs::remove_all(replaced);
-  fs::rename(data, replaced);
+  fs::remove_all(place);
+  fs::rename(data, place);
   sync_directory(data.parent_path());
+}
+
+/// etcd answers there whether or not it reaches a majority.
+bool serves_peers(const Config& config) {
+  try {
+    net::HttpClient({config.own_coordinator()->at(&Ports::etcd_peers), config.tls})
+        .call({.target = "/version", .timeout = 3s});
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
 }
 
 bool answers(const Config& config) {
@@ -102,17 +116,14 @@ void EtcdKeeper::try_to_start() {
               .proposer = config_.name == std::ranges::min(config_.coordinators, {}, &CoordinatorRef::name).name,
               .waited = waited,
               .keeps_crashing = crashes_ >= kHopelessCrashes,
-              .gave_way = giving_way_since_ && Clock::now() - *giving_way_since_ > kLongestGivingWay,
               .others_commit = [&] { return commits(config_, others(peers)); }});
-  if (decision.step == Decision::wait) giving_way_since_.reset();
+  const bool is_stuck = decision.step == Decision::wait && waited;
+  witness_.set_trouble(is_stuck ? "waits: " + decision.reason : "");
   switch (decision.step) {
     case Decision::wait:
       witness_.remember();
-      if (waited) report("waiting: " + decision.reason);
+      if (is_stuck) report("waiting: " + decision.reason);
       return;
-    case Decision::give_way:
-      giving_way_since_ = giving_way_since_.value_or(Clock::now());
-      return witness_.remember();
     case Decision::found:
       return found(decision);
     case Decision::resume:
@@ -143,8 +154,8 @@ void EtcdKeeper::rejoin(const Decision& decision, std::span<const Standing> peer
   for (const state::Member& member : membership.list()) {
     if (member.peer_url == own_url) membership.remove(member.id);
   }
-  has_opened_log_ = false;
-  set_aside(etcd_data(config_));
+  set_aside(etcd_data(config_), differs_ ? differing_data(config_) : config_.data / "etcd" / "replaced");
+  differs_ = false;
 
   InitialCluster initial{.exists = true};
   uint64_t learner = 0;
@@ -183,6 +194,7 @@ void EtcdKeeper::launch(const InitialCluster& initial, bool force_new_cluster) {
   Command command = etcd_command(program_, config_, initial, log_);
   if (force_new_cluster) command.arguments.push_back("--force-new-cluster");
   etcd_.emplace(command);
+  has_opened_log_ = false;
   // Nobody may join before the recovery is recorded as done, since doing it again would expel them.
   witness_.set_running(!force_new_cluster);
   next_tick_ = Clock::now() + kTickPeriod / 4;
@@ -200,11 +212,13 @@ void EtcdKeeper::watch() {
     backoff_.note_exit(etcd_->age());
     return end_etcd();
   }
-  if (etcd_->age() > kSettledAge) witness_.set_failing(false);
   if (Clock::now() < next_tick_) return;
   next_tick_ = Clock::now() + kTickPeriod;
   has_opened_log_ = has_opened_log_ || answers(config_);
   const std::vector<Standing> peers = tick();
+  // A member that waits for this one goes ahead on its word, and never after a time of its own.
+  if (has_opened_log_ || etcd_->age() > kSettledAge)
+    witness_.set_failing(others(peers).size() < peers.size() && !serves_peers(config_));
   look_for_damage(peers);
   const Standing self = witness_.standing();
   if (is_superseded(self, peers, config_.coordinators.size())) {
@@ -220,8 +234,19 @@ void EtcdKeeper::look_for_damage(std::span<const Standing> peers) {
   if (const Standing self = witness_.standing(); self.learner != 0 || self.recovering) return;
   if (!auditor_) auditor_.emplace(config_);
   const state::Finding finding = auditor_->verdict();
-  if (finding.kind == state::Finding::wrong) condemn(finding.detail);
-  if (finding.kind == state::Finding::disputed) report(finding.detail + ", and no majority shows which copy is right");
+  differs_ = finding.kind == state::Finding::outvoted;
+  if (finding.kind == state::Finding::wrong || differs_) condemn(finding.detail);
+  std::string trouble;
+  if (finding.kind == state::Finding::disputed) {
+    trouble = fmt::format("finds that {}, and no majority shows which copy is right", finding.detail);
+  } else if (fs::exists(differing_data(config_))) {
+    trouble = fmt::format(
+        "had other records than the majority, and took theirs. If runs or uploads are missing, `loomsplit recover` can "
+        "go back to {}; otherwise delete that",
+        absl::CEscape(differing_data(config_).string()));
+  }
+  if (!trouble.empty()) report(trouble);
+  witness_.set_trouble(trouble);
   if (finding.kind == state::Finding::silent) {
     spdlog::warn("{}: etcd doesn't answer, though the others do: {}", config_.name, finding.detail);
     crashes_ = kHopelessCrashes;

@@ -48,7 +48,7 @@ class EtcdKeeper {
   std::optional<Auditor> auditor_;
   Backoff backoff_;
   int crashes_ = 0;
-  std::optional<Instant> giving_way_since_;
+  bool differs_ = false;  ///< The data was condemned for records that pass their checksums.
   Instant next_tick_;
   Instant next_seal_check_;
   std::string last_report_;

@@ -13,6 +13,7 @@
 #include "base/system.h"
 #include "coordinator/coordinator.h"
 #include "launch/host.h"
+#include "launch/witness.h"
 #include "store/node.h"
 #include "worker/worker.h"
 
@@ -59,6 +60,8 @@ void run_coordinator(const Config& config) {
   limit_arenas();
   const CoordinatorRef* self = config.own_coordinator();
   require(self != nullptr, "{} is not a coordinator", config.name);
+  TroubleAsker witness(config);
+  const auto troubles = [&] { return config.coordinators.size() > 1 ? witness.ask() : std::vector<std::string>(); };
   coordinator::Coordinator coordinator({.name = self->name,
                                         .credentials = config.member_credentials(),
                                         .listen = config.listen_address(self->at(&Ports::workers)),
@@ -66,7 +69,8 @@ void run_coordinator(const Config& config) {
                                         .advertised_host = self->host,
                                         .etcd = config.etcd_options(config.coordinators),
                                         .storage_nodes = config.storage_nodes(),
-                                        .policy = make_policy(config.settings)});
+                                        .policy = make_policy(config.settings),
+                                        .etcd_troubles = troubles});
   const api::Server server(api_options(config), coordinator);
   wait_for_termination();
 }

@@ -13,7 +13,7 @@ namespace loomsplit::launch {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogSeal, file, bytes, crc)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, disk, founders, marks, old, learner, recovering, etcd, seal, has_log,
-                                   running, has_started, has_voted, informed, failing, log_end)
+                                   running, has_started, has_voted, failing, log_end, trouble)
 
 namespace {
 
@@ -76,7 +76,7 @@ bool others_go_first(const Situation& now) {
     if (!peer.has_log || peer.old || peer.failing || peer.learner != 0 || peer.founders != self.founders) return false;
     return peer.has_voted || std::tie(peer.log_end, peer.name) > std::tie(self.log_end, self.name);
   };
-  return !now.gave_way && count(now.peers, is_ahead) > now.coordinators / 2;
+  return count(now.peers, is_ahead) > now.coordinators / 2;
 }
 
 Decision decide_without_usable_data(const Situation& now) {
@@ -142,14 +142,12 @@ Standing standing_from_json(std::string_view text) {
   }
 }
 
-bool is_informed(const Standing& self, std::span<const Standing> peers, size_t silent, size_t coordinators) {
+bool is_informed(const Standing& self, std::span<const Standing> peers, size_t coordinators) {
   const size_t majority = coordinators / 2 + 1;
-  if (silent >= majority) return false;
-  if (self.informed || peers.size() + 1 == coordinators) return true;
+  if (peers.size() + 1 == coordinators) return true;
   const auto fellows = [&](auto predicate) {
     return count(peers, [&](const Standing& peer) { return peer.founders == self.founders && predicate(peer); });
   };
-  if (fellows(std::mem_fn(&Standing::informed)) > 0) return true;
   // Every majority has a member among these, whose memory can't have been rolled back.
   if (fellows([](const Standing& peer) { return peer.has_voted || peer.running; }) + self.has_voted >= majority)
     return true;
@@ -181,11 +179,17 @@ Decision decide(const Situation& now) {
     return now.keeps_crashing ? rejoin(now, "etcd keeps failing on this data") : Decision{Decision::resume};
   }
   if (self.has_voted) return {Decision::resume};
-  if (self.informed) return {others_go_first(now) ? Decision::give_way : Decision::resume};
+  if (!is_informed(self, now.peers, now.coordinators)) {
+    return {
+        Decision::wait,
+        fmt::format("{} of {} coordinators answer, and a missing one may hold changes that these disks have lost or "
+                    "never had. Start it, or if it is gone for good, see `loomsplit recover --help`",
+                    now.peers.size() + 1, now.coordinators)};
+  }
+  if (!others_go_first(now)) return {Decision::resume};
   return {Decision::wait,
-          fmt::format("{} of {} coordinators answer, and a missing one may hold changes that these disks have lost or "
-                      "never had. Start it, or if it is gone for good, see `loomsplit recover --help`",
-                      now.peers.size() + 1, now.coordinators)};
+          "the others may hold changes that this disk has lost, and go first. If this lasts, check that their etcds "
+          "reach each other, or see `loomsplit recover --help`"};
 }
 
 }  // namespace loomsplit::launch

@@ -5,8 +5,9 @@
 // have heard. A disk that shows a lower mark than a witness remembers is old. A mark is told only once it is durable,
 // so a power cut makes no disk look old.
 //
-// That no witness objects proves something only if one of them would know. So a disk waits until its coordinator is
-// *informed*: it has heard, directly or through others, of every majority that has worked.
+// That no witness objects proves something only if one of them would know. So a disk waits until those that answer
+// include a sound member of every majority. Only answers count: a coordinator that is silent, refuses connections or
+// was seen to end may be working beyond a cut, however long that lasts.
 #pragma once
 
 #include <functional>
@@ -46,9 +47,9 @@ struct Standing {
   bool running = false;
   bool has_started = false;  ///< The machine has had data, on whatever disk.
   bool has_voted = false;    ///< This process has run etcd, so its memory vouches for the disk.
-  bool informed = false;
-  bool failing = false;  ///< Its etcd has just ended with an error.
-  LogPosition log_end;   ///< When this process started.
+  bool failing = false;      ///< Its etcd has just ended with an error, or hangs.
+  LogPosition log_end;       ///< When this process started.
+  std::string trouble;       ///< What an operator should know.
 
   uint64_t mark_of(const std::string& coordinator) const;
   /// Takes over a witness's marks for the others, and learns from it whether this disk is old.
@@ -60,9 +61,8 @@ std::string to_json(const Standing& standing);
 /// Throws `invalid` if the text is damaged, and `refused` if it has a newer version.
 Standing standing_from_json(std::string_view text);
 
-/// Whether `self`, having heard `peers`, knows how far each coordinator has come. `silent` others gave no sign, and may
-/// be working beyond a cut. The rest are known to be down.
-bool is_informed(const Standing& self, std::span<const Standing> peers, size_t silent, size_t coordinators);
+/// Whether `self` and `peers` together know how far each coordinator has come.
+bool is_informed(const Standing& self, std::span<const Standing> peers, size_t coordinators);
 
 struct Situation {
   const Standing& self;             ///< Having heard `peers`.
@@ -71,12 +71,11 @@ struct Situation {
   bool proposer = false;  ///< Only one coordinator may name the founders.
   bool waited = false;    ///< Others that are starting at the same time have had their chance to object to a recovery.
   bool keeps_crashing = false;
-  bool gave_way = false;                ///< Members with longer logs have had long enough to show that they hang.
   std::function<bool()> others_commit;  ///< Tries a write without this member. It may take seconds.
 };
 
 struct Decision {
-  enum Step : uint8_t { wait, give_way, found, resume, rejoin, recover };
+  enum Step : uint8_t { wait, found, resume, rejoin, recover };
   Step step = wait;
   std::string reason;
   std::map<std::string, std::string> founders;  ///< For `found` and `rejoin`.

@@ -3,11 +3,10 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
-#include <cstring>
 #include <future>
 
+#include "base/codec.h"
 #include "base/file.h"
-#include "base/sleep.h"
 #include "launch/etcd_command.h"
 
 namespace loomsplit::launch {
@@ -16,9 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kAnswerTimeout{700};
-constexpr std::chrono::milliseconds kAskEvery{500};
-/// After a longer pause of this process, the others may have done anything.
-constexpr std::chrono::seconds kInformedFor{3};
+constexpr std::chrono::seconds kTroubleHoldsFor{10};
 const net::ChannelLimits kLimits{.max_message_bytes = 64 << 10, .max_queued_bytes = 1 << 20};
 
 fs::path standing_file(const Config& config) { return config.data / "etcd" / "standing.json"; }
@@ -29,8 +26,8 @@ Bytes read_saved(const Config& config) {
 
 /// Leaves out what describes the moment, so that a start needs no write, which a full disk would refuse.
 Standing lasting_part(Standing standing) {
-  standing.has_log = standing.running = standing.has_started = standing.has_voted = standing.informed = false;
-  standing.failing = false;
+  standing.has_log = standing.running = standing.has_started = standing.has_voted = standing.failing = false;
+  standing.trouble.clear();
   standing.log_end = {};
   return standing;
 }
@@ -56,25 +53,13 @@ void write_standing(const Config& config, ByteView text) {
   write_file_durably(standing_file(config), text, 0600);
 }
 
-std::future<net::RpcResult> ask(net::RpcClient& peer, ByteView request, Instant deadline) {
+std::future<net::RpcResult> ask(net::RpcClient& peer, ByteView request) {
   const auto reply = std::make_shared<std::promise<net::RpcResult>>();
-  peer.start_call(request, deadline - Clock::now(),
-                  [reply](net::RpcResult result) { reply->set_value(std::move(result)); });
+  peer.start_call(request, kAnswerTimeout, [reply](net::RpcResult result) { reply->set_value(std::move(result)); });
   return reply->get_future();
 }
 
 }  // namespace
-
-Witness::Peer::Peer(const net::Address& address, const net::Credentials& credentials)
-    : asked(address, credentials, kLimits), watched(address, credentials, kLimits) {}
-
-/// Its process was seen to end, and its machine says that nothing listens there. etcd never outlives that process.
-/// A refusal alone proves nothing, since a firewall gives those too.
-bool Witness::Peer::is_down(const net::RpcResult& result) const {
-  const Error* error = std::get_if<Error>(&result);
-  return error && watched.contact() == net::RpcClient::Contact::hung_up &&
-         std::string_view(error->what()).ends_with(std::strerror(ECONNREFUSED));
-}
 
 Witness::Witness(const Config& config)
     : config_(config), credentials_(config.member_credentials().among_coordinators()), saved_(read_saved(config)) {
@@ -87,22 +72,12 @@ Witness::Witness(const Config& config)
                                       .max_waiting = 64,
                                       .limits = kLimits};
   server_.emplace(options, [this](ByteView request) {
+    if (request.empty()) return codec::encode(troubles());
     hear(request);
     return to_json(standing());
   });
   for (const CoordinatorRef& peer : config.coordinators) {
-    if (peer.name != config.name) peers_.emplace_back(peer.at(&Ports::keeper), credentials_);
-  }
-  asker_ = std::jthread([this](const std::stop_token& stop) { keep_informed(stop); });
-}
-
-void Witness::keep_informed(const std::stop_token& stop) {
-  while (sleep_for(kAskEvery, stop)) {
-    try {
-      exchange();
-    } catch (const std::exception&) {
-      // The keeper's own exchange reports it.
-    }
+    if (peer.name != config.name) peers_.emplace_back(peer.at(&Ports::keeper), credentials_, kLimits);
   }
 }
 
@@ -112,7 +87,6 @@ Standing Witness::standing() const {
   Standing standing = standing_;
   standing.has_log = log;
   standing.has_started = started;
-  standing.informed = informed_at_ && Clock::now() - *informed_at_ < kInformedFor;
   return standing;
 }
 
@@ -152,38 +126,53 @@ void Witness::set_failing(bool failing) {
   standing_.failing = failing;
 }
 
+void Witness::set_trouble(std::string trouble) {
+  const std::lock_guard lock(mutex_);
+  standing_.trouble = std::move(trouble);
+}
+
+std::vector<std::string> Witness::troubles() const {
+  const std::lock_guard lock(mutex_);
+  std::map<std::string, Trouble> all = others_troubles_;
+  all[standing_.name] = {standing_.trouble, Clock::now()};
+  std::vector<std::string> lines;
+  for (const auto& [name, trouble] : all) {
+    if (!trouble.text.empty() && Clock::now() - trouble.heard_at < kTroubleHoldsFor)
+      lines.push_back(fmt::format("the coordinator {} {}", name, trouble.text));
+  }
+  return lines;
+}
+
 Standing Witness::hear(ByteView message) {
   Standing peer = standing_from_json(message);
   const std::lock_guard lock(mutex_);
   standing_.hear(peer);
+  others_troubles_[peer.name] = {peer.trouble, Clock::now()};
   return peer;
 }
 
 std::vector<Standing> Witness::exchange() {
-  const Instant began = Clock::now(), deadline = began + kAnswerTimeout;
   const Bytes request = to_json(standing());
   std::vector<std::future<net::RpcResult>> replies;
-  for (Peer& peer : peers_) replies.push_back(ask(peer.asked, request, deadline));
+  for (net::RpcClient& peer : peers_) replies.push_back(ask(peer, request));
   std::vector<Standing> answers;
-  size_t silent = 0;
-  for (auto reply = replies.begin(); Peer & peer : peers_) {
-    net::RpcResult result = reply++->get();
-    // A process that dies in the middle of a call only breaks the connection.
-    if (std::holds_alternative<Error>(result) && !peer.is_down(result)) {
-      result = ask(peer.asked, request, Clock::now() + kAnswerTimeout / 10).get();
-    }
-    if (const Bytes* message = std::get_if<Bytes>(&result)) {
-      answers.push_back(hear(*message));
-      if (peer.watched.contact() != net::RpcClient::Contact::answered)
-        ask(peer.watched, request, Clock::now() + kAnswerTimeout);
-    } else if (!peer.is_down(result)) {
-      ++silent;
-    }
+  for (std::future<net::RpcResult>& reply : replies) {
+    const net::RpcResult result = reply.get();
+    if (const Bytes* message = std::get_if<Bytes>(&result)) answers.push_back(hear(*message));
   }
-  const bool informed = is_informed(standing(), answers, silent, config_.coordinators.size());
-  const std::lock_guard lock(mutex_);
-  informed_at_ = informed ? std::optional(began) : std::nullopt;
   return answers;
+}
+
+TroubleAsker::TroubleAsker(const Config& config)
+    : witness_(config.own_coordinator()->at(&Ports::keeper), config.member_credentials().among_coordinators(),
+               kLimits) {}
+
+std::vector<std::string> TroubleAsker::ask() {
+  try {
+    return codec::decode<std::vector<std::string>>(witness_.call({}, kAnswerTimeout / 2));
+  } catch (const Error&) {
+    return {};
+  }
 }
 
 void edit_standing(const Config& config, const std::function<void(Standing&)>& change) {

@@ -3,7 +3,6 @@
 
 #include <list>
 #include <mutex>
-#include <thread>
 
 #include "launch/config.h"
 #include "launch/standing.h"
@@ -11,8 +10,7 @@
 
 namespace loomsplit::launch {
 
-/// Answers and asks the others from threads of its own, which no slow disk holds up. Its methods
-/// are for one thread.
+/// Answers the others from threads of its own, which no slow disk holds up. Its methods are for one thread.
 class Witness {
  public:
   /// Throws if the directory belongs to another coordinator or a newer version.
@@ -27,33 +25,41 @@ class Witness {
   }
   void set_running(bool running);
   void set_failing(bool failing);
+  void set_trouble(std::string trouble);
 
   /// Tells all others, and returns the standing of those that answer promptly.
   std::vector<Standing> exchange();
 
  private:
-  struct Peer {
-    Peer(const net::Address& address, const net::Credentials& credentials);
-
-    bool is_down(const net::RpcResult& result) const;
-
-    net::RpcClient asked;
-    net::RpcClient watched;  ///< Idle after one call, so that the end of the peer's process closes it in good order.
+  struct Trouble {
+    std::string text;
+    Instant heard_at;
   };
 
   Standing hear(ByteView message);
-  void keep_informed(const std::stop_token& stop);
+  std::vector<std::string> troubles() const;
   void save(const Bytes& text);
 
   const Config config_;
   const net::Credentials credentials_;
   mutable std::mutex mutex_;
   Standing standing_;
-  std::optional<Instant> informed_at_;
+  std::map<std::string, Trouble> others_troubles_;
   Bytes saved_;
-  std::list<Peer> peers_;
+  std::list<net::RpcClient> peers_;
   std::optional<net::RpcServer> server_;
-  std::jthread asker_;
+};
+
+/// Lets a coordinator's process ask its machine's witness what an operator should know. Thread-safe.
+class TroubleAsker {
+ public:
+  explicit TroubleAsker(const Config& config);
+
+  /// Of this coordinator and of those that it hears. None if the witness doesn't answer at once.
+  std::vector<std::string> ask();
+
+ private:
+  net::RpcClient witness_;
 };
 
 /// For a coordinator that is stopped. The caller holds its directory's lock.

@@ -14,9 +14,6 @@
 
 namespace loomsplit::net {
 
-/// How the reason for a channel's end ends, if the other side closed it in good order.
-constexpr const char* kHungUp = "it closed the connection";
-
 struct ChannelLimits {
   size_t max_message_bytes = size_t{256} << 20;
   size_t max_queued_bytes = size_t{512} << 20;  ///< Given to `send`, and not yet taken by the network.

@@ -136,7 +136,8 @@ void Connection::read() {
     if (transfer.wait != Wait::none) return watch_->wait_for(transfer.wait);
     if (transfer.bytes == 0) {
       fail(ErrorKind::unavailable, "{}",
-           handshake_.succeeded() ? kHungUp : "it hung up during the handshake; it may have different TLS settings");
+           handshake_.succeeded() ? "it closed the connection"
+                                  : "it hung up during the handshake; it may have different TLS settings");
     }
     moved += transfer.bytes;
 

@@ -52,11 +52,6 @@ class RpcClient {
   /// Never blocks. `done` runs exactly once, later, under the rules for a channel's callbacks.
   void start_call(ByteView request, Duration timeout, std::function<void(RpcResult)> done);
 
-  /// Of the latest connection. The server has hung up if it ended that in good order, as its system does when its
-  /// process ends with nothing left to read. A cut never does that, even one that answers with resets.
-  enum class Contact : uint8_t { none, answered, hung_up };
-  Contact contact() const;
-
   const Address& address() const;
 
  private:

@@ -1,4 +1,3 @@
-#include <atomic>
 #include <future>
 #include <map>
 #include <set>
@@ -20,7 +19,6 @@ class RpcClient::Impl {
   }
 
   const Address& address() const { return address_; }
-  Contact contact() const { return contact_; }
 
   void start(Bytes request, Duration timeout, Done done) {
     if (stopped_) return done(Error(ErrorKind::unavailable, "the client is shutting down"));
@@ -70,12 +68,10 @@ class RpcClient::Impl {
                                      limits_);
     links_.insert(link);
     current_ = link.get();
-    contact_ = Contact::none;
   }
 
   void receive(Link& link, Bytes reply) {
     ++link.replies;
-    if (&link == current_) contact_ = Contact::answered;
     const RpcTrailer trailer = RpcTrailer::remove_from(reply);
     const auto kind = static_cast<ErrorKind>(std::min(trailer.error_kind, static_cast<uint32_t>(ErrorKind::internal)));
     complete(link, trailer.call, trailer.failed ? RpcResult(Error(kind, reply)) : RpcResult(std::move(reply)));
@@ -88,11 +84,7 @@ class RpcClient::Impl {
   }
 
   void drop(const std::shared_ptr<Link>& link, const Error& why) {
-    if (link.get() == current_) {
-      current_ = nullptr;
-      contact_ =
-          link->replies > 0 && std::string_view(why.what()).ends_with(kHungUp) ? Contact::hung_up : Contact::none;
-    }
+    if (link.get() == current_) current_ = nullptr;
     links_.erase(link);
     for (const auto& [id, call] : std::exchange(link->calls, {})) call.done(why);
   }
@@ -104,7 +96,6 @@ class RpcClient::Impl {
   Link* current_ = nullptr;
   uint64_t next_call_ = 0;
   bool stopped_ = false;
-  std::atomic<Contact> contact_ = Contact::none;  ///< Any thread may read it.
 };
 
 RpcClient::RpcClient(Address address, Credentials credentials, const ChannelLimits& limits)
@@ -132,8 +123,6 @@ void RpcClient::start_call(ByteView request, Duration timeout, std::function<voi
     impl->start(std::move(message), timeout, std::move(done));
   });
 }
-
-RpcClient::Contact RpcClient::contact() const { return impl_->contact(); }
 
 const Address& RpcClient::address() const { return impl_->address(); }
 

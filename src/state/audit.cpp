@@ -82,9 +82,9 @@ class Audit {
     Finding finding{Finding::unknown, "too few of the others answer"};
     for (const Entries& copy : copies) {
       if (copy == own) continue;
-      finding = {holders(copy) >= majority_ ? Finding::wrong : Finding::disputed,
+      finding = {holders(copy) >= majority_ ? Finding::outvoted : Finding::disputed,
                  fmt::format("the record {} differs between the coordinators", first_difference(own, copy))};
-      if (finding.kind == Finding::wrong) break;
+      if (finding.kind == Finding::outvoted) break;
     }
     return finding;
   }

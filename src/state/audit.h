@@ -12,7 +12,8 @@ struct Finding {
     unknown,   ///< Too few answer to tell.
     silent,    ///< It doesn't answer, though a majority does.
     disputed,  ///< Copies differ, or all are damaged, and nothing shows which is right.
-    wrong,     ///< A majority has other records, or a checksum fails that doesn't elsewhere.
+    wrong,     ///< A checksum fails that doesn't elsewhere.
+    outvoted,  ///< A majority has other records. These may be damaged, or hold changes that the others have lost.
   };
   Kind kind = sound;
   std::string detail;
@@ -20,7 +21,7 @@ struct Finding {
 };
 
 /// Audits the first of the endpoints, which must be all members. It reads every record, while writes go on. A
-/// compaction at the wrong moment can make a copy look `wrong` once.
+/// compaction at the wrong moment can make a copy look `outvoted` once.
 Finding audit(const EtcdOptions& options);
 
 }  // namespace loomsplit::state

@@ -72,10 +72,10 @@ def alive(processes):
     return [process for process in processes if lives(process)]
 
 
-def http(method, url, **options):
+def http(method, url, timeout=2, **options):
     with requests.Session() as session:
         session.trust_env = False
-        return session.request(method, url, timeout=2, **options)
+        return session.request(method, url, timeout=timeout, **options)
 
 
 def encode(text):
@@ -119,6 +119,12 @@ class Machine:
         self.kill()
         shutil.copytree(self.data, self.folder / "copy")
         self.start()
+
+    def copy_running_disk(self):
+        self.send(signal.SIGSTOP)
+        eventually(lambda: all(child.status() == psutil.STATUS_STOPPED for child in alive(self.children())))
+        shutil.copytree(self.data, self.folder / "copy")
+        self.send(signal.SIGCONT)
 
     def put_old_disk_back(self):
         self.empty_disk()

@@ -1,11 +1,12 @@
 """Coordinators that come back with their disks intact, empty, old or damaged."""
 
+import json
 import shutil
 import signal
 import time
 
 import pytest
-from launch_support import eventually, machines, run_program
+from launch_support import API_PORT, eventually, http, machines, run_program
 
 
 def start(*group):
@@ -93,16 +94,29 @@ def test_all_come_back_after_all_were_killed(cluster):
     assert not any(machine.said("afresh") for machine in cluster)
 
 
-@pytest.mark.parametrize("returning", [0, 1])
-def test_either_of_two_lost_coordinators_gives_the_third_its_majority_back(cluster, returning):
+def test_one_of_two_lost_coordinators_waits_for_the_other_and_all_say_why(cluster):
+    """To c, this is the same as a cut beyond which a and b went on, and a rollback of a."""
     a, b, c = cluster
-    a.send(signal.SIGSTOP if returning == 1 else signal.SIGKILL)
-    b.put("without a")
-    b.kill()
-    time.sleep(1)
-    cluster[returning].kill()
-    cluster[returning].start()
-    assert c.has("without a")
+    kill(a, b)
+    a.start()
+    assert_no_etcd_starts(a)
+    for machine in (a, c):
+        reply = eventually(lambda: [http("GET", f"https://{machine.host}:{API_PORT}/v1/health", timeout=30,
+                                         verify=machine.folder / "ca.pem")])[0]
+        assert f"the coordinator {a.host} waits: 2 of 3 coordinators answer" in reply.json()["error"]["message"]
+    b.start()
+    assert c.has("first") and a.has("first")
+
+
+def test_a_member_goes_ahead_when_one_that_it_waits_for_says_that_its_etcd_hangs(cluster):
+    a, b, c = cluster
+    wait_until_witnessed(b, c)
+    wait_until_witnessed(b, c)
+    a.kill()
+    (etcd,) = (child for child in b.children() if child.name() == "etcd")
+    etcd.suspend()
+    a.start()
+    assert a.has("first")
 
 
 @pytest.mark.parametrize("stale_by", ["stop", "pause"])
@@ -110,7 +124,7 @@ def test_a_rolled_back_disk_and_a_stale_one_wait_for_the_third(cluster, stale_by
     """Nothing on the disks of a and b shows that time has passed."""
     a, b, c = cluster
     b.kill() if stale_by == "stop" else b.send(signal.SIGSTOP)
-    a.copy_disk()
+    a.copy_running_disk()
     a.put("confirmed")
     wait_until_witnessed(a, c)
     wait_until_witnessed(a, c)
@@ -119,7 +133,8 @@ def test_a_rolled_back_disk_and_a_stale_one_wait_for_the_third(cluster, stale_by
     time.sleep(2)
     b.start() if stale_by == "stop" else b.send(signal.SIGCONT)
     a.start()
-    eventually(lambda: a.said("a missing one may hold changes") and a.said("loomsplit recover"))
+    # A paused witness may yet find the marks that were sent to it.
+    eventually(lambda: a.said("a missing one may hold changes" if stale_by == "stop" else "loomsplit recover"))
     time.sleep(2)
     assert not a.runs_etcd()
     c.start()
@@ -131,14 +146,46 @@ def test_a_rollback_too_short_for_the_marks_loses_nothing_when_all_restart(clust
     b.kill()
     a.put("while b is away")
     c.process.send_signal(signal.SIGSTOP)  # Its keeper hears no further marks, and its etcd goes on.
-    a.send(signal.SIGSTOP)
-    shutil.copytree(a.data, a.folder / "copy")
-    a.send(signal.SIGCONT)
+    a.copy_running_disk()
     a.put("confirmed")
     kill(a, c)
     a.put_old_disk_back()
     start(*cluster)
     assert all(machine.has("confirmed") for machine in cluster)
+
+
+def test_a_member_that_has_come_to_differ_is_named_and_its_records_are_kept(cluster):
+    """Two disks are rolled back, and the third has forgotten their marks, so nothing could prevent it."""
+    a, b, c = cluster
+    kill(*cluster)
+    for machine in cluster:
+        shutil.copytree(machine.data, machine.folder / "copy")
+    start(*cluster)
+    c.put("confirmed")
+    assert all(machine.has("confirmed") for machine in cluster)
+    kill(*cluster)
+    (c.data / "etcd").rename(c.folder / "later")
+    for machine in cluster:
+        machine.put_old_disk_back()
+    start(*cluster)
+    for number in range(300):
+        a.put(f"another history {number}")
+    c.kill()
+    shutil.rmtree(c.data / "etcd" / "data")
+    (c.folder / "later" / "data").rename(c.data / "etcd" / "data")
+    pass_for_current(c)
+    c.start()
+    eventually(lambda: f"{c.host} had other records" in "".join(a.health()["warnings"]))
+    assert any(b"confirmed" in log.read_bytes() for log in c.data.glob("etcd/differed/member/wal/*.wal"))
+    shutil.rmtree(c.data / "etcd" / "differed")
+    eventually(lambda: not a.health()["warnings"])
+
+
+def pass_for_current(machine):
+    """Without its seal, the standing has the form of release 0.1.0."""
+    file = machine.data / "etcd" / "standing.json"
+    standing = json.loads(file.read_text())
+    file.write_text(json.dumps({key: standing[key] for key in standing.keys() - {"seal", "checksum"}}))
 
 
 def test_recover_ends_the_wait_for_a_coordinator_that_is_gone(cluster):

@@ -28,14 +28,15 @@ class Kind(NamedTuple):
     scope: str  # Which timeout applies: "worker", "coordinator", or none for "majority" and "space".
     seconds: float  # Past that timeout, where the run must not wait for the fault to end.
     quiet_after: float  # So that the next fault doesn't excuse a slow recovery.
+    strikes_twice: bool  # Undoing it kills processes too.
 
 
 KINDS = {}
 
 
-def fault(scope, seconds, quiet_after=0):
+def fault(scope, seconds, quiet_after=0, strikes_twice=False):
     def register(function):
-        KINDS[function.__name__] = Kind(contextlib.contextmanager(function), scope, seconds, quiet_after)
+        KINDS[function.__name__] = Kind(contextlib.contextmanager(function), scope, seconds, quiet_after, strikes_twice)
         return function
 
     return register
@@ -49,12 +50,12 @@ class Scene:
         # Repair takes a while, and damage to all three copies at once is more than the store promises to survive.
         self.bad_disk = rng.choice(cluster.coordinators)
         self.old_data = cluster.root / "disks" / self.bad_disk.host / "old"
-        self.copy_disk()
+        self.copy_disk(self.old_data)
 
-    def copy_disk(self):
+    def copy_disk(self, copy):
         self.bad_disk.send(signal.SIGSTOP)
         wait_until(lambda: _is_stopped(self.bad_disk), 10)
-        run("cp", "--archive", "--sparse=always", self.bad_disk.data, self.old_data)
+        run("cp", "--archive", "--sparse=always", self.bad_disk.data, copy)
         self.bad_disk.send(signal.SIGCONT)
 
     def team(self, spread=True):
@@ -298,13 +299,13 @@ def _wrongly_dated(machines, offset):
         machine.start()
 
 
-@fault("coordinator", 5)
+@fault("coordinator", 5, strikes_twice=True)
 def clocks_ahead(scene):
     """By more than runs and uploads are kept for. All coordinators, so that the scheduler is among them."""
     yield from _wrongly_dated(scene.cluster.coordinators, "+400d")
 
 
-@fault("coordinator", 5)
+@fault("coordinator", 5, strikes_twice=True)
 def clocks_behind(scene):
     yield from _wrongly_dated(scene.cluster.coordinators, "-400d")
 
@@ -329,9 +330,7 @@ def old_disk_and_stale_peer(scene):
     rolled_back, copy = scene.bad_disk, scene.old_data.with_name("recent")
     stale, late = scene.rng.sample([each for each in scene.cluster.coordinators if each is not rolled_back], 2)
     stale.kill()
-    rolled_back.kill()
-    run("cp", "--archive", "--sparse=always", rolled_back.data, copy)
-    rolled_back.start()
+    scene.copy_disk(copy)
     wait_until(scene.cluster.admin.health, 30)
     time.sleep(3)
     late.kill()

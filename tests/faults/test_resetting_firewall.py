@@ -1,9 +1,9 @@
 """A firewall that answers with resets must not pass for coordinators that have stopped."""
 
 import os
+import signal
 import subprocess
 import sys
-import time
 
 import pytest
 
@@ -19,11 +19,17 @@ def reset_from(machine, *others):
 
 def roll_back_behind_the_firewall(cluster):
     a, b, c = cluster.coordinators
+    c.leave()  # So b sees it end in good order, and is refused from then on.
+    reset_from(a, b), reset_from(c, b)
+    c.start()
+    assert wait_until(lambda: "a missing one may hold changes" in (c.logs / "node.log").read_text(), 60)
+    a.reconnect(), c.reconnect()
+    assert wait_until(cluster.is_whole, 60)
+
     reset_from(b, a, c), reset_from(a, b), reset_from(c, b)
-    time.sleep(6)
-    a.kill()
+    a.send(signal.SIGSTOP)
     run("cp", "--archive", "--sparse=always", a.data, a.disk / "old")
-    a.start()
+    a.send(signal.SIGCONT)
     majority = ls.connect(f"https://{a.host}:7070,https://{c.host}:7070")
     wait_until(majority.health, 60)
     confirmed = majority.submit(ls.trace(lambda x: {"y": x}, x=1.0), {"x": 1.0})
@@ -34,7 +40,7 @@ def roll_back_behind_the_firewall(cluster):
     for machine in cluster.coordinators:
         machine.reconnect()
     a.start()
-    with pytest.raises(ls.Unavailable):
+    with pytest.raises(ls.Unavailable, match="a missing one may hold changes"):
         ls.connect().run(confirmed.id).status()
     c.start()
     wait_until(cluster.admin.health, 60)

@@ -143,6 +143,7 @@ Health Front::health() {
               .workers = census.connected,
               .problem = census.outdone,
               .warnings = census.problems};
+    std::ranges::move(router_.etcd_troubles(), std::back_inserter(health.warnings));
   } catch (const Error& error) {
     health.problem = error.what();
   }

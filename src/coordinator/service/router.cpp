@@ -1,5 +1,7 @@
 #include "coordinator/service/router.h"
 
+#include <fmt/ranges.h>
+
 #include <thread>
 
 namespace loomsplit::coordinator {
@@ -55,7 +57,12 @@ Reply Router::route(Request& request, Duration timeout) {
       reply = ask(request, give_up);
     } catch (const Error& error) {
       give_up = std::min(give_up, Clock::now() + timeout);
-      if (error.kind() != ErrorKind::unavailable || Clock::now() + 2 * kRetryAfter >= give_up) throw;
+      if (error.kind() != ErrorKind::unavailable) throw;
+      if (Clock::now() + 2 * kRetryAfter >= give_up) {
+        std::vector<std::string> causes = etcd_troubles();
+        causes.insert(causes.begin(), error.what());
+        fail(ErrorKind::unavailable, "{}", fmt::join(causes, "; "));
+      }
       if (request.ticket) request.ticket->note_no_answer();
       std::this_thread::sleep_for(kRetryAfter);
       // Whatever wait is left must fit in the time that is left, with room for the answer.

@@ -13,8 +13,13 @@ constexpr Duration kCallTimeout = std::chrono::seconds(10);
 /// Takes a call to the elected scheduler, wherever that is, and follows it through elections. Thread-safe.
 class Router {
  public:
-  Router(Driver& driver, const state::Election& election, net::Credentials credentials)
-      : driver_(driver), election_(election), credentials_(std::move(credentials)) {}
+  using Troubles = std::function<std::vector<std::string>()>;
+
+  Router(Driver& driver, const state::Election& election, net::Credentials credentials, Troubles etcd_troubles)
+      : driver_(driver),
+        election_(election),
+        credentials_(std::move(credentials)),
+        etcd_troubles_(std::move(etcd_troubles)) {}
 
   /// The call may be made more than once. Throws the scheduler's error, or `unavailable`.
   template <class Call>
@@ -40,6 +45,7 @@ class Router {
 
   bool elected() const { return driver_.elected(); }
   std::optional<state::Leader> leader() const { return election_.leader(); }
+  std::vector<std::string> etcd_troubles() const { return etcd_troubles_(); }
 
  private:
   Reply settle(const Change& change, Request request);
@@ -50,6 +56,7 @@ class Router {
   Driver& driver_;
   const state::Election& election_;
   const net::Credentials credentials_;
+  const Troubles etcd_troubles_;
 
   std::mutex mutex_;
   state::Leader client_leader_;

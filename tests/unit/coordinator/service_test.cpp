@@ -173,7 +173,7 @@ class Janitors : public Service {
                            {.name = "a",
                             .on_elected = [this](const state::Term& term) { driver.begin_term(term); },
                             .on_deposed = [this] { driver.end_term(); }}};
-  Router router{driver, election, storage.credentials};
+  Router router{driver, election, storage.credentials, Options{}.etcd_troubles};
 };
 
 TEST_F(Janitors, KeepNewRunsOutOfACrowdedEtcdUntilItHasRoom) {

@@ -27,11 +27,6 @@ Standing running(Standing standing) {
   return standing;
 }
 
-Standing informed(Standing standing) {
-  standing.informed = true;
-  return standing;
-}
-
 struct World {
   bool majority_works = false;
   bool waited = true;
@@ -40,8 +35,7 @@ struct World {
 
 Decision::Step step(Standing self, std::vector<Standing> peers, World world = {}) {
   for (const Standing& peer : peers) self.hear(peer);
-  self.informed = is_informed(self, peers, 2 - peers.size(), 3);
-  return decide({self, peers, 3, self.name == "a", world.waited, world.keeps_crashing, false,
+  return decide({self, peers, 3, self.name == "a", world.waited, world.keeps_crashing,
                  [&] { return world.majority_works; }})
       .step;
 }
@@ -90,23 +84,18 @@ TEST(Standing, TwoDisksThatMayBeOldWaitForTheThirdHoweverLong) {
   EXPECT_EQ(step(member("a", 5), {member("b", 5), member("c", 9)}), Decision::wait);
 }
 
-TEST(Standing, OneWitnessSufficesIfItHasMissedNothing) {
-  EXPECT_EQ(step(member("a", 9), {informed(member("b", 9))}), Decision::resume);
-  EXPECT_EQ(step(member("a", 5), {informed(member("b", 9))}), Decision::wait);
+TEST(Standing, OneWitnessNeverSufficesSinceTheOtherTwoMayHaveWorkedUnheard) {
+  EXPECT_EQ(step(member("a", 9), {running(member("b", 9))}), Decision::wait);
+  EXPECT_EQ(step(running(member("a", 9)), {}), Decision::resume);
 }
 
-TEST(Standing, AWitnessStaysInformedUnlessAMajorityCouldWorkUnheard) {
-  const Standing self = running(member("a", 9));
-  EXPECT_TRUE(is_informed(informed(self), {}, /*silent=*/1, 3));
-  EXPECT_FALSE(is_informed(informed(self), {}, /*silent=*/2, 3));
-  EXPECT_FALSE(is_informed(self, {}, /*silent=*/0, 3));
-  EXPECT_TRUE(is_informed(self, std::vector{running(member("b", 9))}, /*silent=*/1, 3));
-  EXPECT_FALSE(is_informed(self, std::vector{informed(member("b", 9))}, /*silent=*/3, 5));
+TEST(Standing, WitnessesThatCannotReachEachOtherMayDifferInTheLastSecond) {
+  EXPECT_EQ(step(member("a", 9), {running(member("b", 9)), running(member("c", 9))}), Decision::wait);
 }
 
 TEST(Standing, TheShortestLogStartsLast) {
   std::vector peers = {member("a", 9), member("c", 9)};
-  EXPECT_EQ(step(member("b", 9), peers), Decision::give_way);
+  EXPECT_EQ(step(member("b", 9), peers), Decision::wait);
   EXPECT_EQ(step(member("c", 9), {member("a", 9), member("b", 9)}), Decision::resume);
   EXPECT_EQ(step(member("b", 9), {running(peers[0]), running(peers[1])}, {.majority_works = true}), Decision::resume);
   peers[0].failing = true;
@@ -115,11 +104,11 @@ TEST(Standing, TheShortestLogStartsLast) {
 
 TEST(Standing, FourOfFiveDisksLeaveNoDoubt) {
   std::vector peers = {member("b", 9), member("c", 9)};
-  EXPECT_FALSE(is_informed(member("a", 9), peers, 2, 5));
+  EXPECT_FALSE(is_informed(member("a", 9), peers, 5));
   peers.push_back(emptied("d"));
-  EXPECT_FALSE(is_informed(member("a", 9), peers, 1, 5));
+  EXPECT_FALSE(is_informed(member("a", 9), peers, 5));
   peers.back() = member("d", 9);
-  EXPECT_TRUE(is_informed(member("a", 9), peers, 1, 5));
+  EXPECT_TRUE(is_informed(member("a", 9), peers, 5));
 }
 
 TEST(Standing, AnOldDiskVouchesForNobody) { EXPECT_EQ(step(member("a", 9), {member("b", 5)}), Decision::wait); }

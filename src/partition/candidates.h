@@ -14,7 +14,7 @@ constexpr double kCloseEnough = 1.07;
 struct Candidate {
   Target target;
   Prediction prediction;
-  bool compiled = false;  ///< Otherwise the prediction is scaled from that of another candidate, and is hopeful.
+  bool compiled = false;  ///< Otherwise the prediction is scaled from another's, and counts compiling.
 
   uint32_t width() const { return target.machines.size(); }
   bool fits() const { return prediction.memory_bytes <= target.memory_bytes; }
@@ -43,7 +43,7 @@ class CandidateSearch {
 
   std::vector<Candidate> candidates_;
   std::vector<size_t> first_round_;
-  size_t nodes_compiled_ = 0;
+  size_t most_nodes_ = 0;
 };
 
 /// The narrowest that is close to the least cost. A cost is infinite for a candidate that is ruled out; if all are,

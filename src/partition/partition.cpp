@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.h"
 #include "partition/common/cost.h"
@@ -74,16 +75,18 @@ uint32_t most_workers(const Graph& graph) {
   return static_cast<uint32_t>(std::min<double>(ways, kMaxWorkers));
 }
 
-plan::Plan partition(const Graph& source, const Target& target, const KnownInputs& known, const PassWatcher& watcher) {
+namespace {
+
+plan::Plan compile(const Graph& source, const Target& target, const KnownInputs& known, const PassWatcher& watcher) {
   const size_t workers = target.machines.size();
   require(workers >= 1 && workers <= kMaxWorkers, "a run uses 1 to {} workers, not {}", kMaxWorkers, workers);
 
   // From graph to graph. Each pass keeps the bits and the failures.
   PassRunner passes(source, workers, watcher);
   passes.run("drop_unchanging_state", drop_unchanging_state);
-  passes.run("canonicalize", canonicalize);
+  passes.run("canonicalize", canonicalize, target);
   passes.run("find_sparse_products", find_sparse_products, known);
-  passes.run("hoist_invariants", hoist_invariants);
+  passes.run("hoist_invariants", hoist_invariants, target);
 
   std::vector<plan::DividedArrays> divided;
   OutputParts outputs;
@@ -116,6 +119,22 @@ plan::Plan partition(const Graph& source, const Target& target, const KnownInput
   plan.divided = std::move(divided);
   verify(plan);
   return plan;
+}
+
+plan::Memory fullest(const plan::Plan& plan) {
+  return std::ranges::max(plan.workers | std::views::transform(&plan::WorkerPlan::memory), {}, &plan::Memory::total);
+}
+
+}  // namespace
+
+plan::Plan partition(const Graph& source, const Target& target, const KnownInputs& known, const PassWatcher& watcher) {
+  plan::Plan plan = compile(source, target, known, watcher);
+  const plan::Memory needed = fullest(plan);
+  if (needed.total() <= target.memory_bytes || needed.inputs > target.memory_bytes || target.is_thrifty()) return plan;
+  Target thrifty = target;
+  thrifty.spare_bytes = 0;
+  plan::Plan smaller = compile(source, thrifty, known, watcher);
+  return fullest(smaller).total() < needed.total() ? std::move(smaller) : std::move(plan);
 }
 
 }  // namespace loomsplit::partition

@@ -13,7 +13,8 @@ namespace loomsplit::partition {
 /// No plan has work for more workers than this: one for each device, if the graph has pins.
 uint32_t most_workers(const Graph& graph);
 
-/// Splits a valid, pruned graph. The same arguments give the same plan.
+/// Splits a valid, pruned graph. The same arguments give the same plan. If that wouldn't fit the workers' memory, it is
+/// made again with none to spare.
 plan::Plan partition(const Graph& source, const Target& target, const KnownInputs& known = {},
                      const PassWatcher& watcher = {});
 

@@ -41,9 +41,12 @@ struct Target {
   std::vector<uint32_t> machines{0};
   LinkCost within_machine = kSharedMemory;
   LinkCost between_machines{.latency_us = 100, .message_us = 10};
+  /// What a byte takes between the store and a machine. It is 0 if the cluster is one machine.
+  double stored_byte_ns = 0;
   /// For each worker. Windows shrink until the plan fits; `Memory::total` tells if even a window of 1 doesn't.
   uint64_t memory_bytes = std::numeric_limits<uint64_t>::max();
   /// What a worker may spend in each loop on running tasks in any order, and on a window that isn't known to gain.
+  /// With none, the passes keep no array alive for longer than the program does: see `is_thrifty`.
   uint64_t spare_bytes = uint64_t{4} << 20;
   /// Up to this size, gathering an output on one worker is quicker than each worker syncing a part to disk.
   uint64_t most_gathered_bytes = uint64_t{16} << 20;
@@ -51,14 +54,16 @@ struct Target {
   bool use_every_worker = true;
   std::vector<MachineSpeed> speeds;  ///< By machine. One that isn't listed is typical.
 
+  /// Arrays are made where and when the program makes them: not once for two uses, before a loop, or ahead of a wait.
+  bool is_thrifty() const { return spare_bytes == 0; }
   MachineSpeed speed_of(uint32_t machine) const { return machine < speeds.size() ? speeds[machine] : MachineSpeed{}; }
   uint32_t workers_on(uint32_t machine) const { return std::ranges::count(machines, machine); }
   uint32_t machine_count() const { return std::ranges::max(machines) + 1; }
 
   bool operator==(const Target&) const = default;
   void serialize(auto& archive) {
-    auto& [a, b, c, d, e, f, g, h] = *this;  // So that a new field can't be left out.
-    archive(a, b, c, d, e, f, g, h);
+    auto& [a, b, c, d, e, f, g, h, i] = *this;  // So that a new field can't be left out.
+    archive(a, b, c, d, e, f, g, h, i);
   }
 };
 

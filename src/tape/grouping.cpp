@@ -7,10 +7,14 @@
 #include "base/error.h"
 #include "graph/attributes.h"
 #include "graph/sum_order.h"
+#include "tape/sweeps.h"
 #include "tape/view.h"
 
 namespace loomsplit::tape {
 namespace {
+
+/// A group runs at its last member's place, so a long sum would otherwise hold all its terms at once.
+constexpr uint32_t kMostKeptAlive = 8;
 
 bool fits_a_view(const Type& type) { return type.shape.size() <= kViewRank && type.elements() > 0; }
 
@@ -96,15 +100,23 @@ void Values::form_groups() {
     ValueId first = Value::kNone;
     bool fusable = false;
     uint32_t members = 0;
+    ValueId last = 0;
+    uint32_t kept_alive = 0;  ///< Large arrays that are made after the group's first member, and wait for the group.
   };
   std::vector<Readers> readers(values_.size());
   for (ValueId id = values_.size(); id-- > 0;) {
     Value& value = values_[id];
     if (value.role == Role::given) continue;
     const bool fused = value.role == Role::fused, sums = is_sum(value.node->op);
-    const bool joins = fused && !sums && readers[id].fusable && readers[readers[id].first].members < kLargestGroup;
+    const auto has_room = [](const Readers& group) {
+      return group.members < kLargestGroup && group.kept_alive < kMostKeptAlive;
+    };
+    const bool joins = fused && !sums && readers[id].fusable && has_room(readers[readers[id].first]);
     value.root = joins ? readers[id].first : id;
     value.stored |= !joins;
+    if (value.stored && value.role != Role::view && value.node->type.bytes() >= kLargeArrayBytes) {
+      ++readers[readers[id].last].kept_alive;
+    }
     value.next_member = std::exchange(values_[value.root].first_member, id);
     readers[value.root].members += value.node->op == Op::add_n ? operands(id).size() - 1 : 1;
     for (const ValueId operand : operands(id)) {
@@ -112,6 +124,7 @@ void Values::form_groups() {
       Readers& others = readers[operand];
       const bool fusable = fused && (sums || values_[operand].node->type.elements() == value.node->type.elements());
       if (others.first != Value::kNone && others.first != value.root) values_[operand].stored = true;
+      others.last = std::max(others.last, value.role == Role::view ? readers[id].last : value.root);
       if (value.root > others.first) continue;
       others.fusable = fusable && (value.root < others.first || others.fusable);
       others.first = value.root;

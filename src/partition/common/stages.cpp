@@ -17,8 +17,9 @@ void raise(Stage& stage, Stage at_least) {
 
 class Stager {
  public:
-  Stager(const Graph& graph, const Participants& participants)
+  Stager(const Graph& graph, const Participants& participants, bool arrays_in_order)
       : graph_(graph),
+        arrays_in_order_(arrays_in_order),
         earlier_reads_(graph),
         stages_(graph.nodes.size()),
         read_within_(graph.regions.size()),
@@ -35,11 +36,16 @@ class Stager {
 
  private:
   void visit(RegionId region) {
+    absl::flat_hash_map<Rank, Stage> of_last_array;
     for (const NodeId id : graph_.regions[region].nodes) {
       const Node& node = graph_[id];
       if (is_work(node)) {
         for (const NodeId operand : node.operands) raise(stages_[id], stage_of_reader(node, operand));
         raise(stages_[id], after_earlier_reads(id));
+        if (arrays_in_order_ && touches_an_array(graph_, node)) {
+          raise(stages_[id], of_last_array[node.rank]);
+          of_last_array[node.rank] = stages_[id];
+        }
       } else if (is_control(node)) {
         visit_control(id);
       } else if (node.op == Op::result) {
@@ -84,6 +90,7 @@ class Stager {
   }
 
   const Graph& graph_;
+  bool arrays_in_order_;
   EarlierReads earlier_reads_;
   std::vector<Stage> stages_;
   /// For each region: the latest of its values that its current loop or branch reads.
@@ -94,8 +101,8 @@ class Stager {
 
 }  // namespace
 
-std::vector<Stage> find_stages(const Graph& graph, const Participants& participants) {
-  return Stager(graph, participants).run();
+std::vector<Stage> find_stages(const Graph& graph, const Participants& participants, bool arrays_in_order) {
+  return Stager(graph, participants, arrays_in_order).run();
 }
 
 }  // namespace loomsplit::partition

@@ -21,6 +21,7 @@ struct Stage {
 };
 
 /// For each node. A loop or branch has a stage of its own, later than all that it reads at any depth.
-std::vector<Stage> find_stages(const Graph& graph, const Participants& participants);
+/// With `arrays_in_order`, no operation on arrays has an earlier stage than the one before it on its worker.
+std::vector<Stage> find_stages(const Graph& graph, const Participants& participants, bool arrays_in_order = false);
 
 }  // namespace loomsplit::partition

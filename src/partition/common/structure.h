@@ -57,6 +57,11 @@ inline ByteView constant_bytes(const Graph& graph, const Node& constant) {
 }
 /// A tape holds its own copy of a small constant. Larger ones get a slot, so that blocks share them.
 constexpr int64_t kMostEmbeddedBytes = 64;
-inline bool is_embedded(const Node& node) { return node.op == Op::constant && node.type.bytes() <= kMostEmbeddedBytes; }
+/// Passes may keep any number of such values alive.
+inline bool is_tiny(const Node& node) { return node.type.bytes() <= kMostEmbeddedBytes; }
+inline bool touches_an_array(const Graph& graph, const Node& node) {
+  return !is_tiny(node) || std::ranges::any_of(node.operands, [&](NodeId operand) { return !is_tiny(graph[operand]); });
+}
+inline bool is_embedded(const Node& node) { return node.op == Op::constant && is_tiny(node); }
 
 }  // namespace loomsplit::partition

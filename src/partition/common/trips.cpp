@@ -51,7 +51,7 @@ class Evaluator {
   bool list(NodeId id) {
     const Node& node = graph_[id];
     if (values_.contains(id)) return true;
-    if (++steps_ > kMostSteps || node.type.bytes() > kMostEmbeddedBytes) return false;
+    if (++steps_ > kMostSteps || !is_tiny(node)) return false;
     if (node.op == Op::param) {
       if (node.region != loop_.condition || !list(sources_of(graph_, id).back())) return false;
       params_.push_back(id);

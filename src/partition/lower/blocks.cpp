@@ -43,7 +43,7 @@ class Cutter {
         participants_(participants),
         earlier_reads_(graph),
         blocks_{.escapes = std::vector<bool>(graph.nodes.size()), .counted = std::vector<bool>(graph.loops.size())} {
-    for (const Stage stage : find_stages(graph, participants)) blocks_.keys.push_back({stage});
+    for (const Stage stage : find_stages(graph, participants, target.is_thrifty())) blocks_.keys.push_back({stage});
     for_each_node(graph, [&](NodeId id) { order_.push_back(id); });
   }
 
@@ -51,6 +51,11 @@ class Cutter {
     for (const auto& [value, readers] : participants_.remote_readers) blocks_.keys[value].can_wait = false;
     for (LoopId loop = 0; loop < graph_.loops.size(); ++loop) {
       if (participants_.of_loop[loop].count() > 1) mark_control(loop);
+    }
+    // Urgent work that went ahead would leave its arrays waiting for the rest.
+    for (const NodeId id : order_) {
+      if (target_.is_thrifty() && has_kernel(graph_[id].op) && touches_an_array(graph_, graph_[id]))
+        blocks_.keys[id].can_wait = false;
     }
     spread_urgency();
     for (const Loop& loop : graph_.loops) put_off_updates(loop);
@@ -192,15 +197,21 @@ class Cutter {
   void sink_and_find_escapes() {
     const std::vector<uint8_t> lengths = chain_lengths();
     std::vector<std::optional<BlockKey>> read_by(graph_.nodes.size());
+    // How many blocks a chain of sunk readers spans. Each of those may leave an array alive until the chain runs.
+    std::vector<uint8_t> spanned(graph_.nodes.size());
     for (const NodeId id : order_ | std::views::reverse) {
       if (!has_kernel(graph_[id].op)) continue;
       BlockKey& key = blocks_.keys[id];
       const bool is_cheap = lengths[id] <= kLongestSunkChain || is_whole_view(id);
-      if (read_by[id] && !blocks_.escapes[id] && is_cheap) key = *read_by[id];
+      const BlockKey own = key;
+      if (read_by[id] && !blocks_.escapes[id] && is_cheap && spanned[id] < kLongestSunkChain) key = *read_by[id];
       if (read_by[id] && key != read_by[id]) blocks_.escapes[id] = true;
       for (const NodeId operand : graph_[id].operands) {
         if (read_by[operand] && read_by[operand] != key) blocks_.escapes[operand] = true;
         read_by[operand] = key;
+        if (key != own && !is_tiny(graph_[operand])) {
+          spanned[operand] = spanned[id] + (blocks_.keys[operand].stage == own.stage ? 0 : 1);
+        }
       }
     }
   }

@@ -8,13 +8,14 @@
 namespace loomsplit::partition {
 namespace {
 
-/// Once the plans that were tried have so many nodes together, the search makes do with estimates.
-constexpr size_t kMostNodesCompiled = 150'000;
-/// A smaller plan is quick to compile, so it is tried on all machines however unlikely that is to pay.
-constexpr size_t kLargePlanNodes = 30'000;
+/// In seconds, for each node of a plan's graph.
+constexpr double kCompilingANode = 3e-6;
+/// The narrowest and the widest plan can differ in kind from those between, so this share of the time goes on them.
+constexpr double kShareForTheEnds = 0.05;
 /// A plan that is made for several machines saves up to this share of the hops of one that isn't.
 constexpr double kHopsSaved = 0.5;
-constexpr double kWorthATry = 1.5;
+/// How much too long an estimate from a neighbouring width may be.
+constexpr double kDoubt = 1.5;
 
 bool spans_machines(const Candidate& candidate) { return candidate.target.machine_count() > 1; }
 
@@ -54,7 +55,8 @@ Prediction estimate(Prediction known, const Target& target, double waits) {
 /// Waits shrink with the width, and one worker has none.
 Prediction narrow(const Candidate& from, const Target& to) {
   const Prediction& known = from.prediction;
-  if (to.machines.size() == 1 || known.workers == 1) return estimate(known, to, 0);
+  if (to.machines.size() >= known.workers) return known;
+  if (to.machines.size() == 1) return estimate(known, to, 0);
   const double waits = known.executing - known.work / std::min(cores_of(from.target), known.workers);
   const double ratio = std::min(1.0, static_cast<double>(to.machines.size()) / known.workers);
   return estimate(known, to, std::max(0.0, waits) * std::sqrt(ratio));
@@ -64,6 +66,8 @@ Prediction narrow(const Candidate& from, const Target& to) {
 
 Target first_workers(const Target& cluster, uint32_t width) {
   Target target = cluster;
+  if (cluster.machine_count() > 1)
+    target.stored_byte_ns = std::exp2(std::round(std::log2(cluster.between_machines.byte_ns)));
   target.machines.resize(std::min<size_t>(width, cluster.machines.size()));
   target.speeds.resize(std::min<size_t>(target.speeds.size(), target.machine_count()));
   // Then a plan for one machine outlasts a change in the network.
@@ -90,30 +94,35 @@ std::vector<size_t> CandidateSearch::next() const {
   if (!candidates_[first_round_.front()].compiled) return first_round_;
   const size_t chosen = quickest(candidates_);
   const Candidate& best = candidates_[chosen];
-  const bool may_spread = nodes_compiled_ < kLargePlanNodes || spans_machines(best);
-  if (may_spread && spans_machines(candidates_.back()) && !candidates_.back().compiled) return {candidates_.size() - 1};
-  const auto is_known_to_fit = [](const Candidate& candidate) { return candidate.compiled && candidate.fits(); };
-  // Whichever looks best would have to be compiled anyway, if nothing else fits.
-  if (!best.compiled && (nodes_compiled_ < kMostNodesCompiled || std::ranges::none_of(candidates_, is_known_to_fit))) {
-    return {chosen};
+  if (!best.compiled) return {chosen};
+  const double time = best.prediction.total(), compiling = kCompilingANode * static_cast<double>(most_nodes_);
+  std::vector<size_t> round;
+  for (size_t index = 0; index < candidates_.size(); ++index) {
+    const Candidate& other = candidates_[index];
+    if (other.compiled) continue;
+    const bool is_end = index == 0 || (index + 1 == candidates_.size() && spans_machines(other));
+    // A wider one is estimated hopefully as it is.
+    const double hope = (other.prediction.total() - compiling) / kDoubt + compiling;
+    const bool may_win = index + 1 == chosen && other.fits() && hope < time;
+    // A plan that gathers needs more on each of many workers than on one, so any width may be the one that fits.
+    if (!best.fits() || may_win || (is_end && compiling < kShareForTheEnds * time)) round.push_back(index);
   }
-  // Estimates miss how much a narrower plan saves in messages.
-  const bool may_narrow = chosen > 0 && !candidates_[chosen - 1].compiled && candidates_[chosen - 1].fits() &&
-                          candidates_[chosen - 1].prediction.total() < kWorthATry * best.prediction.total();
-  if (may_narrow && nodes_compiled_ < kLargePlanNodes) return {chosen - 1};
-  return {};
+  return round;
 }
 
 void CandidateSearch::learn(size_t candidate, const Prediction& prediction, size_t nodes) {
   Candidate& learnt = candidates_[candidate];
   learnt.prediction = prediction;
   learnt.compiled = true;
-  nodes_compiled_ += nodes;
+  most_nodes_ = std::max(most_nodes_, nodes);
   if (learnt.target.use_every_worker && prediction.workers < learnt.width()) {
     learnt = {first_workers(learnt.target, prediction.workers)};
     return;
   }
   estimate_the_rest();
+  for (Candidate& other : candidates_) {
+    if (!other.compiled) other.prediction.set_up += kCompilingANode * static_cast<double>(most_nodes_);
+  }
 }
 
 void CandidateSearch::estimate_the_rest() {

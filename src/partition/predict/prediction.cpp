@@ -1,5 +1,7 @@
 #include "partition/prediction.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "partition/common/structure.h"
@@ -13,18 +15,36 @@ constexpr double kStartingARun = 5e6;
 constexpr double kStartingAWorker = 1e5;
 constexpr double kHopsToConnect = 8;
 constexpr double kLoadingAByte = 1;
+/// The fewest that a cluster of several machines has.
+constexpr double kStorageNodes = 3;
+
+/// Inputs come in before the first iteration, and outputs leave after the last.
+double transfer_nanoseconds(const plan::Plan& plan, const Target& target,
+                            std::vector<plan::ArrayRange> plan::WorkerPlan::*ranges) {
+  std::vector<double> of_machine(target.machine_count());
+  absl::flat_hash_set<std::tuple<uint32_t, uint32_t, uint64_t, uint64_t>> shared;
+  double most_of_a_worker = 0, all = 0;
+  for (const plan::WorkerPlan& worker : plan.workers) {
+    const uint32_t machine = target.machines[worker.rank];
+    double own = 0;
+    for (const plan::ArrayRange& range : worker.*ranges) {
+      const auto bytes = static_cast<double>(range.bytes);
+      own += bytes;
+      if (!shared.emplace(machine, range.array, range.offset, range.bytes).second) continue;
+      of_machine[machine] += bytes;
+      all += bytes;
+    }
+    most_of_a_worker = std::max(most_of_a_worker, own);
+  }
+  return std::max(kLoadingAByte * most_of_a_worker,
+                  target.stored_byte_ns * std::max(std::ranges::max(of_machine), all / kStorageNodes));
+}
 
 double set_up_nanoseconds(const plan::Plan& plan, const Target& target) {
-  uint64_t most_bytes = 0;
-  for (const plan::WorkerPlan& worker : plan.workers) {
-    uint64_t bytes = 0;
-    for (const plan::ArrayRange& range : worker.inputs) bytes += range.bytes;
-    for (const plan::ArrayRange& range : worker.outputs) bytes += range.bytes;
-    most_bytes = std::max(most_bytes, bytes);
-  }
   const double connecting = target.machine_count() > 1 ? kHopsToConnect * 1000 * target.between_machines.latency_us : 0;
   return kStartingARun + kStartingAWorker * static_cast<double>(plan.workers.size()) + connecting +
-         kLoadingAByte * static_cast<double>(most_bytes);
+         transfer_nanoseconds(plan, target, &plan::WorkerPlan::inputs) +
+         transfer_nanoseconds(plan, target, &plan::WorkerPlan::outputs);
 }
 
 double work_of(const FrameTime& time) {

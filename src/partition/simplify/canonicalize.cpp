@@ -29,8 +29,11 @@ struct SameOperation {
 
 class Canonicalizer {
  public:
-  explicit Canonicalizer(Graph& graph)
-      : graph_(graph), editor_(graph), operations_(graph.nodes.size(), SameOperation{&graph}, SameOperation{&graph}) {}
+  Canonicalizer(Graph& graph, const Target& target)
+      : graph_(graph),
+        target_(target),
+        editor_(graph),
+        operations_(graph.nodes.size(), SameOperation{&graph}, SameOperation{&graph}) {}
 
   void run() {
     for_each_node(graph_, [&](NodeId id) {
@@ -81,6 +84,7 @@ class Canonicalizer {
   /// A shared broadcast would be stored, where each reader now reads through it.
   NodeId share(NodeId id) {
     const Node& node = graph_[id];
+    if (target_.is_thrifty() && !is_tiny(node)) return id;
     return node.op == Op::broadcast || can_fail(node.op, node.type.dtype) ? id : *operations_.insert(id).first;
   }
 
@@ -129,6 +133,7 @@ class Canonicalizer {
   }
 
   Graph& graph_;
+  const Target& target_;
   Editor editor_;
   absl::flat_hash_set<NodeId, SameOperation, SameOperation> operations_;
   absl::flat_hash_map<std::pair<Type, Bytes>, NodeId> constants_;
@@ -137,6 +142,6 @@ class Canonicalizer {
 
 }  // namespace
 
-void canonicalize(Graph& graph) { Canonicalizer(graph).run(); }
+void canonicalize(Graph& graph, const Target& target) { Canonicalizer(graph, target).run(); }
 
 }  // namespace loomsplit::partition

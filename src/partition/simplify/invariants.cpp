@@ -40,8 +40,14 @@ std::vector<Survivor> drop_from_loop(Graph& graph, LoopId id, Editor& editor) {
   return survivors;
 }
 
-bool is_worth_hoisting(const Graph& graph, const Node& node, const Loop& loop) {
-  if (!has_kernel(node.op)) return false;
+/// Outside loops it becomes a range to load, and takes no memory of its own.
+bool is_load(const Graph& graph, const Node& node) {
+  if (node.op != Op::slice && node.op != Op::reshape) return is_ambient(node);
+  return is_load(graph, graph[node.operands[0]]);
+}
+
+bool is_worth_hoisting(const Graph& graph, const Node& node, const Loop& loop, const Target& target) {
+  if (!has_kernel(node.op) || (target.is_thrifty() && !is_tiny(node) && !is_load(graph, node))) return false;
   int64_t operand_elements = 0;
   for (const NodeId operand : node.operands) {
     if (is_directly_in(graph[operand], loop)) return false;
@@ -50,15 +56,15 @@ bool is_worth_hoisting(const Graph& graph, const Node& node, const Loop& loop) {
   return node.type.elements() <= operand_elements && !may_fail(graph, node);
 }
 
-void hoist_within(Graph& graph, RegionId region) {
+void hoist_within(Graph& graph, RegionId region, const Target& target) {
   std::vector<NodeId> nodes;
   for (const NodeId id : graph.regions[region].nodes) {
     if (is_control(graph[id])) {
       for (const RegionId inner : regions_of(graph, id)) {
-        hoist_within(graph, inner);
+        hoist_within(graph, inner, target);
         if (graph[id].op != Op::loop) continue;
         for (const NodeId candidate : graph.regions[inner].nodes) {
-          if (!is_worth_hoisting(graph, graph[candidate], loop_at(graph, id))) continue;
+          if (!is_worth_hoisting(graph, graph[candidate], loop_at(graph, id), target)) continue;
           graph[candidate].region = region;
           nodes.push_back(candidate);
         }
@@ -89,6 +95,6 @@ void drop_unchanging_state(Graph& graph) {
   editor.finish();
 }
 
-void hoist_invariants(Graph& graph) { hoist_within(graph, kRootRegion); }
+void hoist_invariants(Graph& graph, const Target& target) { hoist_within(graph, kRootRegion, target); }
 
 }  // namespace loomsplit::partition

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "graph/graph.h"
+#include "partition/target.h"
 
 namespace loomsplit::partition {
 
@@ -9,6 +10,6 @@ void drop_unchanging_state(Graph& graph);
 
 /// Moves out of each loop what is the same in every iteration, unless it can fail or has more elements than its
 /// operands.
-void hoist_invariants(Graph& graph);
+void hoist_invariants(Graph& graph, const Target& target);
 
 }  // namespace loomsplit::partition

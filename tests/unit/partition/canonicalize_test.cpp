@@ -24,7 +24,7 @@ const Type kTable{DType::int64, {6, 10}};
 
 Graph canonical(const Graph& graph) {
   PassRunner passes(graph, 1);
-  passes.run("canonicalize", canonicalize);
+  passes.run("canonicalize", canonicalize, Target{});
   return prune(std::move(passes).finish());
 }
 

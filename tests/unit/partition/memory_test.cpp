@@ -1,6 +1,8 @@
 // What a plan claims, and what it gives up for that. That the claim holds is the simulator's concern.
 #include <gtest/gtest.h>
 
+#include <functional>
+
 #include "graph/builder.h"
 #include "graph/prune.h"
 #include "partition/partition.h"
@@ -39,6 +41,68 @@ TEST(Memory, ACostlyWindowThatGainsNothingIsNotPaidFor) {
 TEST(Memory, APipelineKeepsTheWindowThatFillsIt) {
   const plan::Plan plan = plan_of_strips(true);
   EXPECT_EQ(plan.loops[0].window, 2 * kWorkers);
+}
+
+/// Adds up a hundred arrays, of which the program itself needs only a few at a time.
+class Series : public GraphBuilder {
+ public:
+  NodeId wave(int k) { return op(Op::sin, {op(Op::mul, {x, scalar(1.0 * k)})}); }
+  NodeId total(NodeId array) { return op(Op::sum, {array}, {0}); }
+
+  NodeId add_up(NodeId sum, const std::function<NodeId(int)>& term) {
+    for (int k = 2; k < 102; ++k) sum = op(Op::add, {sum, term(k)});
+    return sum;
+  }
+
+  /// In arrays, on the fullest of the workers, which have room for so many.
+  double needs(NodeId result, uint64_t room, size_t workers = 2) {
+    output("y", result);
+    const uint64_t piece = kStrip.bytes() / workers;
+    const plan::Plan plan =
+        partition(prune(finish()), {.machines = std::vector<uint32_t>(workers), .memory_bytes = room * piece});
+    return static_cast<double>(std::max(plan.workers[0].memory.total(), plan.workers.back().memory.total())) / piece;
+  }
+
+  const NodeId x = input("x", kStrip);
+};
+
+TEST(Memory, HoistingGivesWayOnlyIfThePlanWouldNotFit) {
+  for (const uint64_t room : {30, 300}) {
+    Series b;
+    const GraphBuilder::Values state = b.begin_loop({b.x, b.scalar(0.0)});
+    b.begin_body(b.op(Op::less, {state[1], b.scalar(3.0)}));
+    const NodeId next = b.add_up(state[0], [&](int k) { return b.op(Op::mul, {b.wave(k), state[1]}); });
+    const double needed = b.needs(b.end_loop({next, b.op(Op::add, {state[1], b.scalar(1.0)})})[0], room);
+    EXPECT_LE(needed, room);
+    EXPECT_EQ(needed > 100, room > 100);
+  }
+}
+
+TEST(Memory, WorkingAheadOfASumGivesWay) {
+  Series b;
+  const NodeId total = b.total(b.x);
+  EXPECT_LE(b.needs(b.add_up(b.x, [&](int k) { return b.op(Op::mul, {b.wave(k), total}); }), 30), 30);
+}
+
+TEST(Memory, SharingGivesWay) {
+  Series b;
+  const NodeId total = b.add_up(b.scalar(0.0), [&](int k) { return b.total(b.wave(k)); });
+  EXPECT_LE(b.needs(b.add_up(b.x, [&](int k) { return b.op(Op::mul, {b.wave(k), total}); }), 30), 30);
+}
+
+TEST(Memory, AFusedSumDoesNotWaitForAllItsTerms) {
+  Series b;
+  EXPECT_LE(b.needs(b.add_up(b.x, [&](int k) { return b.op(Op::cumsum, {b.wave(k)}, {0}); }), 1000, 1), 30);
+}
+
+TEST(Memory, DoesNotGrowWithTheIterationsOfAnUnrolledSolver) {
+  Series b;
+  NodeId direction = b.x;
+  const auto step = [&](int /*k*/) {
+    direction = b.op(Op::div, {direction, b.total(direction)});
+    return b.op(Op::mul, {direction, b.scalar(0.5)});
+  };
+  EXPECT_LE(b.needs(b.add_up(b.x, step), 1000), 30);
 }
 
 }  // namespace

@@ -84,6 +84,38 @@ TEST(Search, SparesALargeGraphTheCompileForMachinesThatAreTooFarApart) {
   }
 }
 
+TEST(Search, FindsTheOnlyWidthThatFits) {
+  Target cluster = cluster_of(2, 8);
+  cluster.memory_bytes = 100;
+  for (const uint32_t fitting : {1, 2, 4, 16}) {
+    CandidateSearch search(cluster);
+    for (std::vector<size_t> round; !(round = search.next()).empty();) {
+      for (const size_t index : round) {
+        const uint32_t width = search.candidates()[index].width();
+        search.learn(index,
+                     {.executing = 1, .work = 1, .workers = width, .memory_bytes = width == fitting ? 100U : 101U},
+                     1'000'000);
+      }
+    }
+    EXPECT_EQ(search.candidates()[quickest(search.candidates())].width(), fitting);
+  }
+}
+
+TEST(Search, TriesOneWorkerInCaseTheOthersRepeatItsWork) {
+  CandidateSearch search(cluster_of(1, 8));
+  search.learn(search.next().at(0), {.executing = 10, .busiest = 10, .work = 80, .workers = 8}, 1000);
+  EXPECT_THAT(search.next(), ::testing::Contains(0));
+}
+
+TEST(Search, CountsTheLinksThatALargeInputCrosses) {
+  Target cluster = cluster_of(4, 8);
+  const Graph graph = scaling(1 << 26, Op::neg, 2);
+  cluster.between_machines = {.latency_us = 50'000, .message_us = 10, .byte_ns = 0.01};
+  EXPECT_EQ(search(graph, cluster).chosen.target.machine_count(), 1);
+  cluster.between_machines.byte_ns = 16;
+  EXPECT_EQ(search(graph, cluster).chosen.target.machine_count(), 4);
+}
+
 TEST(Search, KeepsAShortRunNarrow) {
   EXPECT_EQ(search(scaling(1 << 14, Op::sin, 2), cluster_of(1, 8)).chosen.width(), 1);
 }

@@ -71,7 +71,7 @@ class Player final : transport::Receiver {
       if (repeat >= 0) times.push_back(to_seconds(Clock::now() - start) * 1e6 / settings_.rounds);
     }
     session_->finish();
-    for (const Instant end = Clock::now() + 300ms; Clock::now() < end;) mesh_.sleep(100ms);
+    for (const Instant end = Clock::now() + 100ms; Clock::now() < end;) mesh_.sleep(100ms);
     std::ranges::sort(times);
     return times;
   }
@@ -100,9 +100,15 @@ class Player final : transport::Receiver {
       }
     }
     for (const Rank child : children_) await(child);
-    for (const Rank parent : parents_) session_->send(parent, packet_);
+    send_to(parents_);
     for (const Rank parent : parents_) await(parent);
-    for (const Rank child : children_) session_->send(child, packet_);
+    send_to(children_);
+  }
+
+  void send_to(const std::vector<Rank>& peers) {
+    packets_.clear();
+    for (const Rank peer : peers) packets_.emplace_back(peer, packet_);
+    session_->send(packets_);
   }
 
   void await(Rank peer) {
@@ -125,6 +131,7 @@ class Player final : transport::Receiver {
   const std::atomic<bool> never_ = false;
   std::vector<Rank> children_, parents_;
   Bytes packet_;
+  std::vector<transport::Packets::value_type> packets_;
   std::vector<int> inbox_;
   std::unique_ptr<transport::Session> session_;
 };
@@ -152,7 +159,7 @@ int main(int argc, char** argv) try {
   for (int rank = 0; rank < settings.workers; ++rank) {
     if (fork() != 0) continue;
     const std::vector<double> times = Player(settings, rank, ports, board).play();
-    if (rank == 0) fmt::print("{:.1f} us a round ({:.1f}-{:.1f})\n", times[kRepeats / 2], times.front(), times.back());
+    if (rank == 0) fmt::print("{:.2f} us a round ({:.2f}-{:.2f})\n", times[kRepeats / 2], times.front(), times.back());
     return 0;
   }
   bool failed = false;

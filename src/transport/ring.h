@@ -98,6 +98,12 @@ class RingReader {
 
   bool has_input() const { return ring_.length_at(position_).load(std::memory_order_relaxed) != 0; }
 
+  /// Starts to fetch what `read` will need first.
+  void look_ahead() const {
+    const uint64_t length = ring_.length_at(position_).load(std::memory_order_relaxed);
+    if (length != 0) ring_.prefetch</*ForWriting=*/false>(position_, Ring::footprint(length));
+  }
+
   /// Reads all that was there at the call, and at most one ringful. Returns whether it gave space back.
   bool read(ByteSink sink) {
     bool gave_space = false;

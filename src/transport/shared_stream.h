@@ -25,8 +25,9 @@ class SharedStream final : public Stream {
   /// Wakes the peer, unless it is looking.
   void ring_bell();
 
-  /// These two need no system call.
+  /// These three need no system call.
   bool has_input() const { return reader_.has_input(); }
+  void look_ahead() const { reader_.look_ahead(); }
   void read_ring(ByteSink sink);
 
   /// Whether `fd` is to become readable when input comes or space is freed, as it does at first.

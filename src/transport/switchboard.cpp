@@ -236,6 +236,9 @@ void Switchboard::nudge_overdue_links() {
 }
 
 bool Switchboard::poll_rings(Delivery delivery) {
+  for (const auto& other : busy_rings_) {
+    if (other->link.rings() != nullptr) other->link.rings()->look_ahead();
+  }
   bool moved = false;
   for (const auto& other : busy_rings_) {
     if (other->link.rings() == nullptr) continue;

@@ -117,9 +117,10 @@ bool Waiter::poll(Instant start, Instant deadline, const std::atomic<bool>& inte
 }
 
 void Waiter::give_way(int core) {
-  if (home_) board_.note_core(core);
-  const bool has_core = home_ ? !board_.core_is_wanted() : !oversubscribed_ && mesh_.uses_only_rings();
-  if (has_core && last_look_ - last_yield_ < kLongestTurn) return relax();
+  if (home_) {
+    board_.note_core(core);
+    if (!board_.core_is_wanted() && last_look_ - last_yield_ < kLongestTurn) return relax();
+  }
   sched_yield();
   ++yields_;
   last_yield_ = Clock::now();

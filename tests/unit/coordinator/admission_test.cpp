@@ -11,6 +11,13 @@ RunId finish_current(World& world) {
   return run;
 }
 
+/// The search for a width may also compile a plan for one worker.
+std::vector<partition::Target> wide_plans(const World& world) {
+  std::vector<partition::Target> targets = world.compiled;
+  std::erase_if(targets, [](const partition::Target& target) { return target.machines.size() == 1; });
+  return targets;
+}
+
 TEST(Width, IsTheDevicesCappedByTheOptionTheUserAndTheCluster) {
   World world(8, {.runs_per_worker = 8});
   EXPECT_EQ(world.crew(world.submit({.devices = 3})).size(), 3);
@@ -56,7 +63,7 @@ TEST(Placement, RunsThatShareMachinesStartAtDifferentOnes) {
   World world(6, {}, /*per_machine=*/2);
   EXPECT_THAT(world.crew(world.submit({.devices = 6})), ElementsAre(0, 1, 2, 3, 4, 5));
   EXPECT_THAT(world.crew(world.submit({.devices = 6})), ElementsAre(2, 3, 4, 5, 0, 1));
-  EXPECT_EQ(world.compiled.size(), 1);
+  EXPECT_EQ(wide_plans(world).size(), 1);
 }
 
 /// Three machines of four workers, a round trip of 1,024 microseconds apart.
@@ -198,7 +205,8 @@ TEST(Plans, AreCompiledOnceAndSentOnce) {
   EXPECT_FALSE(world.order(second).plan.empty());
   world.finish(first);
   const RunId third = world.submit();
-  EXPECT_EQ(world.compiled.size(), 1);
+  EXPECT_EQ(wide_plans(world).size(), 1);
+  EXPECT_LE(world.compiled.size(), 2);
   EXPECT_TRUE(world.order(third).plan.empty());
   world.say(world.crew(third)[0], protocol::NeedPlan{world.order(third).attempt});
   EXPECT_FALSE(world.order(third).plan.empty());
@@ -210,8 +218,8 @@ TEST(Plans, SurviveJitterInTheMeasuredLatency) {
     for (size_t i = 0; i < 2; ++i) world.say(i, protocol::WorkerHeartbeat{.round_trip_us = round_trip});
     world.finish(world.submit());
   }
-  ASSERT_EQ(world.compiled.size(), 2);
-  EXPECT_EQ(world.compiled[1].between_machines.latency_us, 2500);
+  ASSERT_EQ(wide_plans(world).size(), 2);
+  EXPECT_EQ(wide_plans(world)[1].between_machines.latency_us, 2500);
 }
 
 TEST(Plans, AreForTheBandwidthThatProbesFound) {

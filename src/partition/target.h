@@ -41,7 +41,7 @@ struct Target {
   std::vector<uint32_t> machines{0};
   LinkCost within_machine = kSharedMemory;
   LinkCost between_machines{.latency_us = 100, .message_us = 10};
-  /// What a byte takes between the store and a machine. It is 0 if the cluster is one machine.
+  /// What a byte takes between the store and a machine. It is 0 if no network is known to lie between them.
   double stored_byte_ns = 0;
   /// For each worker. Windows shrink until the plan fits; `Memory::total` tells if even a window of 1 doesn't.
   uint64_t memory_bytes = std::numeric_limits<uint64_t>::max();

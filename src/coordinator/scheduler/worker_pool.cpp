@@ -187,6 +187,7 @@ partition::Target WorkerPool::target_for(const std::vector<Worker*>& workers) co
     target.memory_bytes = std::min(target.memory_bytes, hello.memory_bytes);
     if (!hello.shared_memory) target.within_machine = partition::kLoopbackTcp;
   }
+  target.stored_byte_ns = byte_ns_.value_or(0);
   if (target.speeds.size() < 2) return target;
   partition::LinkCost& link = target.between_machines;
   link.latency_us = round_trip_us_.value_or(2 * link.latency_us) / 2;

@@ -36,12 +36,12 @@ std::vector<plan::DividedArrays> list_divided_arrays(const Graph& graph, const L
     Shape parts;
     for (size_t axis = 0; axis < node.type.shape.size(); ++axis) parts.push_back(parts_of(*layout, axis));
     note(node.type, parts, node.source);
+    const Factors factors = factors_of(graph, node);
     for (size_t index = 0; index < node.operands.size(); ++index) {
       const NodeId operand = node.operands[index];
       if (!is_ambient(graph[operand]) || graph[operand].type.elements() <= 1 || !loaded.insert(operand).second)
         continue;
       parts.clear();
-      const Factors factors = factors_of(graph, node);
       for (const auto& tie : factors.operands[index]) parts.push_back(tie ? parts_of(*layout, tie->factor) : 1);
       note(graph[operand].type, parts, node.source);
     }

@@ -66,8 +66,6 @@ Prediction narrow(const Candidate& from, const Target& to) {
 
 Target first_workers(const Target& cluster, uint32_t width) {
   Target target = cluster;
-  if (cluster.machine_count() > 1)
-    target.stored_byte_ns = std::exp2(std::round(std::log2(cluster.between_machines.byte_ns)));
   target.machines.resize(std::min<size_t>(width, cluster.machines.size()));
   target.speeds.resize(std::min<size_t>(target.speeds.size(), target.machine_count()));
   // Then a plan for one machine outlasts a change in the network.

@@ -112,7 +112,7 @@ TEST(Search, CountsTheLinksThatALargeInputCrosses) {
   const Graph graph = scaling(1 << 26, Op::neg, 2);
   cluster.between_machines = {.latency_us = 50'000, .message_us = 10, .byte_ns = 0.01};
   EXPECT_EQ(search(graph, cluster).chosen.target.machine_count(), 1);
-  cluster.between_machines.byte_ns = 16;
+  cluster.stored_byte_ns = 16;
   EXPECT_EQ(search(graph, cluster).chosen.target.machine_count(), 4);
 }
 

@@ -81,6 +81,15 @@ template <class T>
 T maximum(T a, T b) {
   return unordered(a) ? a : a > b ? a : b;
 }
+/// As the reductions `min` and `max` have it, -0 is less than +0.
+template <Float T>
+T least(T a, T b) {
+  return a == 0 && b == 0 ? -(-a - b) : minimum(a, b);
+}
+template <Float T>
+T greatest(T a, T b) {
+  return a == 0 && b == 0 ? a + b : maximum(a, b);
+}
 template <class T>
 T sign(T x) {
   return x > 0 ? T{1} : x < 0 ? T(-1) : x == 0 ? T{0} : x;

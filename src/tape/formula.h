@@ -12,19 +12,22 @@ namespace loomsplit::tape {
 /// Columns `begin` to `end` of a row that is loaded. An argument points at the first of them.
 struct Segment {
   int64_t begin = 0, end = 0;
+  int64_t step = 1;  ///< Between the columns' elements. With 0, one value stands for them all.
   uint16_t argument = 0;
-  bool repeated = false;  ///< One value stands for all these columns.
 
+  bool is_repeated() const { return step == 0; }
   bool operator==(const Segment&) const = default;
-  void serialize(auto& archive) { archive(begin, end, argument, repeated); }
+  void serialize(auto& archive) { archive(begin, end, step, argument); }
 };
 
 struct Instruction {
   /// Reads segments `operands[0]` to `operands[1]`, which cover the row in order.
   static constexpr Op kLoad = Op::input;
+  /// Only stores its operand, and has no result.
+  static constexpr Op kStore = Op::emit;
   static constexpr uint16_t kNone = UINT16_MAX;
 
-  Op op = kLoad;
+  Op op = kLoad;              ///< Otherwise elementwise, or `max` or `min` of two floats.
   DType in = DType::float64;  ///< Of the last operand.
   DType out = DType::float64;
   uint8_t arity = 0;
@@ -33,12 +36,14 @@ struct Instruction {
   std::array<uint16_t, 3> operands{};
   uint16_t result = 0;     ///< A register. It is also an operand's only if their elements have one size.
   uint16_t store = kNone;  ///< The argument to which the result is written as well.
+  int64_t store_step = 1;
 
+  DType dtype_of(size_t operand) const { return op == Op::where && operand == 0 ? DType::boolean : in; }
   /// `uniform`, as `kernels::Loops::map` takes it.
   unsigned repeated() const { return uniform == kNone ? 0 : 1U << uniform; }
 
   bool operator==(const Instruction&) const = default;
-  void serialize(auto& archive) { archive(op, in, out, arity, uniform, operands, result, store); }
+  void serialize(auto& archive) { archive(op, in, out, arity, uniform, operands, result, store, store_step); }
 };
 
 /// A row that is stored may be the very row that a load read, if no later instruction uses that load.

@@ -4,10 +4,8 @@
 
 #include <algorithm>
 
-#include "base/error.h"
 #include "graph/attributes.h"
 #include "graph/sum_order.h"
-#include "tape/sweeps.h"
 #include "tape/view.h"
 
 namespace loomsplit::tape {
@@ -16,10 +14,15 @@ namespace {
 /// A group runs at its last member's place, so a long sum would otherwise hold all its terms at once.
 constexpr uint32_t kMostKeptAlive = 8;
 
-bool fits_a_view(const Type& type) { return type.shape.size() <= kViewRank && type.elements() > 0; }
-
-bool has_unit_steps(const Node& slice) {
-  return std::ranges::all_of(progressions_of(slice), &Progression::is_unbroken);
+/// A loop would read a transposed array's elements one by one, and from as many cache lines.
+bool keeps_rows(const Node& transpose) {
+  const Shape& shape = transpose.type.shape;
+  const auto permutation = permutation_of(transpose);
+  int64_t last = -1, greatest = -1;
+  for (size_t axis = 0; axis < shape.size(); ++axis) {
+    if (shape[axis] > 1) greatest = std::max(greatest, last = permutation[axis]);
+  }
+  return last == greatest;
 }
 
 /// The kernel does as well on scalars, and a loop that reads too many arrays defeats the cache.
@@ -42,36 +45,22 @@ bool sums_trailing_runs(const Node& partial_sum, const Type& terms) {
 
 }  // namespace
 
-Values::Values(const Graph& graph, const Block& block) {
-  absl::flat_hash_map<NodeId, ValueId> known;
-  known.reserve(block.inputs.size() + block.ops.size());
-  values_.reserve(block.inputs.size() + block.ops.size() + 8);
-  operands_.reserve(2 * block.ops.size());
-  const auto add = [&](NodeId id) {
-    ensure(known.emplace(id, values_.size()).second, "a block names value {} twice", id);
-    values_.push_back({&graph[id], id});
-    return static_cast<ValueId>(values_.size() - 1);
-  };
-  const auto find_operand = [&](NodeId id) {
-    if (const auto found = known.find(id); found != known.end()) return found->second;
-    ensure(graph[id].op == Op::constant, "a block reads value {}, which is not among its inputs", id);
-    return add(id);
-  };
-  for (const NodeId input : block.inputs) add(input);
-  for (const NodeId op : block.ops) {
-    const uint32_t first_operand = operands_.size();
-    for (const NodeId operand : graph[op].operands) operands_.push_back(find_operand(operand));
-    const ValueId value = add(op);
-    values_[value].first_operand = first_operand;
+Grouping::Grouping(const Listing& listing) : listing_(listing) {
+  values_.reserve(listing.size());
+  for (ValueId value = 0; value < listing.size(); ++value) {
+    values_.push_back({&listing.node(value)});
     values_[value].role = role_of(value);
   }
-  for (const NodeId output : block.outputs) values_[outputs_.emplace_back(known.at(output))].stored = true;
+  for (const ValueId output : listing.outputs) values_[output].stored = true;
   form_groups();
   join_siblings();
 }
 
-Role Values::role_of(ValueId value) const {
+Role Grouping::role_of(ValueId value) const {
   const Node& node = *values_[value].node;
+  if (listing_[value].form == Form::strips) return Role::call;
+  if (listing_.is_input(value) || !has_kernel(node.op)) return Role::given;
+  if (listing_[value].form != Form::node) return Role::fused;
   const auto type_of = [&](ValueId operand) -> const Type& { return values_[operand].node->type; };
   if (!fits_a_view(node.type) || !std::ranges::all_of(operands(value), fits_a_view, type_of)) return Role::call;
   switch (node.op) {
@@ -79,9 +68,10 @@ Role Values::role_of(ValueId value) const {
     case Op::broadcast:
     case Op::pad:
     case Op::concatenate:
-      return Role::view;
     case Op::slice:
-      return has_unit_steps(node) ? Role::view : Role::call;
+      return Role::view;
+    case Op::transpose:
+      return keeps_rows(node) ? Role::view : Role::call;
     case Op::sum:
       return sums_trailing_axes(node, type_of(operands(value)[0])) ? Role::fused : Role::call;
     case Op::partial_sum:
@@ -95,9 +85,9 @@ Role Values::role_of(ValueId value) const {
 
 /// Going backwards, an operation joins the first group to read it, if that reads it element for element. All its
 /// other readers then run later, so groups form no cycle.
-void Values::form_groups() {
+void Grouping::form_groups() {
   struct Readers {
-    ValueId first = Value::kNone;
+    ValueId first = kNoValue;
     bool fusable = false;
     uint32_t members = 0;
     ValueId last = 0;
@@ -107,11 +97,11 @@ void Values::form_groups() {
   for (ValueId id = values_.size(); id-- > 0;) {
     Value& value = values_[id];
     if (value.role == Role::given) continue;
-    const bool fused = value.role == Role::fused, sums = is_sum(value.node->op);
+    const bool fused = value.role == Role::fused, ends = is_sum(value.node->op) || is_stack(id);
     const auto has_room = [](const Readers& group) {
       return group.members < kLargestGroup && group.kept_alive < kMostKeptAlive;
     };
-    const bool joins = fused && !sums && readers[id].fusable && has_room(readers[readers[id].first]);
+    const bool joins = fused && !ends && readers[id].fusable && has_room(readers[readers[id].first]);
     value.root = joins ? readers[id].first : id;
     value.stored |= !joins;
     if (value.stored && value.role != Role::view && value.node->type.bytes() >= kLargeArrayBytes) {
@@ -122,8 +112,8 @@ void Values::form_groups() {
     for (const ValueId operand : operands(id)) {
       ++values_[operand].uses;
       Readers& others = readers[operand];
-      const bool fusable = fused && (sums || values_[operand].node->type.elements() == value.node->type.elements());
-      if (others.first != Value::kNone && others.first != value.root) values_[operand].stored = true;
+      const bool fusable = fused && (ends || values_[operand].node->type.elements() == value.node->type.elements());
+      if (others.first != kNoValue && others.first != value.root) values_[operand].stored = true;
       others.last = std::max(others.last, value.role == Role::view ? readers[id].last : value.root);
       if (value.root > others.first) continue;
       others.fusable = fusable && (value.root < others.first || others.fusable);
@@ -134,7 +124,7 @@ void Values::form_groups() {
 
 /// Two loops over one array become one, if nothing in the block reads what the first makes. It then runs in the
 /// place of the second.
-void Values::join_siblings() {
+void Grouping::join_siblings() {
   constexpr int64_t kLeastElements = 256, kShortestRow = 64;
   constexpr size_t kMostMembers = 48;  // More would run out of registers, or of streams that the cache follows.
   absl::flat_hash_map<ValueId, ValueId> loaded_by;
@@ -142,7 +132,7 @@ void Values::join_siblings() {
   for (ValueId root = 0; root < values_.size(); ++root) {
     Value& value = values_[root];
     if (is_indexed_update(value.node->op)) loaded_by.clear();  // A read that is put off would force it to copy.
-    if (value.role != Role::fused || value.root != root) continue;
+    if (value.role != Role::fused || value.root != root || is_stack(root)) continue;
     const bool sums = is_sum(value.node->op);
     const Value& last = values_[sums ? operands(root)[0] : root];
     const Type& type = last.node->type;
@@ -152,7 +142,7 @@ void Values::join_siblings() {
     absl::InlinedVector<ValueId, 8> loads;
     bool is_uniform = true;
     uint32_t uses = 0, own_uses = 0;
-    for (ValueId member = value.first_member; member != Value::kNone; member = values_[member].next_member) {
+    for (ValueId member = value.first_member; member != kNoValue; member = values_[member].next_member) {
       ++members;
       uses += values_[member].uses;
       for (const ValueId operand : operands(member)) {
@@ -168,8 +158,7 @@ void Values::join_siblings() {
       const auto first = sibling == loaded_by.end() ? groups.end() : groups.find(sibling->second);
       if (first == groups.end() || first->second + members > kMostMembers) continue;
       const ValueId head = values_[first->first].first_member;
-      for (ValueId member = head; member != Value::kNone; member = values_[member].next_member)
-        values_[member].root = root;
+      for (ValueId member = head; member != kNoValue; member = values_[member].next_member) values_[member].root = root;
       values_[first->first].next_member = std::exchange(value.first_member, head);
       members += first->second;
       groups.erase(first);

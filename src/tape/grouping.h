@@ -1,61 +1,52 @@
 // Decides which of a block's operations are views, which are fused, and with which others.
 #pragma once
 
-#include <span>
-
-#include "tape/tape.h"
+#include "tape/listing.h"
 
 namespace loomsplit::tape {
 
-/// An index in `Values`.
-using ValueId = uint32_t;
-
 enum class Role : uint8_t {
-  given,  ///< An input or a constant.
+  given,  ///< An input, a constant, or what strips make.
   view,   ///< Its readers read its operands instead.
-  fused,  ///< Elementwise, or a sum that ends a group.
-  call,   ///< Left to its kernel.
+  fused,  ///< Elementwise, or a sum or stack that ends a group.
+  call,   ///< Left to its kernel, or strips.
 };
 
 constexpr bool is_sum(Op op) { return op == Op::sum || op == Op::partial_sum; }
 
 struct Value {
-  static constexpr ValueId kNone = UINT32_MAX;
-
   const Node* node = nullptr;
-  NodeId id = 0;
   Role role = Role::given;
   bool stored = false;  ///< Something outside its group reads it.
   /// A group runs in the place of its last member, which all the others feed.
-  ValueId root = kNone;
-  ValueId first_member = kNone;  ///< Set on a root.
-  ValueId next_member = kNone;
-  uint32_t first_operand = 0;
+  ValueId root = kNoValue;
+  ValueId first_member = kNoValue;  ///< Set on a root.
+  ValueId next_member = kNoValue;
   uint32_t uses = 0;
 };
 
-/// The block's inputs in order, then its operations and constants, each after its operands.
-class Values {
+class Grouping {
  public:
   static constexpr size_t kLargestGroup = 1024;
 
-  Values(const Graph& graph, const Block& block);
+  explicit Grouping(const Listing& listing);
 
-  size_t size() const { return values_.size(); }
   const Value& operator[](ValueId value) const { return values_[value]; }
-  std::span<const ValueId> operands(ValueId value) const {
-    return std::span(operands_).subspan(values_[value].first_operand, values_[value].node->operands.size());
+  /// In order, ending with the root.
+  void for_each_member(ValueId root, auto visit) const {
+    for (ValueId member = values_[root].first_member; member != kNoValue; member = values_[member].next_member)
+      visit(member);
   }
-  std::span<const ValueId> outputs() const { return outputs_; }
 
  private:
+  std::span<const ValueId> operands(ValueId value) const { return listing_.operands(value); }
+  bool is_stack(ValueId value) const { return listing_[value].form == Form::stack; }
   Role role_of(ValueId value) const;
   void form_groups();
   void join_siblings();
 
+  const Listing& listing_;
   std::vector<Value> values_;
-  std::vector<ValueId> operands_;
-  std::vector<ValueId> outputs_;
 };
 
 }  // namespace loomsplit::tape

@@ -18,14 +18,20 @@ constexpr int64_t kTileBytes = kTileLength * kLargestItem + 64;
 
 size_t leaf_offset(const Formula& formula) { return formula.registers * (kTileBytes + sizeof(char*)); }
 
-void fill(DType dtype, char* to, const char* value, int64_t count) {
-  with_type(dtype,
-            [&]<class T>() { std::fill_n(reinterpret_cast<T*>(to), count, *reinterpret_cast<const T*>(value)); });
+/// The steps are in elements.
+void copy(DType dtype, char* to, int64_t to_step, const char* from, int64_t from_step, int64_t count) {
+  if (to_step == 1 && from_step == 1) return void(std::memmove(to, from, count * size_of(dtype)));
+  with_type(dtype, [&]<class T>() {
+    T* out = reinterpret_cast<T*>(to);
+    const T* in = reinterpret_cast<const T*>(from);
+    if (to_step == 1 && from_step == 0) return void(std::fill_n(out, count, T{*in}));
+    for (int64_t i = 0; i < count; ++i) out[i * to_step] = in[i * from_step];
+  });
 }
 
 }  // namespace
 
-/// Some whole rows, or columns `begin` to `end` of one. Either way, what it stores is contiguous.
+/// Some whole rows, or columns `begin` to `end` of one.
 struct Interpreter::Tile {
   char* const* arguments;
   const PerRowAxis* strides;
@@ -37,28 +43,39 @@ struct Interpreter::Tile {
     return arguments[argument] + (first_row + row) * stride(argument);
   }
 
+  bool is_one_run(uint16_t argument, int64_t step, DType dtype) const {
+    return (step == 1 || columns() == 1) && (rows == 1 || stride(argument) == columns() * size_of(dtype));
+  }
+
   /// Gives where the tile's elements are. They are gathered in `spare` only if no argument has them in one run.
   const char* load(const Segment* segment, DType dtype, char* spare) const {
-    const int64_t item = size_of(dtype), row_bytes = columns() * item;
+    const int64_t item = size_of(dtype);
     while (segment->end <= begin) ++segment;
     for (int64_t column = begin; column < end; column = segment++->end) {
-      const int64_t count = std::min(end, segment->end) - column, step = stride(segment->argument);
-      const bool spreads = segment->repeated && count > 1;
-      const char* from = at(segment->argument) + (segment->repeated ? 0 : (column - segment->begin) * item);
-      if (!spreads && count == columns() && (rows == 1 || step == row_bytes)) return from;
+      const int64_t count = std::min(end, segment->end) - column;
+      const char* from = at(segment->argument) + (column - segment->begin) * segment->step * item;
+      if (count == columns() && is_one_run(segment->argument, segment->step, dtype)) return from;
       for (int64_t row = 0; row < rows; ++row) {
-        char* to = spare + row * row_bytes + (column - begin) * item;
-        spreads ? fill(dtype, to, from + row * step, count) : void(std::memcpy(to, from + row * step, count * item));
+        copy(dtype, spare + (row * columns() + column - begin) * item, 1, from + row * stride(segment->argument),
+             segment->step, count);
       }
     }
     return spare;
   }
 
+  char* destination(const Instruction& step, int64_t row = 0) const {
+    return at(step.store, row) + begin * step.store_step * size_of(step.out);
+  }
+  void store(const Instruction& step, const char* value) const {
+    for (int64_t row = 0; row < rows; ++row)
+      copy(step.out, destination(step, row), step.store_step, value + row * columns() * size_of(step.out), 1,
+           columns());
+  }
+
   void compute(const Instruction& step, kernels::MapLoop loop, char* out, const char* const* values) const {
     const auto operand = [&](size_t k, int64_t row) -> const char* {
       if (k == step.uniform) return at(step.operands[k], row);
-      const DType dtype = step.op == Op::where && k == 0 ? DType::boolean : step.in;
-      return k < step.arity ? values[step.operands[k]] + row * columns() * size_of(dtype) : nullptr;
+      return k < step.arity ? values[step.operands[k]] + row * columns() * size_of(step.dtype_of(k)) : nullptr;
     };
     if (rows == 1 || step.uniform == Instruction::kNone || stride(step.operands[step.uniform]) == 0) {
       return loop(out, operand(0, 0), operand(1, 0), operand(2, 0), rows * columns());
@@ -79,9 +96,8 @@ Interpreter::Interpreter(const Formula& formula, kernels::Isa isa)
   sum_ = loops.reduce(Op::sum, formula.instructions.back().out);
   loops_.reserve(formula.instructions.size());
   for (const Instruction& step : formula.instructions) {
-    loops_.push_back(step.op == Instruction::kLoad
-                         ? nullptr
-                         : kernels::map_loop(loops, step.op, step.in, step.out, step.repeated()));
+    loops_.push_back(has_kernel(step.op) ? kernels::map_loop(loops, step.op, step.in, step.out, step.repeated())
+                                         : nullptr);
   }
 }
 
@@ -92,15 +108,16 @@ const char* Interpreter::run_tile(const Tile& tile, char* workspace) const {
   const char* value = nullptr;
   for (const Instruction& step : formula_->instructions) {
     const bool stores = step.store != Instruction::kNone;
-    char* out = stores ? tile.at(step.store) + tile.begin * size_of(step.out) : workspace + step.result * kTileBytes;
-    if (step.op == Instruction::kLoad) {
-      value = tile.load(&formula_->segments[step.operands[0]], step.out, out);
-      if (stores && value != out) std::memcpy(out, value, tile.rows * tile.columns() * size_of(step.out));
+    const bool is_direct = stores && tile.is_one_run(step.store, step.store_step, step.out);
+    if (step.op == Instruction::kStore) {
+      value = values[step.operands[0]];
     } else {
-      tile.compute(step, *loop, out, values);
-      value = out;
+      char* out = is_direct ? tile.destination(step) : workspace + step.result * kTileBytes;
+      value = step.op == Instruction::kLoad ? tile.load(&formula_->segments[step.operands[0]], step.out, out) : out;
+      if (step.op != Instruction::kLoad) tile.compute(step, *loop, out, values);
+      values[step.result] = value;
     }
-    values[step.result] = value;
+    if (stores && !(is_direct && value == tile.destination(step))) tile.store(step, value);
     ++loop;
   }
   return value;

@@ -23,7 +23,7 @@ class Interpreter {
   void run_long_row(Tile tile, char* workspace) const;
 
   const Formula* formula_;
-  std::vector<kernels::MapLoop> loops_;  ///< For each instruction but the loads.
+  std::vector<kernels::MapLoop> loops_;  ///< For each instruction that computes.
   kernels::ReduceLoop sum_;
   int64_t rows_in_tile_;
 };

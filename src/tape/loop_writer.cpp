@@ -33,11 +33,19 @@ void LoopWriter::begin(const Extents& shape) {
   sums_.reset();
 }
 
+uint16_t LoopWriter::add_view(View view) {
+  views_.emplace_back(std::move(view)).broadcast(shape_);
+  return views_.size() - 1;
+}
+
 LoopWriter::TermId LoopWriter::load(DType dtype, View view) {
   const TermId id = terms_.size();
-  terms_.push_back({.dtype = dtype, .last_use = id, .view = static_cast<uint16_t>(views_.size())});
-  views_.emplace_back(std::move(view)).broadcast(shape_);
+  terms_.push_back({.dtype = dtype, .last_use = id, .view = add_view(std::move(view))});
   return id;
+}
+
+void LoopWriter::store(TermId term, View to) {
+  terms_[apply(Instruction::kStore, terms_[term].dtype, {&term, 1})].store = add_view(std::move(to));
 }
 
 LoopWriter::TermId LoopWriter::apply(Op op, DType dtype, std::span<const TermId> operands) {
@@ -49,10 +57,16 @@ LoopWriter::TermId LoopWriter::apply(Op op, DType dtype, std::span<const TermId>
 }
 
 int64_t LoopWriter::join_rows(int64_t length) {
-  while (shape_[kLastAxis] < length && shape_[0] * shape_[1] * shape_[2] > 1 &&
-         std::ranges::all_of(views_, &View::can_join_rows)) {
-    for (View& view : views_) view.join_rows();
-    shape_ = with_rows_joined(shape_);
+  while (shape_[kLastAxis] < length && shape_[0] * shape_[1] * shape_[2] > 1) {
+    const Extents joined = {1, shape_[0], shape_[1], shape_[2] * shape_[3]};
+    joined_views_.clear();
+    for (const View& view : views_) {
+      std::optional<View> longer = view.reshaped(joined);
+      if (!longer) return shape_[kLastAxis];
+      joined_views_.push_back(std::move(*longer));
+    }
+    views_.swap(joined_views_);
+    shape_ = joined;
   }
   return shape_[kLastAxis];
 }
@@ -63,34 +77,44 @@ void LoopWriter::finish() {
   memory_.end_stage();
 }
 
-/// A term may be stored over an array that is only read element for element, and not after that term.
+/// A result may take the place of an array if it writes each element that the loop reads at that very point of the
+/// loop, and not before the last use of what was read.
 void LoopWriter::note_reads_and_writes() {
-  struct Read {
+  struct Array {
     StorageId storage;
-    uint16_t last_use;
-    int64_t item;
+    absl::InlinedVector<const Term*, 2> terms;
+    TermId last_use = 0;
   };
-  absl::InlinedVector<Read, 16> reads;
+  absl::InlinedVector<Array, 8> reads, writes;
+  const auto note = [](auto& arrays, StorageId storage, const Term& term) {
+    const auto found = std::ranges::find(arrays, storage, &Array::storage);
+    Array& array = found == arrays.end() ? arrays.emplace_back(Array{storage}) : *found;
+    array.terms.push_back(&term);
+    array.last_use = std::max(array.last_use, term.last_use);
+  };
   for (const Term& term : terms_) {
+    if (term.store) note(writes, views_[*term.store].pieces[0].storage, term);
     if (term.op != Instruction::kLoad) continue;
-    const View& view = views_[term.view];
-    const bool aligned = view.pieces[0].origin == 0 && view.is_dense();
-    for (const Piece& piece : view.pieces) {
-      memory_.read(piece.storage);
-      auto read = std::ranges::find(reads, piece.storage, &Read::storage);
-      if (read == reads.end()) read = &reads.emplace_back(Read{piece.storage, 0, size_of(term.dtype)});
-      read->last_use = std::max(read->last_use, aligned ? term.last_use : kNone);
-    }
+    for (const Piece& piece : views_[term.view].pieces) note(reads, piece.storage, term);
   }
+  for (const Array& read : reads) memory_.read(read.storage);
   // Where a loop updates several arrays, each result is nearest to its own.
-  std::stable_sort(reads.begin(), reads.end(), [](const Read& a, const Read& b) { return a.last_use > b.last_use; });
-  for (size_t id = 0; id < terms_.size(); ++id) {
-    if (!terms_[id].store) continue;
+  std::stable_sort(reads.begin(), reads.end(), [](const Array& a, const Array& b) { return a.last_use > b.last_use; });
+  const int64_t points = shape_[0] * shape_[1] * shape_[2] * shape_[3];
+  for (const Array& write : writes) {
+    const auto is_replaced = [&](const Term* load) {
+      return std::ranges::any_of(write.terms, [&](const Term* store) {
+        return load->last_use <= store - terms_.data() && size_of(load->dtype) == size_of(store->dtype) &&
+               views_[load->view].coincides_with(views_[*store->store]);
+      });
+    };
+    const bool writes_all =
+        points * write.terms.size() * size_of(write.terms[0]->dtype) == memory_.bytes(write.storage);
     StorageIds overwritable;
-    for (const Read& read : reads) {
-      if (read.last_use <= id && read.item == size_of(terms_[id].dtype)) overwritable.push_back(read.storage);
+    for (const Array& read : reads) {
+      if (writes_all && std::ranges::all_of(read.terms, is_replaced)) overwritable.push_back(read.storage);
     }
-    memory_.write(*terms_[id].store, std::move(overwritable));
+    memory_.write(write.storage, std::move(overwritable));
   }
   if (sums_) memory_.write(*sums_);
 }
@@ -135,7 +159,8 @@ void LoopWriter::write_step() {
   free_registers_.clear();
   held_.assign(terms_.size(), {});
   for (size_t id = 0; id < terms_.size(); ++id) {
-    terms_[id].op == Instruction::kLoad ? add_segments(id) : add_operation(id);
+    const Op op = terms_[id].op;
+    op == Instruction::kLoad ? add_segments(id) : op == Instruction::kStore ? add_store(id) : add_operation(id);
   }
   if (terms_.back().op == Instruction::kLoad) add_load(terms_.size() - 1);
   if (sums_) {
@@ -164,7 +189,7 @@ void LoopWriter::add_segments(TermId id) {
     if (!holds_row(piece, begin_)) continue;
     const int64_t begin = piece.begin[kLastAxis], end = piece.end[kLastAxis];
     segments.push_back(
-        {begin, end, add_argument(piece, begin, terms_[id].dtype), piece.strides[kLastAxis] == 0 || end == begin + 1});
+        {begin, end, end == begin + 1 ? 0 : piece.strides[kLastAxis], add_argument(piece, begin, terms_[id].dtype)});
   }
   held_[id].end_segment = segments.size();
   std::ranges::sort(std::span(segments).subspan(held_[id].first_segment), {}, &Segment::begin);
@@ -184,7 +209,7 @@ void LoopWriter::add_operation(TermId id) {
     const Held& held = held_[operands[k]];
     if (held.reg == kNone) {
       const Segment& segment = formula_.segments[held.first_segment];
-      if (segment.repeated && segment.end == formula_.length && term.arity > 1 && instruction.uniform == kNone) {
+      if (segment.is_repeated() && segment.end == formula_.length && term.arity > 1 && instruction.uniform == kNone) {
         instruction.uniform = k;
         instruction.operands[k] = segment.argument;
         continue;
@@ -207,6 +232,22 @@ void LoopWriter::add_operation(TermId id) {
   for (const uint16_t reg : dying) free_registers_.push_back(reg);
 }
 
+void LoopWriter::add_store(TermId id) {
+  const TermId operand = terms_[id].operands[0];
+  if (held_[operand].reg == kNone) add_load(operand);
+  Instruction instruction{
+      Instruction::kStore, terms_[id].dtype, terms_[id].dtype, 1, kNone, {held_[operand].reg}, kNone};
+  set_store(id, instruction);
+  formula_.instructions.push_back(instruction);
+  if (terms_[operand].last_use == id) free_registers_.push_back(held_[operand].reg);
+}
+
+void LoopWriter::set_store(TermId id, Instruction& instruction) {
+  const Piece& piece = views_[*terms_[id].store].pieces[0];
+  instruction.store = add_argument(piece, 0, instruction.out);
+  if (formula_.length > 1) instruction.store_step = piece.strides[kLastAxis];
+}
+
 void LoopWriter::add_instruction(TermId id, Instruction instruction) {
   if (instruction.result == kNone) {
     if (free_registers_.empty()) free_registers_.push_back(formula_.registers++);
@@ -214,8 +255,7 @@ void LoopWriter::add_instruction(TermId id, Instruction instruction) {
     free_registers_.pop_back();
   }
   held_[id].reg = instruction.result;
-  if (const auto store = terms_[id].store)
-    instruction.store = add_argument(View::dense(shape_, *store).pieces[0], 0, instruction.out);
+  if (terms_[id].store) set_store(id, instruction);
   formula_.instructions.push_back(instruction);
 }
 
@@ -228,7 +268,7 @@ uint16_t LoopWriter::add_argument(const Piece& piece, int64_t column, DType dtyp
 
 uint32_t LoopWriter::share_formula() {
   size_t hash = absl::HashOf(formula_.length, formula_.sums, bytes_of(formula_.instructions));
-  for (const Segment& segment : formula_.segments) hash = absl::HashOf(hash, segment.end, segment.repeated);
+  for (const Segment& segment : formula_.segments) hash = absl::HashOf(hash, segment.end, segment.step);
   const auto [entry, is_new] = formulas_by_hash_.try_emplace(hash, 0);
   if (is_new || tape_.formulas[entry->second] != formula_) {
     entry->second = tape_.formulas.size();

@@ -17,8 +17,10 @@ class LoopWriter {
   void begin(const Extents& shape);
   TermId load(DType dtype, View view);
   TermId apply(Op op, DType dtype, std::span<const TermId> operands);
+  /// Writes a term to a part of an array. The view has one piece.
+  void store(TermId term, View to);
   /// These two act on the latest term. `sums` gets the sum of each leaf of each row.
-  void store(StorageId storage) { terms_.back().store = storage; }
+  void store(StorageId storage) { terms_.back().store = add_view(View::dense(shape_, storage)); }
   void sum(StorageId sums, int64_t leaf) {
     sums_ = sums;
     leaf_ = leaf;
@@ -41,7 +43,7 @@ class LoopWriter {
     std::array<TermId, 3> operands{};
     TermId last_use = 0;
     uint16_t view = 0;
-    std::optional<StorageId> store;
+    std::optional<uint16_t> store;  ///< Like `view`, an index in `views_`.
   };
   /// Where a term is, in the formula being written.
   struct Held {
@@ -49,6 +51,7 @@ class LoopWriter {
     uint16_t first_segment = 0, end_segment = 0;
   };
 
+  uint16_t add_view(View view);
   void note_reads_and_writes();
   int64_t next_cut(size_t axis, int64_t after) const;
   void write_boxes(size_t axis);
@@ -56,7 +59,9 @@ class LoopWriter {
   void add_segments(TermId term);
   void add_load(TermId term);
   void add_operation(TermId term);
+  void add_store(TermId term);
   void add_instruction(TermId term, Instruction instruction);
+  void set_store(TermId term, Instruction& instruction);
   uint16_t add_argument(const Piece& piece, int64_t column, DType dtype);
   uint32_t share_formula();
 
@@ -67,7 +72,7 @@ class LoopWriter {
   // The group.
   Extents shape_{};
   std::vector<Term> terms_;
-  std::vector<View> views_;
+  std::vector<View> views_, joined_views_;
   std::optional<StorageId> sums_;
   int64_t leaf_ = 0;
 

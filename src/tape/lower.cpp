@@ -2,12 +2,15 @@
 #include <bit>
 #include <deque>
 
+#include "base/error.h"
 #include "graph/attributes.h"
 #include "graph/sum_order.h"
 #include "tape/grouping.h"
 #include "tape/interpreter.h"
 #include "tape/loop_writer.h"
-#include "tape/sweeps.h"
+#include "tape/short_axes.h"
+#include "tape/strips.h"
+#include "tape/unroll.h"
 
 namespace loomsplit::tape {
 namespace {
@@ -19,28 +22,26 @@ constexpr int64_t kMostBoxes = 64;
 
 constexpr int64_t kShortestLargeRow = 128;
 
-/// One number for each axis of a view, from those for the node's own axes.
-template <class Along>
-Extents per_axis(const Node& node, Along (*along)(Attributed, size_t), int64_t Along::*number) {
-  Extents numbers{};
-  const size_t rank = node.type.shape.size();
-  for (size_t axis = 0; axis < rank; ++axis) numbers[kViewRank - rank + axis] = along(node, axis).*number;
-  return numbers;
+/// The view's axis for one of an array's own.
+size_t view_axis(const Type& type, size_t axis) { return kViewRank - type.shape.size() + axis; }
+
+Extents padding_of(const Node& pad, int64_t Padding::*side) {
+  Extents widths{};
+  for (size_t axis = 0; axis < pad.type.shape.size(); ++axis)
+    widths[view_axis(pad.type, axis)] = padding_along(pad, axis).*side;
+  return widths;
 }
 
 class Lowering {
  public:
-  Lowering(const Graph& graph, const Block& block) : graph_(graph), values_(graph, block), states_(values_.size()) {
-    for (ValueId input = 0; input < block.inputs.size(); ++input) {
-      const bool disposable = input < block.disposable.size() && block.disposable[input];
-      states_[input].storage = memory_.add_input(type_of(input).bytes(), disposable);
-    }
-    for (const ValueId output : values_.outputs())
-      states_[output].storage = memory_.add_output(type_of(output).bytes());
+  explicit Lowering(const Listing& listing) : listing_(listing), values_(listing), states_(listing.size()) {
+    for (ValueId input = 0; listing.is_input(input); ++input)
+      states_[input].storage = memory_.add_input(type_of(input).bytes(), listing.disposable[input]);
+    for (const ValueId output : listing.outputs) states_[output].storage = memory_.add_output(type_of(output).bytes());
   }
 
   Tape finish() && {
-    for (ValueId value = 0; value < values_.size(); ++value) {
+    for (ValueId value = 0; value < listing_.size(); ++value) {
       switch (values_[value].role) {
         case Role::given:
           embed_if_constant(value);
@@ -52,7 +53,7 @@ class Lowering {
           if (values_[value].root == value) add_group(value);
           break;
         case Role::call:
-          add_call(value);
+          listing_[value].form == Form::strips ? add_strips(value) : add_call(value);
       }
     }
     reserve_workspace();
@@ -73,8 +74,7 @@ class Lowering {
   const Type& type_of(ValueId value) const { return values_[value].node->type; }
 
   void embed_if_constant(ValueId value) {
-    if (!states_[value].storage)
-      states_[value].storage = memory_.add_constant(graph_.constants[array_of(*values_[value].node)].bytes());
+    if (const auto bytes = listing_.constant(value)) states_[value].storage = memory_.add_constant(*bytes);
   }
 
   StorageId storage_for(ValueId value) {
@@ -87,12 +87,17 @@ class Lowering {
     return state.view ? *state.view : View::dense(extents_of(type_of(value).shape), *state.storage, state.origin);
   }
 
+  /// A large loop keeps its rows, by which it takes turns with others.
+  void finish_loop(const Type& result) {
+    loops_.join_rows(result.bytes() >= kLargeArrayBytes ? kShortestLargeRow : INT64_MAX);
+    loops_.finish();
+  }
+
   void copy_to_storage(ValueId value, View view) {
     loops_.begin(view.shape);
     loops_.load(type_of(value).dtype, std::move(view));
     loops_.store(storage_for(value));
-    loops_.join_rows();
-    loops_.finish();
+    finish_loop(type_of(value));
     states_[value].view = nullptr;
   }
 
@@ -102,35 +107,60 @@ class Lowering {
 
   View view_through(ValueId value) {
     const Node& node = *values_[value].node;
-    const auto operands = values_.operands(value);
+    const auto operands = listing_.operands(value);
     const Extents shape = extents_of(node.type.shape);
-    if (node.op == Op::reshape) {
-      make_dense(operands[0]);
-      return View::dense(shape, *states_[operands[0]].storage, states_[operands[0]].origin);
-    }
     View view = view_of(operands[0]);
+    if (node.op == Op::reshape) {
+      if (std::optional<View> reshaped = view.reshaped(shape)) return *reshaped;
+      make_dense(operands[0]);
+      return View::dense(shape, *states_[operands[0]].storage);
+    }
     if (node.op == Op::broadcast) view.broadcast(shape);
-    if (node.op == Op::slice) view.slice(per_axis(node, slice_along, &Progression::start), shape);
+    if (node.op == Op::slice) {
+      for (size_t axis = 0; axis < node.type.shape.size(); ++axis)
+        view.slice(view_axis(node.type, axis), slice_along(node, axis));
+    }
+    if (node.op == Op::transpose) {
+      Extents permutation = {0, 1, 2, 3};
+      for (size_t axis = 0; axis < node.type.shape.size(); ++axis)
+        permutation[view_axis(node.type, axis)] = view_axis(node.type, permutation_of(node)[axis]);
+      view.transpose(permutation);
+    }
     if (node.op == Op::pad)
-      view.pad(per_axis(node, padding_along, &Padding::before), per_axis(node, padding_along, &Padding::after),
-               view_of(operands[1]));
+      view.pad(padding_of(node, &Padding::before), padding_of(node, &Padding::after), view_of(operands[1]));
     if (node.op == Op::concatenate) {
-      for (const ValueId part : operands.subspan(1))
-        view.append(view_of(part), kViewRank - node.type.shape.size() + axis_of(node));
+      for (const ValueId part : operands.subspan(1)) view.append(view_of(part), view_axis(node.type, axis_of(node)));
     }
     return view;
   }
 
+  void copy_parts_to_storage(ValueId concatenation) {
+    const Type& type = type_of(concatenation);
+    const size_t axis = view_axis(type, axis_of(listing_.node(concatenation)));
+    for (int64_t first = 0; const ValueId part : listing_.operands(concatenation)) {
+      View from = view_of(part), to = View::dense(extents_of(type.shape), storage_for(concatenation));
+      to.slice(axis, {std::exchange(first, first + from.shape[axis]), 1, from.shape[axis]});
+      loops_.begin(from.shape);
+      loops_.store(loops_.load(type.dtype, std::move(from)), std::move(to));
+      finish_loop(type);
+    }
+  }
+
   void add_view(ValueId value) {
     size_t pieces = 0;
-    for (const ValueId part : values_.operands(value))
+    for (const ValueId part : listing_.operands(value))
       pieces += states_[part].view ? states_[part].view->pieces.size() : 1;
-    if (pieces > kMostPieces) return add_call(value);
+    if (pieces > kMostPieces) {
+      const bool has_views = listing_.node(value).op == Op::concatenate && pieces > listing_.operands(value).size();
+      return has_views ? copy_parts_to_storage(value) : add_call(value);
+    }
     State& state = states_[value];
     const bool is_output = state.storage.has_value();
     // The kernel has nothing to do if it is given its operand's buffer.
-    const bool is_reshape = values_[value].node->op == Op::reshape;
-    if (is_output && is_reshape) return add_call(value);
+    if (is_output && listing_.node(value).op == Op::reshape) {
+      const View* operand = states_[listing_.operands(value)[0]].view;
+      if (operand == nullptr || !operand->reshaped(extents_of(type_of(value).shape))) return add_call(value);
+    }
     View view = view_through(value);
     if (is_output || (view.pieces.size() > 1 && values_[value].uses > kMostUsesOfPieces)) {
       copy_to_storage(value, std::move(view));
@@ -141,7 +171,7 @@ class Lowering {
     }
   }
 
-  void add_call(NodeId node, kernels::Signature signature, StorageId result, std::span<const Location> operands) {
+  void add_call(ValueId value, kernels::Signature signature, StorageId result, std::span<const Location> operands) {
     StorageIds overwritable, intact;
     for (size_t k = 0; k < operands.size(); ++k) {
       memory_.read(operands[k].base);
@@ -156,20 +186,66 @@ class Lowering {
     memory_.end_stage();
     tape_.steps.push_back(
         {Step::Kind::call, static_cast<uint32_t>(tape_.calls.size()), static_cast<uint32_t>(operands.size() + 1)});
-    tape_.calls.push_back({node, std::move(signature)});
+    tape_.calls.push_back({listing_[value].id, std::move(signature), listing_[value].order});
     tape_.arguments.push_back({result});
     tape_.arguments.insert(tape_.arguments.end(), operands.begin(), operands.end());
   }
 
+  Location location_of(ValueId value) {
+    make_dense(value);
+    return {*states_[value].storage, static_cast<uint64_t>(states_[value].origin * size_of(type_of(value).dtype))};
+  }
+
   void add_call(ValueId value) {
+    const Node& node = listing_.node(value);
+    kernels::Signature signature{node.op, node.attrs, {}, node.type};
+    signature.operands.reserve(listing_.operands(value).size());
     absl::InlinedVector<Location, 8> operands;
-    for (const ValueId operand : values_.operands(value)) {
-      make_dense(operand);
-      const uint64_t offset = states_[operand].origin * size_of(type_of(operand).dtype);
-      operands.push_back({*states_[operand].storage, offset});
+    for (const ValueId operand : listing_.operands(value)) {
+      operands.push_back(location_of(operand));
+      signature.operands.push_back(type_of(operand));
     }
-    const NodeId node = values_[value].id;
-    add_call(node, kernels::signature_of(graph_, node), storage_for(value), operands);
+    add_call(value, std::move(signature), storage_for(value), operands);
+  }
+
+  /// The strips are one stage. A result may take an operand's place if each strip of it may.
+  void add_strips(ValueId value) {
+    const Strips& strips = listing_.strips[listing_.node(value).attrs[0]];
+    const size_t inputs = listing_.operands(value).size(), first_tape = tape_.inner.size();
+    std::vector<Location> buffers;
+    for (const ValueId operand : listing_.operands(value)) buffers.push_back(location_of(operand));
+    for (ValueId result = value + 1; const std::optional<uint32_t> start : strips.starts) {
+      const Type& type = type_of(result);
+      buffers.push_back({storage_for(result)});
+      if (start) {
+        add_call(result, {Op::reshape, type.shape, {type}, type}, buffers.back().base, {&buffers[*start], 1});
+        buffers[*start] = buffers.back();
+      }
+      ++result;
+    }
+    for (const Listing& body : strips.bodies) tape_.inner.push_back(Lowering(body).finish());
+    for (const Location& buffer : buffers) memory_.read(buffer.base);
+    for (size_t k = 0; k < strips.starts.size(); ++k) {
+      const std::optional<uint32_t> input = tape_.inner[first_tape].overwrites[k];
+      const bool may = input && tape_.inner.back().overwrites[k] == input;
+      ensure(!strips.starts[k] || (may && input == strips.starts[k]), "strips don't update their result in place");
+      if (strips.starts[k]) continue;
+      const bool is_alone = may && buffers[*input].offset == 0 &&
+                            strips.advances[*input] == strips.advances[inputs + k] &&
+                            std::ranges::count(buffers, buffers[*input].base, &Location::base) == 1;
+      memory_.write(buffers[inputs + k].base, is_alone ? StorageIds{buffers[*input].base} : StorageIds{});
+    }
+    memory_.end_stage();
+    for (size_t index = first_tape; index < tape_.inner.size(); ++index) {
+      tape_.steps.push_back({Step::Kind::strips, static_cast<uint32_t>(index), static_cast<uint32_t>(buffers.size()),
+                             static_cast<uint32_t>(tape_.rows.size())});
+      Rows& rows = tape_.rows.emplace_back(Rows{{1, 1, index == first_tape ? strips.full_strips : 1}});
+      for (size_t k = 0; k < buffers.size(); ++k) {
+        tape_.arguments.push_back(buffers[k]);
+        rows.strides.push_back({0, 0, strips.advances[k]});
+        buffers[k].offset += strips.full_strips * strips.advances[k];
+      }
+    }
   }
 
   LoopWriter::TermId term_for(ValueId value) {
@@ -186,45 +262,52 @@ class Lowering {
     return loops_.apply(Op::add, dtype, halves);
   }
 
+  void store_parts(ValueId stack) {
+    const Type& type = type_of(stack);
+    const ShortAxes axes(listing_.node(stack).attrs[0]);
+    for (int64_t count = 0; const ValueId part : listing_.operands(stack)) {
+      View to = View::dense(extents_of(type.shape), storage_for(stack));
+      for (int64_t rest = count++, axis = type.shape.size(); axis-- > 0;) {
+        if (axes[axis])
+          to.slice(view_axis(type, axis), {std::exchange(rest, rest / type.shape[axis]) % type.shape[axis], 1, 1});
+      }
+      loops_.store(term_for(part), *to.reshaped(extents_of(type_of(part).shape)));
+    }
+  }
+
   void add_member(ValueId member) {
+    if (listing_[member].form == Form::stack) return store_parts(member);
     const Node& node = *values_[member].node;
     absl::InlinedVector<LoopWriter::TermId, 3> operands;
-    for (const ValueId operand : values_.operands(member)) operands.push_back(term_for(operand));
+    for (const ValueId operand : listing_.operands(member)) operands.push_back(term_for(operand));
     states_[member].term = node.op == Op::add_n ? add_in_pairs(node.type.dtype, operands)
                                                 : loops_.apply(node.op, node.type.dtype, operands);
     states_[member].collection = collection_;
     if (values_[member].stored) loops_.store(storage_for(member));
   }
 
-  void for_each_member(ValueId root, auto visit) {
-    for (ValueId member = values_[root].first_member; member != Value::kNone; member = values_[member].next_member)
-      visit(member);
-  }
-
   void collect_terms(ValueId root, ValueId last) {
-    loops_.begin(extents_of(type_of(last).shape));
+    const bool stacks = listing_[root].form == Form::stack;
+    loops_.begin(extents_of(type_of(stacks ? listing_.operands(root)[0] : last).shape));
     ++collection_;
-    for_each_member(root, [&](ValueId member) {
+    values_.for_each_member(root, [&](ValueId member) {
       if (member != root || root == last) add_member(member);
     });
-    term_for(last);
+    if (!stacks) term_for(last);
   }
 
   void add_group(ValueId root) {
     const bool sums = is_sum(values_[root].node->op);
-    const ValueId last = sums ? values_.operands(root)[0] : root;
+    const ValueId last = sums ? listing_.operands(root)[0] : root;
     if (values_[last].root != root && !states_[last].view) return add_call(root);
     collect_terms(root, last);
     if (loops_.boxes() > kMostBoxes) {
-      for_each_member(root, [&](ValueId member) {
-        for (const ValueId operand : values_.operands(member)) make_dense(operand);
+      values_.for_each_member(root, [&](ValueId member) {
+        for (const ValueId operand : listing_.operands(member)) make_dense(operand);
       });
       collect_terms(root, last);
     }
-    if (sums) return finish_with_sum(root, last);
-    // A large loop keeps its rows, by which it takes turns with others.
-    loops_.join_rows(type_of(last).bytes() >= kLargeArrayBytes ? kShortestLargeRow : INT64_MAX);
-    loops_.finish();
+    sums ? finish_with_sum(root, last) : finish_loop(type_of(root));
   }
 
   /// The loop sums leaves, or a short sum's rows. Calls then combine those as the kernels do.
@@ -252,7 +335,7 @@ class Lowering {
       const StorageId to = signature.op == node.op || signature.op == Op::round_sum
                                ? storage_for(sum)
                                : memory_.add_temporary(signature.result.bytes());
-      add_call(values_[sum].id, std::move(signature), to, {&at, 1});
+      add_call(sum, std::move(signature), to, {&at, 1});
       at = {to};
     };
     const Type sums{type.dtype, {results}}, accumulators{DType::int64, {results, kAccumulatorWords}};
@@ -269,12 +352,13 @@ class Lowering {
     for (const Step& step : tape_.steps) pointers = std::max<uint64_t>(pointers, step.arguments);
     for (const Call& call : tape_.calls) bytes = std::max(bytes, kernels::workspace_bytes(call.signature));
     for (const Formula& formula : tape_.formulas) bytes = std::max(bytes, Interpreter::workspace_bytes(formula));
+    for (const Tape& inner : tape_.inner) bytes = std::max(bytes, inner.scratch_bytes);
     tape_.workspace = cache_lines_of(pointers * sizeof(char*));
     tape_.scratch_bytes = tape_.workspace + cache_lines_of(bytes);
   }
 
-  const Graph& graph_;
-  const Values values_;
+  const Listing& listing_;
+  const Grouping values_;
   std::vector<State> states_;
   std::deque<View> views_;
   uint32_t collection_ = 0;
@@ -285,6 +369,11 @@ class Lowering {
 
 }  // namespace
 
-Tape lower(const Graph& graph, const Block& block) { return Lowering(graph, block).finish(); }
+Tape lower(const Graph& graph, const Block& block, const Thresholds& thresholds) {
+  const Listing written(graph, block);
+  const std::optional<Listing> unrolled = unroll_short_axes(written, thresholds.unrolled_domain);
+  const std::optional<Listing> in_strips = cut_into_strips(unrolled ? *unrolled : written, thresholds);
+  return Lowering(in_strips ? *in_strips : unrolled ? *unrolled : written).finish();
+}
 
 }  // namespace loomsplit::tape

@@ -13,6 +13,7 @@ Program::Program(const Tape& tape, Engine engine)
       code_(tape.formulas, engine.generates_code ? engine.isa : kernels::Isa::baseline) {
   kernels_.reserve(tape.calls.size());
   for (const Call& call : tape.calls) kernels_.push_back(kernels::make_kernel(call.signature, engine.isa));
+  for (const Tape& inner : tape.inner) inner_.emplace_back(inner, engine);
   interpreters_.reserve(tape.formulas.size());
   for (const Formula& formula : tape.formulas) interpreters_.emplace_back(formula, engine.isa);
 }
@@ -47,12 +48,44 @@ inline void Program::run_formula(const Turn& turn, char** pointers, char* worksp
   }
 }
 
-/// `perform(position, work)` says whether it did the work.
-void Program::run_steps(char* const* buffers, char* scratch, auto perform) const {
-  const auto insist = [&](const auto& work) {
-    if (!perform(kernels::Cutoff::kAlwaysWanted, work)) fail(ErrorKind::unavailable, "the work was abandoned");
-  };
+/// In strips, an earlier call may still fail after a later one has. Its failure then counts.
+struct Program::Outcome {
   std::exception_ptr failure;
+  uint32_t first_skipped = UINT32_MAX;  ///< By `Call::order`.
+  bool in_strips = false;
+
+  void report() const {
+    if (failure) std::rethrow_exception(failure);
+  }
+};
+
+namespace {
+
+void insist(const auto& perform, const auto& work) {
+  if (!perform(kernels::Cutoff::kAlwaysWanted, work)) fail(ErrorKind::unavailable, "the work was abandoned");
+}
+
+}  // namespace
+
+void Program::run_call(const Step& step, char** pointers, char* workspace, const auto& perform,
+                       Outcome& outcome) const {
+  const Call& call = tape_->calls[step.target];
+  const auto operands = reinterpret_cast<const void* const*>(pointers + 1);
+  try {
+    const auto work = [&] { kernels_[step.target]->run(pointers[0], operands, workspace); };
+    if (call.order < outcome.first_skipped && perform(call.position, work)) return;
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::run_failed) throw;
+    outcome.failure = std::make_exception_ptr(Failure{call.node, call.position, error.what()});
+    outcome.first_skipped = call.order;
+  }
+  // A scatter's whole result would be cleared again for each strip.
+  if (outcome.in_strips && is_scatter(call.signature.op)) return;
+  insist(perform, [&] { std::fill_n(pointers[0], call.signature.result.bytes(), 0); });
+}
+
+/// `perform(position, work)` says whether it did the work.
+void Program::run_steps(char* const* buffers, char* scratch, const auto& perform, Outcome& outcome) const {
   // Constants are only read.
   char* const own[] = {scratch, const_cast<char*>(reinterpret_cast<const char*>(tape_->constants.data()))};
   auto** pointers = reinterpret_cast<char**>(scratch);
@@ -65,35 +98,38 @@ void Program::run_steps(char* const* buffers, char* scratch, auto perform) const
       pointers[k] =
           *(base < Location::kFirstBuffer ? own + base : buffers + (base - Location::kFirstBuffer)) + argument->offset;
     }
-    if (step.kind != Step::Kind::call) {
-      insist([&] { run_formula(turn, pointers, workspace); });
-      continue;
-    }
-    const Call& call = tape_->calls[step.target];
-    const auto operands = reinterpret_cast<const void* const*>(pointers + 1);
-    try {
-      if (!failure && perform(call.position, [&] { kernels_[step.target]->run(pointers[0], operands, workspace); })) {
-        continue;
+    if (step.kind == Step::Kind::formula) {
+      insist(perform, [&] { run_formula(turn, pointers, workspace); });
+    } else if (step.kind == Step::Kind::call) {
+      run_call(step, pointers, workspace, perform, outcome);
+    } else {
+      const Rows& strips = tape_->rows[*step.rows];
+      outcome.in_strips = true;
+      for (int64_t strip = 0; strip < strips.counts.back(); ++strip) {
+        for (uint32_t k = 0; k < step.arguments && strip > 0; ++k) pointers[k] += strips.strides[k].back();
+        inner_[step.target].run_steps(pointers, workspace, perform, outcome);
       }
-    } catch (const Error& error) {
-      if (error.kind() != ErrorKind::run_failed) throw;
-      failure = std::make_exception_ptr(Failure{call.node, call.position, error.what()});
+      outcome.in_strips = false;
     }
-    insist([&] { std::fill_n(pointers[0], call.signature.result.bytes(), 0); });
   }
-  if (failure) std::rethrow_exception(failure);
 }
 
 void Program::run(char* const* buffers, char* scratch) const {
-  run_steps(buffers, scratch, [](uint32_t /*position*/, const auto& work) {
+  const auto perform = [](uint32_t /*position*/, const auto& work) {
     work();
     return true;
-  });
+  };
+  Outcome outcome;
+  run_steps(buffers, scratch, perform, outcome);
+  outcome.report();
 }
 
 void Program::run(char* const* buffers, char* scratch, kernels::Cutoff& cutoff) const {
   const kernels::Cutoff::Watch watch(cutoff);
-  run_steps(buffers, scratch, [&](uint32_t position, const auto& work) { return watch.run(position, work); });
+  Outcome outcome;
+  run_steps(
+      buffers, scratch, [&](uint32_t position, const auto& work) { return watch.run(position, work); }, outcome);
+  outcome.report();
 }
 
 }  // namespace loomsplit::tape

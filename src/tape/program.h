@@ -32,20 +32,24 @@ class Program {
   explicit Program(const Tape& tape, Engine engine = {});
 
   /// `buffers` holds the block's inputs, then its outputs, each aligned to its dtype. `scratch` is aligned to 64.
-  /// Throws `Failure`, but only at the end: the call that failed and all later ones give zeros, and the values before
-  /// them are right.
+  /// Throws `Failure`, but only at the end: the values before the call that failed are right, and the others are
+  /// zeros or only partly made.
   void run(char* const* buffers, char* scratch) const;
-  /// Unwanted calls give zeros too. Throws `ErrorKind::unavailable` if all work is abandoned.
+  /// Unwanted calls are left undone too. Throws `ErrorKind::unavailable` if all work is abandoned.
   void run(char* const* buffers, char* scratch, kernels::Cutoff& cutoff) const;
 
  private:
-  void run_steps(char* const* buffers, char* scratch, auto perform) const;
+  struct Outcome;
+
+  void run_steps(char* const* buffers, char* scratch, const auto& perform, Outcome& outcome) const;
+  void run_call(const Step& step, char** pointers, char* workspace, const auto& perform, Outcome& outcome) const;
   void run_formula(const Turn& turn, char** pointers, char* workspace) const;
   void run_rows(const Step& step, size_t axis, int64_t count, char** pointers, char* workspace) const;
 
   const Tape* tape_;
   std::vector<Turn> turns_;
   std::vector<std::unique_ptr<kernels::Kernel>> kernels_;  ///< One for each call.
+  std::vector<Program> inner_;
   MachineCode code_;
   std::vector<Interpreter> interpreters_;  ///< One for each formula.
 };

@@ -16,23 +16,26 @@ constexpr int64_t kPagesATurn = 4;
 
 /// What one row of a formula touches through an argument.
 struct Use {
-  int64_t bytes = 0;
+  int64_t item = sizeof(int64_t);
+  int64_t reach = 0;  ///< In bytes, from the first column to the last. It may be negative.
   bool writes = false;
 };
 
 std::vector<Use> uses_of(const Formula& formula, uint32_t arguments) {
-  std::vector<Use> uses(arguments, {sizeof(int64_t)});  // A single value.
+  std::vector<Use> uses(arguments);
   for (const Instruction& step : formula.instructions) {
     const int64_t item = size_of(step.out);
-    if (step.store != Instruction::kNone) uses[step.store] = {formula.length * item, true};
+    if (step.store != Instruction::kNone)
+      uses[step.store] = {item, (formula.length - 1) * step.store_step * item, true};
     if (step.op != Instruction::kLoad) continue;
     for (size_t index = step.operands[0]; index < step.operands[1]; ++index) {
       const Segment& segment = formula.segments[index];
-      if (!segment.repeated) uses[segment.argument].bytes = (segment.end - segment.begin) * item;
+      uses[segment.argument] = {item, (segment.end - segment.begin - 1) * segment.step * item};
     }
   }
   if (formula.has_sum()) {
-    uses[formula.sums] = {(formula.length / formula.leaf + 1) * size_of(formula.instructions.back().out), true};
+    const int64_t item = size_of(formula.instructions.back().out);
+    uses[formula.sums] = {item, formula.length / formula.leaf * item, true};
   }
   return uses;
 }
@@ -74,7 +77,7 @@ class Sweeper {
     const std::optional<uint32_t> rows = tape_.steps[step.step].rows;
     if (!rows) return 1;
     int64_t stride = 0;
-    for (const PerRowAxis& strides : tape_.rows[*rows].strides) stride = std::max(stride, strides[step.axis]);
+    for (const PerRowAxis& strides : tape_.rows[*rows].strides) stride = std::max(stride, std::abs(strides[step.axis]));
     return std::clamp<int64_t>(stride * step.count / turn_bytes_, 1, step.count);
   }
 
@@ -93,16 +96,20 @@ class Sweeper {
     for (uint32_t k = 0; k < step.arguments; ++k) {
       const Location& location = tape_.arguments[turn.first_argument + k];
       const Use use = entry->second[k];
-      auto begin = static_cast<int64_t>(location.offset), bytes = use.bytes;
+      auto low = static_cast<int64_t>(location.offset), high = low + use.item - 1;
+      const auto extend = [&](int64_t reach) { (reach < 0 ? low : high) += reach; };
+      extend(use.reach);
       for (size_t axis = 0; step.rows && axis < PerRowAxis().size(); ++axis) {
         const Rows& rows = tape_.rows[*step.rows];
-        if (axis == turn.axis) begin += turn.first * rows.strides[k][axis];
-        bytes += ((axis == turn.axis ? turn.count : rows.counts[axis]) - 1) * rows.strides[k][axis];
+        const int64_t stride = rows.strides[k][axis], skipped = axis == turn.axis ? turn.first * stride : 0;
+        low += skipped;
+        high += skipped;
+        extend(((axis == turn.axis ? turn.count : rows.counts[axis]) - 1) * stride);
       }
       std::vector<Page>& pages = pages_[buffer_of(location)];
-      const size_t end = (begin + bytes - 1) / page_bytes + 1;
+      const size_t end = high / page_bytes + 1;
       pages.resize(std::max(pages.size(), end));
-      for (size_t page = begin / page_bytes; page < end; ++page) visit(pages[page], use.writes);
+      for (size_t page = low / page_bytes; page < end; ++page) visit(pages[page], use.writes);
     }
   }
 
@@ -146,7 +153,7 @@ std::vector<Turn> plan_turns(const Tape& tape, int64_t turn_bytes) {
   for (uint32_t index = 0, argument = 0; index < tape.steps.size(); argument += tape.steps[index++].arguments) {
     const Step& step = tape.steps[index];
     Turn turn{index, argument};
-    if (step.rows) {
+    if (step.rows && step.kind == Step::Kind::formula) {
       const PerRowAxis& counts = tape.rows[*step.rows].counts;
       while (counts[turn.axis] == 1) ++turn.axis;
       turn.count = counts[turn.axis];

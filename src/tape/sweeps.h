@@ -14,9 +14,6 @@ struct Turn {
   int64_t first = 0, count = 1;
 };
 
-/// An array this large is out of a core's cache by the time that another loop comes to it.
-constexpr int64_t kLargeArrayBytes = 256 << 10;
-
 /// Steps that touch the same bytes keep their order, unless both only read them. That holds whether or not the outputs
 /// take their inputs' buffers. A `turn_bytes` of each array is done at a time.
 std::vector<Turn> plan_turns(const Tape& tape, int64_t turn_bytes);

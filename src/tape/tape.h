@@ -35,15 +35,16 @@ struct Location {
 struct Call {
   NodeId node = 0;
   kernels::Signature signature;
-  uint32_t position = 1;  ///< In the program. A tape's calls are in that order.
+  uint32_t order = 0;     ///< In the block. Calls that can fail come in that order.
+  uint32_t position = 1;  ///< In the program.
 
-  void serialize(auto& archive) { archive(node, signature, position); }
+  void serialize(auto& archive) { archive(node, signature, order, position); }
 };
 
 /// A number for each of the axes over which a formula is repeated, outermost first.
 using PerRowAxis = std::array<int64_t, 3>;
 
-/// A formula is applied to a box of rows.
+/// A formula is applied to a box of rows, or an inner tape to strips along the last axis.
 struct Rows {
   PerRowAxis counts{};
   std::vector<PerRowAxis> strides;  ///< For each argument, in bytes.
@@ -52,10 +53,10 @@ struct Rows {
 };
 
 struct Step {
-  enum class Kind : uint8_t { call, formula };
+  enum class Kind : uint8_t { call, formula, strips };
 
   Kind kind = Kind::call;
-  uint32_t target = 0;           ///< An index in `Tape::calls` or `Tape::formulas`.
+  uint32_t target = 0;           ///< An index in `Tape::calls`, `Tape::formulas` or `Tape::inner`.
   uint32_t arguments = 0;        ///< How many of `Tape::arguments` it takes, after those of the steps before.
   std::optional<uint32_t> rows;  ///< An index in `Tape::rows`, if there is more than one row.
   bool continues_loop = false;   ///< It does another box of the same fused loop as the step before.
@@ -70,6 +71,7 @@ struct Tape {
   std::vector<Location> arguments;
   std::vector<Call> calls;
   std::vector<Formula> formulas;  ///< Alike steps share one.
+  std::vector<Tape> inner;        ///< The arguments of its step are the buffers of each, and the workspace its scratch.
   std::vector<Rows> rows;
   std::vector<uint64_t> constants;  ///< In words, for their alignment.
 
@@ -86,12 +88,31 @@ struct Tape {
   bool runs_backwards = false;
 
   void serialize(auto& archive) {
-    archive(steps, arguments, calls, formulas, rows, constants, workspace, scratch_bytes, overwrites, first_output,
-            runs_backwards);
+    archive(steps, arguments, calls, formulas, inner, rows, constants, workspace, scratch_bytes, overwrites,
+            first_output, runs_backwards);
   }
 };
 
+/// Visits the calls of inner tapes too, in the order of the steps.
+template <class SomeTape>
+void for_each_call(SomeTape& tape, auto visit) {
+  for (const Step& step : tape.steps) {
+    if (step.kind == Step::Kind::call) visit(tape.calls[step.target]);
+    if (step.kind == Step::Kind::strips) for_each_call(tape.inner[step.target], visit);
+  }
+}
+
+/// An array this large is out of a core's cache by the time that another loop comes to it.
+constexpr int64_t kLargeArrayBytes = 256 << 10;
+
+/// From which sizes on `lower` rewrites a block. Every choice gives the same bits.
+struct Thresholds {
+  int64_t unrolled_domain = 512;  ///< See short_axes.h.
+  int64_t large_bytes = kLargeArrayBytes;
+  int64_t strip_bytes = 16 << 10;  ///< Of the widest array: see strips.h.
+};
+
 /// Takes time in proportion to the block, not the graph. Safe to call from several threads.
-Tape lower(const Graph& graph, const Block& block);
+Tape lower(const Graph& graph, const Block& block, const Thresholds& thresholds = {});
 
 }  // namespace loomsplit::tape

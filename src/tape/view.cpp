@@ -5,8 +5,6 @@
 namespace loomsplit::tape {
 namespace {
 
-constexpr size_t kRowAxis = kLastAxis - 1;
-
 Extents dense_strides(const Extents& shape) {
   return {shape[1] * shape[2] * shape[3], shape[2] * shape[3], shape[3], 1};
 }
@@ -17,8 +15,40 @@ void shift(Piece& piece, size_t axis, int64_t by) {
   piece.origin -= by * piece.strides[axis];
 }
 
-Extents with_last_two_as(const Extents& extents, int64_t first, int64_t last) {
-  return {first, extents[0], extents[1], last};
+/// Axes `first` to `end` of a shape.
+struct Axes {
+  size_t first = 0, end = 0;
+};
+
+/// Evenly spaced elements among those of several axes, counted in row-major order.
+struct Range {
+  int64_t begin = 0, end = 1, stride = 0;
+};
+
+std::optional<Range> range_along(const Piece& piece, const Extents& shape, Axes axes) {
+  Range range;
+  int64_t size = 1;
+  for (size_t axis = axes.end; axis-- > axes.first; size *= shape[axis]) {
+    if (size == 1) range.stride = piece.strides[axis];
+    const bool continues = range.end - range.begin == size && piece.strides[axis] == range.stride * size;
+    if (piece.end[axis] - piece.begin[axis] > 1 && !continues) return std::nullopt;
+    range.begin += piece.begin[axis] * size;
+    range.end += (piece.end[axis] - 1) * size;
+  }
+  return range;
+}
+
+/// False unless the range is a box of these axes.
+bool set_range(Piece& piece, const Extents& shape, Axes axes, Range range) {
+  for (size_t axis = axes.end; axis-- > axes.first;) {
+    const int64_t extent = shape[axis], first_row = range.begin / extent, last_row = (range.end - 1) / extent;
+    piece.begin[axis] = range.begin - first_row * extent;
+    piece.end[axis] = range.end - last_row * extent;
+    piece.strides[axis] = range.stride;
+    if (first_row < last_row && piece.end[axis] - piece.begin[axis] < extent) return false;
+    range = {first_row, last_row + 1, range.stride * extent};
+  }
+  return true;
 }
 
 }  // namespace
@@ -27,10 +57,6 @@ Extents extents_of(const Shape& shape) {
   Extents extents = {1, 1, 1, 1};
   std::copy_backward(shape.begin(), shape.end(), extents.end());
   return extents;
-}
-
-Extents with_rows_joined(const Extents& shape) {
-  return with_last_two_as(shape, 1, shape[kRowAxis] * shape[kLastAxis]);
 }
 
 int64_t Piece::offset_of(const Extents& index) const {
@@ -51,20 +77,43 @@ bool View::is_dense() const {
   return pieces.size() == 1;
 }
 
-void View::slice(const Extents& start, const Extents& counts) {
-  shape = counts;
+bool View::coincides_with(const View& other) const {
+  for (size_t axis = 0; axis < kViewRank; ++axis) {
+    if (shape[axis] > 1 && pieces[0].strides[axis] != other.pieces[0].strides[axis]) return false;
+  }
+  return pieces.size() == 1 && other.pieces.size() == 1 && pieces[0].origin == other.pieces[0].origin;
+}
+
+void View::slice(size_t axis, const Progression& taken) {
+  const int64_t step = taken.count == 1 ? 1 : taken.step;
+  // The first of the taken indices that lies this far from the start, or further.
+  const auto reaching = [&](int64_t distance) {
+    return std::clamp<int64_t>((distance + std::abs(step) - 1) / std::abs(step), 0, taken.count);
+  };
+  shape[axis] = taken.count;
   size_t kept = 0;
   for (Piece piece : pieces) {
-    bool inside = true;
-    for (size_t axis = 0; axis < kViewRank; ++axis) {
-      shift(piece, axis, -start[axis]);
-      piece.begin[axis] = std::max<int64_t>(piece.begin[axis], 0);
-      piece.end[axis] = std::min(piece.end[axis], counts[axis]);
-      inside = inside && piece.begin[axis] < piece.end[axis];
-    }
-    if (inside) pieces[kept++] = piece;
+    const int64_t begin = piece.begin[axis] - taken.start, end = piece.end[axis] - taken.start;
+    piece.begin[axis] = reaching(step > 0 ? begin : 1 - end);
+    piece.end[axis] = reaching(step > 0 ? end : 1 - begin);
+    piece.origin += taken.start * piece.strides[axis];
+    piece.strides[axis] *= step;
+    if (piece.begin[axis] < piece.end[axis]) pieces[kept++] = piece;
   }
   pieces.resize(kept);
+}
+
+void View::transpose(const Extents& permutation) {
+  const auto permute = [&](Extents& numbers) {
+    const Extents old = numbers;
+    for (size_t axis = 0; axis < kViewRank; ++axis) numbers[axis] = old[permutation[axis]];
+  };
+  permute(shape);
+  for (Piece& piece : pieces) {
+    permute(piece.begin);
+    permute(piece.end);
+    permute(piece.strides);
+  }
 }
 
 void View::broadcast(const Extents& to) {
@@ -99,24 +148,22 @@ void View::pad(const Extents& before, const Extents& after, const View& fill) {
   }
 }
 
-bool View::can_join_rows() const {
-  const int64_t length = shape[kLastAxis];
-  return shape[kRowAxis] == 1 || std::ranges::all_of(pieces, [length](const Piece& piece) {
-           if (length == 1) return piece.strides[kRowAxis] <= 1;
-           return piece.end[kLastAxis] - piece.begin[kLastAxis] == length &&
-                  piece.strides[kRowAxis] == piece.strides[kLastAxis] * length;
-         });
-}
-
-void View::join_rows() {
-  const int64_t length = shape[kLastAxis];
-  const size_t moving_axis = length == 1 && shape[kRowAxis] > 1 ? kRowAxis : kLastAxis;
-  for (Piece& piece : pieces) {
-    piece.begin = with_last_two_as(piece.begin, 0, piece.begin[kRowAxis] * length + piece.begin[kLastAxis]);
-    piece.end = with_last_two_as(piece.end, 1, (piece.end[kRowAxis] - 1) * length + piece.end[kLastAxis]);
-    piece.strides = with_last_two_as(piece.strides, 0, piece.strides[moving_axis]);
+/// From the last axis to the first, the fewest old and new axes that hold the same elements are matched.
+std::optional<View> View::reshaped(const Extents& to) const {
+  View view{to, pieces};
+  for (Axes old_axes{kViewRank, kViewRank}, axes = old_axes; axes.first > 0;) {
+    old_axes.end = old_axes.first;
+    axes.end = axes.first--;
+    for (int64_t old_size = 1, size = to[axes.first]; old_size != size;)
+      old_size < size ? old_size *= shape[--old_axes.first] : size *= to[--axes.first];
+    for (size_t k = 0; k < pieces.size(); ++k) {
+      const std::optional<Range> range = range_along(pieces[k], shape, old_axes);
+      if (!range || !set_range(view.pieces[k], to, axes, *range)) return std::nullopt;
+    }
   }
-  shape = with_rows_joined(shape);
+  for (size_t k = 0; k < pieces.size(); ++k)
+    view.pieces[k].origin += pieces[k].offset_of(pieces[k].begin) - view.pieces[k].offset_of(view.pieces[k].begin);
+  return view;
 }
 
 }  // namespace loomsplit::tape

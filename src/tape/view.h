@@ -1,6 +1,7 @@
-// Slices, pads, concatenations and broadcasts as ways of reading stored values, with nothing copied.
+// Slices, pads, concatenations, broadcasts and the like as ways of reading stored values, with nothing copied.
 #pragma once
 
+#include "graph/attributes.h"
 #include "tape/memory.h"
 
 namespace loomsplit::tape {
@@ -10,12 +11,14 @@ constexpr size_t kViewRank = 4;
 constexpr size_t kLastAxis = kViewRank - 1;
 using Extents = std::array<int64_t, kViewRank>;
 
+inline bool fits_a_view(const Type& type) { return type.shape.size() <= kViewRank && type.elements() > 0; }
+
 Extents extents_of(const Shape& shape);
 
 /// A box of a view. Its element at `index` lies `origin + index * strides` elements into the storage.
 struct Piece {
   Extents begin{}, end{};
-  Extents strides{};  ///< The last is 0 or 1.
+  Extents strides{};
   int64_t origin = 0;
   StorageId storage = 0;
 
@@ -28,21 +31,22 @@ struct View {
 
   bool is_dense() const;
 
-  void slice(const Extents& start, const Extents& counts);
+  /// Whether both are of one piece, and find each element at the same offset. They have one shape.
+  bool coincides_with(const View& other) const;
+
+  void slice(size_t axis, const Progression& taken);
+  /// For each new axis, the old one.
+  void transpose(const Extents& permutation);
   void broadcast(const Extents& to);
   void append(const View& part, size_t axis);
   /// `fill` is a view of one element.
   void pad(const Extents& before, const Extents& after, const View& fill);
 
-  /// Whether the last two axes can be read as one.
-  bool can_join_rows() const;
-  void join_rows();
+  /// Nothing if strides can't express it.
+  std::optional<View> reshaped(const Extents& to) const;
 
   Extents shape{};
   absl::InlinedVector<Piece, 3> pieces;
 };
-
-/// The shape once the last two axes are one.
-Extents with_rows_joined(const Extents& shape);
 
 }  // namespace loomsplit::tape

@@ -6,7 +6,6 @@
 #include <bit>
 #include <memory>
 #include <numeric>
-#include <optional>
 #include <span>
 
 #include "graph/sum_order.h"
@@ -21,70 +20,55 @@ namespace {
 constexpr size_t kMostCodeBytes = 256 << 10;
 /// Enough independent vectors to hide the latency of a chain of operations.
 constexpr unsigned kMostChains = 8;
-/// Offsets within a row are 32-bit displacements.
-constexpr int64_t kLongestRow = 1 << 27;
+/// Offsets within a row, and between the elements of a stride, are 32-bit displacements.
+constexpr int64_t kLongestRow = 1 << 27, kLongestStep = 1 << 20;
 
 /// A call must have this many elements to work on. The interpreter gives it more, by packing short rows together.
 constexpr int64_t kFewestInACall = 16;
-/// A calling function's frame has a place for each vector register, and then for six general ones.
-constexpr int kSpilledVectorBytes = 32 * 64;
+constexpr unsigned kFewestChainsInACall = 4;
+/// One for each operand that may be in the frame.
+constexpr int kStagingRegisters = 3;
 
-bool needs_call(const Instruction& step) { return step.op != Instruction::kLoad && !X86Vectors::covers(step); }
-
-/// The size of a lane that holds such a number. `X86Vectors` takes it for a float or a signed integer of that size.
-std::optional<int> lane_bytes(DType dtype) {
-  switch (dtype) {
-    case DType::float64:
-    case DType::int64:
-      return 8;
-    case DType::float32:
-    case DType::int32:
-      return 4;
-    case DType::boolean:
-      break;
-  }
-  return std::nullopt;
+/// That of the formula's widest dtype.
+int lane_bytes(const Formula& formula) {
+  int64_t bytes = 0;
+  for (const Instruction& step : formula.instructions) bytes = std::max({bytes, size_of(step.in), size_of(step.out)});
+  return bytes;
 }
 
-/// The one size of all the formula's numbers, if it has one and its booleans stay in registers.
-std::optional<int> lane_bytes(const Formula& formula) {
-  const std::optional<int> item = lane_bytes(formula.instructions[0].out);
-  const auto fits = [item](const Instruction& step) {
-    for (const DType dtype : {step.in, step.out}) {
-      if (dtype == DType::boolean ? needs_call(step) : lane_bytes(dtype) != item) return false;
-    }
-    const bool uniform_is_boolean = step.uniform != Instruction::kNone &&
-                                    (step.in == DType::boolean || (step.op == Op::where && step.uniform == 0));
-    const bool touches_memory = step.op == Instruction::kLoad || step.store != Instruction::kNone;
-    return !uniform_is_boolean && !(touches_memory && step.out == DType::boolean);
-  };
-  if (!std::ranges::all_of(formula.instructions, fits)) return std::nullopt;
-  return item;
+bool has_short_offsets(const Formula& formula) {
+  const auto is_short = [](int64_t step) { return std::abs(step) <= kLongestStep; };
+  return formula.length <= kLongestRow && std::ranges::all_of(formula.segments, is_short, &Segment::step) &&
+         std::ranges::all_of(formula.instructions, is_short, &Instruction::store_step);
 }
 
 /// The row is done in strides of several vectors. Strides in which no segment ends share the code of a loop.
 /// `rdi` points at the arguments, `rcx` is the stride's first column, `rsi` is where the next sum goes, and
 /// `r9` is the column at which its leaf ends. `r10` points at the strides, and `r11` counts the rows that are left.
+///
+/// Each of the formula's registers has a home in the frame, for a vector of each chain. The busiest live in the
+/// processor's registers instead, and go home only for a call.
 class Generator : X86Vectors {
  public:
-  Generator(const Formula& formula, uint8_t* buffer, kernels::Isa isa, int item)
-      : X86Vectors(buffer, kMostCodeBytes, isa == kernels::Isa::avx512, item),
+  Generator(const Formula& formula, uint8_t* buffer, kernels::Isa isa)
+      : X86Vectors(buffer, kMostCodeBytes, isa == kernels::Isa::avx512, lane_bytes(formula)),
         formula_(formula),
         loops_(kernels::loops_for(isa)),
-        accumulators_(formula.has_sum() ? kLaneBytes / item / width() : 0),
-        chains_(std::bit_floor(std::min<unsigned>(
-            most_chains(formula), (registers() - kSpareRegisters - accumulators_) / formula.registers))),
-        stride_(std::max(chains_, accumulators_) * width()) {}
+        summed_(formula.instructions.back().out),
+        calls_(std::ranges::count_if(formula.instructions, [&](const Instruction& step) { return needs_call(step); })),
+        accumulators_(formula.has_sum() ? kLaneBytes / size_of(summed_) / width() : 0),
+        chains_(count_chains()),
+        stride_(std::max(chains_, accumulators_) * width()) {
+    seat_registers();
+  }
 
   Bytes generate() {
-    if (chains_ == 0) return {};
-    const auto calls = std::ranges::count_if(formula_.instructions, needs_call);
-    if (calls > 0) {
-      const int64_t elements = std::min<int64_t>(chains_ * width(), formula_.length);
-      if (elements < kFewestInACall || 3 * calls > std::ssize(formula_.instructions)) return {};
+    if (calls_ > 0 && (formula_.length < kFewestInACall || 3 * calls_ > std::ssize(formula_.instructions))) return {};
+    const bool has_frame = calls_ > 0 || std::ranges::count(seats_, kInFrame) > 0;
+    if (has_frame) {
       push(rbp);
       mov(rbp, rsp);
-      sub(rsp, kSpilledVectorBytes + 64);
+      sub(rsp, saved_offset(accumulators_ + 2));
       and_(rsp, -64);
     }
     mov(r10, rsi);
@@ -98,12 +82,42 @@ class Generator : X86Vectors {
     jmp(next_row, T_NEAR);
     L(done);
     vzeroupper();
-    if (calls > 0) leave();
+    if (has_frame) leave();
     ret();
+    emit_constants();
     return {getCode<const char*>(), getSize()};
   }
 
  private:
+  static constexpr int kInFrame = -1;
+
+  bool needs_call(const Instruction& step) const { return has_kernel(step.op) && !covers(step); }
+  int free_registers() const { return registers() - kSpareRegisters - accumulators_; }
+
+  /// A leaf must be a whole number of strides.
+  int count_chains() const {
+    const unsigned most = formula_.has_leaves() ? std::gcd(kMostChains, formula_.leaf / width()) : kMostChains;
+    const unsigned fitting = free_registers() / formula_.registers, fewest = calls_ > 0 ? kFewestChainsInACall : 1;
+    return std::bit_floor(std::min(most, std::max(fitting, fewest)));
+  }
+
+  void seat_registers() {
+    std::vector<int> uses(formula_.registers), busiest(formula_.registers);
+    for (const Instruction& step : formula_.instructions) {
+      if (step.op != Instruction::kStore) ++uses[step.result];
+      for (int k = 0; k < step.arity; ++k) {
+        if (k != step.uniform) ++uses[step.operands[k]];
+      }
+    }
+    std::iota(busiest.begin(), busiest.end(), 0);
+    std::ranges::stable_sort(busiest, std::greater{}, [&](int reg) { return uses[reg]; });
+    if (formula_.registers * chains_ > free_registers())
+      busiest.resize((free_registers() - kStagingRegisters) / chains_);
+    seats_.assign(formula_.registers, kInFrame);
+    for (int seat = kSpareRegisters + accumulators_; const int reg : busiest)
+      seats_[reg] = std::exchange(seat, seat + chains_);
+  }
+
   void emit_row() {
     xor_(ecx, ecx);
     if (formula_.has_sum()) {
@@ -133,12 +147,23 @@ class Generator : X86Vectors {
 
   Xbyak::Address argument(int index) const { return ptr[rdi + index * sizeof(char*)]; }
   Vector accumulator(int index) const { return vector(kSpareRegisters + index); }
-  Vector value(int reg, int chain) const { return vector(kSpareRegisters + accumulators_ + reg * chains_ + chain); }
   int64_t round_up(int64_t columns) const { return (columns + stride_ - 1) / stride_ * stride_; }
 
-  /// A leaf must be a whole number of strides.
-  unsigned most_chains(const Formula& formula) const {
-    return formula.has_leaves() ? std::gcd(kMostChains, formula.leaf / width()) : kMostChains;
+  // After the homes come a call's narrow operands and result, the accumulators, and six general registers.
+  Place home(int reg, int chain) const { return rsp + (reg * chains_ + chain) * vector_bytes(); }
+  Place narrow_buffer(int index) const { return home(formula_.registers + index, 0); }
+  int saved_offset(int index) const { return ((formula_.registers + 4) * chains_ + index) * vector_bytes(); }
+
+  /// Where an instruction finds or leaves a register's value, which `fetch` and `keep` bring from and to the frame.
+  Vector value(int reg, int chain, int staging = 0) const {
+    return vector(seats_[reg] == kInFrame ? registers() - 1 - staging : seats_[reg] + chain);
+  }
+  Vector fetch(int reg, int chain, int staging = 0) {
+    if (seats_[reg] == kInFrame) vmovaps(value(reg, chain, staging), ptr[home(reg, chain)]);
+    return value(reg, chain, staging);
+  }
+  void keep(int reg, int chain) {
+    if (seats_[reg] == kInFrame) vmovaps(ptr[home(reg, chain)], value(reg, chain));
   }
 
   int64_t next_edge(int64_t column) const {
@@ -155,9 +180,20 @@ class Generator : X86Vectors {
             static_cast<int>(std::clamp<int64_t>(end - column, 0, width()))};
   }
 
-  /// Where `column` is, in a row whose column `first` is at `rax`.
-  Place place(int64_t column, int64_t first = 0) const {
-    return rax + rcx * item() + static_cast<int>((column - stride_begin_ - first) * item());
+  /// Gives the elements from `column` on, in a row whose column `first` is at an argument. They are found by `rax`.
+  Elements locate(int index, DType dtype, int64_t step, int64_t column, int64_t first = 0) {
+    const int item = size_of(dtype), ahead = column - stride_begin_ - first;
+    if (step == 0 || step == 1) {
+      mov(rax, argument(index));
+      return {dtype, step == 0 ? Place(rax) : rax + rcx * item + ahead * item, step};
+    }
+    lea(rax, ptr[rcx + ahead]);
+    imul(rax, rax, step * item);
+    add(rax, argument(index));
+    return {dtype, rax, step};
+  }
+  Elements of_chain(const Elements& first, int chain) const {
+    return {first.dtype, first.at(chain * width()), first.step};
   }
 
   void emit_strides(int64_t begin, int64_t end) {
@@ -186,7 +222,7 @@ class Generator : X86Vectors {
     for (const Instruction& step : formula_.instructions) {
       if (step.op == Instruction::kLoad) {
         emit_load(step, column, chains);
-      } else {
+      } else if (step.op != Instruction::kStore) {
         needs_call(step) ? emit_call(step, column, chains) : emit_operation(step, chains);
       }
       if (step.store != Instruction::kNone) emit_store(step, column, chains);
@@ -198,32 +234,32 @@ class Generator : X86Vectors {
     for (int index = step.operands[0]; index < step.operands[1]; ++index) {
       const Segment& segment = formula_.segments[index];
       if (segment.end <= column || segment.begin >= column + chains * width()) continue;
-      mov(rax, argument(segment.argument));
+      const Elements row = locate(segment.argument, step.out, segment.step, column, segment.begin);
       for (int chain = 0; chain < chains; ++chain) {
-        const int64_t at = column + chain * width();
-        const Lanes lanes = lanes_of(at, segment.begin, segment.end);
+        const Lanes lanes = lanes_of(column + chain * width(), segment.begin, segment.end);
         if (lanes.first == lanes.end) continue;
-        segment.repeated ? repeat(value(step.result, chain), rax, lanes)
-                         : load(value(step.result, chain), place(at, segment.begin), lanes);
+        load(lanes.first == 0 ? value(step.result, chain) : fetch(step.result, chain), of_chain(row, chain), lanes);
+        keep(step.result, chain);
       }
     }
   }
 
   void emit_operation(const Instruction& step, int chains) {
-    if (step.uniform != Instruction::kNone) {
-      mov(rax, argument(step.operands[step.uniform]));
-      repeat(spare(), rax, {0, width()});
-    }
+    if (step.uniform != Instruction::kNone)
+      load(spare(), locate(step.operands[step.uniform], step.dtype_of(step.uniform), 0, 0), all_lanes());
     for (int chain = 0; chain < chains; ++chain) {
-      const auto operand = [&](int k) { return k == step.uniform ? spare() : value(step.operands[k], chain); };
-      compute(step, value(step.result, chain), operand(0), operand(1), operand(2));
+      std::array<Vector, 3> operands;
+      for (int k = 0; k < step.arity; ++k)
+        operands[k] = k == step.uniform ? spare() : fetch(step.operands[k], chain, k);
+      compute(step, value(step.result, chain), operands[0], operands[1], operands[2]);
+      keep(step.result, chain);
     }
   }
 
   /// Whether an instruction from `next` on reads what the register holds before it.
   bool is_live(int reg, const Instruction* next) const {
     for (const Instruction& step : std::span(next, std::to_address(formula_.instructions.end()))) {
-      for (int k = 0; k < step.arity && step.op != Instruction::kLoad; ++k) {
+      for (int k = 0; k < step.arity; ++k) {
         if (k != step.uniform && step.operands[k] == reg) return true;
       }
       if (step.result == reg) break;
@@ -231,45 +267,55 @@ class Generator : X86Vectors {
     return false;
   }
 
-  Place spilled(const Vector& reg) const { return rsp + reg.getIdx() * width() * item(); }
-
   /// A register's chains are neighbours in the frame, so the kernel's loop takes them as one array.
   void emit_call(const Instruction& step, int64_t column, int chains) {
     const auto for_each_held = [&](auto is_held, auto visit) {
-      for (int i = 0; i < accumulators_; ++i) visit(accumulator(i));
+      for (int i = 0; i < accumulators_; ++i) visit(accumulator(i), rsp + saved_offset(i));
       for (int reg = 0; reg < formula_.registers; ++reg) {
-        if (!is_held(reg)) continue;
-        for (int chain = 0; chain < chains; ++chain) visit(value(reg, chain));
+        if (seats_[reg] == kInFrame || !is_held(reg)) continue;
+        for (int chain = 0; chain < chains; ++chain) visit(value(reg, chain), home(reg, chain));
       }
     };
     const Xbyak::Reg64 general[] = {rdi, rsi, rcx, r9, r10, r11}, operands[] = {rsi, rdx, rcx};
+    const auto saved = [&](size_t i) { return ptr[rsp + saved_offset(accumulators_) + 8 * i]; };
     for_each_held([&](int reg) { return is_live(reg, &step); },
-                  [&](const Vector& reg) { vmovaps(ptr[spilled(reg)], reg); });
-    for (size_t i = 0; i < std::size(general); ++i) mov(ptr[rsp + kSpilledVectorBytes + 8 * i], general[i]);
+                  [&](const Vector& reg, const Place& place) { vmovaps(ptr[place], reg); });
     for (int k = 0; k < step.arity; ++k) {
-      k == step.uniform ? mov(operands[k], argument(step.operands[k]))
-                        : lea(operands[k], ptr[spilled(value(step.operands[k], 0))]);
+      for (int chain = 0; chain < chains && k != step.uniform && !fills_a_lane(step.dtype_of(k)); ++chain)
+        store(of_chain({step.dtype_of(k), narrow_buffer(k)}, chain), fetch(step.operands[k], chain), all_lanes());
     }
-    lea(rdi, ptr[spilled(value(step.result, 0))]);
+    for (size_t i = 0; i < std::size(general); ++i) mov(saved(i), general[i]);
+    for (int k = 0; k < step.arity; ++k) {
+      k == step.uniform
+          ? mov(operands[k], argument(step.operands[k]))
+          : lea(operands[k], ptr[fills_a_lane(step.dtype_of(k)) ? home(step.operands[k], 0) : narrow_buffer(k)]);
+    }
+    const Elements result{step.out, fills_a_lane(step.out) ? home(step.result, 0) : narrow_buffer(3)};
+    lea(rdi, ptr[result.start]);
     mov(r8d, std::min<int64_t>(chains * width(), formula_.length - column));
     mov(rax, reinterpret_cast<uintptr_t>(kernels::map_loop(loops_, step.op, step.in, step.out, step.repeated())));
     call(rax);
-    for (size_t i = 0; i < std::size(general); ++i) mov(general[i], ptr[rsp + kSpilledVectorBytes + 8 * i]);
-    for_each_held([&](int reg) { return reg == step.result || is_live(reg, &step + 1); },
-                  [&](const Vector& reg) { vmovaps(reg, ptr[spilled(reg)]); });
+    for (size_t i = 0; i < std::size(general); ++i) mov(general[i], saved(i));
+    for_each_held([&](int reg) { return reg != step.result && is_live(reg, &step + 1); },
+                  [&](const Vector& reg, const Place& place) { vmovaps(reg, ptr[place]); });
+    for (int chain = 0; chain < chains; ++chain) {
+      load(value(step.result, chain), of_chain(result, chain), all_lanes());
+      keep(step.result, chain);
+    }
   }
 
   void emit_store(const Instruction& step, int64_t column, int chains) {
-    mov(rax, argument(step.store));
+    const Elements row = locate(step.store, step.out, step.store_step, column);
     for (int chain = 0; chain < chains; ++chain, column += width()) {
-      store(place(column), value(step.result, chain), lanes_of(column, 0, formula_.length));
+      store(of_chain(row, chain), fetch(step.op == Instruction::kStore ? step.operands[0] : step.result, chain),
+            lanes_of(column, 0, formula_.length));
     }
   }
 
   void emit_sum(int64_t column, int chains) {
     for (int chain = 0; chain < chains; ++chain, column += width()) {
-      accumulate(accumulator(column / width() % accumulators_), value(formula_.instructions.back().result, chain),
-                 lanes_of(column, 0, formula_.length));
+      accumulate(summed_, accumulator(column / width() % accumulators_),
+                 fetch(formula_.instructions.back().result, chain), lanes_of(column, 0, formula_.length));
     }
   }
 
@@ -279,27 +325,29 @@ class Generator : X86Vectors {
 
   void finish_leaf() {
     for (int half = accumulators_ / 2; half > 0; half /= 2) {
-      for (int i = 0; i < half; ++i) accumulate(accumulator(i), accumulator(i + half), {0, width()});
+      for (int i = 0; i < half; ++i) accumulate(summed_, accumulator(i), accumulator(i + half), all_lanes());
     }
-    fold(accumulator(0));
-    store(rsi, accumulator(0), {0, 1});
-    add(rsi, item());
+    fold(summed_, accumulator(0));
+    store({summed_, rsi}, accumulator(0), {0, 1});
+    add(rsi, size_of(summed_));
   }
 
   const Formula& formula_;
   const kernels::Loops& loops_;
-  const int accumulators_, chains_, stride_;
+  const DType summed_;
+  const int calls_, accumulators_, chains_, stride_;
+  std::vector<int> seats_;  ///< For each of the formula's registers, the processor's for its first chain.
   int64_t stride_begin_ = 0;
 };
 
 }  // namespace
 
 Bytes generate_x86(const Formula& formula, kernels::Isa isa) {
-  const std::optional<int> item = lane_bytes(formula);
-  if (isa == kernels::Isa::baseline || !item || formula.length > kLongestRow) return {};
+  // The kernels' loops take four times as many booleans at once.
+  if (isa == kernels::Isa::baseline || lane_bytes(formula) < 4 || !has_short_offsets(formula)) return {};
   const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(kMostCodeBytes);
   try {
-    return Generator(formula, buffer.get(), isa, *item).generate();
+    return Generator(formula, buffer.get(), isa).generate();
   } catch (const Xbyak::Error& error) {
     if (error != Xbyak::ERR_CODE_IS_TOO_BIG) throw;
     return {};

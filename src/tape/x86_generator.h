@@ -7,8 +7,7 @@
 namespace loomsplit::tape {
 
 /// A position-independent `MachineCode::Function` that keeps the formula's values in vector registers, or nothing.
-/// It covers AVX2 and AVX-512, and formulas whose numbers have one width. For an operation that the processor lacks,
-/// it calls the kernel's loop.
+/// It covers AVX2 and AVX-512. For an operation that the processor lacks, it calls the kernel's loop.
 Bytes generate_x86(const Formula& formula, kernels::Isa isa);
 
 }  // namespace loomsplit::tape

@@ -2,7 +2,6 @@
 
 #include "tape/x86_vectors.h"
 
-#include <array>
 #include <bit>
 
 #include "base/error.h"
@@ -10,217 +9,289 @@
 namespace loomsplit::tape {
 namespace {
 
-// The predicates of `vcmpps`. Only the last two hold for NaN.
-constexpr uint8_t kEqual = 0, kLess = 1, kLessEqual = 2, kGreaterEqual = 13, kGreater = 14, kUnordered = 3,
-                  kNotEqual = 4;
 constexpr uint8_t kRoundDownQuietly = 9;
 
-/// AVX2 masks, by the first word that they select and the end of those words.
-alignas(32) constexpr auto kMasks = [] {
-  std::array<std::array<std::array<int32_t, 8>, 9>, 8> masks{};
-  for (int first = 0; first < 8; ++first) {
-    for (int end = first; end <= 8; ++end) {
-      for (int word = first; word < end; ++word) masks[first][end][word] = -1;
-    }
+constexpr bool is_comparison(Op op) { return op >= Op::less && op <= Op::not_equal; }
+
+/// For `vcmpps` and `vpcmpd`. Only those of `not_equal` and `is_nan` hold for NaN.
+uint8_t predicate_of(Op op, DType dtype) {
+  switch (op) {
+    case Op::equal:
+      return 0;
+    case Op::less:
+      return 1;
+    case Op::less_equal:
+      return 2;
+    case Op::is_nan:
+      return 3;
+    case Op::not_equal:
+      return 4;
+    case Op::greater_equal:
+      return is_float(dtype) ? 13 : 5;
+    default:
+      return is_float(dtype) ? 14 : 6;
   }
-  return masks;
-}();
+}
+
+uint64_t bits_of_one(DType dtype) {
+  if (!is_float(dtype)) return 1;
+  return dtype == DType::float64 ? std::bit_cast<uint64_t>(1.0) : std::bit_cast<uint32_t>(1.0F);
+}
 
 }  // namespace
 
 /// Names each operation that `compute` has a case for, so that a new one is left to its kernel.
-bool X86Vectors::covers(const Instruction& step) {
+bool X86Vectors::covers(const Instruction& step) const {
+  const bool is_integer = kind_of(step.in) == DTypeKind::integer;
+  const bool has_all_instructions = is_integer && (avx512_ || !is_wide(step.in));
   switch (step.op) {
     case Op::cast:
-      return step.in == DType::boolean;
-    case Op::add:
-    case Op::sub:
+      return avx512_ ||
+             !((step.in == DType::int64 && is_float(step.out)) || (step.out == DType::int64 && is_float(step.in)));
     case Op::where:
     case Op::bit_not:
     case Op::bit_and:
     case Op::bit_or:
     case Op::bit_xor:
+    case Op::equal:
+    case Op::not_equal:
       return true;
+    case Op::add:
+    case Op::sub:
     case Op::neg:
-    case Op::abs:
-    case Op::sqrt:
-    case Op::floor:
-    case Op::is_nan:
-    case Op::is_finite:
-    case Op::mul:
-    case Op::div:
-    case Op::minimum:
-    case Op::maximum:
+    case Op::shift_left:
     case Op::less:
     case Op::less_equal:
     case Op::greater:
     case Op::greater_equal:
-    case Op::equal:
-    case Op::not_equal:
+      return is_float(step.in) || is_integer;
+    case Op::abs:
+    case Op::mul:
+    case Op::minimum:
+    case Op::maximum:
+    case Op::shift_right:
+      return is_float(step.in) || has_all_instructions;
+    case Op::sqrt:
+    case Op::floor:
+    case Op::is_nan:
+    case Op::is_finite:
+    case Op::div:
+    case Op::min:
+    case Op::max:
       return is_float(step.in);
     default:
       return false;
   }
 }
 
-void X86Vectors::set_mask(Lanes lanes) {
-  if (avx512_) {
-    mov(edx, (1U << lanes.end) - (1U << lanes.first));
-    kmovw(k1, edx);
-  } else {
-    mov(rdx, reinterpret_cast<uintptr_t>(kMasks[lanes.first * item_ / 4][lanes.end * item_ / 4].data()));
-    vmovups(temporary(), ptr[rdx]);
-  }
-}
-
-void X86Vectors::broadcast(const Vector& to, const Place& from) {
-  is_double() ? vbroadcastsd(static_cast<const Xbyak::Ymm&>(to), ptr[from]) : vbroadcastss(to, ptr[from]);
-}
-
-void X86Vectors::load(const Vector& to, const Place& from, Lanes lanes) {
-  if (is_whole(lanes)) return vmovups(to, ptr[from]);
-  set_mask(lanes);
-  if (avx512_) {
-    const Vector masked = lanes.first == 0 ? to | k1 | T_z : to | k1;
-    is_double() ? vmovupd(masked, ptr[from]) : vmovups(masked, ptr[from]);
-  } else {
-    vmaskmovps(lanes.first == 0 ? to : spare(), temporary(), ptr[from]);
-    if (lanes.first > 0) vblendvps(to, to, spare(), temporary());
-  }
-}
-
-void X86Vectors::repeat(const Vector& to, const Place& from, Lanes lanes) {
-  if (lanes.first == 0) return broadcast(to, from);
-  set_mask(lanes);
-  broadcast(avx512_ ? to | k1 : spare(), from);
-  if (!avx512_) vblendvps(to, to, spare(), temporary());
-}
-
-void X86Vectors::store(const Place& to, const Vector& from, Lanes lanes) {
-  if (is_whole(lanes)) return vmovups(ptr[to], from);
-  // Unlike a masked store, a plain one is forwarded to the next load.
-  if (lanes.end == 1)
-    return is_double() ? vmovsd(ptr[to], Vector(from.getIdx())) : vmovss(ptr[to], Vector(from.getIdx()));
-  set_mask(lanes);
-  if (!avx512_) return vmaskmovps(ptr[to], temporary(), from);
-  is_double() ? vmovupd(ptr[to] | k1, from) : vmovups(ptr[to] | k1, from);
-}
-
-X86Vectors::Vector X86Vectors::constant(uint64_t bits) {
-  const Vector low(temporary().getIdx());
-  mov(rdx, bits);
-  vmovq(low, rdx);
-  is_double() ? vpbroadcastq(temporary(), low) : vpbroadcastd(temporary(), low);
+X86Vectors::Vector X86Vectors::constant(DType dtype, uint64_t bits) {
+  const Xbyak::Label& label = constants_[is_wide(dtype) ? bits : bits << 32 | static_cast<uint32_t>(bits)];
+  vpbroadcastq(temporary(), ptr[rip + label]);
   return temporary();
 }
 
-void X86Vectors::compare(const Vector& to, const Vector& a, const Vector& b, uint8_t predicate) {
-  if (!avx512_) return is_double() ? vcmppd(to, a, b, predicate) : vcmpps(to, a, b, predicate);
-  is_double() ? vcmppd(k1, a, b, predicate) : vcmpps(k1, a, b, predicate);
-  is_double() ? vpmovm2q(to, k1) : vpmovm2d(to, k1);
+void X86Vectors::emit_constants() {
+  for (auto& [bits, label] : constants_) {
+    L(label);
+    dq(bits);
+  }
+}
+
+void X86Vectors::compare_integers_by_avx2(Op op, bool wide, const Vector& to, const Vector& a, const Vector& b) {
+  const bool swaps = op == Op::less || op == Op::greater_equal;
+  if (op == Op::equal || op == Op::not_equal) {
+    wide ? vpcmpeqq(to, a, b) : vpcmpeqd(to, a, b);
+  } else {
+    wide ? vpcmpgtq(to, swaps ? b : a, swaps ? a : b) : vpcmpgtd(to, swaps ? b : a, swaps ? a : b);
+  }
+  if (op == Op::not_equal || op == Op::less_equal || op == Op::greater_equal)
+    vxorps(to, to, constant(DType::int64, UINT64_MAX));
+}
+
+void X86Vectors::compare(Op op, DType dtype, const Vector& to, const Vector& a, const Vector& b) {
+  constexpr uint8_t kLowHalvesTwice = 0xA0;
+  const bool wide = is_wide_integer(dtype);
+  const uint8_t predicate = predicate_of(op, dtype);
+  if (avx512_) {
+    if (is_float(dtype)) {
+      wide ? vcmppd(k1, a, b, predicate) : vcmpps(k1, a, b, predicate);
+    } else {
+      wide ? vpcmpq(k1, a, b, predicate) : vpcmpd(k1, a, b, predicate);
+    }
+    wide ? vpmovm2q(to, k1) : vpmovm2d(to, k1);
+  } else if (is_float(dtype)) {
+    wide ? vcmppd(to, a, b, predicate) : vcmpps(to, a, b, predicate);
+  } else {
+    compare_integers_by_avx2(op, wide, to, a, b);
+  }
+  if (!wide && lane_bytes_ == 8) vpshufd(to, to, kLowHalvesTwice);
 }
 
 void X86Vectors::select(const Vector& to, const Vector& condition, const Vector& a, const Vector& b) {
   if (!avx512_) return vblendvps(to, b, a, condition);
-  vpmovd2m(k1, condition);
-  vblendmps(to | k1, b, a);
+  // The numbers are the truth table of a choice, for each order of its operands.
+  if (to == a) return vpternlogd(to, condition, b, 0xE2);
+  if (to == b) return vpternlogd(to, condition, a, 0xB8);
+  if (to != condition) vmovaps(to, condition);
+  vpternlogd(to, a, b, 0xCA);
 }
 
-/// The instructions give `b` if either operand is NaN. Where `a` is, a lane of all ones makes the result NaN too.
-void X86Vectors::extreme(Op op, const Vector& to, const Vector& a, const Vector& b) {
-  compare(temporary(), a, a, kUnordered);
-  if (op == Op::minimum) {
-    is_double() ? vminpd(to, a, b) : vminps(to, a, b);
+/// The instructions give their second operand for a tie or a NaN. A lane of all ones is NaN too.
+void X86Vectors::extreme(Op op, DType dtype, const Vector& to, const Vector& a, const Vector& b) {
+  const auto pick = [&](const Vector& result, const Vector& first, const Vector& second) {
+    if (op == Op::minimum || op == Op::min)
+      return is_wide(dtype) ? vminpd(result, first, second) : vminps(result, first, second);
+    is_wide(dtype) ? vmaxpd(result, first, second) : vmaxps(result, first, second);
+  };
+  if (op == Op::minimum || op == Op::maximum) {
+    compare(Op::is_nan, dtype, temporary(), a, a);
   } else {
-    is_double() ? vmaxpd(to, a, b) : vmaxps(to, a, b);
+    pick(temporary(), b, a);
   }
+  pick(to, a, b);
+  if (op != Op::max) return vorps(to, to, temporary());
+  // The two orders differ only for a NaN or for zeros of both signs. Then the sign must be cleared.
+  vxorps(temporary(), temporary(), to);
   vorps(to, to, temporary());
+  is_wide(dtype) ? vpsrlq(temporary(), temporary(), 63) : vpsrld(temporary(), temporary(), 31);
+  is_wide(dtype) ? vpsllq(temporary(), temporary(), 63) : vpslld(temporary(), temporary(), 31);
+  vxorps(to, to, temporary());
 }
 
-void X86Vectors::compute_integers(Op op, const Vector& to, const Vector& a, const Vector& b) {
-  if (op == Op::add) return is_double() ? vpaddq(to, a, b) : vpaddd(to, a, b);
-  is_double() ? vpsubq(to, a, b) : vpsubd(to, a, b);
+X86Vectors::Vector X86Vectors::packed(const Vector& lanes) {
+  constexpr uint8_t kFirstAndThird = 0x08;
+  if (avx512_) {
+    vpmovqd(half(temporary()), lanes);
+  } else {
+    vpshufd(temporary(), lanes, kFirstAndThird);
+    vpermq(Xbyak::Ymm(temporary().getIdx()), temporary(), kFirstAndThird);
+  }
+  return half(temporary());
+}
+
+/// The conversions to integers give the least one for NaN and for what is out of range, as a cast must.
+void X86Vectors::cast(DType in, DType out, const Vector& to, const Vector& a) {
+  if (in == out || (in == DType::int64 && out == DType::int32)) return vmovaps(to, a);
+  if (in == DType::boolean) return vandps(to, a, constant(out, bits_of_one(out)));
+  if (out == DType::boolean) return compare(Op::not_equal, in, to, a, constant(in, 0));
+  if (is_wide(in) && is_wide(out)) return is_float(in) ? vcvttpd2qq(to, a) : vcvtqq2pd(to, a);
+  if (!is_wide(in) && !is_wide(out)) return is_float(in) ? vcvttps2dq(to, a) : vcvtdq2ps(to, a);
+  if (is_wide(out)) {
+    const Vector narrow = packed(a);
+    if (is_float(in)) return is_float(out) ? vcvtps2pd(to, narrow) : vcvttps2qq(to, narrow);
+    return is_float(out) ? vcvtdq2pd(to, narrow) : vpmovsxdq(to, narrow);
+  }
+  if (is_float(in)) {
+    is_float(out) ? vcvtpd2ps(half(to), a) : vcvttpd2dq(half(to), a);
+  } else {
+    vcvtqq2ps(half(to), a);
+  }
+  vpmovzxdq(to, half(to));
+}
+
+void X86Vectors::compute_integers(Op op, DType dtype, const Vector& to, const Vector& a, const Vector& b) {
+  const bool wide = is_wide_integer(dtype);
+  switch (op) {
+    case Op::add:
+      return wide ? vpaddq(to, a, b) : vpaddd(to, a, b);
+    case Op::sub:
+      return wide ? vpsubq(to, a, b) : vpsubd(to, a, b);
+    case Op::mul:
+      return wide ? vpmullq(to, a, b) : vpmulld(to, a, b);
+    case Op::neg:
+      return compute_integers(Op::sub, dtype, to, constant(dtype, 0), a);
+    case Op::abs:
+      return wide ? vpabsq(to, a) : vpabsd(to, a);
+    case Op::minimum:
+      return wide ? vpminsq(to, a, b) : vpminsd(to, a, b);
+    case Op::maximum:
+      return wide ? vpmaxsq(to, a, b) : vpmaxsd(to, a, b);
+    case Op::shift_left:
+      return wide ? vpsllvq(to, a, b) : vpsllvd(to, a, b);
+    case Op::shift_right:
+      return wide ? vpsravq(to, a, b) : vpsravd(to, a, b);
+    default:
+      fail(ErrorKind::internal, "{} of integers has no machine code", name_of(op));
+  }
+}
+
+void X86Vectors::compute_floats(Op op, DType dtype, const Vector& to, const Vector& a, const Vector& b) {
+  const bool wide = is_wide(dtype);
+  const uint64_t sign = uint64_t{1} << (8 * size_of(dtype) - 1);
+  switch (op) {
+    case Op::add:
+      return add_floats(dtype, to, a, b);
+    case Op::sub:
+      return wide ? vsubpd(to, a, b) : vsubps(to, a, b);
+    case Op::mul:
+      return wide ? vmulpd(to, a, b) : vmulps(to, a, b);
+    case Op::div:
+      return wide ? vdivpd(to, a, b) : vdivps(to, a, b);
+    case Op::sqrt:
+      return wide ? vsqrtpd(to, a) : vsqrtps(to, a);
+    case Op::floor:
+      if (avx512_) return wide ? vrndscalepd(to, a, kRoundDownQuietly) : vrndscaleps(to, a, kRoundDownQuietly);
+      return wide ? vroundpd(to, a, kRoundDownQuietly) : vroundps(to, a, kRoundDownQuietly);
+    case Op::neg:
+      return vxorps(to, a, constant(dtype, sign));
+    case Op::abs:
+      return vandps(to, a, constant(dtype, sign - 1));
+    case Op::is_finite:
+      compute_floats(Op::sub, dtype, to, a, a);
+      return compare(Op::equal, dtype, to, to, to);
+    case Op::is_nan:
+      return compare(op, dtype, to, a, a);
+    case Op::minimum:
+    case Op::maximum:
+    case Op::min:
+    case Op::max:
+      return extreme(op, dtype, to, a, b);
+    default:
+      fail(ErrorKind::internal, "{} of floats has no machine code", name_of(op));
+  }
 }
 
 void X86Vectors::compute(const Instruction& step, const Vector& to, const Vector& a, const Vector& b, const Vector& c) {
-  const Op op = step.op;
-  if ((op == Op::add || op == Op::sub) && !is_float(step.in)) return compute_integers(op, to, a, b);
-  const uint64_t one = is_double() ? std::bit_cast<uint64_t>(1.0) : std::bit_cast<uint32_t>(1.0F);
-  const uint64_t sign = uint64_t{1} << (8 * item_ - 1);
-  switch (op) {
-    case Op::add:
-      return add_lanes(to, a, b);
-    case Op::sub:
-      return is_double() ? vsubpd(to, a, b) : vsubps(to, a, b);
-    case Op::mul:
-      return is_double() ? vmulpd(to, a, b) : vmulps(to, a, b);
-    case Op::div:
-      return is_double() ? vdivpd(to, a, b) : vdivps(to, a, b);
-    case Op::sqrt:
-      return is_double() ? vsqrtpd(to, a) : vsqrtps(to, a);
-    case Op::floor:
-      if (avx512_) return is_double() ? vrndscalepd(to, a, kRoundDownQuietly) : vrndscaleps(to, a, kRoundDownQuietly);
-      return is_double() ? vroundpd(to, a, kRoundDownQuietly) : vroundps(to, a, kRoundDownQuietly);
-    case Op::neg:
-      return vxorps(to, a, constant(sign));
-    case Op::abs:
-      return vandps(to, a, constant(sign - 1));
+  if (is_comparison(step.op)) return compare(step.op, step.in, to, a, b);
+  switch (step.op) {
+    case Op::cast:
+      return cast(step.in, step.out, to, a);
+    case Op::where:
+      return select(to, a, b, c);
     case Op::bit_not:
-      return vxorps(to, a, constant(UINT64_MAX));
+      return vxorps(to, a, constant(DType::int64, UINT64_MAX));
     case Op::bit_and:
       return vandps(to, a, b);
     case Op::bit_or:
       return vorps(to, a, b);
     case Op::bit_xor:
       return vxorps(to, a, b);
-    case Op::cast:
-      return vandps(to, a, constant(is_float(step.out) ? one : step.out == DType::boolean ? UINT64_MAX : 1));
-    case Op::is_finite:
-      is_double() ? vsubpd(to, a, a) : vsubps(to, a, a);
-      return compare(to, to, to, kEqual);
-    case Op::is_nan:
-      return compare(to, a, a, kUnordered);
-    case Op::less:
-      return compare(to, a, b, kLess);
-    case Op::less_equal:
-      return compare(to, a, b, kLessEqual);
-    case Op::greater:
-      return compare(to, a, b, kGreater);
-    case Op::greater_equal:
-      return compare(to, a, b, kGreaterEqual);
-    case Op::equal:
-      return compare(to, a, b, kEqual);
-    case Op::not_equal:
-      return compare(to, a, b, kNotEqual);
-    case Op::where:
-      return select(to, a, b, c);
-    case Op::minimum:
-    case Op::maximum:
-      return extreme(op, to, a, b);
     default:
-      fail(ErrorKind::internal, "{} has no machine code", name_of(op));
+      return is_float(step.in) ? compute_floats(step.op, step.in, to, a, b)
+                               : compute_integers(step.op, step.in, to, a, b);
   }
 }
 
-void X86Vectors::accumulate(const Vector& sums, const Vector& terms, Lanes lanes) {
-  if (is_whole(lanes)) return add_lanes(sums, sums, terms);
-  set_mask(lanes);
-  if (avx512_) return add_lanes(sums | k1, sums, terms);
+void X86Vectors::accumulate(DType dtype, const Vector& sums, const Vector& terms, Lanes lanes) {
+  if (is_whole(lanes)) return add_floats(dtype, sums, sums, terms);
+  // The mask counts in numbers, of which a lane may have room for two.
+  set_mask({0, avx512_ && !fills_a_lane(dtype) ? 2 * lanes.end : lanes.end});
+  if (avx512_) return add_floats(dtype, sums | k1, sums, terms);
   vandps(temporary(), temporary(), terms);
-  add_lanes(sums, sums, temporary());
+  add_floats(dtype, sums, sums, temporary());
 }
 
-void X86Vectors::fold(const Vector& sums) {
+void X86Vectors::fold(DType dtype, const Vector& sums) {
   const int low = sums.getIdx(), high = temporary().getIdx();
   if (avx512_) {
     vextractf64x4(Xbyak::Ymm(high), Xbyak::Zmm(low), 1);
-    add_lanes(Xbyak::Ymm(low), Xbyak::Ymm(low), Xbyak::Ymm(high));
+    add_floats(dtype, Xbyak::Ymm(low), Xbyak::Ymm(low), Xbyak::Ymm(high));
   }
   vextractf128(Vector(high), Xbyak::Ymm(low), 1);
-  add_lanes(Vector(low), Vector(low), Vector(high));
-  for (int half = 8; half >= item_; half /= 2) {
-    vpsrldq(Vector(high), Vector(low), half);
-    add_lanes(Vector(low), Vector(low), Vector(high));
+  add_floats(dtype, Vector(low), Vector(low), Vector(high));
+  for (int bytes = 8; bytes >= lane_bytes_; bytes /= 2) {
+    vpsrldq(Vector(high), Vector(low), bytes);
+    add_floats(dtype, Vector(low), Vector(low), Vector(high));
   }
 }
 

@@ -1,7 +1,9 @@
-// Vector operations on lanes of 4 or 8 bytes, spelled for AVX2 or AVX-512.
+// Vector operations on any dtype, spelled for AVX2 or AVX-512.
 #pragma once
 
 #include <xbyak/xbyak.h>
+
+#include <map>
 
 #include "tape/formula.h"
 
@@ -12,54 +14,85 @@ struct Lanes {
   int first = 0, end = 0;
 };
 
-/// A boolean is a lane of all ones or all zeros. The operations use `rdx`, `k1` and the two spare registers.
+/// All lanes have one size, of 4 or 8 bytes. A narrower number lies in the low half of its lane, and a boolean is a
+/// lane of all ones or all zeros. The operations use `rdx`, `k1` and the two spare registers.
 class X86Vectors : public Xbyak::CodeGenerator {
  public:
   using Vector = Xbyak::Xmm;
   using Place = Xbyak::RegExp;
   static constexpr int kSpareRegisters = 2;
 
-  static bool covers(const Instruction& step);
+  /// The elements for a vector. Lane 0 would be at `start`.
+  struct Elements {
+    DType dtype;
+    Place start;
+    int64_t step = 1;
 
-  X86Vectors(uint8_t* buffer, size_t size, bool avx512, int item)
-      : CodeGenerator(size, buffer), avx512_(avx512), item_(item) {}
+    Place at(int lane) const { return start + static_cast<int>(lane * step * size_of(dtype)); }
+  };
 
-  int item() const { return item_; }
-  int width() const { return (avx512_ ? 64 : 32) / item_; }
+  X86Vectors(uint8_t* buffer, size_t size, bool avx512, int lane_bytes)
+      : CodeGenerator(size, buffer), avx512_(avx512), lane_bytes_(lane_bytes) {}
+
+  int vector_bytes() const { return avx512_ ? 64 : 32; }
+  int width() const { return vector_bytes() / lane_bytes_; }
   int registers() const { return avx512_ ? 32 : 16; }
+  bool fills_a_lane(DType dtype) const { return size_of(dtype) == lane_bytes_; }
+  Lanes all_lanes() const { return {0, width()}; }
   Vector vector(int index) const { return {avx512_ ? Xbyak::Operand::ZMM : Xbyak::Operand::YMM, index}; }
   /// `compute` leaves this one alone.
   Vector spare() const { return vector(0); }
 
-  // Memory outside `lanes` is not touched. The first segment of a vector spoils the others' lanes.
-  void load(const Vector& to, const Place& from, Lanes lanes);
-  void repeat(const Vector& to, const Place& from, Lanes lanes);
-  void store(const Place& to, const Vector& from, Lanes lanes);
+  // Memory outside `lanes` is not touched. Loading the first lane of a vector spoils the others.
+  void load(const Vector& to, const Elements& from, Lanes lanes);
+  void store(const Elements& to, const Vector& from, Lanes lanes);
 
+  /// Whether `compute` takes it.
+  bool covers(const Instruction& step) const;
   void compute(const Instruction& step, const Vector& to, const Vector& a, const Vector& b, const Vector& c);
-  void accumulate(const Vector& sums, const Vector& terms, Lanes lanes);
+  void accumulate(DType dtype, const Vector& sums, const Vector& terms, Lanes lanes);
   /// Adds the upper half to the lower until lane 0 has the sum. The register is one of the first 16.
-  void fold(const Vector& sums);
+  void fold(DType dtype, const Vector& sums);
+
+  /// Ends the code with the constants that it reads.
+  void emit_constants();
 
  private:
+  static bool is_wide(DType dtype) { return size_of(dtype) == 8; }
+  /// A boolean is treated as an integer that fills its lane.
+  bool is_wide_integer(DType dtype) const { return dtype == DType::boolean ? lane_bytes_ == 8 : is_wide(dtype); }
   Vector temporary() const { return vector(1); }
-  bool is_double() const { return item_ == 8; }
-  bool is_whole(Lanes lanes) const { return lanes.end - lanes.first == width(); }
-
-  void broadcast(const Vector& to, const Place& from);
-  void add_lanes(const Vector& to, const Vector& a, const Vector& b) {
-    is_double() ? vaddpd(to, a, b) : vaddps(to, a, b);
+  Vector half(const Vector& whole) const {
+    return {avx512_ ? Xbyak::Operand::YMM : Xbyak::Operand::XMM, whole.getIdx()};
   }
+  bool is_whole(Lanes lanes) const { return lanes.end - lanes.first == width(); }
+  Vector constant(DType dtype, uint64_t bits);
+
+  // In x86_memory.cpp.
   /// Sets `k1`, or with AVX2 the temporary.
   void set_mask(Lanes lanes);
-  Vector constant(uint64_t bits);
-  void compare(const Vector& to, const Vector& a, const Vector& b, uint8_t predicate);
+  void repeat(const Vector& to, const Elements& from);
+  void load_run(const Vector& to, const Elements& from, Lanes lanes);
+  void load_each(const Vector& to, const Elements& from, Lanes lanes);
+  void store_run(const Elements& to, const Vector& from, Lanes lanes);
+  void store_each(const Elements& to, const Vector& from, Lanes lanes);
+
+  void add_floats(DType dtype, const Vector& to, const Vector& a, const Vector& b) {
+    is_wide(dtype) ? vaddpd(to, a, b) : vaddps(to, a, b);
+  }
+  void compare(Op op, DType dtype, const Vector& to, const Vector& a, const Vector& b);
+  void compare_integers_by_avx2(Op op, bool wide, const Vector& to, const Vector& a, const Vector& b);
   void select(const Vector& to, const Vector& condition, const Vector& a, const Vector& b);
-  void compute_integers(Op op, const Vector& to, const Vector& a, const Vector& b);
-  void extreme(Op op, const Vector& to, const Vector& a, const Vector& b);
+  void extreme(Op op, DType dtype, const Vector& to, const Vector& a, const Vector& b);
+  /// The low halves of the lanes, next to each other.
+  Vector packed(const Vector& lanes);
+  void cast(DType in, DType out, const Vector& to, const Vector& a);
+  void compute_floats(Op op, DType dtype, const Vector& to, const Vector& a, const Vector& b);
+  void compute_integers(Op op, DType dtype, const Vector& to, const Vector& a, const Vector& b);
 
   bool avx512_;
-  int item_;
+  int lane_bytes_;
+  std::map<uint64_t, Xbyak::Label> constants_;
 };
 
 }  // namespace loomsplit::tape

@@ -115,7 +115,7 @@ MUTANTS = [
     Mutant("frontier_of_any_lane", ORDER, {" || step.instance->parent != parent": ""}),
     Mutant("skip_the_failing_step", ORDER, {"failure[first.size() - 1]": "1"}),
     Mutant("failed_block_stays_silent", DATAFLOW, {"if (failure) report_": "if (failure) return report_"}),
-    Mutant("tape_stops_at_a_failure", "tape/program.cpp", {"failure = std::make_exception_ptr(": "throw ("}),
+    Mutant("tape_stops_at_a_failure", "tape/program.cpp", {"outcome.failure = std::make_exception_ptr(": "throw ("}),
     Mutant("quick_tasks_starve_slow_ones", "runtime/executor.cpp", {"passed_over_ > kMostPassedOver": "false"}),
     # The partitioner.
     Mutant("hoist_what_can_fail", "partition/simplify/invariants.cpp", {"!may_fail(graph, node)": "true"}),

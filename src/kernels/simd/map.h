@@ -169,6 +169,10 @@ MapLoop map_of_kind(Op op, unsigned repeated) {
       return transcendental<T, vector::shifted_sin<T, 1>, vector::sleef_cos<T>>;
     case Op::div:
       return pairwise<T, scalar::div<T>>(repeated);
+    case Op::min:
+      return pairwise<T, scalar::least<T>>(repeated);
+    case Op::max:
+      return pairwise<T, scalar::greatest<T>>(repeated);
     case Op::pow:
       return repeated == 0 ? power<T, 0> : repeated == 1 ? power<T, 1> : power<T, 2>;
     default:

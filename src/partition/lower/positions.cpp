@@ -11,11 +11,13 @@ namespace {
 std::optional<NodeId> landmark_of(const Graph& graph, const plan::WorkerPlan& worker, const plan::Frame& frame,
                                   const plan::Task& task) {
   switch (task.kind) {
-    case plan::TaskKind::compute:
-      for (const tape::Call& call : worker.tapes[task.target].calls) {
-        if (may_fail(graph, graph[call.node])) return call.node;
-      }
-      return std::nullopt;
+    case plan::TaskKind::compute: {
+      std::optional<NodeId> first;
+      tape::for_each_call(worker.tapes[task.target], [&](const tape::Call& call) {
+        if (!first && may_fail(graph, graph[call.node])) first = call.node;
+      });
+      return first;
+    }
     case plan::TaskKind::emit:
       return task.target;
     case plan::TaskKind::branch:
@@ -33,7 +35,7 @@ void add_positions(plan::Plan& plan) {
   const plan::ProgramOrder order(plan.graph);
   for (plan::WorkerPlan& worker : plan.workers) {
     for (tape::Tape& tape : worker.tapes) {
-      for (tape::Call& call : tape.calls) call.position = order.position_of(call.node);
+      tape::for_each_call(tape, [&](tape::Call& call) { call.position = order.position_of(call.node); });
     }
     for (plan::Frame& frame : worker.frames) {
       for (plan::Task& task : frame.tasks) {

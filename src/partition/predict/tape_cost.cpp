@@ -27,6 +27,9 @@ class Meter {
       if (step.kind == tape::Step::Kind::call) {
         swept_.clear();
         add_call(tape_.calls[step.target].signature);
+      } else if (step.kind == tape::Step::Kind::strips) {
+        swept_.clear();
+        add_strips(tape_.inner[step.target], tape_.rows[*step.rows]);
       } else {
         add_formula(tape_.formulas[step.target], step.rows ? &tape_.rows[*step.rows] : nullptr);
       }
@@ -72,6 +75,18 @@ class Meter {
     }
   }
 
+  /// What passes between a strip's steps stays in the cache.
+  void add_strips(const tape::Tape& inner, const tape::Rows& strips) {
+    const TapeCost one = cost_of(inner, inner.first_output - Location::kFirstBuffer);
+    const auto count = static_cast<double>(strips.counts.back());
+    cost_.nanoseconds += count * one.nanoseconds;
+    for (size_t index = 0; index < arguments_.size(); ++index) {
+      const auto advance = static_cast<double>(strips.strides[index].back());
+      const bool is_whole_input = advance == 0 && index < one.read_bytes.size();
+      touch(arguments_[index], count * (is_whole_input ? one.read_bytes[index] : advance));
+    }
+  }
+
   /// Over all the rows, of which those that lie at one place count once.
   static double distinct_rows(const tape::Rows* rows, size_t argument) {
     double count = 1;
@@ -105,7 +120,7 @@ class Meter {
       if (instruction.op == Instruction::kLoad) {
         for (size_t index = instruction.operands[0]; index < instruction.operands[1]; ++index) {
           const tape::Segment& segment = formula.segments[index];
-          if (!segment.repeated) stream(segment.argument, segment.end - segment.begin, instruction.out);
+          if (!segment.is_repeated()) stream(segment.argument, segment.end - segment.begin, instruction.out);
         }
       }
       if (instruction.store == Instruction::kNone) continue;

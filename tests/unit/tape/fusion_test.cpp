@@ -72,6 +72,10 @@ TEST(Fusion, RandomBlocksKeepTheKernelsBits) {
     // With turns this short, small arrays are swept as large ones are.
     tape.runs_backwards = random.one_in(2);
     expect_values(graph, block, tape, {.turn_bytes = random.pick({16, 100, 1000})}, values, random);
+    // Likewise they are unrolled and cut into strips.
+    const Thresholds low{random.pick({2, 8, 40, 10'000}), random.pick({1, 500}), random.pick({16, 100, 1000})};
+    tape = codec::decode<Tape>(codec::encode(lower(graph, block, low)));
+    for (const kernels::Isa isa : kernels::supported_isas()) expect_values(graph, block, tape, {isa}, values, random);
   }
 }
 
@@ -209,6 +213,66 @@ TEST_F(Lowered, AWideStencilPadsOnce) {
   const Tape tape = finish({total});
   EXPECT_EQ(tape.steps.size(), 4);
   expect_right(tape);
+}
+
+TEST_F(Lowered, MasksCastsAndStridesGetMachineCode) {
+  const NodeId mask = input({1000}, DType::boolean), count = input({1000}, DType::int32);
+  const NodeId odd = op(Op::slice, {input({2000})}, {1999, -2, 1000});
+  const NodeId chosen = op(Op::where, {mask, odd, op(Op::cast, {op(Op::mul, {count, count})}, {int(DType::float64)})});
+  const Tape tape = finish({op(Op::less, {chosen, odd})});
+  ASSERT_EQ(tape.steps.size(), 1);
+  for (const kernels::Isa isa : kernels::supported_isas()) {
+    EXPECT_EQ(MachineCode(tape.formulas, isa).function(0) != nullptr, isa != kernels::Isa::baseline);
+  }
+  expect_right(tape);
+}
+
+TEST_F(Lowered, ABatchOfTinyProductsIsOneLoopAlongTheBatch) {
+  const NodeId x = input({5000, 3, 1}), y = op(Op::matmul, {input({5000, 3, 3}), x});
+  const NodeId length = op(Op::sqrt, {op(Op::sum, {op(Op::mul, {y, y})}, {1})});
+  const Tape tape = finish({op(Op::div, {y, op(Op::reshape, {length}, {5000, 1, 1})})});
+  ASSERT_EQ(tape.steps.size(), 1);
+  EXPECT_EQ(tape.formulas[0].length, 5000);
+  EXPECT_THAT(tape.overwrites, ElementsAre(0));
+  expect_right(tape);
+}
+
+TEST_F(Lowered, ACollisionAlongALeadingAxisIsOneLoopInPlace) {
+  const NodeId f = input({9, 30, 40}), density = op(Op::sum, {f}, {0});
+  const NodeId flux = op(Op::matmul, {input({9, 9}), op(Op::reshape, {f}, {9, 1200})});
+  const Tape tape = finish({op(Op::sub, {f, op(Op::div, {op(Op::reshape, {flux}, {9, 30, 40}), density})})});
+  EXPECT_EQ(tape.steps.size(), 1);
+  EXPECT_THAT(tape.overwrites, ElementsAre(0));
+  expect_right(tape);
+}
+
+TEST_F(Lowered, RowsPassBetweenKernelsInStrips) {
+  const NodeId scores = op(Op::matmul, {input({3000, 40}), input({40, 100})});
+  const NodeId best = op(Op::slice, {op(Op::sort, {op(Op::neg, {scores})}, {1})}, {0, 1, 3000, 0, 1, 50});
+  const Tape tape = finish({op(Op::sum, {best}, {0, 1}), op(Op::max, {scores}, {0}), op(Op::argmin, {scores}, {1})});
+  EXPECT_LT(tape.scratch_bytes, 3000 * 100);
+  expect_right(tape);
+}
+
+TEST_F(Lowered, InStripsTheFirstOperationToFailCountsAndEarlierValuesAreRight) {
+  constexpr int64_t kCount = 100'000;
+  const NodeId first = input({kCount}, DType::int64), second = input({kCount}, DType::int64), table = input({4});
+  const NodeId negated = op(Op::neg, {first}), taken = op(Op::take, {table, negated}, {0});
+  const Tape tape = finish({negated, op(Op::scatter_add, {table, second, taken}, {1})});
+  ASSERT_FALSE(tape.inner.empty());
+  std::vector<int64_t> late(kCount, 1), early(kCount), four(4), out(kCount), sums(4);
+  late[kCount / 2] = 7;
+  late[kCount - 1] = early[0] = 9;
+  const auto bytes = [](std::vector<int64_t>& words) { return reinterpret_cast<char*>(words.data()); };
+  char* const buffers[] = {bytes(late), bytes(early), bytes(four), bytes(out), bytes(sums)};
+  try {
+    Program(tape).run(buffers, GuardedBuffer(testing::garbage(tape.scratch_bytes, 64)).data());
+    FAIL();
+  } catch (const Failure& failure) {
+    EXPECT_EQ(failure.node, taken);
+    EXPECT_EQ(failure.cause, "index -7 is out of range for an axis of size 4");
+  }
+  EXPECT_TRUE(std::ranges::equal(out, late, {}, std::negate{}));
 }
 
 TEST_F(Lowered, AFailureNamesItsOperation) {

@@ -23,6 +23,11 @@ class RandomBlock {
     }
     if (shape.size() > 1 && shape.back() < 300 && random.one_in(4)) shape[shape.size() - 2] = random.between(1, 70);
     if (shape.size() > 1 && shape.back() < 40 && random.one_in(4)) shape[shape.size() - 2] = random.between(60, 900);
+    if (shape.size() > 1 && random.one_in(3)) {  // One long axis among short ones.
+      for (int64_t& extent : shape) extent = random.between(1, random.one_in(12) ? 33 : 4);
+      const int64_t longest = std::max<int64_t>(20'000 / std::max<int64_t>(Type{{}, shape}.elements(), 1), 1);
+      shape[random.one_in(2) ? 0 : random.between(0, shape.size() - 1)] = random.between(1, longest);
+    }
     input({dtype_, shape});
     for (int64_t count = random.between(1, random.pick({5, 15, 60})); count > 0 || block_.ops.empty(); --count) {
       try {
@@ -77,9 +82,11 @@ class RandomBlock {
     Attrs attrs;
     const Shape shape = builder_.type_of(x).shape;
     for (size_t axis = 0; axis < shape.size(); ++axis) {
-      const int64_t start = random_.between(0, shape[axis] - counts[axis]);
-      const bool reversed = counts[axis] > 0 && random_.one_in(20);
-      attrs.insert(attrs.end(), {reversed ? start + counts[axis] - 1 : start, reversed ? -1 : 1, counts[axis]});
+      const int64_t widest = counts[axis] > 1 ? (shape[axis] - 1) / (counts[axis] - 1) : 1;
+      const int64_t step = random_.one_in(3) ? random_.between(1, widest) : 1, reach = (counts[axis] - 1) * step;
+      const int64_t start = random_.between(0, shape[axis] - reach - 1);
+      const bool reversed = counts[axis] > 0 && random_.one_in(12);
+      attrs.insert(attrs.end(), {reversed ? start + reach : start, reversed ? -step : step, counts[axis]});
     }
     return op(Op::slice, {x}, attrs);
   }
@@ -87,7 +94,9 @@ class RandomBlock {
   NodeId enlarged(NodeId x, Type type) {
     if (type.shape.empty() || random_.one_in(2)) {
       Attrs widths(2 * type.shape.size());
-      for (int64_t& width : widths) width = random_.between(0, 2);
+      const bool has_one_axis = random_.one_in(3);
+      for (int64_t& width : std::span(widths).last(has_one_axis ? std::min<size_t>(2, widths.size()) : widths.size()))
+        width = random_.between(0, 2);
       return op(Op::pad, {x, like({type.dtype, {}})}, widths);
     }
     const int64_t axis = random_.between(0, type.shape.size() - 1);
@@ -132,7 +141,7 @@ class RandomBlock {
 
   void move_data(NodeId x, const Type& type) {
     Shape shape = type.shape;
-    switch (random_.between(0, 4)) {
+    switch (random_.between(0, 7)) {
       case 0:
         for (int64_t& extent : shape)
           extent = random_.one_in(2) ? extent : random_.between(std::min<int64_t>(extent, 1), extent);
@@ -144,6 +153,19 @@ class RandomBlock {
         break;
       case 2:
         op(Op::broadcast, {broadcasting_to(type)}, shape);
+        break;
+      case 4:
+        shape.insert(shape.begin() + random_.between(0, shape.size()), 1);
+        op(Op::reshape, {x}, shape);
+        break;
+      case 5:
+        if (shape.size() < 2) break;
+        shape[shape.size() - 2] *= shape.back();
+        shape.pop_back();
+        op(Op::reshape, {x}, shape);
+        break;
+      case 6:
+        op(Op::concatenate, {op(Op::abs, {x}), op(Op::abs, {like(type)})}, {random_.between(0, shape.size())});
         break;
       case 3:
         enlarged(x, type);
@@ -163,22 +185,41 @@ class RandomBlock {
                              {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(int64_t)});
   }
 
+  void multiply(NodeId x, Type other) {
+    const size_t rank = other.shape.size();
+    if (rank < 2) return;
+    const bool is_left = random_.one_in(2);
+    std::swap(other.shape[rank - 2], other.shape[rank - 1]);
+    other.shape[is_left ? rank - 1 : rank - 2] = random_.pick({1, 1, 2, 3, 9});
+    if (random_.one_in(3)) other.shape.erase(other.shape.begin(), other.shape.end() - 2);
+    is_left ? op(Op::matmul, {x, like(other)}) : op(Op::matmul, {like(other), x});
+  }
+
   /// Operations that are mostly left to their kernels, some of which work in place.
   void call(NodeId x, const Type& type) {
-    const int64_t choice = type.shape.empty() || type.shape[0] == 0 ? 0 : random_.between(0, 5);
+    const int64_t choice = type.shape.empty() || type.shape[0] == 0 ? 0 : random_.between(0, 9);
     if (choice == 0) {
       std::vector<NodeId> terms = {x};
       for (int64_t more = random_.pick({0, 1, 2, 2, 5, 12, 33}); more > 0; --more) terms.push_back(like(type));
       op(Op::add_n, terms);
     } else if (choice == 1) {
-      op(random_.pick({Op::cumsum, Op::cumsum, Op::sort, Op::max, Op::argmin}), {x},
+      op(random_.pick({Op::cumsum, Op::cumsum, Op::sort, Op::argmax, Op::argmin}), {x},
          {random_.between(0, type.shape.size() - 1)});
     } else if (choice == 2) {
-      op(Op::take, {x, indices({type.shape[0]}, type.shape[0])}, {0});
+      const int64_t axis = random_.between(0, type.shape.size() - 1), size = type.shape[axis];
+      if (size > 0) op(Op::take, {x, indices(random_.pick({Shape{size}, {size, 2}, {}}), size)}, {axis});
     } else if (choice == 3) {
-      Attrs axes(type.shape.size());
-      std::iota(axes.rbegin(), axes.rend(), 0);
+      Attrs axes;
+      while (axes.size() < type.shape.size()) axes.insert(axes.begin() + random_.between(0, axes.size()), axes.size());
       op(Op::transpose, {x}, axes);
+    } else if (choice < 6) {
+      Attrs axes;
+      for (int64_t axis = 0; axis < std::ssize(type.shape); ++axis) {
+        if (random_.one_in(2)) axes.push_back(axis);
+      }
+      op(random_.pick({Op::sum, Op::sum, Op::max, Op::min, Op::any, Op::all}), {x}, axes);
+    } else if (choice < 8) {
+      multiply(x, type);
     } else {
       op(random_.pick({Op::scatter, Op::scatter_add, Op::scatter_max}),
          {x, indices({type.shape[0]}, type.shape[0]), like(type)}, {1});
@@ -194,7 +235,7 @@ class RandomBlock {
   void grow(NodeId x) {
     const Type type = builder_.type_of(x);
     const int64_t rank = type.shape.size();
-    const int64_t choice = random_.between(0, 21);
+    const int64_t choice = random_.between(0, 24);
     if (choice < 10 || type.elements() > kMostElements) return elementwise(x, type);
     if (choice < 13) {
       slice(enlarged(x, type), type.shape);

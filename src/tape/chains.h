@@ -1,0 +1,26 @@
+// Finds the chains of fused loops and kernel calls that are worth doing in strips.
+#pragma once
+
+#include "tape/grouping.h"
+
+namespace loomsplit::tape {
+
+struct Chain {
+  struct Input {
+    ValueId value = 0;
+    bool is_cut = false;    ///< Otherwise each strip reads all of it.
+    bool is_start = false;  ///< A scatter starts from it.
+
+    auto operator<=>(const Input&) const = default;
+  };
+
+  std::vector<ValueId> members;  ///< In order. Nothing else reads one before the last is done, but through a view.
+  std::vector<ValueId> views;    ///< Through which the members read. Each strip makes its own.
+  std::vector<Input> inputs, starts;
+  int64_t parts = 0;  ///< All that is cut is cut into this many equal parts.
+  int64_t parts_in_a_strip = 0;
+};
+
+std::vector<Chain> find_chains(const Listing& listing, const Thresholds& thresholds);
+
+}  // namespace loomsplit::tape

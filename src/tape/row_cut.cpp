@@ -1,0 +1,165 @@
+#include "tape/row_cut.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "graph/attributes.h"
+#include "graph/sum_order.h"
+
+namespace loomsplit::tape {
+namespace {
+
+using Joining = RowCut::Joining;
+
+/// Fewer rows of a product wouldn't repay reading the other matrix again.
+constexpr int64_t kRowsOfAProduct = 64;
+/// Keeps the strips' results small beside what they reduce.
+constexpr int64_t kRowsOfAReduction = 16;
+
+class Cutter {
+ public:
+  Cutter(const Listing& listing, ValueId value)
+      : listing_(listing),
+        node_(listing.node(value)),
+        form_(listing[value].form),
+        operands_(listing.operands(value)),
+        axis_(row_axis(node_.type.shape)) {
+    cut_.cuts_operand.resize(operands_.size());
+  }
+
+  std::optional<RowCut> run() && {
+    const auto is_empty = [&](ValueId operand) { return listing_.type(operand).elements() == 0; };
+    if (node_.type.elements() == 0 || std::ranges::any_of(operands_, is_empty) || !choose()) return std::nullopt;
+    if (cut_.joining == Joining::rows && !has_rows(node_.type.shape)) return std::nullopt;
+    for (size_t k = 0; k < operands_.size(); ++k) {
+      if (cut_.cuts_operand[k] && !has_rows(shape_of(k))) return std::nullopt;
+    }
+    return std::move(cut_);
+  }
+
+ private:
+  const Shape& shape_of(size_t operand) const { return listing_.type(operands_[operand]).shape; }
+  size_t rank() const { return node_.type.shape.size(); }
+
+  bool has_rows(const Shape& shape) {
+    if (row_axis(shape) == shape.size()) return false;
+    cut_.parts = std::gcd(cut_.parts, shape[row_axis(shape)]);
+    return true;
+  }
+
+  /// Cuts an operand along this axis, if that has its rows.
+  bool cut(size_t operand, size_t axis) { return cut_.cuts_operand[operand] = row_axis(shape_of(operand)) == axis; }
+  bool cut(size_t operand) { return cut_.cuts_operand[operand] = true; }
+
+  /// Cuts the operands that aren't broadcast along the result's rows.
+  bool cut_aligned() {
+    for (size_t k = 0; k < operands_.size() && axis_ < rank(); ++k) {
+      const size_t missing = rank() - shape_of(k).size();
+      if (axis_ >= missing && shape_of(k)[axis_ - missing] > 1 && !cut(k, axis_ - missing)) return false;
+    }
+    return true;
+  }
+
+  bool cut_all() {
+    for (size_t k = 0; k < operands_.size(); ++k) cut(k);
+    return true;
+  }
+
+  bool cut_sum(const SumLeaves& leaves) {
+    const Shape& terms = shape_of(0);
+    const auto axis = static_cast<int64_t>(row_axis(terms));
+    if (!leaves.sums(axis)) return axis < leaves.axis && cut(0);
+    cut_.joining = Joining::merging;
+    if (axis < leaves.axis) return cut(0);
+    const int64_t row = leaves.is_run ? listing_.type(operands_[0]).elements() / terms[axis] : 1;
+    cut_.granule = leaves.terms / std::gcd(leaves.terms, row);
+    return (leaves.is_run || axis == leaves.axis) && cut(0);
+  }
+
+  bool cut_reduction() {
+    if (std::ranges::count(node_.attrs, row_axis(shape_of(0))) == 0) return cut(0);
+    if (node_.op == Op::sum && is_float(node_.type.dtype)) {
+      const std::optional<SumLeaves> leaves = SumLeaves::of_sum(shape_of(0), node_.attrs);
+      return leaves && cut_sum(*leaves);
+    }
+    cut_.joining = Joining::reducing;
+    if (node_.type.elements() > 1) cut_.granule = kRowsOfAReduction;
+    return is_reduction(node_.op) && cut(0);
+  }
+
+  bool cut_product() {
+    if (axis_ + 2 < rank()) return cut_aligned();
+    if (node_.type.shape.back() > 1) cut_.granule = kRowsOfAProduct;
+    return axis_ + 2 == rank() && cut(0);
+  }
+
+  bool cut_take() {
+    if (axis_ < axis_of(node_)) return cut(0, axis_);
+    return axis_ < axis_of(node_) + shape_of(1).size() && cut(1);
+  }
+
+  bool choose() {
+    if (form_ == Form::stack) return (node_.attrs[0] >> axis_ & 1) == 0 && cut_all();
+    if (form_ == Form::pairwise || is_elementwise(node_.op)) return cut_aligned();
+    if (is_reduction(node_.op)) return cut_reduction();
+    if (is_scatter(node_.op)) {
+      cut_.joining = Joining::in_place;
+      return cut(1) && cut(2, row_axis(shape_of(1)));
+    }
+    switch (node_.op) {
+      case Op::reshape:
+        return cut(0);
+      case Op::broadcast:
+        return cut_aligned();
+      case Op::transpose:
+        return axis_ < rank() && cut(0, permutation_of(node_)[axis_]);
+      case Op::slice:
+        return axis_ < rank() && slice_along(node_, axis_).step == 1 && shape_of(0)[axis_] == node_.type.shape[axis_] &&
+               cut(0, axis_);
+      case Op::pad:
+        return axis_ < rank() && shape_of(0)[axis_] == node_.type.shape[axis_] && cut(0, axis_);
+      case Op::concatenate:
+        return axis_ < axis_of(node_) && cut_all();
+      case Op::argmax:
+      case Op::argmin:
+        return cut_reduction();
+      case Op::cumsum:
+      case Op::sort:
+      case Op::argsort:
+        return axis_ < axis_of(node_) && cut(0);
+      case Op::top_k:
+        return axis_ + 1 < rank() && cut(0);
+      case Op::lu:
+      case Op::cholesky:
+      case Op::solve_triangular:
+        return axis_ + 2 < rank() && cut_aligned();
+      case Op::partial_sum:
+        return cut_sum(SumLeaves::from(node_.attrs));
+      case Op::matmul:
+        return cut_product();
+      case Op::take:
+        return cut_take();
+      case Op::take_along_axis:
+        return axis_ < axis_of(node_) && cut_aligned();
+      default:
+        return false;
+    }
+  }
+
+  const Listing& listing_;
+  const Node& node_;
+  Form form_;
+  std::span<const ValueId> operands_;
+  size_t axis_;  ///< Of the result's rows.
+  RowCut cut_;
+};
+
+}  // namespace
+
+size_t row_axis(const Shape& shape) {
+  return std::ranges::find_if(shape, [](int64_t extent) { return extent > 1; }) - shape.begin();
+}
+
+std::optional<RowCut> row_cut_of(const Listing& listing, ValueId value) { return Cutter(listing, value).run(); }
+
+}  // namespace loomsplit::tape

@@ -1,0 +1,219 @@
+#include "tape/strips.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "graph/attributes.h"
+#include "graph/sum_order.h"
+#include "tape/chains.h"
+#include "tape/row_cut.h"
+
+namespace loomsplit::tape {
+namespace {
+
+using Joining = RowCut::Joining;
+
+/// A result of a chain that something else reads.
+struct Output {
+  ValueId value = 0;
+  Joining joining = Joining::rows;
+
+  bool is_carried() const { return joining == Joining::in_place || joining == Joining::merging; }
+};
+
+Type accumulators_for(const Node& sum) {
+  if (sum.op == Op::partial_sum) return sum.type;
+  Type type{DType::int64, sum.type.shape};
+  type.shape.push_back(kAccumulatorWords);
+  return type;
+}
+
+/// Writes a chain for one strip. Its inputs are the chain's, and then one for each carried output.
+class BodyWriter {
+ public:
+  BodyWriter(const Listing& old, const Chain& chain, int64_t parts)
+      : old_(old), chain_(chain), parts_(parts), body_(old.graph()) {}
+
+  Listing run(const std::vector<Output>& outputs, const std::vector<bool>& disposable) && {
+    for (size_t k = 0; const auto [value, is_cut, is_start] : chain_.inputs) {
+      const Type& type = old_.type(value);
+      (is_cut ? rows_ : wholes_)[value] = body_.add_input(is_cut ? strip_of(type) : type, disposable[k++]);
+    }
+    for (const Output& output : outputs) {
+      const Node& node = old_.node(output.value);
+      if (output.is_carried())
+        carried_[output.value] = body_.add_input(is_scatter(node.op) ? node.type : accumulators_for(node), true);
+    }
+    std::vector<ValueId> values;
+    std::ranges::merge(chain_.members, chain_.views, std::back_inserter(values));
+    for (const ValueId value : values) rows_[value] = add(value);
+    for (const Output& output : outputs) body_.outputs.push_back(rows_[output.value]);
+    return std::move(body_);
+  }
+
+ private:
+  Type strip_of(Type type) const {
+    int64_t& rows = type.shape[row_axis(type.shape)];
+    rows = rows / chain_.parts * parts_;
+    return type;
+  }
+
+  ValueId add(ValueId value) {
+    const Node& node = old_.node(value);
+    const RowCut cut = *row_cut_of(old_, value);
+    ValueIds operands;
+    if (cut.joining == Joining::in_place) operands.push_back(carried_.at(value));
+    for (size_t k = operands.size(); k < cut.cuts_operand.size(); ++k)
+      operands.push_back((cut.cuts_operand[k] ? rows_ : wholes_).at(old_.operands(value)[k]));
+    if (cut.joining == Joining::merging) {
+      const Attrs leaves =
+          node.op == Op::sum ? partial_sum_attrs(old_.type(old_.operands(value)[0]).shape, node.attrs) : node.attrs;
+      const ValueId own = body_.make(old_[value], Op::partial_sum, accumulators_for(node), operands, leaves);
+      return body_.make(old_[value], Op::merge_sums, accumulators_for(node), {carried_.at(value), own});
+    }
+    if (cut.joining != Joining::rows) return body_.add(old_[value], operands);
+    const Type type = strip_of(node.type);
+    Attrs attrs = node.op == Op::reshape || node.op == Op::broadcast ? type.shape : node.attrs;
+    if (node.op == Op::slice) {
+      Progressions taken = progressions_of(node);
+      taken[row_axis(node.type.shape)].count = type.shape[row_axis(node.type.shape)];
+      attrs = slice_attrs(taken);
+    }
+    return body_.make(old_[value], node.op, type, operands, attrs, old_[value].form);
+  }
+
+  const Listing& old_;
+  const Chain& chain_;
+  int64_t parts_;
+  Listing body_;
+  absl::flat_hash_map<ValueId, ValueId> rows_, wholes_, carried_;
+};
+
+class Rewriter {
+ public:
+  Rewriter(const Listing& old, std::vector<Chain> chains)
+      : old_(old), chains_(std::move(chains)), new_(old.graph()), states_(old.size()) {}
+
+  Listing run() && {
+    find_readers();
+    new_.disposable = old_.disposable;
+    for (ValueId value = 0; value < old_.size(); ++value) {
+      const Chain* chain = states_[value].chain;
+      if (chain == nullptr) add_if_ready(value);
+      if (chain == nullptr || value != chain->members.back()) continue;
+      add_strips(*chain);
+      for (const ValueId waiting : std::exchange(waiting_, {})) add_if_ready(waiting);
+    }
+    for (const ValueId output : old_.outputs) new_.outputs.push_back(states_[output].made);
+    return std::move(new_);
+  }
+
+ private:
+  struct State {
+    const Chain* chain = nullptr;
+    bool is_view_in_strips = false;
+    bool is_read = false;  ///< Other than within the strips that make it.
+    ValueId made = kNoValue;
+  };
+
+  bool is_needed(ValueId value) const { return states_[value].is_read || !states_[value].is_view_in_strips; }
+
+  void find_readers() {
+    for (const ValueId output : old_.outputs) states_[output].is_read = true;
+    for (const Chain& chain : chains_) {
+      for (const ValueId member : chain.members) states_[member].chain = &chain;
+      for (const ValueId view : chain.views) states_[view].is_view_in_strips = true;
+      for (const Chain::Input& input : chain.inputs) states_[input.value].is_read = true;
+      for (const Chain::Input& start : chain.starts) states_[start.value].is_read = true;
+    }
+    for (ValueId value = old_.size(); value-- > 0;) {
+      if (states_[value].chain != nullptr || !is_needed(value)) continue;
+      for (const ValueId operand : old_.operands(value)) states_[operand].is_read = true;
+    }
+  }
+
+  /// A view of a chain's result, or a member of a later loop, may come before the chain's end.
+  void add_if_ready(ValueId value) {
+    if (!is_needed(value)) return;
+    ValueIds operands;
+    for (const ValueId operand : old_.operands(value)) operands.push_back(states_[operand].made);
+    if (std::ranges::count(operands, kNoValue) > 0) return waiting_.push_back(value);
+    states_[value].made = new_.add(old_[value], operands);
+  }
+
+  ValueId start_of(const Output& output) {
+    if (output.joining == Joining::in_place) return states_[old_.operands(output.value)[0]].made;
+    const Operation& sum = old_[output.value];
+    const Type type = accumulators_for(*sum.node);
+    const ValueId zero = new_.make(sum, Op::constant, {DType::int64, {}}, {}, {0}, Form::literal);
+    return new_.make(sum, Op::broadcast, type, {zero}, type.shape);
+  }
+
+  void add_strips(const Chain& chain) {
+    std::vector<Output> outputs;
+    for (const ValueId member : chain.members) {
+      const Joining joining = row_cut_of(old_, member)->joining;
+      if (states_[member].is_read || joining != Joining::rows) outputs.push_back({member, joining});
+    }
+    Strips strips{.full_strips = chain.parts / chain.parts_in_a_strip};
+    const auto strip_bytes = [&](ValueId value) {
+      return old_.type(value).bytes() / chain.parts * chain.parts_in_a_strip;
+    };
+    ValueIds operands;
+    std::vector<bool> disposable;
+    for (const auto [value, is_cut, is_start] : chain.inputs) {
+      operands.push_back(states_[value].made);
+      strips.advances.push_back(is_cut ? strip_bytes(value) : 0);
+      disposable.push_back(is_cut && (!old_.is_input(value) || old_.disposable[value]));
+    }
+    for (const Output& output : outputs) {
+      strips.starts.push_back(output.is_carried() ? std::optional<uint32_t>(operands.size()) : std::nullopt);
+      if (output.is_carried()) operands.push_back(start_of(output));
+    }
+    strips.advances.resize(operands.size());
+    for (const auto [value, joining] : outputs) {
+      strips.advances.push_back(joining == Joining::rows       ? strip_bytes(value)
+                                : joining == Joining::reducing ? old_.type(value).bytes()
+                                                               : 0);
+    }
+    for (const int64_t parts : {chain.parts_in_a_strip, chain.parts % chain.parts_in_a_strip}) {
+      if (parts > 0) strips.bodies.push_back(BodyWriter(old_, chain, parts).run(outputs, disposable));
+    }
+    const ValueId all =
+        new_.make(old_[chain.members.back()], Op::loop, {}, operands, {std::ssize(new_.strips)}, Form::strips);
+    add_results(all, outputs, strips.full_strips + std::ssize(strips.bodies) - 1);
+    new_.strips.push_back(std::move(strips));
+  }
+
+  void add_results(ValueId strips, const std::vector<Output>& outputs, int64_t count) {
+    for (const auto [value, joining] : outputs) {
+      Type type = joining == Joining::merging ? accumulators_for(old_.node(value)) : old_.type(value);
+      if (joining == Joining::reducing) type.shape.insert(type.shape.begin(), count);
+      states_[value].made = new_.make(old_[value], Op::result, type, {strips});
+    }
+    for (const auto [value, joining] : outputs) {
+      const Node& node = old_.node(value);
+      ValueId& made = states_[value].made;
+      if (joining == Joining::reducing) made = new_.make(old_[value], node.op, node.type, {made}, {0});
+      if (joining == Joining::merging && node.op == Op::sum)
+        made = new_.make(old_[value], Op::round_sum, node.type, {made}, {static_cast<int64_t>(node.type.dtype)});
+    }
+  }
+
+  const Listing& old_;
+  const std::vector<Chain> chains_;
+  Listing new_;
+  std::vector<State> states_;
+  std::vector<ValueId> waiting_;
+};
+
+}  // namespace
+
+std::optional<Listing> cut_into_strips(const Listing& listing, const Thresholds& thresholds) {
+  std::vector<Chain> chains = find_chains(listing, thresholds);
+  if (chains.empty()) return std::nullopt;
+  return Rewriter(listing, std::move(chains)).run();
+}
+
+}  // namespace loomsplit::tape

@@ -1,0 +1,12 @@
+// Does a chain of operations for a few rows at a time, so that what passes between them stays in the cache and never
+// exists as a whole. A chain may gather, multiply, sort or reduce within rows, and end in a scatter or a long sum.
+#pragma once
+
+#include "tape/listing.h"
+
+namespace loomsplit::tape {
+
+/// Puts `Strips` in the place of each chain. Nothing if there is none.
+std::optional<Listing> cut_into_strips(const Listing& listing, const Thresholds& thresholds);
+
+}  // namespace loomsplit::tape

@@ -1,0 +1,138 @@
+// The loads and stores of `X86Vectors`.
+#ifdef __x86_64__
+
+#include <algorithm>
+#include <array>
+
+#include "tape/x86_vectors.h"
+
+namespace loomsplit::tape {
+namespace {
+
+/// Single elements go in and out of a vector through its parts of this size.
+constexpr int kPartBytes = 16;
+
+/// AVX2 masks, by the first word that they select and the end of those words.
+alignas(32) constexpr auto kMasks = [] {
+  std::array<std::array<std::array<int32_t, 8>, 9>, 8> masks{};
+  for (int first = 0; first < 8; ++first) {
+    for (int end = first; end <= 8; ++end) {
+      for (int word = first; word < end; ++word) masks[first][end][word] = -1;
+    }
+  }
+  return masks;
+}();
+
+}  // namespace
+
+void X86Vectors::set_mask(Lanes lanes) {
+  if (avx512_) {
+    mov(edx, (1U << lanes.end) - (1U << lanes.first));
+    kmovw(k1, edx);
+  } else {
+    mov(rdx, reinterpret_cast<uintptr_t>(kMasks[lanes.first * lane_bytes_ / 4][lanes.end * lane_bytes_ / 4].data()));
+    vmovups(temporary(), ptr[rdx]);
+  }
+}
+
+void X86Vectors::repeat(const Vector& to, const Elements& from) {
+  if (from.dtype == DType::boolean) return vpbroadcastb(to, ptr[from.start]);
+  is_wide(from.dtype) ? vbroadcastsd(static_cast<const Xbyak::Ymm&>(to), ptr[from.start])
+                      : vbroadcastss(to, ptr[from.start]);
+}
+
+void X86Vectors::load_run(const Vector& to, const Elements& from, Lanes lanes) {
+  if (!is_whole(lanes)) set_mask(lanes);
+  if (!is_whole(lanes) && !avx512_) return vmaskmovps(to, temporary(), ptr[from.start]);
+  const Vector masked = is_whole(lanes) ? to : to | k1 | T_z;
+  if (fills_a_lane(from.dtype))
+    return is_wide(from.dtype) ? vmovupd(masked, ptr[from.start]) : vmovups(masked, ptr[from.start]);
+  if (from.dtype != DType::boolean) return vpmovzxdq(masked, ptr[from.start]);
+  lane_bytes_ == 8 ? vpmovzxbq(masked, ptr[from.start]) : vpmovzxbd(masked, ptr[from.start]);
+}
+
+/// As quick as the gather instructions, which some processors' microcode makes many times slower.
+void X86Vectors::load_each(const Vector& to, const Elements& from, Lanes lanes) {
+  const int in_a_part = kPartBytes / lane_bytes_;
+  for (int index = 0; index * in_a_part < lanes.end; ++index) {
+    const Vector part((index == 0 ? to : temporary()).getIdx());
+    const int first = index * in_a_part;
+    if (first < lanes.first || from.dtype == DType::boolean) vxorps(part, part, part);
+    for (int lane = std::max(first, lanes.first); lane < std::min(first + in_a_part, lanes.end); ++lane) {
+      const Xbyak::Address element = ptr[from.at(lane)];
+      const int byte = (lane - first) * lane_bytes_;
+      if (from.dtype == DType::boolean) {
+        vpinsrb(part, part, element, byte);
+      } else if (is_wide(from.dtype)) {
+        byte == 0 ? vmovsd(part, element) : vmovhps(part, part, element);
+      } else {
+        byte == 0 ? vmovss(part, element) : vpinsrd(part, part, element, byte / 4);
+      }
+    }
+    const auto& whole = static_cast<const Xbyak::Ymm&>(to);
+    if (index > 0) avx512_ ? vinsertf32x4(whole, whole, part, index) : vinsertf128(whole, whole, part, index);
+  }
+}
+
+void X86Vectors::load(const Vector& to, const Elements& from, Lanes lanes) {
+  const Vector loaded = lanes.first == 0 ? to : spare();
+  if (from.step == 0) {
+    repeat(loaded, from);
+  } else if (from.step == 1 && (avx512_ || is_whole(lanes) || fills_a_lane(from.dtype))) {
+    load_run(loaded, from, lanes);
+  } else {
+    load_each(loaded, from, lanes);
+  }
+  if (from.dtype == DType::boolean) {
+    vxorps(temporary(), temporary(), temporary());
+    if (from.step == 0) {
+      vpsubb(loaded, temporary(), loaded);
+    } else {
+      compute_integers(Op::sub, from.dtype, loaded, temporary(), loaded);
+    }
+  }
+  if (lanes.first == 0) return;
+  set_mask(lanes);
+  if (!avx512_) return vblendvps(to, to, loaded, temporary());
+  lane_bytes_ == 8 ? vmovapd(to | k1, loaded) : vmovaps(to | k1, loaded);
+}
+
+void X86Vectors::store_run(const Elements& to, const Vector& from, Lanes lanes) {
+  if (!is_whole(lanes)) set_mask(lanes);
+  if (!is_whole(lanes) && !avx512_) return vmaskmovps(ptr[to.start], temporary(), from);
+  const Xbyak::Address masked = is_whole(lanes) ? ptr[to.start] : ptr[to.start] | k1;
+  if (fills_a_lane(to.dtype)) return is_wide(to.dtype) ? vmovupd(masked, from) : vmovups(masked, from);
+  if (to.dtype != DType::boolean) return avx512_ ? vpmovqd(masked, from) : vmovups(masked, packed(from));
+  lane_bytes_ == 8 ? vpmovqb(masked, from) : vpmovdb(masked, from);
+}
+
+void X86Vectors::store_each(const Elements& to, const Vector& from, Lanes lanes) {
+  const int in_a_part = kPartBytes / lane_bytes_;
+  for (int lane = 0; lane < lanes.end; ++lane) {
+    const int index = lane / in_a_part, byte = lane % in_a_part * lane_bytes_;
+    const Vector part((index == 0 ? from : temporary()).getIdx());
+    const auto& whole = static_cast<const Xbyak::Ymm&>(from);
+    if (index > 0 && byte == 0) avx512_ ? vextractf32x4(part, whole, index) : vextractf128(part, whole, index);
+    const Xbyak::Address element = ptr[to.at(lane)];
+    if (to.dtype == DType::boolean) {
+      vpextrb(element, part, byte);
+    } else if (is_wide(to.dtype)) {
+      byte == 0 ? vmovsd(element, part) : vmovhps(element, part);
+    } else {
+      byte == 0 ? vmovss(element, part) : vextractps(element, part, byte / 4);
+    }
+  }
+}
+
+void X86Vectors::store(const Elements& to, const Vector& from, Lanes lanes) {
+  const bool is_boolean = to.dtype == DType::boolean;
+  if (is_boolean) vpabsb(spare(), from);
+  const bool has_instruction = avx512_ || fills_a_lane(to.dtype) || (is_whole(lanes) && !is_boolean);
+  // Unlike a masked store, a plain one is forwarded to the next load.
+  if (to.step == 1 && lanes.end > 1 && has_instruction) return store_run(to, is_boolean ? spare() : from, lanes);
+  store_each(to, is_boolean ? spare() : from, lanes);
+}
+
+}  // namespace loomsplit::tape
+
+#endif

@@ -169,7 +169,8 @@ void bench(int count) {
   Coordinator coordinator({.credentials = storage.credentials,
                            .etcd = etcd.options(),
                            .storage_nodes = storage.refs,
-                           .policy = {.expected_workers = kWorkers}});
+                           .policy = {.expected_workers = kWorkers},
+                           .compiler = {LOOMSPLIT_PROGRAM, {"loomsplit", "process", "compiler"}}});
   coordinator.set_extra_roots([] { return UploadedChunks(); });
   RunService& runs = coordinator.runs();
   runs.workers({});

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <semaphore>
-
 #include "base/lru_cache.h"
 #include "coordinator/coordinator.h"
 #include "graph/graph.h"
@@ -14,14 +12,13 @@ class GraphChecker {
   explicit GraphChecker(coordinator::Coordinator& owner);
 
   /// Throws `invalid` unless the file is a valid graph that takes exactly these inputs.
-  void check(const store::Blob& file, const coordinator::NamedArrays& inputs);
+  void check(const store::Blob& file, const coordinator::NamedArrays& inputs, const std::string& user = {});
 
  private:
-  std::shared_ptr<const Graph> inputs_of(const store::Blob& file);
+  std::shared_ptr<const Graph> inputs_of(const std::string& user, const store::Blob& file);
 
   coordinator::Coordinator& owner_;
   LruCache<std::vector<store::ChunkRef>, Graph> known_;  ///< Only the graphs' inputs are kept.
-  std::counting_semaphore<> loaders_{4};                 ///< Bounds the memory that whole graphs take.
 };
 
 }  // namespace loomsplit::api

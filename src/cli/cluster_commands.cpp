@@ -252,10 +252,9 @@ void add_role(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& process = *app.add_subcommand(launch::kRoleCommand)->group("");
   process.add_option("role", arguments->role)->required();
-  process.add_option("config", arguments->file)->required();
+  process.add_option("config", arguments->file);
   process.add_option("index", arguments->index);
-  process.callback(
-      [arguments] { launch::run_role(arguments->role, launch::read_config(arguments->file), arguments->index); });
+  process.callback([arguments] { launch::run_role(arguments->role, arguments->file, arguments->index); });
 }
 
 }  // namespace

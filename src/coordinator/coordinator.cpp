@@ -31,7 +31,8 @@ struct Coordinator::Parts {
       : etcd(options.etcd),
         store(options.storage_nodes, options.credentials),
         store_watch(options.storage_nodes, options.credentials),
-        driver(checked(options.policy), etcd, store),
+        compilers(options.compiler, options.storage_nodes, options.credentials, options.policy),
+        driver(checked(options.policy), etcd, store, compilers, options.black_box),
         workers(options.listen, options.credentials,
                 [this](const auto& channel) {
                   std::optional<net::ChannelHandlers> handlers = driver.accept(channel);
@@ -46,7 +47,7 @@ struct Coordinator::Parts {
         lookout(std::in_place, router, *election, doorman, store_watch),
         janitor(std::in_place, router, etcd, store,
                 JanitorOptions{.next_return = [this] { return store_watch.next_return(); }}),
-        front(router, etcd, store, *janitor) {}
+        front(router, etcd, store, compilers, *janitor) {}
 
   /// Ending the term lets forwarded calls return, and keeps the workers' leaving from being recorded as their failure.
   ~Parts() {
@@ -60,6 +61,7 @@ struct Coordinator::Parts {
   store::Client store;
   store::NodeWatch store_watch;
   Doorman doorman;
+  Compilers compilers;
   Driver driver;
   net::ChannelServer workers;
   net::RpcServer peers;
@@ -74,7 +76,7 @@ Coordinator::Coordinator(const Options& options) : parts_(std::make_unique<Parts
 Coordinator::~Coordinator() = default;
 
 RunService& Coordinator::runs() { return parts_->front; }
-Graph Coordinator::open_graph(const store::Blob& file) { return parts_->driver.open_graph(file); }
+Compilers& Coordinator::compilers() { return parts_->compilers; }
 store::Client& Coordinator::store() { return parts_->store; }
 state::Etcd& Coordinator::etcd() { return parts_->etcd; }
 net::Address Coordinator::address() const { return parts_->workers.address(); }

@@ -5,9 +5,10 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/compiler/compilers.h"
 #include "coordinator/policy.h"
 #include "coordinator/run_service.h"
-#include "graph/graph.h"
+#include "coordinator/service/black_box.h"
 #include "net/credentials.h"
 #include "state/etcd.h"
 #include "store/client.h"
@@ -25,6 +26,8 @@ struct Options {
   Policy policy;
   /// What those who keep etcd's members have to say, such as why one waits. Any thread may call it.
   std::function<std::vector<std::string>()> etcd_troubles = [] { return std::vector<std::string>(); };
+  Command compiler;  ///< See `Compilers`.
+  Descriptor black_box = BlackBox::make_memory();
 };
 
 /// Works on its own threads from construction to destruction. It doesn't wait for etcd or the store to be up.
@@ -35,9 +38,7 @@ class Coordinator {
   ~Coordinator();
 
   RunService& runs();
-  /// For checking a submission. Throws `invalid` unless the file is a valid graph. Damage to the constants of a very
-  /// large one is found later, and fails the run.
-  Graph open_graph(const store::Blob& file);
+  Compilers& compilers();
   store::Client& store();
   state::Etcd& etcd();
 

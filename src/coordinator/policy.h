@@ -39,6 +39,9 @@ struct Policy {
   uint32_t max_ended_runs = 200'000;
 
   uint64_t plan_cache_bytes = uint64_t{512} << 20;
+  /// For all of a coordinator's compilers. 0 gives half of the machine's memory.
+  uint64_t compiler_memory_bytes = 0;
+  Duration compile_time_limit = std::chrono::minutes(10);  ///< For one plan.
 };
 
 }  // namespace loomsplit::coordinator

@@ -46,6 +46,8 @@ struct SavedPage {
 struct CarriedValue {
   TiledArray array;
   std::string missing;  ///< If not empty, why only the array's type is known.
+
+  void serialize(auto& archive) { archive(array, missing); }
 };
 
 /// A loop's state before one iteration.
@@ -55,6 +57,8 @@ struct LoopState {
   int64_t iteration = 0;
   std::string structure;             ///< See docs/graph-format.md. It may be empty.
   std::vector<CarriedValue> values;  ///< As the graph's file lists them.
+
+  void serialize(auto& archive) { archive(loop, path, iteration, structure, values); }
 };
 
 }  // namespace loomsplit::coordinator

@@ -1,9 +1,9 @@
 // How a coordinator's etcd member is started.
 #pragma once
 
+#include "base/process.h"
 #include "launch/config.h"
 #include "launch/etcd_release.h"
-#include "launch/process.h"
 
 namespace loomsplit::launch {
 

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "base/error.h"
-#include "launch/process.h"
+#include "base/process.h"
 
 namespace loomsplit::launch {
 namespace {

@@ -4,6 +4,7 @@
 
 #include "base/parallel.h"
 #include "base/system.h"
+#include "coordinator/service/black_box.h"
 #include "launch/config_file.h"
 #include "launch/etcd_upgrade.h"
 #include "launch/host.h"
@@ -83,13 +84,14 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
   config.member_credentials();
   const std::function<void()> mend_file = freeze(config);
   const auto board = std::make_shared<const Descriptor>(transport::Board::make_memory());
+  const auto black_box = std::make_shared<const Descriptor>(coordinator::BlackBox::make_memory());
   const auto start = [&](const std::string& role, const std::string& name, StopOrder order, uint32_t index = 0) {
     // Through /proc, a restarted child is the same version as its siblings, even if the file has been replaced.
     const Command command{"/proc/self/exe",
                           {program_invocation_name, kRoleCommand, role, config.running_file(), std::to_string(index)},
                           supervisor.log_of(name),
                           true,
-                          board};
+                          role == "coordinator" ? black_box : board};
     supervisor.start({name, command, order, mend_file});
   };
   const bool workers_first = leaving == Leaving::workers_first;

@@ -11,7 +11,9 @@
 #include "api/server.h"
 #include "base/float_environment.h"
 #include "base/system.h"
+#include "coordinator/compiler/workshop.h"
 #include "coordinator/coordinator.h"
+#include "launch/config_file.h"
 #include "launch/host.h"
 #include "launch/witness.h"
 #include "store/node.h"
@@ -62,15 +64,18 @@ void run_coordinator(const Config& config) {
   require(self != nullptr, "{} is not a coordinator", config.name);
   TroubleAsker witness(config);
   const auto troubles = [&] { return config.coordinators.size() > 1 ? witness.ask() : std::vector<std::string>(); };
-  coordinator::Coordinator coordinator({.name = self->name,
-                                        .credentials = config.member_credentials(),
-                                        .listen = config.listen_address(self->at(&Ports::workers)),
-                                        .peer_listen = config.listen_address(self->at(&Ports::coordinators)),
-                                        .advertised_host = self->host,
-                                        .etcd = config.etcd_options(config.coordinators),
-                                        .storage_nodes = config.storage_nodes(),
-                                        .policy = make_policy(config.settings),
-                                        .etcd_troubles = troubles});
+  coordinator::Coordinator coordinator(
+      {.name = self->name,
+       .credentials = config.member_credentials(),
+       .listen = config.listen_address(self->at(&Ports::workers)),
+       .peer_listen = config.listen_address(self->at(&Ports::coordinators)),
+       .advertised_host = self->host,
+       .etcd = config.etcd_options(config.coordinators),
+       .storage_nodes = config.storage_nodes(),
+       .policy = make_policy(config.settings),
+       .etcd_troubles = troubles,
+       .compiler = {"/proc/self/exe", {program_invocation_name, kRoleCommand, "compiler"}},
+       .black_box = Descriptor(STDIN_FILENO)});
   const api::Server server(api_options(config), coordinator);
   wait_for_termination();
 }
@@ -116,13 +121,15 @@ void run_worker(const Config& config, uint32_t index) {
 
 }  // namespace
 
-void run_role(const std::string& role, const Config& config, uint32_t index) {
+void run_role(const std::string& role, const std::filesystem::path& config_file, uint32_t index) {
   const sigset_t signals = termination();
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   const StandardFloatEnvironment environment;
   reserve_descriptors(kExpectedDescriptors);
   prctl(PR_SET_NAME, "loomsplit");  // It was started as /proc/self/exe.
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
+  if (role == "compiler") return coordinator::compiler::serve(STDIN_FILENO);
+  const Config config = read_config(config_file);
   if (role == "coordinator") return run_coordinator(config);
   if (role == "store") return run_store(config);
   require(role == "worker", "there is no process called {}", role);

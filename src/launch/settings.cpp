@@ -27,6 +27,9 @@ const Setting kSettings[] = {
     {"retention", "Seconds for which an ended run and its outputs are kept", 1, &Policy::retention},
     {"max_ended_runs", "Ended runs past which the users with the most are refused", 1, &Policy::max_ended_runs},
     {"plan_cache_bytes", "Memory for compiled plans", 0, &Policy::plan_cache_bytes},
+    {"compiler_memory_bytes", "Memory for compiling, of which one graph may take 3/4; 0 gives half of the machine's", 0,
+     &Policy::compiler_memory_bytes},
+    {"compile_time_limit", "Seconds that compiling one plan may take", 0.001, &Policy::compile_time_limit},
 };
 
 double as_number(Duration value) { return to_seconds(value); }

@@ -6,8 +6,8 @@
 #include <memory>
 
 #include "base/file.h"
+#include "base/process.h"
 #include "launch/etcd_keeper.h"
-#include "launch/process.h"
 
 namespace loomsplit::launch {
 

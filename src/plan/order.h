@@ -28,6 +28,7 @@ class ProgramOrder {
   Moment moment_of(NodeId node, const Path& path) const;
   /// Just before the innermost iteration of `path`.
   Moment start_of(const Path& path) const;
+  void serialize(auto& archive) { archive(nodes_, loops_, count_); }
 
  private:
   void number(const Graph& graph, RegionId region);

@@ -217,6 +217,11 @@ struct LoopSummary {
   uint32_t window = 1;             ///< The graph's, or less to save memory.
   uint32_t lanes = 1;
   uint32_t depth = 1;
+
+  void serialize(auto& archive) {
+    auto& [a, b, c, d, e] = *this;  // So that a new field can't be left out.
+    archive(a, b, c, d, e);
+  }
 };
 
 /// Alike arrays that the compiler divided alike.

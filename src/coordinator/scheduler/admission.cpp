@@ -121,7 +121,11 @@ void Admission::tick() {
   Placement placement = survey();
   if (is_stagnant && make_way(running, placement)) return;
   if (now < moved_ + kBetweenMoves) return;
-  if (std::ranges::any_of(due, [&](Run* run) { return replan(context_, *run, cluster_, placement); })) moved_ = now;
+  const auto moves = [&](Run* run) {
+    const InHand in_hand(context_.host, run->record().id);
+    return replan(context_, *run, cluster_, placement);
+  };
+  if (std::ranges::any_of(due, moves)) moved_ = now;
 }
 
 bool Admission::make_way(const std::vector<Run*>& running, const Placement& placement) {
@@ -169,6 +173,7 @@ Admission::Turn Admission::turn_of(const std::string& user, Instant now) const {
 }
 
 Admission::Try Admission::try_to_start(Run& run, Placement& placement) {
+  const InHand in_hand(context_.host, run.record().id);
   const auto wait = [&](std::string reason, Try result = {Outcome::waits, {}}) {
     run.wait_because(std::move(reason));
     return result;

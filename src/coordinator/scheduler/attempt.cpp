@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "coordinator/scheduler/blame.h"
-#include "graph/text.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -35,7 +34,7 @@ std::vector<LoopReport> report_loops(const CompiledPlan& plan, const std::vector
                                      const std::vector<Shared<runtime::Stats>>& by_rank) {
   std::vector<LoopReport> loops;
   for (LoopId loop = 0; loop < plan.loops.size(); ++loop) {
-    loops.push_back({plan.graph.loops[loop].name, plan.loops[loop].window});
+    loops.push_back({plan.names.loops[loop], plan.loops[loop].window});
   }
   for_each_participant(plan, by_rank, [&](LoopId loop, plan::Rank rank, const auto& stats, const auto& leader) {
     loops[loop].leader = leader;
@@ -44,10 +43,11 @@ std::vector<LoopReport> report_loops(const CompiledPlan& plan, const std::vector
   return loops;
 }
 
-std::map<uint32_t, store::Excerpt> excerpts_for(const RankPlan& rank, const Graph& graph, const NamedArrays& inputs) {
+std::map<uint32_t, store::Excerpt> excerpts_for(const RankPlan& rank, const PlanNames& names,
+                                                const NamedArrays& inputs) {
   std::map<uint32_t, store::Excerpt> excerpts = rank.constants;
   for (const auto& [input, span] : rank.inputs) {
-    const store::BlobIndex index(inputs.at(graph.inputs[input].name).blob);
+    const store::BlobIndex index(inputs.at(names.inputs[input]).blob);
     excerpts[input] = index.excerpt(span.begin, span.end - span.begin);
   }
   return excerpts;
@@ -133,7 +133,7 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
                              protocol::StartAttempt order = start;
                              if (with_plan) order.plan = part.encoded;
                              order.stored_plan = part.stored;
-                             order.inputs = excerpts_for(part, plan->graph, submitted->inputs);
+                             order.inputs = excerpts_for(part, plan->names, submitted->inputs);
                              for (const Resumption& resume : checkpoints->resumes)
                                order.resumes.push_back(resume_point(resume, part));
                              return order;
@@ -215,7 +215,7 @@ void Attempt::advance_frontier(Member& member, plan::Moment frontier) {
 }
 
 void Attempt::add_fault(runtime::Fault fault) {
-  require(fault.node < plan_->graph.nodes.size() && fault.moment == plan_->order.moment_of(fault.node, fault.path),
+  require(fault.node < plan_->names.nodes.size() && fault.moment == plan_->order.moment_of(fault.node, fault.path),
           "a fault names a place that the graph doesn't have");
   if (fault_ && fault_->moment <= fault.moment) return;
   for (const Member& member : members_) {
@@ -229,7 +229,7 @@ std::optional<std::string> Attempt::error() const {
     return fmt::format("it has saved {} values, and a run can list no more",
                        detail_.saved.entries - detail_.saved.dropped());
   if (!fault_ || frontier_ <= fault_->moment) return std::nullopt;
-  return describe_failure(plan_->graph, fault_->node, fault_->path, fault_->cause);
+  return plan_->names.describe_failure(fault_->node, fault_->path, fault_->cause);
 }
 
 void Attempt::complain(plan::Rank rank, plan::Rank peer, bool closed) {
@@ -289,7 +289,7 @@ Report Attempt::report() const {
   }
   for (const Resumption& checkpoint : checkpoints_->resumes) {
     const auto& [loop, path, iteration] = checkpoint.name;
-    report.resumed_from.push_back({plan_->graph.loops[loop].name, plan_->named(path), iteration});
+    report.resumed_from.push_back({plan_->names.loops[loop], plan_->named(path), iteration});
   }
   report.loops = Shared<std::vector<LoopReport>>::lazily(
       [plan = plan_, workers = report.workers, stats = all_stats()] { return report_loops(*plan, workers, stats); });
@@ -304,7 +304,7 @@ Reading Attempt::reading() const {
     const auto stats = std::ranges::find(leader.stats->loops, loop, &runtime::LoopStats::loop);
     if (stats == leader.stats->loops.end()) continue;
     reading.all_iterations += stats->iterations;
-    if (plan_->graph.loops[loop].name != plan_->placement.chosen.prediction.loop) continue;
+    if (plan_->names.loops[loop] != plan_->placement.chosen.prediction.loop) continue;
     reading.iterations += stats->iterations;
     reading.elapsed = leader.effort.total().elapsed;
   }
@@ -345,13 +345,13 @@ void Attempt::check_agreement() const {
         ensure(counts(executed) == counts(decided),
                "workers {} and {} disagree on the trip counts of loop '{}' ({} and {} iterations in all)",
                members_[plan_->loops[loop].leader].worker->hello.id, members_[rank].worker->hello.id,
-               plan_->graph.loops[loop].name, decided.iterations, executed.iterations);
+               plan_->names.loops[loop], decided.iterations, executed.iterations);
       });
 }
 
 NamedArrays Attempt::assemble_outputs() const {
-  const Graph& graph = plan_->graph;
-  std::vector<std::map<uint64_t, const store::Blob*>> ranges(graph.outputs.size());
+  const PlanNames& names = plan_->names;
+  std::vector<std::map<uint64_t, const store::Blob*>> ranges(names.outputs.size());
   for (size_t rank = 0; rank < members_.size(); ++rank) {
     const std::vector<plan::ArrayRange>& planned = plan_->ranks[rank].outputs;
     const std::vector<store::Blob>& blobs = members_[rank].finished->outputs;
@@ -361,9 +361,9 @@ NamedArrays Attempt::assemble_outputs() const {
     }
   }
   NamedArrays outputs;
-  for (size_t index = 0; index < graph.outputs.size(); ++index) {
-    const auto& [name, node] = graph.outputs[index];
-    StoredArray& array = outputs[name] = {.type = graph[node].type};
+  for (size_t index = 0; index < names.outputs.size(); ++index) {
+    const auto& [name, type] = names.outputs[index];
+    StoredArray& array = outputs[name] = {.type = type};
     uint64_t filled = 0;
     for (const auto& [offset, blob] : ranges[index]) {
       ensure(offset == filled, "the parts of output '{}' don't fit together", name);

@@ -161,7 +161,7 @@ void CheckpointKeeper::add(CheckpointLedger::Gathered gathered) {
   const QuickCheckpoint checkpoint{name,
                                    attempt_->number,
                                    std::move(gathered.pieces),
-                                   {plan.graph.loops[name.loop].name, plan.named(name.path), name.iteration},
+                                   {plan.names.loops[name.loop], plan.named(name.path), name.iteration},
                                    executed()};
   const Open open{context_.now(), gathered.pause};
   attempt_->may_be_loading = false;

@@ -5,7 +5,7 @@
 
 #include "base/parallel.h"
 #include "graph/attributes.h"
-#include "graph/prune.h"
+#include "graph/text.h"
 #include "partition/common/structure.h"
 #include "partition/partition.h"
 #include "store/digest.h"
@@ -14,15 +14,12 @@ namespace loomsplit::coordinator {
 namespace {
 
 constexpr size_t kNodesAThread = 10'000;
+constexpr uint64_t kBytesAnEntry = 96;
 
-uint64_t footprint_of(const Graph& graph) {
-  uint64_t bytes = graph.nodes.capacity() * (sizeof(Node) + sizeof(NodeId));
-  for (const Node& node : graph.nodes) {
-    if (node.op != Op::constant || graph.constants.empty()) continue;
-    // The partitioner brings indices into memory, and leaves weights in the file.
-    const Constant& constant = graph.constants[array_of(node)];
-    if (!constant.file_offset() || !is_float(node.type.dtype)) bytes += constant.size();
-  }
+uint64_t footprint_of(const PlanNames& names) {
+  uint64_t bytes = names.nodes.size() * (sizeof(PlanNames::Operation) + sizeof(plan::Position)) +
+                   kBytesAnEntry * (names.loops.size() + names.inputs.size() + names.outputs.size());
+  for (const std::string& text : names.strings) bytes += sizeof text + text.size();
   return bytes;
 }
 
@@ -88,13 +85,13 @@ struct AnnexContents {
 };
 
 /// Takes large plans out of `compiled`.
-Bytes gather_annex(CompiledPlan& compiled, uint64_t most_sent_bytes, AnnexContents& contents) {
+Bytes gather_annex(CompiledPlan& compiled, const Graph& graph, uint64_t most_sent_bytes, AnnexContents& contents) {
   Bytes annex;
   uint64_t plan_bytes = 0;
   for (const RankPlan& rank : compiled.ranks) {
     plan_bytes += rank.encoded.size();
     for (const auto& [array, span] : rank.inputs) {
-      const Constant* constant = plan::constant_in(compiled.graph, array);
+      const Constant* constant = plan::constant_in(graph, array);
       if (constant == nullptr || constant->file_offset()) continue;
       if (contents.constants.try_emplace(array, annex.size()).second) annex += constant->bytes();
     }
@@ -108,13 +105,13 @@ Bytes gather_annex(CompiledPlan& compiled, uint64_t most_sent_bytes, AnnexConten
 }
 
 /// Tells each rank where in the store its large constants are, and its plan if that is there.
-void locate(CompiledPlan& compiled, const store::Blob& file, const AnnexContents& contents) {
+void locate(CompiledPlan& compiled, const Graph& graph, const store::Blob& file, const AnnexContents& contents) {
   const store::BlobIndex in_file(file), in_annex(compiled.annex);
   for (size_t index = 0; index < compiled.ranks.size(); ++index) {
     RankPlan& rank = compiled.ranks[index];
-    const auto constants = rank.inputs.lower_bound(plan::array_of_constant(compiled.graph, 0));
+    const auto constants = rank.inputs.lower_bound(plan::array_of_constant(graph, 0));
     for (const auto& [array, span] : std::ranges::subrange(constants, rank.inputs.end())) {
-      const std::optional<uint64_t> offset = plan::constant_in(compiled.graph, array)->file_offset();
+      const std::optional<uint64_t> offset = plan::constant_in(graph, array)->file_offset();
       rank.constants[array] =
           (offset ? in_file : in_annex)
               .excerpt(span.begin, span.end - span.begin, offset ? *offset : contents.constants.at(array));
@@ -127,7 +124,6 @@ void locate(CompiledPlan& compiled, const store::Blob& file, const AnnexContents
 }
 
 uint64_t footprint_of(const RankPlan& rank) {
-  constexpr uint64_t kBytesAnEntry = 96;
   uint64_t bytes =
       rank.encoded.size() + kBytesAnEntry * (rank.inputs.size() + rank.constants.size() + rank.state.size());
   for (const auto& [array, excerpt] : rank.constants) bytes += excerpt.blob.chunks.size() * sizeof(store::ChunkRef);
@@ -141,9 +137,9 @@ uint64_t CompiledPlan::most_memory_bytes() const {
 }
 
 NamedPath CompiledPlan::named(const Path& path) const {
-  NamedPath names;
-  for (const auto& [loop, iteration] : path) names.emplace_back(graph.loops.at(loop).name, iteration);
-  return names;
+  NamedPath steps;
+  for (const auto& [loop, iteration] : path) steps.emplace_back(names.loops.at(loop), iteration);
+  return steps;
 }
 
 std::pair<plan::Moment, plan::Moment> CompiledPlan::skipped_by(const runtime::CheckpointName& checkpoint) const {
@@ -154,45 +150,69 @@ std::pair<plan::Moment, plan::Moment> CompiledPlan::skipped_by(const runtime::Ch
   return {std::move(first), order.start_of(path)};
 }
 
-GraphPtr prepare_graph(const Graph& graph, store::Blob file) {
-  auto prepared = std::make_shared<PreparedGraph>(PreparedGraph{.graph = prune(graph), .file = std::move(file)});
-  prepared->most_workers = partition::most_workers(prepared->graph);
-  prepared->inputs_worth_knowing = partition::inputs_worth_knowing(prepared->graph);
-  prepared->footprint = footprint_of(prepared->graph);
-  return prepared;
+Source Source::of(const Submission& submission, const GraphSurvey& survey) {
+  Source source{submission.graph};
+  for (const auto& [input, name] : survey.inputs_worth_knowing) source.indices[input] = submission.inputs.at(name).blob;
+  return source;
 }
 
-IndexDataPtr read_index_data(const IndexInputs& inputs, const std::function<Bytes(const store::Blob&)>& read) {
-  auto data = std::make_shared<IndexData>();
-  for (const auto& [input, blob] : inputs) data->footprint += (data->inputs[input] = read(blob)).size();
-  return data;
+PlanNames PlanNames::of(const Graph& graph) {
+  PlanNames names{.strings = graph.strings};
+  names.nodes.reserve(graph.nodes.size());
+  for (const Node& node : graph.nodes) {
+    names.nodes.push_back({node.op, node.source, node.op == Op::check ? string_of(node) : 0});
+  }
+  std::ranges::transform(graph.loops, std::back_inserter(names.loops), &Loop::name);
+  std::ranges::transform(graph.inputs, std::back_inserter(names.inputs), &NamedValue::name);
+  for (const auto& [name, node] : graph.outputs) names.outputs.emplace_back(name, graph[node].type);
+  return names;
 }
 
-PlanPtr make_compiled(plan::Plan plan, const partition::Target& target, const store::Blob& file,
-                      const std::function<store::Blob(ByteView)>& put, uint64_t most_sent_bytes) {
-  auto compiled = std::make_shared<CompiledPlan>();
-  compiled->order = plan::ProgramOrder(plan.graph);
-  compiled->saved_pieces = saved_nodes(plan.graph);
-  compiled->logged = logged_nodes(plan.graph, compiled->saved_pieces);
-  compiled->layout = layout_of(plan);
-  compiled->target = target;
-  compiled->placement = partition::report_placement(plan, target);
-  compiled->graph = std::move(plan.graph);
-  compiled->loops = std::move(plan.loops);
-  compiled->ranks.resize(plan.workers.size());
-  parallel_for(plan.workers.size(), threads_for(compiled->graph.nodes.size(), kNodesAThread),
-               [&](size_t rank) { compiled->ranks[rank] = make_rank(std::exchange(plan.workers[rank], {})); });
-  for (const auto& [node, piece] : compiled->saved_pieces)
-    compiled->ranks[compiled->graph[node].rank].saves.insert(node);
+std::string PlanNames::describe_failure(NodeId node, const Path& path, std::string_view cause) const {
+  const auto [op, source, message] = nodes.at(node);
+  Graph excerpt{.strings = {"", strings[source], strings[message]}};
+  Node& only = excerpt.nodes.emplace_back();
+  only.op = op;
+  only.source = 1;
+  only.attrs = {2};
+  Path place = path;
+  for (auto& [loop, iteration] : place) {
+    excerpt.loops.push_back({.name = loops.at(std::exchange(loop, excerpt.loops.size()))});
+  }
+  return loomsplit::describe_failure(excerpt, 0, place, cause);
+}
+
+GraphSurvey survey_graph(const Graph& graph) {
+  GraphSurvey survey{.most_workers = partition::most_workers(graph)};
+  for (const uint32_t input : partition::inputs_worth_knowing(graph)) {
+    survey.inputs_worth_knowing[input] = graph.inputs[input].name;
+    survey.footprint += kBytesAnEntry + graph.inputs[input].name.size();
+  }
+  return survey;
+}
+
+CompiledPlan compile_graph(const Graph& graph, const store::Blob& file, const partition::KnownInputs& known,
+                           const partition::Target& target, const std::function<store::Blob(ByteView)>& put,
+                           uint64_t most_sent_bytes) {
+  plan::Plan plan = partition::partition(graph, target, known);
+  CompiledPlan compiled{.names = PlanNames::of(plan.graph), .loops = plan.loops};
+  compiled.order = plan::ProgramOrder(plan.graph);
+  compiled.saved_pieces = saved_nodes(plan.graph);
+  compiled.logged = logged_nodes(plan.graph, compiled.saved_pieces);
+  compiled.layout = layout_of(plan);
+  compiled.target = target;
+  compiled.placement = partition::report_placement(plan, target);
+  compiled.ranks.resize(plan.workers.size());
+  parallel_for(plan.workers.size(), threads_for(plan.graph.nodes.size(), kNodesAThread),
+               [&](size_t rank) { compiled.ranks[rank] = make_rank(std::exchange(plan.workers[rank], {})); });
+  for (const auto& [node, piece] : compiled.saved_pieces) compiled.ranks[plan.graph[node].rank].saves.insert(node);
   AnnexContents contents;
-  if (const Bytes annex = gather_annex(*compiled, most_sent_bytes, contents); !annex.empty())
-    compiled->annex = put(annex);
-  locate(*compiled, file, contents);
-  // From here on the graph only gives names to things.
-  compiled->graph.constants = std::vector<Constant>();
-  compiled->footprint =
-      footprint_of(compiled->graph) + compiled->layout.links.size() * sizeof(Link) + compiled->annex.bytes();
-  for (const RankPlan& rank : compiled->ranks) compiled->footprint += footprint_of(rank);
+  if (const Bytes annex = gather_annex(compiled, plan.graph, most_sent_bytes, contents); !annex.empty())
+    compiled.annex = put(annex);
+  locate(compiled, plan.graph, file, contents);
+  compiled.footprint = footprint_of(compiled.names) + compiled.layout.links.size() * sizeof(Link) +
+                       kBytesAnEntry * (compiled.logged.size() + compiled.saved_pieces.size()) + compiled.annex.bytes();
+  for (const RankPlan& rank : compiled.ranks) compiled.footprint += footprint_of(rank);
   return compiled;
 }
 

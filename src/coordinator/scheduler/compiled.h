@@ -1,4 +1,4 @@
-// Graphs and plans, in the form in which the scheduler keeps them. Making them is slow, and happens off its thread.
+// Graphs and plans, in the form in which the scheduler keeps them. They are made in a compiler's process.
 #pragma once
 
 #include <functional>
@@ -7,6 +7,7 @@
 #include <memory>
 #include <set>
 
+#include "coordinator/scheduler/errand.h"
 #include "coordinator/scheduler/stored.h"
 #include "partition/known_inputs.h"
 #include "partition/placement_report.h"
@@ -15,28 +16,33 @@
 
 namespace loomsplit::coordinator {
 
-struct PreparedGraph {
-  Graph graph;  ///< Valid and pruned.
-  store::Blob file;
+/// All that the scheduler knows of a graph before it has a plan.
+struct GraphSurvey {
   uint32_t most_workers = 1;
-  std::vector<uint32_t> inputs_worth_knowing;
-  uint64_t footprint = 0;  ///< About how many bytes this takes.
+  std::map<uint32_t, std::string> inputs_worth_knowing;  ///< By their index in `Graph::inputs`.
+  uint64_t footprint = 0;                                ///< About how many bytes this takes.
+
+  void serialize(auto& archive) { archive(most_workers, inputs_worth_knowing, footprint); }
 };
 
 /// The inputs whose data a plan depends on, by their index in `Graph::inputs`.
 using IndexInputs = std::map<uint32_t, store::Blob>;
 
-struct IndexData {
-  std::map<uint32_t, Bytes> inputs;
-  uint64_t footprint = 0;
+/// All of a submission that its plans depend on.
+struct Source {
+  store::Blob graph;
+  IndexInputs indices;
 
-  partition::KnownInputs known() const { return {inputs.begin(), inputs.end()}; }
+  static Source of(const Submission& submission, const GraphSurvey& survey);
+  bool operator==(const Source&) const = default;
 };
 
 /// From the first to the last byte that a worker reads of an array.
 struct ByteSpan {
   uint64_t begin = std::numeric_limits<uint64_t>::max();
   uint64_t end = 0;
+
+  void serialize(auto& archive) { archive(begin, end); }
 };
 
 struct RankPlan {
@@ -51,12 +57,19 @@ struct RankPlan {
   std::map<LoopId, uint64_t> state_bytes;
   std::vector<plan::ArrayRange> outputs;
   std::set<NodeId> saves;
+
+  void serialize(auto& archive) {
+    auto& [a, b, c, d, e, f, g, h, i, j, k] = *this;  // So that a new field can't be left out.
+    archive(a, b, c, d, e, f, g, h, i, j, k);
+  }
 };
 
 struct LoggedNode {
   LogStream stream;
   uint32_t turn = 0;  ///< Among the operations that log to the stream, in program order. It is the same in every plan.
   Type type;
+
+  void serialize(auto& archive) { archive(stream, turn, type); }
 };
 
 /// One of the `count` boxes of a saved value. The `last` stands for the whole among the `LoggedNode`s.
@@ -64,10 +77,33 @@ struct SavedNode {
   NodeId last = 0;
   Box box;
   size_t count = 1;
+
+  void serialize(auto& archive) { archive(last, box, count); }
+};
+
+/// What is left of a plan's graph: enough to put its results and failures into words.
+struct PlanNames {
+  struct Operation {
+    Op op = Op::constant;
+    uint32_t source = 0;  ///< In `strings`, as is a check's message.
+    uint32_t message = 0;
+
+    void serialize(auto& archive) { archive(op, source, message); }
+  };
+
+  std::vector<Operation> nodes;
+  std::vector<std::string> strings;
+  std::vector<std::string> loops;
+  std::vector<std::string> inputs;
+  std::vector<std::pair<std::string, Type>> outputs;
+
+  static PlanNames of(const Graph& graph);
+  std::string describe_failure(NodeId node, const Path& path, std::string_view cause) const;
+  void serialize(auto& archive) { archive(nodes, strings, loops, inputs, outputs); }
 };
 
 struct CompiledPlan {
-  Graph graph;
+  PlanNames names;
   std::vector<plan::LoopSummary> loops;
   std::vector<RankPlan> ranks;
   plan::ProgramOrder order;
@@ -84,20 +120,24 @@ struct CompiledPlan {
   NamedPath named(const Path& path) const;
   /// Where the iterations before a checkpoint begin and end.
   std::pair<plan::Moment, plan::Moment> skipped_by(const runtime::CheckpointName& checkpoint) const;
+  void serialize(auto& archive) {
+    auto& [a, b, c, d, e, f, g, h, i, j, k] = *this;
+    archive(a, b, c, d, e, f, g, h, i, j, k);
+  }
 };
 
-using GraphPtr = std::shared_ptr<const PreparedGraph>;
-using IndexDataPtr = std::shared_ptr<const IndexData>;
+using SurveyPtr = std::shared_ptr<const GraphSurvey>;
 using PlanPtr = std::shared_ptr<const CompiledPlan>;
 
 /// A run's plans go to its workers through the store if they take more than this together. Heartbeats queue behind
 /// whatever the scheduler sends.
 constexpr uint64_t kMostSentPlanBytes = uint64_t{8} << 20;
 
-GraphPtr prepare_graph(const Graph& graph, store::Blob file);
-IndexDataPtr read_index_data(const IndexInputs& inputs, const std::function<Bytes(const store::Blob&)>& read);
+/// The graph of these two is valid and pruned.
+GraphSurvey survey_graph(const Graph& graph);
 /// `file` is that of the graph. `put` stores the annex, if one is needed.
-PlanPtr make_compiled(plan::Plan plan, const partition::Target& target, const store::Blob& file,
-                      const std::function<store::Blob(ByteView)>& put, uint64_t most_sent_bytes = kMostSentPlanBytes);
+CompiledPlan compile_graph(const Graph& graph, const store::Blob& file, const partition::KnownInputs& known,
+                           const partition::Target& target, const std::function<store::Blob(ByteView)>& put,
+                           uint64_t most_sent_bytes = kMostSentPlanBytes);
 
 }  // namespace loomsplit::coordinator

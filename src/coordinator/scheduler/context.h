@@ -56,6 +56,19 @@ class AwakeClock {
   Instant drowsy_until_;
 };
 
+/// Tells the host which run the scheduler works on. An exception leaves it so.
+class InHand {
+ public:
+  InHand(Host& host, RunId run) : host_(host) { host_.hold(run); }
+  InHand(const InHand&) = delete;
+  ~InHand() {
+    if (std::uncaught_exceptions() == 0) host_.hold(0);
+  }
+
+ private:
+  Host& host_;
+};
+
 struct Context {
   Context(Host& world, const Policy& rules, Snapshot snapshot)
       : host(world),

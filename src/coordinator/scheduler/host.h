@@ -1,23 +1,16 @@
 #pragma once
 
 #include <functional>
-#include <variant>
 
 #include "base/time.h"
 #include "coordinator/scheduler/compiled.h"
 #include "coordinator/scheduler/stored.h"
-#include "partition/partition.h"
 #include "protocol/to_worker.h"
 
 namespace loomsplit::coordinator {
 
 /// Names one connection of one worker. Never 0, and never used twice.
 using ChannelId = uint64_t;
-
-template <class T>
-using Result = std::variant<T, Problem>;
-template <class T>
-using Done = std::function<void(Result<T>)>;
 
 /// The scheduler's view of the world. No call may block, or call back before it returns. Each `done` is called once,
 /// on the scheduler's thread, unless the scheduler is destroyed first.
@@ -48,12 +41,13 @@ class Host {
   virtual void release(store::Claim /*claim*/) {}
   /// The document is not inline.
   virtual void load_detail(Document document, Done<RunDetail> done) = 0;
-  /// Loads the graph and calls `prepare_graph`.
-  virtual void load_graph(store::Blob blob, Done<GraphPtr> done) = 0;
-  /// Calls `read_index_data`.
-  virtual void load_indices(IndexInputs inputs, Done<IndexDataPtr> done) = 0;
-  /// Calls `partition::partition` and `make_compiled`.
-  virtual void compile(GraphPtr graph, IndexDataPtr indices, partition::Target target, Done<PlanPtr> done) = 0;
+  /// These two call `survey_graph` and `compile_graph`, where no graph can harm the scheduler. They needn't call `done`
+  /// once the errand is stopped.
+  virtual void survey(store::Blob graph, Errand errand, Done<SurveyPtr> done) = 0;
+  virtual void compile(Source source, partition::Target target, Errand errand, Done<PlanPtr> done) = 0;
+
+  /// The scheduler's thread now works on that run, or with 0 on none. See `Snapshot::fatal_runs`.
+  virtual void hold(RunId /*run*/) {}
 
   /// Lets another thread free something that may be large.
   virtual void discard(std::shared_ptr<const void> /*garbage*/) {}

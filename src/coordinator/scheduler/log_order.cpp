@@ -38,7 +38,7 @@ void LogOrder::add(protocol::LoggedValue value) {
   if (moment >= overflow_) return;
 
   if (!is_saved) kernels::canonicalize_nans(type.dtype, value.data.data(), type.elements());
-  LogEntry entry{plan_->graph.strings[stream.first], plan_->named(value.path), type, std::move(value.data)};
+  LogEntry entry{plan_->names.strings[stream.first], plan_->named(value.path), type, std::move(value.data)};
   const auto [held, fresh] =
       held_.try_emplace(std::move(moment), Held{value.node, stream, std::move(place), std::move(entry)});
   if (fresh) held_bytes_ += footprint_of(held->second.entry);

@@ -2,54 +2,43 @@
 
 namespace loomsplit::coordinator {
 
-Source Source::of(const Submission& submission, const PreparedGraph& prepared) {
-  Source source{submission.graph};
-  for (const uint32_t input : prepared.inputs_worth_knowing) {
-    source.indices[input] = submission.inputs.at(prepared.graph.inputs[input].name).blob;
-  }
-  return source;
+void PlanCache::survey(const store::Blob& graph, const Errand& errand, Done<SurveyPtr> done) {
+  surveys_.get(graph, errand, std::move(done),
+               [&](Errand shared, Done<SurveyPtr> made) { host_.survey(graph, std::move(shared), std::move(made)); });
 }
 
-void PlanCache::graph(const store::Blob& blob, Done<GraphPtr> done) {
-  graphs_.get(blob, std::move(done), [&](Done<GraphPtr> loaded) { host_.load_graph(blob, std::move(loaded)); });
-}
-
-void PlanCache::plan(const Source& source, const partition::Target& target, Done<PlanPtr> done) {
-  plans_.get({source, target}, std::move(done), [&](Done<PlanPtr> compiled) {
-    graph(source.graph, [this, source, target, compiled = std::move(compiled)](const Result<GraphPtr>& loaded) {
-      if (const auto* problem = std::get_if<Problem>(&loaded)) return compiled(*problem);
-      compile(std::get<GraphPtr>(loaded), source.indices, target, compiled);
-    });
-  });
-}
-
-void PlanCache::compile(const GraphPtr& graph, const IndexInputs& indices, const partition::Target& target,
-                        const Done<PlanPtr>& done) {
-  const auto with_data = [=, this](const Result<IndexDataPtr>& data) {
-    if (const auto* problem = std::get_if<Problem>(&data)) return done(*problem);
+void PlanCache::plan(const Source& source, const partition::Target& target, const Errand& errand, Done<PlanPtr> done) {
+  plans_.get({source, target}, errand, std::move(done), [&](Errand shared, Done<PlanPtr> made) {
     ++compiles_;
-    host_.compile(graph, std::get<IndexDataPtr>(data), target, done);
-  };
-  if (indices.empty() || target.machines.size() == 1) return with_data(std::make_shared<IndexData>());
-  indices_.get(indices, with_data, [&](Done<IndexDataPtr> loaded) { host_.load_indices(indices, std::move(loaded)); });
+    // One worker divides nothing, so its indices needn't be read.
+    host_.compile(target.machines.size() == 1 ? Source{source.graph} : source, target, std::move(shared),
+                  std::move(made));
+  });
 }
 
 struct PlanCache::Search {
   Source source;
   partition::CandidateSearch candidates;
+  Errand errand;
   Done<ForecastPtr> done;
   size_t awaited = 0;
-  std::optional<Problem> problem;
 };
 
-void PlanCache::forecast(const Source& source, const partition::Target& cluster, Done<ForecastPtr> done) {
-  forecasts_.get({source, cluster}, std::move(done), [&](Done<ForecastPtr> made) {
-    advance(std::make_shared<Search>(Search{source, partition::CandidateSearch(cluster), std::move(made)}));
+void PlanCache::forecast(const Source& source, const partition::Target& cluster, const Errand& errand,
+                         Done<ForecastPtr> done) {
+  forecasts_.get({source, cluster}, errand, std::move(done), [&](Errand shared, Done<ForecastPtr> made) {
+    advance(std::make_shared<Search>(
+        Search{source, partition::CandidateSearch(cluster), std::move(shared), std::move(made)}));
   });
 }
 
+void PlanCache::abandon_unwanted() {
+  forecasts_.abandon_unwanted();
+  plans_.abandon_unwanted();
+  surveys_.abandon_unwanted();
+}
+
 void PlanCache::advance(const std::shared_ptr<Search>& search) {
-  if (search->problem) return search->done(*search->problem);
   const std::vector<size_t> round = search->candidates.next();
   if (round.empty()) {
     Forecast forecast{search->candidates.candidates()};
@@ -61,12 +50,11 @@ void PlanCache::advance(const std::shared_ptr<Search>& search) {
   search->awaited = round.size();
   for (const size_t index : round) {
     const partition::Target target = search->candidates.candidates()[index].target;
-    plan(search->source, target, [this, search, index](const Result<PlanPtr>& result) {
-      if (const auto* compiled = std::get_if<PlanPtr>(&result)) {
-        search->candidates.learn(index, (*compiled)->placement.chosen.prediction, (*compiled)->graph.nodes.size());
-      } else {
-        search->problem = std::get<Problem>(result);
-      }
+    plan(search->source, target, search->errand, [this, search, index](const Result<PlanPtr>& result) {
+      // That stops the errand, and so the other plans of the round.
+      if (const auto* problem = std::get_if<Problem>(&result)) return search->done(*problem);
+      const CompiledPlan& compiled = *std::get<PlanPtr>(result);
+      search->candidates.learn(index, compiled.placement.chosen.prediction, compiled.names.nodes.size());
       if (--search->awaited == 0) advance(search);
     });
   }

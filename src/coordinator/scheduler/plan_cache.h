@@ -14,14 +14,27 @@ class OnceCache {
   OnceCache(Host& host, uint64_t budget_bytes) : host_(host), budget_bytes_(budget_bytes) {}
 
   /// Calls `done` before it returns if the value is there. Failures aren't kept.
-  void get(const Key& key, Done<Pointer> done, const std::function<void(Done<Pointer>)>& make) {
+  void get(const Key& key, const Errand& errand, Done<Pointer> done,
+           const std::function<void(Errand, Done<Pointer>)>& make) {
     auto entry = std::ranges::find(entries_, key, &Entry::key);
     const bool is_new = entry == entries_.end();
     if (is_new) entry = entries_.insert(entries_.begin(), Entry{key});
     entries_.splice(entries_.begin(), entries_, entry);
     if (entry->value) return done(entry->value);
-    entry->waiting.push_back(std::move(done));
-    if (is_new) make([this, entry](const Result<Pointer>& result) { fill(entry, result); });
+    entry->waiting.push_back({errand.stop, std::move(done)});
+    if (!is_new) return;
+    const std::stop_token stop = entry->wish.token();
+    make({errand.user, stop, errand.is_restart}, [this, entry, stop](const Result<Pointer>& result) {
+      if (!stop.stop_requested()) fill(entry, result);
+    });
+  }
+
+  /// Stops making what nobody waits for any more.
+  void abandon_unwanted() {
+    for (Entry& entry : entries_) {
+      std::erase_if(entry.waiting, [](const Waiter& waiter) { return waiter.stop.stop_requested(); });
+    }
+    entries_.remove_if([](const Entry& entry) { return !entry.value && entry.waiting.empty(); });
   }
 
   void forget(const Pointer& value) {
@@ -37,10 +50,15 @@ class OnceCache {
  private:
   static constexpr size_t kMaxEntries = 1024;
 
+  struct Waiter {
+    std::stop_token stop;
+    Done<Pointer> done;
+  };
   struct Entry {
     Key key;
     Pointer value;
-    std::vector<Done<Pointer>> waiting;
+    std::vector<Waiter> waiting;
+    Wish wish;
   };
 
   void fill(typename std::list<Entry>::iterator entry, const Result<Pointer>& result) {
@@ -52,7 +70,9 @@ class OnceCache {
     } else {
       entries_.erase(entry);
     }
-    for (const auto& done : waiting) done(result);
+    for (const Waiter& waiter : waiting) {
+      if (!waiter.stop.stop_requested()) waiter.done(result);
+    }
   }
 
   /// The latest stays whatever its size. One that could never fit drives out no others.
@@ -84,29 +104,17 @@ struct Forecast {
 
 using ForecastPtr = std::shared_ptr<const Forecast>;
 
-/// All of a submission that its plans depend on.
-struct Source {
-  store::Blob graph;
-  IndexInputs indices;
-
-  static Source of(const Submission& submission, const PreparedGraph& prepared);
-  bool operator==(const Source&) const = default;
-};
-
 class PlanCache {
  public:
   PlanCache(Host& host, uint64_t budget_bytes)
-      : host_(host),
-        graphs_(host, budget_bytes / 4),
-        indices_(host, budget_bytes / 4),
-        plans_(host, budget_bytes / 2),
-        forecasts_(host, kForecastBytes) {}
+      : host_(host), surveys_(host, kSmallBudget), plans_(host, budget_bytes), forecasts_(host, kSmallBudget) {}
 
-  /// These three may call `done` before they return.
-  void graph(const store::Blob& blob, Done<GraphPtr> done);
-  void plan(const Source& source, const partition::Target& target, Done<PlanPtr> done);
+  /// These three may call `done` before they return, and don't once the errand is stopped.
+  void survey(const store::Blob& graph, const Errand& errand, Done<SurveyPtr> done);
+  void plan(const Source& source, const partition::Target& target, const Errand& errand, Done<PlanPtr> done);
   /// Compiles the plans that `partition::CandidateSearch` asks for. `cluster` is cut to the graph's `most_workers`.
-  void forecast(const Source& source, const partition::Target& cluster, Done<ForecastPtr> done);
+  void forecast(const Source& source, const partition::Target& cluster, const Errand& errand, Done<ForecastPtr> done);
+  void abandon_unwanted();
 
   /// Its annex may be lost, and compiling again replaces that.
   void doubt(const PlanPtr& plan);
@@ -115,16 +123,13 @@ class PlanCache {
   uint64_t compiles() const { return compiles_; }
 
  private:
-  static constexpr uint64_t kForecastBytes = 16 << 20;
+  static constexpr uint64_t kSmallBudget = 16 << 20;
 
   struct Search;
-  void compile(const GraphPtr& graph, const IndexInputs& indices, const partition::Target& target,
-               const Done<PlanPtr>& done);
   void advance(const std::shared_ptr<Search>& search);
 
   Host& host_;
-  OnceCache<store::Blob, GraphPtr> graphs_;
-  OnceCache<IndexInputs, IndexDataPtr> indices_;
+  OnceCache<store::Blob, SurveyPtr> surveys_;
   OnceCache<std::pair<Source, partition::Target>, PlanPtr> plans_;
   OnceCache<std::pair<Source, partition::Target>, ForecastPtr> forecasts_;
   uint64_t compiles_ = 0;

@@ -41,7 +41,7 @@ Run::Run(Context& context, RunId id)
 void Run::enter(Phase phase) {
   count_time();
   phase_ = phase;
-  ++step_;
+  wish_ = {};
   fetching_ = forecasting_ = false;
   log_receipt_.reset();
   reason_.clear();
@@ -77,7 +77,7 @@ const Forecast* Run::forecast(const std::shared_ptr<const partition::Target>& cl
   forecast_for_ = {cluster, width};
   partition::Target target = partition::first_workers(*cluster, width);
   target.use_every_worker = chose_its_width();
-  context_.plans.forecast(source_, target, in_this_phase([this](const Result<ForecastPtr>& result) {
+  context_.plans.forecast(source_, target, errand(), in_this_phase([this](const Result<ForecastPtr>& result) {
                             count_time();
                             end_fetch();
                             if (const auto* problem = std::get_if<Problem>(&result))
@@ -108,13 +108,13 @@ void Run::fetch_detail() {
 }
 
 void Run::fetch_graph() {
-  const auto keep = [this](const Result<GraphPtr>& result) {
+  const auto keep = [this](const Result<SurveyPtr>& result) {
     end_fetch();
     if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "reading the graph");
-    most_workers_ = std::get<GraphPtr>(result)->most_workers;
-    source_ = Source::of(*detail_->get().submission, *std::get<GraphPtr>(result));
+    most_workers_ = std::get<SurveyPtr>(result)->most_workers;
+    source_ = Source::of(*detail_->get().submission, *std::get<SurveyPtr>(result));
   };
-  context_.plans.graph(detail_->get().submission->graph, in_this_phase(keep));
+  context_.plans.survey(detail_->get().submission->graph, errand(), in_this_phase(keep));
   if (most_workers_) return;
   fetching_ = true;
   reason_ = "its graph is being read";
@@ -156,7 +156,7 @@ void Run::start(std::vector<Worker*> workers, Lane lane, const Placement& placem
   for (const partition::Candidate& candidate : forecast_->candidates) {
     if (candidate.target.machines == target.machines) target.speeds = candidate.target.speeds;
   }
-  context_.plans.plan(source_, target, in_this_phase([this](const Result<PlanPtr>& result) {
+  context_.plans.plan(source_, target, errand(), in_this_phase([this](const Result<PlanPtr>& result) {
                         if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");
                         use_plan(std::get<PlanPtr>(result));
                       }));

@@ -23,7 +23,7 @@ constexpr Duration kShortestStint = std::chrono::seconds(3);
 /// It holds workers from `compiling` to `executing`, and any setback there leads back to `waiting`. A run that
 /// ends resumably keeps them a moment longer, for a last checkpoint. An attempt that has lost its scheduler is
 /// `adopting`, and from there goes on `executing`, or is set back.
-class Run : public std::enable_shared_from_this<Run> {
+class Run {
  public:
   Run(Context& context, RunId id);
 
@@ -160,10 +160,14 @@ class Run : public std::enable_shared_from_this<Run> {
   /// Wraps a callback so that it is dropped if the phase changes first.
   template <class Callback>
   auto in_this_phase(Callback callback) {
-    return [weak = weak_from_this(), step = step_, callback = std::move(callback)](auto&&... arguments) {
-      const std::shared_ptr<Run> self = weak.lock();
-      if (self && self->step_ == step) callback(std::forward<decltype(arguments)>(arguments)...);
+    return [this, stop = wish_.token(), callback = std::move(callback)](auto&&... arguments) {
+      if (stop.stop_requested()) return;
+      const InHand in_hand(context_.host, id_);
+      callback(std::forward<decltype(arguments)>(arguments)...);
     };
+  }
+  Errand errand() const {
+    return {record().user, wish_.token(), phase_ != Phase::executing && !record().takes_turns()};
   }
 
   void enter(Phase phase);
@@ -188,7 +192,7 @@ class Run : public std::enable_shared_from_this<Run> {
   Context& context_;
   const RunId id_;
   Phase phase_;
-  uint64_t step_ = 0;
+  Wish wish_;  ///< For whatever this phase has asked for.
   Instant counted_until_;
 
   std::shared_ptr<DetailKeeper> detail_;

@@ -43,7 +43,7 @@ void Run::pursue_adoption(bool stranded) {
   if (!most_workers() || !adoption_->is_whole()) return;
   // Compiling gives the same plan again, so none is stored.
   fetching_ = true;
-  context_.plans.plan(source_, adoption_->charter().target.value_or(partition::Target{}),
+  context_.plans.plan(source_, adoption_->charter().target.value_or(partition::Target{}), errand(),
                       in_this_phase([this](const Result<PlanPtr>& result) {
                         end_fetch();
                         if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");

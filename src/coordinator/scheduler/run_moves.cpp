@@ -70,7 +70,7 @@ const Forecast* Run::outlook(const std::shared_ptr<const partition::Target>& clu
   partition::Target target = partition::first_workers(*cluster, width);
   target.use_every_worker = chose_its_width();
   // If compiling fails, the run stays where it is.
-  context_.plans.forecast(source_, target, in_this_phase([this, key](const Result<ForecastPtr>& result) {
+  context_.plans.forecast(source_, target, errand(), in_this_phase([this, key](const Result<ForecastPtr>& result) {
                             const auto* forecast = std::get_if<ForecastPtr>(&result);
                             if (forecast != nullptr && stint_.outlook_for == key) stint_.outlook = *forecast;
                           }));

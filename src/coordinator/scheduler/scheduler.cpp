@@ -9,11 +9,17 @@ namespace loomsplit::coordinator {
 
 Scheduler::Scheduler(Host& host, const Policy& policy, uint64_t epoch, Snapshot snapshot)
     : leases_(epoch ^ snapshot.nonce, [this] { return context_.registry.age(); }),
+      fatal_runs_(std::move(snapshot.fatal_runs)),
       context_(host, policy, std::move(snapshot)),
       epoch_(epoch),
       admission_(context_, [this](RunId id) -> Run& { return run(id); }) {
   context_.pool.set_drained(context_.registry.cluster().drained);
   for (const auto& [id, record] : context_.registry.runs()) {
+    if (fatal_runs_.contains(id) && !has_ended(record.state)) {
+      run(id).end(RunState::failed,
+                  "two schedulers died while they worked on this run, so it was set apart: that is a bug in Loomsplit",
+                  /*resumable=*/true);
+    }
     if (record.state == RunState::queued) context_.queue.add(record);
     if (record.state == RunState::running) run(id).inherit();
   }
@@ -115,6 +121,7 @@ template <class Message>
 void Scheduler::deliver(Worker& worker, Message message) {
   const auto seat = worker.seats.find(message.attempt.run);
   if (seat == worker.seats.end()) return;
+  const InHand in_hand(context_.host, seat->first);
   Run& addressee = run(seat->first);
   if (addressee.is_executing(message.attempt)) addressee.receive(seat->second.rank, std::move(message));
 }
@@ -185,10 +192,12 @@ void Scheduler::tick() {
   probe_links(context_.pool, context_.host);
   const bool stranded = handover_.most_are_stranded(now);
   for (const auto& [id, run] : runs_) {
+    const InHand in_hand(context_.host, id);
     run->pursue_adoption(stranded);
     run->tick();
   }
   admission_.tick();
+  context_.plans.abandon_unwanted();
   for (const auto& [id, watcher] : watchers_) {
     if (now >= watcher.deadline) context_.touched.insert(id);
   }

@@ -89,6 +89,7 @@ class Scheduler {
   void reply(Respond respond, Reply reply);
 
   Leases leases_;
+  const std::set<RunId> fatal_runs_;
   Context context_;
   const uint64_t epoch_;
   Admission admission_;

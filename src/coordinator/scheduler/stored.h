@@ -289,7 +289,8 @@ struct Snapshot {
   ClusterRecord cluster;
   std::vector<RunRecord> runs;
   std::vector<RequestRecord> requests;
-  uint64_t nonce = 0;  ///< Tells apart schedulers of one epoch, as after a restart within a term, or a restore.
+  uint64_t nonce = 0;          ///< Tells apart schedulers of one epoch, as after a restart within a term, or a restore.
+  std::set<RunId> fatal_runs;  ///< Each was in hand when two schedulers died. This isn't stored.
 };
 
 constexpr size_t kMaxRequestsInCommit = 128;

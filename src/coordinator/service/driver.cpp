@@ -12,26 +12,21 @@ namespace {
 /// A past term's last commit may still be timing out.
 constexpr size_t kEtcdThreads = 3;
 constexpr size_t kStoreThreads = 24;
-constexpr size_t kGraphThreads = 24;
 constexpr Duration kRestartAfter = std::chrono::seconds(1);
-
-/// Enough that a small graph needn't wait behind a few large ones.
-size_t compile_threads() { return std::clamp(std::thread::hardware_concurrency() / 2, 4U, 16U); }
 
 }  // namespace
 
 class Driver::Impl {
  public:
-  Impl(const Policy& policy, state::Etcd& etcd, store::Client& store)
+  Impl(const Policy& policy, state::Etcd& etcd, store::Client& store, Compilers& compilers, const Descriptor& black_box)
       : policy_(policy),
         backstage_{{},
                    etcd,
                    store,
-                   GraphLoader(store),
+                   compilers,
+                   BlackBox(black_box),
                    net::ThreadPool(kEtcdThreads),
                    net::ThreadPool(kStoreThreads),
-                   net::ThreadPool(kGraphThreads),
-                   net::ThreadPool(compile_threads()),
                    net::ThreadPool(1),
                    net::ThreadPool(1)} {}
 
@@ -47,8 +42,6 @@ class Driver::Impl {
     const std::lock_guard lock(mutex_);
     return session_;
   }
-
-  GraphLoader& graphs() { return backstage_.graphs; }
 
  private:
   void replace_session() {
@@ -83,8 +76,9 @@ class Driver::Impl {
   std::jthread thread_{[this](const std::stop_token& stop) { schedule(stop); }};
 };
 
-Driver::Driver(const Policy& policy, state::Etcd& etcd, store::Client& store)
-    : impl_(std::make_unique<Impl>(policy, etcd, store)) {}
+Driver::Driver(const Policy& policy, state::Etcd& etcd, store::Client& store, Compilers& compilers,
+               const Descriptor& black_box)
+    : impl_(std::make_unique<Impl>(policy, etcd, store, compilers, black_box)) {}
 
 Driver::~Driver() = default;
 
@@ -93,8 +87,6 @@ void Driver::begin_term(const state::Term& term) { impl_->set_term(term); }
 void Driver::end_term() { impl_->set_term(std::nullopt); }
 
 bool Driver::elected() const { return impl_->session() != nullptr; }
-
-Graph Driver::open_graph(const store::Blob& file) { return impl_->graphs().check(file, /*keep=*/elected()); }
 
 std::optional<net::ChannelHandlers> Driver::accept(const std::shared_ptr<net::Channel>& channel) {
   if (const auto session = impl_->session()) return session->accept(channel);

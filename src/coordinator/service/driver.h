@@ -4,27 +4,25 @@
 #include <future>
 #include <memory>
 
+#include "coordinator/compiler/compilers.h"
 #include "coordinator/policy.h"
 #include "coordinator/scheduler/calls.h"
-#include "graph/graph.h"
 #include "net/channel.h"
 #include "state/election.h"
 #include "store/client.h"
 
 namespace loomsplit::coordinator {
 
-/// Thread-safe, and only `open_graph` blocks.
+/// Thread-safe, and never blocks.
 class Driver {
  public:
-  Driver(const Policy& policy, state::Etcd& etcd, store::Client& store);
+  Driver(const Policy& policy, state::Etcd& etcd, store::Client& store, Compilers& compilers,
+         const Descriptor& black_box);
   ~Driver();
 
   void begin_term(const state::Term& term);
   void end_term();
   bool elected() const;
-
-  /// See `Coordinator::open_graph`.
-  Graph open_graph(const store::Blob& file);
 
   /// Takes a worker's channel, unless there is no scheduler here.
   std::optional<net::ChannelHandlers> accept(const std::shared_ptr<net::Channel>& channel);

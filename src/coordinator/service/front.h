@@ -11,8 +11,8 @@ namespace loomsplit::coordinator {
 /// Does on the caller's thread and machine all that needn't be the scheduler's: hashing, store calls and JSON.
 class Front : public RunService {
  public:
-  Front(Router& router, state::Etcd& etcd, store::Client& store, const Janitor& janitor)
-      : router_(router), etcd_(etcd), store_(store), janitor_(janitor) {}
+  Front(Router& router, state::Etcd& etcd, store::Client& store, Compilers& compilers, const Janitor& janitor)
+      : router_(router), etcd_(etcd), store_(store), compilers_(compilers), janitor_(janitor) {}
 
   std::vector<Receipt> submit_batch(const Change& change, std::vector<Submission> submissions) override;
   std::optional<std::vector<Receipt>> earlier_receipts(const Change& change) override;
@@ -54,6 +54,7 @@ class Front : public RunService {
   Router& router_;
   state::Etcd& etcd_;
   store::Client& store_;
+  Compilers& compilers_;
   const Janitor& janitor_;
 };
 

@@ -3,8 +3,6 @@
 
 #include "coordinator/service/documents.h"
 #include "coordinator/service/front.h"
-#include "coordinator/service/graph_loader.h"
-#include "coordinator/service/loop_states.h"
 #include "protocol/build.h"
 
 namespace loomsplit::coordinator {
@@ -117,7 +115,10 @@ std::vector<LoopState> Front::states(const Caller& caller, RunId run, const std:
   } else if (!detail.checkpoints.empty() && detail.build != protocol::this_build()) {
     reason = "another build of Loomsplit wrote its checkpoints";
   }
-  if (reason.empty()) return loop_states(GraphLoader(store_).check(detail.submission->graph, false), detail, loop);
+  if (reason.empty()) {
+    const RunDetail needed{.submission = detail.submission, .checkpoints = detail.checkpoints};
+    return compilers_.ask(compiler::ListStates{detail.submission->graph, to_stored(needed), loop}, caller.user);
+  }
   if (loop) fail(ErrorKind::not_found, "run {} has no state to give: {}", run, reason);
   return {};
 }

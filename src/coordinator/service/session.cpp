@@ -7,18 +7,6 @@
 #include "protocol/encoding.h"
 
 namespace loomsplit::coordinator {
-namespace {
-
-/// A full store is no fault of the run's, which waits for room.
-store::Blob put_annex(store::Client& store, ByteView annex) {
-  try {
-    return store.put(annex, store::Grace::brief);
-  } catch (const Error& error) {
-    fail(ErrorKind::unavailable, "the plan can't be stored: {}", error.what());
-  }
-}
-
-}  // namespace
 
 Session::Session(Backstage& backstage, const state::Term& term)
     : backstage_(backstage), epoch_(term.epoch), records_(backstage.etcd, term.fence, stop_.get_token()) {}
@@ -26,11 +14,13 @@ Session::Session(Backstage& backstage, const state::Term& term)
 void Session::run(const Policy& policy) {
   const absl::Cleanup at_exit = [this] { hang_up(); };
   Snapshot snapshot = records_.open();
+  snapshot.fatal_runs = backstage_.black_box.take_fatal_runs();
   spdlog::info("scheduler: elected in epoch {}, with {} runs on record", epoch_, snapshot.runs.size());
   Scheduler scheduler(*this, policy, epoch_, std::move(snapshot));
   while (!stop_.stop_requested()) {
     for (const Event& event : mailbox_.take(kTick, stop_.get_token())) event(scheduler);
     scheduler.advance();
+    hold(0);
   }
 }
 
@@ -127,16 +117,8 @@ template <class T>
 void Session::offload(net::ThreadPool& pool, std::function<T()> work, Done<T> done) {
   pool.submit([self = shared_from_this(), work = std::move(work), done = std::move(done)]() mutable {
     if (self->stop_.stop_requested()) return;
-    Result<T> result;
-    try {
-      result = work();
-    } catch (const Error& error) {
-      result = Problem{error.kind(), error.what()};
-    } catch (const std::exception& error) {
-      result = Problem{ErrorKind::internal, error.what()};
-    }
     self->mailbox_.post(
-        [done = std::move(done), result = std::move(result)](Scheduler&) mutable { done(std::move(result)); });
+        [done = std::move(done), result = result_of(work)](Scheduler&) mutable { done(std::move(result)); });
   });
 }
 
@@ -158,27 +140,23 @@ void Session::load_detail(Document document, Done<RunDetail> done) {
       std::move(done));
 }
 
-void Session::load_graph(store::Blob blob, Done<GraphPtr> done) {
-  offload<GraphPtr>(
-      backstage_.for_graphs,
-      [this, blob = std::move(blob)] { return prepare_graph(backstage_.graphs.load(blob), blob); }, std::move(done));
+template <class T>
+Done<T> Session::by_mail(Done<std::shared_ptr<const T>> done) {
+  return [self = shared_from_this(), done = std::move(done)](Result<T> result) {
+    using Pointer = Result<std::shared_ptr<const T>>;
+    T* value = std::get_if<T>(&result);
+    const Pointer shared = value ? Pointer(std::make_shared<T>(std::move(*value))) : std::get<Problem>(result);
+    self->mailbox_.post([done, shared](Scheduler&) { done(shared); });
+  };
 }
 
-void Session::load_indices(IndexInputs inputs, Done<IndexDataPtr> done) {
-  const auto read = [this](const store::Blob& blob) { return backstage_.store.read(blob); };
-  offload<IndexDataPtr>(
-      backstage_.for_graphs, [=, inputs = std::move(inputs)] { return read_index_data(inputs, read); },
-      std::move(done));
+void Session::survey(store::Blob graph, Errand errand, Done<SurveyPtr> done) {
+  backstage_.compilers.submit(compiler::Survey{std::move(graph)}, std::move(errand), by_mail(std::move(done)));
 }
 
-void Session::compile(GraphPtr graph, IndexDataPtr indices, partition::Target target, Done<PlanPtr> done) {
-  offload<PlanPtr>(
-      backstage_.for_compiling,
-      [this, graph = std::move(graph), indices = std::move(indices), target = std::move(target)] {
-        return make_compiled(partition::partition(graph->graph, target, indices->known()), target, graph->file,
-                             std::bind_front(put_annex, std::ref(backstage_.store)));
-      },
-      std::move(done));
+void Session::compile(Source source, partition::Target target, Errand errand, Done<PlanPtr> done) {
+  backstage_.compilers.submit(compiler::Compile{std::move(source.graph), std::move(source.indices), std::move(target)},
+                              std::move(errand), by_mail(std::move(done)));
 }
 
 void Session::discard(std::shared_ptr<const void> garbage) {

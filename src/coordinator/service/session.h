@@ -4,8 +4,9 @@
 #include <memory>
 #include <unordered_map>
 
+#include "coordinator/compiler/compilers.h"
 #include "coordinator/scheduler/scheduler.h"
-#include "coordinator/service/graph_loader.h"
+#include "coordinator/service/black_box.h"
 #include "coordinator/service/hearing_clock.h"
 #include "coordinator/service/mailbox.h"
 #include "coordinator/service/record_table.h"
@@ -21,11 +22,10 @@ struct Backstage {
   HearingClock clock;
   state::Etcd& etcd;
   store::Client& store;
-  GraphLoader graphs;
+  Compilers& compilers;
+  BlackBox black_box;
   net::ThreadPool for_etcd;
   net::ThreadPool for_store;
-  net::ThreadPool for_graphs;
-  net::ThreadPool for_compiling;
   net::ThreadPool for_sending;  ///< One thread, which keeps the order.
   net::ThreadPool for_freeing;
 };
@@ -55,14 +55,16 @@ class Session : public Host, public std::enable_shared_from_this<Session> {
   void save(std::function<Bytes()> encode, Done<store::Blob> done) override;
   void release(store::Claim claim) override;
   void load_detail(Document document, Done<RunDetail> done) override;
-  void load_graph(store::Blob blob, Done<GraphPtr> done) override;
-  void load_indices(IndexInputs inputs, Done<IndexDataPtr> done) override;
-  void compile(GraphPtr graph, IndexDataPtr indices, partition::Target target, Done<PlanPtr> done) override;
+  void survey(store::Blob graph, Errand errand, Done<SurveyPtr> done) override;
+  void compile(Source source, partition::Target target, Errand errand, Done<PlanPtr> done) override;
+  void hold(RunId run) override { backstage_.black_box.hold(run); }
   void discard(std::shared_ptr<const void> garbage) override;
   void note(const std::string& event) override;
 
   template <class T>
   void offload(net::ThreadPool& pool, std::function<T()> work, Done<T> done);
+  template <class T>
+  Done<T> by_mail(Done<std::shared_ptr<const T>> done);
   void transmit(ChannelId channel, const protocol::ToWorker& message);
   void close(ChannelId channel);
   void hang_up();

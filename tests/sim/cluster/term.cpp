@@ -1,6 +1,8 @@
 #include "sim/cluster/term.h"
 
+#include "coordinator/compiler/jobs.h"
 #include "graph/file.h"
+#include "graph/prune.h"
 #include "sim/cluster/audit.h"
 #include "sim/cluster/node.h"
 
@@ -170,29 +172,32 @@ void Term::load_detail(Document document, Done<RunDetail> done) {
   use_store<RunDetail>([=, this] { return stage_.store.read(document); }, std::move(done));
 }
 
-void Term::load_graph(store::Blob blob, Done<GraphPtr> done) {
-  use_store<GraphPtr>([=, this] { return prepare_graph(loomsplit::load_graph(stage_.store.read(blob)), blob); },
-                      std::move(done));
+void Term::survey(store::Blob graph, Errand /*errand*/, Done<SurveyPtr> done) {
+  use_store<SurveyPtr>(
+      [=, this] { return std::make_shared<GraphSurvey>(survey_graph(prune(load_graph(stage_.store.read(graph))))); },
+      std::move(done));
 }
 
-void Term::load_indices(IndexInputs inputs, Done<IndexDataPtr> done) {
-  const auto read = [this](const store::Blob& blob) { return stage_.store.read(blob); };
-  use_store<IndexDataPtr>([=] { return read_index_data(inputs, read); }, std::move(done));
-}
-
-void Term::compile(GraphPtr graph, IndexDataPtr indices, partition::Target target, Done<PlanPtr> done) {
-  stage_.world.after(stage_.world.delay(10ms), [=, this] {
-    if (!alive_) return;
+void Term::compile(Source source, partition::Target target, Errand errand, Done<PlanPtr> done) {
+  const auto work = [=, this] {
+    std::map<uint32_t, Bytes> indices;
+    for (const auto& [input, blob] : source.indices) indices[input] = stage_.store.read(blob);
     // These plans are all small, so for some graphs they count as large.
-    const bool through_store = graph->file.chunks.at(0).digest[0] % 3 == 0 && stage_.reaches_store(seat_);
-    const PlanPtr plan = make_compiled(
-        partition::partition(graph->graph, target, indices->known()), target, graph->file,
+    const bool through_store = source.graph.chunks.at(0).digest[0] % 3 == 0;
+    CompiledPlan plan = compile_graph(
+        prune(load_graph(stage_.store.read(source.graph))), source.graph, {indices.begin(), indices.end()}, target,
         [&](ByteView annex) { return stage_.store.put(annex); }, through_store ? 0 : kMostSentPlanBytes);
-    if (!stage_.work_divides) return post([=] { done(plan); });
-    auto heavy = std::make_shared<CompiledPlan>(*plan);
-    partition::Prediction& time = heavy->placement.chosen.prediction;
-    time.iteration = time.executing = time.busiest = 1.0 / static_cast<double>(target.machines.size());
-    post([=] { done(heavy); });
+    if (stage_.work_divides) {
+      partition::Prediction& time = plan.placement.chosen.prediction;
+      time.iteration = time.executing = time.busiest = 1.0 / static_cast<double>(target.machines.size());
+    }
+    using Answer = Result<CompiledPlan>;
+    return std::make_shared<CompiledPlan>(
+        std::get<CompiledPlan>(compiler::from_message<Answer>(compiler::to_message<Answer>(std::move(plan)))));
+  };
+  stage_.world.after(stage_.world.delay(5ms), [=, this] {
+    // An unwanted run's graph may be gone.
+    if (!errand.stop.stop_requested()) use_store<PlanPtr>(work, done);
   });
 }
 

@@ -44,9 +44,8 @@ class Term : private coordinator::Host {
   void save(std::function<Bytes()> encode, coordinator::Done<store::Blob> done) override;
   void release(store::Claim claim) override;
   void load_detail(coordinator::Document document, coordinator::Done<coordinator::RunDetail> done) override;
-  void load_graph(store::Blob blob, coordinator::Done<coordinator::GraphPtr> done) override;
-  void load_indices(coordinator::IndexInputs inputs, coordinator::Done<coordinator::IndexDataPtr> done) override;
-  void compile(coordinator::GraphPtr graph, coordinator::IndexDataPtr indices, partition::Target target,
+  void survey(store::Blob graph, coordinator::Errand errand, coordinator::Done<coordinator::SurveyPtr> done) override;
+  void compile(coordinator::Source source, partition::Target target, coordinator::Errand errand,
                coordinator::Done<coordinator::PlanPtr> done) override;
   void note(const std::string& event) override;
 

@@ -4,7 +4,7 @@
 
 #include "graph/builder.h"
 #include "graph/file.h"
-#include "partition/partition.h"
+#include "graph/prune.h"
 #include "store/digest.h"
 
 namespace loomsplit::coordinator {
@@ -46,8 +46,8 @@ class Annex : public testing::Test {
   PlanPtr compile(const Graph& graph, const store::Blob& file, uint64_t most_sent_bytes = kMostSentPlanBytes) {
     const auto put_annex = [this](ByteView annex) { return put(annex); };
     const partition::Target target{.machines = {0, 0}};
-    const PlanPtr plan = make_compiled(partition::partition(prepare_graph(graph, file)->graph, target), target, file,
-                                       put_annex, most_sent_bytes);
+    const auto plan =
+        std::make_shared<CompiledPlan>(compile_graph(prune(graph), file, {}, target, put_annex, most_sent_bytes));
     for (const size_t rank : {0, 1}) {
       EXPECT_THAT(plan->ranks[rank].constants, testing::SizeIs(1));
       EXPECT_EQ(read(plan->ranks[rank].constants.at(0)), table_.substr(rank * kRow * 8, kRow * 8));

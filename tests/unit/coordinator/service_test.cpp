@@ -98,8 +98,11 @@ TEST_F(Records, AWriteWhoseAnswerIsLostTakesEffectOnce) {
 class Service : public ::testing::Test {
  protected:
   std::unique_ptr<Coordinator> start(const std::string& name) {
-    auto coordinator = std::make_unique<Coordinator>(Options{
-        .name = name, .credentials = storage.credentials, .etcd = server.options(), .storage_nodes = storage.refs});
+    auto coordinator = std::make_unique<Coordinator>(Options{.name = name,
+                                                             .credentials = storage.credentials,
+                                                             .etcd = server.options(),
+                                                             .storage_nodes = storage.refs,
+                                                             .compiler = compiler});
     EXPECT_TRUE(eventually([&] { return coordinator->runs().health().ok; }));
     return coordinator;
   }
@@ -112,6 +115,7 @@ class Service : public ::testing::Test {
     return result;
   }
 
+  const Command compiler{LOOMSPLIT_PROGRAM, {"loomsplit", "process", "compiler"}};
   const Caller ann{"ann"};
   state::EtcdServer server;
   store::TestCluster storage{1};
@@ -168,7 +172,8 @@ class Janitors : public Service {
  protected:
   state::Etcd etcd{server.options()};
   store::Client store{storage.refs, storage.credentials};
-  Driver driver{{}, etcd, store};
+  Compilers compilers{compiler, storage.refs, storage.credentials, {}};
+  Driver driver{{}, etcd, store, compilers, BlackBox::make_memory()};
   state::Election election{etcd,
                            {.name = "a",
                             .on_elected = [this](const state::Term& term) { driver.begin_term(term); },
@@ -178,7 +183,7 @@ class Janitors : public Service {
 
 TEST_F(Janitors, KeepNewRunsOutOfACrowdedEtcdUntilItHasRoom) {
   const Janitor janitor(router, etcd, store, {.compact_every = 50ms, .max_etcd_bytes = 4 << 20});
-  Front runs(router, etcd, store, janitor);
+  Front runs(router, etcd, store, compilers, janitor);
   const auto has_room = [&] {
     etcd.compact(etcd.put("other", ""));
     try {

@@ -32,16 +32,18 @@ partition::PlacementOption fake_option(const Job& job, const partition::Target& 
 
 std::shared_ptr<CompiledPlan> fake_plan(size_t ranks, uint64_t bytes) {
   auto plan = std::make_shared<CompiledPlan>();
-  plan->graph.nodes = {{.op = Op::take, .source = 2, .type = {DType::boolean, {static_cast<int64_t>(ranks)}}}};
-  plan->graph.nodes.push_back({.op = Op::emit, .attrs = {1}});
-  plan->graph.strings = {"", "loss", "solver.py:12"};
-  plan->graph.nodes.push_back({.op = Op::loop, .attrs = {kOuter}});
-  plan->graph.nodes.push_back({.op = Op::loop, .attrs = {kInner}});
-  plan->graph.loops = {{.name = "outer", .condition = 1, .body = 2}, {.name = "inner", .condition = 1, .body = 3}};
-  plan->graph.regions = {{.nodes = {2}}, {}, {.nodes = {3}}, {.nodes = {kLoss, kTake}}};
-  plan->order = plan::ProgramOrder(plan->graph);
-  plan->graph.inputs = {{"x", 0}};
-  plan->graph.outputs = {{"y", 0}};
+  Graph graph;
+  graph.nodes = {{.op = Op::take, .source = 2, .type = {DType::boolean, {static_cast<int64_t>(ranks)}}}};
+  graph.nodes.push_back({.op = Op::emit, .attrs = {1}});
+  graph.strings = {"", "loss", "solver.py:12"};
+  graph.nodes.push_back({.op = Op::loop, .attrs = {kOuter}});
+  graph.nodes.push_back({.op = Op::loop, .attrs = {kInner}});
+  graph.loops = {{.name = "outer", .condition = 1, .body = 2}, {.name = "inner", .condition = 1, .body = 3}};
+  graph.regions = {{.nodes = {2}}, {}, {.nodes = {3}}, {.nodes = {kLoss, kTake}}};
+  plan->order = plan::ProgramOrder(graph);
+  graph.inputs = {{"x", 0}};
+  graph.outputs = {{"y", 0}};
+  plan->names = PlanNames::of(graph);
   plan->logged[kLoss].stream = {1, kInner};
   plan->logged[kLoss].type.dtype = DType::boolean;
   plan->loops.resize(2);
@@ -79,7 +81,7 @@ World::World(size_t worker_count, Policy rules, size_t per_machine) : policy(rul
 void World::replace_scheduler() {
   for (Queue* queue : {&commits_, &compiles_, &others_}) queue->clear();
   for (const FakeWorker& worker : workers) disconnect(worker.channel);
-  Snapshot snapshot{.cluster = cluster, .nonce = ++terms_};
+  Snapshot snapshot{.cluster = cluster, .nonce = ++terms_, .fatal_runs = std::exchange(fatal_runs, {})};
   for (const auto& [id, record] : requests) snapshot.requests.push_back(from_stored<RequestRecord>(to_stored(record)));
   for (const auto& [id, record] : records) snapshot.runs.push_back(from_stored<RunRecord>(to_stored(record)));
   scheduler_.emplace(*this, policy, /*epoch=*/1, std::move(snapshot));
@@ -291,23 +293,19 @@ void World::load_detail(Document document, Done<RunDetail> done) {
   others_.emplace_back([=, this] { store_down ? done(kStoreDown) : done(detail_of(document)); });
 }
 
-void World::load_graph(store::Blob blob, Done<GraphPtr> done) {
+void World::survey(store::Blob graph, Errand /*errand*/, Done<SurveyPtr> done) {
   others_.emplace_back([=, this] {
     if (store_down) return done(kStoreDown);
-    done(std::make_shared<PreparedGraph>(
-        PreparedGraph{.file = blob, .most_workers = jobs_.at(blob.chunks[0].digest).devices}));
+    done(std::make_shared<GraphSurvey>(GraphSurvey{jobs_.at(graph.chunks[0].digest).devices}));
   });
 }
 
-void World::load_indices(IndexInputs /*inputs*/, Done<IndexDataPtr> done) {
-  others_.emplace_back([=] { done(std::make_shared<IndexData>()); });
-}
-
-void World::compile(GraphPtr graph, IndexDataPtr /*indices*/, partition::Target target, Done<PlanPtr> done) {
+void World::compile(Source source, partition::Target target, Errand errand, Done<PlanPtr> done) {
   compiled.push_back(target);
+  errands.push_back(std::move(errand));
   compiles_.emplace_back([=, this] {
     if (compiler_broken) return done(Problem{ErrorKind::internal, "out of memory"});
-    const Job& job = jobs_.at(graph->file.chunks[0].digest);
+    const Job& job = jobs_.at(source.graph.chunks[0].digest);
     const auto plan = fake_plan(target.machines.size(), job.bytes);
     for (RankPlan& rank : plan->ranks) rank.state_bytes = {{kOuter, copy_bytes}, {kInner, copy_bytes}};
     plan->target = target;

@@ -101,6 +101,8 @@ class World : public Host {
   std::map<RunId, RunRecord> records;
   std::map<RequestId, RequestRecord> requests;
   std::vector<partition::Target> compiled;
+  std::vector<Errand> errands;  ///< Of those.
+  std::set<RunId> fatal_runs;   ///< For the next scheduler.
   size_t commits = 0;
   double round_trip_us = 0;  ///< What heartbeats report.
   bool hold_commits = false;
@@ -120,9 +122,8 @@ class World : public Host {
   void commit(Changes changes, std::function<void()> done) override;
   void save(std::function<Bytes()> encode, Done<store::Blob> done) override;
   void load_detail(Document document, Done<RunDetail> done) override;
-  void load_graph(store::Blob blob, Done<GraphPtr> done) override;
-  void load_indices(IndexInputs inputs, Done<IndexDataPtr> done) override;
-  void compile(GraphPtr graph, IndexDataPtr indices, partition::Target target, Done<PlanPtr> done) override;
+  void survey(store::Blob graph, Errand errand, Done<SurveyPtr> done) override;
+  void compile(Source source, partition::Target target, Errand errand, Done<PlanPtr> done) override;
   void release(store::Claim claim) override { claims.erase(claim); }
   void spread(ChannelId channel, const protocol::SpreadCopy& order);
   RunDetail detail_of(const Document& document) const;

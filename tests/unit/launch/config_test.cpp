@@ -3,10 +3,10 @@
 #include <fstream>
 #include <thread>
 
+#include "base/process.h"
 #include "launch/config_file.h"
 #include "launch/host.h"
 #include "launch/init.h"
-#include "launch/process.h"
 
 namespace loomsplit::launch {
 namespace {

@@ -12,12 +12,12 @@
 #include "base/file.h"
 #include "base/time.h"
 
-namespace loomsplit::launch {
+namespace loomsplit {
 
 struct Command {
   std::filesystem::path program;
   std::vector<std::string> arguments;  ///< With the program's name first.
-  std::filesystem::path log;           ///< Both output streams are appended here.
+  std::filesystem::path log;  ///< Both output streams are appended here, or else go where the parent's errors do.
   bool inherit_environment = true;
   std::shared_ptr<const Descriptor> input;  ///< Its standard input. By default there is none.
 };
@@ -37,6 +37,7 @@ class Process {
 
   /// Set once the process has ended. Never blocks.
   const std::optional<Exit>& exit();
+  pid_t id() const { return pid_; }
   void ask_to_stop();
   Duration age() const { return Clock::now() - started_; }
 
@@ -62,4 +63,4 @@ class Backoff {
 /// Empties a log that has grown past its bound, by moving its contents to "<name>.1". Its writer needn't know.
 void rotate_if_large(const std::filesystem::path& log, uintmax_t max_bytes);
 
-}  // namespace loomsplit::launch
+}  // namespace loomsplit

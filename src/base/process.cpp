@@ -1,4 +1,4 @@
-#include "launch/process.h"
+#include "base/process.h"
 
 #include <fcntl.h>
 #include <sys/prctl.h>
@@ -12,7 +12,7 @@
 #include "base/error.h"
 #include "base/file.h"
 
-namespace loomsplit::launch {
+namespace loomsplit {
 namespace {
 
 namespace fs = std::filesystem;
@@ -31,6 +31,7 @@ std::string last_line(const fs::path& log) {
 
 /// A full disk must not keep a process from starting.
 Descriptor open_log(const fs::path& log) {
+  if (log.empty()) return Descriptor(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0));
   try {
     return open_file(log, O_WRONLY | O_CREAT | O_APPEND, 0600);
   } catch (const Error&) {
@@ -94,4 +95,4 @@ void rotate_if_large(const fs::path& log, uintmax_t max_bytes) {
   fs::resize_file(log, 0, error);
 }
 
-}  // namespace loomsplit::launch
+}  // namespace loomsplit

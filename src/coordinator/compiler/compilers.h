@@ -1,0 +1,56 @@
+// The processes in which a coordinator has graphs read and compiled, so that no graph can harm it.
+#pragma once
+
+#include <future>
+#include <memory>
+
+#include "base/process.h"
+#include "coordinator/compiler/jobs.h"
+#include "coordinator/policy.h"
+#include "coordinator/scheduler/host.h"
+
+namespace loomsplit::coordinator {
+
+/// Thread-safe. A job fails as `internal` if it passes the policy's limits, or if its process dies twice.
+class Compilers {
+ public:
+  /// The command must call `compiler::serve` on its standard input.
+  Compilers(Command command, const std::vector<store::NodeRef>& storage_nodes, const net::Credentials& credentials,
+            const Policy& policy);
+  ~Compilers();
+
+  /// Calls `done` on some other thread, unless the errand is stopped first.
+  template <class Kind>
+  void submit(Kind job, Errand errand, Done<typename Kind::Answer> done) {
+    using Answer = Result<typename Kind::Answer>;
+    post(std::move(job), std::move(errand), [done = std::move(done)](const Result<Bytes>& message) {
+      const auto* problem = std::get_if<Problem>(&message);
+      done(problem ? *problem : compiler::from_message<Answer>(std::get<Bytes>(message)));
+    });
+  }
+
+  /// For a caller who waits. Throws what the job threw.
+  template <class Kind>
+  typename Kind::Answer ask(Kind job, const std::string& user) {
+    const auto promise = std::make_shared<std::promise<Result<typename Kind::Answer>>>();
+    auto future = promise->get_future();
+    const Wish wish;
+    submit(std::move(job), {user, wish.token()}, [promise](auto result) { promise->set_value(std::move(result)); });
+    if (future.wait_for(kLongestWait) != std::future_status::ready) {
+      fail(ErrorKind::unavailable, "the graph wasn't read within {:g} s", to_seconds(kLongestWait));
+    }
+    auto result = future.get();
+    if (const auto* problem = std::get_if<Problem>(&result)) throw Error(problem->kind, problem->message);
+    return std::get<0>(std::move(result));
+  }
+
+ private:
+  static constexpr Duration kLongestWait = std::chrono::seconds(20);
+
+  void post(const compiler::Job& job, Errand errand, Done<Bytes> done);
+
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,147 @@
+#include "coordinator/compiler/workshop.h"
+
+#include <sys/socket.h>
+
+#include <fstream>
+
+#include "coordinator/compiler/jobs.h"
+#include "coordinator/service/loop_states.h"
+#include "graph/file.h"
+#include "graph/prune.h"
+
+namespace loomsplit::coordinator::compiler {
+namespace {
+
+constexpr uint64_t kMostBytesCheckedAtOnce = uint64_t{256} << 20;
+
+std::shared_ptr<const StoredFile> file_in(store::Client& store, const store::Blob& blob) {
+  const auto read = [&store, blob](uint64_t offset, std::span<char> out) { store.read(blob, offset, out); };
+  if (blob.chunks.size() > 1) return std::make_shared<StoredFile>(StoredFile{blob.bytes(), read});
+  // Most files have one chunk, and then cost one round trip.
+  return std::make_shared<StoredFile>(
+      StoredFile{blob.bytes(), [bytes = store.read(blob)](uint64_t offset, std::span<char> out) {
+                   bytes.copy(out.data(), out.size(), offset);
+                 }});
+}
+
+/// A graph file in the store, where its large constants stay. Each step is taken when it is first needed.
+class OpenGraph {
+ public:
+  OpenGraph(store::Client& store, const store::Blob& blob) : blob_(blob), file_(file_in(store, blob)) {}
+
+  const store::Blob& blob() const { return blob_; }
+  void verify() {
+    if (!verified_) verify_graph_file(*file_);
+    verified_ = true;
+  }
+  const Graph& written() { return written_ ? *written_ : written_.emplace(open_graph(file_)); }
+  const Graph& pruned() { return pruned_ ? *pruned_ : pruned_.emplace(prune(written())); }
+
+ private:
+  store::Blob blob_;
+  std::shared_ptr<const StoredFile> file_;
+  bool verified_ = false;
+  std::optional<Graph> written_, pruned_;
+};
+
+net::Credentials credentials_of(const Access& access) {
+  if (!access.tls) return net::Credentials(access.secret);
+  const auto& [ca, certificate, key] = *access.tls;
+  return net::Credentials(access.secret, net::TlsFiles{ca, certificate, key});
+}
+
+/// Keeps the last graph and its indices, since one run brings several jobs.
+class Workshop {
+ public:
+  explicit Workshop(const Access& access) : store_(access.storage_nodes, credentials_of(access)) {}
+
+  template <class Kind>
+  Bytes answer(const Kind& job) {
+    return to_message(result_of([&] {
+      if (!graph_ || graph_->blob() != job.graph) graph_.emplace(store_, job.graph);
+      return carry_out(job);
+    }));
+  }
+
+ private:
+  Check::Answer carry_out(const Check& job) {
+    if (job.graph.bytes() <= kMostBytesCheckedAtOnce) graph_->verify();
+    const Graph& graph = graph_->written();
+    Check::Answer inputs;
+    for (const auto& [name, node] : graph.inputs) inputs.emplace_back(name, graph[node].type);
+    return inputs;
+  }
+
+  GraphSurvey carry_out(const Survey& /*job*/) {
+    graph_->verify();
+    return survey_graph(graph_->pruned());
+  }
+
+  CompiledPlan carry_out(const Compile& job) {
+    return compile_graph(graph_->pruned(), job.graph, read_indices(job.indices), job.target,
+                         std::bind_front(&Workshop::put_annex, this));
+  }
+
+  ListStates::Answer carry_out(const ListStates& job) {
+    return loop_states(graph_->written(), from_stored<RunDetail>(job.detail), job.loop);
+  }
+
+  partition::KnownInputs read_indices(const IndexInputs& inputs) {
+    if (inputs != indices_from_) {
+      indices_from_.clear();
+      indices_.clear();
+      for (const auto& [input, blob] : inputs) indices_[input] = store_.read(blob);
+      indices_from_ = inputs;
+    }
+    return {indices_.begin(), indices_.end()};
+  }
+
+  /// A full store is no fault of the run's, which waits for room.
+  store::Blob put_annex(ByteView annex) {
+    try {
+      return store_.put(annex, store::Grace::brief);
+    } catch (const Error& error) {
+      fail(ErrorKind::unavailable, "the plan can't be stored: {}", error.what());
+    }
+  }
+
+  store::Client store_;
+  std::optional<OpenGraph> graph_;
+  IndexInputs indices_from_;
+  std::map<uint32_t, Bytes> indices_;
+};
+
+std::optional<Bytes> receive(int socket) {
+  Bytes message;
+  while (const size_t missing = missing_bytes(message)) {
+    const size_t had = message.size();
+    message.resize(had + missing);
+    const ssize_t count = TEMP_FAILURE_RETRY(recv(socket, message.data() + had, missing, MSG_WAITALL));
+    if (count <= 0) return std::nullopt;
+    message.resize(had + count);
+  }
+  return message;
+}
+
+void send_all(int socket, ByteView message) {
+  while (!message.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(send(socket, message.data(), message.size(), MSG_NOSIGNAL));
+    if (count < 0) return;
+    message.remove_prefix(count);
+  }
+}
+
+}  // namespace
+
+void serve(int socket) {
+  // If the machine runs out of memory before the coordinator has acted, the kernel should end this process first.
+  std::ofstream("/proc/self/oom_score_adj") << 1000;
+  const std::optional<Bytes> access = receive(socket);
+  if (!access) return;
+  Workshop workshop(from_message<Access>(*access));
+  while (const std::optional<Bytes> job = receive(socket)) {
+    std::visit([&](const auto& kind) { send_all(socket, workshop.answer(kind)); }, from_message<Job>(*job));
+  }
+}
+
+}  // namespace loomsplit::coordinator::compiler

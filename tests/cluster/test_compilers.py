@@ -1,0 +1,94 @@
+"""A graph that harms the compiler fails its own run, and no other."""
+
+import contextlib
+import signal
+
+import numpy as np
+import psutil
+import pytest
+from launch_support import alive, eventually
+
+import loomsplit as ls
+
+MIB = 2**20
+INPUTS = {"x": np.ones(64)}
+
+
+@pytest.fixture(scope="module")
+def large():
+    """Reading it takes about 30 MiB, and compiling it for four workers several hundred."""
+
+    def program(x):
+        x = ls.shard(x, 4)
+        for _ in range(20_000):
+            x = ls.sin(x + ls.roll(x, 1))
+        return {"x": x}
+
+    return ls.trace(program, **INPUTS)
+
+
+def processes(cluster, role):
+    found = []
+    for process in psutil.Process(cluster.pid).children(recursive=True):
+        with contextlib.suppress(psutil.Error):
+            if process.cmdline()[2:3] == [role]:
+                found.append((process, process.memory_info()))
+    return [(process, memory.rss - memory.shared) for process, memory in found]
+
+
+def hard_at_work(cluster, but=()):
+    def find():
+        return [one for one, memory in processes(cluster, "compiler") if memory > 100 * MIB and one not in but]
+
+    return eventually(find, pause=0.002)[0]
+
+
+@contextlib.contextmanager
+def beside_another_run(job, **settings):
+    with ls.LocalCluster(workers=4, **settings) as cluster:
+        other = ls.connect(cluster.url, user="other").submit(job.graph, job.endless)
+        eventually(lambda: other.status()["state"] == "running")
+        [(coordinator, _)] = processes(cluster, "coordinator")
+        yield cluster
+        job.check(cluster.submit(job.graph, job.inputs, workers=1).result(60))
+        assert (other.status()["state"], other.status()["failures"]) == ("running", [])
+        assert alive([coordinator])
+
+
+def assert_fails(run, cause):
+    status = run.wait(120)
+    assert (status["state"], status["resumable"]) == ("failed", True)
+    assert cause in status["error"]
+
+
+def test_a_graph_that_crashes_the_compiler(large, job):
+    with beside_another_run(job) as cluster:
+        run = cluster.submit(large, INPUTS, workers=4)
+        first = hard_at_work(cluster)
+        first.send_signal(signal.SIGABRT)
+        hard_at_work(cluster, but=[first]).send_signal(signal.SIGABRT)
+        assert_fails(run, "the compiler crashed twice")
+
+
+def test_a_graph_that_takes_too_much_memory(large, job):
+    with beside_another_run(job, compiler_memory_bytes=160 * MIB) as cluster:
+        assert_fails(cluster.submit(large, INPUTS, workers=4), "took over 120 MiB")
+
+
+def test_a_graph_that_takes_too_long(large, job):
+    with beside_another_run(job, compile_time_limit=5) as cluster:
+        run = cluster.submit(large, INPUTS, workers=4)
+        with contextlib.suppress(psutil.NoSuchProcess):
+            hard_at_work(cluster).suspend()
+        assert_fails(run, "`compile_time_limit`")
+
+
+def test_a_hung_compiler_holds_up_nobody_and_ends_on_cancel(large, job):
+    with beside_another_run(job) as cluster:
+        run = cluster.submit(large, INPUTS, workers=4)
+        hung = hard_at_work(cluster)
+        hung.suspend()
+        small = ls.trace(lambda x: {"x": x + 1}, **INPUTS)
+        assert ls.connect(cluster.url, user="third").submit(small, INPUTS).result(60)["x"][0] == 2
+        run.cancel()
+        eventually(lambda: not alive([hung]))

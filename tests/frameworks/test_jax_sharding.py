@@ -1,5 +1,6 @@
 """JAX's sharding annotations and `shard_map`, and how well imported programs split."""
 
+import math
 import re
 
 import jax
@@ -69,6 +70,41 @@ def iterated(x):
 @pytest.mark.parametrize("check_vma", [True, False])
 def test_shard_map(body, inward, outward, check_vma):
     imported(jax.shard_map(body, mesh=MESH, in_specs=inward, out_specs=outward, check_vma=check_vma))
+
+
+def random_collective(rng, sizes):
+    names = tuple(map(str, rng.permutation(list(sizes))[:rng.integers(1, len(sizes) + 1)]))
+    count, (first, second), tiled = math.prod(map(sizes.get, names)), rng.integers(0, 2, 2).tolist(), rng.random() < 0.6
+    pairs = list(zip(rng.permutation(count).tolist(), rng.permutation(count).tolist()))[:rng.integers(1, count + 1)]
+
+    def cut(x):
+        return x if tiled else lax.slice_in_dim(x, 0, count, axis=first)
+
+    return {
+        "psum": lambda x: lax.psum(x, names),
+        "pmean": lambda x: lax.pmean(x, names),
+        "pmax": lambda x: lax.pmax(x, names) - 2 * lax.pmin(x, names),
+        "axis_index": lambda x: x * lax.axis_index(names),
+        "ppermute": lambda x: lax.ppermute(x, names, pairs),
+        "all_gather": lambda x: lax.all_gather(x, names, axis=first, tiled=tiled),
+        "all_to_all": lambda x: lax.all_to_all(cut(x), names, first, second, tiled=tiled),
+        "psum_scatter": lambda x: lax.psum_scatter(cut(x), names, scatter_dimension=first, tiled=tiled),
+    }
+
+
+@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("name", random_collective(np.random.default_rng(0), {"a": 2}))
+def test_a_collective_agrees_with_jax_on_any_axes_and_blocks(name, seed):
+    rng = np.random.default_rng([seed, *name.encode()])
+    sizes = dict(zip("abc", [(2, 2), (2, 2), (1, 4), (2, 1, 2)][rng.integers(4)]))
+    mesh = jax.make_mesh(tuple(sizes.values()), tuple(sizes), axis_types=(AxisType.Auto,) * len(sizes))
+    places = {str(axis): rng.integers(3) for axis in rng.permutation(list(sizes))}  # 2 leaves the blocks shared.
+    inward = P(*(tuple(axis for axis in places if places[axis] == place) or None for place in (0, 1)))
+    jax_refuses_to_check = name.startswith(("psum", "pm")) and 2 in places.values()
+    fn = jax.shard_map(random_collective(rng, sizes)[name], mesh=mesh, in_specs=inward, out_specs=P(tuple(sizes)),
+                       check_vma=bool(rng.integers(2)) and not jax_refuses_to_check)
+    x = rng.integers(-99, 99, (16, 32)).astype(rng.choice(["float32", "int32"]))
+    assert_close(ls.run_local(ls.from_jax(lambda x: {"y": fn(x)}, x=x), {"x": x}), {"y": jax.jit(fn)(x)})
 
 
 def test_shard_map_under_grad_and_on_part_of_a_mesh(cluster):

@@ -1,7 +1,8 @@
 """Turns `shard_map` into a function of whole arrays, which then splits over any number of workers.
 
 Each device's block becomes a row of one array, and the body is traced again under a `vmap` for each axis of the mesh.
-JAX's own rules for `vmap` then make sums and moves along those rows of the collectives.
+JAX's own rules for `vmap` then make `psum`, `all_gather` and `axis_index` work along those rows. The other collectives
+are written with these, since their rules are wrong or missing for several axes and for blocks that all devices share.
 """
 
 import functools
@@ -90,7 +91,10 @@ def _evaluate(function: Any, *arguments: Any) -> list[Any]:
         source = equation.source_info
         with source_info_util.user_context(source.traceback, name_stack=source.name_stack):
             results = _apply(equation, read(equation.invars))
-        known.update(zip(equation.outvars, results if isinstance(results, list | tuple) else [results]))
+        for var, result in zip(equation.outvars, results if isinstance(results, list | tuple) else [results]):
+            if jnp.shape(result) != var.aval.shape:
+                raise Invalid(f"Loomsplit doesn't support this use of {equation.primitive.name} in shard_map")
+            known[var] = result
     return read(jaxpr.outvars)
 
 
@@ -100,6 +104,9 @@ def _apply(equation: Any, inputs: list[Any]) -> Any:
         return _evaluate(call[0], *call[1])
     if params.get("axis_index_groups") is not None:
         raise Invalid(f"Loomsplit doesn't support {kind} with axis_index_groups; give the mesh another axis")
+    if kind == "ppermute":  # JAX numbers its devices in the mesh's order, whatever the order of the names.
+        names = equation.outvars[0].aval.sharding.mesh.axis_names
+        params = {**params, "axis_name": tuple(sorted(mesh_axes(params["axis_name"]), key=names.index))}
     if kind in _RULES:
         return _RULES[kind](*inputs, **params)
     return equation.primitive.bind(*inputs, **{**params, **dict.fromkeys(params.keys() & {"sharding", "out_sharding"})})
@@ -134,6 +141,23 @@ def _all_gather(x: Any, axis_name: Any, all_gather_dimension: int, tiled: bool, 
     return x
 
 
+def _own_part(x: Any, axis_name: Any, axis: int) -> Any:
+    """Of the equal parts along `axis`, the one with this device's number."""
+    count = lax.axis_size(axis_name)
+    parts = x.reshape(*x.shape[:axis], count, x.shape[axis] // count, *x.shape[axis + 1:])
+    return parts.at[(slice(None),) * axis + (lax.axis_index(axis_name),)].get(mode="promise_in_bounds")
+
+
+def _all_to_all(x: Any, axis_name: Any, split_axis: int, concat_axis: int, **_: Any) -> Any:
+    parts = jnp.moveaxis(_own_part(_all_gather(x, axis_name, 0, False), axis_name, split_axis + 1), 0, concat_axis)
+    return lax.collapse(parts, concat_axis, concat_axis + 2)
+
+
+def _reduce_scatter(x: Any, axis_name: Any, scatter_dimension: int, tiled: bool, **_: Any) -> Any:
+    part = _own_part(lax.psum(x, axis_name), axis_name, scatter_dimension)
+    return part if tiled else part.squeeze(scatter_dimension)
+
+
 def _ppermute(x: Any, axis_name: Any, perm: Sequence[tuple[int, int]]) -> Any:
     """JAX's rule for `vmap` needs every device to receive. One that doesn't gets zeros."""
     blocks, senders = _all_gather(x, axis_name, 0, False), {target: source for source, target in perm}
@@ -146,5 +170,6 @@ _RULES: dict[str, Callable[..., Any]] = {
     **dict.fromkeys(["pvary", "sharding_constraint", "reshard"], lambda *arrays, **_: arrays),
     **dict.fromkeys(["psum", "psum_invariant"], lambda *arrays, axes, **_: lax.psum(arrays, axes)),
     **dict.fromkeys(["all_gather", "all_gather_invariant"], _all_gather),
-    "ppermute": _ppermute, "while": _while, "scan": _scan, "cond": _cond, "shard_map": _shard_map,
+    "all_to_all": _all_to_all, "reduce_scatter": _reduce_scatter, "ppermute": _ppermute,
+    "while": _while, "scan": _scan, "cond": _cond, "shard_map": _shard_map,
 }

@@ -45,3 +45,33 @@ compared with the framework's declared dtype, and JAX's shape, so another such r
 
 Tracing `tidewell` went from 0.38 s to 0.48 s of processor time (best of seven, on a loaded 32-core machine), for the
 same graph file. The profile shows no single cause: each array has three more fields, and a loop's state is copied.
+
+## Sparse entries in SciPy's order
+
+A COO or CSC argument becomes CSR, so weights in the caller's order landed on other entries.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse `data` for those formats | Breaks `A.with_data(f(A.data))` for whatever `mmread` gives, which was right |
+| Keep the format in the graph | Changes the released inputs, and products would scatter |
+| Always take a permutation as an input | A gather in every program, also for CSR |
+| Take it only if the function looks at the entries | Chosen. Products and arithmetic stay on the stored order |
+
+The last leaves a graph that was traced with CSR and is given COO later. The file notes that the order matters, and that
+matrix is refused.
+
+A sum of arguments has room for both terms' entries. The spares used to repeat real cells with a zero, so `with_data` filled
+them and `0 * inf` gave NaN. Masking each product costs a pass, and an extra column of zeros spoils the halos. They now lie
+after `indptr[-1]`, as SciPy's own unused room does, so no product reads them and `indptr` is SciPy's. Fixing `nnz` from the
+example would be exact, but would refuse later patterns. What still differs follows from static shapes: `nnz` counts the spares,
+and a cell that cancels stays as a stored zero.
+
+`M *= c` could have changed the matrix under all its names, but not across a loop's iterations, so it is refused as for arrays.
+A bool COO matrix with a repeated entry is refused because SciPy itself gives 2 in a product and 1 after `tocsr()`.
+
+The comparison with SciPy can't ask for its order everywhere: `abs`, `power` and a change of dtype sort the entries there,
+and for COO differently from release to release. Here they keep the order.
+
+For `shard_map`, JAX's `vmap` rule for `all_to_all` broadcasts a shared block to a wrong shape, and that for `psum_scatter` takes one
+axis. Both are now written with `all_gather`, `psum` and `axis_index`, and every result's shape is checked against the jaxpr's.
+`ppermute` sorts its devices into the mesh's order when JAX lowers it, unlike `axis_index`, and the import follows that.

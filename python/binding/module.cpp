@@ -16,6 +16,7 @@
 #include "graph/validate.h"
 #include "net/local_user.h"
 #include "reference/interpreter.h"
+#include "reference/release.h"
 
 namespace py = pybind11;
 
@@ -53,6 +54,7 @@ void raise_in_python(std::exception_ptr thrown) {
                        : error.kind() == ErrorKind::run_failed ? "RunFailed"
                        : error.kind() == ErrorKind::not_found  ? "NotFound"
                        : error.kind() == ErrorKind::denied     ? "Denied"
+                       : error.kind() == ErrorKind::refused    ? "Refused"
                                                                : "LoomsplitError";
     PyErr_SetString(py::module_::import("loomsplit.errors").attr(name).ptr(), error.what());
   }
@@ -165,7 +167,14 @@ void bind_graph(py::module_& module) {
       .def("inputs", [](const Graph& graph) { return types_of(graph, graph.inputs); })
       .def("outputs", [](const Graph& graph) { return types_of(graph, graph.outputs); })
       .def("check_inputs", &check_inputs)
-      .def("matrix_columns", [](const Graph& graph) { return arrays::signature_of(graph).columns; })
+      .def("matrices",
+           [](const Graph& graph) {
+             std::map<std::string, std::pair<int64_t, bool>> matrices;
+             for (const auto& [name, matrix] : arrays::signature_of(graph).matrices) {
+               matrices[name] = {matrix.columns, matrix.order_matters};
+             }
+             return matrices;
+           })
       .def("text", [](const Graph& graph) { return to_string(graph); })
       .def("save", [](const Graph& graph) { return py::bytes(save_graph(graph)); })
       .def("run", &run);
@@ -190,6 +199,10 @@ void bind_builder(py::module_& module) {
       .def("set_device", &GraphBuilder::set_device)
       .def("set_source", &GraphBuilder::set_source)
       .def("input", &GraphBuilder::input)
+      .def("describe_matrix",
+           [](GraphBuilder& builder, std::string indices, int64_t columns, bool order_matters) {
+             builder.describe_matrix({std::move(indices), columns, order_matters});
+           })
       .def("constant", [](GraphBuilder& builder, const Type& type,
                           const py::buffer& data) { return builder.constant(type, copy_of(data)); })
       .def("op",
@@ -223,7 +236,8 @@ void bind_builder(py::module_& module) {
 PYBIND11_MODULE(_core, module) {
   py::register_local_exception_translator(loomsplit::raise_in_python);
   module.attr("STRUCTURE_OUTPUT") = loomsplit::arrays::kStructureOutput;
-  module.attr("MAX_TEXT_BYTES") = loomsplit::limits::kMaxTextBytes;
+  module.attr("RELEASE") = loomsplit::reference::this_release();
+  module.def("require_same_bits", &loomsplit::reference::require_same_bits);
   module.attr("MAX_DEVICES") = loomsplit::limits::kMaxDevices;
   module.def("check_local_server", &loomsplit::net::check_local_server);
   loomsplit::bind_files(module);

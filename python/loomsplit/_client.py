@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike
 
+from . import _core
 from ._chunks import Chunk, Outbox, cut_graph
 from ._conversion import to_numpy
 from ._dtypes import supported
@@ -60,6 +61,13 @@ class Client:
     ) -> None:
         self.url = url
         self._session = Session(url, token, ca, user)
+        self._release_is_checked = False
+
+    def _check_release(self) -> None:
+        """The cluster checks each submission too, unless it is of 0.1.0."""
+        if not self._release_is_checked:
+            _core.require_same_bits(_core.RELEASE, self.health().get("release", "0.1.0"))
+            self._release_is_checked = True
 
     def submit(
         self,
@@ -84,6 +92,7 @@ class Client:
             body = _request(outbox, graph, workers, checkpoint_every, time_limit, priority, timeline)
             body["inputs"] = _describe(outbox, graph.check_inputs({} if inputs is None else inputs))
             body["key"] = _checked_key(key)
+            self._check_release()
             return Run(self._session, outbox.post("/v1/runs", body)["id"])
 
     def sweep(
@@ -115,6 +124,7 @@ class Client:
                 {"key": f"{prefix}/{index}", "inputs": _describe(outbox, case, skip=common)}
                 for index, case in enumerate(checked)
             ]
+            self._check_release()
             receipts = _post_sweep(outbox, body, runs)
         return self._runs_of(receipts)
 

@@ -18,11 +18,11 @@ from ._array import (
 )
 from ._dtypes import KIND_ORDER, DType, promote
 from ._elementwise import less
-from ._nest import copy_nest, leaves, map_leaves, rebuild
+from ._nest import children, copy_nest, leaves, loses_its_class, map_leaves, rebuild
 from ._outputs import describe_state
 from ._scipy import is_sparse
 from ._shapes import zeros
-from ._sparse.matrix import SparseMatrix, csr_matrix
+from ._sparse.matrix import SparseMatrix, as_matrix
 from ._tracing import Trace, current_trace
 from .errors import Invalid, InvalidType
 
@@ -54,14 +54,14 @@ class _Slot(NamedTuple):
         return _Slot(dtype, self.shape, self.weak and other.weak, self.matrix)
 
     def node(self, value: Operand) -> int:
-        return convert(value.data if self.matrix else value, self.dtype).node
+        return convert(value.stored if self.matrix else value, self.dtype).node
 
     def stand_in(self) -> int:
-        return zeros(self.matrix.nnz if self.matrix else self.shape, self.dtype).node
+        return zeros(self.matrix.stored_count if self.matrix else self.shape, self.dtype).node
 
     def value(self, trace: Trace, node: int) -> Any:
         if self.matrix:
-            return self.matrix.with_data(Array(trace, node, self.dtype, (self.matrix.nnz,)))
+            return self.matrix.with_stored(Array(trace, node, self.dtype, (self.matrix.stored_count,)))
         return Array(trace, node, self.dtype, self.shape, self.weak)
 
 
@@ -83,13 +83,30 @@ def _on_trial(trace: Trace, on_trial: bool) -> Iterator[None]:
         trace.on_trial = outer
 
 
+def _copy_of(leaf: Any) -> Any:
+    if isinstance(leaf, SparseMatrix):
+        return leaf.copy()
+    return copy.copy(leaf) if isinstance(leaf, Array | np.ndarray) else leaf
+
+
 def _by_value(nest: Any) -> Any:
-    """What one function does to its copy, no other sees."""
-    return map_leaves(lambda _, leaf: copy.copy(leaf) if isinstance(leaf, Array | np.ndarray) else leaf, nest)
+    """What one function does to its copy, no other sees. A container that would lose its class is passed as it is."""
+    return map_leaves(lambda _, leaf: _copy_of(leaf), nest, is_leaf=lambda _, part: loses_its_class(part))
+
+
+def _is_written(leaf: Any) -> bool:
+    return bool(leaf.is_written if isinstance(leaf, SparseMatrix) else leaf.writes)
+
+
+def _uncopied(nest: Any) -> list[tuple[Any, int]]:
+    """What the dicts and lists hold that `_by_value` passes on as they are."""
+    items = children(nest) if isinstance(nest, dict | list | tuple) else None
+    own = [(key, id(item)) for key, item in (items or {}).items() if loses_its_class(nest)]
+    return own + [entry for item in (items or {}).values() for entry in _uncopied(item)]
 
 
 def _operands(nest: Any, like: Any, path: str) -> list[tuple[str, Operand]]:
-    return [(place, csr_matrix(x) if is_sparse(x) else snapshot(x)) for place, x in leaves(nest, like, path)]
+    return [(place, as_matrix(x) if is_sparse(x) else snapshot(x)) for place, x in leaves(nest, like, path)]
 
 
 def _joined(slots: Sequence[_Slot], values: Sequence[tuple[str, Operand]]) -> list[_Slot]:
@@ -133,14 +150,13 @@ def trace_loop(
     while True:
         nodes = _nodes(initial, slots)
         params = _values(trace, trace.here().begin_loop(nodes, name, window), slots)
-        if structure:
-            trace.builder.describe_state(structure)
+        trace.builder.describe_state(structure)
         narrowings, stand_ins, index, state = trace.narrowings, trace.stand_ins, params[:counters], params[counters:]
         with _abandoned_on_error(trace):
             with trace.inner_scope(), _on_trial(trace, on_trial):
                 given = _by_value(state)
                 trace.builder.begin_body(asarray(cond(*index, rebuild(init, given))).node)
-                if any(isinstance(array, Array) and array.writes for array in given):
+                if any(map(_is_written, given)):
                     raise Invalid(f"the condition of loop {name!r} can't change the state; do that in the body")
                 counted = [("counter", i + 1) for i in index]
                 next_state, added = body(*index, rebuild(init, _by_value(state)))
@@ -229,10 +245,14 @@ def counted_loop(
 def cond(pred: ArrayLike, if_true: Callable[..., Any], if_false: Callable[..., Any], *operands: Any) -> Any:
     """`if_true(*operands)` or `if_false(*operands)`. Both are traced, and must give like results; only one runs."""
     trace, predicate, path = current_trace(), asarray(pred), "across the arms of cond, result"
+    given = _uncopied(operands)
 
     def arm(function: Callable[..., Any]) -> Any:
         with trace.inner_scope():
-            return copy_nest(function(*_by_value(operands)))
+            result = copy_nest(function(*_by_value(operands)))
+        if _uncopied(operands) != given:
+            raise Invalid("an arm of cond can't change an operand that is a container of your own class; copy it first")
+        return result
 
     trace.here().begin_branch(predicate.node)
     with _abandoned_on_error(trace):

@@ -75,4 +75,5 @@ def einsum(subscripts: str, *operands: ArrayLike) -> Array:
         a, b = grouped(result, left, batch, rows, inner), grouped(arrays[i], right, batch, inner, columns)
         left = batch + rows + columns
         result = reshape(matmul(a, b) if inner else a * b, [sizes[label] for label in left])
-    return _arranged(result, left, output)
+    result = _arranged(result, left, output)
+    return result if output else result.copy()  # A scalar is no view.

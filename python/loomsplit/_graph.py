@@ -12,11 +12,11 @@ from . import _core
 from ._arguments import Shape
 from ._array import Array, asarray
 from ._dtypes import CODES, DTYPES, ArrayType, NDArray
-from ._inputs import argument_type, as_input, blamed_on_input, flat_inputs, map_arguments, type_of
+from ._inputs import Matrices, argument_type, as_input, flat_inputs, map_arguments, type_of
 from ._outputs import STRUCTURE, flat_outputs, nested_outputs
-from ._scipy import as_csr, csr_inputs, is_scipy_sparse
+from ._scipy import is_scipy_sparse
+from ._sparse.argument import SparseArgument
 from ._sparse.matrix import SparseMatrix
-from ._sparse.pattern import Pattern
 from ._tracing import current_trace, new_trace
 from .errors import Invalid, InvalidType
 
@@ -42,8 +42,8 @@ class Graph:
         return {name: ArrayType(shape, DTYPES[code]) for name, (code, shape) in types.items() if name != STRUCTURE}
 
     @functools.cached_property
-    def _matrix_columns(self) -> dict[str, int]:
-        return self._core.matrix_columns()
+    def _matrices(self) -> Matrices:
+        return self._core.matrices()
 
     @functools.cached_property
     def _file(self) -> bytes:
@@ -55,7 +55,9 @@ class Graph:
 
     @staticmethod
     def from_bytes(data: bytes) -> "Graph":
-        return Graph(_core.load(bytes(data)))
+        graph = Graph(_core.load(file := bytes(data)))
+        graph._file = file  # A submission's key is tied to these bytes, which may be of an earlier version.
+        return graph
 
     def save(self, path: str | os.PathLike[str]) -> None:
         Path(path).write_bytes(self.to_bytes())
@@ -73,7 +75,7 @@ class Graph:
         if not isinstance(inputs, Mapping):
             raise InvalidType(f"the inputs must be a dict of arrays by name, but are {type(inputs).__name__}")
         types = self.inputs
-        flat = flat_inputs(inputs, types, self._matrix_columns)
+        flat = flat_inputs(inputs, types, self._matrices)
         return {name: as_input(name, value, types.get(name)) for name, value in flat.items()}
 
     def _check_types(self, arrays: Mapping[str, Any]) -> None:
@@ -99,27 +101,25 @@ def _to_numpy(array: tuple[tuple[int, Shape], bytearray]) -> NDArray:
     return np.ndarray(shape, DTYPES[code], data)
 
 
-def _input(name: str, like: ArrayType, columns: int | None = None) -> Array:
+def _input(name: str, like: ArrayType) -> Array:
     tracing = current_trace()
-    return Array(tracing, tracing.builder.input(name, _core_type(like), columns), like.dtype, like.shape)
+    return Array(tracing, tracing.builder.input(name, _core_type(like)), like.dtype, like.shape)
 
 
-def _symbol(name: str, value: Any) -> Array | SparseMatrix:
+def _symbol(name: str, value: Any, matrices: list[SparseArgument]) -> Array | SparseMatrix:
     """What the traced function gets for a leaf of its arguments."""
+
+    def declare(example: Any) -> SparseMatrix:
+        matrices.append(SparseArgument(name, example, _input))
+        return matrices[-1].matrix
+
     if isinstance(value, SparseMatrix):
-        return value.as_argument(lambda csr: _sparse_input(name, csr))
+        return value.as_argument(declare)
     if is_scipy_sparse(value):
-        return _sparse_input(name, value)
+        return declare(value)
     array = _input(name, argument_type(name, value))
     array.is_scalar &= not isinstance(value, np.ndarray)
     return array
-
-
-def _sparse_input(name: str, value: Any) -> SparseMatrix:
-    with blamed_on_input(name):
-        csr = as_csr(value)
-    indptr, indices, data = ((part, type_of(array)) for part, array in csr_inputs(name, csr, {}).items())
-    return SparseMatrix(Pattern(_input(*indptr), _input(*indices, csr.shape[1]), csr.shape), _input(*data))
 
 
 def trace(fn: Callable[..., Any], /, *unnamed: NoReturn, **arrays: Any) -> Graph:
@@ -136,11 +136,14 @@ def trace(fn: Callable[..., Any], /, *unnamed: NoReturn, **arrays: Any) -> Graph
 def trace_flat(fn: Callable[..., Mapping[str, Any]], arguments: Mapping[str, Any]) -> Graph:
     """`fn` gives the graph's outputs by name."""
     with new_trace() as tracing:
-        for name, value in fn(**map_arguments(_symbol, arguments)).items():
+        matrices: list[SparseArgument] = []
+        for name, value in fn(**map_arguments(functools.partial(_symbol, matrices=matrices), arguments)).items():
             try:
                 tracing.builder.output(name, asarray(value).node)
             except Invalid as error:
                 raise type(error)(f"the output {name!r}: {error}") from None
+        for argument in matrices:
+            tracing.builder.describe_matrix(argument.indices_name, argument.matrix.shape[1], argument.order_matters)
         return Graph(tracing.builder.finish())
 
 

@@ -7,7 +7,7 @@ from . import _core
 from ._arguments import Ints, integer, integers, many_axes
 from ._array import Array, ArrayLike, apply, asarray, shape_of
 from ._scipy import is_sparse
-from ._sparse.matrix import csr_matrix
+from ._sparse.matrix import as_matrix
 from .errors import Invalid
 
 
@@ -42,7 +42,7 @@ def shard(x: Any, devices: Ints | None = None, axis: Ints = 0) -> Any:
     if is_sparse(x):
         if many_axes(axis, 2) != (0,):
             raise Invalid("a sparse matrix can be sharded only by rows, which are axis 0")
-        return csr_matrix(x).hinted()
+        return as_matrix(x).hinted()
     array = asarray(x)
     axes = sorted(many_axes(axis, array.ndim))
     return apply("shard", [array], axes) if axes else array.copy()

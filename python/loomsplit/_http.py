@@ -136,7 +136,7 @@ class Session:
         self._open_pools()
         self._leases = LeaseKeeper()
         self._transfers_are_slow = False
-        self._headers: dict[str, str] = {}
+        self._headers = {"Loomsplit-Release": _core.RELEASE}
         if token is not None:
             self._headers["Authorization"] = "Bearer " + _header_word("token", token.strip())
         if user is not None:

@@ -28,10 +28,10 @@ class View(NamedTuple):
 
 
 def as_view(result: Array, base: Array, box: Box = ()) -> Array:
-    """Scalars never share memory."""
-    if result is base or not result.shape or not base.shape:
+    """Scalars never share memory, but arrays without axes do."""
+    if result is base or base.is_scalar:
         return result
-    result.view = View(base, box, _owner(base))
+    result.view, result.is_scalar = View(base, box, _owner(base)), False
     return result
 
 

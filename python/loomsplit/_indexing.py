@@ -96,6 +96,8 @@ def index(x: Array, key: Any) -> Array:
     if spans != [(0, 1, size) for size in result.shape]:
         result = apply("slice", [result], [number for span in spans for number in span])
     result = reshape(result, shape)
+    if not shape and not any(item is ... for item in (key if isinstance(key, tuple) else (key,))):
+        return result.copy()  # A scalar, as in NumPy.
     return result if index_arrays else as_view(result, x, box)
 
 

@@ -11,8 +11,13 @@ from ._array import fits
 from ._conversion import holds_only_numbers, refuse_numpy_matrix, to_numpy
 from ._dtypes import PYTHON_SCALARS, ArrayType, promote, supported
 from ._nest import map_leaves
-from ._scipy import as_csr, csr_inputs, is_scipy_sparse
+from ._scipy import (
+    ORDER_SUFFIX, REPEATS_HAVE_NO_PLACE, as_csr, count_repeats, csr_inputs, entry_places, is_scipy_sparse,
+    listed_format,
+)
 from .errors import Invalid
+
+Matrices = Mapping[str, tuple[int, bool]]  # By the name of its indices: its columns, and whether its order matters.
 
 
 @contextlib.contextmanager
@@ -70,9 +75,7 @@ def as_input(name: str, value: Any, expected: ArrayType | None) -> Any:
         return np.asarray(array, supported(array.dtype), order="C")
 
 
-def _sparse_inputs(
-    name: str, matrix: Any, types: Mapping[str, ArrayType], columns: Mapping[str, int]
-) -> dict[str, Any]:
+def _sparse_inputs(name: str, matrix: Any, types: Mapping[str, ArrayType], matrices: Matrices) -> dict[str, Any]:
     if name not in types and f"{name}_data" not in types:
         raise Invalid(f"the graph has no input {name!r}; to make a sparse matrix one, pass it to ls.trace")
     with blamed_on_input(name):
@@ -81,19 +84,32 @@ def _sparse_inputs(
             if csr.shape != types[name].shape:
                 raise Invalid(f"its shape must be {types[name].shape}, but is {csr.shape}")
             return {name: csr.toarray()}
-        if csr.shape[1] != (wanted := columns.get(f"{name}_indices", csr.shape[1])):
-            raise Invalid(f"its matrix has {csr.shape[1]} columns, but the graph's has {wanted}")
-    return csr_inputs(name, csr, {part: like.dtype for part, like in types.items()})
+        columns, order_matters = matrices.get(f"{name}_indices", (csr.shape[1], False))
+        if csr.shape[1] > columns:  # Without a shape, SciPy leaves out empty columns at the end.
+            raise Invalid(f"its matrix has {csr.shape[1]} columns, but the graph's has {columns}")
+        inputs = csr_inputs(name, csr, {part: like.dtype for part, like in types.items()})
+        if count_repeats(matrix, csr) and order_matters:
+            raise Invalid(REPEATS_HAVE_NO_PLACE)
+        if not order_matters:
+            return inputs
+        in_order = np.arange(csr.nnz)
+        places = in_order if listed_format(matrix) == "csr" else entry_places(matrix)
+        if name + ORDER_SUFFIX in types:
+            return {**inputs, name + ORDER_SUFFIX: places}
+        if not np.array_equal(places, in_order):
+            raise Invalid(
+                f"the graph takes the entries row by row, but this {matrix.format.upper()} matrix has another order; "
+                "pass its tocsr(), or trace with this format"
+            )
+    return inputs
 
 
-def flat_inputs(
-    arguments: Mapping[str, Any], types: Mapping[str, ArrayType], columns: Mapping[str, int]
-) -> dict[str, Any]:
-    """The inputs by name, for a graph with these inputs. `columns` has its sparse matrices' widths."""
+def flat_inputs(arguments: Mapping[str, Any], types: Mapping[str, ArrayType], matrices: Matrices) -> dict[str, Any]:
+    """The inputs by name, for a graph with these inputs."""
     inputs: dict[str, Any] = {}
 
     def add(name: str, value: Any) -> None:
-        parts = _sparse_inputs(name, value, types, columns) if is_scipy_sparse(value) else {name: value}
+        parts = _sparse_inputs(name, value, types, matrices) if is_scipy_sparse(value) else {name: value}
         if twice := parts.keys() & inputs.keys():
             raise Invalid(f"the input {min(twice)!r} is given twice")
         inputs.update(parts)

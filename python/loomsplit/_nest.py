@@ -2,10 +2,13 @@
 
 import collections
 import dataclasses
+import enum
 import functools
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from types import NoneType
 from typing import Any
+
+import numpy as np
 
 from ._dtypes import ArrayType
 from ._scipy import is_scipy_sparse
@@ -41,7 +44,9 @@ def build(kind: type, items: dict[Any, Any]) -> Any:
     if issubclass(kind, tuple):
         return tuple.__new__(kind, items.values())
     if issubclass(kind, list):
-        return list(items.values())
+        made: list[Any] = list.__new__(kind)
+        list.extend(made, items.values())
+        return made
     if issubclass(kind, Mapping):
         return collections.OrderedDict(items) if issubclass(kind, collections.OrderedDict) else items
     if kind is NoneType:
@@ -50,6 +55,13 @@ def build(kind: type, items: dict[Any, Any]) -> Any:
     for name, item in items.items():
         object.__setattr__(instance, name, item)
     return instance
+
+
+def loses_its_class(nest: Any) -> bool:
+    """Whether a nest that is built like it lacks its methods or attributes."""
+    if isinstance(nest, Mapping):
+        return type(nest) not in (dict, collections.OrderedDict, collections.defaultdict)
+    return isinstance(nest, tuple | list) and bool(getattr(nest, "__dict__", None))
 
 
 def _build_like(like: Any, items: dict[Any, Any]) -> Any:
@@ -69,7 +81,16 @@ def map_leaves(
 
 
 def child_name(name: str, key: Any) -> str:
-    return f"{name}.{key}" if name else str(key)
+    return f"{name}.{plain_key(key)}" if name else str(plain_key(key))
+
+
+def plain_key(key: Any) -> Any:
+    """The Python string or number that a member of an enum, or a NumPy scalar, equals as a key."""
+    if isinstance(key, np.generic):
+        return key.item()
+    if isinstance(key, enum.IntEnum):
+        return int(key)
+    return str.__str__(key) if isinstance(key, str) else key
 
 
 def rebuild(like: Any, values: Iterable[Any]) -> Any:
@@ -89,15 +110,18 @@ def leaves(nest: Any, like: Any, path: str) -> Iterator[tuple[str, Any]]:
     if items is None and wanted is None:
         yield path, nest
         return
-    # Tuples and lists count as one, and have no names that could contradict a named tuple's.
-    by_position = all(isinstance(x, tuple | list) for x in (nest, like)) and not (
-        is_record(type(nest)) and is_record(type(like))
-    )
+    by_position = all(isinstance(x, tuple | list) for x in (nest, like)) and not _swap_fields(nest, like)
     if items is None or wanted is None or (len(nest) != len(like) if by_position else _outline(nest) != _outline(like)):
         raise InvalidType(f"{path} must keep its structure, but is {_outline(like)} and then {_outline(nest)}")
     step = ".{}" if is_record(type(like)) else "[{!r}]"
     for i, (key, item) in enumerate(wanted.items()):
         yield from leaves(nest[i] if by_position else items[key], item, path + step.format(key))
+
+
+def _swap_fields(a: Any, b: Any) -> bool:
+    """Sequences count as one kind, unless two named tuples have a name in different places."""
+    first, second = (getattr(x, "_fields", ()) for x in (a, b))
+    return any(name in second and second.index(name) != place for place, name in enumerate(first))
 
 
 def _outline(nest: Any) -> str:

@@ -19,7 +19,7 @@ import numpy as np
 from . import _core
 from ._dtypes import NDArray
 from ._inputs import is_list_of_numbers
-from ._nest import build, child_name, children, is_record
+from ._nest import build, child_name, children, is_record, plain_key
 from .errors import Invalid, InvalidType
 
 STRUCTURE = _core.STRUCTURE_OUTPUT
@@ -32,27 +32,32 @@ _CONTAINERS: dict[str, type] = {
 _traced_classes: weakref.WeakValueDictionary[tuple[str, str, tuple[str, ...]], type] = weakref.WeakValueDictionary()
 
 
-def _literal(key: Any) -> str:
-    text = repr(key.item() if isinstance(key, np.generic) else key)
+def _literal(key: Any, is_strict: bool) -> str:
+    text = repr(plain_key(key))
     try:
         ast.literal_eval(text)
     except (ValueError, SyntaxError):
+        if not is_strict:
+            return repr(str(key))
         raise InvalidType(f"an output's key must be a string, a number or a tuple of those, but is {text}") from None
     return text
 
 
-def describe_nest(whole: Any, is_leaf: Callable[[Any], bool]) -> tuple[dict[str, Any], Any]:
-    """Its leaves by name, and its structure."""
+def describe_nest(whole: Any, is_leaf: Callable[[Any], bool], is_strict: bool = True) -> tuple[dict[str, Any], Any]:
+    """Its leaves by name, and its structure. Unless it is strict, odd keys become text, and names unique."""
     outputs: dict[str, Any] = {}
 
     def describe(name: str, nest: Any) -> Any:
         items = None if is_leaf(nest) else children(nest)
         if items is None:
-            if name in outputs or name == STRUCTURE:
-                raise Invalid(f"two outputs are named {name!r}")
+            while name in outputs or name == STRUCTURE:
+                if is_strict:
+                    raise Invalid(f"two outputs are named {name!r}")
+                name += "_"
             outputs[name] = nest
             return name
-        parts, kind = [[_literal(key), describe(child_name(name, key), x)] for key, x in items.items()], type(nest)
+        kind = type(nest)
+        parts = [[_literal(key, is_strict), describe(child_name(name, key), x)] for key, x in items.items()]
         if not is_record(kind):
             base = next((word for word, container in _CONTAINERS.items() if isinstance(nest, container)), "dict")
             return {"kind": base, "items": parts}
@@ -63,14 +68,10 @@ def describe_nest(whole: Any, is_leaf: Callable[[Any], bool]) -> tuple[dict[str,
     return outputs, describe("", whole)
 
 
-def describe_state(counted: bool, state: Any) -> str | None:
-    """The structure of what a loop carries, if a graph can hold it."""
-    try:
-        _, structure = describe_nest({"counter": 0, "state": state} if counted else {"state": state}, lambda _: False)
-    except Invalid:
-        return None
-    text = json.dumps(structure, separators=(",", ":"))
-    return text if len(text) <= _core.MAX_TEXT_BYTES else None
+def describe_state(counted: bool, state: Any) -> str:
+    """The structure of what a loop carries."""
+    carried = {"counter": 0, "state": state} if counted else {"state": state}
+    return json.dumps(describe_nest(carried, lambda _: False, is_strict=False)[1], separators=(",", ":"))
 
 
 def flat_outputs(result: Any) -> dict[str, Any]:

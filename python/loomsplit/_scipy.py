@@ -14,8 +14,11 @@ import numpy as np
 
 from ._arguments import Shape
 from ._conversion import to_numpy
-from ._dtypes import INT32, INT64, DType, NDArray, supported
+from ._dtypes import BOOL, INT32, INT64, DType, NDArray, supported
 from .errors import Invalid
+
+ORDER_SUFFIX = "_data.order"  # After a matrix's name, it names the input that holds its `entry_places`.
+REPEATS_HAVE_NO_PLACE = "the COO matrix repeats an entry, so they can't be used one by one; call sum_duplicates()"
 
 
 def is_scipy_sparse(value: Any) -> bool:
@@ -46,12 +49,40 @@ def opaque_operand(frame: FrameType | None) -> NDArray | None:
 
 def as_csr(matrix: Any, dtype: DType | None = None) -> Any:
     """A valid `csr_matrix`, which may share the matrix's memory. A CSR matrix's entries keep their order."""
+    return _rebuilt(matrix, dtype).tocsr()
+
+
+def _rebuilt(matrix: Any, dtype: DType | None) -> Any:
     if len(matrix.shape) != 2:
         raise Invalid(f"a sparse matrix must have two axes, but its shape is {matrix.shape}")
     if matrix.format not in _REBUILDERS:
         raise Invalid(f"the sparse format {matrix.format!r} is not supported; convert the matrix with tocsr()")
     rebuild, sparse = _REBUILDERS[matrix.format], sys.modules["scipy.sparse"]
-    return rebuild(sparse, matrix, supported(matrix.dtype if dtype is None else dtype)).tocsr()
+    return rebuild(sparse, matrix, supported(matrix.dtype if dtype is None else dtype))
+
+
+def listed_format(matrix: Any) -> str:
+    """Formats that have no vector of entries count as their `tocsr()`."""
+    return str(matrix.format) if matrix.format in ("coo", "csc") else "csr"
+
+
+def count_repeats(matrix: Any, csr: Any) -> int:
+    """How many entries the conversion to `csr` has added to others."""
+    repeats: int = len(matrix.data) - csr.nnz if matrix.format == "coo" else 0
+    if repeats and csr.dtype == BOOL:
+        raise Invalid(
+            "a bool COO matrix repeats an entry, which SciPy counts twice in a product but once in tocsr(); "
+            "call sum_duplicates() to count it once, or give the matrix numbers"
+        )
+    return repeats
+
+
+def entry_places(matrix: Any) -> NDArray:
+    """For each entry of a CSC matrix, or of a COO matrix without repeats, its place in `as_csr(matrix)`."""
+    numbered = _rebuilt(matrix, BOOL)
+    numbered.data, places = np.arange(numbered.nnz), np.empty(numbered.nnz, INT64)
+    places[numbered.tocsr().data] = numbered.data
+    return places
 
 
 def csr_inputs(name: str, csr: Any, dtypes: Mapping[str, DType]) -> dict[str, NDArray]:

@@ -137,7 +137,7 @@ def roll(x: ArrayLike, shift: "Ints | Array", axis: Ints | None = None) -> Array
     """A shift may be a computed integer scalar."""
     array = asarray(x)
     if axis is None:
-        return reshape(roll(ravel(array), shift, 0), array.shape)
+        return reshape(roll(ravel(array), shift, 0), array.shape).copy()
     axes = [one_axis(number, array.ndim) for number in integers(axis, "an axis")]
     shifts: Sequence[Any] = (shift,) if isinstance(shift, Array) else integers(shift, "a shift")
     if len(shifts) != len(axes) and 1 not in (len(shifts), len(axes)):

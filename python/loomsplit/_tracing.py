@@ -1,6 +1,7 @@
 """The trace in progress: its builder, the current device, and the user's line."""
 
 import contextlib
+import dis
 import functools
 import os
 import sys
@@ -67,6 +68,12 @@ def current_trace() -> Trace:
     return trace
 
 
+def current_scope() -> object:
+    """Outside a trace, it is none that any trace has."""
+    trace = _trace.get()
+    return object() if trace is None else trace.scope
+
+
 @contextlib.contextmanager
 def new_trace() -> Iterator[Trace]:
     """Errors that leave the block gain the user's line."""
@@ -108,17 +115,26 @@ def _is_library(file: str) -> bool:
     return file.startswith((_PACKAGE_FOLDER, contextlib.__file__, "<__array_function__", *folders))
 
 
-def _user_place(frame: FrameType | None) -> str:
-    while frame is not None:
-        file = frame.f_code.co_filename
-        if not _is_library(file):
-            return _place(file, frame.f_lineno)
+def _user_frame(frame: FrameType | None) -> FrameType | None:
+    while frame is not None and _is_library(frame.f_code.co_filename):
         frame = frame.f_back
-    return ""
+    return frame
+
+
+def _user_place(frame: FrameType | None) -> str:
+    frame = _user_frame(frame)
+    return "" if frame is None else _place(frame.f_code.co_filename, frame.f_lineno)
 
 
 def user_place() -> str:
     return _user_place(sys._getframe(1))
+
+
+def user_operator() -> str:
+    """The operator that the user's code is in the middle of, such as `*=`."""
+    frame = _user_frame(sys._getframe(1))
+    steps = () if frame is None else dis.get_instructions(frame.f_code)
+    return next((step.argrepr for step in steps if frame and step.offset == frame.f_lasti), "")
 
 
 def _add_place(error: Invalid) -> None:

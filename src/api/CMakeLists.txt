@@ -1,7 +1,8 @@
 find_package(prometheus-cpp REQUIRED)
 
-loomsplit_library(api loomsplit_coordinator loomsplit_graph loomsplit_net loomsplit_state loomsplit_store
-                  absl::cleanup absl::strings nlohmann_json::nlohmann_json prometheus-cpp::core spdlog::spdlog)
+loomsplit_library(api loomsplit_coordinator loomsplit_graph loomsplit_net loomsplit_reference
+                  loomsplit_state loomsplit_store absl::cleanup absl::strings nlohmann_json::nlohmann_json
+                  prometheus-cpp::core spdlog::spdlog)
 target_compile_definitions(loomsplit_api PRIVATE LOOMSPLIT_VERSION="${PROJECT_VERSION}")
 
 file(READ openapi.json openapi)

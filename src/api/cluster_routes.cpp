@@ -1,6 +1,7 @@
 // The cluster as a whole: its workers, its users, and how it is doing.
 #include "api/change.h"
 #include "protocol/build.h"
+#include "reference/release.h"
 
 namespace loomsplit::api {
 namespace {
@@ -9,6 +10,7 @@ net::HttpResponse health(const Call& call) {
   const coordinator::Health health = call.services.runs.health();
   Json body{{"ok", health.ok},           {"elected", health.elected},    {"scheduler", health.scheduler},
             {"workers", health.workers}, {"version", LOOMSPLIT_VERSION}, {"build", protocol::this_build()}};
+  body["release"] = reference::this_release();
   body["warnings"] = health.warnings;
   if (!health.ok) body["error"] = to_json(Error(ErrorKind::unavailable, health.problem));
   net::HttpResponse response = reply(body);

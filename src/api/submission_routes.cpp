@@ -2,7 +2,9 @@
 #include <absl/strings/escaping.h>
 
 #include "api/change.h"
+#include "graph/file.h"
 #include "graph/validate.h"
+#include "reference/release.h"
 #include "store/digest.h"
 
 namespace loomsplit::api {
@@ -37,6 +39,17 @@ std::string key_from(const Json& object) {
   return key;
 }
 
+/// Nothing for a plain HTTP caller, who has no local run to compare with. Clients of 0.1.0 don't name themselves: they
+/// are known by their graph files, together with their HTTP library's name or the lack of one.
+std::optional<std::string> client_release(const Call& call, const store::Blob& graph) {
+  const net::HttpHeaders& headers = call.request.headers;
+  if (const auto named = headers.find("loomsplit-release"); named != headers.end()) return named->second;
+  const auto agent = headers.find("user-agent");
+  if (agent != headers.end() && !agent->second.starts_with("python-urllib3/")) return std::nullopt;
+  const auto read = [&](uint64_t offset, std::span<char> out) { call.services.store.read(graph, offset, out); };
+  return graph_file_version({graph.bytes(), read}) == 1 ? std::optional<std::string>("0.1.0") : std::nullopt;
+}
+
 /// Gathers the runs of one request, which share a graph and options, and checks them together.
 class Batch {
  public:
@@ -58,6 +71,9 @@ class Batch {
   /// Nothing is read from the store before the caller has proved that it is theirs.
   std::vector<Submission> check() && {
     verify(call_, claim_);
+    if (const auto client = client_release(call_, shared_.graph)) {
+      reference::require_same_bits(*client, reference::this_release());
+    }
     for (const Submission& submission : submissions_) services_.graphs.check(submission.graph, submission.inputs);
     services_.chunks.keep(call_.account, borrowed_);
     services_.chunks.put_enclosed(call_.account, enclosed_);

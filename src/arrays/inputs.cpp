@@ -1,5 +1,8 @@
 #include "arrays/inputs.h"
 
+#include <fmt/ranges.h>
+
+#include <ranges>
 #include <variant>
 
 #include "arrays/matrix_market.h"
@@ -12,6 +15,9 @@ namespace loomsplit::arrays {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// After a matrix's prefix, it names the input with the place of each entry as the caller lists them.
+constexpr const char* kOrderSuffix = "data.order";
 
 using Contents = std::variant<Array, Arrays, Sparse>;
 
@@ -30,19 +36,33 @@ auto reading(const fs::path& path, const auto& read) {
   }
 }
 
-Contents read_archive(const fs::path& path) {
-  if (const auto format = sparse_format_of(path)) return from_scipy(*format, load_npz(path, kSparseFormatMember));
-  return load_npz(path);
+/// The archive's arrays that the graph takes, or the one that is asked for by name. Nothing means all.
+std::optional<std::set<std::string>> arrays_to_read(const fs::path& path, const Wanted& wanted,
+                                                    const InputTypes* inputs) {
+  std::set<std::string> names = names_in_npz(path);
+  if (inputs == nullptr) return names.contains(wanted.name) ? std::optional(std::set{wanted.name}) : std::nullopt;
+  const std::string held = fmt::format("{:?}", fmt::join(names | std::views::take(20), ", "));
+  std::erase_if(names, [&](const std::string& name) { return !inputs->contains(name); });
+  require(!names.empty(), "the graph has no input with the name of any of its arrays: {}", held);
+  return names;
 }
 
-/// With `columns`, a table gives those of its columns.
-Contents read_contents(const fs::path& path, const Wanted& wanted, const InputTypes* columns = nullptr) {
+Contents read_archive(const fs::path& path, const Wanted& wanted, const InputTypes* inputs) {
+  if (const auto format = sparse_format_of(path)) {
+    return from_scipy(*format, load_npz(path, {{"shape", "data", "indptr", "indices", "row", "col"}}));
+  }
+  return load_npz(path, arrays_to_read(path, wanted, inputs));
+}
+
+/// With `columns`, a table gives those of its columns. With `members`, an archive gives those of its arrays.
+Contents read_contents(const fs::path& path, const Wanted& wanted, const InputTypes* columns = nullptr,
+                       const InputTypes* members = nullptr) {
   require(!fs::is_directory(path), "it is a directory");
   if (path.extension() == ".npy") return load_npy(path);
-  if (path.extension() == ".npz") return read_archive(path);
+  if (path.extension() == ".npz") return read_archive(path, wanted, members);
   const Bytes bytes = read_unpacked(path);
   std::string_view rest = bytes;
-  if (rest.starts_with("PK\3\4")) return read_archive(path);
+  if (rest.starts_with("PK\3\4")) return read_archive(path, wanted, members);
   if (rest.starts_with(kNpyMagic)) {
     return read_npy([&](std::span<char> buffer) {
       const size_t count = rest.copy(buffer.data(), buffer.size());
@@ -95,12 +115,17 @@ Arrays sparse_inputs(Sparse matrix, const std::string& prefix, const Signature& 
   const int64_t rows = length(indptr, matrix.rows + 1) - 1, entries = length(indices, count);
   require(rows == matrix.rows && entries == count,
           "its matrix has {} rows and {} entries, but the graph's has {} and {}", matrix.rows, count, rows, entries);
-  if (const auto columns = signature.columns.find(prefix + "indices"); columns != signature.columns.end()) {
-    require(matrix.columns == columns->second, "its matrix has {} columns, but the graph's has {}", matrix.columns,
-            columns->second);
+  // SciPy leaves out empty columns at the end, unless it is given a shape.
+  if (const auto traced = signature.matrices.find(prefix + "indices"); traced != signature.matrices.end()) {
+    require(matrix.columns <= traced->second.columns, "its matrix has {} columns, but the graph's has {}",
+            matrix.columns, traced->second.columns);
   }
+  const bool has_order = types.contains(prefix + kOrderSuffix);
+  require(matrix.listed.size() <= matrix.column.size() || !(has_order || matrix.data.type.dtype == DType::boolean),
+          "its matrix has repeated entries, whose sum would give other values here; save it after sum_duplicates()");
   Arrays inputs = one_input(prefix + "indptr", row_starts(matrix, indptr.dtype));
   inputs[prefix + "indices"] = column_indices(matrix, indices.dtype);
+  if (has_order) inputs[prefix + kOrderSuffix] = places_as_listed(matrix);
   inputs[prefix + "data"] = std::move(matrix.data);
   return inputs;
 }
@@ -129,15 +154,13 @@ Arrays read_columns(const fs::path& path) {
 
 Signature signature_of(const Graph& graph) {
   Signature signature;
-  for (const auto& [name, id] : graph.inputs) {
-    signature.types.emplace(name, graph[id].type);
-    if (graph[id].attrs.size() == 2) signature.columns.emplace(name, graph[id].attrs[1]);
-  }
+  for (const auto& [name, id] : graph.inputs) signature.types.emplace(name, graph[id].type);
+  for (const MatrixInput& matrix : graph.matrices) signature.matrices.emplace(matrix.indices, matrix);
   // A matrix that was traced as three arrays is as wide as the vector that it multiplies.
   for (const Node& node : graph.nodes) {
     if (node.op != Op::spmv || graph[node.operands[1]].op != Op::input) continue;
     const std::string& name = graph.inputs[graph[node.operands[1]].attrs[0]].name;
-    signature.columns.emplace(name, graph[node.operands[3]].type.shape[0]);
+    signature.matrices.emplace(name, MatrixInput{name, graph[node.operands[3]].type.shape[0]});
   }
   return signature;
 }
@@ -151,7 +174,8 @@ Arrays read_inputs(const fs::path& path, const std::optional<std::string>& given
   const Wanted wanted = is_input ? wanted_for(name, types) : Wanted{wanted_for(prefix + "data", types).dtype};
   const bool by_columns = !given_name && !types.empty() && !is_input && !types.contains(name + "_indptr");
   return reading(path, [&] {
-    Contents contents = read_contents(path, wanted, by_columns ? &types : nullptr);
+    Contents contents =
+        read_contents(path, wanted, by_columns ? &types : nullptr, given_name || types.empty() ? nullptr : &types);
     if (auto* arrays = std::get_if<Arrays>(&contents); arrays != nullptr && !given_name) {
       arrays->erase(kStructureOutput);
       return std::move(*arrays);

@@ -18,13 +18,13 @@ constexpr const char* kStructureOutput = "__structure__";
 /// What a graph asks of its inputs.
 struct Signature {
   InputTypes types;
-  std::map<std::string, int64_t> columns;  ///< Of each sparse matrix, by the name of its `indices`.
+  std::map<std::string, MatrixInput> matrices;  ///< By the name of their `indices`.
 };
 
 Signature signature_of(const Graph& graph);
 
-/// The inputs that a file gives: each array of an archive, a sparse matrix's three, a table's columns, or else one.
-/// Without a `name`, the file's own is used.
+/// The inputs that a file gives: the graph's among an archive's arrays or a table's columns, a sparse matrix's, or else
+/// one. Without a `name`, the file's own is used.
 Arrays read_inputs(const std::filesystem::path& path, const std::optional<std::string>& name,
                    const Signature& signature);
 

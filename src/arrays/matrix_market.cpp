@@ -27,7 +27,15 @@ class Parser {
     } catch (const Error& error) {
       fail(error.kind(), "line {}: {}", number_, error.what());
     }
-    return {compress(entries_), dense_};
+    Sparse matrix = compress(std::move(entries_));
+    if (mirrored_) {
+      // SciPy lists the other triangle last.
+      std::ranges::stable_partition(matrix.listed, [&](int64_t cell) {
+        const int64_t row = cell >> 32, column = static_cast<int32_t>(cell);
+        return above_ ? row <= column : row >= column;
+      });
+    }
+    return {std::move(matrix), dense_};
   }
 
  private:

@@ -71,29 +71,44 @@ void write_archive(const fs::path& path, const Arrays& arrays, const fs::path& f
   std::ignore = archive.release();
 }
 
+std::string member_name(zip_t* archive, zip_uint64_t index) {
+  const char* name = zip_get_name(archive, index, 0);
+  return name != nullptr ? name : "";
+}
+
+std::string array_name(const std::string& member) { return member.substr(0, member.rfind(kSuffix)); }
+
 fs::path directory_of(const fs::path& path) { return fs::absolute(path).parent_path(); }
 
 }  // namespace
 
 std::optional<std::string> sparse_format_of(const fs::path& path) {
   const Archive archive = open_archive(path, ZIP_RDONLY);
-  const Member member(zip_fopen(archive.get(), kSparseFormatMember.data(), 0), zip_fclose);
+  const Member member(zip_fopen(archive.get(), "format.npy", 0), zip_fclose);
   Bytes file(256, '\0');
   file.resize(member ? std::max<zip_int64_t>(0, zip_fread(member.get(), file.data(), file.size())) : 0);
   if (file.find("'|S3'") == file.npos) return std::nullopt;
   return file.substr(file.size() - 3);
 }
 
-Arrays load_npz(const fs::path& path, std::string_view skipped_member) {
+std::set<std::string> names_in_npz(const fs::path& path) {
+  const Archive archive = open_archive(path, ZIP_RDONLY);
+  std::set<std::string> names;
+  for (zip_int64_t index = 0; index < zip_get_num_entries(archive.get(), 0); ++index) {
+    names.insert(array_name(member_name(archive.get(), index)));
+  }
+  return names;
+}
+
+Arrays load_npz(const fs::path& path, const std::optional<std::set<std::string>>& only) {
   const Archive archive = open_archive(path, ZIP_RDONLY);
   Arrays arrays;
   for (zip_int64_t index = 0; index < zip_get_num_entries(archive.get(), 0); ++index) {
-    const char* stored_name = zip_get_name(archive.get(), index, 0);
-    const std::string name = stored_name ? stored_name : "";
-    if (name == skipped_member) continue;
+    const std::string name = member_name(archive.get(), index);
+    if (only && !only->contains(array_name(name))) continue;
     try {
       require(name.ends_with(kSuffix), "it is not a .npy file");
-      const bool added = arrays.emplace(name.substr(0, name.rfind(kSuffix)), read_member(archive.get(), index)).second;
+      const bool added = arrays.emplace(array_name(name), read_member(archive.get(), index)).second;
       require(added, "it is there twice");
     } catch (const Error& error) {
       fail(error.kind(), "can't read {:?} in {}: {}", name, path.string(), error.what());

@@ -2,16 +2,20 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "arrays/npy.h"
 
 namespace loomsplit::arrays {
 
-/// Reads what `numpy.savez` or `numpy.savez_compressed` wrote. Throws `invalid` for anything else.
-Arrays load_npz(const std::filesystem::path& path, std::string_view skipped_member = {});
+/// The names of an archive's arrays, none of which is read.
+std::set<std::string> names_in_npz(const std::filesystem::path& path);
 
-/// In what `scipy.sparse.save_npz` wrote, this member is a string such as "csr".
-constexpr std::string_view kSparseFormatMember = "format.npy";
+/// Reads what `numpy.savez` or `numpy.savez_compressed` wrote, and throws `invalid` for anything else. With `only`,
+/// the other members may hold anything.
+Arrays load_npz(const std::filesystem::path& path, const std::optional<std::set<std::string>>& only = {});
+
+/// In what `scipy.sparse.save_npz` wrote, a string such as "csr".
 std::optional<std::string> sparse_format_of(const std::filesystem::path& path);
 
 /// Throws if `save_npz` plainly would, so that a caller can find out before it has spent hours on the arrays.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <ranges>
 #include <span>
 #include <utility>
 
@@ -37,6 +38,8 @@ Array zeros(const Type& type) {
   return {type, Bytes(bytes, '\0')};
 }
 
+int64_t cell_of(int64_t row, int64_t column) { return row << 32 | column; }
+
 /// Each entry's place, which is its row and then its column, with its value. Equal places keep their order.
 template <class T>
 std::vector<std::pair<int64_t, T>> sorted(const Entries& entries) {
@@ -49,7 +52,7 @@ std::vector<std::pair<int64_t, T>> sorted(const Entries& entries) {
   std::partial_sum(ends.begin(), ends.end(), ends.begin());
   const auto values = elements_of<T>(entries.data);
   for (size_t i = 0; i < all.size(); ++i) {
-    all[ends[entries.row[i] >> shift]++] = {entries.row[i] << 32 | entries.column[i], values[i]};
+    all[ends[entries.row[i] >> shift]++] = {cell_of(entries.row[i], entries.column[i]), values[i]};
   }
   for (int64_t start = 0; const int64_t end : ends) {
     const std::span<Entry> bucket(all.begin() + std::exchange(start, end), all.begin() + end);
@@ -118,8 +121,11 @@ void validate_matrix_size(int64_t rows, int64_t columns) {
           rows, columns);
 }
 
-Sparse compress(const Entries& entries) {
-  return with_type(entries.data.type.dtype, [&]<class T>() { return compress_as<T>(entries); });
+Sparse compress(Entries entries) {
+  Sparse matrix = with_type(entries.data.type.dtype, [&]<class T>() { return compress_as<T>(entries); });
+  matrix.listed = std::move(entries.row);
+  std::ranges::transform(matrix.listed, entries.column, matrix.listed.begin(), cell_of);
+  return matrix;
 }
 
 Sparse from_scipy(std::string_view format, const Arrays& arrays) {
@@ -194,6 +200,16 @@ Array row_starts(const Sparse& matrix, std::optional<DType> dtype) {
 Array column_indices(const Sparse& matrix, std::optional<DType> dtype) {
   return index_array(matrix, dtype, std::ssize(matrix.column),
                      [&](auto indices) { std::ranges::copy(matrix.column, indices.begin()); });
+}
+
+Array places_as_listed(const Sparse& matrix) {
+  const auto all = std::views::iota(int64_t{0}, std::ssize(matrix.column));
+  const auto cell_at = [&](int64_t place) { return cell_of(matrix.row[place], matrix.column[place]); };
+  std::vector<int64_t> places(all.size());
+  for (const int64_t i : all) {
+    places[i] = matrix.listed.empty() ? i : *std::ranges::lower_bound(all, matrix.listed[i], {}, cell_at);
+  }
+  return vector_of(DType::int64, places);
 }
 
 }  // namespace loomsplit::arrays

@@ -12,6 +12,8 @@ struct Sparse {
   int64_t rows = 0, columns = 0;
   std::vector<int32_t> row, column;
   Array data;
+  /// If they were sorted: the cell of each entry in the file's order, as its row and then its column in 32 bits each.
+  std::vector<int64_t> listed;
 };
 
 /// Entries in any order, counted from 0 and within the matrix.
@@ -25,7 +27,7 @@ struct Entries {
 void validate_matrix_size(int64_t rows, int64_t columns);
 
 /// Sorts each row by column, and adds up repeated entries in their order. Zeros stay.
-Sparse compress(const Entries& entries);
+Sparse compress(Entries entries);
 
 /// From the arrays that `scipy.sparse.save_npz` wrote in this format. CSR stays exactly as it is.
 Sparse from_scipy(std::string_view format, const Arrays& arrays);
@@ -36,5 +38,7 @@ Array to_dense(const Sparse& matrix, const Wanted& wanted);
 // The `indptr` and `indices` of compressed sparse rows. They are int32, unless int64 is asked for or needed.
 Array row_starts(const Sparse& matrix, std::optional<DType> dtype);
 Array column_indices(const Sparse& matrix, std::optional<DType> dtype);
+/// For each entry in the file's order, its place in the matrix, as an int64.
+Array places_as_listed(const Sparse& matrix);
 
 }  // namespace loomsplit::arrays

@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "reference/release.h"
 #include "store/digest.h"
 
 namespace loomsplit::client {
@@ -51,6 +52,7 @@ Session::Session(const SessionOptions& options) : options_(options), roster_(std
     if (url.tls) http.tls = net::TlsFiles{.ca = options.ca};
     servers_.push_back({text, std::make_unique<net::HttpClient>(http)});
   }
+  headers_["Loomsplit-Release"] = reference::this_release();
   if (!options.token.empty()) headers_["Authorization"] = "Bearer " + header_word("token", options.token);
   if (!options.user.empty()) headers_["Loomsplit-User"] = header_word("user's name", options.user);
 }

@@ -43,11 +43,6 @@ inline size_t position_of(const Node& node) {
 }
 /// An `emit`'s name or a `check`'s message, in `Graph::strings`.
 inline uint32_t string_of(Attributed node) { return node.of(Op::emit, Op::check)[0]; }
-/// How the user nested a loop's state, in `Graph::strings`. Pruning drops it.
-inline std::optional<uint32_t> structure_of(const Node& loop) {
-  const auto attrs = Attributed(loop).of(Op::loop);
-  return attrs.size() > 1 ? std::optional<uint32_t>(attrs[1]) : std::nullopt;
-}
 /// Whether it is the `emit` of an `ls.save`.
 inline bool is_save(const Node& node) { return node.op == Op::emit && node.attrs.size() > 1; }
 /// The partitioner may divide a save into pieces, which follow one another and tile the whole.

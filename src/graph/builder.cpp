@@ -28,11 +28,10 @@ void GraphBuilder::set_device(int64_t device) {
   device_ = static_cast<Device>(device);
 }
 
-NodeId GraphBuilder::input(std::string_view name, const Type& type, std::optional<int64_t> columns) {
+NodeId GraphBuilder::input(std::string_view name, const Type& type) {
   validate_name(name);
   validate(type);
   const NodeId node = add_node(Op::input, type, {}, {std::ssize(graph_.inputs)});
-  if (columns) graph_[node].attrs.push_back(*columns);
   graph_.inputs.push_back({std::string(name), node});
   return node;
 }
@@ -79,8 +78,7 @@ NodeId GraphBuilder::save(std::string_view name, NodeId value) {
 }
 
 void GraphBuilder::describe_state(std::string_view structure) {
-  const auto loop = static_cast<int64_t>(innermost(Op::loop));
-  graph_[graph_.loops[loop].node].attrs = {loop, intern(structure)};
+  graph_.loops[innermost(Op::loop)].structure = structure;
 }
 
 GraphBuilder::Values GraphBuilder::begin_loop(const Values& initial, std::string_view name, int64_t window) {

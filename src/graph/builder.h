@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <functional>
-#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -29,8 +28,8 @@ class GraphBuilder {
   /// The user's "file:line" for the nodes that follow.
   void set_source(std::string_view place) { source_ = intern(place); }
 
-  /// `columns` is for the `indices` of a sparse matrix.
-  NodeId input(std::string_view name, const Type& type, std::optional<int64_t> columns = {});
+  NodeId input(std::string_view name, const Type& type);
+  void describe_matrix(MatrixInput matrix) { graph_.matrices.push_back(std::move(matrix)); }
   /// Equal constants share one node, which every region sees.
   NodeId constant(const Type& type, ByteView data);
   NodeId scalar(double value) { return scalar(DType::float64, &value); }
@@ -44,7 +43,7 @@ class GraphBuilder {
   NodeId check(NodeId condition, std::string_view message);
   NodeId emit(std::string_view name, NodeId value);
   NodeId save(std::string_view name, NodeId value);
-  /// For the innermost open loop: see `structure_of`.
+  /// For the innermost open loop: see `Loop::structure`.
   void describe_state(std::string_view structure);
 
   /// Opens the condition, and gives the params. A name that is taken gets a suffix: "cg", "cg_2".

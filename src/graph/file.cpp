@@ -15,7 +15,6 @@ namespace loomsplit {
 namespace {
 
 constexpr ByteView kMagic = "LOOMGRPH";
-constexpr uint64_t kVersion = 1;
 constexpr std::string_view kDamaged = "the graph file is damaged: its checksum doesn't match";
 constexpr uint64_t kMostBytesARead = 8 << 20;
 
@@ -48,6 +47,7 @@ class Encoder {
     out_.push_back(static_cast<char>(bits));
   }
 
+  void flag(bool value) { number(value); }
   void device(Device device) { number(static_cast<int32_t>(device)); }
 
   void text(ByteView text) {
@@ -143,6 +143,13 @@ class Decoder {
     require(!__builtin_add_overflow(base, distance, &value), "a number is out of range");
   }
 
+  void flag(bool& value) {
+    uint8_t bit = 0;
+    number(bit);
+    require(bit <= 1, "a flag is neither 0 nor 1");
+    value = bit == 1;
+  }
+
   void device(Device& device) {
     int32_t value = 0;
     number(value);
@@ -216,7 +223,7 @@ class Decoder {
   std::vector<Form> forms_;
 };
 
-void transfer(auto& file, auto& graph) {
+void transfer(auto& file, auto& graph, uint64_t version) {
   constexpr size_t kMany = limits::kMaxNodes;
   const auto number = [&](auto& value) { file.number(value); };
   const auto text = [&](auto& value) { file.text(value); };
@@ -265,6 +272,34 @@ void transfer(auto& file, auto& graph) {
   file.list(graph.outputs, kMany, named);
   file.list(graph.constants, kMany, [&](auto& constant) { file.constant(constant); });
   file.list(graph.strings, kMany, text);
+  if (version == 1) return;
+  for (auto& loop : graph.loops) file.text(loop.structure);
+  file.list(graph.matrices, kMany, [&](auto& matrix) {
+    file.text(matrix.indices);
+    file.number(matrix.columns);
+    file.flag(matrix.order_matters);
+  });
+}
+
+/// Its later files have a loop's structure and a matrix's columns as second attributes.
+void migrate_from_version_1(Graph& graph) {
+  const auto entry = [](auto& table, int64_t index) -> auto& {
+    require(index >= 0 && index < std::ssize(table), "a node refers to an entry that doesn't exist");
+    return table[index];
+  };
+  for (Node& node : graph.nodes) {
+    if ((node.op != Op::loop && node.op != Op::input) || node.attrs.size() != 2) continue;
+    const int64_t index = node.attrs[0], extra = node.attrs[1];
+    node.attrs.pop_back();
+    if (node.op == Op::input) {
+      const std::string& name = entry(graph.inputs, index).name;
+      validate_name(name);
+      graph.matrices.push_back({name, extra});
+    } else {
+      validate_text(entry(graph.strings, extra));
+      entry(graph.loops, index).structure = graph.strings[extra];
+    }
+  }
 }
 
 Header checked_header(const StoredFile& file) {
@@ -275,8 +310,9 @@ Header checked_header(const StoredFile& file) {
   require(start.size() == sizeof(Header), "the graph file is truncated: it ends within its header");
   Header header{};
   std::memcpy(&header, start.data(), sizeof header);
-  require(header.version == kVersion, "the graph file has format version {}, but this Loomsplit reads version {}{}",
-          header.version, kVersion, header.version > kVersion ? "; upgrade Loomsplit" : "");
+  require(header.version >= 1 && header.version <= kGraphFileVersion,
+          "the graph file has format version {}, but this Loomsplit reads versions 1 to {}{}", header.version,
+          kGraphFileVersion, header.version > kGraphFileVersion ? "; upgrade Loomsplit" : "");
   const uint64_t size = file.size - sizeof header;
   require(size >= header.size, "the graph file is truncated: {} bytes are missing", header.size - size);
   require(size == header.size, "{}", kDamaged);
@@ -289,11 +325,13 @@ std::shared_ptr<const StoredFile> view_of(ByteView bytes) {
 }
 
 Graph decode(const std::shared_ptr<const StoredFile>& file, LargeConstants large) {
+  const uint64_t version = graph_file_version(*file);
   Decoder decoder(file, large);
   Graph graph;
   try {
-    transfer(decoder, graph);
+    transfer(decoder, graph, version);
     require(decoder.at_end(), "there are bytes after the graph");
+    if (version == 1) migrate_from_version_1(graph);
     validate(graph);
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::invalid) throw;
@@ -307,9 +345,9 @@ Graph decode(const std::shared_ptr<const StoredFile>& file, LargeConstants large
 Bytes save_graph(const Graph& graph) {
   Bytes file(sizeof(Header), '\0');
   Encoder encoder(file);
-  transfer(encoder, graph);
+  transfer(encoder, graph, kGraphFileVersion);
   const ByteView contents = ByteView(file).substr(sizeof(Header));
-  Header header{{}, kVersion, contents.size(), XXH3_64bits(contents.data(), contents.size())};
+  Header header{{}, kGraphFileVersion, contents.size(), XXH3_64bits(contents.data(), contents.size())};
   std::ranges::copy(kMagic, header.magic.begin());
   std::memcpy(file.data(), &header, sizeof header);
   return file;
@@ -338,10 +376,9 @@ std::vector<ByteView> parts_to_send(ByteView file) {
   return parts;
 }
 
-Graph open_graph(const std::shared_ptr<const StoredFile>& file) {
-  checked_header(*file);
-  return decode(file, LargeConstants::leave);
-}
+Graph open_graph(const std::shared_ptr<const StoredFile>& file) { return decode(file, LargeConstants::leave); }
+
+uint64_t graph_file_version(const StoredFile& file) { return checked_header(file).version; }
 
 void verify_graph_file(const StoredFile& file) {
   const Header header = checked_header(file);

@@ -9,6 +9,10 @@
 
 namespace loomsplit {
 
+/// Raise it for whatever a reader of this version would refuse or misread, but for a new operation, which such a reader
+/// refuses by name. tests/unit/graph/format_test.cpp holds the format to it.
+constexpr uint64_t kGraphFileVersion = 2;
+
 /// Equal graphs give equal bytes.
 Bytes save_graph(const Graph& graph);
 
@@ -21,6 +25,8 @@ std::vector<ByteView> parts_to_send(ByteView file);
 
 /// Like `load_graph`, but leaves the large constants in the file, and so the checksum to `verify_graph_file`.
 Graph open_graph(const std::shared_ptr<const StoredFile>& file);
+/// Throws `ErrorKind::invalid` unless it is this version or an earlier one.
+uint64_t graph_file_version(const StoredFile& file);
 /// Reads the whole file, a little at a time. Throws `ErrorKind::invalid` unless its header and checksum are right.
 void verify_graph_file(const StoredFile& file);
 

@@ -56,6 +56,7 @@ struct Loop {
   std::vector<NodeId> params;
   RegionId condition = 0;
   RegionId body = 0;
+  std::string structure;  ///< How the user nested its state, as JSON. Its leaves are the first params as traced.
 };
 
 struct Branch {
@@ -71,6 +72,13 @@ struct NamedValue {
   NodeId node = 0;
 };
 
+/// What a sparse matrix's inputs don't say of it. It serves only to check what is supplied.
+struct MatrixInput {
+  std::string indices;  ///< The name of that input.
+  int64_t columns = 0;
+  bool order_matters = false;  ///< The program sees the entries as a vector.
+};
+
 struct Graph {
   std::vector<Node> nodes;
   std::vector<Region> regions{1};
@@ -80,6 +88,7 @@ struct Graph {
   std::vector<NamedValue> outputs;
   std::vector<Constant> constants;
   std::vector<std::string> strings{""};
+  std::vector<MatrixInput> matrices;
 
   const Node& operator[](NodeId id) const { return nodes[id]; }
   Node& operator[](NodeId id) { return nodes[id]; }

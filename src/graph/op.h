@@ -19,10 +19,10 @@ using Attrs = absl::InlinedVector<int64_t, 4>;
 enum class Op : uint8_t {
   // clang-format off
   // Structure. These have no kernel.
-  input,     ///< [index in Graph::inputs], and for a sparse matrix's `indices` perhaps its number of columns
+  input,     ///< [index in Graph::inputs]
   constant,  ///< [index in Graph::constants]
   param,     ///< [loop, position] A carried value, as the condition and the body see it.
-  loop,      ///< (initial values...) [index in Graph::loops], and perhaps its state's structure, in Graph::strings
+  loop,      ///< (initial values...) [index in Graph::loops]
   branch,    ///< (predicate) [index in Graph::branches] Has no value of its own.
   result,    ///< (a loop or branch) [position]
   emit,      ///< (value) [name, in Graph::strings], and a 1 if it saves the value rather than logs it. Never pruned.

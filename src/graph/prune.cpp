@@ -62,22 +62,31 @@ class Liveness {
   std::vector<NodeId> pending_;
 };
 
-/// Copies the live nodes in program order.
+/// Copies the live nodes in program order. Each node, loop and branch is copied whole and then renumbered in place, so
+/// that nothing is lost which this class doesn't know of.
 class Copier {
  public:
   Copier(const Graph& from, std::vector<bool> live) : from_(from), live_(std::move(live)), ids_(from.nodes.size()) {}
 
   Graph copy() && {
     to_.nodes.reserve(std::ranges::count(live_, true));
-    to_.strings = from_.strings;
-    copy_nodes(from_.regions[kRootRegion].nodes, kRootRegion);
-    for (const auto& [name, node] : from_.inputs) to_.inputs.push_back({name, ids_[node]});
-    for (const auto& [name, node] : from_.outputs) to_.outputs.push_back({name, ids_[node]});
+    // This names every member, so that a new one can't be forgotten.
+    const auto& [nodes, regions, loops, branches, inputs, outputs, constants, strings, matrices] = from_;
+    copy_nodes(regions[kRootRegion].nodes, kRootRegion);
+    to_.inputs = renumbered(inputs);
+    to_.outputs = renumbered(outputs);
+    to_.strings = strings;
+    to_.matrices = matrices;
     return std::move(to_);
   }
 
  private:
   using Nodes = std::span<const NodeId>;
+
+  std::vector<NamedValue> renumbered(std::vector<NamedValue> values) const {
+    for (NamedValue& value : values) value.node = ids_[value.node];
+    return values;
+  }
 
   void copy_nodes(Nodes nodes, RegionId region) {
     int64_t position = 0;  // Of the next result.
@@ -86,15 +95,14 @@ class Copier {
       const NodeId id = copy_node(nodes[i], region);
       const Node& old = from_[nodes[i]];
       if (old.op == Op::result) {
-        to_[id].attrs = {position++};
+        to_[id].attrs[0] = position++;
         continue;
       }
       position = 0;
-      if (old.op == Op::input) to_[id].attrs.resize(1);  // A matrix's columns only serve to check what is supplied.
       if (old.op == Op::loop) copy_loop(from_.loops[loop_id_of(old)], id);
       if (old.op == Op::branch) copy_branch(from_.branches[branch_id_of(old)], id, nodes.subspan(i + 1));
       if (old.op == Op::constant) {
-        to_[id].attrs = {std::ssize(to_.constants)};
+        to_[id].attrs[0] = std::ssize(to_.constants);
         to_.constants.push_back(from_.constants[array_of(old)]);
       }
     }
@@ -128,11 +136,18 @@ class Copier {
     const RegionId condition = add_region(id), body = add_region(id);
     const std::vector<NodeId> initial = kept(from_[old.node].operands, old.params);
     to_[id].operands.assign(initial.begin(), initial.end());
-    to_[id].attrs = {index};
+    to_[id].attrs[0] = index;
     for (int64_t position = 0; const NodeId param : old.params) {
-      if (live_[param]) to_[copy_node(param, condition)].attrs = {index, position++};
+      if (!live_[param]) continue;
+      Attrs& attrs = to_[copy_node(param, condition)].attrs;
+      attrs[0] = index;
+      attrs[1] = position++;
     }
-    to_.loops.push_back({id, old.name, old.window, kept(old.params, old.params), condition, body});
+    Loop& loop = to_.loops.emplace_back(old);
+    loop.node = id;
+    loop.params = kept(old.params, old.params);
+    loop.condition = condition;
+    loop.body = body;
 
     copy_nodes(Nodes(from_.regions[old.condition].nodes).subspan(old.params.size()), condition);
     to_.regions[condition].results = {ids_[from_.regions[old.condition].results[0]]};
@@ -141,8 +156,10 @@ class Copier {
   }
 
   void copy_branch(const Branch& old, NodeId id, Nodes results) {
-    const Branch branch{id, {add_region(id), add_region(id)}};
-    to_[id].attrs = {std::ssize(to_.branches)};
+    Branch branch = old;
+    branch.node = id;
+    branch.arms = {add_region(id), add_region(id)};
+    to_[id].attrs[0] = std::ssize(to_.branches);
     to_.branches.push_back(branch);
     for (size_t side = 0; side < 2; ++side) {
       const Region& arm = from_.regions[old.arms[side]];

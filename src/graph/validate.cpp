@@ -13,6 +13,15 @@
 namespace loomsplit {
 namespace {
 
+void validate_characters(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  for (auto next = text.begin(); next != text.end();) {
+    const utf::code_point code = utf::utf_traits<char>::decode(next, text.end());
+    require(code != utf::illegal && code != utf::incomplete, "a name or message is not valid UTF-8");
+    require(code >= 0x20 && (code < 0x7f || code >= 0xa0), "a name or message holds a control character");
+  }
+}
+
 template <class Named>
 void validate_names(const std::vector<Named>& items, std::string_view what) {
   std::set<std::string_view> seen;
@@ -22,11 +31,10 @@ void validate_names(const std::vector<Named>& items, std::string_view what) {
   }
 }
 
-/// The entry of `table` that the node's first attribute names. Only an input may have a second.
+/// The entry of `table` that the node's first attribute names. Only a save has a second.
 template <class Entry>
 const Entry& entry_of(const Node& node, const std::vector<Entry>& table) {
-  const bool may_have_two = node.op == Op::input || node.op == Op::loop || node.op == Op::emit;
-  const bool has_two = may_have_two && node.attrs.size() == 2 && node.attrs[1] >= 0;
+  const bool has_two = node.op == Op::emit && node.attrs.size() == 2;
   require((node.attrs.size() == 1 || has_two) && node.attrs[0] >= 0 && node.attrs[0] < std::ssize(table),
           "a {} node refers to an entry that doesn't exist", name_of(node.op));
   return table[node.attrs[0]];
@@ -49,6 +57,10 @@ class Validator {
     validate_names(graph_.inputs, "inputs");
     validate_names(graph_.outputs, "outputs");
     validate_names(graph_.loops, "loops");
+    for (const MatrixInput& matrix : graph_.matrices) {
+      validate_name(matrix.indices);
+      require(matrix.columns >= 0, "a matrix has {} columns", matrix.columns);
+    }
 
     const Region& root = enter(kRootRegion, 0);
     require(root.results.empty(), "the root region has results");
@@ -163,8 +175,7 @@ class Validator {
     const Node& node = graph_[id];
     const Loop& loop = entry_of(node, graph_.loops);
     require(loop.node == id, "node {} is not the loop that it names", id);
-    require(node.attrs.size() == 1 || node.attrs[1] < std::ssize(graph_.strings),
-            "loop {} names a text that doesn't exist", id);
+    validate_characters(loop.structure);
     validate_window(loop.window);
     const Region& condition = enter(loop.condition, id);
     const size_t carried = loop.params.size();
@@ -284,13 +295,8 @@ void validate_predicate(const Type& type) {
 }
 
 void validate_text(std::string_view text) {
-  namespace utf = boost::locale::utf;
   require(text.size() <= limits::kMaxTextBytes, "a text is over the limit of {} bytes", limits::kMaxTextBytes);
-  for (auto next = text.begin(); next != text.end();) {
-    const utf::code_point code = utf::utf_traits<char>::decode(next, text.end());
-    require(code != utf::illegal && code != utf::incomplete, "a name or message is not valid UTF-8");
-    require(code >= 0x20 && (code < 0x7f || code >= 0xa0), "a name or message holds a control character");
-  }
+  validate_characters(text);
 }
 
 void validate_name(std::string_view name) {

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 import pytest
 import requests
+import scipy.sparse
 from launch_support import eventually, program_of_another_build
 
 import loomsplit as ls
@@ -163,6 +164,34 @@ def test_the_state_of_a_running_and_of_a_cancelled_run(cluster, cli, tmp_path):
     printed = cli("state", run.id, "time", "--out", "state.npz", url=cluster.url).stdout
     assert f"before iteration {state.iteration}" in printed and "is missing" in printed
     assert np.array_equal(np.load(tmp_path / "state.npz")["state.u"], state.value.u)
+
+
+SHIFT = scipy.sparse.eye(4, k=1, format="csr")
+
+
+@pytest.mark.parametrize("start, step", [
+    (lambda x: {"u": x, "v": x}, lambda A, u: A @ u),
+    (lambda x: {"u": ls.scan(lambda c, row: (c + row, c), x[0], x)[1], "v": x}, lambda A, u: u),
+    (lambda x: {"u": x, "v": 0}, lambda A, u: u),
+    (lambda x: {"u": x, "v": x, **{f"field {i}": x for i in range(400)}}, lambda A, u: u),
+    (lambda x: {"u": x, "v": x, 1: x, "1": x}, lambda A, u: u),
+], ids=["sparse product", "after a scan", "weak scalar", "large", "alike keys"])
+def test_a_state_keeps_its_nest(cluster, start, step):
+    keys = []
+
+    def fn(A, x):
+        def body(_, s):
+            return {**s, "u": step(A, s["u"]) + 1, "v": s["v"] + s["u"][0]}
+
+        keys.extend(state := start(x))
+        return {"v": ls.fori_loop(0, 2**62, body, state, name="time")["v"]}
+
+    inputs = {"A": SHIFT, "x": np.arange(4.0)}
+    run = cluster.submit(ls.trace(fn, **inputs), inputs, checkpoint_every=0.02)
+    eventually(lambda: run.status()["checkpoints"])
+    run.cancel()
+    run.wait()
+    assert list(run.state("time").value) == keys
 
 
 def test_the_state_of_a_run_that_failed_a_check(cluster):

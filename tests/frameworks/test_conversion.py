@@ -190,24 +190,26 @@ def test_a_malformed_matrix_is_refused(form, part, change):
             use()
 
 
-@pytest.mark.parametrize("columns", [2, 4])
 @pytest.mark.parametrize("use", [lambda A, x: A @ x, lambda A, x: A.T @ x[:2], lambda A, x: A.diagonal()])
-def test_a_matrix_of_another_width_is_refused(use, columns, tmp_path):
+def test_a_wider_matrix_is_refused_and_a_narrower_one_has_empty_columns(use, tmp_path):
     graph = ls.Graph.from_bytes(ls.trace(lambda A, x: {"y": use(A, x)}, A=sp.eye(2, 3), x=V).to_bytes())
-    scipy.io.mmwrite(tmp_path / "A.mtx", sp.eye(2, columns))
-    cause = f"has {columns} columns, but the graph's has 3"
+    scipy.io.mmwrite(tmp_path / "A.mtx", sp.eye(2, 4))
+    cause = "has 4 columns, but the graph's has 3"
     with pytest.raises(ls.Invalid, match=cause):
-        ls.run_local(graph, {"A": sp.eye(2, columns), "x": V})
+        ls.run_local(graph, {"A": sp.eye(2, 4), "x": V})
     with pytest.raises(ls.Invalid, match=cause):
         ls.read_inputs(graph, tmp_path / "A.mtx")
+    scipy.io.mmwrite(tmp_path / "A.mtx", sp.eye(2))
+    for narrow in ({"A": sp.eye(2)}, ls.read_inputs(graph, tmp_path / "A.mtx")):
+        assert np.array_equal(ls.run_local(graph, {**narrow, "x": V})["y"], use(sp.eye(2, 3), V))
 
 
 def test_three_arrays_are_as_wide_as_their_vector():
     A = sp.eye(2, 3, format="csr")
     arrays = {"A_indptr": A.indptr, "A_indices": A.indices, "A_data": A.data, "x": V}
     graph = ls.trace(lambda **arrays: {"y": ls.spmv(*arrays.values())}, **arrays)
-    with pytest.raises(ls.Invalid, match="has 2 columns, but the graph's has 3"):
-        ls.run_local(graph, {"A": sp.eye(2), "x": V})
+    with pytest.raises(ls.Invalid, match="has 4 columns, but the graph's has 3"):
+        ls.run_local(graph, {"A": sp.eye(2, 4), "x": V})
 
 
 @pytest.mark.parametrize("use", [operator.mul, operator.add, lambda A, x: x * A, lambda A, x: A.multiply(x)])

@@ -4,6 +4,7 @@ import gzip
 import io
 import subprocess
 import sys
+import zipfile
 
 import hypothesis.strategies as st
 import numpy as np
@@ -291,3 +292,21 @@ def test_a_name_picks_a_column_only_for_a_vector(file):
 def test_a_bad_column_names_the_cause(file, text, cause):
     with pytest.raises(ls.Invalid, match=cause):
         ls.read_inputs(ls.trace(lambda x: {"x": x}, x=np.ones(2)), file(text))
+
+
+@pytest.mark.parametrize("unread", [np.zeros(3, np.int8), np.array(["a"]), np.array([{}]), np.array([3, 3]), 1j])
+def test_an_archive_may_hold_anything_beside_the_graphs_inputs(unread, tmp_path):
+    A, x, path = scipy.sparse.eye(3, format="csr"), np.arange(3.0), tmp_path / "data.npz"
+    graph = ls.trace(lambda adj, x: {"y": adj @ x}, adj=A, x=x)
+    np.savez(path, adj_data=A.data, adj_indices=A.indices, adj_indptr=A.indptr, x=x, labels=unread)
+    with zipfile.ZipFile(path, "a") as archive:
+        archive.writestr("README", "about this data set")
+    assert_same(ls.run_local(graph, ls.read_inputs(graph, path))["y"], x)
+    assert list(ls.read_inputs(graph, x=path)) == ["x"]
+
+    scipy.sparse.save_npz(path, A)
+    np.savez(path, **np.load(path), labels=unread)
+    assert_csr(ls.read_inputs(A=path), A)
+    np.savez(path, labels=unread)
+    with pytest.raises(ls.Invalid, match='no input with the name of any of its arrays: "labels"'):
+        ls.read_inputs(graph, path)

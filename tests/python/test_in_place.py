@@ -141,3 +141,31 @@ def test_an_argument_without_axes_changes_in_place_unless_it_is_a_scalar():
     with pytest.raises(ls.Invalid, match="in NumPy, the -="):
         ls.trace(fn, biases=(np.array(3.0),))
     assert ls.run_local(ls.trace(fn, biases=(3.0,)), {"biases": (3.0,)})["y"] == 6
+
+
+@pytest.mark.parametrize("cell", [
+    lambda x: x[1, 2, ...], lambda x: x[:1, :1].reshape(()), lambda x: np.squeeze(x[1:2, 0]),
+    lambda x: x[0, 0, ...][None],
+])
+def test_a_view_without_axes_shares_memory(cell):
+    def fn(x):
+        view = cell(x)
+        view -= 1
+        return x
+
+    with pytest.raises(ls.Invalid, match="in NumPy, the -="):
+        local(fn)
+
+
+@pytest.mark.parametrize("scalar", [
+    lambda x: x[1, 2], lambda x: x[1, 2, ...][()], lambda x: x[0][x.argmin()], lambda x: x[0] @ x[1], np.sum, np.prod,
+    lambda x: np.einsum("ij,ij", x, x), lambda x: np.tensordot(x, x), lambda x: np.vdot(x, x), np.linalg.norm, np.var,
+    lambda x: np.inner(x[0], x[1]), lambda x: np.linalg.det(x[:3]), lambda x: np.take(x, 3),
+])
+def test_a_scalar_shares_nothing(scalar):
+    def fn(x):
+        after = before = scalar(x)
+        after += 1
+        return x + (after - before)
+
+    assert_same(local(fn), X + 1, ulps=64)

@@ -74,6 +74,16 @@ def test_saved_values_and_a_nested_result_are_kept(sample, release):
         assert np.array_equal(last, expected[-1]) and rounds == program.SAVING_ROUNDS
 
 
+def test_a_stored_graph_keeps_the_nest_of_its_state(sample, release):
+    inputs = {**program.INPUTS, "rounds": 2**40}
+    run = sample.client.submit(ls.load(release / "program.graph"), inputs, checkpoint_every=0.02)
+    eventually(lambda: run.status()["checkpoints"])
+    run.cancel()
+    run.wait()
+    value = run.state("round").value
+    assert (type(value), len(value)) == ((tuple, 3) if release.name == "0.1.0" else (list, 2))  # It noted no nests.
+
+
 def test_a_timeline_is_kept(sample, tmp_path):
     sample.client.run(sample.traced).save_timeline(tmp_path / "timeline.json")
     assert json.loads((tmp_path / "timeline.json").read_text())["traceEvents"]

@@ -35,7 +35,7 @@ def tensordot(a: ArrayLike, b: ArrayLike, axes: Any = 2) -> Array:
     first, last = [x.shape[i] for i in rows], [y.shape[i] for i in columns]
     x = reshape(transpose(x, [*rows, *left]), (math.prod(first), math.prod(inner)))
     y = reshape(transpose(y, [*right, *columns]), (math.prod(inner), math.prod(last)))
-    return reshape(matmul(x, y), first + last)
+    return reshape(matmul(x, y), first + last).copy()
 
 
 def inner(a: ArrayLike, b: ArrayLike) -> Array:

@@ -22,7 +22,8 @@ def prod(x: ArrayLike, axis: Ints | None = None, dtype: npt.DTypeLike = None, *,
     count, shape = math.prod(array.shape[i] for i in axes), [array.shape[i] for i in others]
     factors = reshape(transpose(array, axes + others), (count, *shape))
     product = ones((1, *shape), array.dtype).at[zeros(count, INT64)].multiply(factors)
-    return reshape(product, [1 if i in axes else size for i, size in enumerate(array.shape)] if keepdims else shape)
+    kept = [1 if i in axes else size for i, size in enumerate(array.shape)]
+    return reshape(product, kept if keepdims else shape).copy()
 
 
 def var(x: ArrayLike, axis: Ints | None = None, *, ddof: int = 0, keepdims: bool = False) -> Array:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -10,15 +11,20 @@ import numpy as np
 import numpy.typing as npt
 
 from .._arguments import Ints, integer, integers, one_axis
-from .._array import Array, ArrayLike, Operand, apply, asarray, hoisted, operand, shape_of, snapshot
+from .._array import Array, ArrayLike, Operand, apply, asarray, hoisted, is_weak, operand, shape_of, snapshot
 from .._dtypes import BOOL, INT64, DType, supported
 from .._effects import check
-from .._elementwise import abs, add, divide, equal, multiply, negative, power, subtract, where
+from .._elementwise import abs, add, divide, equal, less_equal, multiply, negative, power, subtract, where
+from .._in_place import as_view, record_write
 from .._indexing import segment_sum, spmv
 from .._reductions import accumulable
-from .._scipy import Sparse, as_csr, is_scipy_sparse, is_sparse
+from .._scipy import (
+    REPEATS_HAVE_NO_PLACE, Sparse, as_csr, count_repeats, entry_places, is_scipy_sparse, is_sparse, listed_format,
+)
 from .._shapes import arange, broadcast_to, zeros
+from .._tracing import user_operator
 from ..errors import Invalid, InvalidType
+from .entries import Entries, Listing
 from .pattern import Pattern, union
 
 
@@ -31,33 +37,58 @@ class SparseMatrix(Sparse):
     __array_ufunc__ = None  # NumPy then leaves `array @ matrix` to this class.
     ndim = 2
 
-    def __init__(self, pattern: Pattern, data: Operand, by_columns: bool = False, is_hinted: bool = False) -> None:
-        """`by_columns` makes it the transpose of what the pattern says."""
-        self._pattern, self._data, self._by_columns, self._is_hinted = pattern, data, by_columns, is_hinted
-        self.shape: tuple[int, int] = pattern.shape[::-1] if by_columns else pattern.shape
+    def __init__(self, pattern: Pattern, data: Operand, listing: Listing = Listing()) -> None:
+        self._pattern, self._entries, self._listing = pattern, Entries(data), listing
+        self._by_columns = False  # It is the transpose of what the pattern says.
+        self._is_hinted = False
         self.dtype: DType = data.dtype
-        self.nnz = pattern.nnz
+        self._given_dtype = self.dtype  # Small integers are stored widened, but multiply as what they were.
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        return self._pattern.shape[::-1] if self._by_columns else self._pattern.shape
+
+    @property
+    def nnz(self) -> int:
+        return self._pattern.nnz + self._listing.repeats
 
     @property
     def data(self) -> Array:
-        return self._data if isinstance(self._data, Array) else asarray(self._data)
+        return as_view(self._listed(self._values()), self.stored)
 
     @data.setter
     def data(self, values: ArrayLike) -> None:
         raise InvalidType("a sparse matrix can't be changed in place; write A = A.with_data(values)")
 
     @property
+    def stored(self) -> Array:
+        """The entries as products read them, which is what loops carry."""
+        return self._entries.array()
+
+    @property
+    def stored_count(self) -> int:
+        return self._pattern.nnz
+
+    @property
+    def is_written(self) -> bool:
+        return self._entries.is_written
+
+    @property
     def indptr(self) -> Array:
-        return asarray(self._pattern.indptr).copy()
+        pattern = self._pattern.transposed()[0] if self._compressed_format() == "csc" else self._pattern
+        return asarray(pattern.indptr).copy()
 
     @property
     def indices(self) -> Array:
-        return asarray(self._pattern.indices).copy()
+        indices = asarray(self._pattern.indices)
+        if self._compressed_format() == "csr":
+            return self._listed(indices).copy()
+        return _derived(Array.astype, self._listed(self._pattern.rows()), indices.dtype)
 
     @property
     def row(self) -> Array:
         """The row of each entry."""
-        return (self._pattern.columns() if self._by_columns else self._pattern.rows()).copy()
+        return self._listed(self._rows()).copy()
 
     @property
     def col(self) -> Array:
@@ -66,20 +97,25 @@ class SparseMatrix(Sparse):
     @property
     def T(self) -> SparseMatrix:
         """As in SciPy, it has the same `data`, `indices` and `indptr`, which now go by columns."""
-        return SparseMatrix(self._pattern, self._data, not self._by_columns, self._is_hinted)
+        return self._with(_by_columns=not self._by_columns)
 
     def transpose(self) -> SparseMatrix:
         return self.T
 
     def with_data(self, values: ArrayLike) -> SparseMatrix:
         """The same pattern with other entries, in the order of `data`."""
-        data = snapshot(values)
+        data, places = snapshot(values), self._places()
         if shape_of(data) != (self.nnz,):
             raise Invalid(f"{self!r} needs values of shape ({self.nnz},), but got {shape_of(data)}")
-        return SparseMatrix(self._pattern, data, self._by_columns, self._is_hinted)
+        if places is not None:
+            data = _derived(lambda x, at: zeros(self.nnz, x.dtype).at[at].set(x), asarray(data), places)
+        return self.with_stored(data)
+
+    def with_stored(self, values: Operand) -> SparseMatrix:
+        return self._with(_entries=Entries(values), dtype=values.dtype, _given_dtype=values.dtype)
 
     def copy(self) -> SparseMatrix:
-        return self.with_data(self._data.copy())
+        return self._with(_entries=Entries(self.stored.copy()))
 
     def astype(self, dtype: npt.DTypeLike) -> SparseMatrix:
         if supported(dtype) == BOOL != self.dtype:
@@ -89,18 +125,23 @@ class SparseMatrix(Sparse):
     def tocsr(self) -> SparseMatrix:
         """Stored by rows. For a transpose that costs a sort before the loops, and makes each product quicker."""
         if not self._by_columns:
-            return self
+            return (self if self._listing.format == "csr" else self.copy())._with(_listing=Listing())
         pattern, order = self._pattern.transposed()
-        return SparseMatrix(pattern, _derived(Array.take, self.data, order), False, self._is_hinted)
+        entries = Entries(_derived(Array.take, self.stored, order))
+        return self._with(_pattern=pattern, _entries=entries, _listing=Listing(), _by_columns=False)
 
     def toarray(self) -> Array:
-        return _derived(lambda data, i, j: zeros(self.shape, self.dtype).at[i, j].add(data), *self._entries())
+        def scatter(data: Array, rows: Array, columns: Array) -> Array:
+            return zeros(self.shape, self.dtype).at[rows, columns].add(data)
+
+        return _derived(scatter, self._values(), self._rows(), self.T._rows())
 
     def diagonal(self, k: int = 0) -> Array:
         k = integer(k, "the number of a diagonal")
         if self._by_columns:
             return self.T.diagonal(-k)
-        if self._pattern.is_constant and isinstance(self._data, np.ndarray):
+        if self._pattern.is_constant and self._entries.constant is not None:
+            self._entries.expect_unchanged()
             return self._to_scipy().diagonal(k)  # type: ignore[no-any-return]
 
         def add_up(indptr: Array, indices: Array, data: Array) -> Array:
@@ -110,15 +151,16 @@ class SparseMatrix(Sparse):
             sums = apply("sparse_diagonal", operands, [k, self.shape[1]]).astype(self.dtype)
             return sums[max(-k, 0):max(self.shape[1] - k, 0)]
 
-        return _derived(add_up, asarray(self._pattern.indptr), asarray(self._pattern.indices), self.data).copy()
+        return _derived(add_up, asarray(self._pattern.indptr), asarray(self._pattern.indices), self.stored).copy()
 
     def sum(self, axis: int | None = None) -> Array:
         """Along an axis it gives a vector, as SciPy's sparse arrays do."""
         if axis is None:
-            return self.data.sum()
+            return self._values().sum()
         if one_axis(axis, 2) == 0:
             return self.T.sum(1)
-        return _derived(lambda x, rows: segment_sum(accumulable(x, None), rows, self.shape[0]), self.data, self.row)
+        height = self.shape[0]
+        return _derived(lambda x, rows: segment_sum(accumulable(x, None), rows, height), self._values(), self._rows())
 
     def multiply(self, other: ArrayLike) -> SparseMatrix:
         """Entry by entry, by an array that broadcasts to the matrix's shape."""
@@ -129,16 +171,19 @@ class SparseMatrix(Sparse):
 
         def scale(data: Array, rows: Array, columns: Array, factor: Array) -> Array:
             height, width = (1, *factor.shape)[-2:]
+            if height == width == 1:
+                return data * factor.ravel()
             return data * factor.ravel().take(rows if width == 1 else columns + rows * width if height > 1 else columns)
 
-        return self._scaled(scale, self.row, self.col, asarray(factor))
+        product = self._scaled(scale, self._rows(), self.T._rows(), asarray(factor))
+        return product._sorted(by_columns=False) if self._listing.format == "coo" else product
 
     def power(self, exponent: ArrayLike) -> SparseMatrix:
         """Of each entry."""
         p = _scalar(exponent)
         if isinstance(p, Array) or p <= 0:
             # SciPy drops the entries that cancel in a sum, so whether it would give an infinity can't be known.
-            zeros_held = _derived(Array.any, self._mapped_by_cell(equal, 0).data)
+            zeros_held = _derived(Array.any, self._mapped_by_cell(equal, 0)._values())
             check(~zeros_held | (p > 0), "a sparse matrix that stores a zero needs a positive power")
         return self._mapped_by_cell(power, p)
 
@@ -147,6 +192,12 @@ class SparseMatrix(Sparse):
 
     def __truediv__(self, scalar: ArrayLike) -> SparseMatrix:
         return self._scaled(divide, _scalar(scalar))
+
+    def __imul__(self, scalar: ArrayLike) -> SparseMatrix:
+        return self._replaced_by(self * scalar, "*=")
+
+    def __itruediv__(self, scalar: ArrayLike) -> SparseMatrix:
+        return self._replaced_by(self / scalar, "/=")
 
     def __neg__(self) -> SparseMatrix:
         return self._mapped(negative)
@@ -179,32 +230,79 @@ class SparseMatrix(Sparse):
 
     def hinted(self) -> SparseMatrix:
         """Its products carry a hint on their rows."""
-        return SparseMatrix(self._pattern, self._data, self._by_columns, True)
+        return self._with(_is_hinted=True)
 
     def has_pattern_of(self, other: SparseMatrix) -> bool:
         return self._by_columns == other._by_columns and self._pattern.key() == other._pattern.key()
 
     def as_argument(self, declare: Callable[[Any], SparseMatrix]) -> SparseMatrix:
         """For an example that was made outside a trace. `declare` makes inputs of a SciPy matrix."""
-        matrix = declare(self._to_scipy())
+        example, format = self._to_scipy(), "coo" if self._listing.format == "coo" else self._compression()
+        matrix = declare(example.asformat(format))
         return matrix.hinted() if self._is_hinted else matrix
 
     def _to_scipy(self) -> Any:
-        arrays = self._data, self._pattern.indices, self._pattern.indptr
+        arrays = self._entries.constant, self._pattern.indices, self._pattern.indptr
         matrix = sys.modules["scipy.sparse"].csr_matrix(arrays, self._pattern.shape)
         return matrix.T if self._by_columns else matrix
 
-    def _entries(self) -> tuple[Array, Array, Array]:
-        return self.data, self.row, self.col
+    def _with(self, **members: Any) -> SparseMatrix:
+        changed = copy.copy(self)
+        vars(changed).update(members)
+        return changed
+
+    def _values(self) -> Array:
+        """In the stored order, as are `_rows`. Spares are zero."""
+        return _derived(self._pattern.without_spares, self.stored)
+
+    def _rows(self) -> Array:
+        return self._pattern.columns() if self._by_columns else self._pattern.rows()
+
+    def _places(self) -> Array | None:
+        if self._listing.repeats:
+            raise Invalid(REPEATS_HAVE_NO_PLACE)
+        return self._listing.places()
+
+    def _listed(self, stored: Array) -> Array:
+        """An element for each entry, in SciPy's order."""
+        return stored if (places := self._places()) is None else _derived(Array.take, stored, places)
+
+    def _compression(self) -> str:
+        """The format of SciPy's sum of this matrix and another."""
+        return "csc" if self._listing.format == ("csr" if self._by_columns else "csc") else "csr"
+
+    def _compressed_format(self) -> str:
+        """Of the listing, for those who ask for `indptr` or `indices`."""
+        if self._listing.format == "coo":
+            raise InvalidType("a COO matrix has no indptr and indices; use A.row and A.col, or A.tocsr()")
+        if self._listing.format == "csc":
+            is_sorted = _derived(_ascends, self._listed(self._pattern.columns()))
+            check(is_sorted, "the graph takes a CSC matrix's indptr and indices, but the matrix has another format")
+        return self._listing.format
+
+    def _sorted(self, by_columns: bool) -> SparseMatrix:
+        """Listed by rows or by columns."""
+        crosswise = Listing("csc", lambda: self._pattern.transposed()[1])
+        return self._with(_listing=Listing() if by_columns == self._by_columns else crosswise)
+
+    def _replaced_by(self, result: SparseMatrix, symbol: str) -> SparseMatrix:
+        """As for an array, only the name is bound anew, and any later use of these entries is refused."""
+        record_write(self.stored, symbol)
+        return result.astype(self.dtype) if result.dtype.kind == self.dtype.kind else result
 
     def _mapped(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
-        return self.with_data(_derived(function, self.data, *others))
+        return self.with_stored(_derived(function, self.stored, *others))
+
+    def _promoted(self, other: DType) -> SparseMatrix:
+        dtype = _widened(np.promote_types(self._given_dtype, other))
+        return self if dtype == self.dtype else self._mapped(Array.astype, dtype)
 
     def _scaled(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
-        """Spare entries stay zero, even times an infinity."""
+        """The factor comes last. SciPy drops what cancels in a sum, so that stays zero even times an infinity."""
+        matrix = self if is_weak(others[-1]) else self._promoted(others[-1].dtype)
         if not self._pattern.has_spares:
-            return self._mapped(function, *others)
-        return self._mapped(lambda data, *rest: where(equal(data, 0), False, function(data, *rest)), *others)
+            return matrix._mapped(function, *others)
+        return matrix._mapped(lambda data, *rest: where(equal(data, 0), False, function(data, *rest)), *others)
 
     def _mapped_by_cell(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
         """For a function that isn't linear: it gets the sum of a cell's entries, in the place of the first."""
@@ -212,22 +310,24 @@ class SparseMatrix(Sparse):
             return self._mapped(function, *others)
 
         def of_sums(data: Array, firsts: Array, *others: Operand) -> Array:
-            sums = zeros(self.nnz, data.dtype).at[firsts].add(data)
-            return where(equal(firsts, arange(self.nnz)), function(sums, *others), False)
+            sums = zeros(len(data), data.dtype).at[firsts].add(data)
+            return where(equal(firsts, arange(len(data))), function(sums, *others), False)
 
         return self._mapped(of_sums, firsts, *others)
 
     def _times(self, x: Array) -> Array:
         """Each row's products are added in their stored order, whichever of these ways is taken."""
-        dtype = np.promote_types(self.dtype, x.dtype)
-        if dtype == BOOL:
+        if self._by_columns and self._pattern.has_spares:
+            return self.tocsr()._times(x)
+        if self.dtype == x.dtype == BOOL:
             return self._times(x.astype(INT64)).astype(BOOL)
-        data, x = self.astype(dtype).data, x.astype(dtype)
+        data = self._promoted(x.dtype).stored
+        x = x.astype(data.dtype)
         if not self._by_columns:
             product = spmv(self._pattern.indptr, self._pattern.indices, data, x)
         else:
-            terms = (data if x.ndim == 1 else data[:, None]) * x.take(self.col, 0)
-            product = segment_sum(terms, self.row, self.shape[0])
+            terms = (data if x.ndim == 1 else data[:, None]) * x.take(self._pattern.rows(), 0)
+            product = segment_sum(terms, self._pattern.columns(), self.shape[0])
         return apply("shard", [product], [0]) if self._is_hinted else product
 
 
@@ -236,23 +336,37 @@ def _derived(function: Callable[..., Array], *operands: Operand) -> Array:
     return hoisted(lambda: function(*operands), *(x for x in operands if isinstance(x, Array)))
 
 
+def _ascends(numbers: Array) -> Array:
+    return less_equal(numbers[:-1], numbers[1:]).all()
+
+
 def _scalar(value: ArrayLike) -> Operand:
     if is_sparse(value) or shape_of(operand(value)):
         raise InvalidType("a sparse matrix takes only a scalar here; write A @ x, or A.multiply(x) entry by entry")
     return operand(value)
 
 
-def _of_scipy(matrix: Any, dtype: DType | None = None) -> SparseMatrix:
-    csr = as_csr(matrix, dtype)
+def _of_csr(csr: Any) -> SparseMatrix:
     return SparseMatrix(Pattern.of_constants(csr.indptr, csr.indices, csr.shape), csr.data.copy())
 
 
-def csr_matrix(source: Any, shape: Ints | None = None) -> SparseMatrix:
-    """A SciPy matrix as a value, or with a `shape`, the matrix of `(data, indices, indptr)`, which may be computed."""
+def as_matrix(source: Any) -> SparseMatrix:
+    """Unlike `csr_matrix`, it keeps the order of the entries."""
     if isinstance(source, SparseMatrix):
         return source
+    csr, format = as_csr(source, _widened(source.dtype)), listed_format(source)
+    repeats = count_repeats(source, csr)
+    places = None if format == "csr" or repeats else entry_places(source)
+    listing = Listing(format, lambda: None if places is None else asarray(places), repeats)
+    return _of_csr(csr)._with(_listing=listing, _given_dtype=source.dtype)
+
+
+def csr_matrix(source: Any, shape: Ints | None = None) -> SparseMatrix:
+    """A sparse matrix by rows, or with a `shape`, the matrix of `(data, indices, indptr)`, which may be computed."""
+    if isinstance(source, SparseMatrix):
+        return source.tocsr()
     if is_scipy_sparse(source):
-        return _of_scipy(source, _widened(source.dtype))
+        return _of_csr(as_csr(source, _widened(source.dtype)))._with(_given_dtype=source.dtype)
     if not isinstance(source, tuple) or len(source) != 3 or shape is None:
         raise InvalidType("ls.csr_matrix needs a sparse matrix, or (data, indices, indptr) and a shape")
     sizes, (data, indices, indptr) = integers(shape, "a size"), map(asarray, source)
@@ -260,7 +374,7 @@ def csr_matrix(source: Any, shape: Ints | None = None) -> SparseMatrix:
         raise Invalid(f"the indices {indices!r} and the indptr {indptr!r} don't make a matrix of shape {sizes}")
     if indices.dtype.kind != "i" or indptr.dtype.kind != "i":
         raise InvalidType(f"the indices {indices!r} and the indptr {indptr!r} must be integers")
-    return SparseMatrix(Pattern(indptr, indices, (sizes[0], sizes[1])), data).with_data(data)
+    return SparseMatrix(Pattern.of_user(indptr, indices, (sizes[0], sizes[1])), data).with_data(data)
 
 
 def _widened(dtype: DType) -> DType:
@@ -274,7 +388,7 @@ def sparse_product(a: Any, b: Any) -> Array:
     matrix, x = (a, asarray(b)) if is_sparse(a) else (b, asarray(a))
     if is_scipy_sparse(matrix):
         dtype = np.promote_types(matrix.dtype, x.dtype)
-        matrix = _of_scipy(matrix, dtype) if is_sparse(a) else _of_scipy(as_csr(matrix, dtype).T).T
+        matrix = _of_csr(as_csr(matrix, dtype)) if is_sparse(a) else _of_csr(as_csr(matrix, dtype).T.tocsr()).T
     if not is_sparse(a):
         matrix, x = matrix.T, x.T
     if x.ndim not in (1, 2) or matrix.shape[1] != x.shape[0]:
@@ -285,15 +399,16 @@ def sparse_product(a: Any, b: Any) -> Array:
 
 def _combined(function: Callable[[Any, Any], Array], a: Any, b: Any) -> SparseMatrix | Array:
     if not (is_sparse(a) and is_sparse(b)):
-        matrix, other = (csr_matrix(a), b) if is_sparse(a) else (csr_matrix(b), a)
+        matrix, other = (as_matrix(a), b) if is_sparse(a) else (as_matrix(b), a)
         if type(other) is int and other == 0:  # As Python's `sum` starts.
-            return -matrix if function is subtract and is_sparse(b) else matrix
+            return -matrix if function is subtract and is_sparse(b) else matrix.copy()
         if shape_of(operand(other)) != matrix.shape:
             raise InvalidType("broadcasting would fill a sparse matrix; add a sparse one, or use A.toarray()")
         return function(matrix.toarray(), b) if is_sparse(a) else function(a, matrix.toarray())
-    a, b = csr_matrix(a), csr_matrix(b)
+    a, b = as_matrix(a), as_matrix(b)
     if a.shape != b.shape:
         raise Invalid(f"{a!r} and {b!r} must have the same shape")
+    by_columns, (a, b) = a._compression() == "csc", (a._promoted(b._given_dtype), b._promoted(a._given_dtype))
     if a._by_columns != b._by_columns:
         a, b = a.tocsr(), b.tocsr()
     pattern, *places = union(a._pattern, b._pattern)
@@ -301,19 +416,22 @@ def _combined(function: Callable[[Any, Any], Array], a: Any, b: Any) -> SparseMa
     def spread(data: Array, at: Array) -> Array:
         return zeros(pattern.nnz, data.dtype).at[at].add(data)
 
-    parts = [x.data if at is None else _derived(spread, x.data, at) for x, at in zip((a, b), places)]
-    return SparseMatrix(pattern, _derived(function, *parts), a._by_columns, a._is_hinted or b._is_hinted)
+    parts = [x.stored if at is None else _derived(spread, x.stored, at) for x, at in zip((a, b), places)]
+    total: SparseMatrix = a.with_stored(_derived(function, *parts))
+    return total._with(_pattern=pattern, _is_hinted=a._is_hinted or b._is_hinted)._sorted(by_columns)
 
 
 def sparse_operator(function: str, a: Any, b: Any) -> SparseMatrix | Array:
     """An operator between a traced array and a sparse matrix, by the name of its function."""
     if function == "matmul":
         return sparse_product(a, b)
+    if is_scipy_sparse(a) and (symbol := user_operator()) in ("*=", "/="):
+        raise InvalidType(f"{symbol} can't change SciPy's own matrix by a traced value; write A = A {symbol[0]} c")
     if function in ("add", "subtract"):
         return _combined(add if function == "add" else subtract, a, b)
     if function == "multiply":
         matrix, scalar = (a, b) if is_sparse(a) else (b, a)
-        return csr_matrix(matrix)._scaled(multiply, _scalar(scalar))
+        return as_matrix(matrix)._scaled(multiply, _scalar(scalar))
     if function == "divide" and is_sparse(a):
-        return csr_matrix(a)._scaled(divide, _scalar(b))
+        return as_matrix(a)._scaled(divide, _scalar(b))
     raise InvalidType(f"{function} can't take a sparse matrix; use A.data or A.toarray()")

@@ -13,7 +13,8 @@ import numpy as np
 
 from .._array import Array, Made, Operand, asarray, hoisted
 from .._dtypes import INT32, INT64, NDArray
-from .._elementwise import not_equal
+from .._effects import check
+from .._elementwise import equal, not_equal, where
 from .._reductions import argsort, cumsum
 from .._shapes import arange, concatenate, full, zeros
 from .._tracing import current_trace, device
@@ -23,9 +24,17 @@ class Pattern:
     """In compressed rows. The arrays are both NumPy's, or else traced. A row may be in any order, and have repeats."""
 
     def __init__(self, indptr: Operand, indices: Operand, shape: tuple[int, int], has_spares: bool = False) -> None:
-        """Spare entries only fill up the room of a sum, and are zero."""
+        """Spares fill the room of a sum after `indptr[-1]`, where products don't look. They may hold any value."""
         self.indptr, self.indices, self.shape, self.nnz = indptr, indices, shape, len(indices)
-        self.has_spares = has_spares
+        self.has_spares, self._is_trusted = has_spares, True
+        if has_spares:
+            current_trace().memo["has spares", indptr.node] = True
+
+    @staticmethod
+    def of_user(indptr: Array, indices: Array, shape: tuple[int, int]) -> Pattern:
+        pattern = Pattern(indptr, indices, shape, ("has spares", indptr.node) in current_trace().memo)
+        pattern._is_trusted = pattern.has_spares
+        return pattern
 
     @staticmethod
     def of_constants(indptr: NDArray, indices: NDArray, shape: tuple[int, int]) -> Pattern:
@@ -42,7 +51,24 @@ class Pattern:
 
     def rows(self) -> Array:
         """The row of each entry."""
-        return _once("rows", lambda: cumsum(_counts(asarray(self.indptr)[1:-1], self.nnz + 1))[:-1], self)
+
+        def traced() -> Array:
+            indptr = asarray(self.indptr)
+            if not self._is_trusted:
+                check(equal(indptr[0], 0) & equal(indptr[-1], self.nnz), "indptr must go from 0 to the length of data")
+            return cumsum(_counts(indptr[1:-1], self.nnz + 1))[:-1]
+
+        return _once("rows", traced, self)
+
+    def without_spares(self, values: Array, fill: int = False) -> Array:
+        """`values` has an element for each entry."""
+        if not self.has_spares:
+            return values
+        return where(_once("in use", lambda: arange(self.nnz) < asarray(self.indptr)[-1], self), values, fill)
+
+    def cells(self) -> Array:
+        """Each entry's place in the dense matrix."""
+        return self.without_spares(self.rows() * self.shape[1] + self.columns(), _spare_cell(self.shape))
 
     def columns(self) -> Array:
         return _once("columns", lambda: asarray(self.indices).astype(INT64), self)
@@ -56,7 +82,7 @@ class Pattern:
             return asarray(firsts[groups]) if len(firsts) < self.nnz else None
 
         def traced() -> Array | None:
-            cells = self.rows() * self.shape[1] + self.columns()
+            cells = self.cells()
             order = argsort(cells)
             return zeros(self.nnz, INT64).at[order].set(order.take(_first_equals(cells.take(order))))
 
@@ -70,7 +96,8 @@ class Pattern:
             return Pattern.of_constants(indptr, _constant_rows(self)[order], self.shape[::-1]), asarray(order)
 
         def traced() -> tuple[Pattern, Array]:
-            order, indptr = argsort(self.columns()), cumsum(_counts(self.columns() + 1, self.shape[1] + 1))
+            columns = self.without_spares(self.columns(), self.shape[1])
+            order, indptr = argsort(columns), _traced_starts(columns, self.shape[1])
             return Pattern(indptr, self.rows().take(order), self.shape[::-1], self.has_spares), order
 
         return _once("transposed", of_constants if self.is_constant else traced, self)
@@ -110,21 +137,32 @@ def _merge_constants(first: Pattern, second: Pattern) -> Union:
 
 
 def _merge(first: Pattern, second: Pattern) -> Union:
-    """Shapes are static, so there is room for all entries of both. Those of one cell go to the first of its places."""
-    count, width = first.nnz + second.nnz, first.shape[1]
-    cells = concatenate([part.rows() * width + part.columns() for part in (first, second)])
+    """Shapes are static, so there is room for all entries of both."""
+    count, (height, width) = first.nnz + second.nnz, first.shape
+    cells = concatenate([first.cells(), second.cells()])
     order = argsort(cells)
     ordered = cells.take(order)
-    places = zeros(count, INT64).at[order].set(_first_equals(ordered))
+    groups = _groups(ordered)
+    places = zeros(count, INT64).at[order].set(groups)
+    rows, columns = divmod(full(count, _spare_cell(first.shape)).at[groups].min(ordered), max(width, 1))
     dtype = INT32 if max(count, width) < 2**31 else INT64
-    indptr = asarray(first.indptr).astype(dtype) + asarray(second.indptr).astype(dtype)
-    pattern = Pattern(indptr, (ordered % width).astype(dtype), first.shape, has_spares=True)
+    pattern = Pattern(_traced_starts(rows, height).astype(dtype), columns.astype(dtype), first.shape, has_spares=True)
     return Union(pattern, places[:first.nnz], places[first.nnz:])
+
+
+def _spare_cell(shape: tuple[int, int]) -> int:
+    """The last of one more row, so that spares sort last and name a column that the last rows are likely to read."""
+    return (shape[0] + 1) * shape[1] - 1
+
+
+def _groups(ordered: Array) -> Array:
+    """For each element of a sorted vector, how many distinct ones are less."""
+    return cumsum(not_equal(ordered, concatenate([ordered[:1], ordered[:-1]])))
 
 
 def _first_equals(ordered: Array) -> Array:
     """For each element of a sorted vector, the place of the first that equals it."""
-    count, groups = len(ordered), cumsum(not_equal(ordered, concatenate([ordered[:1], ordered[:-1]])))
+    count, groups = len(ordered), _groups(ordered)
     firsts: Array = full(count, count).at[groups].min(arange(count)).take(groups)
     return firsts
 
@@ -140,6 +178,11 @@ def _once(what: Hashable, make: Callable[[], Made], *patterns: Pattern) -> Made:
 
 def _counts(numbers: Array, end: int) -> Array:
     return zeros(end, INT64).at[numbers].add(1)
+
+
+def _traced_starts(rows: Array, height: int) -> Array:
+    """Spares are in row `height`."""
+    return cumsum(_counts(rows + 1, height + 2))[:-1]
 
 
 def _constant_rows(pattern: Pattern) -> NDArray:

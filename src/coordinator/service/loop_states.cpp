@@ -96,7 +96,7 @@ std::vector<LoopState> loop_states(const Graph& written, const RunDetail& detail
     for (const auto& [outer, iteration] : checkpoint.name.path) {
       state.path.emplace_back(pruned.loops.at(outer).name, iteration);
     }
-    if (const auto text = structure_of(written[own.node])) state.structure = written.strings[*text];
+    state.structure = own.structure;
     state.values = values_of(written, own, live, checkpoint, *detail.submission);
   }
   if (loop && states.empty()) explain_absence(written, pruned, *loop);

@@ -15,9 +15,11 @@ inline Graph example_graph() {
   const NodeId x = b.input("x", {DType::float64, {3}});
   const NodeId limit = b.input("limit", {DType::int64, {}});
   b.input("unused", {DType::boolean, {}});
+  b.describe_matrix({"limit", 7, true});
   b.set_source("solver.py:12");
   b.set_device(1);
   const auto state = b.begin_loop({b.scalar(int64_t{0}), x, x}, "solve", 4);
+  b.describe_state(R"({"kind":"tuple"})");
   b.begin_body(b.op(Op::less, {state[0], limit}));
   const NodeId picked = b.op(Op::take, {state[2], state[0]}, {0});
   b.emit("picked", picked);

@@ -1,5 +1,6 @@
 #include "graph/file.h"
 
+#include "graph/prune.h"
 #include "graph/text.h"
 #include "unit/graph/example.h"
 
@@ -10,6 +11,26 @@ TEST(GraphFile, RoundTrips) {
   const Bytes file = save_graph(example_graph());
   EXPECT_EQ(to_string(load_graph(file)), to_string(example_graph()));
   EXPECT_EQ(save_graph(load_graph(file)), file);
+}
+
+TEST(GraphFile, HoldsAllOfAGraphThatWasCopied) {
+  const Graph graph = compact(example_graph());
+  EXPECT_EQ(save_graph(compact(graph)), save_graph(graph));
+  for (const Graph& copy : {graph, prune(graph), load_graph(save_graph(graph))}) {
+    EXPECT_EQ(copy.loops.at(0).structure, example_graph().loops[0].structure);
+    EXPECT_TRUE(copy.matrices.at(0).columns == 7 && copy.matrices[0].order_matters);
+  }
+}
+
+TEST(Prune, KeepsAttributesThatItDoesNotKnow) {
+  Graph graph = example_graph();
+  for (Node& node : graph.nodes) {
+    if (!has_kernel(node.op)) node.attrs.push_back(77);
+  }
+  graph.branches[0].period = 5;
+  const Graph pruned = prune(graph);
+  for (const Node& node : pruned.nodes) EXPECT_TRUE(has_kernel(node.op) || node.attrs.back() == 77) << name_of(node.op);
+  EXPECT_EQ(pruned.branches.at(0).period, 5);
 }
 
 TEST(GraphFile, NoticesEveryCutAndEveryFlippedBit) {
@@ -51,8 +72,8 @@ TEST(GraphFile, RefusesOtherFilesAndNewerVersions) {
   EXPECT_THAT([] { load_graph(""); }, is_rejected("empty"));
   EXPECT_THAT([] { load_graph("PK\3\4"); }, is_rejected("not a Loomsplit graph"));
   Bytes file = save_graph(example_graph());
-  file[8] = 2;
-  EXPECT_THAT([&] { load_graph(file); }, is_rejected("version 2, but this Loomsplit reads version 1; upgrade"));
+  file[8] = 3;
+  EXPECT_THAT([&] { load_graph(file); }, is_rejected("version 3, but this Loomsplit reads versions 1 to 2; upgrade"));
 }
 
 }  // namespace

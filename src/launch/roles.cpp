@@ -17,7 +17,7 @@
 #include "launch/host.h"
 #include "launch/witness.h"
 #include "store/node.h"
-#include "worker/worker.h"
+#include "worker/process.h"
 
 namespace loomsplit::launch {
 namespace {

@@ -31,12 +31,6 @@ Credentials Credentials::among_coordinators() const {
   return narrowed;
 }
 
-Credentials Credentials::towards_any_member() const {
-  Credentials copy = *this;
-  copy.any_may_serve_ = true;
-  return copy;
-}
-
 Credentials Credentials::towards(const std::string& machine) const {
   Credentials directed = *this;
   directed.server_name_ = machine.substr(0, kLongestHolderName);

@@ -35,14 +35,12 @@ class Credentials {
 
   /// The same, for channels to the machine of this name, which needn't be a coordinator.
   Credentials towards(const std::string& machine) const;
-  /// The same, for channels between workers, which trust any member as their meshes do.
-  Credentials towards_any_member() const;
   /// Whether a channel may lead to `holder`: a coordinator, or the machine given to `towards`. So a worker machine
   /// that takes another's address can pose neither as a scheduler nor as a storage node.
-  bool may_serve(const Holder& holder) const {
-    return any_may_serve_ || holder.is_coordinator || holder.name == server_name_;
-  }
+  bool may_serve(const Holder& holder) const { return holder.is_coordinator || holder.name == server_name_; }
 
+  /// In its own certificate. Empty without TLS.
+  std::string own_name() const { return context_ ? own_holder(context_).name : ""; }
   const std::string& secret() const { return secret_; }
   const std::optional<TlsFiles>& tls() const { return tls_; }
 
@@ -63,7 +61,6 @@ class Credentials {
   std::optional<TlsFiles> tls_;
   TlsContext context_;
   std::optional<std::string> server_name_;
-  bool any_may_serve_ = false;
 };
 
 }  // namespace loomsplit::net

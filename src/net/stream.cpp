@@ -96,9 +96,7 @@ Wait Stream::handshake() {
 Holder Stream::holder() const {
   X509* const certificate = SSL_get0_peer_certificate(tls_.get());
   ensure(certificate != nullptr, "the other end has shown no certificate");
-  char name[kLongestHolderName + 1] = {};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name, sizeof name);
-  return {name, X509_check_purpose(certificate, X509_PURPOSE_SSL_CLIENT, /*ca=*/0) == 1};
+  return holder_of(certificate);
 }
 
 Transfer Stream::read_some(std::span<char> buffer) {

@@ -25,6 +25,14 @@ void check_loaded(int result, std::string_view what, const std::filesystem::path
 
 }  // namespace
 
+Holder holder_of(X509* certificate) {
+  char name[kLongestHolderName + 1] = {};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name, sizeof name);
+  return {name, X509_check_purpose(certificate, X509_PURPOSE_SSL_CLIENT, /*ca=*/0) == 1};
+}
+
+Holder own_holder(const TlsContext& context) { return holder_of(SSL_CTX_get0_certificate(context.get())); }
+
 TlsContext make_tls_context(const TlsFiles& files, TlsRole role) {
   const TlsContext owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();

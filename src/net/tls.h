@@ -5,6 +5,7 @@
 #include <string>
 
 struct ssl_ctx_st;  // OpenSSL's SSL_CTX
+struct x509_st;
 
 namespace loomsplit::net {
 
@@ -31,6 +32,9 @@ struct Holder {
 };
 
 constexpr size_t kLongestHolderName = 64;
+
+Holder holder_of(x509_st* certificate);
+Holder own_holder(const TlsContext& context);
 
 /// Throws `invalid`, naming the file, if one can't be used.
 TlsContext make_tls_context(const TlsFiles& files, TlsRole role);

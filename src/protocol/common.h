@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "partition/target.h"
@@ -24,6 +25,9 @@ constexpr std::chrono::milliseconds kSilenceTimeout{3000};
 /// A worker that has had no scheduler for this long drops its attempts.
 constexpr std::chrono::seconds kOrphanTimeout{30};
 
+/// A larger logged value travels in pieces, so that heartbeats and other attempts' messages pass between them.
+constexpr size_t kLogPieceBytes = 256 << 10;
+
 /// Stable across restarts of the process, such as "node-a/3".
 using WorkerId = std::string;
 
@@ -35,6 +39,17 @@ struct AttemptId {
   auto operator<=>(const AttemptId&) const = default;
   void serialize(auto& archive) { archive(run, number); }
 };
+
+/// The attempt that a message is about, if any.
+template <class... Messages>
+std::optional<AttemptId> attempt_of(const std::variant<Messages...>& message) {
+  return std::visit(
+      [](const auto& content) -> std::optional<AttemptId> {
+        if constexpr (requires { content.attempt; }) return content.attempt;
+        return std::nullopt;
+      },
+      message);
+}
 
 /// What a worker keeps of an attempt's start, for a later scheduler that adopts it.
 struct Charter {

@@ -3,18 +3,9 @@
 #include <algorithm>
 
 namespace loomsplit::protocol {
-namespace {
 
-constexpr size_t kBatchBytes = 256 << 10;
-
-size_t bytes_of(const LoggedValue& value) {
-  return sizeof value + value.path.size() * sizeof(LoopIteration) + value.data.size();
-}
-
-}  // namespace
-
-void Recap::said(const ToScheduler& message) {
-  if (const auto* logged = std::get_if<Logged>(&message)) keep(*logged);
+void Recap::said(ToScheduler message) {
+  if (auto* logged = std::get_if<Logged>(&message)) keep(std::move(*logged));
   if (const auto* part = std::get_if<CheckpointPart>(&message)) parts_[part->name.loop] = *part;
   if (const auto* fault = std::get_if<OperationFailed>(&message)) {
     if (!fault_ || fault->fault.moment < fault_->fault.moment) fault_ = *fault;
@@ -24,11 +15,11 @@ void Recap::said(const ToScheduler& message) {
   if (std::holds_alternative<NeedPlan>(message)) lacks_plan_ = true;
 }
 
-void Recap::keep(const Logged& logged) {
+void Recap::keep(Logged logged) {
   frontier_ = std::max(frontier_, logged.frontier);
-  for (const LoggedValue& value : logged.values) log_bytes_ += bytes_of(log_.emplace_back(value));
+  for (LoggedValue& value : logged.values) log_bytes_ += log_.emplace_back(std::move(value)).bytes();
   for (; log_bytes_ > 2 * max_log_bytes_; log_.pop_front()) {
-    log_bytes_ -= bytes_of(log_.front());
+    log_bytes_ -= log_.front().bytes();
     Path& last = dropped_[log_.front().node];
     last = std::max(last, log_.front().path);
   }
@@ -47,7 +38,7 @@ void Recap::heard(const LogSaved& order) {
   std::erase_if(dropped_, [&](const auto& mark) { return is_saved(mark.first, mark.second); });
   std::erase_if(log_, [&](const LoggedValue& value) { return is_saved(value.node, value.path); });
   log_bytes_ = 0;
-  for (const LoggedValue& value : log_) log_bytes_ += bytes_of(value);
+  for (const LoggedValue& value : log_) log_bytes_ += value.bytes();
 }
 
 AttemptClaim Recap::claim() const {
@@ -57,23 +48,24 @@ AttemptClaim Recap::claim() const {
 }
 
 /// A checkpoint and a frontier each vouch for the values and the fault before them, so they come after those.
-std::vector<ToScheduler> Recap::replay() const {
+std::vector<ToScheduler> Recap::take_back() {
   const AttemptId attempt = claim_.attempt;
   if (!is_whole()) return {AttemptFailed{.attempt = attempt, .kind = FailureKind::not_adoptable}};
   std::vector<ToScheduler> messages;
-  size_t batch_bytes = kBatchBytes;
-  for (const LoggedValue& value : log_) {
-    if (batch_bytes >= kBatchBytes) {
+  size_t batch_bytes = kLogPieceBytes;
+  for (LoggedValue& value : std::exchange(log_, {})) {
+    if (batch_bytes >= std::min(kLogPieceBytes, max_log_bytes_ / 4)) {
       messages.emplace_back(Logged{attempt});
       batch_bytes = 0;
     }
-    batch_bytes += bytes_of(std::get<Logged>(messages.back()).values.emplace_back(value));
+    batch_bytes += std::get<Logged>(messages.back()).values.emplace_back(std::move(value)).bytes();
   }
-  if (fault_) messages.emplace_back(*fault_);
-  messages.emplace_back(Logged{attempt, {}, frontier_});
+  log_bytes_ = 0;
+  if (fault_) messages.emplace_back(*std::exchange(fault_, {}));
+  messages.emplace_back(Logged{attempt, {}, std::exchange(frontier_, {})});
   for (const auto& [loop, name] : settled_) messages.emplace_back(SettledBefore{attempt, name});
-  for (const auto& [loop, part] : parts_) messages.emplace_back(part);
-  if (finished_) messages.emplace_back(*finished_);
+  for (const auto& [loop, part] : std::exchange(parts_, {})) messages.emplace_back(part);
+  if (finished_) messages.emplace_back(*std::exchange(finished_, {}));
   if (failed_) messages.emplace_back(*failed_);
   return messages;
 }

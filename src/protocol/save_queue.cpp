@@ -19,12 +19,8 @@ bool SaveQueue::add(LoggedValue piece) {
 
 void SaveQueue::tell(ToScheduler message) {
   const std::lock_guard lock(mutex_);
-  if (entries_.empty()) return send_(message);
-  uint64_t bytes = 0;
-  if (const auto* logged = std::get_if<Logged>(&message)) {
-    for (const LoggedValue& value : logged->values) bytes += sizeof value + value.data.size();
-  }
-  Entry entry{.bytes = bytes};
+  if (entries_.empty()) return send_(std::move(message));
+  Entry entry{.bytes = logged_bytes(message)};
   entry.content.emplace<ToScheduler>(std::move(message));
   push(std::move(entry));
 }
@@ -49,7 +45,7 @@ bool SaveQueue::store_next(const Put& put) {
       if (blob == blobs.end()) break;
       send_(Logged{attempt_, {{piece->node, piece->path, codec::encode(*blob++)}}});
     } else {
-      send_(std::get<ToScheduler>(entries_.front().content));
+      send_(std::get<ToScheduler>(std::move(entries_.front().content)));
     }
     bytes_ -= entries_.front().bytes;
   }

@@ -19,7 +19,7 @@ class SaveQueue {
   /// The queue is full once it holds this much behind its first piece. So a worker computes while it stores one.
   static constexpr uint64_t kFullBytes = 4 << 20;
 
-  using Send = std::function<void(const ToScheduler&)>;
+  using Send = std::function<void(ToScheduler)>;
   /// Gives a durable blob for each.
   using Put = std::function<std::vector<store::Blob>(std::span<const ByteView>)>;
 

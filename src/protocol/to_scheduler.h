@@ -39,11 +39,15 @@ struct Hello {
   /// Only the first worker of a machine measures it. The others give its cores.
   partition::MachineSpeed speed;
   std::string build = this_build();
-  net::Address shelf;  ///< Where other workers write and read copies of checkpoints.
+  net::Address shelf;            ///< Where other workers write and read copies of checkpoints.
+  std::string holder;            ///< The name in its certificate.
+  store::Digest shelf_secret{};  ///< Random for each process. See passes.h.
   std::vector<AttemptClaim> claims;
 
+  /// The first two are the same in every build.
   void serialize(auto& archive) {
-    archive(build, id, incarnation, machine, pid, address, memory_bytes, shared_memory, place, speed, shelf, claims);
+    archive(build, id, incarnation, machine, pid, address, memory_bytes, shared_memory, place, speed, shelf, holder,
+            shelf_secret, claims);
   }
 };
 
@@ -130,12 +134,23 @@ struct SettledBefore {
   void serialize(auto& archive) { archive(attempt, name); }
 };
 
+/// Ends the answer to `Adopt`. Until then the scheduler doesn't know all the chunks that the worker has stored.
+struct Recapped {
+  AttemptId attempt;
+
+  void serialize(auto& archive) { archive(attempt); }
+};
+
 struct LoggedValue {
   NodeId node = 0;  ///< An `emit`.
   Path path;
-  Bytes data;  ///< For a piece of a saved value, the encoded `store::Blob` that holds it durably.
+  Bytes data;             ///< For a piece of a saved value, the encoded `store::Blob` that holds it durably.
+  uint64_t offset = 0;    ///< Of `data` in the value. Its pieces come in order.
+  bool left_out = false;  ///< It has no data, since it is larger than the whole log may be.
 
-  void serialize(auto& archive) { archive(node, path, data); }
+  /// About what it takes in memory.
+  size_t bytes() const { return sizeof *this + path.size() * sizeof(LoopIteration) + data.size(); }
+  void serialize(auto& archive) { archive(node, path, data, offset, left_out); }
 };
 
 struct Logged {
@@ -197,6 +212,15 @@ struct ProbeHeard {
 
 using ToScheduler =
     std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished, AttemptFailed,
-                 OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread, SettledBefore>;
+                 OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread, SettledBefore, Recapped>;
+
+/// Of the logged values in a message.
+inline size_t logged_bytes(const ToScheduler& message) {
+  size_t bytes = 0;
+  if (const auto* logged = std::get_if<Logged>(&message)) {
+    for (const LoggedValue& value : logged->values) bytes += value.bytes();
+  }
+  return bytes;
+}
 
 }  // namespace loomsplit::protocol

@@ -44,11 +44,20 @@ struct Peer {
   void serialize(auto& archive) { archive(rank, id, incarnation, machine, address, place); }
 };
 
+/// Lets a worker read or write one copy on another's shelf. See passes.h.
+struct ShelfPass {
+  net::Address address;
+  std::string holder;  ///< The name in the certificate of the machine that must answer there.
+  store::Digest seal{};
+
+  void serialize(auto& archive) { archive(address, holder, seal); }
+};
+
 /// Pieces that are read from workers' memory.
 struct HeldPieces {
   CopyId copy;
   uint64_t bytes = 0;
-  std::vector<net::Address> shelves;  ///< The likeliest to answer first.
+  std::vector<ShelfPass> shelves;  ///< The likeliest to answer first.
   std::vector<runtime::SavedPiece> pieces;
 
   void serialize(auto& archive) { archive(copy, bytes, shelves, pieces); }
@@ -80,10 +89,11 @@ struct StartAttempt {
   std::map<LoopId, Duration> intervals;  ///< For loops that this worker leads, in place of `checkpoint_every`.
   std::set<NodeId> saves;                ///< This worker's `emit`s whose values go to the store.
   Charter charter;
+  uint64_t max_logged_bytes = UINT64_MAX;  ///< Of the whole run.
 
   void serialize(auto& archive) {
     archive(attempt, plan_key, plan, stored_plan, peers, inputs, resumes, checkpoint_every, timeline, seat, seats, logs,
-            intervals, charter, saves);
+            intervals, charter, saves, max_logged_bytes);
   }
 };
 
@@ -92,6 +102,14 @@ struct Adopt {
   AttemptId attempt;
 
   void serialize(auto& archive) { archive(attempt); }
+};
+
+/// The answer to each `Logged` that has values: the worker may send so many more of their `logged_bytes`.
+struct LogHeard {
+  AttemptId attempt;
+  uint64_t bytes = 0;
+
+  void serialize(auto& archive) { archive(attempt, bytes); }
 };
 
 /// The worker needn't keep the logged values up to these marks, or any if the log is truncated.
@@ -131,7 +149,7 @@ struct CheckpointsWanted {
 struct SpreadCopy {
   CopyId copy;
   store::Claim claim = store::kNoClaim;  ///< It also tells the answer from those to earlier orders.
-  std::optional<net::Address> partner;
+  std::optional<ShelfPass> partner;
 
   void serialize(auto& archive) { archive(copy, claim, partner); }
 };
@@ -158,6 +176,6 @@ struct LinkProbe {
 };
 
 using ToWorker = std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled, FailureFound,
-                              LinkProbe, CheckpointsWanted, SpreadCopy, DropCopy, Adopt, LogSaved>;
+                              LinkProbe, CheckpointsWanted, SpreadCopy, DropCopy, Adopt, LogSaved, LogHeard>;
 
 }  // namespace loomsplit::protocol

@@ -26,7 +26,18 @@ Bytes digest(ByteView greeting) {
   return out;
 }
 
+Incarnation marked_with(const std::string& holder, uint64_t random) {
+  constexpr uint64_t kRandomBits = (uint64_t{1} << 40) - 1;
+  uint64_t mark = 0;
+  std::memcpy(&mark, digest(holder).data(), sizeof mark);
+  return (mark & ~kRandomBits) | (random & kRandomBits);
+}
+
 }  // namespace
+
+Incarnation incarnation_for(const net::Credentials& credentials, uint64_t random) {
+  return credentials.tls() ? marked_with(credentials.own_name(), random) : random;
+}
 
 Handshake::Handshake(Descriptor socket, Medium medium, const net::Credentials& credentials, Incarnation self,
                      Incarnation peer)
@@ -65,6 +76,9 @@ Wait Handshake::hear_greeting() {
   require(greeting.protocol == Greeting().protocol && greeting.medium == medium_, "it speaks another protocol");
   require(greeting.to == self_ && greeting.from != 0 && greeting.from != self_ && (!dialed() || greeting.from == peer_),
           "another process has taken its address");
+  if (tls_ && greeting.from != marked_with(socket_.holder().name, greeting.from)) {
+    fail(ErrorKind::denied, "it has the certificate of another machine, {}", socket_.holder().name);
+  }
   peer_ = greeting.from;
   if (!dialed()) {
     greet();

@@ -19,6 +19,10 @@ namespace loomsplit::transport {
 /// Names one worker process. It is random, and never zero.
 using Incarnation = uint64_t;
 
+/// With TLS, part of an incarnation stands for the name in the process's certificate. So no other machine can pose as
+/// that process, even if it has learnt the number or taken the address.
+Incarnation incarnation_for(const net::Credentials& credentials, uint64_t random);
+
 enum class Medium : uint64_t { tcp, shared_memory };
 
 class Handshake {

@@ -51,7 +51,7 @@ class Receiver {
 };
 
 struct MeshOptions {
-  uint64_t incarnation = 0;  ///< Random for each process, and not zero.
+  uint64_t incarnation = 0;  ///< From `incarnation_for`.
   net::Credentials credentials;
   net::Address listen{"127.0.0.1", 0};
   bool shared_memory = true;

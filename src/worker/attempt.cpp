@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "base/parallel.h"
-
 namespace loomsplit::worker {
 namespace {
 
@@ -13,37 +11,30 @@ using namespace std::chrono_literals;
 using protocol::AttemptFailed;
 using protocol::FailureKind;
 
-constexpr size_t kLogBatchBytes = 256 << 10;
 constexpr Duration kReportPeriod = 100ms;
-constexpr Duration kThrottledReportPeriod = 1ms;
 /// Every worker of a run that logs sends its frontier this often, and logged values wait for the last of them.
 constexpr Duration kFrontierPeriod = 250ms;
 
 const AttemptFailed kInternalFailure{.kind = FailureKind::internal};
 const AttemptFailed kStoreFailure{.kind = FailureKind::store};
 
-std::vector<transport::Peer> peers_of(const protocol::StartAttempt& order, const std::string& machine) {
-  std::vector<transport::Peer> peers;
-  for (const protocol::Peer& peer : order.peers) {
-    peers.push_back({peer.rank, peer.incarnation, peer.address, peer.machine == machine, peer.place});
-  }
-  return peers;
-}
-
 }  // namespace
 
-Attempt::Attempt(const Context& context, const protocol::StartAttempt& order, std::shared_ptr<net::Channel> scheduler)
-    : context_(context),
+Attempt::Attempt(worker::Host& host, Shelf& shelf, const Limits& limits, const protocol::StartAttempt& order,
+                 std::shared_ptr<Channel> scheduler)
+    : host_(host),
+      shelf_(shelf),
       id_(order.attempt),
       seat_{order.seat, order.seats},
       logs_(order.logs),
-      line_(order, std::move(scheduler)),
+      log_piece_bytes_(limits.log_piece_bytes),
+      max_logged_bytes_(order.max_logged_bytes),
+      line_(host, limits, order, std::move(scheduler)),
       saving_nodes_(order.saves) {
-  session_ = context.mesh.open(
-      {id_.run, id_.number}, peers_of(order, context.machine), [this](const transport::PeerFailure& failure) {
-        const FailureKind kind = failure.silent ? FailureKind::peer_silent : FailureKind::peer_closed;
-        fail_attempt({.kind = kind, .message = failure.message, .peer = failure.peer});
-      });
+  session_ = host.open(order, [this](const transport::PeerFailure& failure) {
+    const FailureKind kind = failure.silent ? FailureKind::peer_silent : FailureKind::peer_closed;
+    fail_attempt({.kind = kind, .message = failure.message, .peer = failure.peer});
+  });
 }
 
 template <class Work>
@@ -67,7 +58,7 @@ Attempt::~Attempt() {
   long_block_.reset();
   executor_.reset();
   inputs_ = {};
-  guarded(kInternalFailure, [&] { tell(protocol::AttemptGone{id_}); });
+  guarded(kInternalFailure, [&] { line_.tell_gone(); });
 }
 
 void Attempt::fail_attempt(AttemptFailed failure) noexcept {
@@ -76,37 +67,35 @@ void Attempt::fail_attempt(AttemptFailed failure) noexcept {
   failure.attempt = id_;
   try {
     spdlog::info("attempt {} of run {} failed here: {}", id_.number, id_.run, failure.message);
-    tell(std::move(failure));
+    line_.tell_at_once(std::move(failure));
   } catch (const std::bad_alloc&) {
-    line_.hang_up();
+    line_.spoil();
   }
 }
-
-void Attempt::tell(const protocol::ToScheduler& message) { line_.tell(message); }
 
 bool Attempt::load(const protocol::StartAttempt& order) {
   if (over_ || loading_.exchange(true)) return false;
   const AttemptFailed& no_plan = order.stored_plan ? kStoreFailure : kInternalFailure;
-  if (!guarded(no_plan, [&] { plan_ = context_.loader.plan(order); })) return false;
+  if (!guarded(no_plan, [&] { plan_ = host_.load_plan(order); })) return false;
   if (!plan_) {
     loading_ = false;
-    guarded(kInternalFailure, [&] { tell(protocol::NeedPlan{id_}); });
+    guarded(kInternalFailure, [&] { line_.tell_at_once(protocol::NeedPlan{id_}); });
     return false;
   }
   const plan::WorkerPlan& plan = runtime::plan_of(*plan_);
-  runtime::Start start{
-      .checkpoint_every = order.checkpoint_every, .cutoff = &cutoff_, .long_block = LongBlock::kShortest};
-  guarded(kStoreFailure, [&] { inputs_ = context_.loader.inputs(plan, order.inputs, over_); });
+  runtime::Start start{.checkpoint_every = order.checkpoint_every, .cutoff = &cutoff_};
+  guarded(kStoreFailure, [&] { inputs_ = host_.load_inputs(plan, order, over_); });
   for (const protocol::ResumePoint& point : order.resumes) {
     if (over_) break;
-    guarded({.kind = FailureKind::checkpoint_unreadable, .checkpoint = point.name},
-            [&] { start.resumes.push_back(context_.loader.resume(plan, point)); });
+    guarded({.kind = FailureKind::checkpoint_unreadable, .checkpoint = point.name}, [&] {
+      start.resumes.push_back(point.held.empty() ? host_.load_checkpoint(plan, point) : shelf_.resume(plan, point));
+    });
   }
   return !over_ && guarded(kInternalFailure, [&] {
     if (order.timeline) timeline_ = std::make_unique<Timeline>(plan.rank);
     start.inputs = inputs_.views;
     start.observer = timeline_.get();
-    executor_ = std::make_unique<runtime::Executor>(plan_, std::move(start), static_cast<runtime::Host&>(*this));
+    executor_ = session_->make_executor(plan_, std::move(start), *this);
     for (const auto& [loop, interval] : order.intervals) executor_->space_checkpoints(loop, interval);
   });
 }
@@ -121,8 +110,8 @@ protocol::AttemptPulse Attempt::pulse() const {
   const bool storing = storing_outputs_ || !saves_.is_empty();
   const std::lock_guard lock(stats_mutex_);
   // An attempt with tasks ready hasn't stalled, however long it waits for its turn.
-  const bool working = loading_ || ready_ || long_block_moves_ || storing || throttled_ || session_->receiving();
-  return {id_, !over_ && working, stats_, effort_.read(Clock::now())};
+  const bool working = loading_ || ready_ || long_block_moves_ || storing || throttled() || session_->receiving();
+  return {id_, !over_ && working, stats_, effort_.read(host_.now())};
 }
 
 void Attempt::start() {
@@ -131,7 +120,7 @@ void Attempt::start() {
   started_ = true;
   if (failure_) executor_->skip_from(*failure_);
   if (wants_checkpoints_) executor_->want_checkpoints();
-  effort_.start(Clock::now());
+  effort_.start(host_.now());
   session_->start(*this);
 }
 
@@ -156,13 +145,13 @@ void Attempt::run(Duration budget) {
 
 void Attempt::begin_long_block() {
   long_block_moves_ = true;
-  long_block_.emplace([this] { guarded(kInternalFailure, [&] { executor_->compute_long_block(); }); },
-                      [this] { context_.wake(); });
+  long_block_ =
+      session_->compute_aside([this] { guarded(kInternalFailure, [&] { executor_->compute_long_block(); }); });
 }
 
 void Attempt::failed(const runtime::Fault& fault) {
   failure_ = fault.moment;
-  tell(protocol::OperationFailed{id_, fault});
+  line_.tell(protocol::OperationFailed{id_, fault});
 }
 
 void Attempt::failure_found(const plan::Moment& moment) {
@@ -177,7 +166,7 @@ void Attempt::failure_found(const plan::Moment& moment) {
 }
 
 void Attempt::checkpoint_settled(LoopId loop, Duration interval) {
-  if (!running()) return;
+  if (!started_ || !running()) return;
   executor_->space_checkpoints(loop, interval);
   executor_->checkpoint_settled(loop);
   set_ready(true);
@@ -190,15 +179,14 @@ void Attempt::want_checkpoints() {
 
 Duration Attempt::report() {
   guarded(kInternalFailure, [&] {
-    const bool due = logs_ && Clock::now() >= frontier_due_;
+    const bool due = logs_ && host_.now() >= frontier_due_;
     if (due || !log_.empty() || (finished_ && (logs_ || failure_))) send_frontier();
     if (long_block_) long_block_moves_ = long_block_->has_moved();
-    if (throttled_) throttled_ = line_.is_behind();
     runtime::Stats stats = executor_->stats();
     const std::lock_guard lock(stats_mutex_);
     stats_ = std::move(stats);
   });
-  return throttled() ? kThrottledReportPeriod : kReportPeriod;
+  return kReportPeriod;
 }
 
 void Attempt::receive(transport::Rank from, ByteView packet) noexcept {
@@ -217,16 +205,23 @@ void Attempt::send(runtime::Packets packets) {
 void Attempt::emit(NodeId node, const Path& path, ByteView data) {
   if (saving_nodes_.contains(node)) {
     const bool is_first = saves_.add({node, path, Bytes(data)});
-    if (is_first) context_.background.submit([self = shared_from_this()] { self->store_saves(); });
+    if (is_first) host_.in_background(Chore::store_saves, [self = shared_from_this()] { self->store_saves(); });
     return;
   }
-  log_.push_back({node, path, Bytes(data)});
-  log_bytes_ += sizeof(protocol::LoggedValue) + data.size();
-  if (log_bytes_ >= kLogBatchBytes) flush_log();
+  if (line_.is_truncated()) return;
+  if (data.size() > max_logged_bytes_) return log({.node = node, .path = path, .left_out = true});
+  for (size_t offset = 0; offset == 0 || offset < data.size(); offset += log_piece_bytes_) {
+    log({node, path, Bytes(data.substr(offset, log_piece_bytes_)), offset});
+  }
+}
+
+void Attempt::log(protocol::LoggedValue value) {
+  log_bytes_ += log_.emplace_back(std::move(value)).bytes();
+  if (log_bytes_ >= log_piece_bytes_) flush_log();
 }
 
 void Attempt::send_frontier() {
-  frontier_due_ = Clock::now() + kFrontierPeriod;
+  frontier_due_ = host_.now() + kFrontierPeriod;
   plan::Moment frontier = finished_ ? plan::end_of_run() : executor_->frontier();
   if (frontier == frontier_ && log_.empty()) return;
   frontier_ = std::move(frontier);
@@ -235,23 +230,21 @@ void Attempt::send_frontier() {
 
 void Attempt::flush_log() {
   log_bytes_ = 0;
-  const bool behind = line_.is_behind();
   saves_.tell(protocol::Logged{id_, std::exchange(log_, {}), frontier_});
-  throttled_ = behind;
 }
 
 void Attempt::save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) {
-  const Instant start = Clock::now();
+  const Instant start = host_.now();
   Checkpoint& checkpoint = checkpoints_[name];
   if (!checkpoint.copy) {
     const auto& frames = runtime::plan_of(*plan_).frames;
-    checkpoint.copy = context_.shelf.allocate(
-        plan::carried_bytes(*std::ranges::find(frames, plan::frame_of(name.loop), &plan::Frame::id)));
+    checkpoint.copy =
+        host_.allocate(plan::carried_bytes(*std::ranges::find(frames, plan::frame_of(name.loop), &plan::Frame::id)));
   }
   checkpoint.pieces.push_back({part.position, part.box, checkpoint.bytes, data.size()});
   std::ranges::copy(data, checkpoint.copy->span().subspan(checkpoint.bytes).begin());
   checkpoint.bytes += data.size();
-  checkpoint.pause += Clock::now() - start;
+  checkpoint.pause += host_.now() - start;
 }
 
 void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
@@ -261,7 +254,7 @@ void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
   checkpoints_.erase(name);
   if (checkpoint.bytes == 0) return saves_.tell(protocol::CheckpointPart{id_, name});
   checkpoint.copy->shorten(checkpoint.bytes);
-  context_.shelf.add_taken({id_, name, runtime::plan_of(*plan_).rank}, std::move(checkpoint.copy));
+  shelf_.add_taken({id_, name, runtime::plan_of(*plan_).rank}, std::move(checkpoint.copy));
   saves_.tell(protocol::CheckpointPart{id_, name, std::move(checkpoint.pieces), checkpoint.pause});
 }
 
@@ -269,30 +262,22 @@ void Attempt::finish() {
   storing_outputs_ = !failure_;
   finished_ = true;
   report();
-  if (!failure_) context_.background.submit([self = shared_from_this()] { self->store_outputs(); });
+  if (!failure_) host_.in_background(Chore::store_outputs, [self = shared_from_this()] { self->store_outputs(); });
   session_->finish();
 }
 
 void Attempt::store_saves() {
-  const auto put = [&](std::span<const ByteView> pieces) {
-    std::vector<store::Blob> blobs(pieces.size());
-    parallel_for(blobs.size(), kStoreCallsAtOnce, [&](size_t i) { blobs[i] = context_.store.put(pieces[i]); });
-    return blobs;
-  };
+  const auto put = [&](std::span<const ByteView> pieces) { return host_.put(pieces, over_); };
   guarded(kStoreFailure, [&] {
-    for (bool more = true; more && !over_; context_.wake()) more = saves_.store_next(put);
+    for (bool more = true; more && !over_; host_.wake()) more = saves_.store_next(put);
   });
 }
 
 void Attempt::store_outputs() {
   guarded(kStoreFailure, [&] {
-    protocol::AttemptFinished result{.attempt = id_, .stats = executor_->stats(), .effort = effort_.read(Clock::now())};
-    const std::vector<ByteView> outputs = executor_->outputs();
-    result.outputs.resize(outputs.size());
-    parallel_for(result.outputs.size(), kStoreCallsAtOnce, [&](size_t index) {
-      if (!over_) result.outputs[index] = context_.store.put(outputs[index]);
-    });
-    if (timeline_ && !over_) result.timeline = context_.store.put(timeline_->render());
+    protocol::AttemptFinished result{.attempt = id_, .stats = executor_->stats(), .effort = effort_.read(host_.now())};
+    result.outputs = host_.put(executor_->outputs(), over_);
+    if (timeline_) result.timeline = host_.put(std::array<ByteView, 1>{timeline_->render()}, over_).front();
     if (!over_) saves_.tell(std::move(result));
   });
   executor_.reset();

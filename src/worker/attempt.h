@@ -5,16 +5,11 @@
 #include <memory>
 #include <mutex>
 
-#include "net/channel.h"
 #include "protocol/save_queue.h"
-#include "protocol/to_scheduler.h"
-#include "transport/mesh.h"
 #include "transport/seat.h"
 #include "worker/attempt_line.h"
-#include "worker/background.h"
 #include "worker/effort_meter.h"
-#include "worker/loader.h"
-#include "worker/long_block.h"
+#include "worker/shelf.h"
 #include "worker/timeline.h"
 
 namespace loomsplit::worker {
@@ -25,19 +20,9 @@ namespace loomsplit::worker {
 /// outputs. No member but the constructor throws: whatever goes wrong fails the attempt.
 class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Host, transport::Receiver {
  public:
-  /// What all attempts of a worker share.
-  struct Context {
-    std::string machine;
-    transport::Mesh& mesh;
-    store::Client& store;
-    Loader& loader;
-    Shelf& shelf;
-    Background& background;
-    std::function<void()> wake;  ///< Has the compute thread look at its attempts again.
-  };
-
   /// Starts to connect to the peers.
-  Attempt(const Context& context, const protocol::StartAttempt& order, std::shared_ptr<net::Channel> scheduler);
+  Attempt(worker::Host& host, Shelf& shelf, const Limits& limits, const protocol::StartAttempt& order,
+          std::shared_ptr<Channel> scheduler);
   ~Attempt() override;
 
   // Any thread.
@@ -58,10 +43,11 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
     return (ready_.load(std::memory_order_relaxed) || (long_block_ && long_block_->done())) && !throttled() &&
            running();
   }
-  bool in_long_block() const { return long_block_.has_value(); }
+  bool in_long_block() const { return long_block_ != nullptr; }
   /// It waits for the scheduler to take its logged values, or for the store to take its saved ones.
-  bool throttled() const { return throttled_.load(std::memory_order_relaxed) || saves_.is_full(); }
+  bool throttled() const { return line_.is_behind() || saves_.is_full(); }
   void run(Duration budget);
+  const protocol::AttemptId& id() const { return id_; }
   uint64_t run_id() const { return id_.run; }
   transport::Seat seat() const { return seat_; }
   uint64_t memory_bytes() const { return memory_bytes_; }
@@ -84,7 +70,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   };
 
   void send(runtime::Packets packets) override;
-  Instant now() override { return Clock::now(); }
+  Instant now() override { return host_.now(); }
   void save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) override;
   void checkpoint_reached(const runtime::CheckpointName& name) override;
   void emit(NodeId node, const Path& path, ByteView data) override;
@@ -95,9 +81,9 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   template <class Work>
   bool guarded(const protocol::AttemptFailed& failure, const Work& work) noexcept;
   void fail_attempt(protocol::AttemptFailed failure) noexcept;
-  void tell(const protocol::ToScheduler& message);
 
   void set_ready(bool ready) { ready_.store(ready, std::memory_order_relaxed); }
+  void log(protocol::LoggedValue value);
   void flush_log();
   void send_frontier();
   void begin_long_block();
@@ -105,19 +91,21 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   void store_outputs();
   void store_saves();
 
-  const Context context_;
+  worker::Host& host_;
+  Shelf& shelf_;
   const protocol::AttemptId id_;
   const transport::Seat seat_;
   const bool logs_;
+  const size_t log_piece_bytes_;
+  const uint64_t max_logged_bytes_;
   AttemptLine line_;
 
   const std::set<NodeId> saving_nodes_;
-  protocol::SaveQueue saves_{id_, [this](const protocol::ToScheduler& message) { tell(message); }};
+  protocol::SaveQueue saves_{id_, [this](protocol::ToScheduler message) { line_.tell(std::move(message)); }};
 
   std::atomic<bool> over_ = false;
   std::atomic<bool> loading_ = false;
   std::atomic<bool> storing_outputs_ = false;
-  std::atomic<bool> throttled_ = false;
   std::atomic<bool> ready_ = false;
   std::atomic<bool> long_block_moves_ = false;
   kernels::Cutoff cutoff_;
@@ -130,7 +118,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   std::unique_ptr<Timeline> timeline_;
   std::unique_ptr<runtime::Executor> executor_;
   uint64_t memory_bytes_ = 0;  ///< The most that the executor has held.
-  std::optional<LongBlock> long_block_;
+  std::unique_ptr<LongBlock> long_block_;
   bool started_ = false;
   bool finished_ = false;
   bool wants_checkpoints_ = false;
@@ -141,7 +129,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   plan::Moment frontier_;                ///< The last that was sent.
   Instant frontier_due_;
 
-  std::unique_ptr<transport::Session> session_;  ///< Last, since it calls into the rest.
+  std::shared_ptr<AttemptHost> session_;  ///< Last, since it calls into the rest.
 };
 
 }  // namespace loomsplit::worker

@@ -1,31 +1,51 @@
 #include "worker/attempt_line.h"
 
-#include "protocol/encoding.h"
+#include <algorithm>
 
 namespace loomsplit::worker {
-namespace {
 
-/// Heartbeats queue behind this, so it must be small.
-constexpr size_t kMaxUnsentBytes = 512 << 10;
-
-}  // namespace
-
-void AttemptLine::tell(const protocol::ToScheduler& message) {
-  Bytes bytes = protocol::encode(message);
+void AttemptLine::tell(protocol::ToScheduler message) {
   const std::lock_guard lock(mutex_);
-  recap_.said(message);
-  if (scheduler_) scheduler_->send(std::move(bytes));
+  unsent_bytes_ += protocol::logged_bytes(unsent_.emplace_back(std::move(message)));
+  send_what_may_go();
 }
 
-bool AttemptLine::is_behind() const {
+void AttemptLine::tell_at_once(protocol::ToScheduler message) {
   const std::lock_guard lock(mutex_);
-  return scheduler_ ? scheduler_->queued_bytes() > kMaxUnsentBytes : recap_.is_full();
+  if (scheduler_) scheduler_->send(message);
+  recap_.said(std::move(message));
 }
 
-void AttemptLine::hang_up() {
+void AttemptLine::send_what_may_go() {
+  while (scheduler_ && !unsent_.empty() && unheard_bytes_ < window_bytes_) {
+    scheduler_->send(unsent_.front());
+    protocol::ToScheduler message = std::move(unsent_.front());
+    unsent_.pop_front();
+    const size_t bytes = protocol::logged_bytes(message);
+    unsent_bytes_ -= bytes;
+    unheard_bytes_ += bytes;
+    recap_.said(std::move(message));
+  }
+  // What has been sent never holds it up alone: that may wait for an earlier loop of this very attempt.
+  const bool behind = unsent_bytes_ > 0 && unsent_bytes_ >= recap_.room();
+  if (behind_.exchange(behind) && !behind) host_.wake();
+}
+
+void AttemptLine::hear(const protocol::LogHeard& order) {
   const std::lock_guard lock(mutex_);
-  recap_.spoil();
-  if (scheduler_) scheduler_->close();
+  unheard_bytes_ -= std::min<size_t>(unheard_bytes_, order.bytes);
+  send_what_may_go();
+}
+
+void AttemptLine::hear(const protocol::LogSaved& order) {
+  const std::lock_guard lock(mutex_);
+  truncated_ = order.truncated;
+  recap_.heard(order);
+  send_what_may_go();
+}
+
+void AttemptLine::tell_if_spoilt() {
+  if (spoilt_) tell_at_once(protocol::AttemptFailed{.attempt = id_, .message = "out of memory"});
 }
 
 protocol::AttemptClaim AttemptLine::claim() const {
@@ -33,15 +53,33 @@ protocol::AttemptClaim AttemptLine::claim() const {
   return recap_.claim();
 }
 
-void AttemptLine::redirect(std::shared_ptr<net::Channel> scheduler) {
+void AttemptLine::detach() {
   const std::lock_guard lock(mutex_);
-  scheduler_ = std::move(scheduler);
+  scheduler_ = nullptr;
 }
 
-void AttemptLine::hand_to(std::shared_ptr<net::Channel> scheduler) {
+void AttemptLine::hand_to(std::shared_ptr<Channel> scheduler) {
   const std::lock_guard lock(mutex_);
-  for (const protocol::ToScheduler& message : recap_.replay()) scheduler->send(protocol::encode(message));
+  std::vector<protocol::ToScheduler> missed = recap_.take_back();
+  for (const protocol::ToScheduler& message : missed) unsent_bytes_ += protocol::logged_bytes(message);
+  unsent_.insert(unsent_.begin(), std::move_iterator(missed.begin()), std::move_iterator(missed.end()));
+  std::erase_if(unsent_, [](const auto& message) { return std::holds_alternative<protocol::Recapped>(message); });
+  unsent_.emplace_back(protocol::Recapped{id_});
   scheduler_ = std::move(scheduler);
+  unheard_bytes_ = 0;
+  send_what_may_go();
+}
+
+void AttemptLine::end(std::shared_ptr<Channel> scheduler) {
+  const std::lock_guard lock(mutex_);
+  scheduler_ = nullptr;
+  ender_ = std::move(scheduler);
+}
+
+void AttemptLine::tell_gone() {
+  const std::lock_guard lock(mutex_);
+  unsent_.clear();
+  if (ender_) ender_->send(protocol::AttemptGone{id_});
 }
 
 }  // namespace loomsplit::worker

@@ -44,20 +44,6 @@ void ComputeLoop::adopt(std::shared_ptr<Attempt> attempt) {
   });
 }
 
-void ComputeLoop::checkpoint_settled(std::shared_ptr<Attempt> attempt, LoopId loop, Duration interval) {
-  post([this, attempt = std::move(attempt), loop, interval] {
-    if (std::ranges::count(rota_.shares(), attempt, &Share::job) > 0) attempt->checkpoint_settled(loop, interval);
-  });
-}
-
-void ComputeLoop::want_checkpoints(std::shared_ptr<Attempt> attempt) {
-  post([attempt = std::move(attempt)] { attempt->want_checkpoints(); });
-}
-
-void ComputeLoop::failure_found(std::shared_ptr<Attempt> attempt, plan::Moment moment) {
-  post([attempt = std::move(attempt), moment = std::move(moment)] { attempt->failure_found(moment); });
-}
-
 void ComputeLoop::interrupt() {
   interrupted_ = true;
   mesh_.wake();
@@ -92,7 +78,7 @@ Instant ComputeLoop::tidy(Instant now) {
   Instant due = now + Vitals::kMaxSleep;
   transport::Seat widest;
   for (Share& share : rota_.shares()) {
-    if (now >= share.next_report || share.job->throttled()) share.next_report = now + share.job->report();
+    if (now >= share.next_report) share.next_report = now + share.job->report();
     due = std::min(due, share.next_report);
     // Where the network sets the pace, a worker that is bound to a core can't make way for the network's own threads.
     if (!share.job->spans_machines()) widest = std::max(widest, share.job->seat());

@@ -8,6 +8,7 @@
 
 #include "transport/waiter.h"
 #include "worker/attempt.h"
+#include "worker/background.h"
 #include "worker/rota.h"
 #include "worker/watchdog.h"
 
@@ -25,9 +26,7 @@ class ComputeLoop {
 
   /// Takes on a loaded attempt, until that stops running.
   void adopt(std::shared_ptr<Attempt> attempt);
-  void checkpoint_settled(std::shared_ptr<Attempt> attempt, LoopId loop, Duration interval);
-  void want_checkpoints(std::shared_ptr<Attempt> attempt);
-  void failure_found(std::shared_ptr<Attempt> attempt, plan::Moment moment);
+  void post(std::function<void()> job);
   /// Makes it look at its attempts now: one may have ended, or be ready again.
   void interrupt();
   transport::Waiter& waiter() { return waiter_; }
@@ -36,7 +35,6 @@ class ComputeLoop {
   using Attempts = Rota<std::shared_ptr<Attempt>>;
   using Share = Attempts::Share;
 
-  void post(std::function<void()> job);
   void run_posted();
   Instant tidy(Instant now);
   bool run_batch(Attempts::Choice choice, Instant start);

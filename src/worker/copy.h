@@ -12,28 +12,37 @@
 namespace loomsplit::worker {
 
 /// The memory for one worker's pieces of one checkpoint. Cached inputs make room for it. It is mapped, since the
-/// allocator would keep what is dropped, and the worker would hold more than the scheduler knows of.
+/// allocator would keep what is dropped, and the worker would hold more than the scheduler knows of. Less than a page
+/// comes from the allocator.
 class Copy {
  public:
-  Copy(InputCache& cache, uint64_t bytes)
-      : room_(cache, bytes, {}),
-        mapped_bytes_(std::max<uint64_t>(bytes, 1)),
-        data_(mmap(nullptr, mapped_bytes_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)),
-        bytes_(bytes) {
+  Copy(InputCache& cache, uint64_t bytes) : room_(cache, bytes, {}), bytes_(bytes) {
+    if (bytes < kPageBytes) {
+      small_.resize(bytes);
+      data_ = small_.data();
+      return;
+    }
+    data_ = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (data_ == MAP_FAILED) throw std::bad_alloc();
-    madvise(data_, mapped_bytes_, MADV_HUGEPAGE);  // It is written once, so faults are much of its cost.
+    mapped_bytes_ = bytes;
+    madvise(data_, bytes, MADV_HUGEPAGE);  // It is written once, so faults are much of its cost.
   }
   Copy(const Copy&) = delete;
-  ~Copy() { munmap(data_, mapped_bytes_); }
+  ~Copy() {
+    if (mapped_bytes_ > 0) munmap(data_, mapped_bytes_);
+  }
 
   std::span<char> span() { return {static_cast<char*>(data_), bytes_}; }
   ByteView view() const { return {static_cast<const char*>(data_), bytes_}; }
   void shorten(uint64_t bytes) { bytes_ = bytes; }
 
  private:
+  static constexpr uint64_t kPageBytes = 4096;
+
   InputCache::Lease room_;
-  const uint64_t mapped_bytes_;
-  void* const data_;
+  Bytes small_;
+  uint64_t mapped_bytes_ = 0;
+  void* data_ = nullptr;
   uint64_t bytes_;
 };
 

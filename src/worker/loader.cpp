@@ -76,8 +76,7 @@ std::vector<Extent> merge_ranges(std::span<const plan::ArrayRange> ranges) {
   return extents;
 }
 
-Loader::Loader(store::Client& store, InputCache& cache, Shelf& shelf)
-    : store_(store), cache_(cache), shelf_(shelf), plans_(kPlanCacheBytes) {}
+Loader::Loader(store::Client& store, InputCache& cache) : store_(store), cache_(cache), plans_(kPlanCacheBytes) {}
 
 std::shared_ptr<const runtime::LinkedPlan> Loader::plan(const protocol::StartAttempt& order) {
   auto linked = plans_.find(order.plan_key);
@@ -121,7 +120,6 @@ Inputs Loader::inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, sto
 }
 
 runtime::Resume Loader::resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point) {
-  if (!point.held.empty()) return resume_from_memory(plan, point);
   runtime::Resume resume{point.name};
   std::vector<store::Blob> blobs;
   std::vector<std::vector<runtime::SavedPiece>> pieces;
@@ -132,36 +130,6 @@ runtime::Resume Loader::resume(const plan::WorkerPlan& plan, const protocol::Res
   read_boxes(
       runtime::prepare_resume(plan, pieces, resume), blobs,
       [&](const store::ChunkRef& chunk, uint64_t offset, std::span<char> out) { store_.read({{chunk}}, offset, out); });
-  return resume;
-}
-
-runtime::Resume Loader::resume_from_memory(const plan::WorkerPlan& plan, const protocol::ResumePoint& point) {
-  runtime::Resume resume{point.name};
-  std::vector<uint64_t> sizes;
-  std::vector<std::vector<runtime::SavedPiece>> pieces;
-  for (const protocol::HeldPieces& part : point.held) {
-    sizes.push_back(part.bytes);
-    pieces.push_back(part.pieces);
-  }
-  std::vector<runtime::BoxCopy> elsewhere;
-  for (const runtime::BoxCopy& copy : runtime::prepare_resume(plan, pieces, resume)) {
-    if (const auto here = shelf_.find(point.held[copy.source].copy)) {
-      copy.runs.copy(here->view().substr(copy.offset), 0, copy.to);
-    } else {
-      elsewhere.push_back(copy);
-    }
-  }
-  std::vector<std::atomic<size_t>> failed_shelves(point.held.size());
-  read_boxes(elsewhere, sizes, [&](uint32_t source, uint64_t offset, std::span<char> out) {
-    const protocol::HeldPieces& part = point.held[source];
-    for (size_t shelf = failed_shelves[source];; failed_shelves[source] = ++shelf) {
-      try {
-        return shelf_.fetch(part.shelves.at(shelf), part.copy, offset, out);
-      } catch (const Error&) {
-        if (shelf + 1 == part.shelves.size()) throw;
-      }
-    }
-  });
   return resume;
 }
 

@@ -13,7 +13,6 @@
 #include "store/client.h"
 #include "worker/box_reader.h"
 #include "worker/input_cache.h"
-#include "worker/shelf.h"
 
 namespace loomsplit::worker {
 
@@ -36,7 +35,7 @@ struct Inputs {
 /// Blocking and thread-safe.
 class Loader {
  public:
-  Loader(store::Client& store, InputCache& cache, Shelf& shelf);
+  Loader(store::Client& store, InputCache& cache);
 
   /// Null if the order has no plan, and the cache hasn't either.
   std::shared_ptr<const runtime::LinkedPlan> plan(const protocol::StartAttempt& order);
@@ -46,14 +45,12 @@ class Loader {
   Inputs inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, store::Excerpt>& arrays,
                 const std::atomic<bool>& abandoned);
 
+  /// From the point's `parts`.
   runtime::Resume resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point);
 
  private:
-  runtime::Resume resume_from_memory(const plan::WorkerPlan& plan, const protocol::ResumePoint& point);
-
   store::Client& store_;
   InputCache& cache_;
-  Shelf& shelf_;
   LruCache<store::Digest, runtime::LinkedPlan> plans_;
 };
 

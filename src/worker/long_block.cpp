@@ -8,14 +8,14 @@
 
 namespace loomsplit::worker {
 
-LongBlock::LongBlock(std::function<void()> work, std::function<void()> wake)
+BlockThread::BlockThread(std::function<void()> work, std::function<void()> wake)
     : thread_([this, work = std::move(work), wake = std::move(wake)] {
         work();
         done_ = true;
         wake();
       }) {}
 
-bool LongBlock::has_moved() {
+bool BlockThread::has_moved() {
   clockid_t clock{};
   if (done_ || pthread_getcpuclockid(thread_.native_handle(), &clock) != 0) return true;
   const Duration used = read_clock(clock);

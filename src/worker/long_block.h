@@ -9,18 +9,26 @@
 
 namespace loomsplit::worker {
 
-/// A thread for one long block, so that the compute thread stays free for messages and for other attempts.
+/// One long block, computed aside, so that the compute thread stays free for messages and for other attempts.
 class LongBlock {
+ public:
+  /// Waits for the work.
+  virtual ~LongBlock() = default;
+  virtual bool done() const = 0;
+  /// Whether it has used the processor since the last call.
+  virtual bool has_moved() = 0;
+};
+
+class BlockThread final : public LongBlock {
  public:
   /// A new thread, and its cold caches, cost up to a millisecond.
   static constexpr Duration kShortest = std::chrono::milliseconds(50);
 
   /// `wake` follows `work`, once `done` holds. Neither may throw.
-  LongBlock(std::function<void()> work, std::function<void()> wake);
+  BlockThread(std::function<void()> work, std::function<void()> wake);
 
-  bool done() const { return done_; }
-  /// Whether it has used the processor since the last call.
-  bool has_moved();
+  bool done() const override { return done_; }
+  bool has_moved() override;
 
  private:
   std::atomic<bool> done_ = false;

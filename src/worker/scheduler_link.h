@@ -1,18 +1,15 @@
 #pragma once
 
-#include <condition_variable>
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <thread>
 #include <vector>
 
-#include "net/channel.h"
-#include "protocol/encoding.h"
+#include "worker/host.h"
 
 namespace loomsplit::worker {
 
-/// Keeps a channel to the elected scheduler, and sends heartbeats over it, on a thread of its own.
+/// Keeps a channel to the elected scheduler, and sends heartbeats over it. Thread-safe.
 ///
 /// It calls all coordinators at once, since any may be paused. It starts as soon as the scheduler misses heartbeats,
 /// so that it is with a successor soon after the election, even before it has given up on the old one.
@@ -21,7 +18,7 @@ class SchedulerLink {
   /// None may block.
   struct Handlers {
     /// The first four are called one at a time, in order. A scheduler's first order is its `Welcome`.
-    std::function<void(protocol::ToWorker order, const std::shared_ptr<net::Channel>& scheduler)> on_order;
+    std::function<void(protocol::ToWorker order, const std::shared_ptr<Channel>& scheduler)> on_order;
     std::function<void()> on_lost;
     /// There has been no scheduler for `kOrphanTimeout`.
     std::function<void()> on_orphaned;
@@ -30,44 +27,42 @@ class SchedulerLink {
     std::function<protocol::WorkerHeartbeat()> heartbeat;
   };
 
-  SchedulerLink(const std::vector<net::Address>& coordinators, net::Credentials credentials, protocol::Hello hello,
-                Handlers handlers);
-  ~SchedulerLink();
+  SchedulerLink(Host& host, size_t coordinators, protocol::Hello hello, Handlers handlers)
+      : host_(host), hello_(std::move(hello)), handlers_(std::move(handlers)), coordinators_(coordinators) {}
+
+  /// Returns when it is next due.
+  Instant tick();
+  void receive(size_t coordinator, protocol::ToWorker message);
+  void closed(size_t coordinator, const Error& why);
 
  private:
   struct Coordinator {
-    net::Address address;
-    std::shared_ptr<net::Channel> channel;  ///< Until it has closed.
-    Instant called;
+    std::shared_ptr<Channel> channel;  ///< Until it has closed.
+    Instant called = Instant::min();
     bool closing = false;
     bool denial_logged = false;
   };
 
-  void serve();
   void beat(std::unique_lock<std::mutex>& lock);
   Instant search(Instant now);
-  void call(Coordinator& coordinator, Instant now);
-  void hang_up(Coordinator& coordinator);
-  void on_message(Coordinator& from, ByteView bytes);
-  void on_welcome(Coordinator& from, const protocol::Welcome& welcome);
-  void on_close(Coordinator& from, const Error& why);
+  void call(size_t index, Instant now);
+  static void hang_up(Coordinator& coordinator);
+  void on_welcome(size_t index, const protocol::Welcome& welcome);
   void lose_scheduler(std::string_view why);
 
-  const net::Credentials credentials_;
+  Host& host_;
   const protocol::Hello hello_;
   const Handlers handlers_;
 
   std::mutex mutex_;
-  std::condition_variable changed_;
   std::vector<Coordinator> coordinators_;
-  Coordinator* scheduler_ = nullptr;
+  std::optional<size_t> scheduler_;
   uint64_t epoch_ = 0;
+  Instant next_beat_;
   int64_t silent_periods_ = 0;
   int64_t periods_alone_ = 0;
   bool newly_welcomed_ = false;
   double round_trip_us_ = 0;
-  bool stopping_ = false;
-  std::thread thread_;
 };
 
 }  // namespace loomsplit::worker

@@ -5,43 +5,33 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "protocol/encoding.h"
+#include "protocol/passes.h"
 
 namespace loomsplit::worker {
 namespace {
 
 using protocol::CopyHeld;
 using protocol::CopyId;
+using protocol::ShelfUse;
 using Outcome = protocol::CopySpread::Outcome;
 
-/// One at a time. More in flight is quicker, but stalls the run's own packets for longer than it saves.
-constexpr uint64_t kWriteBytes = 128 << 10;
-constexpr uint64_t kReadBytes = 512 << 10;
-constexpr size_t kServingThreads = 4;
-constexpr size_t kMostClients = 256;
 /// Time beyond this is spent waiting for a disk or an answer, which costs a run nothing.
 constexpr double kSlowestBytesPerSecond = 2e6;
 
 }  // namespace
 
-/// A write is followed by its bytes, and the one at offset 0 comes before all others. A read is answered with them.
+/// A write is followed by its bytes, and a copy's writes come in order. A read is answered with them.
 struct Shelf::Call {
-  bool writes = false;
+  ShelfUse use = ShelfUse::read;
   CopyId copy;
   uint64_t offset = 0;
   uint64_t bytes = 0;  ///< To read or, in a write, of the whole copy.
+  store::Digest seal{};
 
-  void serialize(auto& archive) { archive(writes, copy, offset, bytes); }
+  void serialize(auto& archive) { archive(use, copy, offset, bytes, seal); }
 };
 
-Shelf::Shelf(const net::Address& listen, net::Credentials credentials, store::Client& store, InputCache& cache)
-    : credentials_(std::move(credentials)),
-      store_(store),
-      cache_(cache),
-      server_({.address = listen, .credentials = credentials_, .max_threads = kServingThreads},
-              [this](ByteView message) { return serve(message); }) {}
-
-void Shelf::report_to(std::shared_ptr<net::Channel> scheduler) {
+void Shelf::report_to(std::shared_ptr<Channel> scheduler) {
   const std::lock_guard lock(mutex_);
   scheduler_ = std::move(scheduler);
   for (const auto& [id, entry] : entries_) announce(id, entry);
@@ -50,7 +40,7 @@ void Shelf::report_to(std::shared_ptr<net::Channel> scheduler) {
 void Shelf::announce(const CopyId& id, const Entry& entry, bool just_taken) {
   using enum CopyHeld::State;
   const CopyHeld::State state = just_taken ? taken : entry.missing_bytes > 0 ? arriving : kept;
-  if (scheduler_) scheduler_->send(protocol::encode(CopyHeld{id, entry.copy->view().size(), state}));
+  if (scheduler_) scheduler_->send(CopyHeld{id, entry.copy->view().size(), state});
 }
 
 void Shelf::add_taken(const CopyId& id, std::shared_ptr<Copy> copy) {
@@ -64,6 +54,11 @@ void Shelf::drop(const CopyId& id) {
   lock.unlock();  // Freeing takes a while, and the compute thread may want the lock.
 }
 
+bool Shelf::is_empty() {
+  const std::lock_guard lock(mutex_);
+  return entries_.empty();
+}
+
 std::shared_ptr<const Copy> Shelf::find(const CopyId& id) {
   const std::lock_guard lock(mutex_);
   const auto found = entries_.find(id);
@@ -74,12 +69,12 @@ protocol::CopySpread Shelf::spread(const protocol::SpreadCopy& order) {
   protocol::CopySpread result{order.copy, order.claim};
   const std::shared_ptr<const Copy> copy = find(order.copy);
   if (!copy) return result;
-  const Instant start = Clock::now();
+  const Instant start = host_.now();
   try {
     if (order.partner) {
       send(*order.partner, order.copy, copy->view());
     } else {
-      result.blob = store_.put(copy->view(), store::Grace::brief, order.claim);
+      result.blob = host_.put_checkpoint(copy->view(), order.claim);
     }
     result.outcome = Outcome::done;
   } catch (const std::exception& error) {
@@ -88,61 +83,85 @@ protocol::CopySpread Shelf::spread(const protocol::SpreadCopy& order) {
     if (find(order.copy)) spdlog::warn("can't copy a checkpoint of run {}: {}", order.copy.attempt.run, error.what());
   }
   const double most_seconds = static_cast<double>(copy->view().size()) / kSlowestBytesPerSecond;
-  result.cost = std::min(Clock::now() - start, from_seconds(most_seconds));
+  result.cost = std::min(host_.now() - start, from_seconds(most_seconds));
   return result;
 }
 
-void Shelf::send(const net::Address& shelf, const CopyId& id, ByteView bytes) {
-  const std::shared_ptr<net::RpcClient> client = client_for(shelf);
-  for (uint64_t offset = 0; offset < bytes.size(); offset += kWriteBytes) {
-    client->call(codec::encode(Call{true, id, offset, bytes.size()}).append(bytes.substr(offset, kWriteBytes)),
-                 protocol::kSilenceTimeout);
+void Shelf::send(const protocol::ShelfPass& shelf, const CopyId& id, ByteView bytes) {
+  for (uint64_t offset = 0; offset < bytes.size(); offset += limits_.shelf_write_bytes) {
+    const Call call{ShelfUse::write, id, offset, bytes.size(), shelf.seal};
+    host_.call_shelf(shelf, codec::encode(call).append(bytes.substr(offset, limits_.shelf_write_bytes)));
   }
 }
 
-void Shelf::fetch(const net::Address& shelf, const CopyId& id, uint64_t offset, std::span<char> out) {
-  const std::shared_ptr<net::RpcClient> client = client_for(shelf);
-  for (uint64_t done = 0; done < out.size(); done += kReadBytes) {
-    const uint64_t bytes = std::min(kReadBytes, out.size() - done);
-    const Bytes reply = client->call(codec::encode(Call{false, id, offset + done, bytes}), protocol::kSilenceTimeout);
+void Shelf::fetch(const protocol::ShelfPass& shelf, const CopyId& id, uint64_t offset, std::span<char> out) {
+  for (uint64_t done = 0; done < out.size(); done += limits_.shelf_read_bytes) {
+    const uint64_t bytes = std::min(limits_.shelf_read_bytes, out.size() - done);
+    const Bytes reply =
+        host_.call_shelf(shelf, codec::encode(Call{ShelfUse::read, id, offset + done, bytes, shelf.seal}));
     require(reply.size() == bytes, "a worker sent the wrong amount of a checkpoint");
     reply.copy(&out[done], bytes);
   }
 }
 
-std::shared_ptr<net::RpcClient> Shelf::client_for(const net::Address& shelf) {
-  decltype(clients_) stale;  // They wait for the network's thread as they go, so that must be after the lock.
-  const std::lock_guard lock(mutex_);
-  if (clients_.size() >= kMostClients) stale.swap(clients_);
-  std::shared_ptr<net::RpcClient>& client = clients_[shelf];
-  if (!client) client = std::make_shared<net::RpcClient>(shelf, credentials_.towards_any_member());
-  return client;
+runtime::Resume Shelf::resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point) {
+  runtime::Resume resume{point.name};
+  std::vector<uint64_t> sizes;
+  std::vector<std::vector<runtime::SavedPiece>> pieces;
+  for (const protocol::HeldPieces& part : point.held) {
+    sizes.push_back(part.bytes);
+    pieces.push_back(part.pieces);
+  }
+  std::vector<runtime::BoxCopy> elsewhere;
+  for (const runtime::BoxCopy& copy : runtime::prepare_resume(plan, pieces, resume)) {
+    if (const auto here = find(point.held[copy.source].copy)) {
+      copy.runs.copy(here->view().substr(copy.offset), 0, copy.to);
+    } else {
+      elsewhere.push_back(copy);
+    }
+  }
+  std::vector<std::atomic<size_t>> failed_shelves(point.held.size());
+  read_boxes(elsewhere, sizes, [&](uint32_t source, uint64_t offset, std::span<char> out) {
+    const protocol::HeldPieces& part = point.held[source];
+    for (size_t shelf = failed_shelves[source];; failed_shelves[source] = ++shelf) {
+      try {
+        return fetch(part.shelves.at(shelf), part.copy, offset, out);
+      } catch (const Error&) {
+        if (shelf + 1 == part.shelves.size()) throw;
+      }
+    }
+  });
+  return resume;
 }
 
 Bytes Shelf::serve(ByteView message) {
   codec::Reader reader(message);
   Call call;
   reader.read(call);
-  if (call.writes) {
+  if (!is_sealed(call.seal, secret_, call.use, call.copy)) {
+    fail(ErrorKind::denied, "the scheduler hasn't allowed this use of the checkpoint");
+  }
+  if (call.use == ShelfUse::write) {
     accept(call, message.substr(message.size() - reader.remaining()));
     return {};
   }
   const std::shared_ptr<const Copy> copy = find(call.copy);
   if (!copy) fail(ErrorKind::not_found, "the worker no longer holds the checkpoint");
   require(call.offset <= copy->view().size(), "a read lies outside the checkpoint");
-  return Bytes(copy->view().substr(call.offset, std::min(call.bytes, kReadBytes)));
+  return Bytes(copy->view().substr(call.offset, std::min(call.bytes, limits_.shelf_read_bytes)));
 }
 
 void Shelf::accept(const Call& call, ByteView bytes) {
-  std::shared_ptr<Copy> copy = call.offset == 0 ? allocate(call.bytes) : nullptr;
+  std::shared_ptr<Copy> copy = call.offset == 0 ? host_.allocate(call.bytes) : nullptr;
   std::unique_lock lock(mutex_);
   if (copy) {
     // Two senders' writes would be counted together.
     const auto [entry, added] = entries_.try_emplace(call.copy, Entry{copy, call.bytes});
     require(added, "the worker has the checkpoint already");
     announce(call.copy, entry->second);
-  } else if (entries_.contains(call.copy)) {
-    copy = entries_.at(call.copy).copy;
+  } else if (const auto entry = entries_.find(call.copy); entry != entries_.end()) {
+    copy = entry->second.copy;
+    require(call.offset == copy->view().size() - entry->second.missing_bytes, "a write is out of order");
   }
   lock.unlock();
   require(copy != nullptr, "the checkpoint is no longer wanted");

@@ -4,34 +4,31 @@
 #include <memory>
 #include <mutex>
 
-#include "net/rpc.h"
-#include "protocol/to_scheduler.h"
-#include "protocol/to_worker.h"
-#include "store/client.h"
-#include "worker/copy.h"
+#include "worker/host.h"
 
 namespace loomsplit::worker {
 
 /// The copies of checkpoints in this worker's memory, its own and its partners'. Other workers write and read them
-/// over the network. The scheduler is told of each, and alone decides when it goes. Thread-safe.
+/// with passes that only the scheduler can make. The scheduler is told of each, and alone decides when it goes.
+/// Thread-safe.
 class Shelf {
  public:
-  Shelf(const net::Address& listen, net::Credentials credentials, store::Client& store, InputCache& cache);
+  Shelf(Host& host, const store::Digest& secret, const Limits& limits)
+      : host_(host), secret_(secret), limits_(limits) {}
 
-  const net::Address& address() const { return server_.address(); }
   /// Tells a new scheduler what is here.
-  void report_to(std::shared_ptr<net::Channel> scheduler);
+  void report_to(std::shared_ptr<Channel> scheduler);
 
-  std::shared_ptr<Copy> allocate(uint64_t bytes) { return std::make_shared<Copy>(cache_, bytes); }
   void add_taken(const protocol::CopyId& id, std::shared_ptr<Copy> copy);
   void drop(const protocol::CopyId& id);
-  /// Null unless all of it is here.
-  std::shared_ptr<const Copy> find(const protocol::CopyId& id);
+  bool is_empty();
 
   /// Blocks, and doesn't throw.
   protocol::CopySpread spread(const protocol::SpreadCopy& order);
-  /// Blocks. Fills `out` from `offset` in the copy on another worker's shelf.
-  void fetch(const net::Address& shelf, const protocol::CopyId& id, uint64_t offset, std::span<char> out);
+  /// Blocks. Reads the point's `held` pieces from here, or else from the first shelf that answers.
+  runtime::Resume resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point);
+  /// Answers another worker's call.
+  Bytes serve(ByteView message);
 
  private:
   struct Entry {
@@ -40,20 +37,19 @@ class Shelf {
   };
   struct Call;
 
-  Bytes serve(ByteView message);
+  /// Null unless all of it is here.
+  std::shared_ptr<const Copy> find(const protocol::CopyId& id);
   void accept(const Call& call, ByteView bytes);
   void announce(const protocol::CopyId& id, const Entry& entry, bool just_taken = false);
-  void send(const net::Address& shelf, const protocol::CopyId& id, ByteView bytes);
-  std::shared_ptr<net::RpcClient> client_for(const net::Address& shelf);
+  void send(const protocol::ShelfPass& shelf, const protocol::CopyId& id, ByteView bytes);
+  void fetch(const protocol::ShelfPass& shelf, const protocol::CopyId& id, uint64_t offset, std::span<char> out);
 
-  const net::Credentials credentials_;
-  store::Client& store_;
-  InputCache& cache_;
+  Host& host_;
+  const store::Digest secret_;
+  const Limits limits_;
   std::mutex mutex_;
   std::map<protocol::CopyId, Entry> entries_;
-  std::shared_ptr<net::Channel> scheduler_;
-  std::map<net::Address, std::shared_ptr<net::RpcClient>> clients_;
-  net::RpcServer server_;  ///< Last, since it calls into the rest.
+  std::shared_ptr<Channel> scheduler_;
 };
 
 }  // namespace loomsplit::worker

@@ -1,37 +1,62 @@
-// The worker process: runs its parts of the attempts that the elected scheduler gives it.
 #pragma once
 
-#include <cstdint>
-#include <stop_token>
-#include <string>
-#include <vector>
+#include <map>
+#include <memory>
+#include <mutex>
 
-#include "net/address.h"
-#include "net/credentials.h"
-#include "protocol/common.h"
-#include "store/client.h"
-#include "transport/board.h"
+#include "worker/attempt.h"
+#include "worker/scheduler_link.h"
 
 namespace loomsplit::worker {
 
-struct Options {
-  protocol::WorkerId id;
-  std::string machine;  ///< The same for all workers of one machine.
-  net::Credentials credentials;
-  std::vector<net::Address> coordinators;     ///< Where each takes workers' channels.
-  std::vector<store::NodeRef> storage_nodes;  ///< The same list on every member of the cluster.
-  net::Address listen{"127.0.0.1", 0};        ///< Where peers reach this worker. Port 0 picks a free one.
-  uint16_t shelf_port = 0;                    ///< The same for copies of checkpoints.
-  uint64_t memory_bytes = 0;                  ///< What the scheduler may plan to use.
-  bool shared_memory = true;                  ///< False sends packets over TCP within a machine too.
-  uint32_t index = 0;                         ///< Among the `count` workers of this machine.
-  uint32_t count = 1;
-  Descriptor board = transport::Board::make_memory();  ///< The same for all workers of one machine.
-};
+/// All that a worker decides: whom it obeys, which attempts it has, and what it says of them. It has no I/O, clock or
+/// thread of its own. Thread-safe.
+class Worker {
+ public:
+  using Attempts = std::map<protocol::AttemptId, std::shared_ptr<Attempt>>;
 
-/// Works until `stop` is requested, with the calling thread as the compute thread. Waits for a scheduler for as long
-/// as it takes. Ends the process with a failure status if the compute thread stays stuck, so that its supervisor
-/// starts a new one.
-void run(const Options& options, std::stop_token stop = {});
+  Worker(Host& host, protocol::Hello hello, size_t coordinators, const Limits& limits = {});
+
+  /// Finds the scheduler, and sends heartbeats. Returns when it is next due. One thread at a time.
+  Instant tick() { return link_.tick(); }
+  void receive(size_t coordinator, protocol::ToWorker message) { link_.receive(coordinator, std::move(message)); }
+  void closed(size_t coordinator, const Error& why) { link_.closed(coordinator, why); }
+  Bytes serve_shelf(ByteView request) { return shelf_.serve(request); }
+
+  void end_all();
+  Attempts attempts();
+  bool holds_copies() { return !shelf_.is_empty(); }
+
+ private:
+  using Scheduler = std::shared_ptr<Channel>;
+
+  void queue_order(protocol::ToWorker order, const Scheduler& scheduler);
+  void obey(protocol::StartAttempt& order, const Scheduler& scheduler);
+  void obey(const protocol::Welcome& welcome, const Scheduler& scheduler);
+  void obey(const protocol::Adopt& order, const Scheduler& scheduler);
+  void obey(const protocol::EndAttempt& order, const Scheduler& scheduler);
+  void obey(const protocol::LogHeard& order, const Scheduler& scheduler);
+  void obey(const protocol::LogSaved& order, const Scheduler& scheduler);
+  void obey(const protocol::CheckpointSettled& order, const Scheduler& scheduler);
+  void obey(const protocol::CheckpointsWanted& order, const Scheduler& scheduler);
+  void obey(const protocol::FailureFound& order, const Scheduler& scheduler);
+  void obey(const protocol::SpreadCopy& order, const Scheduler& scheduler);
+  void obey(const protocol::DropCopy& order, const Scheduler& /*scheduler*/) { shelf_.drop(order.copy); }
+  static void obey(const protocol::LinkProbe& order, const Scheduler& scheduler);
+  static void obey(const protocol::SchedulerHeartbeat& /*order*/, const Scheduler& /*scheduler*/) {}
+
+  std::shared_ptr<Attempt> find(const protocol::AttemptId& id);
+  void end(const protocol::AttemptId& id);
+  void detach_all();
+  std::vector<protocol::AttemptClaim> claims();
+  protocol::WorkerHeartbeat heartbeat();
+
+  Host& host_;
+  const Limits limits_;
+  Shelf shelf_;
+  std::mutex mutex_;  ///< Never held while waiting for the mesh, which a stuck compute thread may have locked.
+  Attempts attempts_;
+  SchedulerLink link_;
+};
 
 }  // namespace loomsplit::worker

@@ -1,4 +1,4 @@
-loomsplit_library(sim loomsplit_coordinator loomsplit_runtime loomsplit_reference)
+loomsplit_library(sim loomsplit_coordinator loomsplit_worker loomsplit_reference)
 target_include_directories(loomsplit_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 add_executable(simulate main.cpp)
@@ -8,7 +8,8 @@ add_test(NAME simulate_arrays COMMAND simulate --arrays --seeds 1..2000 --requir
 add_test(NAME simulate_idle COMMAND simulate --idle --seeds 1..1500)
 add_test(NAME simulate_rows COMMAND simulate --rows --seeds 1..1000 --require-coverage)
 add_test(NAME simulate_halos COMMAND simulate --halos --seeds 1..600 --require-coverage)
-add_test(NAME simulate_cluster COMMAND simulate --cluster --seeds 1..3000 --require-coverage)
+# Two fifths of these are random storms.
+add_test(NAME simulate_cluster COMMAND simulate --cluster --seeds 1..5200 --require-coverage)
 # Rare cases, which those seeds miss.
 foreach(seed 3325 15268 21067 56900 78297 90322)
   add_test(NAME simulate_cluster_${seed} COMMAND simulate --cluster --seeds ${seed})

@@ -2,6 +2,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -120,8 +121,9 @@ int main(int argc, char** argv) {
       "--halos", [&] { options.subject = Subject::halos; }, "Use stencil programs, whose halos get deepened");
   app.add_flag_callback(
       "--cluster", [&] { options.subject = Subject::cluster; },
-      "Simulate a cluster, with the real scheduler and faults");
+      "Simulate a cluster, with the real scheduler and workers, and faults");
   CLI11_PARSE(app, argc, argv);
+  spdlog::set_level(spdlog::level::off);
   for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGABRT}) std::signal(signal, report_crash);
   return report(run_all(options), options) ? 0 : 1;
 }

@@ -26,6 +26,8 @@ ORDER = "runtime/frame_order.cpp"
 SCHEDULER = "coordinator/scheduler/"
 ADOPTION = SCHEDULER + "adoption.cpp"
 RECAP = "protocol/recap.cpp"
+WORKER = "worker/"
+LINE = WORKER + "attempt_line.cpp"
 KEEPER = SCHEDULER + "checkpoint_keeper.cpp"
 TRANSFERS = SCHEDULER + "checkpoint_transfers.cpp"
 
@@ -209,9 +211,29 @@ MUTANTS = [
     Mutant("recap_forgets_values", RECAP, {"path <= last->second": "true"}, cluster=True),
     Mutant("recap_hides_dropped_values", RECAP, {"Path& last = dropped_[log_.front().node];": "Path last;"},
            cluster=True),
-    Mutant("recap_forgets_fault", RECAP, {"if (fault_) messages.emplace_back(*fault_);": ""}, cluster=True),
+    Mutant("recap_forgets_fault", RECAP, {"messages.emplace_back(*std::exchange(fault_, {}));": "{}"}, cluster=True),
     Mutant("recap_forgets_checkpoints", RECAP, {"messages.emplace_back(part);": "{}"}, cluster=True),
-    Mutant("recap_forgets_result", RECAP, {"if (finished_) messages.emplace_back(*finished_);": ""}, cluster=True),
+    Mutant("recap_forgets_result", RECAP, {"messages.emplace_back(*std::exchange(finished_, {}));": "{}"},
+           cluster=True),
+    Mutant("recap_keeps_its_frontier", RECAP, {"std::exchange(frontier_, {})": "frontier_"}, cluster=True),
+    Mutant("collect_during_recap", SCHEDULER + "attempt.cpp", {"recapping_.insert(rank);": ""}, cluster=True),
+    # The worker.
+    Mutant("recap_follows_unsent_messages", LINE, {"unsent_.insert(unsent_.begin(),": "unsent_.insert(unsent_.end(),"},
+           cluster=True),
+    Mutant("window_stays_full", LINE, {"  unheard_bytes_ = 0;": ""}, cluster=True),
+    Mutant("logger_sleeps_on", LINE, {"host_.wake();": "{}"}, cluster=True),
+    Mutant("tell_a_scheduler_unasked", WORKER + "worker.cpp", {
+        "== 0) end(id);": "== 0) end(id); else attempt->line().hand_to(scheduler);"}, cluster=True),
+    Mutant("keep_unclaimed_attempts", WORKER + "worker.cpp", {"== 0) end(id);": "== 0) {}"}, cluster=True),
+    Mutant("hide_copies_from_successor", WORKER + "shelf.cpp", {": entries_) announce(id, entry);": ": entries_) {}"},
+           cluster=True),
+    Mutant("half_a_copy_counts", WORKER + "shelf.cpp", {
+        "Entry{copy, call.bytes}": "Entry{copy, bytes.size()}"}, cluster=True),
+    Mutant("checkpoint_overtakes_log", WORKER + "attempt.cpp", {"if (!log_.empty()) flush_log();": ""}, cluster=True),
+    Mutant("finisher_hides_frontier", WORKER + "attempt.cpp", {" || (finished_ && (logs_ || failure_))": ""},
+           cluster=True),
+    Mutant("wait_for_a_silent_scheduler", WORKER + "scheduler_link.cpp", {
+        "kPeriodsUntilSearch = 3": "kPeriodsUntilSearch = 300", ">= kPeriodsUntilLost": ">= 300"}, cluster=True),
     Mutant("release_whole_window", LEADER, {"std::ceil(iterations)": "window_"}, cluster=True),
     Mutant("mark_every_other_iteration", LEADER, {"released == saved_iteration_": "released <= saved_iteration_ + 1"},
            cluster=True),

@@ -100,7 +100,10 @@ void Attempt::start() {
 void Attempt::adopt() {
   started_ = adopted_ = true;
   last_work_ = context_.now();
-  for (const Member& member : members_) context_.host.send(member.worker->channel, protocol::Adopt{id_});
+  for (size_t rank = 0; rank < members_.size(); ++rank) {
+    recapping_.insert(rank);
+    context_.host.send(members_[rank].worker->channel, protocol::Adopt{id_});
+  }
 }
 
 void Attempt::send_start(plan::Rank rank, bool with_plan) {
@@ -109,6 +112,7 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
   protocol::StartAttempt start{.attempt = id_, .plan_key = part.key, .timeline = submission.options.timeline};
   start.logs = !plan_->logged.empty();
   start.saves = part.saves;
+  start.max_logged_bytes = context_.policy.max_logged_bytes;
   start.charter = {rank, part.memory_bytes};
   if (rank == 0) {
     start.charter.target = plan_->target;

@@ -34,6 +34,9 @@ class Attempt {
   /// In place of `start`, for an attempt that is under way.
   void adopt();
   bool was_adopted() const { return adopted_; }
+  /// Some worker of an adopted attempt has yet to repeat all that it has said.
+  bool is_recapping() const { return !recapping_.empty(); }
+  void end_recap(plan::Rank rank) { recapping_.erase(rank); }
   bool has_finished() const { return finished_ == members_.size(); }
 
   void send_start(plan::Rank rank, bool with_plan);
@@ -107,6 +110,7 @@ class Attempt {
   std::optional<runtime::Fault> fault_;  ///< The earliest so far.
   bool started_ = false;
   bool adopted_ = false;
+  std::set<plan::Rank> recapping_;
   size_t finished_ = 0;
   Instant last_work_;
   std::vector<Complaint> complaints_;

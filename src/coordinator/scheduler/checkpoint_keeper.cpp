@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/passes.h"
+
 namespace loomsplit::coordinator {
 namespace {
 
@@ -116,7 +118,8 @@ std::vector<Resumption> CheckpointKeeper::choose_resumes() {
       std::ranges::stable_partition(workers, [&](const Worker* worker) { return worker->seats.contains(run_); });
       protocol::HeldPieces& held = resume.held[rank] = {copy_id(run_, quick, rank)};
       held.bytes = workers.front()->copies.at(held.copy).bytes;
-      for (const Worker* worker : workers) held.shelves.push_back(worker->hello.shelf);
+      for (const Worker* worker : workers)
+        held.shelves.push_back(pass_to(worker->hello, protocol::ShelfUse::read, held.copy));
     }
   }
   for (const Checkpoint& durable : resume_list(detail().checkpoints)) {

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "coordinator/scheduler/checkpoint_keeper.h"
+#include "protocol/passes.h"
 #include "store/digest.h"
 
 namespace loomsplit::coordinator {
@@ -33,7 +34,7 @@ bool CheckpointKeeper::start(const QuickCheckpoint& checkpoint, Level level, std
   Transfer& transfer = transfers_[claim] = {checkpoint, level, open};
   for (size_t index = 0; const auto& [rank, workers] : *holders) {
     protocol::SpreadCopy order{copy_id(run_, checkpoint, rank), claim};
-    if (partners) order.partner = (*partners)[index]->hello.shelf;
+    if (partners) order.partner = pass_to((*partners)[index]->hello, protocol::ShelfUse::write, order.copy);
     workers.front()->copies.at(order.copy).spreading = true;
     transfer.awaited[rank] = workers.front()->channel;
     transfer.bytes += senders[index++].bytes;

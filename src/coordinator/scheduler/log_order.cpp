@@ -30,23 +30,40 @@ void LogOrder::add(protocol::LoggedValue value) {
   require(known != plan_->logged.end(), "a worker logged a value that the graph doesn't have");
   const auto& [stream, turn, type] = known->second;
   const bool is_saved = plan_->saved_pieces.contains(value.node);
-  require(is_saved || type.bytes() == std::ssize(value.data), "a logged value has the wrong size");
+  const uint64_t size = is_saved ? value.data.size() : type.bytes();
+  require(value.offset + value.data.size() <= size && (is_saved || value.data.size() % size_of(type.dtype) == 0),
+          "a logged value has the wrong size");
   plan::Moment moment = plan_->order.moment_of(value.node, value.path);
   Path place = value.path;
   place.push_back({turn});
   if (log_.truncated || has_passed(log_, stream, place)) return mark(value.node, place);
   if (moment >= overflow_) return;
 
-  if (!is_saved) kernels::canonicalize_nans(type.dtype, value.data.data(), type.elements());
+  if (value.left_out) return overflow_at(std::move(moment));
+
+  if (!is_saved) kernels::canonicalize_nans(type.dtype, value.data.data(), value.data.size() / size_of(type.dtype));
+  if (value.offset > 0) {
+    const auto held = held_.find(moment);
+    if (held == held_.end() || held->second.entry.data.size() != value.offset) return;
+    held->second.entry.data.reserve(size);
+    held->second.entry.data.append(value.data);
+    return;
+  }
+  const uint64_t missing = size - value.data.size();
   LogEntry entry{plan_->names.strings[stream.first], plan_->named(value.path), type, std::move(value.data)};
-  const auto [held, fresh] =
-      held_.try_emplace(std::move(moment), Held{value.node, stream, std::move(place), std::move(entry)});
-  if (fresh) held_bytes_ += footprint_of(held->second.entry);
+  const uint64_t bytes = footprint_of(entry) + missing;
+  if (held_.try_emplace(std::move(moment), Held{value.node, stream, std::move(place), std::move(entry), bytes})
+          .second) {
+    held_bytes_ += bytes;
+  }
   // The latest go, so that where the log ends doesn't depend on the order of arrival.
-  while (!held_.empty() && log_.bytes + held_bytes_ > max_bytes_) {
-    auto last = held_.extract(std::prev(held_.end()));
-    held_bytes_ -= footprint_of(last.mapped().entry);
-    overflow_ = std::move(last.key());
+  while (!held_.empty() && log_.bytes + held_bytes_ > max_bytes_) overflow_at(held_.rbegin()->first);
+}
+
+void LogOrder::overflow_at(plan::Moment moment) {
+  overflow_ = std::move(moment);
+  for (auto held = held_.lower_bound(overflow_); held != held_.end(); held = held_.erase(held)) {
+    held_bytes_ -= held->second.bytes;
   }
 }
 
@@ -59,11 +76,12 @@ bool LogOrder::has(NodeId node, const Path& path) const {
 
 void LogOrder::release_before(const plan::Moment& moment) {
   while (!held_.empty() && held_.begin()->first < moment) {
-    auto [node, stream, place, entry, kept] = std::move(held_.extract(held_.begin()).mapped());
+    auto [node, stream, place, entry, bytes, kept] = std::move(held_.extract(held_.begin()).mapped());
+    require(footprint_of(entry) == bytes, "a logged value lacks a piece");
     mark(node, place);
     log_.latest[stream] = std::move(place);
-    held_bytes_ -= footprint_of(entry);
-    log_.bytes += footprint_of(entry);
+    held_bytes_ -= bytes;
+    log_.bytes += bytes;
     ++log_.entries;
     log_.tail.push_back(std::move(entry));
   }

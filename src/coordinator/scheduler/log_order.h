@@ -15,6 +15,7 @@ class LogOrder {
  public:
   LogOrder(PlanPtr plan, Log& log, uint64_t max_bytes) : plan_(std::move(plan)), log_(log), max_bytes_(max_bytes) {}
 
+  /// The value may be a piece.
   void add(protocol::LoggedValue value);
   /// Whether that value is in the log, or waits for it.
   bool has(NodeId node, const Path& path) const;
@@ -41,9 +42,11 @@ class LogOrder {
     LogStream stream;
     Path place;  ///< For `Log::latest`.
     LogEntry entry;
+    uint64_t bytes = 0;  ///< Its footprint, once all its pieces have come.
     bool kept = false;
   };
 
+  void overflow_at(plan::Moment moment);
   void mark(NodeId node, const Path& place);
 
   PlanPtr plan_;

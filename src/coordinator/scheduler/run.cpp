@@ -403,7 +403,7 @@ void Run::append_roots(Roots& roots) const {
   if (detail_) detail_->append_chunks(roots.chunks);
   if (detail_) checkpoints_->append_chunks(roots.chunks);
   if (attempt_) attempt_->append_chunks(roots.chunks);
-  if (adoption_) roots.partial = true;
+  if (adoption_ || (attempt_ && attempt_->is_recapping())) roots.partial = true;
 }
 
 }  // namespace loomsplit::coordinator

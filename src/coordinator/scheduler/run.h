@@ -57,6 +57,7 @@ class Run {
   void receive(plan::Rank rank, const protocol::NeedPlan& request);
   void receive(plan::Rank rank, protocol::CheckpointPart part);
   void receive(plan::Rank rank, const protocol::SettledBefore& settled);
+  void receive(plan::Rank rank, const protocol::Recapped& /*recapped*/) { attempt_->end_recap(rank); }
   void receive(plan::Rank rank, protocol::Logged logged);
   void receive(plan::Rank rank, protocol::AttemptFinished finished);
   void receive(plan::Rank rank, const protocol::AttemptFailed& failed);

@@ -65,8 +65,10 @@ double Run::expected_iteration() const {
 
 const Forecast* Run::outlook(const std::shared_ptr<const partition::Target>& cluster, uint32_t width) {
   const std::pair key(cluster, width);
-  if (std::exchange(stint_.outlook_for, key) == key) return stint_.outlook.get();
-  stint_.outlook.reset();
+  const auto last = std::exchange(stint_.outlook_for, key);
+  if (last == key) return stint_.outlook.get();
+  // The last one serves meanwhile, since timing a suspect's link changes the cluster's figures in each lap.
+  if (last.second != width) stint_.outlook.reset();
   partition::Target target = partition::first_workers(*cluster, width);
   target.use_every_worker = chose_its_width();
   // If compiling fails, the run stays where it is.

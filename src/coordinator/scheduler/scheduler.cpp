@@ -40,6 +40,8 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
   const Instant now = context_.now();
   if (worker->suspect(now)) context_.admission_due = true;
   worker->heard = now;
+  const std::optional<protocol::AttemptId> attempt = protocol::attempt_of(message);
+  if (const size_t bytes = logged_bytes(message)) context_.host.send(channel, protocol::LogHeard{*attempt, bytes});
   try {
     std::visit(
         [&]<class Message>(Message& content) {
@@ -62,7 +64,9 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
         message);
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::invalid) throw;
-    lose(*worker, fmt::format("broke the protocol: {}", error.what()));
+    const std::string cause = fmt::format("broke the protocol: {}", error.what());
+    // A run's graph may have led to it, so the worker's other runs go on.
+    attempt ? deliver(*worker, protocol::AttemptFailed{.attempt = *attempt, .message = cause}) : lose(*worker, cause);
   }
 }
 

@@ -86,6 +86,14 @@ void Session::send_later(ChannelId channel, const std::function<protocol::ToWork
 
 void Session::transmit(ChannelId channel, const protocol::ToWorker& message) {
   Bytes bytes = protocol::encode(message);
+  const auto attempt = protocol::attempt_of(message);
+  if (attempt && bytes.size() > net::ChannelLimits().max_message_bytes) {
+    // Sending it would close the channel, which other runs share.
+    const protocol::AttemptFailed failed{.attempt = *attempt,
+                                         .message = fmt::format("its order takes {} bytes", bytes.size())};
+    mailbox_.post([=](Scheduler& scheduler) { scheduler.receive(channel, failed); });
+    return;
+  }
   const std::lock_guard lock(channels_mutex_);
   if (const auto found = channels_.find(channel); found != channels_.end()) found->second->send(std::move(bytes));
 }

@@ -125,7 +125,7 @@ void Cluster::check_at_rest() {
   for (const auto& client : clients_) client->check_durable();
   for (Node* node : stage_.nodes) {
     expect(node->parts().empty(), "free: worker {} keeps an attempt", node->party());
-    expect(node->shelf().empty(), "free: worker {} keeps a checkpoint", node->party());
+    expect(!node->holds_copies(), "free: worker {} keeps a checkpoint", node->party());
   }
   std::optional<std::optional<Reply>> answer;
   terms_.back()->call({{.admin = true}, call::Workers{}}, [&](std::optional<Reply> reply) { answer = reply; });

@@ -11,11 +11,8 @@ Lookouts::Lookouts(Stage& stage, std::function<void(int)> hand_over) : stage_(st
   report();
 }
 
-void Lookouts::call_all(Party worker, const protocol::Hello& hello) {
-  for (int number = 0; number < kCoordinatorCount; ++number) {
-    if (number == stage_.terms.back()->seat() || !stage_.talk(worker, coordinator_party(number))) continue;
-    posts_[number].callers.hear(hello, stage_.world.now());
-  }
+void Lookouts::hear(int number, const protocol::Hello& hello) {
+  if (number != stage_.terms.back()->seat()) posts_[number].callers.hear(hello, stage_.world.now());
 }
 
 void Lookouts::report() {

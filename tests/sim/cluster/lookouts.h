@@ -14,7 +14,7 @@ class Lookouts {
   Lookouts(Stage& stage, std::function<void(int)> hand_over);
 
   /// A worker without a scheduler calls every coordinator.
-  void call_all(Party worker, const protocol::Hello& hello);
+  void hear(int number, const protocol::Hello& hello);
 
  private:
   struct Post {

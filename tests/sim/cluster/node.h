@@ -1,24 +1,28 @@
 #pragma once
 
+#include <list>
+
 #include "sim/cluster/part.h"
-#include "sim/cluster/shelf.h"
-#include "sim/cluster/term.h"
+#include "worker/worker.h"
 
 namespace loomsplit::sim::cluster {
 
-/// One process of a worker. It keeps the protocol and the timeouts of src/worker and src/transport.
-class Node {
+/// One process of a worker: the real `worker::Worker`, with threads, a network and a store in virtual time.
+///
+/// node.cpp has its threads and connections, node_chores.cpp its background work, and node_watch.cpp what the
+/// simulation notes of its messages.
+class Node final : worker::Host {
  public:
   Node(Stage& stage, Party party, std::string machine);
+  ~Node() override;
 
   Party party() const { return party_; }
   uint64_t incarnation() const { return hello_.incarnation; }
   const std::string& machine() const { return hello_.machine; }
   bool alive() const { return alive_; }
   bool paused() const { return alive_ && pauses_ > 0; }
-  bool stuck() const { return stalls_ > 0; }
   const std::map<protocol::AttemptId, Part*>& parts() const { return parts_; }
-  Shelf& shelf() { return shelf_; }
+  bool holds_copies() { return worker_ && worker_->holds_copies(); }
 
   void crash();
   void pause(Duration duration);
@@ -30,34 +34,47 @@ class Node {
   void receive(const Channel& channel, const protocol::ToWorker& message);
   void closed(const Channel& channel);
 
-  // For its parts.
-  void tell(protocol::ToScheduler message);
+  // For its calls and parts.
+  void say(const std::shared_ptr<Call>& call, protocol::ToScheduler message);
+  void closed(int seat);
   /// Hands the peer's part of the attempt to `arrive`, once it has one, unless the attempt has ended there.
   void send(Node& peer, protocol::AttemptId attempt, std::function<void(Part&)> arrive);
+  void forget(protocol::AttemptId attempt);
   /// Waits out pauses. Does nothing after a crash.
   void after(Duration delay, Action action);
-  bool reaches_store() const;
-  /// It has logged all that it may without a scheduler.
-  bool holds_back(protocol::AttemptId attempt) const;
+  /// Waits out stalls too.
+  void after_computing(Duration delay, Action action);
 
  private:
-  struct Line {
-    protocol::Recap recap;
-    uint64_t epoch = 0;  ///< Of the scheduler that started or adopted it.
-    bool attached = true;
-    int adoptions = 0;
-  };
+  Instant now() override { return stage_.world.now(); }
+  std::shared_ptr<worker::Channel> call(size_t coordinator) override;
+  void tick_soon() override { tick_at(now()); }
+  std::shared_ptr<worker::AttemptHost> open(const protocol::StartAttempt& order,
+                                            transport::FailureHandler failed) override;
+  std::shared_ptr<worker::Copy> allocate(uint64_t bytes) override;
+  void in_turn(worker::Job job) override { orders_.push_back(std::move(job)); }
+  void in_background(worker::Chore chore, worker::Job job) override;
+  void on_compute_thread(worker::Job job) override;
+  void compute(std::shared_ptr<worker::Attempt> attempt) override;
+  void wake() override;
+  worker::Health check_health() override;
+  Duration measure_round_trip(size_t /*coordinator*/) override { return {}; }
+  std::shared_ptr<const runtime::LinkedPlan> load_plan(const protocol::StartAttempt& order) override;
+  worker::Inputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
+                             const std::atomic<bool>& abandoned) override;
+  runtime::Resume load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point) override;
+  std::vector<store::Blob> put(std::span<const ByteView> values, const std::atomic<bool>& abandoned) override;
+  store::Blob put_checkpoint(ByteView pieces, store::Claim claim) override;
+  Bytes call_shelf(const protocol::ShelfPass& shelf, ByteView request) override;
 
-  void transmit(protocol::ToScheduler message);
-  void end_all_but(const std::vector<protocol::AttemptId>& kept);
-  void hand_over(protocol::AttemptId attempt);
-  void beat();
-  void search();
-  void hang_up(const Channel& channel);
-  void lose_scheduler();
-  void start(const protocol::StartAttempt& order);
-  void end(protocol::AttemptId attempt);
+  void tick_at(Instant due);
+  void carry_out_orders();
+  void shut_down();
   void take(protocol::AttemptId attempt, std::function<void(Part&)> arrive);
+  void need_store() const;
+  Duration cost_of(const protocol::SpreadCopy& order) const;
+  void watch_order(Call& call, const protocol::ToWorker& message);
+  void watch_message(const Call& call, protocol::ToScheduler& message);
 
   Stage& stage_;
   const Party party_;
@@ -65,23 +82,31 @@ class Node {
   bool alive_ = true;
   int pauses_ = 0;
   int stalls_ = 0;
-  int stalled_periods_ = 0;
 
-  const Channel* scheduler_ = nullptr;
-  std::vector<const Channel*> calling_;
-  uint64_t epoch_ = 0;
-  int silent_periods_ = 0;
-  int periods_alone_ = 0;
+  std::list<Action> pending_;  ///< Here and not in the world's queue, since they may own attempts.
+  std::deque<worker::Job> orders_;
+  std::deque<worker::Job> posted_;
+  Instant next_tick_ = Instant::max();
+  worker::Vitals::Sample vitals_;
+  worker::Watchdog watchdog_;
+
+  std::array<std::shared_ptr<Call>, kCoordinatorCount> calls_;
+  std::shared_ptr<Call> scheduler_;            ///< Where its last heartbeat went.
+  const protocol::ToWorker* order_ = nullptr;  ///< The one that it is carrying out.
+  Call* orderer_ = nullptr;
   std::vector<protocol::ToScheduler> said_;
+  std::map<std::pair<store::Claim, protocol::CopyId>, protocol::SpreadCopy> spreads_;
+  bool writing_ = false;  ///< To a partner.
 
   std::map<store::Digest, std::shared_ptr<const runtime::LinkedPlan>> plans_;
-  Shelf shelf_{stage_, *this};
-  std::vector<std::unique_ptr<Part>> all_parts_;
+  std::deque<Bytes> inputs_;
+  worker::InputCache memory_{hello_.memory_bytes};
+  std::vector<std::shared_ptr<Part>> all_parts_;
   std::map<protocol::AttemptId, Part*> parts_;
-  std::map<protocol::AttemptId, Line> lines_;  ///< For each of `parts_`.
   std::set<protocol::AttemptId> ended_;
   std::map<protocol::AttemptId, std::vector<std::function<void(Part&)>>> early_;
   std::map<Node*, std::shared_ptr<Wire>> wires_;
+  std::optional<worker::Worker> worker_;
 };
 
 }  // namespace loomsplit::sim::cluster

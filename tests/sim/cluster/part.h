@@ -1,17 +1,14 @@
 #pragma once
 
-#include "protocol/save_queue.h"
-#include "protocol/to_scheduler.h"
-#include "protocol/to_worker.h"
-#include "runtime/executor.h"
-#include "sim/cluster/stage.h"
+#include "sim/cluster/call.h"
+#include "worker/attempt.h"
 
 namespace loomsplit::sim::cluster {
 
-constexpr int kSilentPeriods = protocol::kSilenceTimeout / protocol::kHeartbeatPeriod;
-
-/// One worker's part of one attempt: a real executor, whose tasks take virtual time.
-class Part : private runtime::Host, private runtime::Observer {
+/// What one worker's part of one attempt has of the world: its share of the compute thread, on which tasks take virtual
+/// time, and its session, which keeps the timeouts of src/transport. It stands between the executor and the attempt, to
+/// see what is done.
+class Part final : public worker::AttemptHost, runtime::Host, runtime::Observer {
  public:
   struct Peer {
     Node* node = nullptr;  ///< Null if that process was replaced before this part began.
@@ -19,68 +16,71 @@ class Part : private runtime::Host, private runtime::Observer {
     bool said_goodbye = false;
   };
 
-  Part(Stage& stage, Node& node, protocol::StartAttempt order, std::shared_ptr<const runtime::LinkedPlan> linked);
+  Part(Stage& stage, Node& node, const protocol::StartAttempt& order, transport::FailureHandler failed);
 
-  void end() { over_ = true; }
-  void checkpoint_settled(LoopId loop, Duration interval);
-  void want_checkpoints();
-  void failure_found(const plan::Moment& moment);
-  /// If it is news, and the scheduler wants it.
-  void send_frontier();
+  void compute(std::shared_ptr<worker::Attempt> attempt);
+  void wake();
+  /// Its process is gone.
+  void let_go() { attempt_.reset(); }
+  bool is_busy() const { return busy_ > 0s; }
+  /// What a task says leaves once the task's time has passed, and nothing overtakes that.
+  void say(const std::shared_ptr<Call>& call, protocol::ToScheduler message);
+
   void notice_closed_peers();
   /// Once in each heartbeat period.
   void count_silence();
-  protocol::AttemptPulse pulse() const;
   const std::map<plan::Rank, Peer>& peers() const { return peers_; }
 
- private:
-  void load();
-  runtime::Resume read(const protocol::ResumePoint& point) const;
-  void wake();
-  void run();
-  void take_effect();
-  void finish();
-  void store_saves();
-  void give_up(protocol::AttemptFailed failure);
-  bool running() const { return !over_ && !finished_; }
-  /// Calls `work` with whether the store could be reached.
-  void use_store(std::function<void(bool)> work);
+  std::shared_ptr<Call> line;  ///< To the scheduler that started or adopted it.
+  int adoptions = 0;
+  const bool resumed;
 
+ private:
+  void run();
+  void report();
+  void take_effect();
+  void lose(plan::Rank peer, bool silent);
+
+  std::unique_ptr<runtime::Executor> make_executor(std::shared_ptr<const runtime::LinkedPlan> plan,
+                                                   runtime::Start start, runtime::Host& attempt) override;
+  std::unique_ptr<worker::LongBlock> compute_aside(worker::Job block) override;
+  void start(transport::Receiver& receiver) override { receiver_ = &receiver; }
   void send(runtime::Packets packets) override;
+  void finish() override;
+  void close() override;
+  bool receiving() const override { return false; }
+  bool spans_machines() const override { return true; }
+
   Instant now() override { return stage_.world.now() + busy_; }
-  void save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) override;
+  void save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) override {
+    watched_->save_piece(name, part, data);
+  }
   void checkpoint_reached(const runtime::CheckpointName& name) override;
   void emit(NodeId node, const Path& path, ByteView data) override;
-  void failed(const runtime::Fault& fault) override;
+  void failed(const runtime::Fault& fault) override { watched_->failed(fault); }
   void block_started(plan::FrameId frame, plan::TaskId task, const Path& path) override;
   void block_ended() override {}
 
   Stage& stage_;
   Node& node_;
   Job& job_;
-  const protocol::StartAttempt order_;
-  const std::shared_ptr<const runtime::LinkedPlan> linked_;
-  const plan::WorkerPlan& plan_;
+  const protocol::AttemptId id_;
+  const plan::Rank rank_;
+  transport::FailureHandler on_failure_;
   std::map<plan::Rank, Peer> peers_;
-  std::vector<Bytes> inputs_;
-  std::unique_ptr<runtime::Executor> executor_;
+  std::shared_ptr<const runtime::LinkedPlan> plan_;
+  std::shared_ptr<worker::Attempt> attempt_;  ///< While it is running.
+  runtime::Host* watched_ = nullptr;
+  transport::Receiver* receiver_ = nullptr;
 
-  protocol::SaveQueue saves_;
-
-  std::vector<Action> inbox_;    ///< For the executor, before its next task.
+  std::vector<std::pair<plan::Rank, Bytes>> inbox_;
   std::vector<Action> effects_;  ///< Of the task under way, once its time has passed.
   Duration busy_{};
-  const Instant began_ = stage_.world.now();
-  Duration computed_{};  ///< Before the tasks under way, which began at `ran_`.
-  Instant ran_;
+  Duration heavy_time_{};  ///< Of the long block that is about to begin.
   std::set<Path> charged_;
-  std::map<runtime::CheckpointName, std::pair<Bytes, std::vector<runtime::SavedPiece>>> checkpoints_;
-  std::optional<plan::Moment> failure_;
-  plan::Moment frontier_, frontier_sent_;
-  bool frontier_due_ = false;
-  bool awake_ = true;
-  bool finished_ = false;
-  bool over_ = false;
+  bool in_task_ = false;
+  bool awake_ = false;
+  bool closed_ = false;
 };
 
 }  // namespace loomsplit::sim::cluster

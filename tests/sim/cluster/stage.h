@@ -3,10 +3,10 @@
 
 #include <deque>
 
-#include "protocol/recap.h"
 #include "sim/cluster/job.h"
 #include "sim/cluster/store.h"
 #include "sim/findings.h"
+#include "worker/host.h"
 
 namespace loomsplit::sim::cluster {
 
@@ -58,7 +58,7 @@ struct Stage {
   Etcd etcd;
   double round_trip_us = 200;  ///< Between machines, as workers report it.
   std::multiset<std::pair<Party, Party>> cuts;
-  size_t max_recap_bytes = protocol::Recap::kMaxLogBytes;
+  worker::Limits limits;
   std::string slow_machine;
   bool work_divides = false;  ///< A timed job is as many times quicker as it has workers, and is predicted to be.
   uint64_t stops = 0;         ///< How often a worker was asked for a last checkpoint.

@@ -23,7 +23,9 @@ Duration recovery_limit(Feature fault) {
 
 class Trial {
  public:
-  explicit Trial(uint64_t seed) : seed_(seed), stage_(seed, outcome_.coverage) {}
+  explicit Trial(uint64_t seed) : seed_(seed), stage_(seed, outcome_.coverage) {
+    if (seed % 7 < 3) stage_.limits = {.log_piece_bytes = 16, .shelf_write_bytes = 24, .shelf_read_bytes = 24};
+  }
 
   Outcome run() && {
     try {
@@ -107,12 +109,13 @@ class Trial {
                                                                pair_cut, scheduler_crash, scheduler_pause});
     const auto [victim, other] = random_edge(seed_ % 2 == 0 ? await_spreading() : std::nullopt);
     const Instant struck = stage_.world.now();
+    const std::optional<Path> under_way = job.unsettled;
     cluster.inflict(fault, victim, other, 12s);
     pass(recovery_limit(fault));
     if (fault >= scheduler_crash) return expect_survival(cluster);
     expect(job.iterating > 1, "recovery: the run isn't iterating again after {} s", to_seconds(recovery_limit(fault)));
     finish(cluster);
-    check_rework(job, fault, struck);
+    check_rework(job, fault, struck, under_way);
   }
 
   /// The first job's first attempt goes on taking checkpoints, and is its last.
@@ -150,7 +153,7 @@ class Trial {
   /// Any programs lose their scheduler again and again, with other faults before and while they are adopted.
   void interregnum() {
     stage_.round_trip_us = 0;
-    if (random_.chance(0.25)) stage_.max_recap_bytes = random_.between(100, 2000);
+    if (random_.chance(0.25)) stage_.limits.log_backlog_bytes = random_.between(100, 2000);
     const int workers = random_.between(2, 6);
     Cluster cluster(stage_, workers);
     const auto hazards = [](Random& random) { return generate_hazards(random, /*endless=*/false); };
@@ -340,7 +343,7 @@ class Trial {
     return random_.among(edges);
   }
 
-  void check_rework(const Job& job, Feature fault, Instant struck) {
+  void check_rework(const Job& job, Feature fault, Instant struck, const std::optional<Path>& under_way = {}) {
     const size_t depth = job.program.graph.loops.size();
     const double interval = *job.options.checkpoint_every;
     const double iteration = to_seconds(job.iteration_time);
@@ -355,10 +358,12 @@ class Trial {
     limit("undone", std::ranges::count_if(job.redone, was_before_fault), std::max(intervals, iteration));
 
     // A worker that goes silent as it saves looks like a slow store, for which a loop must not wait. So the others may
-    // finish the iteration after that checkpoint, as well as the one before it, even if the bound has room for only
-    // one.
+    // finish the iteration after that checkpoint, as well as the one before it, where iterations are so long that
+    // each has a checkpoint.
     const bool worker_silent = fault > worker_crash;
-    const bool excused = worker_silent && iteration > intervals && std::ranges::count(job.redone, job.unsettled) > 0;
+    const auto is_redone = [&](const std::optional<Path>& path) { return std::ranges::count(job.redone, path) > 0; };
+    const bool excused = worker_silent && ((iteration > intervals && is_redone(job.unsettled)) ||
+                                           (iteration > depth * interval && is_redone(under_way)));
     limit("rework", job.redone.size() - (excused ? 1 : 0), intervals + iteration);
     const double outer_trips = job.truth.instances[0].at(0).trips;
     outcome_.coverage.note(long_flat_loop, depth == 1 && iteration > interval);

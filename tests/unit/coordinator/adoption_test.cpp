@@ -52,13 +52,13 @@ TEST(Recap, KeepsABoundedLogAndIsWholeAgainOnceThatIsSaved) {
   for (int64_t iteration = 0; iteration < 100; ++iteration) {
     recap.said(protocol::Logged{{}, {{kLoss, {{kOuter, iteration}}, Bytes(kLimit / 10, 'x')}}});
   }
-  EXPECT_TRUE(recap.is_full());
+  EXPECT_EQ(recap.room(), 0);
   EXPECT_TRUE(recap.claim().broken);
   recap.heard(protocol::LogSaved{{}, {{kLoss, {{kOuter, 70}}}}});
   EXPECT_TRUE(recap.claim().broken);
   recap.heard(protocol::LogSaved{{}, {{kLoss, {{kOuter, 97}}}}});
-  EXPECT_FALSE(recap.is_full() || recap.claim().broken);
-  EXPECT_EQ(std::get<protocol::Logged>(recap.replay().at(0)).values.size(), 2);
+  EXPECT_FALSE(recap.room() == 0 || recap.claim().broken);
+  EXPECT_EQ(std::get<protocol::Logged>(recap.take_back().at(0)).values.size(), 2);
 }
 
 }  // namespace

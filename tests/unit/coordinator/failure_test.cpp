@@ -234,10 +234,19 @@ TEST(Failure, AWorkerIsBusyUntilItHasLetGoOfACancelledRun) {
   EXPECT_EQ(first().state, "idle");
 }
 
-TEST(Failure, AWorkerThatTalksNonsenseIsDropped) {
+TEST(Failure, NonsenseAboutAnAttemptEndsOnlyThatAttempt) {
+  World world(1);
+  const RunId run = world.submit({.devices = 1}), other = world.submit({.devices = 1});
+  world.say(0, protocol::CheckpointPart{world.order(run).attempt, {99, {}, 1}});
+  EXPECT_THAT(world.record(run).failures.at(0).cause, HasSubstr("broke the protocol"));
+  EXPECT_THAT(world.crew(other), ElementsAre(0));
+  EXPECT_EQ(world.record(other).attempts, 1);
+}
+
+TEST(Failure, AWorkerThatTalksOtherNonsenseIsDropped) {
   World world(3);
   const RunId run = world.submit({.devices = 3});
-  world.say(1, protocol::CheckpointPart{world.order(run).attempt, {99, {}, 1}});
+  world.say(1, protocol::Hello{});
   EXPECT_THAT(world.crew(run), ElementsAre(0, 2));
 }
 

@@ -204,7 +204,7 @@ void World::spread(ChannelId channel, const protocol::SpreadCopy& order) {
   using enum protocol::CopySpread::Outcome;
   protocol::CopySpread result{order.copy, order.claim, done};
   if (order.partner) {
-    FakeWorker& partner = workers.at(order.partner->port);
+    FakeWorker& partner = workers.at(order.partner->address.port);
     result.cost = quick_cost;
     partner.copies.insert(order.copy);
     scheduler_->receive(partner.channel, protocol::CopyHeld{order.copy, copy_bytes});
@@ -245,6 +245,10 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
     worker->stopping.insert(wanted->attempt.run);
   }
   if (std::holds_alternative<protocol::SchedulerHeartbeat>(message)) ++worker->heartbeats;
+  if (const auto* adopt = std::get_if<protocol::Adopt>(&message)) {
+    others_.emplace_back(
+        [this, channel, id = adopt->attempt] { scheduler_->receive(channel, protocol::Recapped{id}); });
+  }
   if (const auto* drop = std::get_if<protocol::DropCopy>(&message)) worker->copies.erase(drop->copy);
   if (const auto* probe = std::get_if<protocol::LinkProbe>(&message)) {
     worker->probed = true;

@@ -33,7 +33,7 @@ TEST_F(Certificates, LetAWorkerReachMembersButNotThePortsBetweenCoordinators) {
   const net::Credentials worker = machine("w"), coordinator = machine("c", "127.0.0.1");
   const net::Credentials inner = coordinator.among_coordinators();
   EXPECT_TRUE(reaches(worker.towards("w"), worker));
-  EXPECT_TRUE(reaches(machine("partner").towards_any_member(), worker));
+  EXPECT_TRUE(reaches(machine("partner").towards(worker.own_name()), worker));
   EXPECT_TRUE(reaches(worker, coordinator));
   EXPECT_TRUE(reaches(coordinator.towards("w"), worker));
   EXPECT_TRUE(reaches(inner, inner));

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "net/socket.h"
+#include "transport/handshake.h"
 #include "transport/mesh.h"
 #include "unit/net/helpers.h"
 
@@ -21,7 +22,11 @@ inline uint64_t next_incarnation() {
 /// A mesh, with a thread that stands for the compute thread.
 class Member {
  public:
-  explicit Member(MeshOptions options) : incarnation_(options.incarnation = next_incarnation()), mesh(options) {}
+  explicit Member(MeshOptions options)
+      : incarnation_(options.incarnation = options.incarnation != 0
+                                               ? options.incarnation
+                                               : incarnation_for(options.credentials, next_incarnation())),
+        mesh(options) {}
 
   Peer as_peer(Rank rank) const { return {rank, incarnation_, mesh.address(), true}; }
 

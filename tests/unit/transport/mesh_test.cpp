@@ -47,6 +47,16 @@ class Meshes : public testing::TestWithParam<Carrier> {
 INSTANTIATE_TEST_SUITE_P(, Meshes, testing::Values(Carrier::tcp, Carrier::tls, Carrier::shared_memory),
                          [](const auto& test) { return kCarrierNames[test.index]; });
 
+TEST_P(Meshes, RefuseAPeerThatIsNamedForAnotherMachineThanItsCertificate) {
+  if (GetParam() != Carrier::tls) GTEST_SKIP() << "only certificates tell machines apart";
+  MeshOptions elsewhere = options();
+  elsewhere.incarnation = a_.as_peer(0).incarnation | ~uint64_t{0} << 32;
+  Member other(elsewhere);
+  Endpoint a(a_, kTag, {other.as_peer(1)}), b(other, kTag, {a_.as_peer(0)});
+  a.session->send(1, "state");
+  EXPECT_NE(a.failures.take().message.find("certificate of another machine"), std::string::npos);
+}
+
 TEST_P(Meshes, CarryPacketsOfAllSizes) {
   Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
   for (const size_t size : {0, 1, 32, 33, 2024, 2025, 16'360, 16'361, 100'000, 3'000'000}) {

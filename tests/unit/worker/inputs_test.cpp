@@ -83,8 +83,7 @@ class Loading : public Stage {
   plan::WorkerPlan plan_;
   std::atomic<bool> abandoned_ = false;
   InputCache cache_{1000 * kMiB};
-  Shelf shelf_{{"127.0.0.1", 0}, credentials(), store_, cache_};
-  Loader loader_{store_, cache_, shelf_};
+  Loader loader_{store_, cache_};
 };
 
 TEST_F(Loading, NeedsNoStoreTheSecondTime) {

@@ -6,9 +6,10 @@
 #include "net/channel.h"
 #include "partition/partition.h"
 #include "protocol/encoding.h"
+#include "protocol/passes.h"
 #include "store/node.h"
 #include "unit/net/helpers.h"
-#include "worker/worker.h"
+#include "worker/process.h"
 
 namespace loomsplit::worker {
 
@@ -36,7 +37,8 @@ struct Line {
 
   /// Has the worker write its pieces of that checkpoint to the store, or to a partner.
   protocol::CopySpread spread(const protocol::CheckpointPart& part, plan::Rank rank, const auto&... partner) {
-    say(protocol::SpreadCopy{{part.attempt, part.name, rank}, store::kNoClaim, partner.hello.shelf...});
+    const protocol::CopyId copy{part.attempt, part.name, rank};
+    say(protocol::SpreadCopy{copy, store::kNoClaim, pass_to(partner.hello, protocol::ShelfUse::write, copy)...});
     return next<protocol::CopySpread>();
   }
 
@@ -56,6 +58,7 @@ class FakeCoordinator {
   std::atomic<uint64_t> epoch = 0;
   std::atomic<bool> silent = false;
   std::atomic<bool> adopts = false;
+  std::atomic<bool> deaf_to_logs = false;
   Mailbox<std::shared_ptr<Line>> joined;
 
  private:
@@ -77,6 +80,9 @@ class FakeCoordinator {
       return joined.put(line);
     }
     if (std::holds_alternative<protocol::WorkerHeartbeat>(message)) line->say(protocol::SchedulerHeartbeat{});
+    if (const size_t bytes = logged_bytes(message); bytes > 0 && !deaf_to_logs) {
+      line->say(protocol::LogHeard{protocol::attempt_of(message).value(), bytes});
+    }
     line->inbox.put(std::move(message));
   }
 

@@ -152,8 +152,8 @@ TEST_F(Workers, ResumeFromAPartnerWithoutTheStoreHavingThePieces) {
     const auto held = lines_[rank]->next<CopyHeld>();
     const auto part = lines_[rank]->next<CheckpointPart>();
     point.name = part.name;
-    point.held.push_back(
-        {held.copy, held.bytes, {lines_[rank]->hello.shelf, lines_[1 - rank]->hello.shelf}, part.pieces});
+    const auto pass = [&](int keeper) { return pass_to(lines_[keeper]->hello, ShelfUse::read, held.copy); };
+    point.held.push_back({held.copy, held.bytes, {pass(rank), pass(1 - rank)}, part.pieces});
   }
   for (plan::Rank rank = 0; rank < 2; ++rank) {
     EXPECT_EQ(lines_[rank]->spread({{1, 1}, point.name}, rank, *lines_[1 - rank]).outcome, CopySpread::Outcome::done);
@@ -167,6 +167,35 @@ TEST_F(Workers, ResumeFromAPartnerWithoutTheStoreHavingThePieces) {
   point.held[0].shelves.pop_back();
   start(plan, {1, 3}, kEndless, [&](StartAttempt& order) { order.resumes = {point}; });
   EXPECT_EQ(lines_[0]->next<AttemptFailed>().kind, FailureKind::checkpoint_unreadable);
+}
+
+TEST_F(Workers, UseAnotherShelfOnlyAsTheirPassAllows) {
+  add_workers(1);
+  const plan::Plan plan = plan_for(counting_graph(1));
+  start(plan, {1, 1}, kEndless, [](StartAttempt& order) { order.checkpoint_every = 20ms; });
+  const auto held = lines_[0]->next<CopyHeld>();
+  const auto part = lines_[0]->next<CheckpointPart>();
+  add_workers(1);
+  CopyId other = held.copy;
+  ++other.name.iteration;
+  const auto wrong_passes = [&](const Hello& keeper, const Hello& stranger, ShelfUse use, ShelfUse other_use) {
+    return std::vector<ShelfPass>{{keeper.shelf},
+                                  pass_to(keeper, other_use, held.copy),
+                                  pass_to(keeper, use, other),
+                                  {keeper.shelf, "", pass_to(stranger, use, held.copy).seal}};
+  };
+  const Hello &owner = lines_[0]->hello, &partner = lines_[1]->hello;
+  for (const ShelfPass& pass : wrong_passes(partner, owner, ShelfUse::write, ShelfUse::read)) {
+    lines_[0]->say(SpreadCopy{held.copy, store::kNoClaim, pass});
+    EXPECT_EQ(lines_[0]->next<CopySpread>().outcome, CopySpread::Outcome::failed);
+  }
+  std::swap(lines_[0], lines_[1]);
+  uint32_t number = 1;
+  for (const ShelfPass& pass : wrong_passes(owner, partner, ShelfUse::read, ShelfUse::write)) {
+    const ResumePoint point{.name = part.name, .held = {{held.copy, held.bytes, {pass}, part.pieces}}};
+    start(plan, {1, ++number}, kEndless, [&](StartAttempt& order) { order.resumes = {point}; });
+    EXPECT_THAT(lines_[0]->next<AttemptFailed>().message, testing::HasSubstr("hasn't allowed"));
+  }
 }
 
 TEST_F(Workers, KeepIteratingWhenTheStoreFails) {
@@ -189,6 +218,42 @@ TEST_F(Workers, SendEveryLoggedValueBeforeTheyFinish) {
   }
   EXPECT_EQ(values, kCount);
   EXPECT_LT(lines_[0]->skipped.size(), kCount / 100);
+}
+
+/// Logs one array of that many bytes.
+Graph large_log(int64_t bytes) {
+  GraphBuilder b;
+  const NodeId limit = b.input("limit", {DType::int64});
+  b.emit("large", b.op(Op::broadcast, {limit}, {bytes / 8}));
+  b.output("limit", limit);
+  return prune(b.finish());
+}
+
+TEST_F(Workers, SendALargeValueInPiecesAsTheSchedulerHearsThem) {
+  constexpr size_t kBytes = 20 * kLogPieceBytes;
+  add_workers(1);
+  first_.deaf_to_logs = true;
+  start(plan_for(large_log(kBytes)), {1, 1}, 1);
+  const Logged first = lines_[0]->next<Logged>();
+  start(plan_for(counting_graph(1)), {2, 1}, 5);
+  EXPECT_EQ(lines_[0]->next<AttemptFinished>().attempt.run, 2);
+  const auto bytes_heard = [&] {
+    size_t bytes = logged_bytes(first);
+    for (const ToScheduler& message : lines_[0]->skipped) bytes += logged_bytes(message);
+    return bytes;
+  };
+  EXPECT_LT(bytes_heard(), 3 * kLogPieceBytes);
+  first_.deaf_to_logs = false;
+  lines_[0]->say(LogHeard{{1, 1}, 3 * kLogPieceBytes});
+  EXPECT_EQ(lines_[0]->next<AttemptFinished>().attempt.run, 1);
+  EXPECT_GT(bytes_heard(), kBytes);
+}
+
+TEST_F(Workers, LeaveOutAValueThatIsLargerThanTheWholeLog) {
+  add_workers(1);
+  start(plan_for(large_log(1000)), {1, 1}, 1, [](StartAttempt& order) { order.max_logged_bytes = 999; });
+  const LoggedValue value = lines_[0]->next<Logged>().values.at(0);
+  EXPECT_TRUE(value.left_out && value.data.empty());
 }
 
 TEST_F(Workers, RecordABoundedTimeline) {

@@ -1,0 +1,105 @@
+// What the worker's state machine has of the world. process.cpp is the real one, and the simulator has its own.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "protocol/recap.h"
+#include "transport/mesh.h"
+#include "worker/copy.h"
+#include "worker/loader.h"
+#include "worker/long_block.h"
+#include "worker/watchdog.h"
+
+namespace loomsplit::worker {
+
+class Attempt;
+
+using Job = std::function<void()>;
+
+/// The simulator shrinks these, so that its small values meet them.
+struct Limits {
+  size_t log_piece_bytes = protocol::kLogPieceBytes;  ///< Of a logged value, and of a batch of them. A multiple of 16.
+  size_t log_window_bytes = 2 * log_piece_bytes;      ///< On their way to the scheduler. Heartbeats queue behind these.
+  size_t log_backlog_bytes = protocol::Recap::kMaxLogBytes;
+  /// Of one call to a shelf. More in flight is quicker, but stalls the run's own packets for longer than it saves.
+  uint64_t shelf_write_bytes = 128 << 10;
+  uint64_t shelf_read_bytes = 512 << 10;
+};
+
+/// A connection to a coordinator. Neither call blocks, and both do nothing once it has closed.
+class Channel {
+ public:
+  virtual ~Channel() = default;
+  virtual void send(const protocol::ToScheduler& message) = 0;
+  virtual void close() = 0;
+};
+
+/// One attempt's peers and executor. See `transport::Session` for the rules.
+class AttemptHost {
+ public:
+  virtual ~AttemptHost() = default;
+
+  virtual std::unique_ptr<runtime::Executor> make_executor(std::shared_ptr<const runtime::LinkedPlan> plan,
+                                                           runtime::Start start, runtime::Host& attempt) = 0;
+  /// The compute thread looks at the attempt again once it is done.
+  virtual std::unique_ptr<LongBlock> compute_aside(Job block) = 0;
+  virtual void start(transport::Receiver& receiver) = 0;
+  virtual void send(runtime::Packets packets) = 0;
+  virtual void finish() = 0;
+  virtual void close() = 0;
+  virtual bool receiving() const = 0;
+  virtual bool spans_machines() const = 0;
+};
+
+enum class Chore : uint8_t { load, store_saves, store_outputs, copy_to_partner, copy_to_store };
+
+struct Health {
+  Watchdog::Verdict verdict = Watchdog::Verdict::well;
+  transport::LinkTimes links;
+};
+
+/// Any thread may call these, and none calls back before it returns. Jobs must not throw.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  virtual Instant now() = 0;
+
+  /// What it hears goes to `Worker::receive`. However it ends, `Worker::closed` follows, once.
+  virtual std::shared_ptr<Channel> call(size_t coordinator) = 0;
+  /// Has `Worker::tick` called before it is due.
+  virtual void tick_soon() = 0;
+  virtual std::shared_ptr<AttemptHost> open(const protocol::StartAttempt& order, transport::FailureHandler failed) = 0;
+  virtual std::shared_ptr<Copy> allocate(uint64_t bytes) = 0;
+
+  /// One at a time, in order. They may wait for the compute thread, so heartbeats must not wait for them.
+  virtual void in_turn(Job job) = 0;
+  virtual void in_background(Chore chore, Job job) = 0;
+  virtual void on_compute_thread(Job job) = 0;
+  /// The compute thread starts it, and runs it whenever it is ready, until it stops running.
+  virtual void compute(std::shared_ptr<Attempt> attempt) = 0;
+  /// An attempt may have ended, or be ready again.
+  virtual void wake() = 0;
+
+  // Only inside `Worker::tick`.
+
+  /// Once for each heartbeat.
+  virtual Health check_health() = 0;
+  virtual Duration measure_round_trip(size_t coordinator) = 0;
+
+  // Only in the background: these block, and throw an `Error` if the store or the shelf fails. See `Loader`.
+
+  virtual std::shared_ptr<const runtime::LinkedPlan> load_plan(const protocol::StartAttempt& order) = 0;
+  virtual Inputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
+                             const std::atomic<bool>& abandoned) = 0;
+  virtual runtime::Resume load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point) = 0;
+  virtual std::vector<store::Blob> put(std::span<const ByteView> values, const std::atomic<bool>& abandoned) = 0;
+  virtual store::Blob put_checkpoint(ByteView pieces, store::Claim claim) = 0;
+  /// Gives what `Worker::serve_shelf` answers there.
+  virtual Bytes call_shelf(const protocol::ShelfPass& shelf, ByteView request) = 0;
+};
+
+}  // namespace loomsplit::worker

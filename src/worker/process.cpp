@@ -1,0 +1,263 @@
+// The real host of a `Worker`. Its threads, besides the transport's and the channels':
+//
+//   compute      runs executors, and moves their packets
+//   long block   one for each attempt that is in a long block
+//   link         finds the scheduler, sends heartbeats, and watches the compute thread
+//   orders       starts and ends attempts, in the scheduler's order
+//   background   loads and stores
+#include "worker/process.h"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <cstdlib>
+
+#include "base/parallel.h"
+#include "protocol/encoding.h"
+#include "transport/handshake.h"
+#include "transport/ring.h"
+#include "worker/compute_loop.h"
+#include "worker/connections.h"
+#include "worker/speed.h"
+#include "worker/worker.h"
+
+namespace loomsplit::worker {
+namespace {
+
+constexpr Duration kExpiryPeriod = std::chrono::minutes(1);
+constexpr size_t kShelfThreads = 4;
+static_assert(2 * sizeof(transport::Ring) <= plan::kBytesANearPeer);
+
+template <class T>
+T drawn_at_random() {
+  T value{};
+  net::random_bytes(sizeof value).copy(reinterpret_cast<char*>(&value), sizeof value);
+  return value;
+}
+
+class MeshSession final : public AttemptHost {
+ public:
+  /// `freed` is set when it goes, with its attempt.
+  MeshSession(std::unique_ptr<transport::Session> session, ComputeLoop& compute, std::atomic<bool>& freed)
+      : session_(std::move(session)), compute_(compute), freed_(freed) {}
+  ~MeshSession() override { freed_ = true; }
+
+  std::unique_ptr<runtime::Executor> make_executor(std::shared_ptr<const runtime::LinkedPlan> plan,
+                                                   runtime::Start start, runtime::Host& attempt) override {
+    start.long_block = BlockThread::kShortest;
+    return std::make_unique<runtime::Executor>(std::move(plan), std::move(start), attempt);
+  }
+  std::unique_ptr<LongBlock> compute_aside(Job block) override {
+    return std::make_unique<BlockThread>(std::move(block), [&compute = compute_] { compute.interrupt(); });
+  }
+  void start(transport::Receiver& receiver) override { session_->start(receiver); }
+  void send(runtime::Packets packets) override { session_->send(packets); }
+  void finish() override { session_->finish(); }
+  void close() override { session_->close(); }
+  bool receiving() const override { return session_->receiving(); }
+  bool spans_machines() const override { return session_->spans_machines(); }
+
+ private:
+  const std::unique_ptr<transport::Session> session_;
+  ComputeLoop& compute_;
+  std::atomic<bool>& freed_;
+};
+
+class Process final : Host {
+ public:
+  Process(const Options& options, const partition::MachineSpeed& speed)
+      : options_(options),
+        board_(options.board, options.index),
+        mesh_({incarnation_, options.credentials, options.listen, options.shared_memory, protocol::kSilenceTimeout,
+               &board_}),
+        // A run's workers all read at the same moment.
+        store_(options.storage_nodes, options.credentials, {.max_awaited_bytes = 2 * store::kMaxChunkBytes}),
+        inputs_(options.memory_bytes),
+        loader_(store_, inputs_),
+        shelves_(options.credentials),
+        compute_(mesh_, board_, vitals_, *background_, options.count) {
+    require(!options.coordinators.empty(), "a worker needs at least one coordinator");
+    shelf_server_.emplace(net::RpcServerOptions{.address = {options.listen.host, options.shelf_port},
+                                                .credentials = options.credentials,
+                                                .max_threads = kShelfThreads},
+                          [this](ByteView request) { return serve_shelf(request); });
+    worker_.emplace(
+        static_cast<Host&>(*this),
+        protocol::Hello{options.id, incarnation_, options.machine, getpid(), mesh_.address(), options.memory_bytes,
+                        options.shared_memory, options.index, speed, protocol::this_build(), shelf_server_->address(),
+                        options.credentials.own_name(), drawn_at_random<store::Digest>()},
+        options.coordinators.size());
+    serving_ = true;
+  }
+
+  /// Each thread ends before what it uses.
+  ~Process() override {
+    for (const auto& channel : channels_) {
+      if (channel) channel->close_and_wait();
+    }
+    orders_.reset();
+    worker_->end_all();
+    background_.reset();
+    shelf_server_.reset();
+  }
+
+  void run(const std::stop_token& stop) {
+    const std::jthread link(std::bind_front(&Process::keep_link, this));
+    compute_.run(stop);
+  }
+
+ private:
+  void keep_link(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const Instant due = worker_->tick();
+      std::unique_lock lock(tick_mutex_);
+      tick_wanted_.wait_until(lock, stop, due, [this] { return std::exchange(ticks_soon_, false); });
+    }
+  }
+
+  Bytes serve_shelf(ByteView request) {
+    if (!serving_) fail(ErrorKind::unavailable, "the worker is starting");
+    return worker_->serve_shelf(request);
+  }
+
+  Instant now() override { return Clock::now(); }
+
+  std::shared_ptr<Channel> call(size_t coordinator) override {
+    const auto on_message = [=, this](const Bytes& bytes) {
+      worker_->receive(coordinator, protocol::decode_to_worker(bytes));
+    };
+    const auto on_close = [=, this](const Error& why) { worker_->closed(coordinator, why); };
+    channels_[coordinator] =
+        net::Channel::connect(options_.coordinators[coordinator], options_.credentials, {on_message, on_close});
+    return std::make_shared<CoordinatorChannel>(channels_[coordinator]);
+  }
+
+  void tick_soon() override {
+    const std::lock_guard lock(tick_mutex_);
+    ticks_soon_ = true;
+    tick_wanted_.notify_all();
+  }
+
+  std::shared_ptr<AttemptHost> open(const protocol::StartAttempt& order, transport::FailureHandler failed) override {
+    std::vector<transport::Peer> peers;
+    for (const protocol::Peer& peer : order.peers) {
+      peers.push_back({peer.rank, peer.incarnation, peer.address, peer.machine == options_.machine, peer.place});
+    }
+    const auto [run, number] = order.attempt;
+    return std::make_shared<MeshSession>(mesh_.open({run, number}, peers, std::move(failed)), compute_, attempt_freed_);
+  }
+
+  std::shared_ptr<Copy> allocate(uint64_t bytes) override { return std::make_shared<Copy>(inputs_, bytes); }
+
+  void in_turn(Job job) override { orders_->submit(std::move(job)); }
+
+  void in_background(Chore chore, Job job) override {
+    if (chore != Chore::copy_to_partner && chore != Chore::copy_to_store) return background_->submit(std::move(job));
+    background_->submit([this, job = std::move(job)] {
+      compute_.waiter().begin_own_work();
+      job();
+      compute_.waiter().end_own_work();
+    });
+  }
+
+  void on_compute_thread(Job job) override { compute_.post(std::move(job)); }
+  void compute(std::shared_ptr<Attempt> attempt) override { compute_.adopt(std::move(attempt)); }
+  void wake() override { compute_.interrupt(); }
+
+  Health check_health() override {
+    const Watchdog::Verdict verdict = watchdog_.judge(vitals_.sample());
+    if (verdict == Watchdog::Verdict::hopeless) {
+      spdlog::critical("the compute thread is stuck, so this worker is exiting");
+      std::_Exit(EXIT_FAILURE);
+    }
+    return_memory();
+    expire_inputs();
+    return {verdict, mesh_.link_times()};
+  }
+
+  /// Once an attempt is gone, and again a heartbeat later, when the links have freed their buffers too.
+  void return_memory() {
+    const bool freed = attempt_freed_.exchange(false);
+    if (std::exchange(just_freed_, freed) || freed) background_->submit([] { malloc_trim(0); });
+  }
+
+  void expire_inputs() {
+    if (Clock::now() < next_expiry_) return;
+    next_expiry_ = Clock::now() + kExpiryPeriod;
+    background_->submit([this] {
+      if (inputs_.expire(Clock::now())) malloc_trim(0);
+    });
+  }
+
+  Duration measure_round_trip(size_t coordinator) override {
+    return time_to_connect(options_.coordinators[coordinator]);
+  }
+
+  std::shared_ptr<const runtime::LinkedPlan> load_plan(const protocol::StartAttempt& order) override {
+    return loader_.plan(order);
+  }
+
+  Inputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
+                     const std::atomic<bool>& abandoned) override {
+    return loader_.inputs(plan, order.inputs, abandoned);
+  }
+
+  runtime::Resume load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point) override {
+    return loader_.resume(plan, point);
+  }
+
+  std::vector<store::Blob> put(std::span<const ByteView> values, const std::atomic<bool>& abandoned) override {
+    std::vector<store::Blob> blobs(values.size());
+    parallel_for(blobs.size(), kStoreCallsAtOnce, [&](size_t index) {
+      if (abandoned) fail(ErrorKind::unavailable, "the attempt has ended");
+      blobs[index] = store_.put(values[index]);
+    });
+    return blobs;
+  }
+
+  store::Blob put_checkpoint(ByteView pieces, store::Claim claim) override {
+    return store_.put(pieces, store::Grace::brief, claim);
+  }
+
+  Bytes call_shelf(const protocol::ShelfPass& shelf, ByteView request) override {
+    return shelves_.call(shelf, request);
+  }
+
+  const Options& options_;
+  const uint64_t incarnation_ = transport::incarnation_for(options_.credentials, drawn_at_random<uint64_t>() | 1);
+  transport::Board board_;
+  transport::Mesh mesh_;
+  store::Client store_;
+  InputCache inputs_;
+  Loader loader_;
+  ShelfClients shelves_;
+  Vitals vitals_;
+  Watchdog watchdog_;
+
+  std::atomic<bool> attempt_freed_ = false;
+  bool just_freed_ = false;
+  Instant next_expiry_ = Clock::now() + kExpiryPeriod;
+  std::mutex tick_mutex_;
+  std::condition_variable_any tick_wanted_;
+  bool ticks_soon_ = false;
+  std::atomic<bool> serving_ = false;
+
+  std::vector<std::shared_ptr<net::Channel>> channels_{options_.coordinators.size()};  ///< The latest to each.
+  std::optional<Background> background_{std::in_place};
+  std::optional<net::ThreadPool> orders_{1};
+  std::optional<net::RpcServer> shelf_server_;
+  std::optional<Worker> worker_;
+  ComputeLoop compute_;
+};
+
+}  // namespace
+
+void run(const Options& options, std::stop_token stop) {
+  mallopt(M_ARENA_MAX, 1);  // `malloc_trim` leaves the free tops of any further arenas alone.
+  const partition::MachineSpeed unmeasured{.cores = processor_count()};
+  Process(options, options.index == 0 ? measure_speed(options.count) : unmeasured).run(stop);
+}
+
+}  // namespace loomsplit::worker

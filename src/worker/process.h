@@ -1,0 +1,37 @@
+// The worker process: runs its parts of the attempts that the elected scheduler gives it.
+#pragma once
+
+#include <cstdint>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "net/address.h"
+#include "net/credentials.h"
+#include "protocol/common.h"
+#include "store/client.h"
+#include "transport/board.h"
+
+namespace loomsplit::worker {
+
+struct Options {
+  protocol::WorkerId id;
+  std::string machine;  ///< The same for all workers of one machine.
+  net::Credentials credentials;
+  std::vector<net::Address> coordinators;     ///< Where each takes workers' channels.
+  std::vector<store::NodeRef> storage_nodes;  ///< The same list on every member of the cluster.
+  net::Address listen{"127.0.0.1", 0};        ///< Where peers reach this worker. Port 0 picks a free one.
+  uint16_t shelf_port = 0;                    ///< The same for copies of checkpoints.
+  uint64_t memory_bytes = 0;                  ///< What the scheduler may plan to use.
+  bool shared_memory = true;                  ///< False sends packets over TCP within a machine too.
+  uint32_t index = 0;                         ///< Among the `count` workers of this machine.
+  uint32_t count = 1;
+  Descriptor board = transport::Board::make_memory();  ///< The same for all workers of one machine.
+};
+
+/// Works until `stop` is requested, with the calling thread as the compute thread. Waits for a scheduler for as long
+/// as it takes. Ends the process with a failure status if the compute thread stays stuck, so that its supervisor
+/// starts a new one.
+void run(const Options& options, std::stop_token stop = {});
+
+}  // namespace loomsplit::worker

@@ -1,0 +1,104 @@
+// A worker's background work. Each chore waits for as long as it would take, and is then done in an instant.
+#include "sim/checkpoints.h"
+#include "sim/cluster/node.h"
+#include "sim/loads.h"
+
+namespace loomsplit::sim::cluster {
+
+using worker::Chore;
+
+void Node::in_background(Chore chore, worker::Job job) {
+  // Saves are slow enough for checkpoints and frontiers to come while a piece is on its way.
+  Duration delay = stage_.world.delay(chore == Chore::store_saves ? 200ms : 5ms);
+  if (chore == Chore::copy_to_partner || chore == Chore::copy_to_store) {
+    stage_.spreading = party_;
+    delay += cost_of(std::get<protocol::SpreadCopy>(*order_));
+  }
+  after(delay, [this, chore, job = std::move(job)] {
+    writing_ = chore == Chore::copy_to_partner;
+    job();
+  });
+}
+
+Duration Node::cost_of(const protocol::SpreadCopy& order) const {
+  const Job& job = stage_.job_of(order.copy.attempt.run);
+  return order.partner ? job.quick_cost : job.durable_cost;
+}
+
+void Node::need_store() const {
+  if (stage_.store.outages > 0 || !stage_.talk(party_, kCoordinators)) fail(ErrorKind::unavailable, "no store answers");
+}
+
+std::shared_ptr<worker::Copy> Node::allocate(uint64_t bytes) { return std::make_shared<worker::Copy>(memory_, bytes); }
+
+std::shared_ptr<const runtime::LinkedPlan> Node::load_plan(const protocol::StartAttempt& order) {
+  if (order.stored_plan) need_store();
+  if (order.stored_plan && stage_.store.was_collected(order.stored_plan->blob)) {
+    // A deposed scheduler's order may come so late that its successor has collected the plan.
+    expect(stage_.epochs.at(order.attempt) != stage_.etcd.fence, "chunks: a plan has been collected");
+  }
+  if (order.stored_plan || !order.plan.empty()) {
+    plan::WorkerPlan plan =
+        plan::decode_worker_plan(order.stored_plan ? stage_.store.read(*order.stored_plan) : order.plan);
+    if (stage_.job_of(order.attempt.run).iteration_time > 0s) weigh_heavy_tasks(plan);
+    return plans_[order.plan_key] = runtime::link(std::move(plan));
+  }
+  if (plans_.contains(order.plan_key) && stage_.random.chance(0.9)) return plans_.at(order.plan_key);
+  stage_.coverage.note(Feature::plan_forgotten);
+  return nullptr;
+}
+
+worker::Inputs Node::load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
+                                 const std::atomic<bool>& /*abandoned*/) {
+  need_store();
+  worker::Inputs inputs;
+  for (const plan::ArrayRange& range : plan.inputs) {
+    const store::Excerpt array = range.bytes > 0 ? order.inputs.at(range.array) : store::Excerpt{.from = range.offset};
+    const Bytes rest = stage_.store.read(array).substr(range.offset - array.from);
+    inputs.views.emplace_back(inputs_.emplace_back(sim::load(range, rest)));
+  }
+  for (const protocol::ResumePoint& point : order.resumes) {
+    std::vector<std::vector<runtime::SavedPiece>> pieces;
+    for (const protocol::SavedPieces& part : point.parts) pieces.push_back(part.pieces);
+    for (const protocol::HeldPieces& part : point.held) pieces.push_back(part.pieces);
+    runtime::Resume resume{point.name};
+    expect_to_resume(plan, pieces, resume);
+    stage_.coverage.note(point.name.path.empty() ? Feature::restarted : Feature::restarted_nested);
+    stage_.coverage.note(Feature::restarted_quick, !point.held.empty());
+  }
+  return inputs;
+}
+
+runtime::Resume Node::load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point) {
+  runtime::Resume resume{point.name};
+  std::vector<std::vector<runtime::SavedPiece>> pieces;
+  for (const protocol::SavedPieces& part : point.parts) pieces.push_back(part.pieces);
+  for (const runtime::BoxCopy& copy : runtime::prepare_resume(plan, pieces, resume)) {
+    copy.runs.copy(stage_.store.read(point.parts[copy.source].blob).substr(copy.offset), 0, copy.to);
+  }
+  return resume;
+}
+
+std::vector<store::Blob> Node::put(std::span<const ByteView> values, const std::atomic<bool>& /*abandoned*/) {
+  need_store();
+  std::vector<store::Blob> blobs;
+  for (const ByteView value : values) blobs.push_back(stage_.store.put(value));
+  return blobs;
+}
+
+store::Blob Node::put_checkpoint(ByteView pieces, store::Claim claim) {
+  need_store();
+  return stage_.store.put(pieces, Store::Use::piece, claim);
+}
+
+/// Reads come from several threads at once, so they change nothing.
+Bytes Node::call_shelf(const protocol::ShelfPass& shelf, ByteView request) {
+  Node& other = *stage_.nodes[shelf.address.port];
+  if (writing_ && stage_.requests_stray && stage_.random.chance(0.01)) fail(ErrorKind::unavailable, "it hung up");
+  if (!other.alive() || other.paused() || !stage_.talk(party_, other.party_)) {
+    fail(ErrorKind::unavailable, "the shelf doesn't answer");
+  }
+  return other.worker_->serve_shelf(request);
+}
+
+}  // namespace loomsplit::sim::cluster

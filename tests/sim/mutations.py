@@ -40,6 +40,8 @@ MUTANTS = [
         "copies_.policy().period}": "copies_.policy().period + 1}"}, halos=True),
     Mutant("mirror_refreshed_with_old_state", HALOS + "rewrite.cpp", {
         "next = sources_of(graph_, original).front();": "next = original;"}, halos=True),
+    Mutant("supplier_is_stale", HALOS + "copies.cpp", {
+        "round == policy_.margin": "round == policy_.margin + 1"}, halos=True),
     Mutant("refresh_out_of_phase", DATAFLOW, {
         "(step.tag.iteration + 1) % branch.period": "(step.tag.iteration + 1 + context_.plan.plan.rank) % branch.period"
     }, halos=True),

@@ -10,7 +10,8 @@ namespace loomsplit::partition {
 /// Sees the graph after each pass, before it is checked.
 using PassWatcher = std::function<void(std::string_view pass, const Graph& graph)>;
 
-/// Rewrites a copy of a graph, and checks it after each pass. An internal error names the pass.
+/// Rewrites a copy of a graph, and checks it after each pass. An internal error names the pass. A large graph is
+/// checked only at the end.
 class PassRunner {
  public:
   PassRunner(const Graph& source, size_t workers, PassWatcher watcher = {});
@@ -22,10 +23,11 @@ class PassRunner {
   /// The passes from here on must leave every node placed.
   void require_ranks() { checker_.require_ranks(); }
 
-  Graph finish() && { return std::move(graph_); }
+  Graph finish() &&;
 
  private:
   void run_and_check(std::string_view name, const std::function<void()>& pass);
+  void check(std::string_view suspect);
 
   Graph graph_;
   GraphChecker checker_;

@@ -196,15 +196,13 @@ class Estimator {
   bool flag_ = false;
 };
 
-void count_repeats(const Graph& graph, RegionId region, std::vector<double>& times) {
-  for (const NodeId id : graph.regions[region].nodes) {
-    if (!is_control(graph[id])) continue;
-    const double trips = graph[id].op == Op::loop ? expected_trips(graph, loop_at(graph, id)) : 1;
-    for (const RegionId inner : regions_of(graph, id)) {
-      times[inner] = std::min(times[region] * trips, kMostTrips);
-      count_repeats(graph, inner, times);
-    }
-  }
+double count_repeats(const Graph& graph, RegionId region, std::vector<double>& times) {
+  if (times[region] > 0) return times[region];
+  const NodeId owner = graph.regions[region].owner;
+  const double trips = graph[owner].op == Op::loop ? expected_trips(graph, loop_at(graph, owner)) : 1;
+  const double each = std::min(count_repeats(graph, graph[owner].region, times) * trips, kMostTrips);
+  for (const RegionId sibling : regions_of(graph, owner)) times[sibling] = each;
+  return each;
 }
 
 }  // namespace
@@ -215,8 +213,9 @@ std::optional<int64_t> exact_trips(const Graph& graph, const Loop& loop, int64_t
 
 double expected_trips(const Graph& graph, const Loop& loop) { return Estimator(graph, loop).trips(); }
 
-Repeats::Repeats(const Graph& graph) : graph_(graph), times_(graph.regions.size(), 1) {
-  count_repeats(graph, kRootRegion, times_);
+Repeats::Repeats(const Graph& graph) : graph_(graph), times_(graph.regions.size()) {
+  times_[kRootRegion] = 1;
+  for (RegionId region = 0; region < times_.size(); ++region) count_repeats(graph, region, times_);
 }
 
 double Repeats::work(NodeId node) const { return estimate_nanoseconds(graph_, node) * of(graph_[node].region); }

@@ -14,7 +14,7 @@ constexpr double kSlowdown = 2;
 constexpr double kCopyNanoseconds = 6;
 constexpr double kMirrorNanoseconds = 60;
 /// For each copy, beyond those that vanish in the rest of a run's set-up.
-constexpr double kCompilingMicroseconds = 10;
+constexpr double kCompilingNanoseconds = 10'000;
 constexpr double kFreeCopies = 500;
 /// These bound the plan's size.
 constexpr size_t kMostCopiesANode = 4;
@@ -51,9 +51,9 @@ Copies::Copies(const Survey& survey, const Participants& participants, const Tar
       crossings_(survey.crossings().size()),
       nanoseconds_(target.machines.size()) {}
 
-double Copies::microseconds() const {
-  const double compiling = kCompilingMicroseconds * std::max(0.0, static_cast<double>(count_) - kFreeCopies);
-  return busiest_ / 1000 + compiling / survey_->iterations();
+double Copies::nanoseconds() const {
+  const double compiling = kCompilingNanoseconds * std::max(0.0, static_cast<double>(count_) - kFreeCopies);
+  return busiest_ + compiling / survey_->iterations();
 }
 
 bool Copies::decays(const Loop& loop) const {
@@ -151,21 +151,27 @@ Recipe Copies::recipe_for(NodeId operation, const Box& box) const {
 
 // Following the reads. Each round adds the boxes that keep the mirrors right for one more iteration.
 
-bool Copies::find(double budget_us) {
-  budget_us_ = budget_us;
+bool Copies::find(double budget) {
+  budget_ = budget;
   const Loop& loop = survey_->loop();
   ask_for_crossings(loop);
   sweep(loop);
-  const uint32_t rounds = policy_.period > 1 ? policy_.period : kMostRounds;
+  const uint32_t rounds = policy_.period > 1 ? policy_.period + policy_.margin : kMostRounds;
   for (uint32_t round = 1; round < rounds && decays(loop) && is_affordable(); ++round) {
+    for (const NodeId param : loop.params) {
+      for (Copy& mirror : copies_[survey_->index_of(param)]) {
+        if (round == policy_.margin) mirror.lasting = mirror.box;
+      }
+    }
     step_mirrors(loop);
     sweep(loop);
   }
+  if (policy_.margin > 0 && is_affordable()) choose_suppliers(loop);
   return is_affordable() && (policy_.period > 1 || !decays(loop));
 }
 
 bool Copies::is_affordable() const {
-  return !gave_up_ && microseconds() <= budget_us_ && count_ <= kSpareCopies + kMostCopiesANode * survey_->size();
+  return !gave_up_ && nanoseconds() <= budget_ && count_ <= kSpareCopies + kMostCopiesANode * survey_->size();
 }
 
 Copy::Input Copies::ask(const Source& source, Rank rank) {
@@ -252,6 +258,41 @@ void Copies::step_mirrors(const Loop& loop) {
     }
   }
   for (const auto& [source, rank] : wanted) ask(source, rank);
+}
+
+/// Each worker takes what it can from the nearest supplier, and among those from the one that has most, and so on.
+void Copies::choose_suppliers(const Loop& loop) {
+  struct Need {
+    Copy* mirror = nullptr;
+    Rank home = 0;
+    RankSet holders;
+  };
+  std::vector<std::vector<Need>> needs(target_->machines.size());
+  for (const NodeId param : loop.params) {
+    for (Copy& mirror : copies_[survey_->index_of(param)]) {
+      Need& need = needs[mirror.rank].emplace_back(Need{&mirror, (*graph_)[param].rank});
+      need.holders.set(need.home);
+      for (const Copy& other : of(param)) {
+        if (other.lasting && hull(*other.lasting, mirror.box) == other.lasting) need.holders.set(other.rank);
+      }
+    }
+  }
+  for (size_t rank = 0; rank < needs.size(); ++rank) {
+    for (std::vector<Need>& left = needs[rank]; !left.empty();) {
+      std::map<Rank, size_t> counts;
+      for (const Need& need : left) {
+        for (const Rank holder : ranks_in(need.holders)) ++counts[holder];
+      }
+      const Rank best = std::ranges::max_element(counts, {}, [&](const auto& held) {
+                          const bool is_near = target_->machines[held.first] == target_->machines[rank];
+                          return std::tuple(held.first == rank, is_near, held.second);
+                        })->first;
+      for (const Need& need : left) {
+        if (need.holders[best] && best != need.home) need.mirror->supplier = best;
+      }
+      std::erase_if(left, [&](const Need& need) { return need.holders[best]; });
+    }
+  }
 }
 
 /// Its mirrors are deep enough to last all its iterations.

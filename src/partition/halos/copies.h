@@ -20,6 +20,9 @@ struct Policy {
   std::optional<uint32_t> only_sum;
   bool mirrors = true;
   uint32_t period = 1;  ///< Mirrors are refreshed once in this many iterations. With 1, they must never need it.
+  /// Mirrors are deeper by so many iterations. Their inner part is then still right at a refresh, so one worker can
+  /// supply another with what many hold.
+  uint32_t margin = 0;
 };
 
 /// Where a worker gets a box from: its own copy of the value, or the value's home.
@@ -42,6 +45,8 @@ struct Copy {
   /// The part for which the inputs are known. Only in a mirror does it stay short of `box`: then the rest of the
   /// mirror's next value is filler.
   std::optional<Box> derived;
+  std::optional<Box> lasting;    ///< The part of a mirror whose next value is right even at a refresh.
+  std::optional<Rank> supplier;  ///< The worker whose mirror refreshes this one. Otherwise the value's home does.
   absl::InlinedVector<Input, 2> inputs;  ///< A mirror has its next value, and in a short loop its initial one too.
   double nanoseconds = 0;                ///< In an iteration of the surveyed loop.
 };
@@ -53,8 +58,8 @@ class Copies {
 
   Copies(const Survey& survey, const Participants& participants, const Target& target, const Policy& policy);
 
-  /// Returns false if mirrors grow without end, or once `microseconds` passes the budget.
-  bool find(double budget_us);
+  /// Returns false if mirrors grow without end, or once `nanoseconds` passes the budget.
+  bool find(double budget);
 
   const Survey& survey() const { return *survey_; }
   const Policy& policy() const { return policy_; }
@@ -63,7 +68,7 @@ class Copies {
   const Copy::Input& input_for(size_t crossing) const { return crossings_[crossing]; }
   bool empty() const { return count_ == 0; }
   /// What they add to an iteration of the busiest worker, with a share of the time that compiling them takes.
-  double microseconds() const;
+  double nanoseconds() const;
   /// Whether some of a mirror's next value is filler.
   bool decays(const Loop& loop) const;
 
@@ -89,6 +94,7 @@ class Copies {
   void sweep(const Loop& loop);
   void derive(NodeId operation, size_t index);
   void step_mirrors(const Loop& loop);
+  void choose_suppliers(const Loop& loop);
   void sweep_short_loop(NodeId id, std::span<const NodeId> following);
   void charge(Copy& copy, double nanoseconds);
 
@@ -103,7 +109,7 @@ class Copies {
   std::vector<double> nanoseconds_;  ///< By rank.
   double busiest_ = 0;
   size_t count_ = 0;
-  double budget_us_ = 0;
+  double budget_ = 0;
   bool gave_up_ = false;
 };
 

@@ -35,32 +35,31 @@ class Chooser {
   /// Returns its price, if it has one.
   std::optional<double> consider(const Policy& policy) {
     Copies copies(survey_, participants_, target_, policy);
-    if (!copies.find(least_us_)) return std::nullopt;
-    if (best_ && copies.empty()) return unchanged_us_;
-    const double microseconds = price(copies, participants_, target_);
-    if (!best_) unchanged_us_ = microseconds;
-    if (microseconds < least_us_) {
-      least_us_ = microseconds;
+    if (!copies.find(least_)) return std::nullopt;
+    if (best_ && copies.empty()) return unchanged_;
+    const double time = price(copies, participants_, target_);
+    if (!best_) unchanged_ = time;
+    if (time < least_) {
+      least_ = time;
       best_ = std::move(copies);
     }
-    return microseconds;
+    return time;
   }
 
   /// Tries deeper and deeper halos, until that stops gaining.
   void descend(std::span<const uint32_t> depths, uint32_t limit, const auto& price_at) {
-    double previous_us = std::numeric_limits<double>::infinity();
+    double previous = std::numeric_limits<double>::infinity();
     for (const uint32_t depth : depths) {
-      const std::optional<double> microseconds = depth <= limit ? price_at(depth) : std::nullopt;
-      if (!microseconds || *microseconds >= std::exchange(previous_us, *microseconds)) break;
+      const std::optional<double> time = depth <= limit ? price_at(depth) : std::nullopt;
+      if (!time || *time >= std::exchange(previous, *time)) break;
     }
   }
 
   void consider_all(bool within_machines) {
     // Mirrors can't keep up with a stencil that has no sum to hide behind. The body's exchanges can still be joined.
     const auto joined = [&](uint32_t depth) {
-      const std::optional<double> microseconds = consider({within_machines, depth});
-      return microseconds ? microseconds
-                          : consider({.within_machines = within_machines, .depth = depth, .mirrors = false});
+      const std::optional<double> time = consider({within_machines, depth});
+      return time ? time : consider({.within_machines = within_machines, .depth = depth, .mirrors = false});
     };
     descend(kDepths, std::max(survey_.most_exchanges(), 1U) - 1, joined);
     joined(Policy::kUnlimited);
@@ -71,18 +70,23 @@ class Chooser {
     }
     if (survey_.waits_for_a_sum()) return;
     // The leader releases half a window at a time, so a longer period would only wait for that.
-    descend(std::span(kDepths).subspan(1), survey_.loop().window / 2, [&](uint32_t period) {
-      const std::optional<double> microseconds = consider({.within_machines = within_machines, .period = period});
-      return microseconds < unchanged_us_ ? microseconds : std::nullopt;
-    });
+    const auto refresh = [&](bool has_margin) {
+      descend(std::span(kDepths).subspan(1), survey_.loop().window / 2, [&](uint32_t period) {
+        const std::optional<double> time =
+            consider({.within_machines = within_machines, .period = period, .margin = has_margin ? period / 2 : 0});
+        return time < unchanged_ ? time : std::nullopt;
+      });
+    };
+    refresh(false);
+    if (target_.machine_count() > 1) refresh(true);
   }
 
   const Survey& survey_;
   const Participants& participants_;
   const Target& target_;
   std::optional<Copies> best_;
-  double least_us_ = std::numeric_limits<double>::infinity();
-  double unchanged_us_ = 0;
+  double least_ = std::numeric_limits<double>::infinity();
+  double unchanged_ = 0;
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <limits>
 #include <set>
 
+#include "partition/common/hardware.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition::halos {
@@ -15,29 +16,20 @@ constexpr double kShareOfMemory = 0.25;
 /// which the price of work leaves out.
 constexpr int64_t kSmallMirrorBytes = 256 << 10;
 
-const LinkCost& link_between(const Target& target, Rank one, Rank other) {
-  return target.machines[one] == target.machines[other] ? target.within_machine : target.between_machines;
-}
-
-double hop(const Target& target, Rank from, Rank to, int64_t bytes) {
-  const LinkCost& link = link_between(target, from, to);
-  return from == to ? 0 : link.latency_us + link.byte_ns * static_cast<double>(bytes) / 1000;
-}
-
 /// When each value would be there if only hops took time.
 class Hops {
  public:
-  Hops(const Copies& copies, const Participants& participants, const Target& target)
+  Hops(const Copies& copies, const Participants& participants, const Hardware& hardware)
       : copies_(copies),
         survey_(copies.survey()),
         graph_(survey_.graph()),
         participants_(participants),
-        target_(target),
+        hardware_(hardware),
         ready_(survey_.size()),
         first_copy_(survey_.size()) {}
 
   /// Of an iteration, once the loop is under way.
-  double microseconds() {
+  double nanoseconds() {
     const Loop& loop = survey_.loop();
     number_copies(loop);
     double go = 0;
@@ -71,7 +63,9 @@ class Hops {
     if (input.is_copy) return ready_[place_of(input.value, rank)];
     if (!survey_.covers(input.value)) return 0;
     const Node& value = graph_[input.value];
-    return ready(input.value) + hop(target_, value.rank, rank, input.elements * size_of(value.type.dtype));
+    return ready(input.value) +
+           hardware_.passage(value.rank, rank, static_cast<double>(input.elements * size_of(value.type.dtype)))
+               .flight();
   }
 
   /// `which` is 0 for the next values, and 1 for the initial ones.
@@ -93,7 +87,7 @@ class Hops {
     const Rank leader = participants_.leaders[loop_id_of(graph_[loop.node])];
     visit(loop.condition, [](Rank /*rank*/) { return 0.0; });
     go = std::max(go, arrival({predicate_of(graph_, loop)}, leader));
-    visit(loop.body, [&, go](Rank rank) { return go + hop(target_, leader, rank, 0); });
+    visit(loop.body, [&, go](Rank rank) { return go + hardware_.passage(leader, rank, 0).latency; });
     carry(loop, 0);
   }
 
@@ -141,32 +135,39 @@ class Hops {
   const Survey& survey_;
   const Graph& graph_;
   const Participants& participants_;
-  const Target& target_;
+  const Hardware& hardware_;
   std::vector<double> ready_;  ///< The surveyed nodes', and then their copies'.
   std::vector<size_t> first_copy_;
   double latest_ = 0;
 };
 
-/// What each worker spends on sending and receiving.
+/// What sending and receiving take from each worker and each machine's port.
 class Traffic {
  public:
-  explicit Traffic(const Target& target) : target_(target), microseconds_(target.machines.size()) {}
+  explicit Traffic(const Hardware& hardware)
+      : hardware_(hardware), of_worker_(hardware.workers()), of_resource_(2 * hardware.workers()) {}
 
-  /// Boxes that leave at the same moment share a message.
+  /// Boxes that leave at the same moment share a packet.
   void add(Rank from, Rank to, double moment, int64_t bytes, double times) {
-    const LinkCost& link = link_between(target_, from, to);
-    const double message = messages_.emplace(from, to, moment).second ? link.message_us : 0;
+    const bool is_new = packets_.emplace(from, to, moment).second;
+    const Hardware::Passage full = hardware_.passage(from, to, static_cast<double>(bytes));
+    const Hardware::Passage paid = is_new ? Hardware::Passage() : hardware_.passage(from, to, 0);
     for (const Rank end : {from, to}) {
-      microseconds_[end] += times * (message + link.byte_ns * static_cast<double>(bytes) / 2000);
+      of_worker_[end] += times * (full.at_each_end - paid.at_each_end);
+      of_resource_[hardware_.core_of(end)] += times * (full.at_each_end - paid.at_each_end);
     }
+    of_resource_[hardware_.port_of(from)] += times * (full.at_port - paid.at_port);
   }
 
-  double busiest() const { return std::ranges::max(microseconds_); }
+  /// Of an iteration that also waits for so long. Workers that share a core or a port fill each other's waits.
+  double beside(double waiting) const {
+    return std::max(waiting + std::ranges::max(of_worker_), std::ranges::max(of_resource_));
+  }
 
  private:
-  const Target& target_;
-  std::vector<double> microseconds_;
-  std::set<std::tuple<Rank, Rank, double>> messages_;
+  const Hardware& hardware_;
+  std::vector<double> of_worker_, of_resource_;
+  std::set<std::tuple<Rank, Rank, double>> packets_;
 };
 
 int64_t bytes_of(const Node& node, const Box& box) { return Type{node.type.dtype, box.size}.bytes(); }
@@ -189,16 +190,42 @@ bool fits_in_memory(const Copies& copies, const Target& target) {
          kShareOfMemory * static_cast<double>(target.memory_bytes);
 }
 
+/// Returns what an iteration waits for refreshes, on average.
+double add_refreshes(const Copies& copies, const Participants& participants, const Hardware& hardware,
+                     Traffic& traffic) {
+  constexpr double kAtRefresh = -1, kAtEntry = -2, kAlone = -3;  // Moments at which no other value leaves.
+  const Graph& graph = copies.survey().graph();
+  const Loop& loop = copies.survey().loop();
+  const double a_period = 1.0 / copies.policy().period, an_instance = 1 / copies.survey().trips();
+  double waiting = 0;
+  for (const NodeId param : loop.params) {
+    for (const Copy& mirror : copies.of(param)) {
+      const int64_t bytes = bytes_of(graph[param], mirror.box);
+      const Rank supplier = mirror.supplier.value_or(graph[param].rank);
+      traffic.add(supplier, mirror.rank, kAtRefresh, bytes, a_period);
+      traffic.add(graph[param].rank, mirror.rank, kAtEntry, bytes, an_instance);
+      waiting = std::max(waiting, hardware.passage(supplier, mirror.rank, static_cast<double>(bytes)).flight());
+    }
+  }
+  // Control has no data left to ride on. A decision and a report cross each link twice in a window, and at the end.
+  const std::vector<Rank> members = ranks_in(participants.of_loop[loop_id_of(graph[loop.node])]);
+  for (size_t index = 1; index < members.size(); ++index) {
+    traffic.add(members[index - 1], members[index], kAlone, 0, 4.0 / loop.window + an_instance);
+  }
+  return a_period * waiting;
+}
+
 }  // namespace
 
 double price(const Copies& copies, const Participants& participants, const Target& target) {
   if (!copies.empty() && !fits_in_memory(copies, target)) return std::numeric_limits<double>::infinity();
   const Survey& survey = copies.survey();
   const Graph& graph = survey.graph();
-  Hops hops(copies, participants, target);
-  const double waiting = hops.microseconds();
+  const Hardware hardware(target);
+  Hops hops(copies, participants, hardware);
+  double waiting = hops.nanoseconds();
 
-  Traffic traffic(target);
+  Traffic traffic(hardware);
   for (const auto& [receipt, boxes] : copies.receipts()) {
     const auto [value, reader] = receipt;
     if (!survey.covers(value)) continue;
@@ -208,18 +235,8 @@ double price(const Copies& copies, const Participants& participants, const Targe
       traffic.add(graph[value].rank, reader, hops.ready(value), bytes_of(graph[value], box), survey.repeats_of(value));
     }
   }
-  double refreshing = 0;
-  if (copies.decays(survey.loop())) {
-    const double share = 1.0 / copies.policy().period;
-    for (const NodeId param : survey.loop().params) {
-      for (const Copy& mirror : copies.of(param)) {
-        const int64_t bytes = bytes_of(graph[param], mirror.box);
-        traffic.add(graph[param].rank, mirror.rank, -1, bytes, share);
-        refreshing = std::max(refreshing, share * hop(target, graph[param].rank, mirror.rank, bytes));
-      }
-    }
-  }
-  return waiting + refreshing + traffic.busiest() + copies.microseconds();
+  if (copies.decays(survey.loop())) waiting += add_refreshes(copies, participants, hardware, traffic);
+  return traffic.beside(waiting) + copies.nanoseconds();
 }
 
 }  // namespace loomsplit::partition::halos

@@ -199,14 +199,23 @@ class Rewriter {
     graph_.branches.push_back({branch, {stale, fresh}, copies_.policy().period});
     graph_.regions[stale].results = stepped;
 
+    absl::flat_hash_map<std::pair<NodeId, Rank>, Held> held_next;
+    for (size_t index = 0; const auto& [original, copy, param] : mirrors) {
+      held_next[{original, copy->rank}] = {stepped[index++], copy->box};
+    }
     absl::flat_hash_map<std::tuple<NodeId, Box, Rank>, NodeId> sent;
     std::vector<NodeId> results;
     for (const auto& [original, copy, param] : mirrors) {
       // Even a whole value is sliced, since only what is made within an arm travels only when that is taken.
-      const NodeId next = sources_of(graph_, original).front();
-      const Rank home = is_ambient(graph_[next]) ? copy->rank : graph_[next].rank;
-      const auto [entry, added] = sent.try_emplace({next, copy->box, home});
-      if (added) entry->second = add(Op::slice, {next}, slice_attrs(copy->box), home, {fresh});
+      NodeId next = sources_of(graph_, original).front();
+      Rank home = is_ambient(graph_[next]) ? copy->rank : graph_[next].rank;
+      Box box = copy->box;
+      if (copy->supplier) {
+        const Held& held = held_next.at({original, home = *copy->supplier});
+        std::tie(next, box) = std::pair(held.node, box.within(held.box));
+      }
+      const auto [entry, added] = sent.try_emplace({next, box, home});
+      if (added) entry->second = add(Op::slice, {next}, slice_attrs(box), home, {fresh});
       graph_.regions[fresh].results.push_back(entry->second);
       Node result{Op::result, copy->rank, kUnpinned, loop.body, source_, graph_[param].type, {branch}};
       result.attrs = {std::ssize(results)};

@@ -41,6 +41,8 @@ class Survey {
 
   const Graph& graph() const { return graph_; }
   const Loop& loop() const { return graph_.loops[loop_]; }
+  /// Of one instance, as expected.
+  double trips() const { return expected_trips(graph_, loop()); }
   /// As many as the whole run is expected to make.
   double iterations() const { return repeats_.of(loop().body); }
 

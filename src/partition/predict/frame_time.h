@@ -3,7 +3,8 @@
 #include <vector>
 
 #include "partition/common/frame_index.h"
-#include "partition/predict/hardware.h"
+#include "partition/common/hardware.h"
+#include "partition/predict/timetable.h"
 
 namespace loomsplit::partition {
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
+#include <set>
 
 #include "graph/builder.h"
 #include "graph/prune.h"
@@ -124,8 +125,8 @@ TEST(Halos, MirrorsLeaveRoomInMemory) {
   EXPECT_LE(period_of(partition(relaxation(kColumns), target)), 2);
 }
 
-TEST(Halos, PinnedPartsOfARingGoStraightToTheirManyReaders) {
-  constexpr int64_t kParts = 32;
+TEST(Halos, OneWorkerOnEachSideRefreshesAllOfARingsMirrors) {
+  constexpr int64_t kParts = 64;
   Grid grid(kColumns);
   Values parts;
   for (int64_t part = 0; part < kParts; ++part) {
@@ -142,11 +143,19 @@ TEST(Halos, PinnedPartsOfARingGoStraightToTheirManyReaders) {
     grid.set_device(0);
     return next;
   });
-  const plan::Plan plan = partition(grid.giving(parts[0]), machines(1000, kParts));
+  const Graph graph = grid.giving(parts[0]);
+  const plan::Plan plan = partition(graph, machines(1000, kParts));
   EXPECT_GE(period_of(plan), 8);
+  std::set<plan::Rank> senders;
   for (const plan::Slot& slot : plan.workers[kMiddle].frames.at(1).slots) {
     EXPECT_FALSE(slot.sender && !slot.sends.empty());
+    if (slot.sender) senders.insert(*slot.sender);
   }
+  EXPECT_LE(senders.size(), 3);
+
+  // On one machine a hop is short, and a refresh would only take away the packets that control rides on.
+  const Target local{.machines = std::vector<uint32_t>(kParts), .within_machine = kLoopbackTcp, .speeds = {{.cores = 32}}};
+  EXPECT_EQ(period_of(partition(graph, local)), 1);
 }
 
 TEST(Halos, SweepsAndAProductShareOneExchange) {

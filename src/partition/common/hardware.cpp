@@ -1,4 +1,4 @@
-#include "partition/predict/hardware.h"
+#include "partition/common/hardware.h"
 
 #include <algorithm>
 #include <cmath>
@@ -71,6 +71,7 @@ std::vector<double> Hardware::byte_times(std::span<const double> working_sets) c
 }
 
 Hardware::Passage Hardware::passage(Rank from, Rank to, double bytes) const {
+  if (from == to) return {};
   const bool remote = target_.machines[from] != target_.machines[to];
   const LinkCost& link = remote ? target_.between_machines : target_.within_machine;
   const bool yields = remote && target_.speed_of(target_.machines[to]).cores == 1;

@@ -1,26 +1,28 @@
-// A target's cores, memory and links, as the resources of a timetable.
+// What a target's cores, memory and links take. Every pass that weighs a choice by time asks here, as does the
+// prediction.
 #pragma once
 
 #include <span>
 #include <vector>
 
-#include "partition/predict/timetable.h"
+#include "graph/graph.h"
 #include "partition/target.h"
-#include "plan/plan.h"
 
 namespace loomsplit::partition {
 
 /// All times are in nanoseconds.
 class Hardware {
  public:
+  using Resource = uint32_t;
+
   /// The target must outlive this.
   explicit Hardware(const Target& target);
 
   size_t workers() const { return cores_.size(); }
   /// Workers share one where a machine has more of them than cores. These are numbered below `workers()`.
-  Timetable::Resource core_of(Rank rank) const { return cores_[rank]; }
+  Resource core_of(Rank rank) const { return cores_[rank]; }
   /// A machine's workers share its way out to the network. These are numbered below twice `workers()`.
-  Timetable::Resource port_of(Rank rank) const { return workers() + target_.machines[rank]; }
+  Resource port_of(Rank rank) const { return workers() + target_.machines[rank]; }
   double arithmetic_of(Rank rank) const { return arithmetic_[rank]; }
 
   /// For each rank, the time to read or write a byte, while each rank keeps going through so many.
@@ -30,13 +32,17 @@ class Hardware {
     double at_each_end = 0;  ///< Of the sender's core, and again of the receiver's.
     double at_port = 0;
     double latency = 0;
+
+    /// From leaving the sender's core to reaching the receiver's, if nothing else is on its way.
+    double flight() const { return at_port + latency; }
   };
+  /// Of one packet. It is nothing from a worker to itself.
   Passage passage(Rank from, Rank to, double bytes) const;
 
  private:
   const Target& target_;
   double spread_;  ///< From the least latency between machines to the one that counts.
-  std::vector<Timetable::Resource> cores_;
+  std::vector<Resource> cores_;
   std::vector<double> arithmetic_;
   std::vector<bool> crowded_;  ///< By rank: it shares its core.
 };

@@ -54,12 +54,9 @@ void set_part(Node& param, LoopId loop, size_t position_in_loop, const StatePart
   param.attrs.insert(param.attrs.end(), part.box.start.begin(), part.box.start.end());
 }
 
-std::optional<Band> band_of(Op op, const Attrs& attrs, size_t rank) {
-  if (op != Op::take && op != Op::dynamic_slice && op != Op::dynamic_update_slice && !is_scatter(op))
-    return std::nullopt;
-  const size_t own = op == Op::dynamic_slice ? rank : op == Op::dynamic_update_slice ? 0 : 1;
-  if (attrs.size() != own + 3) return std::nullopt;
-  return Band{static_cast<size_t>(attrs[own]), attrs[own + 1], attrs[own + 2]};
+std::optional<Band> band_of(Op op, const Attrs& attrs, size_t /*rank*/) {
+  if ((op != Op::take && !is_scatter(op)) || attrs.size() != 4) return std::nullopt;
+  return Band{static_cast<size_t>(attrs[1]), attrs[2], attrs[3]};
 }
 
 Attrs with_band(Attrs attrs, const Band& band) {

@@ -13,6 +13,7 @@ struct Factor {
   bool divisible = false;  ///< Pieces keep the operation's bits, and the first to fail has its error.
   int64_t granule = 1;     ///< Pieces start at multiples of this.
   int64_t least = 1;       ///< No piece is shorter.
+  bool in_turn = false;    ///< It isn't divisible, unless each piece goes on from the sums of the one before.
 };
 
 /// Index `i` of a factor reads an operand's axis near `offset + i * scale`. It is exactly there, unless the operation
@@ -45,8 +46,5 @@ Factors factors_of_choice(const Shape& shape, size_t sources);
 
 /// The first axis whose extent is over 1, or the rank if there is none.
 size_t outermost_axis(const Shape& shape);
-
-/// Where the box of a `dynamic_slice` or `dynamic_update_slice` starts along an axis, if that is constant and in range.
-std::optional<int64_t> constant_start(const Graph& graph, const Node& node, size_t axis);
 
 }  // namespace loomsplit

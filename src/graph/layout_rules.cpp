@@ -1,10 +1,10 @@
 #include "graph/layout_rules.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "graph/attributes.h"
 #include "graph/sum_order.h"
+#include "graph/window.h"
 
 namespace loomsplit {
 
@@ -23,16 +23,6 @@ size_t outermost_axis(const Shape& shape) {
   return std::ranges::find_if(shape, [](int64_t extent) { return extent > 1; }) - shape.begin();
 }
 
-std::optional<int64_t> constant_start(const Graph& graph, const Node& node, size_t axis) {
-  const Shape& whole = graph[node.operands[0]].type.shape;
-  const Shape& part = node.op == Op::dynamic_slice ? node.type.shape : graph[node.operands[1]].type.shape;
-  const Node& given = graph[node.operands[node.operands.size() - whole.size() + axis]];
-  if (given.op != Op::constant) return std::nullopt;
-  int64_t start = 0;
-  std::memcpy(&start, graph.constants[array_of(given)].bytes().data(), sizeof start);
-  return start >= 0 && start <= whole[axis] - part[axis] ? std::optional(start) : std::nullopt;
-}
-
 namespace layout_rules {
 namespace {
 
@@ -44,6 +34,11 @@ const Shape& shape_of(const Graph& graph, const Node& node, size_t operand) {
 void tie(Factors& factors, size_t operand, size_t axis, const Tie& to) {
   factors.factors[to.factor].divisible = true;
   factors.operands[operand][axis] = to;
+}
+
+void tie_in_turn(Factors& factors, size_t axis, size_t factor) {
+  factors.factors[factor].in_turn = true;
+  factors.operands[0][axis] = Tie{factor};
 }
 
 size_t add_reduced(Factors& factors, int64_t extent) {
@@ -73,18 +68,24 @@ Tie through(Tie::Through way, const Factors& factors, size_t factor, int64_t ext
 void tie_if_few(const Graph& graph, const Node& node, Factors& factors, size_t axis) {
   constexpr int64_t kLeastSaving = 4;
   const Type& table = graph[node.operands[0]].type;
-  if (table.dtype != DType::boolean && kLeastSaving * node.type.elements() <= table.elements()) {
+  if (kLeastSaving * node.type.elements() <= table.elements()) {
     tie(factors, 0, axis, {add_reduced(factors, table.shape[axis])});
   }
 }
 
-/// The first axis along which a dynamic slice or update has one index, at a computed place.
-std::optional<size_t> banded_axis(const Graph& graph, const Node& node, const Shape& part) {
-  for (size_t axis = 0; axis < part.size(); ++axis) {
-    if (part[axis] == 1 && !constant_start(graph, node, axis)) return axis;
+/// Whether the indices come from a search along an axis that is no longer than this, and so are in range.
+bool are_positions(const Graph& graph, NodeId indices, int64_t extent) {
+  while (graph[indices].op == Op::reshape || graph[indices].op == Op::slice || graph[indices].op == Op::broadcast) {
+    indices = graph[indices].operands[0];
   }
-  return std::nullopt;
+  const Node& search = graph[indices];
+  if (search.op == Op::top_k) return shape_of(graph, search, 0).back() <= extent;
+  const bool locates = search.op == Op::argmax || search.op == Op::argmin || search.op == Op::argsort;
+  return locates && shape_of(graph, search, 0)[axis_of(search)] <= extent;
 }
+
+/// Whether a window can move so little that its elements are always near the same ones of the array.
+bool stays_near(const WindowAxis& along) { return 4 * along.last_start() <= along.span; }
 
 }  // namespace
 
@@ -105,6 +106,8 @@ void reduce(const Graph& graph, const Node& node, Factors& factors) {
     } else if (const size_t factor = add_reduced(factors, shape[axis]); leaf) {
       factors.factors[factor].granule = (*leaf)[axis];
       tie(factors, 0, axis, {factor});
+    } else if (reduced.size() == 1 && Type{.shape = {shape.begin() + axis + 1, shape.end()}}.elements() > 1) {
+      tie_in_turn(factors, axis, factor);
     }
   }
 }
@@ -113,6 +116,7 @@ void along_axis(const Graph& /*graph*/, const Node& node, Factors& factors) {
   for (size_t axis = 0; axis < node.type.shape.size(); ++axis) {
     if (axis != axis_of(node)) tie(factors, 0, axis, {axis});
   }
+  if (node.op == Op::cumsum) tie_in_turn(factors, axis_of(node), axis_of(node));
 }
 
 void top_k(const Graph& graph, const Node& node, Factors& factors) {
@@ -136,7 +140,10 @@ void matmul(const Graph& graph, const Node& node, Factors& factors) {
   }
 }
 
-void matrices(const Graph& graph, const Node& node, Factors& factors) { tie_broadcast(graph, node, factors, 2); }
+void matrices(const Graph& graph, const Node& node, Factors& factors) {
+  tie_broadcast(graph, node, factors, 2);
+  if (node.op == Op::solve_triangular) tie(factors, 1, factors.size() - 1, {factors.size() - 1});
+}
 
 void check(const Graph& graph, const Node& node, Factors& factors) {
   const Shape& shape = shape_of(graph, node, 0);
@@ -199,28 +206,37 @@ void take(const Graph& graph, const Node& node, Factors& factors) {
   tie(factors, 0, taken, through(Tie::Through::targets, factors, taken + axis, shape_of(graph, node, 0)[taken]));
 }
 
-void take_along_axis(const Graph& /*graph*/, const Node& node, Factors& factors) {
-  const size_t axis = outermost_axis(node.type.shape);
-  if (axis == node.type.shape.size()) return;
-  tie(factors, 1, axis, {axis});
-  if (axis != axis_of(node)) tie(factors, 0, axis, {axis});
+void take_along_axis(const Graph& graph, const Node& node, Factors& factors) {
+  const bool keeps_errors = are_positions(graph, node.operands[1], shape_of(graph, node, 0)[axis_of(node)]);
+  for (size_t axis = 0; axis < node.type.shape.size(); ++axis) {
+    if (!keeps_errors && axis != outermost_axis(node.type.shape)) continue;
+    tie(factors, 1, axis, {axis});
+    if (axis != axis_of(node)) tie(factors, 0, axis, {axis});
+  }
+  tie_if_few(graph, node, factors, axis_of(node));
 }
 
 void dynamic_slice(const Graph& graph, const Node& node, Factors& factors) {
-  for (size_t axis = 0; axis < node.type.shape.size(); ++axis) {
-    if (const auto start = constant_start(graph, node, axis)) tie(factors, 0, axis, {axis, *start});
+  for (size_t axis = 0; const WindowAxis& along : window_of(graph, node)) {
+    const std::optional<int64_t> start = constant_start(graph, node, axis);
+    if (start || stays_near(along)) {
+      tie(factors, 0, axis, {axis, start.value_or(0) - along.shift, static_cast<double>(along.step)});
+    } else {
+      tie_if_few(graph, node, factors, axis);
+    }
+    ++axis;
   }
-  if (const auto axis = banded_axis(graph, node, node.type.shape)) tie_if_few(graph, node, factors, *axis);
 }
 
 void dynamic_update_slice(const Graph& graph, const Node& node, Factors& factors) {
-  for (size_t axis = 0; axis < node.type.shape.size(); ++axis) {
-    if (const auto start = constant_start(graph, node, axis)) {
-      tie(factors, 0, axis, {axis});
-      tie(factors, 1, axis, {axis, -*start});
+  for (size_t axis = 0; const WindowAxis& along : window_of(graph, node)) {
+    tie(factors, 0, axis, {axis});
+    if (const std::optional<int64_t> start = constant_start(graph, node, axis); start || stays_near(along)) {
+      tie(factors, 1, axis,
+          {axis, (along.shift - start.value_or(0)) / along.step, 1 / static_cast<double>(along.step)});
     }
+    ++axis;
   }
-  if (const auto axis = banded_axis(graph, node, shape_of(graph, node, 1))) tie(factors, 0, *axis, {*axis});
 }
 
 void segments(const Graph& graph, const Node& node, Factors& factors) {

@@ -10,6 +10,7 @@
 #include "graph/limits.h"
 #include "graph/packed_matrix.h"
 #include "graph/sum_order.h"
+#include "graph/window.h"
 
 namespace loomsplit::shape_rules {
 namespace {
@@ -296,13 +297,17 @@ Type take_along_axis(Types operands, const Attrs& attrs) {
 }
 
 Type dynamic_slice(Types operands, const Attrs& attrs) {
-  expect_block(*operands[0], attrs, operands.subspan(1));
-  return {operands[0]->dtype, attrs};
+  const size_t rank = operands[0]->shape.size();
+  const bool is_piece = has_window(Op::dynamic_slice, attrs, rank);
+  const Shape sizes(attrs.begin(), is_piece ? attrs.begin() + rank : attrs.end());
+  if (!is_piece) expect_block(*operands[0], sizes, operands.subspan(1));
+  return {operands[0]->dtype, sizes};
 }
 
 Type dynamic_update_slice(Types operands, const Attrs& attrs) {
-  expect_attrs(attrs, 0);
   expect_one_dtype(operands.first(2));
+  if (has_window(Op::dynamic_update_slice, attrs, operands[0]->shape.size())) return *operands[0];
+  expect_attrs(attrs, 0);
   expect_block(*operands[0], operands[1]->shape, operands.subspan(2));
   return *operands[0];
 }

@@ -71,6 +71,7 @@ KernelPtr make_cumsum(const Signature& signature, const Loops& loops);
 KernelPtr make_matmul(const Signature& signature, const Loops& loops);
 KernelPtr make_movement(const Signature& signature);
 KernelPtr make_indexing(const Signature& signature, const Loops& loops);
+KernelPtr make_window(const Signature& signature);
 KernelPtr make_ordering(const Signature& signature, const Loops& loops);
 KernelPtr make_ravel_index(const Signature& signature);
 KernelPtr make_renumber(const Signature& signature);

@@ -8,7 +8,7 @@
 #include "kernels/families.h"
 #include "kernels/indices.h"
 #include "kernels/scalar.h"
-#include "kernels/strided_copy.h"
+#include "kernels/walk.h"
 
 namespace loomsplit::kernels {
 namespace {
@@ -40,10 +40,6 @@ KernelPtr make_take(const Signature& signature) {
   });
 }
 
-/// What is read outside a band. Adding it changes no bit.
-template <class T>
-constexpr T kAbsent = Float<T> ? static_cast<T>(-0.0) : T{0};
-
 template <class T>
 KernelPtr make_banded_take(const Signature& signature, Band band) {
   const AroundAxis shape = around_axis(signature.operands[0].shape, band.axis);
@@ -54,7 +50,7 @@ KernelPtr make_banded_take(const Signature& signature, Band band) {
       for (const int64_t index : indices_at(operands[1], count)) {
         const int64_t row = checked_from_either_end(index, band.whole_extent) - band.first;
         out = row >= 0 && row < shape.length ? std::copy_n(in + row * shape.inner, shape.inner, out)
-                                             : std::fill_n(out, shape.inner, kAbsent<T>);
+                                             : std::fill_n(out, shape.inner, scalar::kAbsent<T>);
       }
     }
   });
@@ -79,58 +75,6 @@ KernelPtr make_take_along_axis(const Signature& signature) {
         out[i] = in[i * row.strides[1] + checked_from_either_end(indices[i * row.strides[2]], length) * stride];
       }
     });
-  });
-}
-
-/// A box of fixed size at a computed place in a dense array.
-struct Window {
-  Window(const Signature& signature, Shape sizes)
-      : shape(signature.operands[0].shape),
-        sizes(std::move(sizes)),
-        strides(dense_strides(shape, size_of(signature.result.dtype))),
-        band(band_of(signature)) {}
-
-  /// Nothing if the box lies outside the band.
-  std::optional<int64_t> offset(Operands starts) const {
-    int64_t offset = 0;
-    bool inside = true;
-    for (size_t axis = 0; axis < shape.size(); ++axis) {
-      const bool is_banded = band && band->axis == axis;
-      const int64_t extent = is_banded ? band->whole_extent : shape[axis];
-      int64_t start = *static_cast<const int64_t*>(starts[axis]);
-      if (start < 0 || start > extent - sizes[axis]) {
-        fail_run("a slice of size {} at index {} is out of range for an axis of size {}", sizes[axis], start, extent);
-      }
-      if (is_banded) start -= band->first;
-      inside &= !is_banded || (start >= 0 && start < shape[axis]);
-      offset += start * strides[axis];
-    }
-    return inside ? std::optional(offset) : std::nullopt;
-  }
-
-  Shape shape, sizes, strides;
-  std::optional<Band> band;
-};
-
-template <class T>
-KernelPtr make_dynamic_slice(const Signature& signature) {
-  const Type& part = signature.result;
-  const Window window(signature, part.shape);
-  const StridedCopy copy(part.dtype, part.shape, dense_strides(part.shape, size_of(part.dtype)), window.strides);
-  return kernel_from([=, count = part.elements()](void* result, Operands in, void*) {
-    if (const auto offset = window.offset(in + 1)) return copy(result, bytes(in[0]) + *offset);
-    std::fill_n(static_cast<T*>(result), count, kAbsent<T>);
-  });
-}
-
-KernelPtr make_dynamic_update_slice(const Signature& signature) {
-  const Type& part = signature.operands[1];
-  const Window window(signature, part.shape);
-  const StridedCopy copy(part.dtype, part.shape, window.strides, dense_strides(part.shape, size_of(part.dtype)));
-  return kernel_from([=, size = signature.result.bytes()](void* result, Operands in, void*) {
-    const std::optional<int64_t> offset = window.offset(in + 2);
-    if (result != in[0]) std::copy_n(bytes(in[0]), size, bytes(result));
-    if (offset && result != in[1]) copy(bytes(result) + *offset, in[1]);
   });
 }
 
@@ -164,10 +108,6 @@ KernelPtr make_indexing(const Signature& signature, const Loops& loops) {
         return band_of(signature) ? make_banded_take<T>(signature, *band_of(signature)) : make_take(signature);
       case Op::take_along_axis:
         return make_take_along_axis<T>(signature);
-      case Op::dynamic_slice:
-        return make_dynamic_slice<T>(signature);
-      case Op::dynamic_update_slice:
-        return make_dynamic_update_slice(signature);
       case Op::segment_sum:
         return make_segment<T, scalar::add<T>>(signature, map_loop(loops, Op::add, dtype), 0);
       case Op::segment_max:

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/float_environment.h"
+#include "graph/window.h"
 #include "kernels/cutoff.h"
 #include "kernels/families.h"
 
@@ -51,6 +52,7 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
   if (is_long_sum(signature)) return make_long_sum(signature, loops);
   if (is_reduction(op)) return make_reduction(signature, loops);
   if (is_movement(op)) return make_movement(signature);
+  if (is_windowed(op)) return make_window(signature);
   if (op == Op::spmv) return make_spmv(signature, loops);
   if (has_computed_indices(op)) return make_indexing(signature, loops);
   if (is_scatter(op)) return make_scatter(signature, loops);

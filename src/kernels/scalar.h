@@ -49,6 +49,10 @@ auto wrapping(T x) {
   }
 }
 
+/// What a piece reads where it lacks an element. Adding it changes no bit.
+template <class T>
+constexpr T kAbsent = Float<T> ? static_cast<T>(-0.0) : T{0};
+
 template <class T>
 T add(T a, T b) {
   if constexpr (Boolean<T>) return a | b;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "graph/factors.h"
+#include "graph/window.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -21,7 +21,7 @@ bool updates_a_constant_box(const Graph& graph, const Node& update) {
   for (size_t axis = 0; axis < update.type.shape.size(); ++axis) {
     if (!constant_start(graph, update, axis)) return false;
   }
-  return !band_of(update.op, update.attrs, update.type.shape.size());
+  return true;
 }
 
 }  // namespace

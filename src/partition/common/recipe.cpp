@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "graph/window.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -55,25 +56,34 @@ class Mover {
     }
   }
 
-  void update(const std::optional<Band>& band) {
+  void update() {
+    const Window window = window_of(graph_, node_);
     Box part = Box::whole(shape_of(1));
     bool is_constant = true;
     for (size_t axis = 0; axis < box_.rank(); ++axis) {
-      const std::optional<int64_t> start = constant_start(graph_, node_, axis);
-      is_constant &= start.has_value();
-      if (!start) continue;
-      part.set(axis, std::max<int64_t>(box_.start[axis] - *start, 0),
-               std::min(box_.end(axis) - *start, part.size[axis]));
+      const auto [earliest, latest] = starts_along(axis, window);
+      is_constant &= constant_start(graph_, node_, axis).has_value();
+      part.set(axis, window[axis].first_from(latest, box_.start[axis]),
+               std::min(window[axis].first_from(earliest, box_.end(axis)), part.size[axis]));
     }
     if (part.empty()) return read(0, box_);
     if (is_constant && part.size == box_.size) return read(1, part);
     read(0, box_);
     read(1, part);
+    apply_window(window, box_, part);
+  }
+
+  void look(const Box& within) {
+    const Window window = window_of(graph_, node_);
+    Box array = within;
     for (size_t axis = 0; axis < box_.rank(); ++axis) {
-      const std::optional<int64_t> start = constant_start(graph_, node_, axis);
-      start ? read_integer(*start + part.start[axis] - box_.start[axis]) : read(2 + axis, {});
+      const auto [earliest, latest] = starts_along(axis, window);
+      const auto [step, shift, span, whole] = window[axis];
+      array.set(axis, earliest - shift + box_.start[axis] * step, latest - shift + (box_.end(axis) - 1) * step + 1);
     }
-    apply(Op::dynamic_update_slice, band ? with_band({}, *band) : Attrs{});
+    array = intersection(array, within);
+    read(0, array);
+    apply_window(window, array, box_);
   }
 
  private:
@@ -85,6 +95,26 @@ class Mover {
   void apply(Op op, Attrs attrs = {}) {
     const size_t read = recipe_.ingredients.size();
     recipe_.steps.push_back({op, std::move(attrs), read - std::exchange(used_, read)});
+  }
+
+  std::pair<int64_t, int64_t> starts_along(size_t axis, const Window& window) const {
+    const std::optional<int64_t> start = constant_start(graph_, node_, axis);
+    return {start.value_or(0), start.value_or(window[axis].last_start())};
+  }
+
+  /// To these boxes of the array and of the part.
+  void apply_window(Window window, const Box& array, const Box& part) {
+    for (size_t axis = 0; axis < window.size(); ++axis) {
+      const int64_t moved = array.start[axis] - part.start[axis] * window[axis].step;
+      if (const std::optional<int64_t> start = constant_start(graph_, node_, axis)) {
+        read_integer(*start - moved);
+        window[axis] = WindowAxis::stepping(window[axis].step, part.size[axis], array.size[axis]);
+      } else {
+        recipe_.ingredients.push_back({start_of(node_, axis)});
+        window[axis].shift += moved;
+      }
+    }
+    apply(node_.op, window_attrs(node_.op, window, array.size, part.size));
   }
 
   void iota() {
@@ -182,9 +212,15 @@ Recipe movement_recipe(const Graph& graph, const Node& node, const Box& box) {
   return std::move(mover).finish();
 }
 
-Recipe update_recipe(const Graph& graph, const Node& node, const Box& box, const std::optional<Band>& band) {
+Recipe update_recipe(const Graph& graph, const Node& node, const Box& box) {
   Mover mover(graph, node, box);
-  mover.update(band);
+  mover.update();
+  return std::move(mover).finish();
+}
+
+Recipe window_recipe(const Graph& graph, const Node& node, const Box& box, const Box& within) {
+  Mover mover(graph, node, box);
+  mover.look(within);
   return std::move(mover).finish();
 }
 

@@ -45,7 +45,10 @@ bool shifts_boxes(Op op);
 Recipe movement_recipe(const Graph& graph, const Node& node, const Box& box);
 
 /// For a `dynamic_update_slice`.
-Recipe update_recipe(const Graph& graph, const Node& node, const Box& box, const std::optional<Band>& band);
+Recipe update_recipe(const Graph& graph, const Node& node, const Box& box);
+
+/// For a `dynamic_slice`, as far as its elements lie `within` a box of the array.
+Recipe window_recipe(const Graph& graph, const Node& node, const Box& box, const Box& within);
 
 /// For any other operation: what a box of its factors reads of each operand.
 std::vector<Box> operand_boxes(const Graph& graph, const Node& node, const Factors& factors, const Box& cell);

@@ -70,6 +70,7 @@ class Expander {
     }
     Operands operands = node.operands;
     for (NodeId& operand : operands) operand = pieces_.fetch_whole(operand, rank);
+    if (operands != graph_[id].operands) pieces_.remember(id);
     graph_[id].operands = std::move(operands);
     emitter_.keep(id);
   }

@@ -26,6 +26,9 @@ class Divider {
     Shape extents;
     for (const Factor& factor : factors_.factors) extents.push_back(factor.extent);
     const std::vector<Cell> cells = cells_of(layout, extents);
+    for (const Division& division : layout) {
+      if (factors_[division.factor].in_turn) return in_turn(cells, division.factor);
+    }
     Tiles tiles;
     // Reduced factors come last, so the cells of one tile are neighbours.
     for (auto first = cells.begin(); first != cells.end();) {
@@ -65,13 +68,10 @@ class Divider {
 
   /// If the cell has only part of an axis that the operation indexes at computed places.
   std::optional<Band> band_of(const Cell& cell) const {
-    const bool is_dynamic = node_.op == Op::dynamic_slice || node_.op == Op::dynamic_update_slice;
-    if (!is_dynamic && node_.op != Op::take && !is_scatter(node_.op)) return std::nullopt;
+    if (node_.op != Op::take && !is_scatter(node_.op)) return std::nullopt;
     const Shape whole = shape_of(node_.operands[0]);
     for (size_t axis = 0; axis < whole.size(); ++axis) {
-      const bool is_indexed = is_dynamic             ? !constant_start(graph_, node_, axis)
-                              : node_.op == Op::take ? axis == axis_of(node_)
-                                                     : axis < indexed_axes(node_);
+      const bool is_indexed = node_.op == Op::take ? axis == axis_of(node_) : axis < indexed_axes(node_);
       const std::optional<Tie>& tie = factors_.operands[0][axis];
       if (is_indexed && tie && cell.box.size[tie->factor] < whole[axis]) {
         return Band{axis, cell.box.start[tie->factor], whole[axis]};
@@ -80,14 +80,68 @@ class Divider {
     return std::nullopt;
   }
 
+  /// The part of the first operand that the cell answers for.
+  Box offered(const Cell& cell) const {
+    Box box = Box::whole(shape_of(node_.operands[0]));
+    for (size_t axis = 0; axis < box.rank(); ++axis) {
+      const std::optional<Tie>& tie = factors_.operands[0][axis];
+      if (tie && tie->factor >= axes_) box.set(axis, cell.box.start[tie->factor], cell.box.end(tie->factor));
+    }
+    return box;
+  }
+
   NodeId whole_piece(const Cell& cell) {
     if (pattern_ != nullptr) return known_.make_piece(id_, *pattern_, cell, operand_boxes(cell));
-    const std::optional<Band> band = band_of(cell);
-    if (node_.op == Op::dynamic_slice || node_.op == Op::dynamic_update_slice) {
-      return move_dynamic_box(pieces_, id_, result_box(cell), operand_boxes(cell)[0], band, cell.rank);
-    }
+    if (node_.op == Op::dynamic_update_slice) return update_box(pieces_, id_, cell.box, cell.rank);
+    if (node_.op == Op::dynamic_slice) return read_window(pieces_, id_, result_box(cell), offered(cell), cell.rank);
+    if (node_.op == Op::take_along_axis && cell.box.rank() > axes_) return offer_along_axis(cell);
     if (shifts_boxes(node_.op)) return move_box(pieces_, id_, cell.box, cell.rank);
+    const std::optional<Band> band = band_of(cell);
     return emitter_.add(node_.op, fetch_operands(cell), band ? with_band(node_.attrs, *band) : node_.attrs, cell.rank);
+  }
+
+  /// The elements that the cell has, and for the others the zero that adding leaves no trace of.
+  NodeId offer_along_axis(const Cell& cell) {
+    const auto add = [&](Op op, Operands operands, Attrs attrs = {}) {
+      return emitter_.add(op, std::move(operands), std::move(attrs), cell.rank);
+    };
+    const Operands operands = fetch_operands(cell);
+    const int64_t extent = factors_[axes_].extent, length = cell.box.size[axes_];
+    if (length == extent) return add(node_.op, operands, node_.attrs);
+    const NodeId place =
+        add(Op::sub, {add(Op::ravel_index, {operands[1]}, {extent}), emitter_.integer(cell.box.start[axes_])});
+    const NodeId nearest =
+        add(Op::minimum, {add(Op::maximum, {place, emitter_.integer(0)}), emitter_.integer(length - 1)});
+    NodeId absent = add(Op::cast, {emitter_.integer(0)}, {static_cast<int64_t>(node_.type.dtype)});
+    if (is_float(node_.type.dtype)) absent = add(Op::neg, {absent});
+    return add(Op::where,
+               {add(Op::equal, {place, nearest}), add(node_.op, {operands[0], nearest}, node_.attrs), absent});
+  }
+
+  /// A sum in index order. Each cell adds the sums so far to its first terms, and passes its own on.
+  Tiles in_turn(Cells cells, size_t factor) {
+    const bool is_running = node_.op == Op::cumsum;
+    const size_t axis = is_running ? factor : reduced_axes(node_)[0];
+    absl::flat_hash_map<Box, NodeId> so_far;  // By the other factors.
+    Tiles tiles;
+    for (const Cell& cell : cells) {
+      NodeId terms = fetch_operands(cell)[0];
+      Box line = cell.box, row = Box::whole(shape_of(terms));
+      line.set(factor, 0, 0);
+      row.size[axis] = 1;
+      if (cell.box.start[factor] > 0) {
+        const Operands first{emitter_.reshape(so_far.at(line), row.size, cell.rank),
+                             emitter_.slice(terms, row, cell.rank)};
+        Operands update{terms, emitter_.add(Op::add, first, {}, cell.rank)};
+        update.resize(2 + row.rank(), emitter_.integer(0));
+        terms = emitter_.add(Op::dynamic_update_slice, update, {}, cell.rank);
+      }
+      const NodeId sums = emitter_.add(node_.op, {terms}, node_.attrs, cell.rank);
+      row.start[axis] = cell.box.size[factor] - 1;
+      so_far[line] = is_running ? emitter_.slice(sums, row, cell.rank) : sums;
+      if (is_running || cell.box.end(factor) == factors_[factor].extent) tiles.push_back({result_box(cell), sums});
+    }
+    return tiles;
   }
 
   NodeId combined(Cells cells) {
@@ -103,8 +157,9 @@ class Divider {
       case Op::matmul:
         return is_float(node_.type.dtype) ? long_sum(cells) : merged(cells, Op::add_n);
       case Op::take:
+      case Op::take_along_axis:
       case Op::dynamic_slice:
-        return merged(cells, Op::add_n);
+        return merged(cells, node_.type.dtype == DType::boolean ? Op::any : Op::add_n);
       default:
         return merged(cells, node_.op);
     }

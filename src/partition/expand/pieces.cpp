@@ -64,28 +64,47 @@ NodeId Pieces::fetch_whole(NodeId value, Rank rank) {
   return is_replaced(value) ? fetch_dense(value, Box::whole(graph_[value].type.shape), rank) : value;
 }
 
+NodeId Pieces::pick(NodeId value, const Progressions& axes, Rank rank) {
+  return assemble(values_[value].tiles, 0, axes, rank);
+}
+
+const Node& Pieces::original(NodeId value) const {
+  const auto changed = originals_.find(value);
+  return changed == originals_.end() ? graph_[value] : changed->second;
+}
+
 NodeId Pieces::make(NodeId value, const Box& box, Rank rank) {
-  if (!values_[value].tiles.empty()) return assemble(values_[value].tiles, 0, box, rank);
+  if (!values_[value].tiles.empty()) return pick(value, progressions_of(box), rank);
   if (values_[value].views > 0) return move_box(*this, value, box, rank);
   return emitter_.outside_loops(value, [&] { return emitter_.slice(value, box, rank); });
 }
 
-/// The tiles agree on the axes before `axis`.
-NodeId Pieces::assemble(std::span<const Tile> tiles, size_t axis, const Box& box, Rank rank) {
-  if (tiles.size() == 1) return cut(tiles[0], intersection(box, tiles[0].box).within(tiles[0].box), rank);
+/// The tiles agree on the axes before `axis`, along which `axes` count from their start.
+NodeId Pieces::assemble(std::span<const Tile> tiles, size_t axis, Progressions axes, Rank rank) {
+  if (axis == axes.size()) return cut(tiles[0], axes, rank);
   const auto before = [axis](int64_t index) { return [=](const Tile& tile) { return tile.box.end(axis) <= index; }; };
+  const Progression wanted = axes[axis];
   Operands parts;
-  auto band = std::ranges::partition_point(tiles, before(box.start[axis]));
-  while (band != tiles.end() && band->box.start[axis] < box.end(axis)) {
+  for (int64_t done = 0; done < wanted.count; done += axes[axis].count) {
+    const auto band = std::ranges::partition_point(tiles, before(wanted.at(done)));
     const auto next = std::partition_point(band, tiles.end(), before(band->box.end(axis)));
-    parts.push_back(assemble({band, next}, axis + 1, box, rank));
-    band = next;
+    const int64_t first = wanted.at(done) - band->box.start[axis];
+    const int64_t room = wanted.step < 0 ? first : band->box.size[axis] - 1 - first;
+    const int64_t count = std::min(wanted.count - done, room / std::abs(wanted.step) + 1);
+    axes[axis] = {first, count > 1 ? wanted.step : 1, count};
+    parts.push_back(assemble({band, next}, axis + 1, axes, rank));
   }
   return emitter_.concatenate(std::move(parts), axis, rank);
 }
 
-NodeId Pieces::cut(const Tile& tile, const Box& part, Rank rank) {
+NodeId Pieces::cut(const Tile& tile, const Progressions& axes, Rank rank) {
   const Rank owner = graph_[tile.node].rank;
+  const Node slice{.op = Op::slice, .attrs = slice_attrs(axes)};
+  const std::optional<Box> unbroken = box_of_slice(slice);
+  if (!unbroken) {
+    return emitter_.outside_loops(tile.node, [&] { return emitter_.add(Op::slice, {tile.node}, slice.attrs, owner); });
+  }
+  const Box& part = *unbroken;
   if (owner == rank) return emitter_.slice(tile.node, part, rank);
   const Box sent = rank == kUnplaced ? part : rounded_up(part, tile.box.size);
   const NodeId arrived = emitter_.outside_loops(tile.node, [&] {

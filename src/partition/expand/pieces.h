@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "graph/attributes.h"
 #include "partition/expand/tiles.h"
 
 namespace loomsplit::partition {
@@ -30,6 +31,12 @@ class Pieces {
   /// For a reader that needs one dense array: what doesn't change in a loop is put together before it.
   NodeId fetch_dense(NodeId value, const Box& box, Rank rank);
   NodeId fetch_whole(NodeId value, Rank rank);
+  /// A box with strides, of a value that has tiles. Each owner picks its own elements.
+  NodeId pick(NodeId value, const Progressions& axes, Rank rank);
+
+  /// Call it before changing a node that stays in the graph.
+  void remember(NodeId value) { originals_.emplace(value, graph_[value]); }
+  const Node& original(NodeId value) const;
 
   const Graph& graph() const { return graph_; }
   Emitter& emitter() { return emitter_; }
@@ -44,12 +51,13 @@ class Pieces {
   };
 
   NodeId make(NodeId value, const Box& box, Rank rank);
-  NodeId assemble(std::span<const Tile> tiles, size_t axis, const Box& box, Rank rank);
-  NodeId cut(const Tile& tile, const Box& part, Rank rank);
+  NodeId assemble(std::span<const Tile> tiles, size_t axis, Progressions axes, Rank rank);
+  NodeId cut(const Tile& tile, const Progressions& axes, Rank rank);
 
   Graph& graph_;
   Emitter& emitter_;
   std::vector<Value> values_;
+  absl::flat_hash_map<NodeId, Node> originals_;
 };
 
 }  // namespace loomsplit::partition

@@ -135,7 +135,7 @@ Source Copies::source_of_next(NodeId param, Rank rank, const Box& box) const {
 Recipe Copies::recipe_for(NodeId operation, const Box& box) const {
   const Node& node = (*graph_)[operation];
   if (shifts_boxes(node.op)) return movement_recipe(*graph_, node, box);
-  if (!follows_factors(node.op)) return update_recipe(*graph_, node, box, std::nullopt);
+  if (!follows_factors(node.op)) return update_recipe(*graph_, node, box);
   const Factors factors = factors_of(*graph_, node);
   Box cell = box;
   for (size_t reduced = box.rank(); reduced < factors.size(); ++reduced) {

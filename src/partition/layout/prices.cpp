@@ -69,7 +69,7 @@ const Split::Axis* Split::find(size_t factor) const {
 }
 
 Prices::Prices(const Graph& graph, const Sites& sites, const Target& target, double overhead)
-    : graph_(graph), sites_(sites), overhead_(overhead) {
+    : graph_(graph), sites_(sites), overhead_(overhead), machines_(target.machine_count()) {
   const bool one_machine = std::ranges::min(target.machines) == std::ranges::max(target.machines);
   const LinkCost& link = one_machine ? target.within_machine : target.between_machines;
   hop_ = overhead * 1000 * link.latency_us;
@@ -84,6 +84,7 @@ int64_t Prices::granule_of(const Site& site, const Split::Axis& axis) const {
 /// The largest part of a factor, as a share of the whole.
 double Prices::share_of(const Site& site, const Split::Axis& axis) const {
   const Factor& factor = site.factors[axis.factor];
+  if (factor.in_turn) return 1;
   const Node& node = graph_[site.node];
   const bool is_columns = node.op == Op::matmul && axis.factor + 1 == node.type.shape.size();
   const int64_t panel = is_columns ? kPanelBytes / size_of(node.type.dtype) : 1;
@@ -107,7 +108,10 @@ double Prices::work(const Site& site, const Split& split) const {
       if (divided == nullptr) continue;
       bytes *= share_of(site, *divided);
       if (axis + 1 == ties.size() && operand == 0) {
-        const auto rows = static_cast<double>(type.elements()) / static_cast<double>(type.shape[axis]);
+        const Type& passed = is_indexed_update(node.op)      ? graph_[node.operands[is_scatter(node.op) ? 2 : 1]].type
+                             : has_computed_indices(node.op) ? node.type
+                                                             : type;
+        const auto rows = static_cast<double>(passed.elements()) / static_cast<double>(type.shape[axis]);
         time += overhead_ * kShortenedRow * rows * divided->parts / pieces_of(split);
       }
     }
@@ -149,6 +153,11 @@ double Prices::combining(const Site& site, const Split& split) const {
   auto bytes = static_cast<double>(accumulates ? node.type.elements() * kAccumulatorWords * 8 : node.type.bytes());
   double parts = 1;
   for (const Split::Axis& axis : split.axes) {
+    if (site.factors[axis.factor].in_turn) {
+      const double carried = static_cast<double>(graph_[node.operands[0]].type.bytes()) /
+                             static_cast<double>(site.factors[axis.factor].extent) * axis.parts / pieces_of(split);
+      return machines_ * (hop_ + byte_ * carried) + axis.parts * message_;
+    }
     if (axis.factor < node.type.shape.size()) {
       bytes *= share_of(site, axis);
     } else {

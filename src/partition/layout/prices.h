@@ -41,7 +41,7 @@ class Prices {
 
   const Graph& graph_;
   const Sites& sites_;
-  double overhead_;
+  double overhead_, machines_;
   double hop_, message_, byte_;
 };
 

@@ -6,6 +6,7 @@
 #include <boost/pending/disjoint_sets.hpp>
 #include <numeric>
 
+#include "graph/window.h"
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
 #include "partition/layout/views.h"
@@ -25,14 +26,21 @@ Site site_for(const Graph& graph, Patterns& patterns, const Repeats& repeats, No
   const bool reads_nothing =
       is_work(node) && node.op != Op::concatenate && std::ranges::any_of(node.operands, is_empty);
   for (Factor& factor : site.factors.factors) {
+    factor.divisible |= factor.in_turn;
     factor.divisible &= !needs_all && !reads_nothing && factor.extent > std::max(factor.granule, 2 * factor.least - 1);
   }
   return site;
 }
 
-double bytes_read(const Node& reader, const Node& value) {
-  const bool picks = reader.op == Op::slice || reader.op == Op::dynamic_slice;
-  return static_cast<double>(picks ? std::min(reader.type.bytes(), value.type.bytes()) : value.type.bytes());
+/// Wherever a window may go, its array has to be there first.
+double bytes_read(const Graph& graph, const Node& reader, uint32_t operand, const Node& value) {
+  if (reader.op == Op::slice) return static_cast<double>(reader.type.bytes());
+  auto bytes = static_cast<double>(value.type.bytes());
+  for (size_t axis = 0; reader.op == Op::dynamic_slice && operand == 0 && axis < value.type.shape.size(); ++axis) {
+    const double share = static_cast<double>(reader.type.shape[axis]) / static_cast<double>(value.type.shape[axis]);
+    if (constant_start(graph, reader, axis)) bytes *= share;
+  }
+  return bytes;
 }
 
 void add_sites_and_edges(const Graph& graph, Patterns& patterns, Sites& result) {
@@ -62,7 +70,7 @@ void add_sites_and_edges(const Graph& graph, Patterns& patterns, Sites& result) 
         const SiteId from = site_of[values[operand]];
         if (from == kNoSite || from == to || value.type.elements() <= 1) continue;
         for (const SiteId end : {from, to}) result.sites[end].edges.push_back(result.edges.size());
-        result.edges.push_back({from, to, operand, bytes_read(reader, value),
+        result.edges.push_back({from, to, operand, bytes_read(graph, reader, operand, value),
                                 std::min(repeats.of(value.region), result.sites[to].repeats)});
       }
     };

@@ -9,6 +9,7 @@
 #include "graph/validate.h"
 #include "partition/common/editor.h"
 #include "partition/common/structure.h"
+#include "partition/simplify/boxes.h"
 #include "partition/simplify/constants.h"
 #include "partition/simplify/movement.h"
 
@@ -58,7 +59,7 @@ class Canonicalizer {
       return node.operands[0];
     }
     if (auto value = evaluate(graph_, id)) return constant(node.type, std::move(*value));
-    if (const auto axes = as_slice(graph_, node)) return slice_instead(id, *axes);
+    if (const auto plainer = with_boxes(id)) return *plainer;
     if (repeats_its_operand(node)) return merge_with_operand(id);
     if (is_elementwise(node.op) && node.op != Op::add_n) return bypass_broadcasts(id);
     return share(id);
@@ -88,10 +89,14 @@ class Canonicalizer {
     return node.op == Op::broadcast || can_fail(node.op, node.type.dtype) ? id : *operations_.insert(id).first;
   }
 
-  NodeId slice_instead(NodeId id, const Progressions& axes) {
-    const NodeId slice = add(id, id, Op::slice, {graph_[id].operands[0]}, slice_attrs(axes));
-    const Shape shape = graph_[id].type.shape;
-    return graph_[slice].type.shape == shape ? slice : add(id, id, Op::reshape, {slice}, shape);
+  std::optional<NodeId> with_boxes(NodeId id) {
+    const auto operation = [&](Op op, Operands operands, Attrs attrs) {
+      return add(id, id, op, std::move(operands), std::move(attrs));
+    };
+    const auto integer = [&](int64_t value) {
+      return constant({DType::int64, {}}, Bytes(reinterpret_cast<const char*>(&value), sizeof value));
+    };
+    return without_index_arrays(graph_, id, {operation, integer});
   }
 
   bool repeats_its_operand(const Node& node) const {

@@ -11,7 +11,4 @@ namespace loomsplit::partition {
 /// if the kernel fails: that is left to the run, which may never get there.
 std::optional<Bytes> evaluate(const Graph& graph, NodeId operation);
 
-/// The elements of an int64 value, in row-major order, if there are some and they are known to rise or fall evenly.
-std::optional<Progression> progression_in(const Graph& graph, NodeId value);
-
 }  // namespace loomsplit::partition

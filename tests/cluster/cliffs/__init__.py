@@ -50,7 +50,12 @@ def _one_long(long, n):
     return tuple(n if axis == long else 3 for axis in range(3))
 
 
-def program(row, xp=ls, loop=ls.fori_loop):
+def one_at_a_time(*arguments):
+    """A wider window may spend spare memory on a pipeline."""
+    return ls.fori_loop(*arguments, window=1)
+
+
+def program(row, xp=ls, loop=one_at_a_time):
     def fn(x, trips, **inputs):
         def step(i, state):
             return xp.sin(state[0]), row.fn(xp, state[0], i, **inputs)

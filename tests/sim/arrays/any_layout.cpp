@@ -6,6 +6,7 @@
 #include "graph/prune.h"
 #include "partition/expand/expand.h"
 #include "partition/layout/cuts.h"
+#include "partition/simplify/canonicalize.h"
 
 namespace loomsplit::sim::arrays {
 namespace {
@@ -30,6 +31,7 @@ Split random_split(const Factors& factors, Random& random) {
 
 void check_any_layout(const Program& program, const Truth& truth, Random& random, Coverage& coverage) {
   Program divided = program;
+  if (random.chance(0.5)) partition::canonicalize(divided.graph);
   const partition::KnownInputs known = known_inputs(program);
   partition::Patterns patterns(divided.graph, known);
   const partition::Sites sites(divided.graph, patterns);

@@ -47,6 +47,7 @@ class Author {
   NodeId product(NodeId x);
   NodeId ordering(NodeId x);
   NodeId lookup(NodeId x);
+  NodeId stepped(NodeId x);
   NodeId update(NodeId x);
   NodeId sparse(NodeId x);
   NodeId solve(NodeId x);

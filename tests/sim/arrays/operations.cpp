@@ -90,7 +90,7 @@ NodeId Author::statement() {
   const auto make =
       random_.among({&Author::elementwise, &Author::elementwise, &Author::stencil, &Author::stencil, &Author::movement,
                      &Author::movement, &Author::reduction, &Author::reduction, &Author::product, &Author::ordering,
-                     &Author::lookup, &Author::update, &Author::sparse, &Author::solve});
+                     &Author::lookup, &Author::update, &Author::stepped, &Author::sparse, &Author::solve});
   return (this->*make)(x);
 }
 
@@ -210,7 +210,8 @@ NodeId Author::lookup(NodeId x) {
       Operands operands{x};
       Shape sizes;
       for (const int64_t whole : shape) {
-        const int64_t room = whole - sizes.emplace_back(random_.between((whole + 1) / 2, whole));
+        const int64_t room =
+            whole - sizes.emplace_back(random_.between(random_.chance(0.5) ? 1 : (whole + 1) / 2, whole));
         operands.push_back(random_.chance(0.6) ? builder_.scalar(random_.between(0, room)) : indices({}, room + 1));
       }
       return op(Op::dynamic_slice, operands, sizes);
@@ -223,17 +224,47 @@ NodeId Author::lookup(NodeId x) {
   }
 }
 
+/// Reads or updates a box with strides, perhaps at a computed place, by way of index arrays.
+NodeId Author::stepped(NodeId x) {
+  const Shape shape = shape_of(x);
+  const int64_t axes = any_axis(x) + 1;
+  Operands along;
+  Shape grid;
+  for (int64_t axis = 0; axis < axes; ++axis) {
+    const int64_t step = random_.among({1, 2, 2, 3, -1, -2}),
+                  spare = random_.between(0, std::min<int64_t>(shape[axis] - 1, 2));
+    const bool is_computed = random_.chance(0.25);
+    grid.push_back(is_computed ? 1 : (shape[axis] - 1 - spare) / std::abs(step) + 1);
+    const NodeId steps = op(Op::mul, {op(Op::iota, {}, {grid.back()}), builder_.scalar(step)});
+    const NodeId at =
+        is_computed ? indices({}, shape[axis]) : op(Op::add, {steps, builder_.scalar(step > 0 ? spare : -1 - spare)});
+    along.push_back(op(Op::reshape, {at}, with(Shape(axes, 1), axis, grid.back())));
+  }
+  for (NodeId& at : along) at = op(Op::broadcast, {at}, grid);
+  const Shape indexed(shape.begin(), shape.begin() + axes);
+  NodeId places = op(Op::ravel_index, along, indexed);
+  if (axes == 2 && random_.chance(0.3)) places = op(Op::transpose, {places}, {1, 0});
+  Shape rows(shape.begin() + axes, shape.end()), picked = shape_of(places);
+  picked.insert(picked.end(), rows.begin(), rows.end());
+  rows.insert(rows.begin(), elements_of(indexed));
+  if (random_.chance(0.3)) return op(Op::take, {op(Op::reshape, {x}, rows), places}, {0});
+  const Op kind = random_.among({Op::scatter, Op::scatter_add, Op::scatter_mul, Op::scatter_min});
+  return op(Op::sin, {op(kind, {x, places, pick(picked)}, {axes})});
+}
+
 NodeId Author::update(NodeId x) {
   const Shape shape = shape_of(x);
   if (random_.chance(0.5)) {
     Operands operands{x, x};
     Shape sizes;
     for (const int64_t whole : shape) {
-      const int64_t size = sizes.emplace_back(random_.among<int64_t>({1, whole, std::max<int64_t>(whole - 2, 1)}));
+      const int64_t size =
+          sizes.emplace_back(random_.among<int64_t>({1, (whole + 2) / 3, whole, std::max<int64_t>(whole - 2, 1)}));
       operands.push_back(random_.chance(0.7) ? builder_.scalar(random_.between(0, whole - size))
                                              : indices({}, whole - size + 1));
     }
-    operands[1] = pick(sizes);
+    const NodeId old = op(Op::dynamic_slice, Operands(operands.begin() + 1, operands.end()), sizes);
+    operands[1] = random_.chance(0.5) ? pick(sizes) : op(Op::sin, {op(Op::add, {old, pick(with(sizes, 0, 1))})});
     return op(Op::dynamic_update_slice, operands);
   }
   Shape updates = random_.among<Shape>({{}, {4}, {shape[0]}});

@@ -8,6 +8,9 @@
 
 namespace loomsplit {
 
+/// An axis that holds several arrays end to end may be dealt out once for each, in up to this many laps.
+constexpr int64_t kMostLaps = 32;
+
 struct Factor {
   int64_t extent = 1;
   bool divisible = false;  ///< Pieces keep the operation's bits, and the first to fail has its error.
@@ -43,6 +46,16 @@ Factors factors_of(const Graph& graph, const Node& node, bool indices_are_known 
 
 /// The factors of a value that is just one of `sources` others of its shape, as a loop's param is.
 Factors factors_of_choice(const Shape& shape, size_t sources);
+
+/// Axes of a reshape's operand and of its result that hold the same elements. Axes of extent 1 are in no group.
+struct ReshapeGroup {
+  Shape from, to;  ///< The axes' numbers.
+  int64_t elements = 1;
+};
+std::vector<ReshapeGroup> groups_of(const Shape& from, const Shape& to);
+
+/// One axis of each group is tied: the first, or a longer one that the axes before it repeat up to `most_laps` times.
+Factors factors_of_reshape(const Shape& from, const Shape& to, int64_t most_laps);
 
 /// The first axis whose extent is over 1, or the rank if there is none.
 size_t outermost_axis(const Shape& shape);

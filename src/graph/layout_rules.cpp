@@ -19,6 +19,44 @@ Factors factors_of_choice(const Shape& shape, size_t sources) {
   return result;
 }
 
+std::vector<ReshapeGroup> groups_of(const Shape& from, const Shape& to) {
+  std::vector<ReshapeGroup> groups;
+  int64_t from_elements = 1, to_elements = 1;
+  for (int64_t a = 0, b = 0; a < std::ssize(from) || b < std::ssize(to);) {
+    const bool takes_from = a < std::ssize(from) && from_elements <= to_elements;
+    const int64_t axis = takes_from ? a++ : b++, extent = (takes_from ? from : to)[axis];
+    if (extent == 1) continue;
+    if (from_elements == to_elements) groups.emplace_back();
+    (takes_from ? groups.back().from : groups.back().to).push_back(axis);
+    (takes_from ? from_elements : to_elements) *= extent;
+    if (takes_from) groups.back().elements *= extent;
+  }
+  return groups;
+}
+
+Factors factors_of_reshape(const Shape& from, const Shape& to, int64_t most_laps) {
+  Factors result{.operands = {Ties(from.size())}};
+  for (const int64_t extent : to) result.factors.push_back({extent});
+  if (Type{.shape = to}.elements() == 0) return result;
+  // An axis, and how many indices of it the group has in all its laps.
+  const auto tied_among = [&](const Shape& axes, const Shape& shape) {
+    std::pair tied(axes[0], shape[axes[0]]);
+    for (int64_t laps = 1; const int64_t axis : axes) {
+      if (laps <= most_laps && shape[axis] > tied.second) tied = {axis, laps * shape[axis]};
+      laps *= shape[axis];
+    }
+    return tied;
+  };
+  for (const ReshapeGroup& group : groups_of(from, to)) {
+    const auto [axis, read] = tied_among(group.from, from);
+    const auto [factor, made] = tied_among(group.to, to);
+    result.factors[factor].divisible = true;
+    result.operands[0][axis] =
+        Tie{static_cast<size_t>(factor), 0, static_cast<double>(read) / static_cast<double>(made)};
+  }
+  return result;
+}
+
 size_t outermost_axis(const Shape& shape) {
   return std::ranges::find_if(shape, [](int64_t extent) { return extent > 1; }) - shape.begin();
 }
@@ -150,20 +188,8 @@ void check(const Graph& graph, const Node& node, Factors& factors) {
   for (size_t axis = 0; axis < shape.size(); ++axis) tie(factors, 0, axis, {add_reduced(factors, shape[axis])});
 }
 
-/// The two shapes fall into groups of axes with equal products. The first axis of each group is tied.
 void reshape(const Graph& graph, const Node& node, Factors& factors) {
-  const Shape &from = shape_of(graph, node, 0), &to = node.type.shape;
-  int64_t from_before = 1, to_before = 1;
-  for (size_t axis = 0, factor = 0; axis < from.size() && factor < to.size();) {
-    if (from_before == to_before && from[axis] > 1 && to[factor] > 1) {
-      tie(factors, 0, axis, {factor, 0, static_cast<double>(from[axis]) / static_cast<double>(to[factor])});
-    }
-    if (from[axis] == 1 || (to[factor] > 1 && from_before <= to_before)) {
-      from_before *= from[axis++];
-    } else {
-      to_before *= to[factor++];
-    }
-  }
+  factors = factors_of_reshape(shape_of(graph, node, 0), node.type.shape, 1);
 }
 
 void transpose(const Graph& /*graph*/, const Node& node, Factors& factors) {

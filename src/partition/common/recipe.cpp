@@ -8,25 +8,30 @@
 namespace loomsplit::partition {
 namespace {
 
-/// Axes of a reshape's operand and of its result that hold the same elements. Axes of extent 1 are in no group.
-struct Group {
-  Shape from, to;  ///< The axes' numbers.
-  int64_t elements = 1;
+/// Neighbouring elements of a reshape's group.
+struct GroupRun {
+  int64_t begin = 0, end = 0;
+  int64_t row = 1;  ///< The elements in one index of the outermost axis along which the run varies.
 };
 
-std::vector<Group> groups_of(const Shape& from, const Shape& to) {
-  std::vector<Group> groups;
-  int64_t from_elements = 1, to_elements = 1;
-  for (int64_t a = 0, b = 0; a < std::ssize(from) || b < std::ssize(to);) {
-    const bool takes_from = a < std::ssize(from) && from_elements <= to_elements;
-    const int64_t axis = takes_from ? a++ : b++, extent = (takes_from ? from : to)[axis];
-    if (extent == 1) continue;
-    if (from_elements == to_elements) groups.emplace_back();
-    (takes_from ? groups.back().from : groups.back().to).push_back(axis);
-    (takes_from ? from_elements : to_elements) *= extent;
-    if (takes_from) groups.back().elements *= extent;
+/// Sets the box along these axes to the least that is one run and holds `first` to `last`.
+GroupRun run_around(const Shape& axes, const Shape& shape, int64_t elements, int64_t first, int64_t last, Box& box) {
+  int64_t row = elements;
+  for (const int64_t axis : axes) {
+    row /= shape[axis];
+    box.set(axis, first / row % shape[axis], last / row % shape[axis] + 1);
+    if (box.size[axis] > 1) break;
   }
-  return groups;
+  return {first / row * row, (last / row + 1) * row, row};
+}
+
+GroupRun run_around(const ReshapeGroup& group, const Shape& shape, const Box& wanted, Box& box) {
+  int64_t first = 0, last = 0;
+  for (const int64_t axis : group.to) {
+    first = first * shape[axis] + wanted.start[axis];
+    last = last * shape[axis] + wanted.end(axis) - 1;
+  }
+  return run_around(group.to, shape, group.elements, first, last, box);
 }
 
 class Mover {
@@ -169,20 +174,17 @@ class Mover {
     if (recipe_.ingredients.size() > 1) apply(Op::concatenate, {static_cast<int64_t>(axis)});
   }
 
-  /// In each group, the rows of the first axis that the box touches are one run of elements.
+  /// In each group, the rows that the box touches are one run of elements.
   void reshape() {
     const Shape& from_shape = shape_of(0);
     Box from = Box::whole(from_shape), rows = Box::whole(node_.type.shape), runs;
     Shape fetched_runs;
-    for (const Group& group : groups_of(from_shape, node_.type.shape)) {
-      const size_t from_axis = group.from[0], to_axis = group.to[0];
-      const int64_t from_row = group.elements / from_shape[from_axis], to_row = group.elements / rows.size[to_axis];
-      const int64_t begin = box_.start[to_axis] * to_row, end = box_.end(to_axis) * to_row;
-      rows.set(to_axis, box_.start[to_axis], box_.end(to_axis));
-      from.set(from_axis, begin / from_row, (end + from_row - 1) / from_row);
-      fetched_runs.push_back(from.size[from_axis] * from_row);
-      runs.start.push_back(begin % from_row);
-      runs.size.push_back(end - begin);
+    for (const ReshapeGroup& group : groups_of(from_shape, node_.type.shape)) {
+      const GroupRun made = run_around(group, node_.type.shape, box_, rows);
+      const GroupRun fetched = run_around(group.from, from_shape, group.elements, made.begin, made.end - 1, from);
+      fetched_runs.push_back(fetched.end - fetched.begin);
+      runs.start.push_back(made.begin - fetched.begin);
+      runs.size.push_back(made.end - made.begin);
     }
     read(0, from);
     Shape shape = from.size;
@@ -210,6 +212,33 @@ Recipe movement_recipe(const Graph& graph, const Node& node, const Box& box) {
   Mover mover(graph, node, box);
   mover.move();
   return std::move(mover).finish();
+}
+
+std::optional<Seam> seam_of_reshape(const Graph& graph, const Node& node, const Box& box) {
+  const Shape &from = graph[node.operands[0]].type.shape, &to = node.type.shape;
+  const std::vector<ReshapeGroup> groups = groups_of(from, to);
+  int64_t runs = 1;
+  for (const ReshapeGroup& group : groups) {
+    for (int64_t outer = 1; const int64_t axis : group.to) {
+      if (box.size[axis] < to[axis]) runs *= std::exchange(outer, 1);
+      outer *= box.size[axis];
+    }
+  }
+  for (const ReshapeGroup& group : groups) {
+    const auto axis = std::ranges::find_if(group.to, [&](int64_t some) { return box.size[some] > 1; });
+    if (axis == group.to.end()) continue;
+    Box rows = Box::whole(to), read = Box::whole(from);
+    const GroupRun made = run_around(group, to, box, rows);
+    const GroupRun fetched = run_around(group.from, from, group.elements, made.begin, made.end - 1, read);
+    int64_t wanted = 1;
+    for (const int64_t some : group.to) wanted *= box.size[some];
+    if (fetched.end - fetched.begin < 2 * wanted) continue;
+    const bool has_gaps = wanted < made.end - made.begin;
+    if (has_gaps && runs > kMostLaps) continue;
+    const int64_t before = has_gaps ? box.size[*axis] / 2 : (fetched.begin + fetched.row - made.begin) / made.row;
+    return Seam{static_cast<size_t>(*axis), box.start[*axis] + std::clamp<int64_t>(before, 1, box.size[*axis] - 1)};
+  }
+  return std::nullopt;
 }
 
 Recipe update_recipe(const Graph& graph, const Node& node, const Box& box) {

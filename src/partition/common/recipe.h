@@ -44,6 +44,13 @@ bool shifts_boxes(Op op);
 /// For such an operation. It reads just the parts of its operands that lie behind the box.
 Recipe movement_recipe(const Graph& graph, const Node& node, const Box& box);
 
+struct Seam {
+  size_t axis = 0;
+  int64_t at = 0;
+};
+/// Where to cut a box of a reshape in two, if the one box of its operand that holds it is much larger.
+std::optional<Seam> seam_of_reshape(const Graph& graph, const Node& node, const Box& box);
+
 /// For a `dynamic_update_slice`.
 Recipe update_recipe(const Graph& graph, const Node& node, const Box& box);
 

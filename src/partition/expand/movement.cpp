@@ -73,6 +73,13 @@ NodeId move_box(Pieces& pieces, NodeId value, const Box& box, Rank rank) {
   if (node.op == Op::slice && !box_of_slice(node) && !pieces.tiles_of(node.operands[0]).empty()) {
     return pieces.pick(node.operands[0], compose(progressions_of(node), progressions_of(box)), rank);
   }
+  if (const auto seam = node.op == Op::reshape ? seam_of_reshape(pieces.graph(), node, box) : std::nullopt) {
+    Box before = box, after = box;
+    before.set(seam->axis, box.start[seam->axis], seam->at);
+    after.set(seam->axis, seam->at, box.end(seam->axis));
+    const Operands halves{move_box(pieces, value, before, rank), move_box(pieces, value, after, rank)};
+    return pieces.emitter().concatenate(halves, seam->axis, rank);
+  }
   return follow(pieces, movement_recipe(pieces.graph(), node, box), rank,
                 [&](NodeId operand, const Box& part) { return pieces.fetch(operand, part, rank); });
 }

@@ -50,6 +50,17 @@ Cuts balanced(Cuts cuts, const Pattern& pattern, int64_t granule) {
   return cuts;
 }
 
+/// Every lap is cut alike, as nearly as the granule allows.
+Cuts cuts_in_laps(int64_t extent, const Split::Axis& axis, int64_t granule) {
+  const Cuts laps = even_cuts(extent, axis.laps, granule);
+  Cuts cuts{0};
+  for (uint32_t lap = 0; lap < axis.laps; ++lap) {
+    const Cuts within = even_cuts(laps[lap + 1] - laps[lap], axis.parts, granule);
+    for (const int64_t cut : std::span(within).subspan(1)) cuts.push_back(laps[lap] + cut);
+  }
+  return cuts;
+}
+
 class Cutter {
  public:
   Cutter(const Graph& graph, const Sites& sites, const std::vector<Split>& splits)
@@ -96,13 +107,13 @@ class Cutter {
     for (const Split::Axis& axis : splits_[id].axes) {
       const Factor& factor = site.factors[axis.factor];
       const Dimension& dimension = sites_.dimensions[site.dimensions[axis.factor]];
-      const int64_t granule = dimension.granule_for(factor.extent, axis.parts);
-      Cuts cuts = even_cuts(factor.extent, axis.parts, granule);
+      const int64_t granule = site.measures[axis.factor].granule_for(factor.extent, axis.parts * axis.laps);
+      Cuts cuts = cuts_in_laps(factor.extent, axis, granule);
       if (dimension.pattern != nullptr && dimension.pattern->rows() == factor.extent) {
         cuts = balanced(std::move(cuts), *dimension.pattern, granule);
       }
       if (follows_readers) cuts = wanted_cuts(id, axis, largest_part(cuts)).value_or(cuts);
-      layout.push_back({axis.factor, axis.stride, allowed(std::move(cuts), factor)});
+      layout.push_back({axis.factor, axis.stride, allowed(std::move(cuts), factor), axis.laps});
     }
     return layout;
   }
@@ -115,7 +126,7 @@ class Cutter {
       const std::optional<Tie>& tie = reader.operands[edge.operand][made.factor];
       if (!tie || tie->factor < node_of(edge.to).type.shape.size()) continue;
       const auto read = std::ranges::find(layouts_[edge.to], tie->factor, &Division::factor);
-      if (read != layouts_[edge.to].end() && read->cuts.size() == made.cuts.size()) {
+      if (read != layouts_[edge.to].end() && read->cuts.size() == made.cuts.size() && read->laps == made.laps) {
         read->cuts = allowed(made.cuts, reader[tie->factor]);
       }
     }
@@ -136,12 +147,20 @@ class Cutter {
       if (!tie || tie->scale < 0 || (tie->through == Tie::Through::targets && !pattern->is_in_order())) continue;
       if (tie->factor >= node_of(edge.to).type.shape.size() && reader[tie->factor].granule == 1) continue;
       const auto division = std::ranges::find(layouts_[edge.to], tie->factor, &Division::factor);
-      if (division == layouts_[edge.to].end() || division->cuts.size() != axis.parts + 1) continue;
-      Cuts cuts = division->cuts;
-      for (int64_t& at : inner(cuts)) {
-        const int64_t near = tie->offset + std::llround(static_cast<double>(at) * tie->scale);
-        at = tie->through == Tie::Through::nothing ? std::clamp<int64_t>(near, 0, extent)
-                                                   : pattern->entries_of({0, at}).end;
+      if (division == layouts_[edge.to].end() || division->parts() != axis.parts) continue;
+      const auto read_at = [&](int64_t at) {
+        if (tie->through != Tie::Through::nothing) return pattern->entries_of({0, at}).end;
+        return tie->offset + static_cast<int64_t>(std::llround(static_cast<double>(at) * tie->scale));
+      };
+      // The reader's laps lie over some of this value's, or the other way round.
+      const int64_t lap = extent / axis.laps;
+      const bool has_laps = axis.laps > 1 || division->laps > 1;
+      if (has_laps && std::abs(read_at(division->cuts[axis.parts]) - read_at(0) - lap) > fair_part) continue;
+      const int64_t before = has_laps ? std::llround(static_cast<double>(read_at(0)) / static_cast<double>(lap)) : 0;
+      Cuts cuts{0};
+      for (uint32_t part = 1; part <= axis.parts * axis.laps; ++part) {
+        const int64_t at = read_at(division->cuts[part % axis.parts]) + (part / axis.parts - before) * lap;
+        cuts.push_back(std::clamp(at, cuts.back(), extent));
       }
       cuts.back() = extent;
       const bool is_shifted = tie->through == Tie::Through::nothing && reader[tie->factor].extent != extent;

@@ -14,7 +14,7 @@ constexpr size_t kMostListed = 8;
 
 int64_t parts_of(const Layout& layout, size_t factor) {
   const auto division = std::ranges::find(layout, factor, &Division::factor);
-  return division == layout.end() ? 1 : std::ssize(division->cuts) - 1;
+  return division == layout.end() ? 1 : division->parts();
 }
 
 }  // namespace

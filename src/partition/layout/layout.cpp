@@ -65,14 +65,26 @@ std::vector<SiteId> heaviest_sites(const Graph& graph, const Sites& sites, const
   return heaviest;
 }
 
-}  // namespace
+/// Whether it matters that reshapes may keep a split on an inner axis.
+bool has_short_outer_axes(const Graph& graph) {
+  bool found = false;
+  for_each_node(graph, [&](NodeId id) {
+    if (graph[id].op != Op::reshape || graph[id].rank != kUnplaced) return;
+    const auto tied_axes = [&](int64_t laps) {
+      const Factors factors = factors_of_reshape(graph[graph[id].operands[0]].type.shape, graph[id].type.shape, laps);
+      std::vector<std::optional<size_t>> tied;
+      for (const auto& tie : factors.operands[0]) tied.push_back(tie ? std::optional(tie->factor) : std::nullopt);
+      return tied;
+    };
+    found |= tied_axes(1) != tied_axes(kMostLaps);
+  });
+  return found;
+}
 
-Layouts lay_out(const Graph& graph, Patterns& patterns, const Target& target) {
-  if (target.machines.size() == 1 || !has_unpinned_arrays(graph)) return {};
-  const Sites sites(graph, patterns);
+std::vector<Split> choose_splits(const Graph& graph, const Sites& sites, const Target& target) {
   const std::vector<bool> free = find_free_sites(graph, sites, static_cast<double>(target.machines.size()));
   const size_t pieces = std::min(target.machines.size(), kMostPieces / (std::ranges::count(free, true) + 1));
-  if (pieces < 2) return {};
+  if (pieces < 2) return std::vector<Split>(free.size());
   const auto search = [&](double overhead) {
     return search_splits(sites, Prices(graph, sites, target, overhead), free, pieces);
   };
@@ -87,7 +99,23 @@ Layouts lay_out(const Graph& graph, Patterns& patterns, const Target& target) {
   for (double overhead = 0.1; overhead >= least_overhead && !heaviest.empty() && !divides(splits); overhead /= 30) {
     if (std::vector<Split> tried = search(overhead); divides(tried)) splits = std::move(tried);
   }
-  return place_cuts(graph, sites, splits);
+  return splits;
+}
+
+}  // namespace
+
+Layouts lay_out(const Graph& graph, Patterns& patterns, const Target& target) {
+  if (target.machines.size() == 1 || !has_unpinned_arrays(graph)) return {};
+  const Sites outer(graph, patterns);
+  const std::vector<Split> splits = choose_splits(graph, outer, target);
+  if (has_short_outer_axes(graph)) {
+    const Sites inner(graph, patterns, kMostLaps);
+    const std::vector<Split> others = choose_splits(graph, inner, target);
+    if (Prices(graph, inner, target, 1).of_all(others) < Prices(graph, outer, target, 1).of_all(splits)) {
+      return place_cuts(graph, inner, others);
+    }
+  }
+  return place_cuts(graph, outer, splits);
 }
 
 }  // namespace loomsplit::partition

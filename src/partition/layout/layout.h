@@ -18,6 +18,9 @@ struct Division {
   size_t factor = 0;
   uint32_t stride = 1;  ///< A piece's rank is the sum, over its layout's divisions, of its part times this.
   Cuts cuts;
+  uint32_t laps = 1;  ///< After each, the parts count from 0 again.
+
+  uint32_t parts() const { return (cuts.size() - 1) / laps; }
 };
 
 /// By ascending factor.

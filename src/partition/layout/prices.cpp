@@ -39,7 +39,12 @@ struct Halo {
 Halo shifted(const Tie& tie, int64_t operand_extent, int64_t factor_extent, uint32_t parts) {
   const auto extent = static_cast<double>(operand_extent), first = static_cast<double>(tie.offset);
   const double span = static_cast<double>(factor_extent) * tie.scale;
-  const double shift = std::max(std::abs(first), std::abs(first + span - extent));
+  double shift = std::max(std::abs(first), std::abs(first + span - extent));
+  // Whether whole laps line up depends on both splits: see `of_edge`.
+  if (span > 0 && laps_between(extent, span) > 1) {
+    const double lap = std::min(extent, span);
+    shift = std::max(std::abs(std::remainder(first, lap)), std::abs(std::remainder(first + span - extent, lap)));
+  }
   return {std::min({shift, std::ceil(std::max(extent, std::abs(span)) / parts), extent, std::abs(span)})};
 }
 
@@ -78,7 +83,7 @@ Prices::Prices(const Graph& graph, const Sites& sites, const Target& target, dou
 }
 
 int64_t Prices::granule_of(const Site& site, const Split::Axis& axis) const {
-  return sites_.dimensions[site.dimensions[axis.factor]].granule_for(site.factors[axis.factor].extent, axis.parts);
+  return site.measures[axis.factor].granule_for(site.factors[axis.factor].extent, axis.parts * axis.laps);
 }
 
 /// The largest part of a factor, as a share of the whole.
@@ -90,7 +95,7 @@ double Prices::share_of(const Site& site, const Split::Axis& axis) const {
   const int64_t panel = is_columns ? kPanelBytes / size_of(node.type.dtype) : 1;
   const auto granule = static_cast<double>(std::max({factor.granule, factor.least, granule_of(site, axis), panel}));
   const auto extent = static_cast<double>(factor.extent);
-  return std::min(1.0, std::ceil(extent / granule / axis.parts) * granule / extent);
+  return std::min(1.0, std::ceil(extent / granule / axis.parts / axis.laps) * axis.laps * granule / extent);
 }
 
 double Prices::work(const Site& site, const Split& split) const {
@@ -175,7 +180,9 @@ double Prices::of_site(SiteId id, const Split& split) const {
     const bool hinted = site.factors[factor].divisible && sites_.dimensions[site.dimensions[factor]].hinted;
     if (hinted && split.find(factor) == nullptr) time += site.repeats * work(site, split);
   }
-  return time + (split.axes.empty() ? 0 : overhead_ * kCompilingAPiece * pieces_of(split));
+  double pieces = split.axes.empty() ? 0 : pieces_of(split);
+  for (const Split::Axis& axis : split.axes) pieces *= axis.laps;
+  return time + overhead_ * kCompilingAPiece * pieces;
 }
 
 double Prices::of_edge(const Edge& edge, const Split& from, const Split& to) const {
@@ -184,18 +191,35 @@ double Prices::of_edge(const Edge& edge, const Split& from, const Split& to) con
   const Ties& ties = sites_.sites[edge.to].factors.operands[edge.operand];
   double owners = 1, distinct_parts = 1;
   bool lined_up = true;
+  double missed_laps = 0;
   for (size_t axis = 0; axis < ties.size(); ++axis) {
     const Split::Axis *made = from.find(axis), *read = ties[axis] ? to.find(ties[axis]->factor) : nullptr;
     if (made != nullptr) owners *= made->parts;
     if (read != nullptr) distinct_parts *= read->parts;
     lined_up &= made && read ? made->parts == read->parts && made->stride == read->stride : made == read;
+    if (made != nullptr && read != nullptr && ties[axis]->through == Tie::Through::nothing) {
+      const auto extent = static_cast<double>(maker.factors[axis].extent);
+      const double span = static_cast<double>(sites_.sites[edge.to].factors[read->factor].extent) * ties[axis]->scale;
+      const int64_t laps = span > 0 ? laps_between(extent, span) : 1;
+      const auto [more, fewer] = extent > span ? std::pair(made->laps, read->laps) : std::pair(read->laps, made->laps);
+      const bool is_sliver = kMostLaps * std::abs(span) < extent || kMostLaps * extent < std::abs(span);
+      if (more != fewer * laps && !is_sliver) missed_laps += static_cast<double>(laps);
+    }
   }
   const double readers = pieces_of(to);
-  if (lined_up && owners == readers) return 0;
   const double received = edge.bytes / distinct_parts;
+  if (lined_up && owners == readers)
+    return edge.repeats * missed_laps * (hop_ / kHalosAHop + message_ + byte_ * received);
   const double copies = lined_up ? std::min(readers / owners, kWidestFanOut) : std::max(readers / owners, 1.0);
   const double peers = lined_up ? copies : std::max(readers, owners);
   return edge.repeats * (hop_ + message_ * peers + byte_ * received * copies);
+}
+
+double Prices::of_all(const std::vector<Split>& splits) const {
+  double price = 0;
+  for (SiteId site = 0; site < splits.size(); ++site) price += of_site(site, splits[site]);
+  for (const Edge& edge : sites_.edges) price += of_edge(edge, splits[edge.from], splits[edge.to]);
+  return price;
 }
 
 }  // namespace loomsplit::partition

@@ -12,6 +12,7 @@ struct Split {
     size_t factor = 0;
     uint32_t parts = 1;
     uint32_t stride = 1;
+    uint32_t laps = 1;
 
     bool operator==(const Axis&) const = default;
   };
@@ -31,6 +32,7 @@ class Prices {
   double of_site(SiteId id, const Split& split) const;
   /// Of moving a value from the layout that it is made in to the one that it is read in.
   double of_edge(const Edge& edge, const Split& from, const Split& to) const;
+  double of_all(const std::vector<Split>& splits) const;
 
  private:
   int64_t granule_of(const Site& site, const Split::Axis& axis) const;

@@ -1,6 +1,7 @@
 #include "partition/layout/search.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "partition/layout/min_cut.h"
@@ -16,6 +17,7 @@ struct GridAxis {
   DimensionId dimension = 0;
   uint32_t parts = 1;
   uint32_t stride = 1;
+  double lap = HUGE_VAL;  ///< Its length.
 };
 
 using Grid = absl::InlinedVector<GridAxis, 2>;
@@ -51,7 +53,10 @@ class Search {
     }
     std::ranges::sort(heaviest);
     std::vector<Grid> grids;
-    for (const auto& [work, id] : heaviest) grids.push_back({{id, pieces, 1}});
+    for (const auto& [work, id] : heaviest) {
+      grids.push_back({{id, pieces, 1}});
+      for (const double lap : sites_.dimensions[id].laps) grids.push_back({{id, pieces, 1, lap}});
+    }
     heaviest.resize(std::min(heaviest.size(), kMostPaired));
     for (auto outer = heaviest.begin(); outer != heaviest.end(); ++outer) {
       for (auto inner = outer + 1; inner != heaviest.end(); ++inner) {
@@ -74,11 +79,12 @@ class Search {
 
   Offers offers_of(const Grid& grid) const {
     Offers offers;
-    for (const auto& [dimension, parts, stride] : grid) {
+    for (const auto& [dimension, parts, stride, lap] : grid) {
       for (const auto [site, factor] : sites_.dimensions[dimension].members) {
         if (!free_[site]) continue;
         auto& axes = offers[site].axes;
-        axes.push_back({factor, parts, stride});
+        const double laps = std::round(sites_.sites[site].length_of(factor) / lap);
+        axes.push_back({factor, parts, stride, laps >= 1 && laps <= kMostLaps ? static_cast<uint32_t>(laps) : 1});
         std::ranges::sort(axes, {}, &Split::Axis::factor);
       }
     }

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
+#include <cmath>
 #include <numeric>
+#include <set>
 
 #include "graph/window.h"
 #include "partition/common/structure.h"
@@ -16,11 +18,14 @@ namespace {
 
 constexpr SiteId kNoSite = UINT32_MAX;
 
-Site site_for(const Graph& graph, Patterns& patterns, const Repeats& repeats, NodeId id) {
+Site site_for(const Graph& graph, Patterns& patterns, const Repeats& repeats, int64_t most_laps, NodeId id) {
   const Node& node = graph[id];
   Site site{.node = id, .pattern = patterns.of(id), .repeats = repeats.of(node.region)};
   site.factors =
       is_work(node) ? factors_of(graph, node, site.pattern != nullptr) : factors_of_choice(node.type.shape, 2);
+  if (node.op == Op::reshape)
+    site.factors = factors_of_reshape(graph[node.operands[0]].type.shape, node.type.shape, most_laps);
+  site.measures.resize(site.factors.size());
   const auto is_empty = [&](NodeId value) { return graph[value].type.elements() == 0; };
   const bool needs_all = node.op == Op::check ? is_empty(node.operands[0]) : is_empty(id);
   const bool reads_nothing =
@@ -43,7 +48,7 @@ double bytes_read(const Graph& graph, const Node& reader, uint32_t operand, cons
   return bytes;
 }
 
-void add_sites_and_edges(const Graph& graph, Patterns& patterns, Sites& result) {
+void add_sites_and_edges(const Graph& graph, Patterns& patterns, int64_t most_laps, Sites& result) {
   const Repeats repeats(graph);
   std::vector<SiteId> site_of(graph.nodes.size(), kNoSite);
   for_each_node(graph, [&](NodeId id) {
@@ -58,7 +63,7 @@ void add_sites_and_edges(const Graph& graph, Patterns& patterns, Sites& result) 
     const auto loadable = [&](NodeId value) {
       return site_of[value] == kNoSite || result.sites[site_of[value]].loadable;
     };
-    result.sites.push_back(site_for(graph, patterns, repeats, id));
+    result.sites.push_back(site_for(graph, patterns, repeats, most_laps, id));
     result.sites.back().loadable = is_view(graph, node) && std::ranges::all_of(node.operands, loadable);
   });
   for (SiteId to = 0; to < result.sites.size(); ++to) {
@@ -125,10 +130,73 @@ class Joiner {
   boost::disjoint_sets_with_storage<> sets_;
 };
 
+/// Calls `visit(axis, tie)` for each axis of the edge's value that is in one dimension with the factor that reads it.
+void for_each_joined(const Sites& sites, const Edge& edge, auto&& visit) {
+  const Site &from = sites.sites[edge.from], &to = sites.sites[edge.to];
+  const Ties& ties = to.factors.operands[edge.operand];
+  for (size_t axis = 0; axis < ties.size(); ++axis) {
+    if (ties[axis] && from.dimensions[axis] == to.dimensions[ties[axis]->factor]) visit(axis, *ties[axis]);
+  }
+}
+
+void find_units(Sites& sites, const Dimension& dimension) {
+  std::vector<Dimension::Member> left{dimension.members[0]};
+  absl::flat_hash_set<SiteId> seen{left[0].site};
+  while (!left.empty()) {
+    const Dimension::Member at = left.back();
+    left.pop_back();
+    for (const uint32_t index : sites.sites[at.site].edges) {
+      const Edge& edge = sites.edges[index];
+      for_each_joined(sites, edge, [&](size_t axis, const Tie& tie) {
+        const bool forwards = edge.from == at.site;
+        const Dimension::Member next{forwards ? edge.to : edge.from, forwards ? tie.factor : axis};
+        if ((forwards ? axis : tie.factor) != at.factor || !seen.insert(next.site).second) return;
+        const double scale = tie.through == Tie::Through::nothing ? std::abs(tie.scale) : 1;
+        sites.sites[next.site].measures[next.factor].unit =
+            sites.sites[at.site].measures[at.factor].unit * (forwards ? scale : 1 / scale);
+        left.push_back(next);
+      });
+    }
+  }
+}
+
+/// A row that is flattened to many terms needs fewer others to fill a leaf.
+void find_granules(Sites& sites, const Dimension& dimension) {
+  std::set<std::pair<int64_t, double>> leaves;
+  for (const auto [site, factor] : dimension.members) {
+    const int64_t leaf = sites.sites[site].factors[factor].granule;
+    if (leaf > 1) leaves.emplace(leaf, sites.sites[site].measures[factor].unit);
+  }
+  for (const auto [site, factor] : dimension.members) {
+    Measure& measure = sites.sites[site].measures[factor];
+    for (const auto& [leaf, unit] : leaves) {
+      const double terms = measure.unit / unit;
+      const bool is_whole = terms >= 1 && terms < 1e15 && std::abs(terms - std::round(terms)) < 1e-6;
+      measure.granule =
+          std::max(measure.granule, leaf / std::gcd(leaf, is_whole ? static_cast<int64_t>(std::round(terms)) : 1));
+    }
+  }
+}
+
+void find_laps(Sites& sites) {
+  constexpr size_t kMostTried = 2;
+  std::vector<Edge> edges = sites.edges;
+  std::ranges::stable_sort(edges, std::greater{}, [](const Edge& edge) { return edge.bytes * edge.repeats; });
+  for (const Edge& edge : edges) {
+    const Site &from = sites.sites[edge.from], &to = sites.sites[edge.to];
+    for_each_joined(sites, edge, [&](size_t axis, const Tie& tie) {
+      const double made = from.length_of(axis), read = to.length_of(tie.factor), lap = std::min(made, read);
+      std::vector<double>& laps = sites.dimensions[from.dimensions[axis]].laps;
+      const bool is_new = std::ranges::all_of(laps, [&](double tried) { return std::abs(tried / lap - 1) > 0.1; });
+      if (!from.loadable && is_new && laps.size() < kMostTried && laps_between(made, read) > 1) laps.push_back(lap);
+    });
+  }
+}
+
 }  // namespace
 
-Sites::Sites(const Graph& graph, Patterns& patterns) {
-  add_sites_and_edges(graph, patterns, *this);
+Sites::Sites(const Graph& graph, Patterns& patterns, int64_t most_laps) {
+  add_sites_and_edges(graph, patterns, most_laps, *this);
   Joiner joiner(*this);
   std::vector<std::optional<DimensionId>> dimension_of(joiner.size());
   for (SiteId id = 0; id < sites.size(); ++id) {
@@ -141,7 +209,6 @@ Sites::Sites(const Graph& graph, Patterns& patterns) {
       if (!site.factors[factor].divisible) continue;
       Dimension& dimension = dimensions[*number];
       dimension.members.push_back({id, factor});
-      dimension.granule = std::max(dimension.granule, site.factors[factor].granule);
       if (site.pattern != nullptr && node.op != Op::take && factor == 0 &&
           (dimension.pattern == nullptr || dimension.pattern->entries() < site.pattern->entries())) {
         dimension.pattern = site.pattern;
@@ -149,6 +216,18 @@ Sites::Sites(const Graph& graph, Patterns& patterns) {
       dimension.hinted |= node.op == Op::shard && std::ranges::count(hinted_axes(node), factor) > 0;
     }
   }
+  for (Dimension& dimension : dimensions) {
+    if (dimension.members.empty()) continue;
+    find_units(*this, dimension);
+    find_granules(*this, dimension);
+  }
+  // Pieces with known indices take each worker to own one range.
+  if (std::ranges::all_of(sites, [](const Site& site) { return site.pattern == nullptr; })) find_laps(*this);
+}
+
+int64_t laps_between(double length, double other) {
+  const double ratio = std::max(length, other) / std::min(length, other), whole = std::round(ratio);
+  return whole <= kMostLaps && std::abs(ratio - whole) < 0.1 ? static_cast<int64_t>(whole) : 1;
 }
 
 }  // namespace loomsplit::partition

@@ -12,15 +12,27 @@ namespace loomsplit::partition {
 using SiteId = uint32_t;
 using DimensionId = uint32_t;
 
+/// Where a factor lies in its dimension.
+struct Measure {
+  double unit = 1;      ///< The length of one index. Tied indices have equal lengths.
+  int64_t granule = 1;  ///< With cuts at multiples of this, those of the dimension's long sums fall between leaves.
+
+  /// Parts much smaller than a sum's leaves ignore them, and the sum gathers.
+  int64_t granule_for(int64_t extent, uint32_t parts) const { return granule * parts <= 2 * extent ? granule : 1; }
+};
+
 /// A node that gets a layout.
 struct Site {
   NodeId node = 0;
   const Pattern* pattern = nullptr;
   Factors factors;
   absl::InlinedVector<DimensionId, 4> dimensions;  ///< Of each factor.
+  absl::InlinedVector<Measure, 4> measures;        ///< Of each factor.
   absl::InlinedVector<uint32_t, 4> edges;          ///< To and from it.
   double repeats = 1;
   bool loadable = false;  ///< Any worker can have any part of it with no message, as of an input.
+
+  double length_of(size_t factor) const { return measures[factor].unit * static_cast<double>(factors[factor].extent); }
 };
 
 /// One site reads another's value.
@@ -41,16 +53,19 @@ struct Dimension {
   };
 
   std::vector<Member> members;  ///< At most one for each site, in program order.
-  int64_t granule = 1;          ///< The largest of its factors'.
+  /// The lengths of arrays that some members hold several of, end to end. Those may be dealt out in laps, so that
+  /// each worker has the same part of every array.
+  std::vector<double> laps;
   bool hinted = false;
   const Pattern* pattern = nullptr;  ///< The one with the most entries, of those whose rows it runs over.
-
-  /// What a member's cuts are multiples of. Parts much smaller than a sum's leaves ignore them, and the sum gathers.
-  int64_t granule_for(int64_t extent, uint32_t parts) const { return granule * parts <= 2 * extent ? granule : 1; }
 };
 
+/// How many of the shorter length make the longer, if that is nearly a whole number of laps. Otherwise 1.
+int64_t laps_between(double length, double other);
+
 struct Sites {
-  Sites(const Graph& graph, Patterns& patterns);
+  /// Reshapes keep a split on an inner axis, if those before it have no more than `most_laps` indices.
+  Sites(const Graph& graph, Patterns& patterns, int64_t most_laps = 1);
 
   std::vector<Site> sites;  ///< In program order.
   std::vector<Edge> edges;

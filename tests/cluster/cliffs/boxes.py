@@ -68,6 +68,18 @@ def sweep_in_place(xp, x, axis):
     return xp.fori_loop(1, len(x), lambda k, x: x.at[key(axis, k)].add(0.5 * x[key(axis, k - 1)]), x)
 
 
+def flat_fields(xp, x, i):
+    u = x.reshape(3, -1, 2048)
+    y = (u * u.sum(axis=0) + xp.roll(u, 1, axis=1)).ravel()
+    return y / (y @ x)
+
+
+def joined_fields(xp, x, i):
+    u, v, p = (field.reshape(2048, -1) for field in xp.split(x, 3))
+    y = xp.concatenate([(u * v).ravel(), (v + xp.roll(p, 1, axis=0)).ravel(), (p - u).ravel()])
+    return y / (y @ x)
+
+
 def matrices(n):
     return n, 3, 3
 
@@ -142,6 +154,8 @@ PORTABLE = [
     on_a_square("matrix and vector", lambda xp, x, i: x @ x[0] + x[1] @ x),
     Row("Gram matrix", lambda xp, x, i: x @ (x.T @ x), lambda n: (n, 8)),
     Row("fields", lambda xp, x, i: xp.einsum("pq,qxy->pxy", np.ones((3, 3)), x), lambda n: (3, n, n), n=2048),
+    Row("flat fields", flat_fields, lambda n: (3 * n,)),
+    Row("joined fields", joined_fields, lambda n: (3 * n,)),
     Row("small products", lambda xp, x, i: xp.einsum("eij,ekj->eik", x, x), matrices),
 ]
 

@@ -16,12 +16,13 @@ using partition::Split;
 constexpr uint32_t kMostParts = 5;
 constexpr uint32_t kWorkers = kMostParts * kMostParts;
 
-Split random_split(const Factors& factors, Random& random) {
+Split random_split(const Factors& factors, bool has_laps, Random& random) {
   Split split;
   uint32_t stride = 1;
   for (size_t factor = 0; factor < factors.size() && split.axes.size() < 2; ++factor) {
     if (!factors[factor].divisible || random.chance(0.45)) continue;
-    split.axes.push_back({factor, static_cast<uint32_t>(random.between(2, kMostParts)), stride});
+    split.axes.push_back({factor, static_cast<uint32_t>(random.between(2, kMostParts)), stride,
+                          has_laps ? random.among({1U, 2U, 3U}) : 1});
     stride *= split.axes.back().parts;
   }
   return split;
@@ -31,12 +32,13 @@ Split random_split(const Factors& factors, Random& random) {
 
 void check_any_layout(const Program& program, const Truth& truth, Random& random, Coverage& coverage) {
   Program divided = program;
-  if (random.chance(0.5)) partition::canonicalize(divided.graph);
+  if (random.chance(0.5)) partition::canonicalize(divided.graph, {});
   const partition::KnownInputs known = known_inputs(program);
   partition::Patterns patterns(divided.graph, known);
-  const partition::Sites sites(divided.graph, patterns);
+  const partition::Sites sites(divided.graph, patterns, random.among<int64_t>({1, kMostLaps}));
   std::vector<Split> splits;
-  for (const partition::Site& site : sites.sites) splits.push_back(random_split(site.factors, random));
+  const bool has_laps = std::ranges::all_of(sites.sites, [](const partition::Site& site) { return !site.pattern; });
+  for (const partition::Site& site : sites.sites) splits.push_back(random_split(site.factors, has_laps, random));
   const partition::Target target{.machines = std::vector<uint32_t>(kWorkers),
                                  .most_gathered_bytes = random.among<uint64_t>({0, UINT64_MAX})};
   partition::expand(divided.graph, partition::place_cuts(divided.graph, sites, splits), patterns, target);

@@ -19,6 +19,7 @@ struct Arguments {
   uint32_t machines = 1;
   uint32_t cores = std::min(processor_count(), partition::kMaxWorkers);
   double round_trip_us = 2 * partition::Target{}.between_machines.latency_us;
+  double bandwidth = 1000 / partition::Target{}.between_machines.byte_ns;
   std::string transport = "auto";
   std::string after;
   bool dot = false;
@@ -94,6 +95,7 @@ partition::Target imagine_cluster(const Arguments& arguments) {
   cluster.speeds.assign(arguments.machines, {.cores = arguments.cores});
   if (arguments.transport == "tcp") cluster.within_machine = partition::kLoopbackTcp;
   cluster.between_machines.latency_us = arguments.round_trip_us / 2;
+  cluster.between_machines.byte_ns = 1000 / arguments.bandwidth;
   return cluster;
 }
 
@@ -176,6 +178,7 @@ void add_graph_commands(CLI::App& app) {
   command->add_option("--cores", arguments->cores, "Of each machine; by default, this one's")->check(counts);
   command->add_option("--round-trip", arguments->round_trip_us, "Between machines, in microseconds")
       ->check(CLI::Range(1.0, 1e7));
+  command->add_option("--bandwidth", arguments->bandwidth, "Of a machine's link, in MB/s")->check(CLI::Range(1.0, 1e6));
   command->add_option("--transport", arguments->transport, "Between workers of one machine")
       ->check(CLI::IsMember({"auto", "tcp"}));
   CLI::Option* dot = command->add_flag("--dot", arguments->dot, "Print a drawing for Graphviz");

@@ -66,13 +66,17 @@ void expect_same_but_for(size_t axis, const Shape& a, Shape b) {
 }
 
 /// A block of `sizes`, at computed `starts` in `whole`.
-void expect_block(const Type& whole, const Shape& sizes, Types starts) {
+void expect_block(Op op, const Attrs& attrs, const Type& whole, const Shape& sizes, Types starts) {
   const size_t rank = whole.shape.size();
   require(starts.size() == rank && sizes.size() == rank, "each of the {} axes needs a start and a size", rank);
-  for (size_t axis = 0; axis < rank; ++axis) {
+  for (size_t axis = 0; const WindowAxis& along : window_of(op, attrs, whole.shape, sizes)) {
     require(*starts[axis] == Type{DType::int64, {}}, "a start must be an int64 scalar");
-    require(sizes[axis] >= 0 && sizes[axis] <= whole.shape[axis], "the size {} doesn't fit in axis {}", sizes[axis],
-            axis);
+    require(sizes[axis] >= 0 && along.span >= sizes[axis] && along.span <= checked_size(along.whole),
+            "the size {} doesn't fit in axis {}", sizes[axis], axis);
+    require(along.step > 0 && (sizes[axis] - 1) <= along.span / checked_size(along.step) &&
+                along.shift >= -along.whole && along.shift <= along.whole,
+            "the window doesn't fit in axis {}", axis);
+    ++axis;
   }
 }
 
@@ -300,15 +304,14 @@ Type dynamic_slice(Types operands, const Attrs& attrs) {
   const size_t rank = operands[0]->shape.size();
   const bool is_piece = has_window(Op::dynamic_slice, attrs, rank);
   const Shape sizes(attrs.begin(), is_piece ? attrs.begin() + rank : attrs.end());
-  if (!is_piece) expect_block(*operands[0], sizes, operands.subspan(1));
+  expect_block(Op::dynamic_slice, attrs, *operands[0], sizes, operands.subspan(1));
   return {operands[0]->dtype, sizes};
 }
 
 Type dynamic_update_slice(Types operands, const Attrs& attrs) {
   expect_one_dtype(operands.first(2));
-  if (has_window(Op::dynamic_update_slice, attrs, operands[0]->shape.size())) return *operands[0];
-  expect_attrs(attrs, 0);
-  expect_block(*operands[0], operands[1]->shape, operands.subspan(2));
+  if (!has_window(Op::dynamic_update_slice, attrs, operands[0]->shape.size())) expect_attrs(attrs, 0);
+  expect_block(Op::dynamic_update_slice, attrs, *operands[0], operands[1]->shape, operands.subspan(2));
   return *operands[0];
 }
 

@@ -19,7 +19,7 @@ struct WindowAxis {
   int64_t whole = 0;
 
   static WindowAxis stepping(int64_t step, int64_t count, int64_t extent) {
-    return {step, 0, count == 0 ? 0 : (count - 1) * step + 1, extent};
+    return {step, 0, count <= 0 ? 0 : (count - 1) * step + 1, extent};
   }
   int64_t last_start() const { return whole - span; }
   /// The first index of the part that lies at or after `place` of the array.

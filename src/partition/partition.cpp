@@ -30,10 +30,8 @@
 #include "partition/simplify/loads.h"
 #include "partition/simplify/outputs.h"
 #include "partition/traffic/all_reduces.h"
-#include "partition/traffic/box_loads.h"
 #include "partition/traffic/early_halos.h"
 #include "partition/traffic/rotation.h"
-#include "partition/traffic/shared_loads.h"
 #include "partition/traffic/slices.h"
 #include "partition/verify.h"
 
@@ -97,7 +95,7 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
     divided = list_divided_arrays(graph, layouts);
     expand(graph, layouts, patterns, target);
   });
-  passes.run("narrow_loads", narrow_loads);
+  passes.run("name_ranges", name_ranges);
   passes.run("split_outputs", [&](Graph& graph) { outputs.split(graph, target.most_gathered_bytes); });
   passes.require_ranks();
   passes.run("place", place, target);
@@ -105,13 +103,11 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   passes.run("slice_at_producers", slice_at_producers);
   passes.run("name_all_reduces", name_all_reduces);
   passes.run("deepen_halos", deepen_halos, target);
-  passes.run("narrow_halo_loads", narrow_loads);
   passes.run("route_all_reduces", route_all_reduces, target);
   passes.run("reroll", reroll, target);
   passes.run("compute_halos_first", compute_halos_first, target);
   passes.run("rotate_loops", rotate_loops, target);
-  passes.run("load_boxes", load_boxes);
-  passes.run("share_loads", share_loads);
+  passes.run("choose_loads", choose_loads);
   passes.run("pack_matrices", pack_matrices);
 
   plan::Plan plan = lower(std::move(passes).finish(), target);

@@ -57,10 +57,12 @@ class BufferPool {
 
   /// Someone else's memory. That owner never lets go, so it is neither overwritten nor reused.
   Buffer* borrow(ByteView data, uint32_t size_class) {
-    bytes_ += data.size();
     return &buffers_.emplace_back(
         Buffer{.data = const_cast<char*>(data.data()), .owners = 2, .size_class = size_class});
   }
+
+  /// Borrowed buffers may overlap, so their lender says how much memory they have.
+  void count_borrowed(uint64_t bytes) { bytes_ += bytes; }
 
   /// The buffer itself, or a copy if it is borrowed.
   Buffer* own(Buffer* buffer) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "plan/loads.h"
 #include "runtime/frame_runner.h"
 #include "runtime/lanes.h"
 
@@ -30,6 +31,7 @@ Step& FrameRunner::start_root() {
   for (size_t index = 0; index < plan.inputs.size(); ++index)
     lend(plan.inputs[index].slot, context_.start.inputs[index]);
   for (const plan::ConstantSlot& constant : plan.constants) lend(constant.slot, constant.data);
+  context_.pool.count_borrowed(plan::loaded_bytes(plan));
   return step;
 }
 

@@ -8,6 +8,7 @@
 #include "partition/lower/overlap.h"
 #include "partition/lower/peaks.h"
 #include "partition/lower/strands.h"
+#include "plan/loads.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -125,11 +126,11 @@ plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker) {
     memory.slots += bytes * count;
     memory.tables += kBytesABuffer * count;
   };
+  memory.inputs = plan::loaded_bytes(worker);
   for (const auto& [bytes, count] : peak_of_strands(worker)) add_buffers(bytes, count);
   for (const plan::Frame& frame : worker.frames) {
     for (const plan::Slot& slot : frame.slots) {
       if (is_ambient(plan.graph[slot.value])) {
-        memory.inputs += slot.bytes;
         memory.tables += kBytesABuffer;
       } else if (!slot.ordered) {
         add_buffers(slot.bytes, copies_of(plan, slot));

@@ -6,6 +6,7 @@
 
 #include "partition/common/structure.h"
 #include "partition/predict/frame_time.h"
+#include "plan/loads.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -27,7 +28,7 @@ double transfer_nanoseconds(const plan::Plan& plan, const Target& target,
   for (const plan::WorkerPlan& worker : plan.workers) {
     const uint32_t machine = target.machines[worker.rank];
     double own = 0;
-    for (const plan::ArrayRange& range : worker.*ranges) {
+    for (const plan::ArrayRange& range : plan::without_overlaps(worker.*ranges)) {
       const auto bytes = static_cast<double>(range.bytes);
       own += bytes;
       if (!shared.emplace(machine, range.array, range.offset, range.bytes).second) continue;

@@ -4,8 +4,12 @@
 
 namespace loomsplit::partition {
 
-/// Turns slices of inputs and constants into smaller inputs and constants, so that a worker loads only its part.
-/// Each is one range of the same array as before: see `load_offset`. Other slices are left to `load_boxes`.
-void narrow_loads(Graph& graph);
+/// A slice that is one range of an input or a constant becomes an input or constant of its own: see `load_offset`.
+/// That decides nothing, since a worker's ranges share their memory where they overlap.
+void name_ranges(Graph& graph);
+
+/// Each worker loads only the boxes that it slices from an input or a large constant: each box alone, or the one
+/// around them all if that is no larger. Ranks must be set.
+void choose_loads(Graph& graph);
 
 }  // namespace loomsplit::partition

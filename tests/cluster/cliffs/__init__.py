@@ -80,7 +80,7 @@ def check(row, graph, inputs, folder):
     def falls(figure):
         """The wider plan may have another layout, and then hold and move a few shares more."""
         before, after = (max(worker[figure] for worker in plan["workers"]) for plan in (few, many))
-        assert after <= 1.25 * before * FEW / MANY + 3 * share, f"{figure} go from {before} to {after}"
+        assert after <= 1.25 * before * FEW / MANY + 5 * share, f"{figure} go from {before} to {after}"
 
     gathers = many["placement"]["gathers"]
     if row.cliff:

@@ -173,9 +173,4 @@ ROWS = [
     on_a_square("square product", lambda xp, x, i: x @ x, cliff="a tile of a product needs whole rows and columns"),
 ]
 
-NOT_YET = {
-    "backward update", "computed row", "computed rows", "computed shift", "concatenate", "cumsum", "diagonal",
-    "element", "flat argmax", "flat cumsum", "flat dot", "integer cumsum", "integer sum", "many right sides",
-    "patch", "prod", "random", "ravel", "red and black", "repeat", "stepped update", "tensordot", "tile", "top_k",
-    "update by arange",
-}
+NOT_YET = {"prod", "cumsum", "integer cumsum"}

@@ -111,9 +111,9 @@ inline int64_t first_own_column(Attributed node) { return node.of(Op::interior_p
 /// The shape in which a `ravel_index` counts.
 inline std::span<const int64_t> raveled_shape(Attributed node) { return node.of(Op::ravel_index); }
 
-/// The compiler may give a `take`, `dynamic_slice`, `dynamic_update_slice` or scatter just a band of the array that it
+/// The compiler may give a `take` or a scatter just a band of the array that it
 /// indexes. Indices still count in the whole. Outside the band nothing is written, and reading gives the zero that
-/// adding leaves no trace of. A dynamic slice or update then has one index along the band's axis.
+/// adding leaves no trace of.
 struct Band {
   size_t axis = 0;
   int64_t first = 0;

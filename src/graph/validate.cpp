@@ -9,6 +9,7 @@
 #include "graph/attributes.h"
 #include "graph/limits.h"
 #include "graph/text.h"
+#include "graph/window.h"
 
 namespace loomsplit {
 namespace {
@@ -165,7 +166,8 @@ class Validator {
     require(!is_packed(node.op) && node.op != Op::take_runs, "node {} is a {}, which only the compiler may make", id,
             name_of(node.op));
     validate_operation(graph_, id);
-    require(node.operands.empty() || !band_of(node.op, node.attrs, graph_[node.operands[0]].type.shape.size()),
+    const size_t rank = node.operands.empty() ? 0 : graph_[node.operands[0]].type.shape.size();
+    require(!band_of(node.op, node.attrs, rank) && !has_window(node.op, node.attrs, rank),
             "node {} has too many attributes", id);
     if (node.op == Op::check) entry_of(node, graph_.strings);
   }

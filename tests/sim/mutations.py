@@ -270,7 +270,7 @@ MUTANTS = [
         "ports[port].cell.box}": "Box::whole(ports[port].cell.box.size)}"}, arrays=True),
     Mutant("trust_known_indices", "partition/layout/pattern.cpp", {
         "if (!all_below(indices, targets)) return nullptr;": ""}, arrays=True),
-    Mutant("window_ignores_its_piece", "partition/common/recipe.cpp", {"window[axis].shift += moved;": ""}, arrays=True),
+    Mutant("window_stays_put", "partition/common/recipe.cpp", {"window[axis].shift += moved;": ""}, arrays=True),
     Mutant("box_update_only_sets", "partition/simplify/boxes.cpp", {"if (node_.op != Op::scatter) {": "if (false) {"},
            arrays=True),
     Mutant("sum_starts_anew", EXPAND + "operations.cpp", {"cell.box.start[factor] > 0": "false"}, arrays=True),

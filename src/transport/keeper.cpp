@@ -101,18 +101,13 @@ void Switchboard::check(Neighbour& other) {
 
 void Switchboard::publish_link_times() {
   std::vector<Duration> trips, messages;
-  std::vector<Link*> links;
   for (const auto& [incarnation, other] : neighbours_) {
     if (other->destination.address.port == 0 || other->destination.same_machine) continue;
-    links.push_back(&other->link);
     trips.push_back(other->link.times().round_trip);
     messages.push_back(other->link.times().message);
   }
   publish_median(std::move(trips), round_trip_);
   publish_median(std::move(messages), message_time_);
-  // A run's own packets would get in the way of a train, and it in theirs.
-  const bool is_idle = sessions_.empty() && ticks_ % kTicksPerSample == 0;
-  if (is_idle && !links.empty()) links[ticks_ / kTicksPerSample % links.size()]->ping_in_a_train();
 }
 
 }  // namespace loomsplit::transport

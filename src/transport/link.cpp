@@ -75,14 +75,10 @@ void Link::write(Gather bytes) {
 }
 
 void Link::ping() {
-  if (stream_ && backlog_.empty()) send({}, FrameKind::ping, bytes_of(Clock::now()));
-}
-
-void Link::ping_in_a_train() {
-  if (!stream_ || !backlog_.empty() || timer_.is_new()) return;
+  if (!stream_ || !backlog_.empty()) return;
   const Instant now = Clock::now();
-  timer_.train_sent(now);
-  for (size_t sent = 0; sent < LinkTimer::kTrain; ++sent) send({}, FrameKind::ping, bytes_of(now));
+  send({}, FrameKind::ping, bytes_of(now));
+  timer_.ping_written(Clock::now() - now);
 }
 
 Instant Link::watch_last_packet(Instant now) {
@@ -130,9 +126,8 @@ void Link::take_pong(ByteView body) {
   Instant sent;
   require(body.size() == sizeof sent, "the peer sent a malformed frame");
   std::memcpy(&sent, body.data(), sizeof sent);
-  const bool was_new = timer_.is_new();
-  timer_.pong(sent, Clock::now());
-  if (was_new) timer_.is_new() ? ping() : ping_in_a_train();
+  timer_.pong(Clock::now() - sent);
+  if (timer_.is_new()) ping();
 }
 
 Link::Activity Link::take_activity() {

@@ -40,7 +40,6 @@ class Link {
   /// Leaves it to the caller to ring the bell of `rings`.
   void send_quietly(Tag tag, FrameKind kind, ByteView body);
   void ping();
-  void ping_in_a_train();
 
   /// For a link between machines. Both return when `nudge_if_overdue` is next due.
   Instant watch_last_packet(Instant now);

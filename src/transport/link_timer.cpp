@@ -18,20 +18,9 @@ Duration LinkTimer::Samples::add(Duration sample) {
 
 bool LinkTimer::is_new() const { return round_trips_.count() < kFirstSamples; }
 
-void LinkTimer::train_sent(Instant at) {
-  train_ = at;
-  train_pongs_ = 0;
-}
+// Taking a message in costs about what writing it does.
+void LinkTimer::ping_written(Duration took) { least_.message = 2 * writes_.add(took); }
 
-void LinkTimer::pong(Instant sent, Instant now) {
-  if (sent != train_) {
-    const Duration least = round_trips_.add(now - sent);
-    if (!is_new()) least_.round_trip = least;
-  } else if (++train_pongs_ == kTrain) {
-    // The sender handles each ping and each pong, so that is two messages apiece.
-    const Duration added = trains_.add(now - sent) - least_.round_trip;
-    least_.message = std::max(added / (2 * int{kTrain - 1}), Duration{1});
-  }
-}
+void LinkTimer::pong(Duration round_trip) { least_.round_trip = round_trips_.add(round_trip); }
 
 }  // namespace loomsplit::transport

@@ -1,9 +1,8 @@
-// Times a link by its pings: one alone gives the round trip, and a train of them what each further message adds.
+// Times a link by its pings: how long the answer takes to come, and how long the ping takes to write.
 #pragma once
 
 #include <array>
 #include <cstddef>
-#include <optional>
 
 #include "base/time.h"
 
@@ -11,21 +10,18 @@ namespace loomsplit::transport {
 
 struct LinkTimes {
   Duration round_trip{};  ///< Zero until it is known, as is the next.
-  Duration message{};
+  Duration message{};     ///< The processor time that one takes, at both ends together.
 };
 
 class LinkTimer {
  public:
-  static constexpr size_t kTrain = 16;
-
-  /// The pings of a train all carry the time at which it began.
-  void train_sent(Instant at);
-  void pong(Instant sent, Instant now);
+  void ping_written(Duration took);
+  void pong(Duration round_trip);
 
   /// Whether more pings are needed for a first estimate.
   bool is_new() const;
   /// The least of the latest samples: the others include time in which one side was busy.
-  LinkTimes times() const { return least_; }
+  LinkTimes times() const { return is_new() ? LinkTimes{} : least_; }
 
  private:
   class Samples {
@@ -39,10 +35,8 @@ class LinkTimer {
     size_t count_ = 0;
   };
 
-  Samples round_trips_, trains_;
+  Samples round_trips_, writes_;
   LinkTimes least_;
-  std::optional<Instant> train_;
-  size_t train_pongs_ = 0;
 };
 
 }  // namespace loomsplit::transport

@@ -1,6 +1,7 @@
 #include "partition/common/tree.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <map>
 #include <span>
@@ -13,6 +14,14 @@ using plan::Rank;
 constexpr size_t kWidestRadix = 64;
 /// Sizes below this all get one route.
 constexpr int64_t kSmallMessage = 1024;
+/// Between machines, the last of a level's packets is later by this many latencies for each e-fold of their number.
+/// See journal/wide-sums.md.
+constexpr double kSpread = 0.5;
+
+/// What one more message of this size adds to a level.
+double message_us(const LinkCost& link, int64_t bytes) {
+  return link.message_us + (bytes > kSmallMessage ? link.byte_ns * static_cast<double>(bytes) / 1000 : 0);
+}
 
 void connect(std::span<const Rank> members, Rank root, size_t radix, Tree& tree) {
   if (members.size() == 1) return;
@@ -34,16 +43,18 @@ void connect(std::span<const Rank> members, Rank root, size_t radix, Tree& tree)
 
 Rank head_of(std::span<const Rank> group, Rank root) { return std::ranges::count(group, root) > 0 ? root : group[0]; }
 
-double message_us(const LinkCost& link, int64_t bytes) {
-  return link.message_us + (bytes > kSmallMessage ? link.byte_ns * static_cast<double>(bytes) / 1000 : 0);
-}
-
-Fan quickest_fan(size_t members, double level_us, double member_us) {
+Fan quickest_fan(Traffic traffic, size_t members, const LinkCost& link, int64_t bytes) {
+  const double spread = traffic == Traffic::local_tree ? 0 : kSpread;
+  const double hops = traffic == Traffic::tree ? 2 : 1;
+  const double member_us = message_us(link, bytes) * (traffic == Traffic::butterfly ? 2 : 1);
   Fan best{.microseconds = std::numeric_limits<double>::infinity()};
   for (size_t radix = 2; radix <= kWidestRadix; radix *= 2) {
     double total = 0;
-    for (size_t left = members; left > 1; left = (left + radix - 1) / radix) {
-      total += level_us + member_us * static_cast<double>(std::min(left, radix) - 1);
+    for (size_t left = members, groups = 0; left > 1; left = groups) {
+      groups = (left + radix - 1) / radix;
+      const size_t others = std::min(left, radix) - 1;
+      const size_t packets = traffic == Traffic::butterfly ? members * others : left - groups;
+      total += hops * link.latency_us * (1 + spread * std::log(packets)) + member_us * static_cast<double>(others);
     }
     if (total <= best.microseconds) best = {radix, total};
   }
@@ -66,13 +77,12 @@ Tree span(const Target& target, Rank root, RankSet members, int64_t bytes) {
   for (const auto& [machine, ranks] : machines) heads.push_back(head_of(ranks, root));
   std::ranges::sort(heads);
 
-  const auto best_radix = [&](size_t count, const LinkCost& link) {
-    return quickest_fan(count, link.latency_us, message_us(link, bytes)).radix;
-  };
   Tree tree;
-  connect(heads, root, best_radix(heads.size(), target.between_machines), tree);
+  const Fan across = quickest_fan(Traffic::tree, heads.size(), target.between_machines, bytes);
+  connect(heads, root, across.radix, tree);
   for (const auto& [machine, ranks] : machines) {
-    connect(ranks, head_of(ranks, root), best_radix(ranks.size(), target.within_machine), tree);
+    const Fan within = quickest_fan(Traffic::local_tree, ranks.size(), target.within_machine, bytes);
+    connect(ranks, head_of(ranks, root), within.radix, tree);
   }
   return tree;
 }

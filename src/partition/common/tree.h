@@ -17,16 +17,18 @@ std::vector<plan::Rank> ranks_in(const RankSet& set);
 /// The root if it is in the group, and otherwise the first.
 plan::Rank head_of(std::span<const plan::Rank> group, plan::Rank root);
 
-/// What one more message of this size adds to a level of a tree.
-double message_us(const LinkCost& link, int64_t bytes);
-
 /// Levels that each join `radix` groups, until all members are in one.
 struct Fan {
   size_t radix = 2;
   double microseconds = 0;
 };
-/// A level takes `level_us`, and `member_us` for each group that it joins to the first.
-Fan quickest_fan(size_t members, double level_us, double member_us);
+
+enum class Traffic : uint8_t {
+  local_tree,  ///< One way, within a machine.
+  tree,        ///< There and back, between machines. The first answers come while the last messages leave.
+  butterfly,   ///< Between machines. Every member both sends and receives at every level.
+};
+Fan quickest_fan(Traffic traffic, size_t members, const LinkCost& link, int64_t bytes);
 
 struct Hop {
   plan::Rank from = 0;

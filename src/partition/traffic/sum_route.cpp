@@ -24,12 +24,9 @@ std::vector<Site> machines_of(const Target& target, Rank root, const RankSet& ho
   return sites;
 }
 
-/// In a butterfly each hub both sends and receives at every level. A tree is walked twice, but the first answers come
-/// while its last messages leave.
 std::optional<size_t> radix_of_butterfly(size_t machines, const LinkCost& link, int64_t bytes) {
-  const double message = message_us(link, bytes);
-  const Fan butterfly = quickest_fan(machines, link.latency_us, 2 * message);
-  const Fan tree = quickest_fan(machines, 2 * link.latency_us, message);
+  const Fan butterfly = quickest_fan(Traffic::butterfly, machines, link, bytes);
+  const Fan tree = quickest_fan(Traffic::tree, machines, link, bytes);
   return butterfly.microseconds < tree.microseconds ? std::optional(butterfly.radix) : std::nullopt;
 }
 

@@ -78,6 +78,12 @@ TEST(Hops, ConjugateGradientTakesTwoExchanges) {
   EXPECT_EQ(hops_an_iteration(conjugate_gradient(15), machines_of(5, 3)), 2);
 }
 
+TEST(Hops, ManyMachinesSumByAStar) {
+  const plan::Plan plan = partition(conjugate_gradient(64), machines_of(64, 1, 40));
+  EXPECT_EQ(plan.workers[0].peers.size(), 63);
+  EXPECT_THAT(plan.workers[5].peers, testing::ElementsAre(0, 4, 6));
+}
+
 TEST(Hops, DearMessagesMakeEachExchangeAButterfly) {
   const Target target = machines_of(64, 1, 60);
   EXPECT_EQ(hops_an_iteration(conjugate_gradient(64), target), 4);

@@ -44,16 +44,14 @@ TEST(Overdue, FollowsEveryPacketSoonWhileTheLinkLosesSome) {
   EXPECT_GT(wary, 100);
 }
 
-TEST(LinkTimer, TellsTheCostOfAMessageFromTheRoundTrip) {
+TEST(LinkTimer, KeepsTheLeastOfItsFirstPings) {
   LinkTimer timer;
   for (const Duration trip : {5ms, 3ms, 4ms}) {
     EXPECT_EQ(timer.times().round_trip, 0ms);
-    timer.pong(kStart, kStart + trip);
+    timer.ping_written(trip / 300);
+    timer.pong(trip);
   }
-  const Instant train = kStart + 1s;
-  timer.train_sent(train);
-  for (int ping = 0; ping < int{LinkTimer::kTrain}; ++ping) timer.pong(train, train + kRoundTrip + ping * 40us);
-  EXPECT_EQ(timer.times().round_trip, kRoundTrip);
+  EXPECT_EQ(timer.times().round_trip, 3ms);
   EXPECT_EQ(timer.times().message, 20us);
 }
 

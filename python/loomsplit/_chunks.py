@@ -43,6 +43,11 @@ def bytes_of(array: NDArray[Any]) -> memoryview:
     return array.reshape(-1).view(np.uint8).data
 
 
+def _copy(source: bytes | memoryview, target: memoryview) -> None:
+    """NumPy lets other threads run while new pages are touched."""
+    np.frombuffer(target, np.uint8)[:] = np.frombuffer(source, np.uint8).reshape(len(target))
+
+
 def cut(*parts: memoryview) -> list[Chunk]:
     pieces = [part[start : start + CHUNK_BYTES] for part in parts for start in range(0, len(part), CHUNK_BYTES)]
     return _in_parallel(lambda piece: Chunk(hashlib.sha256(piece).hexdigest(), piece), pieces)
@@ -129,7 +134,7 @@ def download(
                 data, rest = rest[: len(chunk.data)], rest[len(chunk.data) :]
                 if hashlib.sha256(data).hexdigest() != chunk.sha256:
                     raise Unavailable("the data was damaged on its way from the cluster: its hash is wrong")
-                chunk.data[:] = data
+                _copy(data, chunk.data)
                 advance(len(data))
 
         _in_parallel(fetch, list(_requests(chunks)))
@@ -146,7 +151,7 @@ def download_parts(session: Session, path: str, query: dict[str, Any], described
             part = session.exchange(
                 "GET", path, [], "application/json", {**query, "first": start // CHUNK_BYTES, "count": 1}
             )
-            data[start : start + CHUNK_BYTES] = part
+            _copy(part, data[start : start + CHUNK_BYTES])
             advance(len(part))
 
         _in_parallel(fetch, range(0, array.nbytes, CHUNK_BYTES))

@@ -58,7 +58,8 @@ Process::Process(const Command& command) : log_(command.log) {
   dup2(command.input ? command.input->get() : nothing.get(), STDIN_FILENO);
   dup2(output.get(), STDOUT_FILENO);
   dup2(output.get(), STDERR_FILENO);
-  close_range(STDERR_FILENO + 1, ~0U, 0);
+  if (command.extra) fcntl(dup2(command.extra->get(), kExtraDescriptor), F_SETFD, 0);
+  close_range(kExtraDescriptor + (command.extra ? 1 : 0), ~0U, 0);
   execve(command.program.c_str(), arguments.data(), command.inherit_environment ? environ : no_variables);
   _exit(127);
 }

@@ -20,7 +20,10 @@ struct Command {
   std::filesystem::path log;  ///< Both output streams are appended here, or else go where the parent's errors do.
   bool inherit_environment = true;
   std::shared_ptr<const Descriptor> input;  ///< Its standard input. By default there is none.
+  std::shared_ptr<const Descriptor> extra;  ///< It becomes `kExtraDescriptor`.
 };
+
+constexpr int kExtraDescriptor = 3;
 
 struct Exit {
   bool by_signal = false;

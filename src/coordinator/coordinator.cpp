@@ -29,7 +29,7 @@ state::ElectionOptions election_options(const Options& options, net::Address add
 struct Coordinator::Parts {
   explicit Parts(const Options& options)
       : etcd(options.etcd),
-        store(options.storage_nodes, options.credentials),
+        store(options.storage_nodes, options.credentials, {.near = options.name}),
         store_watch(options.storage_nodes, options.credentials),
         compilers(options.compiler, options.storage_nodes, options.credentials, options.policy),
         driver(checked(options.policy), etcd, store, compilers, options.black_box),

@@ -10,6 +10,7 @@
 #include "launch/host.h"
 #include "launch/roles.h"
 #include "transport/board.h"
+#include "worker/depot.h"
 
 namespace loomsplit::launch {
 namespace {
@@ -85,13 +86,15 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
   const std::function<void()> mend_file = freeze(config);
   const auto board = std::make_shared<const Descriptor>(transport::Board::make_memory());
   const auto black_box = std::make_shared<const Descriptor>(coordinator::BlackBox::make_memory());
+  const auto depot = std::make_shared<const Descriptor>(worker::Depot::make_memory());
   const auto start = [&](const std::string& role, const std::string& name, StopOrder order, uint32_t index = 0) {
     // Through /proc, a restarted child is the same version as its siblings, even if the file has been replaced.
     const Command command{"/proc/self/exe",
                           {program_invocation_name, kRoleCommand, role, config.running_file(), std::to_string(index)},
                           supervisor.log_of(name),
                           true,
-                          role == "coordinator" ? black_box : board};
+                          role == "coordinator" ? black_box : board,
+                          role == "worker" ? depot : nullptr};
     supervisor.start({name, command, order, mend_file});
   };
   const bool workers_first = leaving == Leaving::workers_first;

@@ -10,6 +10,7 @@
 
 #include "api/server.h"
 #include "base/float_environment.h"
+#include "base/process.h"
 #include "base/system.h"
 #include "coordinator/compiler/workshop.h"
 #include "coordinator/coordinator.h"
@@ -45,7 +46,8 @@ void run_store(const Config& config) {
   limit_arenas();
   const store::StoreNode node({.address = config.listen_address(config.own_storage_node().value().address),
                                .directory = config.data / "store",
-                               .credentials = config.member_credentials()});
+                               .credentials = config.member_credentials(),
+                               .peers = config.storage_nodes()});
   wait_for_termination();
 }
 
@@ -109,7 +111,8 @@ void run_worker(const Config& config, uint32_t index) {
                           .shared_memory = workers.shared_memory,
                           .index = index,
                           .count = workers.count.value(),
-                          .board = Descriptor(STDIN_FILENO)};
+                          .board = Descriptor(STDIN_FILENO),
+                          .depot = Descriptor(workers.count > 1U ? kExtraDescriptor : -1)};
   for (const CoordinatorRef& each : config.coordinators) options.coordinators.push_back(each.at(&Ports::workers));
   const std::stop_source stop;
   std::thread([stop]() mutable {

@@ -49,6 +49,8 @@ class Channel {
   virtual void close_and_wait() = 0;
 
   virtual size_t queued_bytes() const = 0;
+  /// When a byte last went either way.
+  virtual Instant last_moved() const = 0;
   virtual const Address& peer() const = 0;
   /// Once it is open. Without TLS, all members are one user's processes on one machine, and count as coordinators.
   virtual bool peer_is_coordinator() const = 0;

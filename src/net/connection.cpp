@@ -140,6 +140,7 @@ void Connection::read() {
                                   : "it hung up during the handshake; it may have different TLS settings");
     }
     moved += transfer.bytes;
+    last_moved_ = Clock::now();
 
     if (direct) inbox_.filled(transfer.bytes);
     ByteView input(buffer.data(), direct ? 0 : transfer.bytes);
@@ -203,6 +204,7 @@ void Connection::write() {
     outbox_.consume(transfer.bytes);
     queued_bytes_ -= transfer.bytes;
     moved += transfer.bytes;
+    last_moved_ = Clock::now();
   }
 }
 

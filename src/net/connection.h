@@ -27,6 +27,7 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   void close() override;
   void close_and_wait() override;
   size_t queued_bytes() const override { return queued_bytes_; }
+  Instant last_moved() const override { return last_moved_; }
   const Address& peer() const override { return peer_; }
   bool peer_is_coordinator() const override { return peer_is_coordinator_; }
 
@@ -53,6 +54,7 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   std::atomic<bool> closing_ = false;
   std::atomic<bool> peer_is_coordinator_ = false;
   std::atomic<size_t> queued_bytes_ = 0;
+  std::atomic<Instant> last_moved_{};
   std::mutex mutex_;
   Outbox sent_;  ///< Given to `send`, and not yet seen by the loop.
 

@@ -52,6 +52,9 @@ class RpcClient {
   /// Never blocks. `done` runs exactly once, later, under the rules for a channel's callbacks.
   void start_call(ByteView request, Duration timeout, std::function<void(RpcResult)> done);
 
+  /// When a byte last went either way on its latest connection.
+  Instant last_moved() const;
+
   const Address& address() const;
 
  private:

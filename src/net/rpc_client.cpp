@@ -1,5 +1,6 @@
 #include <future>
 #include <map>
+#include <mutex>
 #include <set>
 
 #include "net/event_loop.h"
@@ -19,6 +20,13 @@ class RpcClient::Impl {
   }
 
   const Address& address() const { return address_; }
+
+  /// Any thread may call this.
+  Instant last_moved() const {
+    const std::lock_guard lock(latest_mutex_);
+    const std::shared_ptr<Channel> channel = latest_.lock();
+    return channel ? channel->last_moved() : Instant();
+  }
 
   void start(Bytes request, Duration timeout, Done done) {
     if (stopped_) return done(Error(ErrorKind::unavailable, "the client is shutting down"));
@@ -68,6 +76,8 @@ class RpcClient::Impl {
                                      limits_);
     links_.insert(link);
     current_ = link.get();
+    const std::lock_guard lock(latest_mutex_);
+    latest_ = link->channel;
   }
 
   void receive(Link& link, Bytes reply) {
@@ -96,6 +106,8 @@ class RpcClient::Impl {
   Link* current_ = nullptr;
   uint64_t next_call_ = 0;
   bool stopped_ = false;
+  mutable std::mutex latest_mutex_;
+  std::weak_ptr<Channel> latest_;
 };
 
 RpcClient::RpcClient(Address address, Credentials credentials, const ChannelLimits& limits)
@@ -123,6 +135,8 @@ void RpcClient::start_call(ByteView request, Duration timeout, std::function<voi
     impl->start(std::move(message), timeout, std::move(done));
   });
 }
+
+Instant RpcClient::last_moved() const { return impl_->last_moved(); }
 
 const Address& RpcClient::address() const { return impl_->address(); }
 

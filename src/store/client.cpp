@@ -5,12 +5,12 @@
 #include "base/parallel.h"
 #include "store/batches.h"
 #include "store/replicas.h"
+#include "store/requests.h"
 
 namespace loomsplit::store {
 namespace {
 
 constexpr size_t kPutsAtOnce = 8;
-constexpr size_t kLargeBytes = 256 << 10;
 /// A run's workers all read at the same moment, and a node holds each answer until the network has taken it.
 constexpr size_t kReadsAtOnce = 2;
 /// A blob that takes longer than this to store has used a good part of its first chunks' grace.
@@ -78,6 +78,16 @@ void Client::read(const Blob& blob, uint64_t offset, std::span<char> out) {
   parallel_for(parts.size(), kReadsAtOnce, [&](size_t i) {
     const Part& part = parts[i];
     read_any_copy(*nodes_, part.chunk, part.offset, part.out.size()).copy(part.out.data(), part.out.size());
+  });
+}
+
+void Client::read(const ChunkRef& chunk, std::span<const Comb> combs, std::span<char> window) {
+  require(!combs.empty() && fit_in(combs, chunk.bytes) && combs.back().end() - combs[0].offset <= window.size(),
+          "the ranges overlap, or are outside the chunk or the window");
+  const Bytes bytes = read_any_copy(*nodes_, chunk, combs);
+  const char* next = bytes.data();
+  for_each_range(combs, [&](uint64_t offset, uint64_t size) {
+    std::copy_n(std::exchange(next, next + size), size, &window[offset - combs[0].offset]);
   });
 }
 

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "net/credentials.h"
+#include "store/comb.h"
 #include "store/digest.h"
 #include "store/grace.h"
 
@@ -27,6 +28,7 @@ struct ClientOptions {
   Duration hedge_after = std::chrono::milliseconds(50);  ///< When a read also asks the next node.
   /// Of large replies from one node. It holds each until the network has taken it, even if another node was quicker.
   uint64_t max_awaited_bytes = uint64_t{64} << 20;
+  std::string near;  ///< The node on this machine, if any. It comes first among a chunk's homes.
 };
 
 class NodeSet;
@@ -49,6 +51,8 @@ class Client {
   Bytes read(const Blob& blob);
   /// Fills `out` from `offset` on. Only those bytes travel. Throws `invalid` if the blob is too short.
   void read(const Blob& blob, uint64_t offset, std::span<char> out);
+  /// Fills only the combs' ranges in `window`, which stands for the chunk from the first comb's offset on.
+  void read(const ChunkRef& chunk, std::span<const Comb> combs, std::span<char> window);
 
   /// Those of `chunks`, in order, that a majority of their homes don't hold durably, with that size. The others need
   /// no upload: their grace starts again, as if they had just been put.

@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "base/sleep.h"
 #include "net/rpc.h"
+#include "store/courier.h"
 #include "store/local_store.h"
 #include "store/requests.h"
 
@@ -35,6 +36,7 @@ class StoreNode::Impl {
   explicit Impl(const NodeOptions& options)
       : options_(options),
         store_(options),
+        courier_(options.peers.empty() ? nullptr : std::make_unique<Courier>(store_, options)),
         server_({.address = options.address,
                  .credentials = options.credentials,
                  .max_threads = kThreads,
@@ -51,7 +53,26 @@ class StoreNode::Impl {
     if (!from_coordinator && !is_for_any_member(request)) {
       fail(ErrorKind::denied, "only a coordinator may list or maintain the store");
     }
-    return std::visit([&](const auto& alternative) { return answer(alternative, message); }, request);
+    Bytes reply = std::visit([&](const auto& alternative) { return answer(alternative, message); }, request);
+    // Plain puts don't count, since other nodes' couriers make those.
+    if (courier_ && reply.size() >= kLargeBytes) courier_->note_traffic();
+    return reply;
+  }
+
+  Bytes answer(const PassOnRequest& request, ByteView payload) {
+    answer(request.put, payload);
+    if (!courier_) return {};
+    courier_->note_traffic();
+    return courier_->accept(request, payload.size()) ? "later" : "";
+  }
+
+  Bytes answer(const GatherRequest& request, ByteView) {
+    const SharedBytes bytes = store_.read(request.chunk);
+    require(fit_in(request.combs, bytes->size()), "the ranges overlap, or are outside the chunk");
+    Bytes reply;
+    reply.reserve(bytes_in(request.combs));
+    for_each_range(request.combs, [&](uint64_t offset, uint64_t size) { reply.append(*bytes, offset, size); });
+    return reply;
   }
 
   Bytes answer(const PutRequest& request, ByteView payload) {
@@ -159,6 +180,7 @@ class StoreNode::Impl {
 
   const NodeOptions options_;
   LocalStore store_;
+  const std::unique_ptr<Courier> courier_;
   std::mutex repair_mutex_;
   Repair repair_;
   net::RpcServer server_;

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/time.h"
-#include "net/credentials.h"
+#include "store/client.h"
 
 namespace loomsplit::store {
 
@@ -12,6 +12,7 @@ struct NodeOptions {
   net::Address address;  ///< Port 0 picks a free one.
   std::filesystem::path directory;
   net::Credentials credentials;
+  std::vector<NodeRef> peers;  ///< Those that it may pass copies on to.
 
   /// Writes are refused once they would leave less than this free, or a tenth of the disk if that is less.
   uint64_t reserve_bytes = uint64_t{2} << 30;
@@ -25,8 +26,8 @@ struct NodeOptions {
   Duration extended_grace = std::chrono::hours(48);
 };
 
-/// Serves one directory of chunks, from construction to destruction. It knows nothing of other nodes.
-/// Only a coordinator can make it list or remove chunks.
+/// Serves one directory of chunks, from construction to destruction. Only a coordinator can make it list or remove
+/// chunks.
 class StoreNode {
  public:
   /// Creates the directory if need be. Throws if it is in use, or has a newer format.

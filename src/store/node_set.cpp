@@ -4,11 +4,14 @@
 #include <set>
 
 #include "store/placement.h"
+#include "store/requests.h"
 
 namespace loomsplit::store {
 namespace {
 
 constexpr auto kAvoidFor = std::chrono::seconds(5);
+constexpr int kSlowFactor = 4;
+constexpr int kTypicalOfLast = 8;
 constexpr uint64_t kMaxUnansweredBytes = uint64_t{64} << 20;
 /// Added to each request's bytes, so that their number is bounded too.
 constexpr uint64_t kRequestOverheadBytes = uint64_t{64} << 10;
@@ -42,10 +45,34 @@ std::vector<size_t> NodeSet::homes(const Digest& digest) const {
 
 std::vector<size_t> NodeSet::read_order(const Digest& digest) {
   std::vector<size_t> ranking = rank_nodes(refs_, digest);
+  std::ranges::stable_partition(std::span(ranking).first(copies()),
+                                [&](size_t node) { return refs_[node].name == options_.near; });
   const Instant now = Clock::now();
   const std::lock_guard lock(mutex_);
   std::ranges::stable_partition(ranking, [&](size_t node) { return health_[node].avoid_until <= now; });
   return ranking;
+}
+
+std::vector<size_t> NodeSet::write_order(const Digest& digest) {
+  std::vector<size_t> order = homes(digest);
+  const Instant now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  std::ranges::stable_sort(order, {}, [&](size_t node) {
+    return std::tuple(health_[node].avoid_until > now, refs_[node].name != options_.near,
+                      health_[node].unanswered_bytes);
+  });
+  return order;
+}
+
+Instant NodeSet::overdue_at(size_t node, Instant asked, Duration patience) {
+  const Instant quiet = std::max(asked, clients_[node].last_moved()) + patience;
+  const std::lock_guard lock(mutex_);
+  return std::min(quiet, asked + std::max(patience, kSlowFactor * typical_));
+}
+
+bool NodeSet::avoids(size_t node) {
+  const std::lock_guard lock(mutex_);
+  return health_[node].avoid_until > Clock::now();
 }
 
 void NodeSet::avoid(size_t node) {
@@ -58,6 +85,11 @@ void Inquiry::ask(size_t node, ByteView request, uint64_t reply_bytes) {
   const uint64_t awaited = reply_bytes > kRequestOverheadBytes ? reply_bytes : 0;
   unsent_.push_back({node, request, cost, awaited, Clock::now() + nodes_.options().timeout});
   ++unanswered_;
+}
+
+void Inquiry::flush() {
+  std::unique_lock lock(nodes_.mutex_);
+  send_what_fits(lock);
 }
 
 std::optional<Answer> Inquiry::next(Instant until) {
@@ -80,6 +112,13 @@ std::optional<Answer> Inquiry::next(Instant until) {
     nodes_.waiting_for_room_.erase(&inbox_->changed);
   }
   return std::nullopt;
+}
+
+std::optional<Answer> Inquiry::next(const std::function<Instant()>& until) {
+  for (Instant limit = until();;) {
+    if (std::optional<Answer> answer = next(limit); answer || unanswered_ == 0) return answer;
+    if (limit = until(); limit <= Clock::now()) return std::nullopt;
+  }
 }
 
 bool Inquiry::has_room(const Unsent& unsent) const {
@@ -106,14 +145,17 @@ void Inquiry::send_what_fits(std::unique_lock<std::mutex>& lock) {
 }
 
 void Inquiry::send(const Unsent& unsent) {
-  auto done = [&nodes = nodes_, inbox = inbox_, node = unsent.node, cost = unsent.cost,
-               awaited = unsent.awaited](net::RpcResult result) {
+  auto done = [&nodes = nodes_, inbox = inbox_, node = unsent.node, cost = unsent.cost, awaited = unsent.awaited,
+               asked = unsent.deadline - nodes_.options().timeout](net::RpcResult result) {
     const Error* error = std::get_if<Error>(&result);
     const bool silent = error && error->kind() == ErrorKind::unavailable;
     const std::lock_guard lock(nodes.mutex_);
     nodes.health_[node].unanswered_bytes -= cost;
     nodes.health_[node].awaited_bytes -= awaited;
     nodes.health_[node].avoid_until = silent ? Clock::now() + kAvoidFor : Instant();
+    // An answer that lost to another node's says nothing about what is normal.
+    if (!error && cost >= kLargeBytes && inbox.use_count() > 1)
+      nodes.typical_ += (Clock::now() - asked - nodes.typical_) / kTypicalOfLast;
     inbox->answers.push_back(error ? failure(nodes, node, error->kind(), error->what())
                                    : Answer{.node = node, .reply = std::get<Bytes>(std::move(result))});
     inbox->changed.notify_one();

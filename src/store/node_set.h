@@ -22,10 +22,17 @@ class NodeSet {
   size_t majority() const { return copies() / 2 + 1; }
 
   std::vector<size_t> homes(const Digest& digest) const;
-  /// All nodes, homes first, except that those being avoided come last.
+  /// All nodes, homes first and the near one first of those, except that those being avoided come last.
   std::vector<size_t> read_order(const Digest& digest);
+  /// The homes, from the one that is likely to answer soonest.
+  std::vector<size_t> write_order(const Digest& digest);
   /// For a few seconds, or until it answers.
   void avoid(size_t node);
+  bool avoids(size_t node);
+
+  /// When to stop counting on a large request that was made at `asked`: once its node has been quiet for `patience`, or
+  /// it has taken several times as long as such requests do. A full link makes all slow, and asking twice is no cure.
+  Instant overdue_at(size_t node, Instant asked, Duration patience);
 
  private:
   friend class Inquiry;
@@ -41,6 +48,7 @@ class NodeSet {
   std::mutex mutex_;
   std::set<std::condition_variable_any*> waiting_for_room_;
   std::vector<Health> health_;
+  Duration typical_ = std::chrono::milliseconds(500);  ///< Of the latest large requests, from asking to the answer.
   std::deque<net::RpcClient> clients_;  ///< Last, since destroying them runs callbacks that use the rest.
 };
 
@@ -60,11 +68,15 @@ class Inquiry {
 
   /// `request` must outlive the inquiry.
   void ask(size_t node, ByteView request, uint64_t reply_bytes = 0);
+  /// Sends now those that there is room for, which otherwise `next` does.
+  void flush();
   size_t unanswered() const { return unanswered_; }
 
   /// The next answer, or nothing if all have been taken or `until` has passed. Every request is answered, if only
   /// with an error, within the client's timeout. Throws `unavailable` once stopped.
   std::optional<Answer> next(Instant until = Instant::max());
+  /// The same until a time that may move on meanwhile.
+  std::optional<Answer> next(const std::function<Instant()>& until);
 
  private:
   struct Unsent {

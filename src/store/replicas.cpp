@@ -7,8 +7,10 @@
 namespace loomsplit::store {
 namespace {
 
-/// A read that is slower than this, beyond the fixed delay, is hedged.
+/// A node may be quiet for as long as a disk of this speed takes, beyond the fixed delay.
 constexpr double kSlowBytesPerSecond = 50e6;
+/// In units of `hedge_after`. The system takes megabytes at once, and the node then syncs them.
+constexpr int kPatienceWithPuts = 10;
 /// How long a home that could break a tie is waited for. After that, the chunk is uploaded again.
 constexpr auto kTieBreakTime = std::chrono::seconds(1);
 
@@ -36,58 +38,97 @@ class Failures {
   std::vector<Error> errors_;
 };
 
-/// Asks one node after another, moving on when one fails or is slow. Gives nothing if they all have no copy.
-std::optional<Bytes> search(NodeSet& nodes, const ReadRequest& wanted, const std::stop_token& stop) {
-  const Bytes request = encode_request(wanted);
-  const std::vector<size_t> order = nodes.read_order(wanted.chunk.digest);
+/// Asks one node after another, moving on when one fails or is overdue. Gives nothing if they all have no copy.
+std::optional<Bytes> search(NodeSet& nodes, const ChunkRef& chunk, ByteView request, uint64_t bytes,
+                            const std::stop_token& stop) {
+  const std::vector<size_t> order = nodes.read_order(chunk.digest);
   const Duration patience =
-      nodes.options().hedge_after + from_seconds(static_cast<double>(wanted.bytes) / kSlowBytesPerSecond);
+      nodes.options().hedge_after + from_seconds(static_cast<double>(bytes) / kSlowBytesPerSecond);
   Inquiry inquiry(nodes, stop);
   Failures failures;
   for (size_t asked = 0; asked < order.size() || inquiry.unanswered() > 0;) {
-    if (asked < order.size()) inquiry.ask(order[asked++], request, wanted.bytes);
-    std::optional<Answer> answer = inquiry.next(asked < order.size() ? Clock::now() + patience : Instant::max());
+    if (asked < order.size()) inquiry.ask(order[asked++], request, bytes);
+    std::optional<Answer> answer = inquiry.next([&, since = Clock::now()] {
+      if (asked == order.size()) return Instant::max();
+      return bytes < kLargeBytes ? since + patience : nodes.overdue_at(order[asked - 1], since, patience);
+    });
     if (!answer) {
       nodes.avoid(order[asked - 1]);
     } else if (answer->error) {
       if (answer->error->kind() != ErrorKind::not_found) failures.add(*answer->error);
-    } else if (answer->reply.size() == wanted.bytes &&
-               (wanted.bytes < wanted.chunk.bytes || digest_of(answer->reply) == wanted.chunk.digest)) {
+    } else if (answer->reply.size() == bytes && (bytes < chunk.bytes || digest_of(answer->reply) == chunk.digest)) {
       return std::move(answer->reply);
     } else {
       failures.add(Error(ErrorKind::unavailable, "a copy was damaged on its way"));
     }
   }
   if (failures.empty()) return std::nullopt;
-  failures.raise(fmt::format("can't read the chunk {} now", to_hex(wanted.chunk.digest)), order.size() - 1);
+  failures.raise(fmt::format("can't read the chunk {} now", to_hex(chunk.digest)), order.size() - 1);
+}
+
+Bytes find_copy(NodeSet& nodes, const ChunkRef& chunk, const Request& wanted, uint64_t bytes,
+                const std::stop_token& stop) {
+  require(chunk.bytes <= kMaxChunkBytes, "a chunk of {} bytes is over the limit of {}", chunk.bytes, kMaxChunkBytes);
+  const Bytes request = encode_request(wanted);
+  // Look twice: repair may have moved the chunk to a node that had answered, from one that hadn't yet.
+  for (int round = 0; round < 2; ++round) {
+    if (std::optional<Bytes> found = search(nodes, chunk, request, bytes, stop)) return std::move(*found);
+  }
+  fail(ErrorKind::not_found, "no storage node has the chunk {}", to_hex(chunk.digest));
 }
 
 }  // namespace
 
+/// A large chunk goes to two homes, of which one passes it on later. At any sign of trouble the third gets it at once.
 void write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace grace, Claim claim) {
-  const Bytes request = encode_request(PutRequest{digest, grace, claim}, bytes);
+  const std::vector<size_t> homes = nodes.write_order(digest);
+  const PutRequest put{digest, grace, claim};
+  bool third_waits = bytes.size() >= kLargeBytes && homes.size() > nodes.majority();
+  const Bytes plain = encode_request(put, bytes);
+  const Bytes pass_on = third_waits ? encode_request(PassOnRequest{put, nodes.refs()[homes.back()].name}, bytes) : "";
+  std::vector<size_t> awaited(homes.begin(), homes.end() - (third_waits ? 1 : 0));
   Inquiry inquiry(nodes);
-  for (const size_t home : nodes.homes(digest)) inquiry.ask(home, request);
+  for (const size_t home : awaited) inquiry.ask(home, third_waits && home == homes[0] ? pass_on : plain);
+  const auto overdue_at = [&, since = Clock::now()](size_t home) {
+    return nodes.overdue_at(home, since, kPatienceWithPuts * nodes.options().hedge_after);
+  };
+  const auto latest = [&] { return std::ranges::min(awaited, {}, overdue_at); };
 
   const size_t tolerated = nodes.copies() - nodes.majority();
-  size_t stored = 0;
+  bool is_known_kind = !third_waits;
   Failures failures;
-  while (const std::optional<Answer> answer = inquiry.next()) {
-    if (!answer->error && ++stored == nodes.majority()) return;
-    if (answer->error) failures.add(*answer->error);
-    if (failures.shared_by_more_than(tolerated)) break;
+  for (size_t stored = 0; stored < nodes.majority();) {
+    if (inquiry.unanswered() == 0 || failures.shared_by_more_than(tolerated))
+      failures.raise("can't store a chunk", tolerated);
+    const std::optional<Answer> answer =
+        inquiry.next([&] { return third_waits ? overdue_at(latest()) : Instant::max(); });
+    const bool is_first = answer && answer->node == homes[0];
+    if (!answer) {
+      nodes.avoid(latest());
+    } else if (!answer->error) {
+      ++stored;
+      std::erase(awaited, answer->node);
+    } else if (is_first && answer->error->kind() == ErrorKind::invalid && !std::exchange(is_known_kind, true)) {
+      inquiry.ask(homes[0], plain);  // It is of an earlier release.
+    } else {
+      failures.add(*answer->error);
+    }
+    if (third_waits && (!answer || answer->error || (is_first && answer->reply.empty()))) {
+      third_waits = false;
+      inquiry.ask(homes.back(), plain);
+      inquiry.flush();
+    }
   }
-  failures.raise("can't store a chunk", tolerated);
 }
 
 Bytes read_any_copy(NodeSet& nodes, const ChunkRef& chunk, uint64_t offset, uint64_t bytes,
                     const std::stop_token& stop) {
-  require(chunk.bytes <= kMaxChunkBytes, "a chunk of {} bytes is over the limit of {}", chunk.bytes, kMaxChunkBytes);
-  // Look twice: repair may have moved the chunk to a node that had answered, from one that hadn't yet.
-  for (int round = 0; round < 2; ++round) {
-    if (std::optional<Bytes> found = search(nodes, {chunk, offset, bytes}, stop)) return std::move(*found);
-  }
-  fail(ErrorKind::not_found, "no storage node has the chunk {}", to_hex(chunk.digest));
+  return find_copy(nodes, chunk, ReadRequest{chunk, offset, bytes}, bytes, stop);
+}
+
+Bytes read_any_copy(NodeSet& nodes, const ChunkRef& chunk, std::span<const Comb> combs) {
+  if (combs.size() == 1 && combs[0].count == 1) return read_any_copy(nodes, chunk, combs[0].offset, combs[0].bytes);
+  return find_copy(nodes, chunk, GatherRequest{chunk, {combs.begin(), combs.end()}}, bytes_in(combs), {});
 }
 
 std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chunks, Grace grace, Claim claim) {

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "store/blob.h"
+#include "store/comb.h"
 #include "store/grace.h"
 
 namespace loomsplit::store {
@@ -15,6 +16,8 @@ namespace loomsplit::store {
 constexpr uint32_t kShards = 256;
 /// The most chunks that one request names.
 constexpr size_t kBatchChunks = 4096;
+/// Moving this much takes longer than a round trip.
+constexpr uint64_t kLargeBytes = 256 << 10;
 
 /// Stores the request's payload durably. The reply is empty.
 struct PutRequest {
@@ -113,14 +116,30 @@ struct ReleaseRequest {
   void serialize(auto& archive) { archive(claim); }
 };
 
+/// As `ReadRequest`, for the combs' ranges end to end.
+struct GatherRequest {
+  ChunkRef chunk;
+  std::vector<Comb> combs;
+  void serialize(auto& archive) { archive(chunk, combs); }
+};
+
+/// A put that also asks the node to copy the chunk to another home later. The reply is empty if it won't.
+struct PassOnRequest {
+  PutRequest put;
+  std::string home;
+  void serialize(auto& archive) { archive(put, home); }
+};
+
+/// New kinds go last, so that nodes of two releases can serve together.
 using Request = std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest,
                              DirectoryRequest, RepairedRequest, WasRepairedRequest, HoldRequest, WantRepairRequest,
-                             PingRequest, ScrubRequest, ReleaseRequest>;
+                             PingRequest, ScrubRequest, ReleaseRequest, GatherRequest, PassOnRequest>;
 
 /// Workers may add chunks, and read those whose digests they know. All else is for coordinators.
 inline bool is_for_any_member(const Request& request) {
   return std::holds_alternative<PutRequest>(request) || std::holds_alternative<ReadRequest>(request) ||
-         std::holds_alternative<KeepRequest>(request) || std::holds_alternative<DirectoryRequest>(request);
+         std::holds_alternative<KeepRequest>(request) || std::holds_alternative<DirectoryRequest>(request) ||
+         std::holds_alternative<GatherRequest>(request) || std::holds_alternative<PassOnRequest>(request);
 }
 
 Bytes encode_request(const Request& request, ByteView payload = {});

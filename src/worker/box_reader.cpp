@@ -13,7 +13,9 @@ namespace {
 using runtime::BoxCopy;
 
 /// A gap this short takes less time to read than another call does.
-constexpr uint64_t kMostGapBytes = 64 << 10;
+constexpr uint64_t kGapForACall = 64 << 10;
+/// Or than it takes to name another range in the same call.
+constexpr uint64_t kGapForARange = 16;
 
 /// Of a source's bytes.
 struct Stretch {
@@ -30,30 +32,29 @@ struct Visit {
 };
 
 /// `next` must not begin before the last of `stretches` does.
-void extend(std::vector<Stretch>& stretches, Stretch next) {
-  if (stretches.empty() || stretches.back().end + kMostGapBytes < next.begin) stretches.push_back(next);
+void extend(std::vector<Stretch>& stretches, Stretch next, uint64_t gap) {
+  if (stretches.empty() || stretches.back().end + gap < next.begin) stretches.push_back(next);
   stretches.back().end = std::max(stretches.back().end, next.end);
 }
 
-std::vector<Stretch> wanted_by(const BoxCopy& copy, Stretch within) {
+std::vector<Stretch> wanted_by(const BoxCopy& copy, Stretch within, uint64_t gap) {
   std::vector<Stretch> stretches;
   const BoxRuns& runs = copy.runs;
   for (uint64_t run = runs.first_after(within.begin - std::min(within.begin, copy.offset)); run < runs.count(); ++run) {
     const uint64_t begin = copy.offset + runs.start_of(run);
     if (begin >= within.end) break;
-    extend(stretches, {std::max(begin, within.begin), std::min(begin + runs.run_bytes(), within.end)});
+    extend(stretches, {std::max(begin, within.begin), std::min(begin + runs.run_bytes(), within.end)}, gap);
   }
   return stretches;
 }
 
-std::vector<Stretch> wanted_in(const Visit& visit) {
+std::vector<Stretch> wanted_in(const Visit& visit, uint64_t gap) {
   std::vector<Stretch> each;
-  for (const BoxCopy* copy : visit.copies) std::ranges::copy(wanted_by(*copy, visit.whole), std::back_inserter(each));
+  for (const BoxCopy* copy : visit.copies)
+    std::ranges::copy(wanted_by(*copy, visit.whole, gap), std::back_inserter(each));
   std::ranges::sort(each, {}, &Stretch::begin);
   std::vector<Stretch> joined;
-  for (const Stretch stretch : each) extend(joined, stretch);
-  // Only a whole chunk can be taken from a file on this machine.
-  if (joined.size() == 1 && joined[0].end - joined[0].begin > visit.chunk.bytes / 10 * 9) return {visit.whole};
+  for (const Stretch stretch : each) extend(joined, stretch, gap);
   return joined;
 }
 
@@ -78,27 +79,37 @@ std::vector<Visit> list_visits(std::span<const BoxCopy> copies, std::span<const 
   return visits;
 }
 
-/// `read` gets a visit, an offset in its source, and the span to fill.
-void make_visits(const std::vector<Visit>& visits, const auto& read) {
-  parallel_for(visits.size(), kStoreCallsAtOnce, [&](size_t index) {
-    const Visit& visit = visits[index];
-    for (const auto [begin, end] : wanted_in(visit)) {
-      const auto buffer = std::make_unique_for_overwrite<char[]>(end - begin);
-      read(visit, begin, std::span(buffer.get(), end - begin));
-      for (const BoxCopy* copy : visit.copies) {
-        if (copy->offset >= end) continue;
-        const uint64_t from = std::max(begin, copy->offset);
-        copy->runs.copy({buffer.get() + (from - begin), end - from}, from - copy->offset, copy->to);
-      }
-    }
-  });
+/// Has `fill` put the wanted bytes of `stretch` in their places in a window, and copies them from there.
+void copy_through(const Visit& visit, Stretch stretch, const auto& fill) {
+  const auto [begin, end] = stretch;
+  const auto window = std::make_unique_for_overwrite<char[]>(end - begin);
+  fill(std::span(window.get(), end - begin));
+  for (const BoxCopy* copy : visit.copies) {
+    if (copy->offset >= end) continue;
+    const uint64_t from = std::max(begin, copy->offset);
+    copy->runs.copy({window.get() + (from - begin), end - from}, from - copy->offset, copy->to);
+  }
+}
+
+std::vector<store::Comb> combs_of(const Visit& visit) {
+  std::vector<store::Comb> combs;
+  for (const auto [begin, end] : wanted_in(visit, kGapForARange))
+    store::append_range(combs, begin - visit.whole.begin, end - begin);
+  // Only a whole chunk can be taken from a file or a sibling on this machine.
+  if (store::bytes_in(combs) > visit.chunk.bytes / 10 * 9) return {{0, static_cast<uint32_t>(visit.chunk.bytes)}};
+  return combs;
 }
 
 }  // namespace
 
 void read_boxes(std::span<const BoxCopy> copies, std::span<const store::Blob> sources, const ChunkReader& read) {
-  make_visits(list_visits(copies, sources), [&](const Visit& visit, uint64_t offset, std::span<char> out) {
-    read(visit.chunk, offset - visit.whole.begin, out);
+  const std::vector<Visit> visits = list_visits(copies, sources);
+  parallel_for(visits.size(), kStoreCallsAtOnce, [&](size_t index) {
+    const Visit& visit = visits[index];
+    const std::vector<store::Comb> combs = combs_of(visit);
+    if (combs.empty()) return;
+    copy_through(visit, {visit.whole.begin + combs.front().offset, visit.whole.begin + combs.back().end()},
+                 [&](std::span<char> window) { read(visit.chunk, combs, window); });
   });
 }
 
@@ -109,8 +120,13 @@ void read_boxes(std::span<const BoxCopy> copies, std::span<const uint64_t> sizes
       sources[source].chunks.push_back({.bytes = std::min(store::kMaxChunkBytes, sizes[source] - offset)});
     }
   }
-  make_visits(list_visits(copies, sources),
-              [&](const Visit& visit, uint64_t offset, std::span<char> out) { read(visit.source, offset, out); });
+  const std::vector<Visit> visits = list_visits(copies, sources);
+  parallel_for(visits.size(), kStoreCallsAtOnce, [&](size_t index) {
+    const Visit& visit = visits[index];
+    for (const Stretch stretch : wanted_in(visit, kGapForACall)) {
+      copy_through(visit, stretch, [&](std::span<char> window) { read(visit.source, stretch.begin, window); });
+    }
+  });
 }
 
 }  // namespace loomsplit::worker

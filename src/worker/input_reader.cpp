@@ -10,14 +10,13 @@
 #include <utility>
 
 #include "base/error.h"
-#include "base/parallel.h"
 #include "store/chunk_files.h"
 
 namespace loomsplit::worker {
 namespace {
 
-/// A run's workers all read at the same moment, and a node holds each answer until the network has taken it.
-constexpr size_t kChunksAtOnce = 2;
+/// Less than this comes sooner than a sibling's copy could.
+constexpr uint64_t kLeastSharedBytes = 64 << 10;
 /// Less than this doesn't repay asking for the nodes' directories.
 constexpr uint64_t kLeastNearbyBytes = 1 << 20;
 
@@ -31,21 +30,21 @@ bool read_cached(const std::filesystem::path& path, std::span<char> out) {
 
 }  // namespace
 
-void InputReader::read(std::span<const store::ChunkRef> chunks, uint64_t offset, std::span<char> out) {
-  std::vector<std::span<char>> parts;
-  for (const store::ChunkRef& chunk : chunks) {
-    parts.push_back(out.first(std::min<uint64_t>(out.size(), chunk.bytes - (parts.empty() ? offset : 0))));
-    out = out.subspan(parts.back().size());
-  }
-  parallel_for(chunks.size(), kChunksAtOnce, [&](size_t index) {
+void InputReader::read(const store::ChunkRef& chunk, std::span<const store::Comb> combs, std::span<char> window) {
+  const auto check = [this] {
     if (abandoned_) fail(ErrorKind::unavailable, "the attempt has ended");
-    if (!read_nearby(chunks[index], parts[index]))
-      store_.read({{chunks[index]}}, index == 0 ? offset : 0, parts[index]);
-  });
+  };
+  const auto fetch = [&] { store_.read(chunk, combs, window); };
+  check();
+  if (store::bytes_in(combs) < std::max(chunk.bytes, kLeastSharedBytes)) return fetch();
+  if (read_nearby(chunk, window)) return;
+  if (!depot_memory_) return fetch();
+  std::call_once(opened_, [this] { depot_.emplace(depot_memory_); });
+  depot_->read(chunk, window, fetch, check);
 }
 
 bool InputReader::read_nearby(const store::ChunkRef& chunk, std::span<char> out) {
-  if (out.size() < std::max(chunk.bytes, kLeastNearbyBytes)) return false;
+  if (chunk.bytes < kLeastNearbyBytes) return false;
   std::call_once(asked_, [this] { directories_ = store_.directories(); });
   return std::ranges::any_of(directories_, [&](const std::string& directory) {
     return read_cached(store::chunk_path(directory, chunk.digest), out) &&

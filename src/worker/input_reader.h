@@ -2,34 +2,40 @@
 
 #include <atomic>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "store/client.h"
+#include "worker/depot.h"
 
 namespace loomsplit::worker {
 
-/// Reads one attempt's inputs. Blocking and thread-safe.
+/// Reads one attempt's inputs or checkpoints. Blocking and thread-safe.
 ///
 /// A storage node sends with one thread, for which all workers would queue. So a whole chunk comes straight from a
 /// node's file, if that is on this machine, is in the system's cache and has the right digest. No disk is waited for:
-/// anything else is asked of the nodes, with their deadlines and repairs.
+/// any other whole chunk comes through the machine's depot, and parts are asked of the nodes.
 class InputReader {
  public:
-  /// Once `abandoned` is set, reads throw `unavailable`.
-  InputReader(store::Client& store, const std::atomic<bool>& abandoned) : store_(store), abandoned_(abandoned) {}
+  /// Once `abandoned` is set, reads throw `unavailable`. A worker that has its machine to itself has no `depot`.
+  InputReader(store::Client& store, const Descriptor& depot, const std::atomic<bool>& abandoned)
+      : store_(store), depot_memory_(depot), abandoned_(abandoned) {}
 
-  /// Fills `out`, from `offset` in the first chunk. Every chunk must have a part in it.
-  void read(std::span<const store::ChunkRef> chunks, uint64_t offset, std::span<char> out);
+  /// As `store::Client::read`.
+  void read(const store::ChunkRef& chunk, std::span<const store::Comb> combs, std::span<char> window);
 
  private:
   bool read_nearby(const store::ChunkRef& chunk, std::span<char> out);
 
   store::Client& store_;
+  const Descriptor& depot_memory_;
   const std::atomic<bool>& abandoned_;
   std::once_flag asked_;
   std::vector<std::string> directories_;
+  std::once_flag opened_;
+  std::optional<Depot> depot_;
 };
 
 }  // namespace loomsplit::worker

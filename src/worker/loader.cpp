@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kPlanCacheBytes = 32 << 20;
 /// Charged for each cached plan, so that tiny ones can't pile up.
 constexpr size_t kPlanOverheadBytes = 64 << 10;
+constexpr size_t kChunksAtOnce = 16;
 /// A gap this small is cheaper to read than to skip, and adds little to the planned memory.
 constexpr uint64_t kMaxGapBytes = 1024;
 
@@ -45,8 +46,32 @@ void load_cutouts(const plan::WorkerPlan& plan, const std::map<uint32_t, store::
     copies.push_back({source->second, array.skip + range.offset - array.from, range.cutout->runs(range.dtype),
                       buffers[index].get()});
   }
-  read_boxes(copies, sources, [&](const store::ChunkRef& chunk, uint64_t offset, std::span<char> out) {
-    reader.read({&chunk, 1}, offset, out);
+  read_boxes(copies, sources, std::bind_front(&InputReader::read, &reader));
+  for (auto& [index, buffer] : buffers) lease.fill(index, std::move(buffer));
+}
+
+/// All that the lease still lacks. Siblings that need the same arrays come to each chunk at about the same time.
+void load_stretches(size_t count, InputCache::Lease& lease, InputReader& reader) {
+  struct Part {
+    store::ChunkRef chunk;
+    store::Comb range;
+    char* to;
+  };
+  std::vector<Part> parts;
+  std::map<size_t, runtime::AlignedBytes> buffers;
+  for (size_t index = 0; index < count; ++index) {
+    if (lease.data(index) != nullptr) continue;
+    const auto& [chunks, offset, bytes, form] = lease.key(index);
+    char* const buffer = (buffers[index] = runtime::allocate_aligned(bytes)).get();
+    for (uint64_t done = 0, skip = offset; const store::ChunkRef& chunk : chunks) {
+      const auto size = static_cast<uint32_t>(std::min(bytes - done, chunk.bytes - skip));
+      if (size > 0) parts.push_back({chunk, {static_cast<uint32_t>(std::exchange(skip, 0)), size}, buffer + done});
+      done += size;
+    }
+  }
+  parallel_for(parts.size(), kChunksAtOnce, [&](size_t index) {
+    const auto& [chunk, range, to] = parts[index];
+    reader.read(chunk, {&range, 1}, {to, range.bytes});
   });
   for (auto& [index, buffer] : buffers) lease.fill(index, std::move(buffer));
 }
@@ -76,7 +101,8 @@ std::vector<Extent> merge_ranges(std::span<const plan::ArrayRange> ranges) {
   return extents;
 }
 
-Loader::Loader(store::Client& store, InputCache& cache) : store_(store), cache_(cache), plans_(kPlanCacheBytes) {}
+Loader::Loader(store::Client& store, InputCache& cache, const Descriptor& depot)
+    : store_(store), cache_(cache), depot_(depot), plans_(kPlanCacheBytes) {}
 
 std::shared_ptr<const runtime::LinkedPlan> Loader::plan(const protocol::StartAttempt& order) {
   auto linked = plans_.find(order.plan_key);
@@ -97,18 +123,9 @@ Inputs Loader::inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, sto
     keys.push_back(key_of(arrays.at(extent.array), extent, plan.inputs[extent.ranges[0]]));
   }
   auto lease = std::make_unique<InputCache::Lease>(cache_, plan.memory.total(), std::move(keys));
-  InputReader reader(store_, abandoned);
+  InputReader reader(store_, depot_, abandoned);
   load_cutouts(plan, arrays, extents, *lease, reader);
-  std::vector<size_t> misses;
-  for (size_t index = 0; index < extents.size(); ++index) {
-    if (lease->data(index) == nullptr) misses.push_back(index);
-  }
-  parallel_for(misses.size(), kStoreCallsAtOnce, [&](size_t miss) {
-    const auto& [chunks, offset, bytes, form] = lease->key(misses[miss]);
-    runtime::AlignedBytes buffer = runtime::allocate_aligned(bytes);
-    reader.read(chunks, offset, {buffer.get(), bytes});
-    lease->fill(misses[miss], std::move(buffer));
-  });
+  load_stretches(extents.size(), *lease, reader);
   std::vector<ByteView> views(plan.inputs.size(), "");
   for (size_t position = 0; position < extents.size(); ++position) {
     for (const size_t index : extents[position].ranges) {
@@ -127,9 +144,9 @@ runtime::Resume Loader::resume(const plan::WorkerPlan& plan, const protocol::Res
     blobs.push_back(part.blob);
     pieces.push_back(part.pieces);
   }
-  read_boxes(
-      runtime::prepare_resume(plan, pieces, resume), blobs,
-      [&](const store::ChunkRef& chunk, uint64_t offset, std::span<char> out) { store_.read({{chunk}}, offset, out); });
+  const std::atomic<bool> abandoned = false;
+  InputReader reader(store_, depot_, abandoned);
+  read_boxes(runtime::prepare_resume(plan, pieces, resume), blobs, std::bind_front(&InputReader::read, &reader));
   return resume;
 }
 

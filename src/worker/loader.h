@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "base/file.h"
 #include "base/lru_cache.h"
 #include "protocol/to_worker.h"
 #include "runtime/executor.h"
@@ -35,7 +36,7 @@ struct Inputs {
 /// Blocking and thread-safe.
 class Loader {
  public:
-  Loader(store::Client& store, InputCache& cache);
+  Loader(store::Client& store, InputCache& cache, const Descriptor& depot);
 
   /// Null if the order has no plan, and the cache hasn't either.
   std::shared_ptr<const runtime::LinkedPlan> plan(const protocol::StartAttempt& order);
@@ -51,6 +52,7 @@ class Loader {
  private:
   store::Client& store_;
   InputCache& cache_;
+  const Descriptor& depot_;
   LruCache<store::Digest, runtime::LinkedPlan> plans_;
 };
 

@@ -75,7 +75,7 @@ class Process final : Host {
         // A run's workers all read at the same moment.
         store_(options.storage_nodes, options.credentials, {.max_awaited_bytes = 2 * store::kMaxChunkBytes}),
         inputs_(options.memory_bytes),
-        loader_(store_, inputs_),
+        loader_(store_, inputs_, options.depot),
         shelves_(options.credentials),
         compute_(mesh_, board_, vitals_, *background_, options.count) {
     require(!options.coordinators.empty(), "a worker needs at least one coordinator");

@@ -78,6 +78,48 @@ TEST(Client, AWriteNeedsAMajority) {
   EXPECT_EQ(error_of([&] { client.put("one of three"); }), ErrorKind::unavailable);
 }
 
+TEST(Client, ALargeChunkReachesItsThirdHomeWithoutRepair) {
+  TestCluster cluster(4);
+  for (const bool passed_on : {false, true}) {
+    if (passed_on) cluster.introduce();
+    Client client(cluster.refs, cluster.credentials, {.hedge_after = 1h});
+    const ChunkRef chunk = client.put_chunk(net::random_bytes(kLargeBytes));
+    EXPECT_GE(cluster.good_copies(chunk), 2);
+    EXPECT_TRUE(eventually([&] { return cluster.good_copies(chunk) == 3; }));
+  }
+}
+
+TEST(Client, ALargeChunkIsStoredWhicheverHomeIsDownOrFull) {
+  TestCluster cluster(3);
+  cluster.introduce();
+  for (size_t node = 0; node < 6; ++node) {
+    node < 3 ? cluster.stop(node) : cluster.start(node % 3, /*capacity_bytes=*/1);
+    Client client(cluster.refs, cluster.credentials, {.hedge_after = 1h, .near = "node0"});
+    EXPECT_EQ(cluster.good_copies(client.put_chunk(net::random_bytes(kLargeBytes))), 2);
+    cluster.start(node % 3);
+  }
+}
+
+TEST(Client, ReadsOnlyACombsRanges) {
+  const TestCluster cluster(1);
+  Client client(cluster.refs, cluster.credentials);
+  const ChunkRef chunk = client.put_chunk("abcdefghijklmnop");
+  std::vector<Comb> combs;
+  for (const auto [offset, bytes] : {std::pair(1, 2), {5, 2}, {9, 2}, {12, 2}, {15, 1}})
+    append_range(combs, offset, bytes);
+  EXPECT_EQ(combs.size(), 3);
+  Bytes window(15, '.');
+  client.read(chunk, combs, window);
+  EXPECT_EQ(window, "bc..fg..jk.mn.p");
+  net::RpcClient node(cluster.refs[0].address, cluster.credentials);
+  for (const Comb comb : {Comb{15, 2}, Comb{0, 2, 1000, 0}, Comb{0, 1, 0, 1}}) {
+    EXPECT_EQ(error_of([&] {
+                node.call(encode_request(GatherRequest{chunk, {comb}}), kPatience);
+              }),
+              ErrorKind::invalid);
+  }
+}
+
 TEST(Client, DoesNotWaitForAPausedNode) {
   TestCluster cluster(3);
   cluster.pause(1);

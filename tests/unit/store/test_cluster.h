@@ -27,7 +27,14 @@ class TestCluster {
     options.directory = directory(node);
     options.credentials = credentials;
     options.capacity_bytes = capacity_bytes;
+    options.peers = peers_;
     refs[node].address = nodes_[node].server.emplace(options).address();
+  }
+
+  /// Lets the nodes pass copies on to each other.
+  void introduce() {
+    peers_ = refs;
+    for (size_t node = 0; node < refs.size(); ++node) start(node);
   }
 
   void stop(size_t node) {
@@ -86,6 +93,7 @@ class TestCluster {
 
   ScratchDirectory root_;
   const NodeOptions options_;
+  std::vector<NodeRef> peers_;
   std::vector<Node> nodes_;
 };
 

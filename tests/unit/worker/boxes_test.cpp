@@ -143,7 +143,7 @@ TEST_F(Boxes, OfAnInputAreAllThatAWorkerKeeps) {
   }
 }
 
-TEST(ReadBoxes, CopiesEveryElementAndSkipsLongGaps) {
+TEST(ReadBoxes, CopiesEveryElementAndSkipsTheGaps) {
   const Type type{DType::int64, {5, 40, 1000}};
   const std::vector<int64_t> array = counting(type.elements());
   constexpr uint64_t kChunkBytes = 100'003;
@@ -155,14 +155,18 @@ TEST(ReadBoxes, CopiesEveryElementAndSkipsLongGaps) {
   std::vector<int64_t> got(box.elements());
   const runtime::BoxCopy copy{0, 0, BoxRuns(Box::whole(type.shape), box, 8), reinterpret_cast<char*>(got.data())};
   std::atomic<uint64_t> read = 0;
-  read_boxes({&copy, 1}, {&blob, 1}, [&](const store::ChunkRef& chunk, uint64_t offset, std::span<char> out) {
-    bytes_of(array).copy(out.data(), out.size(), chunk.digest[0] * kChunkBytes + offset);
-    read += out.size();
-  });
+  read_boxes({&copy, 1}, {&blob, 1},
+             [&](const store::ChunkRef& chunk, std::span<const store::Comb> combs, std::span<char> window) {
+               EXPECT_LE(combs.size(), 3);
+               store::for_each_range(combs, [&](uint64_t offset, uint64_t bytes) {
+                 bytes_of(array).copy(&window[offset - combs[0].offset], bytes, chunk.digest[0] * kChunkBytes + offset);
+                 read += bytes;
+               });
+             });
   for (int64_t i = 0; i < box.elements(); ++i) {
     ASSERT_EQ(got[i], (1 + i / 3400) * 40'000 + (11 + i / 850 % 4) * 1000 + 100 + i % 850);
   }
-  EXPECT_LE(read, 3 * 4 * 8000);
+  EXPECT_EQ(read, 8 * box.elements());
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "store/chunk_files.h"
 #include "unit/worker/stage.h"
+#include "worker/depot.h"
 #include "worker/loader.h"
 
 namespace loomsplit::worker {
@@ -83,7 +84,8 @@ class Loading : public Stage {
   plan::WorkerPlan plan_;
   std::atomic<bool> abandoned_ = false;
   InputCache cache_{1000 * kMiB};
-  Loader loader_{store_, cache_};
+  const Descriptor depot_ = Depot::make_memory();
+  Loader loader_{store_, cache_, depot_};
 };
 
 TEST_F(Loading, NeedsNoStoreTheSecondTime) {

@@ -1,0 +1,61 @@
+#include "store/courier.h"
+
+#include <spdlog/spdlog.h>
+
+namespace loomsplit::store {
+namespace {
+
+constexpr size_t kThreads = 2;
+constexpr size_t kMostParcels = 256;
+/// Long enough for a run to start loading an upload, or a client to start fetching a result.
+constexpr Duration kQuietAfter = std::chrono::milliseconds(500);
+constexpr Duration kLongestDelay = std::chrono::seconds(10);
+
+}  // namespace
+
+Courier::Courier(LocalStore& store, const NodeOptions& options)
+    : store_(store), peers_(options.peers, options.credentials, {}) {
+  for (size_t i = 0; i < kThreads; ++i) threads_.emplace_back(std::bind_front(&Courier::work, this));
+}
+
+bool Courier::accept(const PassOnRequest& request, uint64_t bytes) {
+  const size_t home = std::ranges::find(peers_.refs(), request.home, &NodeRef::name) - peers_.refs().begin();
+  const std::lock_guard lock(mutex_);
+  if (home == peers_.refs().size() || parcels_.size() == kMostParcels) return false;
+  parcels_.push_back({request.put, bytes, home, Clock::now() + kLongestDelay});
+  added_.notify_one();
+  return true;
+}
+
+void Courier::note_traffic() {
+  const std::lock_guard lock(mutex_);
+  quiet_from_ = Clock::now() + kQuietAfter;
+}
+
+std::optional<Courier::Parcel> Courier::next(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (added_.wait(lock, stop, [this] { return !parcels_.empty(); }) && !stop.stop_requested()) {
+    if (const Instant due = std::min(quiet_from_, parcels_.front().latest); Clock::now() < due) {
+      added_.wait_until(lock, stop, due, [] { return false; });
+      continue;
+    }
+    const Parcel parcel = parcels_.front();
+    parcels_.pop_front();
+    return parcel;
+  }
+  return std::nullopt;
+}
+
+void Courier::work(const std::stop_token& stop) {
+  while (const std::optional<Parcel> parcel = next(stop)) {
+    if (peers_.avoids(parcel->home)) continue;
+    try {
+      const SharedBytes bytes = store_.read({parcel->put.digest, parcel->bytes});
+      call(peers_, parcel->home, encode_request(parcel->put, *bytes), stop);
+    } catch (const Error& error) {
+      spdlog::debug("a third copy is left to repair: {}", error.what());
+    }
+  }
+}
+
+}  // namespace loomsplit::store

@@ -17,7 +17,10 @@ from time import perf_counter
 import loomsplit as ls
 
 from ..reference import digest
+from .held_out import HELD_OUT
 from .programs import PROGRAMS, SCALES, Outputs
+
+SOLVERS = PROGRAMS | HELD_OUT
 
 
 def timed_run(client: ls.Client, graph: ls.Graph, inputs: Outputs, width: str) -> tuple[Outputs, str]:
@@ -43,7 +46,7 @@ def time_jax(python: str, name: str, scale: str, seed: int) -> float:
 
 
 def measure(client: ls.Client, name: str, arguments: argparse.Namespace) -> bool:
-    fn, inputs, check = PROGRAMS[name](ls, arguments.scale, arguments.seed)
+    fn, inputs, check = SOLVERS[name](ls, arguments.scale, arguments.seed)
     graph, right, checked = ls.trace(fn, **inputs), True, None
     for _ in range(arguments.repeats):
         for width in arguments.widths.split(","):
@@ -65,7 +68,9 @@ def measure(client: ls.Client, name: str, arguments: argparse.Namespace) -> bool
 
 def main(argv: list[str]) -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("names", nargs="*", default=PROGRAMS, help=f"some of {', '.join(PROGRAMS)}; by default all")
+    parser.add_argument("names", nargs="*", default=PROGRAMS,
+                        help=f"some of {', '.join(PROGRAMS)}, which run by default,"
+                             f" or of {', '.join(HELD_OUT)}, which `held-out` stands for")
     parser.add_argument("--scale", choices=SCALES, default="full")
     parser.add_argument("--widths", default="default", help="numbers of workers or `default`, separated by commas")
     parser.add_argument("--repeats", type=int, default=1)
@@ -74,10 +79,11 @@ def main(argv: list[str]) -> int:
     parser.add_argument("--workers", type=int, default=8, help="of the local cluster")
     parser.add_argument("--jax", metavar="PYTHON", help="a Python with JAX, to run `jax.jit` by turns")
     arguments = parser.parse_args(argv)
-    if unknown := set(arguments.names) - set(PROGRAMS):
+    names = [name for word in arguments.names for name in (HELD_OUT if word == "held-out" else [word])]
+    if unknown := set(names) - set(SOLVERS):
         parser.error(f"no solver is called {min(unknown)}")
     with ls.connect(arguments.url) if arguments.url else ls.LocalCluster(workers=arguments.workers) as client:
-        return 0 if all([measure(client, name, arguments) for name in arguments.names]) else 1
+        return 0 if all([measure(client, name, arguments) for name in names]) else 1
 
 
 if __name__ == "__main__":

@@ -11,16 +11,18 @@ import numpy as np
 import scipy.sparse as sp
 from jax.experimental.sparse import BCSR
 
+from .held_out import HELD_OUT
 from .programs import PROGRAMS, Array
 
 
 class Namespace:
-    """jax.numpy, with the loops and segment sums under Loomsplit's names."""
+    """jax.numpy, with the loops and what else it lacks under Loomsplit's names."""
 
     def __getattr__(self, name: str) -> Any:
-        return getattr(jax.lax if name in ("while_loop", "fori_loop", "scan") else jnp, name)
+        return getattr(jax.lax if name in ("while_loop", "fori_loop", "scan", "top_k") else jnp, name)
 
     segment_sum = staticmethod(jax.ops.segment_sum)
+    logsumexp = staticmethod(jax.nn.logsumexp)
 
 
 @dataclasses.dataclass
@@ -58,7 +60,7 @@ def to_jax(a: Array) -> Array:
 def main(name: str, scale: str, seed: str) -> None:
     jax.config.update("jax_enable_x64", True)
     jax.tree_util.register_dataclass(Matrix, ["data", "columns", "starts", "rows", "transposed"], ["shape"])
-    fn, inputs, check = PROGRAMS[name](Namespace(), scale, int(seed))
+    fn, inputs, check = (PROGRAMS | HELD_OUT)[name](Namespace(), scale, int(seed))
     inputs = jax.block_until_ready({key: to_jax(a) for key, a in inputs.items()})
     compiled = jax.jit(fn).lower(**inputs).compile()
     start = perf_counter()

@@ -154,7 +154,8 @@ TEST(Halos, OneWorkerOnEachSideRefreshesAllOfARingsMirrors) {
   EXPECT_LE(senders.size(), 3);
 
   // On one machine a hop is short, and a refresh would only take away the packets that control rides on.
-  const Target local{.machines = std::vector<uint32_t>(kParts), .within_machine = kLoopbackTcp, .speeds = {{.cores = 32}}};
+  const Target local{
+      .machines = std::vector<uint32_t>(kParts), .within_machine = kLoopbackTcp, .speeds = {{.cores = 32}}};
   EXPECT_EQ(period_of(partition(graph, local)), 1);
 }
 

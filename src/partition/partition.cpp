@@ -24,6 +24,7 @@
 #include "partition/lower/routes.h"
 #include "partition/lower/tasks.h"
 #include "partition/place/placement.h"
+#include "partition/predict/depths.h"
 #include "partition/reroll/reroll.h"
 #include "partition/simplify/canonicalize.h"
 #include "partition/simplify/invariants.h"
@@ -50,6 +51,7 @@ plan::Plan lower(Graph graph, const Target& target) {
   plan.graph = std::move(graph);
   for (LoweredWorker& worker : workers) list_peers(plan.workers.emplace_back(std::move(worker.plan)), target);
   add_positions(plan);
+  find_depths(plan, target, blocks.counted);
   plan_memory(plan, target);
   return plan;
 }

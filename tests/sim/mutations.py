@@ -21,6 +21,7 @@ EXPAND = "partition/expand/"
 REROLL = "partition/reroll/"
 TRAFFIC = "partition/traffic/"
 RULES = "graph/layout_rules.cpp"
+COPIER = "partition/common/copier.cpp"
 HALOS = "partition/halos/"
 ORDER = "runtime/frame_order.cpp"
 SCHEDULER = "coordinator/scheduler/"
@@ -33,9 +34,8 @@ TRANSFERS = SCHEDULER + "checkpoint_transfers.cpp"
 
 MUTANTS = [
     # Deep halos.
-    Mutant("mirror_resumes_from_the_start", HALOS + "rewrite.cpp", {
-        "copy.box.outside(part.box)": "Box::whole(copy.box.size)"}, halos=True),
-    Mutant("mirror_is_saved", HALOS + "rewrite.cpp", {"part.mirror = true;": ""}, halos=True),
+    Mutant("mirror_resumes_from_the_start", COPIER, {"box.outside(part.box)": "Box::whole(box.size)"}, halos=True),
+    Mutant("mirror_is_saved", COPIER, {"part.mirror = true;": ""}, halos=True),
     Mutant("mirror_refreshed_late", HALOS + "rewrite.cpp", {
         "copies_.policy().period}": "copies_.policy().period + 1}"}, halos=True),
     Mutant("mirror_refreshed_with_old_state", HALOS + "rewrite.cpp", {
@@ -51,7 +51,7 @@ MUTANTS = [
         "trip < survey_->trips_of(id)": "trip < std::max(survey_->trips_of(id), 2U) - 1"}, halos=True),
     Mutant("one_trip_too_few", "partition/common/trips.cpp", {
         "== wanted) return trip;\n      for": "== wanted) return trip - (trip > 1);\n      for"}, halos=True),
-    Mutant("copy_ignores_layout_rule", HALOS + "copies.cpp", {
+    Mutant("copy_ignores_layout_rule", COPIER, {
         "!factor.divisible || box.size[axis] < factor.least": "false"}, halos=True),
     # Order and agreement.
     Mutant("enter_in_any_order", "runtime/lanes.cpp", {"parent_ordinal - first_site_": "sites_.size()"}),
@@ -126,7 +126,7 @@ MUTANTS = [
     Mutant("drop_swapped_state", "partition/simplify/invariants.cpp", {
         "editor.current(next[position]) == param": "graph[editor.current(next[position])].op == Op::param"}),
     Mutant("sum_in_another_order", TRAFFIC + "partial_sums.cpp", {" && left.begin % (2 * half) == 0": ""}),
-    Mutant("copied_param_is_saved", TRAFFIC + "followers.cpp", {"part.mirror = true;": ""}),
+    Mutant("copied_param_stands_still", TRAFFIC + "followers.cpp", {"copier_.carry(mirror, sources.front());": ""}),
     Mutant("rotate_what_can_fail", TRAFFIC + "rotation.cpp", {"may_fail(graph_, node) || ": ""}),
     Mutant("rotate_past_an_operand", TRAFFIC + "rotation.cpp", {
         " && std::ranges::all_of(node.operands, is_there)": ""}),
@@ -254,8 +254,8 @@ MUTANTS = [
     Mutant("stack_ignores_positions", REROLL + "reroll.cpp", {
         "part_of(graph_[later]).position": "part.position + part.later_positions.size() + 1"}, rows=True),
     Mutant("stack_saves_first_row", LIFECYCLE, {"rows.substr(row * bytes, bytes)": "rows.substr(0, bytes)"}, rows=True),
-    Mutant("recompute_differs", "partition/lower/recompute.cpp", {
-        "Node copy = graph_[operation];": "Node copy = graph_[operation]; if (copy.op == Op::sub) copy.op = Op::add;"},
+    Mutant("recompute_differs", COPIER, {
+        "copy.operands = std::move(operands);": "copy.operands = operands; if (copy.op == Op::sub) copy.op = Op::add;"},
         rows=True),
     Mutant("update_moves_earlier", "partition/lower/blocks.cpp", {
         "blocks_.keys[other].stage > key.stage": "blocks_.keys[other].stage < key.stage"}, rows=True),

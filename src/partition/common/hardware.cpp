@@ -31,6 +31,11 @@ constexpr double kSocketByte = 0.4;
 /// The share of a working set that a cache doesn't hold.
 double missed(double working_set, double cache) { return working_set > cache ? 1 - cache / working_set : 0; }
 
+double from_memory(const MachineSpeed& speed, double readers) {
+  return std::max(1 / (kSustainedByACore * speed.core_bytes_a_ns),
+                  readers / (kSustainedByAMachine * speed.machine_bytes_a_ns));
+}
+
 }  // namespace
 
 Hardware::Hardware(const Target& target)
@@ -61,13 +66,17 @@ std::vector<double> Hardware::byte_times(std::span<const double> working_sets) c
     const uint32_t machine = target_.machines[rank];
     const MachineSpeed speed = target_.speed_of(machine);
     const double in_core = kCoreCacheByte / speed.arithmetic, in_shared = kSharedCacheByte / speed.arithmetic;
-    const double in_memory = std::max({in_shared, 1 / (kSustainedByACore * speed.core_bytes_a_ns),
-                                       readers[machine] / (kSustainedByAMachine * speed.machine_bytes_a_ns)});
+    const double in_memory = std::max(in_shared, from_memory(speed, readers[machine]));
     const double past_core =
         std::lerp(in_shared, in_memory, missed(past_cores[machine], kUsableCache * speed.shared_cache_bytes));
     times.push_back(std::lerp(in_core, past_core, missed(of_core[core_of(rank)], speed.core_cache_bytes)));
   }
   return times;
+}
+
+double Hardware::memory_byte(Rank rank) const {
+  const uint32_t machine = target_.machines[rank];
+  return from_memory(target_.speed_of(machine), target_.workers_on(machine));
 }
 
 Hardware::Passage Hardware::passage(Rank from, Rank to, double bytes) const {

@@ -28,6 +28,9 @@ class Hardware {
   /// For each rank, the time to read or write a byte, while each rank keeps going through so many.
   std::vector<double> byte_times(std::span<const double> working_sets) const;
 
+  /// The same for arrays that no cache holds, while all the workers of its machine go through such.
+  double memory_byte(Rank rank) const;
+
   struct Passage {
     double at_each_end = 0;  ///< Of the sender's core, and again of the receiver's.
     double at_port = 0;
@@ -38,6 +41,8 @@ class Hardware {
   };
   /// Of one packet. It is nothing from a worker to itself.
   Passage passage(Rank from, Rank to, double bytes) const;
+  /// Between the first worker and the last.
+  Passage furthest(double bytes) const { return passage(0, workers() - 1, bytes); }
 
  private:
   const Target& target_;

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "partition/common/copier.h"
 #include "partition/common/cost.h"
-#include "partition/common/failures.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition::halos {
@@ -22,22 +22,6 @@ constexpr size_t kSpareCopies = 30'000;
 /// Mirrors that still grow after this many iterations are taken never to stop.
 constexpr uint32_t kMostRounds = 4;
 constexpr int kLongestScalarChain = 4;
-
-/// A piece of a sparse matrix is cut once and for all by `expand`.
-bool can_copy(const Graph& graph, const Node& node) {
-  return has_kernel(node.op) && !reads_sparse_matrix(node.op) && !may_fail(graph, node);
-}
-
-bool follows_factors(Op op) { return !shifts_boxes(op) && op != Op::dynamic_update_slice; }
-
-/// The least box around `box` that the layout rule allows as a piece.
-Box widened(const Factors& factors, Box box) {
-  for (size_t axis = 0; axis < box.rank(); ++axis) {
-    const Factor& factor = factors[axis];
-    if (!factor.divisible || box.size[axis] < factor.least) box.set(axis, 0, factor.extent);
-  }
-  return box;
-}
 
 }  // namespace
 
@@ -132,23 +116,6 @@ Source Copies::source_of_next(NodeId param, Rank rank, const Box& box) const {
   return source;
 }
 
-Recipe Copies::recipe_for(NodeId operation, const Box& box) const {
-  const Node& node = (*graph_)[operation];
-  if (shifts_boxes(node.op)) return movement_recipe(*graph_, node, box);
-  if (!follows_factors(node.op)) return update_recipe(*graph_, node, box);
-  const Factors factors = factors_of(*graph_, node);
-  Box cell = box;
-  for (size_t reduced = box.rank(); reduced < factors.size(); ++reduced) {
-    cell.start.push_back(0);
-    cell.size.push_back(factors[reduced].extent);
-  }
-  Recipe recipe{.steps = {{node.op, node.attrs, node.operands.size()}}};
-  for (Box& part : operand_boxes(*graph_, node, factors, cell)) {
-    recipe.ingredients.push_back({node.operands[recipe.ingredients.size()], std::move(part)});
-  }
-  return recipe;
-}
-
 // Following the reads. Each round adds the boxes that keep the mirrors right for one more iteration.
 
 bool Copies::find(double budget) {
@@ -230,10 +197,10 @@ void Copies::derive(NodeId operation, size_t index) {
   const Node& node = (*graph_)[operation];
   Copy& copy = copies_[survey_->index_of(operation)][index];
   if (copy.derived == copy.box) return;
-  if (follows_factors(node.op) && !is_elementwise(node.op)) copy.box = widened(factors_of(*graph_, node), copy.box);
+  copy.box = copyable_box(*graph_, node, copy.box);
   copy.derived = copy.box;
   copy.inputs.clear();
-  for (const auto& [value, box, integer] : recipe_for(operation, copy.box).ingredients) {
+  for (const auto& [value, box, integer] : recipe_for(*graph_, node, copy.box).ingredients) {
     if (!integer) copy.inputs.push_back(ask(source_for(operation, copy.rank, value, box), copy.rank));
   }
   const double share = static_cast<double>(copy.box.elements()) / static_cast<double>(node.type.elements());

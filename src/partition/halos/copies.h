@@ -4,8 +4,8 @@
 #include <optional>
 #include <span>
 
+#include "graph/box.h"
 #include "partition/common/participants.h"
-#include "partition/common/recipe.h"
 #include "partition/halos/survey.h"
 
 namespace loomsplit::partition::halos {
@@ -78,7 +78,6 @@ class Copies {
   /// For `reader`, or its copy on `rank`. A param reads its initial value.
   Source source_for(NodeId reader, Rank rank, NodeId value, Box box) const;
   Source source_of_next(NodeId param, Rank rank, const Box& box) const;
-  Recipe recipe_for(NodeId operation, const Box& box) const;
 
  private:
   Source behind_slices(NodeId value, Box box) const;

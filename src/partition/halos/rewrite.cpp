@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "partition/common/copier.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition::halos {
@@ -10,7 +11,7 @@ namespace {
 class Rewriter {
  public:
   Rewriter(Graph& graph, Editor& editor, const Copies& copies)
-      : graph_(graph), editor_(editor), copies_(copies), survey_(copies.survey()) {}
+      : graph_(graph), editor_(editor), copier_(graph, editor), copies_(copies), survey_(copies.survey()) {}
 
   std::vector<LoopId> run() && {
     rewrite_loop(loop_id_of(graph_[survey_.loop().node]));
@@ -19,11 +20,8 @@ class Rewriter {
   }
 
  private:
-  /// Where new nodes go: before a node, or else at the end of a region.
-  struct Place {
-    RegionId region = kRootRegion;
-    std::optional<NodeId> before;
-  };
+  using Place = Copier::Place;
+
   struct Held {
     NodeId node = 0;
     Box box;
@@ -34,54 +32,38 @@ class Rewriter {
     NodeId param = 0;
   };
 
-  Place before(NodeId id) const { return {graph_[id].region, id}; }
-
-  NodeId add(Op op, Operands operands, Attrs attrs, Rank rank, const Place& place) {
-    absl::InlinedVector<const Type*, 4> types;
-    for (const NodeId operand : operands) types.push_back(&graph_[operand].type);
-    Node node{op, rank, kUnpinned, place.region, source_, infer_type(op, types, attrs), std::move(operands), attrs};
-    return place.before ? editor_.insert_before(*place.before, node) : editor_.append(place.region, node);
-  }
-
-  NodeId constant(DType dtype, int64_t value) {
-    const auto [entry, added] = constants_.try_emplace({dtype, value});
-    if (!added) return entry->second;
-    graph_.constants.emplace_back(Bytes(reinterpret_cast<const char*>(&value), size_of(dtype)));
-    const Attrs attrs = load_attrs(graph_.constants.size() - 1, 0);
-    return entry->second = editor_.prepend(kRootRegion, {.op = Op::constant, .type = {dtype, {}}, .attrs = attrs});
-  }
-
   /// Outside every loop around `place` that the value is outside of.
   Place outside_loops(NodeId value, Place place) const {
     const RegionId home = graph_[value].region;
     for (RegionId region = place.region; region != kRootRegion;) {
       const NodeId owner = graph_.regions[region].owner;
       if (home != kRootRegion && graph_.regions[home].owner == owner) break;
-      if (graph_[owner].op == Op::loop) place = before(owner);
+      if (graph_[owner].op == Op::loop) place = copier_.before(owner, place.rank);
       region = graph_[owner].region;
     }
     return place;
   }
 
-  Held cut(const Held& held, const Box& box, Rank rank, const Place& place) {
+  Held cut(const Held& held, const Box& box, const Place& place) {
     if (box == held.box) return held;
     const Box part = box.within(held.box);
-    const auto [entry, added] = slices_.try_emplace({held.node, part, rank});
-    if (added) entry->second = add(Op::slice, {held.node}, slice_attrs(part), rank, outside_loops(held.node, place));
+    const auto [entry, added] = slices_.try_emplace({held.node, part, place.rank});
+    if (added) entry->second = copier_.add(outside_loops(held.node, place), Op::slice, {held.node}, slice_attrs(part));
     return {entry->second, box};
   }
 
   /// What the worker gets of the value itself.
-  Held send(const Source& source, Rank rank, const Place& place) {
+  Held send(const Source& source, Place place) {
     const Node& node = graph_[source.value];
     Held whole{source.value, Box::whole(node.type.shape)};
-    if (is_ambient(node) || node.rank == rank) return whole;
-    return cut(whole, travelling_box(source, rank), node.rank, place);
+    if (is_ambient(node) || node.rank == place.rank) return whole;
+    const Box box = travelling_box(source, std::exchange(place.rank, node.rank));
+    return cut(whole, box, place);
   }
 
-  NodeId fetch(const Source& source, Rank rank, const Place& place) {
-    const Held held = source.is_copy ? made_.at({source.value, rank}) : send(source, rank, place);
-    return cut(held, source.box, rank, place).node;
+  NodeId fetch(const Source& source, const Place& place) {
+    const Held held = source.is_copy ? made_.at({source.value, place.rank}) : send(source, place);
+    return cut(held, source.box, place).node;
   }
 
   Box travelling_box(const Source& source, Rank rank) const {
@@ -98,7 +80,7 @@ class Rewriter {
     const bool needs_refreshing = !is_short && copies_.decays(loop);
     std::vector<Mirror> mirrors;
     for (const NodeId param : std::vector(loop.params)) {
-      for (const Copy& copy : copies_.of(param)) mirrors.push_back({param, &copy, add_mirror(id, param, copy)});
+      for (const Copy& copy : copies_.of(param)) mirrors.push_back({param, &copy, add_mirror(param, copy)});
     }
     const size_t made = made_.size(), redirected = new_operands_.size();
     for (const NodeId node : std::vector(graph_.regions[loop.body].nodes)) rewrite_node(node);
@@ -109,30 +91,19 @@ class Rewriter {
     std::vector<NodeId> next;
     for (const Mirror& mirror : mirrors) next.push_back(step(loop, mirror));
     if (needs_refreshing) next = refresh(loop, mirrors, next);
-    std::ranges::copy(next, std::back_inserter(graph_.regions[loop.body].results));
+    for (size_t index = 0; index < mirrors.size(); ++index) copier_.carry(mirrors[index].param, next[index]);
   }
 
-  NodeId add_mirror(LoopId id, NodeId original, const Copy& copy) {
-    Loop& loop = graph_.loops[id];
-    const NodeId start = sources_of(graph_, original).back();
-    source_ = graph_[original].source;
-    const NodeId initial =
-        fetch(copies_.source_for(original, copy.rank, start, copy.box), copy.rank, before(loop.node));
-    Node param = graph_[original];
-    StatePart part = part_of(param);
-    part.box = copy.box.outside(part.box);
-    part.mirror = true;
-    set_part(param, id, loop.params.size(), part);
-    param.rank = copy.rank;
-    graph_[loop.node].operands.push_back(initial);
-    const NodeId mirror = loop.params.emplace_back(editor_.prepend(loop.condition, param));
+  NodeId add_mirror(NodeId original, const Copy& copy) {
+    const Source start = copies_.source_for(original, copy.rank, sources_of(graph_, original).back(), copy.box);
+    const NodeId initial = fetch(start, copier_.before(loop_at(graph_, original).node, copy.rank));
+    const NodeId mirror = copier_.mirror(original, copy.box, copy.rank, initial);
     made_[{original, copy.rank}] = {mirror, copy.box};
     return mirror;
   }
 
   void rewrite_node(NodeId id) {
     const Op op = graph_[id].op;
-    source_ = graph_[id].source;
     if (op == Op::loop && survey_.trips_of(id) > 0) rewrite_loop(loop_id_of(graph_[id]));
     if (has_kernel(op)) redirect(id);
     for (const Copy& copy : copies_.of(id)) {
@@ -150,21 +121,18 @@ class Rewriter {
       const Source source = copies_.source_for(reader, rank, operand, Box::whole(graph_[operand].type.shape));
       if (!source.is_copy && survey_.is_in_short_loop(reader)) continue;
       // What travels is cut where it was before, which may be ahead of an update of its array.
-      if (!source.is_copy && source.value != operand) send(source, rank, before(operand));
-      operand = fetch(source, rank, before(reader));
+      if (!source.is_copy && source.value != operand) send(source, copier_.before(operand, rank));
+      operand = fetch(source, copier_.before(reader, rank));
     }
     if (operands != graph_[reader].operands) new_operands_.emplace_back(reader, std::move(operands));
   }
 
   Held copy_operation(NodeId id, const Copy& copy) {
-    const auto fetch_part = [&](const Recipe::Ingredient& part) {
-      if (part.integer) return constant(DType::int64, *part.integer);
-      return fetch(copies_.source_for(id, copy.rank, part.value, part.box), copy.rank, before(id));
+    const Place place = copier_.before(id, copy.rank);
+    const auto fetch_part = [&](NodeId value, const Box& box) {
+      return fetch(copies_.source_for(id, copy.rank, value, box), place);
     };
-    const auto add_step = [&](Op op, const Operands& operands, const Attrs& attrs) {
-      return add(op, operands, attrs, copy.rank, before(id));
-    };
-    return {copies_.recipe_for(id, copy.box).follow(fetch_part, add_step), copy.box};
+    return {copier_.repeat(place, id, copy.box, fetch_part), copy.box};
   }
 
   Held copy_result(NodeId id, const Copy& copy) {
@@ -180,18 +148,19 @@ class Rewriter {
   NodeId step(const Loop& loop, const Mirror& mirror) {
     const Copy& copy = *mirror.copy;
     if (!copy.derived) return mirror.param;
-    const Place end{loop.body};
-    const NodeId next = fetch(copies_.source_of_next(mirror.original, copy.rank, *copy.derived), copy.rank, end);
+    const Place end{copy.rank, loop.body, {}, graph_[mirror.original].source};
+    const NodeId next = fetch(copies_.source_of_next(mirror.original, copy.rank, *copy.derived), end);
     if (copy.derived == copy.box) return next;
-    const NodeId zero = constant(graph_[next].type.dtype, 0);
-    return add(Op::pad, {next, zero}, pad_attrs(*copy.derived, copy.box), copy.rank, end);
+    const NodeId zero = copier_.constant(graph_[next].type.dtype, 0);
+    return copier_.add(end, Op::pad, {next, zero}, pad_attrs(*copy.derived, copy.box));
   }
 
   /// A branch that gives the mirrors their originals' next values once in a period, and otherwise `stepped`.
   std::vector<NodeId> refresh(const Loop& loop, const std::vector<Mirror>& mirrors,
                               const std::vector<NodeId>& stepped) {
-    Node node{.op = Op::branch, .source = source_, .type = graph_[loop.node].type};
-    node.operands = {constant(DType::boolean, 1)};
+    const uint32_t source = graph_[loop.node].source;
+    Node node{.op = Op::branch, .source = source, .type = graph_[loop.node].type};
+    node.operands = {copier_.constant(DType::boolean, 1)};
     node.attrs = {std::ssize(graph_.branches)};
     const NodeId branch = editor_.append(loop.body, node);
     const RegionId stale = graph_.regions.size(), fresh = stale + 1;
@@ -215,9 +184,9 @@ class Rewriter {
         std::tie(next, box) = std::pair(held.node, box.within(held.box));
       }
       const auto [entry, added] = sent.try_emplace({next, box, home});
-      if (added) entry->second = add(Op::slice, {next}, slice_attrs(box), home, {fresh});
+      if (added) entry->second = copier_.add({home, fresh, {}, source}, Op::slice, {next}, slice_attrs(box));
       graph_.regions[fresh].results.push_back(entry->second);
-      Node result{Op::result, copy->rank, kUnpinned, loop.body, source_, graph_[param].type, {branch}};
+      Node result{Op::result, copy->rank, kUnpinned, loop.body, source, graph_[param].type, {branch}};
       result.attrs = {std::ssize(results)};
       results.push_back(editor_.append(loop.body, result));
     }
@@ -226,12 +195,11 @@ class Rewriter {
 
   Graph& graph_;
   Editor& editor_;
+  Copier copier_;
   const Copies& copies_;
   const Survey& survey_;
-  uint32_t source_ = 0;  ///< The user's line for new nodes.
   absl::flat_hash_map<std::pair<NodeId, Rank>, Held> made_;
   absl::flat_hash_map<std::tuple<NodeId, Box, Rank>, NodeId> slices_;
-  absl::flat_hash_map<std::pair<DType, int64_t>, NodeId> constants_;
   std::vector<std::pair<NodeId, Operands>> new_operands_;
   std::vector<LoopId> changed_;
 };

@@ -5,6 +5,7 @@
 
 #include "graph/sum_order.h"
 #include "partition/common/cost.h"
+#include "partition/common/hardware.h"
 #include "partition/common/structure.h"
 #include "partition/layout/views.h"
 
@@ -75,11 +76,12 @@ const Split::Axis* Split::find(size_t factor) const {
 
 Prices::Prices(const Graph& graph, const Sites& sites, const Target& target, double overhead)
     : graph_(graph), sites_(sites), overhead_(overhead), machines_(target.machine_count()) {
-  const bool one_machine = std::ranges::min(target.machines) == std::ranges::max(target.machines);
-  const LinkCost& link = one_machine ? target.within_machine : target.between_machines;
-  hop_ = overhead * 1000 * link.latency_us;
-  message_ = overhead * 1000 * link.message_us;
-  byte_ = overhead * link.byte_ns;
+  const Hardware hardware(target);
+  const Hardware::Passage empty = hardware.furthest(0), one_byte = hardware.furthest(1);
+  hop_ = overhead * empty.latency;
+  // A worker sends about as much as it receives. Its port works meanwhile.
+  message_ = overhead * 2 * empty.at_each_end;
+  byte_ = overhead * std::max(2 * (one_byte.at_each_end - empty.at_each_end), one_byte.at_port - empty.at_port);
 }
 
 int64_t Prices::granule_of(const Site& site, const Split::Axis& axis) const {

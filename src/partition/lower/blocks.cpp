@@ -8,6 +8,7 @@
 #include "partition/common/cost.h"
 #include "partition/common/earlier_reads.h"
 #include "partition/common/failures.h"
+#include "partition/common/hardware.h"
 #include "partition/common/structure.h"
 #include "partition/lower/early_sends.h"
 
@@ -40,6 +41,7 @@ class Cutter {
   Cutter(const Graph& graph, const Participants& participants, const Target& target)
       : graph_(graph),
         target_(target),
+        hardware_(target),
         participants_(participants),
         earlier_reads_(graph),
         blocks_{.escapes = std::vector<bool>(graph.nodes.size()), .counted = std::vector<bool>(graph.loops.size())} {
@@ -107,8 +109,8 @@ class Cutter {
 
   /// Whether reading so much once more costs more than the wait for a global sum, which the pass could have filled.
   bool outweighs_a_wait(int64_t bytes, Rank rank) const {
-    const double round_trip = target_.machine_count() > 1 ? 2000 * target_.between_machines.latency_us : 0;
-    return static_cast<double>(bytes) * nanoseconds_a_byte(target_, rank) >= round_trip;
+    const double round_trip = target_.machine_count() > 1 ? 2 * hardware_.furthest(0).latency : 0;
+    return static_cast<double>(bytes) * hardware_.memory_byte(rank) >= round_trip;
   }
 
   /// An update that nothing waits for, such as `x += a * p`, moves to the last block that reads its operand anyway.
@@ -218,6 +220,7 @@ class Cutter {
 
   const Graph& graph_;
   const Target& target_;
+  const Hardware hardware_;
   const Participants& participants_;
   EarlierReads earlier_reads_;
   Blocks blocks_;
@@ -225,12 +228,6 @@ class Cutter {
 };
 
 }  // namespace
-
-double nanoseconds_a_byte(const Target& target, Rank rank) {
-  const uint32_t machine = target.machines[rank];
-  const MachineSpeed speed = target.speed_of(machine);
-  return std::max(1 / speed.core_bytes_a_ns, target.workers_on(machine) / speed.machine_bytes_a_ns);
-}
 
 Blocks cut_blocks(const Graph& graph, const Participants& participants, const Target& target) {
   return Cutter(graph, participants, target).run();

@@ -25,9 +25,6 @@ struct Blocks {
   std::vector<bool> counted;   ///< For each loop: its condition needs so little that the leader can run ahead.
 };
 
-/// The time that a worker takes over a byte of memory, while the others on its machine do the same.
-double nanoseconds_a_byte(const Target& target, Rank rank);
-
 /// Groups the operations into blocks, so that what another worker or a decision waits for runs first.
 Blocks cut_blocks(const Graph& graph, const Participants& participants, const Target& target);
 

@@ -7,7 +7,7 @@
 
 namespace loomsplit::partition {
 
-/// Sums up each loop, and works out how its iterations and instances can overlap.
+/// Sums up each loop, and works out how many of its instances can overlap.
 std::vector<plan::LoopSummary> summarize_loops(const Graph& graph, const Participants& participants,
                                                const Blocks& blocks);
 

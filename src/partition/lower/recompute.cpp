@@ -1,12 +1,11 @@
 #include "partition/lower/recompute.h"
 
 #include <algorithm>
-#include <map>
 #include <set>
 
+#include "partition/common/copier.h"
 #include "partition/common/cost.h"
-#include "partition/common/editor.h"
-#include "partition/common/failures.h"
+#include "partition/common/hardware.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -18,7 +17,7 @@ constexpr int64_t kTripsOfAStoredByte = 3;
 class Recomputer {
  public:
   Recomputer(Graph& graph, Blocks& blocks, const Target& target)
-      : graph_(graph), blocks_(blocks), target_(target), editor_(graph) {}
+      : graph_(graph), blocks_(blocks), target_(target), hardware_(target), editor_(graph), copier_(graph, editor_) {}
 
   void run() {
     std::vector<NodeId> candidates;
@@ -30,15 +29,15 @@ class Recomputer {
     find_readers();
     for (const NodeId value : candidates) {
       const std::vector<NodeId> readers = later_readers(value);
-      Recipe recipe;
-      if (!readers.empty() && trace(value, value, recipe) && pays(value, recipe, readers[0]))
-        recompute(value, recipe, readers);
+      Derivation derivation;
+      if (!readers.empty() && trace(value, value, derivation) && pays(value, derivation, readers[0]))
+        recompute(value, derivation, readers);
     }
     editor_.finish();
   }
 
  private:
-  struct Recipe {
+  struct Derivation {
     std::vector<NodeId> operations;  ///< Each after its operands.
     std::set<NodeId> arrays;         ///< What they read.
   };
@@ -84,33 +83,33 @@ class Recomputer {
     return is_kept_[value] || later.size() == readers_[value].size() ? std::vector<NodeId>() : later;
   }
 
-  bool trace(NodeId value, NodeId id, Recipe& recipe, size_t depth = 0) const {
+  bool trace(NodeId value, NodeId id, Derivation& derivation, size_t depth = 0) const {
     if (id >= is_kept_.size()) return false;  // It is itself a copy.
     if (!share_a_block(value, id) || (id != value && blocks_.escapes[id])) {
-      recipe.arrays.insert(id);
+      derivation.arrays.insert(id);
       return true;
     }
-    if (std::ranges::count(recipe.operations, id) > 0) return true;
+    if (std::ranges::count(derivation.operations, id) > 0) return true;
     const Node& node = graph_[id];
     const bool is_view = node.op == Op::slice ? box_of_slice(node).has_value()
                                               : node.op == Op::pad || node.op == Op::concatenate ||
                                                     node.op == Op::reshape || node.op == Op::broadcast;
-    if (!(is_view || is_elementwise(node.op)) || may_fail(graph_, node)) return false;
+    if (!(is_view || is_elementwise(node.op)) || !can_copy(graph_, node)) return false;
     for (const NodeId operand : node.operands) {
       // A view of something computed here would have that stored again.
       const bool stores =
           is_view && share_a_block(value, operand) && !blocks_.escapes[operand] && is_elementwise(graph_[operand].op);
-      if (stores || depth > kMostOperations || !trace(value, operand, recipe, depth + 1)) return false;
+      if (stores || depth > kMostOperations || !trace(value, operand, derivation, depth + 1)) return false;
     }
-    recipe.operations.push_back(id);
-    return recipe.operations.size() <= kMostOperations;
+    derivation.operations.push_back(id);
+    return derivation.operations.size() <= kMostOperations;
   }
 
   /// A large array must outlive the reader anyway. Otherwise the value could have taken its place.
-  bool pays(NodeId value, const Recipe& recipe, NodeId reader) const {
+  bool pays(NodeId value, const Derivation& derivation, NodeId reader) const {
     const Node& node = graph_[value];
     int64_t saved = kTripsOfAStoredByte * node.type.bytes();
-    for (const NodeId array : recipe.arrays) {
+    for (const NodeId array : derivation.arrays) {
       const auto is_later = [&](NodeId other) {
         return are_neighbours(other, reader) && blocks_.keys[other] > blocks_.keys[reader];
       };
@@ -121,32 +120,31 @@ class Recomputer {
       saved -= graph_[array].type.bytes();
     }
     double arithmetic = 0;
-    for (const NodeId id : recipe.operations) {
+    for (const NodeId id : derivation.operations) {
       const Node& operation = graph_[id];
       if (is_elementwise(operation.op))
         arithmetic +=
             fused_nanoseconds(operation.op, operation.type.dtype) * static_cast<double>(operation.type.elements());
     }
-    return static_cast<double>(saved) * nanoseconds_a_byte(target_, node.rank) > arithmetic;
+    return static_cast<double>(saved) * hardware_.memory_byte(node.rank) > arithmetic;
   }
 
-  void recompute(NodeId value, const Recipe& recipe, const std::vector<NodeId>& readers) {
-    std::map<NodeId, NodeId> copy_of;
-    for (const NodeId operation : recipe.operations) {
-      Node copy = graph_[operation];
-      for (NodeId& operand : copy.operands) operand = copy_of.try_emplace(operand, operand).first->second;
-      copy_of[operation] = editor_.insert_before(readers[0], std::move(copy));
-      blocks_.keys.push_back(BlockKey(blocks_.keys[readers[0]]));
-      blocks_.escapes.push_back(false);
-    }
-    for (const NodeId reader : readers) std::ranges::replace(graph_[reader].operands, value, copy_of[value]);
+  void recompute(NodeId value, const Derivation& derivation, const std::vector<NodeId>& readers) {
+    const auto is_repeated = [&](NodeId id) { return std::ranges::count(derivation.operations, id) > 0; };
+    const Box whole = Box::whole(graph_[value].type.shape);
+    const NodeId copy = copier_.make(copier_.before(readers[0], graph_[value].rank), value, whole, is_repeated);
+    blocks_.keys.resize(graph_.nodes.size(), BlockKey(blocks_.keys[readers[0]]));
+    blocks_.escapes.resize(graph_.nodes.size());
+    for (const NodeId reader : readers) std::ranges::replace(graph_[reader].operands, value, copy);
     blocks_.escapes[value] = false;
   }
 
   Graph& graph_;
   Blocks& blocks_;
   const Target& target_;
+  const Hardware hardware_;
   Editor editor_;
+  Copier copier_;
   std::vector<std::vector<NodeId>> readers_;
   std::vector<bool> is_kept_;  ///< It is a result of its region.
 };

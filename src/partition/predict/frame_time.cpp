@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "partition/common/structure.h"
 #include "partition/common/trips.h"
 #include "partition/predict/tape_cost.h"
 
@@ -39,11 +40,12 @@ class FrameModel {
         hardware_(hardware),
         parts_(parts),
         id_(parts.front()->id),
+        window_(id_ == plan::kRootFrame ? 1 : plan.loops[plan::loop_of(id_)].window),
         times_(times),
         time_(times[id_]),
         members_(hardware.workers()) {}
 
-  void run() {
+  void run(bool with_control) {
     time_.loads.resize(2 * hardware_.workers());
     if (id_ != plan::kRootFrame) time_.trips = expected_trips(plan_.graph, plan_.graph.loops[plan::loop_of(id_)]);
     std::vector<double> working_sets(hardware_.workers());
@@ -52,7 +54,7 @@ class FrameModel {
     for (const FramePart& part : parts_) add_tasks(part);
     for (const FramePart& part : parts_) {
       order_tasks(part);
-      add_control(part);
+      if (with_control) add_control(part);
     }
     play();
   }
@@ -192,7 +194,7 @@ class FrameModel {
       }
       if (task.kind == TaskKind::decide) {
         table_.order(member.ends[id], member.go);
-        table_.order(member.done, member.go, 0, part->window);
+        table_.order(member.done, member.go, 0, window_);
       }
     }
   }
@@ -201,7 +203,7 @@ class FrameModel {
     const Member& member = members_[part.rank];
     const auto cross = [&](Rank peer) {
       const Hardware::Passage passage = hardware_.passage(part.rank, peer, 0);
-      const double packets = passage.at_port > 0 ? 1.0 / part->window : kPacketsALocalControlLink;
+      const double packets = passage.at_port > 0 ? 1.0 / window_ : kPacketsALocalControlLink;
       for (const Rank end : {part.rank, peer}) {
         const JobId handling =
             occupy(hardware_.core_of(end), &Load::messages, packets * passage.at_each_end, Timetable::Priority::normal);
@@ -218,7 +220,7 @@ class FrameModel {
 
   /// A full window can move in bursts, so the period is taken over the second of two, as far as time allows.
   void play() {
-    const size_t most = std::min<size_t>(parts_.front()->window, kMostTurns / 2 / table_.size());
+    const size_t most = std::min<size_t>(window_, kMostTurns / 2 / table_.size());
     const size_t half = id_ == plan::kRootFrame ? 0 : std::max<size_t>(most, 2);
     const std::vector<double> ends = table_.play(std::max<size_t>(2 * half, 1));
     time_.first = ends.front();
@@ -227,13 +229,14 @@ class FrameModel {
     // Alone, since urgent work of later iterations may have gone ahead of the first one's end.
     time_.first = std::min(time_.first, table_.play(1).front());
     const double played = (ends.back() - ends[half - 1]) / static_cast<double>(half);
-    time_.period = std::max({played, busiest, time_.first / parts_.front()->window});
+    time_.period = std::max({played, busiest, time_.first / window_});
   }
 
   const plan::Plan& plan_;
   const Hardware& hardware_;
   std::span<const FramePart> parts_;
   plan::FrameId id_;
+  uint32_t window_;
   std::vector<FrameTime>& times_;
   FrameTime& time_;
   Timetable table_;
@@ -245,9 +248,21 @@ class FrameModel {
 
 }  // namespace
 
-void time_frame(const plan::Plan& plan, const Hardware& hardware, std::span<const FramePart> parts,
-                std::vector<FrameTime>& times) {
-  FrameModel(plan, hardware, parts, times).run();
+std::vector<plan::FrameId> list_frames(const Graph& graph) {
+  std::vector<plan::FrameId> frames;
+  for_each_node(graph, [&](NodeId id) {
+    if (graph[id].op == Op::loop) frames.push_back(plan::frame_of(loop_id_of(graph[id])));
+  });
+  frames.push_back(plan::kRootFrame);
+  return frames;
+}
+
+std::vector<FrameTime> time_frames(const plan::Plan& plan, const FrameIndex& index, const Hardware& hardware,
+                                   bool with_control) {
+  std::vector<FrameTime> times(plan.loops.size() + 1);
+  for (const plan::FrameId frame : list_frames(plan.graph))
+    FrameModel(plan, hardware, index.parts_of(frame), times).run(with_control);
+  return times;
 }
 
 }  // namespace loomsplit::partition

@@ -30,8 +30,11 @@ struct FrameTime {
   double instance() const { return first + (trips - 1) * period; }
 };
 
-/// Plays the frame's tasks, packets and control. `times` is by frame, and must have those of the inner loops.
-void time_frame(const plan::Plan& plan, const Hardware& hardware, std::span<const FramePart> parts,
-                std::vector<FrameTime>& times);
+/// Inner ones first.
+std::vector<plan::FrameId> list_frames(const Graph& graph);
+
+/// Plays each frame's tasks, packets and perhaps control. The times are by frame.
+std::vector<FrameTime> time_frames(const plan::Plan& plan, const FrameIndex& index, const Hardware& hardware,
+                                   bool with_control = true);
 
 }  // namespace loomsplit::partition

@@ -67,22 +67,6 @@ Limit find_limit(const FrameTime& time, double period, const Hardware& hardware)
   return core.memory > core.arithmetic ? Limit::memory : Limit::arithmetic;
 }
 
-/// Inner ones first.
-std::vector<plan::FrameId> list_frames(const Graph& graph) {
-  std::vector<plan::FrameId> frames;
-  for_each_node(graph, [&](NodeId id) {
-    if (graph[id].op == Op::loop) frames.push_back(plan::frame_of(graph[id].attrs[0]));
-  });
-  frames.push_back(plan::kRootFrame);
-  return frames;
-}
-
-std::vector<FrameTime> time_frames(const plan::Plan& plan, const FrameIndex& index, const Hardware& hardware) {
-  std::vector<FrameTime> times(plan.loops.size() + 1);
-  for (const plan::FrameId frame : list_frames(plan.graph)) time_frame(plan, hardware, index.parts_of(frame), times);
-  return times;
-}
-
 /// Plays the plan on two machines that are so far apart that nothing else counts.
 double count_hops(const plan::Plan& plan, const FrameIndex& index) {
   Target apart{.machines = std::vector<uint32_t>(plan.workers.size()), .between_machines{.latency_us = 1e12}};

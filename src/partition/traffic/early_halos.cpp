@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "partition/common/copier.h"
 #include "partition/common/cost.h"
-#include "partition/common/editor.h"
 #include "partition/common/stages.h"
 #include "partition/common/structure.h"
 
@@ -26,33 +26,14 @@ std::vector<NodeId> pass_behind(const Graph& graph, const std::vector<Stage>& st
     if (node.type.elements() == 1 || std::ranges::count(pass, id) > 0) return true;
     if (node.type.shape != whole.type.shape || !(is_ambient(node) || node.rank == graph[slice].rank)) return false;
     if (is_ambient(node) || node.region != graph[slice].region || stages[id] < stages[slice]) return true;
-    if (!is_elementwise(node.op) || !is_light(node.op) || ++visits > kMostOperations) return false;
+    if (!is_elementwise(node.op) || !is_light(node.op) || !can_copy(graph, node) || ++visits > kMostOperations)
+      return false;
     const auto is_traced = [&](NodeId operand) { return trace_operand(operand, trace_operand); };
     if (!std::ranges::all_of(node.operands, is_traced)) return false;
     pass.push_back(id);
     return true;
   };
   return trace(graph[slice].operands[0], trace) ? pass : std::vector<NodeId>();
-}
-
-void repeat_on_box(Graph& graph, Editor& editor, NodeId id, const std::vector<NodeId>& pass) {
-  const Node slice = graph[id];
-  std::map<NodeId, NodeId> boxes;
-  const auto box_of = [&](NodeId value) {
-    if (graph[value].type.elements() == 1) return value;
-    if (boxes.contains(value)) return boxes[value];
-    Node cut = slice;
-    cut.operands = {value};
-    cut.type.dtype = graph[value].type.dtype;
-    return boxes[value] = editor.insert_before(id, std::move(cut));
-  };
-  for (const NodeId operation : pass) {
-    Node copy = graph[operation];
-    copy.type.shape = slice.type.shape;
-    for (NodeId& operand : copy.operands) operand = box_of(operand);
-    boxes[operation] = editor.insert_before(id, std::move(copy));
-  }
-  editor.replace(id, boxes[pass.back()]);
 }
 
 }  // namespace
@@ -62,7 +43,7 @@ void compute_halos_first(Graph& graph, const Target& target) {
   std::map<NodeId, std::vector<NodeId>> passes;
   for (const auto& [value, readers] : participants.remote_readers) {
     const NodeId halo = graph[value].op == Op::reshape ? graph[value].operands[0] : value;
-    if (graph[halo].op != Op::slice || graph[halo].region == kRootRegion) continue;
+    if (graph[halo].op != Op::slice || graph[halo].region == kRootRegion || !box_of_slice(graph[halo])) continue;
     const Type& whole = graph[graph[halo].operands[0]].type;
     // On one machine a hop is nothing beside a pass over memory, and cutting boxes out of the pass's operands would
     // keep them from being recomputed.
@@ -73,9 +54,13 @@ void compute_halos_first(Graph& graph, const Target& target) {
   if (passes.empty()) return;
   const std::vector<Stage> stages = find_stages(graph, participants);
   Editor editor(graph);
+  Copier copier(graph, editor);
   for (auto& [halo, pass] : passes) pass = pass_behind(graph, stages, halo);
   for (const auto& [halo, pass] : passes) {
-    if (!pass.empty()) repeat_on_box(graph, editor, halo, pass);
+    if (pass.empty()) continue;
+    const auto is_in_pass = [&](NodeId id) { return std::ranges::count(pass, id) > 0; };
+    const Box box = *box_of_slice(graph[halo]);
+    editor.replace(halo, copier.make(copier.before(halo, graph[halo].rank), pass.back(), box, is_in_pass));
   }
   editor.finish();
 }

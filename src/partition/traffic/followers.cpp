@@ -19,7 +19,7 @@ constexpr size_t kMostFollowers = 4096;
 
 }  // namespace
 
-Followers::Followers(Graph& graph, Editor& editor) : graph_(graph), editor_(editor) {
+Followers::Followers(Graph& graph, Editor& editor) : graph_(graph), copier_(graph, editor) {
   for_each_node(graph, [&](NodeId id) { order_.push_back(id); });
   const Participants participants = find_participants(graph);
   const std::vector<Stage> stages = find_stages(graph, participants);
@@ -97,7 +97,7 @@ void Followers::read_nearby(NodeId reader) {
     const size_t position = position_of(graph_[reader]);
     const auto sources = sources_of(graph_, reader);
     const NodeId next = near(rank, sources.front()), initial = near(rank, sources.back());
-    graph_.regions[loop.body].results[position] = next;
+    copier_.carry(reader, next);
     graph_[loop.node].operands[position] = initial;
   } else if (is_work(graph_[reader])) {
     for (size_t operand = 0; operand < graph_[reader].operands.size(); ++operand) {
@@ -119,20 +119,14 @@ NodeId Followers::near(Rank rank, NodeId value) {
   return copy->second;
 }
 
-/// The copy of a param is a mirror, which no checkpoint saves.
+/// It reads what the original does, until `read_nearby`.
 NodeId Followers::add_copy(NodeId original, Rank hub) {
-  Node copy = graph_[original];
-  copy.rank = hub;
-  if (copy.op != Op::param) return editor_.insert_before(original, std::move(copy));
-  const LoopId id = loop_id_of(copy);
-  Loop& loop = graph_.loops[id];
-  StatePart part = part_of(copy);
-  part.mirror = true;
-  set_part(copy, id, loop.params.size(), part);
+  if (graph_[original].op != Op::param)
+    return copier_.repeat(copier_.before(original, hub), original, graph_[original].operands);
   const auto sources = sources_of(graph_, original);
-  graph_.regions[loop.body].results.push_back(sources.front());
-  graph_[loop.node].operands.push_back(sources.back());
-  return loop.params.emplace_back(editor_.prepend(loop.condition, std::move(copy)));
+  const NodeId mirror = copier_.mirror(original, Box::whole(graph_[original].type.shape), hub, sources.back());
+  copier_.carry(mirror, sources.front());
+  return mirror;
 }
 
 }  // namespace loomsplit::partition

@@ -6,7 +6,7 @@
 
 #include <vector>
 
-#include "partition/common/editor.h"
+#include "partition/common/copier.h"
 #include "partition/common/stages.h"
 #include "partition/traffic/sum_route.h"
 
@@ -43,7 +43,7 @@ class Followers {
   NodeId add_copy(NodeId original, Rank hub);
 
   Graph& graph_;
-  Editor& editor_;
+  Copier copier_;
   std::vector<NodeId> order_;
   absl::flat_hash_map<NodeId, Follower> followers_;  ///< An all-reduce follows itself.
   absl::flat_hash_map<NodeId, Routed> routed_;

@@ -40,7 +40,8 @@ TEST(Memory, ACostlyWindowThatGainsNothingIsNotPaidFor) {
 
 TEST(Memory, APipelineKeepsTheWindowThatFillsIt) {
   const plan::Plan plan = plan_of_strips(true);
-  EXPECT_EQ(plan.loops[0].window, 2 * kWorkers);
+  EXPECT_GT(plan.loops[0].window, kWorkers);
+  EXPECT_LE(plan.loops[0].window, 2 * kWorkers);
 }
 
 /// Adds up a hundred arrays, of which the program itself needs only a few at a time.

@@ -1,0 +1,125 @@
+#include "partition/common/copier.h"
+
+#include "graph/validate.h"
+#include "partition/common/failures.h"
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition {
+namespace {
+
+bool follows_factors(Op op) { return !shifts_boxes(op) && op != Op::dynamic_update_slice; }
+
+}  // namespace
+
+// A piece of a sparse matrix is cut once and for all by `expand`.
+bool can_copy(const Graph& graph, const Node& node) {
+  return has_kernel(node.op) && !reads_sparse_matrix(node.op) && !may_fail(graph, node);
+}
+
+Box copyable_box(const Graph& graph, const Node& node, Box box) {
+  if (!follows_factors(node.op) || is_elementwise(node.op)) return box;
+  const Factors factors = factors_of(graph, node);
+  for (size_t axis = 0; axis < box.rank(); ++axis) {
+    const Factor& factor = factors[axis];
+    if (!factor.divisible || box.size[axis] < factor.least) box.set(axis, 0, factor.extent);
+  }
+  return box;
+}
+
+Recipe recipe_for(const Graph& graph, const Node& node, const Box& box) {
+  if (shifts_boxes(node.op)) return movement_recipe(graph, node, box);
+  if (!follows_factors(node.op)) return update_recipe(graph, node, box);
+  const Factors factors = factors_of(graph, node);
+  Box cell = box;
+  for (size_t reduced = box.rank(); reduced < factors.size(); ++reduced) {
+    cell.start.push_back(0);
+    cell.size.push_back(factors[reduced].extent);
+  }
+  Recipe recipe{.steps = {{node.op, node.attrs, node.operands.size()}}};
+  for (Box& part : operand_boxes(graph, node, factors, cell)) {
+    recipe.ingredients.push_back({node.operands[recipe.ingredients.size()], std::move(part)});
+  }
+  return recipe;
+}
+
+NodeId Copier::insert(const Place& place, Node node) {
+  node.rank = place.rank;
+  return place.before ? editor_.insert_before(*place.before, std::move(node))
+                      : editor_.append(place.region, std::move(node));
+}
+
+NodeId Copier::add(const Place& place, Op op, Operands operands, Attrs attrs) {
+  Type type = infer_type(graph_, op, operands, attrs);
+  return insert(place, {.op = op,
+                        .source = place.source,
+                        .type = std::move(type),
+                        .operands = std::move(operands),
+                        .attrs = std::move(attrs)});
+}
+
+NodeId Copier::constant(DType dtype, int64_t value) {
+  const auto [entry, added] = constants_.try_emplace({dtype, value});
+  if (!added) return entry->second;
+  graph_.constants.emplace_back(Bytes(reinterpret_cast<const char*>(&value), size_of(dtype)));
+  const Attrs attrs = load_attrs(graph_.constants.size() - 1, 0);
+  return entry->second = editor_.prepend(kRootRegion, {.op = Op::constant, .type = {dtype, {}}, .attrs = attrs});
+}
+
+NodeId Copier::repeat(const Place& place, NodeId operation, const Box& box,
+                      absl::FunctionRef<NodeId(NodeId, const Box&)> fetch) {
+  Place own = place;
+  own.source = graph_[operation].source;
+  const auto fetch_part = [&](const Recipe::Ingredient& part) {
+    return part.integer ? constant(DType::int64, *part.integer) : fetch(part.value, part.box);
+  };
+  const auto add_step = [&](Op op, const Operands& operands, const Attrs& attrs) {
+    return add(own, op, operands, attrs);
+  };
+  return recipe_for(graph_, graph_[operation], box).follow(fetch_part, add_step);
+}
+
+NodeId Copier::repeat(const Place& place, NodeId operation, Operands operands) {
+  Node copy = graph_[operation];
+  copy.operands = std::move(operands);
+  return insert(place, std::move(copy));
+}
+
+NodeId Copier::make(const Place& place, NodeId value, const Box& box, absl::FunctionRef<bool(NodeId)> is_repeated) {
+  absl::flat_hash_map<std::pair<NodeId, Box>, NodeId> made;
+  const std::function<NodeId(NodeId, const Box&)> fetch = [&](NodeId id, const Box& part) {
+    if (const auto known = made.find({id, part}); known != made.end()) return known->second;
+    const bool is_whole = part.size == graph_[id].type.shape;
+    NodeId result = id;
+    if (!is_repeated(id)) {
+      if (!is_whole) result = add(place, Op::slice, {id}, slice_attrs(part));
+    } else if (is_whole) {
+      Operands operands = graph_[id].operands;
+      for (NodeId& operand : operands) operand = fetch(operand, Box::whole(graph_[operand].type.shape));
+      result = repeat(place, id, std::move(operands));
+    } else {
+      result = repeat(place, id, part, fetch);
+    }
+    return made[{id, part}] = result;
+  };
+  return fetch(value, box);
+}
+
+NodeId Copier::mirror(NodeId param, const Box& box, Rank rank, NodeId initial) {
+  Node copy = graph_[param];
+  const LoopId id = loop_id_of(copy);
+  Loop& loop = graph_.loops[id];
+  StatePart part = part_of(copy);
+  part.box = box.outside(part.box);
+  part.mirror = true;
+  set_part(copy, id, loop.params.size(), part);
+  copy.rank = rank;
+  graph_[loop.node].operands.push_back(initial);
+  loop.params.push_back(editor_.prepend(loop.condition, std::move(copy)));
+  return graph_.regions[loop.body].results.emplace_back(loop.params.back());
+}
+
+void Copier::carry(NodeId param, NodeId next) {
+  graph_.regions[loop_at(graph_, param).body].results[position_of(graph_[param])] = next;
+}
+
+}  // namespace loomsplit::partition

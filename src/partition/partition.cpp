@@ -92,13 +92,14 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   OutputParts outputs;
   passes.run("fold_devices", fold_devices, workers);
   passes.run("expand", [&](Graph& graph) {
+    outputs.skip_reshapes(graph);
     Patterns patterns(graph, known);
     const Layouts layouts = lay_out(graph, patterns, target);
     divided = list_divided_arrays(graph, layouts);
     expand(graph, layouts, patterns, target);
   });
   passes.run("name_ranges", name_ranges);
-  passes.run("split_outputs", [&](Graph& graph) { outputs.split(graph, target.most_gathered_bytes); });
+  passes.run("split_outputs", split_outputs, target.most_gathered_bytes);
   passes.require_ranks();
   passes.run("place", place, target);
 

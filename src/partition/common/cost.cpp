@@ -103,6 +103,8 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
     case Op::sort:
     case Op::argsort:
       return kCall + 2 * elements * std::log2(elements + 2);
+    case Op::dynamic_update_slice:
+      return kCall + nanoseconds_an_element(op) * elements_of(1);
     case Op::slice:
     case Op::dynamic_slice:
     case Op::take:

@@ -93,6 +93,13 @@ double Prices::share_of(const Site& site, const Split::Axis& axis) const {
   const Factor& factor = site.factors[axis.factor];
   if (factor.in_turn) return 1;
   const Node& node = graph_[site.node];
+  if (is_indexed_update(node.op) && axis.factor < node.type.shape.size()) {
+    // Unless its terms are divided too, one piece may have them all.
+    const auto divides = [&](const std::optional<Tie>& tie) { return tie && tie->factor == axis.factor; };
+    if (std::ranges::none_of(site.factors.operands[is_scatter(node.op) ? 2 : 1], divides)) return 1;
+  }
+  const bool looks_up = node.op == Op::take || node.op == Op::take_along_axis || node.op == Op::dynamic_slice;
+  if (looks_up && axis.factor >= node.type.shape.size()) return 1;  // Each piece offers a whole result.
   const bool is_columns = node.op == Op::matmul && axis.factor + 1 == node.type.shape.size();
   const int64_t panel = is_columns ? kPanelBytes / size_of(node.type.dtype) : 1;
   const auto granule = static_cast<double>(std::max({factor.granule, factor.least, granule_of(site, axis), panel}));

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
 #include <cmath>
+#include <map>
 #include <numeric>
 #include <set>
 
@@ -178,6 +179,27 @@ void find_granules(Sites& sites, const Dimension& dimension) {
   }
 }
 
+/// Members that a reshape flattens rows into are cut between those rows.
+void find_rows(const Graph& graph, Sites& sites) {
+  std::map<std::pair<DimensionId, float>, int64_t> rows;  // By the unit of the flat side.
+  for (const Edge& edge : sites.edges) {
+    const Site &from = sites.sites[edge.from], &to = sites.sites[edge.to];
+    if (graph[to.node].op != Op::reshape) continue;
+    for_each_joined(sites, edge, [&](size_t axis, const Tie& tie) {
+      const auto [flat, row] = std::minmax(from.measures[axis].unit, to.measures[tie.factor].unit);
+      const double elements = std::round(row / flat);
+      int64_t& longest = rows[{from.dimensions[axis], flat}];
+      if (std::abs(row / flat - elements) < 1e-6) longest = std::max(longest, static_cast<int64_t>(elements));
+    });
+  }
+  for (Site& site : sites.sites) {
+    for (size_t factor = 0; factor < site.measures.size(); ++factor) {
+      const auto found = rows.find({site.dimensions[factor], site.measures[factor].unit});
+      if (found != rows.end()) site.measures[factor].row = std::max<int64_t>(found->second, 1);
+    }
+  }
+}
+
 void find_laps(Sites& sites) {
   constexpr size_t kMostTried = 2;
   std::vector<Edge> edges = sites.edges;
@@ -221,6 +243,7 @@ Sites::Sites(const Graph& graph, Patterns& patterns, int64_t most_laps) {
     find_units(*this, dimension);
     find_granules(*this, dimension);
   }
+  find_rows(graph, *this);
   // Pieces with known indices take each worker to own one range.
   if (std::ranges::all_of(sites, [](const Site& site) { return site.pattern == nullptr; })) find_laps(*this);
 }

@@ -1,6 +1,7 @@
 // A graph as the choice of layouts sees it.
 #pragma once
 
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -16,9 +17,13 @@ using DimensionId = uint32_t;
 struct Measure {
   double unit = 1;      ///< The length of one index. Tied indices have equal lengths.
   int64_t granule = 1;  ///< With cuts at multiples of this, those of the dimension's long sums fall between leaves.
+  int64_t row = 1;      ///< And at multiples of this, between the rows that a reshape flattens.
 
-  /// Parts much smaller than a sum's leaves ignore them, and the sum gathers.
-  int64_t granule_for(int64_t extent, uint32_t parts) const { return granule * parts <= 2 * extent ? granule : 1; }
+  int64_t granule_for(int64_t extent, uint32_t parts) const {
+    if (const int64_t both = std::lcm(granule, row); extent % row == 0 && 4 * both * parts <= extent) return both;
+    // Parts much smaller than a sum's leaves ignore them, and the sum gathers.
+    return granule * parts <= 2 * extent ? granule : 1;
+  }
 };
 
 /// A node that gets a layout.

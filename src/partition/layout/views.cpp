@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "graph/attributes.h"
+#include "partition/common/structure.h"
 
 namespace loomsplit::partition {
 
@@ -21,7 +22,7 @@ bool is_view(const Graph& graph, const Node& node) {
       // Any other reshape of a box with a halo would copy it, once for each of a stencil's slices.
       const auto long_axes = std::views::filter([](int64_t extent) { return extent != 1; });
       const Node& from = graph[node.operands[0]];
-      return from.op == Op::input || from.op == Op::constant ||
+      return is_ambient(from.op == Op::shard ? graph[from.operands[0]] : from) ||
              std::ranges::equal(from.type.shape | long_axes, node.type.shape | long_axes);
     }
     default:

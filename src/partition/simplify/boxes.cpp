@@ -4,8 +4,10 @@
 #include <numeric>
 
 #include "graph/attributes.h"
+#include "graph/factors.h"
 #include "graph/limits.h"
 #include "graph/window.h"
+#include "partition/common/failures.h"
 #include "partition/simplify/lattice.h"
 
 namespace loomsplit::partition {
@@ -220,7 +222,7 @@ class Rewriter {
 
   std::optional<NodeId> take() {
     const std::optional<Picked> picked = find_box(axis_of(node_), axis_of(node_) + 1);
-    if (!picked) return std::nullopt;
+    if (!picked) return take_slabs();
     const auto& [array, walk] = *picked;
     NodeId part = walk.is_computed() ? flip(at_window(Op::dynamic_slice, {array}, walk), walk)
                                      : add(Op::slice, {array}, slice_attrs(walk.axes));
@@ -234,6 +236,26 @@ class Rewriter {
       part = add(Op::broadcast, {reshape(part, once)}, repeated);
     }
     return reshape(part, node_.type.shape);
+  }
+
+  /// A few large slabs in any order, such as the fields of a model, are a box each.
+  std::optional<NodeId> take_slabs() {
+    constexpr int64_t kLeastSlab = 512;
+    const size_t axis = axis_of(node_);
+    const NodeId x = node_.operands[0], indices = node_.operands[1];
+    const int64_t count = graph_[indices].type.elements(), extent = shape_of(x)[axis];
+    const bool is_few = count <= kMostLaps && extent <= 2 * kMostLaps && node_.type.elements() >= kLeastSlab * count;
+    if (!is_few || graph_[indices].op != Op::constant || may_fail(graph_, node_)) return std::nullopt;
+    Operands slabs;
+    for (int64_t at = 0; at < count; ++at) {
+      const NodeId index = add(Op::slice, {reshape(indices, {count})}, {at, 1, 1});
+      const std::optional<int64_t> row = known(index);
+      if (!row) return std::nullopt;
+      Box slab = Box::whole(shape_of(x));
+      slab.set(axis, (*row + extent) % extent, (*row + extent) % extent + 1);
+      slabs.push_back(add(Op::slice, {x}, slice_attrs(slab)));
+    }
+    return reshape(add(Op::concatenate, slabs, {static_cast<int64_t>(axis)}), node_.type.shape);
   }
 
   /// Moving only axes of extent 1 is a reshape.

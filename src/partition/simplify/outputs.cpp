@@ -29,13 +29,23 @@ Operands parts_of(const Graph& graph, NodeId value) {
 
 }  // namespace
 
-void OutputParts::split(Graph& graph, uint64_t most_gathered_bytes) {
-  originals_ = std::exchange(graph.outputs, {});
-  for (const auto& [name, value] : originals_) {
+void OutputParts::skip_reshapes(Graph& graph) {
+  originals_ = graph.outputs;
+  for (NamedValue& output : graph.outputs) {
+    while (graph[output.node].op == Op::reshape && graph[output.node].rank == kUnplaced) {
+      output.node = graph[output.node].operands[0];
+    }
+  }
+  if (!std::ranges::equal(graph.outputs, originals_, {}, &NamedValue::node, &NamedValue::node)) unlist_unread(graph);
+}
+
+void split_outputs(Graph& graph, uint64_t most_gathered_bytes) {
+  const std::vector<NamedValue> wholes = std::exchange(graph.outputs, {});
+  for (const auto& [name, value] : wholes) {
     const bool large = std::cmp_greater(graph[value].type.bytes(), most_gathered_bytes);
     for (const NodeId part : large ? parts_of(graph, value) : Operands{value}) graph.outputs.push_back({name, part});
   }
-  if (!std::ranges::equal(graph.outputs, originals_, {}, &NamedValue::node, &NamedValue::node)) unlist_unread(graph);
+  if (!std::ranges::equal(graph.outputs, wholes, {}, &NamedValue::node, &NamedValue::node)) unlist_unread(graph);
 }
 
 void OutputParts::rejoin(plan::Plan& plan) const {

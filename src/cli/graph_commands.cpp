@@ -20,6 +20,7 @@ struct Arguments {
   uint32_t cores = std::min(processor_count(), partition::kMaxWorkers);
   double round_trip_us = 2 * partition::Target{}.between_machines.latency_us;
   double bandwidth = 1000 / partition::Target{}.between_machines.byte_ns;
+  uint64_t memory_bytes = partition::Target{}.memory_bytes;
   std::string transport = "auto";
   std::string after;
   bool dot = false;
@@ -96,6 +97,7 @@ partition::Target imagine_cluster(const Arguments& arguments) {
   if (arguments.transport == "tcp") cluster.within_machine = partition::kLoopbackTcp;
   cluster.between_machines.latency_us = arguments.round_trip_us / 2;
   cluster.between_machines.byte_ns = 1000 / arguments.bandwidth;
+  cluster.memory_bytes = arguments.memory_bytes;
   return cluster;
 }
 
@@ -179,6 +181,8 @@ void add_graph_commands(CLI::App& app) {
   command->add_option("--round-trip", arguments->round_trip_us, "Between machines, in microseconds")
       ->check(CLI::Range(1.0, 1e7));
   command->add_option("--bandwidth", arguments->bandwidth, "Of a machine's link, in MB/s")->check(CLI::Range(1.0, 1e6));
+  command->add_option("--memory", arguments->memory_bytes, "Of each worker, such as 4GiB")
+      ->transform(CLI::AsSizeValue(true));
   command->add_option("--transport", arguments->transport, "Between workers of one machine")
       ->check(CLI::IsMember({"auto", "tcp"}));
   CLI::Option* dot = command->add_flag("--dot", arguments->dot, "Print a drawing for Graphviz");

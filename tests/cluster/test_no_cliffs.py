@@ -19,8 +19,6 @@ MADE_BY_THE_COMPILER = {
 
 @pytest.mark.parametrize("row", ROWS, ids=lambda row: row.name)
 def test_memory_and_bytes_received_fall_with_the_width(row, tmp_path):
-    if row.name.partition("-")[0] in boxes.NOT_YET:
-        pytest.skip("it isn't split yet")
     cliffs.check(row, *cliffs.trace(row), tmp_path)
 
 

@@ -19,8 +19,8 @@ def explanation(graph, inputs, workers, folder, *options):
     return subprocess.run(command, cwd=folder, stdout=subprocess.PIPE, check=True, timeout=120, text=True).stdout
 
 
-def explain(graph, inputs, workers, folder):
-    return json.loads(explanation(graph, inputs, workers, folder, "--json"))
+def explain(graph, inputs, workers, folder, *options):
+    return json.loads(explanation(graph, inputs, workers, folder, "--json", *options))
 
 
 def assert_split_with_little_traffic(graph, inputs, workers, most_bytes, folder):

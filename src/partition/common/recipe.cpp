@@ -232,8 +232,8 @@ std::optional<Seam> seam_of_reshape(const Graph& graph, const Node& node, const 
     const GroupRun fetched = run_around(group.from, from, group.elements, made.begin, made.end - 1, read);
     int64_t wanted = 1;
     for (const int64_t some : group.to) wanted *= box.size[some];
-    if (fetched.end - fetched.begin < 2 * wanted) continue;
     const bool has_gaps = wanted < made.end - made.begin;
+    if (fetched.end - fetched.begin - wanted <= (has_gaps ? wanted / 8 : wanted)) continue;
     if (has_gaps && runs > kMostLaps) continue;
     const int64_t before = has_gaps ? box.size[*axis] / 2 : (fetched.begin + fetched.row - made.begin) / made.row;
     return Seam{static_cast<size_t>(*axis), box.start[*axis] + std::clamp<int64_t>(before, 1, box.size[*axis] - 1)};

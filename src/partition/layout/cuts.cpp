@@ -10,9 +10,6 @@
 namespace loomsplit::partition {
 namespace {
 
-/// How much larger than a fair share a part may be.
-constexpr double kMostImbalance = 1.1;
-
 int64_t largest_part(const Cuts& cuts) {
   int64_t largest = 0;
   for (size_t part = 0; part + 1 < cuts.size(); ++part) largest = std::max(largest, cuts[part + 1] - cuts[part]);
@@ -51,8 +48,8 @@ Cuts balanced(Cuts cuts, const Pattern& pattern, int64_t granule) {
 }
 
 /// Every lap is cut alike, as nearly as the granule allows.
-Cuts cuts_in_laps(int64_t extent, const Split::Axis& axis, int64_t granule) {
-  const Cuts laps = even_cuts(extent, axis.laps, granule);
+Cuts cuts_in_laps(int64_t extent, const Split::Axis& axis, int64_t granule, int64_t leaf) {
+  const Cuts laps = even_cuts(extent, axis.laps, std::min(granule, leaf));
   Cuts cuts{0};
   for (uint32_t lap = 0; lap < axis.laps; ++lap) {
     const Cuts within = even_cuts(laps[lap + 1] - laps[lap], axis.parts, granule);
@@ -108,7 +105,7 @@ class Cutter {
       const Factor& factor = site.factors[axis.factor];
       const Dimension& dimension = sites_.dimensions[site.dimensions[axis.factor]];
       const int64_t granule = site.measures[axis.factor].granule_for(factor.extent, axis.parts * axis.laps);
-      Cuts cuts = cuts_in_laps(factor.extent, axis, granule);
+      Cuts cuts = cuts_in_laps(factor.extent, axis, granule, site.measures[axis.factor].leaf);
       if (dimension.pattern != nullptr && dimension.pattern->rows() == factor.extent) {
         cuts = balanced(std::move(cuts), *dimension.pattern, granule);
       }
@@ -154,12 +151,13 @@ class Cutter {
       };
       // The reader's laps lie over some of this value's, or the other way round.
       const int64_t lap = extent / axis.laps;
-      const bool has_laps = axis.laps > 1 || division->laps > 1;
+      const bool has_laps = axis.laps != division->laps;
       if (has_laps && std::abs(read_at(division->cuts[axis.parts]) - read_at(0) - lap) > fair_part) continue;
       const int64_t before = has_laps ? std::llround(static_cast<double>(read_at(0)) / static_cast<double>(lap)) : 0;
       Cuts cuts{0};
       for (uint32_t part = 1; part <= axis.parts * axis.laps; ++part) {
-        const int64_t at = read_at(division->cuts[part % axis.parts]) + (part / axis.parts - before) * lap;
+        const int64_t at = has_laps ? read_at(division->cuts[part % axis.parts]) + (part / axis.parts - before) * lap
+                                    : read_at(division->cuts[part]);
         cuts.push_back(std::clamp(at, cuts.back(), extent));
       }
       cuts.back() = extent;

@@ -14,6 +14,9 @@ namespace {
 
 constexpr double kCompilingAPiece = 200;
 constexpr double kStartingAPiece = 20;
+/// A worker holds about this many large pieces.
+constexpr double kArraysAtOnce = 16;
+constexpr double kCrowdedByte = 1000;
 /// What a piece pays for each row that it holds only part of, in broken loops and gathered halos.
 constexpr double kShortenedRow = 4;
 /// A product reads all of an operand that isn't divided, however little of the arithmetic it does.
@@ -82,6 +85,8 @@ Prices::Prices(const Graph& graph, const Sites& sites, const Target& target, dou
   // A worker sends about as much as it receives. Its port works meanwhile.
   message_ = overhead * 2 * empty.at_each_end;
   byte_ = overhead * std::max(2 * (one_byte.at_each_end - empty.at_each_end), one_byte.at_port - empty.at_port);
+  compiling_ = target.use_every_worker ? 0 : overhead * kCompilingAPiece;
+  if (target.is_thrifty()) roomy_bytes_ = static_cast<double>(target.memory_bytes) / kArraysAtOnce;
 }
 
 int64_t Prices::granule_of(const Site& site, const Split::Axis& axis) const {
@@ -181,6 +186,28 @@ double Prices::combining(const Site& site, const Split& split) const {
   return parts == 1 || node.op == Op::check ? 0 : 2 * (hop_ + std::log2(parts) * (message_ + byte_ * bytes));
 }
 
+/// Once a plan hasn't fitted, a piece that holds too much of an array costs more than any way of dividing it.
+double Prices::crowding(const Site& site, const Split& split) const {
+  if (roomy_bytes_ == HUGE_VAL || is_view(graph_, graph_[site.node])) return 0;
+  const auto excess = [&](NodeId value, const auto& factor_of) {
+    const Type& type = graph_[value].type;
+    auto bytes = static_cast<double>(type.bytes());
+    for (size_t axis = 0; axis < type.shape.size(); ++axis) {
+      const Split::Axis* divided = factor_of(axis);
+      if (divided != nullptr) bytes /= std::min<double>(divided->parts, static_cast<double>(type.shape[axis]));
+    }
+    return std::max(bytes - roomy_bytes_, 0.0);
+  };
+  double bytes = excess(site.node, [&](size_t axis) { return split.find(axis); });
+  const Node& node = graph_[site.node];
+  for (size_t operand = 0; is_work(node) && node.op != Op::slice && operand < node.operands.size(); ++operand) {
+    const Ties& ties = site.factors.operands[operand];
+    bytes += excess(node.operands[operand],
+                    [&](size_t axis) { return ties[axis] ? split.find(ties[axis]->factor) : nullptr; });
+  }
+  return kCrowdedByte * bytes;
+}
+
 double Prices::of_site(SiteId id, const Split& split) const {
   const Site& site = sites_.sites[id];
   double time = site.repeats * (work(site, split) + combining(site, split)) + halos(site, split);
@@ -191,7 +218,7 @@ double Prices::of_site(SiteId id, const Split& split) const {
   }
   double pieces = split.axes.empty() ? 0 : pieces_of(split);
   for (const Split::Axis& axis : split.axes) pieces *= axis.laps;
-  return time + overhead_ * kCompilingAPiece * pieces;
+  return time + site.repeats * crowding(site, split) + compiling_ * pieces;
 }
 
 double Prices::of_edge(const Edge& edge, const Split& from, const Split& to) const {

@@ -1,6 +1,8 @@
 // Rough times, in nanoseconds, by which layouts are compared.
 #pragma once
 
+#include <cmath>
+
 #include "partition/layout/sites.h"
 #include "partition/target.h"
 
@@ -40,11 +42,13 @@ class Prices {
   double work(const Site& site, const Split& split) const;
   double halos(const Site& site, const Split& split) const;
   double combining(const Site& site, const Split& split) const;
+  double crowding(const Site& site, const Split& split) const;
 
   const Graph& graph_;
   const Sites& sites_;
   double overhead_, machines_;
-  double hop_, message_, byte_;
+  double hop_, message_, byte_, compiling_;
+  double roomy_bytes_ = HUGE_VAL;
 };
 
 }  // namespace loomsplit::partition

@@ -1,7 +1,6 @@
 // A graph as the choice of layouts sees it.
 #pragma once
 
-#include <numeric>
 #include <span>
 #include <vector>
 
@@ -13,16 +12,21 @@ namespace loomsplit::partition {
 using SiteId = uint32_t;
 using DimensionId = uint32_t;
 
+/// How much larger than a fair share a part may be.
+constexpr double kMostImbalance = 1.1;
+
 /// Where a factor lies in its dimension.
 struct Measure {
   double unit = 1;      ///< The length of one index. Tied indices have equal lengths.
-  int64_t granule = 1;  ///< With cuts at multiples of this, those of the dimension's long sums fall between leaves.
-  int64_t row = 1;      ///< And at multiples of this, between the rows that a reshape flattens.
+  int64_t leaf = 1;  ///< The longest of the dimension's long sums, but for those that flatten this factor's rows.
+  /// With cuts at multiples of this, all members are cut between leaves, and between the rows that they flatten.
+  int64_t granule = 1;
 
   int64_t granule_for(int64_t extent, uint32_t parts) const {
-    if (const int64_t both = std::lcm(granule, row); extent % row == 0 && 4 * both * parts <= extent) return both;
+    const int64_t largest = (extent + granule * parts - 1) / (granule * parts) * granule;
+    if (static_cast<double>(largest * parts) <= kMostImbalance * static_cast<double>(extent)) return granule;
     // Parts much smaller than a sum's leaves ignore them, and the sum gathers.
-    return granule * parts <= 2 * extent ? granule : 1;
+    return leaf * parts <= 2 * extent ? leaf : 1;
   }
 };
 

@@ -21,16 +21,17 @@ class Row(NamedTuple):
     inputs: Callable = lambda n: {}  # more of them, such as indices that are known before the run
     n: int = 1 << 22
     cliff: str = ""  # why it can't be split, if so
+    serial: bool = False  # pieces run in turn, so a plan with memory to spare may spend it on something quicker
 
 
-def along_each_axis(name, fn, *, cliff="", cliff_across=""):
+def along_each_axis(name, fn, *, cliff=""):
     """Rows for `fn(xp, x, i, axis)` on three axes, of which only one is long enough to split, and on a square.
 
-    `cliff` holds where the long axis is `axis`, and `cliff_across` where it is another.
+    `cliff` holds where the long axis is `axis`.
     """
     rows = [
         Row(f"{name}-axis{axis}-long{long}", functools.partial(fn, axis=axis), functools.partial(_one_long, long),
-            cliff=cliff if axis == long else cliff_across)
+            cliff=cliff if axis == long else "")
         for axis, long in [(0, 0), (1, 1), (2, 2), (0, 1), (1, 2), (2, 0)]
     ]
     return rows + [on_a_square(f"{name}-axis{axis}-square", functools.partial(fn, axis=axis)) for axis in (0, 1)]
@@ -74,7 +75,8 @@ def trace(row, convert=ls.trace, **options):
 
 def check(row, graph, inputs, folder):
     """A worker's memory and bytes received fall with the width, or else the plan names a line that gathers."""
-    few, many = (explain(graph, inputs, workers, folder) for workers in (FEW, MANY))
+    options = ["--memory", "128MiB"] if row.serial else []
+    few, many = (explain(graph, inputs, workers, folder, *options) for workers in (FEW, MANY))
     share = 8 * np.prod(row.shape(row.n)) / MANY
 
     def falls(figure):

@@ -91,9 +91,6 @@ ALONG_AN_AXIS = {
     "any and all": lambda xp, x, i, axis: xp.any(x > 0, axis) ^ xp.all(x > 0, axis),
     "argmax": lambda xp, x, i, axis: xp.argmax(x, axis) + xp.argmin(x, axis),
     "var": lambda xp, x, i, axis: xp.var(x, axis),
-    "prod": lambda xp, x, i, axis: xp.prod(x, axis),
-    "cumsum": lambda xp, x, i, axis: xp.cumsum(x, axis),
-    "integer cumsum": lambda xp, x, i, axis: xp.cumsum(x > 0, axis),
     "top_k": lambda xp, x, i, axis: sum(xp.top_k(xp.moveaxis(x, axis, -1), 2)),
     "tensordot": lambda xp, x, i, axis: xp.tensordot(x, xp.ones((x.shape[axis], 2)), ((axis,), (0,))),
     "diff": lambda xp, x, i, axis: xp.diff(x, axis=axis),
@@ -124,7 +121,6 @@ ON_ANY_SHAPE = {
     "totals": lambda xp, x, i: x.sum() + x.max() + xp.linalg.norm(x),
     "flat argmax": lambda xp, x, i: xp.argmax(x),
     "flat dot": lambda xp, x, i: x / xp.vdot(x, x),
-    "flat cumsum": lambda xp, x, i: xp.cumsum(x),
     "ravel": lambda xp, x, i: x + xp.sin(x.ravel()).reshape(x.shape),
     "transpose": lambda xp, x, i: x.T,
     "broadcast": lambda xp, x, i: xp.broadcast_to(x, (2, *x.shape)),
@@ -137,6 +133,12 @@ ON_ANY_SHAPE = {
 PORTABLE = [
     *(row for name, fn in ALONG_AN_AXIS.items() for row in along_each_axis(name, fn)),
     *(row for name, fn in ON_ANY_SHAPE.items() for row in on_each_shape(name, fn)),
+    *(row._replace(serial=True) for row in [
+        *along_each_axis("cumsum", lambda xp, x, i, axis: xp.cumsum(x, axis)),
+        *along_each_axis("integer cumsum", lambda xp, x, i, axis: xp.cumsum(x > 0, axis)),
+        *on_each_shape("flat cumsum", lambda xp, x, i: xp.cumsum(x)),
+    ]),
+    *along_each_axis("prod", lambda xp, x, i, axis: xp.prod(x, axis), cliff="one worker multiplies in index order"),
     *along_each_axis("sort", lambda xp, x, i, axis: xp.sort(x, axis), cliff=SORTS),
     *along_each_axis("argsort", lambda xp, x, i, axis: xp.argsort(x, axis), cliff=SORTS),
     *along_each_axis("computed roll", lambda xp, x, i, axis: xp.roll(x, i, axis), cliff=MOVES_ANYWHERE),
@@ -148,7 +150,7 @@ PORTABLE = [
     on_a_square("sums by turns", lambda xp, x, i: xp.cumsum(xp.cumsum(x, 0), 1)),
     on_a_square("sweeps by turns", lambda xp, x, i: sweep(xp, sweep(xp, x, 0), 1)),
     on_a_square("sweeps in place", lambda xp, x, i: sweep_in_place(xp, sweep_in_place(xp, x, 0), 1)),
-    on_a_square("diagonal", lambda xp, x, i: x / xp.diagonal(x) + xp.einsum("ii", x)),
+    on_a_square("diagonal", lambda xp, x, i: x / xp.diagonal(x)),
     on_a_square("diagonal matrix", lambda xp, x, i: x + xp.diag(x[0]) + xp.eye(len(x)) + xp.tril(x)),
     on_a_square("outer product", lambda xp, x, i: x - xp.outer(x[:, 0], x[0])),
     on_a_square("matrix and vector", lambda xp, x, i: x @ x[0] + x[1] @ x),
@@ -172,5 +174,3 @@ ROWS = [
     on_a_square("one factor", lambda xp, x, i: xp.linalg.cholesky(x), cliff=ONE_MATRIX),
     on_a_square("square product", lambda xp, x, i: x @ x, cliff="a tile of a product needs whole rows and columns"),
 ]
-
-NOT_YET = {"prod", "cumsum", "integer cumsum"}

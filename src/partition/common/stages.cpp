@@ -10,6 +10,8 @@ namespace {
 
 /// A value with this many remote readers leaves before its own worker goes on with it.
 constexpr size_t kBroadcastReaders = 3;
+/// A pass over this much takes longer than starting another block.
+constexpr int64_t kLongSweepBytes = 16 << 10;
 
 void raise(Stage& stage, Stage at_least) {
   stage = {std::max(stage.hops, at_least.hops), std::max(stage.after, at_least.after)};
@@ -23,9 +25,12 @@ class Stager {
         earlier_reads_(graph),
         stages_(graph.nodes.size()),
         read_within_(graph.regions.size()),
-        broadcast_(graph.nodes.size()) {
+        broadcast_(graph.nodes.size()),
+        halo_(graph.nodes.size()),
+        gives_halo_(graph.nodes.size()) {
     for (const auto& [value, readers] : participants.remote_readers) {
       broadcast_[value] = has_kernel(graph[value].op) && readers.count() >= kBroadcastReaders;
+      if (graph[value].op == Op::slice) halo_[value] = gives_halo_[graph[value].operands[0]] = true;
     }
   }
 
@@ -42,6 +47,7 @@ class Stager {
       if (is_work(node)) {
         for (const NodeId operand : node.operands) raise(stages_[id], stage_of_reader(node, operand));
         raise(stages_[id], after_earlier_reads(id));
+        if (shifts_after_a_halo(id)) raise(stages_[id], {stages_[node.operands[0]].hops + 1});
         if (arrays_in_order_ && touches_an_array(graph_, node)) {
           raise(stages_[id], of_last_array[node.rank]);
           of_last_array[node.rank] = stages_[id];
@@ -66,6 +72,16 @@ class Stager {
     if (value.region != kRootRegion && owner_of(value) == owner_of(reader)) return {hops};  // A body, its condition.
     return {.hops =
                 remote && frame_of_region(graph_, value.region) == frame_of_region(graph_, reader.region) ? 1U : 0U};
+  }
+
+  /// A worker that only gives halos, as at the head of an upwind stencil, would otherwise do all its sweeps in one
+  /// block and send at the end. So would the next one then, and the workers would run one after another.
+  bool shifts_after_a_halo(NodeId id) const {
+    const Node& node = graph_[id];
+    if (node.op != Op::slice || halo_[id] || !gives_halo_[node.operands[0]]) return false;
+    const Node& whole = graph_[node.operands[0]];
+    return has_kernel(whole.op) && whole.region == node.region &&
+           node.type.bytes() >= std::max(kLongSweepBytes, whole.type.bytes() / 8);
   }
 
   Stage after_earlier_reads(NodeId update) const {
@@ -95,7 +111,7 @@ class Stager {
   std::vector<Stage> stages_;
   /// For each region: the latest of its values that its current loop or branch reads.
   std::vector<Stage> read_within_;
-  std::vector<bool> broadcast_;
+  std::vector<bool> broadcast_, halo_, gives_halo_;
   uint32_t controls_ = 0;
 };
 

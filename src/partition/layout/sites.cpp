@@ -173,6 +173,7 @@ void find_granules(Sites& sites, const Dimension& dimension) {
     for (const auto& [leaf, unit] : leaves) {
       const double terms = measure.unit / unit;
       const bool is_whole = terms >= 1 && terms < 1e15 && std::abs(terms - std::round(terms)) < 1e-6;
+      if (!is_whole || terms < 1.5) measure.leaf = std::max(measure.leaf, leaf);
       measure.granule =
           std::max(measure.granule, leaf / std::gcd(leaf, is_whole ? static_cast<int64_t>(std::round(terms)) : 1));
     }
@@ -195,7 +196,8 @@ void find_rows(const Graph& graph, Sites& sites) {
   for (Site& site : sites.sites) {
     for (size_t factor = 0; factor < site.measures.size(); ++factor) {
       const auto found = rows.find({site.dimensions[factor], site.measures[factor].unit});
-      if (found != rows.end()) site.measures[factor].row = std::max<int64_t>(found->second, 1);
+      if (found == rows.end() || found->second == 0 || site.factors[factor].extent % found->second != 0) continue;
+      site.measures[factor].granule = std::lcm(site.measures[factor].granule, found->second);
     }
   }
 }

@@ -17,7 +17,7 @@ constexpr double kMostImbalance = 1.1;
 
 /// Where a factor lies in its dimension.
 struct Measure {
-  double unit = 1;      ///< The length of one index. Tied indices have equal lengths.
+  double unit = 1;   ///< The length of one index. Tied indices have equal lengths.
   int64_t leaf = 1;  ///< The longest of the dimension's long sums, but for those that flatten this factor's rows.
   /// With cuts at multiples of this, all members are cut between leaves, and between the rows that they flatten.
   int64_t granule = 1;

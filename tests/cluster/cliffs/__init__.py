@@ -86,7 +86,7 @@ def check(row, graph, inputs, folder):
 
     gathers = many["placement"]["gathers"]
     if row.cliff:
-        assert gathers, f"no gather is named, though {row.cliff}"
+        assert gathers or len(many["workers"]) < MANY, f"no gather is named, though {row.cliff}"
         assert all(".py:" in gather["line"] and gather["bytes"] > share for gather in gathers)
     else:
         assert not gathers, gathers

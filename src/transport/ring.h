@@ -30,10 +30,10 @@ struct Ring {
   std::atomic_ref<uint64_t> length_at(uint64_t position) { return std::atomic_ref(words[position % kBytes / kWord]); }
   char* payload_at(uint64_t position) { return reinterpret_cast<char*>(words) + position % kBytes + kWord; }
 
-  /// Asks for the lines that follow the one at `position`, so that they cross between cores side by side.
+  /// Asks for a segment's lines and the one after them, so that they cross between cores side by side.
   template <bool ForWriting>
   void prefetch(uint64_t position, size_t bytes) {
-    for (size_t ahead = kLine; ahead <= std::min(bytes, kMostPrefetched); ahead += kLine)
+    for (size_t ahead = 0; ahead <= std::min(bytes, kMostPrefetched); ahead += kLine)
       __builtin_prefetch(payload_at(position + ahead), ForWriting);
   }
 
@@ -46,6 +46,9 @@ static_assert(std::atomic<uint64_t>::is_always_lock_free);
 class RingWriter {
  public:
   explicit RingWriter(Ring& ring) : ring_(ring) {}
+
+  /// Starts to fetch the lines that a write of this length will need.
+  void look_ahead(size_t length) const { ring_.prefetch</*ForWriting=*/true>(position_, Ring::footprint(length)); }
 
   /// Removes from `bytes` what fits. Returns whether any did.
   bool write(Gather& bytes) {
@@ -68,8 +71,6 @@ class RingWriter {
       ring_.length_at(position_).store(length, std::memory_order_release);
       position_ = next;
     }
-    // The next packet is likely to be as long.
-    ring_.prefetch</*ForWriting=*/true>(position_, position_ - start);
     return position_ != start;
   }
 
@@ -112,7 +113,6 @@ class RingReader {
       if (length == 0) break;
       require(length <= Ring::kBytes - position_ % Ring::kBytes - Ring::kWord, "a shared ring is damaged");
       const uint64_t next = position_ + Ring::footprint(length);
-      ring_.prefetch</*ForWriting=*/false>(position_, next - position_);
       sink({ring_.payload_at(position_), length});
       position_ = next;
       if (position_ - freed_ >= Ring::kStep) {

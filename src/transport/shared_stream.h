@@ -25,7 +25,8 @@ class SharedStream final : public Stream {
   /// Wakes the peer, unless it is looking.
   void ring_bell();
 
-  /// These three need no system call.
+  /// These four need no system call.
+  void prepare_write(size_t length) const { writer_.look_ahead(length); }
   bool has_input() const { return reader_.has_input(); }
   void look_ahead() const { reader_.look_ahead(); }
   void read_ring(ByteSink sink);

@@ -72,12 +72,17 @@ void Switchboard::start(SessionState& session, Receiver& receiver) {
   holding_ = true;
 }
 
-// A bell needs a fence, which waits until every line that was written is this core's. So all rings are written first.
+// The rings' lines come from other cores. Those journeys overlap if all are asked for first, and no bell's fence comes
+// between the writes.
 void Switchboard::send(SessionState& session, Packets packets) {
   const Lock lock(mutex_);
   if (session.finished) return;
   for (const auto& [peer, packet] : packets) {
     ensure(peer < session.peers.size() && session.peers[peer], "rank {} is not among this worker's peers", peer);
+    if (const SharedStream* rings = session.peers[peer]->link.rings())
+      rings->prepare_write(sizeof(FrameHeader) + packet.size());
+  }
+  for (const auto& [peer, packet] : packets) {
     Neighbour& other = *session.peers[peer];
     if (batching_ && other.link.can_gather(packet)) {
       if (!other.link.has_gathered()) batched_.push_back(session.peers[peer]);

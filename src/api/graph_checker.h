@@ -12,7 +12,7 @@ class GraphChecker {
   explicit GraphChecker(coordinator::Coordinator& owner);
 
   /// Throws `invalid` unless the file is a valid graph that takes exactly these inputs.
-  void check(const store::Blob& file, const coordinator::NamedArrays& inputs, const std::string& user = {});
+  void check(const store::Blob& file, const coordinator::NamedArrays& inputs, const std::string& user);
 
  private:
   std::shared_ptr<const Graph> inputs_of(const std::string& user, const store::Blob& file);

@@ -74,7 +74,8 @@ class Batch {
     if (const auto client = client_release(call_, shared_.graph)) {
       reference::require_same_bits(*client, reference::this_release());
     }
-    for (const Submission& submission : submissions_) services_.graphs.check(submission.graph, submission.inputs);
+    for (const Submission& submission : submissions_)
+      services_.graphs.check(submission.graph, submission.inputs, call_.caller.user);
     services_.chunks.keep(call_.account, borrowed_);
     services_.chunks.put_enclosed(call_.account, enclosed_);
     return std::move(submissions_);

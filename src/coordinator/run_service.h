@@ -42,7 +42,7 @@ class RunService {
   ///   failures    [{attempt, worker (or null), cause, at}], the latest few
   ///   resumed_from  [{loop, path: [{loop, iteration}], iteration}]
   ///   checkpoints   the same, with attempt, bytes, at and durable: the latest few
-  ///   work_at_risk  while executing: {seconds, durable_seconds} since the last of those, and the last durable one
+  ///   work_at_risk  while executing: {seconds, durable_seconds} that a restart would redo, and one from the store
   ///   computing   {worker: the share of its time}, and `waiting_for`: the one that holds up the others, or null
   ///   queue       while queued: {place (from 1, among the user's runs), reason}
   ///   loops       while running: {name: {iteration, iterations, instances}}

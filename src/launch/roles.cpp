@@ -60,8 +60,17 @@ api::ServerOptions api_options(const Config& config) {
   return options;
 }
 
+/// A new process spends a fifth of a compile on page faults, unless its heap grows in huge pages and stays.
+void tune_compilers_allocator() {
+  setenv("GLIBC_TUNABLES",
+         "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=0x800000:glibc.malloc.mmap_threshold=0x2000000:"
+         "glibc.malloc.trim_threshold=0x4000000",
+         /*replace=*/0);
+}
+
 void run_coordinator(const Config& config) {
   limit_arenas();
+  tune_compilers_allocator();
   const CoordinatorRef* self = config.own_coordinator();
   require(self != nullptr, "{} is not a coordinator", config.name);
   TroubleAsker witness(config);

@@ -83,4 +83,12 @@ struct CopyId {
   void serialize(auto& archive) { archive(attempt, name, rank); }
 };
 
+/// A stretch of an attempt, counted from when the worker heard of that.
+struct Span {
+  Duration from{};
+  Duration to{};
+
+  void serialize(auto& archive) { archive(from, to); }
+};
+
 }  // namespace loomsplit::protocol

@@ -66,8 +66,9 @@ struct AttemptPulse {
   bool working = false;
   runtime::Stats stats;
   Effort effort;
+  Duration age{};  ///< As in `Span`.
 
-  void serialize(auto& archive) { archive(attempt, working, stats, effort); }
+  void serialize(auto& archive) { archive(attempt, working, stats, effort, age); }
 };
 
 struct WorkerHeartbeat {
@@ -94,8 +95,9 @@ struct CheckpointPart {
   runtime::CheckpointName name;
   std::vector<runtime::SavedPiece> pieces;
   Duration pause{};  ///< For which it computed nothing, to copy them.
+  Span span;         ///< Since it entered the instance: the work that the checkpoint skips.
 
-  void serialize(auto& archive) { archive(attempt, name, pieces, pause); }
+  void serialize(auto& archive) { archive(attempt, name, pieces, pause, span); }
 };
 
 /// Sent when the worker gets a copy, and for each that it has when it joins.

@@ -90,10 +90,11 @@ struct StartAttempt {
   std::set<NodeId> saves;                ///< This worker's `emit`s whose values go to the store.
   Charter charter;
   uint64_t max_logged_bytes = UINT64_MAX;  ///< Of the whole run.
+  std::map<LoopId, Duration> exits;        ///< See `Executor::save_exits`.
 
   void serialize(auto& archive) {
     archive(attempt, plan_key, plan, stored_plan, peers, inputs, resumes, checkpoint_every, timeline, seat, seats, logs,
-            intervals, charter, saves, max_logged_bytes);
+            intervals, charter, saves, max_logged_bytes, exits);
   }
 };
 

@@ -71,6 +71,14 @@ class Executor::Engine {
     if (const auto index = plan_->find(plan::frame_of(loop))) context_.frames[*index]->marking().every = interval;
   }
 
+  void save_exits(LoopId loop, Duration least) {
+    if (const auto index = plan_->find(plan::frame_of(loop))) context_.frames[*index]->marking().exit_after = least;
+  }
+
+  Instant entered(const CheckpointName& name) const {
+    return context_.frames[plan_->find(plan::frame_of(name.loop)).value()]->entered(name.path);
+  }
+
   void want_checkpoints() {
     for (const auto& frame : context_.frames) frame->marking().wanted = true;
   }
@@ -186,6 +194,8 @@ plan::Moment Executor::frontier() const { return engine_->frontier(); }
 void Executor::skip_from(const plan::Moment& failure) { engine_->skip_from(failure); }
 void Executor::checkpoint_settled(LoopId loop) { engine_->checkpoint_settled(loop); }
 void Executor::space_checkpoints(LoopId loop, Duration interval) { engine_->space_checkpoints(loop, interval); }
+void Executor::save_exits(LoopId loop, Duration least) { engine_->save_exits(loop, least); }
+Instant Executor::entered(const CheckpointName& name) const { return engine_->entered(name); }
 void Executor::want_checkpoints() { engine_->want_checkpoints(); }
 bool Executor::finished() const { return engine_->finished(); }
 std::vector<ByteView> Executor::outputs() { return engine_->outputs(); }

@@ -103,6 +103,10 @@ class Executor {
   void checkpoint_settled(LoopId loop);
   /// Replaces `Start::checkpoint_every` for one loop.
   void space_checkpoints(LoopId loop, Duration interval);
+  /// For a loop that another follows: an instance that has unsaved work of that much marks its exit.
+  void save_exits(LoopId loop, Duration least);
+  /// When this worker entered the checkpoint's instance. Ask during `Host::checkpoint_reached`.
+  Instant entered(const CheckpointName& name) const;
   /// If checkpoints are on, each loop that is led here marks one as soon as it can.
   void want_checkpoints();
 

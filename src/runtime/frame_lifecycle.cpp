@@ -70,6 +70,7 @@ bool FrameRunner::enter_instance() {
   Step* parent_step = admitted_.front();
   admitted_.pop_front();
   Instance& instance = instances_.emplace_back(Instance{.parent = parent_step, .path = parent().path_of(*parent_step)});
+  if (context_.start.checkpoint_every) instance.entered = context_.host.now();
   const std::span<const plan::Operand> inputs = entry_task().inputs;
   for (const plan::Operand capture : inputs.subspan(frame_.carried.size())) {
     instance.captures.push_back(buffer_of(*parent_step, capture));

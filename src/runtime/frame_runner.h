@@ -73,6 +73,7 @@ class FrameRunner {
   /// Returns whether the frame must stay in `Context::talking`.
   bool send_riding_control() { return talking_ = control_.send_riders(context_.outbox); }
 
+  const std::deque<Instance>& instances() const { return instances_; }
   LoopStats stats() const;
 
  private:

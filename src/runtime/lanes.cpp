@@ -25,6 +25,14 @@ std::optional<plan::Moment> Lanes::frontier_within(const Step& parent) const {
   return std::nullopt;
 }
 
+Instant Lanes::entered(const Path& path) const {
+  for (const FrameRunner& lane : lanes_) {
+    const auto instance = std::ranges::find(lane.instances(), path, &Instance::path);
+    if (instance != lane.instances().end()) return instance->entered;
+  }
+  fail(ErrorKind::internal, "a checkpoint's instance isn't under way");
+}
+
 LoopStats Lanes::stats() const {
   LoopStats total;
   for (const FrameRunner& lane : lanes_) {

@@ -21,6 +21,8 @@ class Lanes {
   /// The frontier in the instance that this step of the parent frame holds, if that is under way.
   std::optional<plan::Moment> frontier_within(const Step& parent) const;
 
+  /// Of an instance that is under way.
+  Instant entered(const Path& path) const;
   Marking& marking() { return marking_; }
   LoopStats stats() const;
 

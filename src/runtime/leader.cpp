@@ -26,7 +26,8 @@ void Leader::enter(Tag first, bool resumed, Instant now) {
   decision_.closed = 0;
   decision_.mark = wire::Decision::kNoMark;
   older_ = newer_ = {now, decision_.gos};
-  saved_at_ = now;
+  comes_round_soon_ = entered_at_ && marking_.every && now - *entered_at_ < *marking_.every;
+  entered_at_ = saved_at_ = now;
   saved_iteration_ = first.iteration;
   has_saved_ = resumed;
 }
@@ -56,7 +57,9 @@ void Leader::mark_if_due(bool exits, Instant now) {
   // The next chance to mark is an iteration away.
   const bool due = marking_.wanted || unsaved + iteration_time_ >= *marking_.every;
   // A long instance also saves its end, or a restart would redo its tail as well as that of the next.
-  if (!due && !(exits && has_saved_)) return;
+  // So does a short one, if no checkpoint of another loop will skip it soon.
+  const bool saves_exit = has_saved_ || (unsaved >= marking_.exit_after && !comes_round_soon_);
+  if (!due && !(exits && saves_exit)) return;
   decision_.mark = saved_iteration_ = decision_.released;
   saved_at_ = now;
   has_saved_ = marking_.open = true;

@@ -14,8 +14,9 @@ namespace loomsplit::runtime {
 /// When a loop's leader marks checkpoints. The lanes of a frame share this.
 struct Marking {
   std::optional<Duration> every;
-  bool open = false;    ///< A checkpoint is marked, and not yet settled.
-  bool wanted = false;  ///< The next is due, whatever the time.
+  bool open = false;                      ///< A checkpoint is marked, and not yet settled.
+  bool wanted = false;                    ///< The next is due, whatever the time.
+  Duration exit_after = Duration::max();  ///< See `Executor::save_exits`.
 };
 
 class Leader {
@@ -51,6 +52,8 @@ class Leader {
   Reading older_, newer_;
   Duration iteration_time_{};
 
+  std::optional<Instant> entered_at_;
+  bool comes_round_soon_ = false;  ///< So the loop around it has iterations shorter than an interval.
   Instant saved_at_;
   int64_t saved_iteration_ = 0;
   bool has_saved_ = false;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/time.h"
 #include "plan/plan.h"
 #include "runtime/buffer_pool.h"
 
@@ -46,6 +47,7 @@ struct Instance {
   Step* parent = nullptr;
   Path path;                      ///< The parent's.
   std::vector<Buffer*> captures;  ///< Held by the parent's `enter` task until the instance ends.
+  Instant entered;                ///< If there are checkpoints.
 };
 
 enum class Gate : uint8_t { unreached, waiting, go, exit };

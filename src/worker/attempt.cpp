@@ -97,6 +97,7 @@ bool Attempt::load(const protocol::StartAttempt& order) {
     start.observer = timeline_.get();
     executor_ = session_->make_executor(plan_, std::move(start), *this);
     for (const auto& [loop, interval] : order.intervals) executor_->space_checkpoints(loop, interval);
+    for (const auto& [loop, least] : order.exits) executor_->save_exits(loop, least);
   });
 }
 
@@ -111,7 +112,7 @@ protocol::AttemptPulse Attempt::pulse() const {
   const std::lock_guard lock(stats_mutex_);
   // An attempt with tasks ready hasn't stalled, however long it waits for its turn.
   const bool working = loading_ || ready_ || long_block_moves_ || storing || throttled() || session_->receiving();
-  return {id_, !over_ && working, stats_, effort_.read(host_.now())};
+  return {id_, !over_ && working, stats_, effort_.read(host_.now()), host_.now() - began_};
 }
 
 void Attempt::start() {
@@ -252,10 +253,11 @@ void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
   frontier_due_ = {};  // Or the checkpoint would have to carry those values.
   Checkpoint checkpoint = std::move(checkpoints_[name]);
   checkpoints_.erase(name);
-  if (checkpoint.bytes == 0) return saves_.tell(protocol::CheckpointPart{id_, name});
+  const protocol::Span span{executor_->entered(name) - began_, host_.now() - began_};
+  if (checkpoint.bytes == 0) return saves_.tell(protocol::CheckpointPart{.attempt = id_, .name = name, .span = span});
   checkpoint.copy->shorten(checkpoint.bytes);
   shelf_.add_taken({id_, name, runtime::plan_of(*plan_).rank}, std::move(checkpoint.copy));
-  saves_.tell(protocol::CheckpointPart{id_, name, std::move(checkpoint.pieces), checkpoint.pause});
+  saves_.tell(protocol::CheckpointPart{id_, name, std::move(checkpoint.pieces), checkpoint.pause, span});
 }
 
 void Attempt::finish() {

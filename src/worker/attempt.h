@@ -127,6 +127,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   size_t log_bytes_ = 0;
   std::optional<plan::Moment> failure_;  ///< The earliest that is known, here or elsewhere.
   plan::Moment frontier_;                ///< The last that was sent.
+  const Instant began_ = host_.now();
   Instant frontier_due_;
 
   std::shared_ptr<AttemptHost> session_;  ///< Last, since it calls into the rest.

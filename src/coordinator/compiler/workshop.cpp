@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "coordinator/compiler/jobs.h"
-#include "coordinator/service/loop_states.h"
+#include "coordinator/compiler/loop_states.h"
 #include "graph/file.h"
 #include "graph/prune.h"
 

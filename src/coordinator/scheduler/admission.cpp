@@ -49,7 +49,7 @@ void Admission::pass(const std::vector<Run*>& restarts) {
   }
 
   std::set<Turn> turns;
-  for (const std::string& user : context_.queue.waiting_users()) turns.insert(turn_of(user, now));
+  for (const std::string& user : context_.queue.waiting_users()) turns.insert(turn_of(user));
   // Or one of the user's later runs would take its place.
   for (const Run* run : restarts) {
     if (run->is_being_set_aside())
@@ -60,6 +60,10 @@ void Admission::pass(const std::vector<Run*>& restarts) {
   if (standing && context_.queue.head(standing->user) != standing->run &&
       (standing->firm || !context_.queue.head(standing->user)))
     standing.reset();
+  std::erase_if(set_aside_, [&](const auto& entry) {
+    const RunRecord* record = context_.registry.find(entry.first);
+    return record == nullptr || !context_.queue.contains(*record);
+  });
   blocked_.clear();
   is_patient_ = false;
 
@@ -69,18 +73,19 @@ void Admission::pass(const std::vector<Run*>& restarts) {
     if (standing &&
         (standing->firm || turn.user == standing->user || width_of(run_(turn.head), placement) < standing->width)) {
       held = std::exchange(standing, std::nullopt);
-      turn = turn_of(held->user, now);
+      turn = turn_of(held->user);
     }
     turns.erase(turn);
     Run& run = run_(turn.head);
     const Try result = try_to_start(run, placement);
-    if (result.outcome == Outcome::left_queue && context_.queue.head(turn.user)) turns.insert(turn_of(turn.user, now));
+    if (result.outcome == Outcome::left_queue && context_.queue.head(turn.user)) turns.insert(turn_of(turn.user));
     const bool keeps = held && held->run == turn.head;
     if (result.outcome != Outcome::waits_for_room) continue;
+    if (run.record().state == RunState::running) set_aside_[turn.head] = result.demand;
     const Instant since = run.lacks_room_since(now) + patience_of(run.record());
     is_patient_ = is_patient_ || now < since;
     if (now < since) continue;
-    blocked_.push_back({turn.head, turn.user, result.demand, since});
+    blocked_.push_back({turn.head, turn.user, result.demand, since, run.may_stay_put_beyond(kLongestTurn)});
     if (reservation_) continue;
     reservation_ = keeps ? held : Reservation{turn.user, turn.head, now};
     reservation_->width = result.demand.width;
@@ -114,8 +119,9 @@ void Admission::tick() {
   }
   std::vector<Run*> due;
   std::ranges::copy_if(running, std::back_inserter(due), &Run::measure);
-  // What one move does must be seen before another is weighed.
-  if (std::ranges::any_of(running, &Run::is_stopping) || context_.pool.gathering()) return;
+  // What one move does should be seen before another is weighed, but a run that is slow to stop isn't waited for.
+  const auto is_about_to_stop = [](const Run* run) { return run->began_to_stop_within(kStagnantAfter); };
+  if (std::ranges::any_of(running, is_about_to_stop) || context_.pool.gathering()) return;
   const bool is_stagnant = reservation_ && now - reservation_->since >= kStagnantAfter;
   if (due.empty() && !is_stagnant) return;
   Placement placement = survey();
@@ -168,8 +174,8 @@ uint32_t Admission::width_of(Run& run, Placement& placement) const {
              : 0;
 }
 
-Admission::Turn Admission::turn_of(const std::string& user, Instant now) const {
-  return {context_.queue.usage(user, now) / *context_.limits_of(user).share, *context_.queue.head(user), user};
+Admission::Turn Admission::turn_of(const std::string& user) const {
+  return {context_.slots.usage(user) / *context_.limits_of(user).share, *context_.queue.head(user), user};
 }
 
 Admission::Try Admission::try_to_start(Run& run, Placement& placement) {
@@ -192,7 +198,7 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement) {
   if (forecast == nullptr) return not_ready();
 
   const Demand demand = best_offer(context_, run, *forecast, placement).demand;
-  if (!run.restarting() && uint64_t{context_.queue.held(user)} + demand.width > allowed) {
+  if (!run.restarting() && uint64_t{context_.slots.held(user)} + demand.width > allowed) {
     return wait(fmt::format("its user may use at most {} workers at once", allowed));
   }
   if (placement.large_enough(demand) < demand.width) return settle_too_large(run, demand, wanted, placement);
@@ -203,7 +209,14 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement) {
     const Shortage shortage = placement.shortage(demand, run.restarting() ? Lane::restart : Lane::normal);
     return wait(in_words(shortage, demand), {Outcome::waits_for_room, demand});
   }
-  run.start(std::move(workers), lane, placement);
+  if (lane == Lane::normal && !set_aside_.empty() && run.may_stay_put_beyond(kLongestTurn)) {
+    Placement after_them = placement;
+    for (const auto& [id, theirs] : set_aside_) after_them.reserve(theirs);
+    workers = after_them.choose(demand, lane);
+    if (workers.empty()) return wait("it has no checkpoints, so runs that were set aside get the room first");
+  }
+  set_aside_.erase(run.record().id);
+  run.start(workers, lane, placement);
   return {Outcome::left_queue};
 }
 
@@ -234,7 +247,7 @@ Admission::Try Admission::settle_too_large(Run& run, const Demand& demand, uint3
 }
 
 bool Admission::may_go_express(const Run& run, const Demand& demand) const {
-  return demand.width <= context_.policy.express_workers && context_.queue.held(run.record().user) == 0;
+  return demand.width <= context_.policy.express_workers && context_.slots.held(run.record().user) == 0;
 }
 
 }  // namespace loomsplit::coordinator

@@ -43,7 +43,7 @@ class Admission {
     bool firm = false;  ///< No run can take it, whoever's turn it is.
   };
 
-  Turn turn_of(const std::string& user, Instant now) const;
+  Turn turn_of(const std::string& user) const;
   void promote_overdue(Instant now);
   Try try_to_start(Run& run, Placement& placement);
   uint32_t width_of(Run& run, Placement& placement) const;
@@ -55,8 +55,9 @@ class Admission {
   Context& context_;
   std::function<Run&(RunId)> run_;
   std::optional<Reservation> reservation_;
-  std::vector<Blocked> blocked_;  ///< In the last pass, in turn.
-  bool is_patient_ = false;       ///< Some run lacks room, and isn't yet among those.
+  std::vector<Blocked> blocked_;       ///< In the last pass, in turn.
+  std::map<RunId, Demand> set_aside_;  ///< Those that lack room.
+  bool is_patient_ = false;            ///< Some run lacks room, and isn't yet among those.
   Instant promoted_, moved_, next_review_;
   std::shared_ptr<const partition::Target> cluster_;  ///< The usable workers. It is replaced only when it differs.
 };

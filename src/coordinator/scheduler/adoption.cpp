@@ -14,19 +14,22 @@ Adoption::Adoption(Context& context, const RunRecord& record, Setback if_given_u
     : context_(context),
       id_{record.id, record.attempts},
       width_(record.workers),
+      booking_(context.slots, record, width_),
       if_given_up_(std::move(if_given_up)) {}
 
 bool Adoption::accept(Worker& worker, protocol::AttemptClaim claim) {
   const plan::Rank rank = claim.charter.rank;
   if (claim.attempt != id_ || rank >= width_ || members_.contains(rank) || worker.seats.contains(id_.run)) return false;
-  worker.seats[id_.run] = {rank, claim.charter.memory_bytes};
+  booking_.seat(worker, {rank, claim.charter.memory_bytes});
   members_[rank] = {&worker, std::move(claim)};
   changed_ = context_.now();
   return true;
 }
 
 void Adoption::withdraw(Worker& worker) {
-  members_.erase(worker.seats.extract(id_.run).mapped().rank);
+  const plan::Rank rank = worker.seats.at(id_.run).rank;
+  members_.erase(rank);
+  booking_.unseat(rank);
   changed_ = context_.now();
 }
 
@@ -58,18 +61,11 @@ bool Adoption::fits(const CompiledPlan& plan, const RunDetail& detail) const {
          std::ranges::all_of(charter().resumed, is_covered);
 }
 
-std::vector<Worker*> Adoption::workers() const {
-  std::vector<Worker*> workers;
-  for (const auto& [rank, member] : members_) workers.push_back(member.worker);
-  return workers;
-}
-
 void Adoption::dismiss(bool returning) {
-  for (Worker* worker : workers()) {
-    context_.host.send(worker->channel, protocol::EndAttempt{id_});
-    worker->leaving[id_] = {worker->seats.extract(id_.run).mapped().bytes, returning};
+  for (const auto& [rank, member] : members_) {
+    context_.host.send(member.worker->channel, protocol::EndAttempt{id_});
+    member.worker->leaving[id_] = {member.claim.charter.memory_bytes, returning};
   }
-  members_.clear();
 }
 
 }  // namespace loomsplit::coordinator

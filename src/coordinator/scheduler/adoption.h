@@ -29,10 +29,9 @@ class Adoption {
   const protocol::Charter& charter() const { return members_.at(0).claim.charter; }
   /// Whether the workers run this plan, and have passed over no logged value that the detail lacks.
   bool fits(const CompiledPlan& plan, const RunDetail& detail) const;
-  /// By rank. They keep their seats.
-  std::vector<Worker*> workers() const;
+  Slots::Booking take_booking() { return std::move(booking_); }
 
-  /// Ends the claimants' parts, and frees their seats.
+  /// Ends the claimants' parts.
   void dismiss(bool returning);
 
  private:
@@ -44,6 +43,7 @@ class Adoption {
   Context& context_;
   const protocol::AttemptId id_;
   const uint32_t width_;
+  Slots::Booking booking_;
   const Setback if_given_up_;
   const Instant began_ = context_.now();
   Instant changed_ = began_;

@@ -91,7 +91,7 @@ Attempt::Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, const s
 
 void Attempt::start() {
   started_ = true;
-  last_work_ = context_.now();
+  began_ = last_work_ = context_.now();
   for (size_t rank = 0; rank < members_.size(); ++rank) {
     send_start(static_cast<plan::Rank>(rank), !members_[rank].worker->remember_plan(plan_->ranks[rank].key));
   }
@@ -130,6 +130,9 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
   start.checkpoint_every = checkpoints_->every;
   for (const auto& [loop, interval] : checkpoints_->intervals) {
     if (plan_->loops[loop].leader == rank) start.intervals[loop] = interval;
+  }
+  for (const auto& [loop, least] : checkpoints_->exits) {
+    if (plan_->loops[loop].leader == rank) start.exits[loop] = least;
   }
   context_.host.send_later(members_[rank].worker->channel,
                            [start = std::move(start), plan = plan_, &part, with_plan, submitted = detail_.submission,
@@ -173,6 +176,7 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
   const bool moved =
       pulse.stats.tasks != member.stats->tasks || pulse.stats.received_messages != member.stats->received_messages;
   if (pulse.working || moved) last_work_ = context_.now();
+  if (!began_) began_ = context_.now() - pulse.age;
   member.stats = pulse.stats;
   member.effort.update(pulse.effort);
 }
@@ -281,6 +285,18 @@ Setback Attempt::weigh_complaints() {
   std::string cause = "lost contact with " + members_[*partners.begin()].worker->hello.id;
   if (partners.size() > 1) cause += fmt::format(" and {} more", partners.size() - 1);
   return {members_[blamed].worker->hello.id, cause};
+}
+
+std::vector<LoopId> Attempt::outermost_loops_under_way() const {
+  std::vector<LoopId> loops;
+  for (const Member& member : members_) {
+    for (const runtime::LoopStats& stats : member.stats->loops) {
+      const bool is_outermost =
+          stats.loop < plan_->layout.loops.size() && plan_->layout.loops[stats.loop].parent == plan::kRootFrame;
+      if (is_outermost && stats.iterations > 0 && stats.instances == 0) loops.push_back(stats.loop);
+    }
+  }
+  return loops;
 }
 
 Report Attempt::report() const {

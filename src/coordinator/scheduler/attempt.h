@@ -37,6 +37,8 @@ class Attempt {
   /// Some worker of an adopted attempt has yet to repeat all that it has said.
   bool is_recapping() const { return !recapping_.empty(); }
   void end_recap(plan::Rank rank) { recapping_.erase(rank); }
+  /// That of an adopted attempt is unknown until a worker has told it.
+  std::optional<Duration> age() const { return began_ ? std::optional(context_.now() - *began_) : std::nullopt; }
   bool has_finished() const { return finished_ == members_.size(); }
 
   void send_start(plan::Rank rank, bool with_plan);
@@ -67,6 +69,8 @@ class Attempt {
   /// Weighs the complaints and the watchdog.
   std::optional<Setback> judge();
 
+  /// As of the last pulses: those that have begun to iterate, and have yet to exit.
+  std::vector<LoopId> outermost_loops_under_way() const;
   Report report() const;
   Reading reading() const;
   /// Each worker's share of the whole attempt, where `report` gives its share of recent time.
@@ -112,6 +116,7 @@ class Attempt {
   bool adopted_ = false;
   std::set<plan::Rank> recapping_;
   size_t finished_ = 0;
+  std::optional<Instant> began_;
   Instant last_work_;
   std::vector<Complaint> complaints_;
   Instant verdict_at_ = Instant::max();

@@ -27,7 +27,7 @@ struct Waiting {
   void serialize(auto& archive) { archive(place, reason); }
 };
 
-/// Seconds of a run's work since its last checkpoint, and since its last durable one.
+/// In seconds: what a restart would redo, and one after all workers are lost.
 struct WorkAtRisk {
   double any = 0;
   double durable = 0;

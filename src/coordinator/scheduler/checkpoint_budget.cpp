@@ -44,8 +44,11 @@ void CheckpointBudget::pay(Level level, Duration cost, Instant taken) {
 
 Duration CheckpointBudget::interval(LoopId loop, Level level, Instant taken) {
   if (fixed_) return interval_;
-  const Duration next = prices_[loop].pause.value + cost(loop, level);
-  return std::max(interval_, paid_until_ - taken + time_to_earn(next, share_of(level)));
+  return std::max(interval_, paid_until_ - taken + time_to_earn_one(loop, level));
+}
+
+Duration CheckpointBudget::time_to_earn_one(LoopId loop, Level level) {
+  return time_to_earn(prices_[loop].pause.value + cost(loop, level), share_of(level));
 }
 
 bool CheckpointBudget::may_promote(Duration cost, Instant now) const {

@@ -25,6 +25,8 @@ class CheckpointBudget {
   bool durable_is_cheap(LoopId loop);
   /// Pays for one that a loop took at that time.
   void pay(Level level, Duration cost, Instant taken);
+  /// For a loop that must pay for one by itself.
+  Duration time_to_earn_one(LoopId loop, Level level);
   /// From that time until the loop has earned its next.
   Duration interval(LoopId loop, Level level, Instant taken);
 

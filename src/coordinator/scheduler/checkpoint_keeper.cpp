@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/scheduler/exposure.h"
 #include "protocol/passes.h"
 
 namespace loomsplit::coordinator {
@@ -10,6 +11,20 @@ namespace {
 using runtime::CheckpointName;
 
 constexpr uint32_t kMostHalvings = 10;
+/// Each checkpoint also costs the scheduler a write.
+constexpr Duration kShortestSavedLoop = std::chrono::milliseconds(50);
+
+/// Those that another loop follows in the same frame. No checkpoint of that one skips them.
+std::vector<LoopId> followed_loops(const CompiledPlan& plan) {
+  const auto place = [&](LoopId loop) { return plan.order.start_of({{loop, 0}}); };
+  std::map<plan::FrameId, LoopId> last;
+  std::vector<LoopId> followed;
+  for (LoopId loop = 0; loop < plan.layout.loops.size(); ++loop) {
+    const auto [entry, is_first] = last.try_emplace(plan.layout.loops[loop].parent, loop);
+    if (!is_first) followed.push_back(place(loop) < place(entry->second) ? loop : std::exchange(entry->second, loop));
+  }
+  return followed;
+}
 
 bool is_copy_of(const protocol::CopyId& id, const QuickCheckpoint& checkpoint) {
   return id.attempt.number == checkpoint.attempt && id.name == checkpoint.name;
@@ -30,8 +45,7 @@ CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, 
   attempt_ = {number, std::move(plan), std::move(workers)};
   CheckpointOrders orders{.resumes = choose_resumes()};
   if (orders.resumes.empty() && transfers_.empty()) detail().early_values = {};
-  safe_until_.any = executed();
-  if (!budget_ || detail().quick_checkpoints.empty()) safe_until_.durable = executed();
+  begin_exposure(detail(), number);
   if (!is_on()) return orders;
 
   begin_budget();
@@ -42,19 +56,16 @@ CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, 
     const Duration first = budget_->interval(loop, next_level({loop}), now) / haste;
     if (first > interval_) orders.intervals[loop] = first;
   }
+  for (const LoopId loop : followed_loops(*attempt_->plan)) {
+    orders.exits[loop] = std::max(kShortestSavedLoop, budget_->time_to_earn_one(loop, next_level({loop})));
+  }
   return orders;
 }
 
 void CheckpointKeeper::adopt_attempt(uint32_t number, PlanPtr plan, std::vector<Worker*> workers) {
   attempt_ = {number, std::move(plan), std::move(workers)};
   attempt_->recapping_until = context_.now() + protocol::kSilenceTimeout;
-  if (!budget_) {
-    // A durable checkpoint doesn't say when it was taken.
-    safe_until_ = {executed(), executed()};
-    for (const QuickCheckpoint& quick : detail().quick_checkpoints) {
-      safe_until_.durable = safe_until_.any = std::min(safe_until_.any, quick.executed);
-    }
-  }
+  begin_exposure(detail(), number);
   if (is_on()) begin_budget();
 }
 
@@ -157,7 +168,7 @@ Level CheckpointKeeper::next_level(const CheckpointName& name) {
   return choose_partners(context_, run_, name, senders) ? Level::quick : Level::durable;
 }
 
-void CheckpointKeeper::add(CheckpointLedger::Gathered gathered) {
+void CheckpointKeeper::add(CheckpointLedger::Gathered gathered, bool is_last) {
   require(is_on(), "a worker took a checkpoint that nobody asked for");
   const CheckpointName& name = gathered.name;
   const CompiledPlan& plan = *attempt_->plan;
@@ -168,6 +179,7 @@ void CheckpointKeeper::add(CheckpointLedger::Gathered gathered) {
                                    executed()};
   const Open open{context_.now(), gathered.pause};
   attempt_->may_be_loading = false;
+  note_span(detail(), name, gathered.span);
   budget_->measure_pause(name.loop, gathered.pause);
   if (covers(detail().checkpoints, name)) return settle(checkpoint, Level::durable, open);
   // The last scheduler may have come part of the way with this one.
@@ -178,7 +190,7 @@ void CheckpointKeeper::add(CheckpointLedger::Gathered gathered) {
                 [&](const QuickCheckpoint& quick) { return is_same(quick) && !quick.counts; });
   if (std::ranges::any_of(detail().quick_checkpoints, is_same)) return settle(checkpoint, Level::quick, open);
   detail().quick_checkpoints.push_back(checkpoint);
-  if (attempt_->stopping) return;
+  if (is_last) return;
   const bool quick = next_level(name) == Level::quick && start(checkpoint, Level::quick, open);
   if (!quick && !start(checkpoint, Level::durable, open)) settle(checkpoint, Level::durable, open);
 }
@@ -209,8 +221,7 @@ void CheckpointKeeper::promote_if_due() {
   for (const QuickCheckpoint& quick : due) start(quick, Level::durable);
 }
 
-void CheckpointKeeper::want_last_checkpoints() {
-  attempt_->stopping = true;
+void CheckpointKeeper::want_checkpoints() {
   std::set<plan::Rank> leaders;
   for (const plan::LoopSummary& loop : attempt_->plan->loops) leaders.insert(loop.leader);
   for (const plan::Rank leader : leaders) {
@@ -226,7 +237,7 @@ void CheckpointKeeper::secure(Level level, std::function<void(bool)> done) {
 /// After a transfer has ended.
 void CheckpointKeeper::carry_on() {
   context_.touched.insert(run_);
-  if (attempt_ && budget_ && !attempt_->stopping) promote_if_due();
+  if (attempt_ && budget_) promote_if_due();
   if (!securing_) return;
   bool all_count = true;
   bool busy = false;
@@ -270,10 +281,6 @@ void CheckpointKeeper::drop_unwanted() {
     drop_copies(context_, worker,
                 [&](const auto& id, const auto& copy) { return id.attempt.run == run_ && !wants(id, copy); });
   }
-}
-
-WorkAtRisk CheckpointKeeper::work_at_risk() const {
-  return {executed() - safe_until_.any, executed() - safe_until_.durable};
 }
 
 }  // namespace loomsplit::coordinator

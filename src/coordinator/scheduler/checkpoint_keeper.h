@@ -20,6 +20,7 @@ struct CheckpointOrders {
   std::vector<Resumption> resumes;
   std::optional<Duration> every;
   std::map<LoopId, Duration> intervals;
+  std::map<LoopId, Duration> exits;
 };
 
 /// Takes one run's checkpoints from their workers' memory to partners or the store, records them, and frees the old
@@ -46,12 +47,13 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void mark_planned(plan::Rank rank, const runtime::CheckpointName& name);
   void unmark_planned(const runtime::CheckpointName& name);
 
-  void add(CheckpointLedger::Gathered gathered);
+  /// An attempt's last checkpoint stays where it is, until `secure`.
+  void add(CheckpointLedger::Gathered gathered, bool is_last);
   void hear(protocol::CopySpread spread);
   void tick();
 
-  /// Has every loop take a checkpoint now. Those stay where they are, until `secure`.
-  void want_last_checkpoints();
+  /// Has every loop take a checkpoint as soon as it can.
+  void want_checkpoints();
   /// Between attempts: brings the latest checkpoints to that level, or a higher one. `done` is told whether they all
   /// count, perhaps at once. It is dropped if another attempt or `secure` comes first.
   void secure(Level level, std::function<void(bool)> done);
@@ -64,7 +66,6 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   void forget_durable(const runtime::CheckpointName& name);
 
   bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;
-  WorkAtRisk work_at_risk() const;
   void append_chunks(std::vector<store::ChunkRef>& chunks) const;
 
  private:
@@ -73,7 +74,6 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     PlanPtr plan;
     std::vector<Worker*> workers;
     bool may_be_loading = true;
-    bool stopping = false;
     Instant no_partners_until;
     Instant recapping_until;  ///< Its workers may yet say that any of its copies is planned.
   };
@@ -134,7 +134,6 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::optional<Securing> securing_;
   std::vector<store::Claim> replaced_;  ///< Of checkpoints that the run's durable record may still name.
   uint64_t transfers_begun_ = 0;
-  WorkAtRisk safe_until_;  ///< As `Seconds::execute`.
 };
 
 }  // namespace loomsplit::coordinator

@@ -154,8 +154,6 @@ void CheckpointKeeper::note(const Transfer& transfer) {
   const bool durable = transfer.level == Level::durable;
   ++context_.counters.checkpoints;
   if (transfer.open && context_.registry.at(run_).strikes > 0) context_.registry.edit(run_).strikes = 0;
-  safe_until_.any = std::max(safe_until_.any, checkpoint.executed);
-  if (durable) safe_until_.durable = std::max(safe_until_.durable, checkpoint.executed);
 
   std::vector<CheckpointNote>& notes = detail().report.activity.checkpoints;
   notes.push_back({checkpoint.attempt, checkpoint.point, transfer.bytes, context_.host.date(), durable});

@@ -22,6 +22,8 @@ void CheckpointLedger::add(const plan::LoopSummary& loop, plan::Rank rank, proto
   if (!pending.heard.insert(rank).second) return;
   pending.gathered.name = std::move(part.name);
   pending.gathered.pause = std::max(pending.gathered.pause, part.pause);
+  protocol::Span& span = pending.gathered.span;
+  span = {std::max(span.from, part.span.from), std::max(span.to, part.span.to)};
   if (!part.pieces.empty()) pending.gathered.pieces[rank] = std::move(part.pieces);
   pending.whole = pending.heard.size() == loop.participants.size();
 }

@@ -20,7 +20,8 @@ class CheckpointLedger {
   struct Gathered {
     runtime::CheckpointName name;
     std::map<plan::Rank, std::vector<runtime::SavedPiece>> pieces;
-    Duration pause{};  ///< The longest of any worker.
+    Duration pause{};     ///< The longest of any worker.
+    protocol::Span span;  ///< From when the last participant entered, as the others may have waited for it.
   };
 
   void add(const plan::LoopSummary& loop, plan::Rank rank, protocol::CheckpointPart part);
@@ -41,6 +42,9 @@ class CheckpointLedger {
   std::set<runtime::CheckpointName> dismissed_;
 };
 
+inline LoopId outermost_loop(const runtime::CheckpointName& name) {
+  return name.path.empty() ? name.loop : name.path[0].loop;
+}
 bool same_instance(const runtime::CheckpointName& left, const runtime::CheckpointName& right);
 /// Whether resuming from `newer` skips the place of `older`.
 bool supersedes(const runtime::CheckpointName& newer, const runtime::CheckpointName& older);

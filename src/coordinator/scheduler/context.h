@@ -5,7 +5,7 @@
 #include "coordinator/scheduler/fair_queue.h"
 #include "coordinator/scheduler/plan_cache.h"
 #include "coordinator/scheduler/registry.h"
-#include "coordinator/scheduler/worker_pool.h"
+#include "coordinator/scheduler/slots.h"
 
 namespace loomsplit::coordinator {
 
@@ -94,6 +94,7 @@ struct Context {
   AwakeClock clock;
   Registry registry;
   WorkerPool pool;
+  Slots slots{[this] { return now(); }};
   FairQueue queue;
   PlanCache plans;
   Counters counters;

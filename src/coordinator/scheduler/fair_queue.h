@@ -1,10 +1,9 @@
-// The runs that wait for their first attempt, and whose turn it is.
+// The runs that wait for their turn, user by user.
 #pragma once
 
 #include <map>
 #include <set>
 
-#include "base/time.h"
 #include "coordinator/scheduler/stored.h"
 
 namespace loomsplit::coordinator {
@@ -15,7 +14,7 @@ class FairQueue {
   void remove(const RunRecord& run);
   bool contains(const RunRecord& run) const;
   size_t size() const { return size_; }
-  size_t size(const std::string& user) const { return user_named(user).waiting.size(); }
+  size_t size(const std::string& user) const { return waiting(user).size(); }
 
   std::vector<std::string> waiting_users() const;
   /// The user's highest priority, and within that the oldest.
@@ -25,29 +24,13 @@ class FairQueue {
   /// From 1, among the user's runs.
   uint32_t place(const RunRecord& run) const;
 
-  /// The user takes, or with a negative count gives back, some workers.
-  void charge(const std::string& user, int64_t workers, Instant now);
-  uint32_t held(const std::string& user) const;
-  /// The workers that the user holds, plus a moving average of that. Whoever has least for their share goes next.
-  double usage(const std::string& user, Instant now) const;
-  void forget_usage(const std::string& user);
-  void forget_idle_users(Instant now);
-
  private:
   using Ticket = std::pair<int64_t, RunId>;
-  struct User {
-    std::set<Ticket> waiting;
-    uint32_t held = 0;
-    double average = 0;
-    Instant averaged_at;
-
-    double average_at(Instant now) const;
-  };
 
   static Ticket ticket(const RunRecord& run) { return {-int64_t{run.priority}, run.id}; }
-  const User& user_named(const std::string& name) const;
+  const std::set<Ticket>& waiting(const std::string& user) const;
 
-  std::map<std::string, User> users_;
+  std::map<std::string, std::set<Ticket>> users_;  ///< None is empty.
   size_t size_ = 0;
 };
 

@@ -25,7 +25,7 @@ double time_ratio(const Run& run, const Offer& offer) {
 }  // namespace
 
 bool replan(Context& context, Run& run, const std::shared_ptr<const partition::Target>& cluster, Placement& placement) {
-  Run::Stint& stint = run.current_stint();
+  Stint& stint = run.current_stint();
   const uint32_t promising_laps = std::exchange(stint.promising_laps, 0);
   if (!run.may_move()) return false;
   const RunRecord& record = run.record();
@@ -39,7 +39,7 @@ bool replan(Context& context, Run& run, const std::shared_ptr<const partition::T
   const uint32_t width = offer.demand.width;
   const size_t width_now = run.crew().size();
   if (run.chose_its_width() && width < width_now) return false;
-  if (uint64_t{context.queue.held(record.user)} - width_now + width > allowed) return false;
+  if (uint64_t{context.slots.held(record.user)} - width_now + width > allowed) return false;
   offer.demand.bytes = std::max(offer.demand.bytes, predicted.memory_bytes);
   if (!offer.candidate->fits() || !placement.in_the_way(offer.demand, {{record.id, 0}})) return false;
 

@@ -2,12 +2,10 @@
 
 #include <memory>
 
-#include "coordinator/scheduler/adoption.h"
-#include "coordinator/scheduler/attempt.h"
 #include "coordinator/scheduler/calls.h"
 #include "coordinator/scheduler/detail_keeper.h"
 #include "coordinator/scheduler/placement.h"
-#include "coordinator/scheduler/stragglers.h"
+#include "coordinator/scheduler/run_phases.h"
 
 namespace loomsplit::coordinator {
 
@@ -16,23 +14,15 @@ constexpr Duration kWorkerWait = std::chrono::minutes(5);
 /// An attempt gets at least this long before it is moved or set aside.
 constexpr Duration kShortestStint = std::chrono::seconds(3);
 
-/// The life of one run, from when it reaches the head of its user's queue until it is at rest.
-///
-///     waiting -> compiling -> numbering -> executing -> storing -> ended
-///
-/// It holds workers from `compiling` to `executing`, and any setback there leads back to `waiting`. A run that
-/// ends resumably keeps them a moment longer, for a last checkpoint. An attempt that has lost its scheduler is
-/// `adopting`, and from there goes on `executing`, or is set back.
+/// The life of one run, from when it reaches the head of its user's queue until it is at rest. See run_phases.h.
 class Run {
  public:
   Run(Context& context, RunId id);
 
   const RunRecord& record() const { return context_.registry.at(id_); }
   /// It has run before, and wants workers again without waiting for its turn.
-  bool restarting() const { return phase_ == Phase::waiting && !record().takes_turns(); }
-  bool at_rest() const {
-    return phase_ == Phase::ended && !attempt_ && (!detail_ || (detail_->at_rest() && checkpoints_->at_rest()));
-  }
+  bool restarting() const { return (in<phase::Waiting>() || in<phase::Securing>()) && !record().takes_turns(); }
+  bool at_rest() const { return in<phase::Ended>() && (!detail_ || (detail_->at_rest() && checkpoints_->at_rest())); }
 
   /// Fetches what is needed to say how many workers the run could use. Gives nothing while that, or a back-off, lasts.
   std::optional<uint32_t> most_workers();
@@ -48,63 +38,45 @@ class Run {
   const Forecast* last_forecast() const { return forecast_.get(); }
   /// What a plan for that many workers was found to need on each, or 0.
   uint64_t needed_bytes(uint32_t width) const { return known_needs_.contains(width) ? known_needs_.at(width) : 0; }
-  void wait_because(std::string reason) { reason_ = std::move(reason); }
+  void wait_because(std::string reason) {
+    if (auto* waiting = in<phase::Waiting>()) waiting->reason = std::move(reason);
+  }
   /// It has no room now. Returns when that began.
   Instant lacks_room_since(Instant now) { return *(lacks_room_since_ = lacks_room_since_.value_or(now)); }
-  void start(std::vector<Worker*> workers, Lane lane, const Placement& placement);
+  void start(const std::vector<Worker*>& workers, Lane lane, const Placement& placement);
 
   void receive(plan::Rank rank, const protocol::AttemptPulse& pulse);
   void receive(plan::Rank rank, const protocol::NeedPlan& request);
   void receive(plan::Rank rank, protocol::CheckpointPart part);
   void receive(plan::Rank rank, const protocol::SettledBefore& settled);
-  void receive(plan::Rank rank, const protocol::Recapped& /*recapped*/) { attempt_->end_recap(rank); }
+  void receive(plan::Rank rank, const protocol::Recapped& /*recapped*/) { attempt().end_recap(rank); }
   void receive(plan::Rank rank, protocol::Logged logged);
   void receive(plan::Rank rank, protocol::AttemptFinished finished);
   void receive(plan::Rank rank, const protocol::AttemptFailed& failed);
   void receive(plan::Rank rank, protocol::OperationFailed failed);
-  bool is_executing() const { return phase_ == Phase::executing; }
-  bool is_executing(const protocol::AttemptId& attempt) const {
-    return attempt_ && attempt_->has_started() && attempt_->id() == attempt;
-  }
+  bool is_executing() const { return in<phase::Working>() && !has_ended(record().state); }
+  bool is_executing(const protocol::AttemptId& id) const { return in<phase::Working>() && attempt().id() == id; }
   /// These outlast attempts.
   bool lacks_holders() const { return checkpoints_->lacks_holders(); }
   void receive(protocol::CopySpread spread);
   bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;
 
-  /// Ends the attempt at a checkpoint taken now: once an outermost loop has one or, after `patience`, at the latest
-  /// that there are. The run gives up its workers then, and once those checkpoints count at that level, or can't be
-  /// made to, `done` is told which and the run asks for workers again. This is no failure, and costs no strike.
-  ///
-  /// Returns false, and does nothing, unless it is executing with checkpoints on and isn't stopping already. `done` is
-  /// dropped if the attempt or the run ends in another way first.
-  bool stop_at_checkpoint(Level level, Duration patience, std::function<void(bool counts)> done);
-
-  // These are in run_moves.cpp.
-  /// What is known of the attempt that is executing.
-  struct Stint {
-    Instant began;
-    LapTimer timer;
-    StragglerWatch stragglers;
-    uint64_t iterations = 0;      ///< Of every loop.
-    Duration counted{};           ///< The stint when that last grew.
-    Duration iteration{};         ///< What each then took.
-    uint32_t promising_laps = 0;  ///< In a row, after which another placement looked better.
-    ForecastPtr outlook;
-    std::pair<std::shared_ptr<const partition::Target>, uint32_t> outlook_for;
-  };
-  Stint& current_stint() { return stint_; }
-  const std::vector<Worker*>& crew() const { return workers_; }
+  // These are in run_moves.cpp and run_stops.cpp.
+  Stint& current_stint() { return in<phase::Working>()->stint; }
+  /// Empty unless it has an attempt.
+  std::span<Worker* const> crew() const;
   const Corrections& corrections() const { return corrections_; }
   /// For how long its attempt has been executing.
-  Duration stint() const { return phase_ == Phase::executing ? context_.now() - stint_.began : Duration{}; }
+  Duration stint() const;
   /// It will be back in its user's queue once its checkpoint is saved.
-  bool is_being_set_aside() const {
-    return set_aside_after_ == record().attempts && phase_ == Phase::waiting && fetching_;
-  }
-  bool is_stopping() const { return stop_.has_value(); }
+  bool is_being_set_aside() const { return in<phase::Securing>() && in<phase::Securing>()->for_setting_aside; }
+  /// It was told to stop no longer ago than that.
+  bool began_to_stop_within(Duration time) const;
+  /// It keeps its workers, whoever waits, for longer than `time`. Call it once there is a forecast.
+  bool may_stay_put_beyond(Duration time) const;
   /// Takes in what the workers have said, and marks a machine that holds it up. Returns whether a lap has ended.
   bool measure();
-  const partition::PlacementOption& placement() const { return attempt_->plan().placement.chosen; }
+  const partition::PlacementOption& placement() const { return attempt().plan().placement.chosen; }
   /// How many times slower other runs and slow machines should make it.
   double hindrance() const;
   /// In seconds, where it is.
@@ -115,8 +87,10 @@ class Run {
   bool may_move() const;
   /// Each recent move doubles the time until the next.
   bool has_settled() const;
-  Duration cost_of_moving() const { return cost_of_moving_; }
-  /// Ends the attempt at a checkpoint. It then takes the best workers at once, or is set aside and waits for its turn.
+  /// What the last move took, and the work that the next would have done twice.
+  Duration cost_of_moving() const { return time_to_secure_ + unavoidable_redo_; }
+  /// Ends the attempt at a checkpoint that leaves nothing unsaved, if one comes in time. The run then takes the best
+  /// workers at once, or is set aside and waits for its turn. This is no failure, and costs no strike.
   void move(bool set_aside, std::string reason);
 
   /// Gives up the workers, and waits for others.
@@ -150,13 +124,33 @@ class Run {
   }
 
  private:
-  enum class Phase : uint8_t { adopting, waiting, compiling, numbering, executing, storing, ended };
+  /// Null unless the phase is that one, or derives from it.
+  template <class Kind>
+  Kind* in() {
+    return std::visit(
+        []<class Now>(Now& now) -> Kind* {
+          if constexpr (std::derived_from<Now, Kind>) return &now;
+          return nullptr;
+        },
+        phase_);
+  }
+  template <class Kind>
+  const Kind* in() const {
+    return const_cast<Run*>(this)->in<Kind>();
+  }
+  Attempt& attempt() const { return *in<phase::Attempting>()->attempt; }
 
-  struct Stop {
-    Level level = Level::durable;
-    Instant deadline;
-    std::function<void(bool)> done;
-  };
+  /// The next phase of the same attempt keeps the callbacks of the last.
+  template <class Next>
+  void carry_on_in(Next next) {
+    count_time();
+    phase_.emplace<Next>(std::move(next));
+  }
+  template <class Next>
+  void enter(Next next) {
+    carry_on_in(std::move(next));
+    wish_ = {};
+  }
 
   /// Wraps a callback so that it is dropped if the phase changes first.
   template <class Callback>
@@ -167,26 +161,40 @@ class Run {
       callback(std::forward<decltype(arguments)>(arguments)...);
     };
   }
-  Errand errand() const {
-    return {record().user, wish_.token(), phase_ != Phase::executing && !record().takes_turns()};
-  }
+  Errand errand() const { return {record().user, wish_.token(), !in<phase::Working>() && !record().takes_turns()}; }
 
-  void enter(Phase phase);
   void count_time();
+  void await(phase::Preparing::Awaited what, std::string reason);
+  void end_fetch();
   void fetch_detail();
   void fetch_graph();
-  void end_fetch();
-  Report attempt_report() const;
   void stumble(const Problem& problem, std::string_view doing);
   void use_plan(const PlanPtr& plan);
-  void release_workers(bool returning = false);
+  Report attempt_report() const;
+  std::string reason_for_waiting() const;
+  void close_attempt();
+  void dismiss_workers(bool returning = false);
   void wait_again();
   void note_failure(const Setback& setback);
-  void draw_conclusions();
-  void finish_stop();
   void store_outcome(RunState state, std::string error);
+  void record_end(RunState state, std::string error, bool resumable);
+
+  // These are in run_messages.cpp.
+  void draw_conclusions();
   void if_store_works(std::function<void()> action);
   void acknowledge_log();
+
+  // These are in run_stops.cpp.
+  bool can_checkpoint() const;
+  void begin_stop(phase::Stop::Purpose purpose, std::string reason, Duration patience);
+  void call_off_stop();
+  void tend_stop();
+  void reach_time_limit();
+  bool weigh_checkpoint(const CheckpointLedger::Gathered& gathered);
+  void finish_stop();
+  void secure_for(phase::Stop stop);
+
+  // These are in run_adoption.cpp.
   void await_claims(Setback if_given_up);
   void adopt(const PlanPtr& plan);
 
@@ -195,35 +203,24 @@ class Run {
   Phase phase_;
   Wish wish_;  ///< For whatever this phase has asked for.
   Instant counted_until_;
+  Instant workers_seen_;
 
+  // What has been fetched.
   std::shared_ptr<DetailKeeper> detail_;
   std::shared_ptr<CheckpointKeeper> checkpoints_;  ///< Set with `detail_`.
   std::optional<uint32_t> most_workers_;
   Source source_;  ///< Set with `most_workers_`.
   ForecastPtr forecast_;
   std::pair<std::shared_ptr<const partition::Target>, uint32_t> forecast_for_;
-  bool forecasting_ = false;
-  bool fetching_ = false;
-  std::optional<Instant> not_before_;
+
+  // What one try at a placement teaches the next.
   std::optional<Instant> lacks_room_since_;
   std::map<uint32_t, uint64_t> known_needs_;  ///< By width.
-  std::string reason_;
-  Instant workers_seen_;
-  Instant executing_since_;
-
-  std::vector<Worker*> workers_;
-  std::unique_ptr<Attempt> attempt_;  ///< While numbering, executing or stopping.
-  std::optional<Stop> stop_;
-  std::unique_ptr<Adoption> adoption_;             ///< While adopting.
-  std::optional<protocol::LogSaved> log_receipt_;  ///< For the workers, once the log that it speaks of is saved.
-  std::vector<ChannelId> finishers_;  ///< Workers that keep their finished parts until the result is durable.
-
-  Stint stint_;
-  Corrections corrections_;
-  Duration cost_of_moving_{};
-  Instant stays_until_;
-  std::optional<uint32_t> set_aside_after_;  ///< That attempt.
   bool needs_every_worker_ = false;
+  Corrections corrections_;
+  Duration time_to_secure_{};
+  Duration unavoidable_redo_{};  ///< After the latest checkpoint that left no iteration unsaved.
+  Instant stays_until_;
 };
 
 }  // namespace loomsplit::coordinator

@@ -13,18 +13,18 @@ const Setback kNotAdoptable{.cause = "the scheduler changed", .strikes = 0};
 
 }  // namespace
 
-void Run::receive(plan::Rank rank, const protocol::AttemptPulse& pulse) { attempt_->pulse(rank, pulse); }
+void Run::receive(plan::Rank rank, const protocol::AttemptPulse& pulse) { attempt().pulse(rank, pulse); }
 
 void Run::receive(plan::Rank rank, const protocol::NeedPlan& /*request*/) {
-  if (attempt_->was_adopted()) return set_back(kNotAdoptable);
-  attempt_->send_start(rank, /*with_plan=*/true);
+  if (attempt().was_adopted()) return set_back(kNotAdoptable);
+  attempt().send_start(rank, /*with_plan=*/true);
 }
 
 void Run::receive(plan::Rank rank, protocol::Logged logged) {
-  if (const uint64_t saved = attempt_->add_logged(rank, std::move(logged)); saved > 0) {
+  if (const uint64_t saved = attempt().add_logged(rank, std::move(logged)); saved > 0) {
     const std::string& user = record().user;
     const uint64_t quota = context_.limits_of(user).max_bytes.value();
-    if ((context_.stored_bytes[user] += saved) > quota && phase_ != Phase::ended) {
+    if ((context_.stored_bytes[user] += saved) > quota && !has_ended(record().state)) {
       return end(RunState::failed,
                  fmt::format("its saved values have filled the quota of user '{}', {}: make room, and resume it", user,
                              in_mebibytes(quota)),
@@ -35,35 +35,35 @@ void Run::receive(plan::Rank rank, protocol::Logged logged) {
 }
 
 void Run::receive(plan::Rank /*rank*/, protocol::OperationFailed failed) {
-  attempt_->add_fault(std::move(failed.fault));
+  attempt().add_fault(std::move(failed.fault));
 }
 
 void Run::receive(plan::Rank rank, protocol::CheckpointPart part) {
-  if (attempt_->was_adopted() && !attempt_->has_dismissed(part.name)) checkpoints_->mark_planned(rank, part.name);
-  attempt_->add_part(rank, std::move(part));
+  if (attempt().was_adopted() && !attempt().has_dismissed(part.name)) checkpoints_->mark_planned(rank, part.name);
+  attempt().add_part(rank, std::move(part));
   draw_conclusions();
 }
 
 void Run::receive(plan::Rank /*rank*/, const protocol::SettledBefore& settled) {
-  attempt_->dismiss_checkpoint(settled.name);
+  attempt().dismiss_checkpoint(settled.name);
   checkpoints_->unmark_planned(settled.name);
 }
 
 void Run::acknowledge_log() {
-  if (!log_receipt_) log_receipt_ = attempt_->log_receipt();
-  if (!log_receipt_ || !detail_->has_saved(log_receipt_->entries, log_receipt_->truncated)) return;
+  std::optional<protocol::LogSaved>& pending = in<phase::Working>()->log_receipt;
+  if (!pending) pending = attempt().log_receipt();
+  if (!pending || !detail_->has_saved(pending->entries, pending->truncated)) return;
   context_.registry.when_durable(
-      in_this_phase([this, receipt = *std::exchange(log_receipt_, {})] { attempt_->send_log_receipt(receipt); }));
+      in_this_phase([this, receipt = *std::exchange(pending, {})] { attempt().send_log_receipt(receipt); }));
 }
 
 void Run::draw_conclusions() {
-  if (std::optional<std::string> error = attempt_->error()) return store_outcome(RunState::failed, std::move(*error));
-  bool has_outermost = false;
-  while (auto gathered = attempt_->take_checkpoint()) {
-    has_outermost = has_outermost || gathered->name.path.empty();
-    checkpoints_->add(std::move(*gathered));
+  if (std::optional<std::string> error = attempt().error()) return store_outcome(RunState::failed, std::move(*error));
+  while (auto gathered = attempt().take_checkpoint()) {
+    const bool is_last = weigh_checkpoint(*gathered);
+    checkpoints_->add(std::move(*gathered), is_last);
+    if (is_last) return finish_stop();
   }
-  if (stop_ && has_outermost) finish_stop();
 }
 
 void Run::receive(protocol::CopySpread spread) {
@@ -72,14 +72,14 @@ void Run::receive(protocol::CopySpread spread) {
 
 /// Until the detail is read and the attempt is adopted, any copy may be of use.
 bool Run::wants(const protocol::CopyId& id, const HeldCopy& copy) const {
-  return !detail_ || adoption_ || checkpoints_->wants(id, copy);
+  return !detail_ || in<phase::Adopting>() || checkpoints_->wants(id, copy);
 }
 
 void Run::receive(plan::Rank rank, protocol::AttemptFinished finished) {
-  if (!attempt_->finish(rank, std::move(finished)) || attempt_->error()) return draw_conclusions();
-  if (phase_ == Phase::ended) return finish_stop();
+  if (!attempt().finish(rank, std::move(finished)) || attempt().error()) return draw_conclusions();
+  if (has_ended(record().state)) return finish_stop();
   try {
-    attempt_->collect_result();
+    attempt().collect_result();
   } catch (const Error& error) {
     // This attempt's checkpoints can't be trusted either, so there is no second try.
     return end(RunState::failed, fmt::format("internal error: {}", error.what()), /*resumable=*/false);
@@ -89,19 +89,19 @@ void Run::receive(plan::Rank rank, protocol::AttemptFinished finished) {
 
 void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
   using protocol::FailureKind;
-  const protocol::WorkerId reporter = workers_[rank]->hello.id;
+  const protocol::WorkerId reporter = crew()[rank]->hello.id;
   switch (failed.kind) {
     case FailureKind::peer_closed:
     case FailureKind::peer_silent:
-      attempt_->complain(rank, failed.peer, failed.kind == FailureKind::peer_closed);
-      if (const std::optional<Setback> setback = attempt_->judge()) set_back(*setback);
+      attempt().complain(rank, failed.peer, failed.kind == FailureKind::peer_closed);
+      if (const std::optional<Setback> setback = attempt().judge()) set_back(*setback);
       return;
     case FailureKind::checkpoint_unreadable:
       set_back({reporter, "couldn't read a checkpoint: " + failed.message});
       if (checkpoints_->forget_quick(failed.checkpoint)) return;
       return if_store_works([this, name = failed.checkpoint] { checkpoints_->forget_durable(name); });
     case FailureKind::store:
-      attempt_->doubt_plan();
+      attempt().doubt_plan();
       set_back({reporter, "couldn't use the store: " + failed.message});
       return if_store_works([this, reporter] { context_.pool.bench(reporter, context_.now()); });
     case FailureKind::not_adoptable:
@@ -113,8 +113,8 @@ void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
 
 /// An outage of the whole store says nothing against one checkpoint or one worker. The next attempt waits to know.
 void Run::if_store_works(std::function<void()> action) {
-  if (phase_ != Phase::waiting) return;
-  fetching_ = true;
+  if (!in<phase::Waiting>()) return;
+  in<phase::Waiting>()->awaited = phase::Preparing::Awaited::store_check;
   detail_->save(in_this_phase([this, action = std::move(action)](bool saved) {
     if (saved) action();
     end_fetch();

@@ -1,4 +1,4 @@
-// How a run measures itself, and leaves its workers when nothing has failed.
+// How a run measures itself, to tell whether it should move.
 #include <algorithm>
 
 #include "coordinator/scheduler/offers.h"
@@ -7,23 +7,24 @@
 namespace loomsplit::coordinator {
 namespace {
 
-constexpr size_t kMovesKept = 8;
-/// An attempt works for at least this many times what the last move took.
-constexpr int kStintsAMove = 4;
-/// For an outermost loop's checkpoint, on top of the iterations under way. Those of inner loops serve otherwise.
-constexpr Duration kPatience = std::chrono::seconds(1);
-constexpr int kIterationsAwaited = 3;
-constexpr Duration kRetryAfter = std::chrono::seconds(30);
 constexpr double kRecentSeconds = 3600;
 /// Of the busiest worker's work to the mean.
 constexpr double kUneven = 1.5;
 
 }  // namespace
 
+std::span<Worker* const> Run::crew() const {
+  return in<phase::Attempting>() ? in<phase::Attempting>()->booking.workers() : std::span<Worker* const>();
+}
+
+Duration Run::stint() const {
+  return in<phase::Working>() ? context_.now() - in<phase::Working>()->stint.began : Duration{};
+}
+
 double Run::hindrance() const {
   size_t seats = 1;
   double slowdown = 1;
-  for (const Worker* worker : workers_) {
+  for (const Worker* worker : crew()) {
     seats = std::max(seats, worker->seats.size());
     slowdown = std::max(slowdown, worker->slowdown);
   }
@@ -31,24 +32,25 @@ double Run::hindrance() const {
 }
 
 bool Run::measure() {
-  if (phase_ != Phase::executing || stop_) return false;
-  Reading reading = attempt_->reading();
-  if (reading.all_iterations > stint_.iterations) {
-    const auto more = static_cast<int64_t>(reading.all_iterations - stint_.iterations);
-    stint_.iteration = (stint() - stint_.counted) / more;
-    stint_.iterations = reading.all_iterations;
-    stint_.counted = stint();
+  if (!in<phase::Executing>()) return false;
+  Stint& measured = current_stint();
+  Reading reading = attempt().reading();
+  if (reading.all_iterations > measured.iterations) {
+    const auto more = static_cast<int64_t>(reading.all_iterations - measured.iterations);
+    measured.iteration = (stint() - measured.counted) / more;
+    measured.iterations = reading.all_iterations;
+    measured.counted = stint();
   }
-  const std::optional<Lap> lap = stint_.timer.add(std::move(reading));
+  const std::optional<Lap> lap = measured.timer.add(std::move(reading));
   if (!lap) return false;
   const auto learn = [&] {
     return corrections_.learn(record().attempts, placement(), *lap, hindrance(), context_.now());
   };
   const double slowed = learn();
-  if (std::ranges::any_of(workers_, [](const Worker* worker) { return worker->slowdown > 1; })) return true;
+  if (std::ranges::any_of(crew(), [](const Worker* worker) { return worker->slowdown > 1; })) return true;
   const partition::Prediction& predicted = placement().prediction;
   const bool uneven = predicted.busiest * placement().workers > kUneven * predicted.work;
-  if (const auto verdict = stint_.stragglers.judge(workers_, *lap, slowed, uneven)) {
+  if (const auto verdict = measured.stragglers.judge(in<phase::Working>()->booking.workers(), *lap, slowed, uneven)) {
     context_.host.note(
         fmt::format("machine {} makes run {} {:.1f} times slower", verdict->machine, id_, verdict->slowdown));
     context_.pool.mark_slow(verdict->machine, verdict->slowdown, context_.now());
@@ -65,23 +67,20 @@ double Run::expected_iteration() const {
 
 const Forecast* Run::outlook(const std::shared_ptr<const partition::Target>& cluster, uint32_t width) {
   const std::pair key(cluster, width);
-  const auto last = std::exchange(stint_.outlook_for, key);
-  if (last == key) return stint_.outlook.get();
+  Stint& measured = current_stint();
+  const auto last = std::exchange(measured.outlook_for, key);
+  if (last == key) return measured.outlook.get();
   // The last one serves meanwhile, since timing a suspect's link changes the cluster's figures in each lap.
-  if (last.second != width) stint_.outlook.reset();
+  if (last.second != width) measured.outlook.reset();
   partition::Target target = partition::first_workers(*cluster, width);
   target.use_every_worker = chose_its_width();
   // If compiling fails, the run stays where it is.
   context_.plans.forecast(source_, target, errand(), in_this_phase([this, key](const Result<ForecastPtr>& result) {
                             const auto* forecast = std::get_if<ForecastPtr>(&result);
-                            if (forecast != nullptr && stint_.outlook_for == key) stint_.outlook = *forecast;
+                            if (forecast != nullptr && current_stint().outlook_for == key)
+                              current_stint().outlook = *forecast;
                           }));
-  return stint_.outlook.get();
-}
-
-bool Run::may_move() const {
-  return stint() >= std::max(kShortestStint, kStintsAMove * cost_of_moving_) && !stop_ && stint_.iterations > 0 &&
-         checkpoints_->is_on() && context_.now() >= stays_until_;
+  return measured.outlook.get();
 }
 
 bool Run::has_settled() const {
@@ -89,22 +88,6 @@ bool Run::has_settled() const {
     return !move.set_aside && context_.host.date() - move.date < kRecentSeconds;
   });
   return stint() >= kShortestStint * (1 << recent);
-}
-
-void Run::move(bool set_aside, std::string reason) {
-  if (set_aside) set_aside_after_ = record().attempts;
-  const auto note = [this, set_aside, reason = std::move(reason), began = context_.now()](bool counts) {
-    cost_of_moving_ = context_.now() - began;
-    // With its state in workers' memory alone, it must go on at once.
-    if (!counts) stays_until_ = context_.now() + kRetryAfter;
-    RunRecord& record = context_.registry.edit(id_);
-    if (record.moves.size() == kMovesKept) record.moves.erase(record.moves.begin());
-    record.moves.push_back({record.attempts, set_aside && counts, reason, context_.host.date()});
-    if (record.takes_turns()) context_.queue.add(record);
-    context_.host.note(fmt::format("run {} attempt {} ended at a checkpoint: {}", id_, record.attempts, reason));
-  };
-  const Duration iteration = std::max(stint_.iteration, stint() - stint_.counted - protocol::kHeartbeatPeriod);
-  stop_at_checkpoint(set_aside ? Level::durable : Level::quick, kPatience + kIterationsAwaited * iteration, note);
 }
 
 }  // namespace loomsplit::coordinator

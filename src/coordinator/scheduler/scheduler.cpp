@@ -205,7 +205,7 @@ void Scheduler::tick() {
   for (const auto& [id, watcher] : watchers_) {
     if (now >= watcher.deadline) context_.touched.insert(id);
   }
-  context_.queue.forget_idle_users(now);
+  context_.slots.forget_idle_users();
   leases_.forget_old();
   context_.registry.expire(context_.policy, [this](RunId id) { return is_in_use(id); });
 }

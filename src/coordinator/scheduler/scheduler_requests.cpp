@@ -85,7 +85,7 @@ JsonText Scheduler::answer(const Caller& /*caller*/, call::Apply& apply) {
   for (auto& [key, value] : write.values) ledger.write(key, std::move(value), context_.registry.age());
   if (write.newcomer) {
     context_.registry.edit_cluster().limits.erase(*write.newcomer);
-    context_.queue.forget_usage(*write.newcomer);
+    context_.slots.forget_usage(*write.newcomer);
     context_.stored_bytes.erase(*write.newcomer);
   }
   return std::move(write.answer);

@@ -5,7 +5,6 @@
 namespace loomsplit::coordinator {
 namespace {
 
-constexpr Duration kLongestTurn = std::chrono::minutes(1);
 constexpr size_t kMostTried = 8;
 
 double per_share(const Context& context, const std::string& user, double workers) {
@@ -15,13 +14,11 @@ double per_share(const Context& context, const std::string& user, double workers
 /// The other user mustn't then have the same right, or the two would keep changing places.
 bool goes_before(Context& context, const Blocked& waiter, const std::string& other) {
   if (waiter.user == other) return false;
-  const FairQueue& queue = context.queue;
-  if (const uint32_t held = queue.held(waiter.user); held > 0) {
-    return per_share(context, waiter.user, held + waiter.demand.width) < per_share(context, other, queue.held(other));
+  const Slots& slots = context.slots;
+  if (const uint32_t held = slots.held(waiter.user); held > 0) {
+    return per_share(context, waiter.user, held + waiter.demand.width) < per_share(context, other, slots.held(other));
   }
-  const auto usage = [&](const std::string& user) {
-    return per_share(context, user, queue.usage(user, context.now()));
-  };
+  const auto usage = [&](const std::string& user) { return per_share(context, user, slots.usage(user)); };
   return context.registry.at(waiter.run).attempts == 0 || usage(waiter.user) < usage(other);
 }
 
@@ -29,8 +26,8 @@ Placement::Ranking victims_for(Context& context, const Blocked& waiter, const st
   Placement::Ranking victims;
   for (const Run* run : running) {
     const std::string& user = run->record().user;
-    if (!run->may_move() || !goes_before(context, waiter, user)) continue;
-    victims[run->record().id] = per_share(context, user, context.queue.held(user));
+    if (waiter.stays_put || !run->may_move() || !goes_before(context, waiter, user)) continue;
+    victims[run->record().id] = per_share(context, user, context.slots.held(user));
   }
   return victims;
 }

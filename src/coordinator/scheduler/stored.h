@@ -106,6 +106,16 @@ struct QuickCheckpoint {
   void serialize(auto& archive) { archive(name, attempt, pieces, point, executed, counts); }
 };
 
+/// For working out what a restart would redo. See exposure.h.
+struct Exposure {
+  uint32_t attempt = 0;
+  std::map<runtime::CheckpointName, protocol::Span> spans;  ///< Of that attempt's checkpoints.
+  std::vector<runtime::CheckpointName> inherited;           ///< The quick ones that it began with.
+  double inherited_seconds = 0;                             ///< The work that only those held.
+
+  void serialize(auto& archive) { archive(attempt, spans, inherited, inherited_seconds); }
+};
+
 /// The packets that one worker wrote.
 struct Messages {
   uint64_t data = 0;
@@ -164,6 +174,7 @@ struct RunDetail {
   Shared<std::vector<EarlyValue>> early_saves;
   bool keeps_state = false;  ///< The run has failed for good, and keeps what it takes to read its checkpoints.
   Shared<std::vector<Emitted>> earlier_builds;  ///< The oldest first.
+  Exposure exposure;
 
   /// Another build may number loops and pieces differently, or round differently, so the run starts from its beginning.
   /// What users may have read moves to `earlier_builds`.
@@ -172,7 +183,7 @@ struct RunDetail {
   uint64_t entries() const { return log.entries + saved.entries; }
   void serialize(auto& archive) {
     serialize_version_2(archive);
-    archive(earlier_builds);
+    archive(earlier_builds, exposure);
   }
   void serialize_version_2(auto& archive) {
     archive(submission, checkpoints, log, report, outputs, timeline, layout, build, early_values, quick_checkpoints,
@@ -239,7 +250,7 @@ struct RunRecord {
   double ended_age = 0;  ///< The cluster's age at that time.
   Seconds seconds;
   double time_limit = 0;
-  double limit_from = 0;  ///< What `seconds.execute` was when the time limit began.
+  double limit_from = 0;  ///< What `seconds.execute` was when the time limit began, plus the work redone since.
   uint64_t logged = 0;    ///< The log entries in `detail`.
   Document detail;
   std::vector<Move> moves;

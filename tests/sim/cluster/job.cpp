@@ -46,7 +46,8 @@ Values nest(GraphBuilder& builder, Values strips, std::span<const int64_t> trips
   return results;
 }
 
-Job strips_job(Random& random, std::span<const int64_t> trips, Duration iteration, int strips, double interval) {
+Job strips_job(Random& random, std::span<const int64_t> trips, Duration iteration, int strips, double interval,
+               int stages = 1) {
   Job job{.options = {.workers = partition::kMaxWorkers},
           .task_time = std::chrono::microseconds(20),
           .iteration_time = iteration};
@@ -59,7 +60,8 @@ Job strips_job(Random& random, std::span<const int64_t> trips, Duration iteratio
     job.program.inputs[name] = {kStripType, Bytes(reinterpret_cast<const char*>(data.data()), sizeof data)};
     state.push_back(builder.input(name, kStripType));
   }
-  state = nest(builder, state, trips, random.among({0, strips}));
+  const int counter_device = random.among({0, strips});
+  for (int stage = 0; stage < stages; ++stage) state = nest(builder, state, trips, counter_device);
   for (int strip = 0; strip < strips; ++strip) builder.output(fmt::format("y{}", strip), state[strip]);
   job.program.graph = prune(builder.finish());
   job.truth = find_truth(job.program, UINT64_MAX).value();
@@ -104,6 +106,13 @@ Job timed_job(Random& random) {
 Job long_job(Random& random) {
   const auto trips = random.among<std::vector<int64_t>>({{240}, {120, 2}, {3, 80}});
   return strips_job(random, trips, std::chrono::milliseconds(250), 3, 2);
+}
+
+Job awkward_job(Random& random) {
+  constexpr auto kIteration = std::chrono::milliseconds(100);
+  if (random.chance(0.4)) return strips_job(random, std::array<int64_t, 1>{10}, kIteration, 3, 2, /*stages=*/60);
+  const auto trips = random.among<std::vector<int64_t>>({{12, 50}, {6, 4, 25}, {600}});
+  return strips_job(random, trips, kIteration, 3, random.among({2.0, 20.0, 100.0}));
 }
 
 Job solves_job() {

@@ -15,6 +15,10 @@ using enum Feature;
 constexpr Duration kPatience = 15min;
 /// A leader marks between bursts of decisions, and the save takes time too.
 constexpr double kIntervalsPerLevel = 1.5;
+/// Beyond a run's own patience: 2 s without room, the other's shortest stint, and one of its outer iterations.
+constexpr Duration kMostWaitForATurn = 2s + 3s + 11s;
+/// Those that were released while the last checkpoint was on its way.
+constexpr size_t kMostRedoneAMove = 3;
 
 Duration recovery_limit(Feature fault) {
   if (fault == worker_crash) return 1s;
@@ -35,6 +39,8 @@ class Trial {
         succession();
       } else if (seed_ % 16 == 1 || seed_ % 16 == 14) {
         interregnum();
+      } else if (seed_ % 64 == 25) {
+        seed_ % 128 == 25 ? turns() : exposure();
       } else if (seed_ % 16 == 9) {
         moving();
       } else if (seed_ % 16 == 10) {
@@ -234,6 +240,65 @@ class Trial {
       outcome_.coverage.note(fault_in_move);
     }
     finish(cluster);
+  }
+
+  /// Two long runs that don't fit together take turns. Neither loses work, and neither waits for longer than is stated.
+  void turns() {
+    Cluster cluster(stage_, 3, /*tight=*/true);
+    stage_.round_trip_us = 0;
+    Job second = awkward_job(random_);
+    const bool stays_put = random_.chance(0.3);
+    if (stays_put) second.options.checkpoint_every = 0;
+    cluster.submit(awkward_job(random_), 0s, "ann");
+    cluster.submit(std::move(second), 5s + up_to(20s), "bob");
+    std::map<coordinator::RunId, Instant> last_had_room;
+    for (const Instant deadline = stage_.world.now() + kPatience; !cluster.done(); pass(100ms)) {
+      expect(stage_.world.now() < deadline, "hang: a run doesn't end");
+      for (const auto& [id, record] : stage_.etcd.runs) {
+        const Instant since = last_had_room.try_emplace(id, stage_.world.now()).first->second;
+        if (!record.takes_turns() || (stays_put && id == 2)) last_had_room[id] = stage_.world.now();
+        const double waited = to_seconds(stage_.world.now() - since);
+        expect(waited <= record.seconds.execute + to_seconds(kMostWaitForATurn), "wait: run {} has waited for {:.1f} s",
+               id, waited);
+      }
+    }
+    finish(cluster);
+    for (const auto& [id, record] : stage_.etcd.runs) {
+      const size_t redone = stage_.jobs[id - 1].redone.size();
+      expect(redone <= kMostRedoneAMove * (record.attempts - 1), "move: {} iterations are done twice in {} attempts",
+             redone, record.attempts);
+      outcome_.coverage.note(took_turns, record.attempts > 2);
+    }
+  }
+
+  /// The status says what a crash then costs, and a row of short loops keeps its work.
+  void exposure() {
+    Cluster cluster(stage_, 4, /*tight=*/true);
+    stage_.round_trip_us = 0;
+    cluster.submit(awkward_job(random_), 0s, "ann");
+    pass(4s + up_to(30s));
+    if (random_.chance(0.5)) {
+      cluster.inflict(scheduler_crash, 0, 0, 1s);
+      pass(10s);
+    }
+    std::optional<coordinator::Reply> reply;
+    stage_.terms.back()->call({{"ann"}, coordinator::call::Watch{1}}, [&](auto answer) { reply = std::move(answer); });
+    const Instant asked = stage_.world.now();
+    cluster.inflict(worker_crash, random_edge(std::nullopt).first, 0, 1s);
+    finish(cluster);
+    const Job& job = stage_.jobs[0];
+    const double stated = std::get<coordinator::RunView>(reply.value()).work_at_risk.value().any;
+    const auto was_done = [&](const Path& path) { return job.first_done.at(path) <= asked; };
+    const double redone = to_seconds(job.iteration_time * std::ranges::count_if(job.redone, was_done));
+    // A checkpoint that is taken, and doesn't yet count, may serve all the same.
+    expect(redone <= stated + 0.5 && stated <= redone + 1 + std::min(*job.options.checkpoint_every, 3.0),
+           "risk: the status gave {:.1f} s, and {:.1f} s were done twice", stated, redone);
+    // An exit can't be marked while an earlier checkpoint of its loop is on its way, for up to 2 iterations of 10.
+    const double tails = 0.2 * to_seconds(asked - Instant());
+    const bool is_a_row = job.program.graph.loops.size() > 3;
+    expect(!is_a_row || redone <= *job.options.checkpoint_every + tails,
+           "rework: {:.1f} s of short loops are done twice", redone);
+    outcome_.coverage.note(risk_was_true);
   }
 
   /// A whole machine dies; or its partner too; or all workers and the scheduler.

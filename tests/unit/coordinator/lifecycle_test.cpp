@@ -239,13 +239,15 @@ TEST(Cancel, DuringACompileOrWhileStoringWins) {
   EXPECT_TRUE(world.view(storing).at_rest);
 }
 
-TEST(TimeLimit, CountsAllAttemptsButNotQueueingAndStartsAfreshOnResume) {
+TEST(TimeLimit, CountsAllAttemptsButNotQueueingOrLostWorkAndStartsAfreshOnResume) {
   World world(2, exclusive());
   const RunId ahead = world.submit();
   const RunId run = world.submit({.options = {.time_limit = 5}});
   world.pass(8s);
   world.finish(ahead);
   world.pass(3s);
+  world.checkpoint(run, {kOuter, {}, 1});
+  world.pass(1s);
   world.crash(1);
   world.pass(1500ms);
   EXPECT_TRUE(world.executing(run));

@@ -33,7 +33,8 @@ class Moves : public ::testing::Test {
   }
 
   std::vector<double> slowdown, link;  ///< By worker.
-  double wait_a_worker = 0;            ///< Which no prediction knows of.
+  bool takes_checkpoints = true;
+  double wait_a_worker = 0;  ///< Which no prediction knows of.
 
  private:
   void iterate(RunId run) {
@@ -56,7 +57,9 @@ class Moves : public ::testing::Test {
 
   void answer(size_t i) {
     World& world = *world_;
-    for (const RunId run : std::exchange(world.workers[i].stopping, {})) world.checkpoint(run, {kOuter, {}, ++saved_});
+    for (const RunId run : std::exchange(world.workers[i].stopping, {})) {
+      if (takes_checkpoints) world.checkpoint(run, {kOuter, {}, ++saved_});
+    }
     while (std::exchange(world.workers[i].probed, false)) {
       world.pause_scheduler(from_seconds(world.workers[i].probed_bytes > 0 ? link[i] * 1e-3 : 1e-4));
       world.say(i, protocol::ProbeHeard{});
@@ -82,6 +85,116 @@ TEST_F(Moves, ALongRunMakesWayAtADurableCheckpointAndComesBack) {
   EXPECT_EQ(world.record(old).strikes, 0);
   EXPECT_THAT(world.record(old).failures, IsEmpty());
   EXPECT_TRUE(world.record(old).moves.at(0).set_aside);
+}
+
+TEST_F(Moves, ARunMakesWayOnlyAtACheckpointThatLosesNoOuterIteration) {
+  World& world = start(2, exclusive(), 2);
+  const RunId old = world.submit();
+  takes_checkpoints = false;
+  work(20s);
+  const RunId brief = world.submit({.user = "bob"});
+  work(3s);
+  world.entered = 21s;
+  world.checkpoint(old, {kInner, {{kOuter, 3}}, 7});
+  work(30s);
+  EXPECT_TRUE(world.executing(old));
+  EXPECT_NEAR(world.view(old).work_at_risk->any, 51, 0.2);
+  world.entered = {};
+  world.checkpoint(old, {kOuter, {}, 4});
+  EXPECT_TRUE(world.executing(brief));
+  EXPECT_EQ(world.record(old).attempts, 1);
+}
+
+TEST_F(Moves, AnInnerCheckpointServesIfItsOuterIterationIsSaved) {
+  World& world = start(2, exclusive(), 2);
+  const RunId old = world.submit();
+  takes_checkpoints = false;
+  work(10s);
+  world.checkpoint(old, {kOuter, {}, 3});
+  const RunId brief = world.submit({.user = "bob"});
+  work(3s);
+  world.entered = 10s;
+  world.checkpoint(old, {kInner, {{kOuter, 3}}, 7});
+  ASSERT_TRUE(world.executing(brief));
+  world.finish(brief);
+  EXPECT_THAT(world.order(old).resumes, SizeIs(2));
+}
+
+TEST_F(Moves, WorkBeforeTheLoopCountsAgainstMovingAndNotAgainstTheTimeLimit) {
+  World& world = start(2, exclusive(), 2);
+  world.entered = 5s;
+  const RunId old = world.submit({.options = {.time_limit = 30}});
+  work(6s);
+  const RunId brief = world.submit({.user = "bob"});
+  work(13s);
+  EXPECT_TRUE(world.executing(old));
+  work(2s);
+  ASSERT_TRUE(world.executing(brief));
+  world.finish(brief);
+  work(14s);
+  EXPECT_EQ(world.record(old).state, RunState::running);
+  work(2s);
+  EXPECT_THAT(world.record(old).error, HasSubstr("time limit"));
+}
+
+TEST_F(Moves, ARunAtItsTimeLimitWaitsAWhileForItsCheckpoint) {
+  for (const bool comes : {true, false}) {
+    World& world = start(2);
+    takes_checkpoints = false;
+    const RunId run = world.submit({.options = {.time_limit = 20}});
+    work(35s);
+    ASSERT_TRUE(world.executing(run));
+    comes ? world.checkpoint(run, {kOuter, {}, 9}) : work(6s);
+    EXPECT_THAT(world.record(run).error, HasSubstr("time limit"));
+    EXPECT_THAT(world.durable_detail(run).checkpoints, SizeIs(comes ? 1 : 0));
+  }
+}
+
+TEST_F(Moves, ARunThatIsSlowToStopHoldsUpNoOtherMove) {
+  World& world = start(2, exclusive(), 2);
+  const RunId one = world.submit({.devices = 1}), other = world.submit({.devices = 1});
+  work(10s);
+  takes_checkpoints = false;
+  const RunId brief = world.submit({.devices = 1, .user = "bob"});
+  work(3s);
+  takes_checkpoints = true;
+  work(2s);
+  EXPECT_TRUE(world.executing(brief));
+  EXPECT_NE(world.executing(one), world.executing(other));
+}
+
+TEST_F(Moves, ARunThatWouldNeverGiveRoomBackTakesNoneThatIsAnothers) {
+  World& world = start(2, exclusive(), 2);
+  const RunId old = world.submit();
+  work(10s);
+  const RunId immovable = world.submit({.user = "bob", .options = {.checkpoint_every = 0}});
+  work(30s);
+  EXPECT_EQ(world.record(old).attempts, 1);
+  const RunId brief = world.submit({.user = "cat", .options = {.checkpoint_every = 0, .time_limit = 60}});
+  work(5s);
+  ASSERT_TRUE(world.executing(brief));
+  world.finish(brief);
+  ASSERT_TRUE(world.executing(old));
+  world.finish(old);
+  EXPECT_TRUE(world.executing(immovable));
+}
+
+TEST_F(Moves, WorkAtRiskOutlastsTheScheduler) {
+  World& world = start(2, exclusive(), 2);
+  const RunId run = world.submit();
+  world.entered = 4s;
+  work(10s);
+  world.checkpoint(run, {kOuter, {}, 3});
+  work(20s);
+  const protocol::StartAttempt orders[] = {world.workers[0].attempts.at(run), world.workers[1].attempts.at(run)};
+  for (const size_t i : {0, 1}) world.workers[i].hello.claims = {protocol::Recap(orders[i]).claim()};
+  world.replace_scheduler();
+  for (const size_t i : {0, 1}) {
+    world.join(i);
+    world.workers[i].attempts[run] = orders[i];
+  }
+  world.pass(1s);
+  EXPECT_NEAR(world.view(run).work_at_risk->any, 4 + 20 + 1, 0.2);
 }
 
 TEST_F(Moves, ARunKeepsItsPlaceWhileItsCheckpointIsSaved) {

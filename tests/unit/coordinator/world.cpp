@@ -47,6 +47,7 @@ std::shared_ptr<CompiledPlan> fake_plan(size_t ranks, uint64_t bytes) {
   plan->logged[kLoss].stream = {1, kInner};
   plan->logged[kLoss].type.dtype = DType::boolean;
   plan->loops.resize(2);
+  plan->layout.loops = {{"outer"}, {"inner", plan::frame_of(kOuter)}};
   for (plan::Rank rank = 0; rank < ranks; ++rank) {
     for (plan::LoopSummary& loop : plan->loops) loop.participants.push_back(rank);
     RankPlan part{.encoded = fmt::format("rank {} of {}, {}", rank, ranks, bytes),
@@ -132,6 +133,7 @@ void World::pass(Duration duration) {
         const auto pulse = worker.pulses.find(start.attempt);
         heartbeat.attempts.push_back(
             pulse != worker.pulses.end() ? pulse->second : protocol::AttemptPulse{start.attempt, worker.working});
+        heartbeat.attempts.back().age = age_of(start.attempt);
       }
       scheduler_->receive(worker.channel, heartbeat);
     }
@@ -192,7 +194,9 @@ void World::take_part(RunId run, size_t rank, const runtime::CheckpointName& nam
   const protocol::CopyId copy{order(run).attempt, name, static_cast<plan::Rank>(rank)};
   workers[worker].copies.insert(copy);
   say(worker, protocol::CopyHeld{copy, copy_bytes, protocol::CopyHeld::State::taken});
-  say(worker, protocol::CheckpointPart{copy.attempt, name, {{.box = {{static_cast<int64_t>(rank)}, {1}}}}});
+  say(worker,
+      protocol::CheckpointPart{
+          copy.attempt, name, {{.box = {{static_cast<int64_t>(rank)}, {1}}}}, {}, {entered, age_of(copy.attempt)}});
 }
 
 void World::checkpoint(RunId run, const runtime::CheckpointName& name) {
@@ -229,6 +233,7 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
   if (const auto* start = std::get_if<protocol::StartAttempt>(&message)) {
     EXPECT_EQ(records.at(start->attempt.run).attempts, start->attempt.number) << "the number must be durable first";
     worker->attempts[start->attempt.run] = *start;
+    began_.try_emplace(start->attempt, now_);
   }
   if (const auto* end = std::get_if<protocol::EndAttempt>(&message)) {
     EXPECT_GE(records.at(end->attempt.run).attempts, end->attempt.number) << "the number must be durable first";

@@ -110,6 +110,7 @@ class World : public Host {
   bool store_down = false;
   bool store_full = false;  ///< For checkpoints.
   uint64_t copy_bytes = 1;  ///< Of each worker's pieces of a checkpoint.
+  Duration entered{};       ///< When, in its attempt, a checkpoint's instance began.
   Duration quick_cost{}, durable_cost{};
   std::set<store::Claim> claims;  ///< Those that have chunks in the store.
   bool compiler_broken = false;
@@ -128,10 +129,13 @@ class World : public Host {
   void spread(ChannelId channel, const protocol::SpreadCopy& order);
   RunDetail detail_of(const Document& document) const;
 
+  Duration age_of(const protocol::AttemptId& attempt) const { return now_ - began_.at(attempt); }
+
   using Queue = std::deque<std::function<void()>>;
 
   Instant now_ = Instant() + 1h;
   Duration date_error_{};
+  std::map<protocol::AttemptId, Instant> began_;
   ChannelId last_channel_ = 0;
   uint64_t terms_ = 0;
   std::map<store::Digest, Bytes> blobs_;

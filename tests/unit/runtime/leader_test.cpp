@@ -29,5 +29,22 @@ TEST(Leader, ReportsThatArriveTogetherDoNotOpenTheWindow) {
   EXPECT_EQ(leader.max_in_flight(), 2);
 }
 
+TEST(Leader, MarksTheExitOfAShortInstanceUnlessAnOuterCheckpointWillSkipItSoon) {
+  Marking marking{.every = 2s, .exit_after = 50ms};
+  Leader leader({.window = 32}, marking);
+  Instant now;
+  uint64_t instance = 0;
+  const auto marks_exit = [&](Duration after, Duration lasting) {
+    leader.enter({instance, 0}, /*resumed=*/false, now += after);
+    leader.decide(true, instance, now);
+    leader.decide(false, ++instance, now += lasting);
+    return std::exchange(marking.open, false);
+  };
+  EXPECT_FALSE(marks_exit(0s, 10ms));
+  EXPECT_TRUE(marks_exit(3s, 100ms));
+  EXPECT_FALSE(marks_exit(500ms, 100ms));
+  EXPECT_TRUE(marks_exit(3s, 100ms));
+}
+
 }  // namespace
 }  // namespace loomsplit::runtime

@@ -1,4 +1,4 @@
-#include "coordinator/service/loop_states.h"
+#include "coordinator/compiler/loop_states.h"
 
 #include <fmt/ranges.h>
 

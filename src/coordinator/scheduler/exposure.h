@@ -1,0 +1,28 @@
+// What a restart would redo: all the time of the attempt that no checkpoint skips.
+//
+// A restart runs from the top, and each checkpoint lets it skip the time from when its instance was entered until it
+// was taken. What those spans leave uncovered is loading, work before and between loops, outer iterations and finished
+// loops that have no checkpoint, and the work since the latest.
+#pragma once
+
+#include "coordinator/scheduler/calls.h"
+#include "coordinator/scheduler/checkpoints.h"
+
+namespace loomsplit::coordinator {
+
+/// An adopted attempt keeps what it has noted.
+void begin_exposure(RunDetail& detail, uint32_t attempt);
+void note_span(RunDetail& detail, const runtime::CheckpointName& name, protocol::Span span);
+/// Returns the seconds that the next attempt will redo. `age` is the attempt's, here and below.
+double end_exposure(RunDetail& detail, Duration age);
+
+/// By the checkpoints that count.
+WorkAtRisk work_at_risk(const RunDetail& detail, Duration age);
+/// If all that have been taken came to count, with this one.
+Duration redone_after(const RunDetail& detail, const CheckpointLedger::Gathered& next);
+/// Whether a restart reaches this checkpoint without repeating an iteration of a loop around it.
+bool is_reached_directly(const RunDetail& detail, const runtime::CheckpointName& name);
+/// The outermost loops that have had a checkpoint, at any depth, since then.
+std::set<LoopId> loops_saved_since(const RunDetail& detail, Duration age);
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,109 @@
+// What a run has in each phase of its life, and in no other.
+//
+//     Waiting ─▶ Compiling ─▶ Numbering ─▶ Executing ─▶ Storing ─▶ Ended
+//        ▲                        Adopting ─┘  │ ▲                   ▲
+//        └──────────── Securing ◀─────────── Stopping ───────────────┘
+//
+// A setback leads from any phase with workers back to `Waiting`, and a run can end in any.
+#pragma once
+
+#include <variant>
+
+#include "coordinator/scheduler/adoption.h"
+#include "coordinator/scheduler/attempt.h"
+#include "coordinator/scheduler/stragglers.h"
+
+namespace loomsplit::coordinator {
+
+/// What is measured of an attempt.
+struct Stint {
+  Instant began;
+  LapTimer timer;
+  StragglerWatch stragglers;
+  uint64_t iterations = 0;      ///< Of every loop.
+  Duration counted{};           ///< The stint when that last grew.
+  Duration iteration{};         ///< What each then took.
+  uint32_t promising_laps = 0;  ///< In a row, after which another placement looked better.
+  ForecastPtr outlook;
+  std::pair<std::shared_ptr<const partition::Target>, uint32_t> outlook_for;
+};
+
+namespace phase {
+
+/// The phases in which the run fetches what it needs, one thing at a time.
+struct Preparing {
+  enum class Awaited : uint8_t { nothing, document, forecast, plan, store_check };
+
+  Awaited awaited = Awaited::nothing;
+  std::optional<Instant> not_before;
+  std::string reason;
+
+  bool is_ready() const { return awaited == Awaited::nothing && !not_before; }
+};
+
+struct Waiting : Preparing {
+  bool has_new_forecast = false;
+};
+
+/// For the workers of an attempt that has lost its scheduler.
+struct Adopting : Preparing {
+  std::unique_ptr<Adoption> adoption;
+};
+
+/// It has workers, and waits for their plan.
+struct Compiling {
+  Slots::Booking booking;
+};
+
+/// The phases that have an attempt.
+struct Attempting {
+  Slots::Booking booking;
+  std::unique_ptr<Attempt> attempt;
+};
+
+/// No worker hears of the attempt until its number is durable.
+struct Numbering : Attempting {};
+
+/// The phases in which workers compute.
+struct Working : Attempting {
+  Stint stint;
+  std::optional<protocol::LogSaved> log_receipt;  ///< For the workers, once the log that it speaks of is saved.
+};
+
+struct Executing : Working {};
+
+struct Stop {
+  /// A move or setting aside is called off at its deadline. The others then go ahead.
+  enum class Purpose : uint8_t { move, set_aside, time_limit, ended };
+
+  Purpose purpose = Purpose::move;
+  std::string reason;
+  Instant began;
+  Instant deadline;
+
+  bool is_voluntary() const { return purpose <= Purpose::set_aside; }
+};
+
+/// It computes on until a checkpoint leaves nothing unsaved. A cancelled run is on record as ended meanwhile.
+struct Stopping : Working {
+  Stop stop;
+};
+
+/// It has left its workers, and its last checkpoints are on their way to partners or the store.
+struct Securing {
+  bool for_setting_aside = false;
+};
+
+/// Its outcome is on its way to the store.
+struct Storing {
+  std::vector<ChannelId> finishers;  ///< Workers that keep their finished parts until the result is durable.
+};
+
+struct Ended {};
+
+}  // namespace phase
+
+using Phase = std::variant<phase::Waiting, phase::Adopting, phase::Compiling, phase::Numbering, phase::Executing,
+                           phase::Stopping, phase::Securing, phase::Storing, phase::Ended>;
+
+}  // namespace loomsplit::coordinator

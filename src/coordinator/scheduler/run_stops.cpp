@@ -1,0 +1,123 @@
+// How a run leaves its workers at a checkpoint: to move, to make way, at its time limit, or when it is cancelled.
+#include <algorithm>
+
+#include "coordinator/scheduler/exposure.h"
+#include "coordinator/scheduler/run.h"
+
+namespace loomsplit::coordinator {
+namespace {
+
+using Purpose = phase::Stop::Purpose;
+
+constexpr size_t kMovesKept = 8;
+/// An attempt works for at least this many times what a move costs.
+constexpr int kStintsAMove = 4;
+/// For a checkpoint that leaves nothing unsaved, on top of the iterations under way.
+constexpr Duration kPatience = std::chrono::seconds(10);
+constexpr int kIterationsAwaited = 3;
+/// A run at its time limit waits for one as long again, between `kPatience` and this.
+constexpr Duration kMostOvertime = std::chrono::minutes(10);
+/// Outer iterations that took less than this together aren't waited for.
+constexpr Duration kNegligibleRedo = std::chrono::milliseconds(250);
+constexpr Duration kRetryAfter = std::chrono::seconds(30);
+
+}  // namespace
+
+bool Run::can_checkpoint() const {
+  return in<phase::Working>() && checkpoints_->is_on() && !attempt().plan().loops.empty();
+}
+
+bool Run::may_move() const {
+  const auto* executing = in<phase::Executing>();
+  return executing && can_checkpoint() && executing->stint.iterations > 0 && context_.now() >= stays_until_ &&
+         stint() >= std::max(kShortestStint, kStintsAMove * cost_of_moving());
+}
+
+bool Run::may_stay_put_beyond(Duration time) const {
+  const auto has_a_loop = [](const partition::Candidate& candidate) { return !candidate.prediction.loop.empty(); };
+  return !checkpoints_->is_on() && record().time_limit > to_seconds(time) &&
+         std::ranges::any_of(forecast_->candidates, has_a_loop);
+}
+
+bool Run::began_to_stop_within(Duration time) const {
+  return in<phase::Stopping>() && context_.now() - in<phase::Stopping>()->stop.began < time;
+}
+
+void Run::move(bool set_aside, std::string reason) {
+  const Stint& measured = current_stint();
+  const Duration iteration = std::max(measured.iteration, stint() - measured.counted - protocol::kHeartbeatPeriod);
+  begin_stop(set_aside ? Purpose::set_aside : Purpose::move, std::move(reason),
+             kPatience + kIterationsAwaited * iteration);
+}
+
+void Run::reach_time_limit() {
+  if (const auto* stopping = in<phase::Stopping>(); stopping && !stopping->stop.is_voluntary()) return;
+  std::string error = fmt::format("it reached its time limit of {:g} s", record().time_limit);
+  if (!can_checkpoint() || current_stint().iterations == 0)
+    return end(RunState::failed, std::move(error), /*resumable=*/true);
+  begin_stop(Purpose::time_limit, std::move(error),
+             std::clamp(from_seconds(record().time_limit), kPatience, kMostOvertime));
+}
+
+void Run::begin_stop(Purpose purpose, std::string reason, Duration patience) {
+  const Instant now = context_.now();
+  carry_on_in(phase::Stopping{std::move(*in<phase::Working>()), {purpose, std::move(reason), now, now + patience}});
+  checkpoints_->want_checkpoints();
+}
+
+void Run::call_off_stop() { carry_on_in(phase::Executing{std::move(*in<phase::Working>())}); }
+
+void Run::tend_stop() {
+  const auto* stopping = in<phase::Stopping>();
+  if (stopping == nullptr || context_.now() < stopping->stop.deadline) return;
+  stopping->stop.is_voluntary() ? call_off_stop() : finish_stop();
+}
+
+/// Returns whether the attempt should end at this checkpoint.
+bool Run::weigh_checkpoint(const CheckpointLedger::Gathered& gathered) {
+  const RunDetail& detail = detail_->get();
+  const Duration redo = redone_after(detail, gathered);
+  if (redo > kNegligibleRedo && !is_reached_directly(detail, gathered.name)) return false;
+  unavoidable_redo_ = redo;
+  const auto* stopping = in<phase::Stopping>();
+  if (stopping == nullptr) return false;
+
+  // Loops can run side by side. One that seems to be under way may have exited since the last pulse.
+  const Duration asked_at = gathered.span.to - (context_.now() - stopping->stop.began);
+  std::set<LoopId> saved = loops_saved_since(detail, asked_at - protocol::kHeartbeatPeriod);
+  saved.insert(outermost_loop(gathered.name));
+  const auto is_saved = [&](LoopId loop) { return saved.contains(loop); };
+  if (!std::ranges::all_of(attempt().outermost_loops_under_way(), is_saved)) return false;
+
+  if (!stopping->stop.is_voluntary() || gathered.span.to >= kStintsAMove * redo) return true;
+  call_off_stop();
+  return false;
+}
+
+void Run::finish_stop() {
+  phase::Stop stop = std::move(in<phase::Stopping>()->stop);
+  dismiss_workers(/*returning=*/stop.is_voluntary());
+  if (stop.is_voluntary()) return secure_for(std::move(stop));
+  enter(phase::Ended{});
+  if (stop.purpose == Purpose::time_limit) return end(RunState::failed, std::move(stop.reason), /*resumable=*/true);
+  detail_->save();
+  checkpoints_->secure(Level::durable, [](bool /*counts*/) {});
+}
+
+void Run::secure_for(phase::Stop stop) {
+  const bool set_aside = stop.purpose == Purpose::set_aside;
+  enter(phase::Securing{set_aside});
+  const auto note = [this, set_aside, reason = std::move(stop.reason), began = context_.now()](bool counts) {
+    time_to_secure_ = context_.now() - began;
+    // With its state in workers' memory alone, it must go on at once.
+    if (!counts) stays_until_ = context_.now() + kRetryAfter;
+    RunRecord& record = context_.registry.edit(id_);
+    if (record.moves.size() == kMovesKept) record.moves.erase(record.moves.begin());
+    record.moves.push_back({record.attempts, set_aside && counts, reason, context_.host.date()});
+    context_.host.note(fmt::format("run {} attempt {} ended at a checkpoint: {}", id_, record.attempts, reason));
+    wait_again();
+  };
+  checkpoints_->secure(set_aside ? Level::durable : Level::quick, in_this_phase(note));
+}
+
+}  // namespace loomsplit::coordinator

@@ -1,0 +1,78 @@
+#include "coordinator/scheduler/slots.h"
+
+#include <cmath>
+
+namespace loomsplit::coordinator {
+namespace {
+
+constexpr double kHalfLifeSeconds = 30;
+/// Less than this counts as none, so that a past heavy user can't be passed over for ever.
+constexpr double kNegligibleUsage = 0.001;
+
+}  // namespace
+
+Slots::Booking::Booking(Slots& slots, const RunRecord& run, uint32_t width)
+    : slots_(&slots), run_(run.id), user_(run.user), workers_(width) {
+  slots_->charge(user_, width);
+}
+
+Slots::Booking::Booking(Booking&& other) noexcept
+    : slots_(other.slots_),
+      run_(other.run_),
+      user_(std::move(other.user_)),
+      workers_(std::exchange(other.workers_, {})) {}
+
+Slots::Booking::~Booking() {
+  if (workers_.empty()) return;
+  for (size_t rank = 0; rank < workers_.size(); ++rank) unseat(rank);
+  slots_->charge(user_, -std::ssize(workers_));
+}
+
+void Slots::Booking::seat(Worker& worker, const Seat& seat) {
+  workers_[seat.rank] = &worker;
+  worker.seats[run_] = seat;
+}
+
+bool Slots::Booking::resize(const std::vector<RankPlan>& ranks) {
+  bool fits = true;
+  for (Worker* worker : workers_) {
+    Seat& seat = worker->seats.at(run_);
+    seat.bytes = ranks[seat.rank].memory_bytes;
+    fits = fits && worker->planned_bytes() + seat.held_back_bytes <= worker->hello.memory_bytes;
+  }
+  return fits;
+}
+
+void Slots::Booking::unseat(plan::Rank rank) {
+  if (Worker* worker = std::exchange(workers_[rank], nullptr)) worker->seats.erase(run_);
+}
+
+double Slots::Account::average_at(Instant now) const {
+  const double kept = std::exp2(-to_seconds(now - averaged_at) / kHalfLifeSeconds);
+  const double result = average * kept + held * (1 - kept);
+  return held == 0 && result < kNegligibleUsage ? 0 : result;
+}
+
+void Slots::charge(const std::string& user, int64_t workers) {
+  const Instant now = now_();
+  Account& account = accounts_[user];
+  account = {static_cast<uint32_t>(account.held + workers), account.average_at(now), now};
+}
+
+uint32_t Slots::held(const std::string& user) const {
+  const auto account = accounts_.find(user);
+  return account == accounts_.end() ? 0 : account->second.held;
+}
+
+double Slots::usage(const std::string& user) const {
+  const auto account = accounts_.find(user);
+  return account == accounts_.end() ? 0 : account->second.held + account->second.average_at(now_());
+}
+
+void Slots::forget_idle_users() {
+  std::erase_if(accounts_, [now = now_()](const auto& entry) {
+    return entry.second.held == 0 && entry.second.average_at(now) == 0;
+  });
+}
+
+}  // namespace loomsplit::coordinator

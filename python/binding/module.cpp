@@ -12,6 +12,7 @@
 #include "graph/file.h"
 #include "graph/limits.h"
 #include "graph/prune.h"
+#include "graph/sum_order.h"
 #include "graph/text.h"
 #include "graph/validate.h"
 #include "net/local_user.h"
@@ -225,6 +226,11 @@ void bind_builder(py::module_& module) {
       .def("abandon", &GraphBuilder::abandon)
       .def("depth", &GraphBuilder::depth)
       .def("depth_of", &GraphBuilder::depth_of)
+      .def("leaf_of_tally",
+           [](const GraphBuilder& builder, NodeId indices, const Shape& shape, int64_t places) {
+             const bool is_computed = leaf_of_tally(shape, places, true) && builder.is_computed(indices);
+             return leaf_of_tally(shape, places, is_computed);
+           })
       .def("add_outside", &GraphBuilder::add_outside)
       .def("output", &GraphBuilder::output)
       .def("finish", &GraphBuilder::finish);

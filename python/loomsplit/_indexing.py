@@ -6,11 +6,12 @@ from typing import Any
 import numpy as np
 
 from ._arguments import Ints, integer, integers
-from ._array import Array, ArrayLike, apply, asarray, convert, dtype_of, operand, promoted
+from ._array import Array, ArrayLike, apply, asarray, convert, dtype_of, node_of, operand, promoted
 from ._dtypes import INT32, INT64
 from ._in_place import as_view
 from ._places import find_places, gather, picks_are_apart
 from ._shapes import broadcast_to, flat_if_no_axis, reshape
+from ._tracing import current_trace
 from .errors import Invalid, InvalidIndex, InvalidType
 
 
@@ -126,9 +127,26 @@ def dynamic_update_slice(x: ArrayLike, update: ArrayLike, starts: Iterable[Array
     return apply("dynamic_update_slice", [*promoted((asarray(x), update)), *map(_indices, starts)])
 
 
+def tally(terms: Array, indices: Array, places: int, from_end: bool) -> Array | None:
+    """The sum of each place's terms, if they are floats and so many that they get the order of a long sum."""
+    if terms.dtype.kind != "f" or indices.ndim == 0 or terms.shape[:indices.ndim] != indices.shape:
+        return None
+    longest = indices.shape.index(max(indices.shape))
+    order = [longest, *(axis for axis in range(terms.ndim) if axis != longest)]
+    trace = current_trace()
+    shape = [indices.shape[axis] for axis in order[:indices.ndim]]
+    leaf = trace.builder.leaf_of_tally(node_of(indices, trace), shape, places)
+    if leaf is None:
+        return None
+    operands = [apply("transpose", [x], order[:x.ndim]) if longest else x for x in (terms, indices)]
+    return apply("tally", operands, [places, leaf, from_end])
+
+
 def segment_sum(data: ArrayLike, segment_ids: ArrayLike, num_segments: int) -> Array:
     """Row `s` is the sum of the rows of `data` whose id is `s`."""
-    return apply("segment_sum", [asarray(data), _indices(segment_ids)], [integer(num_segments, "num_segments")])
+    terms, ids, count = asarray(data), _indices(segment_ids), integer(num_segments, "num_segments")
+    sums = tally(terms, ids, count, from_end=False) if ids.ndim == 1 else None
+    return apply("segment_sum", [terms, ids], [count]) if sums is None else sums
 
 
 def segment_max(data: ArrayLike, segment_ids: ArrayLike, num_segments: int) -> Array:
@@ -136,8 +154,16 @@ def segment_max(data: ArrayLike, segment_ids: ArrayLike, num_segments: int) -> A
     return apply("segment_max", [asarray(data), _indices(segment_ids)], [integer(num_segments, "num_segments")])
 
 
+def _structure(indptr: ArrayLike, indices: ArrayLike) -> list[Array]:
+    parts = [operand(indptr), operand(indices)]
+    narrow = all(dtype_of(part) == INT32 for part in parts)
+    return [asarray(part) if narrow else _indices(part) for part in parts]
+
+
 def spmv(indptr: ArrayLike, indices: ArrayLike, data: ArrayLike, x: ArrayLike) -> Array:
     """A matrix in compressed sparse row form, times a vector or a dense matrix."""
-    structure = [operand(indptr), operand(indices)]
-    narrow = all(dtype_of(part) == INT32 for part in structure)
-    return apply("spmv", [*(asarray(part) if narrow else _indices(part) for part in structure), *promoted((data, x))])
+    return apply("spmv", [*_structure(indptr, indices), *promoted((data, x))])
+
+
+def spmv_transposed(indptr: ArrayLike, indices: ArrayLike, data: ArrayLike, x: ArrayLike, columns: int) -> Array:
+    return apply("spmv_transposed", [*_structure(indptr, indices), *promoted((data, x))], [columns])

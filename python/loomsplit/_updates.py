@@ -1,11 +1,12 @@
 """`x.at[key].set(value)` and its like."""
 
+import math
 from typing import Any
 
 from ._array import Array, ArrayLike, apply, asarray, convert, dtype_of, operand
 from ._dtypes import KIND_ORDER
-from ._elementwise import add, maximum, minimum, multiply
-from ._indexing import dynamic_update_slice, index, resolve
+from ._elementwise import add, maximum, minimum, multiply, subtract
+from ._indexing import dynamic_update_slice, index, resolve, tally
 from ._places import find_places, picks_are_apart
 from ._shapes import broadcast_to, reshape
 from .errors import InvalidType
@@ -61,6 +62,9 @@ class Selection:
         if any(isinstance(item, Array) or (isinstance(item, range) and item.step != 1) for item in items):
             places = find_places(x, items, picks_are_apart(self._key))
             updates = reshape(broadcast_to(updates, places.shape), places.indices.shape + x.shape[places.axes:])
+            count = math.prod(x.shape[:places.axes])
+            if op == "scatter_add" and (sums := tally(updates, places.indices, count, from_end=True)) is not None:
+                return subtract(x, subtract(0, reshape(sums, x.shape)))  # Unlike `x + sums`, this keeps a -0 of `x`.
             return apply(op, [x, places.indices, updates], [places.axes])
         # A box needs no array of places.
         if op in _COMBINE:

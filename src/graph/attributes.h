@@ -86,7 +86,7 @@ void set_part(Node& param, LoopId loop, size_t position_in_loop, const StatePart
 // Kernels.
 
 inline size_t axis_of(Attributed node) {
-  return node.of(Op::argmax, Op::argmin, Op::cumsum, Op::concatenate, Op::take, Op::take_along_axis, Op::sort,
+  return node.of(Op::argmax, Op::argmin, Op::cumsum, Op::concatenate, Op::take, Op::pick, Op::take_along_axis, Op::sort,
                  Op::argsort)[0];
 }
 /// Ascending.
@@ -99,6 +99,15 @@ inline Attrs all_reduce_attrs(Op combiner) { return {static_cast<int64_t>(combin
 inline std::span<const int64_t> permutation_of(Attributed node) { return node.of(Op::transpose); }
 /// How many leading axes a scatter's places index.
 inline size_t indexed_axes(Attributed node) { return node.of_family(is_scatter)[0]; }
+struct TallyForm {
+  int64_t places = 0;
+  int64_t leaf = 1;       ///< Its extent along the first axis of the indices: see `leaf_of_tally`.
+  bool from_end = false;  ///< Whether a negative index counts from the end.
+};
+inline TallyForm tally_of(Attributed node) {
+  const auto attrs = node.of(Op::tally, Op::partial_tally);
+  return {attrs[0], attrs[1], attrs[2] != 0};
+}
 struct SparseDiagonal {
   int64_t offset = 0;
   int64_t columns = 0;

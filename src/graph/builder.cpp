@@ -187,6 +187,19 @@ size_t GraphBuilder::depth_of(NodeId value) const {
   return std::find_if(open_.begin() + 1, open_.end(), is_owned) - open_.begin();
 }
 
+bool GraphBuilder::is_computed(NodeId value) const {
+  expect_visible(value);
+  absl::flat_hash_set<NodeId> seen;
+  for (Values left{value}; !left.empty();) {
+    const Node& node = graph_[left.back()];
+    left.pop_back();
+    if (node.op == Op::param || node.op == Op::result || (node.op == Op::input && is_float(node.type.dtype)))
+      return true;
+    std::ranges::copy_if(node.operands, std::back_inserter(left), [&](NodeId id) { return seen.insert(id).second; });
+  }
+  return false;
+}
+
 void GraphBuilder::add_outside(const std::function<void()>& add, size_t depth) {
   if (depth + 1 >= open_.size()) return add();
   const std::vector<RegionId> open = open_;

@@ -72,6 +72,8 @@ class GraphBuilder {
 
   void output(std::string_view name, NodeId value);
 
+  /// Whether the value depends on a loop, a branch or an input of floats.
+  bool is_computed(NodeId value) const;
   /// Throws unless `value` may be used here.
   void expect_visible(NodeId value) const;
   Type type_of(NodeId value) const { return graph_.nodes.at(value).type; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "graph/attributes.h"
+#include "graph/scatter_form.h"
 #include "graph/sum_order.h"
 #include "graph/window.h"
 
@@ -265,39 +266,42 @@ void dynamic_update_slice(const Graph& graph, const Node& node, Factors& factors
   }
 }
 
-void segments(const Graph& graph, const Node& node, Factors& factors) {
-  for (size_t axis = 1; axis < node.type.shape.size(); ++axis) tie(factors, 0, axis, {axis});
-  if (!factors.indices_are_known) return;
-  tie(factors, 0, 0, through(Tie::Through::targets, factors, 0, shape_of(graph, node, 0)[0]));
-  factors.operands[1] = {factors.operands[0][0]};
-}
-
 void spmv(const Graph& graph, const Node& node, Factors& factors) {
   if (node.type.shape.size() == 2) tie(factors, 3, 1, {1});
   if (!factors.indices_are_known) return;
-  tie(factors, 0, 0, {0});
-  for (size_t operand = 1; operand < node.operands.size(); ++operand) {
-    const auto way = operand == 3 ? Tie::Through::targets : Tie::Through::entries;
+  for (size_t operand = 0; operand < node.operands.size(); ++operand) {
+    const bool has_sources = operand == 3 || (operand == 0 && node.op == Op::spmv_transposed);
+    const auto way = has_sources ? Tie::Through::targets : Tie::Through::entries;
     tie(factors, operand, 0, through(way, factors, 0, shape_of(graph, node, operand)[0]));
   }
+  if (node.op == Op::spmv || node.op == Op::sparse_diagonal) tie(factors, 0, 0, {0});
 }
 
-/// It checks one operand after another, so with several, no piece's error need be the first.
 void ravel_index(const Graph& /*graph*/, const Node& node, Factors& factors) {
   const size_t axis = outermost_axis(node.type.shape);
-  if (node.operands.size() == 1 && axis < node.type.shape.size()) tie(factors, 0, axis, {axis});
+  for (size_t operand = 0; operand < node.operands.size() && axis < node.type.shape.size(); ++operand) {
+    tie(factors, operand, axis, {axis});
+  }
 }
 
 void scatter(const Graph& graph, const Node& node, Factors& factors) {
-  const size_t indexed = indexed_axes(node);
-  for (size_t axis = indexed; axis < node.type.shape.size(); ++axis) {
-    tie(factors, 0, axis, {axis});
-    tie(factors, 2, axis - indexed + shape_of(graph, node, 1).size(), {axis});
+  const ScatterForm form(graph, node);
+  const Shape& indices = shape_of(graph, node, 1);
+  for (size_t axis = form.axes; axis < node.type.shape.size(); ++axis) {
+    if (is_scatter(node.op)) tie(factors, 0, axis, {axis});
+    tie(factors, form.terms, axis - form.axes + indices.size(), {axis});
   }
-  if (indexed > 0) tie(factors, 0, 0, {0});
-  if (!factors.indices_are_known) return;
-  tie(factors, 2, 0, through(Tie::Through::targets, factors, 0, shape_of(graph, node, 2)[0]));
-  factors.operands[1] = {factors.operands[2][0]};
+  if (is_scatter(node.op) && form.axes > 0) tie(factors, 0, 0, {0});
+  const size_t axis = node.op == Op::tally ? 0 : outermost_axis(indices);
+  if (axis == indices.size()) return;
+  if (factors.indices_are_known) {
+    tie(factors, form.terms, axis, through(Tie::Through::targets, factors, 0, indices[axis]));
+  } else if (node.op == Op::tally || (form.merge && form.count > form.places)) {
+    // Each piece of the terms makes a table of its own.
+    tie(factors, form.terms, axis, {add_reduced(factors, indices[axis])});
+    if (node.op == Op::tally) factors.factors.back().granule = tally_of(node).leaf;
+  }
+  factors.operands[1][axis] = factors.operands[form.terms][axis];
 }
 
 }  // namespace layout_rules

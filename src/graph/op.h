@@ -65,7 +65,8 @@ enum class Op : uint8_t {
   pad,          ///< (x, scalar fill) [before, after for each axis...]
   iota,         ///< () [count] The int64 values 0, 1, ...
 
-  // Computed indices are int64. One out of range fails the run; only the two `take`s count from the end if negative.
+  // Computed indices are int64, but `take`, the segments' operations, `tally` and scatters also read int32. One out of
+  // range fails the run; only the two `take`s count from the end if negative.
   take,                  ///< (x, indices) [axis]
   take_along_axis,       ///< (x, indices) [axis]
   dynamic_slice,         ///< (x, a scalar start for each axis...) [sizes...]
@@ -77,10 +78,27 @@ enum class Op : uint8_t {
   /// (indptr, indices, data) [k, columns] For each row, the sum of its entries in the column that is k further on.
   sparse_diagonal,
 
-  /// (indices, table[runs, 2]) [dtype] Only the compiler makes it. Each row of the table has the first index of a run,
-  /// ascending, and its new number. An index keeps its distance from the last run that starts at or before it.
-  renumber,
-  take_runs,  ///< (x, the table of a `renumber`) [rows] The rows of x that the table numbers, in that order.
+  spmv_transposed,  ///< (indptr, indices, data, x) [columns] Each column's products are added in their stored order.
+
+  /// (terms[p..., rest...], places[p...]) [see `TallyForm`] A float `segment_sum` with many terms for each place.
+  tally,
+
+  // Only the compiler makes these.
+  partial_tally,  ///< The same for a piece that starts at a leaf. Gives accumulators.
+  /// (targets, sources, weights, x) [rows] `segment_sum(x[sources] * weights, targets)`, with all indices in range.
+  edge_product,
+
+  // With these, workers make lists of int32 from indices that the compiler has counted. None can fail. An index counts
+  // from the end of `size` if it is negative.
+  /// (indices) [size, first, end, a begin and end for each run that is marked anyway...] A set of the rows from `first`
+  /// to `end`: for each 64, a word of bits and the number of marks before it.
+  mark_rows,
+  list_rows,     ///< (marks) [begin, count, origin] `count` marked rows from `begin` on, less `origin`.
+  renumber,      ///< (indices, marks) [size, first] For each index, the number of marks before its own.
+  find_terms,    ///< (indices) [size, begin, end, count] The positions of those from `begin` to `end`.
+  entry_rows,    ///< (indptr) [first row, entries] The row of each entry.
+  sort_entries,  ///< (rows) [size, first, count] An `indptr`, and after it the positions of its entries.
+  pick,          ///< (x, list) [axis] As `take`.
 
   // `spmv` of a matrix that a loop doesn't change, and a float vector: see packed_matrix.h.
   pack_pattern,  ///< (indptr, indices) [see `PackedColumns`] Keeps any fault for the product to report.
@@ -121,8 +139,11 @@ constexpr bool is_reduction(Op op) { return op >= Op::sum && op <= Op::all; }
 constexpr bool is_movement(Op op) { return op >= Op::reshape && op <= Op::iota; }
 constexpr bool has_computed_indices(Op op) { return op >= Op::take && op <= Op::spmv; }
 /// Its first operands are a matrix's `indptr`, `indices` and `data`.
-constexpr bool reads_sparse_matrix(Op op) { return op == Op::spmv || op == Op::sparse_diagonal; }
+constexpr bool reads_sparse_matrix(Op op) { return op >= Op::spmv && op <= Op::spmv_transposed; }
+constexpr bool makes_lists(Op op) { return op >= Op::mark_rows && op <= Op::sort_entries; }
 constexpr bool is_packed(Op op) { return op >= Op::pack_pattern && op <= Op::boundary_product; }
+/// Its kernel may trust its attributes, so no graph file may hold it.
+constexpr bool is_compilers_own(Op op) { return op >= Op::partial_tally && op <= Op::boundary_product; }
 constexpr bool is_scatter(Op op) { return op >= Op::scatter && op <= Op::scatter_max; }
 /// Its result is its first operand with a part changed, so it is cheap only in place.
 constexpr bool is_indexed_update(Op op) { return op == Op::dynamic_update_slice || is_scatter(op); }

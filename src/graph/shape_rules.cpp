@@ -27,9 +27,8 @@ void expect_one_dtype(Types operands) {
 
 void expect_indices(const Type& type) { require(type.dtype == DType::int64, "indices must be int64"); }
 
-void expect_runs(const Type& table) {
-  expect_indices(table);
-  require(table.shape.size() == 2 && table.shape[0] > 0 && table.shape[1] == 2, "the table needs rows of two numbers");
+void expect_integers(const Type& type) {
+  require(type.dtype == DType::int64 || type.dtype == DType::int32, "indices must be int64 or int32");
 }
 
 size_t checked_axis(const Type& type, int64_t axis) {
@@ -288,7 +287,7 @@ Type iota(Types /*operands*/, const Attrs& attrs) {
 Type take(Types operands, const Attrs& attrs) {
   Type result = *operands[0];
   const size_t axis = only_axis(result, attrs);
-  expect_indices(*operands[1]);
+  expect_integers(*operands[1]);
   const auto place = result.shape.erase(result.shape.begin() + axis);
   result.shape.insert(place, operands[1]->shape.begin(), operands[1]->shape.end());
   return result;
@@ -317,7 +316,7 @@ Type dynamic_update_slice(Types operands, const Attrs& attrs) {
 
 Type segments(Types operands, const Attrs& attrs) {
   expect_attrs(attrs, 1);
-  expect_indices(*operands[1]);
+  expect_integers(*operands[1]);
   Type result = *operands[0];
   require(!result.shape.empty() && operands[1]->shape == Shape{result.shape[0]}, "each row needs exactly one id");
   result.shape[0] = attrs[0];
@@ -348,19 +347,47 @@ Type sparse_diagonal(Types operands, const Attrs& attrs) {
   return spmv(std::array{operands[0], operands[1], operands[2], &x}, {});
 }
 
-Type take_runs(Types operands, const Attrs& attrs) {
+Type spmv_transposed(Types operands, const Attrs& attrs) {
   expect_attrs(attrs, 1);
-  expect_runs(*operands[1]);
-  Type result = *operands[0];
-  result.shape[checked_axis(result, 0)] = checked_size(attrs[0]);
+  Type result = spmv(operands, {});
+  require(result.shape[0] == operands[3]->shape[0], "x needs a row for each of the matrix's");
+  result.shape[0] = attrs[0];
   return result;
 }
 
-Type renumber(Types operands, const Attrs& attrs) {
-  expect_runs(*operands[1]);
-  Type result = cast(operands, attrs);
-  require(result.dtype == DType::int32 || result.dtype == DType::int64, "it can't give {}", name_of(result.dtype));
+Type edge_product(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  Type result = *operands[3];
+  result.shape[0] = attrs[0];
   return result;
+}
+
+Type tally(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 3);
+  const Extents terms = operands[0]->shape, places = operands[1]->shape;
+  expect_integers(*operands[1]);
+  require(!places.empty() && places.size() <= terms.size() && std::ranges::equal(places, terms.first(places.size())),
+          "each term needs exactly one place");
+  require(checked_size(attrs[1]) > 0, "a leaf can't be empty");
+  Type result{operands[0]->dtype, {attrs[0]}};
+  result.shape.insert(result.shape.end(), terms.begin() + std::ssize(places), terms.end());
+  return result;
+}
+
+Type partial_tally(Types operands, const Attrs& attrs) { return accumulators_for(tally(operands, attrs).shape); }
+
+Type mark_rows(Types /*operands*/, const Attrs& attrs) { return {DType::int64, {(attrs[2] - attrs[1]) / 64 + 1, 2}}; }
+
+Type list_rows(Types /*operands*/, const Attrs& attrs) { return {DType::int32, {attrs[1]}}; }
+
+Type renumber(Types operands, const Attrs& /*attrs*/) { return {DType::int32, operands[0]->shape}; }
+
+Type find_terms(Types /*operands*/, const Attrs& attrs) { return {DType::int32, {attrs[3]}}; }
+
+Type entry_rows(Types /*operands*/, const Attrs& attrs) { return {DType::int32, {attrs[1]}}; }
+
+Type sort_entries(Types operands, const Attrs& attrs) {
+  return {DType::int32, {attrs[2] + 1 + operands[0]->elements()}};
 }
 
 Type pack_pattern(Types operands, const Attrs& attrs) {
@@ -396,7 +423,7 @@ Type ravel_index(Types operands, const Attrs& attrs) {
 Type scatter(Types operands, const Attrs& attrs) {
   expect_attrs(attrs, 1);
   const Type &x = *operands[0], &places = *operands[1];
-  expect_indices(places);
+  expect_integers(places);
   require(attrs[0] >= 0 && attrs[0] <= std::ssize(x.shape), "it can't index {} axes", attrs[0]);
   Type updates{x.dtype, places.shape};
   updates.shape.insert(updates.shape.end(), x.shape.begin() + attrs[0], x.shape.end());

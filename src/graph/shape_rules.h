@@ -14,8 +14,10 @@ Rule elementwise, predicate, cast, where, add_n, add_rows;
 Rule reduce, reduce_nonempty, arg_reduce, along_axis, argsort, top_k, matmul;
 Rule partial_sum, partial_matmul, merge_sums, round_sum, all_reduce;
 Rule reshape, shard, transpose, broadcast, slice, concatenate, pad, iota;
-Rule take, take_along_axis, dynamic_slice, dynamic_update_slice, segments, spmv, renumber, check;
-Rule sparse_diagonal, take_runs, pack_pattern, pack_entries, interior_product, boundary_product;
+Rule take, take_along_axis, dynamic_slice, dynamic_update_slice, segments, spmv, check;
+Rule spmv_transposed, edge_product, tally, partial_tally;
+Rule mark_rows, list_rows, renumber, find_terms, entry_rows, sort_entries;
+Rule sparse_diagonal, pack_pattern, pack_entries, interior_product, boundary_product;
 Rule ravel_index, scatter, lu, cholesky, solve_triangular;
 
 }  // namespace loomsplit::shape_rules

@@ -1,6 +1,7 @@
 #include "graph/sum_order.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/error.h"
 
@@ -59,6 +60,19 @@ std::optional<Shape> leaf_of_sum(const Shape& terms, const Attrs& axes) {
 std::optional<int64_t> leaf_of_product(const Shape& a, const Shape& /*b*/) {
   if (a.back() <= kMostShortTerms) return std::nullopt;
   return kLeafLength;
+}
+
+std::optional<int64_t> leaf_of_tally(const Shape& indices, int64_t places, bool indices_are_computed) {
+  // Computed indices give a worker no way to keep its terms near their places, so its own table pays much sooner.
+  constexpr int64_t kFewestComputedTerms = 1 << 16, kFewestComputedTermsAPlace = 64;
+  constexpr int64_t kLeafTermsAPlace = 4;  // See journal/indices.md.
+  const int64_t terms = Type{.shape = indices}.elements();
+  if (places <= 0) return std::nullopt;
+  const bool is_long =
+      (terms - 1) / places >= kMostShortTerms ||
+      (indices_are_computed && terms >= kFewestComputedTerms && terms / places >= kFewestComputedTermsAPlace);
+  if (!is_long) return std::nullopt;
+  return std::bit_ceil<uint64_t>(leaves_of(std::max(kLeafLength, kLeafTermsAPlace * places), terms / indices[0]));
 }
 
 Attrs partial_sum_attrs(const Shape& whole, const Attrs& axes) {

@@ -63,6 +63,10 @@ std::optional<Shape> leaf_of_sum(const Shape& terms, const Attrs& axes);
 /// The leaf's extent along the inner axis of a `matmul`. Nothing for a short one.
 std::optional<int64_t> leaf_of_product(const Shape& a, const Shape& b);
 
+/// Whether float terms are added to their places by a `tally`, and if so the leaf's extent along the first axis of the
+/// indices. Each leaf is added into a table of zeros in index order, and the tables go into accumulators.
+std::optional<int64_t> leaf_of_tally(const Shape& indices, int64_t places, bool indices_are_computed);
+
 /// The attributes for every piece of a long sum or product.
 Attrs partial_sum_attrs(const Shape& whole, const Attrs& axes);
 Attrs partial_matmul_attrs(const Shape& whole_a, const Shape& whole_b);

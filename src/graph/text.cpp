@@ -123,13 +123,19 @@ std::string describe(const Graph& graph, const Path& path) {
   return text;
 }
 
+/// What the user wrote, where the operation is another form of that.
+static Op as_written(const Node& node) {
+  if (node.op == Op::tally || node.op == Op::partial_tally)
+    return tally_of(node).from_end ? Op::scatter_add : Op::segment_sum;
+  return is_packed(node.op) || node.op == Op::spmv_transposed ? Op::spmv : node.op;
+}
+
 std::string describe_failure(const Graph& graph, NodeId node, const Path& path, std::string_view cause) {
   if (graph.nodes.at(node).op == Op::check) cause = graph.strings[string_of(graph[node])];
   // No type is named, since the node may be one piece of the user's operation.
   const std::string& source = graph.strings[graph[node].source];
-  const Op op = graph[node].op;
-  return fmt::format("{}{}{} failed{}{}: {}", name_of(is_packed(op) ? Op::spmv : op), source.empty() ? "" : " at ",
-                     source, path.empty() ? "" : " in ", describe(graph, path), cause);
+  return fmt::format("{}{}{} failed{}{}: {}", name_of(as_written(graph[node])), source.empty() ? "" : " at ", source,
+                     path.empty() ? "" : " in ", describe(graph, path), cause);
 }
 
 }  // namespace loomsplit

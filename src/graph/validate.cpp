@@ -163,8 +163,7 @@ class Validator {
 
   void check_kernel(NodeId id) {
     const Node& node = graph_[id];
-    require(!is_packed(node.op) && node.op != Op::take_runs, "node {} is a {}, which only the compiler may make", id,
-            name_of(node.op));
+    require(!is_compilers_own(node.op), "node {} is a {}, which only the compiler may make", id, name_of(node.op));
     validate_operation(graph_, id);
     const size_t rank = node.operands.empty() ? 0 : graph_[node.operands[0]].type.shape.size();
     require(!band_of(node.op, node.attrs, rank) && !has_window(node.op, node.attrs, rank),

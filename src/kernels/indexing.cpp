@@ -14,40 +14,40 @@ namespace loomsplit::kernels {
 namespace {
 
 /// Copies rows of `kBytes`, if that isn't 0. A short copy of a known size needs no call.
-template <int64_t kBytes = 64>
-KernelPtr make_take(const Signature& signature) {
+template <class Index, int64_t kBytes = 64>
+KernelPtr make_take(const Signature& signature, auto row_of) {
   const AroundAxis shape = around_axis(signature.operands[0].shape, axis_of(signature));
   const int64_t row_bytes = shape.inner * size_of(signature.result.dtype);
   if constexpr (kBytes > 0) {
     if (row_bytes != kBytes)
-      return make_take<(kBytes > 32 ? kBytes - 16 : kBytes > 4 ? kBytes - 4 : kBytes / 2)>(signature);
+      return make_take<Index, (kBytes > 32 ? kBytes - 16 : kBytes > 4 ? kBytes - 4 : kBytes / 2)>(signature, row_of);
   }
   return kernel_from([=, count = signature.operands[1].elements()](void* result, Operands operands, void*) {
     const int64_t outer = shape.outer, length = shape.length, size = kBytes > 0 ? kBytes : row_bytes;
-    const auto indices = indices_at(operands[1], count);
+    const auto indices = indices_at<Index>(operands[1], count);
     if (outer * size == 0) {
-      for (const int64_t index : indices) checked_from_either_end(index, length);
+      for (const int64_t index : indices) row_of(index, length);
       return;
     }
     char* out = bytes(result);
     const char* in = bytes(operands[0]);
     for (int64_t o = 0; o < outer; ++o, in += length * size) {
       for (const int64_t index : indices) {
-        std::memcpy(out, in + checked_from_either_end(index, length) * size, size);
+        std::memcpy(out, in + row_of(index, length) * size, size);
         out += size;
       }
     }
   });
 }
 
-template <class T>
+template <class T, class Index>
 KernelPtr make_banded_take(const Signature& signature, Band band) {
   const AroundAxis shape = around_axis(signature.operands[0].shape, band.axis);
   return kernel_from([=, count = signature.operands[1].elements()](void* result, Operands operands, void*) {
     T* out = static_cast<T*>(result);
     for (int64_t o = 0; o < shape.outer; ++o) {
       const T* in = static_cast<const T*>(operands[0]) + o * shape.length * shape.inner;
-      for (const int64_t index : indices_at(operands[1], count)) {
+      for (const int64_t index : indices_at<Index>(operands[1], count)) {
         const int64_t row = checked_from_either_end(index, band.whole_extent) - band.first;
         out = row >= 0 && row < shape.length ? std::copy_n(in + row * shape.inner, shape.inner, out)
                                              : std::fill_n(out, shape.inner, scalar::kAbsent<T>);
@@ -78,40 +78,25 @@ KernelPtr make_take_along_axis(const Signature& signature) {
   });
 }
 
-template <class T, T (*kCombine)(T, T)>
-KernelPtr make_segment(const Signature& signature, MapLoop combine_rows, T identity) {
-  const AroundAxis shape = around_axis(signature.operands[0].shape, 0);
-  return kernel_from([=, segments = signature.result.shape[0]](void* result, Operands operands, void*) {
-    T* out = static_cast<T*>(result);
-    const T* in = static_cast<const T*>(operands[0]);
-    const int64_t inner = shape.inner;
-    std::fill_n(out, segments * inner, identity);
-    for (const int64_t id : indices_at(operands[1], shape.length)) {
-      T* row = out + checked(id, segments) * inner;
-      if (inner == 1) {
-        *row = kCombine(*row, *in);
-      } else {
-        combine_rows(row, row, in, nullptr, inner);
-      }
-      in += inner;
-    }
-  });
-}
-
 }  // namespace
 
-KernelPtr make_indexing(const Signature& signature, const Loops& loops) {
+/// A list is only wrong in a run that has already failed, so all that matters then is to stay inside the array.
+KernelPtr make_pick(const Signature& signature) {
+  return make_take<int32_t>(signature, [](uint64_t index, uint64_t length) { return std::min(index, length - 1); });
+}
+
+KernelPtr make_indexing(const Signature& signature) {
   const DType dtype = signature.result.dtype;
   return with_type(dtype, [&]<class T>() {
     switch (signature.op) {
       case Op::take:
-        return band_of(signature) ? make_banded_take<T>(signature, *band_of(signature)) : make_take(signature);
+        return with_index_type(signature.operands[1], [&]<class Index>() {
+          if (const auto band = band_of(signature)) return make_banded_take<T, Index>(signature, *band);
+          return make_take<Index>(signature,
+                                  [](int64_t index, int64_t size) { return checked_from_either_end(index, size); });
+        });
       case Op::take_along_axis:
         return make_take_along_axis<T>(signature);
-      case Op::segment_sum:
-        return make_segment<T, scalar::add<T>>(signature, map_loop(loops, Op::add, dtype), 0);
-      case Op::segment_max:
-        return make_segment<T, scalar::maximum<T>>(signature, map_loop(loops, Op::maximum, dtype), kLeast<T>);
       default:
         no_kernel(signature.op);
     }

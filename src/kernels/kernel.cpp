@@ -54,8 +54,9 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
   if (is_movement(op)) return make_movement(signature);
   if (is_windowed(op)) return make_window(signature);
   if (op == Op::spmv) return make_spmv(signature, loops);
-  if (has_computed_indices(op)) return make_indexing(signature, loops);
-  if (is_scatter(op)) return make_scatter(signature, loops);
+  if (is_scatter(op) || op == Op::segment_sum || op == Op::segment_max) return make_scatter(signature, loops);
+  if (has_computed_indices(op)) return make_indexing(signature);
+  if (makes_lists(op)) return make_list(signature);
   switch (op) {
     case Op::argmax:
     case Op::argmin:
@@ -79,10 +80,14 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
     case Op::cholesky:
     case Op::solve_triangular:
       return make_linear_algebra(signature);
-    case Op::renumber:
-      return make_renumber(signature);
-    case Op::take_runs:
-      return make_take_runs(signature);
+    case Op::tally:
+    case Op::partial_tally:
+      return make_tally(signature, loops);
+    case Op::spmv_transposed:
+    case Op::edge_product:
+      return make_edge_product(signature);
+    case Op::pick:
+      return make_pick(signature);
     case Op::sparse_diagonal:
       return make_sparse_diagonal(signature);
     case Op::pack_pattern:
@@ -119,8 +124,9 @@ size_t workspace_bytes(const Signature& signature) {
     case Op::argsort:
     case Op::top_k:
       return ordering_workspace(signature);
-    case Op::renumber:
-      return (signature.operands[1].shape[0] + 1) * sizeof(int64_t);
+    case Op::tally:
+    case Op::partial_tally:
+      return tally_workspace(signature);
     default:
       return 0;
   }

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "graph/attributes.h"
+#include "kernels/accumulator.h"
 #include "kernels/families.h"
 #include "kernels/indices.h"
 #include "kernels/scalar.h"
@@ -9,40 +10,118 @@
 namespace loomsplit::kernels {
 namespace {
 
-/// A row shorter than this isn't worth a call of a vector loop.
-constexpr int64_t kLongRow = 16;
-
 template <class T>
 T replace(T /*old*/, T update) {
   return update;
 }
 
+/// The rows of a table that an array holds.
+struct Table {
+  int64_t rows = 0, width = 1;
+  int64_t first = 0, all_rows = rows;
+  bool from_end = true;  ///< Whether a negative index counts from the end.
+};
+
 /// `combine_rows` does for a row what `kCombine` does for an element, or is null to copy.
-template <class T, T (*kCombine)(T, T)>
+template <class T, T (*kCombine)(T, T), class Index>
+void combine_into(T* __restrict out, Table table, std::span<const Index> places, const T* __restrict updates,
+                  MapLoop combine_rows) {
+  constexpr int64_t kLongRow = 16;  // A shorter one isn't worth a call of a vector loop.
+  const auto for_each = [&](auto width, auto combine) {
+    for (const int64_t place : places) {
+      const T* update = std::exchange(updates, updates + width);
+      uint64_t row = static_cast<uint64_t>(place) - table.first;
+      if (row >= static_cast<uint64_t>(table.rows)) [[unlikely]] {
+        row = (table.from_end ? checked_from_either_end : checked)(place, table.all_rows) - table.first;
+        if (row >= static_cast<uint64_t>(table.rows)) continue;
+      }
+      combine(out + row * width, update);
+    }
+  };
+  const auto short_rows = [&](auto width) {
+    for_each(width, [=](T* __restrict row, const T* __restrict update) {
+      for (int64_t i = 0; i < width; ++i) row[i] = kCombine(row[i], update[i]);
+    });
+  };
+  if (table.width == 1) return short_rows(std::integral_constant<int64_t, 1>{});
+  if (table.width < kLongRow) return short_rows(table.width);
+  for_each(table.width, [&](T* row, const T* update) {
+    combine_rows != nullptr ? combine_rows(row, row, update, nullptr, table.width)
+                            : void(std::copy_n(update, table.width, row));
+  });
+}
+
+template <class T, T (*kCombine)(T, T), class Index>
 KernelPtr make_combining(const Signature& signature, MapLoop combine_rows) {
   const std::span<const int64_t> shape = signature.result.shape;
-  const int64_t rows = product(shape.first(indexed_axes(signature))),
-                length = product(shape.subspan(indexed_axes(signature)));
-  const std::optional<Band> band = band_of(signature);
-  const int64_t first_row = band ? rows / shape[0] * band->first : 0;
-  const int64_t all_rows = band ? rows / shape[0] * band->whole_extent : rows;
+  Table table{product(shape.first(indexed_axes(signature))), product(shape.subspan(indexed_axes(signature)))};
+  if (const std::optional<Band> band = band_of(signature)) {
+    table.first = table.rows / shape[0] * band->first;
+    table.all_rows = table.rows / shape[0] * band->whole_extent;
+  }
   return kernel_from([=, count = signature.operands[1].elements()](void* result, Operands in, void*) {
     T* out = static_cast<T*>(result);
-    const T* updates = static_cast<const T*>(in[2]);
-    if (result != in[0]) std::copy_n(static_cast<const T*>(in[0]), rows * length, out);
-    for (const int64_t place : indices_at(in[1], count)) {
-      const int64_t at = checked_from_either_end(place, all_rows) - first_row;
-      const T* update = std::exchange(updates, updates + length);
-      if (at < 0 || at >= rows) continue;
-      T* row = out + at * length;
-      if (length < kLongRow) {
-        for (int64_t i = 0; i < length; ++i) row[i] = kCombine(row[i], update[i]);
-      } else if (combine_rows != nullptr) {
-        combine_rows(row, row, update, nullptr, length);
-      } else {
-        std::copy_n(update, length, row);
+    if (result != in[0]) std::copy_n(static_cast<const T*>(in[0]), table.rows * table.width, out);
+    combine_into<T, kCombine>(out, table, indices_at<Index>(in[1], count), static_cast<const T*>(in[2]), combine_rows);
+  });
+}
+
+template <class T, T (*kCombine)(T, T), class Index>
+KernelPtr make_segments(const Signature& signature, MapLoop combine_rows, T identity) {
+  const Table table{
+      .rows = signature.result.shape[0], .width = around_axis(signature.result.shape, 0).inner, .from_end = false};
+  return kernel_from([=, count = signature.operands[1].elements()](void* result, Operands in, void*) {
+    T* out = static_cast<T*>(result);
+    std::fill_n(out, table.rows * table.width, identity);
+    combine_into<T, kCombine>(out, table, indices_at<Index>(in[1], count), static_cast<const T*>(in[0]), combine_rows);
+  });
+}
+
+/// A tally's workspace has tables for several leaves, which are binned together, and then the accumulators unless
+/// those are its result.
+struct TallySpace {
+  explicit TallySpace(const Signature& signature) {
+    constexpr int64_t kCachedBytes = 256 << 10, kFewestTables = 4, kMostTables = 32;
+    const bool is_partial = signature.op == Op::partial_tally;
+    cells = signature.result.elements() / (is_partial ? kAccumulatorWords : 1);
+    const int64_t bytes = cells * size_of(signature.operands[0].dtype);
+    tables = std::min(std::clamp(kCachedBytes / (bytes + 1), kFewestTables, kMostTables),
+                      leaves_of(signature.operands[1].shape[0], tally_of(signature).leaf));
+    table_bytes = leaves_of(tables * bytes, alignof(Accumulator)) * static_cast<int64_t>(alignof(Accumulator));
+    all_bytes = table_bytes + (is_partial ? 0 : cells * sizeof(Accumulator));
+  }
+
+  int64_t cells, tables, table_bytes;
+  size_t all_bytes;
+};
+
+template <class T, class Index>
+KernelPtr make_typed_tally(const Signature& signature, const Loops& loops) {
+  const DType dtype = signature.operands[0].dtype;
+  const Shape& places = signature.operands[1].shape;
+  const TallyForm form = tally_of(signature);
+  const TallySpace space(signature);
+  const Table table{.rows = form.places,
+                    .width = product(std::span(signature.operands[0].shape).subspan(places.size())),
+                    .from_end = form.from_end};
+  const int64_t count = product(places), leaf = std::min(form.leaf, places[0]) * around_axis(places, 0).inner;
+  const RoundLoop round = signature.op == Op::tally ? round_loop(dtype) : nullptr;
+  return kernel_from([=, add = map_loop(loops, Op::add, dtype), bin = loops.bin(dtype)](void* result, Operands in,
+                                                                                        void* workspace) {
+    auto* sums = static_cast<Accumulator*>(round != nullptr ? bytes(workspace) + space.table_bytes : result);
+    std::fill_n(sums, space.cells, Accumulator{});
+    for (int64_t first = 0; first < count;) {
+      int64_t used = 0;
+      for (; used < space.tables && first < count; ++used, first += leaf) {
+        T* out = static_cast<T*>(workspace) + used * space.cells;
+        std::fill_n(out, space.cells, T{0});
+        combine_into<T, scalar::add<T>>(out, table,
+                                        indices_at<Index>(in[1], count).subspan(first, std::min(leaf, count - first)),
+                                        static_cast<const T*>(in[0]) + first * table.width, add);
       }
+      bin(sums, workspace, used, space.cells);
     }
+    if (round != nullptr) round(result, sums, space.cells);
   });
 }
 
@@ -50,32 +129,49 @@ KernelPtr make_combining(const Signature& signature, MapLoop combine_rows) {
 
 KernelPtr make_ravel_index(const Signature& signature) {
   return kernel_from([sizes = signature.attrs, count = signature.result.elements()](void* result, Operands in, void*) {
-    auto* places = static_cast<int64_t*>(result);
-    std::fill_n(places, count, 0);
-    for (size_t axis = 0; axis < sizes.size(); ++axis) {
-      const int64_t size = sizes[axis], *indices = static_cast<const int64_t*>(in[axis]);
-      for (int64_t i = 0; i < count; ++i) places[i] = places[i] * size + checked_from_either_end(indices[i], size);
+    for (int64_t i = 0; i < count; ++i) {
+      int64_t place = 0;
+      for (size_t axis = 0; axis < sizes.size(); ++axis) {
+        place = place * sizes[axis] + checked_from_either_end(static_cast<const int64_t*>(in[axis])[i], sizes[axis]);
+      }
+      static_cast<int64_t*>(result)[i] = place;
     }
   });
 }
 
 KernelPtr make_scatter(const Signature& signature, const Loops& loops) {
   const DType dtype = signature.result.dtype;
+  const auto rows = [&](Op op) { return map_loop(loops, op, dtype); };
   return with_type(dtype, [&]<class T>() {
-    switch (signature.op) {
-      case Op::scatter_add:
-        return make_combining<T, scalar::add<T>>(signature, map_loop(loops, Op::add, dtype));
-      case Op::scatter_mul:
-        return make_combining<T, scalar::mul<T>>(signature, map_loop(loops, Op::mul, dtype));
-      case Op::scatter_min:
-        return make_combining<T, scalar::minimum<T>>(signature, map_loop(loops, Op::minimum, dtype));
-      case Op::scatter_max:
-        return make_combining<T, scalar::maximum<T>>(signature, map_loop(loops, Op::maximum, dtype));
-      case Op::scatter:
-        return make_combining<T, replace<T>>(signature, nullptr);
-      default:
-        no_kernel(signature.op);
-    }
+    return with_index_type(signature.operands[1], [&]<class Index>() {
+      switch (signature.op) {
+        case Op::scatter_add:
+          return make_combining<T, scalar::add<T>, Index>(signature, rows(Op::add));
+        case Op::scatter_mul:
+          return make_combining<T, scalar::mul<T>, Index>(signature, rows(Op::mul));
+        case Op::scatter_min:
+          return make_combining<T, scalar::minimum<T>, Index>(signature, rows(Op::minimum));
+        case Op::scatter_max:
+          return make_combining<T, scalar::maximum<T>, Index>(signature, rows(Op::maximum));
+        case Op::scatter:
+          return make_combining<T, replace<T>, Index>(signature, nullptr);
+        case Op::segment_sum:
+          return make_segments<T, scalar::add<T>, Index>(signature, rows(Op::add), 0);
+        case Op::segment_max:
+          return make_segments<T, scalar::maximum<T>, Index>(signature, rows(Op::maximum), kLeast<T>);
+        default:
+          no_kernel(signature.op);
+      }
+    });
+  });
+}
+
+size_t tally_workspace(const Signature& signature) { return TallySpace(signature).all_bytes; }
+
+KernelPtr make_tally(const Signature& signature, const Loops& loops) {
+  return with_index_type(signature.operands[1], [&]<class Index>() {
+    return signature.operands[0].dtype == DType::float64 ? make_typed_tally<double, Index>(signature, loops)
+                                                         : make_typed_tally<float, Index>(signature, loops);
   });
 }
 

@@ -124,6 +124,38 @@ KernelPtr make_spmv(const Signature& signature, const Loops& loops) {
   });
 }
 
+KernelPtr make_edge_product(const Signature& signature) {
+  const AroundAxis x = around_axis(signature.operands[3].shape, 0);
+  const int64_t rows = signature.result.shape[0], entries = signature.operands[1].elements();
+  return with_types(signature, [&]<class T, class Index>(T, Index) {
+    return kernel_from([=, is_transposed = signature.op == Op::spmv_transposed](void* result, Operands in, void*) {
+      const auto for_each_edge = [&](auto visit) {
+        const Compressed<T, Index> matrix(in, entries);
+        for (int64_t source = 0; is_transposed && source < x.length; ++source) {
+          matrix.for_each_in(source, rows, [&](int64_t target, T weight) { visit(target, source, weight); });
+        }
+        for (int64_t edge = 0; !is_transposed && edge < entries; ++edge) {
+          const uint64_t target = from_either_end(matrix.starts[edge], rows),
+                         source = from_either_end(matrix.indices[edge], x.length);
+          if (std::cmp_less(target, rows) && std::cmp_less(source, x.length)) visit(target, source, matrix.data[edge]);
+        }
+      };
+      T* __restrict out = static_cast<T*>(result);
+      const T* __restrict from = static_cast<const T*>(in[3]);
+      const auto add_rows = [&](auto width) {
+        for_each_edge([=](int64_t target, int64_t source, T weight) {
+          for (int64_t i = 0; i < width; ++i) {
+            out[target * width + i] =
+                scalar::add(out[target * width + i], scalar::mul(weight, from[source * width + i]));
+          }
+        });
+      };
+      std::fill_n(out, rows * x.inner, T{0});
+      x.inner == 1 ? add_rows(std::integral_constant<int64_t, 1>{}) : add_rows(x.inner);
+    });
+  });
+}
+
 KernelPtr make_sparse_diagonal(const Signature& signature) {
   const SparseDiagonal diagonal = diagonal_of(signature);
   return with_types(signature, [&]<class T, class Index>(T, Index) {

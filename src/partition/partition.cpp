@@ -12,6 +12,8 @@
 #include "partition/expand/expand.h"
 #include "partition/halos/halos.h"
 #include "partition/layout/divided_arrays.h"
+#include "partition/layout/index_forms.h"
+#include "partition/layout/renumbering.h"
 #include "partition/layout/sparse_products.h"
 #include "partition/lower/blocks.h"
 #include "partition/lower/control.h"
@@ -85,18 +87,22 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   PassRunner passes(source, workers, watcher);
   passes.run("drop_unchanging_state", drop_unchanging_state);
   passes.run("canonicalize", canonicalize, target);
-  passes.run("find_sparse_products", find_sparse_products, known);
+  passes.run("simplify_indices", simplify_indices);
+  std::optional<Patterns> patterns;
+  passes.run("hoist_known_indices", [&](Graph& graph) { hoist_known_indices(graph, patterns.emplace(graph, known)); });
+  passes.run("find_sparse_products", [&](Graph& graph) { find_sparse_products(graph, *patterns); });
   passes.run("hoist_invariants", hoist_invariants, target);
+  passes.run("renumber_matrices", [&](Graph& graph) { renumber_matrices(graph, *patterns, target); });
 
   std::vector<plan::DividedArrays> divided;
   OutputParts outputs;
   passes.run("fold_devices", fold_devices, workers);
   passes.run("expand", [&](Graph& graph) {
     outputs.skip_reshapes(graph);
-    Patterns patterns(graph, known);
-    const Layouts layouts = lay_out(graph, patterns, target);
+    const Layouts layouts = lay_out(graph, *patterns, target);
     divided = list_divided_arrays(graph, layouts);
-    expand(graph, layouts, patterns, target);
+    expand(graph, layouts, *patterns, target);
+    patterns.reset();
   });
   passes.run("name_ranges", name_ranges);
   passes.run("split_outputs", split_outputs, target.most_gathered_bytes);

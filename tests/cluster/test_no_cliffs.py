@@ -13,7 +13,8 @@ ROWS = [*boxes.ROWS, *indices.ROWS]
 # Users can't write these. They are made of pieces that are already divided.
 MADE_BY_THE_COMPILER = {
     "add_rows", "partial_sum", "partial_matmul", "merge_sums", "round_sum", "all_reduce",
-    "renumber", "take_runs", "pack_pattern", "pack_entries", "interior_product", "boundary_product",
+    "partial_tally", "edge_product", "mark_rows", "list_rows", "renumber", "find_terms", "entry_rows", "sort_entries",
+    "pick", "pack_pattern", "pack_entries", "interior_product", "boundary_product",
 }
 
 

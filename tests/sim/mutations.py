@@ -273,11 +273,24 @@ MUTANTS = [
            arrays=True),
     Mutant("pieces_saved_at_origin", EXPAND + "expand.cpp", {
         "ports[port].cell.box}": "Box::whole(ports[port].cell.box.size)}"}, arrays=True),
-    Mutant("trust_known_indices", "partition/layout/pattern.cpp", {
-        "if (!all_below(indices, targets)) return nullptr;": ""}, arrays=True),
     Mutant("window_stays_put", "partition/common/recipe.cpp", {"window[axis].shift += moved;": ""}, arrays=True),
     Mutant("box_update_only_sets", "partition/simplify/boxes.cpp", {"if (node_.op != Op::scatter) {": "if (false) {"},
            arrays=True),
     Mutant("sum_starts_anew", EXPAND + "operations.cpp", {"cell.box.start[factor] > 0": "false"}, arrays=True),
-    Mutant("reuse_other_rows", EXPAND + "known_indices.cpp", {"{purpose, runs}": "{purpose, {}}"}, arrays=True),
+    # Indices.
+    Mutant("trust_known_indices", "partition/layout/indices.cpp", {"least >= -size && most < size &&": ""},
+           arrays=True),
+    Mutant("segments_count_from_end", "partition/layout/pattern.cpp", {"is_segments(node.op) || ": ""}, arrays=True),
+    Mutant("reuse_other_rows", EXPAND + "row_lists.cpp", {"{op, operands, attrs}, var": "{op, operands, {}}, var"},
+           arrays=True),
+    Mutant("list_leaves_its_loop", EXPAND + "row_lists.cpp", {"ranges::max(operands": "ranges::min(operands"},
+           arrays=True),
+    Mutant("senders_out_of_turn", EXPAND + "known_indices.cpp", {
+        "    return all;": "    return {all.rbegin(), all.rend()};"}, arrays=True),
+    Mutant("merge_float_terms", "graph/scatter_form.cpp", {
+        "Op::scatter_add && !is_float(node.type.dtype)": "Op::scatter_add"}, arrays=True),
+    Mutant("offers_out_of_turn", EXPAND + "known_indices.cpp", {"{result, rows}": "{rows, result}"}, arrays=True),
+    Mutant("tables_out_of_turn", EXPAND + "operations.cpp", {
+        "{tables[first], tables[next]}": "{tables[next], tables[first]}"}, arrays=True),
+    Mutant("cut_inside_a_tally_leaf", RULES, {"granule = tally_of(node).leaf": "granule = 1"}, arrays=True),
 ]

@@ -16,7 +16,7 @@ from .._dtypes import BOOL, INT64, DType, supported
 from .._effects import check
 from .._elementwise import abs, add, divide, equal, less_equal, multiply, negative, power, subtract, where
 from .._in_place import as_view, record_write
-from .._indexing import segment_sum, spmv
+from .._indexing import segment_sum, spmv, spmv_transposed
 from .._reductions import accumulable
 from .._scipy import (
     REPEATS_HAVE_NO_PLACE, Sparse, as_csr, count_repeats, entry_places, is_scipy_sparse, is_sparse, listed_format,
@@ -317,8 +317,6 @@ class SparseMatrix(Sparse):
 
     def _times(self, x: Array) -> Array:
         """Each row's products are added in their stored order, whichever of these ways is taken."""
-        if self._by_columns and self._pattern.has_spares:
-            return self.tocsr()._times(x)
         if self.dtype == x.dtype == BOOL:
             return self._times(x.astype(INT64)).astype(BOOL)
         data = self._promoted(x.dtype).stored
@@ -326,8 +324,7 @@ class SparseMatrix(Sparse):
         if not self._by_columns:
             product = spmv(self._pattern.indptr, self._pattern.indices, data, x)
         else:
-            terms = (data if x.ndim == 1 else data[:, None]) * x.take(self._pattern.rows(), 0)
-            product = segment_sum(terms, self._pattern.columns(), self.shape[0])
+            product = spmv_transposed(self._pattern.indptr, self._pattern.indices, data, x, self.shape[0])
         return apply("shard", [product], [0]) if self._is_hinted else product
 
 

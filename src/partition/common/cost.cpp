@@ -39,9 +39,6 @@ double nanoseconds_an_element(Op op) {
     case Op::floor_div:
     case Op::mod:
       return 4;
-    case Op::segment_sum:
-    case Op::segment_max:
-      return 2;
     default:
       return is_elementwise(op) || is_reduction(op) || is_movement(op) ? kLightElement : 1;
   }
@@ -63,7 +60,7 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
     return width_of(operand(0).dtype) * (kMultiplyAdd * results * static_cast<double>(operand(0).shape.back()) +
                                          kPackedElement * (elements_of(0) + elements_of(1)));
   };
-  if (is_scatter(op)) return kCall + 2 * elements_of(2);
+  if (is_scatter(op)) return kCall + elements_of(2);
   if (is_reduction(op))
     return kCall + kLightElement * elements_of(0) + std::min(kReducedRow * elements, elements_of(0));
   switch (op) {
@@ -89,6 +86,8 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
     case Op::add_rows:
       return kCall + (elements == 1 ? 1 : kLightElement) * elements_of(0);
     case Op::spmv:
+    case Op::spmv_transposed:
+    case Op::edge_product:
       return kCall + elements +
              elements_of(2) * (result.shape.size() == 1 ? 1 : 1 + kLightElement * static_cast<double>(result.shape[1]));
     case Op::sparse_diagonal:
@@ -108,7 +107,7 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
     case Op::slice:
     case Op::dynamic_slice:
     case Op::take:
-    case Op::take_runs:
+    case Op::pick:
     case Op::take_along_axis:
     case Op::iota:
       return kCall + nanoseconds_an_element(op) * elements;

@@ -11,10 +11,14 @@ namespace {
 bool takes_constant_rows(const Graph& graph, const Node& take) {
   const Node& indices = graph[take.operands[1]];
   if (indices.op != Op::constant || cutout_of(indices)) return false;
-  std::vector<int64_t> values(indices.type.elements());
-  std::ranges::copy(constant_bytes(graph, indices), reinterpret_cast<char*>(values.data()));
   const int64_t size = graph[take.operands[0]].type.shape[axis_of(take)];
-  return std::ranges::all_of(values, [&](int64_t index) { return index >= -size && index < size; });
+  const auto all_in_range = [&]<class Index>(std::vector<Index> values) {
+    values.resize(indices.type.elements());
+    std::ranges::copy(constant_bytes(graph, indices), reinterpret_cast<char*>(values.data()));
+    return std::ranges::all_of(values, [&](int64_t index) { return index >= -size && index < size; });
+  };
+  return indices.type.dtype == DType::int32 ? all_in_range(std::vector<int32_t>())
+                                            : all_in_range(std::vector<int64_t>());
 }
 
 bool updates_a_constant_box(const Graph& graph, const Node& update) {
@@ -30,7 +34,7 @@ bool may_fail(const Graph& graph, const Node& node) {
   // Only indices that have been inspected are renumbered.
   const auto was_inspected = [&] { return graph[node.operands[1]].op == Op::renumber; };
   if (node.op == Op::take) return !was_inspected() && !takes_constant_rows(graph, node);
-  if (node.op == Op::spmv) return !was_inspected();
+  if (node.op == Op::spmv || is_scatter(node.op)) return !was_inspected();
   if (node.op == Op::dynamic_update_slice) return !updates_a_constant_box(graph, node);
   return can_fail(node.op, node.type.dtype);
 }

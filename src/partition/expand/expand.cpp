@@ -28,7 +28,7 @@ class Expander {
         target_(target),
         emitter_(graph),
         pieces_(graph, emitter_),
-        known_(pieces_, layouts, patterns) {}
+        known_(pieces_, layouts, patterns, target) {}
 
   void run() && {
     emitter_.open(kRootRegion);

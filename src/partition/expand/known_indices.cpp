@@ -2,258 +2,298 @@
 
 #include <algorithm>
 
+#include "graph/scatter_form.h"
 #include "partition/common/structure.h"
+#include "partition/expand/neutral.h"
+#include "partition/layout/cuts.h"
 
 namespace loomsplit::partition {
 namespace {
 
-/// What `once` is asked for. Picking rows along an axis is that axis's number.
-enum Purpose : int8_t {
-  kWideIndices = -1,
-  kNarrowIndices = -2,
-  kSegmentIds = -3,
-  kDealtStarts = -4,
-  kDealtIndices = -5
-};
-
 Box box_of(Run run) { return {{run.begin}, {run.size()}}; }
 
-/// Calls `visit(part, runs)` for each part that holds some of the indices.
-void for_each_part(const Runs& runs, const Cuts& cuts, auto visit) {
-  auto first = runs.begin();
-  for (size_t part = 0; part + 1 < cuts.size(); ++part) {
-    while (first != runs.end() && first->end <= cuts[part]) ++first;
-    Runs inside;
-    for (auto run = first; run != runs.end() && run->begin < cuts[part + 1] && cuts[part] < cuts[part + 1]; ++run) {
-      inside.push_back({std::max(run->begin, cuts[part]), std::min(run->end, cuts[part + 1])});
-    }
-    if (!inside.empty()) visit(part, inside);
-  }
+Box with(Box box, size_t axis, Run run) {
+  box.set(axis, run.begin, run.end);
+  return box;
+}
+
+/// With the first few axes as one.
+Shape flattened(const Shape& shape, size_t axes) {
+  Shape flat{Type{.shape = {shape.begin(), shape.begin() + axes}}.elements()};
+  flat.insert(flat.end(), shape.begin() + axes, shape.end());
+  return flat;
 }
 
 }  // namespace
 
-NodeId KnownIndices::once(NodeId value, const Box& box, const Runs& runs, int purpose, Rank rank, auto&& make) {
-  const uint32_t variant = variants_.try_emplace({purpose, runs}, variants_.size() + 1).first->second;
-  Emitter& emitter = pieces_.emitter();
-  return emitter.outside_loops(value, [&] { return emitter.once({value, box, rank, variant}, make); });
-}
+class KnownIndices::Piece {
+ public:
+  Piece(KnownIndices& known, NodeId id, const Pattern& pattern, const Cell& cell, const std::vector<Box>& boxes)
+      : known_(known),
+        pieces_(known.pieces_),
+        lists_(known.lists_),
+        graph_(pieces_.graph()),
+        id_(id),
+        node_(graph_[id]),
+        pattern_(pattern),
+        cell_(cell),
+        boxes_(boxes),
+        index_axis_(outermost_axis(graph_[node_.operands[1]].type.shape)),
+        factor_(node_.op == Op::take ? axis_of(node_) + index_axis_ : 0),
+        rows_{cell.box.start[factor_], cell.box.end(factor_)},
+        peers_(*division_of(id, factor_, cell.box, true)) {}
 
-NodeId KnownIndices::make_piece(NodeId id, const Pattern& pattern, const Cell& cell, const std::vector<Box>& boxes) {
-  const Node node = pieces_.graph()[id];
-  if (node.op == Op::sparse_diagonal) return diagonal(node, pattern, cell);
-  if (node.op == Op::spmv) {
-    const Dealing* dealing = dealing_for(id, pattern);
-    return dealing ? dealt_product(id, pattern, *dealing, cell, boxes[3]) : product(node, pattern, cell, boxes);
+  NodeId make() {
+    if (node_.op == Op::take) return lookups();
+    if (node_.op == Op::sparse_diagonal) return diagonal();
+    if (node_.op == Op::spmv) return product();
+    if (pattern_.kind == Pattern::Kind::edges) return product_of_edges();
+    return pattern_.kind == Pattern::Kind::terms ? terms_in_turn() : merged_terms();
   }
-  return node.op == Op::take ? lookups(node, pattern, cell, boxes) : segments(node, pattern, cell, boxes);
-}
 
-NodeId KnownIndices::lookups(const Node& node, const Pattern& pattern, const Cell& cell,
-                             const std::vector<Box>& boxes) {
-  const size_t axis = axis_of(node), outermost = outermost_axis(pieces_.graph()[node.operands[1]].type.shape);
-  const Run rows{boxes[1].start[outermost], boxes[1].end(outermost)};
-  const Runs runs = with_small_gaps_filled(pattern.targets_of(rows), node.operands[0], axis, cell.rank);
-  const NodeId table = fetch_rows(node.operands[0], axis, boxes[0], runs, cell.rank);
-  const NodeId indices = renumbered(node.operands[1], boxes[1], runs, DType::int64, cell.rank);
-  return pieces_.emitter().add(Op::take, {table, indices}, node.attrs, cell.rank);
-}
-
-NodeId KnownIndices::product(const Node& node, const Pattern& pattern, const Cell& cell,
-                             const std::vector<Box>& boxes) {
-  const Run rows{cell.box.start[0], cell.box.end(0)}, entries = pattern.entries_of(rows);
-  const NodeId x = node.operands[3];
-  const Runs runs = with_small_gaps_filled(pattern.targets_of(rows), x, 0, cell.rank);
-  const DType narrowest = std::max(entries.size(), size_of(runs)) < INT32_MAX ? DType::int32 : DType::int64;
-  const Run bounds{entries.begin, entries.end + 1};
-  const Operands operands{
-      renumbered(node.operands[0], box_of({rows.begin, rows.end + 1}), {bounds}, narrowest, cell.rank),
-      renumbered(node.operands[1], box_of(entries), runs, narrowest, cell.rank),
-      pieces_.fetch_dense(node.operands[2], box_of(entries), cell.rank), fetch_rows(x, 0, boxes[3], runs, cell.rank)};
-  return pieces_.emitter().add(Op::spmv, operands, {}, cell.rank);
-}
-
-NodeId KnownIndices::diagonal(const Node& node, const Pattern& pattern, const Cell& cell) {
-  const Run rows{cell.box.start[0], cell.box.end(0)}, entries = pattern.entries_of(rows);
-  const DType dtype = pieces_.graph()[node.operands[0]].type.dtype;
-  const Operands operands{renumbered(node.operands[0], box_of({rows.begin, rows.end + 1}),
-                                     {{entries.begin, entries.end + 1}}, dtype, cell.rank),
-                          pieces_.fetch_dense(node.operands[1], box_of(entries), cell.rank),
-                          pieces_.fetch_dense(node.operands[2], box_of(entries), cell.rank)};
-  const auto [offset, columns] = diagonal_of(node);
-  return pieces_.emitter().add(Op::sparse_diagonal, operands, {offset + rows.begin, columns}, cell.rank);
-}
-
-/// Dealing moves the entries once, so a loop must use them again and again.
-const Dealing* KnownIndices::dealing_for(NodeId id, const Pattern& pattern) {
-  const Graph& graph = pieces_.graph();
-  const Node& node = graph[id];
-  const Layout& layout = *layouts_.of(id);
-  const bool is_square = graph[node.operands[3]].type.shape[0] == pattern.rows();
-  const bool is_repeated = loop_depth(graph, node.region) > loop_depth(graph, graph[node.operands[2]].region);
-  if (!is_square || !is_repeated || layout.size() != 1 || layout[0].factor != 0) return nullptr;
-  const auto [found, added] = dealings_.try_emplace({&pattern, layout[0].cuts});
-  if (added) found->second = deal_rows(pattern, layout[0].cuts);
-  return found->second ? &*found->second : nullptr;
-}
-
-NodeId KnownIndices::product_of_hand(const Node& node, const Pattern& pattern, const Hand& hand, const Owners& rows,
-                                     const Box& of_x, Rank rank) {
-  Emitter& emitter = pieces_.emitter();
-  Owners entries = rows;
-  for (int64_t& cut : entries.cuts) cut = pattern.entries_of({cut, cut}).begin;
-  const auto entries_of = [&](NodeId array) {
-    return fetch_rows(array, 0, box_of({}), hand.entries, pieces_.is_spread(array) ? owners_of(array, 0) : entries,
-                      rank);
-  };
-  const NodeId starts = once(node.operands[0], box_of({}), hand.rows, kDealtStarts, rank, [&] {
-    std::vector<int32_t> ends{0};
-    for (const Run run : hand.rows) {
-      for (int64_t row = run.begin; row < run.end; ++row)
-        ends.push_back(ends.back() + pattern.entries_of({row, row + 1}).size());
-    }
-    return emitter.constant({DType::int32, {std::ssize(ends)}},
-                            Bytes(reinterpret_cast<const char*>(ends.data()), 4 * ends.size()));
-  });
-  const NodeId indices = once(node.operands[1], box_of({}), hand.entries, kDealtIndices, rank, [&] {
-    return emitter.add(Op::renumber, {entries_of(node.operands[1]), table_of(hand.targets)},
-                       {static_cast<int64_t>(DType::int32)}, rank);
-  });
-  return emitter.add(
-      Op::spmv,
-      {starts, indices, entries_of(node.operands[2]), fetch_rows(node.operands[3], 0, of_x, hand.targets, rank)}, {},
-      rank);
-}
-
-/// The products go back to the rows' owners, so that sums over them have the same leaves.
-NodeId KnownIndices::dealt_product(NodeId id, const Pattern& pattern, const Dealing& dealing, const Cell& cell,
-                                   const Box& of_x) {
-  Emitter& emitter = pieces_.emitter();
-  const Node node = pieces_.graph()[id];
-  const Owners owners{layouts_.of(id)->front().cuts, layouts_.of(id)->front().stride};
-  std::vector<NodeId>& products = dealt_products_[id];
-  while (products.size() < dealing.size()) {
-    products.push_back(
-        product_of_hand(node, pattern, dealing[products.size()], owners, of_x, products.size() * owners.stride));
+ private:
+  NodeId fetch(size_t operand, const Box& box, Rank rank) {
+    return pieces_.fetch_dense(node_.operands[operand], box, rank);
   }
-  const Run own{cell.box.start[0], cell.box.end(0)};
-  std::vector<int64_t> places(own.size());
-  Operands parts;
-  for (int64_t place = 0, hand = 0; hand < std::ssize(dealing); ++hand) {
-    int64_t before = 0, count = 0;
-    for (const Run run : dealing[hand].rows) {
-      if (run.begin >= own.end) break;
-      before += std::clamp(own.begin, run.begin, run.end) - run.begin;
-      for (int64_t row = std::max(run.begin, own.begin); row < std::min(run.end, own.end); ++row, ++count) {
-        places[row - own.begin] = place++;
+  NodeId add(Op op, Operands operands, Attrs attrs) {
+    return pieces_.emitter().add(op, std::move(operands), std::move(attrs), cell_.rank);
+  }
+
+  /// Along the other axes, it is the workers that hold the box's corner.
+  std::optional<Owners> division_of(NodeId value, size_t axis, const Box& box, bool even_if_whole) const {
+    const Layout* layout = known_.layouts_.of(value);
+    Owners owners{{0, graph_[value].type.shape[axis]}};
+    for (const auto& [factor, stride, cuts, laps] : layout != nullptr ? *layout : Layout{}) {
+      if (factor == axis) {
+        owners.cuts = cuts, owners.stride = stride;
+      } else if (factor < box.rank()) {
+        owners.first += (std::ranges::upper_bound(cuts, box.start[factor]) - cuts.begin() - 1) * stride;
       }
     }
-    Box part = cell.box;
-    part.set(0, before, before + count);
-    if (count > 0) parts.push_back(emitter.slice(products[hand], part, hand * owners.stride));
+    return owners.stride > 0 || even_if_whole ? std::optional(owners) : std::nullopt;
   }
-  return emitter.add(Op::take, {emitter.concatenate(parts, 0, cell.rank), constant({own.size()}, places)}, {0},
-                     cell.rank);
-}
 
-/// The rows that fall into a worker's segments come in their order, so each segment has the same sum.
-NodeId KnownIndices::segments(const Node& node, const Pattern& pattern, const Cell& cell,
-                              const std::vector<Box>& boxes) {
-  Emitter& emitter = pieces_.emitter();
-  const Run rows{cell.box.start[0], cell.box.end(0)};
-  const Runs& runs = pattern.targets_of(rows);
-  const NodeId ids = once(node.operands[1], box_of(rows), runs, kSegmentIds, cell.rank, [&] {
-    const NodeId picked = fetch_rows(node.operands[1], 0, box_of({}), runs, cell.rank);
-    return emitter.add(Op::sub, {picked, emitter.integer(rows.begin)}, {}, cell.rank);
-  });
-  const size_t terms = is_scatter(node.op) ? 2 : 0;
-  const NodeId data = fetch_rows(node.operands[terms], 0, boxes[terms], runs, cell.rank);
-  if (!is_scatter(node.op)) return emitter.add(node.op, {data, ids}, {rows.size()}, cell.rank);
-  return emitter.add(node.op, {pieces_.fetch_dense(node.operands[0], boxes[0], cell.rank), ids, data}, node.attrs,
-                     cell.rank);
-}
-
-/// A value that is whole, or can be loaded anywhere, has one part and no stride.
-KnownIndices::Owners KnownIndices::owners_of(NodeId value, size_t axis) const {
-  if (const Layout* layout = pieces_.is_spread(value) ? layouts_.of(value) : nullptr) {
-    const auto division = std::ranges::find(*layout, axis, &Division::factor);
-    if (division != layout->end()) return {division->cuts, division->stride};
+  /// The workers of this operation share an axis that nobody is better placed to pick from.
+  Owners owners_of(size_t operand, size_t axis) const {
+    const NodeId value = node_.operands[operand];
+    const int64_t extent = graph_[value].type.shape[axis];
+    if (const auto owners = division_of(value, axis, boxes_[operand], false); owners && !pieces_.is_loadable(value))
+      return *owners;
+    if (!pieces_.is_loadable(value) && !pieces_.is_spread(value) && graph_[value].op != Op::broadcast)
+      return {{0, extent}, kUnplaced};
+    return {even_cuts(extent, peers_.size()), peers_.first, peers_.stride};
   }
-  return {{0, pieces_.graph()[value].type.shape[axis]}};
-}
 
-/// Picking rows one by one costs more than sending a few that aren't read. A part that is already there is kept whole,
-/// and so needs no copy.
-Runs KnownIndices::with_small_gaps_filled(const Runs& runs, NodeId value, size_t axis, Rank rank) const {
-  const Owners owners = owners_of(value, axis);
-  Runs filled;
-  for_each_part(runs, owners.cuts, [&](size_t part, const Runs& inside) {
-    const Run whole{owners.cuts[part], owners.cuts[part + 1]}, all{inside.front().begin, inside.back().end};
-    const int64_t most = 2 * size_of(inside);
-    const bool is_here = owners.stride > 0 && part * owners.stride == rank;
-    for (const Run run : is_here&& whole.size() <= most ? Runs{whole} : all.size() <= most ? Runs{all} : inside) {
-      append(filled, run);
+  /// A worker loads a table itself, if that is no longer than its own indices.
+  Owners owners_of_table(size_t operand, size_t axis) const {
+    const NodeId table = node_.operands[operand];
+    const int64_t extent = graph_[table].type.shape[axis];
+    const bool is_loaded =
+        pieces_.is_loadable(table) && extent * static_cast<int64_t>(peers_.size()) <= pattern_.entries();
+    return is_loaded ? Owners{{0, extent}, cell_.rank} : owners_of(operand, axis);
+  }
+
+  /// Gives the indices as they count in the table, and the table.
+  std::pair<NodeId, NodeId> read(size_t operand, size_t axis, NodeId indices, const Reaches& named,
+                                 const Owners& owners) {
+    const RowTable table = lists_.table_for(indices, named, owners, cell_.rank);
+    return {table.indices, lists_.fill(table, owners, node_.operands[operand], axis, boxes_[operand], cell_.rank)};
+  }
+
+  std::pair<NodeId, NodeId> read(size_t operand, size_t axis, const Box& indices) {
+    const Owners owners = owners_of_table(operand, axis);
+    const Reaches& named = pattern_.indices->rows_named(pattern_.entries_of(rows_), owners.cuts);
+    return read(operand, axis, fetch(1, indices, cell_.rank), named, owners);
+  }
+
+  NodeId lookups() {
+    const auto [indices, table] = read(0, axis_of(node_), boxes_[1]);
+    return add(Op::take, {table, indices}, node_.attrs);
+  }
+
+  NodeId own_starts() {
+    const NodeId starts = lists_.as_int32(fetch(0, box_of({rows_.begin, rows_.end + 1}), cell_.rank), cell_.rank);
+    const NodeId first = lists_.as_int32(pieces_.emitter().integer(pattern_.entries_of(rows_).begin), cell_.rank);
+    return lists_.add(Op::sub, {starts, first}, {}, cell_.rank);
+  }
+
+  NodeId product() {
+    const Box entries = box_of(pattern_.entries_of(rows_));
+    const auto [indices, x] = read(3, 0, entries);
+    return add(Op::spmv, {own_starts(), indices, fetch(2, entries, cell_.rank), x}, {});
+  }
+
+  NodeId diagonal() {
+    const Box entries = box_of(pattern_.entries_of(rows_));
+    const auto [offset, columns] = diagonal_of(node_);
+    return add(
+        Op::sparse_diagonal,
+        {own_starts(), lists_.as_int32(fetch(1, entries, cell_.rank), cell_.rank), fetch(2, entries, cell_.rank)},
+        {offset + rows_.begin, columns});
+  }
+
+  size_t own_part() const { return std::ranges::upper_bound(peers_.cuts, rows_.begin) - peers_.cuts.begin() - 1; }
+
+  /// The operation's cuts, as the indices count.
+  Owners owners_of_places() const {
+    Owners owners = peers_;
+    for (int64_t& cut : owners.cuts) cut *= pattern_.indices->size() / pattern_.rows();
+    return owners;
+  }
+
+  /// Some entries that have all that one sender has for this piece, and the worker that deals with them.
+  struct Delivery {
+    Run entries;
+    int64_t count = 0;
+    Rank at = 0;
+    bool is_dense = false;
+  };
+
+  /// In the order of the entries. `senders` cut the outermost axis of the indices.
+  std::vector<Delivery> deliveries(const Owners& senders) const {
+    const Cuts places = owners_of_places().cuts;
+    const int64_t width = pattern_.width;
+    std::vector<Delivery> all;
+    for (size_t sender = 0; sender < senders.size(); ++sender) {
+      const Run whole{senders.cuts[sender] * width, senders.cuts[sender + 1] * width};
+      const auto [span, count] = pattern_.indices->entries_naming(whole, places)[own_part()];
+      if (count == 0) continue;
+      const bool is_own = senders[sender] == cell_.rank && lists_.is_dense(count, whole.size(), cell_.rank, cell_.rank);
+      const Run run = is_own ? whole : Run{span.begin / width * width, (span.end + width - 1) / width * width};
+      const bool is_dense = lists_.is_dense(count, run.size(), senders[sender], cell_.rank);
+      all.push_back({is_dense ? run : whole, count, is_dense ? cell_.rank : senders[sender], is_dense});
     }
-  });
-  return filled;
-}
-
-NodeId KnownIndices::fetch_rows(NodeId value, size_t axis, Box box, const Runs& runs, Rank rank) {
-  return fetch_rows(value, axis, std::move(box), runs, owners_of(value, axis), rank);
-}
-
-/// Each owner picks out its share, and the reader puts those end to end.
-NodeId KnownIndices::fetch_rows(NodeId value, size_t axis, Box box, const Runs& runs, const Owners& owners, Rank rank) {
-  box.set(axis, 0, 0);
-  if (runs.empty()) return pieces_.fetch(value, box, rank);
-  return once(value, box, runs, static_cast<int>(axis), rank, [&] {
-    Operands parts;
-    for_each_part(runs, owners.cuts, [&](size_t part, Runs inside) {
-      Box around = box;
-      around.set(axis, inside.front().begin, inside.back().end);
-      if (inside.size() == 1) return parts.push_back(pieces_.fetch(value, around, rank));
-      // All who read from an owner pick from the same array.
-      if (owners.stride > 0) around.set(axis, owners.cuts[part], owners.cuts[part + 1]);
-      for (Run& run : inside) run = {run.begin - around.start[axis], run.end - around.start[axis]};
-      const Rank owner = owners.stride > 0 ? part * owners.stride : pieces_.is_loadable(value) ? rank : kUnplaced;
-      parts.push_back(pick(pieces_.fetch(value, around, owner), axis, inside, owner));
-    });
-    return pieces_.emitter().concatenate(parts, axis, rank);
-  });
-}
-
-NodeId KnownIndices::pick(NodeId value, size_t axis, const Runs& runs, Rank rank) {
-  constexpr int64_t kShortestCopiedRun = 4;
-  if (axis == 0 && size_of(runs) >= kShortestCopiedRun * std::ssize(runs)) {
-    return pieces_.emitter().add(Op::take_runs, {value, table_of(runs)}, {size_of(runs)}, rank);
+    return all;
   }
-  std::vector<int64_t> rows;
-  for (const Run run : runs) {
-    for (int64_t row = run.begin; row < run.end; ++row) rows.push_back(row);
+
+  /// Of the rows of some arrays, those that are for this piece. The first array has their places.
+  void keep_own(std::span<NodeId> arrays, const Delivery& delivery) {
+    if (delivery.count == delivery.entries.size()) return;
+    const Run places = part_of(owners_of_places().cuts, own_part());
+    const NodeId list = lists_.add(Op::find_terms, {arrays[0]},
+                                   {pattern_.indices->size(), places.begin, places.end, delivery.count}, delivery.at);
+    for (NodeId& array : arrays) array = lists_.add(Op::pick, {array, list}, {0}, delivery.at);
   }
-  return pieces_.emitter().add(Op::take, {value, constant({std::ssize(rows)}, rows)}, {static_cast<int64_t>(axis)},
-                               rank);
-}
 
-NodeId KnownIndices::table_of(const Runs& runs) {
-  std::vector<int64_t> table;
-  for (int64_t before = 0; const Run run : runs)
-    table.insert(table.end(), {run.begin, std::exchange(before, before + run.size())});
-  return constant({std::ssize(runs), 2}, table);
-}
+  NodeId start(const ScatterForm& form) {
+    if (is_scatter(node_.op)) return pieces_.fetch(node_.operands[0], boxes_[0], cell_.rank);
+    return neutral_array(pieces_.emitter(), form.merge.value_or(Op::add), {node_.type.dtype, cell_.box.size},
+                         cell_.rank);
+  }
 
-/// The worker does this itself, before its loops, so that the plan holds only the runs.
-NodeId KnownIndices::renumbered(NodeId indices, const Box& box, const Runs& runs, DType dtype, Rank rank) {
-  if (box.empty()) return pieces_.emitter().constant({dtype, box.size}, {});
-  return once(indices, box, runs, dtype == DType::int64 ? kWideIndices : kNarrowIndices, rank, [&] {
-    const Operands operands{pieces_.fetch(indices, box, rank), table_of(runs)};
-    return pieces_.emitter().add(Op::renumber, operands, {static_cast<int64_t>(dtype)}, rank);
-  });
-}
+  /// The senders take turns in the order of their terms, so each place gets its terms in index order.
+  NodeId terms_in_turn() {
+    const ScatterForm form(graph_, node_);
+    const Attrs attrs = with_band({static_cast<int64_t>(form.axes)}, {0, rows_.begin, pattern_.rows()});
+    NodeId result = start(form);
+    for (const Delivery& delivery : deliveries(owners_of(form.terms, index_axis_))) {
+      const Run run{delivery.entries.begin / pattern_.width, delivery.entries.end / pattern_.width};
+      std::array arrays{fetch(1, with(boxes_[1], index_axis_, run), delivery.at),
+                        fetch(form.terms, with(boxes_[form.terms], index_axis_, run), delivery.at)};
+      if (!delivery.is_dense) {
+        for (NodeId& array : arrays)
+          array = lists_.reshape(array, flattened(graph_[array].type.shape, boxes_[1].rank()), delivery.at);
+        keep_own(arrays, delivery);
+      }
+      result = add(form.scatter, {result, arrays[0], arrays[1]}, attrs);
+    }
+    return result;
+  }
 
-NodeId KnownIndices::constant(const Shape& shape, const std::vector<int64_t>& values) {
-  return pieces_.emitter().constant(
-      {DType::int64, shape}, Bytes(reinterpret_cast<const char*>(values.data()), values.size() * sizeof(int64_t)));
+  const Offer& offer_of(const ScatterForm& form, Run run, Rank sender) {
+    const Box terms = with(boxes_[form.terms], index_axis_, run);
+    const auto [found, added] = known_.offers_.try_emplace({id_, terms, sender});
+    Offer& offer = found->second;
+    if (!added) return offer;
+    const Owners owners = owners_of_places();
+    const Reaches& named =
+        pattern_.indices->rows_named({run.begin * pattern_.width, run.end * pattern_.width}, owners.cuts);
+    offer.table = lists_.table_for(fetch(1, with(boxes_[1], index_axis_, run), sender), named, owners, sender, true);
+    Shape shape = flattened(cell_.box.size, form.axes);
+    shape[0] = offer.table.size();
+    const NodeId empty = neutral_array(pieces_.emitter(), *form.merge, {node_.type.dtype, shape}, sender);
+    offer.rows = lists_.add(form.scatter, {empty, offer.table.indices, fetch(form.terms, terms, sender)}, {1}, sender);
+    return offer;
+  }
+
+  /// Each sender combines its own terms first, so a row costs its owner one term for each sender at most.
+  NodeId merged_terms() {
+    const ScatterForm form(graph_, node_);
+    const Owners senders = owners_of(form.terms, index_axis_);
+    NodeId result = pieces_.emitter().reshape(start(form), flattened(cell_.box.size, form.axes), cell_.rank);
+    for (size_t sender = 0; sender < senders.size(); ++sender) {
+      if (part_of(senders.cuts, sender).size() == 0) continue;
+      const Offer& offer = offer_of(form, part_of(senders.cuts, sender), senders[sender]);
+      const auto part = std::ranges::find(offer.table.parts, own_part(), &RowTable::Part::owner);
+      if (part == offer.table.parts.end()) continue;
+      const NodeId rows = lists_.slice(offer.rows, 0, part->here, senders[sender]);
+      result = part->list ? add(form.scatter, {result, *part->list, rows}, {1}) : add(*form.merge, {result, rows}, {});
+    }
+    return pieces_.emitter().reshape(result, cell_.box.size, cell_.rank);
+  }
+
+  NodeId sources_of(const Delivery& delivery) {
+    const Run entries = delivery.entries;
+    if (pattern_.starts == nullptr) return lists_.as_int32(fetch(1, box_of(entries), delivery.at), delivery.at);
+    const Indices& starts = *pattern_.starts;
+    const int64_t first = starts.entries_before(entries.begin + 1) - 1, end = starts.entries_before(entries.end);
+    const NodeId rows = lists_.add(Op::entry_rows, {fetch(0, box_of({first, end + 1}), delivery.at)},
+                                   {first, starts[end] - starts[first]}, delivery.at);
+    return lists_.slice(rows, 0, {entries.begin - starts[first], entries.end - starts[first]}, delivery.at);
+  }
+
+  /// The edges go to their targets' owner, who sorts them into a matrix. Then only rows of `x` travel.
+  NodeId product_of_edges() {
+    const bool is_transposed = pattern_.starts != nullptr;
+    Owners senders = owners_of(2, 0);
+    for (int64_t& cut : senders.cuts) {
+      if (is_transposed)
+        cut = std::clamp(cut, (*pattern_.starts)[0], (*pattern_.starts)[pattern_.starts->entries() - 1]);
+    }
+    std::array<Operands, 3> parts;
+    for (const Delivery& delivery : deliveries(senders)) {
+      const Box box = box_of(delivery.entries);
+      std::array arrays{fetch(is_transposed ? 1 : 0, box, delivery.at), sources_of(delivery),
+                        fetch(2, box, delivery.at)};
+      keep_own(arrays, delivery);
+      for (size_t i = 0; i < arrays.size(); ++i) parts[i].push_back(arrays[i]);
+    }
+    const Rank rank = cell_.rank;
+    if (parts[0].empty()) return neutral_array(pieces_.emitter(), Op::add, {node_.type.dtype, cell_.box.size}, rank);
+    const NodeId sorted = lists_.add(Op::sort_entries, {lists_.concatenate(parts[0], 0, rank)},
+                                     {pattern_.rows(), rows_.begin, rows_.size()}, rank);
+    const Run order{rows_.size() + 1, graph_[sorted].type.elements()};
+    const auto in_order = [&](const Operands& some) {
+      const NodeId all = lists_.concatenate(some, 0, rank);
+      return pattern_.indices->is_sorted()
+                 ? all
+                 : lists_.add(Op::pick, {all, lists_.slice(sorted, 0, order, rank)}, {0}, rank);
+    };
+    const Owners owners = owners_of_table(3, 0);
+    const Indices* sources = is_transposed ? pattern_.starts : pattern_.sources;
+    const auto [named, added] = known_.sources_.try_emplace({pattern_.indices, sources, peers_.cuts, owners.cuts});
+    if (added) named->second = sources_named(*pattern_.indices, peers_.cuts, *sources, is_transposed, owners.cuts);
+    const auto [indices, x] = read(3, 0, in_order(parts[1]), named->second[own_part()], owners);
+    return add(Op::spmv, {lists_.slice(sorted, 0, {0, order.begin}, rank), indices, in_order(parts[2]), x}, {});
+  }
+
+  KnownIndices& known_;
+  Pieces& pieces_;
+  RowLists& lists_;
+  const Graph& graph_;
+  NodeId id_;
+  const Node node_;
+  const Pattern& pattern_;
+  const Cell& cell_;
+  const std::vector<Box>& boxes_;
+  size_t index_axis_;  ///< The outermost of the indices.
+  size_t factor_;      ///< The one that runs over the pattern's rows.
+  Run rows_;
+  Owners peers_;  ///< The cells that differ from this one only in those rows.
+};
+
+NodeId KnownIndices::make_piece(NodeId id, const Pattern& pattern, const Cell& cell, const std::vector<Box>& boxes) {
+  return Piece(*this, id, pattern, cell, boxes).make();
 }
 
 }  // namespace loomsplit::partition

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "graph/attributes.h"
+#include "graph/scatter_form.h"
 #include "graph/sum_order.h"
 #include "partition/expand/movement.h"
+#include "partition/expand/neutral.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -145,6 +147,7 @@ class Divider {
   }
 
   NodeId combined(Cells cells) {
+    if (has_scatter_form(node_.op)) return node_.op == Op::tally ? long_sum(cells) : merged_tables(cells);
     switch (node_.op) {
       case Op::check:
         for (const Cell& cell : cells.first(cells.size() - 1)) whole_piece(cell);
@@ -178,13 +181,44 @@ class Divider {
 
   NodeId long_sum(Cells cells) {
     const Shape first = shape_of(node_.operands[0]);
-    const Op op = node_.op == Op::sum ? Op::partial_sum : Op::partial_matmul;
-    const Attrs attrs = node_.op == Op::sum ? partial_sum_attrs(first, node_.attrs)
-                                            : partial_matmul_attrs(first, shape_of(node_.operands[1]));
+    const Op op = node_.op == Op::sum     ? Op::partial_sum
+                  : node_.op == Op::tally ? Op::partial_tally
+                                          : Op::partial_matmul;
+    const Attrs attrs = node_.op == Op::sum     ? partial_sum_attrs(first, node_.attrs)
+                        : node_.op == Op::tally ? node_.attrs
+                                                : partial_matmul_attrs(first, shape_of(node_.operands[1]));
     const NodeId total = all_reduce(cells, Op::merge_sums, [&](const Cell& cell) {
       return emitter_.add(op, fetch_operands(cell), attrs, cell.rank);
     });
     return emitter_.add(Op::round_sum, {total}, {static_cast<int64_t>(node_.type.dtype)}, cells[0].rank);
+  }
+
+  /// Each cell scatters its terms into a table of its own. Only the first starts from the operation's array.
+  NodeId merged_tables(Cells cells) {
+    const Op merge = *ScatterForm(graph_, node_).merge;
+    const auto table_of = [&](const Cell& cell) {
+      if (&cell == cells.data() || !is_scatter(node_.op)) return whole_piece(cell);
+      const std::vector<Box> boxes = operand_boxes(cell);
+      const Operands operands{neutral_array(emitter_, merge, {node_.type.dtype, boxes[0].size}, cell.rank),
+                              pieces_.fetch_dense(node_.operands[1], boxes[1], cell.rank),
+                              pieces_.fetch_dense(node_.operands[2], boxes[2], cell.rank)};
+      const std::optional<Band> band = band_of(cell);
+      return emitter_.add(node_.op, operands, band ? with_band(node_.attrs, *band) : node_.attrs, cell.rank);
+    };
+    if (!is_float(node_.type.dtype) && merge != Op::mul) {
+      return all_reduce(cells, merge == Op::add ? Op::add_n : merge == Op::minimum ? Op::min : Op::max, table_of);
+    }
+    // Of +0 and -0 the later one wins, so tables must keep their order, which an all-reduce needn't.
+    constexpr size_t kRadix = 8;
+    Operands tables;
+    for (const Cell& cell : cells) tables.push_back(table_of(cell));
+    for (size_t step = 1; step < cells.size(); step *= kRadix) {
+      for (size_t next = step; next < cells.size(); next += step) {
+        const size_t first = next - next % (step * kRadix);
+        if (first != next) tables[first] = emitter_.add(merge, {tables[first], tables[next]}, {}, cells[first].rank);
+      }
+    }
+    return tables[0];
   }
 
   /// Each cell names its best, and the same operation chooses among those. They stay in order, which settles ties.

@@ -83,8 +83,7 @@ class Finder {
   int64_t piece_behind(NodeId value) const {
     const Node* node = &graph_[value];
     int64_t bytes = node->type.bytes();
-    while (node->op == Op::slice || node->op == Op::reshape || node->op == Op::take_runs ||
-           has_computed_indices(node->op)) {
+    while (node->op == Op::slice || node->op == Op::reshape || node->op == Op::pick || has_computed_indices(node->op)) {
       node = &graph_[node->operands[0]];
       bytes = std::max(bytes, node->type.bytes());
     }

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/float_environment.h"
+#include "graph/scatter_form.h"
 #include "kernels/kernel.h"
 #include "partition/common/cost.h"
 #include "partition/common/structure.h"
@@ -16,6 +17,8 @@ namespace {
 
 /// Fewer indices than this cost less to deal with as they come than a plan of their own would.
 constexpr int64_t kFewestIndices = 1024;
+/// With so few places, each worker may as well have a table of them all, whatever the indices are.
+constexpr int64_t kMostBytesOfFewPlaces = 256 << 10, kFewestTermsAPlace = 64;
 // Limits on what is worked out while compiling.
 constexpr size_t kMostSteps = 256;
 constexpr int64_t kMostBytes = int64_t{8} << 30;
@@ -50,10 +53,13 @@ std::vector<NodeId> recipe_for(const Graph& graph, NodeId value) {
 
 absl::InlinedVector<NodeId, 2> index_operands(const Graph& graph, const Node& node) {
   if (reads_sparse_matrix(node.op)) return {node.operands[0], node.operands[1]};
-  const bool fills_rows =
-      node.op == Op::segment_sum || node.op == Op::segment_max ||
-      (is_scatter(node.op) && indexed_axes(node) == 1 && graph[node.operands[1]].type.shape.size() == 1);
-  if (fills_rows || (node.op == Op::take && graph[node.operands[1]].type.elements() > 1)) return {node.operands[1]};
+  if (node.op == Op::edge_product) return {node.operands[0], node.operands[1]};
+  if ((node.op != Op::take && !has_scatter_form(node.op)) || graph[node.operands[1]].type.elements() <= 1) return {};
+  if (node.op == Op::take) return {node.operands[1]};
+  const ScatterForm form(graph, node);
+  const bool has_few_places =
+      node.type.bytes() <= kMostBytesOfFewPlaces && form.count > kFewestTermsAPlace * form.places;
+  if (node.op != Op::tally && form.axes > 0 && !(form.merge && has_few_places)) return {node.operands[1]};
   return {};
 }
 
@@ -99,6 +105,7 @@ bool KnownValues::compute(NodeId value) {
 }
 
 std::optional<ByteView> KnownValues::find(NodeId value) {
+  while (graph_[value].op == Op::reshape || graph_[value].op == Op::shard) value = graph_[value].operands[0];
   if (const auto data = at_hand(value)) return data;
   std::vector<NodeId> steps = recipe_for(graph_, value);
   std::erase_if(steps, [&](NodeId step) { return at_hand(step).has_value(); });

@@ -11,9 +11,6 @@
 
 namespace loomsplit::partition {
 
-/// Part `i` of a factor runs from `cuts[i]` to `cuts[i + 1]`, and may be empty.
-using Cuts = std::vector<int64_t>;
-
 struct Division {
   size_t factor = 0;
   uint32_t stride = 1;  ///< A piece's rank is the sum, over its layout's divisions, of its part times this.

@@ -1,137 +1,100 @@
 #include "partition/layout/pattern.h"
 
 #include <algorithm>
-#include <limits>
-#include <numeric>
 
 #include "graph/attributes.h"
 #include "graph/factors.h"
+#include "graph/scatter_form.h"
 
 namespace loomsplit::partition {
-namespace {
 
-/// This loop has no branch, so it vectorises.
-std::pair<int64_t, int64_t> least_and_most(auto indices) {
-  using Index = typename decltype(indices)::value_type;
-  Index least = std::numeric_limits<Index>::max(), most = std::numeric_limits<Index>::min();
-  for (const Index index : indices) least = std::min(least, index), most = std::max(most, index);
-  return {least, most};
+int64_t Pattern::start_of(int64_t row) const {
+  if (kind != Kind::lookups) return indices->entries_before(row * (indices->size() / row_count));
+  return starts != nullptr ? (*starts)[row] : row * width;
 }
 
-bool all_below(const Pattern::Indices& indices, int64_t size) {
-  const auto [least, most] = std::visit([](auto all) { return least_and_most(all); }, indices);
-  return least >= 0 && most < size;
-}
-
-int64_t count_of(const Pattern::Indices& indices) {
-  return std::visit([](auto all) { return std::ssize(all); }, indices);
-}
-
-/// Of the indices that some runs of entries hold. A byte for each target is quicker to set than a bit.
-Runs distinct(auto indices, const Runs& entries) {
-  int64_t least = INT64_MAX, most = -1;
-  for (const Run run : entries) {
-    const auto [low, high] = least_and_most(indices.subspan(run.begin, run.size()));
-    least = std::min(least, low), most = std::max(most, high);
+Halo Pattern::halo(uint32_t parts) const {
+  if (kind == Kind::edges) return halo_of_edges(parts);
+  if (is_in_order()) return {};
+  const int64_t middle = parts / 2;
+  const auto middle_of = [&](int64_t extent) { return Run{extent * middle / parts, extent * (middle + 1) / parts}; };
+  Cuts owners;
+  for (int64_t part = 0; part <= parts; ++part) owners.push_back(indices->size() * part / parts);
+  const Run own = kind == Kind::lookups ? entries_of(middle_of(row_count)) : middle_of(entries());
+  const Reaches& reaches =
+      kind == Kind::terms ? indices->entries_naming(own, owners) : indices->rows_named(own, owners);
+  Halo halo{.owners = 0};
+  for (int64_t owner = 0; owner < parts; ++owner) {
+    if (owner == middle || reaches[owner].count == 0) continue;
+    halo.rows += static_cast<double>(reaches[owner].count) / static_cast<double>(kind == Kind::lookups ? 1 : width);
+    ++halo.owners;
   }
-  if (most < least) return {};
-  std::vector<uint8_t> named(most - least + 1);
-  for (const Run run : entries) {
-    for (const int64_t index : indices.subspan(run.begin, run.size())) named[index - least] = 1;
+  return halo;
+}
+
+/// From a sample, since the edges of one part may lie anywhere.
+Halo Pattern::halo_of_edges(uint32_t parts) const {
+  constexpr int64_t kSample = 4096;
+  const int64_t count = std::min(kSample, entries()),
+                size = starts != nullptr ? starts->entries() - 1 : sources->size();
+  double crossing = 0;
+  std::vector<bool> distances(parts + 1);
+  for (int64_t i = 0; i < count; ++i) {
+    const int64_t edge = i * entries() / count;
+    const int64_t source =
+        starts != nullptr ? std::max<int64_t>(starts->entries_before(edge + 1) - 1, 0) : (*sources)[edge];
+    const int64_t distance = std::abs(source * parts / size - (*indices)[edge] * parts / row_count);
+    crossing += distance > 0 ? 1.0 / static_cast<double>(count) : 0;
+    distances[distance] = distance > 0;
   }
-  Runs runs;
-  for (int64_t index = least; index <= most; ++index) {
-    if (named[index - least] != 0) append(runs, {index, index + 1});
-  }
-  return runs;
-}
-
-template <class Index>
-std::span<const Index> as_span(ByteView data) {
-  return {reinterpret_cast<const Index*>(data.data()), data.size() / sizeof(Index)};
-}
-
-}  // namespace
-
-int64_t size_of(const Runs& runs) {
-  return std::transform_reduce(runs.begin(), runs.end(), int64_t{0}, std::plus{}, std::mem_fn(&Run::size));
-}
-
-void append(Runs& runs, Run run) {
-  if (run.size() == 0) return;
-  if (runs.empty() || runs.back().end < run.begin) runs.push_back(run);
-  runs.back().end = run.end;
-}
-
-std::unique_ptr<Pattern> Pattern::of_lookups(Indices indices, int64_t rows, int64_t targets) {
-  if (!all_below(indices, targets)) return nullptr;
-  auto pattern = std::make_unique<Pattern>();
-  pattern->rows_ = rows;
-  pattern->width_ = count_of(indices) / rows;
-  pattern->targets_ = indices;
-  return pattern;
-}
-
-std::unique_ptr<Pattern> Pattern::of_matrix(Indices starts, Indices columns, int64_t targets) {
-  if (!all_below(starts, count_of(columns) + 1) || !all_below(columns, targets)) return nullptr;
-  auto pattern = std::make_unique<Pattern>();
-  pattern->rows_ = count_of(starts) - 1;
-  std::visit([&](auto all) { pattern->starts_.assign(all.begin(), all.end()); }, starts);
-  pattern->targets_ = columns;
-  return std::ranges::is_sorted(pattern->starts_) ? std::move(pattern) : nullptr;
-}
-
-std::unique_ptr<Pattern> Pattern::of_segments(std::span<const int64_t> ids, int64_t rows) {
-  if (!all_below(ids, rows)) return nullptr;
-  auto pattern = std::make_unique<Pattern>();
-  pattern->rows_ = rows;
-  std::vector<int64_t>& starts = pattern->starts_;
-  starts.resize(rows + 1);
-  for (const int64_t id : ids) ++starts[id];
-  std::partial_sum(starts.begin(), starts.end(), starts.begin());
-  pattern->owned_targets_.resize(ids.size());
-  for (int64_t position = std::ssize(ids); position-- > 0;) pattern->owned_targets_[--starts[ids[position]]] = position;
-  pattern->targets_ = std::span<const int64_t>(pattern->owned_targets_);
-  pattern->in_order_ = std::ranges::is_sorted(ids);
-  return pattern;
-}
-
-const Runs& Pattern::targets_of(Run rows) const {
-  const auto [found, added] = found_.try_emplace(rows);
-  if (added) found->second = targets_of_entries({entries_of(rows)});
-  return found->second;
-}
-
-Runs Pattern::targets_of_entries(const Runs& entries) const {
-  return std::visit([&](auto all) { return distinct(all, entries); }, targets_);
+  return {crossing * std::min(static_cast<double>(entries()) / parts, static_cast<double>(size)),
+          std::min(parts - 1.0, 2.0 * static_cast<double>(std::ranges::count(distances, true)))};
 }
 
 const Pattern* Patterns::of(NodeId id) {
-  if (const auto found = by_node_.find(id); found != by_node_.end()) return found->second;
-  const Node& node = graph_[id];
-  const auto indices = index_operands(graph_, node);
-  if (indices.empty()) return nullptr;
-  const int64_t size = node.op == Op::take              ? graph_[node.operands[0]].type.shape[axis_of(node)]
-                       : node.op == Op::spmv            ? graph_[node.operands[3]].type.shape[0]
-                       : node.op == Op::sparse_diagonal ? diagonal_of(node).columns
-                                                        : node.type.shape[0];
-  const auto [entry, added] = by_indices_.try_emplace({node.op == Op::take, indices, size});
-  if (added) entry->second = inspect(node, size);
-  return by_node_[id] = entry->second.get();
+  const auto [found, added] = by_node_.try_emplace(id);
+  if (added && !index_operands(graph_, graph_[id]).empty()) found->second = inspect(graph_[id]);
+  return found->second ? &*found->second : nullptr;
 }
 
-std::unique_ptr<Pattern> Patterns::inspect(const Node& node, int64_t size) {
-  std::vector<Pattern::Indices> known;
-  for (const NodeId value : index_operands(graph_, node)) {
-    const std::optional<ByteView> data = values_.find(value);
-    if (!data) return nullptr;
-    known.push_back(graph_[value].type.dtype == DType::int32 ? Pattern::Indices(as_span<int32_t>(*data))
-                                                             : Pattern::Indices(as_span<int64_t>(*data)));
+const Indices* Patterns::indices_in(NodeId value, int64_t size) {
+  const auto [found, added] = indices_.try_emplace({value, size});
+  const std::optional<ByteView> data = added ? values_.find(value) : std::nullopt;
+  if (data) found->second = Indices::inspect(graph_[value].type.dtype, *data, size);
+  return found->second.get();
+}
+
+std::optional<Pattern> Patterns::inspect(const Node& node) {
+  const auto shape_of = [&](size_t operand) -> const Shape& { return graph_[node.operands[operand]].type.shape; };
+  const Shape& shape = shape_of(1);
+  const int64_t entries = graph_[node.operands[1]].type.elements(), outermost = outermost_axis(shape);
+  if (entries == 0 || node.type.elements() == 0) return std::nullopt;
+  Pattern pattern;
+  pattern.row_count = node.op == Op::take ? shape[outermost] : node.type.shape[0];
+  if (node.op == Op::take) {
+    pattern.indices = indices_in(node.operands[1], shape_of(0)[axis_of(node)]);
+    pattern.width = entries / shape[outermost];
+  } else if (has_scatter_form(node.op)) {
+    const ScatterForm form(graph_, node);
+    pattern.kind = form.merge ? Pattern::Kind::merged_terms : Pattern::Kind::terms;
+    pattern.indices = indices_in(node.operands[1], form.places);
+    pattern.width = entries / shape[outermost];
+  } else if (node.op == Op::edge_product) {
+    pattern.kind = Pattern::Kind::edges;
+    pattern.sources = indices_in(node.operands[1], shape_of(3)[0]);
+    if (pattern.sources != nullptr) pattern.indices = indices_in(node.operands[0], pattern.row_count);
+  } else {
+    if (node.op == Op::spmv_transposed) pattern.kind = Pattern::Kind::edges;
+    const int64_t columns = node.op == Op::spmv              ? shape_of(3)[0]
+                            : node.op == Op::sparse_diagonal ? diagonal_of(node).columns
+                                                             : pattern.row_count;
+    pattern.starts = indices_in(node.operands[0], entries + 1);
+    if (pattern.starts != nullptr && pattern.starts->is_sorted())
+      pattern.indices = indices_in(node.operands[1], columns);
   }
-  if (reads_sparse_matrix(node.op)) return Pattern::of_matrix(known[0], known[1], size);
-  if (node.op != Op::take) return Pattern::of_segments(std::get<std::span<const int64_t>>(known[0]), size);
-  const Shape& shape = graph_[node.operands[1]].type.shape;
-  return Pattern::of_lookups(known[0], shape[outermost_axis(shape)], size);
+  if (pattern.indices == nullptr) return std::nullopt;
+  const bool fails = pattern.indices->counts_from_end() && (is_segments(node.op) || reads_sparse_matrix(node.op));
+  return fails ? std::nullopt : std::optional(pattern);
 }
 
 }  // namespace loomsplit::partition

@@ -1,80 +1,69 @@
-// What the compiler learns from indices that are known before the run.
+// How known indices tie the rows of an operation's result to those of its operands.
 #pragma once
 
 #include <map>
 #include <memory>
-#include <span>
-#include <variant>
-#include <vector>
+#include <optional>
 
+#include "partition/layout/indices.h"
 #include "partition/layout/known_values.h"
 
 namespace loomsplit::partition {
 
-/// Neighbouring indices.
-struct Run {
-  int64_t begin = 0;
-  int64_t end = 0;
-
-  int64_t size() const { return end - begin; }
-  auto operator<=>(const Run&) const = default;
+/// The rows of an operand that a typical piece reads from other workers.
+struct Halo {
+  double rows = 0;
+  double owners = 1;
 };
 
-/// Ascending, and apart from one another.
-using Runs = std::vector<Run>;
-int64_t size_of(const Runs& runs);
-/// `run` lies after all of them.
-void append(Runs& runs, Run run);
+struct Pattern {
+  enum class Kind : uint8_t {
+    lookups,       ///< Each row reads the rows that its entries name: a `take`, or a matrix's product.
+    terms,         ///< Each entry names the row that its term goes to, in its turn.
+    merged_terms,  ///< The same, but terms for one row may be combined on the way.
+    edges,         ///< Each entry names its row, and has a source: a transposed product, or messages.
+  };
 
-/// For each row of a result, the rows of an operand that it reads, in compressed form: a row has some entries, and
-/// each entry names a target. The indices of `take`, the ids of `segment_sum` and a matrix's pattern all fit this.
-class Pattern {
- public:
-  using Indices = std::variant<std::span<const int32_t>, std::span<const int64_t>>;
+  Kind kind = Kind::lookups;
+  const Indices* indices = nullptr;
+  const Indices* starts = nullptr;   ///< A matrix's `indptr`.
+  const Indices* sources = nullptr;  ///< Of edges, unless they have `starts`.
+  int64_t row_count = 0;
+  int64_t width = 1;  ///< The entries for each index along the outermost axis of the indices.
 
-  /// Each gives nothing if an index is out of range, or counts from the end.
-  static std::unique_ptr<Pattern> of_lookups(Indices indices, int64_t rows, int64_t targets);
-  static std::unique_ptr<Pattern> of_matrix(Indices starts, Indices columns, int64_t targets);
-  /// The targets are the positions in `ids`.
-  static std::unique_ptr<Pattern> of_segments(std::span<const int64_t> ids, int64_t rows);
-
-  int64_t rows() const { return rows_; }
-  int64_t entries() const { return entries_of({0, rows_}).size(); }
+  int64_t rows() const { return row_count; }
+  int64_t entries() const { return indices->entries(); }
+  /// Where entries name rows and aren't sorted, only its size means anything, and that is an estimate.
   Run entries_of(Run rows) const { return {start_of(rows.begin), start_of(rows.end)}; }
-  /// Whether entry `i` names target `i`, as it does for sorted ids.
-  bool is_in_order() const { return in_order_; }
-  const Runs& targets_of(Run rows) const;
-  Runs targets_of_entries(const Runs& entries) const;
-  /// Of all the entries.
-  Indices targets() const { return targets_; }
+  /// Whether the entries of a row are work for its owner, so that cuts should share them fairly.
+  bool weighs_rows() const { return kind == Kind::lookups ? starts != nullptr : kind != Kind::merged_terms; }
+  /// Whether terms lie in the order of their rows.
+  bool is_in_order() const { return kind == Kind::terms && width == 1 && indices->is_sorted(); }
+  /// Of the operand that the indices lead to, with even cuts.
+  Halo halo(uint32_t parts) const;
 
  private:
-  int64_t start_of(int64_t row) const { return starts_.empty() ? row * width_ : starts_[row]; }
-
-  int64_t rows_ = 0;
-  int64_t width_ = 0;  ///< The entries of every row, if there are no `starts_`.
-  std::vector<int64_t> starts_;
-  Indices targets_;
-  std::vector<int64_t> owned_targets_;
-  bool in_order_ = false;
-  mutable std::map<Run, Runs> found_;
+  int64_t start_of(int64_t row) const;
+  Halo halo_of_edges(uint32_t parts) const;
 };
 
-/// Operations with the same indices share a pattern.
+/// Operations with the same indices share what is learnt from them.
 class Patterns {
  public:
   Patterns(const Graph& graph, const KnownInputs& inputs) : graph_(graph), values_(graph, inputs) {}
 
   /// Null unless the node has indices that are known, and all in range.
   const Pattern* of(NodeId id);
+  KnownValues& values() { return values_; }
 
  private:
-  std::unique_ptr<Pattern> inspect(const Node& node, int64_t size);
+  std::optional<Pattern> inspect(const Node& node);
+  const Indices* indices_in(NodeId value, int64_t size);
 
   const Graph& graph_;
   KnownValues values_;
-  std::map<std::tuple<bool, absl::InlinedVector<NodeId, 2>, int64_t>, std::unique_ptr<Pattern>> by_indices_;
-  std::map<NodeId, const Pattern*> by_node_;  ///< Expansion changes a node's operands.
+  std::map<std::pair<NodeId, int64_t>, std::unique_ptr<Indices>> indices_;
+  std::map<NodeId, std::optional<Pattern>> by_node_;  ///< Expansion changes a node's operands.
 };
 
 }  // namespace loomsplit::partition

@@ -34,12 +34,6 @@ double pieces_of(const Split& split) {
   return pieces;
 }
 
-/// The rows of an operand that a typical piece reads from other workers.
-struct Halo {
-  double rows = 0;
-  double owners = 1;
-};
-
 Halo shifted(const Tie& tie, int64_t operand_extent, int64_t factor_extent, uint32_t parts) {
   const auto extent = static_cast<double>(operand_extent), first = static_cast<double>(tie.offset);
   const double span = static_cast<double>(factor_extent) * tie.scale;
@@ -50,24 +44,6 @@ Halo shifted(const Tie& tie, int64_t operand_extent, int64_t factor_extent, uint
     shift = std::max(std::abs(std::remainder(first, lap)), std::abs(std::remainder(first + span - extent, lap)));
   }
   return {std::min({shift, std::ceil(std::max(extent, std::abs(span)) / parts), extent, std::abs(span)})};
-}
-
-Halo named(const Tie& tie, int64_t operand_extent, const Pattern& pattern, uint32_t parts) {
-  if (tie.through == Tie::Through::entries || pattern.is_in_order()) return {};
-  const auto middle_of = [&](int64_t extent) {
-    return Run{extent * (parts / 2) / parts, extent * (parts / 2 + 1) / parts};
-  };
-  const Run own = middle_of(operand_extent);
-  Halo halo{.owners = 0};
-  int64_t last_owner = -1;
-  for (const Run run : pattern.targets_of(middle_of(pattern.rows()))) {
-    const int64_t at_home = std::max<int64_t>(std::min(run.end, own.end) - std::max(run.begin, own.begin), 0);
-    halo.rows += static_cast<double>(run.size() - at_home);
-    const int64_t owner = (run.end - 1) * parts / operand_extent;
-    halo.owners += static_cast<double>(owner - std::max(last_owner, run.begin * parts / operand_extent - 1));
-    last_owner = owner;
-  }
-  return halo;
 }
 
 }  // namespace
@@ -153,7 +129,8 @@ double Prices::halos(const Site& site, const Split& split) const {
       if (divided == nullptr) continue;
       Halo halo = ties[axis]->through == Tie::Through::nothing
                       ? shifted(*ties[axis], type.shape[axis], site.factors[divided->factor].extent, divided->parts)
-                      : named(*ties[axis], type.shape[axis], *site.pattern, divided->parts);
+                  : ties[axis]->through == Tie::Through::targets ? site.pattern->halo(divided->parts)
+                                                                 : Halo{};
       const int64_t leaf = site.factors[divided->factor].granule;
       if (granule_of(site, *divided) % leaf != 0) halo.rows += static_cast<double>(leaf);
       if (halo.rows < 0.5) continue;
@@ -168,7 +145,8 @@ double Prices::halos(const Site& site, const Split& split) const {
 /// Partial results go up a tree, and what is made of them mostly comes down again.
 double Prices::combining(const Site& site, const Split& split) const {
   const Node& node = graph_[site.node];
-  const bool accumulates = (node.op == Op::sum || node.op == Op::matmul) && is_float(node.type.dtype);
+  const bool accumulates =
+      (node.op == Op::sum || node.op == Op::matmul || node.op == Op::tally) && is_float(node.type.dtype);
   auto bytes = static_cast<double>(accumulates ? node.type.elements() * kAccumulatorWords * 8 : node.type.bytes());
   double parts = 1;
   for (const Split::Axis& axis : split.axes) {

@@ -233,7 +233,7 @@ Sites::Sites(const Graph& graph, Patterns& patterns, int64_t most_laps) {
       if (!site.factors[factor].divisible) continue;
       Dimension& dimension = dimensions[*number];
       dimension.members.push_back({id, factor});
-      if (site.pattern != nullptr && node.op != Op::take && factor == 0 &&
+      if (site.pattern != nullptr && site.pattern->weighs_rows() && factor == 0 &&
           (dimension.pattern == nullptr || dimension.pattern->entries() < site.pattern->entries())) {
         dimension.pattern = site.pattern;
       }

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "graph/scatter_form.h"
 #include "graph/validate.h"
 #include "partition/common/editor.h"
 #include "partition/common/structure.h"
-#include "partition/layout/pattern.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -19,14 +19,15 @@ struct Messages {
 };
 
 bool adds_up_rows(const Graph& graph, const Node& node) {
-  return (node.op == Op::segment_sum || node.op == Op::scatter_add) && !index_operands(graph, node).empty() &&
-         node.type.dtype != DType::boolean && node.type.shape.size() <= 2 && node.type.elements() > 0;
+  return (node.op == Op::segment_sum || node.op == Op::scatter_add) && ScatterForm(graph, node).axes == 1 &&
+         graph[node.operands[1]].type.shape.size() == 1 && node.type.dtype != DType::boolean &&
+         node.type.shape.size() <= 2 && node.type.elements() > 0;
 }
 
 class Finder {
  public:
-  Finder(Graph& graph, const KnownInputs& known)
-      : graph_(graph), editor_(graph), values_(graph, known), patterns_(graph, known), readers_(graph.nodes.size()) {
+  Finder(Graph& graph, Patterns& patterns)
+      : graph_(graph), editor_(graph), patterns_(patterns), readers_(graph.nodes.size()) {
     for_each_node(graph, [&](NodeId id) {
       for (const NodeId operand : graph[id].operands) ++readers_[operand];
     });
@@ -83,7 +84,7 @@ class Finder {
   /// Whether all bytes of a value are known to be this one.
   bool is_filled_with(NodeId value, char byte) {
     while (graph_[value].op == Op::broadcast) value = graph_[value].operands[0];
-    const std::optional<ByteView> data = values_.find(value);
+    const std::optional<ByteView> data = patterns_.values().find(value);
     return data && data->find_first_not_of(byte) == ByteView::npos;
   }
 
@@ -94,12 +95,15 @@ class Finder {
            patterns_.of(sum) != nullptr && patterns_.of(messages.lookup) != nullptr;
   }
 
-  NodeId constant(std::span<const int64_t> values) {
-    const Node node{.op = Op::constant,
-                    .type = {DType::int64, {std::ssize(values)}},
-                    .attrs = load_attrs(graph_.constants.size(), 0)};
-    graph_.constants.emplace_back(Bytes(reinterpret_cast<const char*>(values.data()), values.size_bytes()));
-    return editor_.prepend(kRootRegion, node);
+  NodeId ones(const Type& type) {
+    const Node one{.op = Op::constant, .type = {type.dtype, {}}, .attrs = load_attrs(graph_.constants.size(), 0)};
+    graph_.constants.emplace_back(with_type(type.dtype, []<class T>() {
+      const T value = 1;
+      return Bytes(reinterpret_cast<const char*>(&value), sizeof value);
+    }));
+    return editor_.prepend(
+        kRootRegion,
+        {.op = Op::broadcast, .type = type, .operands = {editor_.prepend(kRootRegion, one)}, .attrs = type.shape});
   }
 
   void rewrite(NodeId id, const Messages& messages) {
@@ -109,23 +113,16 @@ class Finder {
       return editor_.insert_before(
           id, {op, kUnplaced, sum.pin, sum.region, sum.source, std::move(type), std::move(operands), std::move(attrs)});
     };
-    const Pattern& pattern = *patterns_.of(id);
-    std::vector<int64_t> starts;
-    for (int64_t row = 0; row <= pattern.rows(); ++row) starts.push_back(pattern.entries_of({row, row}).begin);
-    const NodeId x = graph_[messages.lookup].operands[0], indptr = constant(starts);
-    NodeId sources = graph_[messages.lookup].operands[1];
-    const Attrs edges{pattern.entries()};
-    const auto one = [&] {
-      return add(Op::cast, {constant(std::array<int64_t, 1>{1})}, {static_cast<int64_t>(sum.type.dtype)});
-    };
-    NodeId weights =
-        messages.weights ? add(Op::reshape, {*messages.weights}, edges) : add(Op::broadcast, {one()}, edges);
-    if (!pattern.is_in_order()) {
-      const NodeId order = constant(std::get<std::span<const int64_t>>(pattern.targets()));
-      sources = add(Op::take, {sources, order}, {0});
-      if (messages.weights) weights = add(Op::take, {weights, order}, {0});
+    const NodeId x = graph_[messages.lookup].operands[0];
+    NodeId targets = sum.operands[1], sources = graph_[messages.lookup].operands[1];
+    if (graph_[targets].type.dtype != graph_[sources].type.dtype) {
+      NodeId& narrow = graph_[targets].type.dtype == DType::int32 ? targets : sources;
+      narrow = add(Op::cast, {narrow}, {static_cast<int64_t>(DType::int64)});
     }
-    const NodeId product = add(Op::spmv, {indptr, sources, weights, x}, {});
+    const Shape edges = graph_[targets].type.shape;
+    const NodeId weights =
+        messages.weights ? add(Op::reshape, {*messages.weights}, edges) : ones({sum.type.dtype, edges});
+    const NodeId product = add(Op::edge_product, {targets, sources, weights, x}, {sum.type.shape[0]});
     editor_.replace(id, product);
     // The lookup counts as able to fail, so it would stay although nothing reads it.
     for (const NodeId step : messages.steps) editor_.replace(step, product);
@@ -133,16 +130,15 @@ class Finder {
 
   Graph& graph_;
   Editor editor_;
-  KnownValues values_;
-  Patterns patterns_;
+  Patterns& patterns_;
   std::vector<uint32_t> readers_;
 };
 
 }  // namespace
 
-void find_sparse_products(Graph& graph, const KnownInputs& known) {
+void find_sparse_products(Graph& graph, Patterns& patterns) {
   if (std::ranges::any_of(graph.nodes, [&](const Node& node) { return adds_up_rows(graph, node); })) {
-    Finder(graph, known).run();
+    Finder(graph, patterns).run();
   }
 }
 

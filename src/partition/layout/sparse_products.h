@@ -1,11 +1,11 @@
 #pragma once
 
-#include "partition/known_inputs.h"
+#include "partition/layout/pattern.h"
 
 namespace loomsplit::partition {
 
-/// Turns message passing, `segment_sum(x[sources] * weights, ids)`, into one sparse product, which stores no message.
+/// Turns message passing, `segment_sum(x[sources] * weights, ids)`, into one `edge_product`, which stores no message.
 /// The indices must be known and in range, so that neither form can fail. Both add a row's terms in the same order.
-void find_sparse_products(Graph& graph, const KnownInputs& known);
+void find_sparse_products(Graph& graph, Patterns& patterns);
 
 }  // namespace loomsplit::partition

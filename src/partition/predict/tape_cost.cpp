@@ -56,8 +56,8 @@ class Meter {
     const auto operand = [&](size_t index) -> const Type& { return call.operands[index]; };
     const auto result_bytes = static_cast<double>(call.result.bytes());
     const bool updates = call.op == Op::dynamic_update_slice || is_scatter(call.op);
-    const bool picks =
-        call.op == Op::slice || call.op == Op::dynamic_slice || call.op == Op::take || call.op == Op::take_along_axis;
+    const bool picks = call.op == Op::slice || call.op == Op::dynamic_slice || call.op == Op::take ||
+                       call.op == Op::pick || call.op == Op::take_along_axis;
     if (updates) {
       // The array is mostly changed where it lies.
       const Type& update = operand(is_scatter(call.op) ? 2 : 1);

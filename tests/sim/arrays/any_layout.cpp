@@ -6,6 +6,8 @@
 #include "graph/prune.h"
 #include "partition/expand/expand.h"
 #include "partition/layout/cuts.h"
+#include "partition/layout/index_forms.h"
+#include "partition/layout/sparse_products.h"
 #include "partition/simplify/canonicalize.h"
 
 namespace loomsplit::sim::arrays {
@@ -35,6 +37,9 @@ void check_any_layout(const Program& program, const Truth& truth, Random& random
   if (random.chance(0.5)) partition::canonicalize(divided.graph, {});
   const partition::KnownInputs known = known_inputs(program);
   partition::Patterns patterns(divided.graph, known);
+  partition::simplify_indices(divided.graph);
+  if (random.chance(0.5)) partition::hoist_known_indices(divided.graph, patterns);
+  partition::find_sparse_products(divided.graph, patterns);
   const partition::Sites sites(divided.graph, patterns, random.among<int64_t>({1, kMostLaps}));
   std::vector<Split> splits;
   const bool has_laps = std::ranges::all_of(sites.sites, [](const partition::Site& site) { return !site.pattern; });
@@ -48,7 +53,10 @@ void check_any_layout(const Program& program, const Truth& truth, Random& random
                 std::ranges::count(divided.graph.nodes, Op::partial_matmul, &Node::op) > 0);
 
   for (const Node& node : divided.graph.nodes) {
-    coverage.note(Feature::known_indices, node.op == Op::renumber);
+    coverage.note(Feature::known_indices, node.op == Op::list_rows);
+    coverage.note(Feature::terms_picked, node.op == Op::find_terms);
+    coverage.note(Feature::edges_sorted, node.op == Op::sort_entries);
+    coverage.note(Feature::tally_in_pieces, node.op == Op::partial_tally);
     coverage.note(Feature::band, !node.operands.empty() &&
                                      band_of(node.op, node.attrs, divided.graph[node.operands[0]].type.shape.size()));
   }

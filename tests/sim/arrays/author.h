@@ -39,6 +39,7 @@ class Author {
   NodeId pick();
   NodeId pick(const Shape& shape);
   NodeId indices(const Shape& shape, int64_t size);
+  NodeId places(const Shape& shape, int64_t size);
   NodeId statement();
   NodeId elementwise(NodeId x);
   NodeId stencil(NodeId x);
@@ -49,6 +50,7 @@ class Author {
   NodeId lookup(NodeId x);
   NodeId stepped(NodeId x);
   NodeId update(NodeId x);
+  NodeId scatter(NodeId x);
   NodeId sparse(NodeId x);
   NodeId solve(NodeId x);
 

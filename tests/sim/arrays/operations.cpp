@@ -75,6 +75,14 @@ NodeId Author::indices(const Shape& shape, int64_t size) {
   return op(Op::mod, {seed, builder_.scalar(random_.chance(risky_) ? size + 1 + size / 8 : size)});
 }
 
+/// The same, but perhaps sorted, counted from the end, or widened from int32.
+NodeId Author::places(const Shape& shape, int64_t size) {
+  NodeId at = indices(shape, random_.chance(0.15) ? (size + 4) / 5 : size);
+  if (!shape.empty() && random_.chance(0.3)) at = op(Op::sort, {at}, {0});
+  if (random_.chance(0.15)) at = op(Op::sub, {at, builder_.scalar(random_.between(1, size))});
+  return random_.chance(0.4) ? op(Op::cast, {op(Op::cast, {at}, {static_cast<int64_t>(DType::int32)})}, {kInt64}) : at;
+}
+
 NodeId Author::statement() {
   builder_.set_device(random_.chance(pinned_) ? random_.between(0, program_.devices - 1)
                                               : static_cast<int64_t>(kUnpinned));
@@ -87,10 +95,10 @@ NodeId Author::statement() {
   if (random_.chance(0.04)) builder_.emit(fmt::format("log{}", names_++), x);
   if (random_.chance(0.05))
     builder_.check(op(Op::less, {x, real(random_.chance(risky_) ? 0.95 : 1e30)}), "it is large");
-  const auto make =
-      random_.among({&Author::elementwise, &Author::elementwise, &Author::stencil, &Author::stencil, &Author::movement,
-                     &Author::movement, &Author::reduction, &Author::reduction, &Author::product, &Author::ordering,
-                     &Author::lookup, &Author::update, &Author::stepped, &Author::sparse, &Author::solve});
+  const auto make = random_.among({&Author::elementwise, &Author::elementwise, &Author::stencil, &Author::stencil,
+                                   &Author::movement, &Author::movement, &Author::reduction, &Author::reduction,
+                                   &Author::product, &Author::ordering, &Author::lookup, &Author::update,
+                                   &Author::stepped, &Author::scatter, &Author::sparse, &Author::solve});
   return (this->*make)(x);
 }
 
@@ -217,7 +225,8 @@ NodeId Author::lookup(NodeId x) {
       return op(Op::dynamic_slice, operands, sizes);
     }
     default: {
-      NodeId at = indices(random_.among<Shape>({{}, {3}, {extent}, {(extent + 1) / 2, 2}}), extent);
+      NodeId at =
+          places(random_.among<Shape>({{}, {3}, {extent}, {(extent + 1) / 2, 2}, {2, (extent + 1) / 2}}), extent);
       if (random_.chance(0.2)) at = op(Op::ravel_index, {at}, {extent});
       return op(Op::take, {x, at}, {axis});
     }
@@ -254,24 +263,47 @@ NodeId Author::stepped(NodeId x) {
 
 NodeId Author::update(NodeId x) {
   const Shape shape = shape_of(x);
-  if (random_.chance(0.5)) {
-    Operands operands{x, x};
-    Shape sizes;
-    for (const int64_t whole : shape) {
-      const int64_t size =
-          sizes.emplace_back(random_.among<int64_t>({1, (whole + 2) / 3, whole, std::max<int64_t>(whole - 2, 1)}));
-      operands.push_back(random_.chance(0.7) ? builder_.scalar(random_.between(0, whole - size))
-                                             : indices({}, whole - size + 1));
-    }
-    const NodeId old = op(Op::dynamic_slice, Operands(operands.begin() + 1, operands.end()), sizes);
-    operands[1] = random_.chance(0.5) ? pick(sizes) : op(Op::sin, {op(Op::add, {old, pick(with(sizes, 0, 1))})});
-    return op(Op::dynamic_update_slice, operands);
+  Operands operands{x, x};
+  Shape sizes;
+  for (const int64_t whole : shape) {
+    const int64_t size =
+        sizes.emplace_back(random_.among<int64_t>({1, (whole + 2) / 3, whole, std::max<int64_t>(whole - 2, 1)}));
+    operands.push_back(random_.chance(0.7) ? builder_.scalar(random_.between(0, whole - size))
+                                           : indices({}, whole - size + 1));
   }
-  Shape updates = random_.among<Shape>({{}, {4}, {shape[0]}});
-  const NodeId places = indices(updates, shape[0]);
-  updates.insert(updates.end(), shape.begin() + 1, shape.end());
-  const Op kind = random_.among({Op::scatter, Op::scatter_add, Op::scatter_add, Op::scatter_max});
-  return op(Op::sin, {op(kind, {x, places, pick(updates)}, {1})});
+  const NodeId old = op(Op::dynamic_slice, Operands(operands.begin() + 1, operands.end()), sizes);
+  operands[1] = random_.chance(0.5) ? pick(sizes) : op(Op::sin, {op(Op::add, {old, pick(with(sizes, 0, 1))})});
+  return op(Op::dynamic_update_slice, operands);
+}
+
+NodeId Author::scatter(NodeId x) {
+  const Shape shape = shape_of(x);
+  const int64_t axes = shape.size() > 1 && random_.chance(0.3) ? 2 : 1, rows = shape[0] * (axes == 2 ? shape[1] : 1);
+  const Shape count = random_.among<Shape>({{}, {4}, {rows}, {rows + 9}, {rows, 3}, {2, rows}, {1, rows + 1, 2}});
+  const NodeId at = axes == 1
+                        ? places(count, rows)
+                        : op(Op::ravel_index, {places(count, shape[0]), places(count, shape[1])}, {shape[0], shape[1]});
+  Shape terms = count;
+  terms.insert(terms.end(), shape.begin() + axes, shape.end());
+  if (!count.empty() && random_.chance(0.2)) {
+    const Attrs form{rows, random_.among({1, 2, 8, 64}), random_.chance(0.9)};
+    return op(Op::sin, {op(Op::tally, {pick(terms), at}, form)});
+  }
+  const Op kind =
+      random_.among({Op::scatter, Op::scatter_add, Op::scatter_add, Op::scatter_mul, Op::scatter_min, Op::scatter_max});
+  Operands operands{x, at, pick(terms)};
+  const auto change_values = [&](auto change) { operands = {change(operands[0]), at, change(operands[2])}; };
+  if (random_.chance(0.25)) {
+    const DType dtype = random_.among({DType::int64, DType::int32, DType::boolean});
+    change_values([&](NodeId value) {
+      return op(Op::cast, {op(Op::floor, {op(Op::mul, {value, real(3)})})}, {static_cast<int64_t>(dtype)});
+    });
+    return op(Op::sin, {as_real(op(kind, operands, {axes}))});
+  }
+  if (random_.chance(0.8)) return op(Op::sin, {op(kind, operands, {axes})});
+  // Which of two zeros wins shows the order.
+  change_values([&](NodeId value) { return op(Op::mul, {value, real(0)}); });
+  return op(Op::tanh, {op(Op::div, {real(1), op(kind, operands, {axes})})});
 }
 
 /// Messages along a graph's edges, or a product with a matrix whose entries are computed.
@@ -281,10 +313,11 @@ NodeId Author::sparse(NodeId x) {
   const NodeId sources = indices({edges}, vertices);
   if (shape_of(x).size() <= (edges % 2 == 0 ? 2 : 1) && sorted) {
     const NodeId starts = op(Op::sort, {indices({vertices + 1}, edges + 1)}, {0});
-    return op(Op::sin, {op(Op::spmv, {starts, sources, pick({edges}), x})});
+    const Operands operands{starts, sources, pick({edges}), x};
+    return op(Op::sin,
+              {random_.chance(0.5) ? op(Op::spmv, operands) : op(Op::spmv_transposed, operands, {vertices + 2})});
   }
-  NodeId targets = indices({edges}, vertices);
-  if (sorted) targets = op(Op::sort, {targets}, {0});
+  const NodeId targets = places({edges}, vertices);
   const NodeId weights = pick(with(Shape(shape_of(x).size(), 1), 0, edges));
   const NodeId messages = op(Op::mul, {op(Op::take, {x, sources}, {0}), weights});
   const Op kind = random_.among({Op::segment_sum, Op::segment_sum, Op::segment_max});

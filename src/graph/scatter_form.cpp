@@ -1,0 +1,22 @@
+#include "graph/scatter_form.h"
+
+#include "graph/attributes.h"
+
+namespace loomsplit {
+
+ScatterForm::ScatterForm(const Graph& graph, const Node& node)
+    : scatter(is_scatter(node.op)          ? node.op
+              : node.op == Op::segment_max ? Op::scatter_max
+                                           : Op::scatter_add),
+      terms(is_scatter(node.op) ? 2 : 0),
+      axes(is_scatter(node.op) ? indexed_axes(node) : 1),
+      count(graph[node.operands[1]].type.elements()) {
+  for (size_t axis = 0; axis < axes; ++axis) places *= node.type.shape[axis];
+  const bool is_bool = node.type.dtype == DType::boolean;
+  if (scatter == Op::scatter_min) merge = Op::minimum;
+  if (scatter == Op::scatter_max) merge = Op::maximum;
+  if (scatter == Op::scatter_add && !is_float(node.type.dtype)) merge = is_bool ? Op::maximum : Op::add;
+  if (scatter == Op::scatter_mul && !is_float(node.type.dtype)) merge = is_bool ? Op::minimum : Op::mul;
+}
+
+}  // namespace loomsplit

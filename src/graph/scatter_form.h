@@ -1,0 +1,24 @@
+// The one form in which the compiler sees every operation that puts terms into places.
+#pragma once
+
+#include "graph/graph.h"
+
+namespace loomsplit {
+
+constexpr bool is_segments(Op op) { return op == Op::segment_sum || op == Op::segment_max; }
+constexpr bool has_scatter_form(Op op) { return is_scatter(op) || is_segments(op) || op == Op::tally; }
+
+/// The indices are operand 1. Only a scatter has an array to start from, as operand 0.
+struct ScatterForm {
+  ScatterForm(const Graph& graph, const Node& node);
+
+  Op scatter = Op::scatter;  ///< The one that combines a term with its place in the same way.
+  size_t terms = 0;          ///< Their operand.
+  size_t axes = 1;           ///< The leading ones of the result, over which the places run in row-major order.
+  int64_t places = 1;
+  int64_t count = 0;  ///< Of the indices.
+  /// The elementwise operation with which neighbouring terms may be combined first, if that keeps the bits.
+  std::optional<Op> merge;
+};
+
+}  // namespace loomsplit

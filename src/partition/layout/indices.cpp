@@ -1,0 +1,140 @@
+#include "partition/layout/indices.h"
+
+#include <algorithm>
+#include <bit>
+#include <limits>
+#include <ranges>
+
+namespace loomsplit::partition {
+namespace {
+
+class RowSet {
+ public:
+  explicit RowSet(int64_t size) : words_(size / 64 + 1) {}
+
+  void add(uint64_t row) { words_[row / 64] |= uint64_t{1} << row % 64; }
+
+  Reaches by_owner(const Cuts& owners) const {
+    Reaches reaches(owners.size() - 1);
+    for (size_t owner = 0; owner < reaches.size(); ++owner) {
+      Reach& reach = reaches[owner];
+      const auto [begin, end] = part_of(owners, owner);
+      for (int64_t first = begin - begin % 64; first < end; first += 64) {
+        uint64_t bits = words_[first / 64];
+        if (first < begin) bits &= UINT64_MAX << (begin - first);
+        if (end - first < 64) bits &= ~(UINT64_MAX << (end - first));
+        if (bits == 0) continue;
+        if (reach.count == 0) reach.span.begin = first + std::countr_zero(bits);
+        reach.span.end = first + static_cast<int64_t>(std::bit_width(bits));
+        reach.count += std::popcount(bits);
+      }
+    }
+    return reaches;
+  }
+
+ private:
+  std::vector<uint64_t> words_;
+};
+
+/// Finds a row's part through a directory of equal stretches, few of which hold a cut.
+class PartFinder {
+ public:
+  explicit PartFinder(const Cuts& cuts)
+      : cuts_(cuts), shift_(std::max<int>(std::bit_width<uint64_t>(cuts.back()), 13) - 13) {
+    for (int64_t row = 0; row < cuts.back(); row += int64_t{1} << shift_) {
+      directory_.push_back(std::ranges::upper_bound(cuts, row) - cuts.begin() - 1);
+    }
+  }
+
+  size_t operator()(int64_t row) const {
+    size_t part = directory_[row >> shift_];
+    while (cuts_[part + 1] <= row) ++part;
+    return part;
+  }
+
+ private:
+  const Cuts& cuts_;
+  int shift_;
+  std::vector<uint16_t> directory_;
+};
+
+}  // namespace
+
+std::unique_ptr<Indices> Indices::inspect(DType dtype, ByteView data, int64_t size) {
+  auto indices = std::make_unique<Indices>();
+  const auto take = [&]<class Index>(Index) {
+    const std::span all(reinterpret_cast<const Index*>(data.data()), data.size() / sizeof(Index));
+    Index least = std::numeric_limits<Index>::max(), most = std::numeric_limits<Index>::min();
+    for (const Index index : all) least = std::min(least, index), most = std::max(most, index);
+    indices->data_ = all;
+    indices->size_ = size;
+    indices->entries_ = std::ssize(all);
+    indices->counts_from_end_ = least < 0;
+    indices->is_sorted_ = least >= 0 && std::ranges::is_sorted(all);
+    return least >= -size && most < size && std::max(size, std::ssize(all)) < INT32_MAX;
+  };
+  return (dtype == DType::int32 ? take(int32_t{}) : take(int64_t{})) ? std::move(indices) : nullptr;
+}
+
+int64_t Indices::operator[](int64_t entry) const {
+  const int64_t index = std::visit([&](auto all) -> int64_t { return all[entry]; }, data_);
+  return index < 0 ? index + size_ : index;
+}
+
+int64_t Indices::entries_before(int64_t row) const {
+  constexpr int64_t kSample = 1 << 16;
+  if (is_sorted_) return std::visit([&](auto all) { return std::ranges::lower_bound(all, row) - all.begin(); }, data_);
+  const int64_t count = std::min(kSample, entries_);
+  if (sorted_sample_.empty()) {
+    // An even step could keep to one corner of a mesh's elements.
+    for (int64_t i = 0; i < count; ++i)
+      sorted_sample_.push_back((*this)[i * entries_ / count + i % (entries_ / count)]);
+    std::ranges::sort(sorted_sample_);
+  }
+  return (std::ranges::lower_bound(sorted_sample_, row) - sorted_sample_.begin()) * entries_ / count;
+}
+
+const Reaches& Indices::rows_named(Run entries, const Cuts& owners) const {
+  const auto [found, added] = rows_named_.try_emplace({entries, owners});
+  if (!added) return found->second;
+  RowSet named(size_);
+  for_each(entries, [&](int64_t, int64_t row) { named.add(row); });
+  return found->second = named.by_owner(owners);
+}
+
+const Reaches& Indices::entries_naming(Run entries, const Cuts& owners) const {
+  const auto [found, added] = entries_naming_.try_emplace({entries, owners}, owners.size() - 1);
+  Reaches& reaches = found->second;
+  if (!added) return reaches;
+  const PartFinder owner_of(owners);
+  for_each(entries, [&](int64_t entry, int64_t row) {
+    Reach& reach = reaches[owner_of(row)];
+    if (reach.count++ == 0) reach.span.begin = entry;
+    reach.span.end = entry + 1;
+  });
+  return reaches;
+}
+
+std::vector<Reaches> sources_named(const Indices& targets, const Cuts& parts, const Indices& sources, bool is_indptr,
+                                   const Cuts& owners) {
+  constexpr size_t kMostBitsAtOnce = size_t{1} << 30;
+  const size_t at_once = kMostBitsAtOnce / (owners.back() + 1) + 1;
+  const PartFinder part_for(parts);
+  std::vector<Reaches> reaches;
+  while (reaches.size() + 1 < parts.size()) {
+    const size_t first = reaches.size();
+    std::vector<RowSet> named(std::min(at_once, parts.size() - 1 - first), RowSet(owners.back()));
+    const auto add = [&](int64_t target, int64_t source) {
+      if (const size_t part = part_for(target) - first; part < named.size()) named[part].add(source);
+    };
+    for (int64_t row = 0; is_indptr && row + 1 < sources.entries(); ++row) {
+      targets.for_each({sources[row], sources[row + 1]}, [&](int64_t, int64_t target) { add(target, row); });
+    }
+    if (!is_indptr)
+      targets.for_each({0, targets.entries()}, [&](int64_t edge, int64_t target) { add(target, sources[edge]); });
+    for (const RowSet& rows : named) reaches.push_back(rows.by_owner(owners));
+  }
+  return reaches;
+}
+
+}  // namespace loomsplit::partition

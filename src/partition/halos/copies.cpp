@@ -200,11 +200,20 @@ void Copies::derive(NodeId operation, size_t index) {
   copy.box = copyable_box(*graph_, node, copy.box);
   copy.derived = copy.box;
   copy.inputs.clear();
-  for (const auto& [value, box, integer] : recipe_for(*graph_, node, copy.box).ingredients) {
-    if (!integer) copy.inputs.push_back(ask(source_for(operation, copy.rank, value, box), copy.rank));
+  const auto read = [&](NodeId value, const Box& box) {
+    copy.inputs.push_back(ask(source_for(operation, copy.rank, value, box), copy.rank));
+  };
+  const Chain* chain = chain_of(operation);
+  if (chain != nullptr) {
+    for (const NodeId input : chain->inputs) read(input, (*graph_)[input].type.shape.empty() ? Box() : copy.box);
+  } else {
+    for (const auto& [value, box, integer] : recipe_for(*graph_, node, copy.box).ingredients) {
+      if (!integer) read(value, box);
+    }
   }
   const double share = static_cast<double>(copy.box.elements()) / static_cast<double>(node.type.elements());
-  const double once = kCopyNanoseconds + kSlowdown * share * estimate_nanoseconds(*graph_, operation);
+  const double whole = chain != nullptr ? chain->nanoseconds : estimate_nanoseconds(*graph_, operation);
+  const double once = kCopyNanoseconds + kSlowdown * share * whole;
   charge(copy, once * survey_->repeats_of(operation));
 }
 

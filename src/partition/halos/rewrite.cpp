@@ -26,6 +26,13 @@ class Rewriter {
     NodeId node = 0;
     Box box;
   };
+  /// Alike chains on one worker: its rank, their kind, their shape and the scalars that they read.
+  using BundleKey = std::tuple<Rank, uint32_t, Shape, Operands>;
+  struct Link {
+    NodeId last = 0;
+    Box box;
+    Operands inputs;
+  };
   struct Mirror {
     NodeId original = 0;
     const Copy* copy = nullptr;
@@ -62,6 +69,9 @@ class Rewriter {
   }
 
   NodeId fetch(const Source& source, const Place& place) {
+    if (const auto bundle = bundle_of_.find({source.value, place.rank}); source.is_copy && bundle != bundle_of_.end()) {
+      run_bundle(BundleKey(bundle->second), place);
+    }
     const Held held = source.is_copy ? made_.at({source.value, place.rank}) : send(source, place);
     return cut(held, source.box, place).node;
   }
@@ -107,6 +117,10 @@ class Rewriter {
     if (op == Op::loop && survey_.trips_of(id) > 0) rewrite_loop(loop_id_of(graph_[id]));
     if (has_kernel(op)) redirect(id);
     for (const Copy& copy : copies_.of(id)) {
+      if (const Chain* chain = copies_.chain_of(id)) {
+        put_off(id, *chain, copy);
+        continue;
+      }
       const Held held = op == Op::result ? copy_result(id, copy) : copy_operation(id, copy);
       made_[{id, copy.rank}] = held;
     }
@@ -133,6 +147,45 @@ class Rewriter {
       return fetch(copies_.source_for(id, copy.rank, value, box), place);
     };
     return {copier_.repeat(place, id, copy.box, fetch_part), copy.box};
+  }
+
+  /// A chain's copy waits until it is read, so that it can run with all the alike ones up to there.
+  void put_off(NodeId last, const Chain& chain, const Copy& copy) {
+    Link link{last, copy.box};
+    Operands scalars;
+    for (const NodeId input : chain.inputs) {
+      const bool is_scalar = graph_[input].type.shape.empty();
+      const Source source = copies_.source_for(last, copy.rank, input, is_scalar ? Box() : copy.box);
+      link.inputs.push_back(fetch(source, copier_.before(last, copy.rank)));
+      if (is_scalar) scalars.push_back(link.inputs.back());
+    }
+    const BundleKey& key = bundle_of_[{last, copy.rank}] = {copy.rank, chain.kind, copy.box.size, scalars};
+    bundles_[key].push_back(std::move(link));
+  }
+
+  void run_bundle(const BundleKey& key, Place place) {
+    while (place.region != survey_.loop().body) place = copier_.before(graph_.regions[place.region].owner, place.rank);
+    const std::vector<Link> links = std::move(bundles_.extract(key).mapped());
+    const Chain& chain = *copies_.chain_of(links[0].last);
+    absl::flat_hash_map<NodeId, NodeId> joined;
+    for (size_t index = 0; index < chain.inputs.size(); ++index) {
+      Operands parts;
+      for (const Link& link : links) parts.push_back(link.inputs[index]);
+      const bool is_one = parts.size() == 1 || graph_[parts[0]].type.shape.empty();
+      joined[chain.inputs[index]] = is_one ? parts[0] : copier_.add(place, Op::concatenate, parts, {0});
+    }
+    for (const NodeId id : chain.operations) {
+      Operands operands = graph_[id].operands;
+      for (NodeId& operand : operands) operand = joined.try_emplace(operand, operand).first->second;
+      joined[id] = copier_.add(place, graph_[id].op, std::move(operands), graph_[id].attrs);
+    }
+    const NodeId all = joined[links[0].last];
+    Box part = Box::whole(links[0].box.size);
+    for (const Link& link : links) {
+      made_[{link.last, place.rank}] = {copier_.add(place, Op::slice, {all}, slice_attrs(part)), link.box};
+      bundle_of_.erase({link.last, place.rank});
+      part.start[0] += part.size[0];
+    }
   }
 
   Held copy_result(NodeId id, const Copy& copy) {
@@ -200,6 +253,8 @@ class Rewriter {
   const Survey& survey_;
   absl::flat_hash_map<std::pair<NodeId, Rank>, Held> made_;
   absl::flat_hash_map<std::tuple<NodeId, Box, Rank>, NodeId> slices_;
+  absl::flat_hash_map<BundleKey, std::vector<Link>> bundles_;
+  absl::flat_hash_map<std::pair<NodeId, Rank>, BundleKey> bundle_of_;  ///< By a chain's last operation.
   std::vector<std::pair<NodeId, Operands>> new_operands_;
   std::vector<LoopId> changed_;
 };

@@ -28,6 +28,7 @@ void Survey::take(LoopId loop) {
   entries_.clear();
   own_reads_.clear();
   crossings_.clear();
+  chains_.reset();
   loop_ = loop;
   latest_epoch_ = 0;
   cover(this->loop());
@@ -70,6 +71,12 @@ bool Survey::is_in_short_loop(NodeId id) const { return !is_directly_in(graph_[i
 
 uint32_t Survey::repeats_of(NodeId id) const {
   return is_in_short_loop(id) ? trips_of(graph_.regions[graph_[id].region].owner) : 1;
+}
+
+const Chain* Survey::chain_of(NodeId id) const {
+  if (!chains_) chains_ = find_chains(graph_, loop());
+  const auto found = chains_->find(id);
+  return found == chains_->end() ? nullptr : &found->second;
 }
 
 bool Survey::waits_for_a_sum() const {

@@ -5,6 +5,7 @@
 
 #include "graph/graph.h"
 #include "partition/common/trips.h"
+#include "partition/halos/chains.h"
 
 namespace loomsplit::partition::halos {
 
@@ -64,6 +65,9 @@ class Survey {
   uint32_t repeats_of(NodeId id) const;
   bool is_in_short_loop(NodeId id) const;
 
+  /// The chain that ends in a node, if any. The first call finds them all.
+  const Chain* chain_of(NodeId id) const;
+
   /// Whether an iteration's decision, or a field that it starts from, needs a sum of the iteration before.
   bool waits_for_a_sum() const;
   uint32_t last_epoch() const { return exchanges_.size() - 1; }
@@ -91,6 +95,7 @@ class Survey {
   std::vector<Crossing> crossings_;
   std::vector<uint32_t> exchanges_;
   uint32_t latest_epoch_ = 0;
+  mutable std::optional<absl::flat_hash_map<NodeId, Chain>> chains_;
 };
 
 }  // namespace loomsplit::partition::halos

@@ -43,7 +43,8 @@ MUTANTS = [
     Mutant("supplier_is_stale", HALOS + "copies.cpp", {
         "round == policy_.margin": "round == policy_.margin + 1"}, halos=True),
     Mutant("bundled_chains_share_a_result", HALOS + "rewrite.cpp", {"part.start[0] += part.size[0];": ""}, halos=True),
-    Mutant("unlike_chains_are_bundled", HALOS + "rewrite.cpp", {"copy.rank, chain.kind,": "copy.rank, 0,"}, halos=True),
+    Mutant("unlike_chains_are_bundled", HALOS + "chains.cpp", {
+        "void(std::ranges::copy(constant_bytes(graph, value), back_inserter(words)))": "void()"}, halos=True),
     Mutant("refresh_out_of_phase", DATAFLOW, {
         "(step.tag.iteration + 1) % branch.period": "(step.tag.iteration + 1 + context_.plan.plan.rank) % branch.period"
     }, halos=True),

@@ -34,12 +34,13 @@ double likelihood(const plan::Frame& frame, plan::ScopeId scope) {
 
 class FrameModel {
  public:
-  FrameModel(const plan::Plan& plan, const Hardware& hardware, std::span<const FramePart> parts,
+  FrameModel(const plan::Plan& plan, const Hardware& hardware, const FrameIndex& index, plan::FrameId id,
              std::vector<FrameTime>& times)
       : plan_(plan),
         hardware_(hardware),
-        parts_(parts),
-        id_(parts.front()->id),
+        index_(index),
+        parts_(index.parts_of(id)),
+        id_(id),
         window_(id_ == plan::kRootFrame ? 1 : plan.loops[plan::loop_of(id_)].window),
         times_(times),
         time_(times[id_]),
@@ -111,9 +112,18 @@ class FrameModel {
           task.kind == TaskKind::enter ? add_inner_loop(part.rank, task) : add_work(part.rank, task, member.costs[id]);
       member.starts.push_back(start);
       member.ends.push_back(end);
-      deliver(part.rank, task.outputs, {end, task.kind == TaskKind::carry ? 1U : 0U},
+      deliver(part.rank, outputs_of(part.rank, task), {end, task.kind == TaskKind::carry ? 1U : 0U},
               likelihood(*part.frame, task.scope));
     }
+  }
+
+  std::vector<plan::SlotId> outputs_of(Rank rank, const plan::Task& task) const {
+    if (task.kind != TaskKind::enter) return task.outputs;
+    std::vector<plan::SlotId> results;
+    for (const plan::Carried& carried : index_.find(task.target, rank)->frame->carried) {
+      if (carried.result) results.push_back(*carried.result);
+    }
+    return results;
   }
 
   std::pair<JobId, JobId> add_work(Rank rank, const plan::Task& task, const TapeCost& cost) {
@@ -234,6 +244,7 @@ class FrameModel {
 
   const plan::Plan& plan_;
   const Hardware& hardware_;
+  const FrameIndex& index_;
   std::span<const FramePart> parts_;
   plan::FrameId id_;
   uint32_t window_;
@@ -261,7 +272,7 @@ std::vector<FrameTime> time_frames(const plan::Plan& plan, const FrameIndex& ind
                                    bool with_control) {
   std::vector<FrameTime> times(plan.loops.size() + 1);
   for (const plan::FrameId frame : list_frames(plan.graph))
-    FrameModel(plan, hardware, index.parts_of(frame), times).run(with_control);
+    FrameModel(plan, hardware, index, frame, times).run(with_control);
   return times;
 }
 

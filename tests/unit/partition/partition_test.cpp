@@ -128,6 +128,14 @@ TEST(Partition, TellsAPipelineFromARing) {
   EXPECT_EQ(partition(chain(8, false), one_machine(8)).loops[0].depth, 8);
   EXPECT_EQ(partition(chain(8, true), one_machine(8)).loops[0].depth, 1);
   EXPECT_EQ(partition(scaled_stencil(8), one_machine(8)).loops[0].depth, 1);
+
+  Strips nest(8);
+  const Graph solves = nest.counted([&](const Values& state) {
+    const Values x = nest.begin_loop({state.begin(), state.end() - 1});
+    nest.begin_body(nest.op(Op::greater, {nest.norm(x), nest.scalar(1.0)}));
+    return nest.end_loop(nest.map([&](int d) { return nest.op(Op::sin, {x[d]}); }));
+  });
+  for (const plan::LoopSummary& loop : partition(solves, distant_machines(8)).loops) EXPECT_EQ(loop.depth, 1);
 }
 
 TEST(Partition, SpreadsUnpinnedStripsWithoutCuttingThem) {

@@ -163,6 +163,20 @@ void short_rows() {
   output(op(Op::sum, {d * d}, {1}));
 }
 
+void gravity() {
+  const Array x = input({400, 3}), d = op(Op::reshape, {x}, {1, 400, 3}) - op(Op::reshape, {x}, {400, 1, 3});
+  const Array squared = op(Op::sum, {d * d}, {2}) + 0.01;
+  output(op(Op::sum, {d / op(Op::reshape, {squared * op(Op::sqrt, {squared})}, {400, 400, 1})}, {1}));
+}
+
+void tiny_products() { output(op(Op::matmul, {input({2000, 3, 3}), input({2000, 3, 1})})); }
+
+void nearest() {
+  output(op(Op::argmin, {input({8000, 1}) - op(Op::matmul, {input({8000, 8}), input({8, 24})}) + input({24})}, {1}));
+}
+
+void product(int64_t n) { output(op(Op::matmul, {input({n, n}), input({n, n})})); }
+
 void dot(const Shape& shape) {
   Attrs axes(shape.size());
   std::iota(axes.begin(), axes.end(), 0);
@@ -251,6 +265,11 @@ int main(int argc, char** argv) {
                                                              [] {
                                                                dot({1000, 32});
                                                              }},
+                                                            {"gravity", gravity},
+                                                            {"tiny_products", tiny_products},
+                                                            {"nearest", nearest},
+                                                            {"product_512", [] { product(512); }},
+                                                            {"product_2048", [] { product(2048); }},
                                                             {"matrix_vector", matrix_vector},
                                                             {"scalars", scalars}};
   fmt::print("{:14} {:>5} {:>8} {:>8} {:>11} {:>11}\n", "block", "ops", "lower", "bind", "generated", "interpreted");

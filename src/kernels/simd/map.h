@@ -1,6 +1,7 @@
 // Elementwise loops. Each element is computed alone, so the compiler may vectorise them as it likes.
 #pragma once
 
+#include "kernels/simd/division.h"
 #include "kernels/simd/transcendental.h"
 
 // A result overlaps an operand wholly or not at all, so no iteration depends on another.
@@ -116,7 +117,11 @@ MapLoop pairwise(unsigned repeated) {
 template <class T, T (*kFunction)(T, T), bool kRemainder>
 void divide_by_one_value(void* result, const void* a, const void* b, const void*, int64_t length) {
   const T divisor = *static_cast<const T*>(b);
-  if (divisor < 2 || length < 16) return binary<T, kFunction, 2>(result, a, b, nullptr, length);
+  if (divisor > 0 && (divisor & (divisor - 1)) == 0) {
+    const T by = kRemainder ? divisor - 1 : __builtin_ctzll(divisor);
+    return binary < T, kRemainder ? scalar::bit_and<T> : scalar::shift_right<T>, 2 > (result, a, &by, nullptr, length);
+  }
+  if (sizeof(T) == 4 || divisor < 2 || length < 16) return binary<T, kFunction, 2>(result, a, b, nullptr, length);
   const int shift = 63 - __builtin_clzll(divisor - 1);
   const uint64_t reciprocal = (__uint128_t{1} << (64 + shift)) / divisor + 1;
   for (int64_t i = 0; i < length; ++i) {
@@ -127,12 +132,24 @@ void divide_by_one_value(void* result, const void* a, const void* b, const void*
   }
 }
 
+template <class T, unsigned kRepeated>
+void remainder(void* result, const void* a, const void* b, const void*, int64_t length) {
+  apply_to_all<T, vector::quick_mod<T>, vector::mod<T>>(result, length, Operand<T, kRepeated, 0>(a),
+                                                        Operand<T, kRepeated, 1>(b));
+}
+
 template <class T, T (*kFunction)(T, T), bool kRemainder>
 MapLoop division(unsigned repeated) {
-  if constexpr (Integer<T>) {
-    if (repeated == 2) return divide_by_one_value<T, kFunction, kRemainder>;
+  if constexpr (Float<T> && kRemainder) {
+    return repeated == 0 ? remainder<T, 0> : repeated == 1 ? remainder<T, 1> : remainder<T, 2>;
+  } else if constexpr (Float<T>) {
+    return pairwise<T, kFunction>(repeated);
+  } else if constexpr (sizeof(T) == 4) {
+    return repeated == 2 ? divide_by_one_value<T, divide_as_doubles<kRemainder>, kRemainder>
+                         : pairwise<T, divide_as_doubles<kRemainder>>(repeated);
+  } else {
+    return repeated == 2 ? divide_by_one_value<T, kFunction, kRemainder> : pairwise<T, kFunction>(repeated);
   }
-  return pairwise<T, kFunction>(repeated);
 }
 
 template <class T>

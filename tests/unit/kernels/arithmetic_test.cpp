@@ -315,6 +315,35 @@ TEST(Corners, DividingByOneIntegerIsExact) {
   }
 }
 
+template <class T>
+void expect_scalar_division(DType dtype, Op op, T (*scalar)(T, T)) {
+  testing::Random random(1);
+  const Type type{dtype, {4000}};
+  for (int round = 0; round < 40; ++round) {
+    Bytes a = random.array(type);
+    const Bytes b = random.array(type);
+    Bytes expected = a;
+    const auto* y = reinterpret_cast<const T*>(b.data());
+    auto *x = reinterpret_cast<T*>(a.data()), *z = reinterpret_cast<T*>(expected.data());
+    for (int i = 0; i < type.elements(); ++i) {
+      // Whole multiples and their neighbours, up to and past the largest quotient that is quick.
+      if (i % 2 == 0) x[i] = scalar::mul(y[i], static_cast<T>(random.between(0, 1 << 30) >> random.between(0, 30)));
+      if (i % 4 == 0 && Float<T>) x[i] = std::nextafter(x[i], x[i + 1]);
+      z[i] = scalar(x[i], y[i]);
+    }
+    for (const Isa isa : supported_isas())
+      ASSERT_TRUE(testing::run_kernel({op, {}, {type, type}, type}, {a, b}, isa) ==
+                  testing::canonical(dtype, expected));
+  }
+}
+
+TEST(Corners, VectorDivisionHasTheBitsOfScalarDivision) {
+  expect_scalar_division<double>(DType::float64, Op::mod, scalar::mod<double>);
+  expect_scalar_division<float>(DType::float32, Op::mod, scalar::mod<float>);
+  expect_scalar_division<int32_t>(DType::int32, Op::mod, scalar::mod<int32_t>);
+  expect_scalar_division<int32_t>(DType::int32, Op::floor_div, scalar::floor_div<int32_t>);
+}
+
 TEST(Corners, NothingOverflowsEarly) {
   EXPECT_DOUBLE_EQ(compute(Op::exp, {Doubles{709.7827125}})[0], std::exp(709.7827125));
   EXPECT_DOUBLE_EQ(compute(Op::log1p, {Doubles{1e308}})[0], std::log1p(1e308));

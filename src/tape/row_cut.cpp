@@ -15,6 +15,8 @@ using Joining = RowCut::Joining;
 constexpr int64_t kRowsOfAProduct = 64;
 /// Keeps the strips' results small beside what they reduce.
 constexpr int64_t kRowsOfAReduction = 16;
+/// The kernel reduces this many matrices at once, if their rows are narrow.
+constexpr int64_t kRowsSideBySide = 4, kNarrowRow = 8;
 
 class Cutter {
  public:
@@ -77,7 +79,10 @@ class Cutter {
   }
 
   bool cut_reduction() {
-    if (std::ranges::count(node_.attrs, row_axis(shape_of(0))) == 0) return cut(0);
+    if (std::ranges::count(node_.attrs, row_axis(shape_of(0))) == 0) {
+      if (axis_ + 1 < rank() && node_.type.shape.back() <= kNarrowRow) cut_.granule = kRowsSideBySide;
+      return cut(0);
+    }
     if (node_.op == Op::sum && is_float(node_.type.dtype)) {
       const std::optional<SumLeaves> leaves = SumLeaves::of_sum(shape_of(0), node_.attrs);
       return leaves && cut_sum(*leaves);

@@ -47,19 +47,59 @@ void combine_rows(T* out, const T* in, int64_t rows, int64_t columns, int64_t re
   }
 }
 
-template <class T, Op kOp>
-void reduce_columns(void* result, const void* in, int64_t count, int64_t rows, int64_t columns) {
-  for (int64_t i = 0; i < count; ++i) {
-    T* out = static_cast<T*>(result) + i * columns;
-    const T* matrix = static_cast<const T*>(in) + i * rows * columns;
-    const int64_t readable = (count - i) * rows * columns;
-    if constexpr (kOp == Op::sum) {
-      combine_rows<T>(out, matrix, rows, columns, readable, 0, kAdd<T>);
-    } else {
-      combine_rows<T>(out, matrix, rows, columns, readable, kOp == Op::max ? kLeast<T> : kGreatest<T>,
-                      [](auto a, auto b) { return extreme_or_nan<T, kOp == Op::max>(a, b); });
+/// A row that fits one vector gives a single chain of operations, so several matrices go side by side. Gives how many
+/// it did. The lanes past a row's end read what follows it, and are dropped.
+template <class T, int kBytes>
+int64_t combine_narrow(T* out, const T* in, int64_t count, int64_t rows, int64_t columns, T start, auto combine) {
+  constexpr int kChains = 4;
+  const int64_t size = rows * columns, last = size - columns;
+  int64_t done = 0;
+  for (; done + kChains <= count; done += kChains, in += kChains * size) {
+    Vector<T, kBytes> totals[kChains];
+    for (auto& total : totals) total = start - Vector<T, kBytes>{};
+    const auto add_row = [&](int64_t at, auto load_row) {
+#pragma GCC unroll 4
+      for (int chain = 0; chain < kChains; ++chain) {
+        const Vector<T> wide = load_row(in + chain * size + at);
+        Vector<T, kBytes> row;
+        __builtin_memcpy(&row, &wide, kBytes);
+        totals[chain] = combine(totals[chain], row);
+      }
+    };
+    int64_t at = 0;
+    for (; at + kWidth<T> <= size; at += columns) add_row(at, [](const T* row) { return load(row); });
+    for (; at <= last; at += columns) add_row(at, [&](const T* row) { return load_until(row, 0, columns, start); });
+    for (int chain = 0; chain < kChains; ++chain) {
+      Vector<T> wide{};
+      __builtin_memcpy(&wide, totals + chain, kBytes);
+      store_until(out + (done + chain) * columns, 0, columns, wide);
     }
   }
+  return done;
+}
+
+template <class T, Op kOp>
+void reduce_columns(void* result, const void* terms, int64_t count, int64_t rows, int64_t columns) {
+  constexpr int kNarrowBytes = kOp == Op::sum && kVectorBytes > 32 ? 32 : kVectorBytes;
+  const T start = kOp == Op::sum ? 0 : kOp == Op::max ? kLeast<T> : kGreatest<T>;
+  const auto combine = [](auto a, auto b) {
+    if constexpr (kOp == Op::sum) {
+      return kAdd<T>(a, b);
+    } else {
+      return extreme_or_nan<T, kOp == Op::max>(a, b);
+    }
+  };
+  T* out = static_cast<T*>(result);
+  const T* in = static_cast<const T*>(terms);
+  int64_t i = 0;
+  if (columns * sizeof(T) <= kNarrowBytes) {
+    i = combine_narrow<T, kNarrowBytes>(out, in, count, rows, columns, start, combine);
+  } else if (columns <= kWidth<T>) {
+    i = combine_narrow<T, kVectorBytes>(out, in, count, rows, columns, start, combine);
+  }
+  for (; i < count; ++i)
+    combine_rows<T>(out + i * columns, in + i * rows * columns, rows, columns, (count - i) * rows * columns, start,
+                    combine);
 }
 
 inline ColumnsLoop find_reduce_columns(Op op, DType dtype) {

@@ -109,7 +109,8 @@ class Finder {
     });
     if (!has_large && open_.empty()) return std::nullopt;
     const bool is_call = groups_[root].role == Role::call;
-    Link link{.ends_a_sweep = is_call || is_sum(listing_.node(root).op) || listing_.type(root).shape.size() == 1};
+    Link link{.ends_a_sweep =
+                  is_call || groups_[root].ending == Ending::reduction || listing_.type(root).shape.size() == 1};
     groups_.for_each_member(root, [&](ValueId member) {
       const std::optional<RowCut> cut = can_cut ? row_cut_of(listing_, member) : std::nullopt;
       can_cut = cut && add_reads(link, member, *cut, is_call);

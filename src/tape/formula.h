@@ -1,4 +1,4 @@
-// What a fused loop does to one row: elementwise operations on registers, and perhaps a sum of the last result.
+// What a fused loop does to one row: elementwise operations on registers, and perhaps a reduction of the last result.
 #pragma once
 
 #include <array>
@@ -49,7 +49,8 @@ struct Instruction {
 /// A row that is stored may be the very row that a load read, if no later instruction uses that load.
 struct Formula {
   int64_t length = 0;
-  int64_t leaf = 0;  ///< If there is a sum, it starts again after this many columns.
+  int64_t leaf = 0;        ///< If there is a sum, it starts again after this many columns.
+  Op reduction = Op::sum;  ///< Or `max` or `min`, whose results are called sums too.
   uint16_t registers = 0;
   uint16_t sums = Instruction::kNone;  ///< The argument that gets the sum of each leaf (see `graph/sum_order.h`).
   std::vector<Instruction> instructions;
@@ -58,7 +59,7 @@ struct Formula {
   bool has_sum() const { return sums != Instruction::kNone; }
   bool has_leaves() const { return has_sum() && length > leaf; }
   bool operator==(const Formula&) const = default;
-  void serialize(auto& archive) { archive(length, leaf, registers, sums, instructions, segments); }
+  void serialize(auto& archive) { archive(length, leaf, reduction, registers, sums, instructions, segments); }
 };
 
 }  // namespace loomsplit::tape

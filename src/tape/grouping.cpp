@@ -6,6 +6,7 @@
 
 #include "graph/attributes.h"
 #include "graph/sum_order.h"
+#include "tape/placement.h"
 #include "tape/view.h"
 
 namespace loomsplit::tape {
@@ -31,9 +32,9 @@ bool is_worth_fusing(const Node& add_n) {
   return add_n.type.elements() > 1 && add_n.operands.size() > 1 && add_n.operands.size() <= kMostTerms;
 }
 
-bool sums_trailing_axes(const Node& sum, const Type& terms) {
-  return is_float(terms.dtype) && terms.elements() > sum.type.elements() &&
-         reduced_axes(sum)[0] == std::ssize(sum.type.shape);
+bool reduces_trailing_axes(const Node& reduction, const Type& terms) {
+  return is_float(terms.dtype) && terms.elements() > reduction.type.elements() &&
+         reduced_axes(reduction)[0] == std::ssize(reduction.type.shape);
 }
 
 bool sums_trailing_runs(const Node& partial_sum, const Type& terms) {
@@ -47,11 +48,13 @@ bool sums_trailing_runs(const Node& partial_sum, const Type& terms) {
 
 Grouping::Grouping(const Listing& listing) : listing_(listing) {
   values_.reserve(listing.size());
-  for (ValueId value = 0; value < listing.size(); ++value) {
-    values_.push_back({&listing.node(value)});
-    values_[value].role = role_of(value);
-  }
+  for (ValueId value = 0; value < listing.size(); ++value) values_.push_back({&listing.node(value)});
   for (const ValueId output : listing.outputs) values_[output].stored = true;
+  for (ValueId value = 0; value < listing.size(); ++value) {
+    values_[value].role = role_of(value);
+    values_[value].ending = ending_of(value);
+    if (values_[value].ending != Ending::none) values_[value].role = Role::fused;
+  }
   form_groups();
   join_siblings();
 }
@@ -72,15 +75,45 @@ Role Grouping::role_of(ValueId value) const {
       return Role::view;
     case Op::transpose:
       return keeps_rows(node) ? Role::view : Role::call;
-    case Op::sum:
-      return sums_trailing_axes(node, type_of(operands(value)[0])) ? Role::fused : Role::call;
-    case Op::partial_sum:
-      return sums_trailing_runs(node, type_of(operands(value)[0])) ? Role::fused : Role::call;
     case Op::add_n:
       return is_worth_fusing(node) ? Role::fused : Role::call;
     default:
       return is_elementwise(node.op) && !can_fail(node.op, node.type.dtype) ? Role::fused : Role::call;
   }
+}
+
+Ending Grouping::ending_of(ValueId value) const {
+  const Node& node = *values_[value].node;
+  if (listing_[value].form == Form::stack) return Ending::stack;
+  if (listing_[value].form != Form::node || values_[value].role == Role::given || is_elementwise(node.op))
+    return Ending::none;
+  const auto type_of = [&](ValueId operand) -> const Type& { return values_[operand].node->type; };
+  if (!fits_a_view(node.type) || !std::ranges::all_of(operands(value), fits_a_view, type_of)) return Ending::none;
+  switch (node.op) {
+    case Op::sum:
+    case Op::max:
+    case Op::min:
+      return reduces_trailing_axes(node, type_of(operands(value)[0])) ? Ending::reduction : Ending::none;
+    case Op::partial_sum:
+      return sums_trailing_runs(node, type_of(operands(value)[0])) ? Ending::reduction : Ending::none;
+    case Op::pad:
+    case Op::concatenate:
+      if (!values_[value].stored) return Ending::none;  // It is no output, so it may stay a view.
+      [[fallthrough]];
+    case Op::dynamic_update_slice:
+      return placement_of(listing_, value) ? Ending::placement : Ending::none;
+    default:
+      return Ending::none;
+  }
+}
+
+/// Whether its loop reads this operand element for element.
+bool Grouping::reads_in_step(ValueId value, size_t operand) const {
+  const Value& reader = values_[value];
+  if (reader.ending == Ending::placement) return operand == placement_of(listing_, value)->operand;
+  return reader.role == Role::fused &&
+         (reader.ending != Ending::none ||
+          listing_.type(operands(value)[operand]).elements() == reader.node->type.elements());
 }
 
 /// Going backwards, an operation joins the first group to read it, if that reads it element for element. All its
@@ -97,11 +130,11 @@ void Grouping::form_groups() {
   for (ValueId id = values_.size(); id-- > 0;) {
     Value& value = values_[id];
     if (value.role == Role::given) continue;
-    const bool fused = value.role == Role::fused, ends = is_sum(value.node->op) || is_stack(id);
+    const bool may_join = value.role == Role::fused && value.ending == Ending::none;
     const auto has_room = [](const Readers& group) {
       return group.members < kLargestGroup && group.kept_alive < kMostKeptAlive;
     };
-    const bool joins = fused && !ends && readers[id].fusable && has_room(readers[readers[id].first]);
+    const bool joins = may_join && readers[id].fusable && has_room(readers[readers[id].first]);
     value.root = joins ? readers[id].first : id;
     value.stored |= !joins;
     if (value.stored && value.role != Role::view && value.node->type.bytes() >= kLargeArrayBytes) {
@@ -109,10 +142,10 @@ void Grouping::form_groups() {
     }
     value.next_member = std::exchange(values_[value.root].first_member, id);
     readers[value.root].members += value.node->op == Op::add_n ? operands(id).size() - 1 : 1;
-    for (const ValueId operand : operands(id)) {
+    for (size_t k = 0; const ValueId operand : operands(id)) {
       ++values_[operand].uses;
       Readers& others = readers[operand];
-      const bool fusable = fused && (ends || values_[operand].node->type.elements() == value.node->type.elements());
+      const bool fusable = reads_in_step(id, k++);
       if (others.first != kNoValue && others.first != value.root) values_[operand].stored = true;
       others.last = std::max(others.last, value.role == Role::view ? readers[id].last : value.root);
       if (value.root > others.first) continue;
@@ -132,8 +165,9 @@ void Grouping::join_siblings() {
   for (ValueId root = 0; root < values_.size(); ++root) {
     Value& value = values_[root];
     if (is_indexed_update(value.node->op)) loaded_by.clear();  // A read that is put off would force it to copy.
-    if (value.role != Role::fused || value.root != root || is_stack(root)) continue;
-    const bool sums = is_sum(value.node->op);
+    if (value.role != Role::fused || value.root != root) continue;
+    const bool sums = value.ending == Ending::reduction;
+    if (!sums && value.ending != Ending::none) continue;
     const Value& last = values_[sums ? operands(root)[0] : root];
     const Type& type = last.node->type;
     if (last.root != root || type.elements() < kLeastElements || type.shape.back() < kShortestRow) continue;

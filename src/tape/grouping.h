@@ -8,15 +8,17 @@ namespace loomsplit::tape {
 enum class Role : uint8_t {
   given,  ///< An input, a constant, or what strips make.
   view,   ///< Its readers read its operands instead.
-  fused,  ///< Elementwise, or a sum or stack that ends a group.
+  fused,  ///< A member of a group, which is one loop.
   call,   ///< Left to its kernel, or strips.
 };
 
-constexpr bool is_sum(Op op) { return op == Op::sum || op == Op::partial_sum; }
+/// What a loop may end in, other than an elementwise operation.
+enum class Ending : uint8_t { none, reduction, stack, placement };
 
 struct Value {
   const Node* node = nullptr;
   Role role = Role::given;
+  Ending ending = Ending::none;
   bool stored = false;  ///< Something outside its group reads it.
   /// A group runs in the place of its last member, which all the others feed.
   ValueId root = kNoValue;
@@ -40,7 +42,8 @@ class Grouping {
 
  private:
   std::span<const ValueId> operands(ValueId value) const { return listing_.operands(value); }
-  bool is_stack(ValueId value) const { return listing_[value].form == Form::stack; }
+  Ending ending_of(ValueId value) const;
+  bool reads_in_step(ValueId value, size_t operand) const;
   Role role_of(ValueId value) const;
   void form_groups();
   void join_siblings();

@@ -93,7 +93,7 @@ size_t Interpreter::workspace_bytes(const Formula& formula) {
 Interpreter::Interpreter(const Formula& formula, kernels::Isa isa)
     : formula_(&formula), rows_in_tile_(formula.has_leaves() ? 0 : kTileLength / formula.length) {
   const kernels::Loops& loops = kernels::loops_for(isa);
-  sum_ = loops.reduce(Op::sum, formula.instructions.back().out);
+  sum_ = loops.reduce(formula.reduction, formula.instructions.back().out);
   loops_.reserve(formula.instructions.size());
   for (const Instruction& step : formula.instructions) {
     loops_.push_back(has_kernel(step.op) ? kernels::map_loop(loops, step.op, step.in, step.out, step.repeated())

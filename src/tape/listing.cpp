@@ -54,8 +54,11 @@ ValueId Listing::add(const Operation& operation, std::span<const ValueId> operan
 }
 
 ValueId Listing::make(const Operation& whole, Op op, Type type, const ValueIds& operands, Attrs attrs, Form form) {
-  nodes_.push_back({.op = op, .type = std::move(type), .attrs = std::move(attrs)});
-  return add({&nodes_.back(), whole.id, whole.order, form}, operands);
+  Node& node = nodes_.emplace_back();
+  node.op = op;
+  node.type = std::move(type);
+  node.attrs = std::move(attrs);
+  return add({&node, whole.id, whole.order, form}, operands);
 }
 
 }  // namespace loomsplit::tape

@@ -71,15 +71,20 @@ int64_t LoopWriter::join_rows(int64_t length) {
   return shape_[kLastAxis];
 }
 
-void LoopWriter::finish() {
-  note_reads_and_writes();
+void LoopWriter::finish_border() {
+  for (const Piece& piece : views_[terms_[0].view].pieces) memory_.read(piece.storage);
+  write_boxes(0);
+}
+
+void LoopWriter::finish_placing(std::optional<StorageId> border) {
+  note_reads_and_writes(border);
   write_boxes(0);
   memory_.end_stage();
 }
 
 /// A result may take the place of an array if it writes each element that the loop reads at that very point of the
 /// loop, and not before the last use of what was read.
-void LoopWriter::note_reads_and_writes() {
+void LoopWriter::note_reads_and_writes(std::optional<StorageId> border) {
   struct Array {
     StorageId storage;
     absl::InlinedVector<const Term*, 2> terms;
@@ -97,6 +102,7 @@ void LoopWriter::note_reads_and_writes() {
     if (term.op != Instruction::kLoad) continue;
     for (const Piece& piece : views_[term.view].pieces) note(reads, piece.storage, term);
   }
+  if (border && std::ranges::count(reads, *border, &Array::storage) == 0) reads.push_back({*border});
   for (const Array& read : reads) memory_.read(read.storage);
   // Where a loop updates several arrays, each result is nearest to its own.
   std::stable_sort(reads.begin(), reads.end(), [](const Array& a, const Array& b) { return a.last_use > b.last_use; });
@@ -112,7 +118,8 @@ void LoopWriter::note_reads_and_writes() {
         points * write.terms.size() * size_of(write.terms[0]->dtype) == memory_.bytes(write.storage);
     StorageIds overwritable;
     for (const Array& read : reads) {
-      if (writes_all && std::ranges::all_of(read.terms, is_replaced)) overwritable.push_back(read.storage);
+      if ((writes_all || read.storage == border) && std::ranges::all_of(read.terms, is_replaced))
+        overwritable.push_back(read.storage);
     }
     memory_.write(write.storage, std::move(overwritable));
   }
@@ -151,6 +158,7 @@ void LoopWriter::write_boxes(size_t axis) {
 void LoopWriter::write_step() {
   formula_.length = shape_[kLastAxis];
   formula_.leaf = sums_ ? leaf_ : 0;
+  formula_.reduction = sums_ ? reduction_ : Op::sum;
   formula_.registers = 0;
   formula_.sums = kNone;
   formula_.instructions.clear();

@@ -21,7 +21,8 @@ class LoopWriter {
   void store(TermId term, View to);
   /// These two act on the latest term. `sums` gets the sum of each leaf of each row.
   void store(StorageId storage) { terms_.back().store = add_view(View::dense(shape_, storage)); }
-  void sum(StorageId sums, int64_t leaf) {
+  void reduce(Op reduction, StorageId sums, int64_t leaf) {
+    reduction_ = reduction;
     sums_ = sums;
     leaf_ = leaf;
   }
@@ -33,7 +34,11 @@ class LoopWriter {
   int64_t boxes() const;
 
   /// Writes the steps, as one stage.
-  void finish();
+  void finish() { finish_placing(std::nullopt); }
+  /// Writes the steps that fill a border. The stage goes on.
+  void finish_border();
+  /// Ends that stage. `border` is what the border was copied from, if each element came from its own place there.
+  void finish_placing(std::optional<StorageId> border);
 
  private:
   struct Term {
@@ -52,7 +57,7 @@ class LoopWriter {
   };
 
   uint16_t add_view(View view);
-  void note_reads_and_writes();
+  void note_reads_and_writes(std::optional<StorageId> border);
   int64_t next_cut(size_t axis, int64_t after) const;
   void write_boxes(size_t axis);
   void write_step();
@@ -75,6 +80,7 @@ class LoopWriter {
   std::vector<View> views_, joined_views_;
   std::optional<StorageId> sums_;
   int64_t leaf_ = 0;
+  Op reduction_ = Op::sum;
 
   // The step.
   Extents begin_{}, end_{};

@@ -8,6 +8,7 @@
 #include "tape/grouping.h"
 #include "tape/interpreter.h"
 #include "tape/loop_writer.h"
+#include "tape/placement.h"
 #include "tape/short_axes.h"
 #include "tape/strips.h"
 #include "tape/unroll.h"
@@ -30,6 +31,12 @@ Extents padding_of(const Node& pad, int64_t Padding::*side) {
   for (size_t axis = 0; axis < pad.type.shape.size(); ++axis)
     widths[view_axis(pad.type, axis)] = padding_along(pad, axis).*side;
   return widths;
+}
+
+View part_of(View view, const Box& box) {
+  for (size_t axis = 0; axis < box.rank(); ++axis)
+    view.slice(kViewRank - box.rank() + axis, {box.start[axis], 1, box.size[axis]});
+  return view;
 }
 
 class Lowering {
@@ -88,8 +95,11 @@ class Lowering {
   }
 
   /// A large loop keeps its rows, by which it takes turns with others.
-  void finish_loop(const Type& result) {
+  void join_rows(const Type& result) {
     loops_.join_rows(result.bytes() >= kLargeArrayBytes ? kShortestLargeRow : INT64_MAX);
+  }
+  void finish_loop(const Type& result) {
+    join_rows(result);
     loops_.finish();
   }
 
@@ -276,7 +286,6 @@ class Lowering {
   }
 
   void add_member(ValueId member) {
-    if (listing_[member].form == Form::stack) return store_parts(member);
     const Node& node = *values_[member].node;
     absl::InlinedVector<LoopWriter::TermId, 3> operands;
     for (const ValueId operand : listing_.operands(member)) operands.push_back(term_for(operand));
@@ -286,28 +295,72 @@ class Lowering {
     if (values_[member].stored) loops_.store(storage_for(member));
   }
 
+  /// `last` has the loop's shape.
   void collect_terms(ValueId root, ValueId last) {
-    const bool stacks = listing_[root].form == Form::stack;
-    loops_.begin(extents_of(type_of(stacks ? listing_.operands(root)[0] : last).shape));
+    loops_.begin(extents_of(type_of(last).shape));
     ++collection_;
     values_.for_each_member(root, [&](ValueId member) {
-      if (member != root || root == last) add_member(member);
+      if (values_[member].ending == Ending::none) add_member(member);
     });
-    if (!stacks) term_for(last);
+    values_[root].ending == Ending::stack ? store_parts(root) : void(term_for(last));
+  }
+
+  void begin_group(ValueId root, ValueId last) {
+    collect_terms(root, last);
+    if (loops_.boxes() <= kMostBoxes) return;
+    values_.for_each_member(root, [&](ValueId member) {
+      for (const ValueId operand : listing_.operands(member)) make_dense(operand);
+    });
+    collect_terms(root, last);
   }
 
   void add_group(ValueId root) {
-    const bool sums = is_sum(values_[root].node->op);
-    const ValueId last = sums ? listing_.operands(root)[0] : root;
-    if (values_[last].root != root && !states_[last].view) return add_call(root);
-    collect_terms(root, last);
-    if (loops_.boxes() > kMostBoxes) {
-      values_.for_each_member(root, [&](ValueId member) {
-        for (const ValueId operand : listing_.operands(member)) make_dense(operand);
-      });
-      collect_terms(root, last);
+    const Ending ending = values_[root].ending;
+    if (ending == Ending::placement) return add_placement(root);
+    const ValueId last = ending == Ending::none ? root : listing_.operands(root)[0];
+    if (ending == Ending::reduction && values_[last].root != root && !states_[last].view) return add_call(root);
+    begin_group(root, last);
+    if (ending != Ending::reduction) return finish_loop(type_of(root));
+    const Op op = listing_.node(root).op;
+    op == Op::max || op == Op::min ? finish_with_extreme(root, last) : finish_with_sum(root, last);
+  }
+
+  /// An update goes on in its array's buffer if the loop reads each element only where it writes it.
+  void add_placement(ValueId root) {
+    const Type& type = type_of(root);
+    const auto [operand, box] = *placement_of(listing_, root);
+    const ValueId part = listing_.operands(root)[operand], old = listing_.operands(root)[0];
+    const bool is_update = listing_.node(root).op == Op::dynamic_update_slice;
+    const View whole = View::dense(extents_of(type.shape), storage_for(root));
+    // Whatever must first be made dense has a stage of its own, so that is found out before the border begins this one.
+    begin_group(root, part);
+    State unread{.storage = storage_for(root)};
+    std::swap(states_[part], unread);
+    const View source = is_update ? view_of(old) : view_through(root);
+    std::swap(states_[part], unread);
+    for (const Box& border : border_of(box, type.shape)) {
+      loops_.begin(extents_of(border.size));
+      loops_.store(loops_.load(type.dtype, part_of(source, border)), part_of(whole, border));
+      loops_.join_rows();
+      loops_.finish_border();
     }
-    sums ? finish_with_sum(root, last) : finish_loop(type_of(root));
+    collect_terms(root, part);
+    loops_.store(term_for(part), part_of(whole, box));
+    join_rows(type);
+    loops_.finish_placing(is_update && source.coincides_with(whole) ? states_[old].storage : std::nullopt);
+  }
+
+  /// The loop reduces leaves of its rows, which are as long as can be, and a call reduces those.
+  void finish_with_extreme(ValueId extreme, ValueId terms) {
+    const Node& node = listing_.node(extreme);
+    const int64_t results = node.type.elements(), count = type_of(terms).elements() / results;
+    const int64_t row = loops_.join_rows(std::min(count, kLeafLength)), leaf = std::min(row, kLeafLength);
+    const Type parts{node.type.dtype, {results, count / row * leaves_of(row, leaf)}};
+    const Location at{parts.shape[1] == 1 ? storage_for(extreme) : memory_.add_temporary(parts.bytes())};
+    loops_.reduce(node.op, at.base, leaf);
+    loops_.finish();
+    if (parts.shape[1] > 1)
+      add_call(extreme, {node.op, {1}, {parts}, {node.type.dtype, {results}}}, storage_for(extreme), {&at, 1});
   }
 
   /// The loop sums leaves, or a short sum's rows. Calls then combine those as the kernels do.
@@ -329,7 +382,7 @@ class Lowering {
     const Type parts{type.dtype, {results, type.elements() / row * leaves_of(row, leaf) / results}};
     const bool is_done = !leaves && parts.shape[1] == 1;
     Location at{is_done ? storage_for(sum) : memory_.add_temporary(parts.bytes())};
-    loops_.sum(at.base, leaf);
+    loops_.reduce(Op::sum, at.base, leaf);
     loops_.finish();
     const auto call = [&](kernels::Signature signature) {
       const StorageId to = signature.op == node.op || signature.op == Op::round_sum

@@ -55,21 +55,17 @@ ShortAxes last_axes(const Shape& shape, int64_t most_elements) {
   return axes;
 }
 
-int64_t short_row(const Shape& shape, int64_t most_elements) {
-  return runs_of(shape, last_axes(shape, most_elements)).back();
+/// The last axes, up to one that is worth running along. With too many components, only those of a short row.
+ShortAxes axes_after_a_long_one(const Shape& shape) {
+  const ShortAxes row = last_axes(shape, kShortRow);
+  if (row == unit_axes(shape)) return row;
+  ShortAxes axes = row;
+  for (size_t axis = shape.size(); axis-- > 0 && shape[axis] <= kShortReducedRow;) axes[axis] = true;
+  return runs_of(shape, axes).back() <= kMostComponents ? axes : row;
 }
 
-bool takes_known_places(const Listing& listing, ValueId take) {
-  const Node& node = listing.node(take);
-  const auto operands = listing.operands(take);
-  const std::optional<ByteView> indices = listing.constant(operands[1]);
-  const Type& type = listing.type(operands[1]);
-  if (!indices || type.dtype != DType::int64 || type.elements() > kMostComponents || node.attrs.size() > 1)
-    return false;
-  std::vector<int64_t> places(type.elements());
-  std::memcpy(places.data(), indices->data(), indices->size());
-  const int64_t size = listing.type(operands[0]).shape[axis_of(node)];
-  return std::ranges::all_of(places, [size](int64_t place) { return place >= -size && place < size; });
+int64_t short_row(const Shape& shape, int64_t most_elements) {
+  return runs_of(shape, last_axes(shape, most_elements)).back();
 }
 
 class Chooser {
@@ -113,7 +109,7 @@ class Chooser {
       case Op::pad:
         return true;
       case Op::take:
-        return takes_known_places(listing_, value);
+        return known_places(listing_, value).has_value();
       case Op::matmul:
         return operand_shape(value).back() <= kMostTerms;
       default:
@@ -191,10 +187,10 @@ class Chooser {
     const Node& node = listing_.node(value);
     const Shape& shape = node.type.shape;
     if (node.op == Op::matmul) return for_a_product(value);
-    const ShortAxes last = last_axes(shape, kShortRow);
+    const ShortAxes last = axes_after_a_long_one(shape);
     const bool has_short_rows = last != unit_axes(shape);
     if (is_reduction(node.op) || is_arg_reduction(node.op)) {
-      const bool reduces_last_axis = !axis_map(listing_, value, 0).back();
+      const bool reduces_last_axis = std::ranges::count(node.attrs, operand_shape(value).size() - 1) > 0;
       const int64_t most = is_reduction(node.op) && reduces_last_axis ? kShortReducedRow : kMostTerms;
       return terms_of(value) <= most ? std::optional(last) : std::nullopt;
     }
@@ -251,6 +247,26 @@ Shape domain_of(const Shape& shape, ShortAxes axes) {
     if (!axes[axis]) domain.push_back(shape[axis]);
   }
   return domain;
+}
+
+std::optional<Shape> known_places(const Listing& listing, ValueId take) {
+  const Node &node = listing.node(take), &indices = listing.node(listing.operands(take)[1]);
+  const Type& type = indices.type;
+  if (indices.op != Op::constant || cutout_of(indices) || type.elements() > kMostComponents || node.attrs.size() > 1)
+    return std::nullopt;
+  const Bytes bytes(listing.graph().constants[array_of(indices)].read(load_offset(indices), type.bytes()));
+  const int64_t size = listing.type(listing.operands(take)[0]).shape[axis_of(node)];
+  Shape places;
+  for (int64_t i = 0; i < type.elements(); ++i) {
+    const int64_t place = with_type(type.dtype, [&]<class T>() {
+      T number;
+      std::memcpy(&number, bytes.data() + i * sizeof number, sizeof number);
+      return static_cast<int64_t>(number);
+    });
+    if (place < -size || place >= size) return std::nullopt;
+    places.push_back(place < 0 ? place + size : place);
+  }
+  return places;
 }
 
 AxisMap axis_map(const Listing& listing, ValueId value, size_t operand) {

@@ -23,6 +23,9 @@ using AxisMap = absl::InlinedVector<std::optional<size_t>, kViewRank>;
 /// For any operation that can be unrolled but `reshape`.
 AxisMap axis_map(const Listing& listing, ValueId value, size_t operand);
 
+/// The rows that a `take` takes, if they are few, constant and in range.
+std::optional<Shape> known_places(const Listing& listing, ValueId take);
+
 /// How an unrolled operation reads an operand.
 struct Reading {
   ShortAxes axes;

@@ -4,7 +4,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "graph/sum_order.h"
 #include "tape/short_axes.h"
@@ -214,8 +213,7 @@ class Unroller {
     const size_t axis = axis_of(old_.node(value));
     const int64_t at = flat_index(operand_index(value, 1, index), old_.type(operands[1]).shape);
     Index own = operand_index(value, 0, index);
-    std::memcpy(&own[axis], old_.constant(operands[1])->data() + at * sizeof(int64_t), sizeof(int64_t));
-    if (own[axis] < 0) own[axis] += old_.type(operands[0]).shape[axis];
+    own[axis] = (*known_places(old_, value))[at];
     return read(value, 0, own);
   }
 

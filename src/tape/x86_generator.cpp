@@ -314,20 +314,21 @@ class Generator : X86Vectors {
 
   void emit_sum(int64_t column, int chains) {
     for (int chain = 0; chain < chains; ++chain, column += width()) {
-      accumulate(summed_, accumulator(column / width() % accumulators_),
+      accumulate(formula_.reduction, summed_, accumulator(column / width() % accumulators_),
                  fetch(formula_.instructions.back().result, chain), lanes_of(column, 0, formula_.length));
     }
   }
 
   void clear_sums() {
-    for (int i = 0; i < accumulators_; ++i) vxorps(accumulator(i), accumulator(i), accumulator(i));
+    for (int i = 0; i < accumulators_; ++i) clear(formula_.reduction, summed_, accumulator(i));
   }
 
   void finish_leaf() {
     for (int half = accumulators_ / 2; half > 0; half /= 2) {
-      for (int i = 0; i < half; ++i) accumulate(summed_, accumulator(i), accumulator(i + half), all_lanes());
+      for (int i = 0; i < half; ++i)
+        accumulate(formula_.reduction, summed_, accumulator(i), accumulator(i + half), all_lanes());
     }
-    fold(summed_, accumulator(0));
+    fold(formula_.reduction, summed_, accumulator(0));
     store({summed_, rsi}, accumulator(0), {0, 1});
     add(rsi, size_of(summed_));
   }

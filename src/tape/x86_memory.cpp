@@ -35,10 +35,15 @@ void X86Vectors::set_mask(Lanes lanes) {
   }
 }
 
+void X86Vectors::blend(const Vector& to, const Vector& from, Lanes lanes) {
+  set_mask(lanes);
+  if (!avx512_) return vblendvps(to, to, from, temporary());
+  lane_bytes_ == 8 ? vmovapd(to | k1, from) : vmovaps(to | k1, from);
+}
+
 void X86Vectors::repeat(const Vector& to, const Elements& from) {
   if (from.dtype == DType::boolean) return vpbroadcastb(to, ptr[from.start]);
-  is_wide(from.dtype) ? vbroadcastsd(static_cast<const Xbyak::Ymm&>(to), ptr[from.start])
-                      : vbroadcastss(to, ptr[from.start]);
+  is_wide(from.dtype) ? vbroadcastsd(full(to), ptr[from.start]) : vbroadcastss(to, ptr[from.start]);
 }
 
 void X86Vectors::load_run(const Vector& to, const Elements& from, Lanes lanes) {
@@ -69,7 +74,7 @@ void X86Vectors::load_each(const Vector& to, const Elements& from, Lanes lanes) 
         byte == 0 ? vmovss(part, element) : vpinsrd(part, part, element, byte / 4);
       }
     }
-    const auto& whole = static_cast<const Xbyak::Ymm&>(to);
+    const Xbyak::Ymm whole = full(to);
     if (index > 0) avx512_ ? vinsertf32x4(whole, whole, part, index) : vinsertf128(whole, whole, part, index);
   }
 }
@@ -91,10 +96,7 @@ void X86Vectors::load(const Vector& to, const Elements& from, Lanes lanes) {
       compute_integers(Op::sub, from.dtype, loaded, temporary(), loaded);
     }
   }
-  if (lanes.first == 0) return;
-  set_mask(lanes);
-  if (!avx512_) return vblendvps(to, to, loaded, temporary());
-  lane_bytes_ == 8 ? vmovapd(to | k1, loaded) : vmovaps(to | k1, loaded);
+  if (lanes.first > 0) blend(to, loaded, lanes);
 }
 
 void X86Vectors::store_run(const Elements& to, const Vector& from, Lanes lanes) {
@@ -111,7 +113,7 @@ void X86Vectors::store_each(const Elements& to, const Vector& from, Lanes lanes)
   for (int lane = 0; lane < lanes.end; ++lane) {
     const int index = lane / in_a_part, byte = lane % in_a_part * lane_bytes_;
     const Vector part((index == 0 ? from : temporary()).getIdx());
-    const auto& whole = static_cast<const Xbyak::Ymm&>(from);
+    const Xbyak::Ymm whole = full(from);
     if (index > 0 && byte == 0) avx512_ ? vextractf32x4(part, whole, index) : vextractf128(part, whole, index);
     const Xbyak::Address element = ptr[to.at(lane)];
     if (to.dtype == DType::boolean) {

@@ -3,6 +3,7 @@
 #include "tape/x86_vectors.h"
 
 #include <bit>
+#include <cmath>
 
 #include "base/error.h"
 
@@ -33,9 +34,9 @@ uint8_t predicate_of(Op op, DType dtype) {
   }
 }
 
-uint64_t bits_of_one(DType dtype) {
-  if (!is_float(dtype)) return 1;
-  return dtype == DType::float64 ? std::bit_cast<uint64_t>(1.0) : std::bit_cast<uint32_t>(1.0F);
+uint64_t bits_of(DType dtype, float number) {
+  if (!is_float(dtype)) return static_cast<int64_t>(number);
+  return dtype == DType::float64 ? std::bit_cast<uint64_t>(double{number}) : std::bit_cast<uint32_t>(number);
 }
 
 }  // namespace
@@ -172,7 +173,7 @@ X86Vectors::Vector X86Vectors::packed(const Vector& lanes) {
 /// The conversions to integers give the least one for NaN and for what is out of range, as a cast must.
 void X86Vectors::cast(DType in, DType out, const Vector& to, const Vector& a) {
   if (in == out || (in == DType::int64 && out == DType::int32)) return vmovaps(to, a);
-  if (in == DType::boolean) return vandps(to, a, constant(out, bits_of_one(out)));
+  if (in == DType::boolean) return vandps(to, a, constant(out, bits_of(out, 1)));
   if (out == DType::boolean) return compare(Op::not_equal, in, to, a, constant(in, 0));
   if (is_wide(in) && is_wide(out)) return is_float(in) ? vcvttpd2qq(to, a) : vcvtqq2pd(to, a);
   if (!is_wide(in) && !is_wide(out)) return is_float(in) ? vcvttps2dq(to, a) : vcvtdq2ps(to, a);
@@ -220,7 +221,7 @@ void X86Vectors::compute_floats(Op op, DType dtype, const Vector& to, const Vect
   const uint64_t sign = uint64_t{1} << (8 * size_of(dtype) - 1);
   switch (op) {
     case Op::add:
-      return add_floats(dtype, to, a, b);
+      return wide ? vaddpd(to, a, b) : vaddps(to, a, b);
     case Op::sub:
       return wide ? vsubpd(to, a, b) : vsubps(to, a, b);
     case Op::mul:
@@ -272,26 +273,27 @@ void X86Vectors::compute(const Instruction& step, const Vector& to, const Vector
   }
 }
 
-void X86Vectors::accumulate(DType dtype, const Vector& sums, const Vector& terms, Lanes lanes) {
-  if (is_whole(lanes)) return add_floats(dtype, sums, sums, terms);
-  // The mask counts in numbers, of which a lane may have room for two.
-  set_mask({0, avx512_ && !fills_a_lane(dtype) ? 2 * lanes.end : lanes.end});
-  if (avx512_) return add_floats(dtype, sums | k1, sums, terms);
-  vandps(temporary(), temporary(), terms);
-  add_floats(dtype, sums, sums, temporary());
+void X86Vectors::clear(Op reduction, DType dtype, const Vector& totals) {
+  if (reduction == Op::sum) return vxorps(totals, totals, totals);
+  vmovaps(totals, constant(dtype, bits_of(dtype, reduction == Op::max ? -INFINITY : INFINITY)));
 }
 
-void X86Vectors::fold(DType dtype, const Vector& sums) {
-  const int low = sums.getIdx(), high = temporary().getIdx();
-  if (avx512_) {
-    vextractf64x4(Xbyak::Ymm(high), Xbyak::Zmm(low), 1);
-    add_floats(dtype, Xbyak::Ymm(low), Xbyak::Ymm(low), Xbyak::Ymm(high));
-  }
-  vextractf128(Vector(high), Xbyak::Ymm(low), 1);
-  add_floats(dtype, Vector(low), Vector(low), Vector(high));
-  for (int bytes = 8; bytes >= lane_bytes_; bytes /= 2) {
-    vpsrldq(Vector(high), Vector(low), bytes);
-    add_floats(dtype, Vector(low), Vector(low), Vector(high));
+void X86Vectors::accumulate(Op reduction, DType dtype, const Vector& totals, const Vector& terms, Lanes lanes) {
+  compute_floats(reduction == Op::sum ? Op::add : reduction, dtype, is_whole(lanes) ? totals : spare(), totals, terms);
+  if (!is_whole(lanes)) blend(totals, spare(), lanes);
+}
+
+void X86Vectors::fold(Op reduction, DType dtype, const Vector& totals) {
+  constexpr uint8_t kUpperQuarters = 0x0E, kSecondQuarter = 0x01;
+  const Xbyak::Ymm whole = full(totals), upper = full(spare());
+  for (int bytes = vector_bytes() / 2; bytes >= lane_bytes_; bytes /= 2) {
+    if (bytes < 16) {
+      vpsrldq(upper, whole, bytes);
+    } else {
+      avx512_ ? vshuff64x2(upper, whole, whole, bytes == 32 ? kUpperQuarters : kSecondQuarter)
+              : vperm2f128(upper, whole, whole, kSecondQuarter);
+    }
+    accumulate(reduction, dtype, totals, upper, all_lanes());
   }
 }
 

@@ -50,9 +50,11 @@ class X86Vectors : public Xbyak::CodeGenerator {
   /// Whether `compute` takes it.
   bool covers(const Instruction& step) const;
   void compute(const Instruction& step, const Vector& to, const Vector& a, const Vector& b, const Vector& c);
-  void accumulate(DType dtype, const Vector& sums, const Vector& terms, Lanes lanes);
-  /// Adds the upper half to the lower until lane 0 has the sum. The register is one of the first 16.
-  void fold(DType dtype, const Vector& sums);
+  // These three are for `sum`, `max` and `min`.
+  void clear(Op reduction, DType dtype, const Vector& totals);
+  void accumulate(Op reduction, DType dtype, const Vector& totals, const Vector& terms, Lanes lanes);
+  /// Combines the upper half with the lower until lane 0 has the total.
+  void fold(Op reduction, DType dtype, const Vector& totals);
 
   /// Ends the code with the constants that it reads.
   void emit_constants();
@@ -62,6 +64,10 @@ class X86Vectors : public Xbyak::CodeGenerator {
   /// A boolean is treated as an integer that fills its lane.
   bool is_wide_integer(DType dtype) const { return dtype == DType::boolean ? lane_bytes_ == 8 : is_wide(dtype); }
   Vector temporary() const { return vector(1); }
+  /// Some instructions ask for this type, which can stand for the wider registers too.
+  Xbyak::Ymm full(const Vector& vector) const {
+    return Xbyak::Ymm(vector.getIdx(), avx512_ ? Xbyak::Operand::ZMM : Xbyak::Operand::YMM, 8 * vector_bytes());
+  }
   Vector half(const Vector& whole) const {
     return {avx512_ ? Xbyak::Operand::YMM : Xbyak::Operand::XMM, whole.getIdx()};
   }
@@ -71,15 +77,13 @@ class X86Vectors : public Xbyak::CodeGenerator {
   // In x86_memory.cpp.
   /// Sets `k1`, or with AVX2 the temporary.
   void set_mask(Lanes lanes);
+  void blend(const Vector& to, const Vector& from, Lanes lanes);
   void repeat(const Vector& to, const Elements& from);
   void load_run(const Vector& to, const Elements& from, Lanes lanes);
   void load_each(const Vector& to, const Elements& from, Lanes lanes);
   void store_run(const Elements& to, const Vector& from, Lanes lanes);
   void store_each(const Elements& to, const Vector& from, Lanes lanes);
 
-  void add_floats(DType dtype, const Vector& to, const Vector& a, const Vector& b) {
-    is_wide(dtype) ? vaddpd(to, a, b) : vaddps(to, a, b);
-  }
   void compare(Op op, DType dtype, const Vector& to, const Vector& a, const Vector& b);
   void compare_integers_by_avx2(Op op, bool wide, const Vector& to, const Vector& a, const Vector& b);
   void select(const Vector& to, const Vector& condition, const Vector& a, const Vector& b);

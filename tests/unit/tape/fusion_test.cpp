@@ -246,6 +246,17 @@ TEST_F(Lowered, ACollisionAlongALeadingAxisIsOneLoopInPlace) {
   expect_right(tape);
 }
 
+TEST_F(Lowered, AStencilWritesItsInteriorAndItsGreatestChangeWithNoTemporary) {
+  const NodeId u = input({100, 100}), v = input({100, 100}), one = builder_.scalar(int64_t{1});
+  const auto at = [&](NodeId x, int64_t row) { return op(Op::slice, {x}, {row, 1, 98, 1, 1, 98}); };
+  const NodeId new_u = op(Op::dynamic_update_slice, {u, op(Op::add, {at(u, 0), at(u, 2)}), one, one});
+  const NodeId new_v = op(Op::dynamic_update_slice, {v, op(Op::add, {at(v, 1), at(new_u, 0)}), one, one});
+  const Tape tape = finish({new_u, new_v, op(Op::max, {op(Op::sub, {at(new_u, 0), at(new_v, 2)})}, {0, 1})});
+  EXPECT_LT(tape.scratch_bytes, 20'000);
+  EXPECT_THAT(tape.overwrites, ElementsAre(std::nullopt, 1, std::nullopt));
+  expect_right(tape);
+}
+
 TEST_F(Lowered, RowsPassBetweenKernelsInStrips) {
   const NodeId scores = op(Op::matmul, {input({3000, 40}), input({40, 100})});
   const NodeId best = op(Op::slice, {op(Op::sort, {op(Op::neg, {scores})}, {1})}, {0, 1, 3000, 0, 1, 50});

@@ -171,11 +171,26 @@ class RandomBlock {
         enlarged(x, type);
         break;
       default: {
-        std::vector<NodeId> operands = {x, like({type.dtype, Shape(shape.size(), 1)})};
-        operands.resize(2 + shape.size(), builder_.scalar(int64_t{0}));
-        if (type.elements() > 0) op(Op::dynamic_update_slice, operands);
+        if (type.elements() > 0) update(x, type);
       }
     }
+  }
+
+  /// Mostly of nearly all the array, and from its own elements.
+  void update(NodeId x, const Type& type) {
+    Type part = type;
+    const bool is_small = random_.one_in(4);
+    for (int64_t& extent : part.shape)
+      extent = is_small ? 1 : extent - random_.between(0, std::min<int64_t>(extent / 10, 2));
+    std::vector<NodeId> operands = {x, like(part)};
+    Attrs same;
+    for (size_t axis = 0; axis < part.shape.size(); ++axis) {
+      same.insert(same.end(), {random_.between(0, type.shape[axis] - part.shape[axis]), 1, part.shape[axis]});
+      operands.push_back(builder_.scalar(same[3 * axis]));
+    }
+    if (!random_.one_in(4))
+      operands[1] = op(Op::maximum, {operands[1], random_.one_in(2) ? op(Op::slice, {x}, same) : slice(x, part.shape)});
+    op(Op::dynamic_update_slice, operands);
   }
 
   NodeId indices(const Shape& shape, int64_t size) {
@@ -244,7 +259,8 @@ class RandomBlock {
     } else if (choice < 17) {
       Attrs axes(random_.between(std::min<int64_t>(rank, 1), rank));
       std::iota(axes.begin(), axes.end(), random_.one_in(6) ? 0 : rank - axes.size());
-      random_.one_in(3) ? partial_sum(x, type.shape, axes) : op(Op::sum, {x}, axes);
+      random_.one_in(3) ? partial_sum(x, type.shape, axes)
+                        : op(random_.pick({Op::sum, Op::sum, Op::max, Op::min}), {x}, axes);
     } else if (choice < 19) {
       op(Op::where, {condition(x, type), broadcasting_to(type), broadcasting_to(type)});
     } else {

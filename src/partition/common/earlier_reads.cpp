@@ -27,6 +27,30 @@ EarlierReads::EarlierReads(const Graph& graph) {
       });
     }
   }
+  find_used_up(graph);
+}
+
+void EarlierReads::find_used_up(const Graph& graph) {
+  constexpr size_t kMostVisits = 256;
+  std::vector<uint32_t> uses(graph.nodes.size());
+  for_each_node(graph, [&](NodeId id) {
+    for (const NodeId operand : graph[id].operands) ++uses[operand];
+  });
+  for (const auto& [update, reads] : reads_) {
+    if (!is_indexed_update(graph[update].op)) continue;
+    absl::flat_hash_map<NodeId, uint32_t> feeding_uses;
+    std::vector<NodeId> feeding = {update};
+    for (size_t next = 0; next < std::min(feeding.size(), kMostVisits); ++next) {
+      for (const NodeId operand : graph[feeding[next]].operands) {
+        const Node& node = graph[operand];
+        const bool is_near = has_kernel(node.op) && node.region == graph[update].region && !is_indexed_update(node.op);
+        if (++feeding_uses[operand] == 1 && is_near) feeding.push_back(operand);
+      }
+    }
+    for (const NodeId read : reads) {
+      if (feeding_uses[read] == uses[read]) used_up_.insert(read);
+    }
+  }
 }
 
 std::span<const NodeId> EarlierReads::of(NodeId node) const {

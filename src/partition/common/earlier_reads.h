@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <span>
 #include <vector>
@@ -17,8 +18,13 @@ class EarlierReads {
 
   /// The nodes of the same region that read, at its home, an array that this operation, loop or branch updates.
   std::span<const NodeId> of(NodeId node) const;
+  /// Whether all that reads this read goes into the update's new elements, and so is done before it in any order.
+  bool is_used_up(NodeId read) const { return used_up_.contains(read); }
 
  private:
+  void find_used_up(const Graph& graph);
+
+  absl::flat_hash_set<NodeId> used_up_;
   absl::flat_hash_map<NodeId, std::vector<NodeId>> reads_;
 };
 

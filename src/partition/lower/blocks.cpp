@@ -157,7 +157,8 @@ class Cutter {
       const Node& reader = graph_[id];
       // Otherwise a part that was read could be left a view, or be sunk, and so outlast the update.
       for (const NodeId read : earlier_reads_.of(id)) {
-        if (graph_[read].op != Op::reshape && has_kernel(graph_[read].op)) blocks_.escapes[read] = true;
+        const Op op = graph_[read].op;
+        if (op != Op::reshape && has_kernel(op) && !earlier_reads_.is_used_up(read)) blocks_.escapes[read] = true;
       }
       for (const NodeId operand : reader.operands) {
         const Node& value = graph_[operand];
@@ -189,22 +190,26 @@ class Cutter {
   }
 
   /// A reader takes such a value straight from its operands, and keeps little else alive by that.
-  bool is_whole_view(NodeId id) const {
+  bool is_whole_view(NodeId id, const std::vector<int64_t>& sliced_bytes) const {
     const Node& node = graph_[id];
     if (node.op != Op::slice) return node.op == Op::reshape || node.op == Op::concatenate;
-    return box_of_slice(node) && 4 * node.type.bytes() >= graph_[node.operands[0]].type.bytes();
+    return 4 * sliced_bytes[node.operands[0]] >= graph_[node.operands[0]].type.bytes();
   }
 
   /// A light operation that only one block reads joins that block, where its value need never be stored.
   void sink_and_find_escapes() {
     const std::vector<uint8_t> lengths = chain_lengths();
+    std::vector<int64_t> sliced_bytes(graph_.nodes.size());
+    for (const NodeId id : order_) {
+      if (graph_[id].op == Op::slice) sliced_bytes[graph_[id].operands[0]] += graph_[id].type.bytes();
+    }
     std::vector<std::optional<BlockKey>> read_by(graph_.nodes.size());
     // How many blocks a chain of sunk readers spans. Each of those may leave an array alive until the chain runs.
     std::vector<uint8_t> spanned(graph_.nodes.size());
     for (const NodeId id : order_ | std::views::reverse) {
       if (!has_kernel(graph_[id].op)) continue;
       BlockKey& key = blocks_.keys[id];
-      const bool is_cheap = lengths[id] <= kLongestSunkChain || is_whole_view(id);
+      const bool is_cheap = lengths[id] <= kLongestSunkChain || is_whole_view(id, sliced_bytes);
       const BlockKey own = key;
       if (read_by[id] && !blocks_.escapes[id] && is_cheap && spanned[id] < kLongestSunkChain) key = *read_by[id];
       if (read_by[id] && key != read_by[id]) blocks_.escapes[id] = true;

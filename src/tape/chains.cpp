@@ -155,6 +155,7 @@ class Finder {
     // What is left out of an open chain runs before it.
     const Node& node = listing_.node(root);
     bool must_follow = is_indexed_update(node.op) || can_fail(node.op, node.type.dtype);
+    must_follow |= !open_.empty() && is_large(root) && ++kept_alive_ >= Grouping::kMostKeptAlive;
     groups_.for_each_member(root, [&](ValueId member) {
       must_follow |= std::ranges::any_of(listing_.operands(member), [&](ValueId operand) { return waits(operand); });
     });
@@ -179,6 +180,7 @@ class Finder {
     if (first < last && (all.ends_a_sweep || keeps_an_array_to_itself(all))) add_chain(all);
     open_.clear();
     open_sizes_ = {};
+    kept_alive_ = 0;
     ++open_number_;
   }
 
@@ -212,6 +214,7 @@ class Finder {
   std::vector<Chain> chains_;
   std::vector<Link> open_;  ///< The chain that is growing.
   Link open_sizes_;
+  uint32_t kept_alive_ = 0;  ///< Large arrays that were made while it grew, and may wait for it.
   uint32_t open_number_ = 1;
   std::vector<uint32_t> waits_for_;  ///< For a member of a chain, or a view of one, that chain's number.
 };

@@ -12,9 +12,6 @@
 namespace loomsplit::tape {
 namespace {
 
-/// A group runs at its last member's place, so a long sum would otherwise hold all its terms at once.
-constexpr uint32_t kMostKeptAlive = 8;
-
 /// A loop would read a transposed array's elements one by one, and from as many cache lines.
 bool keeps_rows(const Node& transpose) {
   const Shape& shape = transpose.type.shape;

@@ -30,6 +30,8 @@ struct Value {
 class Grouping {
  public:
   static constexpr size_t kLargestGroup = 1024;
+  /// A group runs at its last member's place, so a long sum would otherwise hold all its terms at once.
+  static constexpr uint32_t kMostKeptAlive = 8;
 
   explicit Grouping(const Listing& listing);
 

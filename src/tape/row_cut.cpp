@@ -92,7 +92,16 @@ class Cutter {
     return is_reduction(node_.op) && cut(0);
   }
 
+  /// A long row times a matrix.
+  bool cut_inner_axis() {
+    cut_.joining = Joining::merging;
+    cut_.granule = kLeafLength;
+    return cut(0, shape_of(0).size() - 1) && cut(1, shape_of(1).size() - 2);
+  }
+
   bool cut_product() {
+    const bool is_long = is_float(node_.type.dtype) && leaf_of_product(shape_of(0), shape_of(1));
+    if (is_long && axis_ + 1 >= rank()) return cut_inner_axis();
     if (axis_ + 2 < rank()) return cut_aligned();
     if (node_.type.shape.back() > 1) cut_.granule = kRowsOfAProduct;
     return axis_ + 2 == rank() && cut(0);
@@ -140,6 +149,8 @@ class Cutter {
         return axis_ + 2 < rank() && cut_aligned();
       case Op::partial_sum:
         return cut_sum(SumLeaves::from(node_.attrs));
+      case Op::partial_matmul:
+        return cut_inner_axis();
       case Op::matmul:
         return cut_product();
       case Op::take:

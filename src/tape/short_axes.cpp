@@ -1,7 +1,6 @@
 #include "tape/short_axes.h"
 
 #include <algorithm>
-#include <cstring>
 #include <numeric>
 
 namespace loomsplit::tape {
@@ -108,8 +107,6 @@ class Chooser {
       case Op::concatenate:
       case Op::pad:
         return true;
-      case Op::take:
-        return known_places(listing_, value).has_value();
       case Op::matmul:
         return operand_shape(value).back() <= kMostTerms;
       default:
@@ -249,26 +246,6 @@ Shape domain_of(const Shape& shape, ShortAxes axes) {
   return domain;
 }
 
-std::optional<Shape> known_places(const Listing& listing, ValueId take) {
-  const Node &node = listing.node(take), &indices = listing.node(listing.operands(take)[1]);
-  const Type& type = indices.type;
-  if (indices.op != Op::constant || cutout_of(indices) || type.elements() > kMostComponents || node.attrs.size() > 1)
-    return std::nullopt;
-  const Bytes bytes(listing.graph().constants[array_of(indices)].read(load_offset(indices), type.bytes()));
-  const int64_t size = listing.type(listing.operands(take)[0]).shape[axis_of(node)];
-  Shape places;
-  for (int64_t i = 0; i < type.elements(); ++i) {
-    const int64_t place = with_type(type.dtype, [&]<class T>() {
-      T number;
-      std::memcpy(&number, bytes.data() + i * sizeof number, sizeof number);
-      return static_cast<int64_t>(number);
-    });
-    if (place < -size || place >= size) return std::nullopt;
-    places.push_back(place < 0 ? place + size : place);
-  }
-  return places;
-}
-
 AxisMap axis_map(const Listing& listing, ValueId value, size_t operand) {
   const Node& node = listing.node(value);
   const size_t rank = listing.type(listing.operands(value)[operand]).shape.size(), result_rank = node.type.shape.size();
@@ -279,14 +256,6 @@ AxisMap axis_map(const Listing& listing, ValueId value, size_t operand) {
     }
   } else if (node.op == Op::transpose) {
     for (size_t axis = 0; axis < rank; ++axis) map[permutation_of(node)[axis]] = axis;
-  } else if (node.op == Op::take) {
-    for (size_t axis = 0; axis < rank; ++axis) {
-      if (operand == 1) {
-        map[axis] = axis_of(node) + axis;
-      } else if (axis != axis_of(node)) {
-        map[axis] = axis < axis_of(node) ? axis : result_rank - rank + axis;
-      }
-    }
   } else {
     for (size_t axis = 0; axis < rank; ++axis) map[axis] = result_rank - rank + axis;
     if (node.op == Op::matmul) map[rank - 1 - operand].reset();
@@ -312,7 +281,7 @@ std::optional<Reading> reading_of(const Listing& listing, ValueId value, ShortAx
     if (!is_in_domain) continue;
     const bool is_moved = (!broadcasts && shape[axis] != result[*map[axis]]) ||
                           (node.op == Op::slice && slice_along(node, axis).step != 1);
-    if (is_moved || *map[axis] < least || (node.op == Op::take && operand == 1)) return std::nullopt;
+    if (is_moved || *map[axis] < least) return std::nullopt;
     least = *map[axis];
     along_result[least] = shape[axis];
   }

@@ -18,13 +18,10 @@ using ShortAxes = std::bitset<kViewRank>;
 /// The extents of the other axes.
 Shape domain_of(const Shape& shape, ShortAxes axes);
 
-/// For each axis of an operand, the axis of the result that it runs along. Nothing for one that is summed or indexed.
+/// For each axis of an operand, the axis of the result that it runs along. Nothing for one that is reduced.
 using AxisMap = absl::InlinedVector<std::optional<size_t>, kViewRank>;
 /// For any operation that can be unrolled but `reshape`.
 AxisMap axis_map(const Listing& listing, ValueId value, size_t operand);
-
-/// The rows that a `take` takes, if they are few, constant and in range.
-std::optional<Shape> known_places(const Listing& listing, ValueId take);
 
 /// How an unrolled operation reads an operand.
 struct Reading {

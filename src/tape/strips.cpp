@@ -23,7 +23,7 @@ struct Output {
 };
 
 Type accumulators_for(const Node& sum) {
-  if (sum.op == Op::partial_sum) return sum.type;
+  if (!is_float(sum.type.dtype)) return sum.type;
   Type type{DType::int64, sum.type.shape};
   type.shape.push_back(kAccumulatorWords);
   return type;
@@ -59,6 +59,18 @@ class BodyWriter {
     return type;
   }
 
+  /// Gives the accumulators of a strip of a long sum.
+  ValueId add_piece(ValueId value, const ValueIds& operands) {
+    const Node& node = old_.node(value);
+    const auto whole = [&](size_t operand) -> const Shape& { return old_.type(old_.operands(value)[operand]).shape; };
+    const auto make = [&](Op op, const Attrs& attrs) {
+      return body_.make(old_[value], op, accumulators_for(node), operands, attrs);
+    };
+    if (node.op == Op::sum) return make(Op::partial_sum, partial_sum_attrs(whole(0), node.attrs));
+    if (node.op == Op::matmul) return make(Op::partial_matmul, partial_matmul_attrs(whole(0), whole(1)));
+    return make(node.op, node.attrs);
+  }
+
   ValueId add(ValueId value) {
     const Node& node = old_.node(value);
     const RowCut cut = *row_cut_of(old_, value);
@@ -66,12 +78,9 @@ class BodyWriter {
     if (cut.joining == Joining::in_place) operands.push_back(carried_.at(value));
     for (size_t k = operands.size(); k < cut.cuts_operand.size(); ++k)
       operands.push_back((cut.cuts_operand[k] ? rows_ : wholes_).at(old_.operands(value)[k]));
-    if (cut.joining == Joining::merging) {
-      const Attrs leaves =
-          node.op == Op::sum ? partial_sum_attrs(old_.type(old_.operands(value)[0]).shape, node.attrs) : node.attrs;
-      const ValueId own = body_.make(old_[value], Op::partial_sum, accumulators_for(node), operands, leaves);
-      return body_.make(old_[value], Op::merge_sums, accumulators_for(node), {carried_.at(value), own});
-    }
+    if (cut.joining == Joining::merging)
+      return body_.make(old_[value], Op::merge_sums, accumulators_for(node),
+                        {carried_.at(value), add_piece(value, operands)});
     if (cut.joining != Joining::rows) return body_.add(old_[value], operands);
     const Type type = strip_of(node.type);
     Attrs attrs = node.op == Op::reshape || node.op == Op::broadcast ? type.shape : node.attrs;
@@ -196,7 +205,7 @@ class Rewriter {
       const Node& node = old_.node(value);
       ValueId& made = states_[value].made;
       if (joining == Joining::reducing) made = new_.make(old_[value], node.op, node.type, {made}, {0});
-      if (joining == Joining::merging && node.op == Op::sum)
+      if (joining == Joining::merging && is_float(node.type.dtype))
         made = new_.make(old_[value], Op::round_sum, node.type, {made}, {static_cast<int64_t>(node.type.dtype)});
     }
   }

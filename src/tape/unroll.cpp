@@ -208,15 +208,6 @@ class Unroller {
     return from_zero(value, is_run ? as_a_run(value, count, term) : in_order(value, count, term));
   }
 
-  ValueId take(ValueId value, const Index& index) {
-    const auto operands = old_.operands(value);
-    const size_t axis = axis_of(old_.node(value));
-    const int64_t at = flat_index(operand_index(value, 1, index), old_.type(operands[1]).shape);
-    Index own = operand_index(value, 0, index);
-    own[axis] = (*known_places(old_, value))[at];
-    return read(value, 0, own);
-  }
-
   /// For the operations that only move elements.
   ValueId move(ValueId value, Index index) {
     const Node& node = old_.node(value);
@@ -251,7 +242,6 @@ class Unroller {
     if (is_movement(node.op)) return move(value, index);
     if (is_reduction(node.op)) return from_zero(value, reduce(value, operand_index(value, 0, index)));
     if (node.op == Op::matmul) return multiply(value, index);
-    if (node.op == Op::take) return take(value, index);
     if (!is_elementwise(node.op)) {
       const int64_t count = old_.type(old_.operands(value)[0]).shape[axis_of(node)];
       return find_extreme(value, operand_index(value, 0, index), 0, count, false).place;

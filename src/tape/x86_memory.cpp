@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
+#include <vector>
 
 #include "tape/x86_vectors.h"
 
@@ -22,6 +24,25 @@ alignas(32) constexpr auto kMasks = [] {
   }
   return masks;
 }();
+
+/// A whole vector's worth of memory, from element `first` on, and the lanes whose elements it holds.
+struct Span {
+  int first = 0;
+  std::vector<int> lanes;
+};
+
+/// None reaches beyond the lowest or the highest element.
+std::vector<Span> spans_of(int step, int width) {
+  const int highest = std::max(0, (width - 1) * step);
+  std::vector<Span> spans;
+  for (int count = 0; count < width; ++count) {
+    const int lane = step > 0 ? count : width - 1 - count;
+    if (spans.empty() || lane * step >= spans.back().first + width)
+      spans.push_back({std::min(lane * step, highest + 1 - width)});
+    spans.back().lanes.push_back(lane);
+  }
+  return spans;
+}
 
 }  // namespace
 
@@ -56,6 +77,47 @@ void X86Vectors::load_run(const Vector& to, const Elements& from, Lanes lanes) {
   lane_bytes_ == 8 ? vpmovzxbq(masked, ptr[from.start]) : vpmovzxbd(masked, ptr[from.start]);
 }
 
+bool X86Vectors::is_closely_spaced(const Elements& elements, Lanes lanes) const {
+  return avx512_ && is_whole(lanes) && fills_a_lane(elements.dtype) && 2 * std::abs(elements.step) <= width();
+}
+
+void X86Vectors::load_spaced(const Vector& to, const Elements& from) {
+  const std::vector<Span> spans = spans_of(from.step, width());
+  const int words = lane_bytes_ / 4;
+  Words picks;
+  for (const Span& span : spans) {
+    const Xbyak::Address memory = ptr[from.start + span.first * lane_bytes_];
+    const bool is_first = &span == spans.data();
+    // The first two spans share a permutation. Later ones keep the lanes that are done.
+    if (&span != spans.data() + 1) std::iota(picks.begin(), picks.end(), 0);
+    for (const int lane : span.lanes)
+      std::iota(&picks[lane * words], &picks[lane * words] + words,
+                (lane * from.step - span.first + (is_first ? 0 : width())) * words);
+    if (!is_first) {
+      vpermt2d(to, constant(picks), memory);
+    } else {
+      spans.size() == 1 ? vpermd(full(to), full(constant(picks)), memory) : vmovups(to, memory);
+    }
+  }
+}
+
+void X86Vectors::store_spaced(const Elements& to, const Vector& from) {
+  const int words = lane_bytes_ / 4;
+  for (const Span& span : spans_of(to.step, width())) {
+    Words picks{};
+    unsigned mask = 0;
+    for (const int lane : span.lanes) {
+      const int word = (lane * to.step - span.first) * words;
+      std::iota(&picks[word], &picks[word] + words, lane * words);
+      mask |= ((1U << words) - 1) << word;
+    }
+    vpermd(full(temporary()), full(constant(picks)), from);
+    mov(edx, mask);
+    kmovw(k1, edx);
+    vmovups(ptr[to.start + span.first * lane_bytes_] | k1, temporary());
+  }
+}
+
 /// As quick as the gather instructions, which some processors' microcode makes many times slower.
 void X86Vectors::load_each(const Vector& to, const Elements& from, Lanes lanes) {
   const int in_a_part = kPartBytes / lane_bytes_;
@@ -85,6 +147,8 @@ void X86Vectors::load(const Vector& to, const Elements& from, Lanes lanes) {
     repeat(loaded, from);
   } else if (from.step == 1 && (avx512_ || is_whole(lanes) || fills_a_lane(from.dtype))) {
     load_run(loaded, from, lanes);
+  } else if (is_closely_spaced(from, lanes)) {
+    load_spaced(loaded, from);
   } else {
     load_each(loaded, from, lanes);
   }
@@ -132,6 +196,7 @@ void X86Vectors::store(const Elements& to, const Vector& from, Lanes lanes) {
   const bool has_instruction = avx512_ || fills_a_lane(to.dtype) || (is_whole(lanes) && !is_boolean);
   // Unlike a masked store, a plain one is forwarded to the next load.
   if (to.step == 1 && lanes.end > 1 && has_instruction) return store_run(to, is_boolean ? spare() : from, lanes);
+  if (is_closely_spaced(to, lanes)) return store_spaced(to, from);
   store_each(to, is_boolean ? spare() : from, lanes);
 }
 

@@ -85,16 +85,22 @@ bool X86Vectors::covers(const Instruction& step) const {
   }
 }
 
-X86Vectors::Vector X86Vectors::constant(DType dtype, uint64_t bits) {
-  const Xbyak::Label& label = constants_[is_wide(dtype) ? bits : bits << 32 | static_cast<uint32_t>(bits)];
-  vpbroadcastq(temporary(), ptr[rip + label]);
+X86Vectors::Vector X86Vectors::constant(const Words& words) {
+  vmovups(temporary(), ptr[rip + constants_[words]]);
   return temporary();
 }
 
+X86Vectors::Vector X86Vectors::constant(DType dtype, uint64_t bits) {
+  Words words;
+  for (size_t i = 0; i < words.size(); ++i) words[i] = is_wide(dtype) && i % 2 == 1 ? bits >> 32 : bits;
+  return constant(words);
+}
+
 void X86Vectors::emit_constants() {
-  for (auto& [bits, label] : constants_) {
+  while (!constants_.empty() && getSize() % sizeof(Words) != 0) db(0);
+  for (auto& [words, label] : constants_) {
     L(label);
-    dq(bits);
+    for (const uint32_t word : words) dd(word);
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <xbyak/xbyak.h>
 
+#include <array>
 #include <map>
 
 #include "tape/formula.h"
@@ -72,6 +73,8 @@ class X86Vectors : public Xbyak::CodeGenerator {
     return {avx512_ ? Xbyak::Operand::YMM : Xbyak::Operand::XMM, whole.getIdx()};
   }
   bool is_whole(Lanes lanes) const { return lanes.end - lanes.first == width(); }
+  using Words = std::array<uint32_t, 16>;
+  Vector constant(const Words& words);
   Vector constant(DType dtype, uint64_t bits);
 
   // In x86_memory.cpp.
@@ -80,6 +83,9 @@ class X86Vectors : public Xbyak::CodeGenerator {
   void blend(const Vector& to, const Vector& from, Lanes lanes);
   void repeat(const Vector& to, const Elements& from);
   void load_run(const Vector& to, const Elements& from, Lanes lanes);
+  bool is_closely_spaced(const Elements& elements, Lanes lanes) const;
+  void load_spaced(const Vector& to, const Elements& from);
+  void store_spaced(const Elements& to, const Vector& from);
   void load_each(const Vector& to, const Elements& from, Lanes lanes);
   void store_run(const Elements& to, const Vector& from, Lanes lanes);
   void store_each(const Elements& to, const Vector& from, Lanes lanes);
@@ -96,7 +102,7 @@ class X86Vectors : public Xbyak::CodeGenerator {
 
   bool avx512_;
   int lane_bytes_;
-  std::map<uint64_t, Xbyak::Label> constants_;
+  std::map<Words, Xbyak::Label> constants_;
 };
 
 }  // namespace loomsplit::tape

@@ -265,6 +265,20 @@ TEST_F(Lowered, RowsPassBetweenKernelsInStrips) {
   expect_right(tape);
 }
 
+TEST_F(Lowered, AGradientReadsItsMatrixOnce) {
+  const NodeId samples = input({9000, 20}), scores = op(Op::tanh, {op(Op::matmul, {samples, input({20, 1})})});
+  const Tape tape = finish({op(Op::matmul, {op(Op::reshape, {scores}, {1, 9000}), samples})});
+  EXPECT_EQ(std::ranges::count(tape.calls, Op::matmul, [](const Call& call) { return call.signature.op; }), 0);
+  expect_right(tape);
+}
+
+TEST_F(Lowered, AChainKeepsFewArraysWaiting) {
+  NodeId total = input({40'000});
+  for (int i = 0; i < 60; ++i) total = op(Op::add, {total, op(Op::cumsum, {input({40'000})}, {0})});
+  block_.disposable.assign(block_.inputs.size(), false);
+  EXPECT_LT(finish({total}).scratch_bytes, 20 * 40'000 * 8);
+}
+
 TEST_F(Lowered, InStripsTheFirstOperationToFailCountsAndEarlierValuesAreRight) {
   constexpr int64_t kCount = 100'000;
   const NodeId first = input({kCount}, DType::int64), second = input({kCount}, DType::int64), table = input({4});

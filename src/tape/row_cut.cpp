@@ -17,6 +17,8 @@ constexpr int64_t kRowsOfAProduct = 64;
 constexpr int64_t kRowsOfAReduction = 16;
 /// The kernel reduces this many matrices at once, if their rows are narrow.
 constexpr int64_t kRowsSideBySide = 4, kNarrowRow = 8;
+/// Each strip of a tally clears and merges a table of accumulators.
+constexpr int64_t kLeavesOfATally = 8;
 
 class Cutter {
  public:
@@ -153,6 +155,14 @@ class Cutter {
         return cut_inner_axis();
       case Op::matmul:
         return cut_product();
+      case Op::tally:
+      case Op::partial_tally:
+        cut_.joining = Joining::merging;
+        cut_.granule = kLeavesOfATally * tally_of(node_).leaf;
+        return cut(0, 0) && cut(1, 0);
+      case Op::ravel_index:
+        return cut_all();
+      case Op::pick:
       case Op::take:
         return cut_take();
       case Op::take_along_axis:

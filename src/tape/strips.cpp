@@ -68,7 +68,7 @@ class BodyWriter {
     };
     if (node.op == Op::sum) return make(Op::partial_sum, partial_sum_attrs(whole(0), node.attrs));
     if (node.op == Op::matmul) return make(Op::partial_matmul, partial_matmul_attrs(whole(0), whole(1)));
-    return make(node.op, node.attrs);
+    return make(node.op == Op::tally ? Op::partial_tally : node.op, node.attrs);
   }
 
   ValueId add(ValueId value) {

@@ -272,6 +272,14 @@ TEST_F(Lowered, AGradientReadsItsMatrixOnce) {
   expect_right(tape);
 }
 
+TEST_F(Lowered, ATallyStoresNoTerms) {
+  const NodeId x = input({100'000}), counts = input({100'000}, DType::int32);
+  const NodeId places = op(Op::bit_and, {counts, builder_.scalar(int32_t{15})});
+  const Tape tape = finish({op(Op::tally, {op(Op::mul, {x, x}), places}, {16, kLeafLength, 0})});
+  EXPECT_LT(tape.scratch_bytes, 100'000);
+  expect_right(tape);
+}
+
 TEST_F(Lowered, AChainKeepsFewArraysWaiting) {
   NodeId total = input({40'000});
   for (int i = 0; i < 60; ++i) total = op(Op::add, {total, op(Op::cumsum, {input({40'000})}, {0})});

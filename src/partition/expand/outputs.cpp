@@ -7,9 +7,6 @@
 namespace loomsplit::partition {
 namespace {
 
-/// Each run is a call to the store, so shorter ones are first joined on other workers.
-constexpr int64_t kLeastRunBytes = 256 << 10;
-
 int64_t elements_from(const Shape& shape, size_t axis) {
   return Type{.shape = {shape.begin() + axis, shape.end()}}.elements();
 }
@@ -53,7 +50,7 @@ std::vector<Cell> runs_in_place(const Type& type, const std::vector<Cell>& cells
     return std::equal(cell.box.start.begin(), cell.box.start.begin() + axis, cells[0].box.start.begin());
   });
   const int64_t row_bytes = elements_from(shape, axis) * size_of(type.dtype);
-  if (row_bytes < type.bytes() && row_bytes < kLeastRunBytes * runs_a_row) return {};
+  if (row_bytes < type.bytes() && row_bytes < kLeastStoredRun * runs_a_row) return {};
 
   std::vector<Cell> runs = cells;
   for (size_t outer = 0; outer < axis; ++outer) {

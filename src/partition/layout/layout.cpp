@@ -5,6 +5,7 @@
 #include "partition/common/cost.h"
 #include "partition/common/structure.h"
 #include "partition/layout/cuts.h"
+#include "partition/layout/hubs.h"
 #include "partition/layout/search.h"
 #include "partition/layout/views.h"
 
@@ -41,8 +42,8 @@ std::vector<bool> find_free_sites(const Graph& graph, const Sites& sites, double
   std::vector<bool> free;
   for (const Site& site : sites.sites) {
     const Node& node = graph[site.node];
-    free.push_back(std::ranges::any_of(site.factors.factors, &Factor::divisible) &&
-                   (is_hinted(sites, site) || (node.rank == kUnplaced && !dealt_whole[node.region])));
+    free.push_back(site.is_hub || (std::ranges::any_of(site.factors.factors, &Factor::divisible) &&
+                                   (is_hinted(sites, site) || (node.rank == kUnplaced && !dealt_whole[node.region]))));
   }
   return free;
 }
@@ -50,7 +51,7 @@ std::vector<bool> find_free_sites(const Graph& graph, const Sites& sites, double
 /// The free sites of the region that has the most work, if that is mostly theirs.
 std::vector<SiteId> heaviest_sites(const Graph& graph, const Sites& sites, const std::vector<bool>& free) {
   std::vector<double> work(graph.regions.size()), free_work(graph.regions.size());
-  for (SiteId id = 0; id < free.size(); ++id) {
+  for (SiteId id = 0; id < free.size() && !sites.sites[id].is_hub; ++id) {
     const NodeId node = sites.sites[id].node;
     const double nanoseconds = estimate_nanoseconds(graph, node) * sites.sites[id].repeats;
     work[graph[node].region] += nanoseconds;
@@ -60,7 +61,8 @@ std::vector<SiteId> heaviest_sites(const Graph& graph, const Sites& sites, const
   std::vector<SiteId> heaviest;
   for (SiteId id = 0; id < free.size() && 2 * free_work[region] > work[region]; ++id) {
     const Node& node = graph[sites.sites[id].node];
-    if (free[id] && node.region == region && has_kernel(node.op) && !is_view(graph, node)) heaviest.push_back(id);
+    if (free[id] && !sites.sites[id].is_hub && node.region == region && has_kernel(node.op) && !is_view(graph, node))
+      heaviest.push_back(id);
   }
   return heaviest;
 }
@@ -81,10 +83,16 @@ bool has_short_outer_axes(const Graph& graph) {
   return found;
 }
 
-std::vector<Split> choose_splits(const Graph& graph, const Sites& sites, const Target& target) {
+struct Choice {
+  std::vector<Split> splits;
+  double price = 0;
+};
+
+Choice choose_splits(const Graph& graph, const Sites& operations, const Target& target) {
+  const Sites sites = with_hubs(operations);
   const std::vector<bool> free = find_free_sites(graph, sites, static_cast<double>(target.machines.size()));
   const size_t pieces = std::min(target.machines.size(), kMostPieces / (std::ranges::count(free, true) + 1));
-  if (pieces < 2) return std::vector<Split>(free.size());
+  if (pieces < 2) return {std::vector<Split>(operations.sites.size())};
   const auto search = [&](double overhead) {
     return search_splits(sites, Prices(graph, sites, target, overhead), free, pieces);
   };
@@ -99,7 +107,9 @@ std::vector<Split> choose_splits(const Graph& graph, const Sites& sites, const T
   for (double overhead = 0.1; overhead >= least_overhead && !heaviest.empty() && !divides(splits); overhead /= 30) {
     if (std::vector<Split> tried = search(overhead); divides(tried)) splits = std::move(tried);
   }
-  return splits;
+  const double price = Prices(graph, sites, target, 1).of_all(splits);
+  splits.resize(operations.sites.size());
+  return {std::move(splits), price};
 }
 
 }  // namespace
@@ -107,15 +117,13 @@ std::vector<Split> choose_splits(const Graph& graph, const Sites& sites, const T
 Layouts lay_out(const Graph& graph, Patterns& patterns, const Target& target) {
   if (target.machines.size() == 1 || !has_unpinned_arrays(graph)) return {};
   const Sites outer(graph, patterns);
-  const std::vector<Split> splits = choose_splits(graph, outer, target);
+  const Choice first = choose_splits(graph, outer, target);
   if (has_short_outer_axes(graph)) {
     const Sites inner(graph, patterns, kMostLaps);
-    const std::vector<Split> others = choose_splits(graph, inner, target);
-    if (Prices(graph, inner, target, 1).of_all(others) < Prices(graph, outer, target, 1).of_all(splits)) {
-      return place_cuts(graph, inner, others);
-    }
+    const Choice second = choose_splits(graph, inner, target);
+    if (second.price < first.price) return place_cuts(graph, inner, second.splits);
   }
-  return place_cuts(graph, outer, splits);
+  return place_cuts(graph, outer, first.splits);
 }
 
 }  // namespace loomsplit::partition

@@ -11,6 +11,9 @@
 
 namespace loomsplit::partition {
 
+/// Each run of an output's bytes is a call to the store, so shorter ones are first joined on other workers.
+constexpr int64_t kLeastStoredRun = 256 << 10;
+
 struct Division {
   size_t factor = 0;
   uint32_t stride = 1;  ///< A piece's rank is the sum, over its layout's divisions, of its part times this.

@@ -7,6 +7,7 @@
 #include "partition/common/cost.h"
 #include "partition/common/hardware.h"
 #include "partition/common/structure.h"
+#include "partition/layout/layout.h"
 #include "partition/layout/views.h"
 
 namespace loomsplit::partition {
@@ -23,8 +24,8 @@ constexpr double kShortenedRow = 4;
 constexpr double kStreamedByte = 0.08;
 /// A product makes its columns in panels of this many bytes, and a narrower piece takes as long.
 constexpr int64_t kPanelBytes = 128;
-/// A stencil's slices each count a halo, but wait for them together.
-constexpr double kHalosAHop = 4;
+/// A stencil's slices each count a halo, but wait for them together, and several sweeps share one deep halo.
+constexpr double kHalosAHop = 12;
 /// More readers of one value than this get it down a tree.
 constexpr double kWidestFanOut = 8;
 
@@ -61,6 +62,9 @@ Prices::Prices(const Graph& graph, const Sites& sites, const Target& target, dou
   // A worker sends about as much as it receives. Its port works meanwhile.
   message_ = overhead * 2 * empty.at_each_end;
   byte_ = overhead * std::max(2 * (one_byte.at_each_end - empty.at_each_end), one_byte.at_port - empty.at_port);
+  near_hop_ = overhead * 1000 * (target.within_machine.latency_us + target.within_machine.message_us);
+  near_byte_ = overhead * target.within_machine.byte_ns;
+  if (machines_ > 1) neighbours_ = target.workers_on(0);
   compiling_ = target.use_every_worker ? 0 : overhead * kCompilingAPiece;
   if (target.is_thrifty()) roomy_bytes_ = static_cast<double>(target.memory_bytes) / kArraysAtOnce;
 }
@@ -136,7 +140,11 @@ double Prices::halos(const Site& site, const Split& split) const {
       if (halo.rows < 0.5) continue;
       const double row = static_cast<double>(type.bytes()) / static_cast<double>(type.shape[axis]);
       const double bytes = halo.rows * row * divided->parts / pieces_of(split);
-      time += edge.repeats * (hop_ / kHalosAHop + halo.owners * message_ + byte_ * bytes);
+      // Neighbours along an inner axis of the grid may share a machine. Along another, those beside them share a port.
+      const bool is_near = machines_ > 1 && neighbours_ % (divided->stride * divided->parts) == 0;
+      const double crossing = std::min(divided->stride, neighbours_) * divided->laps;
+      time += edge.repeats * (is_near ? near_hop_ + near_byte_ * bytes
+                                      : hop_ / kHalosAHop + halo.owners * message_ + byte_ * bytes * crossing);
     }
   }
   return time;
@@ -186,14 +194,27 @@ double Prices::crowding(const Site& site, const Split& split) const {
   return kCrowdedByte * bytes;
 }
 
+/// An output that lies in short runs changes its layout before it is stored.
+double Prices::storing(const Site& site, const Split& split) const {
+  const Shape& shape = graph_[site.node].type.shape;
+  double run = site.bytes, rows = 1;
+  for (size_t axis = 0; axis < shape.size(); rows *= static_cast<double>(shape[axis++])) {
+    if (const Split::Axis* divided = split.find(axis))
+      run = rows == 1 ? site.bytes : site.bytes / rows / divided->parts;
+  }
+  return run < std::min<double>(site.bytes, kLeastStoredRun) ? byte_ * site.bytes * neighbours_ / pieces_of(split) : 0;
+}
+
 double Prices::of_site(SiteId id, const Split& split) const {
   const Site& site = sites_.sites[id];
+  if (site.is_hub) return 0;
   double time = site.repeats * (work(site, split) + combining(site, split)) + halos(site, split);
   // A hint is followed unless that would double the time.
   for (size_t factor = 0; factor < site.factors.size(); ++factor) {
     const bool hinted = site.factors[factor].divisible && sites_.dimensions[site.dimensions[factor]].hinted;
     if (hinted && split.find(factor) == nullptr) time += site.repeats * work(site, split);
   }
+  if (site.is_output) time += storing(site, split);
   double pieces = split.axes.empty() ? 0 : pieces_of(split);
   for (const Split::Axis& axis : split.axes) pieces *= axis.laps;
   return time + site.repeats * crowding(site, split) + compiling_ * pieces;
@@ -205,9 +226,16 @@ double Prices::of_edge(const Edge& edge, const Split& from, const Split& to) con
   const Ties& ties = sites_.sites[edge.to].factors.operands[edge.operand];
   double owners = 1, distinct_parts = 1;
   bool lined_up = true;
-  double missed_laps = 0;
+  double missed_laps = 0, readers = pieces_of(to);
   for (size_t axis = 0; axis < ties.size(); ++axis) {
     const Split::Axis *made = from.find(axis), *read = ties[axis] ? to.find(ties[axis]->factor) : nullptr;
+    // One row that is cut from a long axis or joined to one, as a ghost row is, concerns one part and is a halo.
+    const int64_t made_rows = maker.factors[axis].extent;
+    const int64_t read_rows = ties[axis] ? sites_.sites[edge.to].factors[ties[axis]->factor].extent : made_rows;
+    if (std::min(made_rows, read_rows) == 1 && std::max(made_rows, read_rows) > kMostLaps) {
+      if (read != nullptr) readers /= read->parts;
+      continue;
+    }
     if (made != nullptr) owners *= made->parts;
     if (read != nullptr) distinct_parts *= read->parts;
     lined_up &= made && read ? made->parts == read->parts && made->stride == read->stride : made == read;
@@ -220,11 +248,11 @@ double Prices::of_edge(const Edge& edge, const Split& from, const Split& to) con
       if (more != fewer * laps && !is_sliver) missed_laps += static_cast<double>(laps);
     }
   }
-  const double readers = pieces_of(to);
   const double received = edge.bytes / distinct_parts;
   if (lined_up && owners == readers)
     return edge.repeats * missed_laps * (hop_ / kHalosAHop + message_ + byte_ * received);
-  const double copies = lined_up ? std::min(readers / owners, kWidestFanOut) : std::max(readers / owners, 1.0);
+  const double copies = lined_up ? std::min(readers / owners, kWidestFanOut)
+                                 : std::max(readers / owners, std::min<double>(readers, neighbours_));
   const double peers = lined_up ? copies : std::max(readers, owners);
   return edge.repeats * (hop_ + message_ * peers + byte_ * received * copies);
 }

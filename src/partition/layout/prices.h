@@ -42,12 +42,15 @@ class Prices {
   double work(const Site& site, const Split& split) const;
   double halos(const Site& site, const Split& split) const;
   double combining(const Site& site, const Split& split) const;
+  double storing(const Site& site, const Split& split) const;
   double crowding(const Site& site, const Split& split) const;
 
   const Graph& graph_;
   const Sites& sites_;
   double overhead_, machines_;
   double hop_, message_, byte_, compiling_;
+  double near_hop_, near_byte_;
+  uint32_t neighbours_ = 1;  ///< The workers that share a port.
   double roomy_bytes_ = HUGE_VAL;
 };
 

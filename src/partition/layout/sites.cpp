@@ -26,6 +26,7 @@ Site site_for(const Graph& graph, Patterns& patterns, const Repeats& repeats, in
       is_work(node) ? factors_of(graph, node, site.pattern != nullptr) : factors_of_choice(node.type.shape, 2);
   if (node.op == Op::reshape)
     site.factors = factors_of_reshape(graph[node.operands[0]].type.shape, node.type.shape, most_laps);
+  site.bytes = static_cast<double>(node.type.bytes());
   site.measures.resize(site.factors.size());
   const auto is_empty = [&](NodeId value) { return graph[value].type.elements() == 0; };
   const bool needs_all = node.op == Op::check ? is_empty(node.operands[0]) : is_empty(id);
@@ -67,6 +68,9 @@ void add_sites_and_edges(const Graph& graph, Patterns& patterns, int64_t most_la
     result.sites.push_back(site_for(graph, patterns, repeats, most_laps, id));
     result.sites.back().loadable = is_view(graph, node) && std::ranges::all_of(node.operands, loadable);
   });
+  for (const NamedValue& output : graph.outputs) {
+    if (site_of[output.node] != kNoSite) result.sites[site_of[output.node]].is_output = true;
+  }
   for (SiteId to = 0; to < result.sites.size(); ++to) {
     const NodeId id = result.sites[to].node;
     const Node& reader = graph[id];

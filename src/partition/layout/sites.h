@@ -40,6 +40,9 @@ struct Site {
   absl::InlinedVector<uint32_t, 4> edges;          ///< To and from it.
   double repeats = 1;
   bool loadable = false;  ///< Any worker can have any part of it with no message, as of an input.
+  double bytes = 0;       ///< Of its value.
+  bool is_output = false;
+  bool is_hub = false;  ///< See `with_hubs`. Its node is the one that it passes on.
 
   double length_of(size_t factor) const { return measures[factor].unit * static_cast<double>(factors[factor].extent); }
 };

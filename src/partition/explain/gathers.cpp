@@ -12,12 +12,17 @@ namespace {
 
 constexpr size_t kMostGathers = 32;
 constexpr int64_t kLeastBytes = 64 << 10;
+constexpr NodeId kAllTerms = UINT32_MAX;
 
 /// What a worker puts together from parts of arrays.
 struct Assembly {
   int64_t bytes = 0;
   int64_t received = 0;
   int64_t share = 0;  ///< The largest of the senders' pieces that a received part is cut from.
+
+  void add(const Assembly& part) {
+    *this = {bytes + part.bytes, received + part.received, std::max(share, part.share)};
+  }
 };
 
 class Finder {
@@ -52,6 +57,7 @@ class Finder {
         }
       }
     }
+    if (is_scatter(node.op)) note_terms(id);
     if (!is_work(node)) return;
     for (const NodeId value : node.operands) note(value, node.rank, where(node.source, name_of(node.op), value));
   }
@@ -61,13 +67,24 @@ class Finder {
     return {source, operation, frame_of_region(graph_, graph_[value].region)};
   }
 
+  /// Terms from many workers may be applied to one array in turn, and never be joined.
+  void note_terms(NodeId id) {
+    const Node& node = graph_[id];
+    Assembly terms = assembly_of(node.operands[2], node.rank);
+    const Node& before = graph_[node.operands[0]];
+    if (before.op == node.op && before.source == node.source && before.rank == node.rank)
+      terms.add(terms_[node.operands[0]]);
+    terms_[id] = terms;
+    if (is_gather(terms) && !assemblies_.contains(node.operands[2])) {
+      int64_t& most = gathered_[where(node.source, name_of(node.op), id)][node.rank][kAllTerms];
+      most = std::max(most, terms.bytes);
+    }
+  }
+
   void assemble(NodeId id) {
     const Node& node = graph_[id];
     Assembly whole;
-    for (const NodeId operand : node.operands) {
-      const Assembly part = assembly_of(operand, node.rank);
-      whole = {whole.bytes + part.bytes, whole.received + part.received, std::max(whole.share, part.share)};
-    }
+    for (const NodeId operand : node.operands) whole.add(assembly_of(operand, node.rank));
     if (whole.received > 0) assemblies_[id] = whole;
   }
 
@@ -127,6 +144,7 @@ class Finder {
   const Graph& graph_;
   const Target& target_;
   absl::flat_hash_map<NodeId, Assembly> assemblies_;  ///< Of the values that have a received part.
+  absl::flat_hash_map<NodeId, Assembly> terms_;       ///< Of each scatter, and those of its line that it follows.
   std::map<Where, std::map<Rank, std::map<NodeId, int64_t>>> gathered_;
 };
 

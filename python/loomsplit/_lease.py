@@ -53,11 +53,12 @@ class Change:
 
     def send(self, send: Callable[[dict[str, str]], Response], headers: dict[str, str]) -> Response:
         """Sends the request, and again at once for as long as it only lacks a fresh lease."""
+        instead_of_body: dict[str, str] = {}
         for _ in range(_MOST_LEASES):
             lease = self._leases.lease
             text, is_answered = lease.text(), False
             try:
-                response = send({**headers, **self._headers, "Loomsplit-Lease": text})
+                response = send({**headers, **self._headers, **instead_of_body, "Loomsplit-Lease": text})
                 is_answered = response.status < 500
             finally:
                 if text and not is_answered:
@@ -67,4 +68,6 @@ class Change:
                 lease.renew(renewed)
             if response.status != _STALE_LEASE:
                 break
+            kept = response.headers.get("Loomsplit-Kept")
+            instead_of_body = {"Loomsplit-Kept": kept, "Content-Length": "0"} if kept else {}
         return response

@@ -49,6 +49,14 @@ coordinator::Change change_of(const Call& call) {
           .on_answer = [&call](const Lease& next) { call.next_lease = next; }};
 }
 
+coordinator::Change checking_again(coordinator::Change change, std::function<void()> check) {
+  change.before_retry = [before = std::move(change.before_retry), check = std::move(check)](const Lease& lease) {
+    before(lease);
+    check();
+  };
+  return change;
+}
+
 void offer_lease(const Call& call) {
   if (header(call, "loomsplit-request")) call.next_lease = call.services.runs.renew(lease_in(call, "loomsplit-lease"));
 }

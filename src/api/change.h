@@ -14,6 +14,9 @@ class StaleLease : public Error {
 /// For a client that names no request, the coordinator takes leases itself while that client is still connected.
 coordinator::Change change_of(const Call& call);
 
+/// Has `check` called again whenever the coordinator takes a lease for the client, as a client's own repeat would.
+coordinator::Change checking_again(coordinator::Change change, std::function<void()> check);
+
 /// Spares a client that is about to repeat its request from asking for a lease first.
 void offer_lease(const Call& call);
 

@@ -32,7 +32,7 @@ net::HttpResponse add_array(const Call& call) {
   const auto keep_for = optional_field<double>(body, "keep_for");
   Claim claim;
   claim.add(array);
-  return reply_with_text(call.services.runs.write(change_of(call), [&] {
+  return reply_with_text(call.services.runs.write(checking_again(change_of(call), [&] { verify(call, claim); }), [&] {
     verify(call, claim);
     call.services.runs.check_quota(call.caller, 0);
     return call.services.uploads.addition(call.caller.user, array, name, keep_for);

@@ -88,6 +88,14 @@ void reject_other_users(const net::HttpRequest& request) {
        "this cluster has no tokens, so only the user who started it may use it; to share one, see `loomsplit init`");
 }
 
+void restore_body(const Call& call, net::HttpRequest& request) {
+  const auto name = request.headers.find("loomsplit-kept");
+  if (name == request.headers.end()) return;
+  const std::shared_ptr<const Bytes> body = call.services.bodies.take(call.account, name->second);
+  if (!body) throw StaleLease();
+  request.body = *body;
+}
+
 std::string normal_hash(const std::string& hash) {
   return hash.empty() ? hash : store::to_hex(store::digest_from_hex(hash));
 }
@@ -114,14 +122,15 @@ struct Server::Parts {
       http.tls = net::TlsFiles{.certificate = options.certificate, .key = options.private_key};
     }
     http.screen = [this](const net::HttpRequest& request) {
-      return has_long_body(request) ? serve(request, Stage::headers) : std::nullopt;
+      net::HttpRequest headers = request;
+      return has_long_body(request) ? serve(headers, Stage::headers) : std::nullopt;
     };
     http.format_error = word_http_error;
     return http;
   }
 
   /// With only the headers at hand, it answers only to turn the request away.
-  std::optional<net::HttpResponse> serve(const net::HttpRequest& request, Stage stage) {
+  std::optional<net::HttpResponse> serve(net::HttpRequest& request, Stage stage) {
     const Instant start = Clock::now();
     Call call{services, request};
     std::string_view pattern = "other";
@@ -138,11 +147,16 @@ struct Server::Parts {
       }
       if (route.access == Access::admin && !call.caller.admin) fail(ErrorKind::denied, "only an admin may do this");
       if (stage == Stage::headers) return std::nullopt;
+      restore_body(call, request);
       response = route.handle(call);
     } catch (const std::exception&) {
       response = answer_current_exception(!call.caller.user.empty());
     }
     if (call.next_lease) response.headers["Loomsplit-Lease"] = to_string(*call.next_lease);
+    if (response.status == 412) {
+      if (const auto name = services.bodies.keep(call.account, request.body))
+        response.headers["Loomsplit-Kept"] = *name;
+    }
     services.metrics.record({.route = pattern,
                              .user = call.caller.user,
                              .peer = request.peer.host,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "api/graph_checker.h"
+#include "api/kept_bodies.h"
 #include "api/recent.h"
 #include "api/request_metrics.h"
 #include "api/uploads.h"
@@ -19,6 +20,7 @@ struct Services {
   Uploads uploads;
   GraphChecker graphs;
   RequestMetrics metrics;
+  KeptBodies bodies;
   /// The chunks of results that accounts were allowed to list, so that a download's many requests needn't ask again.
   Recent<std::tuple<std::string, bool, coordinator::RunId>, std::shared_ptr<const store::Blob>> results{kRecently};
   /// The same for a saved value, or the values of a checkpoint.

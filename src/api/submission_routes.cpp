@@ -69,16 +69,20 @@ class Batch {
   }
 
   /// Nothing is read from the store before the caller has proved that it is theirs.
-  std::vector<Submission> check() && {
-    verify(call_, claim_);
+  std::vector<Submission> check() {
+    find_chunks();
     if (const auto client = client_release(call_, shared_.graph)) {
       reference::require_same_bits(*client, reference::this_release());
     }
     for (const Submission& submission : submissions_)
       services_.graphs.check(submission.graph, submission.inputs, call_.caller.user);
-    services_.chunks.keep(call_.account, borrowed_);
     services_.chunks.put_enclosed(call_.account, enclosed_);
     return std::move(submissions_);
+  }
+
+  void find_chunks() const {
+    verify(call_, claim_);
+    services_.chunks.keep(call_.account, borrowed_);
   }
 
  private:
@@ -154,7 +158,7 @@ std::vector<coordinator::Receipt> submit_once(const Call& call, const Json& body
   if (auto receipts = call.services.runs.earlier_receipts(change)) return *std::move(receipts);
   Batch batch(call, body);
   add_runs(batch);
-  return call.services.runs.submit_batch(change, std::move(batch).check());
+  return call.services.runs.submit_batch(checking_again(change, [&] { batch.find_chunks(); }), batch.check());
 }
 
 net::HttpResponse submit(const Call& call) {

@@ -1,10 +1,14 @@
 #include "api/user_chunks.h"
 
 #include <algorithm>
+#include <cstring>
+#include <thread>
 
+#include "base/codec.h"
 #include "base/parallel.h"
 #include "net/credentials.h"
 #include "store/digest.h"
+#include "store/requests.h"
 
 namespace loomsplit::api {
 namespace {
@@ -15,12 +19,37 @@ using store::ChunkRef;
 constexpr size_t kParallelPuts = 16;
 constexpr size_t kParallelSmallPuts = 32;
 constexpr size_t kSecretBytes = 32;
+/// Less than clients wait for a coordinator.
+constexpr Duration kWaitForRoom = std::chrono::seconds(2);
 const Bytes kSecretKey = "api/receipts";
 
 /// Nobody can upload a receipt without the secret, nor read one, having no receipt for it. It says whether the chunk
 /// holds only 0 and 1, so that no submission has to read its boolean inputs.
 Bytes receipt(const Bytes& secret, const std::string& account, const ChunkRef& chunk, bool booleans) {
   return fmt::format("{} {} {} {}", secret, store::to_hex(chunk.digest), booleans, account);
+}
+
+Bytes heading(const Bytes& secret, const std::string& account) { return fmt::format("{} note {}\n", secret, account); }
+
+/// The same on every coordinator.
+store::Claim holder_of(const std::string& account) {
+  store::Claim holder = 0;
+  std::memcpy(&holder, store::digest_of(account).data(), sizeof holder);
+  return holder >> 1 | 1;
+}
+
+bool is_large(const ChunkRef& chunk) { return chunk.bytes >= store::kLargeBytes; }
+
+/// A pass that frees what was just deleted may be on its way.
+ChunkRef put_when_there_is_room(store::Client& store, ByteView bytes, store::Claim holder) {
+  if (bytes.size() < store::kLargeBytes) return store.put_chunk(bytes);
+  for (const Instant give_up = Clock::now() + kWaitForRoom;; std::this_thread::sleep_for(kWaitForRoom / 5)) {
+    try {
+      return store.put_chunk(bytes, store::Grace::sent, holder);
+    } catch (const Error& error) {
+      if (error.kind() != ErrorKind::refused || Clock::now() >= give_up) throw;
+    }
+  }
 }
 
 bool holds_only_booleans(ByteView bytes) {
@@ -56,10 +85,10 @@ store::Blob UserChunks::put(const std::string& account, std::span<const ByteView
   const Bytes key = secret();
   store::Blob blob{std::vector<ChunkRef>(pieces.size())};
   parallel_for(pieces.size(), kParallelPuts, [&](size_t i) {
-    blob.chunks[i] = store_.put_chunk(pieces[i]);
+    blob.chunks[i] = put_when_there_is_room(store_, pieces[i], holder_of(account));
     const bool booleans = holds_only_booleans(pieces[i]);
     store_.put_chunk(receipt(key, account, blob.chunks[i], booleans), store::Grace::extended);
-    sent_.add({account, blob.chunks[i]}, booleans);
+    if (!is_large(blob.chunks[i])) sent_.add({account, blob.chunks[i]}, booleans);
   });
   return blob;
 }
@@ -108,10 +137,36 @@ std::vector<ChunkRef> UserChunks::missing(const std::string& account, const Clai
     check_booleans(claim, chunk, booleans);
     sent.push_back(chunk);
   }
-  for (const ChunkRef& gone : store_.missing(sent)) receipts.erase(gone);
-  for (const auto& [chunk, booleans] : receipts) sent_.add({account, chunk}, booleans);
+  const store::Claim holder = holder_of(account);
+  const auto look_for = [&](store::Grace grace) {
+    for (const ChunkRef& gone : store_.missing(sent, grace, holder)) receipts.erase(gone);
+  };
+  // An upload holds its chunks until it has them all.
+  const bool is_under_way = std::ranges::any_of(unknown, is_large);
+  if (is_under_way) look_for(store::Grace::sent);
+  if (!is_under_way || receipts.size() == unknown.size()) {
+    look_for(store::Grace::named);
+    for (const auto& [chunk, booleans] : receipts) sent_.add({account, chunk}, booleans);
+  }
   std::erase_if(unknown, [&](const ChunkRef& chunk) { return receipts.contains(chunk); });
   return unknown;
+}
+
+/// The chunk that is named lists those that hold the note, which may be long.
+ChunkRef UserChunks::put_note(const std::string& account, ByteView note) {
+  return store_.put_chunk(heading(secret(), account) + codec::encode(store_.put(note)));
+}
+
+Bytes UserChunks::read_note(const std::string& account, const ChunkRef& chunk) {
+  const Bytes expected = heading(secret(), account);
+  Bytes list;
+  try {
+    list = store_.read_chunk(chunk);
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::not_found) throw;
+  }
+  if (!list.starts_with(expected)) fail(ErrorKind::not_found, "there is no such checkpoint, or it is no longer kept");
+  return store_.read(codec::decode<store::Blob>(ByteView(list).substr(expected.size())));
 }
 
 void UserChunks::keep(const std::string& account, const std::set<ChunkRef>& chunks) {
@@ -120,7 +175,7 @@ void UserChunks::keep(const std::string& account, const std::set<ChunkRef>& chun
     if (!held_.find({account, chunk})) unknown.push_back(chunk);
   }
   // Such a chunk is short of copies, as when one of its homes is down before repair has reached another.
-  for (const ChunkRef& chunk : store_.missing(unknown)) store_.put_chunk(store_.read_chunk(chunk));
+  for (const ChunkRef& chunk : store_.missing(unknown, store::Grace::named)) store_.put_chunk(store_.read_chunk(chunk));
   for (const ChunkRef& chunk : unknown) held_.add({account, chunk}, {});
 }
 

@@ -39,7 +39,7 @@ struct Claim {
 /// chunk that holds a secret, the user's account (see `Identity`) and the hash.
 ///
 /// The store isn't asked again about a chunk that it has confirmed for the same user within `trusted_for`, which is
-/// nothing beside a chunk's grace.
+/// within even a hurried grace.
 class UserChunks {
  public:
   UserChunks(store::Client& store, state::Etcd& etcd, Duration trusted_for = kRecently)
@@ -56,6 +56,11 @@ class UserChunks {
 
   /// Starts the grace again of chunks that the caller may use for another reason. Throws `not_found` if one is gone.
   void keep(const std::string& account, const std::set<store::ChunkRef>& chunks);
+
+  /// Stores a note that only this account can get back, by its name, and that nobody can forge or read otherwise.
+  store::ChunkRef put_note(const std::string& account, ByteView note);
+  /// Throws `not_found` unless it is such a note.
+  Bytes read_note(const std::string& account, const store::ChunkRef& chunk);
 
  private:
   using UsersChunk = std::pair<std::string, store::ChunkRef>;

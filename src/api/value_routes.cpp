@@ -1,9 +1,13 @@
 // Saved values and loops' states. They lie in the store in tiles, and go out as dense arrays.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <ranges>
 
 #include "api/routes.h"
+#include "base/codec.h"
+#include "store/digest.h"
 
 namespace loomsplit::api {
 namespace {
@@ -68,8 +72,56 @@ net::HttpResponse saved_data(const Call& call) {
   return reply_with_array(call, remembered(call, std::to_string(index), find), 0);
 }
 
-std::string checkpoint_name(const LoopState& state) {
+/// A run that goes on can replace a checkpoint before it is pinned.
+constexpr int kPinTries = 3;
+
+/// Keeps the arrays' chunks for another minute, though their checkpoint is replaced. Returns whether all are there.
+bool pin(const Call& call, const Arrays& arrays) {
+  std::vector<store::ChunkRef> chunks;
+  for (const TiledArray& array : arrays) {
+    for (const coordinator::StoredTile& tile : array.tiles)
+      std::ranges::copy(tile.blob.chunks, std::back_inserter(chunks));
+  }
+  return call.services.store.missing(chunks, store::Grace::brief).empty();
+}
+
+Arrays arrays_of(const LoopState& state) {
+  Arrays arrays;
+  for (const coordinator::CarriedValue& value : state.values) arrays.push_back(value.array);
+  return arrays;
+}
+
+std::string place_of(const LoopState& state) {
   return fmt::format("{}@{}/{}", state.loop, fmt::join(state.path | std::views::values, "."), state.iteration);
+}
+
+/// It names a note, by which any coordinator finds the arrays whatever the run has done since. A store that refuses the
+/// note takes no newer checkpoint either, and the place then serves.
+std::string checkpoint_name(const Call& call, const LoopState& state) {
+  try {
+    const Bytes note = codec::encode(std::pair(parse_run_id(call.name), arrays_of(state)));
+    const store::ChunkRef chunk = call.services.chunks.put_note(call.account, note);
+    return fmt::format("{}-{}", store::to_hex(chunk.digest), chunk.bytes);
+  } catch (const Error& error) {
+    if (error.kind() != ErrorKind::refused) throw;
+    return place_of(state);
+  }
+}
+
+Arrays arrays_named(const Call& call, const std::string& checkpoint) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(checkpoint, absl::MaxSplits('-', 1));
+  uint64_t bytes = 0;
+  if (!store::is_hex_digest(parts.first) || !absl::SimpleAtoi(parts.second, &bytes)) {
+    const auto states = call.services.runs.states(call.caller, parse_run_id(call.name), std::nullopt);
+    const auto found = std::ranges::find(states, checkpoint, place_of);
+    if (found == states.end()) fail(ErrorKind::not_found, "the run no longer has that checkpoint");
+    return arrays_of(*found);
+  }
+  call.services.runs.status(call.caller, parse_run_id(call.name), {});  // A deleted run gives nothing.
+  auto [run, arrays] = codec::decode<std::pair<coordinator::RunId, Arrays>>(
+      call.services.chunks.read_note(call.account, {store::digest_from_hex(parts.first), bytes}));
+  if (run != parse_run_id(call.name)) fail(ErrorKind::not_found, "that is a checkpoint of another run");
+  return arrays;
 }
 
 /// The structure's leaves, in order. It came from a client, so nothing here recurses or trusts its form.
@@ -88,7 +140,7 @@ std::vector<std::string> names_in(const std::string& structure) {
   return names;
 }
 
-Json state_json(const LoopState& state) {
+Json state_json(const Call& call, const LoopState& state) {
   const std::vector<std::string> names = names_in(state.structure);
   Json values = Json::array();
   for (const auto& [array, missing] : state.values) {
@@ -100,16 +152,20 @@ Json state_json(const LoopState& state) {
   return {{"loop", state.loop},
           {"path", to_json(state.path)},
           {"iteration", state.iteration},
-          {"checkpoint", checkpoint_name(state)},
+          {"checkpoint", checkpoint_name(call, state)},
           {"structure", state.structure.empty() ? Json() : Json(state.structure)},
           {"values", std::move(values)}};
 }
 
 net::HttpResponse state(const Call& call) {
-  Json loops = Json::array();
-  for (const LoopState& state : call.services.runs.states(call.caller, parse_run_id(call.name), call.text("loop"))) {
-    if (loops.empty() || loops.back()["loop"] != state.loop) loops.push_back(state_json(state));
+  std::vector<LoopState> states;
+  const auto is_pinned = [&](const LoopState& state) { return pin(call, arrays_of(state)); };
+  for (int tries = 0; tries == 0 || (!std::ranges::all_of(states, is_pinned) && tries < kPinTries); ++tries) {
+    states = call.services.runs.states(call.caller, parse_run_id(call.name), call.text("loop"));
+    states.erase(std::ranges::unique(states, {}, &LoopState::loop).begin(), states.end());
   }
+  Json loops = Json::array();
+  for (const LoopState& state : states) loops.push_back(state_json(call, state));
   return reply({{"loops", std::move(loops)}});
 }
 
@@ -117,11 +173,8 @@ net::HttpResponse state_data(const Call& call) {
   const std::string checkpoint = given(call.text("checkpoint"), "checkpoint");
   const uint64_t position = given(call.number("position"), "position");
   auto arrays = remembered(call, "state of " + checkpoint, [&] {
-    auto states = call.services.runs.states(call.caller, parse_run_id(call.name), std::nullopt);
-    const auto found = std::ranges::find(states, checkpoint, checkpoint_name);
-    if (found == states.end()) fail(ErrorKind::not_found, "the run no longer has that checkpoint");
-    Arrays all;
-    for (coordinator::CarriedValue& value : found->values) all.push_back(std::move(value.array));
+    Arrays all = arrays_named(call, checkpoint);
+    pin(call, all);
     return all;
   });
   require(position < arrays->size(), "the loop carries only {} values", arrays->size());

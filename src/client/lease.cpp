@@ -40,6 +40,7 @@ Change::Change(LeaseKeeper& leases) : leases_(leases), id_(absl::BytesToHexStrin
 net::HttpReply Change::send(net::HttpClient& http, net::HttpCall call) {
   call.headers["Loomsplit-Request"] = id_;
   if (!first_lease_.empty()) call.headers["Loomsplit-First-Lease"] = first_lease_;
+  const ByteView body = call.body;
   for (int tries = 1;; ++tries) {
     const LeaseKeeper::Lease lease = leases_.get();
     call.headers["Loomsplit-Lease"] = lease.text;
@@ -55,6 +56,10 @@ net::HttpReply Change::send(net::HttpClient& http, net::HttpCall call) {
       leases_.renew(lease, next->second);
     }
     if (reply.status != kStaleLease || tries == kMostLeases) return reply;
+    const auto kept = reply.headers.find("loomsplit-kept");
+    call.body = kept == reply.headers.end() ? body : ByteView();
+    call.headers.erase("Loomsplit-Kept");
+    if (kept != reply.headers.end()) call.headers["Loomsplit-Kept"] = kept->second;
   }
 }
 

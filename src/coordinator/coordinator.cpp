@@ -46,7 +46,8 @@ struct Coordinator::Parts {
         router(driver, *election, options.credentials.among_coordinators(), options.etcd_troubles),
         lookout(std::in_place, router, *election, doorman, store_watch),
         janitor(std::in_place, router, etcd, store,
-                JanitorOptions{.next_return = [this] { return store_watch.next_return(); }}),
+                JanitorOptions{.next_return = [this] { return store_watch.next_return(); },
+                               .short_of_room = [this] { return store_watch.short_of_room(); }}),
         front(router, etcd, store, compilers, *janitor) {}
 
   /// Ending the term lets forwarded calls return, and keeps the workers' leaving from being recorded as their failure.

@@ -189,6 +189,7 @@ enum class FailureKind : uint8_t {
   store,                  ///< Inputs couldn't be read, or outputs written.
   internal,
   not_adoptable,  ///< The answer to `Adopt`, if the worker can't repeat all that the scheduler has missed.
+  store_full,
 };
 
 struct AttemptFailed {

@@ -87,14 +87,29 @@ void ChunkFiles::write(const Digest& digest, ByteView bytes, uint64_t room_to_le
   end_write(bytes.size(), true);
 }
 
+struct statvfs ChunkFiles::examine_disk() const {
+  struct statvfs disk {};
+  if (::statvfs(options_.directory.c_str(), &disk) != 0) fail_on_file("examine", options_.directory);
+  return disk;
+}
+
+uint64_t ChunkFiles::reserve_of(const struct statvfs& disk) const {
+  return std::min<uint64_t>(options_.reserve_bytes, disk.f_blocks * disk.f_frsize / 10);
+}
+
+bool ChunkFiles::is_short_of_room() const {
+  const struct statvfs disk = examine_disk();
+  return disk.f_bavail * disk.f_frsize < 2 * reserve_of(disk) + kMaxChunkBytes ||
+         disk.f_favail < 2 * std::min<uint64_t>(kReservedInodes, disk.f_files / 10);
+}
+
 void ChunkFiles::begin_write(const Digest& digest, uint64_t bytes, uint64_t room_to_leave) {
   // Under the lock, so that no writer uses a new shard before its name is durable.
   const std::lock_guard lock(mutex_);
   create_directories_durably(shard_path(digest[0]), kPrivateDirectory);
 
-  struct statvfs disk {};
-  if (::statvfs(options_.directory.c_str(), &disk) != 0) fail_on_file("examine", options_.directory);
-  const uint64_t reserve = std::min<uint64_t>(options_.reserve_bytes, disk.f_blocks * disk.f_frsize / 10);
+  const struct statvfs disk = examine_disk();
+  const uint64_t reserve = reserve_of(disk) / (bytes < kLargeBytes ? 2 : 1);
   const uint64_t free = disk.f_bavail * disk.f_frsize;
   const uint64_t needed = writing_bytes_ + bytes + room_to_leave;
   if (free < reserve + needed) {

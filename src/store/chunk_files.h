@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/statvfs.h>
+
 #include <mutex>
 #include <optional>
 
@@ -22,6 +24,8 @@ class ChunkFiles {
   /// Durably, or not at all. The chunk must have no file. Throws `refused` if the disk is too full, or would have
   /// less than `room_to_leave` for other chunks.
   void write(const Digest& digest, ByteView bytes, uint64_t room_to_leave = 0);
+  /// Whether it refuses large chunks, or soon will.
+  bool is_short_of_room() const;
   /// Throws `not_found` if there is no file.
   Bytes read(const Digest& digest) const;
   std::optional<uint64_t> size(const Digest& digest) const;
@@ -34,6 +38,8 @@ class ChunkFiles {
  private:
   std::filesystem::path shard_path(uint32_t shard) const;
   std::filesystem::path path_of(const Digest& digest) const;
+  struct statvfs examine_disk() const;
+  uint64_t reserve_of(const struct statvfs& disk) const;
   void check_format() const;
   void recover(uint32_t shard);
   void begin_write(const Digest& digest, uint64_t bytes, uint64_t room_to_leave);

@@ -11,6 +11,8 @@ namespace loomsplit::store {
 /// Long enough to stop a coordinator, and short enough that superseded checkpoints don't fill the disk.
 constexpr auto kHoldNewChunksFor = std::chrono::minutes(2);
 
+static Claim checkpoint_of(Grace grace, Claim claim) { return grace < Grace::of_attempt ? claim : kNoClaim; }
+
 /// Exclusive use of one chunk.
 class LocalStore::Turn {
  public:
@@ -32,16 +34,16 @@ class LocalStore::Turn {
 
 LocalStore::LocalStore(const NodeOptions& options) : options_(options), files_(options), cache_(options.cache_bytes) {
   // The graces that the last process granted are forgotten, so assume the longest that safety rests on.
-  protect_all(Clock::now() + options.lasting_grace);
+  protect_all({Clock::now() + options.lasting_grace, Clock::now() + options.brief_grace, SweepGuard::kEarlierHolders});
 }
 
 void LocalStore::put(const Digest& digest, ByteView bytes, Grace grace, Claim claim) {
   require(bytes.size() <= kMaxChunkBytes && digest_of(bytes) == digest, "a chunk was damaged on its way to the store");
-  const bool claimed = claim != kNoClaim;
+  const bool claimed = checkpoint_of(grace, claim) != kNoClaim;
   if (claimed && claims_.is_released(claim)) fail(ErrorKind::unavailable, "the checkpoint is no longer wanted");
   const Turn turn(*this, digest);
   if (has_good_copy(digest)) {
-    claims_.add_use(digest, claim);
+    claims_.add_use(digest, checkpoint_of(grace, claim));
   } else {
     erase(digest);
     // Checkpoints leave as much room as they take.
@@ -49,7 +51,8 @@ void LocalStore::put(const Digest& digest, ByteView bytes, Grace grace, Claim cl
     set_unreadable(digest, false);
     if (claimed && !claims_.add_new({digest, bytes.size()}, claim)) erase(digest);
   }
-  protect(digest, grace);
+  if (grace == Grace::sent) guard_.expect_more_from(claim, Clock::now() + options_.brief_grace);
+  protect(digest, grace, claim);
 }
 
 void LocalStore::release(Claim claim) {
@@ -80,8 +83,8 @@ SharedBytes LocalStore::read(const ChunkRef& chunk) {
 bool LocalStore::keep(const ChunkRef& chunk, Grace grace, Claim claim) {
   const Turn turn(*this, chunk.digest);
   if (files_.size(chunk.digest) != chunk.bytes || is_unreadable(chunk.digest)) return false;
-  claims_.add_use(chunk.digest, claim);
-  protect(chunk.digest, grace);
+  claims_.add_use(chunk.digest, checkpoint_of(grace, claim));
+  protect(chunk.digest, grace, claim);
   return true;
 }
 
@@ -94,7 +97,7 @@ void LocalStore::hold(Duration time) {
     held_until_ = now + time;
   }
   claims_.forget_all();
-  protect_all(now + time);
+  protect_all({now + time});
 }
 
 std::vector<Digest> LocalStore::list(uint32_t shard) {
@@ -141,19 +144,25 @@ bool LocalStore::has_good_copy(const Digest& digest) {
   }
 }
 
-void LocalStore::protect(const Digest& digest, Grace grace) {
-  const Duration time = grace == Grace::brief      ? options_.brief_grace
-                        : grace == Grace::extended ? options_.extended_grace
-                                                   : options_.lasting_grace;
-  const Instant now = Clock::now();
+void LocalStore::protect(const Digest& digest, Grace grace, Claim claim) {
+  const Instant now = Clock::now(), hour = now + options_.lasting_grace;
+  SweepGuard::Protection protection{hour, now + options_.brief_grace};
+  if (grace == Grace::brief) protection = {now + options_.brief_grace};
+  if (grace == Grace::extended) protection = {now + options_.extended_grace};
+  if (grace == Grace::of_attempt) protection = {hour, now, claim};
+  if (grace == Grace::sent) protection = {hour, now + options_.named_grace, claim};
+  if (grace == Grace::named) protection = {hour, now + options_.named_grace};
   const std::lock_guard lock(mutex_);
-  if (now < holding_new_until_) claims_.forget(digest);
-  guard_.protect(digest, now < holding_new_until_ ? std::max(now + time, held_until_) : now + time);
+  guard_.protect(digest, protection);
+  if (grace == Grace::named) guard_.drop_holder(digest, claim);
+  if (now >= holding_new_until_) return;
+  claims_.forget(digest);
+  guard_.protect(digest, {held_until_});
 }
 
-void LocalStore::protect_all(Instant until) {
+void LocalStore::protect_all(const SweepGuard::Protection& protection) {
   for (uint32_t shard = 0; shard < kShards; ++shard) {
-    for (const Digest& digest : files_.list(shard)) guard_.protect(digest, until);
+    for (const Digest& digest : files_.list(shard)) guard_.protect(digest, protection);
   }
 }
 

@@ -31,6 +31,10 @@ class LocalStore {
 
   std::vector<Digest> list(uint32_t shard);
   uint64_t begin_sweep() { return guard_.begin_sweep(Clock::now()); }
+  bool is_short_of_room() const { return files_.is_short_of_room(); }
+  void hurry(uint64_t sweep, std::span<const Claim> attempts) {
+    guard_.hurry(sweep, {attempts.begin(), attempts.end()});
+  }
   bool remove(uint64_t sweep, const Digest& digest);
 
   /// Verifies the copy on the disk. Returns how many bytes that took.
@@ -43,8 +47,8 @@ class LocalStore {
   SharedBytes load(const Digest& digest);
   bool has_good_copy(const Digest& digest);
   bool erase(const Digest& digest);
-  void protect(const Digest& digest, Grace grace);
-  void protect_all(Instant until);
+  void protect(const Digest& digest, Grace grace, Claim claim);
+  void protect_all(const SweepGuard::Protection& protection);
   void set_unreadable(const Digest& digest, bool unreadable);
   bool is_unreadable(const Digest& digest);
 

@@ -22,14 +22,19 @@ class Pass {
   Pass(NodeSet& nodes, std::stop_token stop) : nodes_(nodes), stop_(std::move(stop)), views_(nodes.refs().size()) {}
 
   MaintenanceReport run(const LiveChunks& live_chunks, const std::function<bool()>& may_collect,
-                        const DescribeLoss& describe) {
+                        const DescribeLoss& describe, const Hurry& hurry) {
     // The order matters: see `SweepGuard`.
     begin_sweeps();
     live_ = live_chunks();
     std::ranges::sort(live_);
     live_.erase(std::unique(live_.begin(), live_.end()), live_.end());
 
-    on_each_node([this, collect = may_collect()](size_t node) { go_through(node, collect); });
+    const bool collect = may_collect();
+    const std::optional<std::vector<Claim>> attempts = collect && hurry ? hurry() : std::nullopt;
+    on_each_node([&](size_t node) {
+      if (attempts) call(nodes_, node, encode_request(HurryRequest{views_[node].sweep, *attempts}), stop_);
+      go_through(node, collect);
+    });
     survey();
     repair();
     on_each_node([this](size_t node) { remove_strays(node); });
@@ -231,9 +236,10 @@ class Pass {
 }  // namespace
 
 MaintenanceReport Maintenance::run(const LiveChunks& live, const std::stop_token& stop,
-                                   const std::function<bool()>& may_collect, const DescribeLoss& describe) {
+                                   const std::function<bool()>& may_collect, const DescribeLoss& describe,
+                                   const Hurry& hurry) {
   try {
-    return Pass(*client_.nodes_, stop).run(live, may_collect, describe);
+    return Pass(*client_.nodes_, stop).run(live, may_collect, describe, hurry);
   } catch (const Error&) {
     if (stop.stop_requested()) return {};
     throw;

@@ -12,6 +12,8 @@ namespace loomsplit::store {
 using LiveChunks = std::function<std::vector<ChunkRef>()>;
 /// Says what needs these lost chunks, which are sorted.
 using DescribeLoss = std::function<std::string(const std::vector<ChunkRef>&)>;
+/// If room is short: the holders of all attempts that could still record a reference when the live chunks were listed.
+using Hurry = std::function<std::optional<std::vector<Claim>>()>;
 
 struct MaintenanceReport {
   uint64_t live_chunks = 0;
@@ -32,10 +34,11 @@ class Maintenance {
   /// One pass: calls `live`, removes the other chunks whose grace is over, and copies live chunks to the homes
   /// that lack them. It blocks, so give it its own thread, and repeat it every 10 to 30 s. Nodes that don't answer
   /// are skipped. If `live` throws, nothing is removed and the exception passes on. A stopped pass reports nothing.
-  /// `may_collect` is asked after `live`; if it says no, the pass only repairs.
+  /// `may_collect` is asked after `live`; if it says no, the pass only repairs. `hurry` is asked after that.
   MaintenanceReport run(
       const LiveChunks& live, const std::stop_token& stop = {},
-      const std::function<bool()>& may_collect = [] { return true; }, const DescribeLoss& describe = {});
+      const std::function<bool()>& may_collect = [] { return true; }, const DescribeLoss& describe = {},
+      const Hurry& hurry = {});
 
   // In these three, `node` is an index into the client's nodes. They throw if it doesn't answer.
 

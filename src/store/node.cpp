@@ -138,8 +138,14 @@ class StoreNode::Impl {
   }
 
   Bytes answer(const PingRequest&, ByteView) {
+    const Bytes room(store_.is_short_of_room() ? kShortOfRoom : "");
     const std::lock_guard lock(repair_mutex_);
-    return repair_.mark;
+    return repair_.mark + room;
+  }
+
+  Bytes answer(const HurryRequest& request, ByteView) {
+    store_.hurry(request.sweep, request.attempts);
+    return {};
   }
 
   Bytes answer(const ScrubRequest& request, ByteView) {

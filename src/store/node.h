@@ -14,7 +14,8 @@ struct NodeOptions {
   net::Credentials credentials;
   std::vector<NodeRef> peers;  ///< Those that it may pass copies on to.
 
-  /// Writes are refused once they would leave less than this free, or a tenth of the disk if that is less.
+  /// Writes are refused once they would leave less than this free, or a tenth of the disk if that is less. Small
+  /// chunks may use half of it, so that runs can still be recorded, and small ones run.
   uint64_t reserve_bytes = uint64_t{2} << 30;
   /// If not 0, writes are also refused once the chunks would take more than this.
   uint64_t capacity_bytes = 0;
@@ -22,6 +23,7 @@ struct NodeOptions {
   uint64_t scrub_bytes_per_second = uint64_t{4} << 20;
   Duration scrub_pause = std::chrono::minutes(10);  ///< Before each pass of the scrubber.
   Duration brief_grace = std::chrono::minutes(1);
+  Duration named_grace = std::chrono::seconds(3);  ///< Longer than the API trusts what it was told.
   Duration lasting_grace = std::chrono::hours(1);
   Duration extended_grace = std::chrono::hours(48);
 };

@@ -31,6 +31,15 @@ std::vector<std::string> NodeWatch::silent() const {
   return names;
 }
 
+std::vector<std::string> NodeWatch::short_of_room() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> names;
+  for (size_t node = 0; node < nodes_.size(); ++node) {
+    if (!states_[node].silent && states_[node].mark.ends_with(kShortOfRoom)) names.push_back(nodes_[node].name);
+  }
+  return names;
+}
+
 size_t NodeWatch::doubtful() const {
   const std::lock_guard lock(mutex_);
   return std::ranges::count_if(states_, [](const State& state) { return state.misses > 0; });

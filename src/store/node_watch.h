@@ -15,12 +15,13 @@ class NodeWatch {
 
   /// Those that have failed to answer for a few seconds.
   std::vector<std::string> silent() const;
-  /// Those, and any that failed to answer just now.
+  std::vector<std::string> short_of_room() const;
+  /// The silent ones, and any that failed to answer just now.
   size_t doubtful() const;
   /// How many nodes must come back, of `missing`, before every chunk can be written.
   uint32_t shortfall(size_t missing) const;
 
-  /// Is stopped when next a node comes back, turns out to have restarted, or asks for repair.
+  /// Is stopped when next a node comes back, turns out to have restarted, asks for repair, or runs short of room.
   std::stop_token next_return() const;
 
  private:

@@ -16,6 +16,7 @@ namespace loomsplit::store {
 constexpr uint32_t kShards = 256;
 /// The most chunks that one request names.
 constexpr size_t kBatchChunks = 4096;
+constexpr std::string_view kShortOfRoom = " short of room";
 /// Moving this much takes longer than a round trip.
 constexpr uint64_t kLargeBytes = 256 << 10;
 
@@ -98,7 +99,8 @@ struct WantRepairRequest {
   void serialize(auto&) {}
 };
 
-/// The reply is a mark that changes whenever the node starts or wants repair.
+/// The reply is a mark that changes whenever the node starts or wants repair. While the node is short of room, it
+/// ends in `kShortOfRoom`.
 struct PingRequest {
   void serialize(auto&) {}
 };
@@ -130,10 +132,17 @@ struct PassOnRequest {
   void serialize(auto& archive) { archive(put, home); }
 };
 
+/// Lets a node that is short of room end graces early. See `SweepGuard::hurry`. The reply is empty.
+struct HurryRequest {
+  uint64_t sweep = 0;
+  std::vector<Claim> attempts;
+  void serialize(auto& archive) { archive(sweep, attempts); }
+};
+
 /// New kinds go last, so that nodes of two releases can serve together.
 using Request = std::variant<PutRequest, ReadRequest, KeepRequest, BeginSweepRequest, ListRequest, RemoveRequest,
                              DirectoryRequest, RepairedRequest, WasRepairedRequest, HoldRequest, WantRepairRequest,
-                             PingRequest, ScrubRequest, ReleaseRequest, GatherRequest, PassOnRequest>;
+                             PingRequest, ScrubRequest, ReleaseRequest, GatherRequest, PassOnRequest, HurryRequest>;
 
 /// Workers may add chunks, and read those whose digests they know. All else is for coordinators.
 inline bool is_for_any_member(const Request& request) {

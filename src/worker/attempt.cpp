@@ -43,7 +43,10 @@ bool Attempt::guarded(const AttemptFailed& failure, const Work& work) noexcept {
     work();
     return true;
   } catch (const Error& error) {
-    fail_attempt({.kind = failure.kind, .message = error.what(), .checkpoint = failure.checkpoint});
+    const bool is_full = failure.kind == FailureKind::store && error.kind() == ErrorKind::refused;
+    fail_attempt({.kind = is_full ? FailureKind::store_full : failure.kind,
+                  .message = error.what(),
+                  .checkpoint = failure.checkpoint});
   } catch (const std::bad_alloc&) {
     fail_attempt({.message = "out of memory"});
   } catch (const std::exception& error) {
@@ -269,7 +272,7 @@ void Attempt::finish() {
 }
 
 void Attempt::store_saves() {
-  const auto put = [&](std::span<const ByteView> pieces) { return host_.put(pieces, over_); };
+  const auto put = [&](std::span<const ByteView> pieces) { return host_.put(id_, pieces, over_); };
   guarded(kStoreFailure, [&] {
     for (bool more = true; more && !over_; host_.wake()) more = saves_.store_next(put);
   });
@@ -278,8 +281,8 @@ void Attempt::store_saves() {
 void Attempt::store_outputs() {
   guarded(kStoreFailure, [&] {
     protocol::AttemptFinished result{.attempt = id_, .stats = executor_->stats(), .effort = effort_.read(host_.now())};
-    result.outputs = host_.put(executor_->outputs(), over_);
-    if (timeline_) result.timeline = host_.put(std::array<ByteView, 1>{timeline_->render()}, over_).front();
+    result.outputs = host_.put(id_, executor_->outputs(), over_);
+    if (timeline_) result.timeline = host_.put(id_, std::array<ByteView, 1>{timeline_->render()}, over_).front();
     if (!over_) saves_.tell(std::move(result));
   });
   executor_.reset();

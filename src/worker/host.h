@@ -96,7 +96,8 @@ class Host {
   virtual Inputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
                              const std::atomic<bool>& abandoned) = 0;
   virtual runtime::Resume load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point) = 0;
-  virtual std::vector<store::Blob> put(std::span<const ByteView> values, const std::atomic<bool>& abandoned) = 0;
+  virtual std::vector<store::Blob> put(protocol::AttemptId attempt, std::span<const ByteView> values,
+                                       const std::atomic<bool>& abandoned) = 0;
   virtual store::Blob put_checkpoint(ByteView pieces, store::Claim claim) = 0;
   /// Gives what `Worker::serve_shelf` answers there.
   virtual Bytes call_shelf(const protocol::ShelfPass& shelf, ByteView request) = 0;

@@ -208,11 +208,13 @@ class Process final : Host {
     return loader_.resume(plan, point);
   }
 
-  std::vector<store::Blob> put(std::span<const ByteView> values, const std::atomic<bool>& abandoned) override {
+  std::vector<store::Blob> put(protocol::AttemptId attempt, std::span<const ByteView> values,
+                               const std::atomic<bool>& abandoned) override {
     std::vector<store::Blob> blobs(values.size());
     parallel_for(blobs.size(), kStoreCallsAtOnce, [&](size_t index) {
       if (abandoned) fail(ErrorKind::unavailable, "the attempt has ended");
-      blobs[index] = store_.put(values[index]);
+      blobs[index] =
+          store_.put(values[index], store::Grace::of_attempt, store::holder_for(attempt.run, attempt.number));
     });
     return blobs;
   }

@@ -235,3 +235,21 @@ def test_a_plain_caller_can_name_its_request(cluster):
     for wrong in ({"Lease": lease}, {"Request": "c", "Lease": "1.2"}, {"Request": "c" * 257}):
         assert put(5, **wrong).status_code == 400
     assert cluster.limits("plain")["max_queued"] == 3
+
+
+def test_a_sweep_that_is_overtaken_whenever_it_is_sent_gets_through(secure, relay, admin):
+    """Its body takes so long that a new process of the same user always comes first."""
+    x, sizes = np.ones(1000), []
+    graph = ls.trace(lambda x: {"y": x.sum()}, x=x)
+    admin.submit(graph, {"x": x})
+
+    def forward(request, forward=relay.forward):
+        sizes.append(len(request[2]))
+        if sizes[-1] > 100_000:
+            ls.connect(**secure.admin).submit(graph, {"x": x})
+        return forward(request)
+
+    relay.forward = forward
+    runs = admin.sweep(graph, [{"x": x + n} for n in range(20)])
+    assert sum(size > 100_000 for size in sizes) == 1
+    assert runs[-1].result()["y"] == 20_000

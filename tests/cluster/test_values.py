@@ -256,3 +256,33 @@ def test_another_build_keeps_what_was_saved_and_logged_and_never_mixes_it_with_i
         assert [entry.value for entry in run.logs(build=old)] == [*range(5)]
         with pytest.raises(ls.NotFound, match="its builds are"):
             run.saved("u", build="0.0.1")
+
+
+def test_a_state_can_be_read_after_its_checkpoint_was_replaced_but_only_by_its_reader(cluster):
+    run = cluster.submit(CARRIER, {"u": U, "steps": 2**62, "limit": 2**62}, workers=WORKERS, checkpoint_every=0.02)
+    eventually(lambda: any(each["durable"] for each in run.status()["checkpoints"]))
+    url = f"{cluster.url}/v1/runs/{run.id}/state"
+
+    def read(state, **headers):
+        queries = [{"checkpoint": state["checkpoint"], "position": at} for at in range(len(state["values"]))]
+        return [requests.get(f"{url}/data", query, headers=headers) for query in queries]
+
+    state = requests.get(url).json()["loops"][0]
+    eventually(lambda: min(each["iteration"] for each in run.status()["checkpoints"]) > state["iteration"])
+    assert [reply.ok for reply in read(state)] == [not value["missing"] for value in state["values"]]
+    assert {reply.status_code for reply in read(state, **{"Loomsplit-User": "another"})} == {404}
+    run.cancel()
+
+
+def test_the_quota_counts_distinct_chunks_in_whole_blocks(cluster):
+    def saving(value, user, quota):
+        def step(_, x):
+            ls.save("u", value(x))
+            return 3.9 * x * (1 - x)
+
+        cluster.set_limits(user, max_bytes=quota)
+        graph = ls.trace(lambda x: {"x": ls.fori_loop(0, 200, step, x)}, x=0.3)
+        return ls.connect(cluster.url, user=user).submit(graph, {"x": 0.3}).wait()
+
+    assert saving(lambda x: ls.arange(1 << 13) * 1.0, "repeater", 1 << 20)["state"] == "succeeded"
+    assert "quota" in saving(lambda x: x, "scatterer", 100 << 12)["error"]

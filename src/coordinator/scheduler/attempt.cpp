@@ -204,7 +204,7 @@ uint64_t Attempt::add_logged(plan::Rank rank, protocol::Logged logged) {
   uint64_t saved_bytes = 0;
   for (protocol::LoggedValue& value : logged.values) {
     if (plan_->saved_pieces.contains(value.node)) {
-      saved_bytes += saves_.add(value);
+      saved_bytes += context_.counted_chunks[context_.registry.at(id_.run).user].add(saves_.add(value));
     } else {
       log_.add(std::move(value));
     }

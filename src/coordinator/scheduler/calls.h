@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/time.h"
+#include "coordinator/scheduler/counted_chunks.h"
 #include "coordinator/scheduler/stored.h"
 
 namespace loomsplit::coordinator {
@@ -139,9 +140,10 @@ struct Roots {
   std::vector<store::ChunkRef> chunks;
   std::vector<RootDocument> documents;
   std::vector<Shared<Submission>> submissions;
-  bool partial = false;  ///< An attempt that is being adopted may need others.
+  bool partial = false;                ///< An attempt that is being adopted may need others.
+  std::vector<store::Claim> attempts;  ///< The holders of those that may have put others.
 
-  void serialize(auto& archive) { archive(chunks, documents, submissions, partial); }
+  void serialize(auto& archive) { archive(chunks, documents, submissions, partial, attempts); }
 };
 
 /// What became of a try that had a ticket.
@@ -237,8 +239,9 @@ struct Storage {
 struct ReportStorage {
   using Answer = std::monostate;
   std::map<std::string, uint64_t> bytes;
+  std::map<std::string, CountedChunks> chunks;
 
-  void serialize(auto& archive) { archive(bytes); }
+  void serialize(auto& archive) { archive(bytes, chunks); }
 };
 
 struct Count {
@@ -249,8 +252,9 @@ struct Count {
 
 struct FindRoots {
   using Answer = Roots;
+  bool hurried = false;  ///< Voids all leases, so that no request relies on what it found in the store before this.
 
-  void serialize(auto& /*archive*/) {}
+  void serialize(auto& archive) { archive(hurried); }
 };
 
 /// The run's view, with its layout.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/policy.h"
+#include "coordinator/scheduler/counted_chunks.h"
 #include "coordinator/scheduler/fair_queue.h"
 #include "coordinator/scheduler/plan_cache.h"
 #include "coordinator/scheduler/registry.h"
@@ -100,6 +101,7 @@ struct Context {
   Counters counters;
   /// By user, as of the last pass over the store in this term, with the values that runs have saved since.
   std::map<std::string, uint64_t> stored_bytes;
+  std::map<std::string, CountedChunks> counted_chunks;
   /// Something has happened that may let a waiting run start.
   bool admission_due = true;
   /// Runs whose watchers may now have their answer, or which may have come to rest.

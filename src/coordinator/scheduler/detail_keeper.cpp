@@ -25,14 +25,21 @@ Front front_of(const std::deque<LogEntry>& tail) {
 
 }  // namespace
 
+void DetailKeeper::give_up() {
+  given_up_ = true;
+  changed_ = changed_ && trouble_.empty();
+  context_.touched.insert(run_);
+}
+
 void DetailKeeper::save(std::function<void(bool)> done) {
+  given_up_ = false;
   changed_ = true;
   if (done) waiting_.push_back(std::move(done));
   if (!saving_) write();
 }
 
 void DetailKeeper::tick() {
-  if (saving_ || context_.now() < next_try_) return;
+  if (saving_ || given_up_ || context_.now() < next_try_) return;
   if (changed_ || !has_saved(detail_.entries(), detail_.log.truncated)) save();
 }
 
@@ -101,7 +108,7 @@ void DetailKeeper::write_detail() {
 void DetailKeeper::finish(const Result<store::Blob>& result, const Waiting& waiting) {
   const auto* problem = std::get_if<Problem>(&result);
   trouble_ = problem != nullptr ? problem->message : "";
-  changed_ = changed_ || problem != nullptr;
+  changed_ = problem != nullptr ? !given_up_ : changed_;
   next_try_ = context_.now() + kBetweenLazySaves;
   context_.touched.insert(run_);
   for (const auto& done : waiting) done(problem == nullptr);

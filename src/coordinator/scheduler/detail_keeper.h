@@ -24,6 +24,8 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   bool has_saved(uint64_t entries, bool truncated) const {
     return context_.registry.at(run_).logged + saves_written_ >= entries && (saved_truncated_ || !truncated);
   }
+  /// The run is being deleted, so a save that fails isn't repeated.
+  void give_up();
   bool at_rest() const { return !saving_ && !changed_; }
   /// Why the last save failed, if it did.
   const std::string& trouble() const { return trouble_; }
@@ -48,6 +50,7 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   Waiting waiting_;
   bool changed_ = false;
   bool saving_ = false;
+  bool given_up_ = false;
   bool saved_truncated_ = detail_.log.truncated;
   Instant next_try_;
   std::string trouble_;

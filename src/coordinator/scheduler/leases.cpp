@@ -23,7 +23,7 @@ bool Leases::is_current(const std::optional<Lease>& lease) const {
 bool Leases::use(const std::string& user, const std::optional<Lease>& lease) {
   if (!is_current(lease)) return false;
   User& holder = users_[user];
-  if (lease->issued < holder.floor) return false;
+  if (lease->issued < std::max(holder.floor, floor_)) return false;
   holder.floor = std::max(holder.floor, lease->born);
   holder.awaited.erase(lease->born);
   return true;

@@ -26,6 +26,7 @@ class Leases {
   /// For a try that `use` has refused.
   Lease replace(const std::string& user, const std::optional<Lease>& lease);
   void void_all(const std::string& user);
+  void void_everyones() { floor_ = next_stamp(); }
   void forget_old();
 
  private:
@@ -40,6 +41,7 @@ class Leases {
   const uint64_t scheduler_;
   const std::function<double()> age_;
   uint64_t last_stamp_ = 0;
+  uint64_t floor_ = 0;  ///< For all users.
   std::map<std::string, User> users_;
 };
 

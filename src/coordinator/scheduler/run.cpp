@@ -329,6 +329,7 @@ void Run::record_end(RunState state, std::string error, bool resumable) {
 void Run::stop_saving() {
   if (in<phase::Stopping>()) finish_stop();
   if (detail_) checkpoints_->abandon_transfers();
+  if (detail_) detail_->give_up();
 }
 
 void Run::resume(std::optional<double> time_limit) {
@@ -366,6 +367,8 @@ void Run::describe(RunView& view) const {
 std::string Run::reason_for_waiting() const {
   if (in<phase::Storing>() && !detail_->trouble().empty())
     return "its result can't be stored yet: " + detail_->trouble();
+  if (has_ended(record().state) && detail_ && !detail_->trouble().empty())
+    return "its last values can't be stored yet: " + detail_->trouble();
   if (in<phase::Securing>()) return "its checkpoint is being saved";
   if (const auto* adopting = in<phase::Adopting>(); adopting && !adopting->not_before) {
     if (context_.pool.connected() == 0) return "no worker is available";

@@ -104,6 +104,8 @@ void Run::receive(plan::Rank rank, const protocol::AttemptFailed& failed) {
       attempt().doubt_plan();
       set_back({reporter, "couldn't use the store: " + failed.message});
       return if_store_works([this, reporter] { context_.pool.bench(reporter, context_.now()); });
+    case FailureKind::store_full:
+      return set_back({.cause = failed.message});
     case FailureKind::not_adoptable:
       return set_back(kNotAdoptable);
     default:

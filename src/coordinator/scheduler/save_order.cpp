@@ -4,24 +4,28 @@
 
 namespace loomsplit::coordinator {
 
-uint64_t SaveOrder::add(const protocol::LoggedValue& piece) {
+std::vector<store::ChunkRef> SaveOrder::add(const protocol::LoggedValue& piece) {
   const auto& [last, box, count] = plan_->saved_pieces.at(piece.node);
   if (whole_.has(last, piece.path)) {
     whole_.add({last, piece.path});  // A repeat only moves the marks.
-    return 0;
+    return {};
   }
   const Type& type = plan_->logged.at(last).type;
   auto blob = codec::decode<store::Blob>(piece.data);
   require(std::cmp_equal(blob.bytes(), box.elements() * size_of(type.dtype)), "a saved piece has the wrong size");
   const auto partial = partial_.try_emplace({last, piece.path}).first;
   partial->second[piece.node] = {box, std::move(blob)};
-  if (partial->second.size() < count) return 0;
+  if (partial->second.size() < count) return {};
 
   std::vector<StoredTile> tiles;
-  for (auto& [node, tile] : partial->second) tiles.push_back(std::move(tile));
+  std::vector<store::ChunkRef> chunks;
+  for (auto& [node, tile] : partial->second) {
+    coordinator::append_chunks(tile.blob, chunks);
+    tiles.push_back(std::move(tile));
+  }
   partial_.erase(partial);
   whole_.add({last, piece.path, to_stored(tiles)});
-  return type.bytes();
+  return chunks;
 }
 
 protocol::LogMarks SaveOrder::take_marks() {

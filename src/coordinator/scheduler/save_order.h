@@ -13,8 +13,8 @@ class SaveOrder {
 
   SaveOrder(const PlanPtr& plan, Log& saved) : plan_(plan), whole_(plan, saved, kMaxListBytes) {}
 
-  /// Gives the size of the value that this piece completes, if that is new.
-  uint64_t add(const protocol::LoggedValue& piece);
+  /// Gives the chunks of the value that this piece completes, if that is new.
+  std::vector<store::ChunkRef> add(const protocol::LoggedValue& piece);
   /// As in `LogOrder`, for each piece.
   protocol::LogMarks take_marks();
   LogOrder& whole() { return whole_; }

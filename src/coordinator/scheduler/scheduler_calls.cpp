@@ -260,6 +260,7 @@ uint64_t Scheduler::answer(const Caller& caller, const call::Storage& storage) {
 std::monostate Scheduler::answer(const Caller& caller, call::ReportStorage& report) {
   require_admin(caller, "say what users have stored");
   context_.stored_bytes = std::move(report.bytes);
+  context_.counted_chunks = std::move(report.chunks);
   return {};
 }
 
@@ -280,15 +281,18 @@ std::optional<Successor> Scheduler::answer(const Caller& caller, call::Reach& re
   return handover_.hear(std::move(reach), context_.now());
 }
 
-Roots Scheduler::answer(const Caller& caller, const call::FindRoots& /*find*/) {
+Roots Scheduler::answer(const Caller& caller, const call::FindRoots& find) {
   require_admin(caller, "list what the store must keep");
   context_.registry.confirm_by_writing();
+  if (find.hurried) leases_.void_everyones();
   Roots roots;
   for (const auto& [id, run] : runs_) run->append_roots(roots);
   context_.plans.append_chunks(roots.chunks);
   roots.documents.reserve(context_.registry.runs().size());
   for (const auto& [id, record] : context_.registry.runs()) {
     roots.documents.push_back({id, record.user, record.detail, record.may_execute()});
+    if (find.hurried && !is_at_rest(id) && record.attempts > 0)
+      roots.attempts.push_back(store::holder_for(id, record.attempts));
   }
   return roots;
 }

@@ -144,6 +144,9 @@ Health Front::health() {
               .problem = census.outdone,
               .warnings = census.problems};
     std::ranges::move(router_.etcd_troubles(), std::back_inserter(health.warnings));
+    for (const std::string& node : janitor_.short_of_room()) {
+      health.warnings.push_back(fmt::format("the storage node {} is short of room: delete runs or uploads", node));
+    }
   } catch (const Error& error) {
     health.problem = error.what();
   }

@@ -56,7 +56,9 @@ LogPage Front::logged(const Caller& caller, RunId run, uint64_t from, Duration w
   RunView view = router_.call(caller, call::Watch{run, capped(wait), from});
   const auto has_no_news = [&] { return view.record.logged <= from && !view.at_rest; };
   // A run can end a moment before its last values are stored. A caller who doesn't wait stops at an empty page.
-  const auto would_mislead = [&] { return wait <= Duration{} && has_ended(view.record.state) && has_no_news(); };
+  const auto would_mislead = [&] {
+    return wait <= Duration{} && has_ended(view.record.state) && has_no_news() && !view.waiting;
+  };
   if (would_mislead()) view = router_.call(caller, call::Watch{run, kSettlingTime, from});
   if (would_mislead())
     fail(ErrorKind::unavailable, "run {} has ended, but the end of its log has yet to be stored", run);
@@ -74,10 +76,11 @@ LogPage Front::logged(const Caller& caller, RunId run, uint64_t from, Duration w
   return page;
 }
 
-/// A run can end a moment before its last values and its last checkpoint are stored.
+/// A run can end a moment before its last values and its last checkpoint are stored. If the store refuses them, what
+/// it has is given.
 RunRecord Front::settled_record(const Caller& caller, RunId run) {
   RunView view = router_.call(caller, call::Watch{run});
-  const auto is_settling = [&] { return has_ended(view.record.state) && !view.at_rest; };
+  const auto is_settling = [&] { return has_ended(view.record.state) && !view.at_rest && !view.waiting; };
   if (is_settling()) view = router_.call(caller, call::Watch{run, kSettlingTime, UINT64_MAX});
   if (is_settling()) fail(ErrorKind::unavailable, "run {} has ended, but its last values have yet to be stored", run);
   return std::move(view.record);

@@ -97,6 +97,7 @@ void Janitor::maintain(const std::stop_token& stop) {
       urgent_tries = done ? 0 : std::max(0, urgent_tries - 1);
       const bool hurry = urgent_tries > 0 || (done && rest == Duration{});
       next_pass = hurry ? Clock::now() + short_rest : std::max(Clock::now() + rest, began + options_.maintain_every);
+      if (!short_of_room().empty()) next_pass = Clock::now() + std::max(kLookEvery, Clock::now() - began);
     }
   }
 }
@@ -109,7 +110,7 @@ bool Janitor::pass(const std::optional<state::Leader>& leader, const std::stop_t
   try {
     store::MaintenanceReport report = store::Maintenance(store_).run(
         [&] { return live_chunks(either.get_token()); }, either.get_token(), [this] { return may_collect(); },
-        std::bind_front(&Janitor::describe_loss, this));
+        std::bind_front(&Janitor::describe_loss, this), [this] { return attempts_; });
     if (either.stop_requested()) return false;
     if (!report.loss.empty()) spdlog::error("{}", report.loss);
     const std::lock_guard lock(report_mutex_);
@@ -137,7 +138,9 @@ std::string Janitor::describe_loss(const std::vector<store::ChunkRef>& lost) {
 }
 
 std::vector<store::ChunkRef> Janitor::live_chunks(const std::stop_token& stop) {
-  Roots roots = router_.call({.admin = true}, call::FindRoots{});
+  const bool hurried = !short_of_room().empty();
+  Roots roots = router_.call({.admin = true}, call::FindRoots{hurried});
+  attempts_ = hurried ? std::optional(std::move(roots.attempts)) : std::nullopt;
   roots_are_partial_ = roots.partial;
   for (const Shared<Submission>& submission : roots.submissions) append_chunks(*submission, roots.chunks);
   std::erase_if(known_, [&](const auto& entry) {
@@ -163,9 +166,9 @@ std::vector<store::ChunkRef> Janitor::live_chunks(const std::stop_token& stop) {
   for (auto& [user, chunks] : by_user) {
     std::ranges::sort(chunks);
     chunks.erase(std::unique(chunks.begin(), chunks.end()), chunks.end());
-    const store::Blob distinct{std::move(chunks)};
-    usage.bytes[user] = distinct.bytes();
-    append_chunks(distinct, roots.chunks);
+    for (const store::ChunkRef& chunk : chunks) usage.bytes[user] += disk_bytes(chunk);
+    usage.chunks.emplace(user, chunks);
+    std::ranges::copy(std::exchange(chunks, {}), std::back_inserter(roots.chunks));
   }
   router_.call({.admin = true}, std::move(usage));
   return std::move(roots.chunks);

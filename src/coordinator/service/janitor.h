@@ -20,6 +20,8 @@ struct JanitorOptions {
   uint64_t max_etcd_bytes = uint64_t{6} << 30;
   /// See `store::NodeWatch`. A return ends any rest.
   std::function<std::stop_token()> next_return = [] { return std::stop_token(); };
+  /// The storage nodes that are. Passes then come often, and in a hurry.
+  std::function<std::vector<std::string>()> short_of_room = [] { return std::vector<std::string>(); };
 };
 
 /// While this coordinator is elected: compacts etcd's history, repairs and collects the store, and tells the scheduler
@@ -32,6 +34,7 @@ class Janitor {
   /// On any coordinator: throws if etcd had too much in use when it was last asked. The error is `unavailable`, since
   /// `refused` would be false of a repeated submission.
   void check_room_in_etcd() const;
+  std::vector<std::string> short_of_room() const { return options_.short_of_room(); }
   void set_extra_roots(UsersLiveChunks roots, NameHolders name_holders = {});
   /// Of this term: an earlier one's says nothing about what the store has been through since.
   std::optional<store::MaintenanceReport> last_report() const;
@@ -62,6 +65,7 @@ class Janitor {
   std::map<RunId, Known> known_;
   std::vector<std::string> doubts_;  ///< Why the last list of live chunks may lack some.
   bool roots_are_partial_ = false;
+  std::optional<std::vector<store::Claim>> attempts_;  ///< Of the last list, if that was made in a hurry.
 
   std::mutex roots_mutex_;
   UsersLiveChunks extra_roots_;

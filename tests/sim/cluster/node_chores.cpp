@@ -79,7 +79,8 @@ runtime::Resume Node::load_checkpoint(const plan::WorkerPlan& plan, const protoc
   return resume;
 }
 
-std::vector<store::Blob> Node::put(std::span<const ByteView> values, const std::atomic<bool>& /*abandoned*/) {
+std::vector<store::Blob> Node::put(protocol::AttemptId /*attempt*/, std::span<const ByteView> values,
+                                   const std::atomic<bool>& /*abandoned*/) {
   need_store();
   std::vector<store::Blob> blobs;
   for (const ByteView value : values) blobs.push_back(stage_.store.put(value));

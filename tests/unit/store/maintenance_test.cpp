@@ -82,15 +82,60 @@ TEST(SweepGuard, SparesWhatHadGraceAtAnyTimeInTheSweep) {
   const Instant start;
   const Digest digest = digest_of("a");
   EXPECT_FALSE(guard.may_remove(0, digest));
-  guard.protect(digest, start + 60s);
-  guard.protect(digest, start + 1s);
+  guard.protect(digest, {start + 60s});
+  guard.protect(digest, {start + 1s});
   const uint64_t early = guard.begin_sweep(start + 59s);
   EXPECT_FALSE(guard.may_remove(early, digest));
   const uint64_t late = guard.begin_sweep(start + 60s);
   EXPECT_FALSE(guard.may_remove(early, digest));
   EXPECT_TRUE(guard.may_remove(late, digest));
-  guard.protect(digest, start + 61s);
+  guard.protect(digest, {start + 61s});
   EXPECT_FALSE(guard.may_remove(late, digest));
+}
+
+TEST(SweepGuard, InAHurrySparesOnlyWhatIsFirmOrHasAHolderLeft) {
+  SweepGuard guard;
+  const Instant start, hour = start + 1h;
+  const auto spared = [&](Duration when, const absl::flat_hash_set<Claim>& attempts) {
+    const uint64_t sweep = guard.begin_sweep(start + when);
+    guard.protect(digest_of("n"), {hour, start + when, 9});
+    guard.hurry(sweep + 1, {});
+    guard.hurry(sweep, attempts);
+    std::string names;
+    for (const char* name : {"f", "a", "s", "r", "n"}) names += guard.may_remove(sweep, digest_of(name)) ? "" : name;
+    return names;
+  };
+  guard.protect(digest_of("f"), {hour, start + 10s});
+  guard.protect(digest_of("a"), {hour, start, 1});
+  guard.protect(digest_of("a"), {hour, start, 2});
+  guard.protect(digest_of("s"), {hour, start, 3});
+  guard.expect_more_from(3, start + 20s);
+  guard.protect(digest_of("r"), {hour, start, SweepGuard::kEarlierHolders});
+  EXPECT_EQ(spared(1s, {1, 2}), "fasrn");
+  EXPECT_EQ(spared(11s, {2, 4}), "asrn");
+  EXPECT_EQ(spared(12s, {4}), "sn");
+  EXPECT_EQ(spared(21s, {4}), "n");
+}
+
+TEST(Collection, InAHurryEndsTheGracesOfEndedAttemptsAndWholeUploadsButNoBackups) {
+  const TestCluster cluster(1, {.named_grace = 0s});
+  Client client(cluster.refs, cluster.credentials);
+  const auto hurry = [&] {
+    Maintenance(client).run([] { return std::vector<ChunkRef>(); }, {}, [] { return true; }, {},
+                            [] { return std::vector{holder_for(1, 2)}; });
+  };
+  const ChunkRef ended = client.put_chunk("ended", Grace::of_attempt, holder_for(1, 1));
+  const ChunkRef running = client.put_chunk("running", Grace::of_attempt, holder_for(1, 2));
+  const ChunkRef under_way = client.put_chunk("under way", Grace::sent, 7),
+                 whole = client.put_chunk("whole", Grace::sent, 7);
+  client.missing({&whole, 1}, Grace::named, 7);
+  hurry();
+  EXPECT_EQ(client.missing(std::vector{ended, running, under_way, whole}, Grace::named), (std::vector{ended, whole}));
+
+  const ChunkRef backed_up = client.put_chunk("backed up", Grace::of_attempt, holder_for(1, 1));
+  Maintenance(client).hold(3600);
+  hurry();
+  EXPECT_EQ(cluster.good_copies(backed_up), 1);
 }
 
 TEST(Collection, RemovesOnlyDeadChunksWhoseGraceIsOver) {

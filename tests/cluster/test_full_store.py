@@ -1,0 +1,81 @@
+"""A store whose disk is full: a small tmpfs, in a mount namespace of the test's own."""
+
+import os
+import shutil
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+from launch_support import eventually
+from testbed import isolated, run, why_no_namespaces
+
+import loomsplit as ls
+
+MIB = 1 << 20
+
+
+def logistic(saves):
+    def program(x):
+        def step(i, x):
+            ls.cond(i < saves, lambda: ls.save("x", x), lambda: None)
+            return 3.9 * x * (1 - x)
+
+        return {"x": ls.fori_loop(0, 2**60, step, x, name="time")}
+
+    return program
+
+
+def noise(mib):
+    return np.random.default_rng().uniform(0.1, 0.9, int(mib * MIB) // 8)
+
+
+def one_user_fills_it_and_frees_it(cluster, disk):
+    ann, bob = (ls.connect(cluster.url, user=name) for name in ("ann", "bob"))
+    kept = bob.upload(values := noise(8))
+    x = noise(4)
+    filler = ann.submit(ls.trace(logistic(2**60), x=x), {"x": x}, workers=1)
+    failure = eventually(lambda: filler.status()["failures"])[0]
+    assert failure["worker"] is None and "disk is full" in failure["cause"]
+    assert "short of room" in cluster.health()["warnings"][0]
+    small = bob.submit(ls.trace(lambda x: {"y": ls.sum(ls.shard(x, axis=0))}, x=values), {"x": kept}, workers=2)
+    assert small.wait(60)["placement"]["workers"] == 2
+
+    eventually(lambda: len(filler.saved("x")) >= 30)
+    filler.cancel()
+    with pytest.raises(ls.Refused, match="disk is full"):
+        ann.upload(noise(200))
+    saved = len(filler.saved("x"))
+    assert np.array_equal(filler.saved("x")[0], x)
+    filler.delete()
+    for _ in range(2):
+        eventually(lambda: shutil.disk_usage(disk).free > 3 * saved * MIB, seconds=30)
+        bob.upload(noise(3 * saved)).delete()
+    assert np.array_equal(kept.read(), values)
+
+
+def a_cancelled_run_is_read_and_deleted(cluster, disk):
+    x = noise(0.01)
+    cancelled = cluster.submit(ls.trace(logistic(5), x=x), {"x": x}, checkpoint_every=0.05)
+    eventually(lambda: len(cancelled.saved("x")) == 5 and any(c["durable"] for c in cancelled.status()["checkpoints"]))
+    with open(f"{disk}/filler", "wb") as filler:  # What is left is for etcd.
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk).free - 10 * MIB)
+    cancelled.cancel()
+    assert len(cancelled.saved("x")) == 5 and cancelled.state("time").iteration > 0 and not list(cancelled.logs())
+    cancelled.delete()
+    assert not cluster.runs()
+
+
+@pytest.mark.parametrize("scene", [one_user_fills_it_and_frees_it, a_cancelled_run_is_read_and_deleted])
+def test_on_a_full_disk(tmp_path, scene):
+    if reason := why_no_namespaces():
+        pytest.skip(f"namespaces can't be made here: {reason}")
+    environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
+    subprocess.run(isolated(sys.executable, __file__, tmp_path, scene.__name__), env=environment, check=True)
+
+
+if __name__ == "__main__":
+    run("ip", "link", "set", "lo", "up")
+    run("mount", "-t", "tmpfs", "-o", "size=300m,mode=700", "disk", sys.argv[1])
+    with ls.LocalCluster(workers=2, dir=f"{sys.argv[1]}/cluster", worker_memory="300MB") as started:
+        globals()[sys.argv[2]](started, sys.argv[1])

@@ -76,7 +76,8 @@ disk. Since that is now met more often, the reason travels with the standing, an
 **The last second.** Marks miss a rollback shorter than their period. I was going to leave that as a caveat, but with the
 keeper's hearing stopped to make the window certain, a restart of all lost the write in 3 tries of 8. Now the member with the
 shortest log starts only once the others commit: 0 of 8. It used to give up after 30 s, in case their etcd hung. That was the same mistake
-again, since a cut between those two looks alike. Now it goes ahead only when one of them says that its own etcd fails.
+again, since a cut between those two looks alike. My first remedy had each keeper ask its own etcd's port, and tell the others if that
+failed. An independent check lost a run with one firewall rule on that port. Now only an etcd that has exited with an error is passed over, and a hang is waited for.
 
 **Members that differ.** When the third coordinator returned to the fooled pair, the audit did notice. But it called the only copy of the run
 damage, and replaced it without a word in `health`. Records that pass their checksums and are outvoted may be either damage or another history, and after a

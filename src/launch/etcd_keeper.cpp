@@ -7,7 +7,6 @@
 #include <ctime>
 
 #include "base/file.h"
-#include "net/http_client.h"
 #include "state/membership.h"
 
 namespace loomsplit::launch {
@@ -38,17 +37,6 @@ void set_aside(const fs::path& data, const fs::path& place) {
   fs::remove_all(place);
   fs::rename(data, place);
   sync_directory(data.parent_path());
-}
-
-/// etcd answers there whether or not it reaches a majority.
-bool serves_peers(const Config& config) {
-  try {
-    net::HttpClient({config.own_coordinator()->at(&Ports::etcd_peers), config.tls})
-        .call({.target = "/version", .timeout = 3s});
-    return true;
-  } catch (const Error&) {
-    return false;
-  }
 }
 
 bool answers(const Config& config) {
@@ -212,13 +200,11 @@ void EtcdKeeper::watch() {
     backoff_.note_exit(etcd_->age());
     return end_etcd();
   }
+  if (etcd_->age() > kSettledAge) witness_.set_failing(false);
   if (Clock::now() < next_tick_) return;
   next_tick_ = Clock::now() + kTickPeriod;
   has_opened_log_ = has_opened_log_ || answers(config_);
   const std::vector<Standing> peers = tick();
-  // A member that waits for this one goes ahead on its word, and never after a time of its own.
-  if (has_opened_log_ || etcd_->age() > kSettledAge)
-    witness_.set_failing(others(peers).size() < peers.size() && !serves_peers(config_));
   look_for_damage(peers);
   const Standing self = witness_.standing();
   if (is_superseded(self, peers, config_.coordinators.size())) {

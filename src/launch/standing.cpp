@@ -189,7 +189,7 @@ Decision decide(const Situation& now) {
   if (!others_go_first(now)) return {Decision::resume};
   return {Decision::wait,
           "the others may hold changes that this disk has lost, and go first. If this lasts, check that their etcds "
-          "reach each other, or see `loomsplit recover --help`"};
+          "run and reach each other, or see `loomsplit recover --help`"};
 }
 
 }  // namespace loomsplit::launch

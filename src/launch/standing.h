@@ -47,7 +47,7 @@ struct Standing {
   bool running = false;
   bool has_started = false;  ///< The machine has had data, on whatever disk.
   bool has_voted = false;    ///< This process has run etcd, so its memory vouches for the disk.
-  bool failing = false;      ///< Its etcd has just ended with an error, or hangs.
+  bool failing = false;      ///< Its etcd has just ended with an error. A hang doesn't count: a cut looks the same.
   LogPosition log_end;       ///< When this process started.
   std::string trouble;       ///< What an operator should know.
 

@@ -108,14 +108,15 @@ def test_one_of_two_lost_coordinators_waits_for_the_other_and_all_say_why(cluste
     assert c.has("first") and a.has("first")
 
 
-def test_a_member_goes_ahead_when_one_that_it_waits_for_says_that_its_etcd_hangs(cluster):
-    a, b, c = cluster
-    wait_until_witnessed(b, c)
-    wait_until_witnessed(b, c)
+def test_a_member_waits_for_one_whose_etcd_hangs_since_a_cut_looks_the_same(cluster):
+    a, b, _ = cluster
     a.kill()
     (etcd,) = (child for child in b.children() if child.name() == "etcd")
     etcd.suspend()
     a.start()
+    assert_no_etcd_starts(a)
+    assert a.said("and go first")
+    etcd.resume()
     assert a.has("first")
 
 

@@ -232,8 +232,14 @@ def stalls(history, run):
             yield events[0]["start" if key == "starting" else "end"], events[-1]["start"]
 
 
-def stall_deadline(history, start):
-    """A fault that strikes before a run is back starts its timeout again. One that comes later excuses nothing."""
+def stall_deadline(history, run, start):
+    """A fault that strikes before a run is back starts its timeout again. One that comes later excuses nothing,
+    and nor does a worker's fault that cost this run no attempt."""
+    statuses = [view["got"] for view in history.views(run)]
+    setbacks = {each["at"] for status in statuses for each in status.get("failures", []) + status.get("moves", [])}
+
+    def has_set_back(fault):
+        return any(fault["start"] <= at <= fault["end"] + 1 for at in setbacks)  # A short pause is noticed at its end.
 
     def timeout_at(time):
         return SCHEDULER_TIMEOUT if history.under(["coordinator"], time, time) else WORKER_TIMEOUT
@@ -242,7 +248,7 @@ def stall_deadline(history, start):
     for fault in history.faults:
         if fault["scope"] in ("majority", "space"):
             excuses.append((fault["start"], fault["end"] + SCHEDULER_TIMEOUT))
-        else:
+        elif fault["scope"] == "coordinator" or has_set_back(fault):
             excuses += [(time, time + timeout_at(time)) for time in fault.get("strikes", [fault["start"]])]
     deadline = start + timeout_at(start)
     for since, until in sorted(excuses):
@@ -261,7 +267,7 @@ def no_hang(history):
         if views and views[-1]["got"]["state"] in ("queued", "running"):
             yield f"run {run} never ended: {views[-1]['got']}"
         for start, end in stalls(history, run):
-            if end > stall_deadline(history, start):
+            if end > stall_deadline(history, run, start):
                 yield f"run {run} stood still for {end - start:.1f} s, from {start:.1f}"
 
 

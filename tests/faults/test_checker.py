@@ -183,7 +183,14 @@ def test_a_fault_starts_the_timeout_again_unless_that_has_run_out(faults, second
     for scope, after in faults:
         struck = record["running"]["end"] + after
         record[f"fault at {after}"] = {**record["fault"], "scope": scope, "start": struck, "end": struck + 1}
+        record["ended"]["got"].setdefault("failures", []).append({"at": struck + 0.5})
     assert broken_checks(record) == (set() if passes else {"no_hang"})
+
+
+def test_a_fault_that_costs_the_run_no_attempt_gives_it_no_more_time():
+    stall(record := true_record(), 8.9)
+    record["fault"].update(scope="worker", start=98, end=99)
+    assert broken_checks(record) == {"no_hang"}
 
 
 def test_an_outage_excuses_no_stall_long_after_its_end():

@@ -27,24 +27,24 @@ costs 0.15 µs in the transport and about as much again above it. The route isn'
 
 ## What was tried
 
-The transport alone, 32 workers, a tree of radix 8, in µs. Each row has ten runs, by turns, from the five quiet passes of six.
+The transport alone, 32 workers, a tree of radix 8, in µs. Each row has ten runs, by turns, from five passes; in a sixth, on a busy host, all took 8 to 16.
 The switches are in `alternatives/local-sum-knobs.patch`.
 
 | Sending a turn's packets | Median | Range |
 | --- | --- | --- |
-| One fence for all; take back the next packet's lines afterwards | 6.2 | 5.4–9.1 |
+| One fence for all; take back the next packet's lines afterwards | 6.1 | 5.4–9.1 |
 | The same, with no prefetch | 6.7 | 5.1–9.1 |
-| Write all bodies, then publish all first lines in a tight loop | 8.7 | 6.6–9.8 |
+| Write all bodies, then publish all first lines in a tight loop | 9.1 | 6.6–9.8 |
 | **Ask for every ring's lines, then write** | 5.7 | 4.9–6.5 |
 
 - **One fence for a turn's packets, and no flag on the board for a worker that has its core to itself.** Among 8 cores the tree fell
-  from 4.4–5.7 µs to 3.0–4.1, on three machines. On 32 cores the main job didn't move: 15,300–19,600 iterations a second against
+  from 4.8 µs (2.7–5.7) to 3.5 (3.0–4.1), on three machines. On 32 cores the main job didn't move: 15,300–19,600 iterations a second against
   16,600–19,600, over three alternating passes. The probe above had already said that fences are cheap.
 - **A ring whose reader watches one counter** (`alternatives/ring-with-a-head.patch`) needs no zeroing, but adds a dependent miss. Among 8
   cores it took 2.6–4.6 µs, against 2.7–4.7. Dropped.
 - **Spinning without yielding where a worker isn't bound** gained nothing on a quiet machine. On a busy one, two workers that landed on one
   core waited 80 µs for each other at every hop. It was taken out again.
-- **A butterfly within the machine,** in thousands of iterations a second, over three passes:
+- **A butterfly within the machine,** in thousands of iterations a second, over three passes, without each graph's first run:
 
 | | Tree | Radix 4 | Radix 8 | All to all |
 | --- | --- | --- | --- | --- |

@@ -25,6 +25,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [boxes.md](boxes.md) | State and loads in boxes, checking the graph after each pass, and canonical forms |
 | [deep-halos.md](deep-halos.md) | Repeating a neighbour's work to save exchanges, within a body and across iterations |
 | [exchanges.md](exchanges.md) | All-reduces, loop rotation, lost packets, and why workers are unbound between machines |
+| [wide-sums.md](wide-sums.md) | Routes by turns on 64 machines, and counting the slowest packet |
 | [hops.md](hops.md) | Fewer hops an iteration: mirrored halos, exchanged sums and lanes |
 | [routes.md](routes.md) | Routing sums and broadcasts by the costs of links |
 | [rerolling.md](rerolling.md) | Batching the alike operations of an unrolled program |
@@ -55,6 +56,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [checkpoint-levels.md](checkpoint-levels.md) | Why checkpoints go to partners, how they are spaced, and what they still cost |
 | [transport.md](transport.md) | Rings, sockets and waiting, between workers |
 | [cores.md](cores.md) | 64 workers on 32 cores: binding, yielding, the radix, and the gap that is left |
+| [local-sums.md](local-sums.md) | Why a sum among 32 cores takes 11 µs when the hardware needs 1.4, and what didn't help |
 | [stalls.md](stalls.md) | Two stalls in the main job, and the options for its iterations that lost |
 | [sharing.md](sharing.md) | Why many runs at once lost throughput: caches, turns and batched writes |
 | [loading.md](loading.md) | Large inputs: a nearby node's files, and a cache in memory that isn't promised |

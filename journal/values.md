@@ -62,9 +62,11 @@ matrix is refused.
 
 A sum of arguments has room for both terms' entries. The spares used to repeat real cells with a zero, so `with_data` filled
 them and `0 * inf` gave NaN. Masking each product costs a pass, and an extra column of zeros spoils the halos. They now lie
-after `indptr[-1]`, as SciPy's own unused room does, so no product reads them and `indptr` is SciPy's. Fixing `nnz` from the
-example would be exact, but would refuse later patterns. What still differs follows from static shapes: `nnz` counts the spares,
-and a cell that cancels stays as a stored zero.
+after `indptr[-1]`, as SciPy's own unused room does, so no product reads them and `indptr` is SciPy's. At first `data` showed
+the spares as zeros, and an independent check got 0 from `(A + B).data.min()` where SciPy gives 3. Now a function that looks at a sum's
+entries takes their number from the examples, and the run checks it, and that none cancelled. That refuses some later patterns, but only
+for such functions. Two cases still differ in silence: a cancelled cell times an infinity, and cells that cancel in a sum which a loop
+or branch has passed on, since the state holds only the entries.
 
 `M *= c` could have changed the matrix under all its names, but not across a loop's iterations, so it is refused as for arrays.
 A bool COO matrix with a repeated entry is refused because SciPy itself gives 2 in a product and 1 after `tocsr()`.

@@ -135,12 +135,15 @@ def test_entries_come_in_the_callers_order(matrix, format, closed_over):
         compare(matrix, values, *case, closed_over)
 
 
-@pytest.mark.parametrize("matrix", ["A + B", "A.T + C", "A.tocsr()", "A.T.tocsr()", "A.multiply(D)"])
+@pytest.mark.parametrize("matrix", [
+    "A + B", "A.T + C", "2 * (A + B) + C.T", "(A + B).T.tocsr()", "A.tocsr()", "A.T.tocsr()", "A.multiply(D)",
+])
 def test_a_new_pattern_has_scipys_order(matrix):
     for seed in SEEDS:
         matrices, arrays = random_case([seed, *matrix.encode()], ["csr", "csc", "coo"], may_repeat=False)
         matrices = {name: A if A.format == "coo" else A.sorted_indices() for name, A in matrices.items()}
-        compare(matrix, ["M.data", "row(M)", "col(M)", "np.array(M.nnz)"], matrices, arrays, "ABC")
+        for closed_over in ("ABC", "B", ""):
+            compare(matrix, ["M.data", "row(M)", "col(M)", "np.array(M.nnz)"], matrices, arrays, closed_over)
 
 
 def test_every_documented_name_is_compared():
@@ -157,10 +160,10 @@ EDGES = scipy.sparse.coo_matrix(([1.0, 2, 3], ([2, 0, 1], [0, 2, 1])))
 REPEATS = scipy.sparse.coo_matrix(([1.0, 2, 3, 4], ([2, 0, 1, 2], [0, 2, 1, 0])))
 
 
-def test_a_sum_of_arguments_has_scipys_entries_and_then_zeros():
+def test_a_sum_of_arguments_has_scipys_entries():
     A, B = EDGES.tocsr(), scipy.sparse.eye(3, format="csr")
     assert_same(local(lambda A, B: (A + B).indptr, A=A, B=B), (A + B).indptr)
-    assert_same(local(lambda A, B: with_data(A + B, np.exp).data, A=A, B=B), [*np.exp((A + B).data), 0], ulps=2)
+    assert_same(local(lambda A, B: with_data(A + B, np.exp).data, A=A, B=B), np.exp((A + B).data), ulps=2)
 
     def rebuilt(A, B):
         S = A + B
@@ -190,6 +193,10 @@ def test_a_file_has_the_order_in_which_scipy_reads_it(symmetry, tmp_path):
     (lambda A: A.data, REPEATS, None, r"repeats an entry.*\(at test_sparse_against"),
     (lambda A: A.data, EDGES, REPEATS, "repeats an entry"),
     (lambda A: A.data, EDGES.tocsr(), EDGES, "has another order"),
+    (lambda A: (A + A.T).data, EDGES.tocsr(), scipy.sparse.eye(3, k=0, format="csr")[[1, 2, 0]], "another number"),
+    (lambda A: (2 * (A - A)).data, EDGES.tocsr(), None, "some of them are zero"),
+    (lambda A: (A - A.T).with_data(np.ones(3)).toarray(), EDGES.tocsr(), None, "some of them are zero"),
+    (lambda A: (A + ls.csr_matrix((A.data, 2 - A.indices, A.indptr), A.shape)).data, EDGES.tocsr(), None, "unknown"),
     (lambda A: A.indptr, EDGES, None, "COO matrix has no indptr"),
     (lambda A: A.indptr, EDGES.tocsc(), EDGES.tocsr(), "another format"),
     (lambda A: A @ np.ones(1), scipy.sparse.coo_matrix(([True, True], ([0, 0], [0, 0]))), None, "counts twice"),

@@ -29,4 +29,6 @@ class SparseArgument:
             self.order_matters = True
             return None if format == "csr" else new_input(name + ORDER_SUFFIX, ArrayType(data.shape, INT64))
 
-        self.matrix = SparseMatrix(Pattern(indptr, indices, csr.shape), data, Listing(format, places, repeats))
+        pattern = Pattern(indptr, indices, csr.shape)
+        pattern.like(lambda: Pattern(csr.indptr, csr.indices, csr.shape).example_cells())
+        self.matrix = SparseMatrix(pattern, data, Listing(format, places, repeats))

@@ -21,7 +21,7 @@ from .._reductions import accumulable
 from .._scipy import (
     REPEATS_HAVE_NO_PLACE, Sparse, as_csr, count_repeats, entry_places, is_scipy_sparse, is_sparse, listed_format,
 )
-from .._shapes import arange, broadcast_to, zeros
+from .._shapes import arange, broadcast_to, pad, zeros
 from .._tracing import user_operator
 from ..errors import Invalid, InvalidType
 from .entries import Entries, Listing
@@ -41,6 +41,7 @@ class SparseMatrix(Sparse):
         self._pattern, self._entries, self._listing = pattern, Entries(data), listing
         self._by_columns = False  # It is the transpose of what the pattern says.
         self._is_hinted = False
+        self._sum: SparseMatrix | None = None  # The sum that gave the pattern, from which SciPy drops what cancels.
         self.dtype: DType = data.dtype
         self._given_dtype = self.dtype  # Small integers are stored widened, but multiply as what they were.
 
@@ -50,11 +51,11 @@ class SparseMatrix(Sparse):
 
     @property
     def nnz(self) -> int:
-        return self._pattern.nnz + self._listing.repeats
+        return self._count() + self._listing.repeats
 
     @property
     def data(self) -> Array:
-        return as_view(self._listed(self._values()), self.stored)
+        return as_view(self._listed(self.stored), self.stored)
 
     @data.setter
     def data(self, values: ArrayLike) -> None:
@@ -76,6 +77,7 @@ class SparseMatrix(Sparse):
     @property
     def indptr(self) -> Array:
         pattern = self._pattern.transposed()[0] if self._compressed_format() == "csc" else self._pattern
+        self._expect_scipys_cells()
         return asarray(pattern.indptr).copy()
 
     @property
@@ -108,11 +110,13 @@ class SparseMatrix(Sparse):
         if shape_of(data) != (self.nnz,):
             raise Invalid(f"{self!r} needs values of shape ({self.nnz},), but got {shape_of(data)}")
         if places is not None:
-            data = _derived(lambda x, at: zeros(self.nnz, x.dtype).at[at].set(x), asarray(data), places)
+            data = _derived(lambda x, at: zeros(self.stored_count, x.dtype).at[at].set(x), asarray(data), places)
+        elif spares := self.stored_count - self.nnz:
+            data = _derived(lambda x: pad(x, (0, spares)), asarray(data))
         return self.with_stored(data)
 
     def with_stored(self, values: Operand) -> SparseMatrix:
-        return self._with(_entries=Entries(values), dtype=values.dtype, _given_dtype=values.dtype)
+        return self._with(_entries=Entries(values), dtype=values.dtype, _given_dtype=values.dtype, _sum=None)
 
     def copy(self) -> SparseMatrix:
         return self._with(_entries=Entries(self.stored.copy()))
@@ -226,7 +230,7 @@ class SparseMatrix(Sparse):
     __rmul__, dot = __mul__, __matmul__
 
     def __repr__(self) -> str:
-        return f"SparseMatrix({self.dtype}[{self.shape[0]},{self.shape[1]}], {self.nnz} entries)"
+        return f"SparseMatrix({self.dtype}[{self.shape[0]},{self.shape[1]}], {self.stored_count} entries)"
 
     def hinted(self) -> SparseMatrix:
         """Its products carry a hint on their rows."""
@@ -261,11 +265,27 @@ class SparseMatrix(Sparse):
     def _places(self) -> Array | None:
         if self._listing.repeats:
             raise Invalid(REPEATS_HAVE_NO_PLACE)
-        return self._listing.places()
+        places = self._listing.places()
+        return places if places is None else self._first_of(places)
+
+    def _expect_scipys_cells(self) -> None:
+        if self._sum is not None:
+            in_use = self._sum._pattern.without_spares
+            none_cancel = _derived(lambda x: in_use(x.astype(BOOL), True).all(), self._sum.stored)
+            check(none_cancel, "the graph takes the entries of a sum of matrices, but some of them are zero")
+
+    def _count(self) -> int:
+        self._expect_scipys_cells()
+        return self._pattern.count()
+
+    def _first_of(self, stored: Array) -> Array:
+        if (count := self._count()) < len(stored):
+            stored = _derived(lambda x: x[:count].copy(), stored)
+        return stored
 
     def _listed(self, stored: Array) -> Array:
         """An element for each entry, in SciPy's order."""
-        return stored if (places := self._places()) is None else _derived(Array.take, stored, places)
+        return self._first_of(stored) if (places := self._places()) is None else _derived(Array.take, stored, places)
 
     def _compression(self) -> str:
         """The format of SciPy's sum of this matrix and another."""
@@ -291,7 +311,7 @@ class SparseMatrix(Sparse):
         return result.astype(self.dtype) if result.dtype.kind == self.dtype.kind else result
 
     def _mapped(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
-        return self.with_stored(_derived(function, self.stored, *others))
+        return self.with_stored(_derived(function, self.stored, *others))._with(_sum=self._sum)
 
     def _promoted(self, other: DType) -> SparseMatrix:
         dtype = _widened(np.promote_types(self._given_dtype, other))
@@ -415,7 +435,8 @@ def _combined(function: Callable[[Any, Any], Array], a: Any, b: Any) -> SparseMa
 
     parts = [x.stored if at is None else _derived(spread, x.stored, at) for x, at in zip((a, b), places)]
     total: SparseMatrix = a.with_stored(_derived(function, *parts))
-    return total._with(_pattern=pattern, _is_hinted=a._is_hinted or b._is_hinted)._sorted(by_columns)
+    total = total._with(_pattern=pattern, _is_hinted=a._is_hinted or b._is_hinted)
+    return total._with(_sum=total.copy())._sorted(by_columns)
 
 
 def sparse_operator(function: str, a: Any, b: Any) -> SparseMatrix | Array:

@@ -6,6 +6,7 @@ it out too, and give each worker just the rows that it needs.
 
 from __future__ import annotations
 
+import functools
 from collections.abc import Callable, Hashable
 from typing import NamedTuple
 
@@ -18,6 +19,7 @@ from .._elementwise import equal, not_equal, where
 from .._reductions import argsort, cumsum
 from .._shapes import arange, concatenate, full, zeros
 from .._tracing import current_trace, device
+from ..errors import Invalid
 
 
 class Pattern:
@@ -27,13 +29,11 @@ class Pattern:
         """Spares fill the room of a sum after `indptr[-1]`, where products don't look. They may hold any value."""
         self.indptr, self.indices, self.shape, self.nnz = indptr, indices, shape, len(indices)
         self.has_spares, self._is_trusted = has_spares, True
-        if has_spares:
-            current_trace().memo["has spares", indptr.node] = True
 
     @staticmethod
     def of_user(indptr: Array, indices: Array, shape: tuple[int, int]) -> Pattern:
-        pattern = Pattern(indptr, indices, shape, ("has spares", indptr.node) in current_trace().memo)
-        pattern._is_trusted = pattern.has_spares
+        pattern = Pattern(indptr, indices, shape)
+        pattern._is_trusted = False
         return pattern
 
     @staticmethod
@@ -48,6 +48,29 @@ class Pattern:
     def key(self) -> Hashable:
         """Equal constants share a node."""
         return asarray(self.indptr).node, asarray(self.indices).node, self.shape
+
+    def like(self, cells: Callable[[], NDArray]) -> Pattern:
+        """Notes the places in the dense matrix that it has for the examples that are being traced."""
+        current_trace().memo["example", self.key()] = functools.cache(cells)
+        return self
+
+    def example_cells(self) -> NDArray:
+        if self.is_constant:
+            return np.asarray(_constant_rows(self) * self.shape[1] + self.indices)
+        if (cells := current_trace().memo.get(("example", self.key()))) is None:
+            raise Invalid("a sum of matrices with computed patterns has an unknown number of entries; use toarray()")
+        return np.asarray(cells())
+
+    def count(self) -> int:
+        """Without the spares. Shapes are static, so a run fails unless it has as many as the examples gave."""
+
+        def checked() -> int:
+            count = len(self.example_cells())
+            message = f"the graph takes the {count} entries of a sum of matrices, but this sum has another number"
+            check(equal(asarray(self.indptr)[-1], count), message)
+            return count
+
+        return _once("count", checked, self) if self.has_spares else self.nnz
 
     def rows(self) -> Array:
         """The row of each entry."""
@@ -77,8 +100,7 @@ class Pattern:
         """For each entry, the place of the first entry of its cell. `None` if it is known that no cell has two."""
 
         def of_constants() -> Array | None:
-            cells = _constant_rows(self) * self.shape[1] + self.indices
-            _, firsts, groups = np.unique(cells, return_index=True, return_inverse=True)
+            _, firsts, groups = np.unique(self.example_cells(), return_index=True, return_inverse=True)
             return asarray(firsts[groups]) if len(firsts) < self.nnz else None
 
         def traced() -> Array | None:
@@ -98,7 +120,11 @@ class Pattern:
         def traced() -> tuple[Pattern, Array]:
             columns = self.without_spares(self.columns(), self.shape[1])
             order, indptr = argsort(columns), _traced_starts(columns, self.shape[1])
-            return Pattern(indptr, self.rows().take(order), self.shape[::-1], self.has_spares), order
+            return Pattern(indptr, self.rows().take(order), self.shape[::-1], self.has_spares).like(mirrored), order
+
+        def mirrored() -> NDArray:
+            rows, columns = np.divmod(self.example_cells(), max(self.shape[1], 1))
+            return np.asarray(columns * self.shape[0] + rows)
 
         return _once("transposed", of_constants if self.is_constant else traced, self)
 
@@ -129,7 +155,7 @@ def union(first: Pattern, second: Pattern) -> Union:
 
 def _merge_constants(first: Pattern, second: Pattern) -> Union:
     height, width = first.shape
-    cells = np.concatenate([_constant_rows(part) * width + part.indices for part in (first, second)])
+    cells = np.concatenate([first.example_cells(), second.example_cells()])
     distinct, places = np.unique(cells, return_inverse=True)
     rows, columns = np.divmod(distinct, max(width, 1))
     pattern = Pattern.of_constants(_starts(rows, height), columns, first.shape)
@@ -147,6 +173,7 @@ def _merge(first: Pattern, second: Pattern) -> Union:
     rows, columns = divmod(full(count, _spare_cell(first.shape)).at[groups].min(ordered), max(width, 1))
     dtype = INT32 if max(count, width) < 2**31 else INT64
     pattern = Pattern(_traced_starts(rows, height).astype(dtype), columns.astype(dtype), first.shape, has_spares=True)
+    pattern.like(lambda: np.union1d(first.example_cells(), second.example_cells()))
     return Union(pattern, places[:first.nnz], places[first.nnz:])
 
 

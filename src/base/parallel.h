@@ -1,8 +1,5 @@
 #pragma once
 
-#include <sched.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <atomic>
 #include <cstddef>
@@ -10,13 +7,9 @@
 #include <thread>
 #include <vector>
 
-namespace loomsplit {
+#include "base/system.h"
 
-/// Those that this thread may run on.
-inline uint32_t processor_count() {
-  cpu_set_t allowed;
-  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : sysconf(_SC_NPROCESSORS_ONLN);
-}
+namespace loomsplit {
 
 /// Calls `work(i)` for each `i` below `count`, on up to `threads` threads, of which the caller's is one. After an
 /// exception it starts no more, and passes one on.
@@ -39,7 +32,7 @@ void parallel_for(size_t count, size_t threads, const auto& work) {
 /// The threads for work that computes instead of waiting: the caller's, and one for each whole `share` of the `total`,
 /// as far as there are processors.
 inline size_t threads_for(size_t total, size_t share) {
-  return 1 + std::min<size_t>(total / share, std::thread::hardware_concurrency());
+  return total < share ? 1 : 1 + std::min<size_t>(total / share, processor_count());
 }
 
 }  // namespace loomsplit

@@ -1,6 +1,7 @@
 #include "base/system.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -8,6 +9,7 @@
 #include <cerrno>
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 #include <system_error>
 
 #include "base/error.h"
@@ -17,14 +19,44 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// The least number in the files called `name` of a control group and its ancestors.
-uint64_t least_in_group(const fs::path& mount, fs::path group, const char* name) {
+constexpr const char* kGroupsMount = "/sys/fs/cgroup";
+
+std::string own_groups() {
+  return std::string(std::istreambuf_iterator<char>(std::ifstream("/proc/self/cgroup").rdbuf()), {});
+}
+
+/// The least that `read` finds in the folders of a process's control groups and their ancestors: those of version 2,
+/// and those of version 1 for that controller.
+uint64_t least_in_groups(const std::string& groups, const fs::path& mount, const std::string& controller,
+                         uint64_t (*read)(const fs::path& folder)) {
   uint64_t least = UINT64_MAX;
-  for (;; group = group.parent_path()) {
-    if (uint64_t limit = 0; std::ifstream(mount / group.relative_path() / name) >> limit)
-      least = std::min(least, limit);
-    if (!group.has_relative_path()) return least;
+  std::istringstream lines(groups);
+  for (std::string id, controllers, name;
+       std::getline(lines, id, ':') && std::getline(lines, controllers, ':') && std::getline(lines, name);) {
+    if (!controllers.empty() && ("," + controllers + ",").find("," + controller + ",") == std::string::npos) continue;
+    for (fs::path group = name;; group = group.parent_path()) {
+      least = std::min(least, read(mount / controllers / group.relative_path()));
+      if (!group.has_relative_path()) break;
+    }
   }
+  return least;
+}
+
+uint64_t memory_of_group(const fs::path& folder) {
+  uint64_t bytes = 0;
+  const bool limited =
+      std::ifstream(folder / "memory.max") >> bytes || std::ifstream(folder / "memory.limit_in_bytes") >> bytes;
+  return limited ? bytes : UINT64_MAX;
+}
+
+/// Rounded down, since workers poll: one too many would spend the others' time.
+uint64_t processors_of_group(const fs::path& folder) {
+  int64_t quota = 0, period = 0;
+  if (!(std::ifstream(folder / "cpu.max") >> quota >> period)) {
+    std::ifstream(folder / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(folder / "cpu.cfs_period_us") >> period;
+  }
+  return quota > 0 && period > 0 ? std::max<int64_t>(quota / period, 1) : UINT64_MAX;
 }
 
 }  // namespace
@@ -40,17 +72,20 @@ void raise_descriptor_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+uint64_t processor_quota(const std::string& groups, const std::string& mount) {
+  return least_in_groups(groups, mount, "cpu", processors_of_group);
+}
+
+uint32_t processor_count() {
+  static const uint64_t quota = processor_quota(own_groups(), kGroupsMount);
+  cpu_set_t allowed;
+  const bool known = sched_getaffinity(0, sizeof allowed, &allowed) == 0;
+  return std::min<uint64_t>(quota, known ? CPU_COUNT(&allowed) : sysconf(_SC_NPROCESSORS_ONLN));
+}
+
 uint64_t memory_limit() {
-  uint64_t limit = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string id, controller, group;
-       std::getline(groups, id, ':') && std::getline(groups, controller, ':') && std::getline(groups, group);) {
-    if (controller.empty()) limit = std::min(limit, least_in_group("/sys/fs/cgroup", group, "memory.max"));
-    if (controller == "memory") {
-      limit = std::min(limit, least_in_group("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes"));
-    }
-  }
-  return limit;
+  const uint64_t physical = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  return std::min(physical, least_in_groups(own_groups(), kGroupsMount, "memory", memory_of_group));
 }
 
 uint64_t available_memory() {

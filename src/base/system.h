@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 namespace loomsplit {
@@ -10,6 +11,12 @@ namespace loomsplit {
 
 /// As far as is allowed: the usual soft limit, 1,024, is fewer than a cluster has workers. Children inherit it.
 void raise_descriptor_limit();
+
+/// Those that this thread may run on, or as many whole ones as the control group's quota pays for. At least 1.
+uint32_t processor_count();
+
+/// The same, by the quota alone. `groups` is what /proc/self/cgroup holds, and `mount` where the groups are.
+uint64_t processor_quota(const std::string& groups, const std::string& mount);
 
 /// The physical memory, or the control group's limit if that is less.
 uint64_t memory_limit();

@@ -19,6 +19,14 @@ struct Stoppable {
 
 thread_local std::atomic<Stoppable*> current = nullptr;
 
+/// A thread has the mask of whatever started it, and so on back through other programs.
+int unblock_signal() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, kSignal);
+  return pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
 /// Only this thread's own signal handler reads it.
 void set_current(Stoppable* work) {
   std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -53,6 +61,7 @@ void Cutoff::on_signal(int /*signal*/) {
 }
 
 Cutoff::Watch::Watch(Cutoff& cutoff) : cutoff_(cutoff) {
+  [[maybe_unused]] thread_local const int kUnblocked = unblock_signal();
   const std::lock_guard lock(cutoff_.mutex_);
   cutoff_.watcher_ = pthread_self();
 }

@@ -52,8 +52,11 @@ struct Target {
   uint64_t most_gathered_bytes = uint64_t{16} << 20;
   /// Divide the heaviest work among all the workers even where that seems slower, as the user asked for them.
   bool use_every_worker = true;
-  std::vector<MachineSpeed> speeds;  ///< By machine. One that isn't listed is typical.
+  std::vector<MachineSpeed> speeds;                ///< By machine. One that isn't listed is typical.
+  uint64_t max_logged_bytes = uint64_t{64} << 20;  ///< Of a run. A larger value is left out, and so needs no copy.
 
+  /// Of an attempt's logged values that aren't durable: a worker sends or waits at this, and holds twice as much.
+  uint64_t log_backlog_bytes() const { return std::clamp<uint64_t>(memory_bytes / 64, 1 << 20, 16 << 20); }
   /// Arrays are made where and when the program makes them: not once for two uses, before a loop, or ahead of a wait.
   bool is_thrifty() const { return spare_bytes == 0; }
   MachineSpeed speed_of(uint32_t machine) const { return machine < speeds.size() ? speeds[machine] : MachineSpeed{}; }
@@ -62,8 +65,8 @@ struct Target {
 
   bool operator==(const Target&) const = default;
   void serialize(auto& archive) {
-    auto& [a, b, c, d, e, f, g, h, i] = *this;  // So that a new field can't be left out.
-    archive(a, b, c, d, e, f, g, h, i);
+    auto& [a, b, c, d, e, f, g, h, i, j] = *this;  // So that a new field can't be left out.
+    archive(a, b, c, d, e, f, g, h, i, j);
   }
 };
 

@@ -48,13 +48,13 @@ AttemptClaim Recap::claim() const {
 }
 
 /// A checkpoint and a frontier each vouch for the values and the fault before them, so they come after those.
-std::vector<ToScheduler> Recap::take_back() {
+std::vector<ToScheduler> Recap::take_back(size_t piece_bytes) {
   const AttemptId attempt = claim_.attempt;
   if (!is_whole()) return {AttemptFailed{.attempt = attempt, .kind = FailureKind::not_adoptable}};
   std::vector<ToScheduler> messages;
-  size_t batch_bytes = kLogPieceBytes;
+  size_t batch_bytes = piece_bytes;
   for (LoggedValue& value : std::exchange(log_, {})) {
-    if (batch_bytes >= std::min(kLogPieceBytes, max_log_bytes_ / 4)) {
+    if (batch_bytes >= piece_bytes) {
       messages.emplace_back(Logged{attempt});
       batch_bytes = 0;
     }

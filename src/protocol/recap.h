@@ -13,25 +13,25 @@ namespace loomsplit::protocol {
 /// What a worker has said of one attempt, and would have to say again to a scheduler that adopts it.
 ///
 /// Only logged values can pile up. The attempt can't wait for them to be saved, since the log may be waiting for an
-/// earlier loop of this very worker. So at twice `max_log_bytes` the oldest values are dropped, and the attempt can't
-/// be adopted until they are saved.
+/// earlier loop of this very worker. So at twice `log_backlog_bytes` the oldest values are dropped, and the attempt
+/// can't be adopted until they are saved.
 class Recap {
  public:
-  static constexpr size_t kMaxLogBytes = 16 << 20;
-
-  explicit Recap(const StartAttempt& order, size_t max_log_bytes = kMaxLogBytes)
-      : claim_{order.attempt, order.plan_key, order.charter}, saves_(order.saves), max_log_bytes_(max_log_bytes) {}
+  explicit Recap(const StartAttempt& order)
+      : claim_{order.attempt, order.plan_key, order.charter},
+        saves_(order.saves),
+        max_log_bytes_(order.log_backlog_bytes) {}
 
   void said(ToScheduler message);
   void heard(const StartAttempt& /*order*/) { lacks_plan_ = false; }
   void heard(const CheckpointSettled& order);
   void heard(const LogSaved& order);
 
-  /// How far the values here are from `max_log_bytes`.
+  /// How far the values here are from `log_backlog_bytes`.
   size_t room() const { return max_log_bytes_ - std::min(log_bytes_, max_log_bytes_); }
   AttemptClaim claim() const;
   /// The answer to `Adopt`. It counts as unsaid, until it is said again.
-  std::vector<ToScheduler> take_back();
+  std::vector<ToScheduler> take_back(size_t piece_bytes = kLogPieceBytes);
 
  private:
   bool is_whole() const { return !lacks_plan_ && dropped_.empty(); }

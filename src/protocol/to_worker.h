@@ -89,12 +89,13 @@ struct StartAttempt {
   std::map<LoopId, Duration> intervals;  ///< For loops that this worker leads, in place of `checkpoint_every`.
   std::set<NodeId> saves;                ///< This worker's `emit`s whose values go to the store.
   Charter charter;
-  uint64_t max_logged_bytes = UINT64_MAX;  ///< Of the whole run.
-  std::map<LoopId, Duration> exits;        ///< See `Executor::save_exits`.
+  uint64_t max_logged_bytes = UINT64_MAX;  ///< These two are the plan's `Target`'s.
+  uint64_t log_backlog_bytes = partition::Target().log_backlog_bytes();
+  std::map<LoopId, Duration> exits;  ///< See `Executor::save_exits`.
 
   void serialize(auto& archive) {
     archive(attempt, plan_key, plan, stored_plan, peers, inputs, resumes, checkpoint_every, timeline, seat, seats, logs,
-            intervals, charter, saves, max_logged_bytes, exits);
+            intervals, charter, saves, max_logged_bytes, log_backlog_bytes, exits);
   }
 };
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/system.h"
+
 namespace loomsplit::transport {
 namespace {
 
@@ -78,7 +80,7 @@ Waiter::Waiter(Mesh& mesh, Board& board, uint32_t workers)
     : mesh_(mesh),
       board_(board),
       cores_(allowed_cores()),
-      oversubscribed_(workers > cores_.size()),
+      oversubscribed_(workers > processor_count()),
       crowding_(cores_.size()),
       last_look_(Clock::now()) {}
 

@@ -17,7 +17,7 @@ void AttemptLine::tell_at_once(protocol::ToScheduler message) {
 }
 
 void AttemptLine::send_what_may_go() {
-  while (scheduler_ && !unsent_.empty() && unheard_bytes_ < window_bytes_) {
+  while (scheduler_ && !unsent_.empty() && unheard_bytes_ < limits_.log_window_bytes) {
     scheduler_->send(unsent_.front());
     protocol::ToScheduler message = std::move(unsent_.front());
     unsent_.pop_front();
@@ -60,7 +60,7 @@ void AttemptLine::detach() {
 
 void AttemptLine::hand_to(std::shared_ptr<Channel> scheduler) {
   const std::lock_guard lock(mutex_);
-  std::vector<protocol::ToScheduler> missed = recap_.take_back();
+  std::vector<protocol::ToScheduler> missed = recap_.take_back(limits_.log_piece_bytes);
   for (const protocol::ToScheduler& message : missed) unsent_bytes_ += protocol::logged_bytes(message);
   unsent_.insert(unsent_.begin(), std::move_iterator(missed.begin()), std::move_iterator(missed.end()));
   std::erase_if(unsent_, [](const auto& message) { return std::holds_alternative<protocol::Recapped>(message); });

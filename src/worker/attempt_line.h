@@ -18,8 +18,8 @@ class AttemptLine {
   AttemptLine(Host& host, const Limits& limits, const protocol::StartAttempt& order, std::shared_ptr<Channel> scheduler)
       : host_(host),
         id_(order.attempt),
-        window_bytes_(limits.log_window_bytes),
-        recap_(order, limits.log_backlog_bytes),
+        limits_(limits),
+        recap_(order),
         scheduler_(std::move(scheduler)) {}
 
   void tell(protocol::ToScheduler message);
@@ -55,7 +55,7 @@ class AttemptLine {
 
   Host& host_;
   const protocol::AttemptId id_;
-  const size_t window_bytes_;
+  const Limits limits_;
   mutable std::mutex mutex_;
   protocol::Recap recap_;  ///< Of what has been sent.
   std::deque<protocol::ToScheduler> unsent_;

@@ -23,7 +23,6 @@ using Job = std::function<void()>;
 struct Limits {
   size_t log_piece_bytes = protocol::kLogPieceBytes;  ///< Of a logged value, and of a batch of them. A multiple of 16.
   size_t log_window_bytes = 2 * log_piece_bytes;      ///< On their way to the scheduler. Heartbeats queue behind these.
-  size_t log_backlog_bytes = protocol::Recap::kMaxLogBytes;
   /// Of one call to a shelf. More in flight is quicker, but stalls the run's own packets for longer than it saves.
   uint64_t shelf_write_bytes = 128 << 10;
   uint64_t shelf_read_bytes = 512 << 10;

@@ -89,6 +89,7 @@ protocol::CopySpread Shelf::spread(const protocol::SpreadCopy& order) {
 
 void Shelf::send(const protocol::ShelfPass& shelf, const CopyId& id, ByteView bytes) {
   for (uint64_t offset = 0; offset < bytes.size(); offset += limits_.shelf_write_bytes) {
+    require(find(id) != nullptr, "the checkpoint is no longer wanted");  // Its memory may be promised to a run.
     const Call call{ShelfUse::write, id, offset, bytes.size(), shelf.seal};
     host_.call_shelf(shelf, codec::encode(call).append(bytes.substr(offset, limits_.shelf_write_bytes)));
   }

@@ -97,6 +97,33 @@ def test_a_tight_plan_covers_threads_rings_and_quick_checkpoints(cli, tmp_path, 
     assert all(used <= bound for used, bound in zip(grown, predicted)), (grown, predicted)
 
 
+@pytest.mark.parametrize("emit, mib", [(ls.log, 0), (ls.log, 48), (ls.log, 270), (ls.save, 48)])
+def test_a_plan_covers_values_on_their_way_out_and_other_runs_go_on(cli, tmp_path, emit, mib):
+    def emitter(x, trips):
+        array = ls.broadcast_to(x, (mib * MIB // 8 + 1,))
+        return {"n": ls.fori_loop(0, trips, lambda i, n: (emit("u", array), n + 1)[1], 0)}
+
+    inputs = {"x": 0.3, "trips": 4 if mib else 400_000}
+    graph = ls.trace(emitter, **inputs)
+    graph.save(tmp_path / "graph")
+    planned = json.loads(cli("explain", "graph", "--workers", 1, "--json").stdout)["workers"][0]["memory_bytes"]
+
+    with ls.LocalCluster(workers=1) as cluster:
+        endless = ls.trace(lambda trips: {"n": ls.fori_loop(0, trips, lambda i, n: 3 * n + i, 0)}, trips=1)
+        other = cluster.submit(endless, {"trips": 2**62})
+        wait_for(lambda: other.status()["state"] == "running")
+        pid = cluster.workers()[0]["pid"]
+        idle = memory_of(pid, "VmRSS")
+        run = cluster.submit(graph, inputs, checkpoint_every=0)
+        assert run.result()["n"] == inputs["trips"]
+        assert memory_of(pid, "VmHWM") - idle <= planned + 8 * MIB
+        assert run.status()["attempts"] == other.status()["attempts"] == 1
+        if emit is ls.log and mib == 48:
+            with pytest.warns(UserWarning):
+                (first,) = run.logs()
+            assert (first[1] == 0.3).all()
+
+
 def chaotic_map(x, trips):
     return {"sum": ls.sum(ls.fori_loop(0, trips, lambda _, x: 3.9 * x * (1 - x), ls.broadcast_to(x, (2**24,))))}
 

@@ -112,7 +112,8 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
   protocol::StartAttempt start{.attempt = id_, .plan_key = part.key, .timeline = submission.options.timeline};
   start.logs = !plan_->logged.empty();
   start.saves = part.saves;
-  start.max_logged_bytes = context_.policy.max_logged_bytes;
+  start.max_logged_bytes = plan_->target.max_logged_bytes;
+  start.log_backlog_bytes = plan_->target.log_backlog_bytes();
   start.charter = {rank, part.memory_bytes};
   if (rank == 0) {
     start.charter.target = plan_->target;

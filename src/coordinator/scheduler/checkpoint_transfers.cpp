@@ -35,6 +35,8 @@ bool CheckpointKeeper::start(const QuickCheckpoint& checkpoint, Level level, std
   for (size_t index = 0; const auto& [rank, workers] : *holders) {
     protocol::SpreadCopy order{copy_id(run_, checkpoint, rank), claim};
     if (partners) order.partner = pass_to((*partners)[index]->hello, protocol::ShelfUse::write, order.copy);
+    // Its room is taken from now, or two runs could count on the same.
+    if (partners) (*partners)[index]->copies.try_emplace(order.copy, HeldCopy{senders[index].bytes});
     workers.front()->copies.at(order.copy).spreading = true;
     transfer.awaited[rank] = workers.front()->channel;
     transfer.bytes += senders[index++].bytes;

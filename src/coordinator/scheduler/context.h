@@ -76,7 +76,7 @@ struct Context {
         policy(rules),
         clock(world),
         registry(world, std::move(snapshot)),
-        pool(rules.expected_workers, clock.now()),
+        pool(rules, clock.now()),
         plans(world, rules.plan_cache_bytes) {}
 
   Instant now() { return clock.now(); }

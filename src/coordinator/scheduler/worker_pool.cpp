@@ -178,7 +178,7 @@ double WorkerPool::quickness_of(const Worker& worker) const {
 }
 
 partition::Target WorkerPool::target_for(const std::vector<Worker*>& workers) const {
-  partition::Target target{.machines = {}};
+  partition::Target target{.machines = {}, .max_logged_bytes = max_logged_bytes_};
   for (size_t rank = 0; rank < workers.size(); ++rank) {
     const protocol::Hello& hello = workers[rank]->hello;
     if (rank == 0 || hello.machine != workers[rank - 1]->hello.machine)

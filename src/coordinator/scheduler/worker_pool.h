@@ -6,6 +6,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "coordinator/policy.h"
 #include "coordinator/scheduler/calls.h"
 #include "coordinator/scheduler/cuts.h"
 #include "coordinator/scheduler/host.h"
@@ -91,7 +92,8 @@ bool in_rank_order(const Worker* left, const Worker* right);
 /// A `Worker` keeps its address while it has a seat.
 class WorkerPool {
  public:
-  WorkerPool(uint32_t expected, Instant now) : expected_(expected), last_arrival_(now) {}
+  WorkerPool(const Policy& policy, Instant now)
+      : expected_(policy.expected_workers), max_logged_bytes_(policy.max_logged_bytes), last_arrival_(now) {}
 
   std::map<protocol::WorkerId, Worker>& all() { return workers_; }
   Worker* find(ChannelId channel);
@@ -141,6 +143,7 @@ class WorkerPool {
   Cuts cuts_;
 
   uint32_t expected_;
+  uint64_t max_logged_bytes_;
   bool gathering_ = true;
   Instant last_arrival_;
   SteadyMedian round_trip_us_, message_us_, byte_ns_;

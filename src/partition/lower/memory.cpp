@@ -119,9 +119,28 @@ uint64_t saving_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker) {
   return most;
 }
 
-plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker) {
+/// A worker keeps up to twice the backlog, and stops computing while anything more waits to be sent. A loop may fill
+/// that. Small values take a third more than is counted, and a window of them is on its way.
+uint64_t logging_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker, const Target& target) {
+  constexpr uint64_t kBytesOnTheirWay = 2 << 20;
+  const uint64_t backlog = 2 * target.log_backlog_bytes() * 4 / 3;
+  uint64_t largest = 0, all = 0;
+  for (const plan::Frame& frame : worker.frames) {
+    for (const plan::Task& task : frame.tasks) {
+      if (task.kind != plan::TaskKind::emit || is_save(plan.graph[task.target])) continue;
+      const uint64_t bytes = plan.graph[plan.graph[task.target].operands[0]].type.bytes();
+      const uint64_t copied = kBytesABuffer + (bytes <= target.max_logged_bytes ? bytes : 0);
+      largest = std::max(largest, copied);
+      all += frame.id == plan::kRootFrame ? copied : copied + backlog;
+    }
+  }
+  return std::min(all, largest + backlog) + std::min(2 * all, kBytesOnTheirWay);
+}
+
+plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker, const Target& target) {
   plan::Memory memory{.messages = message_bytes(plan, worker), .checkpoints = storing_bytes(worker)};
   memory.checkpoints += saving_bytes(plan, worker);
+  memory.messages += logging_bytes(plan, worker, target);
   const auto add_buffers = [&](uint64_t bytes, uint64_t count) {
     memory.slots += bytes * count;
     memory.tables += kBytesABuffer * count;
@@ -148,7 +167,7 @@ plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker) {
 }
 
 /// Returns the most that any worker needs.
-uint64_t apply_windows(plan::Plan& plan, uint64_t spare_bytes) {
+uint64_t apply_windows(plan::Plan& plan, const Target& target, uint64_t spare_bytes) {
   parallel_for(plan.workers.size(), threads_for(plan.graph.nodes.size(), kNodesAThread), [&](size_t rank) {
     plan::WorkerPlan& worker = plan.workers[rank];
     for (plan::Frame& frame : worker.frames) {
@@ -160,7 +179,7 @@ uint64_t apply_windows(plan::Plan& plan, uint64_t spare_bytes) {
       frame.max_steps = max_steps(plan, plan::loop_of(frame.id));
     }
     choose_strands(plan, worker, spare_bytes);
-    worker.memory = bound(plan, worker);
+    worker.memory = bound(plan, worker, target);
   });
   uint64_t most = 0;
   for (const plan::WorkerPlan& worker : plan.workers) most = std::max(most, worker.memory.total());
@@ -198,10 +217,10 @@ void narrow_costly_windows(plan::Plan& plan, uint64_t spare_bytes) {
 
 void fit_windows(plan::Plan& plan, const Target& target) {
   const uint64_t spare_bytes = std::min(target.spare_bytes, target.memory_bytes / kSpareShare);
-  uint64_t needed = apply_windows(plan, spare_bytes);
+  uint64_t needed = apply_windows(plan, target, spare_bytes);
   if (needed > kSparesASmallPlan * spare_bytes) {
     narrow_costly_windows(plan, spare_bytes);
-    needed = apply_windows(plan, spare_bytes);
+    needed = apply_windows(plan, target, spare_bytes);
   }
   while (needed > target.memory_bytes && !plan.loops.empty()) {
     const uint32_t widest = std::ranges::max(plan.loops, {}, &plan::LoopSummary::window).window;
@@ -210,7 +229,7 @@ void fit_windows(plan::Plan& plan, const Target& target) {
       loop.window = std::min(loop.window, widest / 2);
       loop.lanes = std::max(loop.lanes / 2, 1U);
     }
-    needed = apply_windows(plan, spare_bytes);
+    needed = apply_windows(plan, target, spare_bytes);
   }
 }
 

@@ -159,8 +159,8 @@ class Lowerer {
   /// A saved value is copied. Its cost also ends the executor's turn, so that the worker can hold back the next.
   uint32_t emit_cost(const Node& node) const {
     constexpr int64_t kNanosecondsToQueue = 2000, kBytesANanosecond = 4;
-    const int64_t cost = kNanosecondsToQueue + graph_[node.operands[0]].type.bytes() / kBytesANanosecond;
-    return is_save(node) ? std::min<int64_t>(cost, INT32_MAX) : 0;
+    const int64_t copying = graph_[node.operands[0]].type.bytes() / kBytesANanosecond;
+    return std::min<int64_t>(copying + (is_save(node) ? kNanosecondsToQueue : 0), INT32_MAX);
   }
 
   Task& add_task(TaskKind kind, ScopeId scope, int64_t target, std::span<const NodeId> inputs,

@@ -71,7 +71,7 @@ Channel& Term::accept(Node& node) {
            !node.paused();
   };
   return *channels_.emplace_back(
-      std::make_unique<Channel>(Channel{&node, this, channels_.size() + 1, std::make_shared<Wire>(stage_.world, up),
+      std::make_unique<Channel>(Channel{&node, this, channels_.size() + 1, std::make_shared<Wire>(stage_.world, up, stage_.uplink_latency),
                                         std::make_shared<Wire>(stage_.world, down)}));
 }
 
@@ -96,7 +96,10 @@ void Term::call(Request request, Respond respond) {
 }
 
 void Term::send(ChannelId id, protocol::ToWorker message) {
-  if (const auto* order = std::get_if<protocol::StartAttempt>(&message)) audit_start(stage_, epoch_, *order);
+  if (auto* order = std::get_if<protocol::StartAttempt>(&message)) {
+    audit_start(stage_, epoch_, *order);
+    order->log_backlog_bytes = stage_.log_backlog_bytes.value_or(order->log_backlog_bytes);
+  }
   if (!open_.contains(id)) return;
   Channel& channel = *channels_[id - 1];
   channel.down->send([&channel, message = std::move(message)] { channel.node->receive(channel, message); });

@@ -45,6 +45,8 @@ class Trial {
         moving();
       } else if (seed_ % 16 == 10) {
         outage();
+      } else if (seed_ % 64 == 23) {
+        long_recaps();
       } else if (seed_ % 32 == 7) {
         cancellation();
       } else {
@@ -159,7 +161,7 @@ class Trial {
   /// Any programs lose their scheduler again and again, with other faults before and while they are adopted.
   void interregnum() {
     stage_.round_trip_us = 0;
-    if (random_.chance(0.25)) stage_.limits.log_backlog_bytes = random_.between(100, 2000);
+    if (random_.chance(0.25)) stage_.log_backlog_bytes = random_.between(100, 2000);
     const int workers = random_.between(2, 6);
     Cluster cluster(stage_, workers);
     const auto hazards = [](Random& random) { return generate_hazards(random, /*endless=*/false); };
@@ -182,6 +184,26 @@ class Trial {
         harm(random_.among({scheduler_crash, scheduler_crash, scheduler_pause, scheduler_deposed, etcd_fails}), 4s);
       }
       if (random_.chance(0.5)) harm(static_cast<Feature>(random_.between(int(worker_crash), int(etcd_fails))), 4s);
+    }
+    finish(cluster);
+  }
+
+  /// Workers have much to repeat, over slow links, and schedulers collect the store or fail meanwhile.
+  void long_recaps() {
+    stage_.round_trip_us = 0;
+    stage_.uplink_latency = 60ms;
+    stage_.limits = {.log_piece_bytes = 16};
+    stage_.log_backlog_bytes = 1 << 20;
+    Cluster cluster(stage_, random_.between(2, 4));
+    cluster.submit(timed_job(random_), 0s);
+    cluster.submit(snapshots_job(random_), 0s);
+    pass(2s + up_to(4s));
+    const Duration lasting = 12s + up_to(8s);
+    cluster.lose_majority(lasting);
+    pass(lasting);
+    for (int64_t faults = random_.between(0, 3); faults > 0; --faults) {
+      pass(500ms + up_to(1s));
+      cluster.inflict(scheduler_deposed, 0, 0, 0s);
     }
     finish(cluster);
   }

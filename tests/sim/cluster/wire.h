@@ -14,15 +14,17 @@ using Action = std::function<void()>;
 /// One direction of a connection. As with TCP, what is sent arrives in order, and waits while the way is blocked.
 class Wire : public std::enable_shared_from_this<Wire> {
  public:
-  Wire(World& world, std::function<bool()> is_open) : world_(world), is_open_(std::move(is_open)) {}
+  static constexpr Duration kLatency = 300us;
+
+  Wire(World& world, std::function<bool()> is_open, Duration latency = kLatency)
+      : world_(world), is_open_(std::move(is_open)), latency_(latency) {}
 
   void send(Action arrive) {
     queue_.push_back(std::move(arrive));
-    if (queue_.size() == 1) deliver_after(world_.delay(kLatency));
+    if (queue_.size() == 1) deliver_after(world_.delay(latency_));
   }
 
  private:
-  static constexpr Duration kLatency = 300us;
   static constexpr Duration kRetransmit = 100ms;
 
   void deliver_after(Duration delay) {
@@ -34,6 +36,7 @@ class Wire : public std::enable_shared_from_this<Wire> {
 
   World& world_;
   std::function<bool()> is_open_;
+  const Duration latency_;
   std::vector<Action> queue_;
 };
 

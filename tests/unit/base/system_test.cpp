@@ -7,6 +7,8 @@
 #include <fstream>
 #include <string>
 
+#include "unit/net/helpers.h"
+
 namespace loomsplit {
 namespace {
 
@@ -31,6 +33,25 @@ TEST(System, ReservesDescriptorsUpToTheLimitAndLeavesNoneOpen) {
   EXPECT_GE(room_for_descriptors(), 1000);
   EXPECT_EQ(open_descriptors(), open);
   setrlimit(RLIMIT_NOFILE, &before);
+}
+
+TEST(System, CountsTheProcessorsThatAGroupAndItsAncestorsPayFor) {
+  const ScratchDirectory mount;
+  const auto write = [&](const std::string& file, const char* text) {
+    std::filesystem::create_directories((mount.path() / file).parent_path());
+    std::ofstream(mount.path() / file) << text;
+  };
+  write("jobs/cpu.max", "250000 100000\n");
+  write("jobs/free/cpu.max", "max 100000\n");
+  write("jobs/tiny/cpu.max", "10000 100000\n");
+  write("cpu,cpuacct/cpu.cfs_quota_us", "-1\n");
+  write("cpu,cpuacct/cpu.cfs_period_us", "100000\n");
+  write("cpu,cpuacct/old/cpu.cfs_quota_us", "150000\n");
+  write("cpu,cpuacct/old/cpu.cfs_period_us", "50000\n");
+  EXPECT_EQ(processor_quota("0::/jobs/free\n", mount.path()), 2);
+  EXPECT_EQ(processor_quota("0::/jobs/tiny\n", mount.path()), 1);
+  EXPECT_EQ(processor_quota("3:cpuset:/jobs\n2:cpu,cpuacct:/old\n0::/\n", mount.path()), 3);
+  EXPECT_EQ(processor_quota("2:cpu,cpuacct:/\n0::/\n", mount.path()), UINT64_MAX);
 }
 
 }  // namespace

@@ -48,7 +48,7 @@ TEST_F(Adoptions, NeedTheLogThatWorkersWereToldIsSaved) {
 
 TEST(Recap, KeepsABoundedLogAndIsWholeAgainOnceThatIsSaved) {
   constexpr size_t kLimit = 10'000;
-  protocol::Recap recap({}, kLimit);
+  protocol::Recap recap({.log_backlog_bytes = kLimit});
   for (int64_t iteration = 0; iteration < 100; ++iteration) {
     recap.said(protocol::Logged{{}, {{kLoss, {{kOuter, iteration}}, Bytes(kLimit / 10, 'x')}}});
   }

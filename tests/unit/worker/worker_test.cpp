@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -322,7 +323,11 @@ class LongKernels : public Workers {
 };
 
 TEST_F(LongKernels, LetOtherAttemptsRunAndStopWhenTheirsEnds) {
+  sigset_t all, usual;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, &usual);  // As a program that starts a cluster may have done.
   add_workers(1);
+  pthread_sigmask(SIG_SETMASK, &usual, nullptr);
   GraphBuilder b;
   b.output("product", long_product(b, b.input("limit", {DType::int64})));
   start(plan_for(prune(b.finish())), {1, 1}, 1);

@@ -123,7 +123,7 @@ struct CopySpread {
   store::Claim claim = store::kNoClaim;
   Outcome outcome = Outcome::failed;
   store::Blob blob;  ///< If it went to the store. Durable.
-  Duration cost{};   ///< The time that it took, as far as that can have slowed the run.
+  Duration cost{};   ///< The time that the run lost to it, as far as this worker can tell.
 
   void serialize(auto& archive) { archive(copy, claim, outcome, blob, cost); }
 };

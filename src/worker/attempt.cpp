@@ -187,6 +187,7 @@ Duration Attempt::report() {
     if (due || !log_.empty() || (finished_ && (logs_ || failure_))) send_frontier();
     if (long_block_) long_block_moves_ = long_block_->has_moved();
     runtime::Stats stats = executor_->stats();
+    slowdown_->note(host_.now(), stats.tasks);
     const std::lock_guard lock(stats_mutex_);
     stats_ = std::move(stats);
   });
@@ -258,7 +259,7 @@ void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
   checkpoints_.erase(name);
   const protocol::Span span{executor_->entered(name) - began_, host_.now() - began_};
   if (checkpoint.bytes == 0) return saves_.tell(protocol::CheckpointPart{.attempt = id_, .name = name, .span = span});
-  checkpoint.copy->shorten(checkpoint.bytes);
+  checkpoint.copy->resize(checkpoint.bytes);
   shelf_.add_taken({id_, name, runtime::plan_of(*plan_).rank}, std::move(checkpoint.copy));
   saves_.tell(protocol::CheckpointPart{id_, name, std::move(checkpoint.pieces), checkpoint.pause, span});
 }

@@ -10,6 +10,7 @@
 #include "worker/attempt_line.h"
 #include "worker/effort_meter.h"
 #include "worker/shelf.h"
+#include "worker/slowdown_meter.h"
 #include "worker/timeline.h"
 
 namespace loomsplit::worker {
@@ -32,6 +33,8 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   /// Whatever it is computing stops at once.
   void end();
   protocol::AttemptPulse pulse() const;
+  /// A transfer may hold it for longer than the attempt lasts.
+  const std::shared_ptr<SlowdownMeter>& slowdown() const { return slowdown_; }
   AttemptLine& line() { return line_; }
 
   // The compute thread, once it is loaded.
@@ -112,6 +115,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   mutable std::mutex stats_mutex_;
   runtime::Stats stats_;
   EffortMeter effort_;
+  const std::shared_ptr<SlowdownMeter> slowdown_ = std::make_shared<SlowdownMeter>();
 
   std::shared_ptr<const runtime::LinkedPlan> plan_;
   Inputs inputs_;

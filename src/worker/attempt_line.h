@@ -16,11 +16,7 @@ namespace loomsplit::worker {
 class AttemptLine {
  public:
   AttemptLine(Host& host, const Limits& limits, const protocol::StartAttempt& order, std::shared_ptr<Channel> scheduler)
-      : host_(host),
-        id_(order.attempt),
-        limits_(limits),
-        recap_(order),
-        scheduler_(std::move(scheduler)) {}
+      : host_(host), id_(order.attempt), limits_(limits), recap_(order), scheduler_(std::move(scheduler)) {}
 
   void tell(protocol::ToScheduler message);
   /// Ahead of what waits, for a message that vouches for nothing.

@@ -25,7 +25,7 @@ class Copy {
     data_ = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (data_ == MAP_FAILED) throw std::bad_alloc();
     mapped_bytes_ = bytes;
-    madvise(data_, bytes, MADV_HUGEPAGE);  // It is written once, so faults are much of its cost.
+    madvise(data_, bytes, MADV_HUGEPAGE);  // Faults are much of its cost.
   }
   Copy(const Copy&) = delete;
   ~Copy() {
@@ -34,7 +34,9 @@ class Copy {
 
   std::span<char> span() { return {static_cast<char*>(data_), bytes_}; }
   ByteView view() const { return {static_cast<const char*>(data_), bytes_}; }
-  void shorten(uint64_t bytes) { bytes_ = bytes; }
+  uint64_t capacity() const { return mapped_bytes_ + small_.size(); }
+  /// Within its capacity.
+  void resize(uint64_t bytes) { bytes_ = bytes; }
 
  private:
   static constexpr uint64_t kPageBytes = 4096;

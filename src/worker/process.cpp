@@ -20,6 +20,7 @@
 #include "transport/ring.h"
 #include "worker/compute_loop.h"
 #include "worker/connections.h"
+#include "worker/spare_copies.h"
 #include "worker/speed.h"
 #include "worker/worker.h"
 
@@ -149,7 +150,7 @@ class Process final : Host {
     return std::make_shared<MeshSession>(mesh_.open({run, number}, peers, std::move(failed)), compute_, attempt_freed_);
   }
 
-  std::shared_ptr<Copy> allocate(uint64_t bytes) override { return std::make_shared<Copy>(inputs_, bytes); }
+  std::shared_ptr<Copy> allocate(uint64_t bytes) override { return spares_.allocate(bytes); }
 
   void in_turn(Job job) override { orders_->submit(std::move(job)); }
 
@@ -180,7 +181,11 @@ class Process final : Host {
   /// Once an attempt is gone, and again a heartbeat later, when the links have freed their buffers too.
   void return_memory() {
     const bool freed = attempt_freed_.exchange(false);
-    if (std::exchange(just_freed_, freed) || freed) background_->submit([] { malloc_trim(0); });
+    if (!std::exchange(just_freed_, freed) && !freed) return;
+    background_->submit([this] {
+      spares_.clear(/*keeping=*/!worker_->attempts().empty());
+      malloc_trim(0);
+    });
   }
 
   void expire_inputs() {
@@ -201,6 +206,7 @@ class Process final : Host {
 
   Inputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
                      const std::atomic<bool>& abandoned) override {
+    spares_.clear(/*keeping=*/true);
     return loader_.inputs(plan, order.inputs, abandoned);
   }
 
@@ -233,6 +239,7 @@ class Process final : Host {
   transport::Mesh mesh_;
   store::Client store_;
   InputCache inputs_;
+  SpareCopies spares_{inputs_};
   Loader loader_;
   ShelfClients shelves_;
   Vitals vitals_;

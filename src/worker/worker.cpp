@@ -90,8 +90,14 @@ void Worker::obey(const protocol::FailureFound& order, const Scheduler& /*schedu
 }
 
 void Worker::obey(const protocol::SpreadCopy& order, const Scheduler& scheduler) {
-  host_.in_background(order.partner ? Chore::copy_to_partner : Chore::copy_to_store,
-                      [this, order, scheduler] { scheduler->send(shelf_.spread(order)); });
+  const auto attempt = find(order.copy.attempt);
+  const auto meter = attempt ? attempt->slowdown() : std::make_shared<SlowdownMeter>();
+  host_.in_background(order.partner ? Chore::copy_to_partner : Chore::copy_to_store, [=, this] {
+    const SlowdownMeter::Progress begun = meter->begin();
+    protocol::CopySpread result = shelf_.spread(order);
+    result.cost = from_seconds(to_seconds(result.cost) * meter->end(begun));
+    scheduler->send(std::move(result));
+  });
 }
 
 void Worker::obey(const protocol::LinkProbe& /*order*/, const Scheduler& scheduler) {

@@ -9,11 +9,25 @@ constexpr double kShare = 0.03;
 /// Of that, where there are both levels.
 constexpr double kQuickShare = 0.02;
 
-/// For each byte: of a machine's copying, of its sending to partners, and of the whole run's storing.
-constexpr double kPauseNs = 0.2, kSendNs = 0.8, kStoreNs = 10;
+/// With its transfer, this leaves 15 s at risk. A run may spend more than its share to keep to it, up to `kMostShare`.
+constexpr Duration kLongestUsualInterval = std::chrono::seconds(13);
+constexpr double kMostShare = 0.05;
+/// At which a cost beyond that is earned, so that large states are soon back at their share.
+constexpr double kExcessShare = 0.01;
+
+/// What a run loses for each byte: of a machine's copying, its sending to partners and its storing, and of all storing.
+constexpr double kPauseNs = 0.2, kSendNs = 0.8, kStoreNs = 10, kAllStoreNs = 2;
+/// Of the time for which a link is busy.
+constexpr double kLostShareOfLink = 0.6;
 
 double share_of(Level level) { return level == Level::quick ? kQuickShare : kShare; }
 Duration time_to_earn(Duration cost, double share) { return from_seconds(to_seconds(cost) / share); }
+
+Duration time_to_earn(Duration cost, Level level) {
+  const Duration excess = cost - from_seconds(to_seconds(kLongestUsualInterval) * kMostShare);
+  return std::min(time_to_earn(cost, share_of(level)),
+                  kLongestUsualInterval + time_to_earn(std::max(excess, Duration{}), kExcessShare));
+}
 
 }  // namespace
 
@@ -28,18 +42,22 @@ void CheckpointBudget::Price::measure(Duration cost) {
 void CheckpointBudget::estimate(LoopId loop, uint64_t bytes, uint64_t most_on_a_machine, double byte_ns) {
   Prices& prices = prices_[loop];
   prices.pause.guess(kPauseNs * static_cast<double>(most_on_a_machine));
-  prices.quick.guess(std::max(kSendNs, byte_ns) * static_cast<double>(most_on_a_machine));
-  prices.durable.guess(std::max(kStoreNs, byte_ns) * static_cast<double>(bytes));
+  prices.quick.guess(std::max(kSendNs, kLostShareOfLink * byte_ns) * static_cast<double>(most_on_a_machine));
+  prices.durable.guess(std::max(std::max(kStoreNs, byte_ns) * static_cast<double>(most_on_a_machine),
+                                kAllStoreNs * static_cast<double>(bytes)));
 }
 
 double CheckpointBudget::promotions_share() const { return fixed_ ? kShare : kShare - kQuickShare; }
 
 bool CheckpointBudget::durable_is_cheap(LoopId loop) {
-  return time_to_earn(cost(loop, Level::durable), promotions_share()) <= interval_;
+  const auto& [pause, quick, durable] = prices_[loop];
+  if (time_to_earn(durable.value, promotions_share()) <= interval_) return true;
+  // It then needs no promotion, whose share it may spend.
+  return durable.measured && quick.measured && durable.value <= quick.value * (fixed_ ? 1 : kShare / kQuickShare);
 }
 
 void CheckpointBudget::pay(Level level, Duration cost, Instant taken) {
-  paid_until_ = std::max(paid_until_ + time_to_earn(cost, share_of(level)), taken);
+  paid_until_ = std::max(paid_until_ + time_to_earn(cost, level), taken);
 }
 
 Duration CheckpointBudget::interval(LoopId loop, Level level, Instant taken) {
@@ -48,7 +66,7 @@ Duration CheckpointBudget::interval(LoopId loop, Level level, Instant taken) {
 }
 
 Duration CheckpointBudget::time_to_earn_one(LoopId loop, Level level) {
-  return time_to_earn(prices_[loop].pause.value + cost(loop, level), share_of(level));
+  return time_to_earn(prices_[loop].pause.value + cost(loop, level), level);
 }
 
 bool CheckpointBudget::may_promote(Duration cost, Instant now) const {

@@ -7,7 +7,8 @@
 namespace loomsplit::coordinator {
 
 /// Spaces one run's checkpoints by what they cost, so that all its loops and both levels take 3% of its time. The run
-/// earns a checkpoint before it takes one, so a short run pays no more than that either.
+/// earns a checkpoint before it takes one, so a short run pays no more than that either. It pays up to 5% where
+/// that keeps the work at risk within 15 s.
 class CheckpointBudget {
  public:
   /// If the interval is `fixed`, only the level is chosen. Otherwise it is the shortest.
@@ -21,7 +22,7 @@ class CheckpointBudget {
   void measure(LoopId loop, Level level, Duration cost) { prices_[loop].spread(level).measure(cost); }
   Duration cost(LoopId loop, Level level) { return prices_[loop].spread(level).value; }
 
-  /// Whether every checkpoint of the loop can be durable.
+  /// Whether every checkpoint of the loop can be durable: that costs next to nothing, or no more than quick ones did.
   bool durable_is_cheap(LoopId loop);
   /// Pays for one that a loop took at that time.
   void pay(Level level, Duration cost, Instant taken);

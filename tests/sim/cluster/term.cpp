@@ -70,9 +70,9 @@ Channel& Term::accept(Node& node) {
     return stage_.reaches(kCoordinators, node.party()) && stage_.reaches(coordinator_party(seat_), node.party()) &&
            !node.paused();
   };
-  return *channels_.emplace_back(
-      std::make_unique<Channel>(Channel{&node, this, channels_.size() + 1, std::make_shared<Wire>(stage_.world, up, stage_.uplink_latency),
-                                        std::make_shared<Wire>(stage_.world, down)}));
+  return *channels_.emplace_back(std::make_unique<Channel>(
+      Channel{&node, this, channels_.size() + 1, std::make_shared<Wire>(stage_.world, up, stage_.uplink_latency),
+              std::make_shared<Wire>(stage_.world, down)}));
 }
 
 void Term::receive(const Channel& channel, protocol::ToScheduler message) {

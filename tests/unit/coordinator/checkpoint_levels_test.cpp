@@ -81,6 +81,30 @@ TEST_F(Levels, TogetherTakeThreePercent) {
   EXPECT_THAT(world_.claims, IsEmpty());
 }
 
+TEST_F(Levels, ALittleMoreIsSpentToKeepFifteenSecondsAtRisk) {
+  submit();
+  int iteration = 0;
+  const auto steady_interval = [&](Duration cost) {
+    world_.quick_cost = cost;
+    world_.durable_cost = 10 * cost;
+    for (int round = 0; round < 12; ++round) {
+      world_.pass(leader().interval);
+      world_.checkpoint(run_, outer(++iteration));
+    }
+    return to_seconds(leader().interval);
+  };
+  EXPECT_NEAR(steady_interval(600ms), 13, 0.5);
+  EXPECT_NEAR(steady_interval(2s), 100, 1);
+}
+
+TEST_F(Levels, TheStoreIsChosenOnceItIsSeenToCostNoMore) {
+  submit();
+  world_.durable_cost = 120ms;
+  world_.pass(300s);
+  for (const int iteration : {1, 2, 3}) world_.checkpoint(run_, outer(iteration));
+  EXPECT_EQ(saved().back().name, outer(3));
+}
+
 TEST_F(Levels, AGivenIntervalIsKept) {
   submit({.devices = 4, .options = {.checkpoint_every = 0.5}});
   world_.checkpoint(run_, outer(1));

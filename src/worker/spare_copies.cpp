@@ -1,0 +1,38 @@
+#include "worker/spare_copies.h"
+
+#include <functional>
+
+namespace loomsplit::worker {
+
+std::shared_ptr<Copy> SpareCopies::allocate(uint64_t bytes) {
+  std::unique_ptr<Copy> copy;
+  {
+    decltype(spares_) freed;  // That takes a while, so it comes after the lock.
+    const std::lock_guard lock(mutex_);
+    if (const auto spare = spares_.extract(bytes)) copy = std::move(spare.mapped());
+    for (uint64_t room = 0; !copy && room < bytes && !spares_.empty();) {
+      room += freed.insert(spares_.extract(spares_.begin()))->first;
+    }
+  }
+  if (!copy) copy = std::make_unique<Copy>(cache_, bytes);
+  copy->resize(bytes);
+  return {copy.release(), std::bind_front(&SpareCopies::take_back, this)};
+}
+
+void SpareCopies::take_back(Copy* copy) noexcept {
+  std::unique_ptr<Copy> owned(copy);
+  try {
+    const std::lock_guard lock(mutex_);
+    if (keeping_) spares_.emplace(copy->capacity(), std::move(owned));
+  } catch (const std::bad_alloc&) {  // It is freed instead.
+  }
+}
+
+void SpareCopies::clear(bool keeping) {
+  decltype(spares_) freed;
+  const std::lock_guard lock(mutex_);
+  keeping_ = keeping;
+  freed.swap(spares_);
+}
+
+}  // namespace loomsplit::worker

@@ -1,0 +1,57 @@
+#include <gtest/gtest.h>
+
+#include "worker/slowdown_meter.h"
+#include "worker/spare_copies.h"
+
+namespace loomsplit::worker {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Slowdowns : public testing::Test {
+ protected:
+  void run(int reports, uint64_t tasks_a_report) {
+    while (reports-- > 0) meter_.note(now_ += 100ms, tasks_ += tasks_a_report);
+  }
+
+  double transfer(int reports, uint64_t tasks_a_report) {
+    const auto begun = meter_.begin();
+    run(reports, tasks_a_report);
+    return meter_.end(begun);
+  }
+
+  SlowdownMeter meter_;
+  Instant now_;
+  uint64_t tasks_ = 0;
+};
+
+TEST_F(Slowdowns, AreAgainstTheTimeWithoutTransfers) {
+  run(200, 100);
+  EXPECT_NEAR(transfer(10, 60), 0.4, 0.01);
+  EXPECT_NEAR(transfer(50, 30), 0.7, 0.01);
+}
+
+TEST_F(Slowdowns, AreWholeIfTooLittleWasSeenAndNeverNothing) {
+  EXPECT_EQ(transfer(10, 100), 1);
+  run(20, 100);
+  EXPECT_EQ(transfer(1, 100), 1);
+  EXPECT_EQ(transfer(10, 150), 0.2);
+}
+
+TEST(SpareCopies, ServeTheNextOfTheirSizeAndGoBeforeMoreIsTaken) {
+  constexpr uint64_t kBytes = 1 << 20;
+  InputCache cache(100 * kBytes);
+  SpareCopies spares(cache);
+  const auto is_reused = [&] { return std::exchange(spares.allocate(kBytes)->span()[0], 1) == 1; };
+  EXPECT_FALSE(is_reused() || is_reused());
+  spares.clear(/*keeping=*/true);
+  EXPECT_FALSE(is_reused());
+  EXPECT_TRUE(is_reused());
+  spares.allocate(kBytes + 1);
+  EXPECT_FALSE(is_reused());
+  spares.clear(/*keeping=*/true);
+  EXPECT_FALSE(is_reused());
+}
+
+}  // namespace
+}  // namespace loomsplit::worker

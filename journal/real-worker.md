@@ -61,6 +61,11 @@ replaced polling the channel's queue each millisecond, bounds the scheduler's ma
 The other ways in which a run could close the channel now fail its own attempt: an order or a message over the limit, an order
 that throws, no memory to report a failure, and a message that the scheduler finds invalid.
 
+A run might still crash its worker through some bug, and the scheduler can't tell which run did. Blaming the latest to come
+fails when the crash is slow. Keeping runs apart after a few shared failures would slow recovery from ordinary ones. So
+attempts count as before, but a run that has used them up on a shared worker gets one more try, while the runs that were
+there wait. If it lasts twice as long as its last attempt did, its count starts again.
+
 A loop that logs 240 MiB took a worker with a plan of 560 MiB to 977. It now peaks at 259, since a value that can't fit the log
 isn't copied. One that fits is copied once where it was four times, and the plan counts it, with the backlog. Logging
 had an estimate of zero, so one turn could copy a large unchanging array once for each iteration in the window.

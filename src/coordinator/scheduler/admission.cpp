@@ -187,6 +187,9 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement) {
   const auto not_ready = [&] { return Try{has_ended(run.record().state) ? Outcome::left_queue : Outcome::waits}; };
   const std::optional<uint32_t> most = run.most_workers();
   if (!most) return not_ready();
+  if (context_.suspects.must_wait(run.record().id)) {
+    return wait("its workers keep failing, and another of their runs is being tried without it");
+  }
 
   const std::string& user = run.record().user;
   const uint32_t allowed = *context_.limits_of(user).max_workers;

@@ -15,7 +15,8 @@ constexpr Duration kWatchdogTimeout = std::chrono::seconds(10);
 struct Setback {
   protocol::WorkerId worker;  ///< Empty if none is to blame.
   std::string cause;
-  uint32_t strikes = 1;  ///< Towards `Policy::max_fruitless_attempts`.
+  uint32_t strikes = 1;     ///< Towards `Policy::max_fruitless_attempts`.
+  std::vector<RunId> runs;  ///< All that the worker had, if it failed as a whole.
 };
 
 /// One attempt, from when it gets its number: what its workers have said, and what follows from it.

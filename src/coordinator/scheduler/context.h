@@ -7,6 +7,7 @@
 #include "coordinator/scheduler/plan_cache.h"
 #include "coordinator/scheduler/registry.h"
 #include "coordinator/scheduler/slots.h"
+#include "coordinator/scheduler/suspects.h"
 
 namespace loomsplit::coordinator {
 
@@ -95,6 +96,7 @@ struct Context {
   AwakeClock clock;
   Registry registry;
   WorkerPool pool;
+  Suspects suspects;
   Slots slots{[this] { return now(); }};
   FairQueue queue;
   PlanCache plans;

@@ -23,6 +23,14 @@ Duration back_off(uint32_t strikes) {
   return strikes <= kImmediate ? Duration{} : kStep * (strikes - kImmediate);
 }
 
+/// Twice as long as its last attempt took to fail, and time to start.
+Duration time_to_be_cleared(const RunRecord& record) {
+  constexpr Duration kToStart = std::chrono::seconds(10);
+  const auto& failures = record.failures;
+  const double began = failures.size() > 1 ? failures[failures.size() - 2].date : record.submitted_at;
+  return kToStart + 2 * from_seconds(std::max(0.0, failures.back().date - began));
+}
+
 std::string in_words(const Failure& failure) {
   return failure.worker.empty() ? failure.cause : fmt::format("worker {} {}", failure.worker, failure.cause);
 }
@@ -224,6 +232,10 @@ void Run::set_back(const Setback& setback) {
   note_failure(setback);
   const RunRecord& record = this->record();
   if (record.strikes >= context_.policy.max_fruitless_attempts) {
+    if (setback.strikes == 0) return;
+    if (setback.runs.size() > 1 && !context_.suspects.contains(id_)) {
+      return context_.suspects.add(id_, setback.runs, time_to_be_cleared(record), context_.now());
+    }
     return end(RunState::failed,
                "its attempts keep failing without progress; the last: " + in_words(record.failures.back()),
                /*resumable=*/true);

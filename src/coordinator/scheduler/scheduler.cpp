@@ -6,6 +6,15 @@
 #include "coordinator/scheduler/link_prober.h"
 
 namespace loomsplit::coordinator {
+namespace {
+
+Setback failure_of(const Worker& worker, std::string cause) {
+  Setback setback{worker.hello.id, std::move(cause)};
+  for (const auto& [run, seat] : worker.seats) setback.runs.push_back(run);
+  return setback;
+}
+
+}  // namespace
 
 Scheduler::Scheduler(Host& host, const Policy& policy, uint64_t epoch, Snapshot snapshot)
     : leases_(epoch ^ snapshot.nonce, [this] { return context_.registry.age(); }),
@@ -102,7 +111,7 @@ void Scheduler::hear(Worker& worker, const protocol::WorkerHeartbeat& heartbeat)
   if (std::isfinite(heartbeat.round_trip_us)) worker.round_trip_us = heartbeat.round_trip_us;
   worker.message_us = heartbeat.message_us;
   if (std::exchange(worker.stuck, heartbeat.stuck) != heartbeat.stuck) context_.admission_due = true;
-  if (worker.stuck) return evict(worker, {worker.hello.id, "is stuck"});
+  if (worker.stuck) return evict(worker, failure_of(worker, "is stuck"));
   for (const protocol::AttemptPulse& pulse : heartbeat.attempts) deliver(worker, pulse);
 }
 
@@ -135,7 +144,7 @@ void Scheduler::deliver(Worker& worker, Message message) {
 void Scheduler::lose(Worker& worker, const std::string& cause) {
   context_.host.note(fmt::format("worker {} {}", worker.hello.id, cause));
   ++context_.counters.workers_lost;
-  const Setback setback{worker.hello.id, cause};
+  const Setback setback = failure_of(worker, cause);
   const auto is_executing = [&](const auto& seat) { return run(seat.first).is_executing(); };
   if (std::ranges::none_of(worker.seats, is_executing) || !is_out_of_touch()) {
     // It may still hear, and would otherwise compute on in the hope of being adopted.
@@ -200,6 +209,7 @@ void Scheduler::tick() {
     run->pursue_adoption(stranded);
     run->tick();
   }
+  review_suspects();
   admission_.tick();
   context_.plans.abandon_unwanted();
   for (const auto& [id, watcher] : watchers_) {
@@ -208,6 +218,14 @@ void Scheduler::tick() {
   context_.slots.forget_idle_users();
   leases_.forget_old();
   context_.registry.expire(context_.policy, [this](RunId id) { return is_in_use(id); });
+}
+
+void Scheduler::review_suspects() {
+  context_.admission_due |= context_.suspects.review(context_.now(), [this](RunId id, bool time_is_up) {
+    if (!runs_.contains(id) || has_ended(run(id).record().state)) return true;
+    if (time_is_up && run(id).is_executing()) context_.registry.edit(id).strikes = 0;
+    return time_is_up || run(id).record().strikes == 0;
+  });
 }
 
 bool Scheduler::is_in_use(RunId id) const {

@@ -47,6 +47,7 @@ class Scheduler {
   void evict(Worker& worker, const Setback& setback);
   void tick();
   void tend_workers();
+  void review_suspects();
   void admit();
   void answer_watchers(RunId id);
   bool is_in_use(RunId id) const;

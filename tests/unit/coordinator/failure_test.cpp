@@ -250,6 +250,24 @@ TEST(Failure, AWorkerThatTalksOtherNonsenseIsDropped) {
   EXPECT_THAT(world.crew(run), ElementsAre(0, 2));
 }
 
+TEST(Failure, ARunThatKeepsCrashingItsWorkerFailsAndItsBystanderDoesNot) {
+  for (const bool culprit_is_first : {true, false}) {
+    World world(1, {.max_fruitless_attempts = 3});
+    RunId culprit = world.submit({.devices = 1}), bystander = world.submit({.devices = 1});
+    if (!culprit_is_first) std::swap(culprit, bystander);
+    for (int second = 0; second < 60; ++second) {
+      world.pass(1s);
+      if (!world.executing(culprit)) continue;
+      world.crash(0);
+      world.join(0);
+    }
+    EXPECT_EQ(world.record(culprit).state, RunState::failed);
+    EXPECT_EQ(world.record(culprit).attempts, 4);
+    EXPECT_TRUE(world.executing(bystander));
+    EXPECT_LT(world.record(bystander).strikes, 3);
+  }
+}
+
 TEST(Failure, AttemptsAreCappedUnlessTheyMakeProgress) {
   World world(1, {.max_fruitless_attempts = 3});
   const RunId run = world.submit();

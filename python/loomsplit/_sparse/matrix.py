@@ -280,7 +280,7 @@ class SparseMatrix(Sparse):
 
     def _first_of(self, stored: Array) -> Array:
         if (count := self._count()) < len(stored):
-            stored = _derived(lambda x: x[:count].copy(), stored)
+            stored = _derived(lambda x: asarray(x[:count]).copy(), stored)
         return stored
 
     def _listed(self, stored: Array) -> Array:

@@ -81,7 +81,7 @@ failed. An independent check lost a run with one firewall rule on that port. Now
 
 **Members that differ.** When the third coordinator returned to the fooled pair, the audit did notice. But it called the only copy of the run
 damage, and replaced it without a word in `health`. Records that pass their checksums and are outvoted may be either damage or another history, and after a
-compaction nothing tells which. Waiting for an operator would end the healing of damage, so the member still rejoins, but its data is kept apart and `health` warns.
+compaction nothing tells which. Waiting for an operator would end the healing of damage, and a contradicted log often just makes etcd panic. So in both cases the member still rejoins, but its data is kept apart and `health` warns.
 
 ## etcd's releases
 

@@ -52,3 +52,36 @@ slow enough to be asked of the next node too. The loser's reply still had to be 
 node: 4 GiB for 64 workers, and 16 for 256. I read that from the code, and the remedy bears it out. A worker now awaits at most two
 chunks from a node. The peak fell to 1,353 MiB, and loading took 30.1 s against 31.7. Patience that follows the measured rate would
 also save the repeated traffic. It wasn't built, since it would slow the way round a paused node.
+
+## Each byte once
+
+On slow links, 732 MiB reached one machine at under half of the link's rate. The machines' counters of received bytes showed why: one that
+needed about 1.2 GiB had received 2.3. Reading the code gave five ways in which a byte crossed a link needlessly.
+
+| Waste | Options | Chosen because |
+| --- | --- | --- |
+| On a full link nearly every read was slow, and so was asked of a second node | A longer fixed patience; **patience that starts again whenever the connection moves**, with a cap of four times the recent requests' time | A paused node is still passed in 134 ms, and a slow one by the cap. |
+| Each worker fetched an array that all of them read | A proxy process; one worker that serves each chunk; **a ring in shared memory** | A proxy has one network thread, and both others fail with their server. Digests make the ring safe with no trust in its locks. |
+| A worker read whole rows for its columns, or made a call for each row | Share those through the ring too; **name the ranges as combs** | The ring would still bring all columns to each of several machines. |
+| A coordinator served a download from the chunk's first home, which was mostly another machine | **Ask the own node first** | |
+| A put sent three copies over one link, and waited for two | Leave the third to repair; a chain of nodes; **two copies, and a node passes on the third when it is quiet** | Repair can take five minutes. A chain would halve the writer's bytes again, but it loads the storage nodes, which were the limit here. |
+
+Only the chosen options were built. The last one has a price: a large chunk has two copies for up to some 10 s, where it had them for milliseconds.
+
+`bench.transfers` with 256 MiB, in MB/s for each try. There were three coordinators of 2 cores, a client of 4 and three machines of 8, with TLS. The builds ran one after the other
+on the same machines. Plain TCP between a worker machine and the coordinators made 58 on one stream, and 203 to 219 on twelve, in a short test that includes their start.
+The client's made 400 to 600 on twelve. The tunnels use the machines' own cores.
+
+| | `266ea1f` | After | Mostly from |
+| --- | --- | --- | --- |
+| Load on one machine | 124, 119 | 235, 310 | Patience |
+| Load on three | 204, 266 | 316, 320 | Patience |
+| The same array on each of 8 workers | 17 | 163, 134 | The ring |
+| Columns on 8 workers | 47 | 225, 172 | Combs |
+| Store from one machine | 75, 77 | 150, 196 | Two copies |
+| Store from three | 145, 146 | 161, 180 | Two copies |
+| Fetch a result | 136 to 160 | 296 to 322 | The own node |
+| Upload | 81, 89 | 92, 121 | Two copies |
+
+The changes weren't timed one by one, but each row exercises mainly one. An upload is far from the client's link: each byte is received twice and sent once by the
+coordinators' 2 cores, which also hash and sync it. That is my reading, and I didn't profile it. Untried: loading while the graph compiles.

@@ -82,3 +82,9 @@ of a removed user's name. The command line had gone by stored bytes, which miss 
   reading. The name is free only once the user's runs and uploads are all gone.
 - A worker is trusted with the runs that it gets, and can fill the store.
 - `recover` drops entries beyond etcd's saved commit index, by my reading; a survivor that was killed may lose its last moment.
+
+## Two builds at once
+
+With two of three coordinators upgraded from 0.1.0, the old scheduler said that it was healthy, and could store nothing. Teaching new nodes the old protocol would have served that one release.
+Instead the election's record names the build, and a candidate whose build most coordinators have takes the place. The witnesses tell it that, since they work across releases. Calls are forwarded only
+within a build, as their form isn't versioned. The test passes from a renamed copy of the program, and from `a8f4a36` and `266ea1f`.

@@ -72,3 +72,12 @@ Every client asked the first in its list, so a flood's 512 new TLS connections f
 give each request to the coordinator with the fewest of theirs under way. After two bursts over TLS on one machine, three
 coordinators had used 6.1, 6.0 and 11.7 s of processor time. The load was about 70, and both bursts missed their targets:
 0.25 s to an acknowledgement at p99, and 4.9 s to a small run's start. In a third, the small runs' p99 was 0.6 s. It has yet to be timed on quiet or separate machines.
+
+## A job array and a slow sweep
+
+A sweep that took over 2 s to arrive never got through beside one new process a second: each 412 made it send its body again, and newcomers wait only 2 s.
+Longer waits would stall the job array behind every slow upload. Letting submissions pass each other fails as soon as the jobs delete their runs. So the coordinator now keeps the body, and
+the repeat names it. The proof that the client still wants it is the same, and takes one round trip. The sweep took 3.9 s, against 3.8 alone.
+
+A thousand clients of one user, as threads of ten processes that each submitted, fetched and deleted a run, all succeeded before that change, on one coordinator and on three. On a loaded machine,
+the slowest submission took 2.7 s.

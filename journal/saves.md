@@ -44,3 +44,11 @@ A flat tuple would have put `fori_loop`'s hidden counter first, so the graph fil
 
 A run that failed for good used to give up its checkpoints, inputs and graph. It now keeps them if it has a checkpoint,
 since that is when state is wanted most. They count against the quota until the run is deleted.
+
+Checkpoints are released as soon as they are replaced, so a slow reader always lost. Listing a state now pins its chunks, and each request for data renews that. The checkpoint's name
+leads to a note in the store that lists the tiles, so any coordinator can go on. The note starts with the receipts' secret, or a user could forge one that names others' chunks.
+
+## Upgrades
+
+A run starts afresh under another build, and its saved values went too. Keeping them and letting the new build go on after them would mix two builds' bits. So each build has its own lists. The default
+list shows the earlier build's until the new one has caught up, so that it never shrinks under a user who polls it. A checkpoint of another build still can't be read as a state.

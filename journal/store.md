@@ -77,3 +77,21 @@ Power loss was not tried here.
   on it may be long polls.
 - A slow run under the address sanitizer found a real fault. A rejected upload kept its share of the server's buffer
   budget while its connection drained, for up to 30 s, so other uploads got 503. The body is now released first.
+
+## When the disk is full
+
+One user's `ls.save` filled the store. Workers that reported it were benched, a cancelled run waited for ever for its last write, and deleting
+freed nothing for an hour, since that is how long a put is safe with no reference to it.
+
+| Option | Verdict |
+| --- | --- |
+| Remove a deleted run's chunks at once | Unsafe. A second run of the same graph puts the same chunks, and may not have recorded them yet. |
+| A short grace for all when room is short | A worker can hold an unrecorded output for as long as its other outputs take. The result would lack chunks. |
+| Count references | It needs a durable write for each chunk, and a second order beside etcd's. |
+| **Graces name their holders, and a hurried pass ends those whose holders have gone** | Built. The scheduler knows the attempts exactly. Requests are cut off by voiding leases, which clients already handle. |
+
+My first design gave uploads only a few seconds. An upload that is too large would then evict its own beginning, and never be refused. So a user's chunks are held until a request has
+found them all. The new graces are new values in old requests, which nodes of `266ea1f` take for an hour's.
+
+Half of the reserve went to small chunks. Without that, one user's large values stop every other run's record. What is left: after a node restarts, its old chunks wait for the
+attempts of that time, for an hour at most, and a refused upload's chunks stay for a minute.

@@ -136,6 +136,7 @@ class Session:
         self._open_pools()
         self._leases = LeaseKeeper()
         self._transfers_are_slow = False
+        self._other_releases: set[int] = set()
         self._headers = {"Loomsplit-Release": _core.RELEASE}
         if token is not None:
             self._headers["Authorization"] = "Bearer " + _header_word("token", token.strip())
@@ -260,7 +261,14 @@ class Session:
             if len(data) != int(response.headers.get("Content-Length", len(data))):
                 raise _NoAnswer("the answer was cut short")
             return data
-        raise _failure(self._urls[index], response.status, data)
+        failure = _failure(self._urls[index], response.status, data)
+        if isinstance(failure, Invalid) and response.headers.get("Loomsplit-Release") != _core.RELEASE:
+            self._other_releases.add(index)
+            if len(self._other_releases) < len(self._urls):  # In an upgrade, another may have this one.
+                raise Unavailable(str(failure))
+        else:
+            self._other_releases.discard(index)
+        raise failure
 
 
 class _NoAnswer(Exception):

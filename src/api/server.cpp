@@ -7,6 +7,7 @@
 #include "api/browser_guard.h"
 #include "api/change.h"
 #include "coordinator/coordinator.h"
+#include "reference/release.h"
 
 namespace loomsplit::api {
 namespace {
@@ -147,11 +148,13 @@ struct Server::Parts {
       }
       if (route.access == Access::admin && !call.caller.admin) fail(ErrorKind::denied, "only an admin may do this");
       if (stage == Stage::headers) return std::nullopt;
+      if (request.method != "GET") services.runs.check_build();
       restore_body(call, request);
       response = route.handle(call);
     } catch (const std::exception&) {
       response = answer_current_exception(!call.caller.user.empty());
     }
+    response.headers["Loomsplit-Release"] = reference::this_release();
     if (call.next_lease) response.headers["Loomsplit-Lease"] = to_string(*call.next_lease);
     if (response.status == 412) {
       if (const auto name = services.bodies.keep(call.account, request.body))

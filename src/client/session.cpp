@@ -71,6 +71,12 @@ std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, Chan
     net::HttpReply reply = change != nullptr ? change->send(http, call) : http.call(call);
     answered = true;
     served = reply.status < 500;
+    if (reply.status == 400) {
+      servers_[server].has_other_release->store(reply.headers["loomsplit-release"] != reference::this_release());
+      // In an upgrade, another may have this one.
+      const auto has_other = [](const auto& each) { return each.has_other_release->load(); };
+      served = !has_other(servers_[server]) || std::ranges::all_of(servers_, has_other);
+    }
     if (reply.status != 200) throw_failure(servers_[server].url, reply);
     return std::move(reply.body);
   } catch (const Error& error) {
@@ -78,7 +84,7 @@ std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, Chan
       fail(ErrorKind::denied, "{}; give the cluster's certificate authority with --ca or in LOOMSPLIT_CA",
            error.what());
     }
-    if (error.kind() != ErrorKind::unavailable) throw;
+    if (error.kind() != ErrorKind::unavailable && (served || !answered || error.kind() != ErrorKind::invalid)) throw;
     // A coordinator's own account of why it is unavailable says more than a timeout does.
     if (answered || problem.empty()) problem = error.what();
     return std::nullopt;

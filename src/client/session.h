@@ -65,6 +65,7 @@ class Session {
   struct Server {
     std::string url;
     std::unique_ptr<net::HttpClient> http;
+    std::unique_ptr<std::atomic<bool>> has_other_release = std::make_unique<std::atomic<bool>>();
   };
 
   Bytes exchange(const Request& request, Change* change);

@@ -2,6 +2,7 @@
 
 #include "coordinator/service/front.h"
 #include "coordinator/service/lookout.h"
+#include "protocol/build.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -20,6 +21,8 @@ state::ElectionOptions election_options(const Options& options, net::Address add
   if (!options.advertised_host.empty()) address.host = options.advertised_host;
   return {.name = options.name,
           .address = net::to_string(address),
+          .build = protocol::this_build(),
+          .most_have_this_build = [fellows = options.fellows] { return fellows().most_have_this_build; },
           .on_elected = [&driver](const state::Term& term) { driver.begin_term(term); },
           .on_deposed = [&driver] { driver.end_term(); }};
 }
@@ -43,7 +46,7 @@ struct Coordinator::Parts {
                .max_threads = kMaxForwardedCalls},
               [this](ByteView request) { return answer_forwarded(driver, request); }),
         election(std::in_place, etcd, election_options(options, peers.address(), driver)),
-        router(driver, *election, options.credentials.among_coordinators(), options.etcd_troubles),
+        router(driver, *election, options.credentials.among_coordinators(), options.fellows),
         lookout(std::in_place, router, *election, doorman, store_watch),
         janitor(std::in_place, router, etcd, store,
                 JanitorOptions{.next_return = [this] { return store_watch.next_return(); },

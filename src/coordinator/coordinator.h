@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "coordinator/compiler/compilers.h"
+#include "coordinator/fellows.h"
 #include "coordinator/policy.h"
 #include "coordinator/run_service.h"
 #include "coordinator/service/black_box.h"
@@ -24,8 +25,7 @@ struct Options {
   state::EtcdOptions etcd;                   ///< The coordinator uses the keys under "election/" and "scheduler/".
   std::vector<store::NodeRef> storage_nodes;
   Policy policy;
-  /// What those who keep etcd's members have to say, such as why one waits. Any thread may call it.
-  std::function<std::vector<std::string>()> etcd_troubles = [] { return std::vector<std::string>(); };
+  std::function<Fellows()> fellows = [] { return Fellows(); };
   Command compiler;  ///< See `Compilers`.
   Descriptor black_box = BlackBox::make_memory();
 };

@@ -126,6 +126,10 @@ class RunService {
   /// Prometheus text. The cluster's figures come from the elected coordinator only, so that sums are right.
   virtual std::string metrics() = 0;
 
+  /// Throws `unavailable` if the scheduler has another build, so that a client turns to a coordinator that has that
+  /// one.
+  virtual void check_build() = 0;
+
   /// Doesn't throw, and returns within about 2 s.
   virtual Health health() = 0;
 };

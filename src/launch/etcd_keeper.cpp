@@ -28,7 +28,7 @@ state::EtcdOptions keeper_options(const Config& config, const std::vector<Coordi
   return options;
 }
 
-/// Data that differed from the others' may hold the only copy of a change, so no routine replacement removes it.
+/// Data that differed from the others' may hold the only copy of a change, so no later replacement removes it.
 fs::path differing_data(const Config& config) { return config.data / "etcd" / "differed"; }
 
 /// Keeps the last data of its kind for an operator's eyes.
@@ -136,13 +136,16 @@ void EtcdKeeper::found(const Decision& decision) {
 
 // Every step may be cut short and done again. The old member goes first, which never costs the others their majority.
 void EtcdKeeper::rejoin(const Decision& decision, std::span<const Standing> peers) {
+  // etcd also gives up on a sound log that contradicts the leader's.
+  differs_ = differs_ || (crashes_ >= kHopelessCrashes && !witness_.standing().old);
   witness_.update([](Standing& self) { self.old = true; });
   const std::string own_url = etcd_peer_url(*config_.own_coordinator());
   state::Membership membership(keeper_options(config_, others(peers)));
   for (const state::Member& member : membership.list()) {
     if (member.peer_url == own_url) membership.remove(member.id);
   }
-  set_aside(etcd_data(config_), differs_ ? differing_data(config_) : config_.data / "etcd" / "replaced");
+  set_aside(etcd_data(config_), differs_ && !fs::exists(differing_data(config_)) ? differing_data(config_)
+                                                                                 : config_.data / "etcd" / "replaced");
   differs_ = false;
 
   InitialCluster initial{.exists = true};
@@ -155,7 +158,12 @@ void EtcdKeeper::rejoin(const Decision& decision, std::span<const Standing> peer
   }
   witness_.update([&](Standing& self) {
     const uint64_t mark = highest_mark(self.name, self, peers) + kRejoinLeap;
-    self = {.name = self.name, .disk = self.disk, .founders = decision.founders, .learner = learner, .etcd = self.etcd};
+    self = {.name = self.name,
+            .disk = self.disk,
+            .founders = decision.founders,
+            .learner = learner,
+            .etcd = self.etcd,
+            .build = self.build};
     self.marks[self.name] = mark;
   });
   crashes_ = 0;

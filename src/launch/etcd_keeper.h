@@ -48,7 +48,7 @@ class EtcdKeeper {
   std::optional<Auditor> auditor_;
   Backoff backoff_;
   int crashes_ = 0;
-  bool differs_ = false;  ///< The data was condemned for records that pass their checksums.
+  bool differs_ = false;  ///< The data is given up, though no checksum has failed.
   Instant next_tick_;
   Instant next_seal_check_;
   std::string last_report_;

@@ -73,8 +73,8 @@ void run_coordinator(const Config& config) {
   tune_compilers_allocator();
   const CoordinatorRef* self = config.own_coordinator();
   require(self != nullptr, "{} is not a coordinator", config.name);
-  TroubleAsker witness(config);
-  const auto troubles = [&] { return config.coordinators.size() > 1 ? witness.ask() : std::vector<std::string>(); };
+  WitnessAsker witness(config);
+  const auto fellows = [&] { return config.coordinators.size() > 1 ? witness.ask() : coordinator::Fellows(); };
   coordinator::Coordinator coordinator(
       {.name = self->name,
        .credentials = config.member_credentials(),
@@ -84,7 +84,7 @@ void run_coordinator(const Config& config) {
        .etcd = config.etcd_options(config.coordinators),
        .storage_nodes = config.storage_nodes(),
        .policy = make_policy(config.settings),
-       .etcd_troubles = troubles,
+       .fellows = fellows,
        .compiler = {"/proc/self/exe", {program_invocation_name, kRoleCommand, "compiler"}},
        .black_box = Descriptor(STDIN_FILENO)});
   const api::Server server(api_options(config), coordinator);

@@ -13,7 +13,7 @@ namespace loomsplit::launch {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogSeal, file, bytes, crc)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, disk, founders, marks, old, learner, recovering, etcd, seal, has_log,
-                                   running, has_started, has_voted, failing, log_end, trouble)
+                                   running, has_started, has_voted, failing, log_end, build, trouble)
 
 namespace {
 

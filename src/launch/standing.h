@@ -49,7 +49,8 @@ struct Standing {
   bool has_voted = false;    ///< This process has run etcd, so its memory vouches for the disk.
   bool failing = false;      ///< Its etcd has just ended with an error. A hang doesn't count: a cut looks the same.
   LogPosition log_end;       ///< When this process started.
-  std::string trouble;       ///< What an operator should know.
+  std::string build;
+  std::string trouble;  ///< What an operator should know.
 
   uint64_t mark_of(const std::string& coordinator) const;
   /// Takes over a witness's marks for the others, and learns from it whether this disk is old.

@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/file.h"
 #include "launch/etcd_command.h"
+#include "protocol/build.h"
 
 namespace loomsplit::launch {
 namespace {
@@ -15,7 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kAnswerTimeout{700};
-constexpr std::chrono::seconds kTroubleHoldsFor{10};
+constexpr std::chrono::seconds kNewsHoldsFor{10};
 const net::ChannelLimits kLimits{.max_message_bytes = 64 << 10, .max_queued_bytes = 1 << 20};
 
 fs::path standing_file(const Config& config) { return config.data / "etcd" / "standing.json"; }
@@ -28,6 +29,7 @@ Bytes read_saved(const Config& config) {
 Standing lasting_part(Standing standing) {
   standing.has_log = standing.running = standing.has_started = standing.has_voted = standing.failing = false;
   standing.trouble.clear();
+  standing.build.clear();
   standing.log_end = {};
   return standing;
 }
@@ -64,6 +66,7 @@ std::future<net::RpcResult> ask(net::RpcClient& peer, ByteView request) {
 Witness::Witness(const Config& config)
     : config_(config), credentials_(config.member_credentials().among_coordinators()), saved_(read_saved(config)) {
   standing_ = load(config, saved_);
+  standing_.build = protocol::this_build();
   standing_.log_end = last_entry(etcd_log_folder(config));
   remember();
   const net::RpcServerOptions options{.address = config.listen_address(config.own_coordinator()->at(&Ports::keeper)),
@@ -72,7 +75,7 @@ Witness::Witness(const Config& config)
                                       .max_waiting = 64,
                                       .limits = kLimits};
   server_.emplace(options, [this](ByteView request) {
-    if (request.empty()) return codec::encode(troubles());
+    if (request.empty()) return codec::encode(fellows());
     hear(request);
     return to_json(standing());
   });
@@ -131,23 +134,32 @@ void Witness::set_trouble(std::string trouble) {
   standing_.trouble = std::move(trouble);
 }
 
-std::vector<std::string> Witness::troubles() const {
+coordinator::Fellows Witness::fellows() const {
   const std::lock_guard lock(mutex_);
-  std::map<std::string, Trouble> all = others_troubles_;
-  all[standing_.name] = {standing_.trouble, Clock::now()};
-  std::vector<std::string> lines;
-  for (const auto& [name, trouble] : all) {
-    if (!trouble.text.empty() && Clock::now() - trouble.heard_at < kTroubleHoldsFor)
-      lines.push_back(fmt::format("the coordinator {} {}", name, trouble.text));
+  auto all = heard_;
+  all[standing_.name] = {standing_, Clock::now()};
+  coordinator::Fellows fellows;
+  size_t alike = 0;
+  for (const auto& [name, news] : all) {
+    const auto& [standing, heard_at] = news;
+    if (Clock::now() - heard_at > kNewsHoldsFor) continue;
+    if (!standing.trouble.empty())
+      fellows.troubles.push_back(fmt::format("the coordinator {} {}", name, standing.trouble));
+    if (standing.build == protocol::this_build()) {
+      ++alike;
+    } else {
+      fellows.troubles.push_back(fmt::format("the coordinator {} has another build", name));
+    }
   }
-  return lines;
+  fellows.most_have_this_build = alike > config_.coordinators.size() / 2;
+  return fellows;
 }
 
 Standing Witness::hear(ByteView message) {
   Standing peer = standing_from_json(message);
   const std::lock_guard lock(mutex_);
   standing_.hear(peer);
-  others_troubles_[peer.name] = {peer.trouble, Clock::now()};
+  heard_[peer.name] = {peer, Clock::now()};
   return peer;
 }
 
@@ -163,13 +175,13 @@ std::vector<Standing> Witness::exchange() {
   return answers;
 }
 
-TroubleAsker::TroubleAsker(const Config& config)
+WitnessAsker::WitnessAsker(const Config& config)
     : witness_(config.own_coordinator()->at(&Ports::keeper), config.member_credentials().among_coordinators(),
                kLimits) {}
 
-std::vector<std::string> TroubleAsker::ask() {
+coordinator::Fellows WitnessAsker::ask() {
   try {
-    return codec::decode<std::vector<std::string>>(witness_.call({}, kAnswerTimeout / 2));
+    return codec::decode<coordinator::Fellows>(witness_.call({}, kAnswerTimeout / 2));
   } catch (const Error&) {
     return {};
   }

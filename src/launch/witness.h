@@ -4,6 +4,7 @@
 #include <list>
 #include <mutex>
 
+#include "coordinator/fellows.h"
 #include "launch/config.h"
 #include "launch/standing.h"
 #include "net/rpc.h"
@@ -31,32 +32,27 @@ class Witness {
   std::vector<Standing> exchange();
 
  private:
-  struct Trouble {
-    std::string text;
-    Instant heard_at;
-  };
-
   Standing hear(ByteView message);
-  std::vector<std::string> troubles() const;
+  coordinator::Fellows fellows() const;
   void save(const Bytes& text);
 
   const Config config_;
   const net::Credentials credentials_;
   mutable std::mutex mutex_;
   Standing standing_;
-  std::map<std::string, Trouble> others_troubles_;
+  std::map<std::string, std::pair<Standing, Instant>> heard_;
   Bytes saved_;
   std::list<net::RpcClient> peers_;
   std::optional<net::RpcServer> server_;
 };
 
-/// Lets a coordinator's process ask its machine's witness what an operator should know. Thread-safe.
-class TroubleAsker {
+/// Lets a coordinator's process ask its machine's witness about the coordinators. Thread-safe.
+class WitnessAsker {
  public:
-  explicit TroubleAsker(const Config& config);
+  explicit WitnessAsker(const Config& config);
 
-  /// Of this coordinator and of those that it hears. None if the witness doesn't answer at once.
-  std::vector<std::string> ask();
+  /// Nothing is known if the witness doesn't answer at once.
+  coordinator::Fellows ask();
 
  private:
   net::RpcClient witness_;

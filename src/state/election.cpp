@@ -17,11 +17,11 @@ constexpr Duration kCallTimeout = 1s;
 Leader decode_leader(const Entry& entry) {
   const auto record = nlohmann::json::parse(entry.value);
   require(record.at("version") <= kRecordVersion, "the scheduler was elected by a newer version of Loomsplit");
-  return {static_cast<uint64_t>(entry.modified), record.at("name"), record.at("address")};
+  return {static_cast<uint64_t>(entry.modified), record.at("name"), record.at("address"), record.value("build", "")};
 }
 
-Bytes encode_leader(const std::string& name, const std::string& address) {
-  return nlohmann::json{{"version", kRecordVersion}, {"name", name}, {"address", address}}.dump();
+Bytes encode_leader(const std::string& name, const std::string& address, const std::string& build) {
+  return nlohmann::json{{"version", kRecordVersion}, {"name", name}, {"address", address}, {"build", build}}.dump();
 }
 
 Revision modified(const std::optional<Entry>& entry) { return entry ? entry->modified : 0; }
@@ -84,14 +84,15 @@ std::optional<Term> Election::term() const {
 }
 
 bool Election::hand_over(const Term& term, const std::string& name, const std::string& address) {
-  const Transaction naming{.when = {term.fence}, .then = {Operation::put(leader_key_, encode_leader(name, address))}};
+  const Transaction naming{.when = {term.fence},
+                           .then = {Operation::put(leader_key_, encode_leader(name, address, options_.build))}};
   return etcd_.commit(naming, Clock::now() + kCallTimeout).succeeded;
 }
 
 void Election::campaign() {
   while (const std::optional<Term> term = follow()) {
     spdlog::info("elected as the scheduler, in epoch {}", term->epoch);
-    publish(Leader{term->epoch, options_.name, options_.address}, term);
+    publish(Leader{term->epoch, options_.name, options_.address, options_.build}, term);
     if (options_.on_elected) options_.on_elected(*term);
     lead(*term);
     if (!sleep_until(Clock::now())) return resign(*term);
@@ -114,7 +115,8 @@ std::optional<Term> Election::follow() {
       std::optional<Leader> leader;
       if (record) leader = decode_leader(*record);
       if (leader && leader->name == options_.name) leader.reset();
-      if (watch.silent_for_too_long(beat, answered_at) || !leader) {
+      if (watch.silent_for_too_long(beat, answered_at) || !leader ||
+          (leader->build != options_.build && options_.most_have_this_build())) {
         if (std::optional<Term> term = claim(beat, modified(record))) return term;
       } else {
         publish(leader, std::nullopt);
@@ -129,7 +131,7 @@ std::optional<Term> Election::follow() {
 }
 
 std::optional<Term> Election::claim(Revision last_beat, Revision last_epoch) {
-  const Bytes record = encode_leader(options_.name, options_.address);
+  const Bytes record = encode_leader(options_.name, options_.address, options_.build);
   // A beat that waits for a slow disk is ahead of this in etcd's log, and so defeats it.
   const Outcome outcome =
       etcd_.commit({.when = {Compare::modified_at(beat_key_, last_beat), Compare::modified_at(leader_key_, last_epoch)},

@@ -22,6 +22,7 @@ struct Leader {
   uint64_t epoch = 0;  ///< Greater than that of every earlier leader. Not consecutive.
   std::string name;
   std::string address;  ///< What the leader advertises.
+  std::string build;
 
   bool operator==(const Leader&) const = default;
 };
@@ -37,6 +38,9 @@ struct ElectionOptions {
   /// Unique among running candidates, and the same after a restart: a candidate succeeds its own name at once.
   std::string name;
   std::string address;  ///< Passed on to the others as it is.
+  std::string build;
+  /// Is asked while a leader has another build. If so, this candidate takes its place.
+  std::function<bool()> most_have_this_build = [] { return false; };
   Duration beat_every = std::chrono::milliseconds(500);
   Duration replace_after = std::chrono::seconds(3);  ///< A leader that is silent for this long is replaced.
   /// A leader that can't confirm its place for this long stands down. With one etcd member nobody can be on the other

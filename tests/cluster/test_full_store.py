@@ -1,5 +1,6 @@
 """A store whose disk is full: a small tmpfs, in a mount namespace of the test's own."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -48,9 +49,14 @@ def one_user_fills_it_and_frees_it(cluster, disk):
     saved = len(filler.saved("x"))
     assert np.array_equal(filler.saved("x")[0], x)
     filler.delete()
-    for _ in range(2):
-        eventually(lambda: shutil.disk_usage(disk).free > 3 * saved * MIB, seconds=30)
-        bob.upload(noise(3 * saved)).delete()
+    eventually(lambda: shutil.disk_usage(disk).free > 4 * saved * MIB, seconds=30)
+
+    def upload(array):
+        with contextlib.suppress(ls.Refused):
+            return bob.upload(array)
+
+    for large in (noise(3 * saved), noise(3 * saved)):  # The second fits only in the first's room.
+        eventually(lambda: upload(large), seconds=30).delete()
     assert np.array_equal(kept.read(), values)
 
 

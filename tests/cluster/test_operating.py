@@ -4,15 +4,16 @@ import json
 import os
 import re
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
-from launch_support import PROGRAM, Machine, eventually, run_program
+from launch_support import API_PORT, Machine, admin_login, eventually, http, machines, program_of_another_build
+from launch_support import run_program
 from operating_support import copy_while_it_runs, site_in_use
 
 import loomsplit as ls
 
-# An earlier release makes the upgrade a real one.
-OLD_PROGRAM = os.environ.get("LOOMSPLIT_OLD_BIN", PROGRAM)
 TOKEN_HASH = re.compile("admin_token_hash.*")
 
 
@@ -69,10 +70,44 @@ def test_recovery_leaves_no_file_that_the_service_cannot_read(tmp_path):
         assert done.returncode == 1 and "run this as that user" in done.stderr
 
 
+@pytest.fixture(scope="module")
+def another_build(tmp_path_factory):
+    with ls.LocalCluster(workers=1) as cluster:
+        return program_of_another_build(cluster.health()["build"], tmp_path_factory.mktemp("old"))
+
+
+def test_the_build_of_most_coordinators_takes_runs_and_the_other_says_that_it_does_not(tmp_path, another_build):
+    """LOOMSPLIT_OLD_BIN may name the program of an earlier release."""
+    old_program = os.environ.get("LOOMSPLIT_OLD_BIN", another_build)
+    with machines(tmp_path, 3, program=old_program) as group:
+        for machine in group:
+            machine.start(old_program)
+        scheduler = eventually(group[0].health)["scheduler"]
+        first, second, last = sorted(group, key=lambda machine: machine.host == scheduler)
+
+        def health_of(machine):
+            url = f"https://{machine.host}:{API_PORT}/v1/health"
+            return http("GET", url, timeout=30, verify=machine.folder / "ca.pem").json()
+
+        first.stop(), first.start()
+        eventually(lambda: "has another build" in health_of(first).get("error", {}).get("message", ""))
+        assert eventually(last.health)["scheduler"] == scheduler
+        second.stop(), second.start()
+        assert eventually(second.health)["warnings"].count(f"the coordinator {last.host} has another build") == 1
+        eventually(lambda: not health_of(last)["ok"])
+
+        x = np.ones(100_000)
+        login = admin_login(tmp_path, *(f"{machine.host}:{API_PORT}" for machine in group))
+        graph = ls.trace(lambda x: {"y": x}, x=x)
+        with ThreadPoolExecutor() as pool:  # Each client starts at a coordinator of its choice.
+            runs = pool.map(lambda n: ls.connect(**login).submit(graph, {"x": x + n}), range(8))
+        assert len({run.id for run in runs}) == 8
+
+
 @pytest.mark.parametrize("all_at_once", [True, False])
-def test_an_upgrade(tmp_path, all_at_once):
+def test_an_upgrade(tmp_path, all_at_once, another_build):
     """The .deb restarts each machine as it is installed, so machines may also change one by one."""
-    with site_in_use(tmp_path, program=OLD_PROGRAM) as site:
+    with site_in_use(tmp_path, program=another_build) as site:
         site.start_long_run()
         if all_at_once:
             site.stop()

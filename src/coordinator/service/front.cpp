@@ -143,7 +143,7 @@ Health Front::health() {
               .workers = census.connected,
               .problem = census.outdone,
               .warnings = census.problems};
-    std::ranges::move(router_.etcd_troubles(), std::back_inserter(health.warnings));
+    std::ranges::move(router_.troubles(), std::back_inserter(health.warnings));
     for (const std::string& node : janitor_.short_of_room()) {
       health.warnings.push_back(fmt::format("the storage node {} is short of room: delete runs or uploads", node));
     }

@@ -41,6 +41,7 @@ class Front : public RunService {
   Lease renew(const std::optional<Lease>& lease) override;
   void void_leases(const std::string& user) override;
   std::string metrics() override;
+  void check_build() override { router_.check_build(); }
   Health health() override;
 
  private:

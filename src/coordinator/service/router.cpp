@@ -4,12 +4,17 @@
 
 #include <thread>
 
+#include "protocol/build.h"
+
 namespace loomsplit::coordinator {
 namespace {
 
 constexpr Duration kRetryAfter = std::chrono::milliseconds(25);
 /// How often a forwarded call checks that it is still waiting for the right coordinator.
 constexpr Duration kLeaderCheck = std::chrono::milliseconds(200);
+
+/// Earlier releases forward calls without looking at the scheduler's build.
+Bytes heading() { return fmt::format("{}\n", protocol::this_build()); }
 
 Duration wait_of(const Request& request) {
   const auto* watch = std::get_if<call::Watch>(&request.call);
@@ -59,7 +64,7 @@ Reply Router::route(Request& request, Duration timeout) {
       give_up = std::min(give_up, Clock::now() + timeout);
       if (error.kind() != ErrorKind::unavailable) throw;
       if (Clock::now() + 2 * kRetryAfter >= give_up) {
-        std::vector<std::string> causes = etcd_troubles();
+        std::vector<std::string> causes = troubles();
         causes.insert(causes.begin(), error.what());
         fail(ErrorKind::unavailable, "{}", fmt::join(causes, "; "));
       }
@@ -75,15 +80,24 @@ Reply Router::route(Request& request, Duration timeout) {
   }
 }
 
+void Router::check_build() const {
+  const std::optional<state::Leader> leader = election_.leader();
+  if (!leader || leader->build == election_.options().build) return;
+  fail(ErrorKind::unavailable,
+       "the scheduler on {} has another build than this coordinator, which serves once most have its own",
+       leader->name);
+}
+
 Reply Router::ask(const Request& request, Instant deadline) {
   if (driver_.elected()) return ask_here(driver_, request, deadline);
   const std::optional<state::Leader> leader = election_.leader();
   if (!leader) fail(ErrorKind::unavailable, "no scheduler is elected: a majority of coordinators can't be reached");
+  check_build();
 
   const auto promise = std::make_shared<std::promise<net::RpcResult>>();
   std::future<net::RpcResult> future = promise->get_future();
   const std::shared_ptr<net::RpcClient> client = client_for(*leader);
-  client->start_call(encode(request), deadline - Clock::now(),
+  client->start_call(heading() + encode(request), deadline - Clock::now(),
                      [promise](net::RpcResult result) { promise->set_value(std::move(result)); });
   while (future.wait_for(kLeaderCheck) != std::future_status::ready) {
     if (election_.leader() != leader) fail(ErrorKind::unavailable, "the scheduler on {} was replaced", leader->name);
@@ -105,7 +119,9 @@ std::shared_ptr<net::RpcClient> Router::client_for(const state::Leader& leader) 
 }
 
 Bytes answer_forwarded(Driver& driver, ByteView request) {
-  Request decoded = decode_request(request);
+  if (!request.starts_with(heading()))
+    fail(ErrorKind::unavailable, "it has the build {}, and this coordinator another", protocol::this_build());
+  Request decoded = decode_request(request.substr(heading().size()));
   const Instant deadline = Clock::now() + wait_of(decoded) + kCallTimeout;
   return encode(ask_here(driver, std::move(decoded), deadline));
 }

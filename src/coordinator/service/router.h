@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "coordinator/fellows.h"
 #include "coordinator/service/driver.h"
 #include "net/rpc.h"
 
@@ -13,13 +14,9 @@ constexpr Duration kCallTimeout = std::chrono::seconds(10);
 /// Takes a call to the elected scheduler, wherever that is, and follows it through elections. Thread-safe.
 class Router {
  public:
-  using Troubles = std::function<std::vector<std::string>()>;
-
-  Router(Driver& driver, const state::Election& election, net::Credentials credentials, Troubles etcd_troubles)
-      : driver_(driver),
-        election_(election),
-        credentials_(std::move(credentials)),
-        etcd_troubles_(std::move(etcd_troubles)) {}
+  Router(Driver& driver, const state::Election& election, net::Credentials credentials,
+         std::function<Fellows()> fellows)
+      : driver_(driver), election_(election), credentials_(std::move(credentials)), fellows_(std::move(fellows)) {}
 
   /// The call may be made more than once. Throws the scheduler's error, or `unavailable`.
   template <class Call>
@@ -45,7 +42,9 @@ class Router {
 
   bool elected() const { return driver_.elected(); }
   std::optional<state::Leader> leader() const { return election_.leader(); }
-  std::vector<std::string> etcd_troubles() const { return etcd_troubles_(); }
+  std::vector<std::string> troubles() const { return fellows_().troubles; }
+  /// Throws `unavailable` if the scheduler has another build, whose calls may have another form.
+  void check_build() const;
 
  private:
   Reply settle(const Change& change, Request request);
@@ -56,7 +55,7 @@ class Router {
   Driver& driver_;
   const state::Election& election_;
   const net::Credentials credentials_;
-  const Troubles etcd_troubles_;
+  const std::function<Fellows()> fellows_;
 
   std::mutex mutex_;
   state::Leader client_leader_;

@@ -414,8 +414,8 @@ Type boundary_product(Types operands, const Attrs& attrs) {
 }
 
 Type ravel_index(Types operands, const Attrs& attrs) {
-  expect_attrs(attrs, operands.size());
-  validate(Type{DType::boolean, attrs});
+  if (attrs.size() != operands.size() + 1) expect_attrs(attrs, operands.size());
+  validate(Type{DType::boolean, {attrs.begin(), attrs.begin() + std::ssize(operands)}});
   for (const Type* indices : operands) require(*indices == *operands[0], "the indices must have one shape and dtype");
   return *operands[0];
 }

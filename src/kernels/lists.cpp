@@ -64,11 +64,13 @@ KernelPtr make_renumber(const Signature& signature) {
   const int64_t count = signature.result.elements(), size = signature.attrs[0], first = signature.attrs[1];
   const uint64_t last = signature.operands[1].shape[0] * 64 - 1;
   return kernel_from([=](void* result, Operands in, void*) {
+    const Marks& end = static_cast<const Marks*>(in[1])[last / 64];
+    const uint64_t most = end.before + count_of(end.bits) - 1;
     std::ranges::transform(indices_at<Index>(in[0], count), static_cast<int32_t*>(result), [=](int64_t index) {
       const uint64_t row = std::min<uint64_t>(from_either_end(index, size) - first, last);
       const Marks& marks = static_cast<const Marks*>(in[1])[row / 64];
       const uint64_t earlier = marks.bits == UINT64_MAX ? row % 64 : count_of(marks.bits & (bit_of(row) - 1));
-      return static_cast<int32_t>(marks.before + earlier);
+      return static_cast<int32_t>(std::min(marks.before + earlier, most));
     });
   });
 }

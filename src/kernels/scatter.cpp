@@ -128,7 +128,8 @@ KernelPtr make_typed_tally(const Signature& signature, const Loops& loops) {
 }  // namespace
 
 KernelPtr make_ravel_index(const Signature& signature) {
-  return kernel_from([sizes = signature.attrs, count = signature.result.elements()](void* result, Operands in, void*) {
+  const Shape sizes(signature.attrs.begin(), signature.attrs.begin() + std::ssize(signature.operands));
+  return kernel_from([sizes, count = signature.result.elements()](void* result, Operands in, void*) {
     for (int64_t i = 0; i < count; ++i) {
       int64_t place = 0;
       for (size_t axis = 0; axis < sizes.size(); ++axis) {

@@ -25,4 +25,4 @@ def test_memory_and_bytes_received_fall_with_the_width(row, tmp_path):
 
 def test_every_operation_has_a_row():
     used = {name for row in ROWS for name in re.findall(r"= (\w+)", str(cliffs.trace(row)[0]))}
-    assert set(_core.operations()) - used <= MADE_BY_THE_COMPILER | indices.NOT_YET
+    assert set(_core.operations()) - used <= MADE_BY_THE_COMPILER

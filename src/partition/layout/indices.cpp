@@ -58,7 +58,20 @@ class PartFinder {
   std::vector<uint16_t> directory_;
 };
 
+Reach overlap(Run a, Run b) {
+  const Run both{std::max(a.begin, b.begin), std::min(a.end, b.end)};
+  return both.size() > 0 ? Reach{both, both.size()} : Reach{};
+}
+
 }  // namespace
+
+std::unique_ptr<Indices> Indices::in_bands(int64_t entries, int64_t size, int64_t width, int64_t first, int64_t rows) {
+  auto indices = std::make_unique<Indices>();
+  indices->size_ = size;
+  indices->entries_ = entries;
+  indices->bands_ = {width, first, rows};
+  return std::max(size, entries) < INT32_MAX ? std::move(indices) : nullptr;
+}
 
 std::unique_ptr<Indices> Indices::inspect(DType dtype, ByteView data, int64_t size) {
   auto indices = std::make_unique<Indices>();
@@ -83,6 +96,7 @@ int64_t Indices::operator[](int64_t entry) const {
 
 int64_t Indices::entries_before(int64_t row) const {
   constexpr int64_t kSample = 1 << 16;
+  if (bands_) return std::clamp<int64_t>((row - bands_->first) / bands_->rows * bands_->width, 0, entries_);
   if (is_sorted_) return std::visit([&](auto all) { return std::ranges::lower_bound(all, row) - all.begin(); }, data_);
   const int64_t count = std::min(kSample, entries_);
   if (sorted_sample_.empty()) {
@@ -97,6 +111,12 @@ int64_t Indices::entries_before(int64_t row) const {
 const Reaches& Indices::rows_named(Run entries, const Cuts& owners) const {
   const auto [found, added] = rows_named_.try_emplace({entries, owners});
   if (!added) return found->second;
+  if (bands_) {
+    const auto [width, first, rows] = *bands_;
+    const Run named{first + entries.begin / width * rows, first + (entries.end + width - 1) / width * rows};
+    for (size_t owner = 0; owner + 1 < owners.size(); ++owner) found->second.push_back(overlap(named, part_of(owners, owner)));
+    return found->second;
+  }
   RowSet named(size_);
   for_each(entries, [&](int64_t, int64_t row) { named.add(row); });
   return found->second = named.by_owner(owners);
@@ -106,6 +126,10 @@ const Reaches& Indices::entries_naming(Run entries, const Cuts& owners) const {
   const auto [found, added] = entries_naming_.try_emplace({entries, owners}, owners.size() - 1);
   Reaches& reaches = found->second;
   if (!added) return reaches;
+  for (size_t owner = 0; bands_ && owner < reaches.size(); ++owner) {
+    reaches[owner] = overlap(entries, {entries_before(owners[owner]), entries_before(owners[owner + 1] + bands_->rows - 1)});
+  }
+  if (bands_) return reaches;
   const PartFinder owner_of(owners);
   for_each(entries, [&](int64_t entry, int64_t row) {
     Reach& reach = reaches[owner_of(row)];

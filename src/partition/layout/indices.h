@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <variant>
 #include <vector>
@@ -40,8 +41,13 @@ class Indices {
   /// Null if one is out of range, or if entries or rows are too many for lists of int32.
   static std::unique_ptr<Indices> inspect(DType dtype, ByteView data, int64_t size);
 
+  /// For computed indices, of which each `width` in turn are known to name one of the next `rows`, from `first` on.
+  /// Counts are then those of all that may be named, so they never lead to a list.
+  static std::unique_ptr<Indices> in_bands(int64_t entries, int64_t size, int64_t width, int64_t first, int64_t rows);
+
   int64_t size() const { return size_; }
   int64_t entries() const { return entries_; }
+  bool is_known() const { return !bands_; }
   bool counts_from_end() const { return counts_from_end_; }
   bool is_sorted() const { return is_sorted_; }
   int64_t operator[](int64_t entry) const;
@@ -65,6 +71,11 @@ class Indices {
   }
 
  private:
+  struct Bands {
+    int64_t width, first, rows;
+  };
+
+  std::optional<Bands> bands_;
   std::variant<std::span<const int32_t>, std::span<const int64_t>> data_;
   int64_t size_ = 0, entries_ = 0;
   bool counts_from_end_ = false, is_sorted_ = false;

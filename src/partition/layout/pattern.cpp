@@ -5,8 +5,27 @@
 #include "graph/attributes.h"
 #include "graph/factors.h"
 #include "graph/scatter_form.h"
+#include "partition/simplify/constants.h"
 
 namespace loomsplit::partition {
+namespace {
+
+/// As in `x[arange(n), j]`, where each row of the indices stays in a row of its own, whatever `j` is.
+std::unique_ptr<Indices> indices_in_bands(const Graph& graph, const Node& places, int64_t size) {
+  if (places.op != Op::ravel_index || places.operands.size() < 2 || Type{.shape = places.attrs}.elements() != size) return nullptr;
+  const Shape& shape = places.type.shape;
+  const size_t axis = outermost_axis(shape);
+  NodeId leading = places.operands[0];
+  if (graph[leading].op == Op::broadcast) leading = graph[leading].operands[0];
+  const Shape& own = graph[leading].type.shape;
+  const std::optional<Progression> rows = progression_in(graph, leading);
+  const bool runs_along_axis = rows && rows->count == shape[axis] && own.size() - outermost_axis(own) == shape.size() - axis && own[outermost_axis(own)] == rows->count;
+  const int64_t extent = raveled_shape(places)[0];
+  if (!runs_along_axis || rows->step != 1 || rows->start < 0 || rows->start + rows->count > extent || size == 0) return nullptr;
+  return Indices::in_bands(places.type.elements(), size, places.type.elements() / rows->count, rows->start * (size / extent), size / extent);
+}
+
+}  // namespace
 
 int64_t Pattern::start_of(int64_t row) const {
   if (kind != Kind::lookups) return indices->entries_before(row * (indices->size() / row_count));
@@ -61,6 +80,7 @@ const Indices* Patterns::indices_in(NodeId value, int64_t size) {
   const auto [found, added] = indices_.try_emplace({value, size});
   const std::optional<ByteView> data = added ? values_.find(value) : std::nullopt;
   if (data) found->second = Indices::inspect(graph_[value].type.dtype, *data, size);
+  if (added && !data && graph_[value].type.elements() > 1) found->second = indices_in_bands(graph_, graph_[value], size);
   return found->second.get();
 }
 
@@ -76,8 +96,9 @@ std::optional<Pattern> Patterns::inspect(const Node& node) {
     pattern.width = entries / shape[outermost];
   } else if (has_scatter_form(node.op)) {
     const ScatterForm form(graph_, node);
-    pattern.kind = form.merge ? Pattern::Kind::merged_terms : Pattern::Kind::terms;
     pattern.indices = indices_in(node.operands[1], form.places);
+    const bool merges = form.merge && pattern.indices != nullptr && pattern.indices->is_known();
+    pattern.kind = merges ? Pattern::Kind::merged_terms : Pattern::Kind::terms;
     pattern.width = entries / shape[outermost];
   } else if (node.op == Op::edge_product) {
     pattern.kind = Pattern::Kind::edges;
@@ -92,7 +113,7 @@ std::optional<Pattern> Patterns::inspect(const Node& node) {
     if (pattern.starts != nullptr && pattern.starts->is_sorted())
       pattern.indices = indices_in(node.operands[1], columns);
   }
-  if (pattern.indices == nullptr) return std::nullopt;
+  if (pattern.indices == nullptr || (reads_sparse_matrix(node.op) && !pattern.indices->is_known())) return std::nullopt;
   const bool fails = pattern.indices->counts_from_end() && (is_segments(node.op) || reads_sparse_matrix(node.op));
   return fails ? std::nullopt : std::optional(pattern);
 }

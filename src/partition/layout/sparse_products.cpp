@@ -88,11 +88,13 @@ class Finder {
     return data && data->find_first_not_of(byte) == ByteView::npos;
   }
 
+  bool is_known(NodeId id) { return patterns_.of(id) != nullptr && patterns_.of(id)->indices->is_known(); }
+
   bool is_sound(NodeId sum, const Messages& messages) {
     return (graph_[sum].op == Op::segment_sum || is_filled_with(graph_[sum].operands[0], 0)) &&
            graph_[messages.lookup].type.elements() > 0 &&
            std::ranges::all_of(messages.masks, [&](NodeId mask) { return is_filled_with(mask, 1); }) &&
-           patterns_.of(sum) != nullptr && patterns_.of(messages.lookup) != nullptr;
+           is_known(sum) && is_known(messages.lookup);
   }
 
   NodeId ones(const Type& type) {

@@ -276,8 +276,23 @@ NodeId Author::update(NodeId x) {
   return op(Op::dynamic_update_slice, operands);
 }
 
+/// Some rows in turn, and in each of them computed columns.
+NodeId Author::within_rows(NodeId x) {
+  const Shape shape = shape_of(x);
+  const int64_t first = random_.between(0, shape[0] / 4);
+  const Shape count{shape[0] - first, random_.between(1, 3)};
+  const NodeId rows = op(Op::add, {op(Op::iota, {}, {count[0]}), builder_.scalar(first)});
+  const NodeId leading = op(Op::broadcast, {op(Op::reshape, {rows}, {count[0], 1})}, count);
+  const NodeId at = op(Op::ravel_index, {leading, places(count, shape[1])}, {shape[0], shape[1]});
+  Shape flat(shape.begin() + 1, shape.end()), terms = with(with(shape, 0, count[0]), 1, count[1]);
+  flat[0] *= shape[0];
+  if (random_.chance(0.4)) return op(Op::take, {op(Op::reshape, {x}, flat), at}, {0});
+  return op(Op::sin, {op(random_.among({Op::scatter, Op::scatter_add, Op::scatter_max}), {x, at, pick(terms)}, {2})});
+}
+
 NodeId Author::scatter(NodeId x) {
   const Shape shape = shape_of(x);
+  if (shape.size() > 1 && random_.chance(0.2)) return within_rows(x);
   const int64_t axes = shape.size() > 1 && random_.chance(0.3) ? 2 : 1, rows = shape[0] * (axes == 2 ? shape[1] : 1);
   const Shape count = random_.among<Shape>({{}, {4}, {rows}, {rows + 9}, {rows, 3}, {2, rows}, {1, rows + 1, 2}});
   const NodeId at = axes == 1

@@ -168,7 +168,8 @@ class Validator {
     const size_t rank = node.operands.empty() ? 0 : graph_[node.operands[0]].type.shape.size();
     require(!band_of(node.op, node.attrs, rank) && !has_window(node.op, node.attrs, rank),
             "node {} has too many attributes", id);
-    require(node.op != Op::ravel_index || node.attrs.size() == node.operands.size(), "node {} has too many attributes", id);
+    require(node.op != Op::ravel_index || node.attrs.size() == node.operands.size(), "node {} has too many attributes",
+            id);
     if (node.op == Op::check) entry_of(node, graph_.strings);
   }
 

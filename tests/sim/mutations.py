@@ -295,6 +295,7 @@ MUTANTS = [
     Mutant("offers_out_of_turn", EXPAND + "known_indices.cpp", {"{result, rows}": "{rows, result}"}, arrays=True),
     Mutant("tables_out_of_turn", EXPAND + "operations.cpp", {
         "{tables[first], tables[next]}": "{tables[next], tables[first]}"}, arrays=True),
-    Mutant("bands_start_at_zero", "partition/layout/pattern.cpp", {"rows->start * (size / extent)": "0"}, arrays=True),
+    Mutant("bands_start_at_zero", "partition/layout/pattern.cpp", {"leading->base * (size / extent)": "0"},
+           arrays=True),
     Mutant("cut_inside_a_tally_leaf", RULES, {"granule = tally_of(node).leaf": "granule = 1"}, arrays=True),
 ]

@@ -110,8 +110,8 @@ class Divider {
     const Operands operands = fetch_operands(cell);
     const int64_t extent = factors_[axes_].extent, length = cell.box.size[axes_];
     if (length == extent) return add(node_.op, operands, node_.attrs);
-    const NodeId place =
-        add(Op::sub, {add(Op::ravel_index, {operands[1]}, {extent, static_cast<int64_t>(node_.op)}), emitter_.integer(cell.box.start[axes_])});
+    const NodeId place = add(Op::sub, {add(Op::ravel_index, {operands[1]}, {extent, static_cast<int64_t>(node_.op)}),
+                                       emitter_.integer(cell.box.start[axes_])});
     const NodeId nearest =
         add(Op::minimum, {add(Op::maximum, {place, emitter_.integer(0)}), emitter_.integer(length - 1)});
     NodeId absent = add(Op::cast, {emitter_.integer(0)}, {static_cast<int64_t>(node_.type.dtype)});

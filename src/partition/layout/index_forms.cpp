@@ -23,6 +23,7 @@ class Simplifier {
   void run() {
     for_each_node(graph_, [&](NodeId id) {
       const Op op = graph_[id].op;
+      if (is_flat_take(graph_, graph_[id])) return editor_.replace(id, flat_take(id));
       if (op == Op::take || has_scatter_form(op)) narrow(id);
       if (op != Op::take && op != Op::ravel_index && !is_scatter(op)) return;
       for (NodeId& operand : graph_[id].operands) operand = editor_.current(operand);
@@ -54,6 +55,21 @@ class Simplifier {
                                           .type = std::move(type),
                                           .operands = std::move(operands),
                                           .attrs = std::move(attrs)});
+  }
+
+  NodeId flat_take(NodeId id) {
+    const Node node = graph_[id];
+    const Shape table = graph_[node.operands[0]].type.shape;
+    const int64_t rows = table[axis_of(node)], width = graph_[node.operands[0]].type.elements() / rows;
+    const Shape grid{node.type.elements() / width, width};
+    const NodeId checked = add(id, Op::ravel_index, {node.operands[1]}, {rows, static_cast<int64_t>(node.op)});
+    NodeId places = checked;
+    if (width > 1) {
+      const NodeId columns = add(id, Op::broadcast, {add(id, Op::iota, {}, {width})}, grid);
+      places = add(id, Op::ravel_index, {add(id, Op::reshape, {checked}, grid), columns}, {rows, width});
+    }
+    const NodeId picked = add(id, Op::take, {add(id, Op::reshape, {node.operands[0]}, {rows * width}), places}, {0});
+    return add(id, Op::reshape, {picked}, node.type.shape);
   }
 
   NodeId unrolled(NodeId id, size_t axis, int64_t count) {

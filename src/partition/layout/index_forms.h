@@ -5,8 +5,9 @@
 
 namespace loomsplit::partition {
 
-/// Reads int32 indices as they are, and makes an operation for each index of a short axis that comes before a long
-/// one: only pieces of the outermost axis keep the order of terms and of failures.
+/// Reads int32 indices as they are, and gives `take` what `is_flat_take`. It also makes an operation for each index of
+/// a short axis that comes before a long one: only pieces of the outermost axis keep the order of terms and of
+/// failures.
 void simplify_indices(Graph& graph);
 
 /// Moves indices that are known out of all loops, with whatever they are made from. None of that fails, as the

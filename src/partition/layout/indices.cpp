@@ -114,7 +114,8 @@ const Reaches& Indices::rows_named(Run entries, const Cuts& owners) const {
   if (bands_) {
     const auto [width, first, rows] = *bands_;
     const Run named{first + entries.begin / width * rows, first + (entries.end + width - 1) / width * rows};
-    for (size_t owner = 0; owner + 1 < owners.size(); ++owner) found->second.push_back(overlap(named, part_of(owners, owner)));
+    for (size_t owner = 0; owner + 1 < owners.size(); ++owner)
+      found->second.push_back(overlap(named, part_of(owners, owner)));
     return found->second;
   }
   RowSet named(size_);
@@ -127,7 +128,8 @@ const Reaches& Indices::entries_naming(Run entries, const Cuts& owners) const {
   Reaches& reaches = found->second;
   if (!added) return reaches;
   for (size_t owner = 0; bands_ && owner < reaches.size(); ++owner) {
-    reaches[owner] = overlap(entries, {entries_before(owners[owner]), entries_before(owners[owner + 1] + bands_->rows - 1)});
+    reaches[owner] =
+        overlap(entries, {entries_before(owners[owner]), entries_before(owners[owner + 1] + bands_->rows - 1)});
   }
   if (bands_) return reaches;
   const PartFinder owner_of(owners);

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/float_environment.h"
+#include "graph/factors.h"
 #include "graph/scatter_form.h"
 #include "kernels/kernel.h"
 #include "partition/common/cost.h"
@@ -51,6 +52,15 @@ std::vector<NodeId> recipe_for(const Graph& graph, NodeId value) {
 
 }  // namespace
 
+bool is_flat_take(const Graph& graph, const Node& node) {
+  constexpr int64_t kMostColumns = 64;
+  if (node.op != Op::take_along_axis || node.pin != kUnpinned || node.type.elements() == 0) return false;
+  const Shape& table = graph[node.operands[0]].type.shape;
+  const size_t axis = axis_of(node);
+  return axis == outermost_axis(table) && node.type.shape[axis] >= kFewestIndices &&
+         node.type.elements() <= kMostColumns * node.type.shape[axis];
+}
+
 absl::InlinedVector<NodeId, 2> index_operands(const Graph& graph, const Node& node) {
   if (reads_sparse_matrix(node.op)) return {node.operands[0], node.operands[1]};
   if (node.op == Op::edge_product) return {node.operands[0], node.operands[1]};
@@ -68,7 +78,8 @@ std::vector<uint32_t> inputs_worth_knowing(const Graph& graph) {
   std::set<uint32_t> inputs;
   absl::flat_hash_set<NodeId> seen;
   for_each_node(graph, [&](NodeId id) {
-    const auto indices = index_operands(graph, graph[id]);
+    auto indices = index_operands(graph, graph[id]);
+    if (is_flat_take(graph, graph[id])) indices = {graph[id].operands[1]};
     if (indices.empty() || graph[indices.back()].type.elements() < kFewestIndices) return;
     if (graph[id].pin != kUnpinned && !has_hints) return;
     for (const NodeId value : indices) {

@@ -25,6 +25,10 @@ class KnownValues {
   absl::node_hash_map<NodeId, Bytes> kept_;
 };
 
+/// Whether it is a `take_along_axis` that reads many rows of an array with few columns, and so divides only as a
+/// `take`.
+bool is_flat_take(const Graph& graph, const Node& node);
+
 /// The operands that hold an operation's indices, if knowing them helps to divide it.
 absl::InlinedVector<NodeId, 2> index_operands(const Graph& graph, const Node& node);
 

@@ -5,24 +5,24 @@
 #include "graph/attributes.h"
 #include "graph/factors.h"
 #include "graph/scatter_form.h"
-#include "partition/simplify/constants.h"
+#include "partition/simplify/lattice.h"
 
 namespace loomsplit::partition {
 namespace {
 
 /// As in `x[arange(n), j]`, where each row of the indices stays in a row of its own, whatever `j` is.
 std::unique_ptr<Indices> indices_in_bands(const Graph& graph, const Node& places, int64_t size) {
-  if (places.op != Op::ravel_index || places.operands.size() < 2 || Type{.shape = places.attrs}.elements() != size) return nullptr;
-  const Shape& shape = places.type.shape;
-  const size_t axis = outermost_axis(shape);
-  NodeId leading = places.operands[0];
-  if (graph[leading].op == Op::broadcast) leading = graph[leading].operands[0];
-  const Shape& own = graph[leading].type.shape;
-  const std::optional<Progression> rows = progression_in(graph, leading);
-  const bool runs_along_axis = rows && rows->count == shape[axis] && own.size() - outermost_axis(own) == shape.size() - axis && own[outermost_axis(own)] == rows->count;
+  if (places.op != Op::ravel_index || places.operands.size() < 2 || Type{.shape = places.attrs}.elements() != size)
+    return nullptr;
+  const int64_t entries = places.type.elements(), rows = places.type.shape[outermost_axis(places.type.shape)];
   const int64_t extent = raveled_shape(places)[0];
-  if (!runs_along_axis || rows->step != 1 || rows->start < 0 || rows->start + rows->count > extent || size == 0) return nullptr;
-  return Indices::in_bands(places.type.elements(), size, places.type.elements() / rows->count, rows->start * (size / extent), size / extent);
+  const std::optional<Lattice> leading = lattice_of(graph, places.operands[0]);
+  if (!leading || !leading->terms.empty() || leading->least() < 0 || leading->greatest() >= extent) return nullptr;
+  const auto& digits = leading->digits;
+  const bool counts_rows = !digits.empty() && digits[0].count == rows && digits[0].stride == 1 &&
+                           leading->greatest() - leading->least() == rows - 1;
+  if (!counts_rows || size == 0) return nullptr;
+  return Indices::in_bands(entries, size, entries / rows, leading->base * (size / extent), size / extent);
 }
 
 }  // namespace
@@ -80,7 +80,8 @@ const Indices* Patterns::indices_in(NodeId value, int64_t size) {
   const auto [found, added] = indices_.try_emplace({value, size});
   const std::optional<ByteView> data = added ? values_.find(value) : std::nullopt;
   if (data) found->second = Indices::inspect(graph_[value].type.dtype, *data, size);
-  if (added && !data && graph_[value].type.elements() > 1) found->second = indices_in_bands(graph_, graph_[value], size);
+  if (added && !data && graph_[value].type.elements() > 1)
+    found->second = indices_in_bands(graph_, graph_[value], size);
   return found->second.get();
 }
 

@@ -93,8 +93,8 @@ class Finder {
   bool is_sound(NodeId sum, const Messages& messages) {
     return (graph_[sum].op == Op::segment_sum || is_filled_with(graph_[sum].operands[0], 0)) &&
            graph_[messages.lookup].type.elements() > 0 &&
-           std::ranges::all_of(messages.masks, [&](NodeId mask) { return is_filled_with(mask, 1); }) &&
-           is_known(sum) && is_known(messages.lookup);
+           std::ranges::all_of(messages.masks, [&](NodeId mask) { return is_filled_with(mask, 1); }) && is_known(sum) &&
+           is_known(messages.lookup);
   }
 
   NodeId ones(const Type& type) {

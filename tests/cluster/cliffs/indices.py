@@ -41,6 +41,8 @@ _KNOWN = {
     "take-from-the-end": lambda xp, x, i, at: x[at - len(x)],
     "take-invariant-indices": lambda xp, x, i, at: x[at[at]],
     "take-columns": lambda xp, x, i, at: xp.stack([x, -x])[:, at],
+    "take_along_axis": lambda xp, x, i, at: xp.take_along_axis(x, at, 0),
+    "take_along_axis-columns": lambda xp, x, i, at: xp.take_along_axis(x.reshape(-1, 2), at.reshape(-1, 2) // 2, 0),
     "take-two-arrays": lambda xp, x, i, at: x.reshape(-1, 4)[at // 4, at % 4],
     "scatter-two-arrays": lambda xp, x, i, at: x.reshape(-1, 4).at[at // 4, at % 4].add(x),
     "scatter-integers": lambda xp, x, i, at: xp.zeros(len(x), np.int64).at[at].add(_computed(xp, x, 9)),

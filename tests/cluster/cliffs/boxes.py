@@ -80,6 +80,13 @@ def joined_fields(xp, x, i):
     return y / (y @ x)
 
 
+def butterflies(xp, x, i):
+    for half in (2, 64, len(x) // 2):
+        y = x.reshape(-1, 2, half)
+        x = xp.stack([y[:, 0] + y[:, 1], y[:, 0] - y[:, 1]], 1).ravel()
+    return x
+
+
 def matrices(n):
     return n, 3, 3
 
@@ -156,6 +163,11 @@ PORTABLE = [
     on_a_square("matrix and vector", lambda xp, x, i: x @ x[0] + x[1] @ x),
     Row("Gram matrix", lambda xp, x, i: x @ (x.T @ x), lambda n: (n, 8)),
     Row("fields", lambda xp, x, i: xp.einsum("pq,qxy->pxy", np.ones((3, 3)), x), lambda n: (3, n, n), n=2048),
+    on_a_square("peak", lambda xp, x, i: x.at[xp.unravel_index(xp.argmax(x), x.shape)].set(0.0)),
+    Row("butterflies", butterflies, lambda n: (4 * n,)),
+    Row("records as fields", lambda xp, x, i: xp.sin(x.T.ravel()).reshape(3, -1).T, lambda n: (n, 3)),
+    Row("history", lambda xp, x, i: xp.roll(xp.concatenate([x[1:], -x[-1:]]), i, 0), lambda n: (10, n)),
+    Row("fields in another order", lambda xp, x, i: x[np.array([0, 2, 1, 4, 3])], lambda n: (5, n)),
     Row("flat fields", flat_fields, lambda n: (3 * n,)),
     Row("joined fields", joined_fields, lambda n: (3 * n,)),
     Row("small products", lambda xp, x, i: xp.einsum("eij,ekj->eik", x, x), matrices),

@@ -1,0 +1,84 @@
+"""Plans that are easily made poor by a small change in how layouts are chosen."""
+
+import re
+
+import cliffs
+import numpy as np
+import pytest
+from cliffs import boxes
+from traffic import explain, explanation
+
+import loomsplit as ls
+from bench.reference import digest
+
+SLOW_LINKS = ["--machines", "8", "--cores", "2", "--round-trip", "3000", "--bandwidth", "60"]
+
+
+def looped(step, *shape):
+    inputs = {"x": np.broadcast_to(0.0, shape)}
+    return ls.trace(lambda x: {"x": ls.fori_loop(0, 100, lambda _, x: step(x), x)}, **inputs), inputs
+
+
+@pytest.mark.parametrize("row", [row for row in boxes.ROWS if not re.search("long[02]", row.name)],
+                         ids=lambda row: row.name)
+def test_a_small_instance_of_each_row_has_the_bits_of_one_machine(row, cluster):
+    n = row.n >> 10 if row.n >= 1 << 20 else row.n // 64 + row.n % 2
+    inputs = {"x": np.random.default_rng(0).random(row.shape(n)), "trips": 3}
+    graph = ls.trace(cliffs.program(row), **inputs)
+    assert digest(cluster.submit(graph, inputs, workers=4).result(120)) == digest(ls.run_local(graph, inputs))
+
+
+ODD, EVEN = np.arange(1, 1000, 2), np.arange(0, 1000, 2)
+
+
+@pytest.mark.parametrize("step", [
+    lambda x: x.at[ODD[:, None], EVEN].set(ls.sin(x[EVEN[:, None], ODD])),
+    lambda x: x.at[ls.arange(1, 1000, 2), ::2].set(ls.sin(x[::2][:, ODD - 1000])),
+    lambda x: x.ravel().at[(1000 * ODD[:, None] + EVEN).ravel()].set(ls.sin(x[::2, 1::2]).ravel()).reshape(x.shape),
+])
+def test_strides_get_one_plan_however_they_are_written(step, tmp_path):
+    def operations(step):
+        text = explanation(*looped(step, 1000, 1000), 4, tmp_path, "--after", "pack_matrices")
+        return sorted(re.findall(r"= (\w+) .*float64\[\d+,", text))
+
+    assert operations(step) == operations(lambda x: x.at[1::2, ::2].set(ls.sin(x[::2, 1::2])))
+
+
+@pytest.mark.parametrize("fields", [boxes.flat_fields, boxes.joined_fields])
+@pytest.mark.parametrize("workers", [4, 7])
+def test_fields_in_one_vector_send_only_halos(fields, workers, tmp_path):
+    graph, inputs = looped(lambda x: fields(ls, x, 0), 3 * 2048 * 2048)
+    [loop] = explain(graph, inputs, workers, tmp_path)["loops"]
+    assert len(loop["participants"]) == workers and loop["bytes_per_iteration"] <= workers * (64 << 10)
+
+
+def test_sweeps_along_both_axes_change_layout_outside_their_loops(tmp_path):
+    graph, inputs = looped(lambda x: boxes.sweep(ls, boxes.sweep(ls, x, 0), 1), 4096, 4096)
+    outer, *sweeps = explain(graph, inputs, 4, tmp_path)["loops"]
+    assert outer["bytes_per_iteration"] <= 2 * inputs["x"].nbytes
+    assert [(len(loop["participants"]), loop["bytes_per_iteration"] < 100) for loop in sweeps] == [(4, True)] * 2
+
+
+def test_the_head_of_a_one_sided_stencil_sends_after_each_sweep(tmp_path):
+    def step(x):
+        for _ in range(8):
+            x = ls.tanh(x - 0.1 * ls.diff(ls.pad(x, (1, 0))))
+        return x / abs(x).max()
+
+    [loop] = explain(*looped(step, 1 << 22), 4, tmp_path)["loops"]
+    assert min(participant["blocks"] for participant in loop["participants"]) >= 8
+
+
+def test_multigrid_on_slow_links_gathers_only_its_smallest_grids(tmp_path):
+    def smooth(p, f):
+        g = ls.concatenate([p[:1], p, p[-1:]])
+        return p + 0.2 * (g[2:] + g[:-2] + ls.roll(p, 1, axis=1) - 3 * p - f)
+
+    def cycle(f):
+        n, p = len(f) // 2, smooth(smooth(f, f), f)
+        if n >= 16:
+            p = p + ls.repeat(ls.repeat(cycle((f - p).reshape(n, 2, n, 2).sum(axis=(1, 3))), 2, axis=0), 2, axis=1)
+        return smooth(smooth(p, f), f)
+
+    plan = explain(*looped(cycle, 2048, 2048), 16, tmp_path, *SLOW_LINKS)
+    assert all(gather["bytes"] <= 128 << 10 for gather in plan["placement"]["gathers"])

@@ -18,7 +18,7 @@ struct PlacementOption {
   void serialize(auto& archive) { archive(workers, machines, prediction, compiled, fits); }
 };
 
-/// All the gathers of one operation of one line.
+/// The largest gather of one operation of one line.
 struct GatherNote {
   std::string line;
   std::string operation;

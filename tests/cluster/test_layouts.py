@@ -62,10 +62,10 @@ def test_sweeps_along_both_axes_change_layout_outside_their_loops(tmp_path):
 def test_the_head_of_a_one_sided_stencil_sends_after_each_sweep(tmp_path):
     def step(x):
         for _ in range(8):
-            x = ls.tanh(x - 0.1 * ls.diff(ls.pad(x, (1, 0))))
+            x = ls.tanh(x - 0.1 * ls.diff(ls.pad(x, ((1, 0), (0, 0))), axis=0))
         return x / abs(x).max()
 
-    [loop] = explain(*looped(step, 1 << 22), 4, tmp_path)["loops"]
+    [loop] = explain(*looped(step, 2048, 2048), 8, tmp_path)["loops"]
     assert min(participant["blocks"] for participant in loop["participants"]) >= 8
 
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "partition/common/structure.h"
 
@@ -12,13 +13,12 @@ namespace {
 
 constexpr size_t kMostGathers = 32;
 constexpr int64_t kLeastBytes = 64 << 10;
-constexpr NodeId kAllTerms = UINT32_MAX;
 
 /// What a worker puts together from parts of arrays.
 struct Assembly {
   int64_t bytes = 0;
   int64_t received = 0;
-  int64_t share = 0;  ///< The largest of the senders' pieces that a received part is cut from.
+  int64_t share = 0;  ///< The largest of its own parts, and of the senders' pieces that the others are cut from.
 
   void add(const Assembly& part) {
     *this = {bytes + part.bytes, received + part.received, std::max(share, part.share)};
@@ -75,10 +75,7 @@ class Finder {
     if (before.op == node.op && before.source == node.source && before.rank == node.rank)
       terms.add(terms_[node.operands[0]]);
     terms_[id] = terms;
-    if (is_gather(terms) && !assemblies_.contains(node.operands[2])) {
-      int64_t& most = gathered_[where(node.source, name_of(node.op), id)][node.rank][kAllTerms];
-      most = std::max(most, terms.bytes);
-    }
+    note(terms, node.rank, where(node.source, name_of(node.op), id));
   }
 
   void assemble(NodeId id) {
@@ -93,7 +90,8 @@ class Finder {
     const int64_t bytes = node.type.bytes();
     const auto found = assemblies_.find(value);
     if (found != assemblies_.end() && (node.rank == reader || is_gather(found->second))) return found->second;
-    return is_ambient(node) || node.rank == reader ? Assembly{bytes} : Assembly{bytes, bytes, piece_behind(value)};
+    return is_ambient(node) || node.rank == reader ? Assembly{bytes, 0, bytes}
+                                                   : Assembly{bytes, bytes, piece_behind(value)};
   }
 
   /// The size of what the sender cuts or picks a value from.
@@ -110,27 +108,25 @@ class Finder {
   /// Of two workers, one receives only a share when it gathers.
   bool is_gather(const Assembly& assembly) const {
     const int64_t beyond_a_share = assembly.share + assembly.share / 2;
-    const bool has_both = plan_.workers.size() == 2 && assembly.received >= assembly.share;
+    const bool has_both = plan_.workers.size() == 2 && 2 * assembly.received > assembly.share;
     return assembly.received >= kLeastBytes && (has_both ? assembly.bytes : assembly.received) > beyond_a_share;
   }
 
   void note(NodeId value, Rank reader, const Where& where) {
-    if (!assemblies_.contains(value)) return;
-    if (const Assembly assembly = assembly_of(value, reader); is_gather(assembly)) {
-      gathered_[where][reader][value] = assembly.bytes;
-    }
+    if (assemblies_.contains(value)) note(assembly_of(value, reader), reader, where);
+  }
+
+  void note(const Assembly& assembly, Rank reader, const Where& where) {
+    if (!is_gather(assembly)) return;
+    uint64_t& most = gathered_[where][reader];
+    most = std::max<uint64_t>(most, assembly.bytes);
   }
 
   std::vector<GatherNote> notes() const {
     std::vector<GatherNote> notes;
     for (const auto& [where, readers] : gathered_) {
       const auto [source, operation, frame] = where;
-      uint64_t most = 0;
-      for (const auto& [rank, values] : readers) {
-        uint64_t total = 0;
-        for (const auto& [value, bytes] : values) total += bytes;
-        most = std::max(most, total);
-      }
+      const uint64_t most = std::ranges::max(readers | std::views::values);
       const std::string loop = frame == plan::kRootFrame ? "" : graph_.loops[plan::loop_of(frame)].name;
       notes.push_back({graph_.strings[source], std::string(operation), loop, most, readers.size() > 1});
     }
@@ -145,7 +141,7 @@ class Finder {
   const Target& target_;
   absl::flat_hash_map<NodeId, Assembly> assemblies_;  ///< Of the values that have a received part.
   absl::flat_hash_map<NodeId, Assembly> terms_;       ///< Of each scatter, and those of its line that it follows.
-  std::map<Where, std::map<Rank, std::map<NodeId, int64_t>>> gathered_;
+  std::map<Where, std::map<Rank, uint64_t>> gathered_;
 };
 
 }  // namespace

@@ -22,6 +22,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | Entry | Subject |
 | --- | --- |
 | [layouts.md](layouts.md) | Dividing whole arrays in the compiler: minimum cuts, halos as requests for boxes, and indices that are inputs |
+| [cliffs.md](cliffs.md) | A test that every operation splits, and what it found: strides, windows, laps, sums in turn, and the prices of multigrid |
 | [boxes.md](boxes.md) | State and loads in boxes, checking the graph after each pass, and canonical forms |
 | [deep-halos.md](deep-halos.md) | Repeating a neighbour's work to save exchanges, within a body and across iterations |
 | [exchanges.md](exchanges.md) | All-reduces, loop rotation, lost packets, and why workers are unbound between machines |

@@ -1,9 +1,11 @@
 // What the parts of one scheduler share.
 #pragma once
 
+#include "base/lru_cache.h"
 #include "coordinator/policy.h"
 #include "coordinator/scheduler/counted_chunks.h"
 #include "coordinator/scheduler/fair_queue.h"
+#include "coordinator/scheduler/pace.h"
 #include "coordinator/scheduler/plan_cache.h"
 #include "coordinator/scheduler/registry.h"
 #include "coordinator/scheduler/slots.h"
@@ -100,6 +102,8 @@ struct Context {
   Slots slots{[this] { return now(); }};
   FairQueue queue;
   PlanCache plans;
+  /// By user and graph, as of the latest lap. Its size counts the chunks too.
+  LruCache<std::pair<std::string, std::vector<store::ChunkRef>>, Corrections> experience{20'000};
   Counters counters;
   /// By user, as of the last pass over the store in this term, with the values that runs have saved since.
   std::map<std::string, uint64_t> stored_bytes;

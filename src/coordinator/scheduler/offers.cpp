@@ -26,7 +26,6 @@ Offer best_offer(Context& context, const Run& run, const Forecast& forecast, Pla
   const auto workers = static_cast<double>(placement.usable());
   const auto waiting = static_cast<double>(context.queue.size() - (context.queue.contains(run.record()) ? 1 : 0));
   const auto own_seats = run.crew().empty() ? std::nullopt : std::optional(run.record().id);
-  const Instant now = context.now();
   std::vector<Offer> offers;
   std::vector<double> costs;
   for (const partition::Candidate& candidate : forecast.candidates) {
@@ -42,10 +41,12 @@ Offer best_offer(Context& context, const Run& run, const Forecast& forecast, Pla
     const double harm =
         (sharers / placement.usual_width() + std::min(waiting / workers, kMostWaitingAWorker)) * width * time.busiest;
     const double slowdown = width > placement.quick() ? placement.slowdown() : 1;
-    const double correction = run.corrections().of(time, width, machines, now) * slowdown;
+    const double correction = run.correction(time, width, machines) * slowdown;
     offers.push_back({demand, &candidate, correction * time.iteration * crowding(time, crowd), crowd, slowdown});
-    costs.push_back(fits ? correction * (time.total() + sharers * time.busiest + harm)
-                         : std::numeric_limits<double>::infinity());
+    // What it measured beside a slow machine says little against the same placement without that one.
+    const bool is_much_narrower = 2 * width <= run.width_when_slowed();
+    costs.push_back(fits && !is_much_narrower ? correction * (time.total() + sharers * time.busiest + harm)
+                                              : std::numeric_limits<double>::infinity());
   }
   return offers[partition::cheapest(costs)];
 }

@@ -10,8 +10,6 @@ namespace {
 /// Four heartbeats, less their jitter.
 constexpr double kLapSeconds = 1.9;
 constexpr uint64_t kLapIterations = 3;
-/// After this, a placement that disappointed may be tried again.
-constexpr Duration kRemembered = std::chrono::minutes(10);
 
 double busy_share(const partition::Prediction& predicted) {
   return predicted.executing > 0 ? std::min(1.0, predicted.busiest / predicted.executing) : 1;
@@ -33,13 +31,13 @@ std::optional<Lap> LapTimer::add(Reading reading) {
   return lap;
 }
 
-double Corrections::learn(uint32_t attempt, const partition::PlacementOption& placement, const Lap& lap,
+double Corrections::learn(protocol::AttemptId attempt, const partition::PlacementOption& placement, const Lap& lap,
                           double hindrance, Instant now) {
   const partition::Prediction& predicted = placement.prediction;
   if (!(predicted.iteration > 0 && predicted.busiest > 0)) return 1;
   const double iteration = lap.iteration / hindrance;
   Measured& best = measured_[{placement.workers, placement.machines}];
-  best.at = now;
+  latest_ = best.at = now;
   if (best.attempt == attempt && iteration > best.iteration) return iteration / best.iteration;
   best = {attempt, iteration, now};
 
@@ -52,11 +50,11 @@ double Corrections::learn(uint32_t attempt, const partition::PlacementOption& pl
   return 1;
 }
 
-double Corrections::of(const partition::Prediction& predicted, uint32_t workers, uint32_t machines, Instant now) const {
+double Corrections::of(const partition::Prediction& predicted, uint32_t workers, uint32_t machines,
+                       Instant since) const {
   if (!(predicted.iteration > 0)) return 1;
   const auto found = measured_.find({workers, machines});
-  if (found != measured_.end() && now - found->second.at < kRemembered)
-    return found->second.iteration / predicted.iteration;
+  if (found != measured_.end() && found->second.at > since) return found->second.iteration / predicted.iteration;
   if (spanned_machines_ && machines == 1) return computing_;
   // Waits that nothing predicted are taken to come along.
   return busy_share(predicted) * std::max(computing_, overall_) + (1 - busy_share(predicted)) * waiting_;

@@ -34,21 +34,28 @@ class LapTimer {
   std::optional<Reading> start_;
 };
 
+/// After this, a run that is under way may try again a placement that disappointed.
+constexpr Duration kRememberedInARun = std::chrono::minutes(10);
+/// For so long, a user's later runs of the same graph start from what the last one measured.
+constexpr Duration kRememberedBetweenRuns = std::chrono::hours(6);
+
 /// By how much a run's predictions were off. Each attempt counts by its best lap, so that noise moves nothing.
 class Corrections {
  public:
   /// `hindrance` is how many times slower other runs and slow machines should have made the lap. Returns how many
   /// times slower than the attempt's best it was, apart from that.
-  double learn(uint32_t attempt, const partition::PlacementOption& placement, const Lap& lap, double hindrance,
-               Instant now);
-  /// What to multiply a predicted time by.
-  double of(const partition::Prediction& predicted, uint32_t workers, uint32_t machines, Instant now) const;
+  double learn(protocol::AttemptId attempt, const partition::PlacementOption& placement, const Lap& lap,
+               double hindrance, Instant now);
+  /// What to multiply a predicted time by. A placement counts as measured if that was after `since`.
+  double of(const partition::Prediction& predicted, uint32_t workers, uint32_t machines, Instant since) const;
+  /// When it last learnt anything.
+  Instant latest() const { return latest_; }
   /// The share of the latest attempt's time in which its busiest worker computed.
   double busy() const { return busy_; }
 
  private:
   struct Measured {
-    uint32_t attempt = 0;
+    protocol::AttemptId attempt;
     double iteration = 0;  ///< Unhindered.
     Instant at;
   };
@@ -57,6 +64,7 @@ class Corrections {
   /// From the latest attempt, for placements that haven't been tried.
   double overall_ = 1, computing_ = 1, waiting_ = 1;
   double busy_ = 1;
+  Instant latest_;
   bool spanned_machines_ = false;
 };
 

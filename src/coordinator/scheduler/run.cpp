@@ -129,6 +129,7 @@ void Run::fetch_graph() {
     if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "reading the graph");
     most_workers_ = std::get<SurveyPtr>(result)->most_workers;
     source_ = Source::of(*detail_->get().submission, *std::get<SurveyPtr>(result));
+    recall_experience();
   };
   context_.plans.survey(detail_->get().submission->graph, errand(), in_this_phase(keep));
   if (!most_workers_) await(Awaited::document, "its graph is being read");

@@ -66,6 +66,10 @@ class Run {
   /// Empty unless it has an attempt.
   std::span<Worker* const> crew() const;
   const Corrections& corrections() const { return corrections_; }
+  /// What to multiply that placement's predicted time by.
+  double correction(const partition::Prediction& predicted, uint32_t workers, uint32_t machines) const;
+  /// Its width when a slow machine held it up, until it has been measured without one. Otherwise 0.
+  uint32_t width_when_slowed() const { return width_when_slowed_; }
   /// For how long its attempt has been executing.
   Duration stint() const;
   /// It will be back in its user's queue once its checkpoint is saved.
@@ -184,6 +188,10 @@ class Run {
   void if_store_works(std::function<void()> action);
   void acknowledge_log();
 
+  // These are in run_moves.cpp.
+  void recall_experience();
+  double learn(const Lap& lap);
+
   // These are in run_stops.cpp.
   bool can_checkpoint() const;
   void begin_stop(phase::Stop::Purpose purpose, std::string reason, Duration patience);
@@ -218,6 +226,7 @@ class Run {
   std::map<uint32_t, uint64_t> known_needs_;  ///< By width.
   bool needs_every_worker_ = false;
   Corrections corrections_;
+  uint32_t width_when_slowed_ = 0;
   Duration time_to_secure_{};
   Duration unavoidable_redo_{};  ///< After the latest checkpoint that left no iteration unsaved.
   Instant stays_until_;

@@ -31,6 +31,28 @@ double Run::hindrance() const {
   return crowding(placement().prediction, seats - 1) * slowdown;
 }
 
+void Run::recall_experience() {
+  const auto earlier = context_.experience.find({record().user, source_.graph.chunks});
+  if (earlier && context_.now() - earlier->latest() < kRememberedBetweenRuns) corrections_ = *earlier;
+}
+
+/// See `Corrections::learn`.
+double Run::learn(const Lap& lap) {
+  const bool is_slowed = std::ranges::any_of(crew(), [](const Worker* worker) { return worker->slowdown > 1; });
+  width_when_slowed_ = is_slowed ? crew().size() : 0;
+  const double slowed = corrections_.learn(attempt().id(), placement(), lap, hindrance(), context_.now());
+  const std::pair key(record().user, source_.graph.chunks);
+  context_.experience.erase(key);
+  context_.experience.insert(key, std::make_shared<Corrections>(corrections_), 1 + key.second.size());
+  return slowed;
+}
+
+double Run::correction(const partition::Prediction& predicted, uint32_t workers, uint32_t machines) const {
+  const Duration memory =
+      record().seconds.execute < to_seconds(kRememberedInARun) ? kRememberedBetweenRuns : kRememberedInARun;
+  return corrections_.of(predicted, workers, machines, context_.now() - memory);
+}
+
 bool Run::measure() {
   if (!in<phase::Executing>()) return false;
   Stint& measured = current_stint();
@@ -43,26 +65,22 @@ bool Run::measure() {
   }
   const std::optional<Lap> lap = measured.timer.add(std::move(reading));
   if (!lap) return false;
-  const auto learn = [&] {
-    return corrections_.learn(record().attempts, placement(), *lap, hindrance(), context_.now());
-  };
-  const double slowed = learn();
-  if (std::ranges::any_of(crew(), [](const Worker* worker) { return worker->slowdown > 1; })) return true;
+  const double slowed = learn(*lap);
+  if (width_when_slowed_ > 0) return true;
   const partition::Prediction& predicted = placement().prediction;
   const bool uneven = predicted.busiest * placement().workers > kUneven * predicted.work;
   if (const auto verdict = measured.stragglers.judge(in<phase::Working>()->booking.workers(), *lap, slowed, uneven)) {
     context_.host.note(
         fmt::format("machine {} makes run {} {:.1f} times slower", verdict->machine, id_, verdict->slowdown));
     context_.pool.mark_slow(verdict->machine, verdict->slowdown, context_.now());
-    learn();
+    learn(*lap);
   }
   return true;
 }
 
 double Run::expected_iteration() const {
   const partition::PlacementOption& now = placement();
-  return corrections_.of(now.prediction, now.workers, now.machines, context_.now()) * now.prediction.iteration *
-         hindrance();
+  return correction(now.prediction, now.workers, now.machines) * now.prediction.iteration * hindrance();
 }
 
 const Forecast* Run::outlook(const std::shared_ptr<const partition::Target>& cluster, uint32_t width) {

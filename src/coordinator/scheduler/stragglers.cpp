@@ -11,6 +11,8 @@ constexpr double kSlowed = 1.4;
 constexpr double kStandsOut = 1.8;
 /// With this share of its time spent computing, a machine that stands out is what the run waits for.
 constexpr double kFlatOut = 0.75;
+/// Of the time that a run has lost, a machine must compute for this share to be blamed for its processors.
+constexpr double kExplained = 0.75;
 constexpr uint32_t kLapsToConvict = 3;
 
 }  // namespace
@@ -36,14 +38,16 @@ std::optional<StragglerWatch::Verdict> StragglerWatch::suspect(const Figures& fi
   std::optional<Verdict> verdict;
   double worst = kStandsOut;
   for (const auto& [machine, ratios] : relative(figures)) {
+    const double busy = figures.at(machine)[computing];
     for (const Figure figure : {computing, round_trip, byte_time}) {
+      // While all wait for the network, small shares differ by large ratios.
+      if (figure == computing && busy < kExplained * (1 - 1 / slowed)) continue;
       const double growth = ratios[figure] / (figure == computing && !uneven ? 1 : at_best_.at(machine)[figure]);
       if (slowed < kSlowed || growth < worst) continue;
       worst = growth;
       verdict = {machine, slowed};
     }
     // It has been slow from the start.
-    const double busy = figures.at(machine)[computing];
     if (!uneven && busy >= kFlatOut && ratios[computing] > worst) {
       worst = ratios[computing];
       verdict = {machine, 1 / (1 - busy + busy / worst)};
@@ -68,11 +72,11 @@ std::optional<StragglerWatch::Verdict> StragglerWatch::judge(const std::vector<W
   if (slowed <= 1 || at_best_.empty()) at_best_ = relative(figures);
 
   std::optional<Verdict> verdict = suspect(figures, slowed, uneven);
-  // One probe may be unlucky, so a suspect's link is timed in each lap.
+  // Every link is timed once the run slows down. One probe may be unlucky, so a suspect's is timed in each lap.
+  const bool has_just_slowed = !std::exchange(is_slowed_, slowed >= kSlowed) && is_slowed_;
   for (const auto& [machine, worker] : firsts) {
-    if (verdict ? machine == verdict->machine : slowed >= kSlowed && !has_probed_) worker->probing.wanted = true;
+    if (has_just_slowed || (verdict && machine == verdict->machine)) worker->probing.wanted = true;
   }
-  has_probed_ = slowed >= kSlowed && (has_probed_ || !verdict);
 
   // One lap in which noise hides it doesn't clear a suspect.
   const uint32_t laps = verdict ? suspicion_[verdict->machine] + 1 : 0;

@@ -29,8 +29,8 @@ class StragglerWatch {
 
   Figures at_best_;  ///< Relative, in the best lap.
   std::map<std::string, uint32_t>
-      suspicion_;            ///< The laps in which a machine was suspected, less those in which it wasn't.
-  bool has_probed_ = false;  ///< Since the run was last quick.
+      suspicion_;  ///< The laps in which a machine was suspected, less those in which it wasn't.
+  bool is_slowed_ = false;
 };
 
 }  // namespace loomsplit::coordinator

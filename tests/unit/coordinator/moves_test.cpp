@@ -312,6 +312,38 @@ TEST_F(Moves, ARunWidensWhenAnotherEndsAndGoesBackIfThatIsSlower) {
   EXPECT_LE(world.record(run).attempts, 5);
 }
 
+TEST_F(Moves, TheNextRunOfAGraphStartsWhereTheLastEndedUp) {
+  World& world = start(8, {}, 4);
+  wait_a_worker = 0.02;
+  const RunId other = world.submit({.devices = 4, .user = "bob"});
+  const RunId first = world.submit(heavy(8));
+  work(10s);
+  world.finish(other);
+  work(2min);
+  const size_t width = world.crew(first).size();
+  ASSERT_LT(width, 8);
+  ASSERT_GT(world.record(first).attempts, 1);
+  world.finish(first);
+  work(1h);
+  const RunId second = world.submit(heavy(8));
+  work(1min);
+  EXPECT_THAT(world.crew(second), SizeIs(width));
+  EXPECT_EQ(world.record(second).attempts, 1);
+  world.finish(second);
+  EXPECT_THAT(world.crew(world.submit(heavy(8, "cat"))), SizeIs(8));
+}
+
+TEST_F(Moves, ASlowLinkIsNotTakenForAnotherMachinesProcessors) {
+  World& world = start(8);
+  const RunId run = world.submit(heavy(8));
+  work(10s);
+  link[3] = 20;
+  slowdown[5] = 2.5;
+  work(10s);
+  EXPECT_THAT(world.record(run).moves.at(0).reason, HasSubstr("machine m3"));
+  EXPECT_THAT(world.crew(run), ElementsAre(0, 1, 2, 4, 5, 6, 7));
+}
+
 TEST_F(Moves, ARunLeavesASlowMachineOrLinkAndStaysAway) {
   for (std::vector<double>* fault : {&slowdown, &link}) {
     World& world = start(8);

@@ -12,6 +12,7 @@
 #include "coordinator/compiler/line.h"
 #include "coordinator/compiler/turns.h"
 #include "net/thread_pool.h"
+#include "store/digest.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -28,6 +29,8 @@ constexpr Duration kLongestLook = 100ms;
 constexpr size_t kWarmProcesses = 2;
 constexpr uint64_t kMostWarmBytes = 64 << 20;
 constexpr Duration kKeptIdleFor = 5s;
+/// A job is judged by the processor time that it takes, unless it takes this many times as long by the clock.
+constexpr int kMostCrowding = 3;
 constexpr size_t kHelperThreads = 4;
 
 Access access_to(const std::vector<store::NodeRef>& storage_nodes, const net::Credentials& credentials) {
@@ -40,7 +43,7 @@ struct Task {
   Errand errand;
   Done<Bytes> done;
   Bytes message;
-  store::Blob graph;
+  store::Digest graph{};
   Lane lane = Lane::reading;
   uint64_t bytes = 0;
   bool has_died = false;
@@ -49,8 +52,9 @@ struct Task {
 struct Child {
   std::shared_ptr<Line> line;
   std::optional<Turns::Id> task;
-  store::Blob graph;  ///< That of its latest task.
-  Duration spell{};   ///< For how long it has had this task, or none.
+  std::optional<store::Digest> graph;  ///< That of its latest task.
+  Duration processor_time_before{};
+  Duration spell{};  ///< For how long it has had this task, or none.
   uint64_t resident_bytes = 0;
 };
 
@@ -101,7 +105,7 @@ class Compilers::Impl {
   void take_posted() {
     const std::lock_guard lock(mutex_);
     for (Task& task : std::exchange(posted_, {})) {
-      turns_.add(++last_task_, task.errand.user, task.lane, task.bytes);
+      turns_.add(++last_task_, task.errand.user, task.lane, task.graph, task.bytes);
       tasks_[last_task_] = std::move(task);
     }
   }
@@ -145,7 +149,8 @@ class Compilers::Impl {
 
   void enforce_limits(Children::iterator child) {
     const Turns::Id id = *child->task;
-    turns_.measure(id, child->spell, child->resident_bytes);
+    const Duration computed = child->line->processor_time() - child->processor_time_before;
+    turns_.measure(id, std::max(computed, child->spell / kMostCrowding), child->resident_bytes);
     std::string excess;
     if (child->resident_bytes > turns_.most_bytes_a_job()) {
       excess = fmt::format("the graph took over {} MiB, which is all that `compiler_memory_bytes` allows one",
@@ -172,7 +177,7 @@ class Compilers::Impl {
       if (child.graph == task.graph) return 3;
       // Another graph's leavings would count against this one's memory.
       if (child.resident_bytes > turns_.most_bytes_a_job() / 8) return 0;
-      return child.graph.chunks.empty() ? 1 : 2;
+      return child.graph ? 2 : 1;
     };
     auto child = std::ranges::max_element(children_, {}, merit);
     try {
@@ -180,7 +185,7 @@ class Compilers::Impl {
     } catch (const Error& error) {
       return finish(id, Problem{ErrorKind::unavailable, error.what()});
     }
-    *child = {child->line, id, task.graph};
+    *child = {child->line, id, task.graph, child->line->processor_time()};
     child->line->send(task.message);
     children_.splice(children_.end(), children_, child);
     hear(child);
@@ -247,8 +252,9 @@ Compilers::~Compilers() = default;
 
 void Compilers::post(const Job& job, Errand errand, Done<Bytes> done) {
   Task task{std::move(errand), std::move(done), to_message(job)};
-  task.graph = std::visit([](const auto& kind) { return kind.graph; }, job);
-  task.bytes = task.graph.bytes();
+  const store::Blob graph = std::visit([](const auto& kind) { return kind.graph; }, job);
+  task.graph = store::digest_of(to_message(Job(Check{graph})));
+  task.bytes = graph.bytes();
   if (const auto* compile = std::get_if<Compile>(&job)) {
     task.lane = Lane::compiling;
     for (const auto& [input, blob] : compile->indices) task.bytes += blob.bytes();

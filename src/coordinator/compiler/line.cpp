@@ -34,6 +34,13 @@ std::optional<Bytes> Line::exchange() {
   return std::exchange(incoming_, {});
 }
 
+Duration Line::processor_time() const {
+  clockid_t clock{};
+  timespec time{};
+  if (clock_getcpuclockid(process_->id(), &clock) == 0) clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 uint64_t Line::resident_bytes() const {
   uint64_t size = 0, resident = 0, in_files = 0;
   std::ifstream(fmt::format("/proc/{}/statm", process_->id())) >> size >> resident >> in_files;

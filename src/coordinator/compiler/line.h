@@ -19,6 +19,7 @@ class Line {
   /// Set once the process has ended.
   const std::optional<Exit>& exit() { return process_->exit(); }
   Duration age() const { return process_->age(); }
+  Duration processor_time() const;
   /// Without the program and its libraries.
   uint64_t resident_bytes() const;
 

@@ -5,15 +5,23 @@
 #include <vector>
 
 namespace loomsplit::coordinator::compiler {
+namespace {
 
-void Turns::add(Id id, const std::string& user, Lane lane, uint64_t bytes) {
-  jobs_[id] = {user, lane, bytes};
+constexpr std::pair<Lane, size_t> kTrialSlots[] = {{Lane::proven, 2}, {Lane::newest, 2}, {Lane::smallest, 1}};
+
+}  // namespace
+
+void Turns::add(Id id, const std::string& user, Lane lane, const store::Digest& graph, uint64_t bytes) {
+  jobs_[id] = {user, lane, graph, bytes};
   if (std::ranges::count(users_, user) == 0) users_.push_back(user);
 }
 
 void Turns::remove(Id id) {
-  running_.erase(id);
-  const std::string user = std::move(jobs_.extract(id).mapped().user);
+  const Job job = std::move(jobs_.extract(id).mapped());
+  const std::string& user = job.user;
+  // This replaces no earlier verdict.
+  if (running_.erase(id) > 0 && job.lane != Lane::reading)
+    verdicts_.insert(job.graph, std::make_shared<Verdict>(Verdict::quick), 1);
   if (std::ranges::count(jobs_ | std::views::values, user, &Job::user) == 0) users_.remove(user);
 }
 
@@ -22,10 +30,28 @@ void Turns::put_back(Id id) {
   jobs_.at(id).running_in.reset();
 }
 
-void Turns::measure(Id id, Duration age, uint64_t resident_bytes) {
+void Turns::measure(Id id, Duration spent, uint64_t resident_bytes) {
   Job& job = jobs_.at(id);
-  job.is_long |= age > kExpressTime;
   job.resident_bytes = resident_bytes;
+  if (spent <= kTrialTime || verdict_on(job) == Verdict::slow) return;
+  verdicts_.erase(job.graph);
+  verdicts_.insert(job.graph, std::make_shared<Verdict>(Verdict::slow), 1);
+}
+
+Turns::Verdict Turns::verdict_on(const Job& job) const {
+  const auto verdict = verdicts_.find(job.graph);
+  return verdict ? *verdict : Verdict::none;
+}
+
+std::optional<Turns::Id> Turns::next_trial(Lane lane) const {
+  std::optional<Id> next;
+  for (const auto& [id, job] : jobs_) {
+    const Verdict verdict = verdict_on(job);
+    if (job.running_in || job.is_heavy || verdict == Verdict::slow) continue;
+    if (lane == Lane::proven && verdict != Verdict::quick) continue;
+    if (lane != Lane::smallest || !next || job.bytes < jobs_.at(*next).bytes) next = id;
+  }
+  return next;
 }
 
 size_t Turns::running(Lane lane, const std::string* user) const {
@@ -46,28 +72,28 @@ std::optional<Turns::Id> Turns::start_one() {
   };
   const bool has_heavy = std::ranges::any_of(running_ | std::views::values, &Job::is_heavy);
   std::map<std::string_view, Id> heads;
-  std::optional<Id> smallest;
   for (const auto& [id, job] : jobs_) {
     if (!job.running_in && !(job.is_heavy && has_heavy) && has_slot(job)) heads.try_emplace(job.user, id);
-    if (job.wants_express() && (!smallest || job.bytes < jobs_.at(*smallest).bytes)) smallest = id;
   }
   const auto user = std::ranges::find_if(users_, [&](const std::string& name) { return heads.contains(name); });
   if (user != users_.end()) {
     users_.splice(users_.end(), users_, user);
     return start(heads.at(*user), jobs_.at(heads.at(*user)).lane);
   }
-  if (smallest && running(Lane::express) < kExpressSlots) return start(*smallest, Lane::express);
+  for (const auto& [lane, slots] : kTrialSlots) {
+    if (const std::optional<Id> id = running(lane) < slots ? next_trial(lane) : std::nullopt) return start(*id, lane);
+  }
   return std::nullopt;
 }
 
 std::optional<Turns::Id> Turns::stop_one() {
   if (const std::optional<Id> id = relieve_memory()) return id;
   for (const auto& [id, job] : running_) {
-    if (job->running_in != Lane::express || !job->is_long) continue;
+    const auto* trial = std::ranges::find(kTrialSlots, *job->running_in, &std::pair<Lane, size_t>::first);
+    if (trial == std::end(kTrialSlots) || verdict_on(*job) != Verdict::slow) continue;
     if (has_slot(*job)) {
       job->running_in = job->lane;
-    } else if (running(Lane::express) == kExpressSlots &&
-               std::ranges::any_of(jobs_ | std::views::values, &Job::wants_express)) {
+    } else if (running(trial->first) == trial->second && next_trial(trial->first)) {
       const Id stopped = id;
       put_back(stopped);
       return stopped;

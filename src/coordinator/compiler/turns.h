@@ -6,17 +6,26 @@
 #include <optional>
 #include <string>
 
+#include "base/lru_cache.h"
 #include "base/time.h"
+#include "store/blob.h"
 
 namespace loomsplit::coordinator::compiler {
 
-/// Each has its own slots, so that neither a submission nor a restart waits for new runs' plans.
-enum class Lane : uint8_t { reading, compiling, restarting, express };
+enum class Lane : uint8_t {
+  // Each has its own slots, so that neither a submission nor a restart waits for new runs' plans.
+  reading,
+  compiling,
+  restarting,
+  // Only trying tells whether a job is quick. So those that find their lane full get a trial in these, which take the
+  // latest job of a graph that has proved quick, the latest of any, and the one that has least to read.
+  proven,
+  newest,
+  smallest,
+};
 
-/// A small job that finds its lane full may use an express slot. It keeps that for this long if another wants it.
-constexpr Duration kExpressTime = std::chrono::milliseconds(250);
-constexpr uint64_t kMostExpressBytes = 256 << 10;
-constexpr size_t kExpressSlots = 2;
+/// A job that takes longer gives up its trial slot if another wants that, and its graph gets no more trials.
+constexpr Duration kTrialTime = std::chrono::milliseconds(250);
 
 class Turns {
  public:
@@ -29,11 +38,11 @@ class Turns {
   uint64_t most_bytes_a_job() const { return memory_bytes_ / 4 * 3; }
 
   /// `bytes` is what the job has to read.
-  void add(Id id, const std::string& user, Lane lane, uint64_t bytes);
+  void add(Id id, const std::string& user, Lane lane, const store::Digest& graph, uint64_t bytes);
   void remove(Id id);
   /// It waits for another turn.
   void put_back(Id id);
-  void measure(Id id, Duration age, uint64_t resident_bytes);
+  void measure(Id id, Duration spent, uint64_t resident_bytes);
 
   /// Marks a job as running, if one may start.
   std::optional<Id> start_one();
@@ -44,15 +53,17 @@ class Turns {
   struct Job {
     std::string user;
     Lane lane = Lane::compiling;
+    store::Digest graph{};
     uint64_t bytes = 0;
     std::optional<Lane> running_in;
-    bool is_long = false;   ///< It has run for longer than `kExpressTime`.
     bool is_heavy = false;  ///< It has met a shortage of memory. Such jobs run one at a time.
     uint64_t resident_bytes = 0;
-
-    bool wants_express() const { return !running_in && !is_long && !is_heavy && bytes <= kMostExpressBytes; }
   };
 
+  enum class Verdict : uint8_t { none, quick, slow };
+
+  Verdict verdict_on(const Job& job) const;
+  std::optional<Id> next_trial(Lane lane) const;
   size_t running(Lane lane, const std::string* user = nullptr) const;
   bool has_slot(const Job& job) const;
   std::optional<Id> relieve_memory();
@@ -61,6 +72,7 @@ class Turns {
   const uint64_t memory_bytes_;
   std::map<Id, Job> jobs_;
   std::map<Id, Job*> running_;
+  mutable LruCache<store::Digest, Verdict> verdicts_{10'000};  ///< By graph.
   std::list<std::string> users_;  ///< Those who have jobs. The last to be served is at the back.
 };
 

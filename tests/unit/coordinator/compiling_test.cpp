@@ -9,43 +9,56 @@ namespace {
 using compiler::Lane;
 using compiler::Turns;
 
-constexpr uint64_t kLarge = 1 << 20;
-
 std::vector<Turns::Id> start_all(Turns& turns) {
   std::vector<Turns::Id> started;
   while (const auto id = turns.start_one()) started.push_back(*id);
   return started;
 }
 
+void add(Turns& turns, Turns::Id id, const std::string& user, Lane lane = Lane::compiling, uint64_t bytes = 1000) {
+  turns.add(id, user, lane, store::digest_of(user), bytes);
+}
+
+/// Then the user's graph gets no trials.
+void prove_slow(Turns& turns, const std::string& user) {
+  add(turns, 0, user);
+  turns.measure(turns.start_one().value(), 1s, 0);
+  turns.remove(0);
+}
+
 TEST(CompilerTurns, LeaveSlotsForOtherUsersAndGoRound) {
   Turns turns(4, 1000);
-  for (const Turns::Id id : {1, 2, 3, 4}) turns.add(id, "ann", Lane::compiling, kLarge);
+  for (const char* user : {"ann", "5", "6", "7"}) prove_slow(turns, user);
+  for (const Turns::Id id : {1, 2, 3, 4}) add(turns, id, "ann");
   EXPECT_THAT(start_all(turns), ElementsAre(1, 2));
-  for (const Turns::Id id : {5, 6, 7}) turns.add(id, std::to_string(id), Lane::compiling, kLarge);
+  for (const Turns::Id id : {5, 6, 7}) add(turns, id, std::to_string(id));
   EXPECT_THAT(start_all(turns), ElementsAre(5, 6));
   turns.remove(1);
   EXPECT_THAT(start_all(turns), ElementsAre(7));
 }
 
-TEST(CompilerTurns, LetReadsRestartsAndSmallGraphsPassAnyQueue) {
+TEST(CompilerTurns, LetReadsRestartsAndQuickGraphsOfAnySizePassAnyQueue) {
   Turns turns(4, 1000);
-  for (Turns::Id id = 1; id <= 200; ++id) turns.add(id, std::to_string(id), Lane::compiling, 1000 + id);
-  EXPECT_THAT(start_all(turns), ElementsAre(1, 2, 3, 4, 5, 6));
-  turns.add(201, "ann", Lane::reading, kLarge);
-  turns.add(202, "ann", Lane::restarting, kLarge);
-  turns.add(203, "bob", Lane::compiling, 100);
+  for (Turns::Id id = 1; id <= 200; ++id) add(turns, id, std::to_string(id));
+  EXPECT_THAT(start_all(turns), ElementsAre(1, 2, 3, 4, 200, 199, 5));
+  add(turns, 201, "ann", Lane::reading);
+  add(turns, 202, "ann", Lane::restarting);
+  add(turns, 203, "bob", Lane::compiling, 1 << 20);
   EXPECT_THAT(start_all(turns), ElementsAre(201, 202));
   EXPECT_EQ(turns.stop_one(), std::nullopt);
-  turns.measure(6, compiler::kExpressTime + 1ms, 0);
-  EXPECT_EQ(turns.stop_one(), 6);
+  turns.measure(199, compiler::kTrialTime + 1ms, 0);
+  EXPECT_EQ(turns.stop_one(), 199);
   EXPECT_THAT(start_all(turns), ElementsAre(203));
   turns.remove(203);
-  EXPECT_THAT(start_all(turns), ElementsAre(7));
+  EXPECT_THAT(start_all(turns), ElementsAre(198));
+  add(turns, 204, "bob", Lane::compiling, 1 << 20);
+  add(turns, 205, "199");
+  EXPECT_THAT(start_all(turns), ElementsAre(204));
 }
 
 TEST(CompilerTurns, RunJobsThatDontFitTogetherOneAfterAnother) {
   Turns turns(4, 1000);
-  for (const Turns::Id id : {1, 2, 3}) turns.add(id, std::to_string(id), Lane::compiling, kLarge);
+  for (const Turns::Id id : {1, 2, 3}) add(turns, id, std::to_string(id));
   start_all(turns);
   turns.measure(1, 1s, 100);
   turns.measure(2, 1s, 500);

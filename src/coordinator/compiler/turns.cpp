@@ -8,6 +8,7 @@ namespace loomsplit::coordinator::compiler {
 namespace {
 
 constexpr std::pair<Lane, size_t> kTrialSlots[] = {{Lane::proven, 2}, {Lane::newest, 2}, {Lane::smallest, 1}};
+constexpr uint32_t kMostTimesGivingWay = 3;
 
 }  // namespace
 
@@ -32,6 +33,7 @@ void Turns::put_back(Id id) {
 
 void Turns::measure(Id id, Duration spent, uint64_t resident_bytes) {
   Job& job = jobs_.at(id);
+  job.spent = spent;
   job.resident_bytes = resident_bytes;
   if (spent <= kTrialTime || verdict_on(job) == Verdict::slow) return;
   verdicts_.erase(job.graph);
@@ -102,18 +104,22 @@ std::optional<Turns::Id> Turns::stop_one() {
   return std::nullopt;
 }
 
-/// The job that is heavy already goes on, or else the largest. The next largest waits until that is done.
+/// Of the two largest, the one that has run for longer may be hung, so it starts again once the other is done. It does
+/// so only a few times, or a stream of others could keep it from ever ending.
 std::optional<Turns::Id> Turns::relieve_memory() {
-  std::vector<std::pair<Id, Job*>> by_right(running_.begin(), running_.end());
+  std::vector<std::pair<Id, Job*>> largest(running_.begin(), running_.end());
   uint64_t total = 0;
-  for (const auto& [id, job] : by_right) total += job->resident_bytes;
-  if (total <= memory_bytes_ || by_right.size() < 2) return std::nullopt;
-  std::ranges::sort(by_right, std::greater{}, [](const auto& entry) {
-    return std::tuple(entry.second->is_heavy, entry.second->resident_bytes, entry.first);
+  for (const auto& [id, job] : largest) total += job->resident_bytes;
+  if (total <= memory_bytes_ || largest.size() < 2) return std::nullopt;
+  std::ranges::sort(largest, std::greater{}, [](const auto& entry) { return entry.second->resident_bytes; });
+  largest.resize(2);
+  for (const auto& [id, job] : largest) job->is_heavy = true;
+  const auto [id, job] = std::ranges::max(largest, {}, [](const auto& entry) {
+    return std::pair(entry.second->times_given_way < kMostTimesGivingWay, entry.second->spent);
   });
-  by_right[0].second->is_heavy = by_right[1].second->is_heavy = true;
-  put_back(by_right[1].first);
-  return by_right[1].first;
+  ++job->times_given_way;
+  put_back(id);
+  return id;
 }
 
 }  // namespace loomsplit::coordinator::compiler

@@ -57,6 +57,8 @@ class Turns {
     uint64_t bytes = 0;
     std::optional<Lane> running_in;
     bool is_heavy = false;  ///< It has met a shortage of memory. Such jobs run one at a time.
+    uint32_t times_given_way = 0;
+    Duration spent{};
     uint64_t resident_bytes = 0;
   };
 

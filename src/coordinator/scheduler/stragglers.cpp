@@ -36,22 +36,25 @@ StragglerWatch::Figures StragglerWatch::relative(const Figures& figures) {
 std::optional<StragglerWatch::Verdict> StragglerWatch::suspect(const Figures& figures, double slowed,
                                                                bool uneven) const {
   std::optional<Verdict> verdict;
-  double worst = kStandsOut;
+  // Computing that explains the lost time is surer than any link's figure.
+  std::pair<bool, double> worst{false, 0};
+  const auto accuse = [&](const std::string& machine, Figure figure, double ratio, double slowdown) {
+    const std::pair evidence(figure == computing, ratio);
+    if (ratio < kStandsOut || evidence <= worst) return;
+    worst = evidence;
+    verdict = {machine, slowdown};
+  };
   for (const auto& [machine, ratios] : relative(figures)) {
     const double busy = figures.at(machine)[computing];
     for (const Figure figure : {computing, round_trip, byte_time}) {
       // While all wait for the network, small shares differ by large ratios.
-      if (figure == computing && busy < kExplained * (1 - 1 / slowed)) continue;
-      const double growth = ratios[figure] / (figure == computing && !uneven ? 1 : at_best_.at(machine)[figure]);
-      if (slowed < kSlowed || growth < worst) continue;
-      worst = growth;
-      verdict = {machine, slowed};
+      if (slowed < kSlowed || (figure == computing && busy < kExplained * (1 - 1 / slowed))) continue;
+      accuse(machine, figure, ratios[figure] / (figure == computing && !uneven ? 1 : at_best_.at(machine)[figure]),
+             slowed);
     }
     // It has been slow from the start.
-    if (!uneven && busy >= kFlatOut && ratios[computing] > worst) {
-      worst = ratios[computing];
-      verdict = {machine, 1 / (1 - busy + busy / worst)};
-    }
+    if (!uneven && busy >= kFlatOut)
+      accuse(machine, computing, ratios[computing], 1 / (1 - busy + busy / ratios[computing]));
   }
   return verdict;
 }

@@ -62,13 +62,22 @@ TEST(CompilerTurns, RunJobsThatDontFitTogetherOneAfterAnother) {
   start_all(turns);
   turns.measure(1, 1s, 100);
   turns.measure(2, 1s, 500);
-  turns.measure(3, 1s, 450);
+  turns.measure(3, 9s, 550);
   EXPECT_EQ(turns.stop_one(), 3);
   EXPECT_EQ(turns.stop_one(), std::nullopt);
   turns.remove(1);
   EXPECT_THAT(start_all(turns), IsEmpty());
   turns.remove(2);
   EXPECT_THAT(start_all(turns), ElementsAre(3));
+
+  for (const Turns::Id newcomer : {4, 5, 6}) {
+    add(turns, newcomer, "ann");
+    start_all(turns);
+    turns.measure(3, 9s, 550);
+    turns.measure(newcomer, 1s, 500);
+    EXPECT_EQ(turns.stop_one(), newcomer < 6 ? 3 : 6);
+    turns.remove(newcomer);
+  }
 }
 
 TEST(Compiling, StopsOnceEveryRunThatWantsThePlanIsCancelled) {

@@ -34,7 +34,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [sparse-products.md](sparse-products.md) | Packed matrices, shuffled ones, and how near PETSc the solvers come |
 | [blocks.md](blocks.md) | Cutting a worker's operations into blocks by hop count, over pooled buffers |
 | [memory.md](memory.md) | Plans that claim about what a run uses |
-| [metis.md](metis.md) | METIS in a process of its own, against Scotch |
+| [metis.md](metis.md) | METIS in a process of its own and out again, against Scotch |
 
 ## Kernels
 
@@ -68,6 +68,8 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | --- | --- |
 | [scheduler.md](scheduler.md) | Durable answers, turns and restarts |
 | [placement.md](placement.md) | Predicting a run's time by playing its plan, and how far off that is |
+| [compilers.md](compilers.md) | Compiling in processes of their own, with limits and turns |
+| [work-at-risk.md](work-at-risk.md) | One figure for what a restart would redo, and stopping only when work is safe |
 | [moves.md](moves.md) | Reservations, setting long runs aside, and moving runs to quicker workers |
 | [adoption.md](adoption.md) | Attempts that outlive their scheduler |
 | [handover.md](handover.md) | A scheduler that is cut from its workers, and repair that tells the truth |

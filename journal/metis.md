@@ -26,6 +26,11 @@ It is slower, and uses all the imbalance that it is allowed, which every iterati
   tie us to one loader's internals.
 - `fork` alone can inherit `rand`'s lock from another thread, and copies the scheduler's page tables.
 
-So each call starts a program of 6 KB, which the library carries inside it, so that nothing has to find it on disk.
+So each call started a program of 6 KB, which the library carried inside it, so that nothing has to find it on disk.
 Cuts are the same as before. A graph of 100 vertices takes 4 ms in place of 1 ms, and one of a million 1.74 s in place
 of 1.58 s. Calls no longer wait for one another.
+
+## Since then
+
+That program ran from a memory file, which `vm.memfd_noexec` forbids. Tracing had stopped calling METIS, and [compilers](compilers.md) became
+processes of their own, which block SIGTERM and call `rand` nowhere else. So METIS is called directly again, one call at a time, with its output dropped.

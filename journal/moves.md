@@ -43,6 +43,12 @@ Wrong guesses, of which the simulator found the first two:
 The simulator's own first version slowed a fixed machine. In 8 of 10,000 seeds that one had joined too late to be in the run,
 which rightly stayed. It now slows one that the run is on.
 
+- With 15 ms of delay on one machine, another was blamed for its computing: while all wait, small shares differ by large ratios, and
+  links were timed only if nobody was suspected. Now all are timed, and computing must explain three quarters of the lost time. Timing
+  them all first let a link's noise outrank a machine that computed flat out, which the simulator found; such computing now comes first.
+- What a run measured died with it, so the next started too narrow again. The scheduler now keeps it by user and graph. These two
+  changes are tested with scripted workers and in the simulator, and have not been measured on separate machines.
+
 Giving a slow machine a smaller share would gain 5% over leaving it out, at three times slower on eight machines, and wasn't built.
 
 ## Measured

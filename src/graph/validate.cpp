@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "graph/attributes.h"
 #include "graph/limits.h"
+#include "graph/scatter_form.h"
 #include "graph/text.h"
 #include "graph/window.h"
 
@@ -170,6 +171,9 @@ class Validator {
             "node {} has too many attributes", id);
     require(node.op != Op::ravel_index || node.attrs.size() == node.operands.size(), "node {} has too many attributes",
             id);
+    if (node.op == Op::take || has_scatter_form(node.op)) {
+      require(graph_[node.operands[1]].type.dtype == DType::int64, "the indices of node {} must be int64", id);
+    }
     if (node.op == Op::check) entry_of(node, graph_.strings);
   }
 

@@ -226,13 +226,13 @@ class Finder {
     const Node& node = graph_[id];
     const auto sizes = raveled_shape(node);
     Found place = filled(0, node.type.elements());
-    for (size_t axis = 0; place && axis < sizes.size(); ++axis) {
+    for (size_t axis = 0; place && axis < node.operands.size(); ++axis) {
       Found index = of(node.operands[axis]);
       if (index && index->greatest() < 0) index->base += sizes[axis];
       const bool is_in_range = index && index->least() >= 0 && index->greatest() < sizes[axis];
       place = is_in_range ? plus(scaled(*place, sizes[axis]), index) : std::nullopt;
     }
-    const bool is_term = !place && node.type.shape.empty() && sizes.size() == 1 && sizes[0] > 0;
+    const bool is_term = !place && node.type.shape.empty() && node.operands.size() == 1 && sizes[0] > 0;
     return is_term ? Lattice{.terms = {{id, sizes[0] - 1, 1}}} : place;
   }
 

@@ -85,7 +85,7 @@ constexpr std::pair<std::string_view, uint32_t> kFingerprints[] = {
     {"sort", 0x0e4462ae}, {"argsort", 0xed5e825c}, {"top_k", 0x8aa93cd0}, {"ravel_index", 0x6fc00765},
     {"scatter", 0xc8c62d50}, {"scatter_add", 0xc8c62d50}, {"scatter_mul", 0xc8c62d50}, {"scatter_min", 0xc8c62d50},
     {"scatter_max", 0xc8c62d50}, {"lu", 0x5f6c2731}, {"cholesky", 0x6f130c44}, {"solve_triangular", 0x066264bf},
-    {"check", 0xdea9402e},
+    {"check", 0xdea9402e}, {"spmv_transposed", 0x4880e839}, {"tally", 0xced15a10},
     // clang-format on
 };
 

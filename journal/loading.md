@@ -83,5 +83,5 @@ The client's made 400 to 600 on twelve. The tunnels use the machines' own cores.
 | Fetch a result | 136 to 160 | 296 to 322 | The own node |
 | Upload | 81, 89 | 92, 121 | Two copies |
 
-The changes weren't timed one by one, but each row exercises mainly one. An upload is far from the client's link: each byte is received twice and sent once by the
-coordinators' 2 cores, which also hash and sync it. That is my reading, and I didn't profile it. Untried: loading while the graph compiles.
+The changes weren't timed one by one, but each row exercises mainly one. An upload is far from the client's link: the coordinators together receive each byte twice and send it once.
+On an earlier set of such machines, plain TCP between coordinators made 83 to 108 MB/s, and the tunnels took more of their time than Loomsplit did. So I take those links for the limit. Untried: loading while the graph compiles.

@@ -92,6 +92,32 @@ TEST_F(Requests, AClientThatKeepsBeingOvertakenIsWaitedForBriefly) {
   }
 }
 
+TEST_F(Requests, AThousandClientsThatStartTogetherAllGetThroughAndALateTryDoesNot) {
+  const Request late = limit_to(1);
+  std::vector<Request> waiting;
+  for (uint32_t client = 0; client < 1000; ++client) waiting.push_back(limit_to(2 + client));
+  std::ranges::reverse(waiting);  // The youngest voids all others.
+  for (int round = 0; round < 2; ++round) {
+    std::erase_if(waiting, [&](Request& request) {
+      const Settled settled = send(request);
+      request.ticket->lease = settled.lease;
+      return settled.answer.has_value();
+    });
+  }
+  EXPECT_THAT(waiting, IsEmpty());
+  EXPECT_FALSE(send(late).answer);
+}
+
+TEST_F(Requests, AHurriedCollectionVoidsAllTriesAndNamesTheAttemptsThatMayHavePutChunks) {
+  const RunId run = world.submit();
+  const Request before = ticketed(world.submission({}));
+  EXPECT_THAT(world.ask(call::FindRoots{.hurried = true}).attempts, ElementsAre(store::holder_for(run, 1)));
+  EXPECT_FALSE(send(before).answer);
+  world.ask(call::Cancel{run});
+  world.pass(5s);
+  EXPECT_THAT(world.ask(call::FindRoots{.hurried = true}).attempts, IsEmpty());
+}
+
 TEST_F(Requests, ARepeatThatFindsNothingVoidsTheFirstTry) {
   const Request late = limit_to(1);
   EXPECT_FALSE(send(repeat_of(late)).answer);

@@ -49,7 +49,7 @@ Only the owner's is written, and nothing travels.
 | **Deal an axis out in equal laps, as one more move of the search** | Chosen. Tiles stay a grid, so expansion needed one modulo. |
 
 Whether a reshape ties its outer or its inner axis is fixed before the search, and a batch of 16 wants the outer. So the search runs for both, where they differ,
-and the cheaper wins. Fields of unequal sizes still change layout, at about two shares a worker. Laps are off in graphs with known indices.
+and the cheaper wins. Fields of unequal sizes still change layout, at about two shares a worker. An axis that known indices run over has no laps.
 
 Two wrong guesses. Laps that began at multiples of a row *and* a leaf didn't line up with the fields, and GMRES copied its basis in every iteration. With a reshape that
 fetched one box around both fields, that sent 45 MiB, against 0.4 with both mended. And honouring a sum's leaves in the rows that it flattens, but not in the flat vector, let the cuts drift apart by more

@@ -52,6 +52,16 @@ def test_fields_in_one_vector_send_only_halos(fields, workers, tmp_path):
     assert len(loop["participants"]) == workers and loop["bytes_per_iteration"] <= workers * (64 << 10)
 
 
+def test_a_lookup_elsewhere_leaves_the_fields_in_place(tmp_path):
+    def fn(x, table):
+        probes = table[np.random.default_rng(0).integers(0, len(table), 2000)]
+        return {"x": ls.fori_loop(0, 100, lambda _, x: boxes.flat_fields(ls, x, 0), x), "probes": probes}
+
+    inputs = {"x": np.broadcast_to(0.0, 3 * 2048 * 2048), "table": np.zeros(5000)}
+    [loop] = explain(ls.trace(fn, **inputs), inputs, 4, tmp_path)["loops"]
+    assert loop["bytes_per_iteration"] <= 256 << 10
+
+
 def test_sweeps_along_both_axes_change_layout_outside_their_loops(tmp_path):
     graph, inputs = looped(lambda x: boxes.sweep(ls, boxes.sweep(ls, x, 0), 1), 4096, 4096)
     outer, *sweeps = explain(graph, inputs, 4, tmp_path)["loops"]

@@ -62,6 +62,8 @@ class KnownIndices::Piece {
   /// Along the other axes, it is the workers that hold the box's corner.
   std::optional<Owners> division_of(NodeId value, size_t axis, const Box& box, bool even_if_whole) const {
     const Layout* layout = known_.layouts_.of(value);
+    // Owners have one range each. A value in laps can still give them any box.
+    if (layout != nullptr && std::ranges::max(*layout, {}, &Division::laps).laps > 1) layout = nullptr;
     Owners owners{{0, graph_[value].type.shape[axis]}};
     for (const auto& [factor, stride, cuts, laps] : layout != nullptr ? *layout : Layout{}) {
       if (factor == axis) {

@@ -9,6 +9,7 @@
 #include <numeric>
 #include <set>
 
+#include "graph/limits.h"
 #include "graph/window.h"
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
@@ -18,6 +19,16 @@ namespace loomsplit::partition {
 namespace {
 
 constexpr SiteId kNoSite = UINT32_MAX;
+/// Of a lap, by which arrays may differ and still be dealt out alike.
+constexpr double kLapTolerance = 0.1;
+
+/// Units are products of scales, so a ratio that should be whole is only nearly so.
+std::optional<int64_t> whole_ratio(double longer, double shorter) {
+  constexpr double kRounding = 1e-6;
+  const double ratio = longer / shorter, whole = std::round(ratio);
+  const bool is_whole = whole >= 1 && whole <= limits::kMaxArrayBytes && std::abs(ratio - whole) < kRounding;
+  return is_whole ? std::optional(static_cast<int64_t>(whole)) : std::nullopt;
+}
 
 Site site_for(const Graph& graph, Patterns& patterns, const Repeats& repeats, int64_t most_laps, NodeId id) {
   const Node& node = graph[id];
@@ -175,32 +186,29 @@ void find_granules(Sites& sites, const Dimension& dimension) {
   for (const auto [site, factor] : dimension.members) {
     Measure& measure = sites.sites[site].measures[factor];
     for (const auto& [leaf, unit] : leaves) {
-      const double terms = measure.unit / unit;
-      const bool is_whole = terms >= 1 && terms < 1e15 && std::abs(terms - std::round(terms)) < 1e-6;
-      if (!is_whole || terms < 1.5) measure.leaf = std::max(measure.leaf, leaf);
-      measure.granule =
-          std::max(measure.granule, leaf / std::gcd(leaf, is_whole ? static_cast<int64_t>(std::round(terms)) : 1));
+      const int64_t terms = whole_ratio(measure.unit, unit).value_or(1);
+      if (terms == 1) measure.leaf = std::max(measure.leaf, leaf);
+      measure.granule = std::max(measure.granule, leaf / std::gcd(leaf, terms));
     }
   }
 }
 
 /// Members that a reshape flattens rows into are cut between those rows.
 void find_rows(const Graph& graph, Sites& sites) {
-  std::map<std::pair<DimensionId, float>, int64_t> rows;  // By the unit of the flat side.
+  std::map<std::pair<DimensionId, float>, int64_t> rows;  // By the flat side's unit, less its rounding.
   for (const Edge& edge : sites.edges) {
     const Site &from = sites.sites[edge.from], &to = sites.sites[edge.to];
     if (graph[to.node].op != Op::reshape) continue;
     for_each_joined(sites, edge, [&](size_t axis, const Tie& tie) {
       const auto [flat, row] = std::minmax(from.measures[axis].unit, to.measures[tie.factor].unit);
-      const double elements = std::round(row / flat);
       int64_t& longest = rows[{from.dimensions[axis], flat}];
-      if (std::abs(row / flat - elements) < 1e-6) longest = std::max(longest, static_cast<int64_t>(elements));
+      longest = std::max(longest, whole_ratio(row, flat).value_or(1));
     });
   }
   for (Site& site : sites.sites) {
     for (size_t factor = 0; factor < site.measures.size(); ++factor) {
       const auto found = rows.find({site.dimensions[factor], site.measures[factor].unit});
-      if (found == rows.end() || found->second == 0 || site.factors[factor].extent % found->second != 0) continue;
+      if (found == rows.end() || site.factors[factor].extent % found->second != 0) continue;
       site.measures[factor].granule = std::lcm(site.measures[factor].granule, found->second);
     }
   }
@@ -215,9 +223,15 @@ void find_laps(Sites& sites) {
     for_each_joined(sites, edge, [&](size_t axis, const Tie& tie) {
       const double made = from.length_of(axis), read = to.length_of(tie.factor), lap = std::min(made, read);
       std::vector<double>& laps = sites.dimensions[from.dimensions[axis]].laps;
-      const bool is_new = std::ranges::all_of(laps, [&](double tried) { return std::abs(tried / lap - 1) > 0.1; });
+      const bool is_new =
+          std::ranges::all_of(laps, [&](double tried) { return std::abs(tried / lap - 1) > kLapTolerance; });
       if (!from.loadable && is_new && laps.size() < kMostTried && laps_between(made, read) > 1) laps.push_back(lap);
     });
+  }
+  // An operation with known indices has one piece on each worker.
+  for (const Site& site : sites.sites) {
+    if (site.pattern == nullptr) continue;
+    for (const DimensionId id : site.dimensions) sites.dimensions[id].laps.clear();
   }
 }
 
@@ -250,13 +264,12 @@ Sites::Sites(const Graph& graph, Patterns& patterns, int64_t most_laps) {
     find_granules(*this, dimension);
   }
   find_rows(graph, *this);
-  // Pieces with known indices take each worker to own one range.
-  if (std::ranges::all_of(sites, [](const Site& site) { return site.pattern == nullptr; })) find_laps(*this);
+  find_laps(*this);
 }
 
 int64_t laps_between(double length, double other) {
   const double ratio = std::max(length, other) / std::min(length, other), whole = std::round(ratio);
-  return whole <= kMostLaps && std::abs(ratio - whole) < 0.1 ? static_cast<int64_t>(whole) : 1;
+  return whole <= kMostLaps && std::abs(ratio - whole) < kLapTolerance ? static_cast<int64_t>(whole) : 1;
 }
 
 }  // namespace loomsplit::partition

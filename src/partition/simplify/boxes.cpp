@@ -293,7 +293,7 @@ class Rewriter {
 
 }  // namespace
 
-std::optional<NodeId> without_index_arrays(const Graph& graph, NodeId operation, const NodeMaker& make) {
+std::optional<NodeId> with_plain_boxes(const Graph& graph, NodeId operation, const NodeMaker& make) {
   const Op op = graph[operation].op;
   const bool may_be_plainer =
       op == Op::where || op == Op::ravel_index || op == Op::take || is_windowed(op) || is_scatter(op);

@@ -15,8 +15,8 @@ struct NodeMaker {
   absl::FunctionRef<NodeId(int64_t)> integer;
 };
 
-/// A plainer value that can stand for the operation, if its indices or its condition are a `Lattice`. It fails where
-/// the operation would.
-std::optional<NodeId> without_index_arrays(const Graph& graph, NodeId operation, const NodeMaker& make);
+/// A plainer value that can stand for the operation, and fails where it would. Indices that are a `Lattice`, or a few
+/// slabs, become boxes. On the way it settles the masks, starts and checks that importers put around them.
+std::optional<NodeId> with_plain_boxes(const Graph& graph, NodeId operation, const NodeMaker& make);
 
 }  // namespace loomsplit::partition

@@ -96,7 +96,7 @@ class Canonicalizer {
     const auto integer = [&](int64_t value) {
       return constant({DType::int64, {}}, Bytes(reinterpret_cast<const char*>(&value), sizeof value));
     };
-    return without_index_arrays(graph_, id, {operation, integer});
+    return with_plain_boxes(graph_, id, {operation, integer});
   }
 
   bool repeats_its_operand(const Node& node) const {

@@ -17,6 +17,8 @@ using Found = std::optional<Lattice>;
 
 /// Bounds the time that one question takes.
 constexpr size_t kMostNodes = 96;
+/// And its memory, since a large constant otherwise stays in the store.
+constexpr int64_t kMostScanned = 1 << 22;
 
 int64_t magnitude(const Lattice& x) { return std::max(-x.least(), x.greatest()); }
 
@@ -238,6 +240,7 @@ class Finder {
 
   /// Each digit lasts for as long as the steps stay even.
   Found scan(const Node& constant) const {
+    if (constant.type.elements() > kMostScanned) return std::nullopt;
     const ByteView data = constant_bytes(graph_, constant);
     const auto at = [&, dtype = constant.type.dtype](int64_t index) {
       int64_t value = 0;

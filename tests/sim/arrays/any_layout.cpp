@@ -42,8 +42,8 @@ void check_any_layout(const Program& program, const Truth& truth, Random& random
   partition::find_sparse_products(divided.graph, patterns);
   const partition::Sites sites(divided.graph, patterns, random.among<int64_t>({1, kMostLaps}));
   std::vector<Split> splits;
-  const bool has_laps = std::ranges::all_of(sites.sites, [](const partition::Site& site) { return !site.pattern; });
-  for (const partition::Site& site : sites.sites) splits.push_back(random_split(site.factors, has_laps, random));
+  for (const partition::Site& site : sites.sites)
+    splits.push_back(random_split(site.factors, site.pattern == nullptr, random));
   const partition::Target target{.machines = std::vector<uint32_t>(kWorkers),
                                  .most_gathered_bytes = random.among<uint64_t>({0, UINT64_MAX})};
   partition::expand(divided.graph, partition::place_cuts(divided.graph, sites, splits), patterns, target);

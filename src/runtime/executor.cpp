@@ -64,7 +64,14 @@ class Executor::Engine {
   }
 
   void checkpoint_settled(LoopId loop) {
-    if (const auto index = plan_->find(plan::frame_of(loop))) context_.frames[*index]->marking().open = false;
+    if (const auto index = plan_->find(plan::frame_of(loop))) context_.frames[*index]->marking().settle();
+  }
+
+  void supply(Resume resume) {
+    const auto awaited = std::ranges::find(context_.start.resumes, resume.name, &Resume::name);
+    ensure(awaited != context_.start.resumes.end(), "a checkpoint came that nothing waits for");
+    *awaited = std::move(resume);
+    for (FrameRunner* frame : std::exchange(context_.awaiting_resumes, {})) frame->wake();
   }
 
   void space_checkpoints(LoopId loop, Duration interval) {
@@ -192,6 +199,7 @@ void Executor::compute_long_block() { engine_->compute_long_block(); }
 void Executor::finish_long_block() { engine_->finish_long_block(); }
 plan::Moment Executor::frontier() const { return engine_->frontier(); }
 void Executor::skip_from(const plan::Moment& failure) { engine_->skip_from(failure); }
+void Executor::supply(Resume resume) { engine_->supply(std::move(resume)); }
 void Executor::checkpoint_settled(LoopId loop) { engine_->checkpoint_settled(loop); }
 void Executor::space_checkpoints(LoopId loop, Duration interval) { engine_->space_checkpoints(loop, interval); }
 void Executor::save_exits(LoopId loop, Duration least) { engine_->save_exits(loop, least); }

@@ -36,6 +36,10 @@ class Host {
   /// A checkpoint counts once every participant of the loop has said so and the pieces are stored.
   virtual void checkpoint_reached(const CheckpointName& name) = 0;
 
+  /// An instance waits for a `Resume` that isn't loaded. Answer with `Executor::supply`; until then no other is asked
+  /// for.
+  virtual void want_resume(const CheckpointName& /*name*/) {}
+
   /// The value of an `emit` node, with its NaNs as they are.
   virtual void emit(NodeId node, const Path& path, ByteView data) = 0;
 
@@ -56,6 +60,7 @@ class Observer {
 struct Resume {
   CheckpointName name;
   std::vector<Bytes> carried;  ///< For each of this worker's `Frame::carried` in that loop.
+  bool loaded = true;          ///< Otherwise it has only its name, until its instance is reached.
 };
 
 struct Start {
@@ -98,6 +103,9 @@ class Executor {
   plan::Moment frontier() const;
   /// The run fails at this moment or earlier, so what comes later needn't be computed.
   void skip_from(const plan::Moment& failure);
+
+  /// What `Host::want_resume` asked for. Follow it with `run`.
+  void supply(Resume resume);
 
   /// On a loop's leader: the last checkpoint is stored or given up, so the next may be marked. Follow it with `run`.
   void checkpoint_settled(LoopId loop);

@@ -68,19 +68,26 @@ void FrameRunner::admit(Step& parent) {
 bool FrameRunner::enter_instance() {
   if (admitted_.empty()) return false;
   Step* parent_step = admitted_.front();
+  Path path = parent().path_of(*parent_step);
+  auto& resumes = context_.start.resumes;
+  const auto resume = std::ranges::find_if(resumes, [&](const Resume& candidate) {
+    return candidate.name.loop == plan::loop_of(frame_.id) && candidate.name.path == path;
+  });
+  const bool resumed = resume != resumes.end();
+  if (resumed && !resume->loaded) {
+    if (context_.awaiting_resumes.empty()) context_.host.want_resume(resume->name);
+    if (std::ranges::count(context_.awaiting_resumes, this) == 0) context_.awaiting_resumes.push_back(this);
+    return false;
+  }
+
   admitted_.pop_front();
-  Instance& instance = instances_.emplace_back(Instance{.parent = parent_step, .path = parent().path_of(*parent_step)});
+  Instance& instance = instances_.emplace_back(Instance{.parent = parent_step, .path = std::move(path)});
   if (context_.start.checkpoint_every) instance.entered = context_.host.now();
   const std::span<const plan::Operand> inputs = entry_task().inputs;
   for (const plan::Operand capture : inputs.subspan(frame_.carried.size())) {
     instance.captures.push_back(buffer_of(*parent_step, capture));
   }
 
-  auto& resumes = context_.start.resumes;
-  const auto resume = std::ranges::find_if(resumes, [&](const Resume& candidate) {
-    return candidate.name.loop == plan::loop_of(frame_.id) && candidate.name.path == instance.path;
-  });
-  const bool resumed = resume != resumes.end();
   const Tag first{control_.instance(), resumed ? resume->name.iteration : 0};
   if (leader_) leader_->enter(first, resumed, context_.host.now());
   Step& step = reach(first, instance);

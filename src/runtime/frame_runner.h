@@ -34,8 +34,10 @@ struct Context {
   /// They fill their slots only when the block ends, since an `exit` may meanwhile take away all their readers.
   std::vector<Buffer*> block_outputs = std::vector<Buffer*>(plan.max_block_buffers);
   std::vector<std::unique_ptr<Lanes>> frames;
-  std::vector<FrameRunner*> awake;    ///< Frames that may be able to enter, gate or retire.
-  std::vector<FrameRunner*> talking;  ///< Frames that may have control records to send.
+  std::vector<FrameRunner*> awake;             ///< Frames that may be able to enter, gate or retire.
+  std::vector<FrameRunner*> talking;           ///< Frames that may have control records to send.
+  std::vector<FrameRunner*> awaiting_resumes;  ///< The first one's has been asked for.
+  std::shared_ptr<uint32_t> open_marks = std::make_shared<uint32_t>();
   uint64_t steps_reached = 0;
   std::optional<plan::Moment> failure;  ///< The earliest that is known, here or elsewhere.
 };
@@ -53,6 +55,7 @@ class FrameRunner {
 
   /// Queues an instance in this step of the parent frame.
   void admit(Step& parent);
+  void wake();
 
   void run(Step& step, const plan::Task& task);
 
@@ -103,7 +106,6 @@ class FrameRunner {
   void advance_strands();
 
   // From step to step.
-  void wake();
   bool enter_instance();
   Buffer* restore(const Resume& resume, size_t index);
   Step& find_or_add(Tag tag);

@@ -51,7 +51,7 @@ const wire::Decision& Leader::decide(bool predicate, uint64_t progress, Instant 
 }
 
 void Leader::mark_if_due(bool exits, Instant now) {
-  if (marking_.open || decision_.released == saved_iteration_) return;
+  if (!marking_.may_open() || decision_.released == saved_iteration_) return;
   // Decisions run ahead of the work by a varying amount, so the clock alone can put two marks too far apart.
   const Duration unsaved = std::max(now - saved_at_, (decision_.released - saved_iteration_) * iteration_time_);
   // The next chance to mark is an iteration away.
@@ -63,6 +63,7 @@ void Leader::mark_if_due(bool exits, Instant now) {
   decision_.mark = saved_iteration_ = decision_.released;
   saved_at_ = now;
   has_saved_ = marking_.open = true;
+  ++*marking_.open_in_all;
   marking_.wanted = false;
 }
 

@@ -2,9 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
+#include <utility>
 
 #include "base/time.h"
+#include "plan/checkpoint_limits.h"
 #include "plan/plan.h"
 #include "runtime/step.h"
 #include "runtime/wire.h"
@@ -17,6 +20,11 @@ struct Marking {
   bool open = false;                      ///< A checkpoint is marked, and not yet settled.
   bool wanted = false;                    ///< The next is due, whatever the time.
   Duration exit_after = Duration::max();  ///< See `Executor::save_exits`.
+  /// Over all the loops that this worker leads.
+  std::shared_ptr<uint32_t> open_in_all = std::make_shared<uint32_t>();
+
+  bool may_open() const { return !open && *open_in_all < plan::kMostOpenCheckpoints; }
+  void settle() { *open_in_all -= std::exchange(open, false) ? 1 : 0; }
 };
 
 class Leader {

@@ -27,6 +27,7 @@ Attempt::Attempt(worker::Host& host, Shelf& shelf, const Limits& limits, const p
       id_(order.attempt),
       seat_{order.seat, order.seats},
       logs_(order.logs),
+      resumes_loaded_first_(limits.resumes_loaded_first),
       log_piece_bytes_(limits.log_piece_bytes),
       max_logged_bytes_(order.max_logged_bytes),
       line_(host, limits, order, std::move(scheduler)),
@@ -90,9 +91,9 @@ bool Attempt::load(const protocol::StartAttempt& order) {
   guarded(kStoreFailure, [&] { inputs_ = host_.load_inputs(plan, order, over_); });
   for (const protocol::ResumePoint& point : order.resumes) {
     if (over_) break;
-    guarded({.kind = FailureKind::checkpoint_unreadable, .checkpoint = point.name}, [&] {
-      start.resumes.push_back(point.held.empty() ? host_.load_checkpoint(plan, point) : shelf_.resume(plan, point));
-    });
+    const bool is_first = start.resumes.size() < resumes_loaded_first_;
+    if (!is_first) later_resumes_.emplace(point.name, point);
+    start.resumes.push_back(is_first ? load_resume(point) : runtime::Resume{.name = point.name, .loaded = false});
   }
   return !over_ && guarded(kInternalFailure, [&] {
     if (order.timeline) timeline_ = std::make_unique<Timeline>(plan.rank);
@@ -101,6 +102,26 @@ bool Attempt::load(const protocol::StartAttempt& order) {
     executor_ = session_->make_executor(plan_, std::move(start), *this);
     for (const auto& [loop, interval] : order.intervals) executor_->space_checkpoints(loop, interval);
     for (const auto& [loop, least] : order.exits) executor_->save_exits(loop, least);
+  });
+}
+
+runtime::Resume Attempt::load_resume(const protocol::ResumePoint& point) {
+  const plan::WorkerPlan& plan = runtime::plan_of(*plan_);
+  runtime::Resume resume;
+  guarded({.kind = FailureKind::checkpoint_unreadable, .checkpoint = point.name},
+          [&] { resume = point.held.empty() ? host_.load_checkpoint(plan, point) : shelf_.resume(plan, point); });
+  return resume;
+}
+
+void Attempt::want_resume(const runtime::CheckpointName& name) {
+  resuming_ = true;
+  host_.in_background(Chore::load, [this, self = shared_from_this(), name] {
+    if (over_) return;
+    auto resume = std::make_shared<runtime::Resume>(load_resume(later_resumes_.at(name)));
+    host_.on_compute_thread([this, self, resume] {
+      if (running()) set_ready(guarded(kInternalFailure, [&] { executor_->supply(std::move(*resume)); }));
+      resuming_ = false;
+    });
   });
 }
 
@@ -114,7 +135,8 @@ protocol::AttemptPulse Attempt::pulse() const {
   const bool storing = storing_outputs_ || !saves_.is_empty();
   const std::lock_guard lock(stats_mutex_);
   // An attempt with tasks ready hasn't stalled, however long it waits for its turn.
-  const bool working = loading_ || ready_ || long_block_moves_ || storing || throttled() || session_->receiving();
+  const bool working =
+      loading_ || resuming_ || ready_ || long_block_moves_ || storing || throttled() || session_->receiving();
   return {id_, !over_ && working, stats_, effort_.read(host_.now()), host_.now() - began_};
 }
 

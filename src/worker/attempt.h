@@ -76,6 +76,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   Instant now() override { return host_.now(); }
   void save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) override;
   void checkpoint_reached(const runtime::CheckpointName& name) override;
+  void want_resume(const runtime::CheckpointName& name) override;
   void emit(NodeId node, const Path& path, ByteView data) override;
   void failed(const runtime::Fault& fault) override;
   void receive(transport::Rank from, ByteView packet) noexcept override;
@@ -85,6 +86,8 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   bool guarded(const protocol::AttemptFailed& failure, const Work& work) noexcept;
   void fail_attempt(protocol::AttemptFailed failure) noexcept;
 
+  /// Blocks. If it fails, so does the attempt.
+  runtime::Resume load_resume(const protocol::ResumePoint& point);
   void set_ready(bool ready) { ready_.store(ready, std::memory_order_relaxed); }
   void log(protocol::LoggedValue value);
   void flush_log();
@@ -99,6 +102,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   const protocol::AttemptId id_;
   const transport::Seat seat_;
   const bool logs_;
+  const size_t resumes_loaded_first_;
   const size_t log_piece_bytes_;
   const uint64_t max_logged_bytes_;
   AttemptLine line_;
@@ -108,6 +112,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
 
   std::atomic<bool> over_ = false;
   std::atomic<bool> loading_ = false;
+  std::atomic<bool> resuming_ = false;
   std::atomic<bool> storing_outputs_ = false;
   std::atomic<bool> ready_ = false;
   std::atomic<bool> long_block_moves_ = false;
@@ -119,6 +124,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
 
   std::shared_ptr<const runtime::LinkedPlan> plan_;
   Inputs inputs_;
+  std::map<runtime::CheckpointName, protocol::ResumePoint> later_resumes_;
   std::unique_ptr<Timeline> timeline_;
   std::unique_ptr<runtime::Executor> executor_;
   uint64_t memory_bytes_ = 0;  ///< The most that the executor has held.

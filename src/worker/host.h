@@ -6,6 +6,7 @@
 #include <memory>
 #include <span>
 
+#include "plan/checkpoint_limits.h"
 #include "protocol/recap.h"
 #include "transport/mesh.h"
 #include "worker/copy.h"
@@ -26,6 +27,7 @@ struct Limits {
   /// Of one call to a shelf. More in flight is quicker, but stalls the run's own packets for longer than it saves.
   uint64_t shelf_write_bytes = 128 << 10;
   uint64_t shelf_read_bytes = 512 << 10;
+  size_t resumes_loaded_first = plan::kResumesLoadedFirst;
 };
 
 /// A connection to a coordinator. Neither call blocks, and both do nothing once it has closed.

@@ -108,14 +108,16 @@ MUTANTS = [
     Mutant("twins_stay_shared", DATAFLOW, {"if (task.strand) separate_twins(step, task);": ""}),
     Mutant("dead_arm_keeps_inputs", DATAFLOW, {"for (const SlotId slot : dead.reads) drop_use(step, slot);": ""}),
     # Checkpoints.
-    Mutant("resume_ignores_the_path", LIFECYCLE, {" && candidate.name.path == instance.path": ""}),
+    Mutant("resume_ignores_the_path", LIFECYCLE, {" && candidate.name.path == path": ""}),
+    Mutant("late_resume_wakes_nobody", "runtime/executor.cpp", {", {})) frame->wake();": ", {})) (void)frame;"},
+           cluster=True),
     Mutant("resume_counts_from_zero", LIFECYCLE, {"resumed ? resume->name.iteration : 0": "0"}),
     Mutant("vouch_with_work_left", LIFECYCLE, {
         "void FrameRunner::retire_steps() {":
         "void FrameRunner::retire_steps() { for (auto& early : steps_) {"
         " if (frame_.carried.empty() && std::exchange(early->marked, false))"
         " context_.host.checkpoint_reached(checkpoint_name(*early)); }"}),
-    Mutant("mark_while_saving", LEADER, {"marking_.open || ": ""}),
+    Mutant("mark_while_saving", LEADER, {"!marking_.may_open() || ": ""}),
     # Failures.
     Mutant("first_met_failure_wins", ORDER, {"context_.failure && *context_.failure <= moment": "context_.failure"}),
     Mutant("frontier_skips_the_body", ORDER, {"awaits_go && ": "false && "}),

@@ -75,9 +75,10 @@ class Copies {
   /// By value and reader, the boxes that cross between workers.
   const Receipts& receipts() const { return receipts_; }
 
-  /// If the node's copies stand for a whole chain. Only between refreshes do they wait for nobody, so only there does
-  /// running them together delay none.
-  const Chain* chain_of(NodeId id) const { return policy_.period > 1 ? survey_->chain_of(id) : nullptr; }
+  /// If the node's copies stand for a whole chain. They don't where a policy may put an exchange or a sum within one.
+  const Chain* chain_of(NodeId id) const {
+    return policy_.period > 1 || survey_->last_epoch() == 0 ? survey_->chain_of(id) : nullptr;
+  }
 
   /// For `reader`, or its copy on `rank`. A param reads its initial value.
   Source source_for(NodeId reader, Rank rank, NodeId value, Box box) const;

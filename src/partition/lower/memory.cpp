@@ -8,6 +8,7 @@
 #include "partition/lower/overlap.h"
 #include "partition/lower/peaks.h"
 #include "partition/lower/strands.h"
+#include "plan/checkpoint_limits.h"
 #include "plan/loads.h"
 
 namespace loomsplit::partition {
@@ -94,8 +95,21 @@ uint64_t state_bytes(const plan::WorkerPlan& worker) {
   return bytes;
 }
 
-uint64_t storing_bytes(const plan::WorkerPlan& worker) {
-  const uint64_t copies = state_bytes(worker);
+/// Of many loops, only a few are being saved or restored at once.
+uint64_t copied_state_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker) {
+  uint64_t largest = 0;
+  RankSet leaders;
+  for (const plan::Frame& frame : worker.frames) {
+    if (frame.carried.empty()) continue;
+    largest = std::max(largest, plan::carried_bytes(frame));
+    leaders.set(plan.loops[plan::loop_of(frame.id)].leader);
+  }
+  const uint64_t at_once = plan::kMostOpenCheckpoints * leaders.count() + plan::kResumesLoadedFirst + 1;
+  return std::min(state_bytes(worker), at_once * largest);
+}
+
+uint64_t storing_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker) {
+  const uint64_t copies = copied_state_bytes(plan, worker);
   uint64_t nested = 0, outputs = 0;
   for (const plan::Frame& frame : worker.frames) {
     if (frame.parent != plan::kRootFrame) nested = std::max(nested, plan::carried_bytes(frame));
@@ -138,7 +152,7 @@ uint64_t logging_bytes(const plan::Plan& plan, const plan::WorkerPlan& worker, c
 }
 
 plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker, const Target& target) {
-  plan::Memory memory{.messages = message_bytes(plan, worker), .checkpoints = storing_bytes(worker)};
+  plan::Memory memory{.messages = message_bytes(plan, worker), .checkpoints = storing_bytes(plan, worker)};
   memory.checkpoints += saving_bytes(plan, worker);
   memory.messages += logging_bytes(plan, worker, target);
   const auto add_buffers = [&](uint64_t bytes, uint64_t count) {
@@ -210,8 +224,9 @@ void narrow_costly_windows(plan::Plan& plan, uint64_t spare_bytes) {
   for (LoopId id = 0; id < plan.loops.size(); ++id) {
     plan::LoopSummary& loop = plan.loops[id];
     // A second iteration hides the wait for progress, which is nothing beside an iteration that moves this much.
-    const uint64_t least = std::max(useful_window(loop), costs[id] < spare_bytes ? 2U : 1U);
+    const uint64_t least = std::max(useful_window(plan, id), costs[id] < spare_bytes ? 2U : 1U);
     loop.window = std::min<uint64_t>(loop.window, std::max(least, spare_bytes / costs[id]));
+    loop.lanes = std::min(loop.lanes, lanes_in(loop.window));
   }
 }
 

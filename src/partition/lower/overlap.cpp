@@ -23,7 +23,7 @@ uint32_t count_lanes(const Graph& graph, const Blocks& blocks, LoopId id) {
         graph, [&](NodeId node) { has_loop |= graph[node].op == Op::loop; }, region);
   }
   const uint32_t most = std::min(graph.loops[plan::loop_of(parent)].window, kMostLanes);
-  return has_loop ? 1 : std::clamp(loop.window / kWindowALane, 1U, most);
+  return has_loop ? 1 : std::min(lanes_in(loop.window), most);
 }
 
 }  // namespace
@@ -38,8 +38,15 @@ std::vector<plan::LoopSummary> summarize_loops(const Graph& graph, const Partici
   return loops;
 }
 
-uint32_t useful_window(const plan::LoopSummary& loop) {
-  if (loop.lanes > 1) return loop.lanes * kWindowALane;
+uint32_t lanes_in(uint32_t window) { return std::max(window / kWindowALane, 1U); }
+
+uint32_t useful_window(const plan::Plan& plan, LoopId id) {
+  const plan::LoopSummary& loop = plan.loops[id];
+  if (loop.lanes > 1) {
+    const plan::FrameId outer = frame_of_region(plan.graph, plan.graph[plan.graph.loops[id].node].region);
+    const uint32_t overlapping = std::min(loop.lanes, plan.loops[plan::loop_of(outer)].depth);
+    return overlapping > 1 ? overlapping * kWindowALane : 1;
+  }
   return loop.depth > 1 ? 2 * loop.depth : 1;  // The leader lets half a window drain before it goes on.
 }
 

@@ -11,7 +11,10 @@ namespace loomsplit::partition {
 std::vector<plan::LoopSummary> summarize_loops(const Graph& graph, const Participants& participants,
                                                const Blocks& blocks);
 
+/// The most that a window has room for.
+uint32_t lanes_in(uint32_t window);
+
 /// The narrowest window that keeps the loop's pipeline or lanes full.
-uint32_t useful_window(const plan::LoopSummary& loop);
+uint32_t useful_window(const plan::Plan& plan, LoopId id);
 
 }  // namespace loomsplit::partition

@@ -56,6 +56,7 @@ class Part final : public worker::AttemptHost, runtime::Host, runtime::Observer 
     watched_->save_piece(name, part, data);
   }
   void checkpoint_reached(const runtime::CheckpointName& name) override;
+  void want_resume(const runtime::CheckpointName& name) override { watched_->want_resume(name); }
   void emit(NodeId node, const Path& path, ByteView data) override;
   void failed(const runtime::Fault& fault) override { watched_->failed(fault); }
   void block_started(plan::FrameId frame, plan::TaskId task, const Path& path) override;

@@ -29,6 +29,7 @@ class Trial {
  public:
   explicit Trial(uint64_t seed) : seed_(seed), stage_(seed, outcome_.coverage) {
     if (seed % 7 < 3) stage_.limits = {.log_piece_bytes = 16, .shelf_write_bytes = 24, .shelf_read_bytes = 24};
+    if (seed % 5 < 2) stage_.limits.resumes_loaded_first = seed % 5;
   }
 
   Outcome run() && {

@@ -106,5 +106,27 @@ TEST(Memory, DoesNotGrowWithTheIterationsOfAnUnrolledSolver) {
   EXPECT_LE(b.needs(b.add_up(b.x, step), 1000), 30);
 }
 
+TEST(Memory, DoesNotGrowWithLoopsInARow) {
+  Series b;
+  NodeId x = b.x;
+  for (int step = 0; step < 200; ++step) {
+    const GraphBuilder::Values state = b.begin_loop({x});
+    b.begin_body(b.op(Op::greater, {b.total(state[0]), b.scalar(1.0)}));
+    x = b.end_loop({b.op(Op::sin, {state[0]})})[0];
+  }
+  EXPECT_LE(b.needs(x, 1000, 1), 40);
+}
+
+TEST(Memory, SolvesThatWaitForEachOtherGetNoCostlyLanes) {
+  Series b;
+  const GraphBuilder::Values outer = b.begin_loop({b.x, b.scalar(0.0)});
+  b.begin_body(b.op(Op::less, {outer[1], b.scalar(100.0)}));
+  const NodeId y = b.begin_loop({outer[0]})[0];
+  b.begin_body(b.op(Op::greater, {b.total(y), b.scalar(1.0)}));
+  const NodeId backwards = b.op(Op::slice, {y}, {kStrip.shape[0] - 1, -1, kStrip.shape[0]});
+  const NodeId solved = b.end_loop({b.op(Op::sin, {b.op(Op::add, {y, backwards})})})[0];
+  EXPECT_LE(b.needs(b.end_loop({solved, b.op(Op::add, {outer[1], b.scalar(1.0)})})[0], 1000), 30);
+}
+
 }  // namespace
 }  // namespace loomsplit::partition

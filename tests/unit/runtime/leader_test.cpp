@@ -46,5 +46,18 @@ TEST(Leader, MarksTheExitOfAShortInstanceUnlessAnOuterCheckpointWillSkipItSoon) 
   EXPECT_TRUE(marks_exit(3s, 100ms));
 }
 
+TEST(Leader, OnlyAFewLoopsOfAWorkerHaveUnsettledCheckpoints) {
+  std::vector<Marking> loops(plan::kMostOpenCheckpoints + 1, {.every = 1s});
+  const auto marks = [](Marking& marking) {
+    Leader leader({.window = 32}, marking);
+    leader.enter({}, /*resumed=*/false, Instant());
+    leader.decide(true, 0, Instant());
+    return leader.decide(false, 1, Instant() + 2s).mark != wire::Decision::kNoMark;
+  };
+  for (Marking& loop : loops) EXPECT_EQ(marks(loop), &loop != &loops.back());
+  loops.front().settle();
+  EXPECT_TRUE(marks(loops.back()));
+}
+
 }  // namespace
 }  // namespace loomsplit::runtime

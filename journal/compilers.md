@@ -33,6 +33,9 @@ compile for 0.6 s, three of four quick graphs waited 13.6 s, for the whole queue
 time, the latest first, and the verdict is kept by graph. The same four then waited 0.1 s, on a loaded machine. A quick graph that arrives early in
 a burst of slow ones is still buried, unless its file is the smallest.
 
+With 200 users' graphs of 60,000 operations waiting, a run of one operation took 0.9 s from submit to result, and the coordinator peaked
+at 607 MiB. That is one run, on a machine with three times more work than cores.
+
 When two jobs didn't fit together, the larger at first went on. One that hung then held the other up until the time limit. Now the
 older gives way, three times at most.
 

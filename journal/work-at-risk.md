@@ -45,5 +45,6 @@ Once each, with one worker, on a loaded machine.
 | 16 loops of 0.7 s; a crash in the 13th | All done again | 0.5 s done again |
 | The same, set aside | All done again | None |
 | Inner loops of 5 s and 96 MiB, set aside after 3 outer iterations | From the start | From the 4th |
+| 1.5 GiB of state, set aside after 57 iterations | From the start | From the 58th |
 | 1.5 GiB of state, in stints of 10 s | Each from iteration 0 | From 0, 64 and 91 |
 | 4 s before a loop of 5 s, among others' short runs | Failed at 3 times its own time | Its own time; the other run waited |

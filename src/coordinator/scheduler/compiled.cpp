@@ -19,7 +19,7 @@ constexpr uint64_t kBytesAnEntry = 96;
 uint64_t footprint_of(const PlanNames& names) {
   uint64_t bytes = names.nodes.size() * (sizeof(PlanNames::Operation) + sizeof(plan::Position)) +
                    kBytesAnEntry * (names.loops.size() + names.inputs.size() + names.outputs.size());
-  for (const std::string& text : names.strings) bytes += sizeof text + text.size();
+  for (const std::string& text : names.strings) bytes += kBytesAnEntry + text.size();
   return bytes;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
@@ -73,29 +74,46 @@ class FrameModel {
     JobId go = 0, done = 0;
   };
 
-  /// Returns the bytes that the worker goes through in each iteration.
+  /// Returns the bytes that the worker goes through again and again: what it captures, and the most that its slots hold
+  /// at once. A slot that is no longer read leaves its buffer, still in the cache, to the next.
   double enrol(const FramePart& part) {
     Member& member = members_[part.rank];
     member = {.frame = part.frame, .go = table_.add(), .done = table_.add()};
     member.sources.resize(part->slots.size());
-    absl::flat_hash_map<std::pair<bool, uint32_t>, double> read;
-    double scratch = 0, total = 0;
-    for (const plan::Task& task : part->tasks) {
+    struct Life {
+      plan::TaskId first = 0, last = 0;
+      double bytes = 0;  ///< The most that one task touches.
+    };
+    const auto end = static_cast<plan::TaskId>(part->tasks.size());
+    absl::flat_hash_map<std::pair<bool, uint32_t>, Life> lives;
+    std::vector<double> changes(end + 2);
+    for (plan::TaskId id = 0; id < end; ++id) {
+      const plan::Task& task = part->tasks[id];
       TapeCost& cost = member.costs.emplace_back();
+      if (task.kind == TaskKind::carry) {
+        for (const plan::Operand input : task.inputs) lives[{input.captured, input.index}].last = end;
+      }
       if (task.kind != TaskKind::compute) continue;
       const tape::Tape& tape = plan_.workers[part.rank].tapes[task.target];
       cost = cost_of(tape, task.inputs.size());
-      scratch = std::max(scratch, static_cast<double>(tape.scratch_bytes) + cost.written_bytes);
+      changes[id] += static_cast<double>(tape.scratch_bytes) + cost.written_bytes;
+      changes[id + 1] -= static_cast<double>(tape.scratch_bytes) + cost.written_bytes;
       for (size_t input = 0; input < task.inputs.size(); ++input) {
-        double& most = read[{task.inputs[input].captured, task.inputs[input].index}];
-        total += std::max(0.0, cost.read_bytes[input] - most);
-        most = std::max(most, cost.read_bytes[input]);
+        const auto [index, captured] = task.inputs[input];
+        Life& life = lives[{captured, index}];
+        life = {life.first, captured ? end : id, std::max(life.bytes, cost.read_bytes[input])};
       }
       for (size_t output = 0; output < task.outputs.size(); ++output) {
-        if (const auto input = tape.overwrites[output]) read[{false, task.outputs[output]}] = cost.read_bytes[*input];
+        const auto input = tape.overwrites[output];
+        lives[{false, task.outputs[output]}] = {id + 1, id, input ? cost.read_bytes[*input] : 0};
       }
     }
-    return total + scratch;
+    for (const auto& [slot, life] : lives) {
+      changes[life.first] += life.bytes;
+      changes[life.last + 1] -= life.bytes;
+    }
+    std::partial_sum(changes.begin(), changes.end(), changes.begin());
+    return std::ranges::max(changes);
   }
 
   JobId occupy(Timetable::Resource resource, double Load::*cause, double duration,

@@ -16,6 +16,8 @@ constexpr double kStartingARun = 5e6;
 constexpr double kStartingAWorker = 1e5;
 constexpr double kHopsToConnect = 8;
 constexpr double kLoadingAByte = 1;
+/// Of runs, those whose inputs their workers don't still hold from an earlier one.
+constexpr double kColdShare = 0.5;
 /// The fewest that a cluster of several machines has.
 constexpr double kStorageNodes = 3;
 
@@ -44,7 +46,7 @@ double transfer_nanoseconds(const plan::Plan& plan, const Target& target,
 double set_up_nanoseconds(const plan::Plan& plan, const Target& target) {
   const double connecting = target.machine_count() > 1 ? kHopsToConnect * 1000 * target.between_machines.latency_us : 0;
   return kStartingARun + kStartingAWorker * static_cast<double>(plan.workers.size()) + connecting +
-         transfer_nanoseconds(plan, target, &plan::WorkerPlan::inputs) +
+         kColdShare * transfer_nanoseconds(plan, target, &plan::WorkerPlan::inputs) +
          transfer_nanoseconds(plan, target, &plan::WorkerPlan::outputs);
 }
 

@@ -159,6 +159,26 @@ TEST(Halos, OneWorkerOnEachSideRefreshesAllOfARingsMirrors) {
   EXPECT_EQ(period_of(partition(graph, local)), 1);
 }
 
+TEST(Halos, ALongUpdateIsRepeatedOnceForAllOfAWorkersMirrors) {
+  constexpr int64_t kParts = 64, kRounds = 300;
+  Grid grid(kColumns);
+  const Values first(kParts, grid.input("part", {DType::float64, {16}}));
+  const Values last = grid.counted(first, 10'000, 32, [&](const Values& x) {
+    Values next;
+    for (int64_t part = 0; part < kParts; ++part) {
+      grid.set_device(part);
+      NodeId y = grid.op(Op::add, {x[(part + kParts - 1) % kParts], x[(part + 1) % kParts]});
+      for (int64_t round = 0; round < kRounds; ++round) y = grid.op(Op::mul, {y, x[part]});
+      next.push_back(y);
+    }
+    grid.set_device(0);
+    return next;
+  });
+  const Explanation plan = explain(partition(grid.giving(last[0]), machines(1000, kParts)));
+  EXPECT_GE(plan.loops[0].halo_period, 8);
+  EXPECT_LT(plan.operations, 3 * kParts * kRounds);
+}
+
 TEST(Halos, SweepsAndAProductShareOneExchange) {
   EXPECT_THAT(halos_of(partition(smoothed_descent(false), machines(1000)), 1), ElementsAre(4, 4));
 }

@@ -67,6 +67,19 @@ TEST(Prediction, SharesAMachinesMemoryAmongItsWorkers) {
   EXPECT_NEAR(predict(partition(graph, four), four).iteration / chosen.prediction.iteration, 1, 0.15);
 }
 
+TEST(Prediction, KeepsTheReusedBuffersOfALongBodyInTheCache) {
+  const auto a_step = [](int steps) {
+    GraphBuilder b;
+    NodeId x = b.begin_loop({b.input("x", {DType::float64, {1 << 20}})})[0];
+    b.begin_body(b.op(Op::less, {b.op(Op::sum, {x}, {0}), b.scalar(1.0)}));
+    for (int step = 0; step < steps; ++step) x = b.op(Op::mul, {x, b.op(Op::sum, {x}, {0})});
+    b.output("x", b.end_loop({x})[0]);
+    const Target target = cluster_of(1, 8);
+    return predict(partition(prune(b.finish()), target), target).iteration / steps;
+  };
+  EXPECT_NEAR(a_step(40) / a_step(4), 1, 0.3);
+}
+
 TEST(Search, WidensWithTheWorkAndCompilesFewCandidates) {
   for (const auto& [elements, width] : {std::pair{64, 1U}, {1 << 18, 8U}, {1 << 26, 64U}}) {
     const Outcome outcome = search(scaling(elements), cluster_of(8, 8));

@@ -24,6 +24,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [layouts.md](layouts.md) | Dividing whole arrays in the compiler: minimum cuts, halos as requests for boxes, and indices that are inputs |
 | [cliffs.md](cliffs.md) | A test that every operation splits, and what it found: strides, windows, laps, sums in turn, and the prices of multigrid |
 | [boxes.md](boxes.md) | State and loads in boxes, checking the graph after each pass, and canonical forms |
+| [one-model.md](one-model.md) | One count of trips, one model of the hardware and one copier for all passes; passes that give way to memory |
 | [deep-halos.md](deep-halos.md) | Repeating a neighbour's work to save exchanges, within a body and across iterations |
 | [exchanges.md](exchanges.md) | All-reduces, loop rotation, lost packets, and why workers are unbound between machines |
 | [wide-sums.md](wide-sums.md) | Routes by turns on 64 machines, and counting the slowest packet |

@@ -64,7 +64,7 @@ load was 50 on 32 cores, which favours fewer waits. A quiet machine was not meas
 
 - I expected the window to limit `nested`. One long loop made 1,479 with a window of 32, and 1,619 with 512. The limit
   is messages: each part is one row, so a halo of depth 16 comes from 32 machines, as many messages as 16 sweeps had.
-  Mirrors twice as deep would let two far neighbours supply the whole halo. That is the next step, and isn't built.
+  Mirrors twice as deep would let two far neighbours supply the whole halo. That is the [margin](#fewer-packets).
 - Values with many readers went down a tree, which added a hop and saved nobody a message. They now go straight where
   the readers are as busy as the sender. This was seen in `explain`, and not timed alone.
 - Pricing bytes only as a worker's load dropped the old mirror for long rows. A hidden halo hides its bytes' time too.
@@ -75,8 +75,38 @@ load was 50 on 32 cores, which favours fewer waits. A quiet machine was not meas
 - The first search doubled the main job's compile time on several machines, with walks over all its nodes for each
   policy. The survey now keeps compact lists, and policies that can't gain are skipped.
 
+## Fewer packets
+
+With parts of one row, a period saved hops and no packets. On 64 workers of one machine over TCP it was a loss: `nested` sent 139 data
+and 6.3 control packets an iteration, against 73 and 1.4 without. Control had no data left to ride on, and a worker could no longer
+put two iterations' values in a packet.
+
+| Change | Why |
+| --- | --- |
+| The price counts shared cores, ports, an instance's first exchange and lone control | A worker that shares a core fills its waits, so there a saved hop is worth nothing. The ring now gets no period on one machine. |
+| A **margin**: mirrors are deeper by half a period | Their inner part is still right at a refresh, so one worker on each side supplies the whole halo. Suppliers are chosen greedily. It is tried only between machines, since control would still travel alone. |
+| **Chains**: a long elementwise update counts as one copy, and a worker runs its alike copies end to end | `refine` could afford a period of 2 at most, since each mirror copied 620 operations. |
+
+| Iterations a second, three runs each | `266ea1f` | Now | MPI, once |
+| --- | --- | --- | --- |
+| `nested limit=30`, 64 machines | 273, 291, 305; 166 data packets | 349, 498, 512; 72 | 202 |
+| `refine limit=500`, 64 machines | 110, 116, 116; 257 | 475, 644, 826; none | 138 |
+| `refine limit=500`, 8 machines of 8 | Not measured | 449, 550, 615; 192 | 125 |
+
+The three took turns once, within three minutes, on virtual machines. `nested` owes its gain to the margin, and `refine` needs both.
+On 64 machines `refine`'s mirrors reach right round its 8 x 8 torus, so **every worker computes the whole problem**, and only control
+travels. That is the quickest way to obey `workers=64` there. A larger torus would keep a period.
+
+On one quiet machine of 32 cores, three turns each, `nested limit=400` on 64 workers over TCP made 19,400 to 20,600 a second,
+and `a8f4a36` 18,800 to 21,000; both sent 73 data packets. Over shared memory they made 84,000 to 91,000, and 80,000 to 99,000.
+
+Two other ways were only reasoned about. Forwarding a halo along one axis and then the other saves nothing when a part is one cell.
+Sharing copies among a machine's workers would not help machines of one worker.
+
 ## What is left
 
+- Between refreshes control travels alone: 6 to 8 packets an iteration on 64 workers.
+- A loop's first exchange still comes from every mirror's home, which is most of `nested`'s packets.
 - Sparse products aren't repeated, since a piece's pattern is fixed in `expand`, and the kernel can fail.
 - Sweeps in an inner loop send no data, but the loop's `go` still takes a hop.
 - `lay_out` prices a halo as a hop in every iteration, so it may leave whole an array that deep halos would repay dividing.

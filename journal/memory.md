@@ -62,7 +62,4 @@ with 255 neighbours would charge each run 128 MiB for rings that they all share.
 ## What is still loose
 
 - Overhead beyond 16 MiB is in no plan. The scheduler counts quick checkpoints' copies by themselves, so small ones count twice.
-- Loops that follow one another each have room for a checkpoint, since a restart loads all their ends at once.
-- A restart that resumes more than two instances of one inner loop loads more than the plan allows, until it has entered
-  them. Loading each checkpoint when its instance is reached would settle both.
 - A large value from another worker is counted in every step of the window, at both ends.

@@ -44,6 +44,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [kernels.md](kernels.md) | Fixed lanes, three instruction sets, and SLEEF |
 | [long-sums.md](long-sums.md) | An order for long sums that any split reproduces: binned leaves, against binning every term |
 | [fusion.md](fusion.md) | Generated machine code, with an interpreter behind it |
+| [short-axes.md](short-axes.md) | Unrolling short axes, running chains in strips, and the limits by hand |
 | [updates-in-place.md](updates-in-place.md) | Indexed updates without a copy |
 | [long-kernels.md](long-kernels.md) | Stopping a kernel with a signal, and a thread for each long block |
 

@@ -95,5 +95,4 @@ early reuse of scratch, a dropped NaN in `maximum`, the wrong lane in a sum) wer
 
 ## Not done
 
-A cast between widths, or a comparison of integers, sends its whole group to the interpreter. Strided slices, transposes, `add_n` and reductions
-other than `sum` are not fused. Groups that only share an input are not joined. There is no generator for ARM.
+There is no generator for ARM. [short-axes.md](short-axes.md) has what came next.

@@ -32,6 +32,7 @@ KernelPtr make_take(const Signature& signature, auto row_of) {
     char* out = bytes(result);
     const char* in = bytes(operands[0]);
     for (int64_t o = 0; o < outer; ++o, in += length * size) {
+#pragma GCC unroll 4
       for (const int64_t index : indices) {
         std::memcpy(out, in + row_of(index, length) * size, size);
         out += size;

@@ -28,6 +28,7 @@ void combine_into(T* __restrict out, Table table, std::span<const Index> places,
                   MapLoop combine_rows) {
   constexpr int64_t kLongRow = 16;  // A shorter one isn't worth a call of a vector loop.
   const auto for_each = [&](auto width, auto combine) {
+#pragma GCC unroll 4
     for (const int64_t place : places) {
       const T* update = std::exchange(updates, updates + width);
       uint64_t row = static_cast<uint64_t>(place) - table.first;

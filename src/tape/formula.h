@@ -23,7 +23,8 @@ struct Segment {
 struct Instruction {
   /// Reads segments `operands[0]` to `operands[1]`, which cover the row in order.
   static constexpr Op kLoad = Op::input;
-  /// Only stores its operand, and has no result.
+  /// Only stores its operand, and has no result. Where a formula has several, each `store_step` of them in turn write
+  /// adjacent elements.
   static constexpr Op kStore = Op::emit;
   static constexpr uint16_t kNone = UINT16_MAX;
 
@@ -55,11 +56,12 @@ struct Formula {
   uint16_t sums = Instruction::kNone;  ///< The argument that gets the sum of each leaf (see `graph/sum_order.h`).
   std::vector<Instruction> instructions;
   std::vector<Segment> segments;
+  std::vector<uint16_t> streams;  ///< Arguments whose elements are worth fetching ahead, ascending.
 
   bool has_sum() const { return sums != Instruction::kNone; }
   bool has_leaves() const { return has_sum() && length > leaf; }
   bool operator==(const Formula&) const = default;
-  void serialize(auto& archive) { archive(length, leaf, reduction, registers, sums, instructions, segments); }
+  void serialize(auto& archive) { archive(length, leaf, reduction, registers, sums, instructions, segments, streams); }
 };
 
 }  // namespace loomsplit::tape

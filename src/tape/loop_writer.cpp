@@ -164,6 +164,7 @@ void LoopWriter::write_step() {
   formula_.instructions.clear();
   formula_.segments.clear();
   strides_.clear();
+  distant_.clear();
   free_registers_.clear();
   held_.assign(terms_.size(), {});
   for (size_t id = 0; id < terms_.size(); ++id) {
@@ -171,6 +172,7 @@ void LoopWriter::write_step() {
     op == Instruction::kLoad ? add_segments(id) : op == Instruction::kStore ? add_store(id) : add_operation(id);
   }
   if (terms_.back().op == Instruction::kLoad) add_load(terms_.size() - 1);
+  choose_streams();
   if (sums_) {
     Extents shape = shape_;
     shape[kLastAxis] = leaves_of(shape[kLastAxis], leaf_);
@@ -270,8 +272,24 @@ void LoopWriter::add_instruction(TermId id, Instruction instruction) {
 uint16_t LoopWriter::add_argument(const Piece& piece, int64_t column, DType dtype) {
   const int64_t item = size_of(dtype), offset = piece.offset_of({begin_[0], begin_[1], begin_[2], column});
   tape_.arguments.push_back({piece.storage, static_cast<uint64_t>(offset * item)});
+  if (memory_.is_worth_fetching(piece.storage, piece.strides[kLastAxis])) distant_.push_back(strides_.size());
   strides_.push_back({piece.strides[0] * item, piece.strides[1] * item, piece.strides[2] * item});
   return strides_.size() - 1;
+}
+
+/// Of arguments that lie near each other, as an array's components or a stencil's neighbours do, the foremost fetches
+/// for all.
+void LoopWriter::choose_streams() {
+  const auto arguments = std::span(tape_.arguments).last(strides_.size());
+  const auto place = [&](uint16_t index) { return std::pair(arguments[index].base, arguments[index].offset); };
+  std::ranges::stable_sort(distant_, {}, place);
+  formula_.streams.clear();
+  for (size_t k = 0; k < distant_.size(); ++k) {
+    const auto [storage, offset] = place(distant_[k]);
+    if (k + 1 == distant_.size() || place(distant_[k + 1]) > std::pair(storage, offset + kLargeArrayBytes / 2))
+      formula_.streams.push_back(distant_[k]);
+  }
+  std::ranges::sort(formula_.streams);
 }
 
 uint32_t LoopWriter::share_formula() {

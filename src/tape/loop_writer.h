@@ -68,6 +68,7 @@ class LoopWriter {
   void add_instruction(TermId term, Instruction instruction);
   void set_store(TermId term, Instruction& instruction);
   uint16_t add_argument(const Piece& piece, int64_t column, DType dtype);
+  void choose_streams();
   uint32_t share_formula();
 
   Tape& tape_;
@@ -86,6 +87,7 @@ class LoopWriter {
   Extents begin_{}, end_{};
   Formula formula_;
   std::vector<PerRowAxis> strides_;
+  std::vector<uint16_t> distant_;  ///< Arguments that are worth fetching ahead.
   std::vector<Held> held_;
   std::vector<uint16_t> free_registers_;
 };

@@ -47,6 +47,12 @@ class Lowering {
     for (const ValueId output : listing.outputs) states_[output].storage = memory_.add_output(type_of(output).bytes());
   }
 
+  Tape finish_strip(const Strips& strips) && {
+    for (StorageId buffer = 0; buffer < strips.advances.size(); ++buffer)
+      memory_.set_strip_of(buffer, strips.full_strips * strips.advances[buffer]);
+    return std::move(*this).finish();
+  }
+
   Tape finish() && {
     for (ValueId value = 0; value < listing_.size(); ++value) {
       switch (values_[value].role) {
@@ -233,7 +239,7 @@ class Lowering {
       }
       ++result;
     }
-    for (const Listing& body : strips.bodies) tape_.inner.push_back(Lowering(body).finish());
+    for (const Listing& body : strips.bodies) tape_.inner.push_back(Lowering(body).finish_strip(strips));
     for (const Location& buffer : buffers) memory_.read(buffer.base);
     for (size_t k = 0; k < strips.starts.size(); ++k) {
       const std::optional<uint32_t> input = tape_.inner[first_tape].overwrites[k];

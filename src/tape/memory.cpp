@@ -33,6 +33,11 @@ void Memory::write(StorageId id, StorageIds overwritable) {
   writes_.push_back({stage_, id, std::move(overwritable)});
 }
 
+bool Memory::is_worth_fetching(StorageId id, int64_t step) const {
+  const Storage& storage = storages_[id];
+  return step > 0 && std::max(storage.whole_bytes, step > 1 ? storage.bytes : 0) >= 2 * kLargeArrayBytes;
+}
+
 Memory::Storage* Memory::take_dying(const Write& write, auto suits) {
   for (const StorageId id : write.overwritable) {
     Storage& other = storages_[id];

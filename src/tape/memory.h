@@ -24,6 +24,11 @@ class Memory {
 
   uint64_t bytes(StorageId id) const { return storages_[id].bytes; }
 
+  /// The processor's own guesses fall behind on strided elements, and in the short bursts of strips. On long runs of
+  /// adjacent elements they do better alone.
+  bool is_worth_fetching(StorageId id, int64_t step) const;
+  void set_strip_of(StorageId id, uint64_t whole_bytes) { storages_[id].whole_bytes = whole_bytes; }
+
   void read(StorageId id) { storages_[id].last_stage = stage_; }
   /// The stage would still be right if `id` were the very memory of one of `overwritable`.
   void write(StorageId id, StorageIds overwritable = {});
@@ -38,7 +43,8 @@ class Memory {
     std::optional<Location> location;
     uint32_t last_stage = 0;
     bool disposable = false;
-    bool taken = false;  ///< Another storage goes on in its memory.
+    bool taken = false;        ///< Another storage goes on in its memory.
+    uint64_t whole_bytes = 0;  ///< Of the array that it is a strip of.
   };
   struct Write {
     uint32_t stage = 0;

@@ -196,6 +196,14 @@ class Generator : X86Vectors {
     return {first.dtype, first.at(chain * width()), first.step};
   }
 
+  void fetch_ahead(int index, const Elements& row, int chains) {
+    constexpr int kLineBytes = 64, kAheadBytes = 1024;
+    const int64_t spacing = row.step * size_of(row.dtype);
+    if (row.step == 0 || spacing > 4 * kLineBytes || !std::ranges::binary_search(formula_.streams, index)) return;
+    const int bytes = chains * width() * spacing;
+    for (int at = 0; at < bytes; at += kLineBytes) prefetcht0(ptr[row.start + std::max(kAheadBytes, bytes) + at]);
+  }
+
   void emit_strides(int64_t begin, int64_t end) {
     Xbyak::Label again;
     L(again);
@@ -219,7 +227,13 @@ class Generator : X86Vectors {
 
   void emit_chains(int64_t column) {
     const int chains = std::min<int64_t>(chains_, (formula_.length - column + width() - 1) / width());
-    for (const Instruction& step : formula_.instructions) {
+    for (std::span rest(formula_.instructions); !rest.empty(); rest = rest.subspan(1)) {
+      const Instruction& step = rest[0];
+      if (column + chains * width() <= formula_.length && are_interleaved(rest)) {
+        emit_interleaved(rest, column, chains);
+        rest = rest.subspan(step.store_step - 1);
+        continue;
+      }
       if (step.op == Instruction::kLoad) {
         emit_load(step, column, chains);
       } else if (step.op != Instruction::kStore) {
@@ -235,6 +249,7 @@ class Generator : X86Vectors {
       const Segment& segment = formula_.segments[index];
       if (segment.end <= column || segment.begin >= column + chains * width()) continue;
       const Elements row = locate(segment.argument, step.out, segment.step, column, segment.begin);
+      fetch_ahead(segment.argument, row, chains);
       for (int chain = 0; chain < chains; ++chain) {
         const Lanes lanes = lanes_of(column + chain * width(), segment.begin, segment.end);
         if (lanes.first == lanes.end) continue;
@@ -306,10 +321,26 @@ class Generator : X86Vectors {
 
   void emit_store(const Instruction& step, int64_t column, int chains) {
     const Elements row = locate(step.store, step.out, step.store_step, column);
+    fetch_ahead(step.store, row, chains);
     for (int chain = 0; chain < chains; ++chain, column += width()) {
       store(of_chain(row, chain), fetch(step.op == Instruction::kStore ? step.operands[0] : step.result, chain),
             lanes_of(column, 0, formula_.length));
     }
+  }
+
+  /// Whether they start with the stores of all the components at a point: see `Instruction::kStore`.
+  bool are_interleaved(std::span<const Instruction> steps) const {
+    const auto is_store = [](const Instruction& step) { return step.op == Instruction::kStore; };
+    const int64_t parts = steps[0].store_step;
+    return is_store(steps[0]) && can_interleave({steps[0].out, rax, parts}) &&
+           std::ranges::count_if(steps, is_store) % parts == 0 && std::ranges::all_of(steps.first(parts), is_store);
+  }
+
+  void emit_interleaved(std::span<const Instruction> stores, int64_t column, int chains) {
+    const Elements row = locate(stores[0].store, stores[0].out, stores[0].store_step, column);
+    for (const Instruction& store : stores.first(row.step)) fetch_ahead(store.store, row, chains);
+    for (int chain = 0; chain < chains; ++chain)
+      interleave(of_chain(row, chain), [&](int part) { return fetch(stores[part].operands[0], chain); });
   }
 
   void emit_sum(int64_t column, int chains) {

@@ -101,20 +101,21 @@ void X86Vectors::load_spaced(const Vector& to, const Elements& from) {
   }
 }
 
-void X86Vectors::store_spaced(const Elements& to, const Vector& from) {
+void X86Vectors::interleave(const Elements& to, absl::FunctionRef<Vector(int)> part) {
   const int words = lane_bytes_ / 4;
-  for (const Span& span : spans_of(to.step, width())) {
-    Words picks{};
-    unsigned mask = 0;
-    for (const int lane : span.lanes) {
-      const int word = (lane * to.step - span.first) * words;
-      std::iota(&picks[word], &picks[word] + words, lane * words);
-      mask |= ((1U << words) - 1) << word;
+  for (int out = 0; out < to.step; ++out) {
+    vmovaps(spare(), part(0));
+    for (int next = 1; next < to.step; ++next) {
+      Words picks;
+      for (int lane = 0; lane < width(); ++lane) {
+        const auto [source, place] = std::pair((out * width() + lane) % to.step, (out * width() + lane) / to.step);
+        const int64_t pick = source == next ? width() + place : next == 1 ? place : lane;
+        std::iota(&picks[lane * words], &picks[lane * words] + words, pick * words);
+      }
+      const Vector added = part(next);
+      vpermt2d(spare(), constant(picks), added);
     }
-    vpermd(full(temporary()), full(constant(picks)), from);
-    mov(edx, mask);
-    kmovw(k1, edx);
-    vmovups(ptr[to.start + span.first * lane_bytes_] | k1, temporary());
+    vmovups(ptr[to.start + out * vector_bytes()], spare());
   }
 }
 
@@ -196,7 +197,6 @@ void X86Vectors::store(const Elements& to, const Vector& from, Lanes lanes) {
   const bool has_instruction = avx512_ || fills_a_lane(to.dtype) || (is_whole(lanes) && !is_boolean);
   // Unlike a masked store, a plain one is forwarded to the next load.
   if (to.step == 1 && lanes.end > 1 && has_instruction) return store_run(to, is_boolean ? spare() : from, lanes);
-  if (is_closely_spaced(to, lanes)) return store_spaced(to, from);
   store_each(to, is_boolean ? spare() : from, lanes);
 }
 

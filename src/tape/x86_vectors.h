@@ -1,6 +1,7 @@
 // Vector operations on any dtype, spelled for AVX2 or AVX-512.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <xbyak/xbyak.h>
 
 #include <array>
@@ -47,6 +48,11 @@ class X86Vectors : public Xbyak::CodeGenerator {
   // Memory outside `lanes` is not touched. Loading the first lane of a vector spoils the others.
   void load(const Vector& to, const Elements& from, Lanes lanes);
   void store(const Elements& to, const Vector& from, Lanes lanes);
+  /// Whether `interleave` takes `step` whole vectors, which together fill the memory from `to` on.
+  bool can_interleave(const Elements& to) const {
+    return avx512_ && fills_a_lane(to.dtype) && to.step > 1 && to.step <= 4;
+  }
+  void interleave(const Elements& to, absl::FunctionRef<Vector(int)> part);
 
   /// Whether `compute` takes it.
   bool covers(const Instruction& step) const;
@@ -85,7 +91,6 @@ class X86Vectors : public Xbyak::CodeGenerator {
   void load_run(const Vector& to, const Elements& from, Lanes lanes);
   bool is_closely_spaced(const Elements& elements, Lanes lanes) const;
   void load_spaced(const Vector& to, const Elements& from);
-  void store_spaced(const Elements& to, const Vector& from);
   void load_each(const Vector& to, const Elements& from, Lanes lanes);
   void store_run(const Elements& to, const Vector& from, Lanes lanes);
   void store_each(const Elements& to, const Vector& from, Lanes lanes);

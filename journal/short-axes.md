@@ -1,0 +1,88 @@
+# Short axes and strips
+
+## The problem
+
+On 8 cores, `fem_newton` made 0.6 of `jax.jit`'s rate and `particle_in_cell` 0.12. Part of that was splitting. Profiles
+of one worker showed four more causes, none of them peculiar to a solver:
+
+- Loops ran along the last axis even if it had 3 elements, and a 3 x 3 product summed each row over 16 lanes.
+- One boolean load, or one cast between widths, sent a whole loop to the interpreter.
+- Every kernel call read and wrote whole arrays. A lattice Boltzmann step was a dozen passes over nine grids.
+- `u.at[1:-1, 1:-1].set(stencil(u))` copied each slice of `u`, stored the result, and copied that back.
+
+## The limits
+
+| | Least traffic | By hand (`bench/limits/`), 8 threads | 1 thread |
+| --- | --- | --- | --- |
+| `lattice_boltzmann`, 250 steps | 27 words a cell | 0.19, 0.27, 0.33 s | 1.85 s |
+| `fem_newton`'s 394 CG iterations | 84 bytes a triangle, 14 words a node | 0.16, 0.17, 0.20 s | 1.19 s |
+
+Unless it says otherwise, a figure is from a virtual machine of 8 AMD EPYC cores that ran nothing else. Its cores are
+threads of a shared host: one moves about 13 GB/s and eight about 67, and a loop in the cache takes up to 1.7 times as long from
+one turn to the next.
+
+## What was built
+
+- **Unrolling** treats a `(n, 3)` array as three arrays, as a compiler treats a small struct. It is a rewrite of the block
+  into ordinary elementwise operations and slices, so grouping, views and both engines needed to learn only strides and a
+  loop with several results. Sums are written out in the kernels' order. Their zeros fold into one addition at the end, since
+  all that they change is a total of -0.
+- **Strips** run a chain of row-wise steps on 16 KiB of the widest array at a time, as an inner tape. So gathers, scatters,
+  sorts and products are fused by the cache, with the kernels that they had. A long sum carries its accumulators.
+- **Generated code** keeps every dtype in lanes of the formula's widest, and keeps its idlest registers in the frame.
+- **Placements** let a loop write into the interior of its result, and slices that only feed an update stay views.
+
+## What each gains
+
+Seconds of executing on one worker, one run each on a busy machine, so read them to a third. The second column has
+generated code, unrolling and strips, which arrived together; the programs below it tell them apart.
+
+| | Before | After |
+| --- | ---: | ---: |
+| `lattice_boltzmann` | 10.1 | 3.3 |
+| `fem_newton` | 8.7 | 5.2 |
+| `kmeans` | 2.9 | 1.2 |
+| `navier_stokes` | 3.7 | 2.4 |
+| `particle_in_cell` | 3.9 | 3.0 |
+
+Small programs on one worker of the quiet machines, in milliseconds a step, one turn each:
+
+| Program | What serves it | 266ea1f | After |
+| --- | --- | ---: | ---: |
+| A stencil under a mask, 400 x 400 | Booleans in generated code | 0.34 | 0.065 |
+| Cross products of `(400000, 3)` | Unrolling | 28 | 2.3 |
+| 400,000 products of 3 x 3 by 3 | Unrolling | 14.3 | 5.4 |
+| Messages over `(100000, 4, 4)`, with `exp` and `log` | Unrolling | 17 | 4.2 |
+| Max-plus product, `(1000, 48, 48)` | Strips | 4.4 | 0.92 |
+| Forces from 40 neighbours of 20,000 particles | Both | 29 | 3.7 |
+| Gravity between 1,500 bodies | Both | 49 | 6.3 |
+| Jacobi with its greatest change, 1024 x 1024 | A fused `max` | 3.8 | 1.8 |
+| Jacobi by `.at[1:-1, 1:-1].set` | Placements | 6.4 | 1.9 |
+| Shallow water on `(600, 600, 3)` | | 9.5 | 8.6 |
+| Ising in `float32`, mostly `exp` | | 1.7 | 2.5 |
+
+Later steps, by `tape_bench` on a busy machine, by turns: storing a point's components by one permutation took `gravity`
+from 234 to 185 microseconds at best. Fetching 1 KiB ahead took the first pass over 1.5 million particles from 13 ms to 8 to 10.
+
+## Options not taken, and wrong guesses
+
+- **Gather instructions in generated loops** weren't built. The `take` kernel does an element in 0.5 ns, a strip's result is in the
+  nearest cache, and a gather that fails would need its own order of failures. One worker's share of the assembly, alone on
+  a core, takes 6.8 ns a triangle in strips, and about 8 by hand.
+- **Fetching ahead for every large array** cost a tenth on a stencil in the cache, and half on an Adam step. It is kept for
+  strided elements and for strips.
+- **A masked store for each component** was no quicker than storing lane by lane.
+- **I blamed store bypassing** for slow scatters. Loading eight indices before their updates changed nothing: 0.5 ns a term either way.
+- **Strips of 2 to 64 KiB** differ by less than the noise on the assembly, and the smallest are slower in the cache.
+
+## Not done
+
+- **The assembly on 8 workers** isn't within twice the limit. Each worker stores its terms whole, since its scatter must wait
+  for a neighbour's, and reads two copies of the indices. Computing the boundary's terms apart would let the whole chain run in strips.
+- **Streaming is a pass of its own** in `lattice_boltzmann`, so a step moves 45 words a cell.
+- **Gravity** stores its terms in a strip for the sum over bodies. Summing in registers would run along the other axis.
+- A loop that reads a halo or a `roll` along the rows can't join strips, and nor can `segment_sum` or a short sum over the rows.
+- **Conjugate gradient still makes three passes.** They move 11 arrays, as the two passes by hand do ([passes.md](passes.md)), and are as quick: with 512 rows
+  on 8 workers, 245 and 403 microseconds against 305 and 658 for 2,048 columns, and 10,800 and 12,400 against 13,800 and 12,400 for 16,384.
+  Fusing the update of `p` would save one array in eleven, and needs loop state that checkpoints don't name.
+- **`matmul`** makes 98 GFLOP/s at 512³ and 78 at 2,048³ in `float64`. It wasn't changed.

@@ -56,6 +56,8 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [dead-regions.md](dead-regions.md) | Why an untaken region is dead as a whole |
 | [failure-order.md](failure-order.md) | Failing and logging in program order, with zeros and frontiers |
 | [checkpoints.md](checkpoints.md) | Why a checkpoint is a fact about one loop, and names no worker |
+| [real-worker.md](real-worker.md) | How the simulator runs the real worker and what that showed; passes for shelves; logs in pieces |
+| [checkpoint-costs.md](checkpoint-costs.md) | What a checkpoint really costs on virtual machines, why pacing gained nothing, and how the default is spaced |
 | [checkpoint-levels.md](checkpoint-levels.md) | Why checkpoints go to partners, how they are spaced, and what they still cost |
 | [transport.md](transport.md) | Rings, sockets and waiting, between workers |
 | [cores.md](cores.md) | 64 workers on 32 cores: binding, yielding, the radix, and the gap that is left |

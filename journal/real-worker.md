@@ -58,6 +58,11 @@ Raising the channel's limit would only move the fault, and heartbeats would stil
 through the store would change the stored log. So a value goes in pieces, and the scheduler's answers open a window. That
 replaced polling the channel's queue each millisecond, bounds the scheduler's mailbox too, and is visible to the simulator.
 
+Two faults followed. A worker that had finished and was still sending looked idle, so the watchdog restarted it for ever (seed 9256).
+Once it was left to send, its outputs could be collected before word of them came, so its heartbeat now says that they wait.
+And a window for each attempt doesn't bound the scheduler: 64 runs that each logged 60 MiB took it to 2,002 MiB. Runs with
+over 4 MiB unsaved now take turns, two at a time.
+
 The other ways in which a run could close the channel now fail its own attempt: an order or a message over the limit, an order
 that throws, no memory to report a failure, and a message that the scheduler finds invalid.
 

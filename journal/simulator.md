@@ -134,7 +134,7 @@ of seeds 1 to 20,000:
 | Only every other iteration is marked | 144 | 25 | 124 | 149 |
 | The last checkpoint is dropped after a silence | 178 | 56 | 124 | 180 |
 
-`rework` has its old bound again, and excuses exactly the case of the argument: one iteration, if a worker went silent, the
+`rework` got its old bound again, and excused exactly the case of the argument ([real-worker.md](real-worker.md) adds one): one iteration, if a worker went silent, the
 bound has room for only one, and that very iteration follows a checkpoint that was begun and never settled. By the counts,
 it misses one of the 470 drills that the old check failed, and `undone` adds 38. The real code passes all 95,190 drills with
 iterations of 1 s or more among the first million seeds, of which the old check fails 50.

@@ -67,8 +67,10 @@ struct AttemptPulse {
   runtime::Stats stats;
   Effort effort;
   Duration age{};  ///< As in `Span`.
+  /// Messages that name chunks which it has stored may be waiting behind logged values.
+  bool withholds_chunks = false;
 
-  void serialize(auto& archive) { archive(attempt, working, stats, effort, age); }
+  void serialize(auto& archive) { archive(attempt, working, stats, effort, age, withholds_chunks); }
 };
 
 struct WorkerHeartbeat {

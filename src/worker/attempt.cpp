@@ -132,12 +132,12 @@ void Attempt::end() {
 }
 
 protocol::AttemptPulse Attempt::pulse() const {
-  const bool storing = storing_outputs_ || !saves_.is_empty();
+  const bool unsent = line_.has_unsent();
+  const bool storing = storing_outputs_ || !saves_.is_empty() || unsent;
   const std::lock_guard lock(stats_mutex_);
   // An attempt with tasks ready hasn't stalled, however long it waits for its turn.
-  const bool working =
-      loading_ || resuming_ || ready_ || long_block_moves_ || storing || throttled() || session_->receiving();
-  return {id_, !over_ && working, stats_, effort_.read(host_.now()), host_.now() - began_};
+  const bool working = loading_ || resuming_ || ready_ || long_block_moves_ || storing || session_->receiving();
+  return {id_, !over_ && working, stats_, effort_.read(host_.now()), host_.now() - began_, unsent && has_stored_};
 }
 
 void Attempt::start() {
@@ -295,6 +295,7 @@ void Attempt::finish() {
 }
 
 void Attempt::store_saves() {
+  has_stored_ = true;
   const auto put = [&](std::span<const ByteView> pieces) { return host_.put(id_, pieces, over_); };
   guarded(kStoreFailure, [&] {
     for (bool more = true; more && !over_; host_.wake()) more = saves_.store_next(put);
@@ -302,6 +303,7 @@ void Attempt::store_saves() {
 }
 
 void Attempt::store_outputs() {
+  has_stored_ = true;
   guarded(kStoreFailure, [&] {
     protocol::AttemptFinished result{.attempt = id_, .stats = executor_->stats(), .effort = effort_.read(host_.now())};
     result.outputs = host_.put(id_, executor_->outputs(), over_);

@@ -44,6 +44,11 @@ void AttemptLine::hear(const protocol::LogSaved& order) {
   send_what_may_go();
 }
 
+bool AttemptLine::has_unsent() const {
+  const std::lock_guard lock(mutex_);
+  return !unsent_.empty();
+}
+
 void AttemptLine::tell_if_spoilt() {
   if (spoilt_) tell_at_once(protocol::AttemptFailed{.attempt = id_, .message = "out of memory"});
 }

@@ -30,6 +30,7 @@ class AttemptLine {
 
   /// Logged values wait to be sent, and so many are held that the attempt must stop computing.
   bool is_behind() const { return behind_.load(std::memory_order_relaxed); }
+  bool has_unsent() const;
   /// The run's log is full for good, so values needn't be sent.
   bool is_truncated() const { return truncated_.load(std::memory_order_relaxed); }
 

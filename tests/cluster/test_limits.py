@@ -124,6 +124,20 @@ def test_a_plan_covers_values_on_their_way_out_and_other_runs_go_on(cli, tmp_pat
             assert (first[1] == 0.3).all()
 
 
+def test_runs_that_log_large_arrays_take_turns_in_the_schedulers_memory():
+    def logger(x):
+        ls.log("u", ls.broadcast_to(x, (24 * MIB // 8,)))
+        return {"x": x + 1}
+
+    with ls.LocalCluster(workers=6) as cluster:
+        children = psutil.Process(cluster.pid).children()
+        (coordinator,) = [child.pid for child in children if "coordinator" in child.cmdline()]
+        graph = ls.trace(logger, x=0.0)
+        runs = [cluster.submit(graph, {"x": float(x)}) for x in range(30)]
+        assert [run.result()["x"] for run in runs] == list(range(1, 31))
+        assert memory_of(coordinator, "VmHWM") < 600 * MIB
+
+
 def chaotic_map(x, trips):
     return {"sum": ls.sum(ls.fori_loop(0, trips, lambda _, x: 3.9 * x * (1 - x), ls.broadcast_to(x, (2**24,))))}
 

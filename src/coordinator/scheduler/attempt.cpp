@@ -178,6 +178,7 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
       pulse.stats.tasks != member.stats->tasks || pulse.stats.received_messages != member.stats->received_messages;
   if (pulse.working || moved) last_work_ = context_.now();
   if (!began_) began_ = context_.now() - pulse.age;
+  member.withholds_chunks = pulse.withholds_chunks;
   member.stats = pulse.stats;
   member.effort.update(pulse.effort);
 }
@@ -394,6 +395,11 @@ NamedArrays Attempt::assemble_outputs() const {
     ensure(std::cmp_equal(filled, array.type.bytes()), "output '{}' has the wrong size", name);
   }
   return outputs;
+}
+
+bool Attempt::has_unknown_chunks() const {
+  const auto withholds = [](const Member& member) { return member.withholds_chunks && !member.finished; };
+  return !recapping_.empty() || std::ranges::any_of(members_, withholds);
 }
 
 void Attempt::append_chunks(std::vector<store::ChunkRef>& chunks) const {

@@ -35,8 +35,8 @@ class Attempt {
   /// In place of `start`, for an attempt that is under way.
   void adopt();
   bool was_adopted() const { return adopted_; }
-  /// Some worker of an adopted attempt has yet to repeat all that it has said.
-  bool is_recapping() const { return !recapping_.empty(); }
+  /// Some worker has yet to repeat all that it has said, or to name chunks that it has stored.
+  bool has_unknown_chunks() const;
   void end_recap(plan::Rank rank) { recapping_.erase(rank); }
   /// That of an adopted attempt is unknown until a worker has told it.
   std::optional<Duration> age() const { return began_ ? std::optional(context_.now() - *began_) : std::nullopt; }
@@ -57,6 +57,7 @@ class Attempt {
   bool has_dismissed(const runtime::CheckpointName& name) const { return ledger_.has_dismissed(name); }
   /// Gives the size of the saved values that are new.
   uint64_t add_logged(plan::Rank rank, protocol::Logged logged);
+  uint64_t held_log_bytes() const { return log_.held_bytes(); }
   void add_fault(runtime::Fault fault);
   void complain(plan::Rank rank, plan::Rank peer, bool closed);
   /// Returns whether all have now finished.
@@ -89,6 +90,7 @@ class Attempt {
     std::optional<protocol::AttemptFinished> finished;
     plan::Moment frontier;
     bool logs = false;
+    bool withholds_chunks = false;
   };
   struct Complaint {
     plan::Rank reporter = 0;

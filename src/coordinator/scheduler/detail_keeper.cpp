@@ -88,21 +88,22 @@ void DetailKeeper::seal_segment(Log& log, size_t entries) {
 
 void DetailKeeper::write_detail() {
   changed_ = false;
-  context_.host.save(
-      [detail = detail_] { return to_stored(detail); },
-      [this, self = shared_from_this(), logged = detail_.log.entries, saves = detail_.saved.entries,
-       truncated = detail_.log.truncated, waiting = std::exchange(waiting_, {})](const Result<store::Blob>& result) {
-        if (const auto* blob = std::get_if<store::Blob>(&result)) {
-          RunRecord& record = context_.registry.edit(run_);
-          record.detail = Document::whole(*blob);
-          record.detail.text.shrink_to_fit();
-          record.logged = logged;
-          saved_truncated_ = truncated;
-          saves_written_ = saves;
-          sealed_chunks_.clear();
-        }
-        finish(result, waiting);
-      });
+  context_.host.save([detail = detail_] { return to_stored(detail); },
+                     [this, self = shared_from_this(), logged = detail_.log.entries, saves = detail_.saved.entries,
+                      truncated = detail_.log.truncated, bytes = detail_.log.bytes,
+                      waiting = std::exchange(waiting_, {})](const Result<store::Blob>& result) {
+                       if (const auto* blob = std::get_if<store::Blob>(&result)) {
+                         RunRecord& record = context_.registry.edit(run_);
+                         record.detail = Document::whole(*blob);
+                         record.detail.text.shrink_to_fit();
+                         record.logged = logged;
+                         saved_truncated_ = truncated;
+                         saved_log_bytes_ = bytes;
+                         saves_written_ = saves;
+                         sealed_chunks_.clear();
+                       }
+                       finish(result, waiting);
+                     });
 }
 
 void DetailKeeper::finish(const Result<store::Blob>& result, const Waiting& waiting) {

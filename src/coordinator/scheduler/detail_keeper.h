@@ -26,6 +26,7 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   }
   /// The run is being deleted, so a save that fails isn't repeated.
   void give_up();
+  uint64_t unsaved_log_bytes() const { return detail_.log.bytes - std::min(detail_.log.bytes, saved_log_bytes_); }
   bool at_rest() const { return !saving_ && !changed_; }
   /// Why the last save failed, if it did.
   const std::string& trouble() const { return trouble_; }
@@ -52,6 +53,7 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   bool saving_ = false;
   bool given_up_ = false;
   bool saved_truncated_ = detail_.log.truncated;
+  uint64_t saved_log_bytes_ = detail_.log.bytes;
   Instant next_try_;
   std::string trouble_;
 };

@@ -45,7 +45,7 @@ void LogOrder::add(protocol::LoggedValue value) {
   if (value.offset > 0) {
     const auto held = held_.find(moment);
     if (held == held_.end() || held->second.entry.data.size() != value.offset) return;
-    held->second.entry.data.reserve(size);
+    held->second.entry.data.reserve(size);  // Its pages are touched as the pieces come.
     held->second.entry.data.append(value.data);
     return;
   }

@@ -19,6 +19,7 @@ class LogOrder {
   void add(protocol::LoggedValue value);
   /// Whether that value is in the log, or waits for it.
   bool has(NodeId node, const Path& path) const;
+  uint64_t held_bytes() const { return held_bytes_; }
   void for_each_held(const auto& visit) const {
     for (const auto& [moment, held] : held_) visit(held.entry);
   }

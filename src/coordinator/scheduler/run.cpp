@@ -406,7 +406,7 @@ void Run::append_roots(Roots& roots) const {
   if (detail_) detail_->append_chunks(roots.chunks);
   if (detail_) checkpoints_->append_chunks(roots.chunks);
   if (in<phase::Attempting>()) attempt().append_chunks(roots.chunks);
-  if (in<phase::Adopting>() || (in<phase::Attempting>() && attempt().is_recapping())) roots.partial = true;
+  if (in<phase::Adopting>() || (in<phase::Attempting>() && attempt().has_unknown_chunks())) roots.partial = true;
 }
 
 }  // namespace loomsplit::coordinator

@@ -4,6 +4,7 @@
 
 #include "coordinator/scheduler/calls.h"
 #include "coordinator/scheduler/detail_keeper.h"
+#include "coordinator/scheduler/log_turns.h"
 #include "coordinator/scheduler/placement.h"
 #include "coordinator/scheduler/run_phases.h"
 
@@ -55,6 +56,9 @@ class Run {
   void receive(plan::Rank rank, const protocol::AttemptFailed& failed);
   void receive(plan::Rank rank, protocol::OperationFailed failed);
   bool is_executing() const { return in<phase::Working>() && !has_ended(record().state); }
+  LogTurns::Unsaved unsaved_log() const {
+    return {in<phase::Attempting>() ? attempt().held_log_bytes() : 0, detail_ ? detail_->unsaved_log_bytes() : 0};
+  }
   bool is_executing(const protocol::AttemptId& id) const { return in<phase::Working>() && attempt().id() == id; }
   /// These outlast attempts.
   bool lacks_holders() const { return checkpoints_->lacks_holders(); }

@@ -50,7 +50,7 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
   if (worker->suspect(now)) context_.admission_due = true;
   worker->heard = now;
   const std::optional<protocol::AttemptId> attempt = protocol::attempt_of(message);
-  if (const size_t bytes = logged_bytes(message)) context_.host.send(channel, protocol::LogHeard{*attempt, bytes});
+  if (const size_t bytes = logged_bytes(message)) log_turns_.owe(channel, {*attempt, bytes});
   try {
     std::visit(
         [&]<class Message>(Message& content) {
@@ -190,6 +190,8 @@ void Scheduler::advance() {
     next_tick_ = now + kTick / 2;
     tick();
   }
+  log_turns_.answer(context_.host, now,
+                    [this](RunId id) { return runs_.contains(id) ? run(id).unsaved_log() : LogTurns::Unsaved{}; });
   settle_held();
   while (std::exchange(context_.admission_due, false)) admit();
   for (const RunId id : std::exchange(context_.touched, {})) {

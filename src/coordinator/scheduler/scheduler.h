@@ -94,6 +94,7 @@ class Scheduler {
   Context context_;
   const uint64_t epoch_;
   Admission admission_;
+  LogTurns log_turns_;
   Handover handover_{context_.pool};
   /// Those at the head of a queue, under way, or not yet at rest. The others are just records.
   std::map<RunId, std::shared_ptr<Run>> runs_;

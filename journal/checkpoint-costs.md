@@ -1,0 +1,43 @@
+# What a checkpoint costs, and how the default is spaced
+
+## The problem
+
+On 8 machines, heavy `tidewell` (768 MiB of state) took its first default checkpoint after 43 s, and later ones 23 to 55 s apart.
+One cost about 0.8 s, and [earlier tries](checkpoint-levels.md) at other sizes of writes hadn't explained why.
+
+## Where the time went
+
+Runs by turns drift too much, so one run on 8 virtual machines of 8 cores tried ten ways in turn, one checkpoint in each 4 s
+of the wall clock, three times round. A worker logged its iterations ten times a second. The edits are in
+[alternatives/checkpoint-ways.patch](alternatives/checkpoint-ways.patch).
+
+| Way | Iterations in 4 s | Seconds lost | The transfer took |
+| --- | --- | --- | --- |
+| No checkpoint | 229, 237, 240 | | |
+| Copy into fresh memory, send nothing | 202, 201, 214 | 0.5 | |
+| Copy into reused memory, send nothing | 240, 246, 234 | 0 | |
+| Fresh memory, writes of 128 KiB, as before | 184, 181, 191 | 0.85 | 1.1 s |
+| **Reused memory, the same writes** | 197, 212, 216 | 0.45 | 1.1 s |
+| The same, with 20 ms between writes | 205, 204, 204 | 0.5 | 2.6 s |
+| Writes of 32 KiB | 189, 207, 191 | 0.7 | 2.1 s |
+| Writes of 2 MiB | 155, 183, 182 | 1.05 | 0.8 s |
+| To three storage nodes | 193, 201, 197 | 0.65, and 0.15 in the next 4 s | 5.4 s |
+
+The tenth, 512 KiB with long gaps, never got its turn, as the store's transfer was still under way.
+
+- **Half the cost was memory.** Fresh pages made the copy take 43 ms where it takes 5, and the run dipped twice: then, and again
+  2 s later, probably as the guest reported the freed pages to its host. That is why a meter around the transfer had read too low.
+  `SpareCopies` now hands a dropped copy's memory to the next. A run's first two checkpoints still pay.
+- **Pacing gained nothing.** The loss goes with the bytes, and not with their rate: these links are tunnels that use the workers'
+  cores. So it isn't built. Writes that are timed to the moment when a worker starts a long block weren't tried.
+- **A transfer's time is no measure of its cost.** Partners lose the run 40% of it and the store 15%. `SlowdownMeter` compares
+  the attempt's rate during a transfer with that between them. At least 20% counts, since links and disks are shared. The
+  store is chosen once it is seen to cost no more than partners do with their promotions. Here it isn't.
+
+## The default
+
+At 0.45 s a checkpoint, 15 s at risk costs 3.5%, and 3% leaves 16 s at risk before any is durable. These links can't give both aims, so the
+default keeps the 15 s where that costs at most 5%. Any cost beyond is earned at 1%, so a state twice this large is back at its 2%.
+A plain step from 13 s to 32 s would have flapped with each measurement.
+
+`checkpoint_every=2` can't come to 10% here: 0.45 s in 2 is 22%. Only sending less would help.

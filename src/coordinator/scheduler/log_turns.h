@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "coordinator/scheduler/host.h"
+
+namespace loomsplit::coordinator {
+
+/// Bounds the logged values of all runs in the scheduler's memory. A worker sends more only once it is answered, and
+/// runs that have much that isn't stored take turns at being answered.
+class LogTurns {
+ public:
+  static constexpr uint64_t kLittleBytes = 4 << 20;
+  static constexpr size_t kRunsAtOnce = 2;
+  /// Values may wait for hours for an earlier loop, so a run that has sent no full batch for this long gives up its
+  /// turn.
+  static constexpr Duration kQuiet = std::chrono::seconds(2);
+
+  struct Unsaved {
+    uint64_t held = 0;     ///< Not yet in the log.
+    uint64_t storing = 0;  ///< In it, and on their way to the store.
+  };
+
+  void owe(ChannelId channel, const protocol::LogHeard& answer) { owed_.emplace_back(channel, answer); }
+
+  /// `unsaved_of` takes a run's id.
+  void answer(Host& host, Instant now, const auto& unsaved_of) {
+    const auto is_little = [](const Unsaved& bytes) { return bytes.held + bytes.storing <= kLittleBytes; };
+    std::erase_if(turns_, [&](const auto& turn) {
+      const Unsaved bytes = unsaved_of(turn.first);
+      return is_little(bytes) || (now - turn.second > kQuiet && bytes.storing <= kLittleBytes);
+    });
+    for (const auto& [channel, heard] : std::exchange(owed_, {})) {
+      const RunId run = heard.attempt.run;
+      if (!is_little(unsaved_of(run))) {
+        if (!turns_.contains(run) && turns_.size() == kRunsAtOnce) {
+          owe(channel, heard);
+          continue;
+        }
+        Instant& busy = turns_.try_emplace(run, now).first->second;
+        if (heard.bytes >= protocol::kLogPieceBytes) busy = now;
+      }
+      host.send(channel, heard);
+    }
+  }
+
+ private:
+  std::deque<std::pair<ChannelId, protocol::LogHeard>> owed_;
+  std::map<RunId, Instant> turns_;  ///< When each last sent a full batch.
+};
+
+}  // namespace loomsplit::coordinator

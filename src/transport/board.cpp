@@ -38,7 +38,7 @@ void Board::note_work_for(uint32_t place) const {
 
 void Board::note_idle() const {
   std::atomic<bool>& mine = memory_->flags[place_].has_work;
-  if (!mates_.empty() && mine.load(std::memory_order_relaxed)) mine.exchange(false);
+  if (mine.load(std::memory_order_relaxed)) mine.exchange(false);
 }
 
 void Board::note_core(int core) {

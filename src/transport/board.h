@@ -24,11 +24,11 @@ class Board {
 
   // The compute thread.
 
-  /// Look for input after this, not before. A worker with a core to itself says nothing, which spares every packet
-  /// the journey of this flag.
+  /// Look for input after this, not before.
   void note_idle() const;
   void note_busy() const { note_work_for(place_); }
   void note_core(int core);
+  bool shares_core() const { return !mates_.empty(); }
   /// Whether another worker on this core has work.
   bool core_is_wanted();
 

@@ -107,7 +107,8 @@ void Waiter::wait(Instant now, Instant deadline, const std::atomic<bool>& interr
 bool Waiter::poll(Instant start, Instant deadline, const std::atomic<bool>& interrupt) {
   const Duration poll_for = oversubscribed_ && !home_ ? kPollCompeting : kPollSettled;
   while (true) {
-    if (mesh_.uses_only_rings()) board_.note_idle();
+    // A flag that nobody reads would cost every packet one more journey between cores.
+    if (mesh_.uses_only_rings() && board_.shares_core()) board_.note_idle();
     if (mesh_.poll() || interrupt.load(std::memory_order_relaxed) || last_look_ >= deadline) return true;
     if (last_look_ - start >= poll_for) return false;
     const int core = sched_getcpu();

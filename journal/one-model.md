@@ -47,7 +47,7 @@ given 32, 0.30 to 0.39 on 16 and 0.38 to 0.48 on 8 (six runs each of a graph see
 | A program of 100 terms | What kept them all alive | Now |
 | --- | --- | --- |
 | In a loop, with invariant factors | Hoisting | Only if the plan fits |
-| Scaled by a global sum | Working ahead of the wait | The same |
+| Scaled by a global sum | Working ahead of the wait, or of a send | The same |
 | Used twice | Sharing equal operations | The same |
 | Each made by a kernel; or an unrolled solver | One fused loop, or one sunk chain, at the end | At most 8 arrays wait, in any plan |
 | Each in a loop of its own | Room for every loop's checkpoint | At most 8 are unsettled for each leader, and a restart loads the later ones as it reaches them |

@@ -85,6 +85,11 @@ TEST(Memory, WorkingAheadOfASumGivesWay) {
   EXPECT_LE(b.needs(b.add_up(b.x, [&](int k) { return b.op(Op::mul, {b.wave(k), total}); }), 30), 30);
 }
 
+TEST(Memory, SendingEarlyGivesWay) {
+  Series b;
+  EXPECT_LE(b.needs(b.add_up(b.x, [&](int k) { return b.op(Op::cumsum, {b.wave(k)}, {0}); }), 40), 40);
+}
+
 TEST(Memory, SharingGivesWay) {
   Series b;
   const NodeId total = b.add_up(b.scalar(0.0), [&](int k) { return b.total(b.wave(k)); });

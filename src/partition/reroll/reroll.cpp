@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "partition/common/editor.h"
 #include "partition/common/structure.h"
 #include "partition/reroll/alike.h"
@@ -16,7 +17,12 @@ namespace {
 class Rewriter {
  public:
   Rewriter(Graph& graph, const Batches& batches, const Blocks& blocks)
-      : graph_(graph), batches_(batches), blocks_(blocks), stacker_(graph, batches), done_(graph.nodes.size()) {}
+      : graph_(graph),
+        batches_(batches),
+        blocks_(blocks),
+        stacker_(graph, batches),
+        done_(graph.nodes.size()),
+        has_waited_(batches.size()) {}
 
   void run() {
     rewrite_region(kRootRegion);
@@ -71,7 +77,12 @@ class Rewriter {
       for (const NodeId member : batch == kNoBatch ? std::span(&id, 1) : batches_.members(batch)) {
         std::ranges::copy_if(graph_[member].operands, back_inserter(pending), [&](NodeId x) { return !done_[x]; });
       }
-      if (pending.size() == waiting) batch == kNoBatch ? rewrite_single(id) : rewrite_batch(batch);
+      if (pending.size() == waiting) {
+        batch == kNoBatch ? rewrite_single(id) : rewrite_batch(batch);
+      } else if (batch != kNoBatch) {
+        ensure(!has_waited_[batch], "the batch of %{} waits for itself", id);
+        has_waited_[batch] = true;
+      }
     }
   }
 
@@ -243,13 +254,17 @@ class Rewriter {
   const Blocks& blocks_;
   Stacker stacker_;
   std::vector<bool> done_;
+  std::vector<bool> has_waited_;  ///< By batch: for its operands.
 };
 
 }  // namespace
 
 void reroll(Graph& graph, const Target& target) {
   const Participants participants = find_participants(graph);
-  const Blocks blocks = cut_blocks(graph, participants, target);
+  Blocks blocks = cut_blocks(graph, participants, target);
+  // A batch may join what leaves early with the rest of its block, so its members must be equally deep in both
+  // together.
+  for (BlockKey& key : blocks.keys) key.is_bulk = true;
   Batches batches = find_alike(graph, participants, blocks);
   drop_batches_without_gain(graph, batches);
   for (BatchId batch = 0; batch < batches.size(); ++batch) {

@@ -146,6 +146,22 @@ TEST(Reroll, TheStateMayListItsRowsInAnyOrder) {
   EXPECT_EQ(size_of(Rows(16, descend, kWidth, 37).plan(kDevices)), size_of(Rows(16, descend).plan(kDevices)));
 }
 
+TEST(Reroll, WhatLeavesEarlyIsNotBatchedWithItsReaders) {
+  GraphBuilder b;
+  Operands early, late;
+  b.set_device(0);
+  for (int row = 0; row < 4; ++row) {
+    early.push_back(b.op(Op::sin, {b.input(std::to_string(row), {DType::float64, {8}})}));
+    late.push_back(b.op(Op::sin, {early.back()}));
+  }
+  const NodeId heavy = b.op(Op::sum, {b.op(Op::exp, {b.input("large", {DType::float64, {1 << 20}})})}, {0});
+  const NodeId bulk = b.op(Op::mul, {b.op(Op::concatenate, late, {0}), heavy});
+  b.set_device(1);
+  for (NodeId& row : early) row = b.op(Op::cos, {row});
+  b.output("y", b.op(Op::add, {b.op(Op::concatenate, early, {0}), bulk}));
+  EXPECT_NO_THROW(partition(prune(b.finish()), {.machines = {0, 0}}));
+}
+
 TEST(Reroll, RowsThatAreReadInNoOrderStaySingle) {
   const auto step = [](Rows& b, const Values& x, const Values& y) -> std::array<Values, 2> {
     const auto mix = [&](const Values& a) {

@@ -27,7 +27,7 @@ one turn to the next.
   into ordinary elementwise operations and slices, so grouping, views and both engines needed to learn only strides and a
   loop with several results. Sums are written out in the kernels' order. Their zeros fold into one addition at the end, since
   all that they change is a total of -0.
-- **Strips** run a chain of row-wise steps on 16 KiB of the widest array at a time, as an inner tape. So gathers, scatters,
+- **Strips** run a chain of row-wise steps on 64 KiB of the widest array at a time, as an inner tape. So gathers, scatters,
   sorts and products are fused by the cache, with the kernels that they had. A long sum carries its accumulators.
 - **Generated code** keeps every dtype in lanes of the formula's widest, and keeps its idlest registers in the frame.
 - **Placements** let a loop write into the interior of its result, and slices that only feed an update stay views.
@@ -55,32 +55,40 @@ Small programs on one worker of the quiet machines, in milliseconds a step, one 
 | Messages over `(100000, 4, 4)`, with `exp` and `log` | Unrolling | 17 | 4.2 |
 | Max-plus product, `(1000, 48, 48)` | Strips | 4.4 | 0.92 |
 | Forces from 40 neighbours of 20,000 particles | Both | 29 | 3.7 |
-| Gravity between 1,500 bodies | Both | 49 | 6.3 |
+| Gravity between 1,500 bodies | Both | 49 | 3.3 |
 | Jacobi with its greatest change, 1024 x 1024 | A fused `max` | 3.8 | 1.8 |
 | Jacobi by `.at[1:-1, 1:-1].set` | Placements | 6.4 | 1.9 |
 | Shallow water on `(600, 600, 3)` | | 9.5 | 8.6 |
-| Ising in `float32`, mostly `exp` | | 1.7 | 2.5 |
+| Ising in `float32`, mostly `exp`; the median of three turns. The cause of the loss isn't known. | | 1.6 | 2.0 |
 
-Later steps, by `tape_bench` on a busy machine, by turns: storing a point's components by one permutation took `gravity`
-from 234 to 185 microseconds at best. Fetching 1 KiB ahead took the first pass over 1.5 million particles from 13 ms to 8 to 10.
+Three later steps:
+
+| Step | Measured on | Without | With |
+| --- | --- | --- | --- |
+| A point's components stored by one permutation | `tape_bench gravity`, busy machine, best of six, in microseconds | 234 | 185 |
+| Fetching 1 KiB ahead | `particle_in_cell` on one worker, two turns, in seconds | 2.85, 3.00 | 2.01, 1.90 |
+| | `fem_newton`, the same | 4.65, 4.31 | 3.75, 3.69 |
+| Strips of 64 KiB, not 16 | `fem_newton`, the same | 3.75, 3.69 | 3.44, 3.17 |
+
+On 8 workers the last two are within the noise.
 
 ## Options not taken, and wrong guesses
 
 - **Gather instructions in generated loops** weren't built. The `take` kernel does an element in 0.5 ns, a strip's result is in the
-  nearest cache, and a gather that fails would need its own order of failures. One worker's share of the assembly, alone on
-  a core, takes 6.8 ns a triangle in strips, and about 8 by hand.
+  cache, and a gather that fails would need its own order of failures. One worker's share of the assembly, alone on
+  a core, takes 6.8 ns a triangle in strips at best. A whole iteration by hand takes 8.6.
 - **Fetching ahead for every large array** cost a tenth on a stencil in the cache, and half on an Adam step. It is kept for
   strided elements and for strips.
 - **A masked store for each component** was no quicker than storing lane by lane.
 - **I blamed store bypassing** for slow scatters. Loading eight indices before their updates changed nothing: 0.5 ns a term either way.
-- **Strips of 2 to 64 KiB** differ by less than the noise on the assembly, and the smallest are slower in the cache.
+- **I expected strips that fit the nearest cache to win.** Larger ones do, probably as each step then reads memory in longer bursts.
 
 ## Not done
 
-- **The assembly on 8 workers** isn't within twice the limit. Each worker stores its terms whole, since its scatter must wait
+- **The assembly on 8 workers** isn't within twice the limit: the whole solve executes in 0.54 to 0.75 s, with loading and 7 Newton steps. Each worker stores its terms whole, since its scatter must wait
   for a neighbour's, and reads two copies of the indices. Computing the boundary's terms apart would let the whole chain run in strips.
-- **Streaming is a pass of its own** in `lattice_boltzmann`, so a step moves 45 words a cell.
-- **Gravity** stores its terms in a strip for the sum over bodies. Summing in registers would run along the other axis.
+- **Streaming is a pass of its own** in `lattice_boltzmann`, so a step moves 45 words a cell. It executes in 0.34, 0.39 and 0.45 s, by turns with the limit above.
+- `row_cut.cpp` is a second table of how operations split. It could be derived from `graph/layout_rules`.
 - A loop that reads a halo or a `roll` along the rows can't join strips, and nor can `segment_sum` or a short sum over the rows.
 - **Conjugate gradient still makes three passes.** They move 11 arrays, as the two passes by hand do ([passes.md](passes.md)), and are as quick: with 512 rows
   on 8 workers, 245 and 403 microseconds against 305 and 658 for 2,048 columns, and 10,800 and 12,400 against 13,800 and 12,400 for 16,384.

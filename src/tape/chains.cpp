@@ -16,7 +16,7 @@ constexpr int64_t kFewestStrips = 4;
 /// Where strips have that many parts, this fills the strides of generated loops, and keeps their vectors aligned.
 constexpr int64_t kRoundParts = 64;
 /// A strip may be this many times as large as is best, if its rows or leaves are.
-constexpr int64_t kMostExcess = 16;
+constexpr int64_t kMostExcess = 4;
 /// Bounds the recursion through views of views.
 constexpr int kMostViews = 64;
 
@@ -71,7 +71,7 @@ class Finder {
       const Node& node = listing_.node(value);
       if (node.op == Op::reshape) continue;
       const Shape& whole = listing_.type(listing_.operands(value)[0]).shape;
-      const size_t axis = row_axis(node.type.shape);
+      const size_t axis = outermost_axis(node.type.shape);
       if (node.op != Op::slice || axis == whole.size() || slice_along(node, axis).step != 1 ||
           !std::equal(whole.begin() + axis + 1, whole.end(), node.type.shape.begin() + axis + 1)) {
         return false;
@@ -144,9 +144,9 @@ class Finder {
 
   void visit(ValueId root) {
     std::optional<Link> link = link_of(root);
-    if (link && parts_in_a_strip(*link) == 0) link.reset();
-    if (link) {
-      if (!can_follow(*link)) close();
+    const bool follows = link && can_follow(*link);
+    if (follows || (link && parts_in_a_strip(*link) > 0)) {
+      if (!follows) close();
       for (const ValueId member : link->members) waits_for_[member] = open_number_;
       open_sizes_.add_sizes(*link);
       open_.push_back(std::move(*link));

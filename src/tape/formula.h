@@ -50,18 +50,20 @@ struct Instruction {
 /// A row that is stored may be the very row that a load read, if no later instruction uses that load.
 struct Formula {
   int64_t length = 0;
-  int64_t leaf = 0;        ///< If there is a sum, it starts again after this many columns.
-  Op reduction = Op::sum;  ///< Or `max` or `min`, whose results are called sums too.
+  int64_t leaf = 0;        ///< If there is a reduction, it starts again after this many columns.
+  Op reduction = Op::sum;  ///< Or `max` or `min`.
   uint16_t registers = 0;
-  uint16_t sums = Instruction::kNone;  ///< The argument that gets the sum of each leaf (see `graph/sum_order.h`).
+  uint16_t totals = Instruction::kNone;  ///< The argument that gets the total of each leaf (see `graph/sum_order.h`).
   std::vector<Instruction> instructions;
   std::vector<Segment> segments;
   std::vector<uint16_t> streams;  ///< Arguments whose elements are worth fetching ahead, ascending.
 
-  bool has_sum() const { return sums != Instruction::kNone; }
-  bool has_leaves() const { return has_sum() && length > leaf; }
+  bool reduces() const { return totals != Instruction::kNone; }
+  bool has_leaves() const { return reduces() && length > leaf; }
   bool operator==(const Formula&) const = default;
-  void serialize(auto& archive) { archive(length, leaf, reduction, registers, sums, instructions, segments, streams); }
+  void serialize(auto& archive) {
+    archive(length, leaf, reduction, registers, totals, instructions, segments, streams);
+  }
 };
 
 }  // namespace loomsplit::tape

@@ -6,7 +6,7 @@
 
 #include "graph/attributes.h"
 #include "graph/sum_order.h"
-#include "tape/placement.h"
+#include "tape/interior.h"
 #include "tape/view.h"
 
 namespace loomsplit::tape {

@@ -93,7 +93,7 @@ size_t Interpreter::workspace_bytes(const Formula& formula) {
 Interpreter::Interpreter(const Formula& formula, kernels::Isa isa)
     : formula_(&formula), rows_in_tile_(formula.has_leaves() ? 0 : kTileLength / formula.length) {
   const kernels::Loops& loops = kernels::loops_for(isa);
-  sum_ = loops.reduce(formula.reduction, formula.instructions.back().out);
+  reduce_ = loops.reduce(formula.reduction, formula.instructions.back().out);
   loops_.reserve(formula.instructions.size());
   for (const Instruction& step : formula.instructions) {
     loops_.push_back(has_kernel(step.op) ? kernels::map_loop(loops, step.op, step.in, step.out, step.repeated())
@@ -125,19 +125,19 @@ const char* Interpreter::run_tile(const Tile& tile, char* workspace) const {
 
 void Interpreter::run_long_row(Tile tile, char* workspace) const {
   const int64_t length = formula_->length, item = size_of(formula_->instructions.back().out);
-  const int64_t leaf = formula_->has_sum() ? formula_->leaf : length;
+  const int64_t leaf = formula_->reduces() ? formula_->leaf : length;
   char* gathered = workspace + leaf_offset(*formula_);
   for (int64_t first = 0; first < length; first += leaf) {
     const int64_t end = std::min(first + leaf, length);
-    const bool gathers = formula_->has_sum() && end - first > kTileLength;
+    const bool gathers = formula_->reduces() && end - first > kTileLength;
     const char* terms = nullptr;
     for (tile.begin = first; tile.begin < end; tile.begin = tile.end) {
       tile.end = std::min(tile.begin + kTileLength, end);
       terms = run_tile(tile, workspace);
       if (gathers) std::memcpy(gathered + (tile.begin - first) * item, terms, tile.columns() * item);
     }
-    if (formula_->has_sum())
-      sum_(tile.at(formula_->sums) + first / leaf * item, gathers ? gathered : terms, 1, end - first);
+    if (formula_->reduces())
+      reduce_(tile.at(formula_->totals) + first / leaf * item, gathers ? gathered : terms, 1, end - first);
   }
 }
 
@@ -149,7 +149,7 @@ void Interpreter::run(char* const* arguments, const PerRowAxis* strides, int64_t
     }
     tile.rows = std::min(rows_in_tile_, rows - tile.first_row);
     const char* terms = run_tile(tile, workspace);
-    if (formula_->has_sum()) sum_(tile.at(formula_->sums), terms, tile.rows, tile.columns());
+    if (formula_->reduces()) reduce_(tile.at(formula_->totals), terms, tile.rows, tile.columns());
   }
 }
 

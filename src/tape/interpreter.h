@@ -24,7 +24,7 @@ class Interpreter {
 
   const Formula* formula_;
   std::vector<kernels::MapLoop> loops_;  ///< For each instruction that computes.
-  kernels::ReduceLoop sum_;
+  kernels::ReduceLoop reduce_;
   int64_t rows_in_tile_;
 };
 

@@ -30,7 +30,7 @@ void LoopWriter::begin(const Extents& shape) {
   shape_ = shape;
   terms_.clear();
   views_.clear();
-  sums_.reset();
+  totals_.reset();
 }
 
 uint16_t LoopWriter::add_view(View view) {
@@ -123,7 +123,7 @@ void LoopWriter::note_reads_and_writes(std::optional<StorageId> border) {
     }
     memory_.write(write.storage, std::move(overwritable));
   }
-  if (sums_) memory_.write(*sums_);
+  if (totals_) memory_.write(*totals_);
 }
 
 /// Each row axis is cut wherever a piece ends.
@@ -157,10 +157,10 @@ void LoopWriter::write_boxes(size_t axis) {
 
 void LoopWriter::write_step() {
   formula_.length = shape_[kLastAxis];
-  formula_.leaf = sums_ ? leaf_ : 0;
-  formula_.reduction = sums_ ? reduction_ : Op::sum;
+  formula_.leaf = totals_ ? leaf_ : 0;
+  formula_.reduction = totals_ ? reduction_ : Op::sum;
   formula_.registers = 0;
-  formula_.sums = kNone;
+  formula_.totals = kNone;
   formula_.instructions.clear();
   formula_.segments.clear();
   strides_.clear();
@@ -173,10 +173,10 @@ void LoopWriter::write_step() {
   }
   if (terms_.back().op == Instruction::kLoad) add_load(terms_.size() - 1);
   choose_streams();
-  if (sums_) {
+  if (totals_) {
     Extents shape = shape_;
     shape[kLastAxis] = leaves_of(shape[kLastAxis], leaf_);
-    formula_.sums = add_argument(View::dense(shape, *sums_).pieces[0], 0, terms_.back().dtype);
+    formula_.totals = add_argument(View::dense(shape, *totals_).pieces[0], 0, terms_.back().dtype);
   }
   Step& step =
       tape_.steps.emplace_back(Step{Step::Kind::formula, share_formula(), static_cast<uint32_t>(strides_.size())});
@@ -293,7 +293,7 @@ void LoopWriter::choose_streams() {
 }
 
 uint32_t LoopWriter::share_formula() {
-  size_t hash = absl::HashOf(formula_.length, formula_.sums, bytes_of(formula_.instructions));
+  size_t hash = absl::HashOf(formula_.length, formula_.totals, bytes_of(formula_.instructions));
   for (const Segment& segment : formula_.segments) hash = absl::HashOf(hash, segment.end, segment.step);
   const auto [entry, is_new] = formulas_by_hash_.try_emplace(hash, 0);
   if (is_new || tape_.formulas[entry->second] != formula_) {

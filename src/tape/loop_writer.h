@@ -19,11 +19,11 @@ class LoopWriter {
   TermId apply(Op op, DType dtype, std::span<const TermId> operands);
   /// Writes a term to a part of an array. The view has one piece.
   void store(TermId term, View to);
-  /// These two act on the latest term. `sums` gets the sum of each leaf of each row.
+  /// These two act on the latest term. `totals` gets the total of each leaf of each row.
   void store(StorageId storage) { terms_.back().store = add_view(View::dense(shape_, storage)); }
-  void reduce(Op reduction, StorageId sums, int64_t leaf) {
+  void reduce(Op reduction, StorageId totals, int64_t leaf) {
     reduction_ = reduction;
-    sums_ = sums;
+    totals_ = totals;
     leaf_ = leaf;
   }
 
@@ -79,7 +79,7 @@ class LoopWriter {
   Extents shape_{};
   std::vector<Term> terms_;
   std::vector<View> views_, joined_views_;
-  std::optional<StorageId> sums_;
+  std::optional<StorageId> totals_;
   int64_t leaf_ = 0;
   Op reduction_ = Op::sum;
 

@@ -6,9 +6,9 @@
 #include "graph/attributes.h"
 #include "graph/sum_order.h"
 #include "tape/grouping.h"
+#include "tape/interior.h"
 #include "tape/interpreter.h"
 #include "tape/loop_writer.h"
-#include "tape/placement.h"
 #include "tape/short_axes.h"
 #include "tape/strips.h"
 #include "tape/unroll.h"
@@ -22,22 +22,6 @@ constexpr uint32_t kMostUsesOfPieces = 32;
 constexpr int64_t kMostBoxes = 64;
 
 constexpr int64_t kShortestLargeRow = 128;
-
-/// The view's axis for one of an array's own.
-size_t view_axis(const Type& type, size_t axis) { return kViewRank - type.shape.size() + axis; }
-
-Extents padding_of(const Node& pad, int64_t Padding::*side) {
-  Extents widths{};
-  for (size_t axis = 0; axis < pad.type.shape.size(); ++axis)
-    widths[view_axis(pad.type, axis)] = padding_along(pad, axis).*side;
-  return widths;
-}
-
-View part_of(View view, const Box& box) {
-  for (size_t axis = 0; axis < box.rank(); ++axis)
-    view.slice(kViewRank - box.rank() + axis, {box.start[axis], 1, box.size[axis]});
-  return view;
-}
 
 class Lowering {
  public:
@@ -121,33 +105,13 @@ class Lowering {
     if (states_[value].view) copy_to_storage(value, *states_[value].view);
   }
 
-  View view_through(ValueId value) {
-    const Node& node = *values_[value].node;
+  View make_view(ValueId value) {
+    const Node& node = listing_.node(value);
     const auto operands = listing_.operands(value);
-    const Extents shape = extents_of(node.type.shape);
-    View view = view_of(operands[0]);
-    if (node.op == Op::reshape) {
-      if (std::optional<View> reshaped = view.reshaped(shape)) return *reshaped;
-      make_dense(operands[0]);
-      return View::dense(shape, *states_[operands[0]].storage);
-    }
-    if (node.op == Op::broadcast) view.broadcast(shape);
-    if (node.op == Op::slice) {
-      for (size_t axis = 0; axis < node.type.shape.size(); ++axis)
-        view.slice(view_axis(node.type, axis), slice_along(node, axis));
-    }
-    if (node.op == Op::transpose) {
-      Extents permutation = {0, 1, 2, 3};
-      for (size_t axis = 0; axis < node.type.shape.size(); ++axis)
-        permutation[view_axis(node.type, axis)] = view_axis(node.type, permutation_of(node)[axis]);
-      view.transpose(permutation);
-    }
-    if (node.op == Op::pad)
-      view.pad(padding_of(node, &Padding::before), padding_of(node, &Padding::after), view_of(operands[1]));
-    if (node.op == Op::concatenate) {
-      for (const ValueId part : operands.subspan(1)) view.append(view_of(part), view_axis(node.type, axis_of(node)));
-    }
-    return view;
+    if (node.op != Op::reshape) return view_through(node, [&](size_t k) { return view_of(operands[k]); });
+    if (std::optional<View> reshaped = view_of(operands[0]).reshaped(extents_of(node.type.shape))) return *reshaped;
+    make_dense(operands[0]);
+    return View::dense(extents_of(node.type.shape), *states_[operands[0]].storage);
   }
 
   void copy_parts_to_storage(ValueId concatenation) {
@@ -177,7 +141,7 @@ class Lowering {
       const View* operand = states_[listing_.operands(value)[0]].view;
       if (operand == nullptr || !operand->reshaped(extents_of(type_of(value).shape))) return add_call(value);
     }
-    View view = view_through(value);
+    View view = make_view(value);
     if (is_output || (view.pieces.size() > 1 && values_[value].uses > kMostUsesOfPieces)) {
       copy_to_storage(value, std::move(view));
     } else if (view.is_dense()) {
@@ -334,24 +298,25 @@ class Lowering {
   /// An update goes on in its array's buffer if the loop reads each element only where it writes it.
   void add_placement(ValueId root) {
     const Type& type = type_of(root);
-    const auto [operand, box] = *placement_of(listing_, root);
-    const ValueId part = listing_.operands(root)[operand], old = listing_.operands(root)[0];
+    const Placement placement = *placement_of(listing_, root);
+    const ValueId part = listing_.operands(root)[placement.operand], old = listing_.operands(root)[0];
     const bool is_update = listing_.node(root).op == Op::dynamic_update_slice;
     const View whole = View::dense(extents_of(type.shape), storage_for(root));
     // Whatever must first be made dense has a stage of its own, so that is found out before the border begins this one.
     begin_group(root, part);
-    State unread{.storage = storage_for(root)};
-    std::swap(states_[part], unread);
-    const View source = is_update ? view_of(old) : view_through(root);
-    std::swap(states_[part], unread);
-    for (const Box& border : border_of(box, type.shape)) {
+    const auto in_place = [&](size_t k) {
+      const ValueId source = listing_.operands(root)[k];
+      return source == part ? part_of(whole, placement.box) : view_of(source);
+    };
+    const View source = is_update ? view_of(old) : view_through(listing_.node(root), in_place);
+    for (const Box& border : border_of(placement.box, type.shape)) {
       loops_.begin(extents_of(border.size));
       loops_.store(loops_.load(type.dtype, part_of(source, border)), part_of(whole, border));
       loops_.join_rows();
       loops_.finish_border();
     }
     collect_terms(root, part);
-    loops_.store(term_for(part), part_of(whole, box));
+    loops_.store(term_for(part), part_of(whole, placement.box));
     join_rows(type);
     loops_.finish_placing(is_update && source.coincides_with(whole) ? states_[old].storage : std::nullopt);
   }

@@ -27,7 +27,7 @@ class Cutter {
         node_(listing.node(value)),
         form_(listing[value].form),
         operands_(listing.operands(value)),
-        axis_(row_axis(node_.type.shape)) {
+        axis_(outermost_axis(node_.type.shape)) {
     cut_.cuts_operand.resize(operands_.size());
   }
 
@@ -46,13 +46,15 @@ class Cutter {
   size_t rank() const { return node_.type.shape.size(); }
 
   bool has_rows(const Shape& shape) {
-    if (row_axis(shape) == shape.size()) return false;
-    cut_.parts = std::gcd(cut_.parts, shape[row_axis(shape)]);
+    if (outermost_axis(shape) == shape.size()) return false;
+    cut_.parts = std::gcd(cut_.parts, shape[outermost_axis(shape)]);
     return true;
   }
 
   /// Cuts an operand along this axis, if that has its rows.
-  bool cut(size_t operand, size_t axis) { return cut_.cuts_operand[operand] = row_axis(shape_of(operand)) == axis; }
+  bool cut(size_t operand, size_t axis) {
+    return cut_.cuts_operand[operand] = outermost_axis(shape_of(operand)) == axis;
+  }
   bool cut(size_t operand) { return cut_.cuts_operand[operand] = true; }
 
   /// Cuts the operands that aren't broadcast along the result's rows.
@@ -71,7 +73,7 @@ class Cutter {
 
   bool cut_sum(const SumLeaves& leaves) {
     const Shape& terms = shape_of(0);
-    const auto axis = static_cast<int64_t>(row_axis(terms));
+    const auto axis = static_cast<int64_t>(outermost_axis(terms));
     if (!leaves.sums(axis)) return axis < leaves.axis && cut(0);
     cut_.joining = Joining::merging;
     if (axis < leaves.axis) return cut(0);
@@ -81,7 +83,7 @@ class Cutter {
   }
 
   bool cut_reduction() {
-    if (std::ranges::count(node_.attrs, row_axis(shape_of(0))) == 0) {
+    if (std::ranges::count(node_.attrs, outermost_axis(shape_of(0))) == 0) {
       if (axis_ + 1 < rank() && node_.type.shape.back() <= kNarrowRow) cut_.granule = kRowsSideBySide;
       return cut(0);
     }
@@ -120,7 +122,7 @@ class Cutter {
     if (is_reduction(node_.op)) return cut_reduction();
     if (is_scatter(node_.op)) {
       cut_.joining = Joining::in_place;
-      return cut(1) && cut(2, row_axis(shape_of(1)));
+      return cut(1) && cut(2, outermost_axis(shape_of(1)));
     }
     switch (node_.op) {
       case Op::reshape:
@@ -181,10 +183,6 @@ class Cutter {
 };
 
 }  // namespace
-
-size_t row_axis(const Shape& shape) {
-  return std::ranges::find_if(shape, [](int64_t extent) { return extent > 1; }) - shape.begin();
-}
 
 std::optional<RowCut> row_cut_of(const Listing& listing, ValueId value) { return Cutter(listing, value).run(); }
 

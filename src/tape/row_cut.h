@@ -1,12 +1,10 @@
-// How an operation can be done for some rows at a time. An array's rows lie along its first axis that is longer than 1.
+// How an operation can be done for some rows at a time. An array's rows lie along its `outermost_axis`.
 #pragma once
 
+#include "graph/factors.h"
 #include "tape/listing.h"
 
 namespace loomsplit::tape {
-
-/// The rank if there is none.
-size_t row_axis(const Shape& shape);
 
 struct RowCut {
   /// How the strips' results make the whole.

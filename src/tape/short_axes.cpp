@@ -1,7 +1,8 @@
 #include "tape/short_axes.h"
 
 #include <algorithm>
-#include <numeric>
+
+#include "kernels/families.h"
 
 namespace loomsplit::tape {
 namespace {
@@ -14,9 +15,7 @@ constexpr uint32_t kLongestChain = 200;
 // What is worth unrolling for its own sake. Each element of a short last axis is loaded and stored alone.
 constexpr int64_t kShortRow = 12, kShortReducedRow = 16, kShortProductRow = 7, kFewProducts = 128;
 
-int64_t product(std::span<const int64_t> extents) {
-  return std::accumulate(extents.begin(), extents.end(), int64_t{1}, std::multiplies{});
-}
+using kernels::product;
 
 bool is_arg_reduction(Op op) { return op == Op::argmax || op == Op::argmin; }
 

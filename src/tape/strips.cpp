@@ -54,7 +54,7 @@ class BodyWriter {
 
  private:
   Type strip_of(Type type) const {
-    int64_t& rows = type.shape[row_axis(type.shape)];
+    int64_t& rows = type.shape[outermost_axis(type.shape)];
     rows = rows / chain_.parts * parts_;
     return type;
   }
@@ -86,7 +86,7 @@ class BodyWriter {
     Attrs attrs = node.op == Op::reshape || node.op == Op::broadcast ? type.shape : node.attrs;
     if (node.op == Op::slice) {
       Progressions taken = progressions_of(node);
-      taken[row_axis(node.type.shape)].count = type.shape[row_axis(node.type.shape)];
+      taken[outermost_axis(node.type.shape)].count = type.shape[outermost_axis(node.type.shape)];
       attrs = slice_attrs(taken);
     }
     return body_.make(old_[value], node.op, type, operands, attrs, old_[value].form);

@@ -33,9 +33,9 @@ std::vector<Use> uses_of(const Formula& formula, uint32_t arguments) {
       uses[segment.argument] = {item, (segment.end - segment.begin - 1) * segment.step * item};
     }
   }
-  if (formula.has_sum()) {
+  if (formula.reduces()) {
     const int64_t item = size_of(formula.instructions.back().out);
-    uses[formula.sums] = {item, formula.length / formula.leaf * item, true};
+    uses[formula.totals] = {item, formula.length / formula.leaf * item, true};
   }
   return uses;
 }

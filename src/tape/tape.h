@@ -109,7 +109,7 @@ constexpr int64_t kLargeArrayBytes = 256 << 10;
 struct Thresholds {
   int64_t unrolled_domain = 512;  ///< See short_axes.h.
   int64_t large_bytes = kLargeArrayBytes;
-  int64_t strip_bytes = 16 << 10;  ///< Of the widest array: see strips.h.
+  int64_t strip_bytes = 64 << 10;  ///< Of the widest array: see strips.h.
 };
 
 /// Takes time in proportion to the block, not the graph. Safe to call from several threads.

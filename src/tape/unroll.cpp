@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "graph/sum_order.h"
+#include "kernels/families.h"
 #include "tape/short_axes.h"
 
 namespace loomsplit::tape {
@@ -30,8 +31,6 @@ int64_t flat_index(const Index& index, const Shape& extents) {
 void set_index(Index& index, const Shape& extents, size_t first, size_t end, int64_t flat) {
   for (size_t axis = end; axis-- > first; flat /= extents[axis]) index[axis] = flat % extents[axis];
 }
-
-int64_t elements_of(const Shape& shape) { return Type{.shape = shape}.elements(); }
 
 /// Components are made as they are asked for, depth first, so that few are live at once and unused ones are left out.
 class Unroller {
@@ -62,7 +61,7 @@ class Unroller {
     shape_ = domain_of(type.shape, axes);
     const ValueId first_made = new_.size();
     ValueIds parts;
-    for (Index index(extents.size()); std::ssize(parts) < elements_of(extents);) {
+    for (Index index(extents.size()); std::ssize(parts) < kernels::product(extents);) {
       set_index(index, extents, 0, extents.size(), parts.size());
       parts.push_back(component(value, index));
     }

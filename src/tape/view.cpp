@@ -15,6 +15,13 @@ void shift(Piece& piece, size_t axis, int64_t by) {
   piece.origin -= by * piece.strides[axis];
 }
 
+Extents padding_of(const Node& pad, int64_t Padding::*side) {
+  Extents widths{};
+  for (size_t axis = 0; axis < pad.type.shape.size(); ++axis)
+    widths[view_axis(pad.type, axis)] = padding_along(pad, axis).*side;
+  return widths;
+}
+
 /// Axes `first` to `end` of a shape.
 struct Axes {
   size_t first = 0, end = 0;
@@ -163,6 +170,33 @@ std::optional<View> View::reshaped(const Extents& to) const {
   }
   for (size_t k = 0; k < pieces.size(); ++k)
     view.pieces[k].origin += pieces[k].offset_of(pieces[k].begin) - view.pieces[k].offset_of(view.pieces[k].begin);
+  return view;
+}
+
+View part_of(View view, const Box& box) {
+  for (size_t axis = 0; axis < box.rank(); ++axis)
+    view.slice(kViewRank - box.rank() + axis, {box.start[axis], 1, box.size[axis]});
+  return view;
+}
+
+View view_through(const Node& node, absl::FunctionRef<View(size_t)> operand) {
+  View view = operand(0);
+  if (node.op == Op::broadcast) view.broadcast(extents_of(node.type.shape));
+  if (node.op == Op::slice) {
+    for (size_t axis = 0; axis < node.type.shape.size(); ++axis)
+      view.slice(view_axis(node.type, axis), slice_along(node, axis));
+  }
+  if (node.op == Op::transpose) {
+    Extents permutation = {0, 1, 2, 3};
+    for (size_t axis = 0; axis < node.type.shape.size(); ++axis)
+      permutation[view_axis(node.type, axis)] = view_axis(node.type, permutation_of(node)[axis]);
+    view.transpose(permutation);
+  }
+  if (node.op == Op::pad) view.pad(padding_of(node, &Padding::before), padding_of(node, &Padding::after), operand(1));
+  if (node.op == Op::concatenate) {
+    for (size_t k = 1; view.shape != extents_of(node.type.shape); ++k)
+      view.append(operand(k), view_axis(node.type, axis_of(node)));
+  }
   return view;
 }
 

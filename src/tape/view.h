@@ -1,6 +1,8 @@
 // Slices, pads, concatenations, broadcasts and the like as ways of reading stored values, with nothing copied.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "graph/attributes.h"
 #include "tape/memory.h"
 
@@ -48,5 +50,12 @@ struct View {
   Extents shape{};
   absl::InlinedVector<Piece, 3> pieces;
 };
+
+/// The view's axis for one of an array's own.
+inline size_t view_axis(const Type& type, size_t axis) { return kViewRank - type.shape.size() + axis; }
+
+View part_of(View view, const Box& box);
+/// What a `broadcast`, `slice`, `transpose`, `pad` or `concatenate` makes of its operands.
+View view_through(const Node& node, absl::FunctionRef<View(size_t)> operand);
 
 }  // namespace loomsplit::tape

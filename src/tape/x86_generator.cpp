@@ -54,9 +54,9 @@ class Generator : X86Vectors {
       : X86Vectors(buffer, kMostCodeBytes, isa == kernels::Isa::avx512, lane_bytes(formula)),
         formula_(formula),
         loops_(kernels::loops_for(isa)),
-        summed_(formula.instructions.back().out),
+        reduced_(formula.instructions.back().out),
         calls_(std::ranges::count_if(formula.instructions, [&](const Instruction& step) { return needs_call(step); })),
-        accumulators_(formula.has_sum() ? kLaneBytes / size_of(summed_) / width() : 0),
+        accumulators_(formula.reduces() ? kLaneBytes / size_of(reduced_) / width() : 0),
         chains_(count_chains()),
         stride_(std::max(chains_, accumulators_) * width()) {
     seat_registers();
@@ -120,21 +120,21 @@ class Generator : X86Vectors {
 
   void emit_row() {
     xor_(ecx, ecx);
-    if (formula_.has_sum()) {
-      mov(rsi, argument(formula_.sums));
+    if (formula_.reduces()) {
+      mov(rsi, argument(formula_.totals));
       if (formula_.has_leaves()) mov(r9d, formula_.leaf);
-      clear_sums();
+      clear_totals();
     }
     for (int64_t column = 0; column < formula_.length;) {
       const int64_t end = column + std::max<int64_t>((next_edge(column) - column) / stride_, 1) * stride_;
       emit_strides(column, end);
       column = end;
     }
-    if (formula_.has_sum() && !(formula_.has_leaves() && round_up(formula_.length) % formula_.leaf == 0)) finish_leaf();
+    if (formula_.reduces() && !(formula_.has_leaves() && round_up(formula_.length) % formula_.leaf == 0)) finish_leaf();
   }
 
   void advance_arguments() {
-    int arguments = formula_.has_sum() ? formula_.sums + 1 : 0;
+    int arguments = formula_.reduces() ? formula_.totals + 1 : 0;
     for (const Segment& segment : formula_.segments) arguments = std::max(arguments, segment.argument + 1);
     for (const Instruction& step : formula_.instructions) {
       if (step.store != Instruction::kNone) arguments = std::max(arguments, step.store + 1);
@@ -217,7 +217,7 @@ class Generator : X86Vectors {
       jb(within_leaf, T_NEAR);
       add(r9d, formula_.leaf);
       finish_leaf();
-      clear_sums();
+      clear_totals();
       L(within_leaf);
     }
     if (end == begin + stride_) return;
@@ -241,7 +241,7 @@ class Generator : X86Vectors {
       }
       if (step.store != Instruction::kNone) emit_store(step, column, chains);
     }
-    if (formula_.has_sum()) emit_sum(column, chains);
+    if (formula_.reduces()) emit_reduction(column, chains);
   }
 
   void emit_load(const Instruction& step, int64_t column, int chains) {
@@ -343,30 +343,30 @@ class Generator : X86Vectors {
       interleave(of_chain(row, chain), [&](int part) { return fetch(stores[part].operands[0], chain); });
   }
 
-  void emit_sum(int64_t column, int chains) {
+  void emit_reduction(int64_t column, int chains) {
     for (int chain = 0; chain < chains; ++chain, column += width()) {
-      accumulate(formula_.reduction, summed_, accumulator(column / width() % accumulators_),
+      accumulate(formula_.reduction, reduced_, accumulator(column / width() % accumulators_),
                  fetch(formula_.instructions.back().result, chain), lanes_of(column, 0, formula_.length));
     }
   }
 
-  void clear_sums() {
-    for (int i = 0; i < accumulators_; ++i) clear(formula_.reduction, summed_, accumulator(i));
+  void clear_totals() {
+    for (int i = 0; i < accumulators_; ++i) clear(formula_.reduction, reduced_, accumulator(i));
   }
 
   void finish_leaf() {
     for (int half = accumulators_ / 2; half > 0; half /= 2) {
       for (int i = 0; i < half; ++i)
-        accumulate(formula_.reduction, summed_, accumulator(i), accumulator(i + half), all_lanes());
+        accumulate(formula_.reduction, reduced_, accumulator(i), accumulator(i + half), all_lanes());
     }
-    fold(formula_.reduction, summed_, accumulator(0));
-    store({summed_, rsi}, accumulator(0), {0, 1});
-    add(rsi, size_of(summed_));
+    fold(formula_.reduction, reduced_, accumulator(0));
+    store({reduced_, rsi}, accumulator(0), {0, 1});
+    add(rsi, size_of(reduced_));
   }
 
   const Formula& formula_;
   const kernels::Loops& loops_;
-  const DType summed_;
+  const DType reduced_;
   const int calls_, accumulators_, chains_, stride_;
   std::vector<int> seats_;  ///< For each of the formula's registers, the processor's for its first chain.
   int64_t stride_begin_ = 0;

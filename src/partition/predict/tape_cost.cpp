@@ -97,7 +97,7 @@ class Meter {
   }
 
   void add_formula(const tape::Formula& formula, const tape::Rows* rows) {
-    double an_element = formula.has_sum() ? fused_nanoseconds(Op::add, DType::float64) : 0;
+    double an_element = formula.reduces() ? fused_nanoseconds(Op::add, DType::float64) : 0;
     // A stencil reads one array at several offsets, and memory delivers it once.
     std::vector<Location> streams;
     const auto stream = [&](size_t argument, int64_t columns, DType dtype) {

@@ -163,7 +163,7 @@ TEST_F(Lowered, APartialSumStoresNoTerms) {
     sums.push_back(op(Op::partial_sum, {terms}, partial_sum_attrs({100, piece[1], piece[2]}, {0, 1, 2})));
   }
   const Tape tape = finish(sums);
-  EXPECT_EQ(std::ranges::count_if(tape.formulas, &Formula::has_sum), 3);
+  EXPECT_EQ(std::ranges::count_if(tape.formulas, &Formula::reduces), 3);
   expect_right(tape);
 }
 
@@ -261,7 +261,7 @@ TEST_F(Lowered, RowsPassBetweenKernelsInStrips) {
   const NodeId scores = op(Op::matmul, {input({3000, 40}), input({40, 100})});
   const NodeId best = op(Op::slice, {op(Op::sort, {op(Op::neg, {scores})}, {1})}, {0, 1, 3000, 0, 1, 50});
   const Tape tape = finish({op(Op::sum, {best}, {0, 1}), op(Op::max, {scores}, {0}), op(Op::argmin, {scores}, {1})});
-  EXPECT_LT(tape.scratch_bytes, 3000 * 100);
+  EXPECT_LT(tape.scratch_bytes, 3000 * 100 * sizeof(double) / 4);
   expect_right(tape);
 }
 
@@ -273,10 +273,10 @@ TEST_F(Lowered, AGradientReadsItsMatrixOnce) {
 }
 
 TEST_F(Lowered, ATallyStoresNoTerms) {
-  const NodeId x = input({100'000}), counts = input({100'000}, DType::int32);
-  const NodeId places = op(Op::bit_and, {counts, builder_.scalar(int32_t{15})});
+  const NodeId x = input({100'000}), counts = input({100'000}, DType::int64);
+  const NodeId places = op(Op::bit_and, {counts, builder_.scalar(int64_t{15})});
   const Tape tape = finish({op(Op::tally, {op(Op::mul, {x, x}), places}, {16, kLeafLength, 0})});
-  EXPECT_LT(tape.scratch_bytes, 100'000);
+  EXPECT_LT(tape.scratch_bytes, 100'000 * sizeof(double) / 4);
   expect_right(tape);
 }
 

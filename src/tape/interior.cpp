@@ -1,4 +1,4 @@
-#include "tape/placement.h"
+#include "tape/interior.h"
 
 #include <algorithm>
 
@@ -10,6 +10,8 @@ namespace {
 
 /// Below this, the border's loops cost more than the copy that is saved.
 constexpr int64_t kLeastElements = 256;
+/// The border is read as a view, whose pieces must stay few.
+constexpr size_t kMostOperands = 12;
 
 std::optional<Placement> largest_part(const Listing& listing, ValueId value) {
   const Node& node = listing.node(value);
@@ -35,7 +37,8 @@ std::optional<Placement> largest_part(const Listing& listing, ValueId value) {
 
 std::optional<Placement> placement_of(const Listing& listing, ValueId value) {
   const int64_t elements = listing.type(value).elements();
-  const std::optional<Placement> part = elements < kLeastElements ? std::nullopt : largest_part(listing, value);
+  if (elements < kLeastElements || listing.operands(value).size() > kMostOperands) return std::nullopt;
+  const std::optional<Placement> part = largest_part(listing, value);
   if (!part || 4 * part->box.elements() < 3 * elements) return std::nullopt;
   const ValueId operand = listing.operands(value)[part->operand];
   if (std::ranges::count(listing.operands(value), operand) > 1) return std::nullopt;

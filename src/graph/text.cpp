@@ -115,13 +115,20 @@ std::string describe(const Graph& graph, NodeId id) {
   return text;
 }
 
-std::string describe(const Graph& graph, const Path& path) {
+static std::vector<std::pair<std::string, int64_t>> named(const Graph& graph, const Path& path) {
+  std::vector<std::pair<std::string, int64_t>> place;
+  for (const auto& [loop, iteration] : path) place.emplace_back(graph.loops.at(loop).name, iteration);
+  return place;
+}
+
+static std::string in_words(const std::vector<std::pair<std::string, int64_t>>& place) {
   std::string text;
-  for (const auto& [loop, iteration] : path) {
-    text += fmt::format("{}{} iteration {}", text.empty() ? "" : " > ", graph.loops.at(loop).name, iteration);
-  }
+  for (const auto& [loop, iteration] : place)
+    text += fmt::format("{}{} iteration {}", text.empty() ? "" : " > ", loop, iteration);
   return text;
 }
+
+std::string describe(const Graph& graph, const Path& path) { return in_words(named(graph, path)); }
 
 /// What the user wrote, where the operation is another form of that.
 static Op as_written(const Node& node) {
@@ -132,12 +139,21 @@ static Op as_written(const Node& node) {
   return is_packed(node.op) || node.op == Op::spmv_transposed ? Op::spmv : node.op;
 }
 
+FailureLabel FailureLabel::of(const Node& node) {
+  return {as_written(node), node.source, node.op == Op::check ? string_of(node) : 0};
+}
+
 std::string describe_failure(const Graph& graph, NodeId node, const Path& path, std::string_view cause) {
-  if (graph.nodes.at(node).op == Op::check) cause = graph.strings[string_of(graph[node])];
+  return describe_failure(FailureLabel::of(graph.nodes.at(node)), graph.strings, named(graph, path), cause);
+}
+
+std::string describe_failure(const FailureLabel& label, const std::vector<std::string>& strings,
+                             const std::vector<std::pair<std::string, int64_t>>& place, std::string_view cause) {
+  if (label.op == Op::check) cause = strings[label.message];
   // No type is named, since the node may be one piece of the user's operation.
-  const std::string& source = graph.strings[graph[node].source];
-  return fmt::format("{}{}{} failed{}{}: {}", name_of(as_written(graph[node])), source.empty() ? "" : " at ", source,
-                     path.empty() ? "" : " in ", describe(graph, path), cause);
+  const std::string& source = strings[label.source];
+  return fmt::format("{}{}{} failed{}{}: {}", name_of(label.op), source.empty() ? "" : " at ", source,
+                     place.empty() ? "" : " in ", in_words(place), cause);
 }
 
 }  // namespace loomsplit

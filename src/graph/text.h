@@ -20,7 +20,20 @@ std::string describe(const Graph& graph, NodeId node);
 /// Such as "time iteration 2 > cg iteration 17". Empty outside all loops.
 std::string describe(const Graph& graph, const Path& path);
 
+/// All of a node that its failure is told by. The numbers are in `Graph::strings`.
+struct FailureLabel {
+  Op op = Op::constant;  ///< As the user wrote it.
+  uint32_t source = 0;
+  uint32_t message = 0;  ///< Of a `check`.
+
+  static FailureLabel of(const Node& node);
+  void serialize(auto& archive) { archive(op, source, message); }
+};
+
 /// Why a run failed, given what the node's kernel threw. A `check` gives its own message in place of `cause`.
 std::string describe_failure(const Graph& graph, NodeId node, const Path& path, std::string_view cause);
+/// The same without the graph. `place` has loops' names and iterations.
+std::string describe_failure(const FailureLabel& label, const std::vector<std::string>& strings,
+                             const std::vector<std::pair<std::string, int64_t>>& place, std::string_view cause);
 
 }  // namespace loomsplit

@@ -92,3 +92,18 @@ def test_a_hung_compiler_holds_up_nobody_and_ends_on_cancel(large, job):
         assert ls.connect(cluster.url, user="third").submit(small, INPUTS).result(60)["x"][0] == 2
         run.cancel()
         eventually(lambda: not alive([hung]))
+
+
+@pytest.mark.parametrize(
+    "program, inputs",
+    [
+        (lambda x, k: {"y": x.at[k, ::2].add(1.0)}, {"x": np.ones((4, 100)), "k": np.int64(4)}),
+        (lambda k, t: {"y": ls.zeros(5).at[k].add(t)}, {"k": np.arange(10**5) % 6, "t": np.ones(10**5)}),
+    ],
+)
+def test_an_operation_that_the_compiler_rewrote_fails_in_the_users_words(program, inputs):
+    graph = ls.trace(program, **inputs)
+    with pytest.raises(ls.RunFailed) as local:
+        ls.run_local(graph, inputs)
+    with ls.LocalCluster(workers=2) as cluster:
+        assert cluster.submit(graph, inputs).wait(60)["error"] == str(local.value)

@@ -239,7 +239,8 @@ std::optional<std::string> Attempt::error() const {
     return fmt::format("it has saved {} values, and a run can list no more",
                        detail_.saved.entries - detail_.saved.dropped());
   if (!fault_ || frontier_ <= fault_->moment) return std::nullopt;
-  return plan_->names.describe_failure(fault_->node, fault_->path, fault_->cause);
+  return describe_failure(plan_->names.nodes[fault_->node], plan_->names.strings, plan_->named(fault_->path),
+                          fault_->cause);
 }
 
 void Attempt::complain(plan::Rank rank, plan::Rank peer, bool closed) {

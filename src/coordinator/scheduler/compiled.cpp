@@ -5,7 +5,6 @@
 
 #include "base/parallel.h"
 #include "graph/attributes.h"
-#include "graph/text.h"
 #include "partition/common/structure.h"
 #include "partition/partition.h"
 #include "store/digest.h"
@@ -17,7 +16,7 @@ constexpr size_t kNodesAThread = 10'000;
 constexpr uint64_t kBytesAnEntry = 96;
 
 uint64_t footprint_of(const PlanNames& names) {
-  uint64_t bytes = names.nodes.size() * (sizeof(PlanNames::Operation) + sizeof(plan::Position)) +
+  uint64_t bytes = names.nodes.size() * (sizeof(FailureLabel) + sizeof(plan::Position)) +
                    kBytesAnEntry * (names.loops.size() + names.inputs.size() + names.outputs.size());
   for (const std::string& text : names.strings) bytes += kBytesAnEntry + text.size();
   return bytes;
@@ -159,27 +158,11 @@ Source Source::of(const Submission& submission, const GraphSurvey& survey) {
 PlanNames PlanNames::of(const Graph& graph) {
   PlanNames names{.strings = graph.strings};
   names.nodes.reserve(graph.nodes.size());
-  for (const Node& node : graph.nodes) {
-    names.nodes.push_back({node.op, node.source, node.op == Op::check ? string_of(node) : 0});
-  }
+  std::ranges::transform(graph.nodes, std::back_inserter(names.nodes), FailureLabel::of);
   std::ranges::transform(graph.loops, std::back_inserter(names.loops), &Loop::name);
   std::ranges::transform(graph.inputs, std::back_inserter(names.inputs), &NamedValue::name);
   for (const auto& [name, node] : graph.outputs) names.outputs.emplace_back(name, graph[node].type);
   return names;
-}
-
-std::string PlanNames::describe_failure(NodeId node, const Path& path, std::string_view cause) const {
-  const auto [op, source, message] = nodes.at(node);
-  Graph excerpt{.strings = {"", strings[source], strings[message]}};
-  Node& only = excerpt.nodes.emplace_back();
-  only.op = op;
-  only.source = 1;
-  only.attrs = {2};
-  Path place = path;
-  for (auto& [loop, iteration] : place) {
-    excerpt.loops.push_back({.name = loops.at(std::exchange(loop, excerpt.loops.size()))});
-  }
-  return loomsplit::describe_failure(excerpt, 0, place, cause);
 }
 
 GraphSurvey survey_graph(const Graph& graph) {

@@ -9,6 +9,7 @@
 
 #include "coordinator/scheduler/errand.h"
 #include "coordinator/scheduler/stored.h"
+#include "graph/text.h"
 #include "partition/known_inputs.h"
 #include "partition/placement_report.h"
 #include "plan/plan.h"
@@ -83,22 +84,13 @@ struct SavedNode {
 
 /// What is left of a plan's graph: enough to put its results and failures into words.
 struct PlanNames {
-  struct Operation {
-    Op op = Op::constant;
-    uint32_t source = 0;  ///< In `strings`, as is a check's message.
-    uint32_t message = 0;
-
-    void serialize(auto& archive) { archive(op, source, message); }
-  };
-
-  std::vector<Operation> nodes;
+  std::vector<FailureLabel> nodes;
   std::vector<std::string> strings;
   std::vector<std::string> loops;
   std::vector<std::string> inputs;
   std::vector<std::pair<std::string, Type>> outputs;
 
   static PlanNames of(const Graph& graph);
-  std::string describe_failure(NodeId node, const Path& path, std::string_view cause) const;
   void serialize(auto& archive) { archive(nodes, strings, loops, inputs, outputs); }
 };
 

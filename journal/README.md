@@ -32,6 +32,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [routes.md](routes.md) | Routing sums and broadcasts by the costs of links |
 | [rerolling.md](rerolling.md) | Batching the alike operations of an unrolled program |
 | [passes.md](passes.md) | Fewer passes over large arrays: putting off, sweeping and recomputing |
+| [indices.md](indices.md) | Gathers and scatters: counts in the plan, lists on the workers, and the order of sums into places |
 | [sparse-products.md](sparse-products.md) | Packed matrices, shuffled ones, and how near PETSc the solvers come |
 | [blocks.md](blocks.md) | Cutting a worker's operations into blocks by hop count, over pooled buffers |
 | [memory.md](memory.md) | Plans that claim about what a run uses |

@@ -52,8 +52,8 @@ of a few trips loses by it.
 3. **Renumber only around the product.** Taken. A breadth-first search deals the rows out. The vector goes to those
    workers and the product comes back, so it travels twice however many workers there are.
 
-A worker's rows stay in ascending order, so its reads are scattered over its whole share. Ordering them as the search
-met them should bring the product near the mesh's, and wasn't built. METIS wasn't tried.
+For the figures below, a worker's rows stayed in ascending order. They are now [ordered as the search meets them](indices.md).
+METIS wasn't tried.
 
 ## Set-up, and message passing
 

@@ -5,7 +5,7 @@ from typing import Any
 
 from ._array import Array, ArrayLike, apply, asarray, convert, dtype_of, operand
 from ._dtypes import KIND_ORDER
-from ._elementwise import add, maximum, minimum, multiply, subtract
+from ._elementwise import add, maximum, minimum, multiply
 from ._indexing import dynamic_update_slice, index, resolve, tally
 from ._places import find_places, picks_are_apart
 from ._shapes import broadcast_to, reshape
@@ -64,7 +64,7 @@ class Selection:
             updates = reshape(broadcast_to(updates, places.shape), places.indices.shape + x.shape[places.axes:])
             count = math.prod(x.shape[:places.axes])
             if op == "scatter_add" and (sums := tally(updates, places.indices, count, from_end=True)) is not None:
-                return subtract(x, subtract(0, reshape(sums, x.shape)))  # Unlike `x + sums`, this keeps a -0 of `x`.
+                return add(x, reshape(sums, x.shape))
             return apply(op, [x, places.indices, updates], [places.axes])
         # A box needs no array of places.
         if op in _COMBINE:

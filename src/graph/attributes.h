@@ -118,7 +118,9 @@ inline SparseDiagonal diagonal_of(Attributed node) {
 }
 inline int64_t first_own_column(Attributed node) { return node.of(Op::interior_product)[1]; }
 /// The shape in which a `ravel_index` counts.
-inline std::span<const int64_t> raveled_shape(Attributed node) { return node.of(Op::ravel_index); }
+inline std::span<const int64_t> raveled_shape(const Node& node) {
+  return Attributed(node).of(Op::ravel_index).first(node.operands.size());
+}
 
 /// The compiler may give a `take` or a scatter just a band of the array that it
 /// indexes. Indices still count in the whole. Outside the band nothing is written, and reading gives the zero that

@@ -49,11 +49,11 @@ def test_leaves_run_along_the_longest_axis():
     assert np.array_equal(run(lambda i, t: ls.zeros(4).at[i].add(t), i=ids, t=terms), want)
 
 
-def test_a_place_with_no_terms_keeps_its_bits():
+def test_the_total_is_added_last():
     ids, terms = sample(9000, 2)
     got = run(lambda x, i, t: x.at[i].add(t), x=np.array([1.0, 2.0, -0.0, np.inf]), i=ids, t=terms)
     assert np.array_equal(got[:2], [1, 2] + by_leaves(ids, terms, 2, 512))
-    assert np.signbit(got[2]) and got[3] == np.inf
+    assert got[2] == 0 and not np.signbit(got[2]) and got[3] == np.inf
 
 
 @pytest.mark.parametrize("name, bad, fn", [

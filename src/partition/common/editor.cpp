@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "graph/validate.h"
 #include "partition/common/failures.h"
 #include "partition/common/structure.h"
 
@@ -16,6 +17,18 @@ NodeId Editor::add(RegionId region, Node node) {
 
 NodeId Editor::insert_before(NodeId anchor, Node node) {
   return before_[anchor].emplace_back(add(graph_[anchor].region, std::move(node)));
+}
+
+NodeId Editor::insert_before(NodeId anchor, Op op, Operands operands, Attrs attrs) {
+  const Node& like = graph_[anchor];
+  Type type = infer_type(graph_, op, operands, attrs);
+  return insert_before(anchor, {op, like.rank, like.pin, like.region, like.source, std::move(type), std::move(operands),
+                                std::move(attrs)});
+}
+
+NodeId Editor::add_constant(const Type& type, Bytes data) {
+  graph_.constants.emplace_back(std::move(data));
+  return prepend(kRootRegion, {.op = Op::constant, .type = type, .attrs = load_attrs(graph_.constants.size() - 1, 0)});
 }
 
 NodeId Editor::append(RegionId region, Node node) { return last_[region].emplace_back(add(region, std::move(node))); }

@@ -15,6 +15,9 @@ class Editor {
 
   /// These invalidate references to nodes.
   NodeId insert_before(NodeId anchor, Node node);
+  /// An operation with the anchor's pin, rank and source line.
+  NodeId insert_before(NodeId anchor, Op op, Operands operands, Attrs attrs);
+  NodeId add_constant(const Type& type, Bytes data);
   NodeId append(RegionId region, Node node);
   NodeId prepend(RegionId region, Node node);
 

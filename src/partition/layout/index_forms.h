@@ -1,7 +1,7 @@
 // Gives operations with indices the forms that the layout rules are written for.
 #pragma once
 
-#include "partition/layout/pattern.h"
+#include "graph/graph.h"
 
 namespace loomsplit::partition {
 
@@ -9,9 +9,5 @@ namespace loomsplit::partition {
 /// a short axis that comes before a long one: only pieces of the outermost axis keep the order of terms and of
 /// failures.
 void simplify_indices(Graph& graph);
-
-/// Moves indices that are known out of all loops, with whatever they are made from. None of that fails, as the
-/// compiler has run it.
-void hoist_known_indices(Graph& graph, Patterns& patterns);
 
 }  // namespace loomsplit::partition

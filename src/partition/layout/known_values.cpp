@@ -26,7 +26,7 @@ constexpr int64_t kMostBytes = int64_t{8} << 30;
 constexpr double kMostNanoseconds = 5e9;
 
 /// The nodes that a value is made from, each after its operands. None if it can't be known before the run.
-std::vector<NodeId> recipe_for(const Graph& graph, NodeId value) {
+std::vector<NodeId> steps_behind(const Graph& graph, NodeId value) {
   std::vector<NodeId> steps;
   absl::flat_hash_set<NodeId> seen;
   const auto visit = [&](NodeId id, const auto& visit_operand) -> bool {
@@ -84,7 +84,7 @@ std::vector<uint32_t> inputs_worth_knowing(const Graph& graph) {
     if (graph[id].pin != kUnpinned && !has_hints) return;
     for (const NodeId value : indices) {
       if (!seen.insert(value).second) continue;
-      for (const NodeId step : recipe_for(graph, value)) {
+      for (const NodeId step : steps_behind(graph, value)) {
         if (graph[step].op == Op::input) inputs.insert(array_of(graph[step]));
       }
     }
@@ -118,7 +118,7 @@ bool KnownValues::compute(NodeId value) {
 std::optional<ByteView> KnownValues::find(NodeId value) {
   while (graph_[value].op == Op::reshape || graph_[value].op == Op::shard) value = graph_[value].operands[0];
   if (const auto data = at_hand(value)) return data;
-  std::vector<NodeId> steps = recipe_for(graph_, value);
+  std::vector<NodeId> steps = steps_behind(graph_, value);
   std::erase_if(steps, [&](NodeId step) { return at_hand(step).has_value(); });
   if (std::ranges::any_of(steps, [&](NodeId step) { return is_ambient(graph_[step]); })) return std::nullopt;
   std::ignore = std::ranges::all_of(steps, [&](NodeId step) { return compute(step); });
@@ -126,6 +126,30 @@ std::optional<ByteView> KnownValues::find(NodeId value) {
     if (step != value) kept_.erase(step);
   }
   return at_hand(value);
+}
+
+void hoist_known_indices(Graph& graph, KnownValues& values) {
+  std::vector<NodeId> root;
+  const auto hoist = [&](NodeId id, const auto& hoist_operand) -> void {
+    if (std::exchange(graph[id].region, kRootRegion) == kRootRegion) return;
+    for (const NodeId operand : graph[id].operands) hoist_operand(operand, hoist_operand);
+    root.push_back(id);
+  };
+  const auto hoist_indices_of = [&](NodeId id) {
+    for (const NodeId value : index_operands(graph, graph[id])) {
+      if (graph[value].region != kRootRegion && values.find(value)) hoist(value, hoist);
+    }
+  };
+  for (const NodeId id : graph.regions[kRootRegion].nodes) {
+    if (is_control(graph[id])) {
+      for (const RegionId inner : regions_of(graph, id)) for_each_node(graph, hoist_indices_of, inner);
+    }
+    root.push_back(id);
+  }
+  if (root.size() == graph.regions[kRootRegion].nodes.size()) return;
+  for (Region& region : graph.regions)
+    std::erase_if(region.nodes, [&](NodeId id) { return graph[id].region == kRootRegion; });
+  graph.regions[kRootRegion].nodes = std::move(root);
 }
 
 }  // namespace loomsplit::partition

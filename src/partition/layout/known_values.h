@@ -32,4 +32,8 @@ bool is_flat_take(const Graph& graph, const Node& node);
 /// The operands that hold an operation's indices, if knowing them helps to divide it.
 absl::InlinedVector<NodeId, 2> index_operands(const Graph& graph, const Node& node);
 
+/// Moves indices that are known out of all loops, with whatever they are made from. None of that fails, as the
+/// compiler has run it.
+void hoist_known_indices(Graph& graph, KnownValues& values);
+
 }  // namespace loomsplit::partition

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "graph/validate.h"
 #include "partition/common/editor.h"
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
@@ -79,11 +78,7 @@ class Renumberer {
   }
 
   NodeId constant(const Numbers& numbers) {
-    const Node node{.op = Op::constant,
-                    .type = {DType::int32, {std::ssize(numbers)}},
-                    .attrs = load_attrs(graph_.constants.size(), 0)};
-    graph_.constants.emplace_back(Bytes(bytes_of(numbers)));
-    return editor_.prepend(kRootRegion, node);
+    return editor_.add_constant({DType::int32, {std::ssize(numbers)}}, Bytes(bytes_of(numbers)));
   }
 
   std::optional<Matrix> renumbered(const Pattern& pattern) {
@@ -112,9 +107,7 @@ class Renumberer {
   void rewrite(NodeId id, const Matrix& matrix) {
     const Node product = graph_[id];
     const auto add = [&](Op op, Operands operands, Attrs attrs) {
-      Type type = infer_type(graph_, op, operands, attrs);
-      return editor_.insert_before(id, {op, kUnplaced, kUnpinned, product.region, product.source, std::move(type),
-                                        std::move(operands), std::move(attrs)});
+      return editor_.insert_before(id, op, std::move(operands), std::move(attrs));
     };
     const NodeId data = add(Op::take, {product.operands[2], matrix.entries}, {0});
     const NodeId x = add(Op::take, {product.operands[3], matrix.rows}, {0});

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "graph/scatter_form.h"
-#include "graph/validate.h"
 #include "partition/common/editor.h"
 #include "partition/common/structure.h"
 
@@ -98,22 +97,17 @@ class Finder {
   }
 
   NodeId ones(const Type& type) {
-    const Node one{.op = Op::constant, .type = {type.dtype, {}}, .attrs = load_attrs(graph_.constants.size(), 0)};
-    graph_.constants.emplace_back(with_type(type.dtype, []<class T>() {
-      const T value = 1;
-      return Bytes(reinterpret_cast<const char*>(&value), sizeof value);
-    }));
-    return editor_.prepend(
-        kRootRegion,
-        {.op = Op::broadcast, .type = type, .operands = {editor_.prepend(kRootRegion, one)}, .attrs = type.shape});
+    const NodeId one = editor_.add_constant({type.dtype, {}}, with_type(type.dtype, []<class T>() {
+                                              const T value = 1;
+                                              return Bytes(reinterpret_cast<const char*>(&value), sizeof value);
+                                            }));
+    return editor_.prepend(kRootRegion, {.op = Op::broadcast, .type = type, .operands = {one}, .attrs = type.shape});
   }
 
   void rewrite(NodeId id, const Messages& messages) {
     const Node sum = graph_[id];
     const auto add = [&](Op op, Operands operands, Attrs attrs) {
-      Type type = infer_type(graph_, op, operands, attrs);
-      return editor_.insert_before(
-          id, {op, kUnplaced, sum.pin, sum.region, sum.source, std::move(type), std::move(operands), std::move(attrs)});
+      return editor_.insert_before(id, op, std::move(operands), std::move(attrs));
     };
     const NodeId x = graph_[messages.lookup].operands[0];
     NodeId targets = sum.operands[1], sources = graph_[messages.lookup].operands[1];

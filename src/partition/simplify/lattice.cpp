@@ -228,7 +228,7 @@ class Finder {
     const Node& node = graph_[id];
     const auto sizes = raveled_shape(node);
     Found place = filled(0, node.type.elements());
-    for (size_t axis = 0; place && axis < node.operands.size(); ++axis) {
+    for (size_t axis = 0; place && axis < sizes.size(); ++axis) {
       Found index = of(node.operands[axis]);
       if (index && index->greatest() < 0) index->base += sizes[axis];
       const bool is_in_range = index && index->least() >= 0 && index->greatest() < sizes[axis];

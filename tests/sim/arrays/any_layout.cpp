@@ -38,7 +38,7 @@ void check_any_layout(const Program& program, const Truth& truth, Random& random
   const partition::KnownInputs known = known_inputs(program);
   partition::Patterns patterns(divided.graph, known);
   partition::simplify_indices(divided.graph);
-  if (random.chance(0.5)) partition::hoist_known_indices(divided.graph, patterns);
+  if (random.chance(0.5)) partition::hoist_known_indices(divided.graph, patterns.values());
   partition::find_sparse_products(divided.graph, patterns);
   const partition::Sites sites(divided.graph, patterns, random.among<int64_t>({1, kMostLaps}));
   std::vector<Split> splits;

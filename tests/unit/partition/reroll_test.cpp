@@ -150,10 +150,9 @@ TEST(Reroll, WhatLeavesEarlyIsNotBatchedWithItsReaders) {
   GraphBuilder b;
   Operands early, late;
   b.set_device(0);
-  for (int row = 0; row < 4; ++row) {
-    early.push_back(b.op(Op::sin, {b.input(std::to_string(row), {DType::float64, {8}})}));
-    late.push_back(b.op(Op::sin, {early.back()}));
-  }
+  const NodeId rows = b.input("rows", {DType::float64, {16}});
+  for (const int64_t start : {0, 8}) early.push_back(b.op(Op::sin, {b.op(Op::slice, {rows}, {start, 1, 8})}));
+  for (const NodeId row : early) late.push_back(b.op(Op::sin, {row}));
   const NodeId heavy = b.op(Op::sum, {b.op(Op::exp, {b.input("large", {DType::float64, {1 << 20}})})}, {0});
   const NodeId bulk = b.op(Op::mul, {b.op(Op::concatenate, late, {0}), heavy});
   b.set_device(1);

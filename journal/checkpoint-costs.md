@@ -41,3 +41,23 @@ default keeps the 15 s where that costs at most 5%. Any cost beyond is earned at
 A plain step from 13 s to 32 s would have flapped with each measurement.
 
 `checkpoint_every=2` can't come to 10% here: 0.45 s in 2 is 22%. Only sending less would help.
+
+## Whole runs
+
+The same machines started afresh, by turns, with the status read every 50 ms. With no checkpoints, runs of 10 to 30 s
+made 58.6, 61.1, 64.9 and 59.4 iterations a second.
+
+| Setting | Seconds | Checkpoints came at | Most at risk | Iterations a second |
+| --- | --- | --- | --- | --- |
+| Default, guessing from the slowest probe | 70 | 14, 27, 39, 53, 66 | 14.7 s | 53.0 |
+| The same | 45 | 41 | 41.9 s | 58.4 |
+| Default, guessing from the median probe | 42 | 14 | 30.0 s | 57.0 |
+| The same | 30 | 14, 26 | 14.7 s | 52.9 |
+| `checkpoint_every=2` | 15 and 6 | Every 2 s | 3.5 and 4.8 s | 40.8, 45.2 |
+
+So keeping 15 s at risk cost about 11%, where the table above predicts 4 to 6%. The links' drift is about 5%, and the rest isn't
+explained. In the third row, the first checkpoint's fresh memory was probably taken for the usual price. The first two now count half,
+which has not been timed.
+
+After a machine's programs were killed, the next attempt began within 0.9 s, and was iterating after about 2 s: it loads 768 MiB in other
+pieces. It had no checkpoint to read. A loss of power takes the 3 s of silence on top. The aim of 1.5 s is missed.

@@ -18,7 +18,7 @@ constexpr double kExcessShare = 0.01;
 /// What a run loses for each byte: of a machine's copying, its sending to partners and its storing, and of all storing.
 constexpr double kPauseNs = 0.2, kSendNs = 0.8, kStoreNs = 10, kAllStoreNs = 2;
 /// Of the time for which a link is busy.
-constexpr double kLostShareOfLink = 0.6;
+constexpr double kLostShareOfLink = 0.4;
 
 double share_of(Level level) { return level == Level::quick ? kQuickShare : kShare; }
 Duration time_to_earn(Duration cost, double share) { return from_seconds(to_seconds(cost) / share); }

@@ -146,16 +146,15 @@ std::vector<Resumption> CheckpointKeeper::choose_resumes() {
 void CheckpointKeeper::estimate_costs(LoopId loop) {
   std::map<std::string_view, uint64_t> by_machine;
   uint64_t bytes = 0, most = 0;
-  double byte_ns = 0;
   for (const plan::Rank rank : attempt_->plan->loops[loop].participants) {
     const auto& state_bytes = attempt_->plan->ranks[rank].state_bytes;
     if (!state_bytes.contains(loop)) continue;
     const Worker& worker = *attempt_->workers[rank];
     bytes += state_bytes.at(loop);
     most = std::max(most, by_machine[worker.hello.machine] += state_bytes.at(loop));
-    byte_ns = std::max(byte_ns, worker.byte_ns);
   }
-  budget_->estimate(loop, bytes, most, byte_ns);
+  // The cluster's steady figure: the slowest of the probes is usually one that met a busy link.
+  budget_->estimate(loop, bytes, most, attempt_->plan->target.stored_byte_ns);
 }
 
 Level CheckpointKeeper::next_level(const CheckpointName& name) {

@@ -51,7 +51,9 @@ void CheckpointKeeper::hear(protocol::CopySpread spread) {
   const auto found = transfers_.find(spread.claim);
   if (found == transfers_.end() || found->second.awaited.erase(spread.copy.rank) == 0) return;
   Transfer& transfer = found->second;
-  transfer.cost = std::max(transfer.cost, spread.cost);
+  // Half the cost of the first two is fresh memory, which later ones reuse.
+  const bool warms_up = transfer.level == Level::quick && transfers_begun_ <= 2;
+  transfer.cost = std::max(transfer.cost, warms_up ? spread.cost / 2 : spread.cost);
   if (spread.outcome == no_room) {
     // The next one is worth more than a second to fall back on.
     keep_durable(resume_list(detail().checkpoints));

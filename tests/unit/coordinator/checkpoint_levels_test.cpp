@@ -99,6 +99,7 @@ TEST_F(Levels, ALittleMoreIsSpentToKeepFifteenSecondsAtRisk) {
 
 TEST_F(Levels, TheStoreIsChosenOnceItIsSeenToCostNoMore) {
   submit();
+  world_.quick_cost = 200ms;  // The first, of which half is fresh memory.
   world_.durable_cost = 120ms;
   world_.pass(300s);
   for (const int iteration : {1, 2, 3}) world_.checkpoint(run_, outer(iteration));

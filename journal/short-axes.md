@@ -45,6 +45,18 @@ generated code, unrolling and strips, which arrived together; the programs below
 | `navier_stokes` | 3.7 | 2.4 |
 | `particle_in_cell` | 3.9 | 3.0 |
 
+With the splitting of gathers and scatters too, by default on 8 workers. Seconds from submit to result, for a first run, which
+uploads and compiles, and a second. Most were taken before the three later steps below, and `jax.jit` wasn't run beside them.
+
+| | 266ea1f | After |
+| --- | --- | --- |
+| `lattice_boltzmann` | 1.65, 2.55 | 0.49, 0.60, 0.45, each a first run |
+| `fem_newton` | 6.79, 6.41 | 1.00, 0.89, 0.89, the same |
+| `kmeans` | 0.97, 0.92 | 0.37, 0.22 |
+| `particle_in_cell` | 11.0, 9.48 | 0.53, 0.41; on another machine, executing alone took 0.52 to 0.73 |
+| `shortest_paths` | 2.04, 1.33 | 1.51, 1.13 |
+| `amg_cg` | 1.07, 0.64 | 0.93, 0.63 |
+
 Small programs on one worker of the quiet machines, in milliseconds a step, one turn each:
 
 | Program | What serves it | 266ea1f | After |

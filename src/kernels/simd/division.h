@@ -16,7 +16,8 @@ template <class T>
   const Vector<T> whole = (x / y + kRounder<T>)-kRounder<T>, nearest = (x - whole * high) - whole * (y - high);
   const Vector<T> size = nearest < 0 ? nearest + y : nearest, rest = a < 0 ? -size : size;
   const Vector<T> result = size == 0 ? (b < 0 ? -Vector<T>{} : 0) : (a < 0) != (b < 0) ? rest + b : rest;
-  return (whole <= kLargestQuotient) & (magnitude<T>(nearest) < y) ? result : std::numeric_limits<T>::quiet_NaN();
+  const auto is_exact = (whole <= kLargestQuotient) & (magnitude<T>(nearest) < y);
+  return is_exact ? result : std::numeric_limits<T>::quiet_NaN();
 }
 
 template <class T>

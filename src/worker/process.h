@@ -27,7 +27,7 @@ struct Options {
   uint32_t index = 0;                         ///< Among the `count` workers of this machine.
   uint32_t count = 1;
   Descriptor board = transport::Board::make_memory();  ///< The same for all workers of one machine.
-  Descriptor depot;                                    ///< The same, if there are several. See `Depot`.
+  Descriptor depot{-1};                                ///< The same, if there are several. See `Depot`.
 };
 
 /// Works until `stop` is requested, with the calling thread as the compute thread. Waits for a scheduler for as long

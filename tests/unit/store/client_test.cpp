@@ -105,7 +105,7 @@ TEST(Client, ReadsOnlyACombsRanges) {
   Client client(cluster.refs, cluster.credentials);
   const ChunkRef chunk = client.put_chunk("abcdefghijklmnop");
   std::vector<Comb> combs;
-  for (const auto [offset, bytes] : {std::pair(1, 2), {5, 2}, {9, 2}, {12, 2}, {15, 1}})
+  for (const auto& [offset, bytes] : {std::pair(1, 2), {5, 2}, {9, 2}, {12, 2}, {15, 1}})
     append_range(combs, offset, bytes);
   EXPECT_EQ(combs.size(), 3);
   Bytes window(15, '.');

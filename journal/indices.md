@@ -27,10 +27,10 @@ So compiling still reads every index once from the store: 458 MiB for `shortest_
 | `kmeans` | 212 | 45 | 1.0 | 21 |
 | `particle_in_cell` | 472 | 117 | 1.4 | 17 |
 | `fem_newton` | 681 | 112 | 5.3 | 163 |
-| `shortest_paths` | 3,058 | 548 | 367 | 486 |
-| `amg_cg` | 835 | 324 | 176 | 457 |
+| `shortest_paths` | 568 | 159 | 367 | 486 |
+| `amg_cg` | 643 | 128 | 176 | 457 |
 
-At `0d089b5` the last two kept a window of 32 iterations where memory allowed, which is most of `shortest_paths`' figure. `amg_cg`'s halos are
+`amg_cg`'s halos are
 planes of a cube, which don't shrink with the width.
 
 On 2 cores of a quiet machine, `explain --machines 8 --cores 8 --round-trip 2000` reads the indices from files and compiles all its candidates
@@ -56,11 +56,11 @@ by the same indices would use. The most MiB that one of 16 workers receives, and
 | Indices | Float sum | Minimum |
 | --- | --- | --- |
 | Even | 5.6, 5.6 | 4.4, 4.4 |
-| A power law, with the popular places first | 7.2, 5.6 | 7.5, 3.6 |
-| A fifth go to four places | 6.5, 5.6 | 3.7, 3.7 |
+| A power law, with the popular places first | 7.2, 5.6 | 5.1, 3.6 |
+| A fifth go to four places | 6.5, 5.6 | 4.5, 3.7 |
 
-Cuts share the terms of float sums fairly, from a sample of 65,536. One place with more than a worker's share still sends them all to
-its owner, as their order demands.
+Cuts share the terms fairly, from a sample of 65,536. With even cuts the last two minima took 7.5 and 3.7. A place with more than a
+worker's share of a float sum's terms still has them all sent to its owner, as their order demands.
 
 `A.T @ x` was a gather, a product and a segment sum, over a row number for each entry that the compiler had to work out too. As one
 operation it stores no terms: with 100 columns and 500,000 entries its peak is 30 MiB, against 46 for `A.T.tocsr()`. Divided, each

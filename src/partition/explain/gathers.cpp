@@ -102,7 +102,8 @@ class Finder {
       node = &graph_[node->operands[0]];
       bytes = std::max(bytes, node->type.bytes());
     }
-    return bytes;
+    // A sender's combined terms stand for all of its terms.
+    return is_scatter(node->op) ? std::max(bytes, graph_[node->operands[2]].type.bytes()) : bytes;
   }
 
   /// Of two workers, one receives only a share when it gathers.

@@ -36,7 +36,7 @@ struct Pattern {
   /// Where entries name rows and aren't sorted, only its size means anything, and that is an estimate.
   Run entries_of(Run rows) const { return {start_of(rows.begin), start_of(rows.end)}; }
   /// Whether the entries of a row are work for its owner, so that cuts should share them fairly.
-  bool weighs_rows() const { return kind == Kind::lookups ? starts != nullptr : kind != Kind::merged_terms; }
+  bool weighs_rows() const { return kind != Kind::lookups || starts != nullptr; }
   /// Whether terms lie in the order of their rows.
   bool is_in_order() const { return kind == Kind::terms && width == 1 && indices->is_sorted(); }
   /// Of the operand that the indices lead to, with even cuts.

@@ -45,17 +45,19 @@ generated code, unrolling and strips, which arrived together; the programs below
 | `navier_stokes` | 3.7 | 2.4 |
 | `particle_in_cell` | 3.9 | 3.0 |
 
-With the splitting of gathers and scatters too, by default on 8 workers. Seconds from submit to result, for a first run, which
-uploads and compiles, and a second. Most were taken before the three later steps below, and `jax.jit` wasn't run beside them.
+With the splitting of gathers and scatters too, by default on 8 workers, in seconds from submit to result. The columns are from
+different machines, and `jax.jit` wasn't run beside them. On the last column's, the lattice by hand took 0.48, 0.39 and 0.55 s by turns, about twice
+its time above, and Loomsplit executed it in 0.62, 0.51 and 0.72.
 
-| | 266ea1f | After |
-| --- | --- | --- |
-| `lattice_boltzmann` | 1.65, 2.55 | 0.49, 0.60, 0.45, each a first run |
-| `fem_newton` | 6.79, 6.41 | 1.00, 0.89, 0.89, the same |
-| `kmeans` | 0.97, 0.92 | 0.37, 0.22 |
-| `particle_in_cell` | 11.0, 9.48 | 0.53, 0.41; on another machine, executing alone took 0.52 to 0.73 |
-| `shortest_paths` | 2.04, 1.33 | 1.51, 1.13 |
-| `amg_cg` | 1.07, 0.64 | 0.93, 0.63 |
+| | 266ea1f, a first run and a second | First runs, before the three later steps below | First runs, with them |
+| --- | --- | --- | --- |
+| `lattice_boltzmann` | 1.65, 2.55 | 0.49, 0.60, 0.45 | 0.75, 0.61, 0.83 |
+| `fem_newton` | 6.79, 6.41 | 1.00, 0.89, 0.89 | 0.93, 0.97, 0.98 |
+| `particle_in_cell` | 11.0, 9.48 | 0.53 | 1.00, 0.85, 0.83 |
+| `kmeans` | 0.97, 0.92 | 0.37 | 0.39, 0.43, 0.41 |
+| `shortest_paths` | 2.04, 1.33 | 1.51 | 2.02, 1.89, 2.06 |
+| `amg_cg` | 1.07, 0.64 | 0.93 | 1.09, 0.85, 1.15 |
+| `navier_stokes` | 1.18, 0.63 | 2.20, on one worker | 1.22, 1.05, 0.92 |
 
 Small programs on one worker of the quiet machines, in milliseconds a step, one turn each:
 
@@ -97,7 +99,7 @@ On 8 workers the last two are within the noise.
 
 ## Not done
 
-- **The assembly on 8 workers** isn't within twice the limit: the whole solve executes in 0.54 to 0.75 s, with loading and 7 Newton steps. Each worker stores its terms whole, since its scatter must wait
+- **The assembly on 8 workers** isn't within twice the limit: the whole solve executes in 0.54 to 0.77 s, with loading and 7 Newton steps. Each worker stores its terms whole, since its scatter must wait
   for a neighbour's, and reads two copies of the indices. Computing the boundary's terms apart would let the whole chain run in strips.
 - **Streaming is a pass of its own** in `lattice_boltzmann`, so a step moves 45 words a cell. It executes in 0.34, 0.39 and 0.45 s, by turns with the limit above.
 - `row_cut.cpp` is a second table of how operations split. It could be derived from `graph/layout_rules`.

@@ -180,7 +180,10 @@ double Prices::crowding(const Site& site, const Split& split) const {
     auto bytes = static_cast<double>(type.bytes());
     for (size_t axis = 0; axis < type.shape.size(); ++axis) {
       const Split::Axis* divided = factor_of(axis);
-      if (divided != nullptr) bytes /= std::min<double>(divided->parts, static_cast<double>(type.shape[axis]));
+      if (divided != nullptr) {
+        const auto extent = static_cast<double>(type.shape[axis]);
+        bytes *= std::ceil(extent / divided->parts) / extent;
+      }
     }
     return std::max(bytes - roomy_bytes_, 0.0);
   };

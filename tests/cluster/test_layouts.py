@@ -79,7 +79,7 @@ def test_the_head_of_a_one_sided_stencil_sends_after_each_sweep(tmp_path):
     assert min(participant["blocks"] for participant in loop["participants"]) >= 8
 
 
-def test_multigrid_on_slow_links_gathers_only_its_smallest_grids(tmp_path):
+def test_multigrid_on_slow_links_leaves_only_its_smallest_grids_whole(tmp_path):
     def smooth(p, f):
         g = ls.concatenate([p[:1], p, p[-1:]])
         return p + 0.2 * (g[2:] + g[:-2] + ls.roll(p, 1, axis=1) - 3 * p - f)
@@ -90,5 +90,6 @@ def test_multigrid_on_slow_links_gathers_only_its_smallest_grids(tmp_path):
             p = p + ls.repeat(ls.repeat(cycle((f - p).reshape(n, 2, n, 2).sum(axis=(1, 3))), 2, axis=0), 2, axis=1)
         return smooth(smooth(p, f), f)
 
-    plan = explain(*looped(cycle, 2048, 2048), 16, tmp_path, *SLOW_LINKS)
-    assert all(gather["bytes"] <= 128 << 10 for gather in plan["placement"]["gathers"])
+    text = explanation(*looped(cycle, 2048, 2048), 16, tmp_path, *SLOW_LINKS, "--after", "expand")
+    whole = re.findall(r"= (?:add|sub|mul|sum) .*: float64\[(\d+),\1\]  #", text)
+    assert whole and max(map(int, whole)) <= 128

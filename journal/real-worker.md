@@ -34,7 +34,8 @@ nearly a third of the time at first. Storms had fallen from 2,100 seeds to 1,250
 - **The `rework` check asked too much,** and the copy broke it too (seed 108470 of 266ea1f), only more rarely. A worker that is cut
   off as it saves loses that checkpoint, and during its 3 s of silence the others finish what was released. No system
   can prevent either. The check excused this only for iterations over 1.5 intervals, and only if the checkpoint was never
-  settled. It now does for any iteration over one interval whose checkpoint was under way at the fault. `undone`, which bounds the
+  settled. It now does for any iteration over one interval whose checkpoint was under way at the fault, unless only two workers
+  were parted: the store then still serves. `undone`, which bounds the
   work lost from before the fault, is unchanged.
 
 ## Passes

@@ -451,7 +451,7 @@ class Trial {
     const bool worker_silent = fault > worker_crash;
     const auto is_redone = [&](const std::optional<Path>& path) { return std::ranges::count(job.redone, path) > 0; };
     const bool excused = worker_silent && ((iteration > intervals && is_redone(job.unsettled)) ||
-                                           (iteration > depth * interval && is_redone(under_way)));
+                                           (fault != pair_cut && iteration > depth * interval && is_redone(under_way)));
     limit("rework", job.redone.size() - (excused ? 1 : 0), intervals + iteration);
     const double outer_trips = job.truth.instances[0].at(0).trips;
     outcome_.coverage.note(long_flat_loop, depth == 1 && iteration > interval);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -28,27 +27,27 @@ class Recent {
     return found == values_.end() ? std::nullopt : std::optional(found->second);
   }
 
-  /// Does nothing if the key is there already.
-  void add(Key key, Value value) {
+  /// Does nothing if the key is there already. Its lifetime counts from `since`.
+  void add(Key key, Value value, Instant since = Clock::now()) {
     const std::lock_guard lock(mutex_);
     const auto [entry, is_new] = values_.try_emplace(std::move(key), std::move(value));
-    if (is_new) by_age_.emplace_back(Clock::now() + lifetime_, entry);
+    if (is_new) by_age_.emplace(since + lifetime_, entry);
     forget_old();
   }
 
  private:
   void forget_old() {
     const Instant now = Clock::now();
-    while (!by_age_.empty() && (by_age_.front().first <= now || by_age_.size() > kMaxEntries)) {
-      values_.erase(by_age_.front().second);
-      by_age_.pop_front();
+    while (!by_age_.empty() && (by_age_.begin()->first <= now || by_age_.size() > kMaxEntries)) {
+      values_.erase(by_age_.begin()->second);
+      by_age_.erase(by_age_.begin());
     }
   }
 
   const Duration lifetime_;
   std::mutex mutex_;
   std::map<Key, Value> values_;
-  std::deque<std::pair<Instant, typename std::map<Key, Value>::iterator>> by_age_;  ///< With the time of their end.
+  std::multimap<Instant, typename std::map<Key, Value>::iterator> by_age_;  ///< By the time of their end.
 };
 
 }  // namespace loomsplit::api

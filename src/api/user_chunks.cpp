@@ -145,8 +145,9 @@ std::vector<ChunkRef> UserChunks::missing(const std::string& account, const Clai
   const bool is_under_way = std::ranges::any_of(unknown, is_large);
   if (is_under_way) look_for(store::Grace::sent);
   if (!is_under_way || receipts.size() == unknown.size()) {
+    const Instant asked = Clock::now();
     look_for(store::Grace::named);
-    for (const auto& [chunk, booleans] : receipts) sent_.add({account, chunk}, booleans);
+    for (const auto& [chunk, booleans] : receipts) sent_.add({account, chunk}, booleans, asked);
   }
   std::erase_if(unknown, [&](const ChunkRef& chunk) { return receipts.contains(chunk); });
   return unknown;
@@ -174,9 +175,10 @@ void UserChunks::keep(const std::string& account, const std::set<ChunkRef>& chun
   for (const ChunkRef& chunk : chunks) {
     if (!held_.find({account, chunk})) unknown.push_back(chunk);
   }
+  const Instant asked = Clock::now();
   // Such a chunk is short of copies, as when one of its homes is down before repair has reached another.
   for (const ChunkRef& chunk : store_.missing(unknown, store::Grace::named)) store_.put_chunk(store_.read_chunk(chunk));
-  for (const ChunkRef& chunk : unknown) held_.add({account, chunk}, {});
+  for (const ChunkRef& chunk : unknown) held_.add({account, chunk}, {}, asked);
 }
 
 }  // namespace loomsplit::api

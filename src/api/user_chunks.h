@@ -39,7 +39,7 @@ struct Claim {
 /// chunk that holds a secret, the user's account (see `Identity`) and the hash.
 ///
 /// The store isn't asked again about a chunk that it has confirmed for the same user within `trusted_for`, which is
-/// within even a hurried grace.
+/// within even a hurried grace. It counts from the question, since the grace may have begun long before the answer.
 class UserChunks {
  public:
   UserChunks(store::Client& store, state::Etcd& etcd, Duration trusted_for = kRecently)

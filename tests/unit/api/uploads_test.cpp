@@ -3,9 +3,12 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "api/stored_record.h"
 #include "api/user_chunks.h"
 #include "base/parallel.h"
+#include "net/rpc.h"
 #include "unit/state/etcd_server.h"
 #include "unit/store/test_cluster.h"
 
@@ -102,6 +105,30 @@ TEST_F(UploadsTest, WhatTheStoreHasJustConfirmedForAUserIsNotAskedAgain) {
   EXPECT_NO_THROW(submit(trusting));
   EXPECT_THROW(trusting.put_enclosed("grace", enclosed), Error);
   EXPECT_THROW(submit(forgetful), Error);
+}
+
+TEST_F(UploadsTest, AnAnswerThatCameLateIsNotTrustedBeyondTheGraceThatItBegan) {
+  static constexpr auto kTrustedFor = std::chrono::milliseconds(300);
+  net::RpcClient node(nodes.refs[0].address, nodes.credentials);
+  const net::RpcServer slow_link({.address = {"127.0.0.1", 0}, .credentials = nodes.credentials},
+                                 [&](ByteView request) {
+                                   Bytes reply = node.call(request, std::chrono::minutes(1));
+                                   std::this_thread::sleep_for(kTrustedFor);
+                                   return reply;
+                                 });
+  store::Client far({{nodes.refs[0].name, slow_link.address()}}, nodes.credentials);
+  UserChunks late(far, etcd, kTrustedFor);
+
+  const store::ChunkRef borrowed = send("ada", "efgh").blob.chunks[0];
+  late.keep("ada", {borrowed});
+  collect();
+  EXPECT_THROW(late.keep("ada", {borrowed}), Error);
+
+  Claim claim;
+  claim.add(send("ada", "abcd"));
+  EXPECT_TRUE(late.missing("ada", claim).empty());
+  collect();
+  EXPECT_EQ(late.missing("ada", claim).size(), 1);
 }
 
 TEST_F(UploadsTest, RequestsThatWaitForTheSecretAllFailWithoutEtcdAndLaterOnesSucceed) {

@@ -69,13 +69,15 @@ std::optional<Turns::Id> Turns::start_one() {
   const auto start = [&](Id id, Lane lane) {
     Job& job = *(running_[id] = &jobs_.at(id));
     job.running_in = lane;
+    job.spent = {};
     job.resident_bytes = 0;
     return id;
   };
   const bool has_heavy = std::ranges::any_of(running_ | std::views::values, &Job::is_heavy);
+  const std::optional<Id> heavy = has_heavy ? std::nullopt : next_heavy();
   std::map<std::string_view, Id> heads;
   for (const auto& [id, job] : jobs_) {
-    if (!job.running_in && !(job.is_heavy && has_heavy) && has_slot(job)) heads.try_emplace(job.user, id);
+    if (!job.running_in && (!job.is_heavy || id == heavy) && has_slot(job)) heads.try_emplace(job.user, id);
   }
   const auto user = std::ranges::find_if(users_, [&](const std::string& name) { return heads.contains(name); });
   if (user != users_.end()) {
@@ -90,6 +92,7 @@ std::optional<Turns::Id> Turns::start_one() {
 
 std::optional<Turns::Id> Turns::stop_one() {
   if (const std::optional<Id> id = relieve_memory()) return id;
+  if (const std::optional<Id> id = rotate_heavy_jobs()) return id;
   for (const auto& [id, job] : running_) {
     const auto* trial = std::ranges::find(kTrialSlots, *job->running_in, &std::pair<Lane, size_t>::first);
     if (trial == std::end(kTrialSlots) || verdict_on(*job) != Verdict::slow) continue;
@@ -104,7 +107,29 @@ std::optional<Turns::Id> Turns::stop_one() {
   return std::nullopt;
 }
 
-/// Of the two largest, the one that has run for longer may be hung, so it starts again once the other is done. It does
+std::optional<Turns::Id> Turns::next_heavy() const {
+  std::optional<Id> next;
+  for (const auto& [id, job] : jobs_) {
+    if (job.is_heavy && !job.running_in && (!next || job.spent < jobs_.at(*next).spent)) next = id;
+  }
+  return next;
+}
+
+/// Nothing tells which of two is hung. So each turn is twice as long as the other's last, and little is thrown away.
+std::optional<Turns::Id> Turns::rotate_heavy_jobs() {
+  const auto running = std::ranges::find_if(running_, [](const auto& entry) { return entry.second->is_heavy; });
+  const std::optional<Id> next = running == running_.end() ? std::nullopt : next_heavy();
+  if (!next) return std::nullopt;
+  const auto [id, job] = *running;
+  if (job->times_given_way >= kMostTimesGivingWay ||
+      job->spent <= 2 * std::max<Duration>(jobs_.at(*next).spent, kTrialTime))
+    return std::nullopt;
+  ++job->times_given_way;
+  put_back(id);
+  return id;
+}
+
+/// Of the two largest, the one that has run for longer is likelier to be hung, so it gives way. It does
 /// so only a few times, or a stream of others could keep it from ever ending.
 std::optional<Turns::Id> Turns::relieve_memory() {
   std::vector<std::pair<Id, Job*>> largest(running_.begin(), running_.end());

@@ -68,7 +68,10 @@ class Turns {
   std::optional<Id> next_trial(Lane lane) const;
   size_t running(Lane lane, const std::string* user = nullptr) const;
   bool has_slot(const Job& job) const;
+  /// Of the heavy jobs that wait, the one whose last turn was shortest.
+  std::optional<Id> next_heavy() const;
   std::optional<Id> relieve_memory();
+  std::optional<Id> rotate_heavy_jobs();
 
   const size_t slots_;
   const uint64_t memory_bytes_;

@@ -80,6 +80,30 @@ TEST(CompilerTurns, RunJobsThatDontFitTogetherOneAfterAnother) {
   }
 }
 
+TEST(CompilerTurns, LetAJobThatGaveWayPassOneThatThenHangs) {
+  Turns turns(4, 1000);
+  add(turns, 1, "ann");
+  add(turns, 2, "ann");
+  EXPECT_THAT(start_all(turns), ElementsAre(1, 2));
+  turns.measure(1, 400ms, 600);
+  turns.measure(2, 300ms, 600);
+  EXPECT_EQ(turns.stop_one(), 1);
+  turns.measure(2, 700ms, 600);
+  EXPECT_EQ(turns.stop_one(), std::nullopt);
+  turns.measure(2, 900ms, 600);
+  EXPECT_EQ(turns.stop_one(), 2);
+  EXPECT_THAT(start_all(turns), ElementsAre(1));
+
+  // If both are merely slow, one of them soon keeps its turn.
+  Turns::Id running = 1;
+  int swaps = 0;
+  for (Duration spent = 2s; turns.measure(running, spent, 600), turns.stop_one(); spent *= 3) {
+    running = 3 - running;
+    ASSERT_THAT(start_all(turns), ElementsAre(running));
+    ASSERT_LE(++swaps, 4);
+  }
+}
+
 TEST(Compiling, StopsOnceEveryRunThatWantsThePlanIsCancelled) {
   World world(2);
   world.hold_compiles = true;

@@ -11,7 +11,9 @@ namespace {
 
 using plan::Rank;
 
-constexpr size_t kWidestRadix = 64;
+constexpr size_t kWidestTree = 64;
+/// All hubs send at once, which loads the network beyond what one message's cost tells. All to all has lost among 23.
+constexpr size_t kWidestButterfly = 16;
 /// Sizes below this all get one route.
 constexpr int64_t kSmallMessage = 1024;
 /// Between machines, the last of a level's packets is later by this many latencies for each e-fold of their number.
@@ -48,7 +50,7 @@ Fan quickest_fan(Traffic traffic, size_t members, const LinkCost& link, int64_t 
   const double hops = traffic == Traffic::tree ? 2 : 1;
   const double member_us = message_us(link, bytes) * (traffic == Traffic::butterfly ? 2 : 1);
   Fan best{.microseconds = std::numeric_limits<double>::infinity()};
-  for (size_t radix = 2; radix <= kWidestRadix; radix *= 2) {
+  for (size_t radix = 2; radix <= (traffic == Traffic::butterfly ? kWidestButterfly : kWidestTree); radix *= 2) {
     double total = 0;
     for (size_t left = members, groups = 0; left > 1; left = groups) {
       groups = (left + radix - 1) / radix;

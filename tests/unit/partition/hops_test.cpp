@@ -79,9 +79,11 @@ TEST(Hops, ConjugateGradientTakesTwoExchanges) {
 }
 
 TEST(Hops, ManyMachinesSumByAStar) {
-  const plan::Plan plan = partition(conjugate_gradient(64), machines_of(64, 1, 40));
-  EXPECT_EQ(plan.workers[0].peers.size(), 63);
-  EXPECT_THAT(plan.workers[5].peers, testing::ElementsAre(0, 4, 6));
+  for (const double message_us : {5, 40}) {
+    const plan::Plan plan = partition(conjugate_gradient(64), machines_of(64, 1, message_us));
+    EXPECT_EQ(plan.workers[0].peers.size(), 63);
+    EXPECT_THAT(plan.workers[5].peers, testing::ElementsAre(0, 4, 6));
+  }
 }
 
 TEST(Hops, DearMessagesMakeEachExchangeAButterfly) {

@@ -105,5 +105,6 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [fault-tests.md](fault-tests.md) | How the fault suite is built, and what it found |
 | [assumptions.md](assumptions.md) | The code against etcd's and the libraries' sources, and the defaults that were unsafe |
 | [design-review.md](design-review.md) | Two reviews of the code, a search and a reading of every line: what they mended, and what they left |
+| [solvers-at-scale.md](solvers-at-scale.md) | Thirteen whole-array solvers on eight machines, before and after, six of them held out |
 | [baseline.md](baseline.md) | The first whole version, and its figures |
 | [release-0.1.0.md](release-0.1.0.md) | The first release's speed, capacity and recovery times, against its targets |

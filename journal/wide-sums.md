@@ -43,9 +43,26 @@ time that writing a ping takes. The train is gone. With 1 ms and 40 µs, the mod
 | Butterfly of radix 4 | 11.6 | 10.4 | 7.3 |
 | All to all | 10.2 | 16.1 | 11.4 |
 
-The 0.5 was chosen with these figures in view, so they don't test it. It picks the star for 64 machines and all to all for 8. On a steady
-network, where a butterfly has won by 38%, it will be wrong by about that much. Timing the routes on the cluster itself would mend that, by
-moving a long run to the other route and remembering the winner. That isn't built.
+The 0.5 was chosen with these figures in view, so they don't test it.
+
+## On the next cluster it was wrong twice
+
+A second cluster of 64 machines, 90 minutes later, was steadier: MPI made 53 iterations a second. Rates of `tidewell`, in the order run:
+
+| Build | Route | Packets an iteration | Rate |
+| --- | --- | --- | --- |
+| The model above | All to all | 8,087 | 33, 41, 40 |
+| With a butterfly's radix kept to 16 | Star | 379 | 47, 49, 53; 51, 66, 54 |
+| `266ea1f` | Butterfly | 1,188 | 25, 83, 77, 72 |
+| With the radix kept to 16, again | Star | 379 | 54, 67, 60, 60 |
+
+First, writing a ping evidently takes well under the 20 µs that had been assumed, and says nothing of what 4,032 packets at once do to
+the network. The model chose all to all. Hence the limit on the radix.
+
+Second, the butterfly won here by a quarter, once its connections were open. Over the four clusters on which real runs have taken both
+routes, the star's rate was about 1.1, 1.1, 1.1 and 0.8 of the butterfly's. That is a draw. The star stays because it sends a third of the
+packets and has no slow first run, but **the main job on 64 machines got no quicker**, and no formula has yet told the clusters apart. The
+routes must be timed on the cluster itself, by moving a long run to the other route and remembering the winner. That isn't built.
 
 ## Eight machines: what made no difference
 

@@ -108,3 +108,4 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [solvers-at-scale.md](solvers-at-scale.md) | Thirteen whole-array solvers on eight machines, before and after, six of them held out |
 | [baseline.md](baseline.md) | The first whole version, and its figures |
 | [release-0.1.0.md](release-0.1.0.md) | The first release's speed, capacity and recovery times, against its targets |
+| [release-0.2.0.md](release-0.2.0.md) | The second release's speed, by turns with an earlier build and with its peers |

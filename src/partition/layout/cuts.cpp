@@ -152,7 +152,8 @@ class Cutter {
       // The reader's laps lie over some of this value's, or the other way round.
       const int64_t lap = extent / axis.laps;
       const bool has_laps = axis.laps != division->laps;
-      if (has_laps && std::abs(read_at(division->cuts[axis.parts]) - read_at(0) - lap) > fair_part) continue;
+      if (has_laps && (lap == 0 || std::abs(read_at(division->cuts[axis.parts]) - read_at(0) - lap) > fair_part))
+        continue;
       const int64_t before = has_laps ? std::llround(static_cast<double>(read_at(0)) / static_cast<double>(lap)) : 0;
       Cuts cuts{0};
       for (uint32_t part = 1; part <= axis.parts * axis.laps; ++part) {

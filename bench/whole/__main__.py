@@ -17,8 +17,9 @@ from time import perf_counter
 import loomsplit as ls
 
 from ..reference import digest
+from .form import SCALES, Outputs
 from .held_out import HELD_OUT
-from .programs import PROGRAMS, SCALES, Outputs
+from .programs import PROGRAMS
 
 SOLVERS = PROGRAMS | HELD_OUT
 

@@ -11,8 +11,9 @@ import numpy as np
 import scipy.sparse as sp
 from jax.experimental.sparse import BCSR
 
+from .form import Array
 from .held_out import HELD_OUT
-from .programs import PROGRAMS, Array
+from .programs import PROGRAMS
 
 
 class Namespace:

@@ -13,6 +13,8 @@ class GraphChecker {
 
   /// Throws `invalid` unless the file is a valid graph that takes exactly these inputs.
   void check(const store::Blob& file, const coordinator::NamedArrays& inputs, const std::string& user);
+  /// Whether checking it needs no compiler.
+  bool knows(const store::Blob& file) { return known_.find(file.chunks) != nullptr; }
 
  private:
   std::shared_ptr<const Graph> inputs_of(const std::string& user, const store::Blob& file);

@@ -70,12 +70,15 @@ class Batch {
 
   /// Nothing is read from the store before the caller has proved that it is theirs.
   std::vector<Submission> check() {
+    // Reading a new graph can take longer than a full store keeps what a request has named.
+    claim_.is_final = services_.graphs.knows(shared_.graph);
     find_chunks();
     if (const auto client = client_release(call_, shared_.graph)) {
       reference::require_same_bits(*client, reference::this_release());
     }
     for (const Submission& submission : submissions_)
       services_.graphs.check(submission.graph, submission.inputs, call_.caller.user);
+    if (!std::exchange(claim_.is_final, true)) find_chunks();
     services_.chunks.put_enclosed(call_.account, enclosed_);
     return std::move(submissions_);
   }

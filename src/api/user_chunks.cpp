@@ -141,10 +141,10 @@ std::vector<ChunkRef> UserChunks::missing(const std::string& account, const Clai
   const auto look_for = [&](store::Grace grace) {
     for (const ChunkRef& gone : store_.missing(sent, grace, holder)) receipts.erase(gone);
   };
-  // An upload holds its chunks until it has them all.
+  // An upload holds its chunks until it has them all, and nothing slow is left to do.
   const bool is_under_way = std::ranges::any_of(unknown, is_large);
   if (is_under_way) look_for(store::Grace::sent);
-  if (!is_under_way || receipts.size() == unknown.size()) {
+  if (!is_under_way || (claim.is_final && receipts.size() == unknown.size())) {
     const Instant asked = Clock::now();
     look_for(store::Grace::named);
     for (const auto& [chunk, booleans] : receipts) sent_.add({account, chunk}, booleans, asked);

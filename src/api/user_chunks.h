@@ -29,6 +29,7 @@ class MissingChunks : public Error {
 struct Claim {
   std::set<store::ChunkRef> chunks;
   std::set<store::ChunkRef> booleans;  ///< Those that must hold only 0 and 1.
+  bool is_final = true;  ///< Otherwise they stay an upload under way, as the request will look for them again.
 
   void add(const store::Blob& blob) { chunks.insert(blob.chunks.begin(), blob.chunks.end()); }
   void add(const coordinator::StoredArray& array);

@@ -8,9 +8,6 @@
 
 namespace loomsplit::store {
 
-/// Long enough to stop a coordinator, and short enough that superseded checkpoints don't fill the disk.
-constexpr auto kHoldNewChunksFor = std::chrono::minutes(2);
-
 static Claim checkpoint_of(Grace grace, Claim claim) { return grace < Grace::of_attempt ? claim : kNoClaim; }
 
 /// Exclusive use of one chunk.
@@ -32,9 +29,11 @@ class LocalStore::Turn {
   const Digest digest_;
 };
 
-LocalStore::LocalStore(const NodeOptions& options) : options_(options), files_(options), cache_(options.cache_bytes) {
+LocalStore::LocalStore(const NodeOptions& options)
+    : options_(options), files_(options), hold_(options.directory), cache_(options.cache_bytes) {
   // The graces that the last process granted are forgotten, so assume the longest that safety rests on.
   protect_all({Clock::now() + options.lasting_grace, Clock::now() + options.brief_grace, SweepGuard::kEarlierHolders});
+  if (hold_.until() > Clock::now()) protect_all({hold_.until()});
 }
 
 void LocalStore::put(const Digest& digest, ByteView bytes, Grace grace, Claim claim) {
@@ -89,15 +88,14 @@ bool LocalStore::keep(const ChunkRef& chunk, Grace grace, Claim claim) {
 }
 
 void LocalStore::hold(Duration time) {
-  const Instant now = Clock::now();
-  {
-    // First, so that no chunk falls between this and the listing.
-    const std::lock_guard lock(mutex_);
-    holding_new_until_ = now + kHoldNewChunksFor;
-    held_until_ = now + time;
-  }
+  hold_.begin(time);  // First, so that no chunk falls between this and the listing.
   claims_.forget_all();
-  protect_all({now + time});
+  protect_all({hold_.until()});
+}
+
+uint64_t LocalStore::begin_sweep() {
+  hold_.age();
+  return guard_.begin_sweep(Clock::now());
 }
 
 std::vector<Digest> LocalStore::list(uint32_t shard) {
@@ -155,9 +153,10 @@ void LocalStore::protect(const Digest& digest, Grace grace, Claim claim) {
   const std::lock_guard lock(mutex_);
   guard_.protect(digest, protection);
   if (grace == Grace::named) guard_.drop_holder(digest, claim);
-  if (now >= holding_new_until_) return;
+  const std::optional<Instant> held_until = hold_.until_for_new_chunks();
+  if (!held_until) return;
   claims_.forget(digest);
-  guard_.protect(digest, {held_until_});
+  guard_.protect(digest, {*held_until});
 }
 
 void LocalStore::protect_all(const SweepGuard::Protection& protection) {

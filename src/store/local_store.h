@@ -7,6 +7,7 @@
 #include "base/lru_cache.h"
 #include "store/chunk_files.h"
 #include "store/claims.h"
+#include "store/hold.h"
 #include "store/sweep_guard.h"
 
 namespace loomsplit::store {
@@ -30,7 +31,7 @@ class LocalStore {
   void hold(Duration time);
 
   std::vector<Digest> list(uint32_t shard);
-  uint64_t begin_sweep() { return guard_.begin_sweep(Clock::now()); }
+  uint64_t begin_sweep();
   bool is_short_of_room() const { return files_.is_short_of_room(); }
   void hurry(uint64_t sweep, std::span<const Claim> attempts) {
     guard_.hurry(sweep, {attempts.begin(), attempts.end()});
@@ -54,14 +55,13 @@ class LocalStore {
 
   const NodeOptions options_;
   ChunkFiles files_;
+  Hold hold_;
   /// The verified chunks that were read last, so that many readers of one chunk cost one hash.
   LruCache<Digest, Bytes> cache_;
   SweepGuard guard_;
   Claims claims_;
 
   std::mutex mutex_;
-  Instant holding_new_until_;
-  Instant held_until_;
   std::condition_variable turn_ended_;
   absl::flat_hash_set<Digest> in_use_;
   /// Files whose last read failed. They count as missing, so that they are replaced, but the failure may pass.

@@ -67,6 +67,26 @@ TEST_F(UploadsTest, OnlyTheSenderMayNameAChunkAndOnlyWhileItIsThere) {
   EXPECT_FALSE(may_name("ada", array));
 }
 
+TEST_F(UploadsTest, AFullStoreKeepsAnUploadUntilItsRequestLooksForTheLastTime) {
+  const store::TestCluster hasty{1, {.named_grace = {}}};
+  store::Client client{hasty.refs, hasty.credentials};
+  UserChunks sent(client, etcd, {});
+  const Bytes data(1 << 20, 'x');
+  const ByteView piece = data;
+  Claim claim{.is_final = false};
+  claim.add(sent.put("ada", {&piece, 1}));
+  const auto removed_after_looking = [&] {
+    EXPECT_TRUE(sent.missing("ada", claim).empty());
+    return store::Maintenance(client)
+        .run([] { return std::vector<store::ChunkRef>(); }, {}, [] { return true; }, {},
+             [] { return std::vector<store::Claim>(); })
+        .copies_removed;
+  };
+  EXPECT_EQ(removed_after_looking(), 0);
+  claim.is_final = true;
+  EXPECT_EQ(removed_after_looking(), 1);
+}
+
 TEST_F(UploadsTest, SendingChunksAddsNothingToEtcdAndAnUploadsOwnerIsRemembered) {
   const auto array = send("ada", "abcd");
   const size_t keys = etcd.count(state::KeyRange::with_prefix(""));

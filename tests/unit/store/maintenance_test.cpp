@@ -77,6 +77,31 @@ TEST(Collection, SparesWhatWasStoredBeforeOrJustAfterAHold) {
   EXPECT_EQ(error_of([&] { Maintenance(client).hold(1); }), ErrorKind::unavailable);
 }
 
+TEST(Collection, AHoldOutlastsARestartAndThenEnds) {
+  TestCluster cluster(1, {.brief_grace = 0s, .lasting_grace = 0s});
+  const auto put = [&](ByteView bytes) { return Client(cluster.refs, cluster.credentials).put_chunk(bytes); };
+  const auto removed_after_restart = [&] {
+    cluster.start(0);
+    Client client(cluster.refs, cluster.credentials);
+    return maintain(client, {}).copies_removed;
+  };
+  Client client(cluster.refs, cluster.credentials);
+  put("before");
+  Maintenance(client).hold(3600);
+  Maintenance(client).hold(0);
+  EXPECT_EQ(removed_after_restart(), 0);
+  put("just after");
+  Client later(cluster.refs, cluster.credentials);
+  EXPECT_EQ(maintain(later, {}).copies_removed, 0);
+
+  const std::filesystem::path file = cluster.directory(0) / "HOLD";
+  write_file_durably(file, "damaged");
+  EXPECT_EQ(removed_after_restart(), 0);
+  write_file_durably(file, "loomsplit hold 1\n0 0\n");
+  EXPECT_EQ(removed_after_restart(), 2);
+  EXPECT_FALSE(std::filesystem::exists(file));
+}
+
 TEST(SweepGuard, SparesWhatHadGraceAtAnyTimeInTheSweep) {
   SweepGuard guard;
   const Instant start;

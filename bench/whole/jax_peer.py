@@ -20,10 +20,11 @@ class Namespace:
     """jax.numpy, with the loops and what else it lacks under Loomsplit's names."""
 
     def __getattr__(self, name: str) -> Any:
-        return getattr(jax.lax if name in ("while_loop", "fori_loop", "scan", "top_k") else jnp, name)
+        return getattr(jax.lax if name in ("while_loop", "fori_loop", "scan", "cond", "top_k") else jnp, name)
 
     segment_sum = staticmethod(jax.ops.segment_sum)
     logsumexp = staticmethod(jax.nn.logsumexp)
+    random = jax.random
 
 
 @dataclasses.dataclass

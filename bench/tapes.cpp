@@ -89,6 +89,31 @@ void cg() {
   update(shape, {p}, {4.0 * p - (sides + window(tall, {0, 0}, shape) + window(tall, {2, 0}, shape))});
 }
 
+/// Two of the passes of the main job on one worker of 32, once its rows are stacked.
+void stencil_and_dot() {
+  const Shape shape = {64, 128};
+  const Array p = input(shape), wide = op(Op::pad, {p, 0.0}, {0, 0, 1, 1});
+  const Array tall = op(Op::concatenate, {input({1, 128}), p, input({1, 128})}, {0});
+  const Array sides = window(wide, {0, 0}, shape) + window(wide, {0, 2}, shape);
+  const Array q = input(shape) * p - 1000.0 * (sides + window(tall, {0, 0}, shape) + window(tall, {2, 0}, shape));
+  output(op(Op::sum, {p * output(q)}, {1}));
+}
+
+void update_and_dot() {
+  const Array r = output(input({64, 128}, true) - 1e-30 * input({64, 128}));
+  output(op(Op::sum, {r * r}, {1}));
+}
+
+void ising() {
+  recorder.dtype = DType::float32;
+  const Shape shape = {128, 1024};
+  const Array s = input(shape), wide = op(Op::pad, {s, 0.0}, {1, 1, 1, 1});
+  const Array around = window(wide, {0, 1}, shape) + window(wide, {2, 1}, shape) + window(wide, {1, 0}, shape) +
+                       window(wide, {1, 2}, shape);
+  const Array flips = op(Op::less, {input(shape), op(Op::exp, {-0.8 * s * around})});
+  output(op(Op::where, {flips, op(Op::neg, {s}), s}));
+}
+
 void refine() {
   const Array target = 0.25 * (input({64}) + input({64}) + input({64}) + input({64})) + input({64});
   Array y = input({64}, true);
@@ -241,7 +266,7 @@ int main(int argc, char** argv) {
   const std::pair<std::string_view, void (*)()> blocks[] = {{"tidewell", [] { tidewell(128); }},
                                                             {"tidewell_2048", [] { tidewell(2048); }},
                                                             {"cg", cg},
-                                                            {"refine", refine},
+                                                            {"refine", refine},{"stencil_and_dot", stencil_and_dot},{"update_and_dot", update_and_dot},{"ising", ising},
                                                             {"nested", nested},
                                                             {"heat_3d", heat_3d},
                                                             {"adam_float32", adam_float32},

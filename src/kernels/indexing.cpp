@@ -32,11 +32,11 @@ KernelPtr make_take(const Signature& signature, auto row_of) {
     char* out = bytes(result);
     const char* in = bytes(operands[0]);
     for (int64_t o = 0; o < outer; ++o, in += length * size) {
-#pragma GCC unroll 4
-      for (const int64_t index : indices) {
+      const auto fetch = [=](int64_t index) { prefetch_row(in, index, size); };
+      for_each_index(indices, length * size, fetch, [&](int64_t index) {
         std::memcpy(out, in + row_of(index, length) * size, size);
         out += size;
-      }
+      });
     }
   });
 }

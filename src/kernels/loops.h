@@ -36,6 +36,11 @@ constexpr int64_t kMatmulWorkspaceBytes = 32 * 1024;
 /// `top_k` of one row, or false if this row is not one that it is quick for.
 using TopLoop = bool (*)(int64_t* out, const void* row, int64_t length, int64_t k);
 
+/// The stable order of some keys, or false if they are too many for it to be quick. It may write to the `kSpareKeys`
+/// after them.
+using OrderLoop = bool (*)(int64_t* order, int64_t* keys, int64_t count);
+constexpr int64_t kMostKeysToOrder = 192, kSpareKeys = 32;
+
 /// The first index from `from` on whose element is NaN or greater than element `bound`, or else `length`.
 using SearchLoop = int64_t (*)(const void* row, int64_t bound, int64_t from, int64_t length);
 
@@ -63,6 +68,7 @@ struct Loops {
   DotsLoop (*dots)(DType dtype);
   MatmulLoop (*matmul)(DType dtype);
   TopLoop (*top_few)(DType dtype);
+  OrderLoop order_few;
   SearchLoop (*first_above)(DType dtype);
   SlicesLoop (*slices)(DType dtype, bool interior);
   SparseRowsLoop (*sparse_rows)(DType dtype, DType index);

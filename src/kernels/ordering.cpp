@@ -56,16 +56,29 @@ void sort_entries(Entry* entries, Entry* spare, int64_t count) {
   }
 }
 
+/// Leaves the indices of the least `wanted` keys in `entries`, in order. There is room for twice the `count`.
+void order_by(auto key_at, int64_t count, int64_t wanted, Entry* entries, OrderLoop order_few) {
+  if (count <= kMostKeysToOrder) {
+    int64_t keys[kMostKeysToOrder + kSpareKeys], order[kMostKeysToOrder];
+    for (int64_t i = 0; i < count; ++i) keys[i] = static_cast<int64_t>(key_at(i)) ^ INT64_MIN;
+    if (order_few(order, keys, count)) {
+      for (int64_t i = 0; i < wanted; ++i) entries[i] = {static_cast<uint64_t>(keys[order[i]] ^ INT64_MIN), order[i]};
+      return;
+    }
+  }
+  for (int64_t i = 0; i < count; ++i) entries[i] = {key_at(i), i};
+  sort_entries(entries, entries + count, count);
+}
+
 template <class T>
-KernelPtr make_sort(AroundAxis shape, bool gives_indices) {
+KernelPtr make_sort(AroundAxis shape, bool gives_indices, OrderLoop order_few) {
   return kernel_from([=](void* result, Operands operands, void* workspace) {
     const auto [outer, length, inner] = shape;
     auto* entries = static_cast<Entry*>(workspace);
     for (int64_t line = 0; line < outer * inner; ++line) {
       const int64_t first = line / inner * length * inner + line % inner;
       const T* in = static_cast<const T*>(operands[0]) + first;
-      for (int64_t i = 0; i < length; ++i) entries[i] = {key_of(in[i * inner]), i};
-      sort_entries(entries, entries + length, length);
+      order_by([in, step = inner](int64_t i) { return key_of(in[i * step]); }, length, length, entries, order_few);
       if (gives_indices) {
         for (int64_t i = 0; i < length; ++i) static_cast<int64_t*>(result)[first + i * inner] = entries[i].index;
       } else {
@@ -75,20 +88,22 @@ KernelPtr make_sort(AroundAxis shape, bool gives_indices) {
   });
 }
 
-/// Collects what beats the k-th best so far, and sorts whenever it holds 2k, so most elements cost one comparison.
+int64_t room_for_top(int64_t k, int64_t length) {
+  return length <= std::min(8 * k, kMostKeysToOrder) ? length : std::min(2 * k, length);
+}
+
+/// Collects what beats the k-th best so far, and sorts whenever its room is full, so most elements cost one comparison.
 template <class T>
-KernelPtr make_top_k(AroundAxis shape, int64_t k, TopLoop top_few, SearchLoop first_above) {
+KernelPtr make_top_k(AroundAxis shape, int64_t k, TopLoop top_few, OrderLoop order_few, SearchLoop first_above) {
   return kernel_from([=](void* result, Operands operands, void* workspace) {
     auto* best = static_cast<Entry*>(workspace);
     auto* out = static_cast<int64_t*>(result);
     const T* in = static_cast<const T*>(operands[0]);
-    const int64_t length = shape.length, room = std::min(2 * k, length);
+    const int64_t length = shape.length, room = room_for_top(k, length);
     for (int64_t row = 0; row < shape.outer; ++row, in += length, out += k) {
       if (top_few != nullptr && top_few(out, in, length, k)) continue;
-      int64_t i = 0;
-      for (; i < room; ++i) best[i] = {~key_of(in[i]), i};
-      sort_entries(best, best + room, room);
-      while (i < length) {
+      order_by([in](int64_t i) { return ~key_of(in[i]); }, room, k, best, order_few);
+      for (int64_t i = room; i < length;) {
         const int64_t worst = best[k - 1].index;
         int64_t count = k;
         for (; i < length && count < room; ++i) {
@@ -107,7 +122,7 @@ KernelPtr make_top_k(AroundAxis shape, int64_t k, TopLoop top_few, SearchLoop fi
 size_t ordering_workspace(const Signature& signature) {
   const Shape& shape = signature.operands[0].shape;
   return 2 * sizeof(Entry) *
-         (signature.op == Op::top_k ? std::min(2 * signature.result.shape.back(), shape.back())
+         (signature.op == Op::top_k ? room_for_top(signature.result.shape.back(), shape.back())
                                     : shape[axis_of(signature)]);
 }
 
@@ -116,8 +131,8 @@ KernelPtr make_ordering(const Signature& signature, const Loops& loops) {
   return with_type(x.dtype, [&]<class T>() {
     if (signature.op == Op::top_k)
       return make_top_k<T>(around_axis(x.shape, x.shape.size() - 1), signature.result.shape.back(),
-                           loops.top_few(x.dtype), loops.first_above(x.dtype));
-    return make_sort<T>(around_axis(x.shape, axis_of(signature)), signature.op == Op::argsort);
+                           loops.top_few(x.dtype), loops.order_few, loops.first_above(x.dtype));
+    return make_sort<T>(around_axis(x.shape, axis_of(signature)), signature.op == Op::argsort, loops.order_few);
   });
 }
 

@@ -1,5 +1,6 @@
 // Updates at computed places, applied one after another.
 #include <algorithm>
+#include <bit>
 
 #include "graph/attributes.h"
 #include "kernels/accumulator.h"
@@ -15,6 +16,23 @@ T replace(T /*old*/, T update) {
   return update;
 }
 
+/// `scalar::minimum` or `maximum` with no branch, as none could be foreseen. All ones is a NaN.
+template <class T, bool kMax>
+T extreme(T old, T update) {
+  if constexpr (!Float<T>) return kMax ? std::max(old, update) : std::min(old, update);
+  using Lanes [[gnu::vector_size(16)]] = T;
+  const Lanes a{old}, b{update}, chosen = (kMax ? a > b : a < b) ? a : b;
+  const auto is_nan = a != a;  // NOLINT(misc-redundant-expression)
+  return std::bit_cast<Lanes>(std::bit_cast<decltype(is_nan)>(chosen) | is_nan)[0];
+}
+
+template <class T, T (*kCombine)(T, T), int kWidth>
+void combine_some(T* __restrict row, const T* __restrict update) {
+  T combined[kWidth];
+  for (int i = 0; i < kWidth; ++i) combined[i] = kCombine(row[i], update[i]);
+  std::copy_n(combined, kWidth, row);
+}
+
 /// The rows of a table that an array holds.
 struct Table {
   int64_t rows = 0, width = 1;
@@ -28,24 +46,31 @@ void combine_into(T* __restrict out, Table table, std::span<const Index> places,
                   MapLoop combine_rows) {
   constexpr int64_t kLongRow = 16;  // A shorter one isn't worth a call of a vector loop.
   const auto for_each = [&](auto width, auto combine) {
-#pragma GCC unroll 4
-    for (const int64_t place : places) {
+    const auto fetch = [=](int64_t place) {
+      prefetch_row(out, static_cast<uint64_t>(place) - table.first, width * sizeof(T));
+    };
+    for_each_index(places, table.rows * width * sizeof(T), fetch, [&](int64_t place) {
       const T* update = std::exchange(updates, updates + width);
       uint64_t row = static_cast<uint64_t>(place) - table.first;
       if (row >= static_cast<uint64_t>(table.rows)) [[unlikely]] {
         row = (table.from_end ? checked_from_either_end : checked)(place, table.all_rows) - table.first;
-        if (row >= static_cast<uint64_t>(table.rows)) continue;
+        if (row >= static_cast<uint64_t>(table.rows)) return;
       }
       combine(out + row * width, update);
-    }
-  };
-  const auto short_rows = [&](auto width) {
-    for_each(width, [=](T* __restrict row, const T* __restrict update) {
-      for (int64_t i = 0; i < width; ++i) row[i] = kCombine(row[i], update[i]);
     });
   };
-  if (table.width == 1) return short_rows(std::integral_constant<int64_t, 1>{});
-  if (table.width < kLongRow) return short_rows(table.width);
+  if (table.width == 1) {
+    return for_each(std::integral_constant<int64_t, 1>{},
+                    [](T* row, const T* update) { *row = kCombine(*row, *update); });
+  }
+  if (table.width < kLongRow) {
+    return for_each(table.width, [width = table.width](T* row, const T* update) {
+      if (width & 8) combine_some<T, kCombine, 8>(row, update);
+      if (width & 4) combine_some<T, kCombine, 4>(row + (width & 8), update + (width & 8));
+      if (width & 2) combine_some<T, kCombine, 2>(row + (width & 12), update + (width & 12));
+      if (width & 1) combine_some<T, kCombine, 1>(row + width - 1, update + width - 1);
+    });
+  }
   for_each(table.width, [&](T* row, const T* update) {
     combine_rows != nullptr ? combine_rows(row, row, update, nullptr, table.width)
                             : void(std::copy_n(update, table.width, row));
@@ -152,15 +177,15 @@ KernelPtr make_scatter(const Signature& signature, const Loops& loops) {
         case Op::scatter_mul:
           return make_combining<T, scalar::mul<T>, Index>(signature, rows(Op::mul));
         case Op::scatter_min:
-          return make_combining<T, scalar::minimum<T>, Index>(signature, rows(Op::minimum));
+          return make_combining<T, extreme<T, false>, Index>(signature, rows(Op::minimum));
         case Op::scatter_max:
-          return make_combining<T, scalar::maximum<T>, Index>(signature, rows(Op::maximum));
+          return make_combining<T, extreme<T, true>, Index>(signature, rows(Op::maximum));
         case Op::scatter:
           return make_combining<T, replace<T>, Index>(signature, nullptr);
         case Op::segment_sum:
           return make_segments<T, scalar::add<T>, Index>(signature, rows(Op::add), 0);
         case Op::segment_max:
-          return make_segments<T, scalar::maximum<T>, Index>(signature, rows(Op::maximum), kLeast<T>);
+          return make_segments<T, extreme<T, true>, Index>(signature, rows(Op::maximum), kLeast<T>);
         default:
           no_kernel(signature.op);
       }

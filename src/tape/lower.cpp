@@ -19,7 +19,8 @@ namespace {
 // Past these limits, arrays are copied rather than read through, which keeps a tape in proportion to its block.
 constexpr size_t kMostPieces = 12;
 constexpr uint32_t kMostUsesOfPieces = 32;
-constexpr int64_t kMostBoxes = 64;
+/// A loop may have one box for this many elements, within the two bounds.
+constexpr int64_t kElementsOfABox = 512, kBoxesOfAnyLoop = 64, kMostBoxes = 256;
 
 constexpr int64_t kShortestLargeRow = 128;
 
@@ -275,11 +276,22 @@ class Lowering {
     values_[root].ending == Ending::stack ? store_parts(root) : void(term_for(last));
   }
 
+  /// The windows of a stencil share one copy of the array that they are cut from.
+  void make_one_piece(ValueId value) {
+    const View*& view = states_[value].view;
+    if (view == nullptr || view->pieces.size() == 1) return;
+    const ValueId whole = listing_.operands(value)[0];
+    if (listing_.node(value).op != Op::slice || type_of(whole).elements() > 4 * type_of(value).elements())
+      return make_dense(value);
+    make_one_piece(whole);
+    view = &views_.emplace_back(make_view(value));
+  }
+
   void begin_group(ValueId root, ValueId last) {
     collect_terms(root, last);
-    if (loops_.boxes() <= kMostBoxes) return;
+    if (loops_.boxes() <= std::clamp(type_of(last).elements() / kElementsOfABox, kBoxesOfAnyLoop, kMostBoxes)) return;
     values_.for_each_member(root, [&](ValueId member) {
-      for (const ValueId operand : listing_.operands(member)) make_dense(operand);
+      for (const ValueId operand : listing_.operands(member)) make_one_piece(operand);
     });
     collect_terms(root, last);
   }

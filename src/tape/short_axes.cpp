@@ -14,6 +14,10 @@ constexpr uint32_t kLongestChain = 200;
 
 // What is worth unrolling for its own sake. Each element of a short last axis is loaded and stored alone.
 constexpr int64_t kShortRow = 12, kShortReducedRow = 16, kShortProductRow = 7, kFewProducts = 128;
+/// Stored components are written lane by lane, so a row that fills a vector is better left whole.
+constexpr int64_t kShortSpreadRow = 7;
+/// Each term of a wide product is a stream from memory, and the processor follows only so many.
+constexpr int64_t kMostStreams = 12;
 
 using kernels::product;
 
@@ -173,7 +177,7 @@ class Chooser {
     ShortAxes axes = unit_axes(shape);
     axes[rows] = shape[rows] <= kMostTerms;
     axes[columns] = shape[columns] <= kShortProductRow;
-    const bool is_wide = axes[rows] && shape[columns] > kMostTerms;
+    const bool is_wide = axes[rows] && shape[columns] > kMostTerms && operand_shape(value).back() <= kMostStreams;
     const bool is_narrow = axes[columns] && operand_shape(value).back() <= kShortReducedRow;
     if (!(is_wide || is_narrow) || products_of(value, axes) > kFewProducts) return std::nullopt;
     return axes;
@@ -184,7 +188,6 @@ class Chooser {
     const Shape& shape = node.type.shape;
     if (node.op == Op::matmul) return for_a_product(value);
     const ShortAxes last = axes_after_a_long_one(shape);
-    const bool has_short_rows = last != unit_axes(shape);
     if (is_reduction(node.op) || is_arg_reduction(node.op)) {
       const bool reduces_last_axis = std::ranges::count(node.attrs, operand_shape(value).size() - 1) > 0;
       const int64_t most = is_reduction(node.op) && reduces_last_axis ? kShortReducedRow : kMostTerms;
@@ -194,6 +197,7 @@ class Chooser {
       const auto is_spread = [&](ValueId operand) {
         return product(shape_of(operand)) > 1 && product(shape_of(operand)) < product(shape);
       };
+      const bool has_short_rows = short_row(shape, kShortSpreadRow) > 1;
       return has_short_rows && std::ranges::any_of(listing_.operands(value), is_spread) ? std::optional(last)
                                                                                         : std::nullopt;
     }

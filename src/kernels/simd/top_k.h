@@ -1,4 +1,5 @@
-// The greatest few of a row, with next to no branches: those of a sort would cost more than all its comparisons.
+// The greatest few of a row, and the order of a short one, with next to no branches: those of a sort would cost more
+// than all its comparisons.
 #pragma once
 
 #include "kernels/simd/vector.h"
@@ -69,6 +70,35 @@ bool top_few(int64_t* out, const void* in, int64_t length, int64_t k) {
     ranked[rank] = places[i];
   }
   __builtin_memcpy(out, ranked, k * sizeof *out);
+  return true;
+}
+
+/// Counts the keys that come before each, for several vectors of keys at once.
+inline bool order_few(int64_t* order, int64_t* keys, int64_t count) {
+  using Keys = Vector<int64_t>;
+  constexpr int kVectors = 4, kLanes = kWidth<int64_t>, kGroup = kVectors * kLanes;
+  if (count > kMostKeysToOrder * kGroup / kSpareKeys) return false;
+  for (int v = 0; v < kVectors; ++v) store(keys + count + v * kLanes, Keys{});
+  Keys lanes;
+  for (int lane = 0; lane < kLanes; ++lane) lanes[lane] = lane;
+  for (int64_t first = 0; first < count; first += kGroup) {
+    const int64_t end = lesser(first + kGroup, count);
+    Keys own[kVectors], ranks[kVectors] = {};
+    for (int v = 0; v < kVectors; ++v) own[v] = load(keys + first + v * kLanes);
+    const auto count_those = [&](int64_t from, int64_t to, auto precedes) {
+      for (int64_t j = from; j < to; ++j) {
+        for (int v = 0; v < kVectors; ++v) ranks[v] = precedes(splat(keys[j]), j, v) ? ranks[v] + 1 : ranks[v];
+      }
+    };
+    count_those(0, first, [&](Keys other, int64_t, int v) { return other <= own[v]; });
+    count_those(first, end, [&](Keys other, int64_t j, int v) {
+      return (other < own[v]) | ((other == own[v]) & (splat(j - first - v * kLanes) < lanes));
+    });
+    count_those(end, count, [&](Keys other, int64_t, int v) { return other < own[v]; });
+    int64_t places[kGroup];
+    for (int v = 0; v < kVectors; ++v) store(places + v * kLanes, ranks[v]);
+    for (int64_t i = first; i < end; ++i) order[places[i - first]] = i;
+  }
   return true;
 }
 

@@ -65,14 +65,19 @@ them and `0 * inf` gave NaN. Masking each product costs a pass, and an extra col
 after `indptr[-1]`, as SciPy's own unused room does, so no product reads them and `indptr` is SciPy's. At first `data` showed
 the spares as zeros, and an independent check got 0 from `(A + B).data.min()` where SciPy gives 3. Now a function that looks at a sum's
 entries takes their number from the examples, and the run checks it, and that none cancelled. That refuses some later patterns, but only
-for such functions. Two cases still differ in silence: a cancelled cell times an infinity, and cells that cancel in a sum which a loop
-or branch has passed on, since the state holds only the entries.
+for such functions.
+
+A cell that cancels stays stored, and gave NaN times an infinity. Skipping zeros in the kernels would cost every packed product a
+comparison, and pointing the cell at another column would make the indices depend on floats, so that the vector gathers. A matrix
+that may have such gaps now checks that no infinity or NaN is in a column that has one. That reads 9 bytes a row and sends nothing. A loop
+carries only the entries, so there any zero counts as a gap, and a body that first makes its state a sum is traced twice.
 
 `M *= c` could have changed the matrix under all its names, but not across a loop's iterations, so it is refused as for arrays.
 A bool COO matrix with a repeated entry is refused because SciPy itself gives 2 in a product and 1 after `tocsr()`.
 
-The comparison with SciPy can't ask for its order everywhere: `abs`, `power` and a change of dtype sort the entries there,
-and for COO differently from release to release. Here they keep the order.
+`abs`, `power` and a change of dtype sort and merge the entries in SciPy, and a sum of unsorted matrices comes in the order of a linked
+list. A function that then takes the entries checks that there was nothing to sort. For COO it is refused: SciPy 1.10 sorts by columns and
+1.17 by rows, and both skip that if a hidden flag is set.
 
 For `shard_map`, JAX's `vmap` rule for `all_to_all` broadcasts a shared block to a wrong shape, and that for `psum_scatter` takes one
 axis. Both are now written with `all_gather`, `psum` and `axis_index`, and every result's shape is checked against the jaxpr's.

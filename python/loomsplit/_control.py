@@ -1,7 +1,8 @@
 """Loops and branches.
 
-A Python scalar in a loop's state, or in a branch's results, takes its dtype from the other side. Only that makes a
-body be called twice: it has seen the scalar's first dtype, and may have done anything with it.
+A Python scalar in a loop's state, or in a branch's results, takes its dtype from the other side. That makes a body
+be called twice: it has seen the scalar's first dtype, and may have done anything with it. So does a sparse matrix that
+only the body makes a sum.
 """
 
 import contextlib
@@ -51,7 +52,13 @@ class _Slot(NamedTuple):
         if self.shape != other.shape or any(not side.weak and side.dtype != dtype for side in (self, other)):
             first, second = type_name(self.dtype, self.shape), type_name(other.dtype, other.shape)
             raise InvalidType(f"{path} must keep its shape and dtype, but is {first} and then {second}")
-        return _Slot(dtype, self.shape, self.weak and other.weak, self.matrix)
+        matrix = self.matrix and other.matrix and self.matrix.either(other.matrix)
+        return _Slot(dtype, self.shape, self.weak and other.weak, matrix)
+
+    @property
+    def traits(self) -> tuple[DType, tuple[bool, ...]]:
+        """What a function that was traced with it has relied on, besides its weakness."""
+        return self.dtype, self.matrix.doubts if self.matrix else ()
 
     def node(self, value: Operand) -> int:
         return convert(value.stored if self.matrix else value, self.dtype).node
@@ -61,7 +68,7 @@ class _Slot(NamedTuple):
 
     def value(self, trace: Trace, node: int) -> Any:
         if self.matrix:
-            return self.matrix.with_stored(Array(trace, node, self.dtype, (self.matrix.stored_count,)))
+            return self.matrix.passed_on(Array(trace, node, self.dtype, (self.matrix.stored_count,)))
         return Array(trace, node, self.dtype, self.shape, self.weak)
 
 
@@ -122,7 +129,7 @@ def _values(trace: Trace, nodes: Sequence[int], slots: Sequence[_Slot]) -> list[
 
 
 def _changes(before: Sequence[_Slot], after: Sequence[_Slot]) -> list[tuple[_Slot, _Slot]]:
-    return [(old, new) for old, new in zip(before, after) if (old.dtype, old.weak) != (new.dtype, new.weak)]
+    return [(old, new) for old, new in zip(before, after) if (old.traits, old.weak) != (new.traits, new.weak)]
 
 
 def _is_settled(changes: Sequence[tuple[_Slot, _Slot]], slots: Sequence[_Slot]) -> bool:
@@ -165,7 +172,7 @@ def trace_loop(
             nodes = _nodes(following, slots) + [array.node for array in added]
         changes, all_slots = _changes(traced_with, slots), slots + [_Slot.of(array) for array in added]
         settled, narrowed = _is_settled(changes, slots), trace.narrowings != narrowings
-        if settled and trace.stand_ins == stand_ins and not any(narrowed or a.dtype != b.dtype for a, b in changes):
+        if settled and trace.stand_ins == stand_ins and not any(narrowed or a.traits != b.traits for a, b in changes):
             nodes = trace.here().end_loop(nodes)
             break
         trace.builder.abandon()

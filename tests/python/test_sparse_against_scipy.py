@@ -121,6 +121,8 @@ def test_values(matrix, closed_over):
 def test_an_infinity_meets_only_the_entries_that_scipy_has(matrix):
     for seed in SEEDS:
         case = random_case([seed, *matrix.encode()], ["csr", "csc", "coo"], False, ["float64"])
+        for M in case[0].values() if "with_data" in matrix else ():
+            M.sum_duplicates()
         compare(matrix, ["M @ infinite(x)", "infinite(y) @ M", "M.multiply(infinite(D)).toarray()"], *case, "")
 
 
@@ -245,3 +247,43 @@ def test_scaling_in_place_stays_inside_its_loop_and_trace():
         local(lambda A: ls.fori_loop(0, 3, lambda i, x: step(i, A) @ x, np.ones(3)), A=EDGES)
     with pytest.raises(ls.Invalid, match="SciPy's own matrix"):
         local(lambda s: scaled_in_place(EDGES, s).toarray(), s=2.0)
+
+
+def looped(step, M):
+    return ls.fori_loop(0, 2, lambda _, M: step(M), M) if isinstance(M, ls.SparseMatrix) else step(step(M))
+
+
+def branched(first, second):
+    return ls.cond(ls.asarray(False), lambda: first, lambda: second) if isinstance(first, ls.SparseMatrix) else second
+
+
+HELPERS.update(looped=looped, branched=branched)
+CAUSES = "cancelled or been merged|SciPy would reorder|some of them are zero|call tocsr|two formats|repeats an entry"
+
+
+@pytest.mark.parametrize("closed_over", ["", "ABC"])
+@pytest.mark.parametrize("matrix", [
+    "A - B", "A - A", "A + A", "(A - B).T.tocsr().T", "(0 * (A + B))", "abs(A)", "abs(A - B)", "A.T.power(2).T",
+    "A.astype('float32')", "abs(A).tocsr()", "A.astype('float32') / 2", "A.T.tocsr().T", "looped(lambda M: M, A - B)",
+    "looped(lambda M: M - M, A)", "looped(abs, A)", "looped(lambda M, B=B: M - B, A + B)", "branched(A + B, A - B)",
+    "branched(A, A - A)", "looped(lambda M: with_data(M, lambda data: data + 1) - with_data(M, abs) * 2, A)",
+])
+def test_what_scipy_drops_or_reorders_gives_its_value_or_an_error(matrix, closed_over):
+    values = ["M @ infinite(x)", "infinite(y) @ M", "M @ infinite(D.T)", "(M * np.inf).toarray()", "M.data", "col(M)"]
+    answers = 0
+    for seed in SEEDS:
+        matrices, arrays = random_case([seed, *matrix.encode()], ["csr", "csr", "csc", "coo"], dtypes=["float64"])
+        for M in matrices.values():
+            M.data = np.ceil(M.data)
+            if seed % 2 or M.format == "coo":
+                M.sum_duplicates()
+        if "with_data" not in matrix:
+            compare(matrix, ["M @ x", "M.toarray()"], matrices, arrays, closed_over)
+        for value in values:
+            try:
+                with np.errstate(invalid="ignore"):
+                    compare(matrix, [value], matrices, arrays, closed_over)
+                answers += 1
+            except (ls.Invalid, ls.RunFailed) as error:
+                assert re.search(CAUSES, str(error))
+    assert answers > 0

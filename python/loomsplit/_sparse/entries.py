@@ -46,3 +46,18 @@ class Listing(NamedTuple):
     format: str = "csr"
     places: Callable[[], Array | None] = lambda: None  # Of each listed entry among the stored. `None` keeps the order.
     repeats: int = 0  # How many entries have been added to others of their cell.
+    refusal: str = ""  # Why SciPy's order can't be known.
+    conditions: tuple[Callable[[], None], ...] = ()  # Each checks something without which SciPy would have another.
+
+    def given(self, *conditions: Callable[[], None]) -> "Listing":
+        return self._replace(conditions=tuple(dict.fromkeys(self.conditions + conditions)))
+
+
+class Gaps(NamedTuple):
+    """Entries that are stored since shapes are static, but that SciPy has dropped: they cancelled, or were merged."""
+
+    mask: Callable[[], Array]
+    is_exact: bool  # Otherwise the mask has some of SciPy's own entries as well.
+
+    def changed(self, change: Callable[[Array], Array]) -> "Gaps":
+        return Gaps(lambda: change(self.mask()), self.is_exact)

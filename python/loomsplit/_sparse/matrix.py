@@ -12,20 +12,31 @@ import numpy.typing as npt
 
 from .._arguments import Ints, integer, integers, one_axis
 from .._array import Array, ArrayLike, Operand, apply, asarray, hoisted, is_weak, operand, shape_of, snapshot
-from .._dtypes import BOOL, INT64, DType, supported
+from .._dtypes import BOOL, FLOAT64, INT32, INT64, DType, supported
 from .._effects import check
-from .._elementwise import abs, add, divide, equal, less_equal, multiply, negative, power, subtract, where
+from .._elementwise import (
+    abs, add, divide, equal, invert, isfinite, less_equal, multiply, negative, not_equal, power, subtract, where,
+)
 from .._in_place import as_view, record_write
 from .._indexing import segment_sum, spmv, spmv_transposed
 from .._reductions import accumulable
 from .._scipy import (
     REPEATS_HAVE_NO_PLACE, Sparse, as_csr, count_repeats, entry_places, is_scipy_sparse, is_sparse, listed_format,
 )
-from .._shapes import arange, broadcast_to, pad, zeros
+from .._shapes import arange, broadcast_to, ones, pad, zeros
 from .._tracing import user_operator
 from ..errors import Invalid, InvalidType
-from .entries import Entries, Listing
-from .pattern import Pattern, union
+from .entries import Entries, Gaps, Listing
+from .pattern import Pattern, rises, union
+
+_MEETS_A_GAP = (
+    "an infinity or NaN meets a cell that has cancelled or been merged, which SciPy would drop; "
+    "work the matrix out with SciPy, and pass that"
+)
+_REORDERED = (
+    "the graph takes the entries of a matrix that SciPy would reorder, since it comes from one with unsorted or "
+    "repeated entries; call sum_duplicates() on that one"
+)
 
 
 class SparseMatrix(Sparse):
@@ -41,7 +52,7 @@ class SparseMatrix(Sparse):
         self._pattern, self._entries, self._listing = pattern, Entries(data), listing
         self._by_columns = False  # It is the transpose of what the pattern says.
         self._is_hinted = False
-        self._sum: SparseMatrix | None = None  # The sum that gave the pattern, from which SciPy drops what cancels.
+        self._gaps: Gaps | None = None
         self.dtype: DType = data.dtype
         self._given_dtype = self.dtype  # Small integers are stored widened, but multiply as what they were.
 
@@ -116,7 +127,25 @@ class SparseMatrix(Sparse):
         return self.with_stored(data)
 
     def with_stored(self, values: Operand) -> SparseMatrix:
-        return self._with(_entries=Entries(values), dtype=values.dtype, _given_dtype=values.dtype, _sum=None)
+        return self._with(_entries=Entries(values), dtype=values.dtype, _given_dtype=values.dtype, _gaps=None)
+
+    def passed_on(self, values: Array) -> SparseMatrix:
+        """As a loop or a branch gives it. Those carry only the entries, so any zero may be a gap."""
+        matrix = self.with_stored(values)
+        return matrix if self._gaps is None else matrix._with_gaps_at_zeros(is_exact=False)
+
+    def either(self, other: SparseMatrix) -> SparseMatrix:
+        """Has the doubts of both, for a loop or a branch that may give the one or the other."""
+        listing = self._listing.given(*other._listing.conditions)
+        if other._listing.refusal or other._listing.format != listing.format:
+            mixed = "a loop or branch gives this matrix in two formats, whose entries have two orders; use tocsr()"
+            listing = listing._replace(refusal=other._listing.refusal or mixed)
+        return self._with(_listing=listing, _gaps=self._gaps or other._gaps)
+
+    @property
+    def doubts(self) -> tuple[bool, ...]:
+        """What is traced for this matrix, and not for a plain one."""
+        return self._gaps is not None, bool(self._listing.conditions), bool(self._listing.refusal)
 
     def copy(self) -> SparseMatrix:
         return self._with(_entries=Entries(self.stored.copy()))
@@ -124,15 +153,20 @@ class SparseMatrix(Sparse):
     def astype(self, dtype: npt.DTypeLike) -> SparseMatrix:
         if supported(dtype) == BOOL != self.dtype:
             return self._mapped_by_cell(Array.astype, dtype)
-        return self._mapped(Array.astype, dtype)
+        converted = self._mapped(Array.astype, dtype)
+        return converted if np.dtype(dtype) == self._given_dtype else converted._tidied()
 
     def tocsr(self) -> SparseMatrix:
         """Stored by rows. For a transpose that costs a sort before the loops, and makes each product quicker."""
+        listing = Listing(conditions=self._listing.conditions)
         if not self._by_columns:
-            return (self if self._listing.format == "csr" else self.copy())._with(_listing=Listing())
+            return (self if self._listing.format == "csr" else self.copy())._with(_listing=listing)
+        if self._listing.format == "csc":  # SciPy keeps its order.
+            listing = listing.given(self._expect_canonical)
         pattern, order = self._pattern.transposed()
         entries = Entries(_derived(Array.take, self.stored, order))
-        return self._with(_pattern=pattern, _entries=entries, _listing=Listing(), _by_columns=False)
+        gaps = self._gaps and self._gaps.changed(lambda mask: _derived(Array.take, mask, order))
+        return self._with(_pattern=pattern, _entries=entries, _listing=listing, _by_columns=False, _gaps=gaps)
 
     def toarray(self) -> Array:
         def scatter(data: Array, rows: Array, columns: Array) -> Array:
@@ -195,7 +229,8 @@ class SparseMatrix(Sparse):
         return self._scaled(multiply, _scalar(scalar))
 
     def __truediv__(self, scalar: ArrayLike) -> SparseMatrix:
-        return self._scaled(divide, _scalar(scalar))
+        quotient = self._scaled(divide, _scalar(scalar))
+        return quotient if self._given_dtype == FLOAT64 else quotient._tidied()  # SciPy calls `astype` first.
 
     def __imul__(self, scalar: ArrayLike) -> SparseMatrix:
         return self._replaced_by(self * scalar, "*=")
@@ -265,14 +300,47 @@ class SparseMatrix(Sparse):
     def _places(self) -> Array | None:
         if self._listing.repeats:
             raise Invalid(REPEATS_HAVE_NO_PLACE)
+        if self._listing.refusal:
+            raise Invalid(self._listing.refusal)
         places = self._listing.places()
         return places if places is None else self._first_of(places)
 
     def _expect_scipys_cells(self) -> None:
-        if self._sum is not None:
-            in_use = self._sum._pattern.without_spares
-            none_cancel = _derived(lambda x: in_use(x.astype(BOOL), True).all(), self._sum.stored)
+        for expect in self._listing.conditions:
+            expect()
+        if self._gaps is not None:
+            none_cancel = _derived(lambda gaps: invert(gaps.any()), self._gaps.mask())
             check(none_cancel, "the graph takes the entries of a sum of matrices, but some of them are zero")
+
+    def _expect_canonical(self) -> None:
+        """A COO matrix always is, once SciPy has compressed it."""
+        if self._pattern.is_merged or self._listing.format == "coo":
+            return
+        places = self._listing.places() if self._listing.format == "csc" else None
+        if places is None:
+            return check(self._pattern.is_canonical(), _REORDERED)
+
+        def by_columns(rows: Array, columns: Array, places: Array) -> Array:
+            return rises((columns * self._pattern.shape[0] + rows).take(places))
+
+        return check(_derived(by_columns, self._pattern.rows(), self._pattern.columns(), places), _REORDERED)
+
+    def _tidied(self) -> SparseMatrix:
+        """SciPy has called `sum_duplicates` on it."""
+        if self._listing.format != "coo":
+            return self._with(_listing=self._listing.given(self._expect_canonical))
+        unknown = "SciPy's releases differ in how abs, power and a new dtype order a COO matrix; call tocsr() first"
+        return self._with(_listing=self._listing._replace(repeats=0, refusal=unknown))
+
+    def _with_gaps_at_zeros(self, is_exact: bool) -> SparseMatrix:
+        """A cell with several entries may have cancelled though none is zero."""
+        pattern, stored = self._pattern, self.stored.copy()
+
+        def mask(data: Array, is_canonical: Array) -> Array:
+            return pattern.without_spares(equal(data, 0) | ~is_canonical)
+
+        gaps = Gaps(lambda: _derived(mask, stored, pattern.is_canonical()), is_exact and pattern.is_merged)
+        return self._with(_gaps=gaps)
 
     def _count(self) -> int:
         self._expect_scipys_cells()
@@ -303,7 +371,8 @@ class SparseMatrix(Sparse):
     def _sorted(self, by_columns: bool) -> SparseMatrix:
         """Listed by rows or by columns."""
         crosswise = Listing("csc", lambda: self._pattern.transposed()[1])
-        return self._with(_listing=Listing() if by_columns == self._by_columns else crosswise)
+        listing = Listing() if by_columns == self._by_columns else crosswise
+        return self._with(_listing=listing.given(*self._listing.conditions))
 
     def _replaced_by(self, result: SparseMatrix, symbol: str) -> SparseMatrix:
         """As for an array, only the name is bound anew, and any later use of these entries is refused."""
@@ -311,7 +380,7 @@ class SparseMatrix(Sparse):
         return result.astype(self.dtype) if result.dtype.kind == self.dtype.kind else result
 
     def _mapped(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
-        return self.with_stored(_derived(function, self.stored, *others))._with(_sum=self._sum)
+        return self.with_stored(_derived(function, self.stored, *others))._with(_gaps=self._gaps)
 
     def _promoted(self, other: DType) -> SparseMatrix:
         dtype = _widened(np.promote_types(self._given_dtype, other))
@@ -320,32 +389,53 @@ class SparseMatrix(Sparse):
     def _scaled(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
         """The factor comes last. SciPy drops what cancels in a sum, so that stays zero even times an infinity."""
         matrix = self if is_weak(others[-1]) else self._promoted(others[-1].dtype)
-        if not self._pattern.has_spares:
-            return matrix._mapped(function, *others)
-        return matrix._mapped(lambda data, *rest: where(equal(data, 0), False, function(data, *rest)), *others)
+        scaled = matrix._mapped(function, *others)
+        if self._gaps is None or scaled.dtype.kind != "f":
+            return scaled
+        if self._gaps.is_exact:
+            return scaled._mapped(lambda data, gaps: where(gaps, 0, data), self._gaps.mask())
+        check(_derived(lambda x, gaps: where(gaps, isfinite(x), True), scaled.stored, self._gaps.mask()), _MEETS_A_GAP)
+        return scaled
 
     def _mapped_by_cell(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
         """For a function that isn't linear: it gets the sum of a cell's entries, in the place of the first."""
-        if (firsts := self._pattern.firsts()) is None:
-            return self._mapped(function, *others)
+        if self._listing.format == "coo" or (firsts := self._pattern.firsts()) is None:
+            return self._mapped(function, *others)._tidied()
 
         def of_sums(data: Array, firsts: Array, *others: Operand) -> Array:
             sums = zeros(len(data), data.dtype).at[firsts].add(data)
             return where(equal(firsts, arange(len(data))), function(sums, *others), False)
 
-        return self._mapped(of_sums, firsts, *others)
+        merged = _derived(lambda firsts: not_equal(firsts, arange(len(firsts))), firsts)
+        gaps = Gaps(lambda: merged, is_exact=True)
+        if self._gaps is not None:
+            gaps = self._gaps.changed(lambda mask: _derived(Array.__or__, merged, mask))
+        return self._mapped(of_sums, firsts, *others)._with(_gaps=gaps)._tidied()
 
     def _times(self, x: Array) -> Array:
         """Each row's products are added in their stored order, whichever of these ways is taken."""
         if self.dtype == x.dtype == BOOL:
             return self._times(x.astype(INT64)).astype(BOOL)
         data = self._promoted(x.dtype).stored
+        if self._gaps is not None and x.dtype.kind == "f":
+            check(isfinite(x) | self._columns_without(self._gaps).reshape(len(x), *[1] * (x.ndim - 1)), _MEETS_A_GAP)
         x = x.astype(data.dtype)
         if not self._by_columns:
             product = spmv(self._pattern.indptr, self._pattern.indices, data, x)
         else:
             product = spmv_transposed(self._pattern.indptr, self._pattern.indices, data, x, self.shape[0])
         return apply("shard", [product], [0]) if self._is_hinted else product
+
+    def _columns_without(self, gaps: Gaps) -> Array:
+        """By a product, which is divided among the workers as the matrix is."""
+
+        def uncounted(mask: Array, indptr: Array, indices: Array) -> Array:
+            marks, (height, width) = mask.astype(INT32), self._pattern.shape
+            if self._by_columns:
+                return equal(spmv(indptr, indices, marks, ones(width, INT32)), 0)
+            return equal(spmv_transposed(indptr, indices, marks, ones(height, INT32), width), 0)
+
+        return _derived(uncounted, gaps.mask(), asarray(self._pattern.indptr), asarray(self._pattern.indices))
 
 
 def _derived(function: Callable[..., Array], *operands: Operand) -> Array:
@@ -426,6 +516,8 @@ def _combined(function: Callable[[Any, Any], Array], a: Any, b: Any) -> SparseMa
     if a.shape != b.shape:
         raise Invalid(f"{a!r} and {b!r} must have the same shape")
     by_columns, (a, b) = a._compression() == "csc", (a._promoted(b._given_dtype), b._promoted(a._given_dtype))
+    # SciPy lists the sum in the order of its cells only if both terms are listed so.
+    listing = a._listing.given(*b._listing.conditions, a._expect_canonical, b._expect_canonical)
     if a._by_columns != b._by_columns:
         a, b = a.tocsr(), b.tocsr()
     pattern, *places = union(a._pattern, b._pattern)
@@ -435,8 +527,8 @@ def _combined(function: Callable[[Any, Any], Array], a: Any, b: Any) -> SparseMa
 
     parts = [x.stored if at is None else _derived(spread, x.stored, at) for x, at in zip((a, b), places)]
     total: SparseMatrix = a.with_stored(_derived(function, *parts))
-    total = total._with(_pattern=pattern, _is_hinted=a._is_hinted or b._is_hinted)
-    return total._with(_sum=total.copy())._sorted(by_columns)
+    total = total._with(_pattern=pattern, _is_hinted=a._is_hinted or b._is_hinted, _listing=listing)
+    return total._with_gaps_at_zeros(is_exact=True)._sorted(by_columns)
 
 
 def sparse_operator(function: str, a: Any, b: Any) -> SparseMatrix | Array:
@@ -451,5 +543,5 @@ def sparse_operator(function: str, a: Any, b: Any) -> SparseMatrix | Array:
         matrix, scalar = (a, b) if is_sparse(a) else (b, a)
         return as_matrix(matrix)._scaled(multiply, _scalar(scalar))
     if function == "divide" and is_sparse(a):
-        return as_matrix(a)._scaled(divide, _scalar(b))
+        return as_matrix(a).__truediv__(b)
     raise InvalidType(f"{function} can't take a sparse matrix; use A.data or A.toarray()")

@@ -29,6 +29,7 @@ class Pattern:
         """Spares fill the room of a sum after `indptr[-1]`, where products don't look. They may hold any value."""
         self.indptr, self.indices, self.shape, self.nnz = indptr, indices, shape, len(indices)
         self.has_spares, self._is_trusted = has_spares, True
+        self.is_merged = has_spares  # It is known that each row's columns rise.
 
     @staticmethod
     def of_user(indptr: Array, indices: Array, shape: tuple[int, int]) -> Pattern:
@@ -96,6 +97,10 @@ class Pattern:
     def columns(self) -> Array:
         return _once("columns", lambda: asarray(self.indices).astype(INT64), self)
 
+    def is_canonical(self) -> Array:
+        """Whether each row's columns rise, which leaves SciPy nothing to sort or merge."""
+        return asarray(True) if self.is_merged else _once("canonical", lambda: rises(self.cells()), self)
+
     def firsts(self) -> Array | None:
         """For each entry, the place of the first entry of its cell. `None` if it is known that no cell has two."""
 
@@ -108,7 +113,7 @@ class Pattern:
             order = argsort(cells)
             return zeros(self.nnz, INT64).at[order].set(order.take(_first_equals(cells.take(order))))
 
-        return _once("firsts", of_constants if self.is_constant else traced, self)
+        return None if self.is_merged else _once("firsts", of_constants if self.is_constant else traced, self)
 
     def transposed(self) -> tuple[Pattern, Array]:
         """The transpose's pattern, and for each of its entries the place of that entry here."""
@@ -159,6 +164,7 @@ def _merge_constants(first: Pattern, second: Pattern) -> Union:
     distinct, places = np.unique(cells, return_inverse=True)
     rows, columns = np.divmod(distinct, max(width, 1))
     pattern = Pattern.of_constants(_starts(rows, height), columns, first.shape)
+    pattern.is_merged = True
     return Union(pattern, asarray(places[:first.nnz]), asarray(places[first.nnz:]))
 
 
@@ -175,6 +181,10 @@ def _merge(first: Pattern, second: Pattern) -> Union:
     pattern = Pattern(_traced_starts(rows, height).astype(dtype), columns.astype(dtype), first.shape, has_spares=True)
     pattern.like(lambda: np.union1d(first.example_cells(), second.example_cells()))
     return Union(pattern, places[:first.nnz], places[first.nnz:])
+
+
+def rises(numbers: Array) -> Array:
+    return (numbers[:-1] < numbers[1:]).all()
 
 
 def _spare_cell(shape: tuple[int, int]) -> int:

@@ -20,7 +20,7 @@ from .errors import LoomsplitError, Invalid, Unavailable
 CHUNK_BYTES = 4 << 20
 _CHUNKS_PER_REQUEST = 64
 _PARALLEL = 16
-_UPLOAD_ROUNDS = 4  # The first chunks of a very slow upload can expire before it ends.
+_UPLOAD_ROUNDS = 5  # The first chunks of a very slow upload can expire before it ends.
 
 T = TypeVar("T")
 R = TypeVar("R")

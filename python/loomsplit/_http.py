@@ -57,7 +57,7 @@ def segment(name: str) -> str:
 
 def _error_from(problem: Json) -> Exception:
     if problem["kind"] == "missing_chunks":
-        return MissingChunks(problem["missing"])
+        return MissingChunks(problem["missing"][: problem.get("urgent")])
     return _ERRORS.get(problem["kind"], LoomsplitError)(problem["message"])
 
 

@@ -50,7 +50,9 @@ net::HttpResponse answer_current_exception(bool authenticated) {
   } catch (const MissingChunks& error) {
     Json hashes = Json::array();
     for (const store::ChunkRef& chunk : error.chunks) hashes.push_back(store::to_hex(chunk.digest));
-    return failure(409, {{"kind", "missing_chunks"}, {"message", error.what()}, {"missing", std::move(hashes)}});
+    Json problem{{"kind", "missing_chunks"}, {"message", error.what()}, {"missing", std::move(hashes)}};
+    if (error.urgent > 0) problem["urgent"] = error.urgent;
+    return failure(409, std::move(problem));
   } catch (const StaleLease& error) {
     return failure(412, {{"kind", "stale_lease"}, {"message", error.what()}});
   } catch (const Error& error) {

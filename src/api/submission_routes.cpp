@@ -20,6 +20,8 @@ constexpr size_t kMaxListedChunks = 2'000'000;
 /// Inputs that come with their data.
 constexpr size_t kMaxEnclosedBytes = size_t{64} << 10;
 constexpr size_t kMaxEnclosedInputs = 16'384;
+/// Less takes no longer to upload than another try does.
+constexpr uint64_t kLeastOverlappedBytes = uint64_t{16} << 20;
 
 coordinator::RunOptions options_from(const Json& body) {
   const coordinator::RunOptions options{.workers = optional_field<uint32_t>(body, "workers"),
@@ -72,12 +74,13 @@ class Batch {
   std::vector<Submission> check() {
     // Reading a new graph can take longer than a full store keeps what a request has named.
     claim_.is_final = services_.graphs.knows(shared_.graph);
-    find_chunks();
-    if (const auto client = client_release(call_, shared_.graph)) {
-      reference::require_same_bits(*client, reference::this_release());
+    try {
+      find_chunks();
+    } catch (MissingChunks& missing) {
+      overlap_with_compiling(missing);
+      throw;
     }
-    for (const Submission& submission : submissions_)
-      services_.graphs.check(submission.graph, submission.inputs, call_.caller.user);
+    check_graph();
     if (!std::exchange(claim_.is_final, true)) find_chunks();
     services_.chunks.put_enclosed(call_.account, enclosed_);
     return std::move(submissions_);
@@ -89,6 +92,34 @@ class Batch {
   }
 
  private:
+  void check_graph() const {
+    if (const auto client = client_release(call_, shared_.graph)) {
+      reference::require_same_bits(*client, reference::this_release());
+    }
+    for (const Submission& submission : submissions_)
+      services_.graphs.check(submission.graph, submission.inputs, call_.caller.user);
+  }
+
+  /// No plan depends on floats. So the rest is asked for first, and is compiled while they travel.
+  void overlap_with_compiling(MissingChunks& missing) const {
+    const Submission& first = submissions_.front();
+    Claim for_plans;
+    for_plans.add(first.graph);
+    for (const auto& [name, array] : first.inputs) {
+      if (!is_float(array.type.dtype)) for_plans.add(array.blob);
+    }
+    const auto later = std::ranges::stable_partition(
+        missing.chunks, [&](const store::ChunkRef& chunk) { return for_plans.chunks.contains(chunk); });
+    if (store::Blob{{later.begin(), later.end()}}.bytes() < kLeastOverlappedBytes) return;
+    missing.urgent = missing.chunks.size() - later.size();
+    if (missing.urgent > 0) return;
+    check_graph();
+    std::map<store::ChunkRef, Bytes> enclosed = enclosed_;
+    std::erase_if(enclosed, [&](const auto& entry) { return !for_plans.chunks.contains(entry.first); });
+    services_.chunks.put_enclosed(call_.account, enclosed);
+    services_.runs.foresee(call_.caller, first);
+  }
+
   void count(const store::Blob& blob) {
     listed_chunks_ += 1 + blob.chunks.size();
     require(listed_chunks_ <= kMaxListedChunks, "the runs of one request may list {} chunks in all", kMaxListedChunks);

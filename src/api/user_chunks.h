@@ -23,6 +23,7 @@ class MissingChunks : public Error {
         chunks(std::move(missing)) {}
 
   std::vector<store::ChunkRef> chunks;
+  size_t urgent = 0;  ///< The request is worth repeating as soon as so many of them have been sent.
 };
 
 /// The chunks that a request names by their hashes.

@@ -37,6 +37,8 @@ std::string header_word(std::string_view what, const std::string& text) {
   for (const Json& hash : api::list_field(problem, "missing")) {
     wanted.digests.push_back(store::digest_from_hex(api::convert<std::string>(hash, "missing")));
   }
+  if (const auto urgent = api::optional_field<uint32_t>(problem, "urgent"); urgent && *urgent < wanted.digests.size())
+    wanted.digests.resize(*urgent);
   throw wanted;
 }
 

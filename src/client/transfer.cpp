@@ -14,7 +14,7 @@ using store::ChunkRef;
 
 constexpr size_t kParallel = 16;
 /// The first chunks of a very slow upload can expire before it ends.
-constexpr int kUploadRounds = 4;
+constexpr int kUploadRounds = 5;
 
 /// Neighbouring chunks that travel in one request.
 struct Group {

@@ -34,7 +34,7 @@ struct Coordinator::Parts {
       : etcd(options.etcd),
         store(options.storage_nodes, options.credentials, {.near = options.name}),
         store_watch(options.storage_nodes, options.credentials),
-        compilers(options.compiler, options.storage_nodes, options.credentials, options.policy),
+        compilers(options.compiler, options.storage_nodes, options.credentials, options.policy, options.name),
         driver(checked(options.policy), etcd, store, compilers, options.black_box),
         workers(options.listen, options.credentials,
                 [this](const auto& channel) {

@@ -31,6 +31,9 @@ class RunService {
     return receipt.run;
   }
 
+  /// Starts to compile for a submission whose inputs of floats are still on their way. The rest must be the caller's.
+  virtual void foresee(const Caller& caller, const Submission& submission) = 0;
+
   /// If this repeats a submission that has taken effect, its receipts. It needn't be valid any longer.
   virtual std::optional<std::vector<Receipt>> earlier_receipts(const Change& change) = 0;
 

@@ -50,8 +50,11 @@ void Courier::work(const std::stop_token& stop) {
   while (const std::optional<Parcel> parcel = next(stop)) {
     if (peers_.avoids(parcel->home)) continue;
     try {
-      const SharedBytes bytes = store_.read({parcel->put.digest, parcel->bytes});
-      call(peers_, parcel->home, encode_request(parcel->put, *bytes), stop);
+      const auto& [digest, grace, claim] = parcel->put;
+      const ChunkRef chunk{digest, parcel->bytes};
+      // A process on that machine may have needed it sooner.
+      if (call(peers_, parcel->home, encode_request(KeepRequest{{chunk}, grace, claim}), stop) == "\1") continue;
+      call(peers_, parcel->home, encode_request(parcel->put, *store_.read(chunk)), stop);
     } catch (const Error& error) {
       spdlog::debug("a third copy is left to repair: {}", error.what());
     }

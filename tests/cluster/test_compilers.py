@@ -1,6 +1,7 @@
 """A graph that harms the compiler fails its own run, and no other."""
 
 import contextlib
+import re
 import signal
 
 import numpy as np
@@ -9,6 +10,7 @@ import pytest
 from launch_support import alive, eventually
 
 import loomsplit as ls
+from loomsplit._chunks import Outbox
 
 MIB = 2**20
 INPUTS = {"x": np.ones(64)}
@@ -92,6 +94,26 @@ def test_a_hung_compiler_holds_up_nobody_and_ends_on_cancel(large, job):
         assert ls.connect(cluster.url, user="third").submit(small, INPUTS).result(60)["x"][0] == 2
         run.cancel()
         eventually(lambda: not alive([hung]))
+
+
+def test_a_graph_is_compiled_while_its_floats_are_uploaded(monkeypatch):
+    rng = np.random.default_rng(0)
+    inputs = {"x": rng.random(3 * MIB), "i": rng.integers(0, 3 * MIB, MIB)}
+    graph = ls.trace(lambda x, i: {"y": ls.max(ls.shard(x, 2)[i])}, **inputs)
+    upload, uploaded = Outbox._upload, []
+    with ls.LocalCluster(workers=2) as cluster:
+
+        def compiles():
+            return int(re.search(r"^loomsplit_compiles_total (\d+)", cluster.metrics(), re.M)[1])
+
+        def wait_for_the_compiler(outbox, chunks):
+            uploaded.append(sum(len(chunk.data) for chunk in chunks) // MIB)
+            eventually(lambda: compiles() == len(uploaded) - 1)
+            upload(outbox, chunks)
+
+        monkeypatch.setattr(Outbox, "_upload", wait_for_the_compiler)
+        assert cluster.submit(graph, inputs, workers=2).result(60)["y"] == inputs["x"][inputs["i"]].max()
+        assert (uploaded, compiles()) == ([8, 24], 1)
 
 
 @pytest.mark.parametrize(

@@ -33,8 +33,9 @@ constexpr Duration kKeptIdleFor = 5s;
 constexpr int kMostCrowding = 3;
 constexpr size_t kHelperThreads = 4;
 
-Access access_to(const std::vector<store::NodeRef>& storage_nodes, const net::Credentials& credentials) {
-  Access access{storage_nodes, credentials.secret()};
+Access access_to(const std::vector<store::NodeRef>& storage_nodes, const std::string& machine,
+                 const net::Credentials& credentials) {
+  Access access{storage_nodes, machine, credentials.secret()};
   if (const auto& tls = credentials.tls()) access.tls = {tls->ca, tls->certificate, tls->key};
   return access;
 }
@@ -245,8 +246,8 @@ class Compilers::Impl {
 };
 
 Compilers::Compilers(Command command, const std::vector<store::NodeRef>& storage_nodes,
-                     const net::Credentials& credentials, const Policy& policy)
-    : impl_(std::make_unique<Impl>(std::move(command), access_to(storage_nodes, credentials), policy)) {}
+                     const net::Credentials& credentials, const Policy& policy, const std::string& machine)
+    : impl_(std::make_unique<Impl>(std::move(command), access_to(storage_nodes, machine, credentials), policy)) {}
 
 Compilers::~Compilers() = default;
 

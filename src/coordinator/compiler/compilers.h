@@ -14,9 +14,9 @@ namespace loomsplit::coordinator {
 /// Thread-safe. A job fails as `internal` if it passes the policy's limits, or if its process dies twice.
 class Compilers {
  public:
-  /// The command must call `compiler::serve` on its standard input.
+  /// The command must call `compiler::serve` on its standard input. A storage node named `machine` is this machine's.
   Compilers(Command command, const std::vector<store::NodeRef>& storage_nodes, const net::Credentials& credentials,
-            const Policy& policy);
+            const Policy& policy, const std::string& machine = {});
   ~Compilers();
 
   /// Calls `done` on some other thread, unless the errand is stopped first.

@@ -12,10 +12,11 @@ namespace loomsplit::coordinator::compiler {
 /// The first message, which has no answer.
 struct Access {
   std::vector<store::NodeRef> storage_nodes;
+  std::string machine;
   std::string secret;
   std::optional<std::array<std::string, 3>> tls;  ///< As in `net::TlsFiles`.
 
-  void serialize(auto& archive) { archive(storage_nodes, secret, tls); }
+  void serialize(auto& archive) { archive(storage_nodes, machine, secret, tls); }
 };
 
 /// For a submission, which can't wait for the checksum of a very large file.

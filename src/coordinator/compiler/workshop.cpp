@@ -8,6 +8,7 @@
 #include "coordinator/compiler/loop_states.h"
 #include "graph/file.h"
 #include "graph/prune.h"
+#include "store/mapped_blob.h"
 
 namespace loomsplit::coordinator::compiler {
 namespace {
@@ -53,7 +54,8 @@ net::Credentials credentials_of(const Access& access) {
 /// Keeps the last graph and its indices, since one run brings several jobs.
 class Workshop {
  public:
-  explicit Workshop(const Access& access) : store_(access.storage_nodes, credentials_of(access)) {}
+  explicit Workshop(const Access& access)
+      : store_(access.storage_nodes, credentials_of(access), {.near = access.machine}) {}
 
   template <class Kind>
   Bytes answer(const Kind& job) {
@@ -90,10 +92,12 @@ class Workshop {
     if (inputs != indices_from_) {
       indices_from_.clear();
       indices_.clear();
-      for (const auto& [input, blob] : inputs) indices_[input] = store_.read(blob);
+      for (const auto& [input, blob] : inputs) indices_.try_emplace(input, store_, blob);
       indices_from_ = inputs;
     }
-    return {indices_.begin(), indices_.end()};
+    partition::KnownInputs known;
+    for (const auto& [input, blob] : indices_) known[input] = blob.bytes();
+    return known;
   }
 
   /// A full store is no fault of the run's, which waits for room.
@@ -108,7 +112,7 @@ class Workshop {
   store::Client store_;
   std::optional<OpenGraph> graph_;
   IndexInputs indices_from_;
-  std::map<uint32_t, Bytes> indices_;
+  std::map<uint32_t, store::MappedBlob> indices_;
 };
 
 std::optional<Bytes> receive(int socket) {

@@ -15,6 +15,8 @@ constexpr size_t kLookAhead = 4;
 /// Time enough for a run that has moved to have its new workers.
 constexpr Duration kBetweenMoves = std::chrono::seconds(1);
 constexpr Duration kReviewEvery = std::chrono::milliseconds(250);
+/// No run can be cancelled to end such a compile.
+constexpr Duration kForeseenFor = std::chrono::minutes(1);
 
 std::string in_words(Shortage shortage, const Demand& demand) {
   const std::string where = fmt::format("on {} worker{}{}", demand.width, demand.width == 1 ? "" : "s",
@@ -104,6 +106,7 @@ void Admission::tick() {
   const Instant now = context_.now();
   if (now < next_review_) return;
   next_review_ = now + kReviewEvery;
+  std::erase_if(foreseen_, [&](const auto& entry) { return now >= entry.second.second; });
   if (context_.queue.size() == 0) {
     blocked_.clear();
     reservation_.reset();
@@ -132,6 +135,26 @@ void Admission::tick() {
     return replan(context_, *run, cluster_, placement);
   };
   if (std::ranges::any_of(due, moves)) moved_ = now;
+}
+
+void Admission::foresee(const std::string& user, call::Foresee submission) {
+  const auto& [wish, until] = foreseen_[user] = {Wish(), context_.now() + kForeseenFor};
+  const Errand errand{user, wish.token()};
+  context_.plans.survey(submission.graph, errand, [this, errand, submission](const Result<SurveyPtr>& result) {
+    const auto* graph = std::get_if<SurveyPtr>(&result);
+    if (graph == nullptr) return;
+    Source source{submission.graph};
+    for (const auto& [input, name] : (*graph)->inputs_worth_knowing) {
+      if (!submission.inputs.contains(name)) return;
+      source.indices[input] = submission.inputs.at(name);
+    }
+    const uint32_t width = std::min({(*graph)->most_workers, submission.workers.value_or(partition::kMaxWorkers),
+                                     *context_.limits_of(errand.user).max_workers});
+    if (survey().usable() == 0) return;
+    partition::Target target = partition::first_workers(*cluster_, width);
+    target.use_every_worker = submission.workers.has_value();
+    context_.plans.forecast(source, context_.plans.forecast_like(source, target), errand, [](const auto&) {});
+  });
 }
 
 bool Admission::make_way(const std::vector<Run*>& running, const Placement& placement) {

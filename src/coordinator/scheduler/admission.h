@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "coordinator/scheduler/calls.h"
 #include "coordinator/scheduler/setting_aside.h"
 
 namespace loomsplit::coordinator {
@@ -15,6 +16,8 @@ class Admission {
   void pass(const std::vector<Run*>& restarts);
   /// Sets long runs aside for those that wait, and moves runs to quicker placements.
   void tick();
+  /// Compiles for a submission while its data is uploaded. Each user's latest replaces their last.
+  void foresee(const std::string& user, call::Foresee submission);
 
  private:
   enum class Outcome : uint8_t {
@@ -55,9 +58,10 @@ class Admission {
   Context& context_;
   std::function<Run&(RunId)> run_;
   std::optional<Reservation> reservation_;
-  std::vector<Blocked> blocked_;       ///< In the last pass, in turn.
-  std::map<RunId, Demand> set_aside_;  ///< Those that lack room.
-  bool is_patient_ = false;            ///< Some run lacks room, and isn't yet among those.
+  std::vector<Blocked> blocked_;                              ///< In the last pass, in turn.
+  std::map<RunId, Demand> set_aside_;                         ///< Those that lack room.
+  bool is_patient_ = false;                                   ///< Some run lacks room, and isn't yet among those.
+  std::map<std::string, std::pair<Wish, Instant>> foreseen_;  ///< By user, and until when.
   Instant promoted_, moved_, next_review_;
   std::shared_ptr<const partition::Target> cluster_;  ///< The usable workers. It is replaced only when it differs.
 };

@@ -300,6 +300,16 @@ struct Apply {
   void serialize(auto& archive) { archive(write, read_under); }
 };
 
+/// A submission is on its way, and the store has all that its plans depend on.
+struct Foresee {
+  using Answer = std::monostate;
+  store::Blob graph;
+  std::map<std::string, store::Blob> inputs;  ///< All that could be indices.
+  std::optional<uint32_t> workers;
+
+  void serialize(auto& archive) { archive(graph, inputs, workers); }
+};
+
 /// What one coordinator reaches. Only the elected one is ever answered with a successor.
 struct Reach {
   using Answer = std::optional<Successor>;
@@ -319,7 +329,8 @@ struct Request {
   Caller caller;
   std::variant<call::Submit, call::Watch, call::Cancel, call::Resume, call::List, call::Workers, call::Drain,
                call::Limits, call::Count, call::FindRoots, call::Outline, call::Queue, call::Erase, call::Storage,
-               call::ReportStorage, call::Recall, call::Renew, call::VoidLeases, call::Apply, call::Reach>
+               call::ReportStorage, call::Recall, call::Renew, call::VoidLeases, call::Apply, call::Reach,
+               call::Foresee>
       call;
   std::optional<Ticket> ticket;  ///< With one, the reply is `Settled`.
 

@@ -2,6 +2,26 @@
 
 namespace loomsplit::coordinator {
 
+bool has_only_drifted(const partition::Target& before, const partition::Target& now) {
+  // A run that goes on for some seconds is compiled for the links as they are, and moves if that pays.
+  constexpr double kMostDrift = 4;
+  partition::Target same = now;
+  const auto forgive = [](double was, double& is) {
+    if (is <= kMostDrift * was && was <= kMostDrift * is) is = was;
+  };
+  forgive(before.between_machines.latency_us, same.between_machines.latency_us);
+  forgive(before.between_machines.message_us, same.between_machines.message_us);
+  forgive(before.between_machines.byte_ns, same.between_machines.byte_ns);
+  forgive(before.stored_byte_ns, same.stored_byte_ns);
+  return same == before;
+}
+
+partition::Target PlanCache::forecast_like(const Source& source, const partition::Target& cluster) const {
+  const auto* earlier = forecasts_.find_key(
+      [&](const auto& key) { return key.first == source && has_only_drifted(key.second, cluster); });
+  return earlier != nullptr ? earlier->second : cluster;
+}
+
 void PlanCache::survey(const store::Blob& graph, const Errand& errand, Done<SurveyPtr> done) {
   surveys_.get(graph, errand, std::move(done),
                [&](Errand shared, Done<SurveyPtr> made) { host_.survey(graph, std::move(shared), std::move(made)); });

@@ -41,6 +41,17 @@ class OnceCache {
     entries_.remove_if([&](const Entry& entry) { return entry.value == value; });
   }
 
+  /// The most recently used that `suits`, and one that has its value before one that awaits it.
+  const Key* find_key(const auto& suits) const {
+    const Key* awaited = nullptr;
+    for (const Entry& entry : entries_) {
+      if (!suits(entry.key)) continue;
+      if (entry.value) return &entry.key;
+      if (awaited == nullptr) awaited = &entry.key;
+    }
+    return awaited;
+  }
+
   void for_each(const auto& visit) const {
     for (const Entry& entry : entries_) {
       if (entry.value) visit(*entry.value);
@@ -104,6 +115,9 @@ struct Forecast {
 
 using ForecastPtr = std::shared_ptr<const Forecast>;
 
+/// Whether the two differ only in what was measured of the links, and by too little to be worth waiting for a new plan.
+bool has_only_drifted(const partition::Target& before, const partition::Target& now);
+
 class PlanCache {
  public:
   PlanCache(Host& host, uint64_t budget_bytes)
@@ -114,6 +128,8 @@ class PlanCache {
   void plan(const Source& source, const partition::Target& target, const Errand& errand, Done<PlanPtr> done);
   /// Compiles the plans that `partition::CandidateSearch` asks for. `cluster` is cut to the graph's `most_workers`.
   void forecast(const Source& source, const partition::Target& cluster, const Errand& errand, Done<ForecastPtr> done);
+  /// `cluster`, or one from which it `has_only_drifted`, and whose forecast is there or under way.
+  partition::Target forecast_like(const Source& source, const partition::Target& cluster) const;
   void abandon_unwanted();
 
   /// Its annex may be lost, and compiling again replaces that.

@@ -82,6 +82,7 @@ const Forecast* Run::forecast(const std::shared_ptr<const partition::Target>& cl
   forecast_for_ = {cluster, width};
   partition::Target target = partition::first_workers(*cluster, width);
   target.use_every_worker = chose_its_width();
+  target = context_.plans.forecast_like(source_, target);
   context_.plans.forecast(source_, target, errand(), in_this_phase([this](const Result<ForecastPtr>& result) {
                             count_time();
                             const bool was_awaited = !in<phase::Waiting>()->is_ready();
@@ -161,7 +162,9 @@ void Run::start(const std::vector<Worker*>& workers, Lane lane, const Placement&
   target.use_every_worker = chose_its_width();
   // Machines of other speeds get the same plan, so the one that was compiled for the forecast serves.
   for (const partition::Candidate& candidate : forecast_->candidates) {
-    if (candidate.target.machines == target.machines) target.speeds = candidate.target.speeds;
+    if (candidate.target.machines != target.machines) continue;
+    target.speeds = candidate.target.speeds;
+    if (has_only_drifted(candidate.target, target)) target = candidate.target;
   }
   context_.plans.plan(source_, target, errand(), in_this_phase([this](const Result<PlanPtr>& result) {
                         if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");

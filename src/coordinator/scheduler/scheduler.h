@@ -64,6 +64,7 @@ class Scheduler {
   // These are in scheduler_calls.cpp.
   Reply carry_out(Request& request);
   std::vector<Receipt> answer(const Caller& caller, call::Submit& submit);
+  std::monostate answer(const Caller& caller, call::Foresee& foresee);
   RunView answer(const Caller& caller, const call::Watch& watch);
   RunView answer(const Caller& caller, const call::Cancel& cancel);
   RunView answer(const Caller& caller, const call::Resume& resume);

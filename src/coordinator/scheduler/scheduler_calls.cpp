@@ -58,6 +58,11 @@ std::vector<Receipt> Scheduler::answer(const Caller& caller, call::Submit& submi
   return receipts;
 }
 
+std::monostate Scheduler::answer(const Caller& caller, call::Foresee& foresee) {
+  admission_.foresee(caller.user, std::move(foresee));
+  return {};
+}
+
 RunId Scheduler::accept(const std::string& user, NewRun submission) {
   if (const RunRecord* earlier = context_.registry.find(user, submission.key)) {
     if (earlier->fingerprint == submission.fingerprint) return earlier->id;

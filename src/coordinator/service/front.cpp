@@ -35,6 +35,14 @@ std::vector<Receipt> Front::submit_batch(const Change& change, std::vector<Submi
   return receipts;
 }
 
+void Front::foresee(const Caller& caller, const Submission& submission) {
+  call::Foresee foresee{submission.graph, {}, submission.options.workers};
+  for (const auto& [name, array] : submission.inputs) {
+    if (!is_float(array.type.dtype)) foresee.inputs[name] = array.blob;
+  }
+  router_.call(caller, std::move(foresee));
+}
+
 std::optional<std::vector<Receipt>> Front::earlier_receipts(const Change& change) {
   std::optional<std::vector<Receipt>> receipts = router_.recall<call::Submit>(change);
   // The scheduler sees no run of a request whose options are wrong.

@@ -15,6 +15,7 @@ class Front : public RunService {
       : router_(router), etcd_(etcd), store_(store), compilers_(compilers), janitor_(janitor) {}
 
   std::vector<Receipt> submit_batch(const Change& change, std::vector<Submission> submissions) override;
+  void foresee(const Caller& caller, const Submission& submission) override;
   std::optional<std::vector<Receipt>> earlier_receipts(const Change& change) override;
   JsonText status(const Caller& caller, RunId run, Duration wait) override;
   JsonText report(const Caller& caller, RunId run) override;

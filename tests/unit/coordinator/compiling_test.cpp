@@ -121,6 +121,42 @@ TEST(Compiling, StopsOnceEveryRunThatWantsThePlanIsCancelled) {
   EXPECT_TRUE(world.executing(second));
 }
 
+call::Foresee foresee(World& world, const Job& job) {
+  const Request request = world.submission(job);
+  const auto detail = from_stored<RunDetail>(std::get<call::Submit>(request.call).runs[0].detail.text);
+  return {detail.submission->graph, {}, detail.submission->options.workers};
+}
+
+TEST(Compiling, StartsDuringTheUploadAndEndsIfNoRunFollows) {
+  World world(2);
+  world.hold_compiles = true;
+  world.ask(foresee(world, {}));
+  ASSERT_EQ(world.errands.size(), 1);
+  world.pass(2min);
+  EXPECT_TRUE(world.errands[0].stop.stop_requested());
+
+  world.ask(foresee(world, {}));
+  const RunId run = world.submit();
+  world.pass(2min);
+  world.hold_compiles = false;
+  world.settle();
+  EXPECT_TRUE(world.executing(run));
+  EXPECT_EQ(world.errands.size(), 2);
+}
+
+TEST(Compiling, IsRepeatedOnlyForAGreatChangeInTheLinks) {
+  World world(2, {}, 1);
+  const auto compiles_with = [&](double round_trip_us) {
+    world.round_trip_us = round_trip_us;
+    world.pass(2s);
+    world.finish(world.submit());
+    return world.compiled.size();
+  };
+  EXPECT_EQ(compiles_with(2000), 1);
+  EXPECT_EQ(compiles_with(4000), 1);
+  EXPECT_EQ(compiles_with(30'000), 2);
+}
+
 TEST(Compiling, ForARestartHasItsOwnLane) {
   World world(2);
   world.submit();

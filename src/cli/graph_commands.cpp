@@ -52,6 +52,7 @@ Json to_json(const partition::LoopFigures& loop) {
           {"values_per_iteration", loop.values_per_iteration},
           {"messages_per_iteration", loop.messages_per_iteration},
           {"bytes_per_iteration", loop.bytes_per_iteration},
+          {"link_bytes_per_iteration", loop.link_bytes_per_iteration},
           {"halo_period", loop.halo_period},
           {"control_edges", loop.control_edges},
           {"control_edges_on_data", loop.control_edges_on_data}};
@@ -142,7 +143,7 @@ void explain(const Arguments& arguments) {
   partition::PlacementReport placement = partition::report_placement(plan, target);
   placement.add_alternatives(search.candidates());
   if (!arguments.json) return fmt::print("{}", partition::explain_text(plan, placement));
-  Json json = to_json(partition::explain(plan));
+  Json json = to_json(partition::explain(plan, target.machines));
   json["placement"] = Json::parse(coordinator::placement_json(placement));
   json["divided"] = Json::array();
   for (const auto& [type, parts, source, count] : plan.divided) {

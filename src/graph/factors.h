@@ -57,6 +57,9 @@ std::vector<ReshapeGroup> groups_of(const Shape& from, const Shape& to);
 /// One axis of each group is tied: the first, or a longer one that the axes before it repeat up to `most_laps` times.
 Factors factors_of_reshape(const Shape& from, const Shape& to, int64_t most_laps);
 
+/// Whether so many elements are few enough for every piece of an array to go through all of them.
+constexpr bool are_few_among(int64_t points, int64_t elements) { return points <= elements / 256; }
+
 /// The first axis whose extent is over 1, or the rank if there is none.
 size_t outermost_axis(const Shape& shape);
 

@@ -292,6 +292,9 @@ void scatter(const Graph& graph, const Node& node, Factors& factors) {
     tie(factors, form.terms, axis - form.axes + indices.size(), {axis});
   }
   if (is_scatter(node.op) && form.axes > 0) tie(factors, 0, 0, {0});
+  if (is_scatter(node.op) && !factors.indices_are_known && are_few_among(form.count, form.places)) {
+    for (size_t axis = 1; axis < form.axes; ++axis) tie(factors, 0, axis, {axis});
+  }
   const size_t axis = node.op == Op::tally ? 0 : outermost_axis(indices);
   if (axis == indices.size()) return;
   if (factors.indices_are_known) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -33,9 +34,10 @@ struct LoopFigures {
   uint32_t progress_hops = 0;
   uint64_t blocks = 0;
   uint64_t values_per_iteration = 0;
-  uint64_t messages_per_iteration = 0;  ///< At most: values that are ready together share a packet.
-  uint64_t bytes_per_iteration = 0;     ///< Those of deep halos are spread over their period.
-  uint32_t halo_period = 1;             ///< With deep halos, their messages go only once in this many iterations.
+  uint64_t messages_per_iteration = 0;    ///< At most: values that are ready together share a packet.
+  uint64_t bytes_per_iteration = 0;       ///< Those of deep halos are spread over their period.
+  uint64_t link_bytes_per_iteration = 0;  ///< The most of them that one machine sends to others, or gets from them.
+  uint32_t halo_period = 1;               ///< With deep halos, their messages go only once in this many iterations.
   uint64_t control_edges = 0;
   uint64_t control_edges_on_data = 0;  ///< Those whose records may wait for data that is sure to leave.
 };
@@ -57,7 +59,8 @@ struct Explanation {
   std::vector<LoopFigures> loops;  ///< As in `Graph::loops`.
 };
 
-Explanation explain(const plan::Plan& plan);
+/// `machines` is as in `Target`. Without it all workers share one.
+Explanation explain(const plan::Plan& plan, std::span<const uint32_t> machines = {});
 
 /// For a terminal. Workers that are alike share a line.
 std::string explain_text(const plan::Plan& plan, const PlacementReport& placement = {});

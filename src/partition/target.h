@@ -14,6 +14,9 @@ struct LinkCost {
   double message_us = 0;  ///< The processor time that one more message takes from a worker.
   double byte_ns = 1;     ///< The time that one more byte takes.
 
+  /// So many take as long as the latency.
+  int64_t bytes_in_flight() const { return static_cast<int64_t>(std::min(1000 * latency_us / byte_ns, 1e15)); }
+
   bool operator==(const LinkCost&) const = default;
   void serialize(auto& archive) { archive(latency_us, message_us, byte_ns); }
 };

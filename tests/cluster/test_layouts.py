@@ -79,17 +79,48 @@ def test_the_head_of_a_one_sided_stencil_sends_after_each_sweep(tmp_path):
     assert min(participant["blocks"] for participant in loop["participants"]) >= 8
 
 
+def smooth(p, f):
+    g = ls.concatenate([p[:1], p, p[-1:]])
+    return p + 0.2 * (g[2:] + g[:-2] + ls.roll(p, 1, axis=1) - 3 * p - f)
+
+
+def cycle(f):
+    n, p = len(f) // 2, smooth(smooth(f, f), f)
+    if n >= 16:
+        p = p + ls.repeat(ls.repeat(cycle((f - p).reshape(n, 2, n, 2).sum(axis=(1, 3))), 2, axis=0), 2, axis=1)
+    return smooth(smooth(p, f), f)
+
+
 def test_multigrid_on_slow_links_leaves_only_its_smallest_grids_whole(tmp_path):
-    def smooth(p, f):
-        g = ls.concatenate([p[:1], p, p[-1:]])
-        return p + 0.2 * (g[2:] + g[:-2] + ls.roll(p, 1, axis=1) - 3 * p - f)
-
-    def cycle(f):
-        n, p = len(f) // 2, smooth(smooth(f, f), f)
-        if n >= 16:
-            p = p + ls.repeat(ls.repeat(cycle((f - p).reshape(n, 2, n, 2).sum(axis=(1, 3))), 2, axis=0), 2, axis=1)
-        return smooth(smooth(p, f), f)
-
     text = explanation(*looped(cycle, 2048, 2048), 16, tmp_path, *SLOW_LINKS, "--after", "expand")
     whole = re.findall(r"= (?:add|sub|mul|sum) .*: float64\[(\d+),\1\]  #", text)
     assert whole and max(map(int, whole)) <= 128
+
+
+def between_machines(graph, inputs, folder, workers=64):
+    """For each loop, the most bytes that a machine's link carries in an iteration, one way."""
+    options = ["--machines", "8", "--cores", "8", "--round-trip", "2500", "--bandwidth", "60"]
+    return [loop["link_bytes_per_iteration"] for loop in explain(graph, inputs, workers, folder, *options)["loops"]]
+
+
+def test_a_wide_stencil_with_sources_and_receivers_sends_the_faces_of_a_cube(tmp_path):
+    points = tuple(np.random.default_rng(0).integers(0, 512, (3, 50)))
+
+    def step(u):
+        g = ls.pad(u, 3)
+        around = sum(g[o:o + 512, 3:-3, 3:-3] + g[3:-3, o:o + 512, 3:-3] + g[3:-3, 3:-3, o:o + 512] for o in range(7))
+        return around.at[points].add(u[points])
+
+    [most] = between_machines(*looped(step, 512, 512, 512), tmp_path)
+    assert most <= 1.05 * 3 * (3 * 256 * 256 * 8)
+
+
+def test_no_link_carries_much_more_of_a_large_sum_than_one_term(tmp_path):
+    [most] = between_machines(*looped(lambda x: x * (x.T @ x).max(), 1 << 20, 128), tmp_path)
+    assert most <= 1.5 * (128 * 128 * 40)
+
+
+def test_a_cycle_of_multigrid_sends_little_more_than_its_stencils_read(tmp_path):
+    [most] = between_machines(*looped(cycle, 8192, 8192), tmp_path)
+    rows, sides, levels = 4, 2, 2  # Each level's rows are half as long.
+    assert most <= 1.5 * rows * sides * levels * (8192 * 8)

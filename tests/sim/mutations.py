@@ -281,6 +281,16 @@ MUTANTS = [
     Mutant("window_stays_put", "partition/common/recipe.cpp", {"window[axis].shift += moved;": ""}, arrays=True),
     Mutant("box_update_only_sets", "partition/simplify/boxes.cpp", {"if (node_.op != Op::scatter) {": "if (false) {"},
            arrays=True),
+    Mutant("every_tile_has_the_point", EXPAND + "points.cpp", {
+        "emitter.integer(outside)}": "emitter.integer(0)}"}, arrays=True),
+    Mutant("points_are_written_to_a_whole_grid", EXPAND + "points.cpp", {
+        "{operands[0], places, operands[2]}": "{operands[0], operands[1], operands[2]}"}, arrays=True),
+    Mutant("machines_total_the_first_slice", EXPAND + "operations.cpp", {
+        "emitter_.slice(term, part,": "emitter_.slice(term, Box::whole(part.size),"}, arrays=True),
+    Mutant("every_slab_is_the_first", EXPAND + "pieces.cpp", {
+        "emitter_.slice(value, slab.box,": "emitter_.slice(value, Box::whole(slab.box.size),"}, arrays=True),
+    Mutant("joined_halo_is_cut_at_its_start", TRAFFIC + "slices.cpp", {
+        "box.within(parcel)": "Box::whole(box.size)"}, halos=True),
     Mutant("sum_starts_anew", EXPAND + "operations.cpp", {"cell.box.start[factor] > 0": "false"}, arrays=True),
     # Indices.
     Mutant("trust_known_indices", "partition/layout/indices.cpp", {"least >= -size && most < size &&": ""},

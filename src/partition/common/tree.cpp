@@ -29,10 +29,12 @@ void connect(std::span<const Rank> members, Rank root, size_t radix, Tree& tree)
   if (members.size() == 1) return;
   size_t run = 1;
   while (run * radix < members.size()) run *= radix;
+  // Each run's head has the root's place in it, so that trees with other roots relay through other members.
+  const size_t place = (std::ranges::find(members, root) - members.begin()) % run;
   const auto for_each_run = [&](auto visit) {
     for (size_t start = 0; start < members.size(); start += run) {
       const auto group = members.subspan(start, std::min(run, members.size() - start));
-      visit(group, head_of(group, root));
+      visit(group, group[place % group.size()]);
     }
   };
   for_each_run([&](auto /*group*/, Rank head) {

@@ -8,6 +8,7 @@
 #include "partition/expand/movement.h"
 #include "partition/expand/operations.h"
 #include "partition/expand/outputs.h"
+#include "partition/expand/points.h"
 #include "partition/expand/saves.h"
 #include "partition/layout/views.h"
 
@@ -27,7 +28,7 @@ class Expander {
         layouts_(layouts),
         target_(target),
         emitter_(graph),
-        pieces_(graph, emitter_),
+        pieces_(graph, emitter_, target),
         known_(pieces_, layouts, patterns, target) {}
 
   void run() && {
@@ -55,6 +56,8 @@ class Expander {
   void expand_operation(NodeId id) {
     const Node& node = graph_[id];
     if (is_save(node) && divide_save(pieces_, layouts_, id, target_)) return;
+    if (const std::optional<NodeId> points = read_points(pieces_, layouts_, id))
+      return pieces_.store(id, {{Box::whole(graph_[id].type.shape), *points}});
     const Layout* layout = layouts_.of(id);
     const bool may_dissolve = node.rank == kUnplaced || layout != nullptr || node.op == Op::shard;
     if (may_dissolve && is_view(graph_, node) && pieces_.see_through(id)) {

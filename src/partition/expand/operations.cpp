@@ -1,12 +1,16 @@
 #include "partition/expand/operations.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 
 #include "graph/attributes.h"
 #include "graph/scatter_form.h"
 #include "graph/sum_order.h"
 #include "partition/expand/movement.h"
 #include "partition/expand/neutral.h"
+#include "partition/expand/points.h"
+#include "partition/layout/cuts.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -36,7 +40,12 @@ class Divider {
     for (auto first = cells.begin(); first != cells.end();) {
       const Box box = result_box(*first);
       const auto last = std::find_if(first, cells.end(), [&](const Cell& cell) { return result_box(cell) != box; });
-      tiles.push_back({box, last - first == 1 ? whole_piece(*first) : combined({first, last})});
+      if (last - first == 1) {
+        tiles.push_back({box, whole_piece(*first)});
+      } else {
+        is_one_tile_ = last - first == std::ssize(cells);
+        std::ranges::copy(combined({first, last}), std::back_inserter(tiles));
+      }
       first = last;
     }
     return tiles;
@@ -98,6 +107,9 @@ class Divider {
     if (node_.op == Op::dynamic_slice) return read_window(pieces_, id_, result_box(cell), offered(cell), cell.rank);
     if (node_.op == Op::take_along_axis && cell.box.rank() > axes_) return offer_along_axis(cell);
     if (shifts_boxes(node_.op)) return move_box(pieces_, id_, cell.box, cell.rank);
+    for (size_t axis = 1; is_scatter(node_.op) && axis < indexed_axes(node_); ++axis) {
+      if (cell.box.size[axis] < node_.type.shape[axis]) return write_points(pieces_, node_, fetch_operands(cell), cell);
+    }
     const std::optional<Band> band = band_of(cell);
     return emitter_.add(node_.op, fetch_operands(cell), band ? with_band(node_.attrs, *band) : node_.attrs, cell.rank);
   }
@@ -146,16 +158,16 @@ class Divider {
     return tiles;
   }
 
-  NodeId combined(Cells cells) {
+  Tiles combined(Cells cells) {
     if (has_scatter_form(node_.op)) return node_.op == Op::tally ? long_sum(cells) : merged_tables(cells);
     switch (node_.op) {
       case Op::check:
         for (const Cell& cell : cells.first(cells.size() - 1)) whole_piece(cell);
-        return whole_piece(cells.back());
+        return {{result_box(cells[0]), whole_piece(cells.back())}};
       case Op::argmax:
       case Op::argmin:
       case Op::top_k:
-        return best_of_candidates(cells);
+        return {{result_box(cells[0]), best_of_candidates(cells)}};
       case Op::sum:
       case Op::matmul:
         return is_float(node_.type.dtype) ? long_sum(cells) : merged(cells, Op::add_n);
@@ -168,18 +180,49 @@ class Divider {
     }
   }
 
-  /// The total is at the first cell's worker.
-  NodeId all_reduce(Cells cells, Op combiner, auto partial) {
+  /// The total is at the first cell's worker. But of a large one each machine totals a slice, so that no link carries
+  /// more than one term's bytes.
+  Tiles all_reduce(Cells cells, Op combiner, auto partial) {
+    const auto total = [&](const Operands& terms, Rank rank) {
+      return emitter_.add(Op::all_reduce, terms, all_reduce_attrs(combiner), rank);
+    };
     Operands terms;
-    for (const Cell& cell : cells) terms.push_back(partial(cell));
-    return emitter_.add(Op::all_reduce, terms, all_reduce_attrs(combiner), cells[0].rank);
+    std::map<uint32_t, std::pair<Rank, Operands>> heads;  // With their machines' terms.
+    for (const Cell& cell : cells) {
+      auto& head = heads.try_emplace(pieces_.target().machines[cell.rank], cell.rank, Operands()).first->second;
+      head.second.push_back(terms.emplace_back(partial(cell)));
+    }
+    const Box result = result_box(cells[0]);
+    const Type type = graph_[terms[0]].type;
+    // A smaller slice would be routed as if it were alone on the links, with every machine sending it to every other.
+    const int64_t least_bytes = pieces_.target().between_machines.bytes_in_flight() / 4;
+    if (!is_one_tile_ || axes_ == 0 || heads.size() == 1 || type.bytes() <= 2 * least_bytes)
+      return {{result, total(terms, cells[0].rank)}};
+    const auto is_long = [&](int64_t extent) {
+      return extent >= std::min(std::ssize(heads), std::ranges::max(result.size));
+    };
+    const size_t axis = std::ranges::find_if(result.size, is_long) - result.size.begin();
+    const int64_t least_rows = least_bytes / (type.bytes() / result.size[axis]) + 1;
+    const Cuts cuts =
+        even_cuts(result.size[axis], std::clamp<int64_t>(result.size[axis] / least_rows, 1, heads.size()));
+    terms.clear();
+    for (const auto& [rank, own] : heads | std::views::values) terms.push_back(total(own, rank));
+    Tiles totals;
+    for (auto head = heads.begin(); totals.size() + 1 < cuts.size(); ++head) {
+      Box box = result, part = Box::whole(type.shape);
+      for (Box* some : {&box, &part}) some->set(axis, cuts[totals.size()], cuts[totals.size() + 1]);
+      Operands slices;
+      for (const NodeId term : terms) slices.push_back(emitter_.slice(term, part, graph_[term].rank));
+      totals.push_back({box, total(slices, head->second.first)});
+    }
+    return totals;
   }
 
-  NodeId merged(Cells cells, Op combiner) {
+  Tiles merged(Cells cells, Op combiner) {
     return all_reduce(cells, combiner, [&](const Cell& cell) { return whole_piece(cell); });
   }
 
-  NodeId long_sum(Cells cells) {
+  Tiles long_sum(Cells cells) {
     const Shape first = shape_of(node_.operands[0]);
     const Op op = node_.op == Op::sum     ? Op::partial_sum
                   : node_.op == Op::tally ? Op::partial_tally
@@ -187,14 +230,17 @@ class Divider {
     const Attrs attrs = node_.op == Op::sum     ? partial_sum_attrs(first, node_.attrs)
                         : node_.op == Op::tally ? node_.attrs
                                                 : partial_matmul_attrs(first, shape_of(node_.operands[1]));
-    const NodeId total = all_reduce(cells, Op::merge_sums, [&](const Cell& cell) {
+    Tiles totals = all_reduce(cells, Op::merge_sums, [&](const Cell& cell) {
       return emitter_.add(op, fetch_operands(cell), attrs, cell.rank);
     });
-    return emitter_.add(Op::round_sum, {total}, {static_cast<int64_t>(node_.type.dtype)}, cells[0].rank);
+    for (Tile& total : totals)
+      total.node =
+          emitter_.add(Op::round_sum, {total.node}, {static_cast<int64_t>(node_.type.dtype)}, graph_[total.node].rank);
+    return totals;
   }
 
   /// Each cell scatters its terms into a table of its own. Only the first starts from the operation's array.
-  NodeId merged_tables(Cells cells) {
+  Tiles merged_tables(Cells cells) {
     const Op merge = *ScatterForm(graph_, node_).merge;
     const auto table_of = [&](const Cell& cell) {
       if (&cell == cells.data() || !is_scatter(node_.op)) return whole_piece(cell);
@@ -218,7 +264,7 @@ class Divider {
         if (first != next) tables[first] = emitter_.add(merge, {tables[first], tables[next]}, {}, cells[first].rank);
       }
     }
-    return tables[0];
+    return {{result_box(cells[0]), tables[0]}};
   }
 
   /// Each cell names its best, and the same operation chooses among those. They stay in order, which settles ties.
@@ -254,6 +300,7 @@ class Divider {
   const Pattern* pattern_;
   const Factors factors_;
   size_t axes_;
+  bool is_one_tile_ = false;
 };
 
 }  // namespace

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "graph/box_runs.h"
 #include "partition/common/structure.h"
 #include "partition/expand/movement.h"
+#include "partition/layout/cuts.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -76,7 +78,35 @@ const Node& Pieces::original(NodeId value) const {
 NodeId Pieces::make(NodeId value, const Box& box, Rank rank) {
   if (!values_[value].tiles.empty()) return pick(value, progressions_of(box), rank);
   if (values_[value].views > 0) return move_box(*this, value, box, rank);
-  return emitter_.outside_loops(value, [&] { return emitter_.slice(value, box, rank); });
+  return emitter_.outside_loops(value, [&] {
+    const Tiles slabs = rank == kUnplaced ? Tiles() : slabs_for(value, box);
+    return slabs.empty() ? emitter_.slice(value, box, rank) : assemble(slabs, 0, progressions_of(box), rank);
+  });
+}
+
+/// To load a box that lies in short runs, a machine fetches all that lies between them. Where that is much more than
+/// its share, each worker loads a slab instead, and passes the others their parts.
+Tiles Pieces::slabs_for(NodeId value, const Box& box) {
+  if (!is_stored(graph_, graph_[value]) || target_.machine_count() == 1) return {};
+  const Type type = graph_[value].type;
+  const int64_t workers = std::ssize(target_.machines);
+  const auto is_long = [&](int64_t extent) { return extent >= workers; };
+  const size_t axis = std::ranges::find_if(type.shape, is_long) - type.shape.begin();
+  if (axis == box.rank() || std::cmp_less_equal(type.bytes(), target_.most_gathered_bytes)) return {};
+  Box spanned = Box::whole(type.shape);
+  for (size_t outer = 0; outer <= axis; ++outer) spanned.set(outer, box.start[outer], box.end(outer));
+  const BoxRuns runs(Box::whole(type.shape), box, size_of(type.dtype));
+  const int64_t needed = std::max(box.elements(), type.elements() / workers);
+  if (std::cmp_greater_equal(runs.run_bytes(), kLeastStoredRun) || 2 * spanned.elements() < 3 * needed) return {};
+  Tiles slabs;
+  for (const Cell& slab : partition::cells_of({{axis, 1, even_cuts(type.shape[axis], workers)}}, type.shape)) {
+    // A range of an input has no home, so it goes through an operation that does nothing.
+    const auto load = [&] {
+      return emitter_.add(Op::shard, {emitter_.slice(value, slab.box, slab.rank)}, {}, slab.rank);
+    };
+    slabs.push_back({slab.box, emitter_.once({value, slab.box, slab.rank, UINT32_MAX}, load)});
+  }
+  return slabs;
 }
 
 /// The tiles agree on the axes before `axis`, along which `axes` count from their start.

@@ -10,7 +10,8 @@ namespace loomsplit::partition {
 /// Gives any box of any of the original values to any worker. Halos, gathers and changes of layout are all just that.
 class Pieces {
  public:
-  Pieces(Graph& graph, Emitter& emitter) : graph_(graph), emitter_(emitter), values_(graph.nodes.size()) {}
+  Pieces(Graph& graph, Emitter& emitter, const Target& target)
+      : graph_(graph), emitter_(emitter), target_(target), values_(graph.nodes.size()) {}
 
   void store(NodeId value, Tiles tiles);
   /// From now on, boxes of this view are made from its operands. Returns false for a view of too many views.
@@ -39,6 +40,7 @@ class Pieces {
   const Node& original(NodeId value) const;
 
   const Graph& graph() const { return graph_; }
+  const Target& target() const { return target_; }
   Emitter& emitter() { return emitter_; }
 
  private:
@@ -51,11 +53,13 @@ class Pieces {
   };
 
   NodeId make(NodeId value, const Box& box, Rank rank);
+  Tiles slabs_for(NodeId value, const Box& box);
   NodeId assemble(std::span<const Tile> tiles, size_t axis, Progressions axes, Rank rank);
   NodeId cut(const Tile& tile, const Progressions& axes, Rank rank);
 
   Graph& graph_;
   Emitter& emitter_;
+  const Target& target_;
   std::vector<Value> values_;
   absl::flat_hash_map<NodeId, Node> originals_;
 };

@@ -49,6 +49,19 @@ Traffic traffic_of(std::span<const FramePart> parts) {
   return traffic;
 }
 
+uint64_t busiest_link(std::span<const FramePart> parts, std::span<const uint32_t> machines) {
+  if (machines.empty()) return 0;
+  std::vector<uint64_t> bytes(2 * machines.size());  // Out and in, for each machine.
+  for (const FramePart& part : parts) {
+    for (const plan::Slot& slot : part->slots) {
+      if (!slot.sender || machines[*slot.sender] == machines[part.rank]) continue;
+      for (const size_t way : {2 * machines[*slot.sender], 2 * machines[part.rank] + 1})
+        bytes[way] += slot.bytes / period_of(*part.frame, slot.scope);
+    }
+  }
+  return std::ranges::max(bytes);
+}
+
 ParticipantFigures participant_figures(const FramePart& part) {
   const plan::Control& control = part->control;
   ParticipantFigures figures{.rank = part.rank,
@@ -103,7 +116,7 @@ LoopFigures loop_figures(const plan::Plan& plan, LoopId loop, std::span<const Fr
 
 }  // namespace
 
-Explanation explain(const plan::Plan& plan) {
+Explanation explain(const plan::Plan& plan, std::span<const uint32_t> machines) {
   const FrameIndex index(plan);
   const Traffic outside = traffic_of(index.parts_of(plan::kRootFrame));
   Explanation figures{.values_outside_loops = outside.values, .bytes_outside_loops = outside.bytes};
@@ -126,6 +139,7 @@ Explanation explain(const plan::Plan& plan) {
   }
   for (LoopId loop = 0; loop < plan.loops.size(); ++loop) {
     figures.loops.push_back(loop_figures(plan, loop, index.parts_of(plan::frame_of(loop))));
+    figures.loops.back().link_bytes_per_iteration = busiest_link(index.parts_of(plan::frame_of(loop)), machines);
   }
   return figures;
 }

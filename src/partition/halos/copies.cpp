@@ -33,7 +33,16 @@ Copies::Copies(const Survey& survey, const Participants& participants, const Tar
       policy_(policy),
       copies_(survey.size()),
       crossings_(survey.crossings().size()),
-      nanoseconds_(target.machines.size()) {}
+      nanoseconds_(target.machines.size()) {
+  for (uint32_t epoch = 0; policy.depth > 0 && epoch <= survey.last_epoch(); ++epoch) {
+    // What comes before an epoch's first exchange goes with that one, which can then leave before the epoch starts.
+    std::vector<uint32_t>& bands = bands_.emplace_back(1, 0);
+    for (uint32_t level = 1; level < survey.exchanges_in(epoch); ++level) {
+      const bool is_apart = level % policy.depth == 0 || survey.changes_size(epoch, level, policy.least_distinct_bytes);
+      bands.push_back(bands.back() + (is_apart ? 1 : 0));
+    }
+  }
+}
 
 double Copies::nanoseconds() const {
   const double compiling = kCompilingNanoseconds * std::max(0.0, static_cast<double>(count_) - kFreeCopies);
@@ -65,6 +74,7 @@ bool Copies::may_copy(NodeId value, Rank rank) const {
   const bool enters_short_loops = policy_.depth == Policy::kUnlimited;
   if (survey_->is_in_short_loop(value) && !enters_short_loops) return false;
   if (!survey_->is_field(value)) return !participants_->reads_remotely(rank, value) && is_at_hand(value, rank, 0);
+  if (survey_->role_of(value).is_anchored) return false;
   if (node.op == Op::param) return policy_.mirrors || survey_->is_in_short_loop(value);
   if (node.op == Op::result) return enters_short_loops && survey_->trips_of(node.operands[0]) > 0;
   return can_copy(*graph_, node);
@@ -89,11 +99,14 @@ bool Copies::is_cut(NodeId reader, Rank rank, NodeId value) const {
   const bool is_in_short_loop = survey_->is_in_short_loop(reader);
   if (is_in_short_loop && policy_.depth != Policy::kUnlimited) return true;
   if (policy_.period > 1 || survey_->is_in_short_loop(value) || !survey_->is_field(value)) return false;
+  // A worker that gathers an array would repeat the work of all the others.
+  const bool gathers = graph[reader].op == Op::concatenate && graph[reader].operands.size() > kMostNeighbours;
+  if (gathers && graph[reader].type.bytes() > policy_.least_distinct_bytes) return true;
   const Role &late = survey_->role_of(reader), &early = survey_->role_of(value);
   if (early.epoch == late.epoch) {
-    // What comes before an epoch's first exchange goes with that one, which can then leave before the epoch starts.
-    const uint32_t first = std::max(survey_->exchanges_in(late.epoch), 1U) - 1;
-    if (std::min(early.level, first) / policy_.depth != std::min(late.level, first) / policy_.depth) return true;
+    const std::vector<uint32_t>& bands = bands_[late.epoch];
+    const auto band_of = [&](const Role& role) { return bands[std::min<size_t>(role.level, bands.size() - 1)]; };
+    if (band_of(early) != band_of(late)) return true;
   }
   if (graph[value].op != Op::param) return is_sent_beside_a_sum(early.epoch, late.epoch);
   const NodeId next = sources_of(graph, value).front();
@@ -153,21 +166,9 @@ Copy::Input Copies::ask(const Source& source, Rank rank) {
       known->box = hull(known->box, box);
     }
   } else if (!is_ambient((*graph_)[value]) && (*graph_)[value].rank != rank) {
-    receive(value, rank, box);
+    receipts_[{value, rank}].add(box);
   }
   return {value, is_copy, box.elements()};
-}
-
-/// Two boxes travel as one unless that is larger than both together.
-void Copies::receive(NodeId value, Rank rank, Box box) {
-  auto& boxes = receipts_[{value, rank}];
-  const auto joins = [&](const Box& other) { return hull(box, other).elements() <= box.elements() + other.elements(); };
-  for (auto* other = std::ranges::find_if(boxes, joins); other != boxes.end();
-       other = std::ranges::find_if(boxes, joins)) {
-    box = hull(box, *other);
-    boxes.erase(other);
-  }
-  boxes.push_back(std::move(box));
 }
 
 void Copies::ask_for_crossings(const Loop& loop) {

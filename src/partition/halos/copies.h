@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "graph/box.h"
+#include "partition/common/parcels.h"
 #include "partition/common/participants.h"
 #include "partition/halos/survey.h"
 
@@ -16,6 +16,8 @@ struct Policy {
 
   bool within_machines = false;  ///< It does so for its own machine's workers too.
   uint32_t depth = kUnlimited;   ///< How many exchanges of an epoch become one. 0 leaves all as they are.
+  /// Exchanges of unlike sizes stay apart, as those of a fine grid and a coarse one, unless both are below this.
+  int64_t least_distinct_bytes = INT64_MAX;
   /// The sum beside which the only exchange travels, counting from 1; or else one travels beside each.
   std::optional<uint32_t> only_sum;
   bool mirrors = true;
@@ -54,7 +56,7 @@ struct Copy {
 /// All that a policy makes the workers repeat and receive, found by following their reads backwards.
 class Copies {
  public:
-  using Receipts = std::map<std::pair<NodeId, Rank>, absl::InlinedVector<Box, 1>>;
+  using Receipts = std::map<std::pair<NodeId, Rank>, Parcels>;
 
   Copies(const Survey& survey, const Participants& participants, const Target& target, const Policy& policy);
 
@@ -93,7 +95,6 @@ class Copies {
 
   bool is_affordable() const;
   Copy::Input ask(const Source& source, Rank rank);
-  void receive(NodeId value, Rank rank, Box box);
   void ask_for_crossings(const Loop& loop);
   void sweep(const Loop& loop);
   void derive(NodeId operation, size_t index);
@@ -107,6 +108,7 @@ class Copies {
   const Participants* participants_;
   const Target* target_;
   Policy policy_;
+  std::vector<std::vector<uint32_t>> bands_;  ///< By epoch and level. An exchange lies between one and the next.
   std::vector<std::vector<Copy>> copies_;
   std::vector<Copy::Input> crossings_;
   Receipts receipts_;

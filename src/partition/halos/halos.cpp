@@ -27,7 +27,10 @@ class Chooser {
     const std::vector<uint32_t>& machines = target_.machines;
     const auto [first, last] = std::ranges::minmax(machines);
     if (first != last) consider_all(false);
-    if (last - first + 1 < machines.size()) consider_all(true);
+    if (last - first + 1 == machines.size()) return std::move(*best_);
+    Policy alike = best_->policy();
+    alike.within_machines = true;
+    alike.depth == 0 || alike.period > 1 ? consider_all(true) : void(consider(alike));
     return std::move(*best_);
   }
 
@@ -55,6 +58,15 @@ class Chooser {
     }
   }
 
+  /// A band of sweeps sends a few dozen times the bytes of one, so sizes matter once that takes as long as a hop.
+  void consider_by_size(bool within_machines) {
+    const LinkCost& link = within_machines ? target_.within_machine : target_.between_machines;
+    descend(std::array{64U, 32U, 16U}, UINT32_MAX, [&](uint32_t times) {
+      const auto bytes = 2 * link.bytes_in_flight() / times;
+      return consider({.within_machines = within_machines, .least_distinct_bytes = bytes, .mirrors = false});
+    });
+  }
+
   void consider_all(bool within_machines) {
     // Mirrors can't keep up with a stencil that has no sum to hide behind. The body's exchanges can still be joined.
     const auto joined = [&](uint32_t depth) {
@@ -63,6 +75,7 @@ class Chooser {
     };
     descend(kDepths, std::max(survey_.most_exchanges(), 1U) - 1, joined);
     joined(Policy::kUnlimited);
+    if (survey_.has_unlike_exchanges()) consider_by_size(within_machines);
     if (survey_.last_epoch() > 1 && survey_.most_exchanges() > 1) {
       for (uint32_t sum = 1; sum <= std::min(survey_.last_epoch(), kMostSumsTried); ++sum) {
         consider({.within_machines = within_machines, .only_sum = sum});

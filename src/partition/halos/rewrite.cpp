@@ -78,10 +78,7 @@ class Rewriter {
 
   Box travelling_box(const Source& source, Rank rank) const {
     const auto receipt = copies_.receipts().find({source.value, rank});
-    if (receipt == copies_.receipts().end()) return source.box;
-    const auto* around =
-        std::ranges::find_if(receipt->second, [&](const Box& box) { return hull(box, source.box) == box; });
-    return around == receipt->second.end() ? source.box : *around;
+    return receipt == copies_.receipts().end() ? source.box : receipt->second.around(source.box);
   }
 
   void rewrite_loop(LoopId id) {

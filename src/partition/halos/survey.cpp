@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "partition/common/copier.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition::halos {
@@ -11,8 +12,6 @@ namespace {
 constexpr int64_t kMostShortTrips = 8;
 /// An operation that shrinks an array less than this, as coarsening a grid does, still gives a field.
 constexpr int64_t kLeastShrinking = 16;
-/// An `add_n` of this many workers' arrays may be a stencil.
-constexpr size_t kMostNeighbours = 9;
 
 bool sums_up(const Node& node, const Node& operand) {
   if (node.op == Op::all_reduce) return node.operands.size() > kMostNeighbours;
@@ -110,6 +109,7 @@ Role Survey::derive_role(NodeId id) const {
   if (is_control(node)) return {.epoch = latest_epoch_ + (trips_of(id) > 0 ? 0 : 1)};
   if (node.op == Op::result && trips_of(node.operands[0]) == 0) {
     role.epoch = epoch_of(node.operands[0]);
+    role.is_anchored = true;
   } else if (node.op == Op::result || (node.op == Op::param && is_in_short_loop(id))) {
     for (const NodeId source : sources_of(graph_, id)) role.epoch = std::max(role.epoch, epoch_of(source));
   } else if (has_kernel(node.op)) {
@@ -122,12 +122,24 @@ Role Survey::derive_role(NodeId id) const {
       role.epoch = std::max(role.epoch, epoch_of(operand) + (is_summed && covers(operand) ? 1 : 0));
     }
     role.is_field &= !sums;
+    if (role.is_field) find_anchor(node, role);
   }
   return role;
 }
 
+void Survey::find_anchor(const Node& node, Role& role) const {
+  for (const NodeId operand : node.operands) {
+    if (!covers(operand) || !role_of(operand).is_field || role_of(operand).epoch != role.epoch) continue;
+    const bool is_own = graph_[operand].rank == node.rank;
+    const std::pair waited(role_of(operand).exchanges + (is_own ? 0 : 1), is_own && role_of(operand).is_anchored);
+    std::tie(role.exchanges, role.is_anchored) = std::max(std::pair(role.exchanges, role.is_anchored), waited);
+  }
+  role.is_anchored |= !can_copy(graph_, node);
+}
+
 void Survey::assign_levels() {
   exchanges_.assign(latest_epoch_ + 1, 0);
+  sizes_.clear();
   for (const NodeId id : nodes_ | std::views::reverse) {
     const Role role = role_of(id);
     if (!role.is_field) continue;
@@ -137,8 +149,24 @@ void Survey::assign_levels() {
       Role& earlier = roles_[index_[operand]];
       const uint32_t level = role.level + (earlier.is_field && graph_[operand].rank != graph_[id].rank ? 1 : 0);
       if (earlier.epoch == role.epoch) earlier.level = std::max(earlier.level, level);
+      if (level == role.level) continue;
+      int64_t& size = sizes_[{role.epoch, role.level}];
+      size = std::max(size, graph_[operand].type.bytes());
     }
   }
+}
+
+bool Survey::changes_size(uint32_t epoch, uint32_t level, int64_t least) const {
+  const auto size = [&](uint32_t at) {
+    return std::max(sizes_.contains({epoch, at}) ? sizes_.at({epoch, at}) : 0, least);
+  };
+  const auto [smaller, larger] = std::minmax({size(level - 1), size(level)});
+  return larger - smaller > smaller / 2;
+}
+
+bool Survey::has_unlike_exchanges() const {
+  return std::ranges::any_of(sizes_ | std::views::keys,
+                             [&](const auto& at) { return at.second > 0 && changes_size(at.first, at.second, 0); });
 }
 
 }  // namespace loomsplit::partition::halos

@@ -12,9 +12,16 @@ namespace loomsplit::partition::halos {
 struct Role {
   /// A part of an array, as opposed to a scalar or to what a sum makes of an array.
   bool is_field = false;
-  uint32_t epoch = 0;  ///< How many sums, one after another, come before it in an iteration.
+  uint32_t epoch = 0;      ///< How many sums, one after another, come before it in an iteration.
+  uint32_t exchanges = 0;  ///< How many, one after another, come before it in its epoch.
+  /// Since the last of those, its home has made it from a field that no other worker can make. A copy would wait as
+  /// long.
+  bool is_anchored = false;
   uint32_t level = 0;  ///< How many exchanges, one after another, follow it in its epoch.
 };
+
+/// An operation that reads more workers' arrays than this is no stencil.
+constexpr size_t kMostNeighbours = 9;
 
 /// A read of another worker's value.
 struct Crossing {
@@ -74,6 +81,10 @@ class Survey {
   /// The longest chain of them.
   uint32_t exchanges_in(uint32_t epoch) const { return exchanges_[epoch]; }
   uint32_t most_exchanges() const { return std::ranges::max(exchanges_); }
+  /// Whether the values that cross to this level and to the next lower are of unlike sizes, counting any as `least`
+  /// bytes or more.
+  bool changes_size(uint32_t epoch, uint32_t level, int64_t least) const;
+  bool has_unlike_exchanges() const;
 
  private:
   static constexpr uint32_t kNotCovered = UINT32_MAX;
@@ -82,6 +93,7 @@ class Survey {
   Entry list_reads(NodeId id);
   void assign_roles(const Loop& loop);
   Role derive_role(NodeId id) const;
+  void find_anchor(const Node& node, Role& role) const;
   void assign_levels();
 
   const Graph& graph_;
@@ -94,6 +106,7 @@ class Survey {
   std::vector<uint32_t> own_reads_;
   std::vector<Crossing> crossings_;
   std::vector<uint32_t> exchanges_;
+  absl::flat_hash_map<std::pair<uint32_t, uint32_t>, int64_t> sizes_;  ///< The largest crossing, by epoch and level.
   uint32_t latest_epoch_ = 0;
   mutable std::optional<absl::flat_hash_map<NodeId, Chain>> chains_;
 };

@@ -12,6 +12,7 @@
 #include "kernels/kernel.h"
 #include "partition/common/cost.h"
 #include "partition/common/structure.h"
+#include "partition/layout/views.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -65,8 +66,10 @@ absl::InlinedVector<NodeId, 2> index_operands(const Graph& graph, const Node& no
   if (reads_sparse_matrix(node.op)) return {node.operands[0], node.operands[1]};
   if (node.op == Op::edge_product) return {node.operands[0], node.operands[1]};
   if ((node.op != Op::take && !has_scatter_form(node.op)) || graph[node.operands[1]].type.elements() <= 1) return {};
+  if (grid_behind(graph, node)) return {};
   if (node.op == Op::take) return {node.operands[1]};
   const ScatterForm form(graph, node);
+  if (form.axes > 1 && are_few_among(form.count, form.places)) return {};
   const bool has_few_places =
       node.type.bytes() <= kMostBytesOfFewPlaces && form.count > kFewestTermsAPlace * form.places;
   if (node.op != Op::tally && form.axes > 0 && !(form.merge && has_few_places)) return {node.operands[1]};

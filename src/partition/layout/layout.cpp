@@ -102,7 +102,10 @@ Choice choose_splits(const Graph& graph, const Sites& operations, const Target& 
   const double least_overhead = target.use_every_worker ? 1e-9 : 0.1;
   const std::vector<SiteId> heaviest = heaviest_sites(graph, sites, free);
   const auto divides = [&](const std::vector<Split>& tried) {
-    return std::ranges::any_of(heaviest, [&](SiteId site) { return !tried[site].axes.empty(); });
+    double divided = 0, whole = 0;
+    for (const SiteId site : heaviest)
+      (tried[site].axes.empty() ? whole : divided) += estimate_nanoseconds(graph, sites.sites[site].node);
+    return divided > whole / 10;
   };
   for (double overhead = 0.1; overhead >= least_overhead && !heaviest.empty() && !divides(splits); overhead /= 30) {
     if (std::vector<Split> tried = search(overhead); divides(tried)) splits = std::move(tried);

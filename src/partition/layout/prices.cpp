@@ -65,6 +65,8 @@ Prices::Prices(const Graph& graph, const Sites& sites, const Target& target, dou
   near_hop_ = overhead * 1000 * (target.within_machine.latency_us + target.within_machine.message_us);
   near_byte_ = overhead * target.within_machine.byte_ns;
   if (machines_ > 1) neighbours_ = target.workers_on(0);
+  slices_.resize(sites.sites.size());
+  for (const Edge& edge : sites.edges) slices_[edge.from] += graph[sites.sites[edge.to].node].op == Op::slice ? 1 : 0;
   compiling_ = target.use_every_worker ? 0 : overhead * kCompilingAPiece;
   if (target.is_thrifty()) roomy_bytes_ = static_cast<double>(target.memory_bytes) / kArraysAtOnce;
 }
@@ -139,10 +141,14 @@ double Prices::halos(const Site& site, const Split& split) const {
       if (granule_of(site, *divided) % leaf != 0) halo.rows += static_cast<double>(leaf);
       if (halo.rows < 0.5) continue;
       const double row = static_cast<double>(type.bytes()) / static_cast<double>(type.shape[axis]);
-      const double bytes = halo.rows * row * divided->parts / pieces_of(split);
+      // However many slices a stencil has, one halo comes from each side.
+      const double sharing = graph_[site.node].op == Op::slice ? std::max(1.0, slices_[edge.from] / 2.0) : 1;
+      const double bytes = halo.rows * row * divided->parts / pieces_of(split) / sharing;
       // Neighbours along an inner axis of the grid may share a machine. Along another, those beside them share a port.
       const bool is_near = machines_ > 1 && neighbours_ % (divided->stride * divided->parts) == 0;
-      const double crossing = std::min(divided->stride, neighbours_) * divided->laps;
+      const bool has_two_sides = divided->stride * divided->parts > 2 * std::max(divided->stride, neighbours_);
+      const double crossing =
+          std::min(divided->stride, neighbours_) * divided->laps * (has_two_sides || machines_ == 1 ? 1 : 0.5);
       time += edge.repeats * (is_near ? near_hop_ + near_byte_ * bytes
                                       : hop_ / kHalosAHop + halo.owners * message_ + byte_ * bytes * crossing);
     }

@@ -35,6 +35,8 @@ class Prices {
   /// Of moving a value from the layout that it is made in to the one that it is read in.
   double of_edge(const Edge& edge, const Split& from, const Split& to) const;
   double of_all(const std::vector<Split>& splits) const;
+  /// Those that share a port. It is 1 on a single machine.
+  uint32_t workers_a_machine() const { return neighbours_; }
 
  private:
   int64_t granule_of(const Site& site, const Split::Axis& axis) const;
@@ -50,7 +52,8 @@ class Prices {
   double overhead_, machines_;
   double hop_, message_, byte_, compiling_;
   double near_hop_, near_byte_;
-  uint32_t neighbours_ = 1;  ///< The workers that share a port.
+  uint32_t neighbours_ = 1;
+  std::vector<uint32_t> slices_;  ///< How many read each site.
   double roomy_bytes_ = HUGE_VAL;
 };
 

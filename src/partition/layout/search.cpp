@@ -66,7 +66,31 @@ class Search {
         }
       }
     }
+    if (!heaviest.empty()) add_tiles_by_machine(heaviest[0].second, pieces, grids);
     return grids;
+  }
+
+  /// Each machine has a tile of the largest array of a dimension, and its workers have slabs of that.
+  void add_tiles_by_machine(DimensionId dimension, uint32_t pieces, std::vector<Grid>& grids) const {
+    const uint32_t workers = prices_.workers_a_machine();
+    if (pieces % workers != 0) return;
+    const auto& members = sites_.dimensions[dimension].members;
+    const Site& site =
+        sites_.sites[std::ranges::max(members, {}, [&](auto member) { return work_[member.site]; }).site];
+    std::vector<DimensionId> axes;
+    for (size_t factor = 0; factor < site.factors.size(); ++factor) {
+      if (site.factors[factor].divisible && site.factors[factor].extent > kMostLaps)
+        axes.push_back(site.dimensions[factor]);
+    }
+    const uint32_t machines = pieces / workers;
+    for (uint32_t second = 1; second <= machines && axes.size() >= 2; ++second) {
+      for (uint32_t third = 1; third <= (axes.size() >= 3 ? second : 1); ++third) {
+        const uint32_t across = second * third, first = pieces / across;
+        if (across == 1 || machines % across != 0 || 2 * machines < across * second) continue;
+        Grid& grid = grids.emplace_back(Grid{{axes[0], first, 1}, {axes[1], second, first}});
+        if (third > 1) grid.push_back({axes[2], third, first * second});
+      }
+    }
   }
 
   double shared_work(DimensionId one, DimensionId other) const {

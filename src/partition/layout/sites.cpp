@@ -61,13 +61,32 @@ double bytes_read(const Graph& graph, const Node& reader, uint32_t operand, cons
   return bytes;
 }
 
+/// The flattened grids from which nothing but a few points is taken.
+std::vector<bool> find_grids_read_in_place(const Graph& graph) {
+  std::vector<bool> found(graph.nodes.size());
+  for_each_node(graph, [&](NodeId id) {
+    if (grid_behind(graph, graph[id])) found[graph[id].operands[0]] = true;
+  });
+  for_each_node(graph, [&](NodeId id) {
+    if (grid_behind(graph, graph[id])) return;
+    for (const NodeId operand : graph[id].operands) found[operand] = false;
+  });
+  for (const Region& region : graph.regions) {
+    for (const NodeId result : region.results) found[result] = false;
+  }
+  for (const NamedValue& output : graph.outputs) found[output.node] = false;
+  return found;
+}
+
 void add_sites_and_edges(const Graph& graph, Patterns& patterns, int64_t most_laps, Sites& result) {
   const Repeats repeats(graph);
   std::vector<SiteId> site_of(graph.nodes.size(), kNoSite);
+  const std::vector<bool> is_read_in_place = find_grids_read_in_place(graph);
   for_each_node(graph, [&](NodeId id) {
     const Node& node = graph[id];
     // A value is saved where it lies, so that has no say in its layout.
-    if (is_ambient(node) || is_control(node) || is_save(node)) return;
+    if (is_ambient(node) || is_control(node) || is_save(node) || grid_behind(graph, node) || is_read_in_place[id])
+      return;
     if (node.op == Op::result && graph[node.operands[0]].op == Op::loop) {
       site_of[id] = site_of[sources_of(graph, id).front()];
       return;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "graph/attributes.h"
+#include "graph/factors.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -28,6 +29,15 @@ bool is_view(const Graph& graph, const Node& node) {
     default:
       return false;
   }
+}
+
+std::optional<NodeId> grid_behind(const Graph& graph, const Node& node) {
+  if (node.op != Op::take || node.rank != kUnplaced || node.type.elements() == 0) return std::nullopt;
+  const Node& flat = graph[node.operands[0]];
+  const bool is_flattened = flat.op == Op::reshape && flat.type.shape.size() == 1 && !is_view(graph, flat);
+  if (!is_flattened || flat.rank != kUnplaced || !are_few_among(node.type.elements(), flat.type.elements()))
+    return std::nullopt;
+  return flat.operands[0];
 }
 
 }  // namespace loomsplit::partition

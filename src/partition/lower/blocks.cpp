@@ -78,8 +78,8 @@ class Cutter {
     for (const NodeId node : *counter) blocks_.keys[node].can_wait = blocks_.keys[node].is_data = false;
   }
 
-  /// Urgency passes back to operands of the same stage. Two passes take it round a loop, from a param to its next
-  /// value.
+  /// Urgency passes back to operands of the same stage, and to scalars, such as a worker's own term of a sum. Two
+  /// passes take it round a loop, from a param to its next value.
   void spread_urgency() {
     for (int pass = 0; pass < 2; ++pass) {
       for (const NodeId id : order_ | std::views::reverse) {
@@ -92,7 +92,8 @@ class Cutter {
         if (!has_kernel(node.op)) continue;
         for (const NodeId operand : node.operands) {
           const bool in_reach = graph_[operand].region == node.region || graph_[operand].op == Op::param;
-          if (in_reach && blocks_.keys[operand].stage == blocks_.keys[id].stage) blocks_.keys[operand].can_wait = false;
+          const bool is_next = blocks_.keys[operand].stage == blocks_.keys[id].stage || is_tiny(graph_[operand]);
+          if (in_reach && is_next) blocks_.keys[operand].can_wait = false;
         }
         for (const NodeId read : earlier_reads_.of(id)) {
           if (blocks_.keys[read].stage == blocks_.keys[id].stage) blocks_.keys[read].can_wait = false;
@@ -170,9 +171,13 @@ class Cutter {
   }
 
   /// For each node, the length of the chain of light operations that ends in it within its block; the maximum if
-  /// the chain starts from something that must stay.
+  /// the chain starts from something that must stay. A chain starts anew behind a value that is stored anyway.
   std::vector<uint8_t> chain_lengths() const {
     std::vector<uint8_t> lengths(graph_.nodes.size());
+    std::vector<bool> is_stored = blocks_.escapes;
+    for (const NodeId id : order_) {
+      if (graph_[id].op == Op::slice && blocks_.escapes[id]) is_stored[graph_[id].operands[0]] = true;
+    }
     for (const NodeId id : order_) {
       const Node& node = graph_[id];
       if (!has_kernel(node.op)) continue;
@@ -180,9 +185,9 @@ class Cutter {
       // A failure must not wait for a later loop, which may never end.
       uint8_t length = is_light(node.op) && !shrinks && !may_fail(graph_, node) ? 0 : kLongestSunkChain;
       for (const NodeId operand : node.operands) {
-        if (graph_[operand].region == node.region && blocks_.keys[operand].stage == blocks_.keys[id].stage) {
-          length = std::max(length, lengths[operand]);
-        }
+        const bool is_in_block =
+            graph_[operand].region == node.region && blocks_.keys[operand].stage == blocks_.keys[id].stage;
+        if (is_in_block && !is_stored[operand]) length = std::max(length, lengths[operand]);
       }
       lengths[id] = std::min(length, kLongestSunkChain) + 1;
     }

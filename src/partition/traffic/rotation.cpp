@@ -18,6 +18,7 @@ namespace {
 using Nodes = absl::flat_hash_set<NodeId>;
 
 constexpr int64_t kMostScalarElements = 8;
+constexpr double kSlightWaste = 100'000;
 
 /// An addition of partial sums, or arithmetic on their total: a link of a chain of messages, and no work to speak of.
 bool is_slight(const Node& node) {
@@ -102,11 +103,17 @@ class Rotator {
   }
 
   /// Where `go` comes with a broadcast that the far workers need anyway, they have nothing to start on. Moved work is
-  /// wasted once in each instance.
+  /// wasted once in each instance, and nobody knows the trips: a line search mostly has none. So long work stays.
   bool pays(const Nodes& moved, Rank leader) const {
     const auto starts_sooner = [&](NodeId id) { return latency(leader, graph_[id].rank) == hop_ && ready_[id] < go_; };
-    const double wasted = most_on_a_worker(moved, [&](NodeId id) { return estimate_nanoseconds(graph_, id); });
-    return std::ranges::any_of(moved, starts_sooner) && wasted <= survey_.trips() * hop_;
+    const double wasted = most_on_a_worker(moved, [&](NodeId id) {
+      double captured = 0;
+      for (const NodeId operand : graph_[id].operands)
+        captured += survey_.covers(operand) ? 0 : static_cast<double>(graph_[operand].type.bytes());
+      return std::max(estimate_nanoseconds(graph_, id), captured * hardware_.memory_byte(graph_[id].rank));
+    });
+    const double affordable = std::clamp(kSlightWaste, hop_, survey_.trips() * hop_);
+    return std::ranges::any_of(moved, starts_sooner) && wasted <= affordable;
   }
 
   void move(const Loop& loop, const Nodes& moved) {

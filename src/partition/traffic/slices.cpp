@@ -2,14 +2,17 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "partition/common/editor.h"
+#include "partition/common/parcels.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
 
-void slice_at_producers(Graph& graph) {
-  const auto crosses = [&](const Node& reader, const Node& value) {
-    return !is_ambient(value) && value.rank != reader.rank;
-  };
+namespace {
+
+bool crosses(const Node& reader, const Node& value) { return !is_ambient(value) && value.rank != reader.rank; }
+
+void move_to_producers(Graph& graph) {
   const auto can_move = [&](const Node& reader, const Node& value) {
     return reader.op == Op::slice && frame_of_region(graph, reader.region) == frame_of_region(graph, value.region);
   };
@@ -30,6 +33,56 @@ void slice_at_producers(Graph& graph) {
     const Node& value = graph[slice.operands[0]];
     if (bytes_read[{slice.operands[0], slice.rank}] < value.type.bytes()) slice.rank = value.rank;
   }
+}
+
+/// The slices of a wide stencil want one, two, three and four of a neighbour's rows. Four travel.
+void join_overlapping(Graph& graph) {
+  struct Read {
+    NodeId reader = 0;
+    size_t operand = 0;
+  };
+  absl::flat_hash_map<NodeId, std::vector<Read>> reads;
+  absl::flat_hash_map<std::tuple<NodeId, RegionId, Rank>, Parcels> wanted;
+  for_each_node(graph, [&](NodeId id) {
+    const Node& reader = graph[id];
+    for (size_t operand = 0; is_work(reader) && operand < reader.operands.size(); ++operand) {
+      const Node& slice = graph[reader.operands[operand]];
+      if (slice.op != Op::slice || !crosses(reader, slice) || graph[slice.operands[0]].rank != slice.rank) continue;
+      const std::optional<Box> box = box_of_slice(slice);
+      if (!box || box->empty()) continue;
+      reads[reader.operands[operand]].push_back({id, operand});
+      wanted[{slice.operands[0], slice.region, reader.rank}].add(*box);
+    }
+  });
+  if (reads.empty()) return;
+  Editor editor(graph);
+  absl::flat_hash_map<std::tuple<NodeId, RegionId, Box>, NodeId> sent;
+  for_each_node(graph, [&](NodeId id) {
+    const auto found = reads.find(id);
+    if (found == reads.end()) return;
+    const Node slice = graph[id];
+    const Box box = *box_of_slice(slice);
+    sent.try_emplace({slice.operands[0], slice.region, box}, id);
+    for (const auto [reader, operand] : found->second) {
+      const Box parcel = wanted.at({slice.operands[0], slice.region, graph[reader].rank}).around(box);
+      const auto [entry, is_new] = sent.try_emplace({slice.operands[0], slice.region, parcel});
+      if (is_new) entry->second = editor.insert_before(id, Op::slice, slice.operands, slice_attrs(parcel));
+      NodeId part = entry->second;
+      if (parcel != box) {
+        part = editor.insert_before(id, Op::slice, {part}, slice_attrs(box.within(parcel)));
+        graph[part].rank = graph[reader].rank;
+      }
+      graph[reader].operands[operand] = part;
+    }
+  });
+  editor.finish();
+}
+
+}  // namespace
+
+void slice_at_producers(Graph& graph) {
+  move_to_producers(graph);
+  join_overlapping(graph);
 }
 
 }  // namespace loomsplit::partition

@@ -44,8 +44,11 @@ void check_any_layout(const Program& program, const Truth& truth, Random& random
   std::vector<Split> splits;
   for (const partition::Site& site : sites.sites)
     splits.push_back(random_split(site.factors, site.pattern == nullptr, random));
-  const partition::Target target{.machines = std::vector<uint32_t>(kWorkers),
-                                 .most_gathered_bytes = random.among<uint64_t>({0, UINT64_MAX})};
+  partition::Target target{.machines = std::vector<uint32_t>(kWorkers),
+                           .between_machines = {.latency_us = random.among({0.01, 100.0})},
+                           .most_gathered_bytes = random.among<uint64_t>({0, UINT64_MAX})};
+  const uint32_t on_each = random.among({1U, 2U, kWorkers});
+  for (uint32_t rank = 0; rank < kWorkers; ++rank) target.machines[rank] = rank / on_each;
   partition::expand(divided.graph, partition::place_cuts(divided.graph, sites, splits), patterns, target);
   divided.graph = compact(divided.graph);
   coverage.note(Feature::long_sum_in_pieces, std::ranges::count(divided.graph.nodes, Op::partial_sum, &Node::op) > 0);

@@ -211,7 +211,12 @@ NodeId Author::ordering(NodeId x) {
 NodeId Author::lookup(NodeId x) {
   const Shape shape = shape_of(x);
   const int64_t axis = any_axis(x), extent = shape[axis];
-  switch (random_.below(4)) {
+  switch (random_.below(5)) {
+    case 2:
+      return op(
+          Op::take,
+          {op(Op::reshape, {x}, {elements_of(shape)}), places(random_.among<Shape>({{}, {2}}), elements_of(shape))},
+          {0});
     case 0:
       return op(Op::take_along_axis, {x, indices(with(shape, axis, random_.between(1, extent)), extent)}, {axis});
     case 1: {

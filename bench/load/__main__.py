@@ -8,7 +8,7 @@ from typing import Any
 
 import loomsplit as ls
 
-from . import many_users, one_run, throughput
+from . import long_run, many_users, one_run, throughput
 from .cluster import Cluster, open_cluster
 from .figures import Figures
 
@@ -22,9 +22,10 @@ SCENARIOS: dict[Scenario, dict[str, Any]] = {
     many_users.burst: {"workers": 64, "runs": 1000, "clients": 16, "collectors": 32, "trips": 1000, "seconds": 10.0},
     many_users.mixed: {"workers": 256, **_TRAFFIC, "runs": 20_000, "trips": 50, "sample_every": 2.0},
     many_users.steady: {
-        "workers": 256, "coordinators": 3, **_TRAFFIC, "runs": 20_000, "trips": 50, "load": 0.7, "seconds": 0.0,
-        "kill_every": 10.0,
+        "workers": 64, "coordinators": 3, "users": 300, "clients": 300, "runs": 4000, "trips": 50, "long_runs": 40,
+        "long_gib": 500.0, "load": 0.7, "seconds": 0.0, "kill_every": 30.0,
     },
+    long_run.follow: {"workers": 64, "width": 0, "mib": 0, "trips": 2, "intervals": "0,default", "repeats": 1},
     throughput.sharing: {"workers": 64, **_MAIN_JOB, "at_once": [1, 2, 4, 8], "seconds": 20.0},
     throughput.fleet: {"workers": 1024, **_MAIN_JOB, "seconds": 600.0},
     one_run.wide: {"workers": 256, "operations": 400_000},
@@ -44,7 +45,11 @@ HELP = {
     "workload": "one from docs/benchmarks.md",
     "size": "of the workload, as in steps=1",
     "small": "make tidewell take a moment",
-    "trips": "about how many iterations a run makes",
+    "trips": "about how many iterations a run makes; in `follow`, outer ones",
+    "long_gib": "what the shortest of the long runs passes over",
+    "mib": "of a nested loop's state; 0 runs the heavy size of the main job",
+    "width": "the run's workers; 0 leaves that to the cluster",
+    "intervals": "values of checkpoint_every, which take turns",
     "collectors": "each client's threads and connections for fetching results",
     "load": "the part of the measured capacity that arrives",
     "seconds": "how long each phase lasts",

@@ -3,9 +3,10 @@
 import random
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 
 import psutil
 
@@ -67,19 +68,25 @@ class Sampler:
 
 
 class Faults:
-    """Kills a busy worker at each `strike`, and the scheduler once. Only for a cluster that this program started."""
+    """Kills a busy worker in each period, and the scheduler once. Only for a cluster that this program started."""
 
-    def __init__(self, cluster: Cluster, seed: int, scheduler_after: float) -> None:
-        self._cluster, self._rng, self._scheduler_after = cluster, random.Random(seed), scheduler_after
+    def __init__(self, cluster: Cluster, seed: int, period: float, scheduler_after: float) -> None:
+        self._cluster, self._rng = cluster, random.Random(seed)
+        self._period, self._scheduler_after = period, scheduler_after
         self._first_strike: float | None = None
         self.workers = self.schedulers = 0
 
-    def strike(self) -> None:
+    def striking(self) -> AbstractContextManager[None]:
+        return every(self._period, self._strike)
+
+    def _strike(self) -> None:
         self._first_strike = self._first_strike or time.monotonic()
-        busy = {worker["pid"] for worker in self._cluster.admin.workers() if worker["state"] == "busy"}
-        own = self._cluster.processes("worker")
-        with suppress(psutil.NoSuchProcess):
-            self._rng.choice([process for process in own if process.pid in busy] or own).kill()
+        joined = {each["pid"]: each["state"] for each in self._cluster.admin.workers() if each["state"] != "lost"}
+        # One that is still starting is spared, or a short period would leave the cluster without any.
+        own = [process for process in self._cluster.processes("worker") if process.pid in joined]
+        if len(own) == self._cluster.workers:
+            with suppress(psutil.NoSuchProcess):
+                self._rng.choice([process for process in own if joined[process.pid] == "busy"] or own).kill()
             self.workers += 1
         if not self.schedulers and time.monotonic() - self._first_strike >= self._scheduler_after:
             self._cluster.kill_scheduler()
@@ -114,6 +121,33 @@ class Meter:
     def __str__(self) -> str:
         machine = f"this machine {self.machine_cores:.1f} of {psutil.cpu_count()}"
         return f"cores: the scheduler's coordinator {self.scheduler_cores:.2f}, {machine}"
+
+
+class Tally:
+    """Adds up the growth of the scheduler's counters, which start again when it changes."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster, self._last = cluster, cluster.metrics()
+        self._grown: defaultdict[str, float] = defaultdict(float)
+        self.changes = 0
+
+    @contextmanager
+    def kept(self, faults: Faults | None) -> Iterator[None]:
+        with every(1, self._read), faults.striking() if faults else nullcontext():
+            yield
+        self._read()
+
+    def _read(self) -> None:
+        with suppress(ls.Unavailable):
+            now = self._cluster.metrics()
+            if now["runs_submitted_total"] < self._last["runs_submitted_total"]:
+                self._last, self.changes = {}, self.changes + 1
+            for name, value in now.items():
+                self._grown[name] += value - self._last.get(name, 0)
+            self._last = now
+
+    def __getitem__(self, counter: str) -> float:
+        return self._grown[f"{counter}_total"]
 
 
 def _busy_seconds() -> float:

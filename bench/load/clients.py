@@ -14,6 +14,7 @@ from typing import Any
 import loomsplit as ls
 
 from ..reference import digest
+from .carousel import Carousel
 from .cluster import Cluster, Login
 from .programs import Program
 from .traffic import Job
@@ -52,6 +53,10 @@ class Played:
     def restarted(self) -> int:
         return sum(outcome.status.get("attempts", 1) > 1 for outcome in self.outcomes)
 
+    @property
+    def moves(self) -> int:
+        return sum(len(outcome.status.get("moves", ())) for outcome in self.outcomes)
+
     def problems(self) -> list[str]:
         """Runs that were lost, failed, made twice or wrong. This computes each answer with `run_local`."""
         found = [outcome.problem for outcome in self.outcomes if outcome.problem]
@@ -65,7 +70,7 @@ class Played:
             return found + [f"run {answers[case]} has wrong bits" for case, right in zip(cases, verdicts) if not right]
 
 
-def _is_right(case: tuple[Program, int, str]) -> bool:
+def _is_right(case: tuple[Program | Carousel, int, str]) -> bool:
     program, variant, found = case
     return program.is_right(variant, found)
 

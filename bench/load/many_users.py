@@ -5,7 +5,8 @@ from argparse import Namespace
 
 from ..reference import digest
 from . import traffic
-from .background import Faults, Meter, Sampler, every, watched
+from .background import Faults, Meter, Sampler, Tally, watched
+from .carousel import Carousel
 from .clients import Played, play
 from .cluster import MIB, Cluster
 from .figures import Figures, percentile, spread_of
@@ -27,8 +28,7 @@ def mixed(cluster: Cluster, options: Namespace, figures: Figures) -> None:
     executed = meter["attempts"] - meter["attempts_failed"]
     figures.require(accepted == submitted == executed, f"{accepted} accepted, {submitted} made, {executed} executed")
     figures.say(
-        f"largest sweep {max(len(job.variants) for job in jobs)}, widest run {max(j.program.devices for j in jobs)}, "
-        f"{meter['compiles']:.0f} plans, {meter['workers_lost']:.0f} workers lost; {meter}",
+        f"largest sweep {max(len(job.variants) for job in jobs)}, {meter['compiles']:.0f} plans, {meter['workers_lost']:.0f} workers lost; {meter}",
         f"single runs, to acknowledgement: {spread_of(each.acknowledged for each in _singles(played).accepted)}",
         f"single runs, to result: {spread_of(_latencies(_singles(played)))}",
         "highest in each eighth of the time (MiB):",
@@ -45,30 +45,48 @@ def _latencies(played: Played) -> list[float]:
     return [outcome.done for outcome in played.outcomes if outcome.digest]
 
 
+def _by_kind(played: Played) -> dict[str, list[float]]:
+    """From submit to result."""
+    kinds: dict[str, list[float]] = {"all runs": _latencies(played)}
+    for outcome in filter(lambda each: each.digest, played.outcomes):
+        job = played.jobs[outcome.job]
+        kind = "long runs" if isinstance(job.program, Carousel) else "sweeps" if job.variants[1:] else "short runs"
+        kinds.setdefault(kind, []).append(outcome.done)
+    return dict(sorted(kinds.items()))
+
+
+def _play_day(cluster: Cluster, jobs: list[Job], clients: int, figures: Figures, faults: Faults | None) -> Played:
+    tally = Tally(cluster)
+    played = play(cluster, jobs, clients, meanwhile=tally.kept(faults))
+    figures.check(str(faults or "steady"), played)
+    figures.say(*(f"  {kind}: {spread_of(seconds)}" for kind, seconds in _by_kind(played).items()))
+    computed = tally["computed_seconds"]
+    figures.say(
+        f"  {tally['workers_lost']:.0f} workers lost, {tally.changes} changes of scheduler, "
+        f"{tally['attempts_failed']:.0f} attempts failed, {played.moves} moves; "
+        f"the workers computed for {computed / cluster.workers / played.seconds:.0%} of the time"
+    )
+    redone = tally["redone_seconds"] / computed if computed else 0
+    figures.target(redone < 0.05, f"{redone:.2%} of the workers' computing was done again (under 5%)")
+    return played
+
+
 def steady(cluster: Cluster, options: Namespace, figures: Figures) -> None:
-    """The mixed traffic at a part of the cluster's capacity, without faults and then with."""
-    jobs = _mixed_jobs(cluster, options)
+    """Long nested runs and the mixed traffic at a part of the cluster's capacity, without faults and then with."""
+    jobs = traffic.long_runs(options.seed, options.long_runs, options.users, options.long_gib)
+    jobs += _mixed_jobs(cluster, options)
     play(cluster, traffic.once_each(jobs), clients=4)
     if not (seconds := options.seconds):
-        saturated = play(cluster, jobs, options.clients)
-        figures.check("capacity", saturated)
-        seconds = saturated.seconds / options.load
-    jobs = traffic.spread(jobs, seconds, options.seed)
-    plays = {"no faults" if cluster.local else "steady": play(cluster, jobs, options.clients)}
-    if cluster.local:
-        faults = Faults(cluster, options.seed, scheduler_after=seconds / 2 - options.kill_every)
-        faulty = play(cluster, jobs, options.clients, meanwhile=every(options.kill_every, faults.strike))
-        plays[str(faults)] = faulty
+        seconds = _play_day(cluster, jobs, options.clients, figures, None).seconds / options.load
     figures.say(f"arrivals over --seconds {seconds:.0f}")
-    for name, played in plays.items():
-        figures.check(name, played)
-        figures.say(f"  all runs: {spread_of(_latencies(played))}")
-        figures.say(f"  single runs: {spread_of(_latencies(_singles(played)))}")
-    if cluster.local:
-        calm, shaken = plays.values()
-        for name, before, after in (("all", calm, shaken), ("single", _singles(calm), _singles(shaken))):
-            growth = percentile(_latencies(after), 99) - percentile(_latencies(before), 99)
-            figures.target(growth <= 5, f"p99 of {name} runs grows by {growth:.2f} s (at most 5)")
+    jobs = traffic.spread(jobs, seconds, options.seed)
+    calm = _by_kind(_play_day(cluster, jobs, options.clients, figures, None))
+    if not cluster.local:
+        return
+    faults = Faults(cluster, options.seed, options.kill_every, scheduler_after=seconds / 2 - options.kill_every)
+    for kind, latencies in _by_kind(_play_day(cluster, jobs, options.clients, figures, faults)).items():
+        growth = percentile(latencies, 99) - percentile(calm[kind], 99)
+        figures.target(growth <= 2, f"p99 of {kind} grows by {growth:.2f} s (at most 2)")
 
 
 def burst(cluster: Cluster, options: Namespace, figures: Figures) -> None:

@@ -16,7 +16,7 @@ import loomsplit as ls
 
 from ..reference import digest
 from ..workloads import Array, Blocks, Data, Outputs, counted
-from .background import Faults, Meter, Sampler, every, watched
+from .background import Faults, Meter, Sampler, watched
 from .cluster import MIB, Cluster
 from .figures import Figures
 from .programs import main_job
@@ -132,10 +132,10 @@ def soak(cluster: Cluster, options: Namespace, figures: Figures) -> None:
         limit *= 2
     limit = round(limit * options.seconds / seconds)
     meter, sampler = Meter(cluster), Sampler(cluster)
-    faults = Faults(cluster, options.seed, scheduler_after=options.seconds / 3)
+    faults = Faults(cluster, options.seed, options.seconds / 6, scheduler_after=options.seconds / 3)
     with watched(meter, sampler, options.seconds / 64), ExitStack() as stack:
         if cluster.local:
-            stack.enter_context(every(options.seconds / 6, faults.strike))
+            stack.enter_context(faults.striking())
         status = execute(limit)
     figures.say(
         f"{100 * limit} iterations on {cluster.workers} workers in {meter.seconds:.0f} s, "

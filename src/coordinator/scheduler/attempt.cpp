@@ -352,6 +352,12 @@ std::vector<float> Attempt::computing_overall() const {
   return shares;
 }
 
+double Attempt::computed_seconds() const {
+  double seconds = 0;
+  for (const Member& member : members_) seconds += member.effort.total().computing;
+  return seconds;
+}
+
 void Attempt::collect_result() {
   check_agreement();
   detail_.outputs = assemble_outputs();

@@ -77,6 +77,8 @@ class Attempt {
   Reading reading() const;
   /// Each worker's share of the whole attempt, where `report` gives its share of recent time.
   std::vector<float> computing_overall() const;
+  /// Summed over the workers.
+  double computed_seconds() const;
   /// Once all have finished, puts the outputs and the timeline into the detail. Throws `internal`, and puts nothing,
   /// unless all participants of each loop agree on its trip counts and the outputs are whole.
   void collect_result();

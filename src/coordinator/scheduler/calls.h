@@ -87,10 +87,12 @@ struct Counters {
   uint64_t compiles = 0;
   uint64_t workers_lost = 0;
   Seconds seconds;  ///< Summed over the runs that ended.
+  double computed_seconds = 0;  ///< Summed over the workers of the attempts that ended.
+  double redone_seconds = 0;    ///< The part of that which later attempts do again.
 
   void serialize(auto& archive) {
     archive(submitted, refused, ended, attempts, attempts_failed, attempts_adopted, checkpoints, compiles, workers_lost,
-            seconds);
+            seconds, computed_seconds, redone_seconds);
   }
 };
 

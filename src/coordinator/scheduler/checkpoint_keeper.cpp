@@ -116,9 +116,14 @@ std::vector<QuickCheckpoint> CheckpointKeeper::latest_quick() {
   return latest;
 }
 
-std::vector<Resumption> CheckpointKeeper::choose_resumes() {
+double CheckpointKeeper::forget_lost() {
+  const Duration before = skipped_time(detail());
   std::erase_if(detail().quick_checkpoints,
                 [&](const QuickCheckpoint& quick) { return !find_holders(context_, run_, quick); });
+  return to_seconds(before - skipped_time(detail()));
+}
+
+std::vector<Resumption> CheckpointKeeper::choose_resumes() {
   const std::vector<QuickCheckpoint> latest = latest_quick();
   std::vector<Resumption> resumes;
   for (const QuickCheckpoint& quick : latest) {

@@ -39,6 +39,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// Whether a quick checkpoint has pieces that no worker is known to hold.
   bool lacks_holders() const;
 
+  /// Call it before `begin_attempt`. Forgets those, and returns the seconds of the last attempt that only they skipped.
+  double forget_lost();
   /// The workers outlive the attempt.
   CheckpointOrders begin_attempt(uint32_t number, PlanPtr plan, std::vector<Worker*> workers);
   void adopt_attempt(uint32_t number, PlanPtr plan, std::vector<Worker*> workers);

@@ -62,6 +62,12 @@ double end_exposure(RunDetail& detail, Duration age) {
   return redone;
 }
 
+Duration skipped_time(const RunDetail& detail) {
+  Duration last{};
+  for (const auto& [name, span] : detail.exposure.spans) last = std::max(last, span.to);
+  return last - uncovered(detail, Least::taken, last);
+}
+
 WorkAtRisk work_at_risk(const RunDetail& detail, Duration age) {
   return {to_seconds(uncovered(detail, Least::quick, age)),
           to_seconds(uncovered(detail, Least::durable, age)) + only_in_memory(detail)};

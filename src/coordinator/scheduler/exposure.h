@@ -16,6 +16,8 @@ void note_span(RunDetail& detail, const runtime::CheckpointName& name, protocol:
 /// Returns the seconds that the next attempt will redo. `age` is the attempt's, here and below.
 double end_exposure(RunDetail& detail, Duration age);
 
+/// Of the attempt, by all checkpoints that have been taken.
+Duration skipped_time(const RunDetail& detail);
 /// By the checkpoints that count.
 WorkAtRisk work_at_risk(const RunDetail& detail, Duration age);
 /// If all that have been taken came to count, with this one.

@@ -186,6 +186,7 @@ void Run::use_plan(const PlanPtr& plan) {
   RunDetail& detail = detail_->get();
   forget_last_attempt(detail);
   for (Worker* worker : workers) make_room(context_, *worker);
+  note_redone(checkpoints_->forget_lost());
   const protocol::AttemptId id{id_, ++record.attempts};
   auto next = std::make_unique<Attempt>(context_, id, plan, workers, detail,
                                         checkpoints_->begin_attempt(id.number, plan, workers));
@@ -214,11 +215,19 @@ void Run::dismiss_workers(bool returning) {
   if (auto* adopting = in<phase::Adopting>()) adopting->adoption->dismiss(returning);
   if (!in<phase::Attempting>()) return;
   if (const std::optional<Duration> age = attempt().age()) {
-    RunRecord& record = context_.registry.edit(id_);
-    record.limit_from = std::min(record.limit_from + end_exposure(detail_->get(), *age), record.seconds.execute);
+    computing_a_second_ = returning ? attempt().computed_seconds() / to_seconds(std::max(*age, kTick)) : 0;
+    note_redone(end_exposure(detail_->get(), *age));
   }
+  context_.counters.computed_seconds += attempt().computed_seconds();
   attempt().send_end(returning);
   close_attempt();
+}
+
+/// Seconds of the last attempt.
+void Run::note_redone(double seconds) {
+  RunRecord& record = context_.registry.edit(id_);
+  record.limit_from = std::min(record.limit_from + seconds, record.seconds.execute);
+  context_.counters.redone_seconds += seconds * computing_a_second_;
 }
 
 void Run::wait_again() {
@@ -289,9 +298,13 @@ void Run::store_outcome(RunState state, std::string error) {
   if (has_ended(record().state)) return finish_stop();
   if (!in<phase::Storing>()) {
     phase::Storing storing;
-    if (attempt().has_finished())
+    if (attempt().has_finished()) {
       std::ranges::transform(crew(), std::back_inserter(storing.finishers), &Worker::channel);
-    storing.finishers.empty() ? dismiss_workers() : close_attempt();
+      context_.counters.computed_seconds += attempt().computed_seconds();
+      close_attempt();
+    } else {
+      dismiss_workers();
+    }
     enter(std::move(storing));
   }
   if (state == RunState::succeeded) checkpoints_->abandon_transfers();

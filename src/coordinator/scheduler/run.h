@@ -182,6 +182,7 @@ class Run {
   std::string reason_for_waiting() const;
   void close_attempt();
   void dismiss_workers(bool returning = false);
+  void note_redone(double seconds);
   void wait_again();
   void note_failure(const Setback& setback);
   void store_outcome(RunState state, std::string error);
@@ -233,6 +234,7 @@ class Run {
   uint32_t width_when_slowed_ = 0;
   Duration time_to_secure_{};
   Duration unavoidable_redo_{};  ///< After the latest checkpoint that left no iteration unsaved.
+  double computing_a_second_ = 0;  ///< Of all the last attempt's workers.
   Instant stays_until_;
 };
 

@@ -48,6 +48,8 @@ void add_census(Sheet& sheet, Census census) {
   for (const auto& [phase, seconds] : {std::pair{"queued", queued}, {"compile", compile}, {"execute", execute}}) {
     sheet.counter("run_seconds", "Time that ended runs spent, by phase", seconds, {{"phase", phase}});
   }
+  sheet.counter("computed_seconds", "Time that workers computed for attempts that ended", counters.computed_seconds);
+  sheet.counter("redone_seconds", "The part of that time which was lost to a fault or a move", counters.redone_seconds);
   sheet.counter("attempts", "Attempts started", counters.attempts);
   sheet.counter("attempts_failed", "Attempts that were given up", counters.attempts_failed);
   sheet.counter("attempts_adopted", "Attempts that went on after losing their scheduler", counters.attempts_adopted);

@@ -65,6 +65,12 @@ class Executor::Engine {
 
   void checkpoint_settled(LoopId loop) {
     if (const auto index = plan_->find(plan::frame_of(loop))) context_.frames[*index]->marking().settle();
+    review_held_exits();
+  }
+
+  bool review_held_exits() {
+    for (FrameRunner* frame : context_.holding_exits) frame->wake();
+    return !std::exchange(context_.holding_exits, {}).empty();
   }
 
   void supply(Resume resume) {
@@ -201,6 +207,7 @@ plan::Moment Executor::frontier() const { return engine_->frontier(); }
 void Executor::skip_from(const plan::Moment& failure) { engine_->skip_from(failure); }
 void Executor::supply(Resume resume) { engine_->supply(std::move(resume)); }
 void Executor::checkpoint_settled(LoopId loop) { engine_->checkpoint_settled(loop); }
+bool Executor::review_held_exits() { return engine_->review_held_exits(); }
 void Executor::space_checkpoints(LoopId loop, Duration interval) { engine_->space_checkpoints(loop, interval); }
 void Executor::save_exits(LoopId loop, Duration least) { engine_->save_exits(loop, least); }
 Instant Executor::entered(const CheckpointName& name) const { return engine_->entered(name); }

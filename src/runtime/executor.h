@@ -109,6 +109,8 @@ class Executor {
 
   /// On a loop's leader: the last checkpoint is stored or given up, so the next may be marked. Follow it with `run`.
   void checkpoint_settled(LoopId loop);
+  /// An exit that is to be saved waits for that, but not for long. So call this now and then, and `run` if it is true.
+  bool review_held_exits();
   /// Replaces `Start::checkpoint_every` for one loop.
   void space_checkpoints(LoopId loop, Duration interval);
   /// For a loop that another follows: an instance that has unsaved work of that much marks its exit.

@@ -133,6 +133,10 @@ Step& FrameRunner::reach(Tag tag, Instance& instance) {
 
 void FrameRunner::lead() {
   if (*verdict_ && !leader_->may_release(control_.progress())) return;
+  if (!*verdict_ && leader_->holds_exit(context_.host.now())) {
+    if (std::ranges::count(context_.holding_exits, this) == 0) context_.holding_exits.push_back(this);
+    return;
+  }
   control_.hear(leader_->decide(*verdict_, control_.progress(), context_.host.now()));
   verdict_.reset();
 }

@@ -37,6 +37,7 @@ struct Context {
   std::vector<FrameRunner*> awake;             ///< Frames that may be able to enter, gate or retire.
   std::vector<FrameRunner*> talking;           ///< Frames that may have control records to send.
   std::vector<FrameRunner*> awaiting_resumes;  ///< The first one's has been asked for.
+  std::vector<FrameRunner*> holding_exits;     ///< See `Leader::holds_exit`.
   std::shared_ptr<uint32_t> open_marks = std::make_shared<uint32_t>();
   uint64_t steps_reached = 0;
   std::optional<plan::Moment> failure;  ///< The earliest that is known, here or elsewhere.

@@ -9,6 +9,8 @@ namespace {
 
 /// A checkpoint that is wanted now has to wait for the work that is released.
 constexpr Duration kMostAhead = std::chrono::milliseconds(250);
+/// A loop must go on while the store or the scheduler is away.
+constexpr Duration kLongestHeldExit = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -30,6 +32,15 @@ void Leader::enter(Tag first, bool resumed, Instant now) {
   entered_at_ = saved_at_ = now;
   saved_iteration_ = first.iteration;
   has_saved_ = resumed;
+  exit_held_since_.reset();
+}
+
+// No later checkpoint skips the tail of a loop that another follows, so such tails would add up.
+bool Leader::holds_exit(Instant now) {
+  const bool is_followed = marking_.exit_after != Duration::max() && !comes_round_soon_;
+  if (!is_followed || !marking_.open || !has_saved_ || decision_.released == saved_iteration_) return false;
+  if (!exit_held_since_) exit_held_since_ = now;
+  return now - *exit_held_since_ < kLongestHeldExit;
 }
 
 const wire::Decision& Leader::decide(bool predicate, uint64_t progress, Instant now) {

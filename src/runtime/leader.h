@@ -36,6 +36,9 @@ class Leader {
   /// Whether a `go` would keep within the window, given how many iterations all participants have finished.
   bool may_release(uint64_t progress) const { return progress >= decision_.wanted; }
 
+  /// Whether an `exit` should wait for the instance's last checkpoint to be settled, so that it can be marked too.
+  bool holds_exit(Instant now);
+
   /// Decides the next round: `go` if the predicate holds, else `exit`.
   const wire::Decision& decide(bool predicate, uint64_t progress, Instant now);
 
@@ -65,6 +68,7 @@ class Leader {
   Instant saved_at_;
   int64_t saved_iteration_ = 0;
   bool has_saved_ = false;
+  std::optional<Instant> exit_held_since_;
 };
 
 }  // namespace loomsplit::runtime

@@ -208,6 +208,10 @@ Duration Attempt::report() {
     const bool due = logs_ && host_.now() >= frontier_due_;
     if (due || !log_.empty() || (finished_ && (logs_ || failure_))) send_frontier();
     if (long_block_) long_block_moves_ = long_block_->has_moved();
+    if (executor_->review_held_exits()) {
+      set_ready(true);
+      host_.wake();
+    }
     runtime::Stats stats = executor_->stats();
     slowdown_->note(host_.now(), stats.tasks);
     const std::lock_guard lock(stats_mutex_);

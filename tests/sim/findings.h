@@ -63,7 +63,7 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(failed_after_restart) X(cut_from_workers) X(cut_from_store) X(workers_gone) X(adopted) X(adopted_again) \
   X(adopted_in_term) X(adopted_finished) X(adopted_fault) X(adopted_checkpoint) X(adopted_resumed) X(not_adopted) \
   X(log_held_back) X(log_dropped) X(let_go) X(partner_elsewhere) X(partner_lost) X(restarted_quick) X(released) \
-  X(set_aside) X(took_turns) X(risk_was_true) X(widened) X(left_straggler) X(fault_in_move) \
+  X(set_aside) X(took_turns) X(risk_was_true) X(culprit_failed) X(widened) X(left_straggler) X(fault_in_move) \
   X(struck_while_spreading) X(machine_lost) X(partner_lost_too) X(power_lost) X(saved_on_cancel) X(logged_in_pieces)
 // clang-format on
 

@@ -86,7 +86,7 @@ struct Counters {
   uint64_t checkpoints = 0;
   uint64_t compiles = 0;
   uint64_t workers_lost = 0;
-  Seconds seconds;  ///< Summed over the runs that ended.
+  Seconds seconds;              ///< Summed over the runs that ended.
   double computed_seconds = 0;  ///< Summed over the workers of the attempts that ended.
   double redone_seconds = 0;    ///< The part of that which later attempts do again.
 

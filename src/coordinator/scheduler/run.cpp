@@ -246,9 +246,7 @@ void Run::set_back(const Setback& setback) {
   const RunRecord& record = this->record();
   if (record.strikes >= context_.policy.max_fruitless_attempts) {
     if (setback.strikes == 0) return;
-    if (setback.runs.size() > 1 && !context_.suspects.contains(id_)) {
-      return context_.suspects.add(id_, setback.runs, time_to_be_cleared(record), context_.now());
-    }
+    if (context_.suspects.excuses(id_, setback.runs, time_to_be_cleared(record), context_.now())) return;
     return end(RunState::failed,
                "its attempts keep failing without progress; the last: " + in_words(record.failures.back()),
                /*resumable=*/true);

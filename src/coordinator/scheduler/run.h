@@ -233,7 +233,7 @@ class Run {
   Corrections corrections_;
   uint32_t width_when_slowed_ = 0;
   Duration time_to_secure_{};
-  Duration unavoidable_redo_{};  ///< After the latest checkpoint that left no iteration unsaved.
+  Duration unavoidable_redo_{};    ///< After the latest checkpoint that left no iteration unsaved.
   double computing_a_second_ = 0;  ///< Of all the last attempt's workers.
   Instant stays_until_;
 };

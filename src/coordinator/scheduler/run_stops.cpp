@@ -51,9 +51,10 @@ void Run::move(bool set_aside, std::string reason) {
 }
 
 void Run::reach_time_limit() {
+  if (in<phase::Storing>()) return;  // Its work is done.
   if (const auto* stopping = in<phase::Stopping>(); stopping && !stopping->stop.is_voluntary()) return;
   std::string error = fmt::format("it reached its time limit of {:g} s", record().time_limit);
-  if (!can_checkpoint() || current_stint().iterations == 0)
+  if (!can_checkpoint() || attempt().reading().all_iterations == 0)
     return end(RunState::failed, std::move(error), /*resumable=*/true);
   begin_stop(Purpose::time_limit, std::move(error),
              std::clamp(from_seconds(record().time_limit), kPatience, kMostOvertime));

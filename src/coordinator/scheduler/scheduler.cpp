@@ -223,10 +223,10 @@ void Scheduler::tick() {
 }
 
 void Scheduler::review_suspects() {
-  context_.admission_due |= context_.suspects.review(context_.now(), [this](RunId id, bool time_is_up) {
+  context_.admission_due |= context_.suspects.review(context_.now(), [this](RunId id, Duration to_be_cleared) {
     if (!runs_.contains(id) || has_ended(run(id).record().state)) return true;
-    if (time_is_up && run(id).is_executing()) context_.registry.edit(id).strikes = 0;
-    return time_is_up || run(id).record().strikes == 0;
+    if (run(id).stint() >= to_be_cleared) context_.registry.edit(id).strikes = 0;
+    return run(id).record().strikes == 0;
   });
 }
 

@@ -28,7 +28,8 @@ void Client::act() {
 
 Request Client::next_request() {
   if (run_ == 0) return {{user_}, call::Submit{}};
-  if (last_ && last_->resumable && !may_be_resumed_ && stage_.random.chance(0.3)) {
+  if (last_ && last_->resumable && !may_be_resumed_ && !stage_.jobs[number_].crashes_workers &&
+      stage_.random.chance(0.3)) {
     may_be_resumed_ = true;
     return {{user_}, call::Resume{run_, 1e6}};
   }
@@ -91,8 +92,9 @@ void Client::check(const RunView& view) {
   if (record.state == RunState::failed) {
     const bool timed_out = job.options.time_limit && record.error.find("time limit") != std::string::npos;
     const bool faulty = job.truth.fault && !record.resumable && record.error == job.truth.fault->error;
-    expect(timed_out || faulty, "fault: run {} fails: {}", run_, record.error);
-    stage_.coverage.note(timed_out ? Feature::timed_out : Feature::program_failed);
+    const bool given_up = job.crashes_workers && record.error.find("keep failing") != std::string::npos;
+    expect(timed_out || faulty || given_up, "fault: run {} fails: {}", run_, record.error);
+    stage_.coverage.note(given_up ? Feature::culprit_failed : timed_out ? Feature::timed_out : Feature::program_failed);
     stage_.coverage.note(Feature::failed_after_restart, faulty && record.attempts > 1 && !log_.empty());
   }
   done_ = !record.may_execute() && view.at_rest;

@@ -22,6 +22,7 @@ Cluster::Cluster(Stage& stage, int workers, bool tight)
   policy_.expected_workers = stage.random.among({0, workers});
   policy_.runs_per_worker = tight ? 1 : stage.random.among({1, 2, 2});
   if (tight) policy_.express_workers = 0;
+  policy_ = stage.policy.value_or(policy_);
   terms_.push_back(std::make_unique<Term>(stage_, policy_, 0));
   stage.nodes.resize(workers);
   for (Party party = 0; party < workers; ++party) start_worker(party);

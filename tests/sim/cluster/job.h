@@ -16,6 +16,8 @@ struct Job {
   Duration iteration_time{};              ///< Of a timed job: what an innermost iteration takes on each worker.
   Duration quick_cost{}, durable_cost{};  ///< Of writing a checkpoint to a partner, and to the store.
 
+  bool crashes_workers = false;  ///< So it must fail.
+
   uint32_t iterating = 0;                      ///< The latest attempt in which all workers have begun.
   std::map<uint32_t, uint32_t> workers_begun;  ///< By attempt.
   std::map<Path, Instant> first_done;          ///< Of a timed job: when each innermost iteration first ended.

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "coordinator/policy.h"
 #include "sim/cluster/job.h"
 #include "sim/cluster/store.h"
 #include "sim/findings.h"
@@ -56,7 +57,8 @@ struct Stage {
   Coverage& coverage;
   Store store{world};
   Etcd etcd;
-  double round_trip_us = 200;  ///< Between machines, as workers report it.
+  std::optional<coordinator::Policy> policy;  ///< Not set: one is drawn.
+  double round_trip_us = 200;                 ///< Between machines, as workers report it.
   std::multiset<std::pair<Party, Party>> cuts;
   Duration uplink_latency = Wire::kLatency;  ///< From workers to schedulers.
   worker::Limits limits;

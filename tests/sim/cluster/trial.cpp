@@ -42,6 +42,8 @@ class Trial {
         interregnum();
       } else if (seed_ % 64 == 25) {
         seed_ % 128 == 25 ? turns() : exposure();
+      } else if (seed_ % 256 == 57) {
+        poisoning();
       } else if (seed_ % 16 == 9) {
         moving();
       } else if (seed_ % 16 == 10) {
@@ -316,12 +318,42 @@ class Trial {
     // A checkpoint that is taken, and doesn't yet count, may serve all the same.
     expect(redone <= stated + 0.5 && stated <= redone + 1 + std::min(*job.options.checkpoint_every, 3.0),
            "risk: the status gave {:.1f} s, and {:.1f} s were done twice", stated, redone);
-    // An exit can't be marked while an earlier checkpoint of its loop is on its way, for up to 2 iterations of 10.
-    const double tails = 0.2 * to_seconds(asked - Instant());
     const bool is_a_row = job.program.graph.loops.size() > 3;
-    expect(!is_a_row || redone <= *job.options.checkpoint_every + tails,
-           "rework: {:.1f} s of short loops are done twice", redone);
+    expect(!is_a_row || redone <= *job.options.checkpoint_every, "rework: {:.1f} s of short loops are done twice",
+           redone);
     outcome_.coverage.note(risk_was_true);
+  }
+
+  /// One run crashes the worker that it shares with another, which waits no longer than is stated and doesn't fail,
+  /// even if an unrelated crash strikes while it is tried alone.
+  void poisoning() {
+    stage_.policy = {.runs_per_worker = 2, .max_fruitless_attempts = 3};
+    Cluster cluster(stage_, 1);
+    const size_t culprit = random_.below(2);
+    for (size_t index = 0; index < 2; ++index) {
+      Job job = long_job(random_);
+      job.options.checkpoint_every = 0;
+      job.crashes_workers = index == culprit;
+      cluster.submit(std::move(job), index * 1s);
+    }
+    const auto has_part = [&](size_t job) {
+      const auto is_its = [&](const auto& part) { return &stage_.job_of(part.first.run) == &stage_.jobs[job]; };
+      return stage_.nodes[0]->alive() && std::ranges::any_of(stage_.nodes[0]->parts(), is_its);
+    };
+    const Duration fuse = 3s + up_to(20s);
+    Duration burnt{}, alone{}, waited{};
+    bool is_unlucky = random_.chance(0.5);
+    const auto is_over = [](const auto& run) { return has_ended(run.second.state); };
+    for (; std::ranges::count_if(stage_.etcd.runs, is_over) < 2; pass(100ms)) {
+      expect(stage_.world.now() < Instant() + kPatience, "hang: a run doesn't end");
+      burnt = has_part(culprit) ? burnt + 100ms : 0s;
+      alone = has_part(1 - culprit) && !has_part(culprit) ? alone + 100ms : 0s;
+      waited =
+          stage_.nodes[0]->parts().size() == 1 && std::ranges::none_of(stage_.etcd.runs, is_over) ? waited + 100ms : 0s;
+      expect(waited <= coordinator::kLongestWaitForSuspects, "wait: a run waits too long behind a suspect");
+      if (burnt >= fuse || (alone >= 5s && std::exchange(is_unlucky, false)))
+        cluster.inflict(worker_crash, 0, 0, 200ms);
+    }
   }
 
   /// A whole machine dies; or its partner too; or all workers and the scheduler.

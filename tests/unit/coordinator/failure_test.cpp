@@ -262,10 +262,37 @@ TEST(Failure, ARunThatKeepsCrashingItsWorkerFailsAndItsBystanderDoesNot) {
       world.join(0);
     }
     EXPECT_EQ(world.record(culprit).state, RunState::failed);
-    EXPECT_EQ(world.record(culprit).attempts, 4);
+    EXPECT_EQ(world.record(culprit).attempts, 3 + 3);
     EXPECT_TRUE(world.executing(bystander));
     EXPECT_LT(world.record(bystander).strikes, 3);
   }
+}
+
+TEST(Failure, AnUnrelatedCrashInItsExtraTryDoesNotFailABystander) {
+  World world(1, {.max_fruitless_attempts = 3});
+  const RunId bystander = world.submit({.devices = 1}), culprit = world.submit({.devices = 1});
+  for (int crash = 0; crash < 4; ++crash) {
+    world.pass(1s);
+    EXPECT_EQ(world.executing(culprit), crash < 3);
+    world.crash(0);
+    world.join(0);
+  }
+  world.pass(20s);
+  EXPECT_TRUE(world.executing(bystander));
+  EXPECT_EQ(world.record(bystander).strikes, 0);
+}
+
+TEST(Failure, TheWaitBehindASuspectIsBoundedHoweverSlowItsCrashes) {
+  World world(1, {.max_fruitless_attempts = 1});
+  const RunId suspect = world.submit({.devices = 1}), other = world.submit({.devices = 1});
+  world.pass(10min);
+  world.crash(0);
+  world.join(0);
+  world.pass(kLongestWaitForSuspects - 1s);
+  EXPECT_TRUE(world.executing(suspect));
+  EXPECT_THAT(world.view(other).waiting.value().reason, HasSubstr("tried without it"));
+  world.pass(2s);
+  EXPECT_TRUE(world.executing(other));
 }
 
 TEST(Failure, AttemptsAreCappedUnlessTheyMakeProgress) {

@@ -150,6 +150,19 @@ TEST_F(Moves, ARunAtItsTimeLimitWaitsAWhileForItsCheckpoint) {
   }
 }
 
+TEST_F(Moves, ARunThatFinishesInItsOvertimeSucceedsHoweverSlowTheStore) {
+  World& world = start(2);
+  takes_checkpoints = false;
+  const RunId run = world.submit({.options = {.time_limit = 20}});
+  work(25s);
+  world.store_down = true;
+  world.finish(run);
+  world.pass(2s);
+  world.store_down = false;
+  world.pass(2s);
+  EXPECT_EQ(world.record(run).state, RunState::succeeded);
+}
+
 TEST_F(Moves, ARunThatIsSlowToStopHoldsUpNoOtherMove) {
   World& world = start(2, exclusive(), 2);
   const RunId one = world.submit({.devices = 1}), other = world.submit({.devices = 1});

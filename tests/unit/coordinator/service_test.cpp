@@ -17,7 +17,9 @@ using nlohmann::json;
 
 class Records : public ::testing::Test {
  protected:
-  RecordTable new_term() { return {etcd, state::Compare::modified_at("leader", etcd.put("leader", "")), {}}; }
+  RecordTable new_term() {
+    return {etcd, state::Compare::modified_at("leader", etcd.put("leader", "")), server.while_alive()};
+  }
 
   state::EtcdServer server;
   state::Etcd etcd{server.options()};
@@ -93,6 +95,13 @@ TEST_F(Records, AWriteWhoseAnswerIsLostTakesEffectOnce) {
   table.commit({.runs = {{.id = 1, .attempts = 2}}});
   EXPECT_EQ(etcd.revision(), before + 2);
   EXPECT_EQ(new_term().open().runs.at(0).attempts, 2);
+}
+
+TEST_F(Records, GiveUpOnceTheyAreToldTo) {
+  RecordTable table = new_term();
+  table.open();
+  server.kill();
+  EXPECT_EQ(kind_thrown([&] { table.commit({.runs = {{.id = 1}}}); }), ErrorKind::unavailable);
 }
 
 class Service : public ::testing::Test {

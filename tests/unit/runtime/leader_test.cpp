@@ -46,6 +46,23 @@ TEST(Leader, MarksTheExitOfAShortInstanceUnlessAnOuterCheckpointWillSkipItSoon) 
   EXPECT_TRUE(marks_exit(3s, 100ms));
 }
 
+TEST(Leader, AnExitThatIsToBeSavedWaitsForTheLastCheckpointButNotForLong) {
+  for (const bool is_settled : {true, false}) {
+    Marking marking{.every = 2s, .exit_after = 50ms};
+    Leader leader({.window = 32}, marking);
+    const Instant start;
+    leader.enter({}, /*resumed=*/false, start);
+    leader.decide(true, 0, start);
+    EXPECT_EQ(leader.decide(true, 1, start + 2s).mark, 1);
+    EXPECT_TRUE(leader.holds_exit(start + 2100ms));
+    EXPECT_TRUE(leader.holds_exit(start + 3s));
+    if (is_settled) marking.settle();
+    const Instant later = start + (is_settled ? 3s : 3100ms);
+    EXPECT_FALSE(leader.holds_exit(later));
+    EXPECT_EQ(leader.decide(false, 2, later).mark, is_settled ? 2 : 1);
+  }
+}
+
 TEST(Leader, OnlyAFewLoopsOfAWorkerHaveUnsettledCheckpoints) {
   std::vector<Marking> loops(plan::kMostOpenCheckpoints + 1, {.every = 1s});
   const auto marks = [](Marking& marking) {

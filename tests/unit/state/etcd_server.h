@@ -11,7 +11,9 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <stop_token>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "base/file.h"
@@ -43,6 +45,17 @@ class EtcdServer {
     EtcdOptions options;
     for (const Member& member : members_) options.endpoints.push_back({"127.0.0.1", member.client_port});
     return options;
+  }
+
+  /// Stops once the first member's process has ended, for code that would otherwise keep trying for ever.
+  std::stop_token while_alive() {
+    if (watcher_.joinable()) return ended_.get_token();
+    watcher_ = std::jthread([this, pid = members_.front().pid] {
+      siginfo_t info;
+      waitid(P_PID, pid, &info, WEXITED | WNOWAIT);
+      ended_.request_stop();
+    });
+    return ended_.get_token();
   }
 
   void pause(size_t member = 0) { ::kill(members_.at(member).pid, SIGSTOP); }
@@ -136,6 +149,8 @@ class EtcdServer {
   std::filesystem::path directory_;
   std::vector<int> reservations_;
   std::vector<Member> members_;
+  std::stop_source ended_;
+  std::jthread watcher_;
 };
 
 }  // namespace loomsplit::state

@@ -28,7 +28,8 @@ def mixed(cluster: Cluster, options: Namespace, figures: Figures) -> None:
     executed = meter["attempts"] - meter["attempts_failed"]
     figures.require(accepted == submitted == executed, f"{accepted} accepted, {submitted} made, {executed} executed")
     figures.say(
-        f"largest sweep {max(len(job.variants) for job in jobs)}, {meter['compiles']:.0f} plans, {meter['workers_lost']:.0f} workers lost; {meter}",
+        f"largest sweep {max(len(job.variants) for job in jobs)}, {meter['compiles']:.0f} plans, "
+        f"{meter['workers_lost']:.0f} workers lost; {meter}",
         f"single runs, to acknowledgement: {spread_of(each.acknowledged for each in _singles(played).accepted)}",
         f"single runs, to result: {spread_of(_latencies(_singles(played)))}",
         "highest in each eighth of the time (MiB):",

@@ -12,6 +12,9 @@
 namespace loomsplit::net {
 namespace {
 
+/// Among a `BIO`'s flags, in bits that OpenSSL leaves alone: another record follows at once.
+constexpr int kMoreFollows = 1 << 30;
+
 /// OpenSSL's socket, except that writing to a closed connection raises no SIGPIPE.
 const BIO_METHOD* quiet_socket_method() {
   static const BIO_METHOD* const method = [] {
@@ -21,7 +24,8 @@ const BIO_METHOD* quiet_socket_method() {
     BIO_meth_set_ctrl(quiet, BIO_meth_get_ctrl(BIO_s_socket()));
     BIO_meth_set_read(quiet, BIO_meth_get_read(BIO_s_socket()));
     BIO_meth_set_write(quiet, [](BIO* bio, const char* data, int size) {
-      const auto sent = static_cast<int>(::send(static_cast<int>(BIO_get_fd(bio, nullptr)), data, size, MSG_NOSIGNAL));
+      const int flags = MSG_NOSIGNAL | (BIO_test_flags(bio, kMoreFollows) != 0 ? MSG_MORE : 0);
+      const auto sent = static_cast<int>(::send(static_cast<int>(BIO_get_fd(bio, nullptr)), data, size, flags));
       BIO_clear_retry_flags(bio);
       if (BIO_sock_should_retry(sent)) BIO_set_retry_write(bio);
       return sent;
@@ -111,7 +115,11 @@ Transfer Stream::write_some(ByteView bytes) {
   if (!tls_) return outcome_of_plain(::send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL), Wait::writable);
   size_t written = 0;
   ERR_clear_error();
+  // Each call sends one record, which would otherwise leave in a packet of its own.
+  BIO* const bio = SSL_get_wbio(tls_.get());
+  if (bytes.size() > SSL3_RT_MAX_PLAIN_LENGTH) BIO_set_flags(bio, kMoreFollows);
   const int result = SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &written);
+  BIO_clear_flags(bio, kMoreFollows);
   const Transfer transfer = outcome_of_tls(result, written);
   if (result != 1 && transfer.wait == Wait::none) fail(ErrorKind::unavailable, "it closed the connection");
   return transfer;

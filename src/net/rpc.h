@@ -9,6 +9,9 @@
 
 namespace loomsplit::net {
 
+/// A reply that has this much spare capacity is sent without a copy.
+constexpr size_t kRoomAfterReply = 16;
+
 struct RpcServerOptions {
   Address address;
   Credentials credentials;

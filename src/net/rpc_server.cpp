@@ -7,6 +7,8 @@
 namespace loomsplit::net {
 namespace {
 
+static_assert(sizeof(RpcTrailer) <= kRoomAfterReply);
+
 void send_error(Channel& channel, uint64_t call, ErrorKind kind, Bytes message) {
   RpcTrailer{.call = call, .failed = 1, .error_kind = static_cast<uint32_t>(kind)}.append_to(message);
   channel.send(std::move(message));

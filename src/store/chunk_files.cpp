@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "store/digest.h"
+#include "store/placement.h"
 #include "store/requests.h"
 
 namespace loomsplit::store {
@@ -85,6 +86,12 @@ void ChunkFiles::write(const Digest& digest, ByteView bytes, uint64_t room_to_le
     throw;
   }
   end_write(bytes.size(), true);
+  if (!is_worth_caching(digest, bytes.size())) uncache(digest);
+}
+
+bool ChunkFiles::is_worth_caching(const Digest& digest, uint64_t bytes) const {
+  return !options_.caches_as || bytes < kLargeBytes ||
+         options_.peers[rank_nodes(options_.peers, digest).front()].name == options_.caches_as;
 }
 
 struct statvfs ChunkFiles::examine_disk() const {
@@ -131,7 +138,11 @@ void ChunkFiles::end_write(uint64_t bytes, bool written) {
   if (written) stored_bytes_ += bytes;
 }
 
-Bytes ChunkFiles::read(const Digest& digest) const { return read_file(path_of(digest)); }
+Bytes ChunkFiles::read(const Digest& digest) const {
+  Bytes bytes = read_file(path_of(digest));
+  if (!is_worth_caching(digest, bytes.size())) uncache(digest);
+  return bytes;
+}
 
 std::optional<uint64_t> ChunkFiles::size(const Digest& digest) const {
   struct stat status {};

@@ -15,7 +15,7 @@ constexpr size_t kPutsAtOnce = 8;
 constexpr size_t kReadsAtOnce = 2;
 /// A blob that takes longer than this to store has used a good part of its first chunks' grace.
 constexpr auto kLongPut = std::chrono::seconds(10);
-constexpr auto kPatienceWithNearNode = std::chrono::seconds(1);
+constexpr auto kPatienceWithNearNode = std::chrono::seconds(4);
 
 /// Nothing if there is no near node, or if it fails or is in trouble.
 std::optional<Bytes> ask_near_node(NodeSet& nodes, ByteView request) {

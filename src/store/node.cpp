@@ -70,7 +70,7 @@ class StoreNode::Impl {
     const SharedBytes bytes = store_.read(request.chunk);
     require(fit_in(request.combs, bytes->size()), "the ranges overlap, or are outside the chunk");
     Bytes reply;
-    reply.reserve(bytes_in(request.combs));
+    reply.reserve(bytes_in(request.combs) + net::kRoomAfterReply);
     for_each_range(request.combs, [&](uint64_t offset, uint64_t size) { reply.append(*bytes, offset, size); });
     return reply;
   }
@@ -84,7 +84,9 @@ class StoreNode::Impl {
     const SharedBytes bytes = store_.read(request.chunk);
     require(request.offset <= bytes->size() && request.bytes <= bytes->size() - request.offset,
             "the range is outside the chunk");
-    return bytes->substr(request.offset, request.bytes);
+    Bytes reply;
+    reply.reserve(request.bytes + net::kRoomAfterReply);
+    return std::move(reply.append(*bytes, request.offset, request.bytes));
   }
 
   Bytes answer(const KeepRequest& request, ByteView) {

@@ -13,6 +13,9 @@ struct NodeOptions {
   std::filesystem::path directory;
   net::Credentials credentials;
   std::vector<NodeRef> peers;  ///< Those that it may pass copies on to.
+  /// If set, it is this node's among the peers, and the system's cache keeps only the large chunks that readers ask
+  /// this node for first. The caches then hold three times as much between them, and most writes touch no new memory.
+  std::optional<std::string> caches_as;
 
   /// Writes are refused once they would leave less than this free, or a tenth of the disk if that is less. Small
   /// chunks may use half of it, so that runs can still be recorded, and small ones run.

@@ -54,6 +54,10 @@ def divide(a: ArrayLike, b: ArrayLike) -> Array:
     return apply("div", [convert(x, dtype if dtype.kind == "f" else FLOAT64) for x in values])
 
 
+def arctan2(y: ArrayLike, x: ArrayLike) -> Array:
+    return apply("atan2", [convert(part, inexact(part.dtype)) for part in promoted((y, x))])
+
+
 def power(a: ArrayLike, b: ArrayLike) -> Array:
     """As in NumPy, the Python exponents 2 and 0.5 mean a product and a square root."""
     if type(b) in (int, float) and b in (2, 0.5):
@@ -235,3 +239,36 @@ def left_shift(x: ArrayLike, count: ArrayLike) -> Array:
 
 def right_shift(x: ArrayLike, count: ArrayLike) -> Array:
     return _on_numbers("shift_right", x, count)
+
+
+def tan(x: ArrayLike) -> Array:
+    return _on_floats("tan", x)
+
+
+def arcsin(x: ArrayLike) -> Array:
+    return _on_floats("asin", x)
+
+
+def arccos(x: ArrayLike) -> Array:
+    return _on_floats("acos", x)
+
+
+def arctan(x: ArrayLike) -> Array:
+    return _on_floats("atan", x)
+
+
+def cbrt(x: ArrayLike) -> Array:
+    return _on_floats("cbrt", x)
+
+
+def erf(x: ArrayLike) -> Array:
+    return _on_floats("erf", x)
+
+
+def erfc(x: ArrayLike) -> Array:
+    return _on_floats("erfc", x)
+
+
+def lgamma(x: ArrayLike) -> Array:
+    """The logarithm of the gamma function's magnitude."""
+    return _on_floats("lgamma", x)

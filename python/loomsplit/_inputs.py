@@ -10,6 +10,7 @@ from ._arguments import Shape, integers
 from ._array import fits
 from ._conversion import holds_only_numbers, refuse_numpy_matrix, to_numpy
 from ._dtypes import PYTHON_SCALARS, ArrayType, promote, supported
+from ._hierarchy import is_hierarchy, levels_of
 from ._nest import map_leaves
 from ._scipy import (
     ORDER_SUFFIX, REPEATS_HAVE_NO_PLACE, as_csr, count_repeats, csr_inputs, entry_places, is_scipy_sparse,
@@ -39,9 +40,16 @@ def is_list_of_numbers(value: Any) -> bool:
     return holds_only_numbers(value) and _list_shape(value) is not None
 
 
+def _map_inputs(change: Callable[[str, Any], Any], nest: Any, is_leaf: Callable[[str, Any], bool]) -> Any:
+    def visit(name: str, value: Any) -> Any:
+        return map_leaves(change, levels_of(value), name) if is_hierarchy(value) else change(name, value)
+
+    return map_leaves(visit, nest, is_leaf=is_leaf)
+
+
 def map_arguments(change: Callable[[str, Any], Any], arguments: Mapping[str, Any]) -> Any:
     """Replaces each leaf by `change(name, leaf)`."""
-    return map_leaves(change, arguments, is_leaf=lambda _, value: is_list_of_numbers(value))
+    return _map_inputs(change, arguments, lambda _, value: is_list_of_numbers(value))
 
 
 def _is_handle(value: Any) -> bool:
@@ -118,5 +126,5 @@ def flat_inputs(arguments: Mapping[str, Any], types: Mapping[str, ArrayType], ma
         """A list may feed one array, as NumPy would make it, or the inputs that a tuple was traced as."""
         return isinstance(value, list | tuple) and name in types
 
-    map_leaves(add, arguments, is_leaf=is_leaf)
+    _map_inputs(add, arguments, is_leaf)
     return inputs

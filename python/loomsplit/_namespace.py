@@ -2,10 +2,11 @@
 
 from numpy import float32, float64, inf, int32, int64, nan, newaxis, pi
 
-from . import linalg, random
+from . import linalg, random, solvers
 from ._array import Array, array, asarray
 from ._composed.elementwise import (
-    arctanh, ceil, cosh, divmod, isclose, isinf, logaddexp, logical_xor, nan_to_num, relu, round, sigmoid, sinh, trunc,
+    arccosh, arcsinh, arctanh, ceil, cosh, divmod, hypot, isclose, isinf, logaddexp, logical_xor, nan_to_num, relu,
+    round, sigmoid, sinh, trunc,
 )
 from ._composed.matrices import diag, diagonal, eye, inner, outer, tensordot, tril, triu, vdot
 from ._composed.movement import (
@@ -17,10 +18,10 @@ from ._dtypes import ArrayType
 from ._effects import check, log, save
 from ._einsum import einsum
 from ._elementwise import (
-    abs, add, add_n, bitwise_and, bitwise_or, bitwise_xor, clip, cos, divide, equal, exp, expm1, floor, floor_divide,
-    greater, greater_equal, invert, isfinite, isnan, left_shift, less, less_equal, log10, log1p, log2, logical_and,
-    logical_not, logical_or, maximum, minimum, mod, multiply, negative, not_equal, power, right_shift, sign, sin, sqrt,
-    square, subtract, tanh, where,
+    abs, add, add_n, arccos, arcsin, arctan, arctan2, bitwise_and, bitwise_or, bitwise_xor, cbrt, clip, cos, divide,
+    equal, erf, erfc, exp, expm1, floor, floor_divide, greater, greater_equal, invert, isfinite, isnan, left_shift,
+    less, less_equal, lgamma, log10, log1p, log2, logical_and, logical_not, logical_or, maximum, minimum, mod, multiply,
+    negative, not_equal, power, right_shift, sign, sin, sqrt, square, subtract, tan, tanh, where,
 )
 from ._graph import Graph, load, run_local, trace
 from ._hints import shard

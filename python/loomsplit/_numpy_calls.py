@@ -9,8 +9,8 @@ from .errors import InvalidType
 
 _ALIASES = {
     "absolute": "abs", "amax": "max", "amin": "min", "around": "round", "conjugate": "array", "copy": "array",
-    "empty_like": "zeros_like", "expit": "sigmoid", "fabs": "abs", "remainder": "mod", "rint": "round",
-    "round_": "round", "true_divide": "divide",
+    "empty_like": "zeros_like", "expit": "sigmoid", "fabs": "abs", "gammaln": "lgamma", "remainder": "mod",
+    "rint": "round", "round_": "round", "true_divide": "divide",
 }
 _ADVICE = {
     "add.at": "write x = x.at[indices].add(values)",

@@ -33,9 +33,10 @@ def sum(x: ArrayLike, axis: Ints | None = None, dtype: npt.DTypeLike = None, *, 
     return _reduce("sum", accumulable(x, dtype), axis, keepdims)
 
 
-def mean(x: ArrayLike, axis: Ints | None = None, *, keepdims: bool = False) -> Array:
+def mean(x: ArrayLike, axis: Ints | None = None, dtype: npt.DTypeLike = None, *, keepdims: bool = False) -> Array:
     array = asarray(x)
-    return sum(array, axis, None if array.dtype.kind == "f" else FLOAT64, keepdims=keepdims) / count_along(array, axis)
+    total = sum(array, axis, FLOAT64 if dtype is None and array.dtype.kind != "f" else dtype, keepdims=keepdims)
+    return (total / count_along(array, axis)).astype(total.dtype)
 
 
 def max(x: ArrayLike, axis: Ints | None = None, *, keepdims: bool = False) -> Array:

@@ -4,28 +4,35 @@ As in JAX, nothing here fails a run: a singular matrix gives infinities or NaN, 
 """
 
 import math
+from typing import Any
 
 import numpy as np
 
 from ._arguments import Ints, many_axes
-from ._array import Array, ArrayLike, apply, promoted
+from ._array import Array, ArrayLike, apply, asarray, promoted
+from ._composed.decompositions import eigh, eigvalsh, lstsq, matrix_rank, pinv, qr, svd, svdvals
 from ._composed.elementwise import floats
 from ._composed.matrices import diagonal, eye, triu
-from ._composed.movement import swapaxes
+from ._composed.movement import moveaxis, swapaxes
 from ._composed.reductions import prod
-from ._dtypes import INT64
+from ._dtypes import INT64, inexact
 from ._elementwise import abs, logarithm, sign, sqrt
 from ._indexing import take, take_along_axis
 from ._reductions import max, min, sum
+from ._scipy import is_sparse
 from ._shapes import broadcast_to, expand_dims, squeeze
+from ._sparse.factors import solve_sparse_triangle
+from ._sparse.matrix import as_matrix
 from .errors import Invalid
 
-__all__ = ["cho_solve", "cholesky", "det", "inv", "lu_factor", "lu_solve", "norm", "slogdet", "solve",
-           "solve_triangular"]
+__all__ = [
+    "cho_solve", "cholesky", "det", "eigh", "eigvalsh", "inv", "lstsq", "lu_factor", "lu_solve", "matrix_rank", "norm",
+    "pinv", "qr", "slogdet", "solve", "solve_triangular", "svd", "svdvals",
+]
 
 
 def norm(x: ArrayLike, ord: float | str | None = None, axis: Ints | None = None, keepdims: bool = False) -> Array:
-    """As NumPy's, without the matrix norms that need singular values."""
+    """As NumPy's."""
     array = floats(x)
     axes = many_axes(axis, array.ndim)
     if ord is None or (ord, len(axes)) in [(2, 1), ("fro", 2)]:
@@ -33,8 +40,12 @@ def norm(x: ArrayLike, ord: float | str | None = None, axis: Ints | None = None,
     if len(axes) == 2 and ord in (1, -1, math.inf, -math.inf):
         sums = sum(abs(array), axes[0] if ord in (1, -1) else axes[1], keepdims=True)
         return (max if float(ord) > 0 else min)(sums, axes, keepdims=keepdims)
+    if len(axes) == 2 and ord in (2, -2, "nuc"):
+        values = svdvals(moveaxis(array, axes, (-2, -1)))
+        size = sum(values, -1) if ord == "nuc" else (max if ord == 2 else min)(values, -1)
+        return expand_dims(size, axes) if keepdims else size
     if len(axes) != 1 or isinstance(ord, str):
-        raise Invalid(f"there is no norm of order {ord!r} over {len(axes)} axes; a matrix has 'fro', 1 and inf")
+        raise Invalid(f"there is no norm of order {ord!r} over {len(axes)} axes; try 'fro', 'nuc', 1, 2 or inf")
     if math.isinf(ord):
         return (max if ord > 0 else min)(abs(array), axes, keepdims=keepdims)
     if ord in (0, 1):
@@ -63,14 +74,24 @@ def _system(function: str, a: ArrayLike, b: ArrayLike) -> tuple[Array, Array, bo
 
 
 def solve_triangular(
-    a: ArrayLike, b: ArrayLike, trans: int | str = 0, lower: bool = False, unit_diagonal: bool = False
+    a: Any, b: ArrayLike, trans: int | str = 0, lower: bool | None = None, unit_diagonal: bool = False
 ) -> Array:
-    """As SciPy's. Only the named triangle of `a` is read. With `trans=1` or `"T"`, it solves `a.T @ x = b`."""
-    matrix, columns, is_vector = _system("solve_triangular", a, b)
-    if trans in (1, 2, "T", "C"):
-        matrix, lower = swapaxes(matrix, -1, -2), not lower
-    elif trans not in (0, "N"):
+    """As SciPy's. Only the named triangle of `a` is read. With `trans=1` or `"T"`, it solves `a.T @ x = b`.
+
+    Without `lower`, a dense matrix counts as upper, and a sparse one must be triangular.
+    """
+    if not (transposes := trans in (1, 2, "T", "C")) and trans not in (0, "N"):
         raise Invalid(f"trans must be 0, 1, 'N' or 'T', but is {trans!r}")
+    if is_sparse(a):
+        sparse, sides = as_matrix(a), asarray(b)
+        if sides.ndim not in (1, 2) or sparse.shape != (len(sides),) * 2:
+            raise Invalid(f"solve_triangular needs shapes [n, n] and [n] or [n, k], but got {sparse!r} and {sides!r}")
+        sides = sides.astype(inexact(np.promote_types(sparse.dtype, sides.dtype)))
+        lower = None if lower is None else bool(lower) != transposes
+        return solve_sparse_triangle(sparse.T if transposes else sparse, sides, lower, bool(unit_diagonal))
+    matrix, columns, is_vector = _system("solve_triangular", a, b)
+    if transposes:
+        matrix, lower = swapaxes(matrix, -1, -2), not lower
     x = apply("solve_triangular", [matrix, columns], [bool(lower), bool(unit_diagonal)])
     return squeeze(x, -1) if is_vector else x
 

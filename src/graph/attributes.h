@@ -142,6 +142,9 @@ inline TriangleForm triangle_of(Attributed node) {
   return {attrs[0] != 0, attrs[1] != 0};
 }
 
+/// Whether a `block_factors` eliminates, as ILU does.
+inline bool updates_entries(Attributed node) { return node.of(Op::block_factors)[0] != 0; }
+
 struct Padding {
   int64_t before = 0;
   int64_t after = 0;

@@ -184,6 +184,10 @@ void matrices(const Graph& graph, const Node& node, Factors& factors) {
   if (node.op == Op::solve_triangular) tie(factors, 1, factors.size() - 1, {factors.size() - 1});
 }
 
+void blocks(const Graph& /*graph*/, const Node& node, Factors& factors) {
+  for (size_t operand = 0; operand < node.operands.size(); ++operand) tie(factors, operand, 0, {0});
+}
+
 void check(const Graph& graph, const Node& node, Factors& factors) {
   const Shape& shape = shape_of(graph, node, 0);
   for (size_t axis = 0; axis < shape.size(); ++axis) tie(factors, 0, axis, {add_reduced(factors, shape[axis])});

@@ -29,8 +29,10 @@ enum class Op : uint8_t {
 
   // Elementwise. Operands broadcast as in NumPy.
   neg, abs, sign, sqrt, exp, expm1, log, log1p, log2, log10, tanh, sin, cos, floor, is_nan, is_finite, bit_not,
+  tan, asin, acos, atan, cbrt, erf, erfc, lgamma,
   cast,  ///< (x) [dtype]
   add, sub, mul, div, floor_div, mod, pow, minimum, maximum, bit_and, bit_or, bit_xor, shift_left, shift_right,
+  atan2,     ///< (y, x)
   threefry,  ///< (key, counter) 64 random bits, by Threefry-2x32 with 20 rounds. An int64's high half is its first word.
   less, less_equal, greater, greater_equal, equal, not_equal,
   where,  ///< (condition, if true, if false)
@@ -121,6 +123,17 @@ enum class Op : uint8_t {
   lu,                ///< (a) Both factors in [n, n], and one more column: the row of `a` that each row came from.
   cholesky,          ///< (a) The lower factor, from the lower triangle.
   solve_triangular,  ///< (a[batch..., n, n], b[batch..., n, k]) [lower, unit diagonal]
+  eigh,              ///< (a) From the lower triangle. Each row is an eigenvector and then its value, the least first.
+  svd,               ///< (a) Each row is a right singular vector and then its value, the greatest first.
+  qr,                ///< (a[batch..., m, n]) [k] The first k columns of Q, and beside them R in [m, n].
+
+  // Sweeps within each diagonal block of a sparse matrix: see block_factors.h. None fails.
+  /// (starts[blocks, rows + 1], columns[blocks, room]) Both are int32 and count within the block. The diagonal, and what
+  /// lies outside the block, are left out.
+  block_pattern,
+  /// (pattern, data[blocks, room], diagonal[blocks, rows]) [1 for ILU(0), or 0 for symmetric Gauss-Seidel]
+  block_factors,
+  block_solve,  ///< (pattern, factors, b[blocks, rows] or b[blocks, rows, k])
 
   check,  ///< (booleans) [message, in Graph::strings] Fails the run unless all hold. Gives bool[0]; never pruned.
   // clang-format on

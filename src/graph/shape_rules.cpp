@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "graph/block_factors.h"
 #include "graph/limits.h"
 #include "graph/packed_matrix.h"
 #include "graph/sum_order.h"
@@ -45,6 +46,30 @@ size_t only_axis(const Type& type, const Attrs& attrs) {
 int64_t checked_size(int64_t size) {
   require(size >= 0 && size <= limits::kMaxArrayBytes, "the size {} is out of range", size);
   return size;
+}
+
+void expect_flag(int64_t flag) { require(flag == 0 || flag == 1, "a flag must be 0 or 1, but is {}", flag); }
+
+/// The length of an operand's row for each block.
+int64_t block_extent(Types operands, size_t operand, size_t most_axes = 2) {
+  const Shape& shape = operands[operand]->shape;
+  require(shape.size() >= 2 && shape.size() <= most_axes && operands[0]->shape.size() == 2 &&
+              shape[0] == operands[0]->shape[0],
+          "each operand needs a row for each block");
+  return shape[1];
+}
+
+BlockSize checked_size(BlockSize size) {
+  require(size.rows > 0 && size.room >= 0 && std::max(size.rows, size.room) <= kMostInABlock,
+          "a block can't have {} rows and {} entries", size.rows, size.room);
+  return size;
+}
+
+/// The operands are a pattern and two arrays of floats.
+void expect_blocks(Types operands, BlockSize size) {
+  require(block_extent(operands, 0) == checked_size(size).pattern_words(), "the pattern is for other blocks");
+  require(is_float(operands[1]->dtype), "the entries must be floats");
+  expect_one_dtype(operands.last(2));
 }
 
 Shape broadcast_shapes(Extents a, Extents b) {
@@ -446,11 +471,42 @@ Type lu(Types operands, const Attrs& attrs) {
 
 Type solve_triangular(Types operands, const Attrs& attrs) {
   expect_attrs(attrs, 2);
-  for (const int64_t flag : attrs) require(flag == 0 || flag == 1, "a flag must be 0 or 1, but is {}", flag);
+  for (const int64_t flag : attrs) expect_flag(flag);
   expect_one_dtype(operands);
   const Type a = cholesky(operands.first(1), {});
   expect_same_but_for(a.shape.size() - 1, a.shape, operands[1]->shape);
   return *operands[1];
+}
+
+Type qr(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  Type result = *operands[0];
+  require(result.shape.size() >= 2, "a matrix needs two axes");
+  require(attrs[0] >= 0 && attrs[0] <= result.shape[result.shape.size() - 2], "Q can't have {} columns", attrs[0]);
+  result.shape.back() += attrs[0];
+  return result;
+}
+
+Type block_pattern(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 0);
+  expect_one_dtype(operands);
+  const BlockSize size = checked_size({block_extent(operands, 0) - 1, block_extent(operands, 1)});
+  return {DType::int32, {operands[0]->shape[0], size.pattern_words()}};
+}
+
+Type block_factors(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 1);
+  expect_flag(attrs[0]);
+  const BlockSize size{block_extent(operands, 2), block_extent(operands, 1)};
+  expect_blocks(operands, size);
+  return {operands[1]->dtype, {operands[0]->shape[0], size.factor_elements()}};
+}
+
+Type block_solve(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, 0);
+  const int64_t rows = block_extent(operands, 2, 3);
+  expect_blocks(operands, {rows, block_extent(operands, 1) - rows});
+  return *operands[2];
 }
 
 Type check(Types /*operands*/, const Attrs& attrs) {

@@ -27,6 +27,13 @@ KernelPtr kernel_from(Function function) {
 /// Ends each choice among operations, so that a new one can't run as its neighbour.
 [[noreturn]] inline void no_kernel(Op op) { fail(ErrorKind::internal, "{} has no kernel", name_of(op)); }
 
+/// `make<T>()`, for an operation whose shape rule takes only floats.
+KernelPtr with_float_type(const Signature& signature, auto make) {
+  if (!is_float(signature.result.dtype)) no_kernel(signature.op);
+  return signature.result.dtype == DType::float64 ? make.template operator()<double>()
+                                                  : make.template operator()<float>();
+}
+
 inline char* bytes(void* data) { return static_cast<char*>(data); }
 inline const char* bytes(const void* data) { return static_cast<const char*>(data); }
 
@@ -86,6 +93,8 @@ KernelPtr make_boundary_product(const Signature& signature, const Loops& loops);
 KernelPtr make_scatter(const Signature& signature, const Loops& loops);
 KernelPtr make_tally(const Signature& signature, const Loops& loops);
 KernelPtr make_linear_algebra(const Signature& signature);
+KernelPtr make_orthogonal(const Signature& signature);
+KernelPtr make_block_sweep(const Signature& signature);
 
 size_t add_n_workspace(const Signature& signature);
 size_t all_reduce_workspace(const Signature& signature);
@@ -94,5 +103,7 @@ size_t long_sum_workspace(const Signature& signature);
 size_t tally_workspace(const Signature& signature);
 size_t matmul_workspace(const Signature& signature);
 size_t ordering_workspace(const Signature& signature);
+size_t orthogonal_workspace(const Signature& signature);
+size_t block_sweep_workspace(const Signature& signature);
 
 }  // namespace loomsplit::kernels

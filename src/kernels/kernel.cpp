@@ -80,6 +80,14 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
     case Op::cholesky:
     case Op::solve_triangular:
       return make_linear_algebra(signature);
+    case Op::eigh:
+    case Op::svd:
+    case Op::qr:
+      return make_orthogonal(signature);
+    case Op::block_pattern:
+    case Op::block_factors:
+    case Op::block_solve:
+      return make_block_sweep(signature);
     case Op::tally:
     case Op::partial_tally:
       return make_tally(signature, loops);
@@ -127,6 +135,13 @@ size_t workspace_bytes(const Signature& signature) {
     case Op::tally:
     case Op::partial_tally:
       return tally_workspace(signature);
+    case Op::eigh:
+    case Op::svd:
+    case Op::qr:
+      return orthogonal_workspace(signature);
+    case Op::block_pattern:
+    case Op::block_factors:
+      return block_sweep_workspace(signature);
     default:
       return 0;
   }

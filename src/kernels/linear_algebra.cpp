@@ -117,13 +117,7 @@ KernelPtr make_typed(const Signature& signature) {
 }  // namespace
 
 KernelPtr make_linear_algebra(const Signature& signature) {
-  return with_type(signature.result.dtype, [&]<class T>() -> KernelPtr {
-    if constexpr (std::is_integral_v<T>) {
-      no_kernel(signature.op);
-    } else {
-      return make_typed<T>(signature);
-    }
-  });
+  return with_float_type(signature, [&]<class T>() { return make_typed<T>(signature); });
 }
 
 }  // namespace loomsplit::kernels

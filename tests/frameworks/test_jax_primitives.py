@@ -26,6 +26,12 @@ CASES = {
         f(x) for f in (jnp.exp, jnp.expm1, jnp.exp2, jnp.sin, jnp.cos, jnp.tan, jnp.sinh, jnp.cosh, jnp.tanh, jnp.sign,
                        jnp.square, jnp.sqrt, lax.rsqrt, jnp.log, jnp.log1p, jnp.log2, jnp.log10)
     ],
+    "special functions": lambda x, y, wild: [jnp.arctan2(x, y), jnp.hypot(x, y)] + [
+        f(v) for v in (x, wild) for f in (
+            jnp.arcsin, jnp.arccos, jnp.arctan, jnp.arcsinh, jnp.arccosh, jnp.cbrt, lax.erf, lax.erfc,
+            lambda v: lax.lgamma(abs(v)),
+        )
+    ],
     "nn": lambda m: [
         f(m) for f in (jax.nn.relu, jax.nn.sigmoid, jax.nn.softmax, jax.nn.log_softmax, jax.nn.softplus, jax.nn.gelu,
                        jax.nn.logsumexp, jax.nn.standardize)
@@ -108,6 +114,11 @@ CASES = {
         jax.scipy.linalg.cho_solve(jax.scipy.linalg.cho_factor(a), x),
         jax.scipy.linalg.solve_triangular(a, m.T, trans=1, lower=True), lax.linalg.triangular_solve(a, m),
         lax.linalg.triangular_solve(a / 9, m, transpose_a=True, unit_diagonal=True),
+    ),
+    "decompositions": lambda a, m, t, x: (
+        jnp.linalg.qr(m), jnp.linalg.qr(m.T, "complete"), jnp.linalg.eigvalsh(a), abs(jnp.linalg.eigh(a)[1]),
+        jnp.linalg.svd(t, compute_uv=False), abs(jnp.linalg.svd(m)[0]), jnp.linalg.pinv(t), jnp.linalg.lstsq(m.T, x),
+        jnp.linalg.norm(m, 2), jax.grad(lambda a: jnp.linalg.eigvalsh(a)[-1])(a),
     ),
     "gradients": lambda x, m, i: jax.grad(lambda x, m: jnp.tanh(m @ x[i]).var() + x[::2].max(), (0, 1))(x, m),
 }

@@ -144,12 +144,12 @@ def test_source_lines_and_loop_names_are_kept():
 def test_all_unsupported_operations_are_named_at_once():
     def fn(x):
         jnp.linalg.qr(jnp.outer(x, x))  # Nothing needs this one.
-        looped = lax.fori_loop(0, 2, lambda _, v: lax.lgamma(v), x)
-        return {"a": jnp.fft.fft(x).real, "b": looped, "c": x.astype(jnp.float16) + 1, "d": lax.lgamma(x)}
+        looped = lax.fori_loop(0, 2, lambda _, v: lax.digamma(v), x)
+        return {"a": jnp.fft.fft(x).real, "b": looped, "c": x.astype(jnp.float16) + 1, "d": lax.digamma(x)}
 
     with pytest.raises(ls.Invalid) as raised:
         ls.from_jax(fn, x=normal(4))
-    for part in ("fft at test_jax_programs.py:", "lgamma at", "and 1 more", "add on float16"):
+    for part in ("fft at test_jax_programs.py:", "digamma at", "and 1 more", "add on float16"):
         assert part in str(raised.value)
     assert "qr" not in str(raised.value)
 

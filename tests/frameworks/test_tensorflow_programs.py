@@ -188,12 +188,12 @@ def test_the_workloads_as_tensorflow_builds_them(name, cluster):
 def test_all_unsupported_operations_are_named_at_once(style):
     def fn(x, n):
         tf.math.digamma(x)  # Nothing needs this one.
-        looped = repeat(n, lambda _, y: tf.cond(n > 0, lambda: tf.math.lgamma(y), lambda: y), x)
-        return looped, tf.math.lgamma(x), tf.unique(x).y, tf.cast(x, tf.float16), tf.random.uniform([2])
+        looped = repeat(n, lambda _, y: tf.cond(n > 0, lambda: tf.math.digamma(y), lambda: y), x)
+        return looped, tf.math.digamma(x), tf.unique(x).y, tf.cast(x, tf.float16), tf.random.uniform([2])
 
     with pytest.raises(ls.Invalid) as raised:
         Model(fn, style, **INPUTS).imported()
-    for part in ("Lgamma at", "and 1 more", "Unique at", "Cast on float16", "RandomUniform"):
+    for part in ("Digamma at", "and 1 more", "Unique at", "Cast on float16", "RandomUniform"):
         assert part in str(raised.value)
     assert "Digamma" not in str(raised.value)
 

@@ -93,5 +93,5 @@ def test_norm(dtype, keepdims):
     cases = [(None, None), *((ord, 1) for ord in (None, 0, 1, 2, 3, np.inf, -np.inf))]
     for ord, axis in cases + [(ord, (2, 0)) for ord in (None, "fro", 1, -1, np.inf, -np.inf)]:
         agree(lambda m, x: m.linalg.norm(x, ord, axis, keepdims), x, ulps=4)
-    with pytest.raises(ls.Invalid, match="no norm of order 2"):
-        run(lambda x: ls.norm(x[0], 2), x)
+    with pytest.raises(ls.Invalid, match="no norm of order 3"):
+        run(lambda x: ls.norm(x[0], 3), x)

@@ -8,8 +8,11 @@ from .._arguments import integer
 from .._array import Array, ArrayLike, asarray, promoted
 from .._dtypes import BOOL, FLOAT64, inexact
 from .._elementwise import (
-    abs, clip, equal, exp, floor, floor_divide, isfinite, isnan, log1p, maximum, mod, sign, tanh, where,
+    abs, clip, equal, exp, floor, floor_divide, isfinite, isnan, log1p, logarithm, maximum, minimum, mod, sign,
+    sqrt, tanh, where,
 )
+
+_FAR = 2.0**28  # From here on, adding 1 to a square changes nothing.
 
 
 def floats(x: ArrayLike) -> Array:
@@ -83,6 +86,26 @@ def cosh(x: ArrayLike) -> Array:
 
 def sinh(x: ArrayLike) -> Array:
     return tanh(x) * cosh(x)
+
+
+def arcsinh(x: ArrayLike) -> Array:
+    array = floats(x)
+    size = abs(array)
+    near = log1p(size + size * size / (1 + sqrt(1 + size * size)))
+    return where(equal(array, 0), array, sign(array) * where(size > _FAR, logarithm(size) + math.log(2), near))
+
+
+def arccosh(x: ArrayLike) -> Array:
+    array = floats(x)
+    excess = where(array < 1, math.nan, array - 1)
+    return where(array > _FAR, logarithm(array) + math.log(2), log1p(excess + sqrt(excess * (excess + 2))))
+
+
+def hypot(a: ArrayLike, b: ArrayLike) -> Array:
+    """`sqrt(a * a + b * b)`, without overflow."""
+    x, y = (abs(floats(part)) for part in promoted((a, b)))
+    long, short = maximum(x, y), minimum(x, y)
+    return where(isinf(x) | isinf(y), math.inf, where(equal(long, 0), 0, long * sqrt(1 + (short / long) ** 2)))
 
 
 def arctanh(x: ArrayLike) -> Array:

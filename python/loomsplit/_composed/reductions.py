@@ -11,6 +11,7 @@ from .._dtypes import BOOL, INT64
 from .._elementwise import exp, not_equal, sqrt
 from .._reductions import accumulable, all, count_along, logsumexp, max, mean, sum
 from .._shapes import ones, reshape, transpose, zeros
+from ..errors import InvalidType
 from .elementwise import floats, isclose
 
 
@@ -26,14 +27,20 @@ def prod(x: ArrayLike, axis: Ints | None = None, dtype: npt.DTypeLike = None, *,
     return reshape(product, kept if keepdims else shape).copy()
 
 
-def var(x: ArrayLike, axis: Ints | None = None, *, ddof: int = 0, keepdims: bool = False) -> Array:
-    array = asarray(x)
+def var(
+    x: ArrayLike, axis: Ints | None = None, dtype: npt.DTypeLike = None, *, ddof: int = 0, keepdims: bool = False
+) -> Array:
+    array = asarray(x, dtype)
+    if dtype is not None and array.dtype.kind != "f":
+        raise InvalidType(f"a variance needs a float dtype, but got {array.dtype}")
     freedom = builtins.max(count_along(array, axis) - ddof, 0)
     return sum((array - mean(array, axis, keepdims=True)) ** 2, axis, keepdims=keepdims) / freedom
 
 
-def std(x: ArrayLike, axis: Ints | None = None, *, ddof: int = 0, keepdims: bool = False) -> Array:
-    return sqrt(var(x, axis, ddof=ddof, keepdims=keepdims))
+def std(
+    x: ArrayLike, axis: Ints | None = None, dtype: npt.DTypeLike = None, *, ddof: int = 0, keepdims: bool = False
+) -> Array:
+    return sqrt(var(x, axis, dtype, ddof=ddof, keepdims=keepdims))
 
 
 def count_nonzero(x: ArrayLike, axis: Ints | None = None, *, keepdims: bool = False) -> Array:

@@ -68,9 +68,11 @@ def flat_index(indices: Sequence[Any], shape: Sequence[int]) -> Array:
 
 
 # Under the names that JAX gives them. TensorFlow's are the same, capitalised.
-FUNCTIONS: dict[str, Callable[[Array], Array]] = {
+FUNCTIONS: dict[str, Callable[..., Array]] = {
     "abs": ls.abs, "sign": ls.sign, "square": ls.square, "sqrt": ls.sqrt, "rsqrt": lambda x: 1 / ls.sqrt(x),
     "exp": ls.exp, "expm1": ls.expm1, "log": ls.log, "log1p": ls.log1p, "logistic": ls.sigmoid,
-    "sin": ls.sin, "cos": ls.cos, "tan": lambda x: ls.sin(x) / ls.cos(x), "sinh": ls.sinh, "cosh": ls.cosh,
-    "tanh": ls.tanh, "floor": ls.floor, "ceil": ls.ceil, "atanh": ls.arctanh,
+    "sin": ls.sin, "cos": ls.cos, "tan": ls.tan, "sinh": ls.sinh, "cosh": ls.cosh,
+    "tanh": ls.tanh, "floor": ls.floor, "ceil": ls.ceil, "atanh": ls.arctanh, "asinh": ls.arcsinh,
+    "acosh": ls.arccosh, "asin": ls.arcsin, "acos": ls.arccos, "atan": ls.arctan, "atan2": ls.arctan2,
+    "erf": ls.erf, "erfc": ls.erfc, "lgamma": ls.lgamma,
 }

@@ -191,10 +191,15 @@ def _lu(a: Array) -> list[Array]:
     return [factors, swaps, permutation]
 
 
+def _svd(a: Array, full_matrices: bool, compute_uv: bool, **_: Any) -> list[Array]:
+    left, values, right = ls.linalg.svd(a, full_matrices and compute_uv)
+    return [values, left, right] if compute_uv else [values]
+
+
 _ELEMENTWISE: dict[str, Callable[..., Array]] = {
     **arithmetic.FUNCTIONS,
     "add": ls.add, "add_any": ls.add, "sub": ls.subtract, "mul": ls.multiply, "div": _divide, "rem": _remainder,
-    "neg": ls.negative, "max": ls.maximum, "min": ls.minimum, "is_finite": ls.isfinite,
+    "neg": ls.negative, "max": ls.maximum, "min": ls.minimum, "is_finite": ls.isfinite, "cbrt": ls.cbrt,
     "pow": lambda a, b: ls.power(a, b.astype(a.dtype)), "exp2": lambda x: ls.power(2.0, x),
     "clamp": lambda low, x, high: ls.clip(x, low, high), "select_n": _select_n,
     "and": ls.bitwise_and, "or": ls.bitwise_or, "xor": ls.bitwise_xor, "not": ls.invert,
@@ -240,6 +245,9 @@ _RULES: dict[str, Rule] = {
     "cholesky": Rule(ls.cholesky),
     "triangular_solve": Rule(_triangular_solve),
     "lu": Rule(_lu),
+    "qr": Rule(lambda a, full_matrices, **_: list(ls.linalg.qr(a, "complete" if full_matrices else "reduced"))),
+    "eigh": Rule(lambda a, lower, **_: list(ls.linalg.eigh(a, "L" if lower else "U"))[::-1]),
+    "svd": Rule(_svd),
     **windows.RULES,
 }
 
@@ -276,4 +284,6 @@ def rule_for(equation: Any) -> tuple[str, Rule | None]:
         return "x.at[...].apply", None
     if kind == "lu" and types[0].shape[-2] != types[0].shape[-1]:
         return "lu of a matrix that isn't square", None
+    if kind == "qr" and equation.params["pivoting"]:
+        return "qr with pivoting", None
     return kind, _RULES[kind]

@@ -78,6 +78,10 @@ class SparseMatrix(Sparse):
         return self._entries.array()
 
     @property
+    def pattern(self) -> Pattern:
+        return self._pattern
+
+    @property
     def stored_count(self) -> int:
         return self._pattern.nnz
 

@@ -55,6 +55,9 @@ class Pattern:
         current_trace().memo["example", self.key()] = functools.cache(cells)
         return self
 
+    def has_example(self) -> bool:
+        return ("example", self.key()) in current_trace().memo
+
     def example_cells(self) -> NDArray:
         if self.is_constant:
             return np.asarray(_constant_rows(self) * self.shape[1] + self.indices)
@@ -71,7 +74,7 @@ class Pattern:
             check(equal(asarray(self.indptr)[-1], count), message)
             return count
 
-        return _once("count", checked, self) if self.has_spares else self.nnz
+        return once("count", checked, self) if self.has_spares else self.nnz
 
     def rows(self) -> Array:
         """The row of each entry."""
@@ -82,24 +85,28 @@ class Pattern:
                 check(equal(indptr[0], 0) & equal(indptr[-1], self.nnz), "indptr must go from 0 to the length of data")
             return cumsum(_counts(indptr[1:-1], self.nnz + 1))[:-1]
 
-        return _once("rows", traced, self)
+        return once("rows", traced, self)
 
     def without_spares(self, values: Array, fill: int = False) -> Array:
         """`values` has an element for each entry."""
         if not self.has_spares:
             return values
-        return where(_once("in use", lambda: arange(self.nnz) < asarray(self.indptr)[-1], self), values, fill)
+        return where(once("in use", lambda: arange(self.nnz) < asarray(self.indptr)[-1], self), values, fill)
 
     def cells(self) -> Array:
         """Each entry's place in the dense matrix."""
         return self.without_spares(self.rows() * self.shape[1] + self.columns(), _spare_cell(self.shape))
 
     def columns(self) -> Array:
-        return _once("columns", lambda: asarray(self.indices).astype(INT64), self)
+        return once("columns", lambda: asarray(self.indices).astype(INT64), self)
+
+    def is_below(self) -> Array:
+        """For each entry, whether it lies below the diagonal."""
+        return once("below", lambda: self.columns() < self.rows(), self)
 
     def is_canonical(self) -> Array:
         """Whether each row's columns rise, which leaves SciPy nothing to sort or merge."""
-        return asarray(True) if self.is_merged else _once("canonical", lambda: rises(self.cells()), self)
+        return asarray(True) if self.is_merged else once("canonical", lambda: rises(self.cells()), self)
 
     def firsts(self) -> Array | None:
         """For each entry, the place of the first entry of its cell. `None` if it is known that no cell has two."""
@@ -113,7 +120,7 @@ class Pattern:
             order = argsort(cells)
             return zeros(self.nnz, INT64).at[order].set(order.take(_first_equals(cells.take(order))))
 
-        return None if self.is_merged else _once("firsts", of_constants if self.is_constant else traced, self)
+        return None if self.is_merged else once("firsts", of_constants if self.is_constant else traced, self)
 
     def transposed(self) -> tuple[Pattern, Array]:
         """The transpose's pattern, and for each of its entries the place of that entry here."""
@@ -131,7 +138,7 @@ class Pattern:
             rows, columns = np.divmod(self.example_cells(), max(self.shape[1], 1))
             return np.asarray(columns * self.shape[0] + rows)
 
-        return _once("transposed", of_constants if self.is_constant else traced, self)
+        return once("transposed", of_constants if self.is_constant else traced, self)
 
 
 class Union(NamedTuple):
@@ -152,7 +159,7 @@ def union(first: Pattern, second: Pattern) -> Union:
     if ("holds", *keys[::-1]) in memo:
         return Union(second, memo["holds", *keys[::-1]], None)
     merge = _merge_constants if first.is_constant and second.is_constant else _merge
-    merged = _once("union", lambda: merge(first, second), first, second)
+    merged = once("union", lambda: merge(first, second), first, second)
     key = merged.pattern.key()
     memo["holds", key, keys[0]], memo["holds", key, keys[1]] = merged.first, merged.second
     return merged
@@ -204,7 +211,8 @@ def _first_equals(ordered: Array) -> Array:
     return firsts
 
 
-def _once(what: Hashable, make: Callable[[], Made], *patterns: Pattern) -> Made:
+def once(what: Hashable, make: Callable[[], Made], *patterns: Pattern) -> Made:
+    """Traces `make` before the loops, and only the first time."""
     memo, key = current_trace().memo, (what, *(pattern.key() for pattern in patterns))
     if key not in memo:
         with device(None):

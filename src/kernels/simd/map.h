@@ -107,6 +107,11 @@ void power(void* result, const void* a, const void* b, const void*, int64_t leng
   }
 }
 
+template <class T, unsigned kRepeated>
+void angle(void* result, const void* a, const void* b, const void*, int64_t length) {
+  apply_to_all<T, vector::atan2<T>, nullptr>(result, length, Operand<T, kRepeated, 0>(a), Operand<T, kRepeated, 1>(b));
+}
+
 template <class T, auto kFunction>
 MapLoop pairwise(unsigned repeated) {
   constexpr MapLoop kLoops[] = {binary<T, kFunction, 0>, binary<T, kFunction, 1>, binary<T, kFunction, 2>};
@@ -184,6 +189,24 @@ MapLoop map_of_kind(Op op, unsigned repeated) {
       return transcendental<T, vector::shifted_sin<T, 0>, vector::sleef_sin<T>>;
     case Op::cos:
       return transcendental<T, vector::shifted_sin<T, 1>, vector::sleef_cos<T>>;
+    case Op::tan:
+      return transcendental<T, vector::tan<T>>;
+    case Op::asin:
+      return transcendental<T, vector::asin<T>>;
+    case Op::acos:
+      return transcendental<T, vector::acos<T>>;
+    case Op::atan:
+      return transcendental<T, vector::atan<T>>;
+    case Op::cbrt:
+      return transcendental<T, vector::cbrt<T>>;
+    case Op::erf:
+      return transcendental<T, vector::erf<T>>;
+    case Op::erfc:
+      return transcendental<T, vector::erfc<T>>;
+    case Op::lgamma:
+      return transcendental<T, vector::lgamma<T>>;
+    case Op::atan2:
+      return repeated == 0 ? angle<T, 0> : repeated == 1 ? angle<T, 1> : angle<T, 2>;
     case Op::div:
       return pairwise<T, scalar::div<T>>(repeated);
     case Op::min:

@@ -10,52 +10,60 @@ namespace {
 namespace vector {
 
 #if defined(__AVX512BW__)
-#define LOOMSPLIT_SLEEF(name, ...)                             \
-  if constexpr (sizeof(T) == 8)                                \
-    return Sleef_cinz_##name##d8_u10avx512fnofma(__VA_ARGS__); \
-  else                                                         \
-    return Sleef_cinz_##name##f16_u10avx512fnofma(__VA_ARGS__)
+#define LOOMSPLIT_SLEEF(name, ulps, ...)                            \
+  if constexpr (sizeof(T) == 8)                                     \
+    return Sleef_cinz_##name##d8_##ulps##avx512fnofma(__VA_ARGS__); \
+  else                                                              \
+    return Sleef_cinz_##name##f16_##ulps##avx512fnofma(__VA_ARGS__)
 #elif defined(__AVX2__)
-#define LOOMSPLIT_SLEEF(name, ...)                    \
-  if constexpr (sizeof(T) == 8)                       \
-    return Sleef_cinz_##name##d4_u10avx(__VA_ARGS__); \
-  else                                                \
-    return Sleef_cinz_##name##f8_u10avx(__VA_ARGS__)
+#define LOOMSPLIT_SLEEF(name, ulps, ...)                   \
+  if constexpr (sizeof(T) == 8)                            \
+    return Sleef_cinz_##name##d4_##ulps##avx(__VA_ARGS__); \
+  else                                                     \
+    return Sleef_cinz_##name##f8_##ulps##avx(__VA_ARGS__)
 #elif defined(__SSE2__)
-#define LOOMSPLIT_SLEEF(name, ...)                     \
-  if constexpr (sizeof(T) == 8)                        \
-    return Sleef_cinz_##name##d2_u10sse2(__VA_ARGS__); \
-  else                                                 \
-    return Sleef_cinz_##name##f4_u10sse2(__VA_ARGS__)
+#define LOOMSPLIT_SLEEF(name, ulps, ...)                    \
+  if constexpr (sizeof(T) == 8)                             \
+    return Sleef_cinz_##name##d2_##ulps##sse2(__VA_ARGS__); \
+  else                                                      \
+    return Sleef_cinz_##name##f4_##ulps##sse2(__VA_ARGS__)
 #else
-#define LOOMSPLIT_SLEEF(name, ...)                             \
-  if constexpr (sizeof(T) == 8)                                \
-    return Sleef_cinz_##name##d2_u10advsimdnofma(__VA_ARGS__); \
-  else                                                         \
-    return Sleef_cinz_##name##f4_u10advsimdnofma(__VA_ARGS__)
+#define LOOMSPLIT_SLEEF(name, ulps, ...)                            \
+  if constexpr (sizeof(T) == 8)                                     \
+    return Sleef_cinz_##name##d2_##ulps##advsimdnofma(__VA_ARGS__); \
+  else                                                              \
+    return Sleef_cinz_##name##f4_##ulps##advsimdnofma(__VA_ARGS__)
 #endif
 
+#define LOOMSPLIT_UNARY(ours, name, ulps) \
+  template <class T>                      \
+  Vector<T> ours(Vector<T> x) {           \
+    LOOMSPLIT_SLEEF(name, ulps, x);       \
+  }
+
+LOOMSPLIT_UNARY(log2, log2, u10)
+LOOMSPLIT_UNARY(log10, log10, u10)
+LOOMSPLIT_UNARY(sleef_sin, sin, u10)
+LOOMSPLIT_UNARY(sleef_cos, cos, u10)
+LOOMSPLIT_UNARY(tan, tan, u10)
+LOOMSPLIT_UNARY(asin, asin, u10)
+LOOMSPLIT_UNARY(acos, acos, u10)
+LOOMSPLIT_UNARY(atan, atan, u10)
+LOOMSPLIT_UNARY(cbrt, cbrt, u10)
+LOOMSPLIT_UNARY(erf, erf, u10)
+LOOMSPLIT_UNARY(erfc, erfc, u15)
+LOOMSPLIT_UNARY(lgamma, lgamma, u10)
+
 template <class T>
-Vector<T> log2(Vector<T> x) {
-  LOOMSPLIT_SLEEF(log2, x);
-}
-template <class T>
-Vector<T> log10(Vector<T> x) {
-  LOOMSPLIT_SLEEF(log10, x);
-}
-template <class T>
-Vector<T> sleef_sin(Vector<T> x) {
-  LOOMSPLIT_SLEEF(sin, x);
-}
-template <class T>
-Vector<T> sleef_cos(Vector<T> x) {
-  LOOMSPLIT_SLEEF(cos, x);
+Vector<T> atan2(Vector<T> y, Vector<T> x) {
+  LOOMSPLIT_SLEEF(atan2, u10, y, x);
 }
 template <class T>
 Vector<T> sleef_pow(Vector<T> x, Vector<T> y) {
-  LOOMSPLIT_SLEEF(pow, x, y);
+  LOOMSPLIT_SLEEF(pow, u10, x, y);
 }
 
+#undef LOOMSPLIT_UNARY
 #undef LOOMSPLIT_SLEEF
 
 template <class T>

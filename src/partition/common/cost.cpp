@@ -38,7 +38,17 @@ double nanoseconds_an_element(Op op) {
     case Op::pow:
     case Op::floor_div:
     case Op::mod:
+    case Op::tan:
+    case Op::asin:
+    case Op::acos:
+    case Op::atan:
+    case Op::atan2:
+    case Op::cbrt:
       return 4;
+    case Op::erf:
+    case Op::erfc:
+    case Op::lgamma:
+      return 12;
     default:
       return is_elementwise(op) || is_reduction(op) || is_movement(op) ? kLightElement : 1;
   }
@@ -68,6 +78,16 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
     case Op::cholesky:
     case Op::solve_triangular:
       return kCall + elements * (1 + kLightElement * static_cast<double>(operand(0).shape.back()));
+    case Op::qr:
+      return kCall + elements * (2 + 0.3 * static_cast<double>(operand(0).shape.back()));
+    case Op::eigh:
+    case Op::svd:
+      return kCall + elements * (100 + 10 * static_cast<double>(operand(0).shape.back()));
+    case Op::block_pattern:
+    case Op::block_factors:
+      return kCall + 5 * elements;
+    case Op::block_solve:
+      return kCall + elements * (6 + 0.7 * elements_of(1) / static_cast<double>(result.shape[0] * result.shape[1] + 1));
     case Op::matmul:
       return kCall + product(elements);
     case Op::partial_matmul:

@@ -16,6 +16,7 @@ def key(axis, item):
 def floats(xp, x, i):
     y = xp.sqrt(xp.abs(-x)) + xp.sign(x) * xp.exp(x) - xp.expm1(x) / xp.log(x) + xp.log1p(x) ** xp.log2(x)
     y = xp.minimum(y, xp.log10(x)) // xp.maximum(xp.tanh(x), xp.cos(x)) % xp.floor(x)
+    y = xp.arctan2(y, xp.tan(x) + xp.arcsin(x) + xp.arccos(x) + xp.arctan(x) + xp.cbrt(x))
     return xp.where(~xp.isnan(y) & xp.isfinite(y) | (x < y) ^ (x <= y) | (x > y) & (x >= y) | (x == y), y, x != y)
 
 
@@ -181,6 +182,8 @@ ROWS = [
     Row("hint", lambda xp, x, i: xp.shard(x), matrices),
     Row("small systems", lambda xp, x, i: xp.linalg.solve(x, x), matrices),
     Row("small factors", lambda xp, x, i: xp.linalg.cholesky(x), matrices),
+    Row("special functions", lambda xp, x, i: xp.erf(x) + xp.erfc(x) + xp.lgamma(x), matrices),
+    Row("small eigenproblems", lambda xp, x, i: xp.linalg.eigh(x)[1] + xp.linalg.svd(x)[0], matrices),
     Row("many right sides", lambda xp, x, i: xp.solve_triangular(x[:, :3], x), lambda n: (3, n)),
     on_a_square("one system", lambda xp, x, i: xp.linalg.solve(x, x[0]), cliff=ONE_MATRIX),
     on_a_square("one factor", lambda xp, x, i: xp.linalg.cholesky(x), cliff=ONE_MATRIX),

@@ -347,8 +347,16 @@ NodeId Author::sparse(NodeId x) {
 NodeId Author::solve(NodeId x) {
   const int64_t batch = std::min<int64_t>(shape_of(x)[0], 40);
   const NodeId matrices = op(Op::exp, {op(Op::sin, {pick({batch, 3, 3})})});
-  return op(Op::tanh, {random_.chance(0.5) ? op(Op::lu, {matrices})
-                                           : op(Op::solve_triangular, {matrices, pick({batch, 3, 2})}, {1, 0})});
+  const Op kind = random_.among({Op::lu, Op::solve_triangular, Op::eigh, Op::svd, Op::qr, Op::block_solve});
+  if (kind == Op::solve_triangular) return op(Op::tanh, {op(kind, {matrices, pick({batch, 3, 2})}, {1, 0})});
+  if (kind != Op::block_solve) return op(Op::tanh, {op(kind, {matrices}, kind == Op::qr ? Attrs{2} : Attrs{})});
+  const auto words = [&](int64_t count, int64_t end) {
+    return op(Op::cast, {places({batch, count}, end)}, {static_cast<int64_t>(DType::int32)});
+  };
+  const NodeId pattern = op(Op::block_pattern, {op(Op::sort, {words(4, 10)}, {1}), words(9, 3)});
+  const NodeId diagonal = op(Op::add, {op(Op::sum, {matrices}, {2}), real(30)});
+  const NodeId factors = op(Op::block_factors, {pattern, op(Op::reshape, {matrices}, {batch, 9}), diagonal}, {1});
+  return op(Op::tanh, {op(kind, {pattern, factors, pick({batch, 3})})});
 }
 
 }  // namespace loomsplit::sim::arrays

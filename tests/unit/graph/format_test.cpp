@@ -86,6 +86,9 @@ constexpr std::pair<std::string_view, uint32_t> kFingerprints[] = {
     {"scatter", 0xc8c62d50}, {"scatter_add", 0xc8c62d50}, {"scatter_mul", 0xc8c62d50}, {"scatter_min", 0xc8c62d50},
     {"scatter_max", 0xc8c62d50}, {"lu", 0x5f6c2731}, {"cholesky", 0x6f130c44}, {"solve_triangular", 0x066264bf},
     {"check", 0xdea9402e}, {"spmv_transposed", 0x4880e839}, {"tally", 0xced15a10},
+    {"tan", 0xe56a694a}, {"asin", 0xe56a694a}, {"acos", 0xe56a694a}, {"atan", 0xe56a694a}, {"cbrt", 0xe56a694a},
+    {"erf", 0xe56a694a}, {"erfc", 0xe56a694a}, {"lgamma", 0xe56a694a}, {"atan2", 0x46b59484}, {"eigh", 0x5f6c2731},
+    {"svd", 0x5f6c2731}, {"qr", 0xb7754633},
     // clang-format on
 };
 
@@ -94,6 +97,20 @@ TEST(GraphFormat, TakesTheOperandsAndAttributesOfItsVersion) {
     const uint32_t found = fingerprint_of(parse_op(name));
     EXPECT_EQ(found, recorded) << fmt::format("{{\"{}\", {:#010x}}}", name, found);
   }
+}
+
+TEST(GraphFormat, LaysOutBlockFactorsAsItsVersionDoes) {
+  GraphBuilder builder;
+  const auto input = [&](DType dtype, int64_t length) {
+    return builder.input(fmt::format("{}{}", name_of(dtype), length), {dtype, {2, length}});
+  };
+  const NodeId diagonal = input(DType::float64, 3);
+  const NodeId pattern = builder.op(Op::block_pattern, {input(DType::int32, 4), input(DType::int32, 5)});
+  const NodeId factors = builder.op(Op::block_factors, {pattern, input(DType::float64, 5), diagonal}, {1});
+  EXPECT_EQ(to_string(builder.type_of(pattern)), "int32[2,17]");
+  EXPECT_EQ(to_string(builder.type_of(factors)), "float64[2,8]");
+  EXPECT_EQ(to_string(builder.type_of(builder.op(Op::block_solve, {pattern, factors, diagonal}))), "float64[2,3]");
+  EXPECT_THROW(builder.op(Op::block_solve, {pattern, diagonal, diagonal}), Error);
 }
 
 }  // namespace

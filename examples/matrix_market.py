@@ -1,0 +1,42 @@
+"""Solves the system in a Matrix Market file on a local cluster, for a right-hand side whose solution is all ones.
+
+    python examples/matrix_market.py A.mtx --solver gmres --preconditioner ilu
+"""
+
+import argparse
+from pathlib import Path
+
+import numpy as np
+import scipy.io
+import scipy.sparse
+
+import loomsplit as ls
+
+parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+parser.add_argument("matrix", nargs="?", default=Path(__file__).parents[1] / "tests/matrices/1138_bus.mtx.gz")
+parser.add_argument("--solver", choices=["cg", "gmres", "bicgstab", "minres"], help="by default, cg or else gmres")
+parser.add_argument("--preconditioner", choices=["jacobi", "chebyshev", "ssor", "ilu"], default="ssor")
+parser.add_argument("--rtol", type=float, default=1e-8)
+parser.add_argument("--workers", type=int, default=4)
+parser.add_argument("--save", metavar="GRAPH", help="also write the graph, for: loomsplit run GRAPH -i A=A.mtx")
+options = parser.parse_args()
+
+A = scipy.sparse.csr_matrix(scipy.io.mmread(options.matrix), dtype=np.float64)
+name = options.solver or ("gmres" if (A != A.T).nnz else "cg")
+
+
+def solve(A: ls.SparseMatrix) -> dict[str, ls.Array]:
+    M = getattr(ls.solvers, options.preconditioner)(A)
+    x, info = getattr(ls.solvers, name)(A, A @ ls.ones(A.shape[1]), rtol=options.rtol, M=M)
+    return {"x": x, "iterations": info.iterations, "residual": info.residual}
+
+
+graph = ls.trace(solve, A=A)
+if options.save:
+    graph.save(options.save)
+with ls.LocalCluster(workers=options.workers) as cluster:
+    out = cluster.submit(graph, {"A": A}).result()
+
+assert out["x"].tobytes() == ls.run_local(graph, {"A": A})["x"].tobytes()
+print(f"{name} left a residual of {out['residual']:.1e} after {out['iterations']} iterations, with run_local's bits.")
+print(f"The greatest error is {abs(out['x'] - 1).max():.1e}.")

@@ -1,0 +1,104 @@
+"""Triangular factors of a sparse matrix's diagonal blocks. See src/graph/block_factors.h."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from .._array import Array, apply, asarray, hoisted
+from .._dtypes import INT32
+from .._effects import check
+from .._elementwise import clip, minimum, not_equal, where
+from .._shapes import arange, concatenate, full, pad
+from .matrix import SparseMatrix
+from .pattern import Pattern, once
+
+
+class Blocks(NamedTuple):
+    """A pattern with a row for each block. The last block is filled up with rows of the identity."""
+
+    rows: int
+    starts: Array
+    columns: Array
+    places: Array | None  # Of its entries among the matrix's. One block has them all.
+
+    def of_entries(self, data: Array) -> Array:
+        return data[None] if self.places is None else data.take(self.places.ravel()).reshape(self.places.shape)
+
+    def of_rows(self, x: Array, fill: int = 0) -> Array:
+        count = len(self.starts)
+        widths = [(0, count * self.rows - len(x))] + [(0, 0)] * (x.ndim - 1)
+        return (pad(x, widths, constant_values=fill) if widths[0][1] else x).reshape(count, self.rows, *x.shape[1:])
+
+
+def _room(pattern: Pattern, rows: int, count: int) -> int:
+    """Shapes are static, so a block has room for somewhat more entries than the example's fullest."""
+    if pattern.is_constant:
+        return int(np.diff(pattern.indptr[::rows], append=pattern.nnz).max())
+    if not pattern.has_example():
+        return min(pattern.nnz, 2 * pattern.nnz // count + 4096)
+    fullest = np.bincount(pattern.example_cells() // (rows * pattern.shape[1]), minlength=1).max()
+    return min(pattern.nnz, int(fullest) * 5 // 4 + 4096)
+
+
+def _blocks(pattern: Pattern, rows: int) -> Blocks:
+    size, indptr, indices = pattern.shape[0], asarray(pattern.indptr), asarray(pattern.indices)
+    if (count := -(-size // rows)) == 1:
+        return Blocks(rows, indptr.astype(INT32)[None], indices.astype(INT32)[None], None)
+    room, bounds = _room(pattern, rows, count), pad(indptr, (0, count * rows - size), constant_values=indptr[-1])
+    first, end = bounds[:-1:rows, None], bounds[rows::rows, None]
+    check(end - first <= room, f"a block has over {room} entries; trace the graph with this matrix")
+    starts = concatenate([bounds[:-1].reshape(count, rows), end], 1) - first
+    # One count through all blocks is divided as they are, where a count for one block would be sent to each.
+    counted = arange(count * room).astype(indptr.dtype).reshape(count, room)
+    places = minimum(counted + (first - (arange(count)[:, None] * room).astype(indptr.dtype)), clip(end - 1, 0))
+    columns = indices.take(places.ravel()).reshape(count, room) - (arange(count)[:, None] * rows).astype(indices.dtype)
+    return Blocks(rows, starts.astype(INT32), clip(columns, -1, rows).astype(INT32), places)
+
+
+class Factors:
+    """`L @ U` for each block: ILU(0), or if it doesn't `eliminate`, `(D + lower) @ inv(D) @ (D + upper)`."""
+
+    def __init__(self, matrix: SparseMatrix, diagonal: Array, blocks: int = 1, eliminate: bool = False,
+                 lower: bool | None = None) -> None:
+        """`matrix` is stored by rows. If `lower` is given, only that triangle is read."""
+        pattern, data, rows = matrix.pattern, matrix.stored, -(-matrix.shape[0] // blocks)
+        self._blocks = cut = once(("blocks", rows), lambda: _blocks(pattern, rows), pattern)
+
+        def triangles() -> Array:
+            columns = cut.columns
+            if lower is not None:
+                columns = where(cut.of_entries(pattern.is_below()) == lower, columns, -1)
+            return apply("block_pattern", [cut.starts, columns])
+
+        def factors() -> Array:
+            operands = [self._pattern, cut.of_entries(data.astype(diagonal.dtype)), cut.of_rows(diagonal, 1)]
+            return apply("block_factors", operands, [eliminate])
+
+        self._pattern = once(("triangles", rows, lower), triangles, pattern)
+        self._factors = hoisted(factors, self._pattern, data, diagonal)
+
+    def inverse_pivots(self) -> Array:
+        return self._factors[:, :self._blocks.rows]
+
+    def solve(self, b: Array) -> Array:
+        x = apply("block_solve", [self._pattern, self._factors, self._blocks.of_rows(b.astype(self._factors.dtype))])
+        return x.reshape(len(x) * self._blocks.rows, *b.shape[1:])[:len(b)].copy()
+
+
+def solve_sparse_triangle(matrix: SparseMatrix, b: Array, lower: bool | None, unit_diagonal: bool) -> Array:
+    """`b` has the result's dtype. Without `lower`, the matrix may be either triangle."""
+    if not b.size:
+        return b.copy()
+    matrix = matrix.tocsr()
+    pattern, data = matrix.pattern, matrix.stored
+
+    def diagonal() -> Array:
+        if lower is None:
+            held = pattern.without_spares(not_equal(data, 0) & not_equal(pattern.rows(), pattern.columns()))
+            is_triangle = ~((held & pattern.is_below()).any() & (held & ~pattern.is_below()).any())
+            check(is_triangle, "the matrix isn't triangular; give lower=True or lower=False to read one triangle")
+        stored = matrix.astype(b.dtype).diagonal()  # It also checks the indices.
+        return where(full((), unit_diagonal), 1, stored)
+
+    pivots = hoisted(diagonal, data, asarray(pattern.indptr), asarray(pattern.indices))
+    return Factors(matrix, pivots, lower=lower).solve(b)

@@ -1,0 +1,16 @@
+"""Krylov solvers and their preconditioners. They are ordinary traced programs. See docs/solvers.md."""
+
+from ._bicgstab import bicgstab
+from ._cg import cg
+from ._gmres import gmres
+from ._lobpcg import lobpcg
+from ._minres import minres
+from ._multigrid import multigrid
+from ._operators import Preconditioner
+from ._preconditioners import chebyshev, ilu, jacobi, ssor
+from ._restarts import Info
+
+__all__ = [
+    "Info", "Preconditioner", "bicgstab", "cg", "chebyshev", "gmres", "ilu", "jacobi", "lobpcg", "minres", "multigrid",
+    "ssor",
+]

@@ -1,0 +1,48 @@
+"""Van der Vorst's BiCGStab, preconditioned from the right."""
+
+from __future__ import annotations
+
+import functools
+from typing import Any
+
+from .._array import Array, ArrayLike
+from .._elementwise import equal, maximum
+from .._shapes import zeros_like
+from ._operators import inner, ratio
+from ._restarts import Cycle, Info, Progress, choose, solve
+
+
+def _bicgstab(cycle: Cycle, merges_sums: bool) -> tuple[Array, Progress]:
+    shadow = cycle.r
+
+    def step(state: Any) -> tuple[Any, Array, Array]:
+        x, r, p, rho = state
+        y = cycle.M(p)
+        v = cycle.A(y)
+        alpha = ratio(rho, inner(shadow, v))
+        s = r - alpha * v
+        z = cycle.M(s)
+        t = cycle.A(z)
+        ts = inner(t, s)
+        omega = ratio(ts, inner(t, t))
+        r = s - omega * t
+        if merges_sums:
+            rho_next = inner(shadow, s) - omega * inner(shadow, t)
+            squared_residual = maximum(inner(s, s) - omega * ts, 0)
+        else:
+            rho_next, squared_residual = inner(shadow, r), inner(r, r)
+        beta = ratio(rho_next, rho) * ratio(alpha, omega)
+        return (x + alpha * y + omega * z, r, r + beta * (p - omega * v), rho_next), squared_residual, equal(beta, 0)
+
+    state, progress = cycle.iterate(step, (zeros_like(shadow), shadow, shadow, inner(shadow, shadow)))
+    return state[0], progress
+
+
+def bicgstab(
+    A: Any, b: ArrayLike, x0: ArrayLike | None = None, *, rtol: ArrayLike = 1e-5, atol: ArrayLike = 0.0,
+    maxiter: ArrayLike | None = None, M: Any = None, throw: bool = True, variant: str = "classic",
+    log: str | None = None,
+) -> tuple[Array, Info]:
+    """Solves `A @ x = b` for any square `A`. An iteration has two products. See docs/solvers.md."""
+    method = functools.partial(_bicgstab, merges_sums=choose({"classic": False, "single": True}, variant, "bicgstab"))
+    return solve(method, "bicgstab", A, b, x0, rtol, atol, maxiter, M, throw, log)

@@ -1,0 +1,99 @@
+"""Conjugate gradient. Each form notes the vectors that an iteration reads and writes, besides its product's."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import numpy as np
+
+from .._array import Array, ArrayLike
+from .._elementwise import equal, maximum
+from .._shapes import zeros_like
+from ._operators import inner, ratio
+from ._restarts import Cycle, Info, Progress, choose, solve
+
+
+def _classic(cycle: Cycle) -> tuple[Array, Progress]:
+    """Hestenes and Stiefel's: two sums in turn, and 11 vectors."""
+
+    def step(state: Any) -> tuple[Any, Array, Array]:
+        x, r, p, rz = state
+        q = cycle.A(p)
+        curvature = inner(p, q)
+        alpha = ratio(rz, curvature)
+        x, r = x + alpha * p, r - alpha * q
+        z = cycle.M(r)
+        rz_next = inner(r, z)
+        return (x, r, z + ratio(rz_next, rz) * p, rz_next), inner(r, r), equal(curvature, 0) | equal(rz_next, 0)
+
+    z = cycle.M(cycle.r)
+    state, progress = cycle.iterate(step, (zeros_like(z), cycle.r, z, inner(cycle.r, z)))
+    return state[0], progress
+
+
+def _scalars(r: Array, z: Array, w: Array, before: Any) -> tuple[Any, Array]:
+    """From one sum, with w = A @ z: the step's length, the share of the old direction, and whether it is stuck."""
+    alpha, _, rz_before = before
+    rz = inner(r, z)
+    beta = ratio(rz, rz_before)
+    alpha = ratio(rz, inner(z, w) - beta * ratio(rz, alpha))
+    return (alpha, beta, rz), equal(alpha, 0)
+
+
+def _single(cycle: Cycle) -> tuple[Array, Progress]:
+    """Chronopoulos and Gear's: q = A @ p is carried along, which leaves one sum, and 12 vectors."""
+
+    def measured(r: Array, before: Any) -> tuple[Any, Array]:
+        z = cycle.preconditioned(r)
+        w = cycle.A(r if z is None else z)
+        scalars, is_stuck = _scalars(r, r if z is None else z, w, before)
+        return (r, z, w, scalars), is_stuck
+
+    def step(state: Any) -> tuple[Any, Array, Array]:
+        x, p, q, r, z, w, scalars = state
+        alpha, beta, _ = scalars
+        p, q = (r if z is None else z) + beta * p, w + beta * q
+        x, r = x + alpha * p, r - alpha * q
+        rest, is_stuck = measured(r, scalars)
+        return (x, p, q, *rest), inner(r, r), is_stuck
+
+    nothing = zeros_like(cycle.r)
+    state, progress = cycle.iterate(step, (nothing, nothing, nothing, *measured(cycle.r, [cycle.zero()] * 3)[0]))
+    return state[0], progress
+
+
+def _pipelined(cycle: Cycle) -> tuple[Array, Progress]:
+    """Ghysels and Vanroose's: M and A are applied while the one sum travels. 13 vectors, or 19 with M."""
+
+    def measured(r: Array, z: Array | None, w: Array, before: Any) -> tuple[Any, Array]:
+        scalars, is_stuck = _scalars(r, r if z is None else z, w, before)
+        mw = cycle.preconditioned(w)
+        return (r, z, w, mw, cycle.A(w if mw is None else mw), scalars), is_stuck
+
+    def step(state: Any) -> tuple[Any, Array, Array]:
+        x, p, q, mq, amq, r, z, w, mw, amw, scalars = state
+        alpha, beta, _ = scalars
+        p, q, amq = (r if z is None else z) + beta * p, w + beta * q, amw + beta * amq
+        if z is not None:
+            mq = mw + beta * mq
+            z = z - alpha * mq
+        x, r, w = x + alpha * p, r - alpha * q, w - alpha * amq
+        rest, is_stuck = measured(r, z, w, scalars)
+        return (x, p, q, mq, amq, *rest), inner(r, r), is_stuck
+
+    nothing, z = zeros_like(cycle.r), cycle.preconditioned(cycle.r)
+    rest, _ = measured(cycle.r, z, cycle.A(cycle.r if z is None else z), [cycle.zero()] * 3)
+    # Its recurrences drift so far that they stall with about two thirds of the digits, so it starts again before that.
+    cycle = cycle._replace(goal=maximum(cycle.goal, float(np.finfo(nothing.dtype).eps) ** 0.5 / 4))
+    state, progress = cycle.iterate(step, (nothing, nothing, nothing, None if z is None else nothing, nothing, *rest))
+    return state[0], progress
+
+
+def cg(
+    A: Any, b: ArrayLike, x0: ArrayLike | None = None, *, rtol: ArrayLike = 1e-5, atol: ArrayLike = 0.0,
+    maxiter: ArrayLike | None = None, M: Any = None, throw: bool = True, variant: str = "classic",
+    log: str | None = None,
+) -> tuple[Array, Info]:
+    """Solves `A @ x = b` by conjugate gradient. `A` and `M` are symmetric and definite. See docs/solvers.md."""
+    method = choose({"classic": _classic, "single": _single, "pipelined": _pipelined}, variant, "cg")
+    return solve(method, "cg", A, b, x0, rtol, atol, maxiter, M, throw, log)

@@ -1,0 +1,192 @@
+"""Knyazev's LOBPCG, on an orthonormal basis as Duersch, Shao, Yang and Gu keep it.
+
+Shapes are static, so a direction that has become dependent stays in the basis as a column of zeros.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from .._array import Array, ArrayLike, asarray
+from .._composed.decompositions import eigh
+from .._composed.matrices import diag, diagonal
+from .._control import while_loop
+from .._dtypes import INT64
+from .._effects import check, log
+from .._elementwise import abs, add_n, isfinite, sqrt, where
+from .._products import matmul
+from .._reductions import max, sum
+from .._shapes import concatenate, full, stack, zeros, zeros_like
+from ..errors import Invalid, InvalidType
+from ._operators import Map, Preconditioner, as_map, as_operator, float_dtype, ratio
+from ._restarts import Info, scalar
+
+
+class _Block(NamedTuple):
+    """Columns, and their products with A and B. Without a B, or before A is applied, that part is `None`."""
+
+    plain: Array
+    by_a: Any
+    by_b: Array | None
+
+    @property
+    def weighted(self) -> Array:
+        return self.plain if self.by_b is None else self.by_b
+
+    def each(self, function: Callable[..., Array], *others: "_Block") -> "_Block":
+        return _Block._make(None if parts[0] is None else function(*parts) for parts in zip(self, *others))
+
+    def __matmul__(self, weights: Array) -> "_Block":
+        return self.each(lambda part: matmul(part, weights))
+
+
+class _Pairs(NamedTuple):
+    values: Array
+    vectors: _Block
+    residuals: Array
+    worst: Array  # The greatest norm of a residual.
+
+
+def _on_columns(operator: Any, what: str) -> Map:
+    apply = as_map(operator, what)
+    if callable(operator) and not isinstance(operator, Preconditioner):
+        return lambda x: stack([apply(column) for column in x.T], 1)
+    return apply
+
+
+def _orthonormalizer(gram: Array) -> Array:
+    """The weights that make columns with this Gram matrix orthonormal or zero, after Stathopoulos and Wu."""
+    scale = ratio(1, sqrt(abs(diagonal(gram))))
+    values, vectors = eigh(scale[:, None] * gram * scale)
+    is_lost = values <= values[-1] * (10 * len(gram) * float(np.finfo(gram.dtype).eps))
+    return scale[:, None] * vectors * where(is_lost, 0, 1 / sqrt(values))
+
+
+class _Problem:
+    """It seeks the least eigenvalues of `sign * A`."""
+
+    def __init__(self, A: Any, B: Any, M: Any, constraints: Array | None, sign: int) -> None:
+        self._A, self._M, self._sign = _on_columns(A, "lobpcg's A"), _on_columns(M, "lobpcg's M"), sign
+        self._B = None if B is None else _on_columns(B, "lobpcg's B")
+        self._constraints: list[_Block] = []
+        if constraints is not None:
+            self._constraints.append(self._orthonormal(constraints, []))
+
+    def _orthonormal(self, columns: Array, others: list[_Block]) -> _Block:
+        """Twice, since what is left of nearly dependent columns is mostly rounding."""
+        for is_last in (False, True):
+            overlaps = [(other.plain, other.weighted.T @ columns) for other in self._constraints + others]
+            for other, overlap in overlaps:
+                columns = columns - other @ overlap
+            block = _Block(columns, None, None if self._B is None else self._B(columns))
+            gram = columns.T @ block.weighted
+            if is_last:  # They came in with length 1, so a short one lay within the others.
+                is_new = ~(diagonal(gram) < 0.25)
+                gram = where(is_new & is_new[:, None], gram, 0)
+            block = block @ _orthonormalizer(gram)
+            columns = block.plain
+        return block
+
+    def _basis(self, columns: Array, others: list[_Block]) -> _Block:
+        block = self._orthonormal(columns, others)
+        return block._replace(by_a=self._A(block.plain))
+
+    def _pairs(self, values: Array, vectors: _Block) -> _Pairs:
+        residuals = vectors.by_a - values * vectors.weighted
+        for constraint in self._constraints:
+            residuals = residuals - constraint.weighted @ (constraint.plain.T @ residuals)
+        return _Pairs(values, vectors, residuals, sqrt(max(sum(residuals * residuals, 0))))
+
+    def refreshed(self, columns: Array) -> tuple[_Pairs, Array]:
+        """From new products, with no recurrence. Also whether the columns are independent."""
+        block = self._basis(columns, [])
+        values, weights = eigh(self._sign * (block.plain.T @ block.by_a))
+        is_independent = ~(sum(block.plain * block.weighted, 0) < 0.5).any()
+        return self._pairs(self._sign * values, block @ weights), is_independent
+
+    def improved(self, pairs: _Pairs, directions: _Block) -> tuple[_Pairs, _Block]:
+        count = len(pairs.values)
+        blocks = [pairs.vectors, directions, self._basis(self._M(pairs.residuals), [pairs.vectors, directions])]
+        absent = zeros((count, count), pairs.values.dtype)
+        lower = self._sign * concatenate([
+            concatenate([a.plain.T @ b.by_a if j <= i else absent for j, b in enumerate(blocks)], 1)
+            for i, a in enumerate(blocks)
+        ])
+        # A column of zeros gets an eigenvalue above all others.
+        lengths = concatenate([full(count, 1, absent.dtype), *(sum(x.plain * x.weighted, 0) for x in blocks[1:])])
+        values, weights = eigh(lower + diag(where(lengths < 0.5, 4 * sum(abs(lower)) + 1, 0)))
+        best, rest = weights[:, :count], weights[:, count:]
+        steps = rest @ rest[:count].T  # The part of the old vectors that the new ones leave out.
+        for _ in range(2):
+            steps = steps @ _orthonormalizer(steps.T @ steps)
+
+        def combined(weights: Array) -> _Block:
+            x, p, w = (block @ weights[i * count:(i + 1) * count] for i, block in enumerate(blocks))
+            return x.each(lambda *parts: add_n(parts), p, w)
+
+        return self._pairs(self._sign * values[:count], combined(best)), combined(steps)
+
+
+def lobpcg(
+    A: Any, X: ArrayLike, B: Any = None, M: Any = None, Y: ArrayLike | None = None, tol: ArrayLike | None = None,
+    maxiter: ArrayLike | None = None, largest: bool = True, *, throw: bool = True, return_info: bool = False,
+    log: str | None = None,
+) -> tuple[Any, ...]:
+    """As SciPy's: the extreme eigenvalues of `A @ x = value * B @ x`, the most extreme first, and their vectors.
+
+    There is one for each column of the guess `X`, and they are orthogonal to those of `Y`. See docs/solvers.md.
+    """
+    if A is None:
+        raise InvalidType("lobpcg needs a matrix or a function, but A is None")
+    A, B, M = (as_operator(x, "lobpcg") for x in (A, B, M))
+    guess = asarray(X).astype(float_dtype(A, B, asarray(X)))
+    constraints = None if Y is None else asarray(Y).astype(guess.dtype)
+    if guess.ndim != 2 or not 0 < guess.shape[1] <= len(guess):
+        raise Invalid(f"lobpcg needs an X of shape [n, k], with k from 1 to n, but got {guess!r}")
+    if constraints is not None and (constraints.ndim != 2 or len(constraints) != len(guess) or not constraints.size):
+        raise Invalid(f"lobpcg needs a Y of shape [{len(guess)}, k], but got {constraints!r}")
+    default = len(guess) * float(np.finfo(guess.dtype).eps) ** 0.5
+    tolerance = scalar(default if tol is None else tol, "tol")
+    limit = scalar(1000 if maxiter is None else maxiter, "maxiter", "i")
+    pairs, iterations = _solve(_Problem(A, B, M, constraints, -1 if largest else 1), guess, tolerance, limit, log)
+    converged = pairs.worst <= tolerance
+    if throw:
+        check(converged | isfinite(pairs.worst), "lobpcg met a NaN or an infinity")
+        check(converged | (iterations < limit), "lobpcg didn't converge in maxiter iterations")
+        check(converged, "lobpcg didn't converge: its residual stopped falling before it reached the tolerance")
+    found = pairs.values, pairs.vectors.plain
+    return (*found, Info(iterations, pairs.worst, converged)) if return_info else found
+
+
+def _solve(problem: _Problem, guess: Array, tolerance: Array, limit: Array, name: str | None) -> tuple[_Pairs, Array]:
+    """As for the linear solvers, only residuals from new products count."""
+
+    def goes_on(state: Any) -> Array:
+        going: Array = (state[0].worst > tolerance) & (state[1] < limit)
+        return going
+
+    def step(state: Any) -> Any:
+        pairs, directions = problem.improved(state[0], state[2])
+        if name is not None:
+            log(name, pairs.worst)
+        return pairs, state[1] + 1, directions
+
+    def restart(state: Any) -> Any:
+        old, iterations, _ = state
+        directions = old.vectors.each(zeros_like)
+        pairs, iterations, _ = while_loop(goes_on, step, (old, iterations, directions), name="lobpcg")
+        pairs, is_independent = problem.refreshed(pairs.vectors.plain)
+        pairs = pairs._replace(worst=where(is_independent, pairs.worst, np.nan))
+        return pairs, iterations, pairs.worst < old.worst
+
+    def improves(state: Any) -> Array:
+        return goes_on(state) & asarray(state[2])
+
+    first, is_independent = problem.refreshed(guess)
+    check(is_independent, "lobpcg needs the columns of X, and of Y, to be linearly independent")
+    start = first, zeros((), INT64), full((), True)
+    pairs, iterations, _ = while_loop(improves, restart, start, name="lobpcg_restarts")
+    return pairs, iterations

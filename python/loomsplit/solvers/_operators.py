@@ -1,0 +1,76 @@
+"""What solvers take as `A` and `M`: a sparse or dense matrix, or a function of a vector."""
+
+from collections.abc import Callable
+from typing import Any, TypeAlias
+
+import numpy as np
+
+from .._array import Array, ArrayLike, asarray, is_weak
+from .._dtypes import DType, inexact
+from .._elementwise import equal, where
+from .._reductions import sum
+from .._scipy import is_sparse
+from .._sparse.matrix import SparseMatrix, as_matrix
+from ..errors import Invalid
+
+Map: TypeAlias = Callable[[Array], Array]
+Matrix: TypeAlias = SparseMatrix | Array
+
+
+class Preconditioner:
+    """`M(r)`, or `M @ r`, is an approximate solution for the vector `r`, or for each column of a matrix."""
+
+    def __init__(self, size: int, solve: Map) -> None:
+        self.shape, self._solve = (size, size), solve
+
+    def __call__(self, r: ArrayLike) -> Array:
+        array = asarray(r)
+        if array.ndim not in (1, 2) or len(array) != self.shape[0]:
+            raise Invalid(f"a preconditioner of shape {self.shape} can't be applied to {array!r}")
+        return self._solve(array)
+
+    __matmul__ = __call__
+
+
+def square_matrix(value: Any, what: str) -> Matrix:
+    if callable(value):
+        raise Invalid(f"{what} needs the matrix's entries, so it can't take a function")
+    matrix: Matrix = as_matrix(value) if is_sparse(value) else asarray(value)
+    if len(matrix.shape) != 2 or matrix.shape[0] != matrix.shape[1]:
+        raise Invalid(f"{what} needs a square matrix, but got {matrix!r}")
+    return matrix
+
+
+def float_dtype(*values: Any) -> DType:
+    """Of arrays and matrices. Functions have no say."""
+    return inexact(np.result_type(*(x.dtype for x in values if hasattr(x, "dtype") and not is_weak(x))))
+
+
+def as_operator(value: Any, what: str) -> Any:
+    """A matrix, a function or `None`."""
+    return value if value is None or callable(value) else square_matrix(value, what)
+
+
+def as_map(operator: Any, what: str) -> Map:
+    """It keeps its operand's shape and dtype. `None` is the identity."""
+
+    def apply(x: Array) -> Array:
+        y = asarray(operator(x.copy()) if callable(operator) else operator @ x)
+        if y.shape != x.shape:
+            raise Invalid(f"{what} must keep a vector's shape, but makes {y!r} of {x!r}")
+        return y.astype(x.dtype)
+
+    return (lambda x: x) if operator is None else apply
+
+
+def by_rows(factors: Array, x: Array) -> Array:
+    return (factors if x.ndim == 1 else factors[:, None]) * x
+
+
+def inner(a: Array, b: Array) -> Array:
+    return sum(a * b)
+
+
+def ratio(a: ArrayLike, b: Array) -> Array:
+    """Zero where `b` is, so that a method which breaks down keeps its last iterate."""
+    return where(equal(b, 0), 0, b.__rtruediv__(a))

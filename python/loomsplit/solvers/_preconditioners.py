@@ -1,0 +1,159 @@
+"""Preconditioners that need only the matrix. Each is set up where it is made, so make it before the loops."""
+
+import math
+from typing import Any
+
+import numpy as np
+
+from .. import random
+from .._arguments import integer
+from .._array import Array, ArrayLike, asarray
+from .._composed.decompositions import eigvalsh
+from .._composed.elementwise import isinf
+from .._composed.matrices import diag
+from .._effects import check
+from .._elementwise import abs, equal, sqrt, where
+from .._reductions import argmax
+from .._scan import scan
+from .._shapes import zeros, zeros_like
+from .._sparse.factors import Factors
+from .._sparse.matrix import SparseMatrix, csr_matrix
+from .._tracing import current_trace
+from ..errors import Invalid
+from ._operators import Map, Matrix, Preconditioner, as_map, by_rows, float_dtype, inner, ratio, square_matrix
+
+_LANCZOS_STEPS = 10
+_MARGIN = 1.1  # Those steps come within a few percent of the greatest eigenvalue, from below.
+
+
+def _diagonal(matrix: Matrix) -> Array:
+    return asarray(matrix.diagonal()).astype(float_dtype(matrix))
+
+
+def _inverse_diagonal(matrix: Matrix) -> Array:
+    diagonal = _diagonal(matrix)
+    return 1 / where(equal(diagonal, 0), 1, diagonal)
+
+
+def jacobi(A: Any) -> Preconditioner:
+    """Divides by the diagonal. A zero there counts as 1."""
+    inverse = _inverse_diagonal(square_matrix(A, "jacobi"))
+    return Preconditioner(len(inverse), lambda r: by_rows(inverse, r))
+
+
+def _greatest_eigenvalue(product: Map, like: Array) -> Array:
+    """Of a symmetric operator, by magnitude, with a margin."""
+
+    def step(state: Any, _: None) -> tuple[Any, Any]:
+        before, v, beta = state
+        w = product(v) - beta * before
+        alpha = inner(v, w)
+        w = w - alpha * v
+        beta = sqrt(inner(w, w))
+        return (v, w * ratio(1, beta), beta), (alpha, beta)
+
+    v = random.uniform(random.key(0), like.shape, like.dtype, -1, 1)
+    start = zeros_like(v), v / sqrt(inner(v, v)), zeros((), v.dtype)
+    _, (alphas, betas) = scan(step, start, length=_LANCZOS_STEPS, name="chebyshev_bound")
+    values = eigvalsh(diag(alphas) + diag(betas[:-1], -1))
+    return _MARGIN * values[argmax(abs(values))]
+
+
+def _polynomial(product: Map, scale: Map, degree: int, upper: Array, lower: Array | None) -> Map:
+    """Chebyshev's iteration from zero."""
+    # A higher degree can afford to cover more of the spectrum.
+    lower = upper / (1 + 2.5 * (degree + 1) ** 2) if lower is None else lower
+    centre, radius = (upper + lower) / 2, (upper - lower) / 2
+    first, weights, rho = 1 / centre, [], radius / centre
+    for _ in range(degree):
+        weight = 1 / (2 * centre - radius * rho)
+        weights.append((radius * weight * rho, 2 * weight))
+        rho = radius * weight
+
+    def solve(r: Array) -> Array:
+        x = change = first * scale(r)
+        for old, new in weights:
+            change = old * change + new * scale(r - product(x))
+            x = x + change
+        return x
+
+    return solve
+
+
+def _of_function(product: Map, degree: int) -> Map:
+    """A vector's shape is known only at the first call. The estimate still goes before the loops opened since."""
+    trace = current_trace()
+    depth, made = trace.builder.depth(), dict[Any, Map]()
+
+    def solve(r: Array) -> Array:
+        def make() -> Map:
+            return _polynomial(product, asarray, degree, _greatest_eigenvalue(product, r), None)
+
+        if (r.shape, r.dtype) not in made:
+            made[r.shape, r.dtype] = trace.outside(depth, make)
+        return made[r.shape, r.dtype](r)
+
+    return solve
+
+
+def chebyshev(A: Any, degree: int = 3, *, bounds: tuple[ArrayLike, ArrayLike] | None = None) -> Map:
+    """A polynomial in `A` over its diagonal, or in `A` itself if that is a function. It takes `degree` products.
+
+    It damps the eigenvalues between the `bounds`. By default the upper one is estimated, as for a symmetric matrix.
+    """
+    if (degree := integer(degree, "the degree")) < 0:
+        raise Invalid(f"the degree must be 0 or more, but is {degree}")
+    if callable(A):
+        product = as_map(A, "chebyshev's A")
+        if bounds is None:
+            return _of_function(product, degree)
+        return _polynomial(product, asarray, degree, asarray(bounds[1]), asarray(bounds[0]))
+    matrix = square_matrix(A, "chebyshev")
+    inverse, product = _inverse_diagonal(matrix), as_map(matrix, "chebyshev's A")
+    if bounds is None:
+        root = sqrt(abs(inverse))
+        upper, lower = abs(_greatest_eigenvalue(lambda v: root * product(root * v), root)), None
+    else:
+        upper, lower = asarray(bounds[1]).astype(inverse.dtype), asarray(bounds[0]).astype(inverse.dtype)
+    return Preconditioner(len(inverse), _polynomial(product, lambda r: by_rows(inverse, r), degree, upper, lower))
+
+
+def _by_rows(matrix: Matrix) -> SparseMatrix:
+    if isinstance(matrix, SparseMatrix):
+        return matrix.tocsr()
+    size = len(matrix)
+    return csr_matrix((matrix.ravel(), np.tile(np.arange(size), size), np.arange(size + 1) * size), matrix.shape)
+
+
+def _factored(name: str, matrix: Matrix, diagonal: Array, blocks: int | None, eliminate: bool) -> Map:
+    size = len(diagonal)
+    # A power of two, so that they go evenly into most widths: 2 from 40,000 rows, 8 from 640,000, 64 from 41 million.
+    count = 1 << int(math.log2(size**0.5 / 100)) if blocks is None and size > 10_000 else blocks
+    if (count := 1 if count is None else integer(count, "the number of blocks")) < 1:
+        raise Invalid(f"{name} needs 1 block or more, but got {count}")
+    if not size:
+        return asarray
+    factors = Factors(_by_rows(matrix), diagonal, count, eliminate)
+    check(~isinf(factors.inverse_pivots()), f"{name} met a zero pivot; reorder the matrix, or give a shift")
+    return factors.solve
+
+
+def ssor(A: Any, blocks: int | None = None, *, omega: ArrayLike = 1.0, shift: ArrayLike = 0.0) -> Preconditioner:
+    """A forward and a backward sweep within each of `blocks` runs of rows. `shift` is added to the diagonal."""
+    matrix = square_matrix(A, "ssor")
+    dtype = float_dtype(matrix)
+    weight = asarray(omega).astype(dtype)
+    check((weight > 0) & (weight < 2), "ssor needs an omega between 0 and 2")
+    solve = _factored("ssor", matrix, (_diagonal(matrix) + asarray(shift).astype(dtype)) / weight, blocks, False)
+    is_plain = isinstance(omega, int | float) and omega == 1
+    return Preconditioner(matrix.shape[0], solve if is_plain else lambda r: (2 - weight) * solve(r))
+
+
+def ilu(A: Any, blocks: int | None = None, *, shift: ArrayLike = 0.0) -> Preconditioner:
+    """Incomplete LU with no fill, within each of `blocks` runs of rows. `shift` is added to the diagonal first.
+
+    It is symmetric if `A` is, and then equals incomplete Cholesky.
+    """
+    matrix = square_matrix(A, "ilu")
+    diagonal = _diagonal(matrix) + asarray(shift).astype(float_dtype(matrix))
+    return Preconditioner(len(diagonal), _factored("ilu", matrix, diagonal, blocks, True))

@@ -1,0 +1,153 @@
+"""What the linear solvers share: a method improves `x` until it thinks it is done, and the true residual decides."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Mapping
+from typing import Any, NamedTuple, TypeAlias
+
+from .._array import Array, ArrayLike, asarray
+from .._control import while_loop
+from .._dtypes import INT64
+from .._effects import check, log
+from .._elementwise import abs, equal, isfinite, maximum, sqrt, where
+from .._reductions import max
+from .._shapes import ones, zeros, zeros_like
+from ..errors import Invalid, InvalidType
+from ._operators import Map, as_map, as_operator, float_dtype, inner, ratio
+
+
+class Info(NamedTuple):
+    iterations: Array
+    residual: Array  # The norm of `b - A @ x`.
+    converged: Array
+
+
+class Progress(NamedTuple):
+    iterations: Array
+    squared_residual: Array  # As the method's recurrence has it.
+    is_stuck: Array  # It has met a zero that it would divide by.
+
+
+# Gives the next state, its squared residual, and whether it is stuck.
+Step: TypeAlias = Callable[[Any], tuple[Any, Array, Array]]
+
+
+class Cycle(NamedTuple):
+    """A method's task: to solve `A @ x = r` from zero. `r` has length 1, so no product of two vectors underflows."""
+
+    A: Map
+    M: Map
+    has_preconditioner: bool
+    r: Array
+    goal: Array
+    iterations: Array  # Of earlier cycles.
+    limit: Array
+    name: str
+    report: Callable[[Array], None]
+
+    def iterate(self, step: Step, state: Any) -> tuple[Any, Progress]:
+        def goes_on(both: tuple[Any, Progress]) -> Array:
+            iterations, squared_residual, is_stuck = both[1]
+            return (squared_residual > self.goal * self.goal) & (iterations < self.limit) & ~is_stuck
+
+        def body(both: tuple[Any, Progress]) -> tuple[Any, Progress]:
+            state, squared_residual, is_stuck = step(both[0])
+            self.report(squared_residual)
+            return state, Progress(both[1].iterations + 1, squared_residual, is_stuck)
+
+        start = Progress(self.iterations, ones((), self.r.dtype), zeros((), bool))
+        state, progress = while_loop(goes_on, body, (state, start), name=self.name)
+        return state, progress
+
+    def zero(self) -> Array:
+        return zeros((), self.r.dtype)
+
+    def preconditioned(self, vector: Array) -> Array | None:
+        """For a state, where without a preconditioner it would be a second copy."""
+        return self.M(vector) if self.has_preconditioner else None
+
+
+Method: TypeAlias = Callable[[Cycle], tuple[Array, Progress]]
+
+
+class _State(NamedTuple):
+    x: Array
+    r: Array
+    size: Array  # Of `r`. Both count in units of `b`'s greatest element.
+    improves: Array
+    progress: Progress
+
+
+def choose(variants: Mapping[str, Any], variant: str, solver: str) -> Any:
+    if not isinstance(variant, str) or variant not in variants:
+        raise Invalid(f"the variants of {solver} are {', '.join(map(repr, variants))}, but not {variant!r}")
+    return variants[variant]
+
+
+def scalar(value: ArrayLike, what: str, kinds: str = "if") -> Array:
+    array = asarray(value)
+    if array.shape or array.dtype.kind not in kinds:
+        raise InvalidType(f"{what} must be {'a number' if 'f' in kinds else 'an integer'}, but is {array!r}")
+    if isinstance(value, int | float) and not value >= 0:
+        raise Invalid(f"{what} must be 0 or more, but is {value}")
+    return array
+
+
+def _expect_convergence(name: str, state: _State, converged: Array, limit: Array) -> None:
+    check(converged | isfinite(state.size), f"{name} met a NaN or an infinity")
+    check(converged | ~state.progress.is_stuck, f"{name} broke down: the matrix or the preconditioner doesn't suit it")
+    check(converged | (state.progress.iterations < limit), f"{name} didn't converge in maxiter iterations")
+    check(converged, f"{name} didn't converge: its residual stopped falling before it reached the tolerance")
+
+
+def solve(
+    method: Method, name: str, A: Any, b: ArrayLike, x0: ArrayLike | None, rtol: ArrayLike, atol: ArrayLike,
+    maxiter: ArrayLike | None, M: Any, throw: bool, log_name: str | None,
+) -> tuple[Array, Info]:
+    if A is None:
+        raise InvalidType(f"{name} needs a matrix or a function, but A is None")
+    A, M, given = as_operator(A, name), as_operator(M, f"{name}'s M"), asarray(b)
+    if not callable(A) and given.shape != A.shape[:1]:
+        raise Invalid(f"{name} needs a vector b of shape {A.shape[:1]}, but got {given!r}")
+    side, product = given.astype(float_dtype(A, given)), as_map(A, f"{name}'s A")
+    limit = scalar(maximum(10 * side.size, 10_000) if maxiter is None else maxiter, "maxiter", "i").astype(INT64)
+    greatest = max(abs(side)) if side.size else zeros((), side.dtype)
+    unit = where(equal(greatest, 0), 1, greatest)
+
+    def measured(r: Array) -> tuple[Array, Array]:
+        scaled = r / unit
+        return scaled, sqrt(inner(scaled, scaled))
+
+    x, (r, size) = zeros_like(side), measured(side)
+    tolerance = maximum(scalar(rtol, "rtol").astype(x.dtype) * size, scalar(atol, "atol").astype(x.dtype) / unit)
+    if x0 is not None:
+        if (guess := asarray(x0)).shape != side.shape:
+            raise Invalid(f"{name} needs an x0 of the shape of b, {side.shape}, but got {guess!r}")
+        x = where(equal(greatest, 0), 0, guess.astype(x.dtype))
+        r, size = measured(side - product(x))
+
+    def goes_on(state: _State) -> Array:
+        return (state.size > tolerance) & state.improves & (state.progress.iterations < limit)
+
+    def restart(state: _State) -> _State:
+        def report(squared_residual: Array) -> None:
+            if log_name is not None:
+                log(log_name, sqrt(squared_residual) * (state.size * unit))
+
+        # A method that has wrongly thought itself done is given a margin for its rounding.
+        goal = tolerance / state.size * where(equal(state.progress.squared_residual, 0), 0.5, 1).astype(x.dtype)
+        correction, progress = method(Cycle(
+            product, as_map(M, f"{name}'s M"), M is not None, state.r * ratio(1, state.size), goal,
+            state.progress.iterations, limit, name, report,
+        ))
+        better = state.x + (state.size * unit) * correction
+        r, size = measured(side - product(better))
+        left = where(progress.squared_residual <= goal * goal, 0, progress.squared_residual)
+        return _State(better, r, size, size < state.size, progress._replace(squared_residual=left))
+
+    start = _State(x, r, size, isfinite(size), Progress(zeros((), INT64), ones((), x.dtype), zeros((), bool)))
+    end = while_loop(goes_on, restart, start, name=f"{name}_restarts")
+    converged = (end.size <= tolerance) & isfinite(end.size)
+    if throw:
+        _expect_convergence(name, end, converged, limit)
+    return end.x, Info(end.progress.iterations, end.size * unit, converged)

@@ -1,0 +1,46 @@
+"""`ls.solvers` keeps `run_local`'s bits on any number of workers."""
+
+import numpy as np
+import pytest
+import scipy.sparse as sp
+
+import loomsplit as ls
+from loomsplit import solvers
+
+SIDE = 97
+LINE = sp.diags([-1.0, 2.01, -1.0], [-1, 0, 1], (SIDE, SIDE))
+A, B = sp.kronsum(LINE, LINE, "csr"), np.random.default_rng(0).normal(size=SIDE**2)
+
+
+def _levels():
+    P = sp.kron(*[sp.csr_matrix((np.ones(SIDE), np.arange(SIDE) // 8, np.arange(SIDE + 1)))] * 2, "csr")
+    return [{"A": A, "P": P}, {"A": P.T @ A @ P}]
+
+
+PROGRAMS = {
+    "cg": lambda A, b, levels: [
+        solvers.cg(A, b, M=solvers.ilu(A, 6), variant=variant) for variant in ("classic", "single", "pipelined")
+    ],
+    "gmres": lambda A, b, levels: [
+        solvers.gmres(A, b, M=solvers.ssor(A, 4), restart=12, variant=variant) for variant in ("classic", "single")
+    ],
+    "bicgstab": lambda A, b, levels: solvers.bicgstab(A, b, M=solvers.chebyshev(A)),
+    "minres": lambda A, b, levels: solvers.minres(A, b, M=solvers.multigrid(levels)),
+    "lobpcg": lambda A, b, levels: solvers.lobpcg(A, b[:, None] ** np.arange(3), M=solvers.ilu(A, 3), largest=False),
+    "triangle": lambda A, b, levels: ls.solve_triangular(A, b, lower=True),
+}
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_any_width_gives_the_same_bits(cluster, name):
+    inputs = {"A": A, "b": B, "levels": _levels()}
+    graph = ls.trace(lambda **symbols: {"y": PROGRAMS[name](**symbols)}, **inputs)
+    want = ls.run_local(graph, inputs)
+    for workers in (1, 3, 4):
+        np.testing.assert_equal(cluster.submit(graph, inputs, workers=workers).result(), want)
+
+
+def test_a_solve_that_does_not_converge_fails_the_run(cluster):
+    graph = ls.trace(lambda A, b: solvers.cg(A, b, maxiter=5), A=A, b=B)
+    with pytest.raises(ls.RunFailed, match="cg didn't converge in maxiter"):
+        cluster.submit(graph, {"A": A, "b": B}, workers=4).result()

@@ -1,0 +1,308 @@
+"""`ls.solvers` against SciPy, and against dense references. tests/matrices has the public matrices."""
+
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import scipy.io
+import scipy.linalg
+import scipy.sparse as sp
+import scipy.sparse.linalg
+from numpy_oracle import run
+
+import loomsplit as ls
+from loomsplit import solvers
+
+FORMS = [
+    ("cg", "classic"), ("cg", "single"), ("cg", "pipelined"), ("gmres", "classic"), ("gmres", "single"),
+    ("bicgstab", "classic"), ("bicgstab", "single"), ("minres", "classic"), ("minres", "single"),
+]
+every_form = pytest.mark.parametrize("name, variant", FORMS)
+
+
+def public(name):
+    return scipy.io.mmread(Path(__file__).parents[1] / "matrices" / f"{name}.mtx.gz").tocsr()
+
+
+def poisson(side):
+    line = sp.diags([-1.0, 2.0, -1.0], [-1, 0, 1], (side, side))
+    return sp.kronsum(line, 0.7 * line, "csr")
+
+
+def noise(*shape):
+    return np.random.default_rng(0).normal(size=shape)
+
+
+def halved(A):
+    """A hierarchy by smoothed aggregation of neighbouring rows, with PyAMG's attributes."""
+    levels = []
+    while (n := A.shape[0]) > 20:
+        P = sp.csr_matrix((np.ones(n), np.arange(n) // 3, np.arange(n + 1)))
+        P = P - sp.diags(0.6 / A.diagonal()) @ A @ P
+        levels.append(SimpleNamespace(A=A, P=P.tobsr((1, 1)), R=P.T))
+        A = (P.T @ A @ P).tocsr()
+    return SimpleNamespace(levels=[*levels, SimpleNamespace(A=A)])
+
+
+PRECONDITIONERS = {
+    "none": lambda A: None, "jacobi": solvers.jacobi, "chebyshev": solvers.chebyshev,
+    "ssor": lambda A: solvers.ssor(A, blocks=3), "ilu": lambda A: solvers.ilu(A, blocks=2),
+}
+
+
+def solve(name, A, b, M=lambda A: None, **options):
+    return run(lambda A, b: getattr(solvers, name)(A, b, M=M(A), **options), A, b)
+
+
+def assert_solved(A, b, result, rtol):
+    x, info = result
+    residual = np.linalg.norm(b - A @ x)
+    assert info.converged and residual <= 1.01 * rtol * np.linalg.norm(b)
+    np.testing.assert_allclose(info.residual, residual, rtol=0.05, atol=1e-15 * np.linalg.norm(b))
+
+
+@every_form
+@pytest.mark.parametrize("M", PRECONDITIONERS)
+def test_an_ill_conditioned_power_network(name, variant, M):
+    A = public("1138_bus")
+    b = A @ noise(1138)
+    # Classical Gram-Schmidt loses a long basis's orthogonality.
+    options = {"restart": 600 if variant == "single" else 100, "maxiter": 50_000} if name == "gmres" else {}
+    assert_solved(A, b, solve(name, A, b, PRECONDITIONERS[M], rtol=1e-8, variant=variant, **options), 1e-8)
+
+
+@pytest.mark.parametrize("name, variant", [form for form in FORMS if form[0] in ("gmres", "bicgstab")])
+def test_an_ill_conditioned_flow(name, variant):
+    A, b = public("olm1000"), noise(1000)
+    M = solvers.ilu if name == "gmres" else lambda A: solvers.ilu(A, shift=-1.0)
+    x, info = solve(name, A, b, M, rtol=1e-9, variant=variant, throw=name == "gmres")
+    assert info.converged == (np.linalg.norm(b - A @ x) <= 1e-9 * np.linalg.norm(b))
+
+
+@every_form
+@pytest.mark.parametrize("preconditioned", [False, True])
+def test_the_iterates_are_scipys(name, variant, preconditioned):
+    A, b = poisson(12) + sp.diags(np.arange(144) / 50), noise(144)
+    A = A + sp.eye(144, k=1) / 2 if name in ("gmres", "bicgstab") else A
+    M = sp.diags(1 / A.diagonal() if preconditioned else np.ones(144))
+    options = {"restart": 4} if name == "gmres" else {}
+    x, info = solve(name, A, b, lambda A: M if preconditioned else None, rtol=0, maxiter=8, throw=False,
+                    variant=variant, **options)
+    if name == "gmres":  # SciPy's preconditions from the left, and counts cycles.
+        want = M @ scipy.sparse.linalg.gmres(A @ M, b, restart=4, maxiter=2, atol=0)[0]
+    else:
+        want = getattr(scipy.sparse.linalg, name)(A, b, M=M, maxiter=8, **{} if name == "minres" else {"atol": 0})[0]
+    assert info.iterations == 8 and not info.converged
+    np.testing.assert_allclose(x, want, rtol=1e-7)
+
+
+@every_form
+def test_matrices_functions_grids_and_any_scale(name, variant):
+    A, b, solver = poisson(6), noise(36), getattr(solvers, name)
+    x = np.linalg.solve(A.toarray(), b)
+
+    def on_a_grid(b):
+        return solver(lambda u: (A @ u.ravel()).reshape(6, 6), b.reshape(6, 6), M=lambda r: r / 4, **options)[0].ravel()
+
+    options = {"rtol": 1e-11, "variant": variant}
+    for fn in (on_a_grid, lambda b: solver(A.toarray(), b, b, **options)[0], lambda b: solver(A, b, **options)[0]):
+        for scale in (1e-200, 1e200):
+            np.testing.assert_allclose(run(fn, scale * b), scale * x, rtol=1e-8)
+    single = solve(name, A.astype("float32"), (1e-30 * b).astype("float32"), variant=variant)[0]
+    assert single.dtype == np.float32
+    np.testing.assert_allclose(single, 1e-30 * x, atol=1e-33)
+    np.testing.assert_allclose(solve(name, sp.eye(3, dtype=int) * 2, np.arange(3), variant=variant)[0], [0, 0.5, 1])
+
+
+@every_form
+def test_nothing_to_do(name, variant):
+    A, solver = poisson(3), getattr(solvers, name)
+    x, info = run(lambda b: solver(A, b, ls.ones(9), variant=variant), np.zeros(9))
+    assert not x.any() and tuple(info) == (0, 0, True)
+    x, info = run(lambda b: solver(A, b, ls.ones(9), variant=variant), A @ np.ones(9))
+    assert (x == 1).all() and tuple(info) == (0, 0, True)
+    assert solve(name, np.ones((0, 0)), np.ones(0), variant=variant)[1].converged
+
+
+@every_form
+@pytest.mark.parametrize("A, b, options, cause", [
+    (poisson(10), noise(100), {"maxiter": 3}, "in maxiter iterations"),
+    (poisson(10), noise(100), {"maxiter": 0}, "in maxiter iterations"),
+    (poisson(10), noise(100), {"rtol": 1e-19}, "didn't converge"),
+    (poisson(2), np.array([1, np.nan, 1, 1]), {}, "met a NaN"),
+    (poisson(2), np.array([1, np.inf, 1, 1]), {"atol": np.inf}, "met a NaN"),
+    (sp.diags([1, np.nan]), np.ones(2), {}, "met a NaN"),
+    (sp.diags([0.0, 1]), np.array([1.0, 0]), {}, "broke down"),
+], ids=["maxiter", "no iterations", "too tight", "nan", "inf", "nan in A", "singular"])
+def test_a_solve_that_fails_says_why(name, variant, A, b, options, cause):
+    with pytest.raises(ls.RunFailed, match=f"test_solvers.py.*{name} .*{cause}"):
+        solve(name, A, b, variant=variant, **options)
+    assert not solve(name, A, b, variant=variant, throw=False, **options)[1].converged
+
+
+@pytest.mark.parametrize("variant", ["classic", "single", "pipelined"])
+def test_a_recurrence_that_drifts_is_not_believed(variant):
+    A, b = public("1138_bus"), noise(1138)
+    assert_solved(A, b, solve("cg", A, b, solvers.jacobi, rtol=3e-11, variant=variant), 3e-11)
+    x, info = solve("cg", A, b, solvers.jacobi, rtol=1e-15, variant=variant, throw=False)
+    assert not info.converged and info.residual > 1e-15 * np.linalg.norm(b)
+
+
+@pytest.mark.parametrize("variant", ["classic", "single"])
+def test_minres_takes_an_indefinite_matrix(variant):
+    A, b = poisson(15) - 1.1 * sp.eye(225), noise(225)
+    assert_solved(A, b, solve("minres", A, b, lambda A: sp.diags(1 + b**2), rtol=1e-9, variant=variant), 1e-9)
+
+
+def test_a_solve_nests_in_newtons_method_and_logs():
+    A, b, logged = poisson(8), noise(64), []
+
+    def fn(A, b):
+        def newton(_, u):
+            J = A + ls.csr_matrix(sp.eye(64)).with_data(3 * u * u)
+            return u + solvers.cg(J, b - A @ u - u**3, M=solvers.ilu(J, 4), atol=1e-13, log="residual")[0]
+
+        return {"u": ls.fori_loop(0, 9, newton, ls.zeros_like(b))}
+
+    u = ls.run_local(ls.trace(fn, A=A, b=b), {"A": A, "b": b}, on_log=lambda _, size, at: logged.append(size))["u"]
+    np.testing.assert_allclose(A @ u + u**3, b, atol=1e-12)
+    assert logged[0] > 1e-2 and logged[-1] < 1e-13
+
+
+def untidy(n):
+    """Not symmetric, with unsorted and repeated entries."""
+    rng = np.random.default_rng(n)
+    columns = np.column_stack([rng.integers(0, n, (n, 4)), np.arange(n), rng.integers(0, n, n)])
+    data = rng.uniform(-1, 1, columns.shape) + 9 * (np.arange(6) == 4)
+    return sp.csr_matrix((data.ravel(), columns.ravel(), 6 * np.arange(n + 1)), (n, n))
+
+
+def incomplete_lu(a):
+    lu = a.copy()
+    for i, k in zip(*np.nonzero(np.tril(a, -1))):
+        lu[i, k] /= lu[k, k]
+        lu[i, k + 1:] -= lu[i, k] * lu[k, k + 1:] * (a[i, k + 1:] != 0)
+    return (np.tril(lu, -1) + np.eye(len(a))) @ np.triu(lu)
+
+
+def relaxed(a, omega):
+    d = np.diag(np.diag(a) / omega)
+    return (d + np.tril(a, -1)) @ np.linalg.inv(d) @ (d + np.triu(a, 1)) / (2 - omega)
+
+
+@pytest.mark.parametrize("given_as", ["argument", "constant", "transpose", "dense"])
+@pytest.mark.parametrize("n, blocks", [(1, 1), (30, 1), (30, 3), (31, 4), (5, 9)])
+def test_blocks_have_the_textbook_factors(n, blocks, given_as):
+    A, r = untidy(n), noise(n, 3)
+    block = np.arange(n) // -(-n // blocks)
+    a = A.toarray() * (block[:, None] == block)
+
+    def fn(B, Bt, r):
+        matrix = {"argument": B, "constant": A, "transpose": Bt.T, "dense": B.toarray()}[given_as]
+        made = solvers.ilu(matrix, blocks), solvers.ssor(matrix, blocks), solvers.ssor(matrix, blocks, omega=1.5)
+        return [(M @ r, M(r[:, 0])) for M in made]
+
+    wanted = a if given_as == "dense" else incomplete_lu(a), relaxed(a, 1), relaxed(a, 1.5)
+    for (columns, vector), want in zip(run(fn, A, A.T.tocsr(), r), wanted):
+        np.testing.assert_allclose(want @ columns, r, atol=1e-12)
+        assert np.array_equal(vector, columns[:, 0])
+
+
+def test_a_block_that_outgrows_its_room_and_a_zero_pivot_are_named():
+    def lopsided(heavy):
+        counts = np.where(np.arange(4000) // 1000 == heavy, 21, 1) if heavy is not None else np.full(4000, 6)
+        return sp.csr_matrix((np.ones(24000), np.repeat(np.arange(4000), counts), np.cumsum([0, *counts])))
+
+    graph = ls.trace(lambda A: {"y": solvers.ilu(A, 4)(np.ones(4000))}, A=lopsided(None))
+    with pytest.raises(ls.RunFailed, match="trace the graph with this matrix"):
+        ls.run_local(graph, {"A": lopsided(2)})
+    with pytest.raises(ls.RunFailed, match="ilu met a zero pivot"):
+        solve("gmres", public("west0067"), np.ones(67), solvers.ilu)
+
+
+@pytest.mark.parametrize("options", [
+    {"lower": True}, {"lower": False}, {"lower": True, "trans": "T"}, {"lower": False, "unit_diagonal": True},
+])
+@pytest.mark.parametrize("shape", [(40,), (40, 2)])
+def test_a_sparse_triangle(options, shape):
+    A, b = untidy(40), noise(*shape)
+    want = scipy.linalg.solve_triangular(A.toarray(), b, **options)
+    np.testing.assert_allclose(run(lambda A, b: ls.solve_triangular(A, b, **options), A, b), want, rtol=1e-11)
+    triangle, rest = (sp.tril if options["lower"] else sp.triu)(A), {**options, "lower": None}
+    np.testing.assert_allclose(run(lambda b: ls.solve_triangular(triangle, b, **rest), b), want, rtol=1e-11)
+    with pytest.raises(ls.RunFailed, match="isn't triangular"):
+        run(ls.solve_triangular, A, b)
+
+
+def test_chebyshev_is_its_polynomial():
+    values = np.linspace(0.5, 4, 30)
+    got = run(lambda r: solvers.chebyshev(lambda v: values * v, 4, bounds=(0.5, 4))(r), np.ones(30))
+    polynomial = np.polynomial.Chebyshev.basis(5, (0.5, 4))
+    np.testing.assert_allclose(1 - values * got, polynomial(values) / polynomial(0), atol=1e-14)
+
+
+def test_preconditioners_save_iterations():
+    A, b = poisson(40), noise(1600)
+
+    def count(M, **more):
+        inputs = {"A": A, "b": b, **more}
+        graph = ls.trace(lambda A, b, **more: solvers.cg(A, b, M=M(A, **more), rtol=1e-8), **inputs)
+        return ls.run_local(graph, inputs)[1].iterations
+
+    plain = count(lambda A: None)
+    assert count(solvers.chebyshev) < 0.35 * plain > count(lambda A: solvers.chebyshev(lambda v: A @ v))
+    assert count(solvers.ilu) < count(solvers.ssor) < 0.45 * plain
+    cycles = count(lambda A, levels: solvers.multigrid(levels), levels=halved(A))
+    assert cycles == count(lambda A: solvers.multigrid(halved(poisson(40)))) < 0.25 * plain
+    assert count(lambda A, levels: solvers.multigrid(levels, smoother=solvers.ssor), levels=halved(A)) < 0.25 * plain
+
+
+@pytest.mark.parametrize("largest", [False, True])
+@pytest.mark.parametrize("general", [False, True])
+@pytest.mark.parametrize("side, count", [(12, 4), (3, 4), (2, 4), (6, 1)])
+def test_lobpcg_finds_the_extreme_eigenvalues(largest, general, side, count):
+    A, B = poisson(side), sp.diags(1 + general * np.arange(side**2) / side**2)
+
+    def fn(A, X):
+        return solvers.lobpcg(lambda v: A @ v, X, B if general else None, tol=1e-10, largest=largest)
+
+    values, vectors = run(fn, A, noise(side**2, count))
+    want = scipy.linalg.eigvalsh(A.toarray(), B.toarray())
+    np.testing.assert_allclose(values, want[::-1 if largest else 1][:count], rtol=1e-12)
+    np.testing.assert_allclose(vectors.T @ B @ vectors, np.eye(count), atol=1e-12)
+    assert np.linalg.norm(A @ vectors - B @ vectors * values, axis=0).max() <= 1.01e-10
+
+
+def test_lobpcg_with_a_preconditioner_and_constraints():
+    A = public("1138_bus")
+    want, known = scipy.linalg.eigh(A.toarray(), subset_by_index=(0, 4))
+
+    def fn(A, X, **options):
+        return solvers.lobpcg(A, X, M=solvers.ilu(A), Y=known[:, :2], tol=1e-8, largest=False, **options)
+
+    np.testing.assert_allclose(run(fn, A, noise(1138, 3))[0], want[2:], rtol=1e-9)
+    assert not run(lambda A, X: fn(A, X, maxiter=3, throw=False, return_info=True), A, noise(1138, 3))[2].converged
+    for X, cause in [(noise(1138, 3), "in maxiter"), (np.ones((1138, 3)), "independent"), (np.nan * known, "NaN")]:
+        with pytest.raises(ls.RunFailed, match=cause):
+            run(lambda A, X: fn(A, X, maxiter=3), A, X)
+
+
+@pytest.mark.parametrize("mistake, cause", [
+    (lambda A, b: solvers.cg(A, b[:3]), r"b of shape \(4,\)"),
+    (lambda A, b: solvers.cg(A, b, b[:3]), "x0 of the shape"),
+    (lambda A, b: solvers.cg(np.ones((4, 3)), b), "square matrix"),
+    (lambda A, b: solvers.cg(lambda v: v[1:], b), "keep a vector's shape"),
+    (lambda A, b: solvers.cg(A, b, M=solvers.jacobi(np.eye(3))), "can't be applied"),
+    (lambda A, b: solvers.cg(A, b, variant="fast"), "'classic', 'single', 'pipelined'"),
+    (lambda A, b: solvers.cg(A, b, rtol=-1), "0 or more"),
+    (lambda A, b: solvers.cg(A, b, maxiter=1.5), "an integer"),
+    (lambda A, b: solvers.gmres(A, b, restart=0), "1 or more"),
+    (lambda A, b: solvers.ilu(lambda v: v), "can't take a function"),
+    (lambda A, b: solvers.ssor(A, blocks=0), "1 block or more"),
+    (lambda A, b: solvers.multigrid(A), "PyAMG's hierarchy"),
+    (lambda A, b: solvers.lobpcg(A, b), r"shape \[n, k\]"),
+])
+def test_a_mistake_is_named(mistake, cause):
+    with pytest.raises(ls.Invalid, match=cause):
+        run(mistake, poisson(2), np.ones(4))

@@ -14,3 +14,7 @@ add_test(NAME simulate_cluster COMMAND simulate --cluster --seeds 1..5400 --requ
 foreach(seed 3325 9256 15268 21067 56900 78297 90322)
   add_test(NAME simulate_cluster_${seed} COMMAND simulate --cluster --seeds ${seed})
 endforeach()
+
+add_executable(rehearse rehearse/main.cpp)
+target_include_directories(rehearse PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(rehearse PRIVATE loomsplit_arrays loomsplit_partition loomsplit_runtime)

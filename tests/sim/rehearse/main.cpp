@@ -1,0 +1,136 @@
+// rehearse: runs one graph's executors on a steady network, in virtual time, and counts its hops and packets.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <deque>
+
+#include "arrays/inputs.h"
+#include "base/file.h"
+#include "graph/file.h"
+#include "graph/prune.h"
+#include "partition/partition.h"
+#include "runtime/executor.h"
+#include "sim/loads.h"
+#include "sim/world.h"
+
+namespace loomsplit::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHop = 1ms;
+
+class Player final : runtime::Host, runtime::Observer {
+ public:
+  using Players = std::vector<std::unique_ptr<Player>>;
+
+  Player(World& world, const Players& players, const partition::Target& target, const plan::Plan& plan, Rank rank,
+         const arrays::Arrays& inputs)
+      : world_(world), players_(players), target_(target), plan_(plan.workers[rank]) {
+    runtime::Start start{.checkpoint_every = 1h, .observer = this};
+    for (const plan::ArrayRange& range : plan_.inputs) {
+      const Constant* constant = plan::constant_in(plan.graph, range.array);
+      const ByteView whole = constant ? constant->bytes() : inputs.at(plan.graph.inputs[range.array].name).data;
+      start.inputs.push_back(inputs_.emplace_back(load(range, whole.substr(range.offset))));
+    }
+    executor_.emplace(runtime::link(plan_), std::move(start), static_cast<Host&>(*this));
+    wake();
+  }
+
+  const runtime::Executor& executor() const { return *executor_; }
+  uint64_t sent_afar() const { return sent_afar_; }
+
+ private:
+  void wake() {
+    if (std::exchange(awake_, true)) return;
+    world_.after(now() - world_.now(), [this] {
+      awake_ = false;
+      if (executor_->run(100us)) wake();
+    });
+  }
+
+  void send(runtime::Packets packets) override {
+    for (const auto& [peer, packet] : packets) {
+      const bool is_far = target_.machines[peer] != target_.machines[plan_.rank];
+      const partition::LinkCost& link = is_far ? target_.between_machines : target_.within_machine;
+      sent_afar_ += is_far ? 1 : 0;
+      const auto deliver = [&to = *players_[peer], from = plan_.rank, bytes = Bytes(packet)] {
+        to.executor_->receive(from, bytes);
+        to.wake();
+      };
+      world_.after(now() - world_.now() + from_seconds(link.latency_us * 1e-6), deliver);
+    }
+  }
+
+  Instant now() override { return std::max(world_.now(), busy_until_); }
+
+  void block_started(plan::FrameId frame, plan::TaskId task, const Path& /*path*/) override {
+    const plan::Frame& part = *std::ranges::find(plan_.frames, frame, &plan::Frame::id);
+    busy_until_ = now() + std::chrono::nanoseconds(part.tasks[task].nanoseconds);
+  }
+
+  void block_ended() override {}
+  void save_piece(const runtime::CheckpointName& /*name*/, const StatePart& /*part*/, ByteView /*data*/) override {}
+  void checkpoint_reached(const runtime::CheckpointName& /*name*/) override {}
+  void emit(NodeId /*node*/, const Path& /*path*/, ByteView /*data*/) override {}
+  void failed(const runtime::Fault& fault) override { fail(ErrorKind::invalid, "{}", fault.cause); }
+
+  World& world_;
+  const Players& players_;
+  const partition::Target& target_;
+  const plan::WorkerPlan& plan_;
+  std::deque<Bytes> inputs_;
+  std::optional<runtime::Executor> executor_;
+  Instant busy_until_;
+  bool awake_ = false;
+  uint64_t sent_afar_ = 0;
+};
+
+void rehearse(const Graph& graph, const arrays::Arrays& inputs, const partition::Target& target) {
+  partition::KnownInputs known;
+  for (const uint32_t input : partition::inputs_worth_knowing(graph))
+    known.emplace(input, inputs.at(graph.inputs[input].name).data);
+  const plan::Plan plan = partition::partition(graph, target, known);
+  World world(0);
+  Player::Players players;
+  for (const plan::WorkerPlan& worker : plan.workers)
+    players.push_back(std::make_unique<Player>(world, players, target, plan, worker.rank, inputs));
+  while (world.step()) {
+  }
+  uint64_t data = 0, control = 0, afar = 0, iterations = 0;
+  for (const auto& player : players) {
+    ensure(player->executor().finished(), "a worker never finished");
+    const runtime::Stats stats = player->executor().stats();
+    data += stats.data_messages;
+    control += stats.control_messages;
+    afar += player->sent_afar();
+    for (const runtime::LoopStats& loop : stats.loops) iterations = std::max(iterations, loop.iterations);
+  }
+  fmt::print(R"({{"iterations": {}, "hops": {:.2f}, "data": {}, "control": {}, "between_machines": {}}})"
+             "\n",
+             iterations, to_seconds(world.now() - Instant()) / to_seconds(kHop), data, control, afar);
+}
+
+}  // namespace
+}  // namespace loomsplit::sim
+
+int main(int argc, char** argv) try {
+  using namespace loomsplit;
+  std::filesystem::path graph_file, inputs_file;
+  uint32_t machines = 1, workers = 1;
+  partition::Target target{.between_machines{.latency_us = 1e6 * to_seconds(sim::kHop), .message_us = 20, .byte_ns = 8}};
+  CLI::App app("Runs a graph on a steady network in virtual time, and prints its hops and packets as JSON.");
+  app.add_option("graph", graph_file)->required();
+  app.add_option("inputs", inputs_file, "An archive of arrays")->required();
+  app.add_option("--machines", machines)->check(CLI::PositiveNumber);
+  app.add_option("--workers", workers, "Over all machines")->check(CLI::PositiveNumber);
+  app.add_option("--spare-bytes", target.spare_bytes, "With fewer, small arrays are planned as large ones would be");
+  CLI11_PARSE(app, argc, argv);
+  target.machines.resize(workers);
+  for (uint32_t rank = 0; rank < workers; ++rank) target.machines[rank] = rank * machines / workers;
+  const Graph graph = load_graph(read_file(graph_file));
+  sim::rehearse(prune(graph), arrays::read_inputs(inputs_file, std::nullopt, arrays::signature_of(graph)), target);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 1;
+}

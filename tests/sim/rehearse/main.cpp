@@ -10,6 +10,7 @@
 #include "graph/prune.h"
 #include "partition/partition.h"
 #include "runtime/executor.h"
+#include "runtime/wire.h"
 #include "sim/loads.h"
 #include "sim/world.h"
 
@@ -20,13 +21,26 @@ using namespace std::chrono_literals;
 
 constexpr Duration kHop = 1ms;
 
+std::string tag_of(const runtime::wire::Value& value) {
+  return fmt::format("value {}.{}.{}", value.frame, value.instance, value.iteration);
+}
+
+std::string tag_of(const runtime::wire::Decision& decision) {
+  return fmt::format("{} {}.{}.{}", decision.closed != 0 ? "exit" : "go", decision.frame, decision.instance,
+                     decision.released);
+}
+
+std::string tag_of(const runtime::wire::Progress& progress) {
+  return fmt::format("progress {}.{}", progress.frame, progress.finished);
+}
+
 class Player final : runtime::Host, runtime::Observer {
  public:
   using Players = std::vector<std::unique_ptr<Player>>;
 
   Player(World& world, const Players& players, const partition::Target& target, const plan::Plan& plan, Rank rank,
-         const arrays::Arrays& inputs)
-      : world_(world), players_(players), target_(target), plan_(plan.workers[rank]) {
+         const arrays::Arrays& inputs, bool lists_packets)
+      : world_(world), players_(players), target_(target), plan_(plan.workers[rank]), lists_packets_(lists_packets) {
     runtime::Start start{.checkpoint_every = 1h, .observer = this};
     for (const plan::ArrayRange& range : plan_.inputs) {
       const Constant* constant = plan::constant_in(plan.graph, range.array);
@@ -54,12 +68,19 @@ class Player final : runtime::Host, runtime::Observer {
       const bool is_far = target_.machines[peer] != target_.machines[plan_.rank];
       const partition::LinkCost& link = is_far ? target_.between_machines : target_.within_machine;
       sent_afar_ += is_far ? 1 : 0;
+      if (lists_packets_) list(peer, packet);
       const auto deliver = [&to = *players_[peer], from = plan_.rank, bytes = Bytes(packet)] {
         to.executor_->receive(from, bytes);
         to.wake();
       };
       world_.after(now() - world_.now() + from_seconds(link.latency_us * 1e-6), deliver);
     }
+  }
+
+  void list(Rank peer, ByteView packet) {
+    fmt::print("{:9.3f} {} > {}:", to_seconds(now() - Instant()) / to_seconds(kHop), plan_.rank, peer);
+    runtime::wire::parse(packet, [](const auto& record, auto... /*data*/) { fmt::print(" {}", tag_of(record)); });
+    fmt::print("\n");
   }
 
   Instant now() override { return std::max(world_.now(), busy_until_); }
@@ -79,6 +100,7 @@ class Player final : runtime::Host, runtime::Observer {
   const Players& players_;
   const partition::Target& target_;
   const plan::WorkerPlan& plan_;
+  const bool lists_packets_;
   std::deque<Bytes> inputs_;
   std::optional<runtime::Executor> executor_;
   Instant busy_until_;
@@ -86,7 +108,7 @@ class Player final : runtime::Host, runtime::Observer {
   uint64_t sent_afar_ = 0;
 };
 
-void rehearse(const Graph& graph, const arrays::Arrays& inputs, const partition::Target& target) {
+void rehearse(const Graph& graph, const arrays::Arrays& inputs, const partition::Target& target, bool lists_packets) {
   partition::KnownInputs known;
   for (const uint32_t input : partition::inputs_worth_knowing(graph))
     known.emplace(input, inputs.at(graph.inputs[input].name).data);
@@ -94,7 +116,7 @@ void rehearse(const Graph& graph, const arrays::Arrays& inputs, const partition:
   World world(0);
   Player::Players players;
   for (const plan::WorkerPlan& worker : plan.workers)
-    players.push_back(std::make_unique<Player>(world, players, target, plan, worker.rank, inputs));
+    players.push_back(std::make_unique<Player>(world, players, target, plan, worker.rank, inputs, lists_packets));
   while (world.step()) {
   }
   uint64_t data = 0, control = 0, afar = 0, iterations = 0;
@@ -118,6 +140,7 @@ int main(int argc, char** argv) try {
   using namespace loomsplit;
   std::filesystem::path graph_file, inputs_file;
   uint32_t machines = 1, workers = 1;
+  bool lists_packets = false;
   partition::Target target{.between_machines{.latency_us = 1e6 * to_seconds(sim::kHop), .message_us = 20, .byte_ns = 8}};
   CLI::App app("Runs a graph on a steady network in virtual time, and prints its hops and packets as JSON.");
   app.add_option("graph", graph_file)->required();
@@ -125,11 +148,12 @@ int main(int argc, char** argv) try {
   app.add_option("--machines", machines)->check(CLI::PositiveNumber);
   app.add_option("--workers", workers, "Over all machines")->check(CLI::PositiveNumber);
   app.add_option("--spare-bytes", target.spare_bytes, "With fewer, small arrays are planned as large ones would be");
+  app.add_flag("--packets", lists_packets, "List each: its time in hops, its ends and its records' tags");
   CLI11_PARSE(app, argc, argv);
   target.machines.resize(workers);
   for (uint32_t rank = 0; rank < workers; ++rank) target.machines[rank] = rank * machines / workers;
   const Graph graph = load_graph(read_file(graph_file));
-  sim::rehearse(prune(graph), arrays::read_inputs(inputs_file, std::nullopt, arrays::signature_of(graph)), target);
+  sim::rehearse(prune(graph), arrays::read_inputs(inputs_file, std::nullopt, arrays::signature_of(graph)), target, lists_packets);
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
   return 1;

@@ -34,6 +34,7 @@
 #include "partition/simplify/outputs.h"
 #include "partition/traffic/all_reduces.h"
 #include "partition/traffic/early_halos.h"
+#include "partition/traffic/relays.h"
 #include "partition/traffic/rotation.h"
 #include "partition/traffic/slices.h"
 #include "partition/verify.h"
@@ -117,6 +118,7 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   passes.run("reroll", reroll, target);
   passes.run("compute_halos_first", compute_halos_first, target);
   passes.run("rotate_loops", rotate_loops, target);
+  passes.run("relay_exchanges", relay_exchanges, target);
   passes.run("choose_loads", choose_loads);
   passes.run("pack_matrices", pack_matrices);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "partition/common/earlier_reads.h"
+#include "partition/common/relay.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -64,7 +65,8 @@ class Stager {
   Stage stage_of_reader(const Node& reader, NodeId operand) {
     const Node& value = graph_[operand];
     if (is_ambient(value)) return {};
-    const bool remote = value.rank != reader.rank;
+    // A relay's own values wait for the others, to share their packets.
+    const bool remote = value.rank != reader.rank || is_relay(graph_, reader);
     const uint32_t hops = stages_[operand].hops + (remote || broadcast_[operand] ? 1 : 0);
     if (value.region == reader.region) return {hops, stages_[operand].after};
     note_read(operand);

@@ -34,6 +34,8 @@ constexpr ScopeId kBodyScope = 1;
 
 /// A packet takes no further value once it holds this much.
 constexpr uint64_t kPacketBytes = 256 << 10;
+/// Packets wait for tasks that take less than this.
+constexpr uint32_t kQuickNanoseconds = 500;
 /// The rings, one each way, between two workers of a machine.
 constexpr uint64_t kBytesANearPeer = 516 << 10;
 
@@ -129,9 +131,18 @@ struct Control {
   std::vector<ControlLink> decisions_to;
   std::vector<Rank> progress_from;
   std::optional<ControlLink> progress_to;  ///< Not set on the leader.
+  /// On the leader: it keeps no smaller window than this for the sake of checkpoints.
+  uint32_t least_in_flight = 1;
+  /// On the leader: once the window is full, it asks to be told when so many iterations are left, or half the window.
+  uint32_t reserve = UINT32_MAX;
+  /// Of a loop that every iteration of its parent enters, if constants alone fix them. The leader then needn't enter an
+  /// instance to decide about it.
+  std::optional<int64_t> trips;
 
   bool leads() const { return !decisions_from; }
-  void serialize(auto& archive) { archive(decisions_from, decisions_to, progress_from, progress_to); }
+  void serialize(auto& archive) {
+    archive(decisions_from, decisions_to, progress_from, progress_to, least_in_flight, reserve, trips);
+  }
 };
 
 struct Frame {

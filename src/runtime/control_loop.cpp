@@ -6,8 +6,9 @@
 namespace loomsplit::runtime {
 namespace {
 
-/// A record waits for data only while this many iterations are released and have yet to send theirs.
-constexpr uint64_t kSlack = 4;
+/// A record waits for data only while some iterations are released and have yet to send theirs: this share of those
+/// that the leader keeps in reserve, and at least one.
+constexpr uint64_t kReserveASlack = 4;
 
 /// Decisions merge only within an instance. Returns whether this one is news.
 bool merge(auto& decisions, const wire::Decision& decision) {
@@ -35,6 +36,7 @@ ControlLoop::ControlLoop(const plan::Frame& frame, uint32_t lane)
 void ControlLoop::hear(const wire::Decision& decision) {
   if (decision.instance < instance_ || !merge(decisions_, decision)) return;
   gos_heard_ = std::max(gos_heard_, decision.gos);
+  if (decision.wanted > wanted_) slack_ = std::max<uint64_t>((decision.gos - decision.wanted) / kReserveASlack, 1);
   wanted_ = std::max(wanted_, decision.wanted);
   for (Child& child : children_) merge(child.unsent, decision);
 }
@@ -64,7 +66,7 @@ uint64_t ControlLoop::progress() const { return std::min(finished_, finished_bel
 bool ControlLoop::can_wait(const plan::ControlLink& link, uint64_t gos_known) const {
   if (!link.carrier) return false;
   const bool is_loop = frame_.tasks[*link.carrier].kind == plan::TaskKind::enter;  // One instance sends many packets.
-  return runs_[*link.carrier] + (is_loop ? 1 : kSlack) <= gos_known;
+  return runs_[*link.carrier] + (is_loop ? 1 : slack_) <= gos_known;
 }
 
 uint64_t ControlLoop::steps_decided(const wire::Decision& decision) const {
@@ -76,6 +78,11 @@ bool ControlLoop::can_ride_early(const Child& child) const {
   if (!child.link.early_carrier || child.unsent.size() > 1) return false;
   const uint64_t steps = steps_decided(child.unsent.front());
   return steps == child.steps_told + 1 && runs_[*child.link.early_carrier] < steps;
+}
+
+bool ControlLoop::owes_go(plan::Rank peer, uint64_t go) const {
+  const auto owes = [&](const Child& child) { return child.link.peer == peer && child.gos_told <= go; };
+  return std::ranges::any_of(children_, owes);
 }
 
 void ControlLoop::relay(Child& child, Outbox& outbox) {
@@ -94,11 +101,13 @@ void ControlLoop::report(Outbox& outbox) {
                      wire::Progress{.frame = frame_.id, .instance = instance_, .finished = reported_});
 }
 
-void ControlLoop::send_due(Outbox& outbox) {
+void ControlLoop::send_due(Outbox& outbox, const ControlLoop* outer) {
   for (Child& child : children_) {
     if (child.unsent.empty()) continue;
+    const uint64_t first = std::ranges::min(child.unsent, {}, &wire::Decision::instance).instance;
+    if (outer != nullptr && outer->owes_go(child.link.peer, first)) continue;  // It has no use for them till then.
     // If a later instance's decision overtook one of these, the child can't use the `go`s that it was told.
-    const bool overtaken = std::ranges::min(child.unsent, {}, &wire::Decision::instance).instance < child.instance_told;
+    const bool overtaken = first < child.instance_told;
     if (overtaken || !(can_wait(child.link, child.gos_told) || can_ride_early(child))) relay(child, outbox);
   }
   const auto& up = frame_.control.progress_to;

@@ -35,8 +35,9 @@ class ControlLoop {
 
   void task_ran(plan::TaskId task) { ++runs_[task]; }
 
-  /// Adds the records that can't wait for a packet with data.
-  void send_due(Outbox& outbox);
+  /// Adds the records that can't wait for a packet with data. `outer` is that of the parent frame, if each of its
+  /// iterations holds one instance of this.
+  void send_due(Outbox& outbox, const ControlLoop* outer);
   /// Adds records to packets that are leaving anyway. Returns whether any is still unsent.
   bool send_riders(Outbox& outbox);
 
@@ -55,6 +56,8 @@ class ControlLoop {
   /// The steps of this lane, over all instances, that have their `go` or `exit` by then.
   uint64_t steps_decided(const wire::Decision& decision) const;
   bool can_ride_early(const Child& child) const;
+  /// Whether the peer has yet to be told from here of the `go` with this number, counting from 0.
+  bool owes_go(plan::Rank peer, uint64_t go) const;
   void relay(Child& child, Outbox& outbox);
   void report(Outbox& outbox);
 
@@ -66,6 +69,7 @@ class ControlLoop {
   uint64_t instance_;
   uint64_t gos_heard_ = 0;
   uint64_t wanted_ = 0;
+  uint64_t slack_ = 4;
   uint64_t finished_ = 0;
   uint64_t finished_below_;
   uint64_t reported_ = 0;

@@ -118,7 +118,7 @@ void FrameRunner::count_done(Step& step) {
       pass_on(step, task, step);
       break;
     case TaskKind::decide:
-      verdict_ = predicate();
+      if (&step == at_gate_) verdict_ = predicate();  // Otherwise it was foreseen.
       wake();
       break;
     case TaskKind::branch: {

@@ -57,6 +57,7 @@ void FrameRunner::advance() {
     if (at_gate_ == nullptr && !enter_instance()) break;
     if (verdict_) lead();
   } while (pass_gate());
+  if (leader_ && frame_.control.trips && at_gate_ == nullptr) foresee();
   if (!std::exchange(talking_, true)) context_.talking.push_back(this);
 }
 
@@ -141,6 +142,14 @@ void FrameRunner::lead() {
   verdict_.reset();
 }
 
+// The parent's body holds one instance each time. The decisions then travel while the loop's initial values are made.
+void FrameRunner::foresee() {
+  const auto is_resumed = [&](const Resume& resume) { return resume.name.loop == plan::loop_of(frame_.id); };
+  if (parent().bodies_opened_ <= control_.instance() || std::ranges::any_of(context_.start.resumes, is_resumed)) return;
+  while (const auto* decision = leader_->foresee(control_.instance(), *frame_.control.trips, control_.progress()))
+    control_.hear(*decision);
+}
+
 bool FrameRunner::pass_gate() {
   Step& step = *at_gate_;
   const wire::Decision* decision = control_.decision();
@@ -159,6 +168,8 @@ bool FrameRunner::pass_gate() {
   if (goes) {
     step.next = &reach({step.tag.instance, step.tag.iteration + 1}, *step.instance);
     open_scope(step, plan::kBodyScope);
+    ++bodies_opened_;
+    for (const uint32_t loop : linked_.scopes[plan::kBodyScope].loops) context_.frames[loop]->lane_of(0).wake();
   } else {
     kill_scope(step, plan::kBodyScope);
     digest_ += XXH3_64bits_withSeed(&step.tag.iteration, sizeof step.tag.iteration, step.tag.instance);

@@ -73,7 +73,7 @@ class FrameRunner {
   /// Enters, gates and retires as far as it can.
   void advance();
 
-  void send_due_control() { control_.send_due(context_.outbox); }
+  void send_due_control() { control_.send_due(context_.outbox, frame_.control.trips ? &parent().control_ : nullptr); }
   /// Returns whether the frame must stay in `Context::talking`.
   bool send_riding_control() { return talking_ = control_.send_riders(context_.outbox); }
 
@@ -112,6 +112,7 @@ class FrameRunner {
   Step& find_or_add(Tag tag);
   Step& reach(Tag tag, Instance& instance);
   void lead();
+  void foresee();
   bool pass_gate();
   void hand_over(Step& step, const plan::Carried& carried);
   void retire_steps();
@@ -146,6 +147,7 @@ class FrameRunner {
   Step* at_gate_ = nullptr;
   std::optional<Tag> retired_;
   uint64_t steps_reached_ = 0;
+  uint64_t bodies_opened_ = 0;
   uint64_t digest_ = 0;
   int64_t latest_iteration_ = 0;
   bool awake_ = false;

@@ -16,18 +16,25 @@ constexpr Duration kLongestHeldExit = std::chrono::seconds(1);
 
 Leader::Leader(const plan::Frame& frame, Marking& marking)
     : window_(frame.window / frame.lanes),
-      depth_(frame.depth),
+      least_limit_(std::min(std::max(frame.depth, frame.control.least_in_flight), window_)),
+      reserve_(frame.control.reserve),
       marking_(marking),
       decision_{.frame = frame.id},
-      limit_(marking.every ? depth_ : window_) {}
+      limit_(marking.every ? least_limit_ : window_) {}
 
-void Leader::enter(Tag first, bool resumed, Instant now) {
+void Leader::begin(Tag first) {
+  if (std::exchange(begun_, first.instance) == first.instance) return;
   // `gos` and `wanted` run on, which is what makes the window hold across instances.
   decision_.instance = first.instance;
   decision_.released = first.iteration;
   decision_.closed = 0;
   decision_.mark = wire::Decision::kNoMark;
-  older_ = newer_ = {now, decision_.gos};
+}
+
+void Leader::enter(Tag first, bool resumed, Instant now) {
+  const uint64_t earlier_gos = decision_.gos - (begun_ == first.instance ? decision_.released : 0);
+  begin(first);
+  older_ = newer_ = {now, earlier_gos};
   comes_round_soon_ = entered_at_ && marking_.every && now - *entered_at_ < *marking_.every;
   entered_at_ = saved_at_ = now;
   saved_iteration_ = first.iteration;
@@ -48,6 +55,16 @@ const wire::Decision& Leader::decide(bool predicate, uint64_t progress, Instant 
     mark_if_due(!predicate, now);
     pace(progress, now);
   }
+  return settle(predicate, progress);
+}
+
+const wire::Decision* Leader::foresee(uint64_t instance, int64_t trips, uint64_t progress) {
+  begin({instance, 0});
+  const bool goes = decision_.released < trips;
+  return decision_.closed != 0 || (goes && !may_release(progress)) ? nullptr : &settle(goes, progress);
+}
+
+const wire::Decision& Leader::settle(bool predicate, uint64_t progress) {
   if (!predicate) {
     decision_.closed = 1;
     return decision_;
@@ -56,8 +73,8 @@ const wire::Decision& Leader::decide(bool predicate, uint64_t progress, Instant 
   ++decision_.gos;
   const uint64_t in_flight = decision_.gos - progress;
   max_in_flight_ = std::max<uint64_t>(max_in_flight_, in_flight);
-  // Waiting for half the window to drain lets one report, and one decision, stand for many iterations.
-  if (in_flight >= limit_) decision_.wanted = decision_.gos - limit_ / 2;
+  // Waiting for half the window to drain, or more, lets one report, and one decision, stand for many iterations.
+  if (in_flight >= limit_) decision_.wanted = decision_.gos - std::min(limit_ / 2, reserve_);
   return decision_;
 }
 
@@ -85,7 +102,7 @@ void Leader::pace(uint64_t progress, Instant now) {
   iteration_time_ = (now - older_.at) / static_cast<int64_t>(progress - older_.progress);
   const Duration ahead = std::min(*marking_.every / 2, kMostAhead);
   const double iterations = to_seconds(ahead) / to_seconds(iteration_time_ + Duration{1});
-  limit_ = static_cast<uint32_t>(std::clamp<double>(std::ceil(iterations), depth_, window_));
+  limit_ = static_cast<uint32_t>(std::clamp<double>(std::ceil(iterations), least_limit_, window_));
   // A reading can be an iteration stale, so it takes a whole interval to tell the speed well enough.
   if (now - newer_.at >= *marking_.every) older_ = std::exchange(newer_, {now, progress});
 }

@@ -33,6 +33,10 @@ class Leader {
 
   void enter(Tag first, bool resumed, Instant now);
 
+  /// For an instance that makes so many trips from the start, and isn't yet entered: the next decision, if the window
+  /// allows one.
+  const wire::Decision* foresee(uint64_t instance, int64_t trips, uint64_t progress);
+
   /// Whether a `go` would keep within the window, given how many iterations all participants have finished.
   bool may_release(uint64_t progress) const { return progress >= decision_.wanted; }
 
@@ -45,13 +49,17 @@ class Leader {
   uint32_t max_in_flight() const { return max_in_flight_; }
 
  private:
+  void begin(Tag first);
+  const wire::Decision& settle(bool predicate, uint64_t progress);
   void mark_if_due(bool exits, Instant now);
   void pace(uint64_t progress, Instant now);
 
   uint32_t window_;
-  uint32_t depth_;
+  uint32_t least_limit_;
+  uint32_t reserve_;
   Marking& marking_;
   wire::Decision decision_;
+  std::optional<uint64_t> begun_;  ///< The instance that `decision_` is about.
   uint32_t limit_;  ///< The window, or less while iterations are long.
   uint32_t max_in_flight_ = 0;
 

@@ -23,7 +23,7 @@ struct ReadyTask {
 /// those, the ones that another worker waits for.
 class ReadyQueue {
  public:
-  static bool is_quick(const plan::Task& task) { return task.nanoseconds < kQuickNanoseconds; }
+  static bool is_quick(const plan::Task& task) { return task.nanoseconds < plan::kQuickNanoseconds; }
 
   bool empty() const { return quick_.empty() && slow_.empty(); }
 
@@ -50,8 +50,6 @@ class ReadyQueue {
   }
 
  private:
-  static constexpr uint32_t kQuickNanoseconds = 500;
-
   struct Later {
     bool operator()(const ReadyTask& a, const ReadyTask& b) const {
       return std::tuple(a.step->age, !a.task->urgent, a.task) > std::tuple(b.step->age, !b.task->urgent, b.task);

@@ -13,7 +13,7 @@ namespace loomsplit::partition {
 struct BlockKey {
   Stage stage;
   bool can_wait = true;  ///< No other worker, and no decision, waits for it.
-  bool is_data = true;   ///< It isn't part of a loop's counter.
+  bool is_data = true;   ///< It isn't part of a loop's counter, or a scalar that a decision is made from.
   bool is_bulk = true;   ///< It isn't a quick value that leaves ahead of a long block.
 
   auto operator<=>(const BlockKey&) const = default;

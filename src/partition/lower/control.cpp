@@ -5,6 +5,7 @@
 #include <set>
 
 #include "partition/common/structure.h"
+#include "partition/common/trips.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -14,6 +15,8 @@ using plan::Rank;
 /// Riding on data, control moves one edge an iteration. So a chain of edges must be short beside the window.
 constexpr uint32_t kWindowAChainEdge = 10;
 constexpr uint32_t kLongestChain = 3;
+/// A hop at the start is nothing to a longer loop.
+constexpr int64_t kMostForeseenTrips = 256;
 
 /// For each worker, those that it has an edge to.
 using Edges = std::vector<RankSet>;
@@ -196,7 +199,14 @@ void add_control(const Graph& graph, const Participants& participants, const Blo
       workers[parent].frame(id).control.progress_from.push_back(child);
     }
 
+    // Word that an iteration has ended comes with the data of the next one, for which the predicate waits anyway.
+    if (!counted && members.count() > 1) workers[leader].frame(id).control.least_in_flight = 2;
+
     const plan::FrameId outer = frame_of_region(graph, graph[node].region);
+    if (counted && outer != plan::kRootFrame && graph.loops[plan::loop_of(outer)].body == graph[node].region) {
+      const std::optional<int64_t> trips = exact_trips(graph, graph.loops[loop], kMostForeseenTrips);
+      for (const Rank rank : ranks_in(members)) workers[rank].frame(id).control.trips = trips;
+    }
     if (outer != plan::kRootFrame && participants.leaders[plan::loop_of(outer)] == leader &&
         participants.of_loop[plan::loop_of(outer)] == members) {
       inner_loops.try_emplace(outer, InnerLoop{id, down});

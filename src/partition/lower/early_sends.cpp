@@ -20,6 +20,25 @@ struct Block {
   double nanoseconds = 0;
 };
 
+/// The scalars on a loop's leader that its predicate is made from, in that iteration or the next.
+std::vector<bool> find_deciding_scalars(const Graph& graph, const Participants& participants) {
+  std::vector<bool> deciding(graph.nodes.size());
+  for (LoopId id = 0; id < graph.loops.size(); ++id) {
+    if (participants.of_loop[id].count() < 2) continue;
+    for (std::vector<NodeId> pending{predicate_of(graph, graph.loops[id])}; !pending.empty();) {
+      const NodeId value = pending.back();
+      pending.pop_back();
+      const Node& node = graph[value];
+      if (deciding[value] || !is_directly_in(node, graph.loops[id]) || node.rank != participants.leaders[id]) continue;
+      if (touches_an_array(graph, node)) continue;
+      deciding[value] = true;
+      if (node.op == Op::param) pending.push_back(sources_of(graph, value).front());
+      if (has_kernel(node.op)) pending.insert(pending.end(), node.operands.begin(), node.operands.end());
+    }
+  }
+  return deciding;
+}
+
 }  // namespace
 
 void split_off_early_sends(const Graph& graph, const Participants& participants, std::vector<BlockKey>& keys) {
@@ -38,14 +57,20 @@ void split_off_early_sends(const Graph& graph, const Participants& participants,
     for (const NodeId operand : node.operands)
       leading_work[id] += block_of[operand] == &block ? leading_work[operand] : 0;
   });
+  const std::vector<bool> deciding = find_deciding_scalars(graph, participants);
   for (const Block& block : blocks | std::views::values) {
-    if (block.nanoseconds < kLongBlockNanoseconds) continue;
+    if (block.nanoseconds < plan::kQuickNanoseconds) continue;
+    const bool is_long = block.nanoseconds >= kLongBlockNanoseconds;
     for (const NodeId id : block.nodes | std::views::reverse) {
       const bool is_quick = leading_work[id] <= kEarlyShare * block.nanoseconds;
-      if (is_quick && participants.remote_readers.contains(id)) keys[id].is_bulk = false;
+      if (is_quick && is_long && participants.remote_readers.contains(id)) keys[id].is_bulk = false;
+      // The decision is then made in time to ride on the packets that are about to leave.
+      if (is_quick && deciding[id]) keys[id].is_data = keys[id].is_bulk = false;
       if (keys[id].is_bulk) continue;
       for (const NodeId operand : graph[id].operands) {
-        if (block_of[operand] == &block) keys[operand].is_bulk = false;
+        if (block_of[operand] != &block) continue;
+        keys[operand].is_bulk = false;
+        keys[operand].is_data &= keys[id].is_data;
       }
     }
   }

@@ -7,14 +7,45 @@
 #include "partition/predict/frame_time.h"
 
 namespace loomsplit::partition {
+namespace {
+
+/// Estimates of an iteration's time can be this much too long.
+constexpr double kMargin = 1.5;
+
+/// Where no data carries control, each release costs two packets for every participant. So the leader keeps only the
+/// reserve that lasts until its answer arrives, and none to speak of if even a whole window wouldn't.
+void choose_reserve(plan::Plan& plan, const FrameIndex& index, const Hardware& hardware, LoopId id, double period) {
+  const plan::LoopSummary& loop = plan.loops[id];
+  const plan::FrameId frame = plan::frame_of(id);
+  double one_way = 0;
+  size_t riding = 0;
+  for (const FramePart& part : index.parts_of(frame)) {
+    double way = 0;
+    for (const FramePart* from = &part; const auto& up = (*from)->control.progress_to;) {
+      way += hardware.passage(from->rank, up->peer, 0).flight();
+      from = index.find(frame, up->peer);
+    }
+    one_way = std::max(one_way, way);
+    riding += part->control.progress_to && part->control.progress_to->carrier ? 1 : 0;
+  }
+  if (2 * riding >= loop.participants.size()) return;
+  const double meanwhile = 2 * one_way / period;
+  std::ranges::find(plan.workers[loop.leader].frames, frame, &plan::Frame::id)->control.reserve =
+      kMargin * meanwhile >= loop.window ? 1 : std::ceil(kMargin * meanwhile) + loop.depth - 1;
+}
+
+}  // namespace
 
 void find_depths(plan::Plan& plan, const Target& target, const std::vector<bool>& counted) {
   if (std::ranges::count(counted, true) == 0) return;
-  const std::vector<FrameTime> times = time_frames(plan, FrameIndex(plan), Hardware(target), /*with_control=*/false);
+  const FrameIndex index(plan);
+  const Hardware hardware(target);
+  const std::vector<FrameTime> times = time_frames(plan, index, hardware, /*with_control=*/false);
   for (LoopId id = 0; id < plan.loops.size(); ++id) {
     const FrameTime& time = times[plan::frame_of(id)];
     if (!counted[id] || time.period == 0) continue;
     plan.loops[id].depth = std::clamp<double>(std::round(time.first / time.period), 1, plan.loops[id].window);
+    choose_reserve(plan, index, hardware, id, time.period);
   }
   // Mirrors save hops only if the iterations between two refreshes are released together.
   for (const Branch& branch : plan.graph.branches) {

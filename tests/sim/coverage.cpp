@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "partition/common/relay.h"
+#include "partition/common/structure.h"
+
 namespace loomsplit::sim {
 namespace {
 
@@ -97,6 +100,8 @@ void note_frame(const plan::Frame& frame, Coverage& coverage) {
     coverage.note(early_carrier, link.early_carrier.has_value());
     coverage.note(carried_control, link.carrier.has_value());
   }
+  coverage.note(foreseen, frame.control.trips.has_value());
+  coverage.note(small_reserve, frame.control.reserve < frame.window / 2);
   coverage.note(mirror, has_mirror(frame));
   coverage.note(stacked_state, has_stack(frame));
   coverage.note(interleaved_state, has_scattered_stack(frame));
@@ -108,6 +113,17 @@ void note_frame(const plan::Frame& frame, Coverage& coverage) {
   }
   coverage.note(divided_state, divided_axes(frame) > 0);
   coverage.note(divided_on_two_axes, divided_axes(frame) > 1);
+}
+
+void note_relays(const Graph& graph, const partition::Target& target, Coverage& coverage) {
+  partition::for_each_node(graph, [&](NodeId id) {
+    if (!partition::is_relay(graph, graph[id])) return;
+    const Node& value = graph[graph[id].operands[0]];
+    if (!partition::is_relay(graph, value)) return;
+    coverage.note(relayed_exchange);
+    coverage.note(relayed_by_grid, partition::is_relay(graph, graph[value.operands[0]]) &&
+                                       target.machines[value.rank] != target.machines[graph[id].rank]);
+  });
 }
 
 }  // namespace
@@ -143,6 +159,7 @@ void note_plan(const plan::Plan& plan, const partition::Target& target, Coverage
     coverage.note(lanes, plan.loops[loop].lanes > 1);
     coverage.note(shrunk_window, plan.loops[loop].window < plan.graph.loops[loop].window);
   }
+  note_relays(plan.graph, target, coverage);
   // The generator divides a carried value once, for the step of conjugate gradient. An exchange copies that.
   std::set<NodeId> dividends;
   for (const Node& node : plan.graph.nodes) {

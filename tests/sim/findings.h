@@ -33,6 +33,7 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(one_worker) X(sixteen_workers) X(several_machines) X(relayed_value) X(relayed_decision) X(carried_control)       \
   X(lanes) X(exchange) X(output_in_parts) X(strand) X(several_strands) X(rotated) X(early_carrier)                   \
   X(mirror) X(sliced_input) X(overwrite) X(shrunk_window) X(spread_unpinned)                                         \
+  X(relayed_exchange) X(relayed_by_grid) X(foreseen) X(small_reserve)                                                \
   /* Of a run. */                                                                                                    \
   X(zero_trips) X(logged) X(fault) X(repeated_packet) X(window_full) X(wide_window_full) X(over_window_plus_one)     \
   X(checkpoint) X(failed_save) X(crash) X(resumed) X(resumed_nested) X(resumed_at_exit) X(resumed_mirror)       \

@@ -88,12 +88,21 @@ MUTANTS = [
         "void FrameRunner::lead() {":
         "void FrameRunner::lead() { if (!*verdict_ && control_.progress() < control_.finished()) return;"}),
     Mutant("control_always_waits", CONTROL, {
-        "runs_[*link.carrier] + (is_loop ? 1 : kSlack) <= gos_known": "gos_known > 0"}),
+        "runs_[*link.carrier] + (is_loop ? 1 : slack_) <= gos_known": "gos_known > 0"}),
     Mutant("decision_awaits_a_finished_loop", CONTROL, {"is_loop ? 1": "is_loop ? 0"}),
     Mutant("decision_awaits_a_later_step", CONTROL, {"early_carrier] < steps;": "early_carrier] <= steps;"}),
     Mutant("two_decisions_wait", CONTROL, {
         " || child.unsent.size() > 1": "", "steps == child.steps_told + 1 && ": ""}),
     Mutant("overtaken_decision_waits", CONTROL, {"overtaken || ": ""}),
+    Mutant("no_slack", CONTROL, {"/ kReserveASlack, 1)": "/ kReserveASlack, 0)"}),
+    Mutant("inner_decision_awaits_a_later_go", CONTROL, {"child.gos_told <= go;": "child.gos_told <= go + 1;"}),
+    Mutant("foreseen_before_its_parent", LIFECYCLE, {"bodies_opened_ <= control_": "bodies_opened_ < control_"}),
+    Mutant("foreseen_though_resumed", LIFECYCLE, {" || std::ranges::any_of(context_.start.resumes, is_resumed)": ""}),
+    Mutant("foreseen_beyond_the_window", LEADER, {
+        " || (goes && !may_release(progress))": "", "(max_in_flight_, in_flight)": "(max_in_flight_, 0)"}),
+    Mutant("foreseen_step_decides_again", DATAFLOW, {"if (&step == at_gate_) ": ""}),
+    Mutant("relay_holds_another_value", TRAFFIC + "relays.cpp", {"relays.try_emplace({value, rank})":
+        "relays.try_emplace({graph[value].rank, rank})"}),
     # Buffers.
     Mutant("overwrite_shared_buffer", DATAFLOW, {" && input.buffer->owners == 1": ""}),
     Mutant("overwrite_before_last_use", DATAFLOW, {"input.uses == 1 && ": ""}),

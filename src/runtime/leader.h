@@ -60,7 +60,7 @@ class Leader {
   Marking& marking_;
   wire::Decision decision_;
   std::optional<uint64_t> begun_;  ///< The instance that `decision_` is about.
-  uint32_t limit_;  ///< The window, or less while iterations are long.
+  uint32_t limit_;                 ///< The window, or less while iterations are long.
   uint32_t max_in_flight_ = 0;
 
   struct Reading {

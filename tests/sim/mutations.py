@@ -101,8 +101,8 @@ MUTANTS = [
     Mutant("foreseen_beyond_the_window", LEADER, {
         " || (goes && !may_release(progress))": "", "(max_in_flight_, in_flight)": "(max_in_flight_, 0)"}),
     Mutant("foreseen_step_decides_again", DATAFLOW, {"if (&step == at_gate_) ": ""}),
-    Mutant("relay_holds_another_value", TRAFFIC + "relays.cpp", {"relays.try_emplace({value, rank})":
-        "relays.try_emplace({graph[value].rank, rank})"}),
+    Mutant("relay_holds_another_value", TRAFFIC + "relays.cpp", {
+        "relays.try_emplace({value, rank})": "relays.try_emplace({graph[value].rank, rank})"}),
     # Buffers.
     Mutant("overwrite_shared_buffer", DATAFLOW, {" && input.buffer->owners == 1": ""}),
     Mutant("overwrite_before_last_use", DATAFLOW, {"input.uses == 1 && ": ""}),

@@ -141,7 +141,8 @@ int main(int argc, char** argv) try {
   std::filesystem::path graph_file, inputs_file;
   uint32_t machines = 1, workers = 1;
   bool lists_packets = false;
-  partition::Target target{.between_machines{.latency_us = 1e6 * to_seconds(sim::kHop), .message_us = 20, .byte_ns = 8}};
+  partition::Target target{
+      .between_machines{.latency_us = 1e6 * to_seconds(sim::kHop), .message_us = 20, .byte_ns = 8}};
   CLI::App app("Runs a graph on a steady network in virtual time, and prints its hops and packets as JSON.");
   app.add_option("graph", graph_file)->required();
   app.add_option("inputs", inputs_file, "An archive of arrays")->required();
@@ -153,7 +154,8 @@ int main(int argc, char** argv) try {
   target.machines.resize(workers);
   for (uint32_t rank = 0; rank < workers; ++rank) target.machines[rank] = rank * machines / workers;
   const Graph graph = load_graph(read_file(graph_file));
-  sim::rehearse(prune(graph), arrays::read_inputs(inputs_file, std::nullopt, arrays::signature_of(graph)), target, lists_packets);
+  sim::rehearse(prune(graph), arrays::read_inputs(inputs_file, std::nullopt, arrays::signature_of(graph)), target,
+                lists_packets);
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
   return 1;

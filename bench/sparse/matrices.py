@@ -1,5 +1,6 @@
 """Matrices whose entries all differ: each is the Laplacian of a graph with random weights, plus a little."""
 
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -39,3 +40,24 @@ def make_matrix(name: str, symmetric: bool) -> Matrix:
     matrix = (sp.diags(1.001 * np.ravel(weights.sum(1))) - weights).tocsr()
     matrix.sum_duplicates()
     return matrix
+
+
+def hierarchy(A: Matrix) -> list[dict[str, Matrix]]:
+    """By smoothed aggregation of boxes of 27, for a matrix on a cube of points."""
+    side = round(A.shape[0] ** (1 / 3))
+    if side <= 5:
+        return [{"A": A}]
+    line = sp.csr_matrix((np.ones(side), np.arange(side) // 3, np.arange(side + 1)))
+    boxes = sp.kron(sp.kron(line, line), line, "csr")
+    P = (boxes - sp.diags(0.66 / A.diagonal()) @ (A @ boxes)).sorted_indices()
+    R = P.T.tocsr()
+    return [{"A": A, "P": P, "R": R}, *hierarchy((R @ (A @ P)).sorted_indices())]
+
+
+def save_problem(folder: Path, levels: list[dict[str, Matrix]], b: Any) -> None:
+    """For petsc_rank.py."""
+    np.save(folder / "b.npy", b)
+    matrices = {"A": levels[0]["A"]} | {f"P{depth}": level["P"] for depth, level in enumerate(levels[:-1])}
+    for name, matrix in matrices.items():
+        for part in ("indptr", "indices", "data", "shape"):
+            np.save(folder / f"{name}_{part}.npy", getattr(matrix, part))

@@ -24,33 +24,57 @@ def upper_triangle(A: Any, block: int, longest_row: int) -> Any:
     return upper
 
 
-def main(folder: Path) -> None:
-    world, options = MPI.COMM_WORLD, PETSc.Options()
-    indptr, indices, data, b = (np.load(folder / f"{name}.npy", "r") for name in ("indptr", "indices", "data", "b"))
-    block = options.getInt("block", 1)
-    first, end = (len(b) // block * rank // world.size * block for rank in (world.rank, world.rank + 1))
+def share(size: int, block: int) -> tuple[int, int]:
+    world = MPI.COMM_WORLD
+    first, end = (size // block * rank // world.size * block for rank in (world.rank, world.rank + 1))
+    return first, end
+
+
+def read_matrix(folder: Path, name: str, block: int = 1) -> Any:
+    parts = ("indptr", "indices", "data", "shape")
+    indptr, indices, data, shape = (np.load(folder / f"{name}_{part}.npy", "r") for part in parts)
+    (first, end), (left, right) = (share(int(size), block) for size in shape)
     entries = slice(indptr[first], indptr[end])
     rows = indptr[first:end + 1] - indptr[first], indices[entries], data[entries]
-    A = PETSc.Mat().createAIJ([(end - first, len(b))] * 2, bsize=block, csr=rows)
-    if (storage := options.getString("storage")) == "sbaij":
-        A = upper_triangle(A, block, int(np.diff(rows[0]).max()))
-    elif storage != "aij":
-        A = A.convert(storage)
-    x, rhs = A.createVecs()
-    rhs.array[:] = b[first:end]
+    return PETSc.Mat().createAIJ([(end - first, shape[0]), (right - left, shape[1])], bsize=block, csr=rows)
+
+
+def make_solver(A: Any, prolongations: list[Any]) -> Any:
     solver = PETSc.KSP().create()
     solver.setOperators(A)
+    if prolongations:
+        solver.getPC().setType("mg")
+        solver.getPC().setMGLevels(len(prolongations) + 1)
+        for level, P in enumerate(reversed(prolongations), 1):
+            solver.getPC().setMGInterpolation(level, P)
     solver.setFromOptions()
-    solver.solve(rhs, x)
+    return solver
+
+
+def main(folder: Path) -> None:
+    world, options = MPI.COMM_WORLD, PETSc.Options()
+    block, b = options.getInt("block", 1), np.load(folder / "b.npy", "r")
+    A = read_matrix(folder, "A", block)
+    if (storage := options.getString("storage", "aij")) == "sbaij":
+        A = upper_triangle(A, block, int(np.diff(A.getValuesCSR()[0]).max()))
+    elif storage != "aij":
+        A = A.convert(storage)
+    prolongations = [read_matrix(folder, f"P{depth}") for depth, _ in enumerate(folder.glob("P*_data.npy"))]
+    x, rhs = A.createVecs()
+    rhs.array[:] = b[slice(*share(len(b), block))]
+    make_solver(A, prolongations).solve(rhs, x)
     pieces = world.gather(x.array)
     if pieces is not None:
         np.save(folder / "x.npy", np.concatenate(pieces))
         print("solved", flush=True)
-    world.Barrier()
-    start = perf_counter()
-    solver.solve(rhs, x)
+    solver, figures = make_solver(A, prolongations), {}
+    for name in ("solve", "iterating"):
+        world.Barrier()
+        start = perf_counter()
+        solver.solve(rhs, x)
+        figures[name] = perf_counter() - start
     if world.rank == 0:
-        print(json.dumps({"solve": perf_counter() - start, "iterations": solver.getIterationNumber()}), flush=True)
+        print(json.dumps({**figures, "iterations": solver.getIterationNumber()}), flush=True)
 
 
 if __name__ == "__main__":

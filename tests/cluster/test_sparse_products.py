@@ -8,13 +8,11 @@ from traffic import assert_split_with_little_traffic, explanation
 import loomsplit as ls
 from bench.reference import digest
 from bench.sparse.matrices import make_matrix
-from bench.sparse.solvers import SOLVERS
 
 
 def solver(method):
     def solve(A, b):
-        scale = 1 / A.diagonal()
-        return {"x": SOLVERS[method](A, lambda r: r * scale, b, lambda k, rr: k < 30)[1]}
+        return {"x": getattr(ls.solvers, method)(A, b, M=ls.solvers.jacobi(A), rtol=0, maxiter=30, throw=False)[0]}
 
     return solve
 

@@ -86,8 +86,8 @@ void set_part(Node& param, LoopId loop, size_t position_in_loop, const StatePart
 // Kernels.
 
 inline size_t axis_of(Attributed node) {
-  return node.of(Op::argmax, Op::argmin, Op::cumsum, Op::concatenate, Op::take, Op::pick, Op::take_along_axis, Op::sort,
-                 Op::argsort)[0];
+  return node.of(Op::argmax, Op::argmin, Op::cumsum, Op::concatenate, Op::take, Op::pick, Op::unpack_rows,
+                 Op::take_along_axis, Op::sort, Op::argsort)[0];
 }
 /// Ascending.
 inline std::span<const int64_t> reduced_axes(Attributed node) { return node.of_family(is_reduction); }
@@ -120,6 +120,12 @@ inline int64_t first_own_column(Attributed node) { return node.of(Op::interior_p
 /// The shape in which a `ravel_index` counts.
 inline std::span<const int64_t> raveled_shape(const Node& node) {
   return Attributed(node).of(Op::ravel_index).first(node.operands.size());
+}
+/// The compiler may have a `ravel_index` check the indices of another operation, by that one's rules and in its name.
+inline Attrs index_check_attrs(int64_t size, Op checked) { return {size, static_cast<int64_t>(checked)}; }
+inline Op checked_by(Attributed ravel, size_t operands) {
+  const auto attrs = ravel.of(Op::ravel_index);
+  return attrs.size() > operands ? static_cast<Op>(attrs.back()) : Op::ravel_index;
 }
 
 /// The compiler may give a `take` or a scatter just a band of the array that it

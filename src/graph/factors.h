@@ -25,7 +25,7 @@ struct Tie {
   size_t factor = 0;
   int64_t offset = 0;
   double scale = 1;
-  /// Known indices decide what is read. The axis has the factor's entries, or is what they name: see `Pattern`.
+  /// Indices decide what is read. The axis has the factor's entries, or is what they name: see `Pattern`.
   enum class Through : uint8_t { nothing, entries, targets } through = Through::nothing;
 };
 
@@ -35,14 +35,14 @@ using Ties = absl::InlinedVector<std::optional<Tie>, 4>;
 struct Factors {
   absl::InlinedVector<Factor, 4> factors;  ///< The result's axes, and then those that the operation reduces.
   std::vector<Ties> operands;
-  bool indices_are_known = false;  ///< And all in range.
+  bool has_pattern = false;  ///< Each piece is sent just the rows or terms that the indices call for.
 
   const Factor& operator[](size_t factor) const { return factors[factor]; }
   size_t size() const { return factors.size(); }
 };
 
 /// By the operation's layout rule.
-Factors factors_of(const Graph& graph, const Node& node, bool indices_are_known = false);
+Factors factors_of(const Graph& graph, const Node& node, bool has_pattern = false);
 
 /// The factors of a value that is just one of `sources` others of its shape, as a loop's param is.
 Factors factors_of_choice(const Shape& shape, size_t sources);

@@ -97,7 +97,7 @@ void tie_broadcast(const Graph& graph, const Node& node, Factors& factors, size_
   }
 }
 
-/// For an axis that known indices lead to.
+/// For an axis that indices lead to.
 Tie through(Tie::Through way, const Factors& factors, size_t factor, int64_t extent) {
   return {factor, 0, static_cast<double>(extent) / static_cast<double>(std::max<int64_t>(factors[factor].extent, 1)),
           way};
@@ -233,7 +233,7 @@ void take(const Graph& graph, const Node& node, Factors& factors) {
   // Indices are checked in row-major order, which only pieces of their outermost axis keep.
   const size_t axis = outermost_axis(indices);
   if (axis < indices.size()) tie(factors, 1, axis, {taken + axis});
-  if (!factors.indices_are_known) return tie_if_few(graph, node, factors, taken);
+  if (!factors.has_pattern) return tie_if_few(graph, node, factors, taken);
   tie(factors, 0, taken, through(Tie::Through::targets, factors, taken + axis, shape_of(graph, node, 0)[taken]));
 }
 
@@ -272,7 +272,7 @@ void dynamic_update_slice(const Graph& graph, const Node& node, Factors& factors
 
 void spmv(const Graph& graph, const Node& node, Factors& factors) {
   if (node.type.shape.size() == 2) tie(factors, 3, 1, {1});
-  if (!factors.indices_are_known) return;
+  if (!factors.has_pattern) return;
   for (size_t operand = 0; operand < node.operands.size(); ++operand) {
     const bool has_sources = operand == 3 || (operand == 0 && node.op == Op::spmv_transposed);
     const auto way = has_sources ? Tie::Through::targets : Tie::Through::entries;
@@ -296,12 +296,12 @@ void scatter(const Graph& graph, const Node& node, Factors& factors) {
     tie(factors, form.terms, axis - form.axes + indices.size(), {axis});
   }
   if (is_scatter(node.op) && form.axes > 0) tie(factors, 0, 0, {0});
-  if (is_scatter(node.op) && !factors.indices_are_known && are_few_among(form.count, form.places)) {
+  if (is_scatter(node.op) && !factors.has_pattern && are_few_among(form.count, form.places)) {
     for (size_t axis = 1; axis < form.axes; ++axis) tie(factors, 0, axis, {axis});
   }
   const size_t axis = node.op == Op::tally ? 0 : outermost_axis(indices);
   if (axis == indices.size()) return;
-  if (factors.indices_are_known) {
+  if (factors.has_pattern) {
     tie(factors, form.terms, axis, through(Tie::Through::targets, factors, 0, indices[axis]));
   } else if (node.op == Op::tally || (form.merge && form.count > form.places)) {
     // Each piece of the terms makes a table of its own.

@@ -142,6 +142,16 @@ constexpr std::array<Definition, kOpCount> kDefinitions{{
     {Op::entry_rows, "entry_rows", {1}, kIntegers, shape::entry_rows},
     {Op::sort_entries, "sort_entries", {1}, kIntegers, shape::sort_entries},
     {Op::pick, "pick", {2}, kAny, shape::take},
+    {Op::first_stray, "first_stray", {1}, kIntegers, shape::one_integer},
+    {Op::count_marks, "count_marks", at_least(1), only(DType::int64), shape::one_integer},
+    {Op::count_terms, "count_terms", {2}, kIntegers, shape::count_terms},
+    {Op::unpack_rows, "unpack_rows", at_least(2), kAny, shape::as_first},
+    {Op::apply_terms, "apply_terms", at_least(2), kAny, shape::as_first},
+    {Op::pack_rows, "pack_rows", {3}, kAny, shape::parcel},
+    {Op::label_terms, "label_terms", {5}, kIntegers, shape::parcel},
+    {Op::deal_terms, "deal_terms", {2}, only(DType::int64), shape::parcel},
+    {Op::join_terms, "join_terms", at_least(1), only(DType::int64), shape::parcel},
+    {Op::forward_terms, "forward_terms", {4}, only(DType::int64), shape::parcel},
     {Op::pack_pattern, "pack_pattern", {2}, kIntegers, shape::pack_pattern},
     {Op::pack_entries, "pack_entries", {3}, kIntegers, shape::pack_entries},
     {Op::interior_product, "interior_product", {3}, kIntegers, shape::interior_product, layout::whole, kAny},
@@ -195,8 +205,8 @@ Op parse_op(std::string_view name) {
 
 bool can_fail(Op op, DType result) { return (definition_of(op).can_fail & only(result)) != 0; }
 
-Factors factors_of(const Graph& graph, const Node& node, bool indices_are_known) {
-  Factors factors{.indices_are_known = indices_are_known};
+Factors factors_of(const Graph& graph, const Node& node, bool has_pattern) {
+  Factors factors{.has_pattern = has_pattern};
   for (const int64_t extent : node.type.shape) factors.factors.push_back({extent});
   for (const NodeId operand : node.operands) factors.operands.emplace_back(graph[operand].type.shape.size());
   definition_of(node.op).lay_out(graph, node, factors);

@@ -102,6 +102,20 @@ enum class Op : uint8_t {
   sort_entries,  ///< (rows) [size, first, count] An `indptr`, and after it the positions of its entries.
   pick,          ///< (x, list) [axis] As `take`.
 
+  // With these, workers exchange rows and terms by computed indices: see parcels.h. None can fail.
+  first_stray,  ///< (indices) [least, end] The first that lies outside, or else 0.
+  count_marks,  ///< (words of bits...) The most that are set in any operand.
+  count_terms,  ///< (indices, cuts) In one row, how many lie in each part.
+  /// (table, marks, parcels...) [axis] Puts each marked row where `renumber` looks for it.
+  unpack_rows,
+  apply_terms,  ///< (x, the round's first turn, parcels...) [see `TermRound`]
+  // These give parcels. Their first attribute is its length.
+  pack_rows,      ///< (x, words of bits, marks to skip) [see `RowParcel`] The next marked rows.
+  label_terms,    ///< (indices, cuts, terms, their counts, their first turns) [see `TermParcel`]
+  deal_terms,     ///< (cuts, parcel) Those that one worker is dealt.
+  join_terms,     ///< (cuts, parcels in the senders' order...)
+  forward_terms,  ///< (cuts, own parcel, what was dealt here, the round's first turn) One owner's, for one round.
+
   // `spmv` of a matrix that a loop doesn't change, and a float vector: see packed_matrix.h.
   pack_pattern,  ///< (indptr, indices) [see `PackedColumns`] Keeps any fault for the product to report.
   pack_entries,  ///< (packed pattern, indptr, data)
@@ -154,6 +168,8 @@ constexpr bool has_computed_indices(Op op) { return op >= Op::take && op <= Op::
 /// Its first operands are a matrix's `indptr`, `indices` and `data`.
 constexpr bool reads_sparse_matrix(Op op) { return op >= Op::spmv && op <= Op::spmv_transposed; }
 constexpr bool makes_lists(Op op) { return op >= Op::mark_rows && op <= Op::sort_entries; }
+constexpr bool handles_parcels(Op op) { return op >= Op::first_stray && op <= Op::forward_terms; }
+constexpr bool gives_parcel(Op op) { return op >= Op::pack_rows && op <= Op::forward_terms; }
 constexpr bool is_packed(Op op) { return op >= Op::pack_pattern && op <= Op::boundary_product; }
 /// Its kernel may trust its attributes, so no graph file may hold it.
 constexpr bool is_compilers_own(Op op) { return op >= Op::partial_tally && op <= Op::boundary_product; }

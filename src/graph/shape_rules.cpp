@@ -415,6 +415,14 @@ Type sort_entries(Types operands, const Attrs& attrs) {
   return {DType::int32, {attrs[2] + 1 + operands[0]->elements()}};
 }
 
+Type one_integer(Types /*operands*/, const Attrs& /*attrs*/) { return {DType::int64, {}}; }
+
+Type count_terms(Types operands, const Attrs& /*attrs*/) { return {DType::int64, {1, operands[1]->elements() - 1}}; }
+
+Type as_first(Types operands, const Attrs& /*attrs*/) { return *operands[0]; }
+
+Type parcel(Types /*operands*/, const Attrs& attrs) { return {DType::int64, {attrs[0]}}; }
+
 Type pack_pattern(Types operands, const Attrs& attrs) {
   expect_attrs(attrs, 3);
   expect_one_dtype(operands);

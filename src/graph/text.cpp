@@ -132,8 +132,7 @@ std::string describe(const Graph& graph, const Path& path) { return in_words(nam
 
 /// What the user wrote, where the operation is another form of that.
 static Op as_written(const Node& node) {
-  // The compiler may have it check the indices of another operation, which it then names after the sizes.
-  if (node.op == Op::ravel_index && node.attrs.size() > node.operands.size()) return static_cast<Op>(node.attrs.back());
+  if (node.op == Op::ravel_index) return checked_by(node, node.operands.size());
   if (node.op == Op::tally || node.op == Op::partial_tally)
     return tally_of(node).from_end ? Op::scatter_add : Op::segment_sum;
   return is_packed(node.op) || node.op == Op::spmv_transposed ? Op::spmv : node.op;

@@ -90,6 +90,8 @@ KernelPtr make_pack_pattern(const Signature& signature);
 KernelPtr make_pack_entries(const Signature& signature);
 KernelPtr make_interior_product(const Signature& signature, const Loops& loops);
 KernelPtr make_boundary_product(const Signature& signature, const Loops& loops);
+KernelPtr make_parcels(const Signature& signature, Isa isa);
+size_t parcels_workspace(const Signature& signature);
 KernelPtr make_scatter(const Signature& signature, const Loops& loops);
 KernelPtr make_tally(const Signature& signature, const Loops& loops);
 KernelPtr make_linear_algebra(const Signature& signature);

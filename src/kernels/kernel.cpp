@@ -57,6 +57,7 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
   if (is_scatter(op) || op == Op::segment_sum || op == Op::segment_max) return make_scatter(signature, loops);
   if (has_computed_indices(op)) return make_indexing(signature);
   if (makes_lists(op)) return make_list(signature);
+  if (handles_parcels(op)) return make_parcels(signature, isa);
   switch (op) {
     case Op::argmax:
     case Op::argmin:
@@ -119,6 +120,7 @@ size_t workspace_bytes(const Signature& signature) {
   if (does_nothing(signature)) return 0;
   if (is_long_sum(signature)) return long_sum_workspace(signature);
   if (is_reduction(signature.op)) return reduction_workspace(signature);
+  if (handles_parcels(signature.op)) return parcels_workspace(signature);
   switch (signature.op) {
     case Op::add_n:
     case Op::add_rows:
@@ -165,8 +167,9 @@ bool may_overwrite(const Signature& signature, size_t operand) {
   const Type& type = signature.operands[operand];
   if (type.elements() != signature.result.elements() || type.bytes() != signature.result.bytes()) return false;
   return is_elementwise(op) || op == Op::merge_sums ||
-         (operand == 0 && (op == Op::reshape || op == Op::shard || op == Op::cumsum || op == Op::dynamic_update_slice ||
-                           op == Op::boundary_product || is_scatter(op)));
+         (operand == 0 &&
+          (op == Op::reshape || op == Op::shard || op == Op::cumsum || op == Op::dynamic_update_slice ||
+           op == Op::boundary_product || op == Op::unpack_rows || op == Op::apply_terms || is_scatter(op)));
 }
 
 void canonicalize_nans(DType dtype, void* data, size_t elements) {

@@ -6,24 +6,10 @@
 
 #include "kernels/families.h"
 #include "kernels/indices.h"
+#include "kernels/marks.h"
 
 namespace loomsplit::kernels {
 namespace {
-
-/// Of 64 rows.
-struct Marks {
-  uint64_t bits;
-  int64_t before;
-};
-
-constexpr uint64_t bit_of(uint64_t row) { return uint64_t{1} << row % 64; }
-
-/// The baseline processor has no instruction for this, and a call takes longer.
-constexpr int64_t count_of(uint64_t bits) {
-  bits -= bits >> 1 & 0x5555555555555555;
-  bits = (bits & 0x3333333333333333) + (bits >> 2 & 0x3333333333333333);
-  return static_cast<int64_t>(((bits + (bits >> 4)) & 0x0f0f0f0f0f0f0f0f) * 0x0101010101010101 >> 56);
-}
 
 template <class Index>
 KernelPtr make_mark_rows(const Signature& signature) {
@@ -68,9 +54,7 @@ KernelPtr make_renumber(const Signature& signature) {
     const uint64_t most = end.before + count_of(end.bits) - 1;
     std::ranges::transform(indices_at<Index>(in[0], count), static_cast<int32_t*>(result), [=](int64_t index) {
       const uint64_t row = std::min<uint64_t>(from_either_end(index, size) - first, last);
-      const Marks& marks = static_cast<const Marks*>(in[1])[row / 64];
-      const uint64_t earlier = marks.bits == UINT64_MAX ? row % 64 : count_of(marks.bits & (bit_of(row) - 1));
-      return static_cast<int32_t>(std::min(marks.before + earlier, most));
+      return static_cast<int32_t>(std::min(static_cast<const Marks*>(in[1])[row / 64].count_before(row), most));
     });
   });
 }

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "graph/attributes.h"
+#include "graph/scatter_form.h"
 #include "kernels/accumulator.h"
 #include "kernels/families.h"
 #include "kernels/indices.h"
@@ -155,11 +156,14 @@ KernelPtr make_typed_tally(const Signature& signature, const Loops& loops) {
 
 KernelPtr make_ravel_index(const Signature& signature) {
   const Shape sizes(signature.attrs.begin(), signature.attrs.begin() + std::ssize(signature.operands));
-  return kernel_from([sizes, count = signature.result.elements()](void* result, Operands in, void*) {
+  const bool from_end = !is_segments(checked_by(signature, sizes.size()));
+  return kernel_from([=, count = signature.result.elements()](void* result, Operands in, void*) {
     for (int64_t i = 0; i < count; ++i) {
       int64_t place = 0;
       for (size_t axis = 0; axis < sizes.size(); ++axis) {
-        place = place * sizes[axis] + checked_from_either_end(static_cast<const int64_t*>(in[axis])[i], sizes[axis]);
+        const int64_t index = static_cast<const int64_t*>(in[axis])[i];
+        place = place * sizes[axis] +
+                (from_end ? checked_from_either_end(index, sizes[axis]) : checked(index, sizes[axis]));
       }
       static_cast<int64_t*>(result)[i] = place;
     }

@@ -91,7 +91,7 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   passes.run("simplify_indices", simplify_indices);
   std::optional<Patterns> patterns;
   passes.run("hoist_known_indices",
-             [&](Graph& graph) { hoist_known_indices(graph, patterns.emplace(graph, known).values()); });
+             [&](Graph& graph) { hoist_known_indices(graph, patterns.emplace(graph, known, target).values()); });
   passes.run("find_sparse_products", [&](Graph& graph) { find_sparse_products(graph, *patterns); });
   passes.run("hoist_invariants", hoist_invariants, target);
   passes.run("renumber_matrices", [&](Graph& graph) { renumber_matrices(graph, *patterns, target); });

@@ -5,6 +5,7 @@
 namespace loomsplit::plan {
 
 uint64_t carried_bytes(const Frame& frame) {
+  if (frame.is_rounds) return 0;
   uint64_t bytes = 0;
   for (const Carried& carried : frame.carried) bytes += frame.slots[carried.param].bytes;
   return bytes;

@@ -54,8 +54,9 @@ struct Slot {
   std::optional<Rank> sender;     ///< Set if the value arrives from a peer.
   std::vector<Send> sends;        ///< Made as soon as the slot is filled, also on arrival: that is a relay.
   bool ordered = false;           ///< All tasks that fill or read it are in one strand.
+  bool is_parcel = false;         ///< Only its used part travels: see graph/parcels.h.
 
-  void serialize(auto& archive) { archive(value, bytes, scope, sender, sends, ordered); }
+  void serialize(auto& archive) { archive(value, bytes, scope, sender, sends, ordered, is_parcel); }
 };
 
 /// A slot of the step, or a value of an enclosing frame that the instance captured when it was entered.
@@ -159,9 +160,11 @@ struct Frame {
   std::vector<BranchScopes> branches;
   std::vector<Carried> carried;
   Control control;
+  bool is_rounds = false;  ///< See `Loop::is_rounds`.
 
   void serialize(auto& archive) {
-    archive(id, parent, window, lanes, depth, max_steps, scopes, strands, slots, tasks, branches, carried, control);
+    archive(id, parent, window, lanes, depth, max_steps, scopes, strands, slots, tasks, branches, carried, control,
+            is_rounds);
   }
 };
 
@@ -228,10 +231,11 @@ struct LoopSummary {
   uint32_t window = 1;             ///< The graph's, or less to save memory.
   uint32_t lanes = 1;
   uint32_t depth = 1;
+  bool is_rounds = false;  ///< See `Loop::is_rounds`.
 
   void serialize(auto& archive) {
-    auto& [a, b, c, d, e] = *this;  // So that a new field can't be left out.
-    archive(a, b, c, d, e);
+    auto& [a, b, c, d, e, f] = *this;  // So that a new field can't be left out.
+    archive(a, b, c, d, e, f);
   }
 };
 
@@ -252,6 +256,7 @@ struct Plan {
   std::vector<DividedArrays> divided;  ///< The largest few.
 };
 
+/// Those that a checkpoint may hold.
 uint64_t carried_bytes(const Frame& frame);
 
 Bytes encode(const WorkerPlan& plan);

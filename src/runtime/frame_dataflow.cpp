@@ -1,6 +1,7 @@
 // Within a step: values fill slots, which makes tasks ready, whose outputs fill more slots.
 #include <algorithm>
 
+#include "graph/parcels.h"
 #include "runtime/frame_runner.h"
 #include "runtime/lanes.h"
 
@@ -15,7 +16,8 @@ void FrameRunner::receive(plan::Rank from, const wire::Value& header, ByteView d
   require(header.slot < frame_.slots.size(), "a value is addressed to a slot that doesn't exist");
   const auto id = static_cast<SlotId>(header.slot);
   const plan::Slot& slot = frame_.slots[id];
-  require(slot.sender == from && slot.bytes == data.size(), "a value doesn't fit its slot");
+  require(slot.sender == from && (slot.is_parcel ? data.size() <= slot.bytes : data.size() == slot.bytes),
+          "a value doesn't fit its slot");
   const Tag tag{header.instance, header.iteration};
   if (retired_ && tag <= *retired_) return;
   Step& step = find_or_add(tag);
@@ -69,13 +71,14 @@ void FrameRunner::publish(Step& step, const Publication& publication) {
 }
 
 void FrameRunner::send(const Step& step, SlotId slot) {
+  const ByteView data = frame_.slots[slot].is_parcel ? used_part(view(step, slot)) : view(step, slot);
   for (const plan::Send& send : frame_.slots[slot].sends) {
     const wire::Value header{.frame = frame_.id,
                              .instance = step.tag.instance,
                              .iteration = step.tag.iteration,
                              .slot = send.slot,
-                             .bytes = frame_.slots[slot].bytes};
-    context_.outbox.add_value(send.peer, header, step.slots[slot].buffer->data);
+                             .bytes = data.size()};
+    context_.outbox.add_value(send.peer, header, data.data());
   }
 }
 

@@ -5,7 +5,8 @@
 namespace loomsplit::runtime {
 
 Lanes::Lanes(Context& context, const LinkedFrame& linked)
-    : marking_{.every = context.start.checkpoint_every, .open_in_all = context.open_marks} {
+    : marking_{.every = linked.plan->is_rounds ? std::nullopt : context.start.checkpoint_every,
+               .open_in_all = context.open_marks} {
   for (uint32_t lane = 0; lane < linked.plan->lanes; ++lane) lanes_.emplace_back(context, linked, lane, marking_);
 }
 

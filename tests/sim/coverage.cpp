@@ -199,7 +199,7 @@ void note_instances(const plan::Plan& plan, const Truth& truth, Coverage& covera
   }
   for (const plan::WorkerPlan& worker : plan.workers) {
     for (const plan::Frame& frame : worker.frames) {
-      if (frame.id != plan::kRootFrame) note_resumed_halos(frame, truth, coverage);
+      if (frame.id != plan::kRootFrame && !frame.is_rounds) note_resumed_halos(frame, truth, coverage);
       coverage.note(resumed_mirror, resumed_frames.contains(frame.id) && has_mirror(frame));
       coverage.note(resumed_stack, resumed_frames.contains(frame.id) && has_stack(frame));
       coverage.note(resumed_divided, resumed_frames.contains(frame.id) && divided_axes(frame) > 0);

@@ -18,6 +18,7 @@ DATAFLOW = "runtime/frame_dataflow.cpp"
 LEADER = "runtime/leader.cpp"
 LIFECYCLE = "runtime/frame_lifecycle.cpp"
 EXPAND = "partition/expand/"
+COMPUTED = EXPAND + "computed_indices.cpp"
 REROLL = "partition/reroll/"
 TRAFFIC = "partition/traffic/"
 RULES = "graph/layout_rules.cpp"
@@ -321,4 +322,13 @@ MUTANTS = [
     Mutant("bands_start_at_zero", "partition/layout/pattern.cpp", {"leading->base * (size / extent)": "0"},
            arrays=True),
     Mutant("cut_inside_a_tally_leaf", RULES, {"granule = tally_of(node).leaf": "granule = 1"}, arrays=True),
+    Mutant("strays_pass", COMPUTED, {"is_segments(node_.op) ? 0 : -size": "-size"}, arrays=True),
+    Mutant("one_round_of_rows", COMPUTED, {"request.most <= step;": "request.most <= 2 * step;"}, arrays=True),
+    Mutant("one_reader_asks", COMPUTED, {"Op::bit_or": "Op::bit_and"}, arrays=True),
+    Mutant("turns_start_late", COMPUTED, {"lists_.slice(before,": "lists_.slice(through,"}, arrays=True),
+    Mutant("no_room_for_dealt_terms", COMPUTED, {"direct + rounded_up(turns_, std::ssize(senders_))": "direct"},
+           arrays=True),
+    Mutant("own_terms_are_dealt", "kernels/parcels.cpp", {"owner == form.owner || ": ""}, arrays=True),
+    Mutant("parcels_lose_a_byte", "graph/parcels.h", {"kParcelHeaderBytes + std::min": "7 + std::min"}, arrays=True),
+    Mutant("rounds_take_checkpoints", "runtime/lanes.cpp", {"linked.plan->is_rounds ?": "false ?"}, arrays=True),
 ]

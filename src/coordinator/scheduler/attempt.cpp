@@ -40,6 +40,7 @@ std::vector<LoopReport> report_loops(const CompiledPlan& plan, const std::vector
     loops[loop].leader = leader;
     loops[loop].workers[workers[rank]] = stats;
   });
+  loops.resize(plan.users_loops());
   return loops;
 }
 
@@ -295,7 +296,7 @@ std::vector<LoopId> Attempt::outermost_loops_under_way() const {
   for (const Member& member : members_) {
     for (const runtime::LoopStats& stats : member.stats->loops) {
       const bool is_outermost =
-          stats.loop < plan_->layout.loops.size() && plan_->layout.loops[stats.loop].parent == plan::kRootFrame;
+          stats.loop < plan_->users_loops() && plan_->layout.loops[stats.loop].parent == plan::kRootFrame;
       if (is_outermost && stats.iterations > 0 && stats.instances == 0) loops.push_back(stats.loop);
     }
   }

@@ -108,6 +108,8 @@ struct CompiledPlan {
   store::Blob annex;
   uint64_t footprint = 0;
 
+  /// How many there are. The rounds of exchanges follow them.
+  size_t users_loops() const { return std::ranges::count(loops, false, &plan::LoopSummary::is_rounds); }
   uint64_t most_memory_bytes() const;
   NamedPath named(const Path& path) const;
   /// Where the iterations before a checkpoint begin and end.

@@ -24,7 +24,7 @@ constexpr Duration kRetryAfter = std::chrono::seconds(30);
 }  // namespace
 
 bool Run::can_checkpoint() const {
-  return in<phase::Working>() && checkpoints_->is_on() && !attempt().plan().loops.empty();
+  return in<phase::Working>() && checkpoints_->is_on() && attempt().plan().users_loops() > 0;
 }
 
 bool Run::may_move() const {

@@ -70,6 +70,7 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
     return width_of(operand(0).dtype) * (kMultiplyAdd * results * static_cast<double>(operand(0).shape.back()) +
                                          kPackedElement * (elements_of(0) + elements_of(1)));
   };
+  if (gives_parcel(op)) return kCall + elements / 2;
   if (is_scatter(op)) return kCall + elements_of(2);
   if (is_reduction(op))
     return kCall + kLightElement * elements_of(0) + std::min(kReducedRow * elements, elements_of(0));

@@ -140,7 +140,7 @@ void GraphChecker::check_loop(NodeId id) {
   close(loop.condition);
   validate_alike(graph_, graph_[id].operands, loop.params, "a loop's initial values and params");
   validate_alike(graph_, loop.params, graph_.regions[loop.body].results, "a loop's state before and after its body");
-  check_state(loop_id_of(graph_[id]));
+  if (!loop.is_rounds) check_state(loop_id_of(graph_[id]));
 }
 
 /// A value that never changes has no params. `verify` sees that no two boxes overlap.

@@ -211,7 +211,9 @@ std::optional<int64_t> exact_trips(const Graph& graph, const Loop& loop, int64_t
   return Evaluator(graph, loop).first_time(predicate_of(graph, loop), false, most);
 }
 
-double expected_trips(const Graph& graph, const Loop& loop) { return Estimator(graph, loop).trips(); }
+double expected_trips(const Graph& graph, const Loop& loop) {
+  return loop.is_rounds ? 1 : Estimator(graph, loop).trips();
+}
 
 Repeats::Repeats(const Graph& graph) : graph_(graph), times_(graph.regions.size()) {
   times_[kRootRegion] = 1;

@@ -1,5 +1,6 @@
 #include "partition/expand/emitter.h"
 
+#include "base/error.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -53,6 +54,50 @@ NodeId Emitter::reshape(NodeId value, const Shape& shape, Rank rank) {
 
 NodeId Emitter::concatenate(Operands parts, size_t axis, Rank rank) {
   return parts.size() == 1 ? parts[0] : add(Op::concatenate, std::move(parts), {static_cast<int64_t>(axis)}, rank);
+}
+
+std::vector<NodeId> Emitter::open_rounds(std::span<const Carried> state, Op exchanged) {
+  const LoopId number = graph_.loops.size();
+  const RegionId condition = graph_.regions.size();
+  Node node{.op = Op::loop, .source = source_, .type = {DType::boolean, {0}}, .attrs = {number}};
+  for (const Carried& carried : state) node.operands.push_back(carried.initial);
+  const NodeId loop = add(std::move(node));
+  graph_.regions.resize(condition + 2, {.owner = loop});
+  open(condition);
+  std::vector<NodeId> params;
+  for (const auto [initial, rank] : state) {
+    Node param{.op = Op::param, .rank = rank, .source = source_, .type = graph_[initial].type};
+    const uint32_t position = params.size();
+    set_part(param, number, position, {position, Box::whole(param.type.shape), true});
+    params.push_back(add(std::move(param)));
+  }
+  const std::string name = fmt::format("rounds of {} at {} ({})", name_of(exchanged), graph_.strings[source_], number);
+  graph_.loops.push_back({loop, name, 1, params, condition, condition + 1, {}, true});
+  return params;
+}
+
+void Emitter::open_body(NodeId predicate) {
+  graph_.regions[graph_.loops.back().condition].results = {predicate};
+  close();
+  open(graph_.loops.back().body);
+}
+
+std::vector<NodeId> Emitter::close_rounds(std::vector<NodeId> next) {
+  const Loop& loop = graph_.loops.back();
+  graph_.regions[loop.body].results = std::move(next);
+  close();
+  std::vector<NodeId> results;
+  for (const NodeId param : loop.params) {
+    results.push_back(add({Op::result,
+                           graph_[param].rank,
+                           kUnpinned,
+                           kRootRegion,
+                           source_,
+                           graph_[param].type,
+                           {loop.node},
+                           {std::ssize(results)}}));
+  }
+  return results;
 }
 
 /// No further out than a loop: what an arm reads shouldn't travel unless the arm is taken.

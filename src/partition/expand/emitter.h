@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <optional>
+#include <span>
 #include <tuple>
 #include <vector>
 
@@ -34,6 +35,15 @@ class Emitter {
   NodeId slice(NodeId value, const Box& box, Rank rank);
   NodeId reshape(NodeId value, const Shape& shape, Rank rank);
   NodeId concatenate(Operands parts, size_t axis, Rank rank);
+
+  /// A loop for the rounds of an exchange. These give its params, and its results.
+  struct Carried {
+    NodeId initial = 0;
+    Rank rank = 0;
+  };
+  std::vector<NodeId> open_rounds(std::span<const Carried> state, Op exchanged);
+  void open_body(NodeId predicate);
+  std::vector<NodeId> close_rounds(std::vector<NodeId> next);
 
   /// What `make` adds goes outside every open loop that `value` is outside of, so that it is done once.
   NodeId outside_loops(NodeId value, auto&& make) {

@@ -29,7 +29,7 @@ class Expander {
         target_(target),
         emitter_(graph),
         pieces_(graph, emitter_, target),
-        known_(pieces_, layouts, patterns, target) {}
+        indexing_{layouts, patterns, {pieces_, target}} {}
 
   void run() && {
     emitter_.open(kRootRegion);
@@ -64,7 +64,7 @@ class Expander {
       if (!pieces_.is_replaced(id)) emitter_.keep(id);
       return;
     }
-    if (layout != nullptr) return pieces_.store(id, divide_operation(pieces_, known_, id, *layout));
+    if (layout != nullptr) return pieces_.store(id, divide_operation(pieces_, indexing_, id, *layout));
     const Rank rank = node.rank;
     if (shifts_boxes(node.op) && node.type.elements() > 0 && reads_replaced(node)) {
       // Only what it keeps of its operands needs to come.
@@ -137,8 +137,8 @@ class Expander {
 
   void expand_loop(NodeId id, Nodes following) {
     const LoopId number = loop_id_of(graph_[id]);
-    Loop& loop = graph_.loops[number];
-    const std::vector<NodeId> params = loop.params;
+    const Loop loop = graph_.loops[number];  // Exchanges add loops.
+    const std::vector<NodeId>& params = loop.params;
     const std::vector<Port> ports = ports_of(params);
     const std::vector<NodeId> initial = fetch_for(ports, graph_[id].operands);
     graph_[id].operands.assign(initial.begin(), initial.end());
@@ -146,9 +146,9 @@ class Expander {
     std::vector<uint32_t> saved_as;
     for (const NodeId param : params) saved_as.push_back(part_of(graph_[param]).position);
     emitter_.open(loop.condition);
-    loop.params = add_nodes_for(ports, params);
+    const std::vector<NodeId> pieces = graph_.loops[number].params = add_nodes_for(ports, params);
     for (size_t port = 0; port < ports.size(); ++port) {
-      set_part(graph_[loop.params[port]], number, port, {saved_as[ports[port].position], ports[port].cell.box});
+      set_part(graph_[pieces[port]], number, port, {saved_as[ports[port].position], ports[port].cell.box});
     }
     expand_nodes(std::vector(graph_.regions[loop.condition].nodes));
     graph_.regions[loop.condition].results = {pieces_.fetch_whole(predicate_of(graph_, loop), kUnplaced)};
@@ -173,7 +173,7 @@ class Expander {
   const Target& target_;
   Emitter emitter_;
   Pieces pieces_;
-  KnownIndices known_;
+  Indexing indexing_;
 };
 
 }  // namespace

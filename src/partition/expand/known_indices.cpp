@@ -12,11 +12,6 @@ namespace {
 
 Box box_of(Run run) { return {{run.begin}, {run.size()}}; }
 
-Box with(Box box, size_t axis, Run run) {
-  box.set(axis, run.begin, run.end);
-  return box;
-}
-
 /// With the first few axes as one.
 Shape flattened(const Shape& shape, size_t axes) {
   Shape flat{Type{.shape = {shape.begin(), shape.begin() + axes}}.elements()};
@@ -26,22 +21,9 @@ Shape flattened(const Shape& shape, size_t axes) {
 
 }  // namespace
 
-class KnownIndices::Piece {
+class KnownIndices::Piece : IndexedCell {
  public:
-  Piece(KnownIndices& known, NodeId id, const Pattern& pattern, const Cell& cell, const std::vector<Box>& boxes)
-      : known_(known),
-        pieces_(known.pieces_),
-        lists_(known.lists_),
-        graph_(pieces_.graph()),
-        id_(id),
-        node_(graph_[id]),
-        pattern_(pattern),
-        cell_(cell),
-        boxes_(boxes),
-        index_axis_(outermost_axis(graph_[node_.operands[1]].type.shape)),
-        factor_(node_.op == Op::take ? axis_of(node_) + index_axis_ : 0),
-        rows_{cell.box.start[factor_], cell.box.end(factor_)},
-        peers_(*division_of(id, factor_, cell.box, true)) {}
+  Piece(KnownIndices& known, const IndexedCell& cell) : IndexedCell(cell), known_(known), lists_(known.lists_) {}
 
   NodeId make() {
     if (node_.op == Op::take) return lookups();
@@ -52,38 +34,17 @@ class KnownIndices::Piece {
   }
 
  private:
-  NodeId fetch(size_t operand, const Box& box, Rank rank) {
-    return pieces_.fetch_dense(node_.operands[operand], box, rank);
-  }
   NodeId add(Op op, Operands operands, Attrs attrs) {
     return pieces_.emitter().add(op, std::move(operands), std::move(attrs), cell_.rank);
   }
 
-  /// Along the other axes, it is the workers that hold the box's corner.
-  std::optional<Owners> division_of(NodeId value, size_t axis, const Box& box, bool even_if_whole) const {
-    const Layout* layout = known_.layouts_.of(value);
-    // Owners have one range each. A value in laps can still give them any box.
-    if (layout != nullptr && std::ranges::max(*layout, {}, &Division::laps).laps > 1) layout = nullptr;
-    Owners owners{{0, graph_[value].type.shape[axis]}};
-    for (const auto& [factor, stride, cuts, laps] : layout != nullptr ? *layout : Layout{}) {
-      if (factor == axis) {
-        owners.cuts = cuts, owners.stride = stride;
-      } else if (factor < box.rank()) {
-        owners.first += (std::ranges::upper_bound(cuts, box.start[factor]) - cuts.begin() - 1) * stride;
-      }
-    }
-    return owners.stride > 0 || even_if_whole ? std::optional(owners) : std::nullopt;
-  }
-
-  /// The workers of this operation share an axis that nobody is better placed to pick from.
+  /// One worker picks from a value that it makes whole.
   Owners owners_of(size_t operand, size_t axis) const {
     const NodeId value = node_.operands[operand];
-    const int64_t extent = graph_[value].type.shape[axis];
-    if (const auto owners = division_of(value, axis, boxes_[operand], false); owners && !pieces_.is_loadable(value))
-      return *owners;
-    if (!pieces_.is_loadable(value) && !pieces_.is_spread(value) && graph_[value].op != Op::broadcast)
-      return {{0, extent}, kUnplaced};
-    return {even_cuts(extent, peers_.size()), peers_.first, peers_.stride};
+    const bool is_whole = !pieces_.is_loadable(value) && !pieces_.is_spread(value) && graph_[value].op != Op::broadcast;
+    if (is_whole && !division_of(value, axis, boxes_[operand], false))
+      return {{0, graph_[value].type.shape[axis]}, kUnplaced};
+    return sharers_of(value, axis, boxes_[operand]);
   }
 
   /// A worker loads a table itself, if that is no longer than its own indices.
@@ -134,14 +95,7 @@ class KnownIndices::Piece {
         {offset + rows_.begin, columns});
   }
 
-  size_t own_part() const { return std::ranges::upper_bound(peers_.cuts, rows_.begin) - peers_.cuts.begin() - 1; }
-
-  /// The operation's cuts, as the indices count.
-  Owners owners_of_places() const {
-    Owners owners = peers_;
-    for (int64_t& cut : owners.cuts) cut *= pattern_.indices->size() / pattern_.rows();
-    return owners;
-  }
+  size_t own_part() const { return peers_.part_with(rows_.begin); }
 
   /// Some entries that have all that one sender has for this piece, and the worker that deals with them.
   struct Delivery {
@@ -177,17 +131,11 @@ class KnownIndices::Piece {
     for (NodeId& array : arrays) array = lists_.add(Op::pick, {array, list}, {0}, delivery.at);
   }
 
-  NodeId start(const ScatterForm& form) {
-    if (is_scatter(node_.op)) return pieces_.fetch(node_.operands[0], boxes_[0], cell_.rank);
-    return neutral_array(pieces_.emitter(), form.merge.value_or(Op::add), {node_.type.dtype, cell_.box.size},
-                         cell_.rank);
-  }
-
   /// The senders take turns in the order of their terms, so each place gets its terms in index order.
   NodeId terms_in_turn() {
     const ScatterForm form(graph_, node_);
     const Attrs attrs = with_band({static_cast<int64_t>(form.axes)}, {0, rows_.begin, pattern_.rows()});
-    NodeId result = start(form);
+    NodeId result = start(cell_.box, cell_.rank);
     for (const Delivery& delivery : deliveries(owners_of(form.terms, index_axis_))) {
       const Run run{delivery.entries.begin / pattern_.width, delivery.entries.end / pattern_.width};
       std::array arrays{fetch(1, with(boxes_[1], index_axis_, run), delivery.at),
@@ -222,7 +170,8 @@ class KnownIndices::Piece {
   NodeId merged_terms() {
     const ScatterForm form(graph_, node_);
     const Owners senders = owners_of(form.terms, index_axis_);
-    NodeId result = pieces_.emitter().reshape(start(form), flattened(cell_.box.size, form.axes), cell_.rank);
+    NodeId result =
+        pieces_.emitter().reshape(start(cell_.box, cell_.rank), flattened(cell_.box.size, form.axes), cell_.rank);
     for (size_t sender = 0; sender < senders.size(); ++sender) {
       if (part_of(senders.cuts, sender).size() == 0) continue;
       const Offer& offer = offer_of(form, part_of(senders.cuts, sender), senders[sender]);
@@ -280,22 +229,9 @@ class KnownIndices::Piece {
   }
 
   KnownIndices& known_;
-  Pieces& pieces_;
   RowLists& lists_;
-  const Graph& graph_;
-  NodeId id_;
-  const Node node_;
-  const Pattern& pattern_;
-  const Cell& cell_;
-  const std::vector<Box>& boxes_;
-  size_t index_axis_;  ///< The outermost of the indices.
-  size_t factor_;      ///< The one that runs over the pattern's rows.
-  Run rows_;
-  Owners peers_;  ///< The cells that differ from this one only in those rows.
 };
 
-NodeId KnownIndices::make_piece(NodeId id, const Pattern& pattern, const Cell& cell, const std::vector<Box>& boxes) {
-  return Piece(*this, id, pattern, cell, boxes).make();
-}
+NodeId KnownIndices::make_piece(const IndexedCell& cell) { return Piece(*this, cell).make(); }
 
 }  // namespace loomsplit::partition

@@ -8,13 +8,9 @@ namespace loomsplit::partition {
 
 class KnownIndices {
  public:
-  KnownIndices(Pieces& pieces, const Layouts& layouts, Patterns& patterns, const Target& target)
-      : pieces_(pieces), layouts_(layouts), patterns_(patterns), lists_(pieces, target) {}
+  explicit KnownIndices(RowLists& lists) : lists_(lists) {}
 
-  const Pattern* pattern_of(NodeId id) { return patterns_.of(id); }
-
-  /// `boxes` has the part of each operand that the cell reads, but for the axes that the pattern governs.
-  NodeId make_piece(NodeId id, const Pattern& pattern, const Cell& cell, const std::vector<Box>& boxes);
+  NodeId make_piece(const IndexedCell& cell);
 
  private:
   class Piece;
@@ -25,10 +21,7 @@ class KnownIndices {
     NodeId rows = 0;
   };
 
-  Pieces& pieces_;
-  const Layouts& layouts_;
-  Patterns& patterns_;
-  RowLists lists_;
+  RowLists& lists_;
   // What the pieces of an operation share.
   absl::flat_hash_map<std::tuple<NodeId, Box, Rank>, Offer> offers_;
   std::map<std::tuple<const Indices*, const Indices*, Cuts, Cuts>, std::vector<Reaches>> sources_;

@@ -7,6 +7,7 @@
 #include "graph/attributes.h"
 #include "graph/scatter_form.h"
 #include "graph/sum_order.h"
+#include "partition/expand/computed_indices.h"
 #include "partition/expand/movement.h"
 #include "partition/expand/neutral.h"
 #include "partition/expand/points.h"
@@ -17,14 +18,14 @@ namespace {
 
 class Divider {
  public:
-  Divider(Pieces& pieces, KnownIndices& known, NodeId id)
+  Divider(Pieces& pieces, Indexing& indexing, NodeId id)
       : pieces_(pieces),
-        known_(known),
+        indexing_(indexing),
         emitter_(pieces.emitter()),
         graph_(pieces.graph()),
         id_(id),
         node_(graph_[id]),
-        pattern_(known.pattern_of(id)),
+        pattern_(indexing.patterns.of(id)),
         factors_(factors_of(graph_, node_, pattern_ != nullptr)),
         axes_(node_.type.shape.size()) {}
 
@@ -35,6 +36,7 @@ class Divider {
     for (const Division& division : layout) {
       if (factors_[division.factor].in_turn) return in_turn(cells, division.factor);
     }
+    if (pattern_ != nullptr && pattern_->is_computed()) return exchanged(cells);
     Tiles tiles;
     // Reduced factors come last, so the cells of one tile are neighbours.
     for (auto first = cells.begin(); first != cells.end();) {
@@ -101,8 +103,22 @@ class Divider {
     return box;
   }
 
+  IndexedCell indexed(const Cell& cell) const {
+    return {pieces_, indexing_.layouts, id_, *pattern_, cell, operand_boxes(cell)};
+  }
+
+  Tiles exchanged(Cells cells) {
+    Tiles tiles;
+    for (const Cell& cell : cells) {
+      if (cell.box.start[IndexedCell::factor_of(graph_, node_)] == 0)
+        std::ranges::move(exchange_in_rounds(indexed(cell), indexing_.lists), std::back_inserter(tiles));
+    }
+    std::ranges::sort(tiles, {}, [](const Tile& tile) { return tile.box.start; });
+    return tiles;
+  }
+
   NodeId whole_piece(const Cell& cell) {
-    if (pattern_ != nullptr) return known_.make_piece(id_, *pattern_, cell, operand_boxes(cell));
+    if (pattern_ != nullptr) return indexing_.known.make_piece(indexed(cell));
     if (node_.op == Op::dynamic_update_slice) return update_box(pieces_, id_, cell.box, cell.rank);
     if (node_.op == Op::dynamic_slice) return read_window(pieces_, id_, result_box(cell), offered(cell), cell.rank);
     if (node_.op == Op::take_along_axis && cell.box.rank() > axes_) return offer_along_axis(cell);
@@ -122,7 +138,7 @@ class Divider {
     const Operands operands = fetch_operands(cell);
     const int64_t extent = factors_[axes_].extent, length = cell.box.size[axes_];
     if (length == extent) return add(node_.op, operands, node_.attrs);
-    const NodeId place = add(Op::sub, {add(Op::ravel_index, {operands[1]}, {extent, static_cast<int64_t>(node_.op)}),
+    const NodeId place = add(Op::sub, {add(Op::ravel_index, {operands[1]}, index_check_attrs(extent, node_.op)),
                                        emitter_.integer(cell.box.start[axes_])});
     const NodeId nearest =
         add(Op::minimum, {add(Op::maximum, {place, emitter_.integer(0)}), emitter_.integer(length - 1)});
@@ -292,7 +308,7 @@ class Divider {
   }
 
   Pieces& pieces_;
-  KnownIndices& known_;
+  Indexing& indexing_;
   Emitter& emitter_;
   const Graph& graph_;
   NodeId id_;
@@ -305,8 +321,8 @@ class Divider {
 
 }  // namespace
 
-Tiles divide_operation(Pieces& pieces, KnownIndices& known, NodeId id, const Layout& layout) {
-  return Divider(pieces, known, id).run(layout);
+Tiles divide_operation(Pieces& pieces, Indexing& indexing, NodeId id, const Layout& layout) {
+  return Divider(pieces, indexing, id).run(layout);
 }
 
 }  // namespace loomsplit::partition

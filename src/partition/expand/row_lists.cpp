@@ -91,6 +91,13 @@ NodeId RowLists::concatenate(const Operands& parts, size_t axis, Rank rank) {
   return parts.size() == 1 ? parts[0] : add(Op::concatenate, parts, {static_cast<int64_t>(axis)}, rank);
 }
 
+NodeId RowLists::constant(const Cuts& cuts) {
+  const auto [found, added] = constants_.try_emplace(cuts);
+  const ByteView data(reinterpret_cast<const char*>(cuts.data()), cuts.size() * sizeof(int64_t));
+  if (added) found->second = pieces_.emitter().constant({DType::int64, {std::ssize(cuts)}}, Bytes(data));
+  return found->second;
+}
+
 NodeId RowLists::as_int32(NodeId value, Rank rank) {
   if (pieces_.graph()[value].type.dtype == DType::int32) return value;
   return add(Op::cast, {value}, {static_cast<int64_t>(DType::int32)}, rank);

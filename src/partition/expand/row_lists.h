@@ -5,19 +5,9 @@
 
 #include <map>
 
-#include "partition/expand/pieces.h"
+#include "partition/expand/owners.h"
 
 namespace loomsplit::partition {
-
-/// Who has each part of an axis.
-struct Owners {
-  Cuts cuts;
-  Rank first = 0;
-  uint32_t stride = 0;
-
-  size_t size() const { return cuts.size() - 1; }
-  Rank operator[](size_t part) const { return static_cast<Rank>(first + part * stride); }
-};
 
 struct RowTable {
   struct Part {
@@ -37,6 +27,8 @@ class RowLists {
  public:
   RowLists(Pieces& pieces, const Target& target) : pieces_(pieces), target_(target) {}
 
+  const Target& target() const { return target_; }
+
   /// Whether to send all of `span` things rather than pick `count` of them.
   bool is_dense(int64_t count, int64_t span, Rank from, Rank to) const;
 
@@ -53,11 +45,13 @@ class RowLists {
   NodeId reshape(NodeId value, const Shape& shape, Rank rank);
   NodeId concatenate(const Operands& parts, size_t axis, Rank rank);
   NodeId as_int32(NodeId value, Rank rank);
+  NodeId constant(const Cuts& cuts);
 
  private:
   Pieces& pieces_;
   const Target& target_;
   absl::flat_hash_map<std::tuple<Op, Operands, Attrs>, uint32_t> variants_;
+  std::map<Cuts, NodeId> constants_;
 };
 
 }  // namespace loomsplit::partition

@@ -115,7 +115,7 @@ void deepen_halos(Graph& graph, const Target& target) {
   Editor editor(graph);
   std::vector<bool> is_done(graph.loops.size());
   for (const LoopId loop : inner_first | std::views::reverse) {
-    if (is_done[loop] || participants.of_loop[loop].count() < 2) continue;
+    if (is_done[loop] || graph.loops[loop].is_rounds || participants.of_loop[loop].count() < 2) continue;
     survey.take(loop);
     const halos::Copies copies = halos::Chooser(survey, participants, target).run();
     if (copies.empty()) continue;

@@ -50,7 +50,7 @@ class Simplifier {
     const int64_t rows = table[axis_of(node)], width = graph_[node.operands[0]].type.elements() / rows;
     const Shape grid{node.type.elements() / width, width};
     const NodeId checked =
-        editor_.insert_before(id, Op::ravel_index, {node.operands[1]}, {rows, static_cast<int64_t>(node.op)});
+        editor_.insert_before(id, Op::ravel_index, {node.operands[1]}, index_check_attrs(rows, node.op));
     NodeId places = checked;
     if (width > 1) {
       const NodeId columns =

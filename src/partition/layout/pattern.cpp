@@ -5,6 +5,7 @@
 #include "graph/attributes.h"
 #include "graph/factors.h"
 #include "graph/scatter_form.h"
+#include "partition/common/structure.h"
 #include "partition/simplify/lattice.h"
 
 namespace loomsplit::partition {
@@ -28,6 +29,7 @@ std::unique_ptr<Indices> indices_in_bands(const Graph& graph, const Node& places
 }  // namespace
 
 int64_t Pattern::start_of(int64_t row) const {
+  if (is_computed()) return row * entry_count / row_count;
   if (kind != Kind::lookups) return indices->entries_before(row * (indices->size() / row_count));
   return starts != nullptr ? (*starts)[row] : row * width;
 }
@@ -35,6 +37,10 @@ int64_t Pattern::start_of(int64_t row) const {
 Halo Pattern::halo(uint32_t parts) const {
   if (kind == Kind::edges) return halo_of_edges(parts);
   if (is_in_order()) return {};
+  if (is_computed()) {
+    const int64_t share = entry_count / parts;
+    return {static_cast<double>(kind == Kind::lookups ? std::min(share, size) : share / width), parts - 1.0};
+  }
   const int64_t middle = parts / 2;
   const auto middle_of = [&](int64_t extent) { return Run{extent * middle / parts, extent * (middle + 1) / parts}; };
   Cuts owners;
@@ -72,7 +78,10 @@ Halo Pattern::halo_of_edges(uint32_t parts) const {
 
 const Pattern* Patterns::of(NodeId id) {
   const auto [found, added] = by_node_.try_emplace(id);
-  if (added && !index_operands(graph_, graph_[id]).empty()) found->second = inspect(graph_[id]);
+  if (added && !index_operands(graph_, graph_[id]).empty()) {
+    found->second = inspect(graph_[id]);
+    if (!found->second) found->second = computed(graph_[id]);
+  }
   return found->second ? &*found->second : nullptr;
 }
 
@@ -90,7 +99,7 @@ std::optional<Pattern> Patterns::inspect(const Node& node) {
   const Shape& shape = shape_of(1);
   const int64_t entries = graph_[node.operands[1]].type.elements(), outermost = outermost_axis(shape);
   if (entries == 0 || node.type.elements() == 0) return std::nullopt;
-  Pattern pattern;
+  Pattern pattern{.entry_count = entries};
   pattern.row_count = node.op == Op::take ? shape[outermost] : node.type.shape[0];
   if (node.op == Op::take) {
     pattern.indices = indices_in(node.operands[1], shape_of(0)[axis_of(node)]);
@@ -115,8 +124,41 @@ std::optional<Pattern> Patterns::inspect(const Node& node) {
       pattern.indices = indices_in(node.operands[1], columns);
   }
   if (pattern.indices == nullptr || (reads_sparse_matrix(node.op) && !pattern.indices->is_known())) return std::nullopt;
+  pattern.size = pattern.indices->size();
   const bool fails = pattern.indices->counts_from_end() && (is_segments(node.op) || reads_sparse_matrix(node.op));
   return fails ? std::nullopt : std::optional(pattern);
+}
+
+std::optional<Pattern> Patterns::computed(const Node& node) const {
+  constexpr int64_t kLeastSaving = 4;
+  constexpr double kHopsOfAnExchange = 4, kNanosecondsAnIndex = 3;
+  const bool looks_up = node.op == Op::take;
+  if (!looks_up && !has_scatter_form(node.op)) return std::nullopt;
+  const Node &first = graph_[node.operands[0]], &indices = graph_[node.operands[1]];
+  const int64_t entries = indices.type.elements(), outermost = indices.type.shape[outermost_axis(indices.type.shape)];
+  const Pattern pattern{.kind = looks_up ? Pattern::Kind::lookups : Pattern::Kind::terms,
+                        .row_count = looks_up ? outermost : node.type.shape[0],
+                        .entry_count = entries,
+                        .size = looks_up ? first.type.shape[axis_of(node)] : ScatterForm(graph_, node).places,
+                        .width = entries / outermost};
+  const int64_t workers = std::ssize(target_.machines), share = entries / workers;
+  if (node.type.elements() == 0 || pattern.size == 0 || std::max(entries, pattern.size) >= INT32_MAX)
+    return std::nullopt;
+  // Each worker can take a few indices whole, and answer for its own rows.
+  if (entries * workers <= pattern.size) return std::nullopt;
+  // Otherwise it would hold a whole table, or all the terms.
+  const bool has_table = looks_up || (ScatterForm(graph_, node).merge && entries > pattern.size);
+  const int64_t rows = has_table ? pattern.size : entries;
+  const int64_t bytes = rows * ((looks_up ? first : node).type.bytes() / pattern.size);
+  const bool is_large = rows >= kLeastSaving * share && bytes > exchanged_bytes(target_);
+  if (!looks_up) return is_large ? std::optional(pattern) : std::nullopt;
+  if (loop_depth(graph_, first.region) < loop_depth(graph_, node.region))
+    return is_large && target_.is_thrifty() ? std::optional(pattern) : std::nullopt;
+  const LinkCost& link = target_.between_machines;
+  const bool is_slow = target_.machine_count() > 1 &&
+                       link.byte_ns * static_cast<double>(bytes) > kHopsOfAnExchange * 1000 * link.latency_us +
+                                                                       kNanosecondsAnIndex * static_cast<double>(share);
+  return is_large || is_slow ? std::optional(pattern) : std::nullopt;
 }
 
 }  // namespace loomsplit::partition

@@ -1,4 +1,4 @@
-// How known indices tie the rows of an operation's result to those of its operands.
+// How indices tie the rows of an operation's result to those of its operands.
 #pragma once
 
 #include <map>
@@ -7,6 +7,7 @@
 
 #include "partition/layout/indices.h"
 #include "partition/layout/known_values.h"
+#include "partition/target.h"
 
 namespace loomsplit::partition {
 
@@ -25,20 +26,23 @@ struct Pattern {
   };
 
   Kind kind = Kind::lookups;
-  const Indices* indices = nullptr;
+  const Indices* indices = nullptr;  ///< Null if they are computed.
   const Indices* starts = nullptr;   ///< A matrix's `indptr`.
   const Indices* sources = nullptr;  ///< Of edges, unless they have `starts`.
   int64_t row_count = 0;
+  int64_t entry_count = 0;
+  int64_t size = 0;   ///< Of the axis that the indices count in.
   int64_t width = 1;  ///< The entries for each index along the outermost axis of the indices.
 
   int64_t rows() const { return row_count; }
-  int64_t entries() const { return indices->entries(); }
+  int64_t entries() const { return entry_count; }
+  bool is_computed() const { return indices == nullptr; }
   /// Where entries name rows and aren't sorted, only its size means anything, and that is an estimate.
   Run entries_of(Run rows) const { return {start_of(rows.begin), start_of(rows.end)}; }
   /// Whether the entries of a row are work for its owner, so that cuts should share them fairly.
-  bool weighs_rows() const { return kind != Kind::lookups || starts != nullptr; }
+  bool weighs_rows() const { return (kind != Kind::lookups && !is_computed()) || starts != nullptr; }
   /// Whether terms lie in the order of their rows.
-  bool is_in_order() const { return kind == Kind::terms && width == 1 && indices->is_sorted(); }
+  bool is_in_order() const { return kind == Kind::terms && width == 1 && !is_computed() && indices->is_sorted(); }
   /// Of the operand that the indices lead to, with even cuts.
   Halo halo(uint32_t parts) const;
 
@@ -47,20 +51,26 @@ struct Pattern {
   Halo halo_of_edges(uint32_t parts) const;
 };
 
+/// A worker takes so much whole rather than by computed indices, and a round has room for at least so much.
+inline int64_t exchanged_bytes(const Target& target) { return static_cast<int64_t>(target.spare_bytes / 4); }
+
 /// Operations with the same indices share what is learnt from them.
 class Patterns {
  public:
-  Patterns(const Graph& graph, const KnownInputs& inputs) : graph_(graph), values_(graph, inputs) {}
+  Patterns(const Graph& graph, const KnownInputs& inputs, const Target& target)
+      : graph_(graph), target_(target), values_(graph, inputs) {}
 
-  /// Null unless the node has indices that are known, and all in range.
+  /// Null unless the node has indices that are known and all in range, or others that repay an exchange.
   const Pattern* of(NodeId id);
   KnownValues& values() { return values_; }
 
  private:
   std::optional<Pattern> inspect(const Node& node);
+  std::optional<Pattern> computed(const Node& node) const;
   const Indices* indices_in(NodeId value, int64_t size);
 
   const Graph& graph_;
+  const Target& target_;
   KnownValues values_;
   std::map<std::pair<NodeId, int64_t>, std::unique_ptr<Indices>> indices_;
   std::map<NodeId, std::optional<Pattern>> by_node_;  ///< Expansion changes a node's operands.

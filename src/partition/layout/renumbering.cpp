@@ -99,7 +99,10 @@ class Renumberer {
     }
     const auto starts = Indices::inspect(DType::int32, bytes_of(indptr), std::ssize(indices) + 1);
     const auto columns = Indices::inspect(DType::int32, bytes_of(indices), pattern.rows());
-    const Pattern after{.indices = columns.get(), .starts = starts.get(), .row_count = pattern.rows()};
+    const Pattern after{.indices = columns.get(),
+                        .starts = starts.get(),
+                        .row_count = pattern.rows(),
+                        .entry_count = pattern.entries()};
     if (after.halo(workers_).rows > most_halo) return std::nullopt;
     return Matrix{constant(indptr), constant(indices), constant(rows), constant(entries), constant(places)};
   }

@@ -189,6 +189,7 @@ uint64_t apply_windows(plan::Plan& plan, const Target& target, uint64_t spare_by
       const plan::LoopSummary& loop = plan.loops[plan::loop_of(frame.id)];
       frame.window = loop.window;
       frame.lanes = loop.lanes;
+      frame.is_rounds = loop.is_rounds;
       frame.depth = std::min(loop.depth, loop.window);
       frame.max_steps = max_steps(plan, plan::loop_of(frame.id));
     }

@@ -33,6 +33,7 @@ std::vector<plan::LoopSummary> summarize_loops(const Graph& graph, const Partici
   std::vector<plan::LoopSummary> loops;
   for (LoopId id = 0; id < graph.loops.size(); ++id) {
     loops.push_back({participants.leaders[id], ranks_in(participants.of_loop[id]), graph.loops[id].window});
+    loops.back().is_rounds = graph.loops[id].is_rounds;
     if (loops.back().participants.size() > 1) loops.back().lanes = count_lanes(graph, blocks, id);
   }
   return loops;

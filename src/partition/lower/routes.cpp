@@ -1,5 +1,7 @@
 #include "partition/lower/routes.h"
 
+#include <map>
+
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -26,9 +28,20 @@ std::vector<RankSet> find_busy_workers(const Graph& graph, const Participants& p
 Tree route(const Node& value, const RankSet& readers, const RankSet& busy, const Target& target) {
   const Rank home = value.rank;
   if (is_broadcast(readers, busy)) return span(target, home, readers, value.type.bytes());
-  Tree star;
-  for (const plan::Rank reader : ranks_in(readers)) star.push_back({home, reader});
-  return star;
+  // A value crosses to a machine once, if a second copy would hold up the link for longer than a hop takes.
+  const LinkCost& link = target.between_machines;
+  const bool is_relayed = link.byte_ns * static_cast<double>(value.type.bytes()) > 1000 * link.latency_us;
+  std::map<uint32_t, std::vector<Rank>> machines;
+  for (const Rank reader : ranks_in(readers)) machines[target.machines[reader]].push_back(reader);
+  Tree tree;
+  for (const auto& [machine, ranks] : machines) {
+    const Rank relay = is_relayed && machine != target.machines[home] ? ranks[home % ranks.size()] : home;
+    if (relay != home) tree.push_back({home, relay});
+    for (const Rank reader : ranks) {
+      if (reader != relay) tree.push_back({relay, reader});
+    }
+  }
+  return tree;
 }
 
 }  // namespace

@@ -121,6 +121,7 @@ class Lowerer {
     if (!added) return id;
     const Node& node = graph_[value];
     frame().slots.push_back({value, static_cast<uint64_t>(node.type.bytes()), scope_of_.at(node.region)});
+    frame().slots.back().is_parcel = gives_parcel(node.op);
     if (is_stored(graph_, node)) {
       const uint32_t array = node.op == Op::input ? array_of(node) : plan::array_of_constant(graph_, array_of(node));
       worker_.plan.inputs.emplace_back(range(value, array, load_offset(node), id)).cutout = cutout_of(node);

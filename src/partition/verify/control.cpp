@@ -74,6 +74,7 @@ void check_participant(const FramePart& part, const FramePart& leader, const pla
 
 /// A checkpoint is whole only if each element that is carried has one home that saves it.
 void check_pieces(std::span<const FramePart> parts) {
+  if (parts[0]->is_rounds) return;
   absl::flat_hash_map<uint32_t, std::vector<const Box*>> saved;
   for (const FramePart& part : parts) {
     for (const plan::Carried& carried : part->carried) {

@@ -6,7 +6,6 @@ from . import Row, along_each_axis, on_a_square, on_each_shape
 
 SORTS = "any element may go anywhere in a sorted row, and plans are static"
 ONE_MATRIX = "one worker factorises or solves with a whole matrix"
-MOVES_ANYWHERE = "a large block at a computed place may come from any worker, and plans are static"
 
 
 def key(axis, item):
@@ -149,7 +148,7 @@ PORTABLE = [
     *along_each_axis("prod", lambda xp, x, i, axis: xp.prod(x, axis), cliff="one worker multiplies in index order"),
     *along_each_axis("sort", lambda xp, x, i, axis: xp.sort(x, axis), cliff=SORTS),
     *along_each_axis("argsort", lambda xp, x, i, axis: xp.argsort(x, axis), cliff=SORTS),
-    *along_each_axis("computed roll", lambda xp, x, i, axis: xp.roll(x, i, axis), cliff=MOVES_ANYWHERE),
+    *along_each_axis("computed roll", lambda xp, x, i, axis: xp.roll(x, i, axis)),
     on_a_square("red and black", red_black, n=4097),
     on_a_square("two grids", coarsen_and_refine),
     on_a_square("short sums", scale_by_turns, n=2048),

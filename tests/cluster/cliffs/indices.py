@@ -6,7 +6,7 @@ import scipy.sparse
 from cliffs import Row
 
 N = 3 << 20
-_ANY_ROW = "computed indices may name any of many rows, and a message has a fixed size"
+_THREE = np.arange(3.0)
 
 
 def _near(n, *shape):
@@ -117,8 +117,12 @@ ROWS = [
     _in_rows("take", lambda x, key: x[key]),
     _in_rows("scatter-set", lambda x, key: x.at[key].set(1.0)),
     _in_rows("scatter-add", lambda x, key: x.at[key].add(x[:, 1])),
-    _vector("take-computed", lambda xp, x, i: x[_computed(xp, x, len(x))], cliff=_ANY_ROW),
-    _vector("scatter-computed", lambda xp, x, i: x.at[_computed(xp, x, len(x))].add(x), cliff=_ANY_ROW),
-    _vector("segment_sum-computed", lambda xp, x, i: xp.segment_sum(x, _computed(xp, x, len(x)), len(x)),
-            cliff=_ANY_ROW),
+    *(
+        _vector(f"{name}-computed", lambda xp, x, i, fn=fn: fn(xp, x, i, _computed(xp, x, len(x))))
+        for name, fn in _KNOWN.items()
+    ),
+    *(
+        _vector(f"{name}-computed", lambda xp, x, i, fn=fn: fn(xp, x, i, _computed(xp, xp.outer(x, _THREE), len(x))))
+        for name, fn in _TABLES.items()
+    ),
 ]

@@ -36,7 +36,13 @@ void check_any_layout(const Program& program, const Truth& truth, Random& random
   Program divided = program;
   if (random.chance(0.5)) partition::canonicalize(divided.graph, {});
   const partition::KnownInputs known = known_inputs(program);
-  partition::Patterns patterns(divided.graph, known);
+  partition::Target target{.machines = std::vector<uint32_t>(kWorkers),
+                           .between_machines = {.latency_us = random.among({0.01, 100.0})},
+                           .spare_bytes = random.among<uint64_t>({0, 0, 300, 1 << 20}),
+                           .most_gathered_bytes = random.among<uint64_t>({0, UINT64_MAX})};
+  const uint32_t on_each = random.among({1U, 2U, 4U, kWorkers});
+  for (uint32_t rank = 0; rank < kWorkers; ++rank) target.machines[rank] = rank / on_each;
+  partition::Patterns patterns(divided.graph, known, target);
   partition::simplify_indices(divided.graph);
   if (random.chance(0.5)) partition::hoist_known_indices(divided.graph, patterns.values());
   partition::find_sparse_products(divided.graph, patterns);
@@ -44,11 +50,6 @@ void check_any_layout(const Program& program, const Truth& truth, Random& random
   std::vector<Split> splits;
   for (const partition::Site& site : sites.sites)
     splits.push_back(random_split(site.factors, site.pattern == nullptr, random));
-  partition::Target target{.machines = std::vector<uint32_t>(kWorkers),
-                           .between_machines = {.latency_us = random.among({0.01, 100.0})},
-                           .most_gathered_bytes = random.among<uint64_t>({0, UINT64_MAX})};
-  const uint32_t on_each = random.among({1U, 2U, kWorkers});
-  for (uint32_t rank = 0; rank < kWorkers; ++rank) target.machines[rank] = rank / on_each;
   partition::expand(divided.graph, partition::place_cuts(divided.graph, sites, splits), patterns, target);
   divided.graph = compact(divided.graph);
   coverage.note(Feature::long_sum_in_pieces, std::ranges::count(divided.graph.nodes, Op::partial_sum, &Node::op) > 0);
@@ -59,12 +60,20 @@ void check_any_layout(const Program& program, const Truth& truth, Random& random
     coverage.note(Feature::known_indices, node.op == Op::list_rows);
     coverage.note(Feature::terms_picked, node.op == Op::find_terms);
     coverage.note(Feature::edges_sorted, node.op == Op::sort_entries);
+    coverage.note(Feature::rows_in_rounds, node.op == Op::count_marks);
+    coverage.note(Feature::terms_dealt, node.op == Op::deal_terms);
     coverage.note(Feature::tally_in_pieces, node.op == Op::partial_tally);
     coverage.note(Feature::band, !node.operands.empty() &&
                                      band_of(node.op, node.attrs, divided.graph[node.operands[0]].type.shape.size()));
   }
 
-  const Truth found = *find_truth(divided, UINT64_MAX);
+  Truth found = *find_truth(divided, UINT64_MAX);
+  // Compacting numbers the rounds of exchanges among the other loops.
+  const std::vector<Loop>& loops = program.graph.loops;
+  for (auto& log : found.logs) {
+    for (LoopIteration& level : log.path)
+      level.loop = std::ranges::find(loops, divided.graph.loops[level.loop].name, &Loop::name) - loops.begin();
+  }
   const auto error_of = [](const Truth& run) { return run.fault ? run.fault->error : "none"; };
   expect(error_of(found) == error_of(truth), "pieces: the error is '{}', not '{}'", error_of(found), error_of(truth));
   expect(found.logs == truth.logs, "pieces: the logs differ");

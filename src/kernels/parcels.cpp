@@ -1,0 +1,371 @@
+// The parcels in which rows and terms travel where indices are computed: see graph/parcels.h. In a run that has failed
+// the operands may be anything, and the kernels still stay inside their arrays.
+#include "graph/parcels.h"
+
+#include <bit>
+#include <ranges>
+
+#include "kernels/families.h"
+#include "kernels/indices.h"
+#include "kernels/marks.h"
+
+namespace loomsplit::kernels {
+namespace {
+
+int64_t scalar_at(const void* data) { return *static_cast<const int64_t*>(data); }
+
+ByteView contents_of(const void* parcel, const Type& type) {
+  return used_part({bytes(parcel), static_cast<size_t>(type.bytes())}).substr(kParcelHeaderBytes);
+}
+
+class Packer {
+ public:
+  Packer(void* parcel, const Type& type)
+      : header_(static_cast<int64_t*>(parcel)),
+        at_(bytes(parcel) + kParcelHeaderBytes),
+        end_(bytes(parcel) + type.bytes()) {
+    *header_ = 0;
+  }
+
+  void append(const void* data, size_t size) {
+    if (size > static_cast<size_t>(end_ - at_)) return;
+    std::memcpy(at_, data, size);
+    at_ += size;
+  }
+  void append_distance(uint64_t distance) {
+    do {
+      const uint8_t low = (distance & 127) | (distance > 127 ? 128 : 0);
+      append(&low, 1);
+    } while ((distance >>= 7) > 0);
+  }
+  void close() { *header_ = at_ - bytes(header_ + 1); }
+
+ private:
+  int64_t* header_;
+  char *at_, *end_;
+};
+
+uint64_t take_distance(ByteView& contents) {
+  uint64_t distance = 0;
+  for (int shift = 0; !contents.empty() && shift < 64; shift += 7) {
+    const auto low = static_cast<uint8_t>(contents[0]);
+    contents.remove_prefix(1);
+    distance |= uint64_t{low & 127U} << shift;
+    if (low < 128) break;
+  }
+  return distance;
+}
+
+/// A short copy of a known size needs no call.
+KernelPtr with_row_bytes(int64_t row_bytes, auto make) {
+  if (row_bytes == 4) return make(std::integral_constant<size_t, 4>{});
+  if (row_bytes == 8) return make(std::integral_constant<size_t, 8>{});
+  if (row_bytes == 16) return make(std::integral_constant<size_t, 16>{});
+  return make(static_cast<size_t>(row_bytes));
+}
+
+template <class Index>
+KernelPtr make_first_stray(const Signature& signature) {
+  const int64_t least = signature.attrs[0], end = signature.attrs[1];
+  return kernel_from([=, count = signature.operands[0].elements()](void* result, Operands in, void*) {
+    const auto indices = indices_at<Index>(in[0], count);
+    const auto stray = std::ranges::find_if(indices, [=](int64_t index) { return index < least || index >= end; });
+    *static_cast<int64_t*>(result) = stray == indices.end() ? 0 : *stray;
+  });
+}
+
+// Rows.
+
+KernelPtr make_count_marks(const Signature& signature) {
+  return kernel_from([types = signature.operands](void* result, Operands in, void*) {
+    int64_t most = 0;
+    for (size_t operand = 0; operand < types.size(); ++operand) {
+      int64_t count = 0;
+      for (const uint64_t bits : indices_at<uint64_t>(in[operand], types[operand].elements())) count += count_of(bits);
+      most = std::max(most, count);
+    }
+    *static_cast<int64_t*>(result) = most;
+  });
+}
+
+KernelPtr make_pack_rows(const Signature& signature, auto row_bytes) {
+  const RowParcel form = RowParcel::of(signature);
+  const AroundAxis shape = around_axis(signature.operands[0].shape, form.axis);
+  return kernel_from([=, type = signature.result](void* result, Operands in, void*) {
+    Packer packer(result, type);
+    const int64_t end = form.first + shape.length;
+    int64_t skipped = scalar_at(in[2]), room = form.most, previous = 0;
+    for (int64_t word = form.first / 64; word * 64 < end && room > 0; ++word) {
+      uint64_t bits = static_cast<const uint64_t*>(in[1])[word - form.first / 64];
+      if (word == form.first / 64) bits &= -bit_of(form.first);
+      if (word == end / 64) bits &= bit_of(end) - 1;
+      if (skipped > 0 && skipped >= count_of(bits)) skipped -= count_of(std::exchange(bits, 0));
+      for (; bits != 0 && skipped > 0; --skipped) bits &= bits - 1;
+      for (; bits != 0 && room > 0; bits &= bits - 1, --room) {
+        const int64_t row = word * 64 + std::countr_zero(bits);
+        packer.append_distance(row - std::exchange(previous, row));
+        for (int64_t o = 0; o < shape.outer; ++o)
+          packer.append(bytes(in[0]) + (o * shape.length + row - form.first) * row_bytes, row_bytes);
+      }
+    }
+    packer.close();
+  });
+}
+
+KernelPtr make_unpack_rows(const Signature& signature, auto row_bytes) {
+  const AroundAxis shape = around_axis(signature.result.shape, axis_of(signature));
+  return kernel_from([=, types = signature.operands](void* result, Operands in, void*) {
+    if (result != in[0]) std::memcpy(result, in[0], types[0].bytes());
+    const std::span marks(static_cast<const Marks*>(in[1]), types[1].shape[0]);
+    const size_t whole_row = shape.outer * row_bytes;
+    for (size_t operand = 2; operand < types.size(); ++operand) {
+      ByteView contents = contents_of(in[operand], types[operand]);
+      for (uint64_t row = take_distance(contents); contents.size() >= whole_row && row / 64 < marks.size();
+           contents.remove_prefix(whole_row), row += take_distance(contents)) {
+        if ((marks[row / 64].bits & bit_of(row)) == 0) continue;
+        const uint64_t here = std::min<uint64_t>(marks[row / 64].count_before(row), shape.length - 1);
+        for (int64_t o = 0; o < shape.outer; ++o)
+          std::memcpy(bytes(result) + (o * shape.length + here) * row_bytes, &contents[o * row_bytes], row_bytes);
+      }
+    }
+  });
+}
+
+// Terms.
+
+class Cuts {
+ public:
+  Cuts(const void* data, const Type& type)
+      : cuts_(indices_at<int64_t>(data, type.elements())),
+        owners_a_place_(static_cast<double>(owners()) / static_cast<double>(cuts_.back())) {}
+
+  int64_t owners() const { return std::ssize(cuts_) - 1; }
+  int64_t operator[](int64_t owner) const { return cuts_[owner]; }
+  /// An index out of range has failed the run.
+  int64_t place_of(int64_t index) const {
+    return static_cast<int64_t>(std::min<uint64_t>(from_either_end(index, cuts_.back()), cuts_.back() - 1));
+  }
+  int64_t owner_of(int64_t place) const {
+    auto owner = static_cast<int64_t>(static_cast<double>(place) * owners_a_place_);
+    while (place < cuts_[owner]) --owner;
+    while (place >= cuts_[owner + 1]) ++owner;
+    return owner;
+  }
+
+ private:
+  std::span<const int64_t> cuts_;
+  double owners_a_place_;
+};
+
+/// Neighbours in a parcel.
+struct Terms {
+  const char* data = nullptr;
+  int64_t count = 0;
+  int64_t stride = 0;
+
+  static Terms in(const void* parcel, const Type& type, int64_t stride) {
+    const ByteView contents = contents_of(parcel, type);
+    return {contents.data(), std::ssize(contents) / stride, stride};
+  }
+  const char* operator[](int64_t index) const { return data + index * stride; }
+  TermLabel label(int64_t index) const {
+    TermLabel label;
+    std::memcpy(&label, (*this)[index], sizeof label);
+    return label;
+  }
+  Terms first(int64_t most) const { return {data, std::min(count, most), stride}; }
+  Terms between(int32_t TermLabel::*key, int64_t begin, int64_t end) const {
+    const auto all = std::views::iota(int64_t{0}, count);
+    const auto key_at = [&](int64_t index) { return label(index).*key; };
+    const auto from = std::ranges::lower_bound(all, begin, {}, key_at);
+    const auto to = std::ranges::lower_bound(from, all.end(), end, {}, key_at);
+    return {(*this)[static_cast<int64_t>(from - all.begin())], static_cast<int64_t>(to - from), stride};
+  }
+  Terms of(const Cuts& cuts, int64_t owner) const { return between(&TermLabel::place, cuts[owner], cuts[owner + 1]); }
+  void append_to(Packer& packer) const { packer.append(data, count * stride); }
+};
+
+template <class Index>
+KernelPtr make_count_terms(const Signature& signature) {
+  return kernel_from([types = signature.operands](void* result, Operands in, void*) {
+    const Cuts cuts(in[1], types[1]);
+    auto* const counts = static_cast<int64_t*>(result);
+    std::fill_n(counts, cuts.owners(), 0);
+    for (const int64_t index : indices_at<Index>(in[0], types[0].elements()))
+      ++counts[cuts.owner_of(cuts.place_of(index))];
+  });
+}
+
+/// Where the next term for an owner goes, and its turn.
+struct Cursor {
+  uint64_t position;
+  int64_t turn;
+};
+
+template <class Index>
+KernelPtr make_label_terms(const Signature& signature, auto row_bytes) {
+  return kernel_from([=, types = signature.operands](void* result, Operands in, void* workspace) {
+    const Cuts cuts(in[1], types[1]);
+    const uint64_t count = types[0].elements(), stride = sizeof(TermLabel) + row_bytes;
+    auto* const cursors = static_cast<Cursor*>(workspace);
+    for (uint64_t owner = 0, position = 0; owner < static_cast<uint64_t>(cuts.owners()); ++owner) {
+      cursors[owner] = {position, static_cast<const int64_t*>(in[4])[owner]};
+      position += static_cast<const uint64_t*>(in[3])[owner];
+    }
+    const char* term = bytes(in[2]);
+    for (const int64_t index : indices_at<Index>(in[0], count)) {
+      const int64_t place = cuts.place_of(index);
+      Cursor& cursor = cursors[cuts.owner_of(place)];
+      const TermLabel label{static_cast<int32_t>(cursor.turn++), static_cast<int32_t>(place)};
+      char* const out = bytes(result) + kParcelHeaderBytes + std::min(cursor.position++, count - 1) * stride;
+      std::memcpy(out, &label, sizeof label);
+      std::memcpy(out + sizeof label, std::exchange(term, term + row_bytes), row_bytes);
+    }
+    *static_cast<uint64_t*>(result) = count * stride;
+  });
+}
+
+KernelPtr make_deal_terms(const Signature& signature) {
+  return kernel_from([form = TermParcel::of(signature), signature](void* result, Operands in, void*) {
+    const Cuts cuts(in[0], signature.operands[0]);
+    const Terms all = Terms::in(in[1], signature.operands[1], form.term_bytes());
+    Packer packer(result, signature.result);
+    for (int64_t owner = 0; owner < cuts.owners(); ++owner) {
+      const Terms terms = all.of(cuts, owner);
+      if (owner == form.owner || terms.count <= form.direct) continue;
+      const int64_t phase = static_cast<uint32_t>(terms.label(form.direct).turn) % form.period;
+      for (int64_t i = form.direct + (form.phase + form.period - phase) % form.period; i < terms.count;
+           i += form.period)
+        packer.append(terms[i], terms.stride);
+    }
+    packer.close();
+  });
+}
+
+KernelPtr make_join_terms(const Signature& signature) {
+  return kernel_from([form = TermParcel::of(signature), signature](void* result, Operands in, void*) {
+    const Cuts cuts(in[0], signature.operands[0]);
+    Packer packer(result, signature.result);
+    for (int64_t owner = 0; owner < cuts.owners(); ++owner) {
+      for (size_t sender = 1; sender < signature.operands.size(); ++sender)
+        Terms::in(in[sender], signature.operands[sender], form.term_bytes()).of(cuts, owner).append_to(packer);
+    }
+    packer.close();
+  });
+}
+
+KernelPtr make_forward_terms(const Signature& signature) {
+  return kernel_from([form = TermParcel::of(signature), signature](void* result, Operands in, void*) {
+    const Cuts cuts(in[0], signature.operands[0]);
+    const auto terms_in = [&](size_t operand) {
+      return Terms::in(in[operand], signature.operands[operand], form.term_bytes()).of(cuts, form.owner);
+    };
+    const int64_t first = static_cast<uint32_t>(scalar_at(in[3]));
+    Packer packer(result, signature.result);
+    for (const Terms& terms : {terms_in(1).first(form.direct), terms_in(2)})
+      terms.between(&TermLabel::turn, first, first + form.period).append_to(packer);
+    packer.close();
+  });
+}
+
+/// The workspace has a round's terms and then their places, in their turns.
+struct RoundSpace {
+  explicit RoundSpace(const Signature& signature)
+      : form(TermRound::of(signature)),
+        rows(product(std::span(signature.result.shape).first(form.axes))),
+        row_bytes(signature.result.bytes() / rows),
+        term_bytes(parcel_words(form.turns * row_bytes) * 8) {}
+
+  TermRound form;
+  int64_t rows, row_bytes, term_bytes;
+};
+
+/// The scatter's own kernels, for batches of a few sizes, so that together they take any number of terms.
+std::vector<std::pair<int64_t, KernelPtr>> batched_scatters(const Signature& signature, Isa isa) {
+  const TermRound form = TermRound::of(signature);
+  std::vector<std::pair<int64_t, KernelPtr>> batches;
+  for (const int64_t count : {4096, 64, 1}) {
+    Type terms{signature.result.dtype, {count}};
+    terms.shape.insert(terms.shape.end(), signature.result.shape.begin() + form.axes, signature.result.shape.end());
+    const Signature batch{
+        form.scatter, {form.axes}, {signature.result, {DType::int32, {count}}, terms}, signature.result};
+    batches.emplace_back(count, make_kernel(batch, isa));
+  }
+  return batches;
+}
+
+KernelPtr make_apply_terms(const Signature& signature, Isa isa, auto row_bytes) {
+  return kernel_from([=, space = RoundSpace(signature), batches = batched_scatters(signature, isa),
+                      types = signature.operands](void* result, Operands in, void* workspace) {
+    if (result != in[0]) std::memcpy(result, in[0], types[0].bytes());
+    auto* const places = reinterpret_cast<uint32_t*>(bytes(workspace) + space.term_bytes);
+    const auto first = static_cast<uint32_t>(scalar_at(in[1]));
+    int64_t count = 0;
+    for (size_t sender = 2; sender < types.size(); ++sender) {
+      const Terms terms = Terms::in(in[sender], types[sender], sizeof(TermLabel) + row_bytes);
+      for (int64_t i = 0; i < terms.count; ++i) {
+        const TermLabel label = terms.label(i);
+        const uint32_t turn = std::min<uint32_t>(label.turn - first, space.form.turns - 1);
+        places[turn] = label.place - static_cast<uint32_t>(space.form.first);
+        std::memcpy(bytes(workspace) + turn * row_bytes, terms[i] + sizeof label, row_bytes);
+      }
+      count = std::min(count + terms.count, space.form.turns);
+    }
+    for (uint32_t& place : std::span(places, count)) place = std::min<uint32_t>(place, space.rows - 1);
+    for (int64_t done = 0; const auto& [batch, scatter] : batches) {
+      for (; done + batch <= count; done += batch) {
+        const std::array<const void*, 3> operands{result, places + done, bytes(workspace) + done * row_bytes};
+        scatter->run(result, operands.data(), nullptr);
+      }
+    }
+  });
+}
+
+int64_t row_bytes_of(const Type& table, int64_t axis) {
+  return around_axis(table.shape, axis).inner * size_of(table.dtype);
+}
+
+}  // namespace
+
+size_t parcels_workspace(const Signature& signature) {
+  if (signature.op == Op::label_terms) return signature.operands[1].elements() * sizeof(Cursor);
+  if (signature.op != Op::apply_terms) return 0;
+  const RoundSpace space(signature);
+  return space.term_bytes + space.form.turns * sizeof(uint32_t);
+}
+
+KernelPtr make_parcels(const Signature& signature, Isa isa) {
+  const Type& first = signature.operands[0];
+  switch (signature.op) {
+    case Op::first_stray:
+      return with_index_type(first, [&]<class Index>() { return make_first_stray<Index>(signature); });
+    case Op::count_marks:
+      return make_count_marks(signature);
+    case Op::pack_rows:
+      return with_row_bytes(row_bytes_of(first, RowParcel::of(signature).axis),
+                            [&](auto row_bytes) { return make_pack_rows(signature, row_bytes); });
+    case Op::unpack_rows:
+      return with_row_bytes(row_bytes_of(first, axis_of(signature)),
+                            [&](auto row_bytes) { return make_unpack_rows(signature, row_bytes); });
+    case Op::count_terms:
+      return with_index_type(first, [&]<class Index>() { return make_count_terms<Index>(signature); });
+    case Op::label_terms:
+      return with_index_type(first, [&]<class Index>() {
+        return with_row_bytes(TermParcel::of(signature).row_bytes,
+                              [&](auto row_bytes) { return make_label_terms<Index>(signature, row_bytes); });
+      });
+    case Op::deal_terms:
+      return make_deal_terms(signature);
+    case Op::join_terms:
+      return make_join_terms(signature);
+    case Op::forward_terms:
+      return make_forward_terms(signature);
+    case Op::apply_terms:
+      return with_row_bytes(RoundSpace(signature).row_bytes,
+                            [&](auto row_bytes) { return make_apply_terms(signature, isa, row_bytes); });
+    default:
+      no_kernel(signature.op);
+  }
+}
+
+}  // namespace loomsplit::kernels

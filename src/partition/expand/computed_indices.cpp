@@ -1,0 +1,319 @@
+#include "partition/expand/computed_indices.h"
+
+#include <algorithm>
+#include <map>
+
+#include "graph/parcels.h"
+#include "graph/scatter_form.h"
+#include "partition/expand/neutral.h"
+
+namespace loomsplit::partition {
+namespace {
+
+/// A part of an axis that isn't empty, and what its worker has made so far.
+struct Party {
+  Run run;
+  Rank rank = 0;
+  NodeId indices = 0;
+  NodeId value = 0;
+};
+
+std::vector<Party> parties_of(const Owners& owners) {
+  std::vector<Party> parties;
+  for (size_t part = 0; part < owners.size(); ++part) {
+    if (part_of(owners.cuts, part).size() > 0) parties.push_back({part_of(owners.cuts, part), owners[part]});
+  }
+  return parties;
+}
+
+int64_t longest_of(const std::vector<Party>& parties) {
+  return std::ranges::max(parties, {}, [](const Party& party) { return party.run.size(); }).run.size();
+}
+
+constexpr int64_t rounded_up(int64_t dividend, int64_t divisor) { return (dividend + divisor - 1) / divisor; }
+
+class Exchange : protected IndexedCell {
+ public:
+  Exchange(const IndexedCell& cell, RowLists& lists)
+      : IndexedCell(cell), lists_(lists), emitter_(pieces_.emitter()), target_(lists.target()) {}
+
+ protected:
+  /// A worker's rows or terms in one round: enough for indices that are spread evenly.
+  int64_t round_for(int64_t share, int64_t row_bytes) const {
+    return std::max(share + share / 4, exchanged_bytes(target_) / row_bytes);
+  }
+
+  /// Every check comes before any exchange, and in the order of the indices.
+  void fetch_and_check_indices(std::vector<Party>& parties) {
+    const int64_t size = pattern_.size;
+    for (Party& party : parties) {
+      party.indices = fetch(1, with(boxes_[1], index_axis_, party.run), party.rank);
+      const NodeId stray =
+          lists_.add(Op::first_stray, {party.indices}, {is_segments(node_.op) ? 0 : -size, size}, party.rank);
+      emitter_.add(Op::ravel_index, {stray}, index_check_attrs(size, node_.op), party.rank);
+    }
+  }
+
+  /// Replaces each party's value by `next(party, count_at)`, for counts that rise by `step` until they reach `end`.
+  /// There is no loop if there is no end.
+  void in_rounds(std::vector<Party>& parties, const std::vector<Party>& others, std::optional<NodeId> end, int64_t step,
+                 auto next) {
+    const NodeId zero = emitter_.integer(0);
+    if (!end) return next([&](Rank) { return zero; });
+    std::map<Rank, size_t> counters{{graph_[*end].rank, 0}};
+    for (const auto& some : {parties, others}) {
+      for (const Party& party : some) counters.emplace(party.rank, counters.size());
+    }
+    std::vector<Emitter::Carried> state(counters.size());
+    for (const auto& [rank, position] : counters) state[position] = {zero, rank};
+    for (const Party& party : parties) state.push_back({party.value, party.rank});
+
+    const std::vector<NodeId> params = emitter_.open_rounds(state, node_.op);
+    emitter_.open_body(emitter_.add(Op::less, {params[0], *end}, {}, state[0].rank));
+    for (size_t position = counters.size(); Party & party : parties) party.value = params[position++];
+    next([&](Rank rank) { return params[counters.at(rank)]; });
+    std::vector<NodeId> results;
+    for (size_t position = 0; position < counters.size(); ++position)
+      results.push_back(emitter_.add(Op::add, {params[position], emitter_.integer(step)}, {}, state[position].rank));
+    for (const Party& party : parties) results.push_back(party.value);
+    results = emitter_.close_rounds(results);
+    for (size_t position = counters.size(); Party & party : parties) party.value = results[position++];
+  }
+
+  RowLists& lists_;
+  Emitter& emitter_;
+  const Target& target_;
+};
+
+/// Readers mark the rows that they name, and owners answer with so many marked rows in each round.
+class Lookups : Exchange {
+ public:
+  using Exchange::Exchange;
+
+  Tiles run() && {
+    fetch_and_check_indices(readers_);
+    for (Party& owner : owners_) owner.value = fetch(0, with(boxes_[0], axis_, owner.run), owner.rank);
+    for (const Party& reader : readers_)
+      marks_.push_back(lists_.add(Op::mark_rows, {reader.indices}, {pattern_.size, 0, pattern_.size}, reader.rank));
+    make_requests();
+
+    const int64_t named = std::min(longest_of(readers_) * pattern_.width, pattern_.size);
+    const int64_t step = rounded_up(round_for(named, row_bytes_), std::ssize(owners_));
+    for (size_t reader = 0; reader < readers_.size(); ++reader) start_table(reader);
+    in_rounds(readers_, owners_, most_requested(step), step, [&](auto count_at) {
+      std::vector<Operands> answers(readers_.size());
+      for (const Request& request : requests_) {
+        const Party& owner = owners_[request.owner];
+        const NodeId parcel = pack(owner, request.bits, count_at(owner.rank), std::min(step, request.most));
+        for (const size_t reader : request.readers) answers[reader].push_back(parcel);
+      }
+      for (size_t reader = 0; reader < readers_.size(); ++reader) unpack(reader, answers[reader]);
+    });
+
+    Tiles tiles;
+    for (size_t index = 0; const Party& reader : readers_) {
+      const NodeId here = lists_.add(Op::renumber, {reader.indices, marks_[index++]}, {pattern_.size, 0}, reader.rank);
+      tiles.push_back({with(cell_.box, factor_, reader.run),
+                       emitter_.add(Op::pick, {reader.value, here}, node_.attrs, reader.rank)});
+    }
+    return tiles;
+  }
+
+ private:
+  struct Request {
+    size_t owner = 0;
+    std::vector<size_t> readers;
+    NodeId bits = 0;
+    int64_t most = 0;  ///< Rows.
+  };
+
+  static Run words_of(Run rows) { return {rows.begin / 64, rounded_up(rows.end, 64)}; }
+
+  int64_t rows_named_by(size_t reader) const {
+    return std::min(readers_[reader].run.size() * pattern_.width, pattern_.size);
+  }
+
+  NodeId bits_of(size_t reader, Run rows) {
+    const Run words = words_of(rows);
+    return lists_.add(Op::slice, {marks_[reader]}, slice_attrs(Box{{words.begin, 0}, {words.size(), 1}}),
+                      readers_[reader].rank);
+  }
+
+  void request(size_t owner, const std::vector<size_t>& readers, NodeId bits) {
+    int64_t most = 0;
+    for (const size_t reader : readers) most += rows_named_by(reader);
+    requests_.push_back({owner, readers, bits, std::min(most, owners_[owner].run.size())});
+  }
+
+  /// The readers of a machine ask another machine together, so that a row crosses the network once. Each of them joins
+  /// their marks for some of the owners.
+  void make_requests() {
+    std::map<uint32_t, std::vector<size_t>> machines;
+    for (size_t reader = 0; reader < readers_.size(); ++reader)
+      machines[target_.machines[readers_[reader].rank]].push_back(reader);
+    for (const auto& [machine, readers] : machines) {
+      for (size_t joiner = 0; joiner < readers.size(); ++joiner) {
+        const size_t first = owners_.size() * joiner / readers.size(),
+                     end = owners_.size() * (joiner + 1) / readers.size();
+        const Rank rank = readers_[readers[joiner]].rank;
+        for (size_t owner = first; owner < end; ++owner) {
+          const Party& asked = owners_[owner];
+          if (target_.machines[asked.rank] == machine) {
+            for (const size_t reader : readers) {
+              if (readers_[reader].rank != asked.rank) request(owner, {reader}, bits_of(reader, asked.run));
+            }
+            continue;
+          }
+          const Run all{owners_[first].run.begin, owners_[end - 1].run.end}, words = words_of(asked.run);
+          NodeId joined = bits_of(readers[0], all);
+          for (const size_t reader : std::span(readers).subspan(1))
+            joined = lists_.add(Op::bit_or, {joined, bits_of(reader, all)}, {}, rank);
+          const int64_t before = words_of(all).begin;
+          request(owner, readers, lists_.slice(joined, 0, {words.begin - before, words.end - before}, rank));
+        }
+      }
+    }
+  }
+
+  /// Nothing if one round is sure to do.
+  std::optional<NodeId> most_requested(int64_t step) {
+    if (std::ranges::all_of(requests_, [&](const Request& request) { return request.most <= step; })) return {};
+    std::map<size_t, Operands> by_owner;
+    for (const Request& request : requests_) by_owner[request.owner].push_back(request.bits);
+    Operands counts;
+    for (const auto& [owner, bits] : by_owner)
+      counts.push_back(lists_.add(Op::count_marks, bits, {}, owners_[owner].rank));
+    return lists_.add(Op::all_reduce, counts, all_reduce_attrs(Op::max), graph_[counts[0]].rank);
+  }
+
+  NodeId pack(const Party& owner, NodeId bits, NodeId skipped, int64_t most) {
+    const RowParcel form{static_cast<int64_t>(axis_), owner.run.begin, most};
+    return emitter_.add(Op::pack_rows, {owner.value, bits, skipped}, form.attrs(row_bytes_, owner.run.size()),
+                        owner.rank);
+  }
+
+  void unpack(size_t index, Operands parcels) {
+    Party& reader = readers_[index];
+    parcels.insert(parcels.begin(), {reader.value, marks_[index]});
+    reader.value = emitter_.add(Op::unpack_rows, std::move(parcels), node_.attrs, reader.rank);
+  }
+
+  /// With the rows that the reader has itself.
+  void start_table(size_t index) {
+    Party& reader = readers_[index];
+    const Shape shape = with(boxes_[0], axis_, {0, rows_named_by(index)}).size;
+    reader.value = neutral_array(emitter_, Op::add, {node_.type.dtype, shape}, reader.rank);
+    const auto own = std::ranges::find(owners_, reader.rank, &Party::rank);
+    if (own == owners_.end()) return;
+    unpack(index, {pack(*own, bits_of(index, own->run), emitter_.integer(0), std::min(own->run.size(), shape[axis_]))});
+  }
+
+  const size_t axis_ = axis_of(node_);
+  const int64_t row_bytes_ = with(boxes_[0], axis_, {0, 1}).elements() * size_of(node_.type.dtype);
+  std::vector<Party> readers_ = parties_of(peers_);
+  std::vector<Party> owners_ = parties_of(sharers_of(node_.operands[0], axis_, boxes_[0]));
+  std::vector<NodeId> marks_;  ///< Of each reader.
+  std::vector<Request> requests_;
+};
+
+/// From all senders' counts, each term learns its turn at its owner, and each round brings an owner its next turns.
+/// A sender with many terms for one owner first deals them out by their turns, so that all senders share each round.
+class Terms : Exchange {
+ public:
+  using Exchange::Exchange;
+
+  Tiles run() && {
+    fetch_and_check_indices(senders_);
+    const NodeId most = label_terms();
+    const std::vector<NodeId> dealt = deal_terms();
+    const int64_t places_a_row = pattern_.size / pattern_.rows();
+    for (Party& owner : owners_) owner.value = start(with(cell_.box, 0, owner.run), owner.rank);
+    in_rounds(
+        owners_, senders_, pattern_.entries() > turns_ ? std::optional(most) : std::nullopt, turns_,
+        [&](auto count_at) {
+          for (int64_t index = 0; Party & owner : owners_) {
+            Operands operands{owner.value, count_at(owner.rank)};
+            for (size_t from = 0; const Party& sender : senders_) {
+              const int64_t direct = sender.rank == owner.rank ? terms_of(sender) : std::min(direct_, terms_of(sender));
+              const TermParcel parcel{row_bytes_, index, direct, turns_};
+              operands.push_back(emitter_.add(
+                  Op::forward_terms, {cuts_, sender.value, dealt[from++], count_at(sender.rank)},
+                  parcel.attrs(std::min(turns_, direct + rounded_up(turns_, std::ssize(senders_)))), sender.rank));
+            }
+            const TermRound round{form_.scatter, static_cast<int64_t>(form_.axes), owner.run.begin * places_a_row,
+                                  turns_};
+            owner.value = emitter_.add(Op::apply_terms, operands, round.attrs(), owner.rank);
+            ++index;
+          }
+        });
+    Tiles tiles;
+    for (const Party& owner : owners_) tiles.push_back({with(cell_.box, 0, owner.run), owner.value});
+    return tiles;
+  }
+
+ private:
+  int64_t terms_of(const Party& sender) const { return sender.run.size() * pattern_.width; }
+
+  NodeId cuts_of_places() {
+    Cuts cuts = owners_of_places().cuts;
+    cuts.erase(std::ranges::unique(cuts).begin(), cuts.end());
+    return lists_.constant(cuts);
+  }
+
+  /// Gives the most terms that any owner gets.
+  NodeId label_terms() {
+    const Rank root = senders_[0].rank;
+    Operands counts;
+    for (const Party& sender : senders_)
+      counts.push_back(lists_.add(Op::count_terms, {sender.indices, cuts_}, {}, sender.rank));
+    const NodeId all = lists_.concatenate(counts, 0, root), through = lists_.add(Op::cumsum, {all}, {0}, root);
+    const NodeId before = lists_.add(Op::sub, {through, all}, {}, root);
+    for (int64_t index = 0; Party & sender : senders_) {
+      const NodeId terms = fetch(form_.terms, with(boxes_[form_.terms], index_axis_, sender.run), sender.rank);
+      const NodeId turns = lists_.slice(before, 0, {index, index + 1}, root);
+      sender.value = emitter_.add(Op::label_terms, {sender.indices, cuts_, terms, counts[index++], turns},
+                                  TermParcel{row_bytes_}.attrs(terms_of(sender)), sender.rank);
+    }
+    return lists_.add(Op::max, {through}, {0, 1}, root);
+  }
+
+  /// Gives what each sender is dealt.
+  std::vector<NodeId> deal_terms() {
+    const int64_t hands = std::ssize(senders_);
+    std::vector<NodeId> dealt;
+    for (int64_t hand = 0; hand < hands; ++hand) {
+      Operands operands{cuts_};
+      int64_t all = 0;
+      for (const Party& sender : senders_) {
+        const int64_t own = std::ranges::find(owners_, sender.rank, &Party::rank) - owners_.begin();
+        const int64_t spare = terms_of(sender) - direct_, most = std::min(spare, spare / hands + std::ssize(owners_));
+        if (spare <= 0) continue;
+        operands.push_back(emitter_.add(Op::deal_terms, {cuts_, sender.value},
+                                        TermParcel{row_bytes_, own, direct_, hands, hand}.attrs(most), sender.rank));
+        all += most;
+      }
+      dealt.push_back(emitter_.add(Op::join_terms, operands, TermParcel{row_bytes_}.attrs(all), senders_[hand].rank));
+    }
+    return dealt;
+  }
+
+  const ScatterForm form_{graph_, node_};
+  std::vector<Party> owners_ = parties_of(peers_);
+  std::vector<Party> senders_ = parties_of(sharers_of(node_.operands[form_.terms], index_axis_, boxes_[form_.terms]));
+  const NodeId cuts_ = cuts_of_places();
+  const int64_t row_bytes_ =
+      Type{node_.type.dtype, {cell_.box.size.begin() + form_.axes, cell_.box.size.end()}}.bytes();
+  /// Of a round.
+  const int64_t turns_ = std::min(
+      pattern_.entries(),
+      round_for(std::max(longest_of(senders_) * pattern_.width, pattern_.entries() / std::ssize(owners_)), row_bytes_));
+  const int64_t direct_ = rounded_up(turns_, std::ssize(senders_));
+};
+
+}  // namespace
+
+Tiles exchange_in_rounds(const IndexedCell& cell, RowLists& lists) {
+  return cell.pattern().kind == Pattern::Kind::lookups ? Lookups(cell, lists).run() : Terms(cell, lists).run();
+}
+
+}  // namespace loomsplit::partition

@@ -8,6 +8,9 @@
 
 namespace loomsplit::partition {
 
+/// The fewest that a cluster of several machines has. More machines than this load no sooner.
+constexpr uint32_t kStorageNodes = 3;
+
 /// What takes most of an iteration. The numbers are stored.
 enum class Limit : uint8_t {
   arithmetic,
@@ -25,15 +28,16 @@ struct Prediction {
   std::string loop;      ///< The one with the most work. If the graph has none, the whole run is its one iteration.
   double iteration = 0;  ///< Of that loop.
   Limit limit = Limit::arithmetic;
-  double set_up = 0;  ///< Starting, loading inputs and storing outputs.
+  double set_up = 0;  ///< Starting, and storing outputs.
   double executing = 0;
   double busiest = 0;         ///< How much of `executing` the busiest core is occupied for.
   double work = 0;            ///< Of all cores together, without their messages.
   double hops = 0;            ///< For a plan on one machine: the latencies that it would wait for if it were on two.
   uint32_t workers = 1;       ///< That have any work.
   uint64_t memory_bytes = 0;  ///< On the worker that needs most.
+  double loading = 0;  ///< On workers that hold none of the inputs yet. It isn't stored with a run.
 
-  double total() const { return set_up + executing; }
+  double total() const { return set_up + loading + executing; }
   void serialize(auto& archive) {
     archive(loop, iteration, limit, set_up, executing, busiest, work, hops, workers, memory_bytes);
   }

@@ -24,6 +24,8 @@ constexpr std::chrono::milliseconds kHeartbeatPeriod{500};
 constexpr std::chrono::milliseconds kSilenceTimeout{3000};
 /// A worker that has had no scheduler for this long drops its attempts.
 constexpr std::chrono::seconds kOrphanTimeout{30};
+/// By a worker that has room for them, for later runs.
+constexpr std::chrono::minutes kInputsKeptFor{10};
 
 /// A larger logged value travels in pieces, so that heartbeats and other attempts' messages pass between them.
 constexpr size_t kLogPieceBytes = 256 << 10;

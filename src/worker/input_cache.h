@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "protocol/common.h"
 #include "store/blob.h"
 
 namespace loomsplit::worker {
@@ -24,7 +25,7 @@ class InputCache {
 
   /// Up to `kLastingBytes` stay for as long as there is room. Anything more goes once it has been idle for `kKeepFor`.
   static constexpr uint64_t kLastingBytes = 64 << 20;
-  static constexpr Duration kKeepFor = std::chrono::minutes(10);
+  static constexpr Duration kKeepFor = protocol::kInputsKeptFor;
   /// Charged for each entry, so that tiny ones can't pile up.
   static constexpr uint64_t kOverheadBytes = 512;
 

@@ -223,13 +223,14 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement) {
   const Forecast* forecast = run.forecast(cluster_, widest);
   if (forecast == nullptr) return not_ready();
 
-  const Demand demand = best_offer(context_, run, *forecast, placement).demand;
+  const Offer offer = best_offer(context_, run, *forecast, placement);
+  const Demand& demand = offer.demand;
   if (!run.restarting() && uint64_t{context_.slots.held(user)} + demand.width > allowed) {
     return wait(fmt::format("its user may use at most {} workers at once", allowed));
   }
   if (placement.large_enough(demand) < demand.width) return settle_too_large(run, demand, wanted, placement);
   Lane lane = run.restarting() ? Lane::restart : Lane::normal;
-  std::vector<Worker*> workers = placement.choose(demand, lane);
+  std::vector<Worker*> workers = placement.choose(demand, lane, offer.holders);
   if (workers.empty() && may_go_express(run, demand)) workers = placement.choose(demand, lane = Lane::express);
   if (workers.empty()) {
     const Shortage shortage = placement.shortage(demand, run.restarting() ? Lane::restart : Lane::normal);

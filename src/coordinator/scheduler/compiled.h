@@ -117,6 +117,7 @@ struct CompiledPlan {
   void serialize(auto& archive) {
     auto& [a, b, c, d, e, f, g, h, i, j, k] = *this;
     archive(a, b, c, d, e, f, g, h, i, j, k);
+    archive(placement.chosen.prediction.loading);
   }
 };
 

@@ -5,6 +5,7 @@
 #include "coordinator/policy.h"
 #include "coordinator/scheduler/counted_chunks.h"
 #include "coordinator/scheduler/fair_queue.h"
+#include "coordinator/scheduler/holdings.h"
 #include "coordinator/scheduler/pace.h"
 #include "coordinator/scheduler/plan_cache.h"
 #include "coordinator/scheduler/registry.h"
@@ -104,6 +105,7 @@ struct Context {
   PlanCache plans;
   /// By user and graph, as of the latest lap. Its size counts the chunks too.
   LruCache<std::pair<std::string, std::vector<store::ChunkRef>>, Corrections> experience{20'000};
+  Holdings holdings;
   Counters counters;
   /// By user, as of the last pass over the store in this term, with the values that runs have saved since.
   std::map<std::string, uint64_t> stored_bytes;

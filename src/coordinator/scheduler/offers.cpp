@@ -42,10 +42,14 @@ Offer best_offer(Context& context, const Run& run, const Forecast& forecast, Pla
         (sharers / placement.usual_width() + std::min(waiting / workers, kMostWaitingAWorker)) * width * time.busiest;
     const double slowdown = width > placement.quick() ? placement.slowdown() : 1;
     const double correction = run.correction(time, width, machines) * slowdown;
-    offers.push_back({demand, &candidate, correction * time.iteration * crowding(time, crowd), crowd, slowdown});
+    std::vector<Worker*> holders = context.holdings.holders(run.holdings_key(), width, context.pool, context.now());
+    if (!placement.are_as_good_as_any(holders, machines, crowd)) holders.clear();
+    const double loading = holders.empty() ? context.holdings.share_of_loading(run.holdings_key()) * time.loading : 0;
+    offers.push_back(
+        {demand, &candidate, correction * time.iteration * crowding(time, crowd), crowd, slowdown, std::move(holders)});
     // What it measured beside a slow machine says little against the same placement without that one.
     const bool is_much_narrower = 2 * width <= run.width_when_slowed();
-    costs.push_back(fits && !is_much_narrower ? correction * (time.total() + sharers * time.busiest + harm)
+    costs.push_back(fits && !is_much_narrower ? time.set_up + loading + correction * (time.executing + sharers * time.busiest + harm)
                                               : std::numeric_limits<double>::infinity());
   }
   return offers[partition::cheapest(costs)];

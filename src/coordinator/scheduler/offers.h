@@ -11,6 +11,7 @@ struct Offer {
   double iteration = 0;  ///< In seconds, beside the other runs, and corrected by what the run has measured.
   size_t sharers = 0;
   double slowdown = 1;  ///< By the slow machines that it can't do without.
+  std::vector<Worker*> holders;  ///< Workers that hold the run's inputs, if they are as good as any others.
 };
 
 /// How many times longer it takes on workers that have so many other runs.

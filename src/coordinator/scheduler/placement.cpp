@@ -194,7 +194,21 @@ std::optional<std::vector<RunId>> Placement::in_the_way(const Worker& worker, ui
   return going;
 }
 
-std::vector<Worker*> Placement::choose(const Demand& demand, Lane lane) {
+bool Placement::are_as_good_as_any(const Workers& workers, uint32_t machines, size_t crowd) const {
+  std::set<std::string_view> names;
+  for (const Worker* worker : workers) {
+    if (worker->slowdown > 1 || worker->load() > crowd || std::ranges::count(usable_, worker) == 0) return false;
+    names.insert(worker->hello.machine);
+  }
+  return names.size() <= machines;
+}
+
+std::vector<Worker*> Placement::choose(const Demand& demand, Lane lane, const Workers& preferred) {
+  const auto is_roomy = [&](const Worker* worker) { return has_room(*worker, demand.bytes, lane); };
+  if (!preferred.empty() && std::ranges::all_of(preferred, is_roomy)) {
+    crowds_.clear();
+    return preferred;
+  }
   const auto refused = refused_.find({lane, demand.one_machine});
   if (refused != refused_.end() && demand.width >= refused->second.width && demand.bytes >= refused->second.bytes) {
     return {};
@@ -203,8 +217,7 @@ std::vector<Worker*> Placement::choose(const Demand& demand, Lane lane) {
   size_t most_with_room = 0;
   for (const Workers& group : groups(demand)) {
     Workers with_room;
-    std::ranges::copy_if(group, std::back_inserter(with_room),
-                         [&](const Worker* worker) { return has_room(*worker, demand.bytes, lane); });
+    std::ranges::copy_if(group, std::back_inserter(with_room), is_roomy);
     most_with_room = std::max(most_with_room, with_room.size());
     if (crowd_among(with_room, demand.width, burden) < crowd_among(best, demand.width, burden)) {
       best = std::move(with_room);

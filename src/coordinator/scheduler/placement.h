@@ -40,11 +40,14 @@ class Placement {
   size_t large_enough(const Demand& demand) const;
   /// How many runs the busiest worker has, of the least busy that would do. It leaves slots and memory aside.
   size_t crowd(const Demand& demand, std::optional<RunId> apart_from = {});
+  /// Whether they are usable and quick, are on no more machines than that, and have no more than a `crowd` of runs.
+  bool are_as_good_as_any(const std::vector<Worker*>& workers, uint32_t machines, size_t crowd) const;
   /// The mean of the runs that had workers when the pass began, or 1.
   double usual_width() const { return usual_width_; }
 
   /// In rank order, or none if too few have room. The least busy come first; among equals, the fewest machines.
-  std::vector<Worker*> choose(const Demand& demand, Lane lane);
+  /// But it is the `preferred` workers, if there are some and they have room.
+  std::vector<Worker*> choose(const Demand& demand, Lane lane, const std::vector<Worker*>& preferred = {});
   /// Once that has given none.
   Shortage shortage(const Demand& demand, Lane lane);
 

@@ -130,6 +130,7 @@ void Run::fetch_graph() {
     if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "reading the graph");
     most_workers_ = std::get<SurveyPtr>(result)->most_workers;
     source_ = Source::of(*detail_->get().submission, *std::get<SurveyPtr>(result));
+    holdings_key_ = Holdings::key_of(*detail_->get().submission);
     recall_experience();
   };
   context_.plans.survey(detail_->get().submission->graph, errand(), in_this_phase(keep));
@@ -203,6 +204,7 @@ void Run::close_attempt() {
   detail.report = attempt_report();
   detail.report.activity.computing = attempt().computing_overall();
   detail.layout = attempt().plan().layout;
+  context_.holdings.note(holdings_key_, crew(), context_.now());
   checkpoints_->end_attempt();
   context_.host.discard(std::move(in<phase::Attempting>()->attempt));
   context_.admission_due = true;

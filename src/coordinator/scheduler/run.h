@@ -36,6 +36,7 @@ class Run {
   /// Once that has given a number: the run's candidates among the first `width` of `cluster`, or null while they are
   /// being compiled.
   const Forecast* forecast(const std::shared_ptr<const partition::Target>& cluster, uint32_t width);
+  const Holdings::Key& holdings_key() const { return holdings_key_; }
   const Forecast* last_forecast() const { return forecast_.get(); }
   /// What a plan for that many workers was found to need on each, or 0.
   uint64_t needed_bytes(uint32_t width) const { return known_needs_.contains(width) ? known_needs_.at(width) : 0; }
@@ -222,7 +223,8 @@ class Run {
   std::shared_ptr<DetailKeeper> detail_;
   std::shared_ptr<CheckpointKeeper> checkpoints_;  ///< Set with `detail_`.
   std::optional<uint32_t> most_workers_;
-  Source source_;  ///< Set with `most_workers_`.
+  Source source_;  ///< Set with `most_workers_`, as is the next.
+  Holdings::Key holdings_key_;
   ForecastPtr forecast_;
   std::pair<std::shared_ptr<const partition::Target>, uint32_t> forecast_for_;
 

@@ -19,6 +19,8 @@ constexpr double kDoubt = 1.5;
 
 bool spans_machines(const Candidate& candidate) { return candidate.target.machine_count() > 1; }
 
+double links_to_store(const Candidate& candidate) { return std::min(candidate.target.machine_count(), kStorageNodes); }
+
 uint32_t cores_of(const Target& target) {
   uint32_t cores = 0;
   for (uint32_t machine = 0; machine < target.machine_count(); ++machine) {
@@ -129,6 +131,7 @@ void CandidateSearch::estimate_the_rest() {
     if (candidate.compiled) wider = &candidate;
     if (candidate.compiled || wider == nullptr || spans_machines(candidate) != spans_machines(*wider)) continue;
     candidate.prediction = narrow(*wider, candidate.target);
+    candidate.prediction.loading *= links_to_store(*wider) / links_to_store(candidate);
     if (!wider->fits()) candidate.prediction.memory_bytes = wider->prediction.memory_bytes;
   }
   const Candidate& filled = candidates_[first_round_.front()];
@@ -143,6 +146,7 @@ void CandidateSearch::estimate_the_rest() {
       const double hop = 1e-6 * candidate.target.between_machines.latency_us;
       candidate.prediction =
           estimate(filled.prediction, candidate.target, (1 - kHopsSaved) * filled.prediction.hops * hop);
+      candidate.prediction.loading /= links_to_store(candidate);
     }
   }
 }

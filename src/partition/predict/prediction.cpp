@@ -16,10 +16,6 @@ constexpr double kStartingARun = 5e6;
 constexpr double kStartingAWorker = 1e5;
 constexpr double kHopsToConnect = 8;
 constexpr double kLoadingAByte = 1;
-/// Of runs, those whose inputs their workers don't still hold from an earlier one.
-constexpr double kColdShare = 0.5;
-/// The fewest that a cluster of several machines has.
-constexpr double kStorageNodes = 3;
 
 /// Inputs come in before the first iteration, and outputs leave after the last.
 double transfer_nanoseconds(const plan::Plan& plan, const Target& target,
@@ -46,7 +42,6 @@ double transfer_nanoseconds(const plan::Plan& plan, const Target& target,
 double set_up_nanoseconds(const plan::Plan& plan, const Target& target) {
   const double connecting = target.machine_count() > 1 ? kHopsToConnect * 1000 * target.between_machines.latency_us : 0;
   return kStartingARun + kStartingAWorker * static_cast<double>(plan.workers.size()) + connecting +
-         kColdShare * transfer_nanoseconds(plan, target, &plan::WorkerPlan::inputs) +
          transfer_nanoseconds(plan, target, &plan::WorkerPlan::outputs);
 }
 
@@ -113,6 +108,7 @@ Prediction predict(const plan::Plan& plan, const Target& target) {
                         .executing = kSecondsANanosecond * root.instance(),
                         .busiest = kSecondsANanosecond * std::ranges::max(root.loads, {}, &Load::total).total(),
                         .workers = std::max<uint32_t>(1, std::ranges::count_if(plan.workers, has_work))};
+  prediction.loading = kSecondsANanosecond * transfer_nanoseconds(plan, target, &plan::WorkerPlan::inputs);
   if (target.machine_count() == 1 && prediction.workers > 1) prediction.hops = count_hops(plan, index);
   for (const plan::WorkerPlan& worker : plan.workers) {
     prediction.memory_bytes = std::max(prediction.memory_bytes, worker.memory.total());

@@ -145,6 +145,38 @@ TEST_F(DistantMachines, ALightRunGetsTheQuickestMachine) {
   EXPECT_THAT(crew_of({.devices = 12, .work_us = 100}), ElementsAre(8, 9, 10, 11));
 }
 
+TEST_F(DistantMachines, ARunReturnsToTheWorkersThatHoldItsInputsWhileTheyDo) {
+  const RunId other = world.submit({.devices = 4, .user = "bob"});
+  const auto crew_of_next = [&] {
+    const RunId run = world.submit({.devices = 4, .loading = 100});
+    const std::vector<size_t> crew = world.crew(run);
+    world.finish(run);
+    return crew;
+  };
+  const std::vector<size_t> first_choice = world.crew(other), holders = crew_of_next();
+  ASSERT_NE(holders, first_choice);
+  world.finish(other);
+  EXPECT_EQ(crew_of_next(), holders);
+  world.pass(11min);
+  EXPECT_EQ(crew_of_next(), first_choice);
+}
+
+TEST_F(DistantMachines, LoadingCountsOnlyForWorkersThatLackTheInputs) {
+  Job job{.devices = 64, .work_us = 2000, .loading = 1e4};
+  const auto width_of_next = [&] {
+    const RunId run = world.submit(job);
+    const size_t width = world.crew(run).size();
+    world.finish(run);
+    return width;
+  };
+  EXPECT_GT(width_of_next(), 4);
+  EXPECT_GT(width_of_next(), 4);
+  job.options.workers = 4;
+  EXPECT_EQ(width_of_next(), 4);
+  job.options.workers.reset();
+  EXPECT_EQ(width_of_next(), 4);
+}
+
 TEST(Placement, LightRunsDontPileUpOnTheOnlyLargeMachineWhileOthersAreIdle) {
   World world(12, {}, /*per_machine=*/2);
   for (size_t worker = 0; worker < 4; ++worker) {

@@ -25,7 +25,8 @@ partition::PlacementOption fake_option(const Job& job, const partition::Target& 
            .work = work,
            .hops = 2e6,
            .workers = width,
-           .memory_bytes = job.bytes / width}};
+           .memory_bytes = job.bytes / width,
+.loading = job.loading / target.machine_count()}};
 }
 
 }  // namespace
@@ -153,7 +154,8 @@ Request World::submission(const Job& job) {
   RunOptions options = job.options;
   if (!job.work_us && !options.workers) options.workers = partition::kMaxWorkers;
   jobs_[graph.chunks[0].digest] = job;
-  const Submission submission{graph, {{"x", {.blob = blob_of("input")}}}, options, job.key};
+  const Type type = job.loading > 0 ? Type{DType::float64, {1 << 20}} : Type{};
+  const Submission submission{graph, {{"x", {type, blob_of("input")}}}, options, job.key};
   return {{job.user}, call::Submit{{make_new_run(submission)}}};
 }
 

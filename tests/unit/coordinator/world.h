@@ -33,6 +33,7 @@ struct Job {
   std::string user = "ann";
   RunOptions options;
   std::string key;
+  double loading = 0;  ///< In seconds on one machine, for a large input. More machines share that.
 };
 
 struct FakeWorker {

@@ -2,13 +2,19 @@
 
 #include <algorithm>
 #include <ranges>
+#include <span>
+#include <utility>
 #include <vector>
 
 namespace loomsplit::coordinator::compiler {
 namespace {
 
 constexpr std::pair<Lane, size_t> kTrialSlots[] = {{Lane::proven, 2}, {Lane::newest, 2}, {Lane::smallest, 1}};
-constexpr uint32_t kMostTimesGivingWay = 3;
+/// While all of a lane's jobs have taken longer than this, they may all be hung.
+constexpr Duration kLongJob = std::chrono::seconds(2);
+
+/// Nothing tells which of two is hung. So one goes on until it has had twice the other's time, and little is thrown away.
+bool has_had_its_turn(Duration own, Duration others) { return own > 2 * std::max(others, kTrialTime); }
 
 }  // namespace
 
@@ -24,6 +30,7 @@ void Turns::remove(Id id) {
   if (running_.erase(id) > 0 && job.lane != Lane::reading)
     verdicts_.insert(job.graph, std::make_shared<Verdict>(Verdict::quick), 1);
   if (std::ranges::count(jobs_ | std::views::values, user, &Job::user) == 0) users_.remove(user);
+  if (job.is_heavy && std::ranges::none_of(jobs_ | std::views::values, &Job::is_heavy)) heavy_time_.clear();
 }
 
 void Turns::put_back(Id id) {
@@ -33,7 +40,9 @@ void Turns::put_back(Id id) {
 
 void Turns::measure(Id id, Duration spent, uint64_t resident_bytes) {
   Job& job = jobs_.at(id);
-  job.spent = spent;
+  const Duration more = spent - std::exchange(job.spent, spent);
+  job.served += more;
+  if (job.is_heavy) heavy_time_[job.user] += more;
   job.resident_bytes = resident_bytes;
   if (spent <= kTrialTime || verdict_on(job) == Verdict::slow) return;
   verdicts_.erase(job.graph);
@@ -93,6 +102,9 @@ std::optional<Turns::Id> Turns::start_one() {
 std::optional<Turns::Id> Turns::stop_one() {
   if (const std::optional<Id> id = relieve_memory()) return id;
   if (const std::optional<Id> id = rotate_heavy_jobs()) return id;
+  for (const Lane lane : {Lane::reading, Lane::compiling, Lane::restarting}) {
+    if (const std::optional<Id> id = unblock(lane)) return id;
+  }
   for (const auto& [id, job] : running_) {
     const auto* trial = std::ranges::find(kTrialSlots, *job->running_in, &std::pair<Lane, size_t>::first);
     if (trial == std::end(kTrialSlots) || verdict_on(*job) != Verdict::slow) continue;
@@ -107,42 +119,60 @@ std::optional<Turns::Id> Turns::stop_one() {
   return std::nullopt;
 }
 
+std::pair<Duration, Duration> Turns::compare(const Job& left, const Job& right) const {
+  if (left.user == right.user) return {left.served, right.served};
+  return {heavy_time_.at(left.user), heavy_time_.at(right.user)};
+}
+
 std::optional<Turns::Id> Turns::next_heavy() const {
   std::optional<Id> next;
   for (const auto& [id, job] : jobs_) {
-    if (job.is_heavy && !job.running_in && (!next || job.spent < jobs_.at(*next).spent)) next = id;
+    if (!job.is_heavy || job.running_in) continue;
+    if (!next || std::apply(std::less{}, compare(job, jobs_.at(*next)))) next = id;
   }
   return next;
 }
 
-/// Nothing tells which of two is hung. So each turn is twice as long as the other's last, and little is thrown away.
 std::optional<Turns::Id> Turns::rotate_heavy_jobs() {
   const auto running = std::ranges::find_if(running_, [](const auto& entry) { return entry.second->is_heavy; });
   const std::optional<Id> next = running == running_.end() ? std::nullopt : next_heavy();
   if (!next) return std::nullopt;
   const auto [id, job] = *running;
-  if (job->times_given_way >= kMostTimesGivingWay ||
-      job->spent <= 2 * std::max<Duration>(jobs_.at(*next).spent, kTrialTime))
-    return std::nullopt;
-  ++job->times_given_way;
+  const auto [own, others] = compare(*job, jobs_.at(*next));
+  if (!has_had_its_turn(own, others)) return std::nullopt;
   put_back(id);
   return id;
 }
 
-/// Of the two largest, the one that has run for longer is likelier to be hung, so it gives way. It does
-/// so only a few times, or a stream of others could keep it from ever ending.
+/// Only the youngest of a lane's jobs gives way, so a long queue of slow graphs wastes one slot at most.
+std::optional<Turns::Id> Turns::unblock(Lane lane) {
+  if (running(lane) < slots_) return std::nullopt;
+  std::optional<Id> youngest, next;
+  for (const auto& [id, job] : jobs_) {
+    if (job.running_in == lane && (!youngest || job.spent < jobs_.at(*youngest).spent)) youngest = id;
+    const bool is_shut_out = job.lane == lane && !job.running_in && !job.is_heavy && running(lane, &job.user) == 0;
+    if (is_shut_out && (!next || job.served < jobs_.at(*next).served)) next = id;
+  }
+  if (!next || !has_had_its_turn(jobs_.at(*youngest).served, std::max(jobs_.at(*next).served, kLongJob / 2)))
+    return std::nullopt;
+  users_.splice(users_.begin(), users_, std::ranges::find(users_, jobs_.at(*next).user));
+  put_back(*youngest);
+  return youngest;
+}
+
+void Turns::mark_heavy(Job& job) {
+  if (!std::exchange(job.is_heavy, true)) heavy_time_[job.user] += job.served;
+}
+
+/// Of the two largest, the one that has had more time is likelier to be hung, so it gives way.
 std::optional<Turns::Id> Turns::relieve_memory() {
   std::vector<std::pair<Id, Job*>> largest(running_.begin(), running_.end());
   uint64_t total = 0;
   for (const auto& [id, job] : largest) total += job->resident_bytes;
   if (total <= memory_bytes_ || largest.size() < 2) return std::nullopt;
   std::ranges::sort(largest, std::greater{}, [](const auto& entry) { return entry.second->resident_bytes; });
-  largest.resize(2);
-  for (const auto& [id, job] : largest) job->is_heavy = true;
-  const auto [id, job] = std::ranges::max(largest, {}, [](const auto& entry) {
-    return std::pair(entry.second->times_given_way < kMostTimesGivingWay, entry.second->spent);
-  });
-  ++job->times_given_way;
+  for (const auto& [id, job] : std::span(largest).first(2)) mark_heavy(*job);
+  const Id id = largest[std::apply(std::less{}, compare(*largest[0].second, *largest[1].second)) ? 1 : 0].first;
   put_back(id);
   return id;
 }

@@ -57,8 +57,8 @@ class Turns {
     uint64_t bytes = 0;
     std::optional<Lane> running_in;
     bool is_heavy = false;  ///< It has met a shortage of memory. Such jobs run one at a time.
-    uint32_t times_given_way = 0;
-    Duration spent{};
+    Duration spent{};  ///< In this turn.
+    Duration served{};  ///< In all its turns.
     uint64_t resident_bytes = 0;
   };
 
@@ -68,15 +68,20 @@ class Turns {
   std::optional<Id> next_trial(Lane lane) const;
   size_t running(Lane lane, const std::string* user = nullptr) const;
   bool has_slot(const Job& job) const;
-  /// Of the heavy jobs that wait, the one whose last turn was shortest.
+  /// What each has had. Heavy jobs of two users count by user, so that a stream of them can't keep another from ending.
+  std::pair<Duration, Duration> compare(const Job& left, const Job& right) const;
+  /// Of the heavy jobs that wait, the one that has had least.
   std::optional<Id> next_heavy() const;
   std::optional<Id> relieve_memory();
   std::optional<Id> rotate_heavy_jobs();
+  std::optional<Id> unblock(Lane lane);
+  void mark_heavy(Job& job);
 
   const size_t slots_;
   const uint64_t memory_bytes_;
   std::map<Id, Job> jobs_;
   std::map<Id, Job*> running_;
+  std::map<std::string, Duration> heavy_time_;  ///< By user, since there was last no heavy job.
   mutable LruCache<store::Digest, Verdict> verdicts_{10'000};  ///< By graph.
   std::list<std::string> users_;  ///< Those who have jobs. The last to be served is at the back.
 };

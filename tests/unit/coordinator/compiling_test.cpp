@@ -70,14 +70,41 @@ TEST(CompilerTurns, RunJobsThatDontFitTogetherOneAfterAnother) {
   turns.remove(2);
   EXPECT_THAT(start_all(turns), ElementsAre(3));
 
-  for (const Turns::Id newcomer : {4, 5, 6}) {
-    add(turns, newcomer, "ann");
+  // However often it has given way, it does so for a user who has had less.
+  const auto who_gives_way = [&](Turns::Id newcomer, const std::string& user, Duration spent) {
+    add(turns, newcomer, user);
     start_all(turns);
-    turns.measure(3, 9s, 550);
-    turns.measure(newcomer, 1s, 500);
-    EXPECT_EQ(turns.stop_one(), newcomer < 6 ? 3 : 6);
+    turns.measure(3, 1s, 550);
+    turns.measure(newcomer, spent, 500);
+    const std::optional<Turns::Id> stopped = turns.stop_one();
     turns.remove(newcomer);
-  }
+    return stopped;
+  };
+  for (Turns::Id newcomer = 4; newcomer < 10; ++newcomer) EXPECT_EQ(who_gives_way(newcomer, std::to_string(newcomer), 1s), 3);
+  // But one user's stream doesn't keep it from ending.
+  EXPECT_EQ(who_gives_way(10, "ann", 10s), 3);
+  EXPECT_EQ(who_gives_way(11, "ann", 10s), 11);
+}
+
+TEST(CompilerTurns, LetASlowGraphThroughWhenHungOnesFillTheSlots) {
+  Turns turns(4, 1000);
+  for (const char* user : {"1", "2", "3", "4", "5", "ann"}) prove_slow(turns, user);
+  for (const Turns::Id id : {1, 2, 3, 4, 5}) add(turns, id, std::to_string(id));
+  ASSERT_THAT(start_all(turns), ElementsAre(1, 2, 3, 4));
+  for (const Turns::Id id : {1, 2, 3}) turns.measure(id, 60s, 0);
+  turns.measure(4, 1s, 0);
+  EXPECT_EQ(turns.stop_one(), std::nullopt);
+  turns.measure(4, 3s, 0);
+  EXPECT_EQ(turns.stop_one(), 4);
+  EXPECT_THAT(start_all(turns), ElementsAre(5));
+  turns.measure(5, 5s, 0);
+  EXPECT_EQ(turns.stop_one(), std::nullopt);
+
+  add(turns, 6, "ann");
+  EXPECT_EQ(turns.stop_one(), 5);
+  EXPECT_THAT(start_all(turns), ElementsAre(6));
+  turns.measure(6, 5s, 0);
+  EXPECT_EQ(turns.stop_one(), std::nullopt);
 }
 
 TEST(CompilerTurns, LetAJobThatGaveWayPassOneThatThenHangs) {
@@ -94,14 +121,19 @@ TEST(CompilerTurns, LetAJobThatGaveWayPassOneThatThenHangs) {
   EXPECT_EQ(turns.stop_one(), 2);
   EXPECT_THAT(start_all(turns), ElementsAre(1));
 
-  // If both are merely slow, one of them soon keeps its turn.
+  // If both are merely slow, the turns grow quickly.
   Turns::Id running = 1;
   int swaps = 0;
-  for (Duration spent = 2s; turns.measure(running, spent, 600), turns.stop_one(); spent *= 3) {
+  for (Duration spent = 2s; spent < 100s; spent *= 3) {
+    turns.measure(running, spent, 600);
+    if (!turns.stop_one()) continue;
     running = 3 - running;
     ASSERT_THAT(start_all(turns), ElementsAre(running));
-    ASSERT_LE(++swaps, 4);
+    ++swaps;
   }
+  EXPECT_EQ(swaps, 4);
+  turns.measure(running, 100s, 600);
+  EXPECT_EQ(turns.stop_one(), std::nullopt);
 }
 
 TEST(Compiling, StopsOnceEveryRunThatWantsThePlanIsCancelled) {

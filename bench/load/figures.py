@@ -39,5 +39,6 @@ class Figures:
         runs = len(played.accepted)
         self.say(
             f"{name}: {runs} runs in {played.seconds:.1f} s ({runs / played.seconds:.2f}/s), "
-            f"{refused} refused, {played.restarted} restarted, {len(problems)} lost or wrong"
+            f"{refused} refused, {played.restarted} restarted, {len(problems)} lost or wrong",
+            *(f"  {problem:.300}" for problem in problems[:3]),
         )

@@ -75,7 +75,7 @@ Identity Users::authenticate(const net::HttpHeaders& headers) const {
   if (hash == admin_token_hash_) return {{std::string(kFirstAdmin), true}, std::string(kFirstAdmin)};
   const Instant asked = Clock::now();
   if (const auto known = trusted_.find(hash); known && asked < known->second) return known->first;
-  const auto entry = etcd_.get(token_key(hash));
+  const auto entry = tokens_.get(token_key(hash));
   if (!entry) fail(ErrorKind::denied, "the token is wrong, or has been revoked");
   Identity identity = identity_in(entry->value);
   trusted_.add(hash, {identity, asked + kTrustedFor});

@@ -7,7 +7,7 @@
 #include "api/recent.h"
 #include "coordinator/run_service.h"
 #include "net/http.h"
-#include "state/etcd.h"
+#include "state/shared_reads.h"
 
 namespace loomsplit::api {
 
@@ -51,6 +51,7 @@ class Users {
   state::Etcd& etcd_;
   coordinator::RunService& runs_;
   const std::string admin_token_hash_;
+  mutable state::SharedReads tokens_{etcd_};
   mutable Recent<std::string, std::pair<Identity, Instant>> trusted_;  ///< By hash, and until when.
 };
 

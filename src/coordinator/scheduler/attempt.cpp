@@ -182,6 +182,7 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
   member.withholds_chunks = pulse.withholds_chunks;
   member.stats = pulse.stats;
   member.effort.update(pulse.effort);
+  member.worker->seats.at(id_.run).computing = member.effort.recent_share();
 }
 
 void Attempt::add_part(plan::Rank rank, protocol::CheckpointPart part) {

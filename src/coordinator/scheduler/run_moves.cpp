@@ -23,12 +23,16 @@ Duration Run::stint() const {
 
 double Run::hindrance() const {
   size_t seats = 1;
-  double slowdown = 1;
+  double slowdown = 1, left = 1;
   for (const Worker* worker : crew()) {
+    double others = 0;
+    for (const auto& [run, seat] : worker->seats) others += run == id_ ? 0 : seat.computing;
+    left = std::min(left, 1 - others);
     seats = std::max(seats, worker->seats.size());
     slowdown = std::max(slowdown, worker->slowdown);
   }
-  return crowding(placement().prediction, seats - 1) * slowdown;
+  // Most seats are those of short runs, or of runs that wait for the network, which take little of the worker.
+  return slowdown / std::max(1 / crowding(placement().prediction, seats - 1), left);
 }
 
 void Run::recall_experience() {

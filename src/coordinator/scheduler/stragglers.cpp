@@ -9,6 +9,8 @@ namespace {
 constexpr double kSlowed = 1.4;
 /// A figure that is this many times that of the other machines stands out.
 constexpr double kStandsOut = 1.8;
+/// Runs that share a machine's caches and memory can double each other's computing.
+constexpr double kStandsOutAmongOthers = 2.5;
 /// With this share of its time spent computing, a machine that stands out is what the run waits for.
 constexpr double kFlatOut = 0.75;
 /// Of the time that a run has lost, a machine must compute for this share to be blamed for its processors.
@@ -59,8 +61,8 @@ std::optional<StragglerWatch::Verdict> StragglerWatch::suspect(const Figures& fi
   return verdict;
 }
 
-std::optional<StragglerWatch::Verdict> StragglerWatch::judge(const std::vector<Worker*>& crew, const Lap& lap,
-                                                             double slowed, bool uneven) {
+std::optional<StragglerWatch::Verdict> StragglerWatch::suspect_alone(const std::vector<Worker*>& crew, const Lap& lap,
+                                                                     double slowed, bool uneven) {
   Figures figures;
   std::map<std::string, Worker*> firsts;
   for (size_t rank = 0; rank < crew.size(); ++rank) {
@@ -81,6 +83,40 @@ std::optional<StragglerWatch::Verdict> StragglerWatch::judge(const std::vector<W
     if (has_just_slowed || (verdict && machine == verdict->machine)) worker->probing.wanted = true;
   }
 
+  return verdict;
+}
+
+/// Other runs slow a run down and fill its links, so neither says anything of a machine. It can still stand out by
+/// its time for the same work, unless it has more runs than the others.
+std::optional<StragglerWatch::Verdict> StragglerWatch::suspect_among_others(const std::vector<Worker*>& crew,
+                                                                            const Lap& lap) {
+  Figures figures;
+  std::map<std::string, size_t> seats;
+  for (size_t rank = 0; rank < crew.size(); ++rank) {
+    const std::string& machine = crew[rank]->hello.machine;
+    figures[machine][computing] = std::max(figures[machine][computing], lap.computing[rank]);
+    seats[machine] = std::max(seats[machine], crew[rank]->seats.size());
+  }
+  for (const auto& [machine, ratios] : relative(figures)) {
+    const size_t own = seats.at(machine);
+    const bool is_busier =
+        2 * std::ranges::count_if(seats, [&](const auto& other) { return other.second < own; }) >= std::ssize(seats);
+    const bool is_flat_out = figures.at(machine)[computing] * static_cast<double>(own) >= kFlatOut;
+    if (ratios[computing] >= kStandsOutAmongOthers && is_flat_out && !is_busier)
+      return Verdict{machine, ratios[computing]};
+  }
+  return std::nullopt;
+}
+
+std::optional<StragglerWatch::Verdict> StragglerWatch::judge(const std::vector<Worker*>& crew, const Lap& lap,
+                                                             double slowed, bool uneven) {
+  const auto shared = std::ranges::count_if(crew, [](const Worker* worker) { return worker->seats.size() > 1; });
+  std::optional<Verdict> verdict;
+  if (2 * shared < std::ssize(crew)) {
+    verdict = suspect_alone(crew, lap, slowed, uneven);
+  } else if (!uneven) {
+    verdict = suspect_among_others(crew, lap);
+  }
   // One lap in which noise hides it doesn't clear a suspect.
   const uint32_t laps = verdict ? suspicion_[verdict->machine] + 1 : 0;
   for (auto& [machine, count] : suspicion_) count -= std::min(count, 1U);

@@ -27,6 +27,9 @@ class StragglerWatch {
   static Figures relative(const Figures& figures);
   std::optional<Verdict> suspect(const Figures& figures, double slowed, bool uneven) const;
 
+  static std::optional<Verdict> suspect_among_others(const std::vector<Worker*>& crew, const Lap& lap);
+  std::optional<Verdict> suspect_alone(const std::vector<Worker*>& crew, const Lap& lap, double slowed, bool uneven);
+
   Figures at_best_;  ///< Relative, in the best lap.
   std::map<std::string, uint32_t>
       suspicion_;  ///< The laps in which a machine was suspected, less those in which it wasn't.

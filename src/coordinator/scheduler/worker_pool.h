@@ -23,6 +23,7 @@ struct Seat {
   uint64_t bytes = 0;
   bool express = false;
   uint64_t held_back_bytes = 0;  ///< Reserved for a run that was ahead of this one.
+  double computing = 0;          ///< Its share of the worker's recent time.
 };
 
 /// An attempt that has ended, and that its worker has yet to let go of.

@@ -398,6 +398,20 @@ TEST_F(Moves, ARunTakesASlowMachineIfItLacksTheMemoryWithout) {
   EXPECT_THAT(world.crew(world.submit(job)), SizeIs(8));
 }
 
+TEST_F(Moves, AmongOtherRunsOnlyProcessorsAreBlamed) {
+  for (std::vector<double>* fault : {&slowdown, &link}) {
+    World& world = start(8);
+    Job wide = heavy(8, "bob");
+    wide.options.workers = 8;
+    world.submit(wide);
+    const RunId run = world.submit(heavy(8));
+    work(10s);
+    (*fault)[3] = 3;
+    work(15s);
+    EXPECT_EQ(std::ranges::count(world.crew(run), 3), fault == &link ? 1 : 0);
+  }
+}
+
 TEST_F(Moves, NoiseMovesNothing) {
   World& world = start(8);
   const RunId run = world.submit(heavy(8));

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "state/membership.h"
+#include "state/shared_reads.h"
 #include "unit/state/etcd_server.h"
 
 namespace loomsplit::state {
@@ -31,6 +32,21 @@ TEST_F(EtcdTest, KeepsAnyBytes) {
   EXPECT_EQ(entry.modified, revision);
   EXPECT_EQ(etcd.count(KeyRange::with_prefix(key)), 1);
   EXPECT_EQ(etcd.count(KeyRange::with_prefix("")), 1);
+}
+
+TEST_F(EtcdTest, SharedReadsGiveEachItsOwnKeyAndNeverAnOldValue) {
+  SharedReads reads(etcd);
+  std::vector<std::jthread> threads;
+  for (int thread = 0; thread < 16; ++thread) {
+    threads.emplace_back([&, key = std::to_string(thread)] {
+      EXPECT_FALSE(reads.get(key));
+      for (int round = 0; round < 10; ++round) {
+        const Bytes value = key + std::to_string(round);
+        etcd.put(key, value);
+        EXPECT_EQ(reads.get(key).value_or(Entry{}).value, value);
+      }
+    });
+  }
 }
 
 TEST_F(EtcdTest, TransactionTakesOneBranch) {

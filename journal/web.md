@@ -46,7 +46,40 @@ report, which every status call copies, and stored only when an attempt ends.
 ## Plots
 
 The page reads the same log pages as the other clients, and keeps each pixel's extremes when it draws. 500,000 values took
-7.9 s to appear in full, and a single spike among them shows. A run's log is bounded, so I built no thinning in the server.
+7.9 s to appear in full, and a single spike among them shows.
+
+### Past the end of the log
+
+A scalar in one loop is charged 112 bytes, so a residual filled the 64 MiB after 599,186 values, 20 s into a solve. The plot
+stopped there, and its headline passed that value off as the last.
+
+| Option | Why, or why not |
+| --- | --- |
+| Segments stored by columns | Not built. At about 10 bytes a value the same solve would stop after four minutes, and the page would have to read 6 million values. |
+| Thinning the log itself | Not built. A log is a prefix of the interpreter's, and readers' positions never change. |
+| A summary of each name from its first value | Not built. Plots would load at once, but each save of each run that logs would grow by 100 KiB a name. |
+| Samples of what the log drops | Chosen. Runs below the bound pay nothing, and a run of any length keeps about 1 MiB more. |
+
+My first version thinned only in the scheduler, and passed its test. A screenshot of 1.2 million iterations ended at 638,755: workers stop
+sending once they hear that the log is full, and the test's run was over before they had heard. Sending everything again would
+hold a fast loop to the scheduler's pace for ever, so workers thin too (`worker/log_thinner.h`).
+
+Samples wait for the workers' frontiers as logged values do, or a value computed from the zeros after a failure could be shown as the last. While
+they wait they are thinned too, since a loop that runs beside an earlier one can log without bound. Workers don't keep
+values for a new scheduler once the log is full, so a failover can leave a gap among the samples. That is why the headline
+names its iteration.
+
+## Loops' counts
+
+Counts came only with heartbeats, so a run that failed within half a second showed 0. Once an operation has failed, a worker now sends them
+with its frontier, which the run waits for anyway. Workers count from the start of their attempt. An outermost loop's
+total is its iteration number, but a checkpoint doesn't hold the totals of the loops inside it, so after a resume those are lower bounds.
+After a failure they are upper bounds, since a worker goes on to the end of its slice: 3,192 for a true 3,033.
+
+## Telling runs apart
+
+A succeeded run's inputs are collected, and reading them for each row would take a call to the store. So the API writes the small ones, which
+come inside the submission, as up to 160 bytes of text in the run's record. The scheduler can search that.
 
 Looking at screenshots found what the browser tests hadn't: a constant value got an axis of 13-digit labels, cut off at the
 left, and a run on one worker got an empty matrix.

@@ -2,6 +2,9 @@
 
 const TOKEN_KEY = "loomsplit-token";
 const PATIENCE_MS = 35_000;
+/** A coordinator that is at work answers for its health within 2 s. */
+const HEALTH_PATIENCE_MS = 4000;
+export const NO_ANSWER = 0;
 const STALE_LEASE = 412;
 const MOST_LEASES = 8;
 
@@ -19,16 +22,17 @@ export const token = {
   forget: () => sessionStorage.removeItem(TOKEN_KEY),
 };
 
-async function request(method, path, signal, extraHeaders) {
-  const headers = { "Content-Type": "application/json", ...extraHeaders };
+/** `patienceMs` may be null, for a download of any length. */
+async function request(method, path, signal, { headers: extra, patienceMs = PATIENCE_MS, asBlob = false } = {}) {
+  const headers = { "Content-Type": "application/json", ...extra };
   if (token.get()) headers.Authorization = `Bearer ${token.get()}`;
+  if (patienceMs) signal = AbortSignal.any([signal, AbortSignal.timeout(patienceMs)]);
   let response, body;
   try {
-    signal = AbortSignal.any([signal, AbortSignal.timeout(PATIENCE_MS)]);
     response = await fetch(`v1/${path}`, { method, headers, signal, redirect: "error" });
-    body = await response.json();
+    body = await (asBlob && response.ok ? response.blob() : response.json());
   } catch {
-    throw new ApiError(0, "the coordinator doesn't answer");
+    throw new ApiError(NO_ANSWER, "the coordinator doesn't answer");
   }
   if (!response.ok) throw new ApiError(response.status, body.error.message, response.headers.get("Loomsplit-Lease"));
   return body;
@@ -52,9 +56,9 @@ async function change(path, signal) {
   };
   for (let tries = 1; ; ++tries) {
     try {
-      return await request("POST", path, signal, headers);
+      return await request("POST", path, signal, { headers });
     } catch (error) {
-      if (error.status === 0 || error.status >= 500) givenUp.add(headers);
+      if (error.status === NO_ANSWER || error.status >= 500) givenUp.add(headers);
       if (error.status !== STALE_LEASE || tries === MOST_LEASES) throw error;
       headers["Loomsplit-Lease"] = error.lease;
     }
@@ -70,6 +74,8 @@ export class Session {
 
   get = (path) => read(path, this.signal);
   post = (path) => change(path, this.signal);
+  download = (path) => request("GET", path, this.signal, { patienceMs: null, asBlob: true });
+  health = () => request("GET", "health", this.signal, { patienceMs: HEALTH_PATIENCE_MS });
 
   /** Repeats `step` while the tab is in view, until it returns false or the API refuses it for good. */
   async poll(periodMs, step) {
@@ -84,7 +90,7 @@ export class Session {
       } catch (error) {
         if (this.signal.aborted) return;
         if (!(error instanceof ApiError)) throw error;
-        error.passing = error.status === 0 || error.status === 429 || error.status >= 500;
+        error.passing = error.status === NO_ANSWER || error.status === 429 || error.status >= 500;
         this.onTrouble(step, error);
         if (!error.passing) return;
         await pause(2000);

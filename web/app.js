@@ -1,6 +1,6 @@
 // Chooses the view from the address, and handles signing in and trouble.
 
-import { Session, token } from "./api.js";
+import { NO_ANSWER, Session, token } from "./api.js";
 import { count, sentence } from "./format.js";
 import { showOverview } from "./overview.js";
 import { showRun } from "./run.js";
@@ -24,7 +24,8 @@ function watchTrouble() {
   return (source, error) => {
     if (error?.status === 401) return askForToken(error);
     if (error) errors.set(source, error);
-    else errors.delete(source);
+    // Any answer shows that the coordinator is back, and the other requests may take long to be repeated.
+    else for (const [key, { status }] of errors) if (key === source || status === NO_ANSWER) errors.delete(key);
     const [first] = errors.values();
     byId("trouble").hidden = !first;
     byId("trouble").textContent = first ? sentence(first.message) + (first.passing ? " Trying again…" : "") : "";
@@ -39,8 +40,8 @@ function open() {
   session.onTrouble(null, null);
   byId("sign-in").hidden = true;
   byId("sign-out").hidden = !token.get();
-  session.poll(5000, async () => {
-    const { workers, scheduler } = await session.get("health");
+  session.poll(2000, async () => {
+    const { workers, scheduler } = await session.health();
     byId("health").textContent = `${count(workers, "worker")} · scheduled by ${scheduler}`;
   });
   const run = location.hash.match(/^#\/runs\/(\d+)$/)?.[1];

@@ -17,6 +17,8 @@ export function bytes(amount) {
 }
 
 export function duration(seconds) {
+  if (seconds > 0 && seconds < 1e-3) return `${number(1e6 * seconds, 3)} µs`;
+  if (seconds > 0 && seconds < 0.1) return `${number(1000 * seconds, 2)} ms`;
   if (seconds < 1) return `${Math.round(1000 * seconds)} ms`;
   if (seconds < 60) return `${seconds.toFixed(1)} s`;
   if (seconds < 3600) return `${Math.floor(seconds / 60)} min ${Math.floor(seconds % 60)} s`;
@@ -28,6 +30,8 @@ export function date(secondsSince1970) {
   const today = moment.toDateString() === new Date().toDateString();
   return moment.toLocaleString(undefined, { timeStyle: "medium", dateStyle: today ? undefined : "medium" });
 }
+
+export const inputsText = (run) => run.small_inputs.map(({ name, value }) => `${name}=${value}`).join(" ");
 
 /** Such as "time 2 › newton 0 › cg 118". */
 export const position = (path) => path.map(({ loop, iteration }) => `${loop} ${whole(iteration)}`).join(" › ");

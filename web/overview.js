@@ -1,36 +1,19 @@
 // The first view: the queue, the runs and the workers.
 
-import { badge, card, empty, h, stat, table, update } from "./dom.js";
-import { bytes, count, date, duration, sentence, whole } from "./format.js";
+import { card, empty, h, stat, table, update } from "./dom.js";
+import { bytes, count, sentence, whole } from "./format.js";
+import { runLink, runsCard } from "./run_list.js";
 
-const PAGE = 25;
 const MOST_LISTED = 1000;
-const STATES = ["queued", "running", "succeeded", "failed", "cancelled"];
 const WORKER_STATES = ["busy", "idle", "draining", "drained", "lost"];
-
-const link = (run) => h("a", { href: `#/runs/${run.id}` }, `Run ${run.id}`);
 
 function queueTable({ runs, total }) {
   if (!total) return empty("No run is waiting.");
-  const rows = runs.map((run) => [run.queue.place, link(run), run.user, run.priority, sentence(run.queue.reason)]);
+  const rows = runs.map((run) => [run.queue.place, runLink(run), run.user, run.priority, sentence(run.queue.reason)]);
   return [
     table(["Place", "Run", "User", "Priority", "Why it waits"], rows),
     total > runs.length && empty(`And ${whole(total - runs.length)} more behind these.`),
   ];
-}
-
-function runTable(runs) {
-  if (!runs.length) return empty("There are no runs to show.");
-  const rows = runs.map((run) => [
-    link(run),
-    h("span", { title: run.error ?? "" }, badge(run.state)),
-    run.user,
-    run.workers || "–",
-    run.attempts > 1 ? run.attempts - 1 : "–",
-    date(run.submitted_at),
-    run.ended_at === null ? "–" : duration(Math.max(0, run.ended_at - run.submitted_at)),
-  ]);
-  return table(["Run", "State", "User", "Workers", "Restarts", "Submitted", "Took"], rows);
 }
 
 function machine(host, workers) {
@@ -53,30 +36,8 @@ function workerTiles(workers) {
   ];
 }
 
-function runsCard(session) {
-  const body = h("div");
-  let limit = PAGE;
-  let latest = 0;
-  const refresh = async () => {
-    const mine = ++latest;
-    const page = await session.get(`runs?limit=${limit}${filter.value && `&state=${filter.value}`}`);
-    if (mine !== latest) return;
-    update(body, runTable(page.runs));
-    more.hidden = page.next === null || limit === MOST_LISTED;
-  };
-  const show = (wanted) => {
-    limit = Math.min(wanted, MOST_LISTED);
-    session.poll(0, () => refresh().then(() => false));
-  };
-  const options = [h("option", { value: "" }, "All states"), STATES.map((state) => h("option", state))];
-  const filter = h("select", { "aria-label": "State", change: () => show(PAGE) }, options);
-  const more = h("button", { hidden: "", click: () => show(4 * limit) }, "Show more");
-  session.poll(1000, refresh);
-  return card("runs", ["Runs", filter], body, more);
-}
-
 export function showOverview(session) {
-  const [stats, queueBody, workersBody] = [h("div.stats"), h("div"), h("div")];
+  const [stats, queueBody, workersBody] = [h("div.stats"), h("div"), h("div.scroll")];
   session.poll(1000, async () => {
     const paths = ["queue", "workers", `runs?state=running&limit=${MOST_LISTED}`];
     const [queue, { workers }, running] = await Promise.all(paths.map(session.get));
@@ -91,6 +52,5 @@ export function showOverview(session) {
     update(queueBody, queueTable(queue));
     update(workersBody, workerTiles(workers));
   });
-  const left = h("div.column", card("queue", "Queue", queueBody), runsCard(session));
-  return [stats, h("div.columns", left, h("div.column", card("workers", "Workers", workersBody)))];
+  return [stats, h("div.columns", card("queue", "Queue", queueBody), card("workers", "Workers", workersBody)), runsCard(session)];
 }

@@ -18,8 +18,15 @@ function ticks(low, high, wanted, least = 0) {
   return Array.from({ length: Math.floor(high / step) - first + 1 }, (_, i) => (first + i) * step);
 }
 
+const isSameInstance = (a, b) => a.every((step, i) => i === a.length - 1 || step.iteration === b[i].iteration);
+
 export class Plot {
   #paths = [];
+  /** Where each point lies: at its iteration, after those of the loop's earlier instances. */
+  #places = [];
+  /** The points that are from the log. Any others are samples of what it dropped. */
+  #logged = 0;
+  #dropped = 0;
   #range = { low: Infinity, high: -Infinity, lowestPositive: Infinity };
   #chosenLog = null;
   #lines;
@@ -28,16 +35,39 @@ export class Plot {
   #toggle = h("button.small", { title: "Logarithmic scale", click: () => this.#choose(!this.#isLog) }, "log");
   #drawing;
 
-  constructor(signal, name, lineNames) {
+  constructor(signal, name, path, lineNames) {
     this.#lines = lineNames.map((label) => ({ label, values: [] }));
     this.#drawing = drawing(signal, `Plot of ${name}`, (context, view) => this.#draw(context, view));
     const key = (label, i) => label && h("span", h("i.tile", { style: `background: var(--line-${i})` }), label);
+    const axis = path.length > 0 && h("span.axis", `Iterations of ${path.at(-1).loop}${path.length > 1 ? ", end to end" : ""}`);
     const caption = h("figcaption", h("strong", name), this.#latest, this.#size, this.#toggle);
-    this.element = h("figure", caption, this.#drawing.element, h("div.legend", lineNames.map(key)));
+    this.element = h("figure", caption, this.#drawing.element, h("div.legend", axis, lineNames.map(key)));
   }
 
   add(path, values) {
+    const [before, from] = [this.#paths.at(-1), this.#places.at(-1) ?? -1];
+    const iteration = path.at(-1)?.iteration ?? 0;
+    const goesOn = before?.length > 0 && isSameInstance(path, before);
+    this.#push(path, from + iteration - (goesOn ? before.at(-1).iteration : -1), values);
+    this.#logged++;
+  }
+
+  /** Of an inner loop, the instances in between are unknown, so values are taken to come as often as in the log. */
+  addSample(path, values, index) {
+    const end = this.#places[this.#logged - 1] ?? -1;
+    const spacing = this.#logged > 0 ? (end + 1) / this.#logged : 1;
+    this.#push(path, path.length === 1 ? path[0].iteration : end + spacing * (index + 1), values);
+    this.#dropped = index + 1;
+  }
+
+  dropSamples() {
+    for (const list of [this.#paths, this.#places, ...this.#lines.map((line) => line.values)]) list.length = this.#logged;
+    this.#dropped = 0;
+  }
+
+  #push(path, place, values) {
     this.#paths.push(path);
+    this.#places.push(place);
     values.forEach((value, i) => {
       this.#lines[i].values.push(value);
       if (!Number.isFinite(value)) return;
@@ -47,9 +77,16 @@ export class Plot {
     });
   }
 
-  refresh() {
-    this.#latest.textContent = this.#lines.length === 1 ? number(this.#lines[0].values.at(-1)) : "";
-    this.#size.textContent = count(this.#paths.length, "value");
+  /** The last point is shown as the latest value only if `isCurrent`. */
+  refresh(isCurrent) {
+    const at = position(this.#paths.at(-1) ?? []);
+    const hasLatest = isCurrent && this.#lines.length === 1 && this.#paths.length > 0;
+    this.#latest.textContent = hasLatest ? number(this.#lines[0].values.at(-1)) + (at && ` at ${at}`) : "";
+    this.#size.textContent = count(this.#logged + this.#dropped, "value");
+    this.#rescale();
+  }
+
+  #rescale() {
     this.#toggle.setAttribute("aria-pressed", this.#isLog);
     this.#toggle.hidden = this.#range.high <= 0;
     this.#drawing.redraw();
@@ -57,7 +94,7 @@ export class Plot {
 
   #choose(isLog) {
     this.#chosenLog = isLog;
-    this.refresh();
+    this.#rescale();
   }
 
   get #isLog() {
@@ -93,8 +130,10 @@ export class Plot {
     const { scale, low, high, marks } = this.#axis();
     const left = Math.max(MARGIN.left, ...marks.map(({ label }) => context.measureText(label).width + 9));
     const [across, down] = [width - left - MARGIN.right, height - MARGIN.top - MARGIN.bottom];
-    const last = Math.max(1, this.#paths.length - 1);
-    const x = (index) => left + (across * index) / last;
+    const places = this.#places;
+    const last = Math.max(1, places.at(-1) ?? 0);
+    const xAt = (place) => left + (across * place) / last;
+    const x = (index) => xAt(places[index]);
     const y = (scaled) => MARGIN.top + down * ((high / 2 - scaled / 2) / (high / 2 - low / 2));
 
     for (const { at, label } of marks) {
@@ -103,32 +142,41 @@ export class Plot {
       context.fillStyle = color("muted");
       write(context, label, left - 8, y(at), "right");
     }
-    for (const tick of ticks(0, last, across / 60, 1)) write(context, whole(tick), x(tick), height - 8, "center");
+    const labelWidth = context.measureText(whole(last)).width;
+    for (const tick of ticks(0, last, across / Math.max(60, labelWidth + 24), 1)) {
+      write(context, whole(tick), Math.min(xAt(tick), width - labelWidth / 2), height - 8, "center");
+    }
+    if (this.#dropped > 0) for (let at = 0; at < down; at += 8) context.fillRect(Math.round(x(this.#logged)), MARGIN.top + at, 1, 4);
     this.#lines.forEach(({ values }, i) => {
       context.strokeStyle = color(`line-${i}`);
       strokeLine(context, values, x, (value) => y(scale(value)));
     });
 
-    if (!pointer) return null;
-    const index = Math.max(0, Math.min(this.#paths.length - 1, Math.round(((pointer.x - left) / across) * last)));
+    if (!pointer || !places.length) return null;
+    const index = nearest(places, ((pointer.x - left) / across) * last);
     context.fillRect(Math.round(x(index)), MARGIN.top, 1, down);
     const readings = this.#lines.map(({ label, values }) => `${label} ${number(values[index], 7)}`.trim());
     return [position(this.#paths[index]), ...readings].filter(Boolean).join("\n");
   }
 }
 
+function nearest(places, wanted) {
+  const after = places.findIndex((place) => place > wanted);
+  if (after <= 0) return after === 0 ? 0 : places.length - 1;
+  return wanted - places[after - 1] < places[after] - wanted ? after - 1 : after;
+}
+
 /** Draws only the extremes of the values that share a pixel, so a spike stays visible among a million. NaN is a gap. */
 function strokeLine(context, values, x, y) {
-  const stride = Math.max(1, Math.floor(1 / (x(1) - x(0))));
   context.lineWidth = 1.5;
   context.lineJoin = context.lineCap = "round";
   context.beginPath();
   let isJoined = false;
-  for (let first = 0; first < values.length; first += stride) {
-    let [least, most] = [first, first];
-    for (let i = first + 1; i < Math.min(first + stride, values.length); i++) {
-      if (values[i] < values[least] || Number.isNaN(values[least])) least = i;
-      if (values[i] > values[most] || Number.isNaN(values[most])) most = i;
+  for (let next = 0; next < values.length; ) {
+    let [least, most] = [next, next];
+    for (const edge = x(next) + 1; next < values.length && x(next) < edge; next++) {
+      if (values[next] < values[least] || Number.isNaN(values[least])) least = next;
+      if (values[next] > values[most] || Number.isNaN(values[most])) most = next;
     }
     for (const i of [Math.min(least, most), Math.max(least, most)]) {
       const height = y(values[i]);

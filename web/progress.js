@@ -1,7 +1,7 @@
-// How a run is going: its loops, its workers' effort, and its checkpoints and restarts.
+// How a run is going: its loops, and its workers' effort.
 
 import { empty, h, table } from "./dom.js";
-import { bytes, date, percent, position, sentence, whole } from "./format.js";
+import { percent, whole } from "./format.js";
 
 const RATE_SECONDS = 4;
 
@@ -24,6 +24,23 @@ function bar({ iteration, iterations, instances }) {
   return h("span.bar", { title }, h("i", { style: `width: ${percent(Math.min(1, iteration / usual))}` }));
 }
 
+const hasFailedForGood = (status) => status.state === "failed" && !status.resumable;
+
+function innerMark(status) {
+  if (status.resumed_from.length > 0) return hasFailedForGood(status) ? "≈ " : "≥ ";
+  return hasFailedForGood(status) ? "≤ " : "";
+}
+
+/** The cells for iterations and instances. Workers count from the start of their attempt, and only `iteration` doesn't. */
+function totals(status, loop, { iteration, iterations, instances }) {
+  if (loop.depth > 0) return [iterations, instances].map((amount) => innerMark(status) + whole(amount));
+  // Counts come with heartbeats, so a checkpoint can be ahead of them.
+  const points = [...status.resumed_from, ...status.checkpoints.filter(({ attempt }) => attempt === status.attempts)];
+  const passed = points.map((point) => point.path[0] ?? point).filter((step) => step.loop === loop.name);
+  const reached = Math.max(iteration, ...passed.map((step) => step.iteration));
+  return [whole(reached), reached > 0 || instances > 0 ? "1" : "0"];
+}
+
 export class LoopTable {
   #samples = [];
 
@@ -39,23 +56,27 @@ export class LoopTable {
     if (!layout.loops.length) return empty("This graph has no loops.");
     const label = (loop) => h("strong", { style: `padding-left: ${loop.depth}em` }, loop.name);
     const loops = nested(layout.loops).filter(({ name }) => Object.hasOwn(report.loops, name));
+    const note = loops.some(({ depth }) => depth > 0) && [
+      status.resumed_from.length > 0 && empty("Inner loops are counted from where this attempt resumed."),
+      hasFailedForGood(status) && empty("Inner loops are counted until the workers stopped, a little past the failure."),
+    ];
     if (!loops.every(({ name }) => Object.hasOwn(status.loops ?? {}, name))) {
       const rows = loops.map((loop) => {
-        const { window, max_in_flight: inFlight, workers } = report.loops[loop.name];
-        const counts = workers[layout.workers[loop.leader].id] ?? { iterations: 0, instances: 0 };
-        return [label(loop), whole(counts.iterations), whole(counts.instances), `${inFlight} of ${window}`];
+        const { window, iteration, max_in_flight: inFlight, workers } = report.loops[loop.name];
+        const counts = { iterations: 0, instances: 0, ...workers[layout.workers[loop.leader].id], iteration };
+        return [label(loop), ...totals(status, loop, counts), `${inFlight} of ${window}`];
       });
-      return table(["Loop", "Iterations", "Instances", "Most in flight"], rows);
+      return [table(["Loop", "Iterations", "Instances", "Most in flight"], rows), note];
     }
     const now = { at: performance.now() / 1000, attempt: status.attempts, loops: status.loops };
     const isRecent = (sample) => sample.attempt === now.attempt && now.at - sample.at < RATE_SECONDS;
     this.#samples = [...this.#samples.filter(isRecent), now];
     const rows = loops.map((loop) => {
       const live = status.loops[loop.name];
-      const counts = [live.iteration, live.iterations, live.instances].map(whole);
-      return [label(loop), bar(live), ...counts, this.#rate(loop.name)];
+      const counts = totals(status, loop, live);
+      return [label(loop), bar(live), loop.depth > 0 ? whole(live.iteration) : counts[0], ...counts, this.#rate(loop.name)];
     });
-    return table(["Loop", "Progress", "At", "Iterations", "Instances", "Per second"], rows);
+    return [table(["Loop", "Progress", "At", "Iterations", "Instances", "Per second"], rows), note];
   }
 }
 
@@ -85,27 +106,5 @@ export function effortChart(status) {
       h(workers.length > 96 ? "div.shares.dense" : "div.shares", workers.map(column)),
       h("div.spread.muted", h("span", "rank 0"), workers.length > 1 && h("span", `rank ${workers.length - 1}`)),
     ),
-  ];
-}
-
-export function history({ checkpoints, failures, moves, resumed_from: resumed, attempts }) {
-  const place = (point) => position([...point.path, point]);
-  const events = [
-    ...checkpoints.map((taken) => {
-      const level = taken.durable ? "saved" : "in memory";
-      return ["saved", taken.at, "Checkpoint", `${place(taken)} · ${bytes(taken.bytes)} · ${level}`];
-    }),
-    ...failures.map(({ attempt, worker, cause, at }) => {
-      return ["failure", at, `Attempt ${attempt} ended`, sentence(worker ? `worker ${worker} ${cause}` : cause)];
-    }),
-    ...moves.map(({ set_aside: aside, at, reason }) => ["saved", at, aside ? "Set aside" : "Moved", sentence(reason)]),
-  ].sort((a, b) => b[1] - a[1]);
-  if (!events.length && !resumed.length) return empty("There has been no checkpoint and no restart.");
-  const item = ([kind, at, title, text]) => {
-    return h(`li.${kind}`, h("span", h("strong", title), " ", text), h("time.muted", date(at)));
-  };
-  return [
-    resumed.length > 0 && h("p.verdict", `Attempt ${attempts} resumed from ${resumed.map(place).join(", and ")}.`),
-    h("ol.events", events.map(item)),
   ];
 }

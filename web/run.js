@@ -1,10 +1,14 @@
 // The view of one run.
 
+import { NO_ANSWER } from "./api.js";
 import { badge, card, h, stat, update } from "./dom.js";
-import { date, duration, sentence, whole } from "./format.js";
+import { date, duration, inputsText, sentence, whole } from "./format.js";
+import { historyView } from "./history.js";
 import { logsCard } from "./logs.js";
+import { outputsCard } from "./outputs.js";
 import { Partition } from "./partition.js";
-import { effortChart, history, LoopTable } from "./progress.js";
+import { placementView } from "./placement.js";
+import { effortChart, LoopTable } from "./progress.js";
 
 const hasEnded = (status) => status.ended_at !== null;
 
@@ -36,7 +40,7 @@ function controls(session, id, onChange) {
       element.disabled = true;
       refusal.textContent = "";
       await session.post(`runs/${id}/${action}`).then(onChange, (error) => {
-        refusal.textContent = sentence(error.message);
+        refusal.textContent = error.status === NO_ANSWER ? "That click got no answer." : sentence(error.message);
       });
       element.disabled = false;
     };
@@ -45,7 +49,10 @@ function controls(session, id, onChange) {
   };
   const cancel = button("Cancel run", "cancel", `Cancel run ${id}? It can be resumed from its checkpoints.`);
   const resume = button("Resume", "resume");
+  let state;
   const show = (status) => {
+    if (status.state !== state) refusal.textContent = "";
+    state = status.state;
     cancel.hidden = hasEnded(status);
     resume.hidden = !status.resumable;
   };
@@ -54,35 +61,40 @@ function controls(session, id, onChange) {
 
 export function showRun(session, id) {
   const [heading, notice, stats] = [h("div.heading", h("h1", `Run ${id}`)), h("div.notices"), h("div.stats")];
-  const [loopsBody, effortBody, historyBody] = [h("div"), h("div"), h("div")];
+  const [loopsBody, effortBody, historyBody, placementBody] = [h("div"), h("div"), h("div"), h("div")];
   const loops = new LoopTable();
   const partition = new Partition(session.signal);
   const logs = logsCard(session, id);
+  const outputs = outputsCard(session, id);
   const buttons = controls(session, id, showStatus);
   const columns = h(
     "div.columns",
     { hidden: "" },
-    h("div.column", card("loops", "Loops", loopsBody), logs.element, card("effort", "Time spent computing", effortBody)),
-    h("div.column", partition.element, card("history", "Checkpoints and restarts", historyBody)),
+    h("div.column", outputs.element, card("loops", "Loops", loopsBody), logs.element, card("effort", "Time spent computing", effortBody)),
+    h("div.column", card("history", "History", historyBody), card("placement", "Placement", placementBody), partition.element),
   );
 
   function showStatus(status) {
-    const about = h("span.muted", `${status.user} · submitted ${date(status.submitted_at)}`);
+    const facts = [status.user, `submitted ${date(status.submitted_at)}`, status.key && `key ${status.key}`, inputsText(status)];
+    const about = h("span.muted", facts.filter(Boolean).join(" · "));
     update(heading, h("h1", `Run ${id}`), badge(status.state), about);
     update(notice, notices(status));
     update(stats, figures(status));
     update(effortBody, effortChart(status));
-    update(historyBody, history(status));
+    update(historyBody, historyView(status));
+    update(placementBody, placementView(status));
+    if (status.state === "succeeded") outputs.show();
     buttons.show(status);
     columns.hidden = false;
   }
 
-  // The partition and the report change only with the attempt or the state.
+  // The partition and the report change only with the attempt or the state, or as a stopped run takes its last checkpoint.
   let known = { stage: null };
   session.poll(500, async () => {
     const status = await session.get(`runs/${id}`);
     showStatus(status);
-    const stage = [status.attempts, status.state, Object.keys(status.computing), Boolean(status.queue)].join();
+    const lastCheckpoint = hasEnded(status) && status.checkpoints.at(-1)?.at;
+    const stage = [status.attempts, status.state, Object.keys(status.computing), Boolean(status.queue), lastCheckpoint].join();
     if (stage !== known.stage) {
       const [layout, report] = await Promise.all([`runs/${id}/partition`, `runs/${id}/report`].map(session.get));
       known = { stage, layout, report };

@@ -6,10 +6,14 @@
 namespace loomsplit::api {
 namespace {
 
+constexpr size_t kMaxSearchBytes = 300;
+
 coordinator::RunId run_of(const Call& call) { return parse_run_id(call.name); }
 
 net::HttpResponse list(const Call& call) {
   coordinator::RunQuery query{.user = call.text("user"), .before = call.number("before")};
+  query.search = call.text("search").value_or("");
+  require(query.search.size() <= kMaxSearchBytes, "`search` has at most {} bytes", kMaxSearchBytes);
   if (const auto state = call.text("state")) query.state = coordinator::parse_run_state(*state);
   query.limit = static_cast<uint32_t>(std::min<uint64_t>(call.number("limit").value_or(query.limit), UINT32_MAX));
   require(query.limit > 0, "`limit` must be at least 1");
@@ -56,17 +60,29 @@ net::HttpResponse output_data(const Call& call) {
   return reply_with_chunks(call, **result);
 }
 
+Json entry_json(const coordinator::LogEntry& entry) {
+  Json json = to_json(entry.type);
+  json.update({{"name", entry.name}, {"path", to_json(entry.path)}, {"data", absl::Base64Escape(entry.data)}});
+  return json;
+}
+
+net::HttpResponse log_samples(const Call& call) {
+  Json samples = Json::array();
+  for (const auto& [index, entry] : call.services.runs.log_samples(call.caller, run_of(call))) {
+    samples.push_back(entry_json(entry));
+    samples.back()["index"] = index;
+  }
+  return reply({{"samples", std::move(samples)}});
+}
+
 net::HttpResponse logs(const Call& call) {
   const coordinator::LogPage page = call.services.runs.logged(
       call.caller, run_of(call), call.number("first").value_or(0), call.wait(), call.text("build"));
   Json entries = Json::array();
-  for (const coordinator::LogEntry& entry : page.entries) {
-    entries.push_back(to_json(entry.type));
-    entries.back().update(
-        {{"name", entry.name}, {"path", to_json(entry.path)}, {"data", absl::Base64Escape(entry.data)}});
-  }
+  for (const coordinator::LogEntry& entry : page.entries) entries.push_back(entry_json(entry));
   return reply({{"entries", std::move(entries)},
                 {"next", page.next},
+                {"end", page.end},
                 {"complete", page.complete},
                 {"truncated", page.truncated}});
 }
@@ -112,6 +128,7 @@ constexpr Route kRoutes[] = {
     {"GET /v1/runs/{id}/outputs", Access::user, outputs},
     {"GET /v1/runs/{id}/outputs/data", Access::user, output_data},
     {"GET /v1/runs/{id}/logs", Access::user, logs},
+    {"GET /v1/runs/{id}/logs/samples", Access::user, log_samples},
     {"GET /v1/runs/{id}/timeline", Access::user, timeline},
     {"POST /v1/runs/{id}/cancel", Access::user, cancel},
     {"POST /v1/runs/{id}/resume", Access::user, resume},

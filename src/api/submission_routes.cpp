@@ -3,6 +3,7 @@
 
 #include "api/change.h"
 #include "graph/file.h"
+#include "graph/text.h"
 #include "graph/validate.h"
 #include "reference/release.h"
 #include "store/digest.h"
@@ -22,6 +23,9 @@ constexpr size_t kMaxEnclosedBytes = size_t{64} << 10;
 constexpr size_t kMaxEnclosedInputs = 16'384;
 /// Less takes no longer to upload than another try does.
 constexpr uint64_t kLeastOverlappedBytes = uint64_t{16} << 20;
+/// The inputs that a run's record shows, and their text in all.
+constexpr int64_t kMaxShownElements = 4;
+constexpr size_t kMaxShownBytes = 160;
 
 coordinator::RunOptions options_from(const Json& body) {
   const coordinator::RunOptions options{.workers = optional_field<uint32_t>(body, "workers"),
@@ -52,6 +56,14 @@ std::optional<std::string> client_release(const Call& call, const store::Blob& g
   return graph_file_version({graph.bytes(), read}) == 1 ? std::optional<std::string>("0.1.0") : std::nullopt;
 }
 
+/// With no spaces, which part the words of a search.
+std::string format_elements(const Type& type, ByteView data) {
+  std::string text;
+  for (size_t at = 0; at < data.size(); at += size_of(type.dtype))
+    text += (at > 0 ? "," : "") + format_element(type.dtype, &data[at]);
+  return type.shape.empty() ? text : "[" + text + "]";
+}
+
 /// Gathers the runs of one request, which share a graph and options, and checks them together.
 class Batch {
  public:
@@ -68,6 +80,7 @@ class Batch {
     count(shared_.graph);
     for (const auto& [name, array] : shared_.inputs) count(array.blob);
     add_inputs(own_inputs, submission.inputs);
+    submission.small_inputs = small_inputs(submission.inputs, own_inputs);
   }
 
   /// Nothing is read from the store before the caller has proved that it is theirs.
@@ -133,6 +146,24 @@ class Batch {
         fail(error.kind(), "input `{:.256}`: {}", name, error.what());
       }
     }
+  }
+
+  /// Of those that came with their data. A case's own go first, since they tell it from the others.
+  coordinator::SmallInputs small_inputs(const NamedArrays& inputs, const Json& own) const {
+    coordinator::SmallInputs shown;
+    size_t bytes = 0;
+    for (const bool is_own : {true, false}) {
+      for (const auto& [name, array] : inputs) {
+        if (own.contains(name) != is_own || array.type.elements() > kMaxShownElements || array.blob.chunks.size() != 1)
+          continue;
+        const auto data = enclosed_.find(array.blob.chunks[0]);
+        if (data == enclosed_.end()) continue;
+        std::string text = format_elements(array.type, data->second);
+        if ((bytes += name.size() + text.size()) > kMaxShownBytes) return shown;
+        shown.emplace_back(name, std::move(text));
+      }
+    }
+    return shown;
   }
 
   StoredArray resolve(const Json& input) {

@@ -50,12 +50,17 @@ struct RunOptions {
   void serialize(auto& archive) { archive(workers, checkpoint_every, time_limit, priority, timeline); }
 };
 
+/// Inputs' names, and their values as text.
+using SmallInputs = std::vector<std::pair<std::string, std::string>>;
+
 /// The graph and the inputs are valid, fit each other, and are durable.
 struct Submission {
   store::Blob graph;  ///< A graph file, pruned or not.
   NamedArrays inputs;
   RunOptions options;
   std::string key;  ///< The same key from the same user gives the same run. May be empty.
+  /// For people to tell runs apart. It goes into the run's record, and is not stored with the rest.
+  SmallInputs small_inputs;
 
   void serialize(auto& archive) { archive(graph, inputs, options, key); }
 };
@@ -88,8 +93,10 @@ struct RunQuery {
   std::optional<RunState> state;
   std::optional<RunId> before;  ///< The `next` of the previous page.
   uint32_t limit = 100;         ///< Capped at 1,000.
+  /// Each word must be the run's id, or a small input's `name=value`, or occur in its key or its error.
+  std::string search;
 
-  void serialize(auto& archive) { archive(user, state, before, limit); }
+  void serialize(auto& archive) { archive(user, state, before, limit, search); }
 };
 
 /// Loops' names and iterations, outermost first.
@@ -110,8 +117,17 @@ struct LogPage {
   uint64_t next = 0;       ///< The position after these entries.
   bool complete = false;   ///< The run has ended, and these are its last entries.
   bool truncated = false;  ///< The run logged more than the cluster keeps, and the rest was dropped.
+  uint64_t end = 0;        ///< The position after all the entries so far.
 
-  void serialize(auto& archive) { archive(entries, next, complete, truncated); }
+  void serialize(auto& archive) { archive(entries, next, complete, truncated, end); }
+};
+
+/// A logged value that came after the log was full.
+struct LogSample {
+  uint64_t index = 0;  ///< Among the values of its name and loop that the log has dropped.
+  LogEntry entry;
+
+  void serialize(auto& archive) { archive(index, entry); }
 };
 
 /// What is not set takes the cluster's default.

@@ -72,6 +72,9 @@ class RunService {
   virtual LogPage logged(const Caller& caller, RunId run, uint64_t from, Duration wait,
                          const std::optional<std::string>& build) = 0;
 
+  /// What stands for the values that the latest build's log had no room for. Each name's are in order.
+  virtual std::vector<LogSample> log_samples(const Caller& caller, RunId run) = 0;
+
   /// Some of the saved values from index `from` on, in order. None means that there are no more so far. A list that
   /// starts at 0 keeps to one build: `build`, or else the latest once it has ended the run or caught up.
   virtual SavedPage saved(const Caller& caller, RunId run, uint64_t from, const std::optional<std::string>& build) = 0;
@@ -96,7 +99,8 @@ class RunService {
   /// Forgets a run that has ended, with its key and its outputs. Does nothing if the caller has no such run.
   virtual void erase(const Change& change, RunId run) = 0;
 
-  /// {runs: [{id, user, state, priority, attempts, workers, submitted_at, ended_at, error}], next: id or null}
+  /// {runs: [{id, user, state, priority, attempts, workers, submitted_at, ended_at, error, key, small_inputs,
+  /// executed_seconds}], next: id or null}
   virtual JsonText list(const Caller& caller, const RunQuery& query) = 0;
 
   /// [{id, host, pid, address, state, runs, memory_bytes, planned_bytes}]. `runs` is a count, and `state` is idle,

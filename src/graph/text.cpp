@@ -121,7 +121,7 @@ static std::vector<std::pair<std::string, int64_t>> named(const Graph& graph, co
   return place;
 }
 
-static std::string in_words(const std::vector<std::pair<std::string, int64_t>>& place) {
+std::string in_words(const std::vector<std::pair<std::string, int64_t>>& place) {
   std::string text;
   for (const auto& [loop, iteration] : place)
     text += fmt::format("{}{} iteration {}", text.empty() ? "" : " > ", loop, iteration);

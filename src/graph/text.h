@@ -19,6 +19,8 @@ std::string describe(const Graph& graph, NodeId node);
 
 /// Such as "time iteration 2 > cg iteration 17". Empty outside all loops.
 std::string describe(const Graph& graph, const Path& path);
+/// The same from loops' names and iterations.
+std::string in_words(const std::vector<std::pair<std::string, int64_t>>& place);
 
 /// All of a node that its failure is told by. The numbers are in `Graph::strings`.
 struct FailureLabel {

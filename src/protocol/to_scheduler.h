@@ -145,16 +145,20 @@ struct Recapped {
   void serialize(auto& archive) { archive(attempt); }
 };
 
+/// Of a larger value, a full log keeps no samples.
+constexpr size_t kMaxSampledBytes = 4 << 10;
+
 struct LoggedValue {
   NodeId node = 0;  ///< An `emit`.
   Path path;
   Bytes data;             ///< For a piece of a saved value, the encoded `store::Blob` that holds it durably.
   uint64_t offset = 0;    ///< Of `data` in the value. Its pieces come in order.
   bool left_out = false;  ///< It has no data, since it is larger than the whole log may be.
+  uint32_t skipped = 0;   ///< Once the log is full: the values just before it that weren't sent.
 
   /// About what it takes in memory.
   size_t bytes() const { return sizeof *this + path.size() * sizeof(LoopIteration) + data.size(); }
-  void serialize(auto& archive) { archive(node, path, data, offset, left_out); }
+  void serialize(auto& archive) { archive(node, path, data, offset, left_out, skipped); }
 };
 
 struct Logged {
@@ -162,8 +166,10 @@ struct Logged {
   std::vector<LoggedValue> values;
   /// The worker has now told of all that it logs, or that fails on it, before this moment. It may repeat an old one.
   plan::Moment frontier;
+  /// Once an operation has failed, since the run may end before the next pulse.
+  std::optional<runtime::Stats> stats;
 
-  void serialize(auto& archive) { archive(attempt, values, frontier); }
+  void serialize(auto& archive) { archive(attempt, values, frontier, stats); }
 };
 
 /// The worker carries on, and sends its frontier once that is past the failure.

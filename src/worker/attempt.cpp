@@ -239,7 +239,10 @@ void Attempt::emit(NodeId node, const Path& path, ByteView data) {
     if (is_first) host_.in_background(Chore::store_saves, [self = shared_from_this()] { self->store_saves(); });
     return;
   }
-  if (line_.is_truncated()) return;
+  if (line_.is_truncated()) {
+    if (data.size() <= protocol::kMaxSampledBytes) thinner_.add({node, path, Bytes(data)}, log_);
+    return;
+  }
   if (data.size() > max_logged_bytes_) return log({.node = node, .path = path, .left_out = true});
   for (size_t offset = 0; offset == 0 || offset < data.size(); offset += log_piece_bytes_) {
     log({node, path, Bytes(data.substr(offset, log_piece_bytes_)), offset});
@@ -260,8 +263,15 @@ void Attempt::send_frontier() {
 }
 
 void Attempt::flush_log() {
+  thinner_.flush(log_);
   log_bytes_ = 0;
-  saves_.tell(protocol::Logged{id_, std::exchange(log_, {}), frontier_});
+  protocol::Logged logged{id_, std::exchange(log_, {}), frontier_};
+  if (failure_) {
+    logged.stats = executor_->stats();
+    const std::lock_guard lock(stats_mutex_);
+    stats_ = *logged.stats;
+  }
+  saves_.tell(std::move(logged));
 }
 
 void Attempt::save_piece(const runtime::CheckpointName& name, const StatePart& part, ByteView data) {
@@ -279,6 +289,7 @@ void Attempt::save_piece(const runtime::CheckpointName& name, const StatePart& p
 }
 
 void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
+  thinner_.flush(log_);
   if (!log_.empty()) flush_log();
   frontier_due_ = {};  // Or the checkpoint would have to carry those values.
   Checkpoint checkpoint = std::move(checkpoints_[name]);

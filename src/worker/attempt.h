@@ -9,6 +9,7 @@
 #include "transport/seat.h"
 #include "worker/attempt_line.h"
 #include "worker/effort_meter.h"
+#include "worker/log_thinner.h"
 #include "worker/shelf.h"
 #include "worker/slowdown_meter.h"
 #include "worker/timeline.h"
@@ -135,6 +136,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   bool wants_checkpoints_ = false;
   std::map<runtime::CheckpointName, Checkpoint> checkpoints_;
   std::vector<protocol::LoggedValue> log_;
+  LogThinner thinner_;
   size_t log_bytes_ = 0;
   std::optional<plan::Moment> failure_;  ///< The earliest that is known, here or elsewhere.
   plan::Moment frontier_;                ///< The last that was sent.

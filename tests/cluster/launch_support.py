@@ -53,6 +53,17 @@ def admin_login(root, *addresses):
     return {"url": url, "ca": root / "ca.pem", "token": (root / "admin/token").read_text().strip()}
 
 
+@contextlib.contextmanager
+def paused(processes):
+    try:
+        for process in processes:
+            process.suspend()
+        yield
+    finally:
+        for process in processes:
+            process.resume()
+
+
 def eventually(condition, seconds=60, pause=0.05):
     """Returns the condition's first true value. A failed request counts as false."""
     deadline = time.monotonic() + seconds

@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import psutil
 import pytest
+from launch_support import paused
 
 import loomsplit as ls
 
@@ -177,17 +178,6 @@ def test_dead_and_silent_coordinators_are_passed_over(cluster, run_job):
         urls = [f"http://127.0.0.1:{each.getsockname()[1]}" for each in (*[dead] * 100, silent)]  # It starts anywhere.
         _, user = run_job(",".join([*urls, cluster.url]))
     assert len(cluster.runs(user=user)) == 1
-
-
-@contextlib.contextmanager
-def paused(processes):
-    try:
-        for process in processes:
-            process.suspend()
-        yield
-    finally:
-        for process in processes:
-            process.resume()
 
 
 def test_clients_ride_out_each_coordinators_pause_and_report_a_lost_majority(job, cli):

@@ -6,9 +6,11 @@ import signal
 import threading
 
 import numpy as np
+import psutil
 import pytest
 import requests
 from browser_support import open_browser
+from launch_support import paused
 from relay import Relay
 from selenium.webdriver import ActionChains
 
@@ -76,9 +78,11 @@ def test_a_run_is_followed_through_a_restart_cancelled_and_resumed(browser, own_
     browser.find(".effort strong.slowest", busiest)
     assert busiest in cli("status", run.id, url=own_cluster.url).stdout.partition("others wait for")[2]
 
-    browser.find(".events .saved", "ring")
+    browser.find(".events .saved", "in the store ring")
+    browser.find(".placement .chosen", "3 workers on 1 machine")
     os.kill(next(worker["pid"] for worker in own_cluster.workers() if worker["id"] == busiest), signal.SIGKILL)
     browser.find(".events .failure", busiest)
+    browser.find(".events .failure", "last seen in ring iteration")
     browser.find(".history", "resumed from ring")
 
     browser.find("button.cancel").click()
@@ -87,6 +91,8 @@ def test_a_run_is_followed_through_a_restart_cancelled_and_resumed(browser, own_
     assert run.status()["state"] == "cancelled"
     browser.find("button.resume").click()
     browser.find(".heading .badge", "running")
+    browser.find(".events .paused", "Resumed")
+    browser.find(".events .paused", "cancelled by")
     assert browser.errors() == []
 
 
@@ -167,6 +173,159 @@ def test_many_and_odd_values_are_plotted(browser, cluster):
     assert browser.errors() == []
 
 
+def test_a_plot_reaches_the_end_of_a_run_that_fills_its_log(browser):
+    def solver(trips):
+        def step(i, x):
+            ls.check(i < 4_000_000, "too far")
+            ls.log("residual", x)
+            ls.log("count", i)
+            return x * 0.99999
+
+        return {"x": ls.fori_loop(0, trips, step, 1.0, name="cg")}
+
+    with ls.LocalCluster(workers=1, max_logged_bytes=1 << 20) as cluster:
+        graph = ls.trace(solver, trips=0)
+        run = cluster.submit(graph, {"trips": 3_000_001})
+        browser.get(f"{cluster.url}/#/runs/{run.id}")
+        assert "3,000,001 values" in browser.find("figcaption", "3e6 at cg 3,000,000").text
+        browser.find("figcaption", "9.356e-14 at cg 3,000,000")
+        browser.find("figure", "Iterations of cg")
+        browser.find(".logs", "evenly spaced")
+        samples = get(cluster, f"runs/{run.id}/logs/samples").json()["samples"]
+        assert np.diff([each["path"][0]["iteration"] for each in samples if each["name"] == "count"]).max() < 20_000
+
+        failing = cluster.submit(graph, {"trips": ENDLESS})
+        browser.get(f"{cluster.url}/#/runs/{failing.id}")
+        browser.find(".heading .badge", "failed")
+        browser.find("figcaption", "4e6 at cg 3,999,999")
+        assert browser.errors() == []
+
+
+def test_outputs_are_listed_and_downloaded(browser, cluster, tmp_path):
+    inputs = {"field": np.random.default_rng().random((1100, 500)), "big": 2**62 + 1, "small": np.float32(0.1)}
+    graph = ls.trace(lambda field, big, small: {"a": field, "b": field[0] > 0.5, MARKUP: big, "small": small}, **inputs)
+    run = cluster.submit(graph, inputs)
+    browser.execute_cdp_cmd("Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(tmp_path)})
+    browser.get(f"{cluster.url}/#/runs/{run.id}")
+    browser.find(".outputs tr", f"{MARKUP} int64 {2**62 + 1} 8 B")
+    browser.find(".outputs tr", "small float32 0.1 4 B")
+    for name in ("a", "b", "small"):
+        browser.find(f"[aria-label='Download {name}']").click()
+        browser.until((tmp_path / f"{name}.npy").exists)
+        np.testing.assert_array_equal(np.load(tmp_path / f"{name}.npy"), run.result()[name], strict=True)
+    assert browser.all("main img") == [] and browser.errors() == []
+
+
+def test_a_sweeps_runs_are_told_apart_searched_and_paged(browser, own_cluster):
+    graph = ls.trace(lambda rate: {"rate": rate}, rate=0.0)
+    other = own_cluster.submit(graph, {"rate": -1.0}, key="alone")
+    own_cluster.drain(own_cluster.workers()[0]["host"])
+    ada = ls.connect(own_cluster.url, user="ada")
+    runs = ada.sweep(graph, [{"rate": case + 0.5} for case in range(1030)], key="scan")
+    browser.get(own_cluster.url)
+    browser.find(".runs tbody tr", "ada scan 1029 rate=1029.5")
+    for newest in range(979, 0, -50):
+        browser.find(".pages a", "Older").click()
+        browser.find(".runs tbody tr:first-child", f"scan {newest} ")
+    browser.find(".runs a", f"Run {runs[3].id}").click()
+    browser.find(".heading", "key scan/3 · rate=3.5")
+    browser.back()
+    browser.find(".runs tbody tr:first-child", "scan 29 ")
+
+    browser.find("input.search").send_keys("scan rate=7.5")
+    browser.find(".runs tbody tr:only-child a", f"Run {runs[7].id}").click()
+    browser.find(".heading", "key scan/7")
+    browser.back()
+    browser.find(".runs tbody tr:only-child", "scan 7 ")
+    assert browser.find("input.search").get_attribute("value") == "scan rate=7.5"
+    browser.get(f"{own_cluster.url}/#/")
+    browser.find(".runs tbody tr:first-child", "scan 1029 ")
+    browser.find("input.user").send_keys(other.status()["user"])
+    browser.find(".runs tbody tr:only-child", "alone – rate=-1")
+
+
+def test_loops_counts_hold_for_failed_and_resumed_runs(browser, cluster):
+    name = "the_outer_loop_with_a_rather_long_name"
+
+    def nest(trips, limit):
+        def step(i, x):
+            ls.check(i < limit, "too far")
+            return ls.fori_loop(0, 3, lambda _, y: ls.sin(y) + 1, x, name="inner")
+
+        return {"x": ls.fori_loop(0, trips, step, 1.0, name=name, window=1)}
+
+    graph = ls.trace(nest, trips=0, limit=0)
+    failed = cluster.submit(graph, {"trips": 5000, "limit": 1011})
+    browser.get(f"{cluster.url}/#/runs/{failed.id}")
+    browser.find(".loops tr", f"{name}\n1,011 1")
+    assert 3 * 1011 <= int(browser.find(".loops td", "≤").text[2:].replace(",", "")) <= 3 * 5000
+    assert browser.find(".loops td", name).size["height"] < 40
+
+    resumed = cluster.submit(graph, {"trips": ENDLESS, "limit": ENDLESS}, workers=1, checkpoint_every=0.1)
+    for attempt in (1, 2):
+        browser.until(lambda: any(taken["attempt"] == attempt for taken in resumed.resume().status()["checkpoints"]))
+        resumed.cancel()
+    skipped = max((point["path"] or [point])[0]["iteration"] for point in resumed.status()["resumed_from"])
+    (own,) = resumed.report()["loops"][name]["workers"].values()
+    browser.get(f"{cluster.url}/#/runs/{resumed.id}")
+    browser.find(".loops td", "≥")
+    assert skipped > 0
+    assert int(browser.find(".loops td:nth-child(2)").text.replace(",", "")) >= skipped + own["iterations"]
+
+
+def test_a_move_is_in_the_history(browser, job):
+    with ls.LocalCluster(workers=2, runs_per_worker=1, express_workers=0) as cluster:
+        run = ls.connect(cluster.url, user="ann").submit(job.graph, job.endless, workers=2, checkpoint_every=1000)
+        browser.get(f"{cluster.url}/#/runs/{run.id}")
+        browser.find(".history", "Losing a worker would redo")
+        ls.connect(cluster.url, user="bob").submit(job.graph, job.inputs, workers=2)
+        browser.find(".events .moved", "Set aside")
+
+
+def test_the_page_rides_out_hung_coordinators(browser):
+    with ls.LocalCluster(workers=3, coordinators=3) as cluster:
+        run = submit_lopsided(cluster)
+        processes = psutil.Process(cluster.pid).children(recursive=True)
+        coordinators = [each for each in processes if "coordinator" in each.cmdline()]
+        urls = cluster.url.split(",")
+        ports = [{socket.laddr.port for socket in each.connections()} for each in coordinators]
+        by_url = {url: each for url in urls for each, own in zip(coordinators, ports) if int(url.split(":")[2]) in own}
+        (elected,) = (url for url in urls if requests.get(f"{url}/v1/health", timeout=30).json()["elected"])
+        served = next(url for url in urls if url != elected)
+
+        def goes_on():
+            first = browser.find(".loops td:nth-child(4)").text
+            browser.until(lambda: browser.find(".loops td:nth-child(4)").text != first)
+            browser.until(lambda: not browser.all("#trouble")[0].is_displayed())
+
+        browser.get(f"{served}/#/runs/{run.id}")
+        before = browser.find("#health", "scheduled by").text.partition("by")[2]
+        with paused([by_url[elected]]):
+            browser.until(lambda: browser.find("#health").text.partition("by")[2] != before)
+            goes_on()
+        with paused([by_url[served]]):
+            browser.find("#trouble", "doesn't answer")
+        goes_on()
+
+
+def test_64_workers_are_shown(browser):
+    def spread(x):
+        return {"x": ls.fori_loop(0, 3, lambda _, x: x + ls.mean(x), ls.shard(x), name="mix")}
+
+    with ls.LocalCluster(workers=64) as cluster:
+        x = np.ones(64 << 10)
+        run = cluster.submit(ls.trace(spread, x=x), {"x": x}, workers=64)
+        browser.get(cluster.url)
+        browser.until(lambda: len(browser.all(".tiles .tile")) == 64)
+        browser.find(".runs a", f"Run {run.id}").click()
+        browser.find(".heading .badge", "succeeded")
+        browser.find(".partition p", "on 64 workers")
+        browser.find(".placement .chosen", "64 workers on 1 machine")
+        assert len(browser.all(".shares span")) == 64
+        assert browser.execute_script("return document.documentElement.scrollWidth <= innerWidth")
+        assert browser.errors() == []
+
+
 def test_the_queue_gives_places_and_reasons(browser, own_cluster, job):
     ada = ls.connect(own_cluster.url, user="ada")
     own_cluster.set_limits("ada", max_workers=2)
@@ -197,9 +356,12 @@ def test_users_text_stays_text(browser, cluster):
 
         return {"x": ls.fori_loop(0, 9, body, x, name=MARKUP, window=1)}
 
-    run = cluster.submit(ls.trace(marked_up, x=0.0), {"x": 0.0}, workers=2)
+    run = cluster.submit(ls.trace(marked_up, x=0.0), {"x": 0.0}, workers=2, key=MARKUP)
+    browser.get(cluster.url)
+    browser.find(".runs td", MARKUP)
+    assert browser.all("main img") == []
     browser.get(f"{cluster.url}/#/runs/{run.id}")
-    for place in ("main .notice", "figcaption", ".loops td", ".partition option"):
+    for place in (".heading", ".events", "main .notice", "figcaption", ".loops td", ".partition option"):
         browser.find(place, MARKUP)
     assert browser.all("main img") == [] and browser.errors() == []
     assert "default-src 'none'" in requests.get(cluster.url, timeout=30).headers["Content-Security-Policy"]

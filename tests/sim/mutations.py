@@ -191,8 +191,8 @@ MUTANTS = [
         "live == runs_.end() || ": "live != runs_.end() && "}, cluster=True),
     Mutant("cancel_takes_no_checkpoint", LEADER, {"marking_.wanted || ": ""}, cluster=True),
     Mutant("ignore_complaints", SCHEDULER + "attempt.cpp", {"now >= verdict_at_": "false"}, cluster=True),
-    Mutant("log_again_after_restart", SCHEDULER + "log_order.cpp", {" || has_passed(log_, stream, place)": ""},
-           cluster=True),
+    Mutant("log_again_after_restart", SCHEDULER + "log_order.cpp", {
+        "if (has_passed(log_, stream, place))": "if (false)"}, cluster=True),
     Mutant("log_ignores_turns", SCHEDULER + "log_order.cpp", {"place.push_back({turn});": ""}, cluster=True),
     Mutant("log_past_the_failure", SCHEDULER + "attempt.cpp", {"std::min(frontier_, fault_->moment)": "frontier_"},
            cluster=True),

@@ -31,7 +31,7 @@ void for_each_participant(const CompiledPlan& plan, const std::vector<Shared<run
 }
 
 std::vector<LoopReport> report_loops(const CompiledPlan& plan, const std::vector<protocol::WorkerId>& workers,
-                                     const std::vector<Shared<runtime::Stats>>& by_rank) {
+                                     const std::vector<Shared<runtime::Stats>>& by_rank, const Path& failed_at) {
   std::vector<LoopReport> loops;
   for (LoopId loop = 0; loop < plan.loops.size(); ++loop) {
     loops.push_back({plan.names.loops[loop], plan.loops[loop].window});
@@ -40,6 +40,8 @@ std::vector<LoopReport> report_loops(const CompiledPlan& plan, const std::vector
     loops[loop].leader = leader;
     loops[loop].workers[workers[rank]] = stats;
   });
+  // Other workers, the leader among them, may have run on past the failure.
+  for (const auto& [loop, iteration] : failed_at) loops[loop].leader.iteration = iteration;
   loops.resize(plan.users_loops());
   return loops;
 }
@@ -83,7 +85,7 @@ Attempt::Attempt(Context& context, protocol::AttemptId id, PlanPtr plan, const s
       plan_(std::move(plan)),
       detail_(detail),
       checkpoints_(std::move(checkpoints)),
-      log_(plan_, detail.log, context.policy.max_logged_bytes),
+      log_(plan_, detail.log, context.policy.max_logged_bytes, LogSampler(detail.log_samples)),
       saves_(plan_, detail.saved) {
   for (Worker* worker : workers) members_.push_back({.worker = worker});
   log_.restore(*detail.early_values);
@@ -205,6 +207,7 @@ std::optional<CheckpointLedger::Gathered> Attempt::take_checkpoint() {
 
 uint64_t Attempt::add_logged(plan::Rank rank, protocol::Logged logged) {
   members_[rank].logs |= !logged.values.empty();
+  if (logged.stats) members_[rank].stats = *std::move(logged.stats);
   uint64_t saved_bytes = 0;
   for (protocol::LoggedValue& value : logged.values) {
     if (plan_->saved_pieces.contains(value.node)) {
@@ -304,6 +307,22 @@ std::vector<LoopId> Attempt::outermost_loops_under_way() const {
   return loops;
 }
 
+NamedPath Attempt::last_position_of(const protocol::WorkerId& worker) const {
+  const auto member = std::ranges::find(members_, worker, [](const Member& one) { return one.worker->hello.id; });
+  if (member == members_.end()) return {};
+  Path path;
+  // Of a frame's loops, the one under way has begun, and has the fewest exits.
+  for (plan::FrameId frame = plan::kRootFrame;; frame = plan::frame_of(path.back().loop)) {
+    const runtime::LoopStats* found = nullptr;
+    for (const runtime::LoopStats& stats : member->stats->loops) {
+      const bool is_here = stats.loop < plan_->users_loops() && plan_->layout.loops[stats.loop].parent == frame;
+      if (is_here && stats.iteration > 0 && (!found || stats.instances < found->instances)) found = &stats;
+    }
+    if (!found) return plan_->named(path);
+    path.push_back({found->loop, found->iteration});
+  }
+}
+
 Report Attempt::report() const {
   Report report{.activity = {.checkpoints = detail_.report.activity.checkpoints}};
   for (const Member& member : members_) {
@@ -317,7 +336,9 @@ Report Attempt::report() const {
     report.resumed_from.push_back({plan_->names.loops[loop], plan_->named(path), iteration});
   }
   report.loops = Shared<std::vector<LoopReport>>::lazily(
-      [plan = plan_, workers = report.workers, stats = all_stats()] { return report_loops(*plan, workers, stats); });
+      [plan = plan_, workers = report.workers, stats = all_stats(), failed_at = fault_ ? fault_->path : Path()] {
+        return report_loops(*plan, workers, stats, failed_at);
+      });
   return report;
 }
 

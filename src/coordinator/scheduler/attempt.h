@@ -73,6 +73,8 @@ class Attempt {
 
   /// As of the last pulses: those that have begun to iterate, and have yet to exit.
   std::vector<LoopId> outermost_loops_under_way() const;
+  /// The loops in which the worker was at its last pulse, and how far it had come in each.
+  NamedPath last_position_of(const protocol::WorkerId& worker) const;
   Report report() const;
   Reading reading() const;
   /// Each worker's share of the whole attempt, where `report` gives its share of recent time.

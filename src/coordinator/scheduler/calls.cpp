@@ -29,6 +29,7 @@ NewRun make_new_run(Submission submission) {
           .fingerprint = store::digest_of(codec::encode(submission)),
           .priority = options.priority,
           .time_limit = options.time_limit,
+          .small_inputs = std::move(submission.small_inputs),
           .detail = {.text = to_stored(RunDetail{.submission = std::move(submission)})}};
 }
 

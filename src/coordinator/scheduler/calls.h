@@ -15,9 +15,10 @@ struct NewRun {
   store::Digest fingerprint{};
   int32_t priority = 0;
   std::optional<double> time_limit;
+  SmallInputs small_inputs;
   Document detail;
 
-  void serialize(auto& archive) { archive(key, fingerprint, priority, time_limit, detail); }
+  void serialize(auto& archive) { archive(key, fingerprint, priority, time_limit, small_inputs, detail); }
 };
 
 /// Why a run isn't executing.

@@ -40,7 +40,8 @@ void DetailKeeper::save(std::function<void(bool)> done) {
 
 void DetailKeeper::tick() {
   if (saving_ || given_up_ || context_.now() < next_try_) return;
-  if (changed_ || !has_saved(detail_.entries(), detail_.log.truncated)) save();
+  const bool has_new_samples = saved_samples_ < detail_.log_samples.seen;
+  if (changed_ || has_new_samples || !has_saved(detail_.entries(), detail_.log.truncated)) save();
 }
 
 void DetailKeeper::append_chunks(std::vector<store::ChunkRef>& chunks) const {
@@ -90,7 +91,7 @@ void DetailKeeper::write_detail() {
   changed_ = false;
   context_.host.save([detail = detail_] { return to_stored(detail); },
                      [this, self = shared_from_this(), logged = detail_.log.entries, saves = detail_.saved.entries,
-                      truncated = detail_.log.truncated, bytes = detail_.log.bytes,
+                      truncated = detail_.log.truncated, bytes = detail_.log.bytes, samples = detail_.log_samples.seen,
                       waiting = std::exchange(waiting_, {})](const Result<store::Blob>& result) {
                        if (const auto* blob = std::get_if<store::Blob>(&result)) {
                          RunRecord& record = context_.registry.edit(run_);
@@ -99,6 +100,7 @@ void DetailKeeper::write_detail() {
                          record.logged = logged;
                          saved_truncated_ = truncated;
                          saved_log_bytes_ = bytes;
+                         saved_samples_ = samples;
                          saves_written_ = saves;
                          sealed_chunks_.clear();
                        }

@@ -54,6 +54,7 @@ class DetailKeeper : public std::enable_shared_from_this<DetailKeeper> {
   bool given_up_ = false;
   bool saved_truncated_ = detail_.log.truncated;
   uint64_t saved_log_bytes_ = detail_.log.bytes;
+  uint64_t saved_samples_ = detail_.log_samples.seen;
   Instant next_try_;
   std::string trouble_;
 };

@@ -36,12 +36,19 @@ void LogOrder::add(protocol::LoggedValue value) {
   plan::Moment moment = plan_->order.moment_of(value.node, value.path);
   Path place = value.path;
   place.push_back({turn});
-  if (log_.truncated || has_passed(log_, stream, place)) return mark(value.node, place);
-  if (moment >= overflow_) return;
-
+  if (has_passed(log_, stream, place)) return mark(value.node, place);
+  if (!is_saved) kernels::canonicalize_nans(type.dtype, value.data.data(), value.data.size() / size_of(type.dtype));
+  const auto take_entry = [&] {
+    return LogEntry{plan_->names.strings[stream.first], plan_->named(value.path), type, std::move(value.data)};
+  };
+  if (log_.truncated) mark(value.node, place);
+  if (log_.truncated || moment >= overflow_) {
+    if (can_sample(type, value.data))
+      sampler_->add(std::move(moment), stream, std::move(place), take_entry(), value.skipped);
+    return;
+  }
   if (value.left_out) return overflow_at(std::move(moment));
 
-  if (!is_saved) kernels::canonicalize_nans(type.dtype, value.data.data(), value.data.size() / size_of(type.dtype));
   if (value.offset > 0) {
     const auto held = held_.find(moment);
     if (held == held_.end() || held->second.entry.data.size() != value.offset) return;
@@ -50,7 +57,7 @@ void LogOrder::add(protocol::LoggedValue value) {
     return;
   }
   const uint64_t missing = size - value.data.size();
-  LogEntry entry{plan_->names.strings[stream.first], plan_->named(value.path), type, std::move(value.data)};
+  LogEntry entry = take_entry();
   const uint64_t bytes = footprint_of(entry) + missing;
   if (held_.try_emplace(std::move(moment), Held{value.node, stream, std::move(place), std::move(entry), bytes})
           .second) {
@@ -63,8 +70,15 @@ void LogOrder::add(protocol::LoggedValue value) {
 void LogOrder::overflow_at(plan::Moment moment) {
   overflow_ = std::move(moment);
   for (auto held = held_.lower_bound(overflow_); held != held_.end(); held = held_.erase(held)) {
-    held_bytes_ -= held->second.bytes;
+    Held& dropped = held->second;
+    held_bytes_ -= dropped.bytes;
+    if (can_sample(dropped.entry.type, dropped.entry.data))
+      sampler_->add(held->first, dropped.stream, std::move(dropped.place), std::move(dropped.entry));
   }
+}
+
+bool LogOrder::can_sample(const Type& type, ByteView data) const {
+  return sampler_ && data.size() <= protocol::kMaxSampledBytes && std::cmp_equal(data.size(), type.bytes());
 }
 
 bool LogOrder::has(NodeId node, const Path& path) const {
@@ -86,6 +100,7 @@ void LogOrder::release_before(const plan::Moment& moment) {
     log_.tail.push_back(std::move(entry));
   }
   log_.truncated = log_.truncated || overflow_ < moment;
+  if (sampler_) sampler_->release_before(moment);
 }
 
 void LogOrder::mark(NodeId node, const Path& place) {

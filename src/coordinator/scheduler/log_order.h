@@ -3,6 +3,7 @@
 #include <map>
 
 #include "coordinator/scheduler/compiled.h"
+#include "coordinator/scheduler/log_sampler.h"
 #include "protocol/to_scheduler.h"
 
 namespace loomsplit::coordinator {
@@ -13,7 +14,9 @@ namespace loomsplit::coordinator {
 /// thus always a prefix of the interpreter's, and what a later attempt repeats is recognised by its path alone.
 class LogOrder {
  public:
-  LogOrder(PlanPtr plan, Log& log, uint64_t max_bytes) : plan_(std::move(plan)), log_(log), max_bytes_(max_bytes) {}
+  /// `sampler` gets the small values for which the log has no room.
+  LogOrder(PlanPtr plan, Log& log, uint64_t max_bytes, std::optional<LogSampler> sampler = {})
+      : plan_(std::move(plan)), log_(log), max_bytes_(max_bytes), sampler_(std::move(sampler)) {}
 
   /// The value may be a piece.
   void add(protocol::LoggedValue value);
@@ -48,11 +51,13 @@ class LogOrder {
   };
 
   void overflow_at(plan::Moment moment);
+  bool can_sample(const Type& type, ByteView data) const;
   void mark(NodeId node, const Path& place);
 
   PlanPtr plan_;
   Log& log_;
   uint64_t max_bytes_;
+  std::optional<LogSampler> sampler_;
   std::map<plan::Moment, Held> held_;
   uint64_t held_bytes_ = 0;
   protocol::LogMarks marks_;

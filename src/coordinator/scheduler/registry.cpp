@@ -1,5 +1,7 @@
 #include "coordinator/scheduler/registry.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <limits>
 #include <ranges>
@@ -10,6 +12,15 @@ namespace {
 constexpr uint32_t kMaxPage = 1000;
 /// Keeps a backlog of old runs from delaying the commits that someone waits for.
 constexpr size_t kMaxExpiredAtOnce = 256;
+
+constexpr size_t kPausesKept = 8;
+constexpr size_t kMaxPauseErrorBytes = 300;
+
+bool mentions(const RunRecord& run, const std::string& word) {
+  const auto is_input = [&](const auto& input) { return input.first + "=" + input.second == word; };
+  return run.key.find(word) != std::string::npos || run.error.find(word) != std::string::npos ||
+         std::to_string(run.id) == word || std::ranges::any_of(run.small_inputs, is_input);
+}
 
 }  // namespace
 
@@ -34,8 +45,10 @@ RunPage Registry::list(const RunQuery& query) const {
   RunPage page;
   const RunId before = query.before.value_or(std::numeric_limits<RunId>::max());
   const size_t limit = std::clamp(query.limit, 1U, kMaxPage);
+  const std::vector<std::string> words = absl::StrSplit(query.search, ' ', absl::SkipEmpty());
   const auto take = [&](const RunRecord& record) {
     if ((query.state && record.state != *query.state) || (query.user && record.user != *query.user)) return;
+    if (!std::ranges::all_of(words, [&](const std::string& word) { return mentions(record, word); })) return;
     if (page.runs.size() == limit) {
       page.next = page.runs.back().id;
     } else {
@@ -99,6 +112,9 @@ RunRecord& Registry::end(RunId id, RunState state) {
 RunRecord& Registry::reopen(RunId id) {
   RunRecord& record = edit(id);
   ended_.erase({record.ended_age, id});
+  if (record.pauses.size() == kPausesKept) record.pauses.erase(record.pauses.begin());
+  record.pauses.push_back(
+      {record.attempts, record.state, record.error.substr(0, kMaxPauseErrorBytes), record.ended_at, host_.date()});
   record.state = RunState::queued;
   record.ended_at = 0;
   ++users_.at(record.user).unfinished;

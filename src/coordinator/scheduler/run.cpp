@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "coordinator/scheduler/exposure.h"
+#include "graph/text.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -242,9 +243,13 @@ void Run::wait_again() {
 void Run::set_back(const Setback& setback) {
   if (has_ended(record().state)) return finish_stop();
   const bool had_begun = !in<phase::Compiling>();
+  Setback placed = setback;
+  if (const NamedPath path = in<phase::Working>() ? attempt().last_position_of(setback.worker) : NamedPath();
+      !path.empty())
+    placed.cause += fmt::format(" (last seen in {})", loomsplit::in_words(path));
   wait_again();
   if (!had_begun) return;
-  note_failure(setback);
+  note_failure(placed);
   const RunRecord& record = this->record();
   if (record.strikes >= context_.policy.max_fruitless_attempts) {
     if (setback.strikes == 0) return;

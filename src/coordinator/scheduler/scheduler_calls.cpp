@@ -82,7 +82,8 @@ RunId Scheduler::accept(const std::string& user, NewRun submission) {
                              .priority = submission.priority,
                              .submitted_at = context_.host.date(),
                              .time_limit = submission.time_limit.value_or(to_seconds(context_.policy.time_limit)),
-                             .detail = std::move(submission.detail)});
+                             .detail = std::move(submission.detail),
+                             .small_inputs = std::move(submission.small_inputs)});
   context_.queue.add(record);
   if (context_.queue.head(user) == record.id) context_.admission_due = true;
   ++context_.counters.submitted;

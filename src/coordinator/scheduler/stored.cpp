@@ -10,13 +10,23 @@ namespace {
 template <class T>
 constexpr uint8_t kFormatVersion = 1;
 template <>
-constexpr uint8_t kFormatVersion<RunRecord> = 2;
+constexpr uint8_t kFormatVersion<RunRecord> = 3;
 template <>
-constexpr uint8_t kFormatVersion<RunDetail> = 3;
+constexpr uint8_t kFormatVersion<RunDetail> = 4;
 
 struct RecordVersion1 {
   RunRecord record;
   void serialize(auto& archive) { record.serialize_version_1(archive); }
+};
+
+struct RecordVersion2 {
+  RunRecord record;
+  void serialize(auto& archive) { record.serialize_version_2(archive); }
+};
+
+struct DetailVersion3 {
+  RunDetail detail;
+  void serialize(auto& archive) { detail.serialize_version_3(archive); }
 };
 
 struct DetailVersion2 {
@@ -82,6 +92,7 @@ void RunDetail::pass_to(const std::string& next_build) {
   checkpoints.clear();
   quick_checkpoints.clear();
   log.start_again();
+  log_samples = {};
   early_values = {};
   saved.start_again();
   early_saves = {};
@@ -99,9 +110,11 @@ T from_stored(ByteView bytes) {
   if constexpr (std::same_as<T, RunDetail>) {
     if (version == 1) return upgrade(codec::decode<DetailVersion1>(bytes.substr(1)));
     if (version == 2) return codec::decode<DetailVersion2>(bytes.substr(1)).detail;
+    if (version == 3) return codec::decode<DetailVersion3>(bytes.substr(1)).detail;
   }
   if constexpr (std::same_as<T, RunRecord>) {
     if (version == 1) return codec::decode<RecordVersion1>(bytes.substr(1)).record;
+    if (version == 2) return codec::decode<RecordVersion2>(bytes.substr(1)).record;
   }
   require(version == kFormatVersion<T>, "a stored record has format {}, and this Loomsplit reads format {}: upgrade it",
           version, kFormatVersion<T>);

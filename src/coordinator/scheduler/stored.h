@@ -59,6 +59,22 @@ struct Log {
   void serialize(auto& archive) { archive(segments, tail, latest, entries, bytes, truncated); }
 };
 
+/// What stands for the values of one stream that a full log has dropped. See log_sampler.h.
+struct StreamSamples {
+  std::vector<LogSample> samples;  ///< At least `stride` apart, but for the last, which is the latest value.
+  uint64_t stride = 1;
+  Path latest;  ///< As in `Log::latest`.
+
+  void serialize(auto& archive) { archive(samples, stride, latest); }
+};
+
+struct LogSamples {
+  std::map<LogStream, StreamSamples> streams;
+  uint64_t seen = 0;  ///< Only grows, so it tells whether they have changed.
+
+  void serialize(auto& archive) { archive(streams, seen); }
+};
+
 /// What one build has logged and saved for a run. Positions in both logs go on from those of the build before it.
 struct Emitted {
   std::string build;
@@ -175,6 +191,7 @@ struct RunDetail {
   bool keeps_state = false;  ///< The run has failed for good, and keeps what it takes to read its checkpoints.
   Shared<std::vector<Emitted>> earlier_builds;  ///< The oldest first.
   Exposure exposure;
+  LogSamples log_samples;
 
   /// Another build may number loops and pieces differently, or round differently, so the run starts from its beginning.
   /// What users may have read moves to `earlier_builds`.
@@ -182,6 +199,10 @@ struct RunDetail {
   /// Of both logs. Each only grows, so this tells which of two details has more.
   uint64_t entries() const { return log.entries + saved.entries; }
   void serialize(auto& archive) {
+    serialize_version_3(archive);
+    archive(log_samples);
+  }
+  void serialize_version_3(auto& archive) {
     serialize_version_2(archive);
     archive(earlier_builds, exposure);
   }
@@ -223,6 +244,17 @@ struct Move {
   void serialize(auto& archive) { archive(attempt, set_aside, reason, date); }
 };
 
+/// An end of the run that its user undid by resuming it.
+struct Pause {
+  uint32_t attempt = 0;
+  RunState state = RunState::cancelled;
+  std::string error;
+  double ended_at = 0;
+  double resumed_at = 0;
+
+  void serialize(auto& archive) { archive(attempt, state, error, ended_at, resumed_at); }
+};
+
 struct Seconds {
   double queued = 0;  ///< Before the first attempt.
   double compile = 0;
@@ -254,6 +286,8 @@ struct RunRecord {
   uint64_t logged = 0;    ///< The log entries in `detail`.
   Document detail;
   std::vector<Move> moves;
+  std::vector<Pause> pauses;
+  SmallInputs small_inputs;
 
   bool may_execute() const { return !has_ended(state) || resumable; }
   bool has_just_moved() const { return !moves.empty() && moves.back().attempt == attempts; }
@@ -262,6 +296,10 @@ struct RunRecord {
     return state == RunState::queued || (state == RunState::running && has_just_moved() && moves.back().set_aside);
   }
   void serialize(auto& archive) {
+    serialize_version_2(archive);
+    archive(pauses, small_inputs);
+  }
+  void serialize_version_2(auto& archive) {
     serialize_version_1(archive);
     archive(moves);
   }

@@ -24,6 +24,7 @@ class Front : public RunService {
   NamedArrays outputs(const Caller& caller, RunId run) override;
   LogPage logged(const Caller& caller, RunId run, uint64_t from, Duration wait,
                  const std::optional<std::string>& build) override;
+  std::vector<LogSample> log_samples(const Caller& caller, RunId run) override;
   SavedPage saved(const Caller& caller, RunId run, uint64_t from, const std::optional<std::string>& build) override;
   TiledArray saved_value(const Caller& caller, RunId run, uint64_t index) override;
   std::vector<LoopState> states(const Caller& caller, RunId run, const std::optional<std::string>& loop) override;

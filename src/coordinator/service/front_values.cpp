@@ -46,7 +46,7 @@ LogPage Front::logged(const Caller& caller, RunId run, uint64_t from, Duration w
     std::vector<Emitted> all = by_build(read_detail(store_, router_.call(caller, call::Watch{run}).record.detail));
     if (Emitted& chosen = longest(all, &Emitted::log, build); &chosen != &all.back()) {
       const uint64_t first = std::max(from, chosen.log.dropped()), end = chosen.log.entries;
-      LogPage page{.truncated = chosen.log.truncated};
+      LogPage page{.truncated = chosen.log.truncated, .end = end};
       page.entries = read_log(store_, std::move(chosen.log), first);
       page.next = first + page.entries.size();
       page.complete = page.next >= end;
@@ -62,7 +62,7 @@ LogPage Front::logged(const Caller& caller, RunId run, uint64_t from, Duration w
   if (would_mislead()) view = router_.call(caller, call::Watch{run, kSettlingTime, from});
   if (would_mislead())
     fail(ErrorKind::unavailable, "run {} has ended, but the end of its log has yet to be stored", run);
-  LogPage page{.next = from};
+  LogPage page{.next = from, .end = view.record.logged};
   if (has_no_news()) return page;
   Log log = read_detail(store_, view.record.detail).log;
   require(from == 0 || from > log.dropped(), "an upgrade has started the log of run {} afresh: read it again from 0",
@@ -74,6 +74,13 @@ LogPage Front::logged(const Caller& caller, RunId run, uint64_t from, Duration w
   page.complete = view.at_rest && first + page.entries.size() >= view.record.logged;
   if (page.entries.empty() && !view.at_rest) router_.call(caller, call::Watch{run, capped(wait), first});
   return page;
+}
+
+std::vector<LogSample> Front::log_samples(const Caller& caller, RunId run) {
+  RunDetail detail = read_detail(store_, settled_record(caller, run).detail);
+  std::vector<LogSample> samples;
+  for (auto& [stream, kept] : detail.log_samples.streams) std::ranges::move(kept.samples, std::back_inserter(samples));
+  return samples;
 }
 
 /// A run can end a moment before its last values and its last checkpoint are stored. If the store refuses them, what

@@ -16,11 +16,14 @@ JsonText text_of(const Json& json) { return json.dump(-1, ' ', false, Json::erro
 Json or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
 Json summary(const RunRecord& run) {
-  return {{"id", std::to_string(run.id)},     {"user", run.user},
-          {"state", name_of(run.state)},      {"priority", run.priority},
-          {"attempts", run.attempts},         {"workers", run.workers},
-          {"submitted_at", run.submitted_at}, {"ended_at", has_ended(run.state) ? Json(run.ended_at) : Json()},
-          {"error", or_null(run.error)}};
+  Json inputs = Json::array();
+  for (const auto& [name, value] : run.small_inputs) inputs.push_back({{"name", name}, {"value", value}});
+  return {{"id", std::to_string(run.id)},      {"user", run.user},
+          {"state", name_of(run.state)},       {"priority", run.priority},
+          {"attempts", run.attempts},          {"workers", run.workers},
+          {"submitted_at", run.submitted_at},  {"ended_at", has_ended(run.state) ? Json(run.ended_at) : Json()},
+          {"error", or_null(run.error)},       {"key", or_null(run.key)},
+          {"small_inputs", std::move(inputs)}, {"executed_seconds", run.seconds.execute}};
 }
 
 Json seconds(const RunView& view) {
@@ -110,6 +113,14 @@ Json common(const RunView& view) {
   for (const auto& [attempt, set_aside, reason, date] : view.record.moves) {
     json["moves"].push_back({{"attempt", attempt}, {"set_aside", set_aside}, {"reason", reason}, {"at", date}});
   }
+  json["pauses"] = Json::array();
+  for (const auto& [attempt, state, error, ended_at, resumed_at] : view.record.pauses) {
+    json["pauses"].push_back({{"attempt", attempt},
+                              {"state", name_of(state)},
+                              {"error", error},
+                              {"ended_at", ended_at},
+                              {"resumed_at", resumed_at}});
+  }
   json["resumed_from"] = resumed_from(*view.report);
   json.update(activity(*view.report));
   if (const auto& risk = view.work_at_risk)
@@ -145,8 +156,10 @@ JsonText report_json(const RunView& view) {
                      {"iterations", stats.iterations},
                      {"digest", fmt::format("{:016x}", stats.digest)}};
     }
-    json["loops"][loop.name] = {
-        {"window", loop.window}, {"max_in_flight", loop.leader.max_in_flight}, {"workers", std::move(workers)}};
+    json["loops"][loop.name] = {{"window", loop.window},
+                                {"iteration", loop.leader.iteration},
+                                {"max_in_flight", loop.leader.max_in_flight},
+                                {"workers", std::move(workers)}};
   }
   Messages total;
   Json sent = Json::object(), memory = Json::object();

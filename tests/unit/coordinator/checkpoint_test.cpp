@@ -146,6 +146,34 @@ TEST(Log, EndsAtItsBoundWhateverTheOrderOfArrival) {
   EXPECT_TRUE(log.truncated);
 }
 
+TEST(Log, AFullOneKeepsSpacedSamplesUpToTheLastCertainValue) {
+  constexpr int64_t kLogged = 3, kCertain = 90'000;
+  const PlanPtr plan = fake_plan(1, 0);
+  // With the longest period, all values wait together.
+  for (const int64_t period : {int64_t{100}, 2 * kCertain}) {
+    Log log;
+    LogSamples kept;
+    for (const int64_t end : {kCertain / 2, kCertain}) {
+      LogOrder attempt(plan, log, kLogged * footprint_of({"loss", {{"outer", 0}, {"inner", 0}}, {}, "x"}),
+                       LogSampler(kept));
+      for (int64_t iteration = 0; iteration < end; ++iteration) {
+        attempt.add(loss(0, iteration ^ 1));
+        if (iteration % period == 0) attempt.release_before(moment_of(kLoss, 0, iteration));
+      }
+      attempt.release_before(moment_of(kLoss, 0, end));
+      attempt.add(loss(0, end));
+    }
+    const std::vector<LogSample>& samples = kept.streams.begin()->second.samples;
+    EXPECT_EQ(log.entries, kLogged);
+    ASSERT_THAT(samples.size(), testing::AllOf(testing::Gt(400), testing::Lt(1200)));
+    EXPECT_EQ(samples.back().entry.path.back().second, kCertain - 1);
+    for (uint64_t before = 0; const auto& [index, entry] : samples) {
+      ASSERT_EQ(entry.path.back().second, kLogged + index);
+      ASSERT_LT(index - std::exchange(before, index), kCertain / 200);
+    }
+  }
+}
+
 TEST(Log, WhatACheckpointSkipsSurvivesTheScheduler) {
   World world(1);
   const RunId run = world.submit();

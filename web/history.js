@@ -1,0 +1,40 @@
+// What has happened to a run: checkpoints, failures, moves, cancels and resumes.
+
+import { empty, h } from "./dom.js";
+import { bytes, date, duration, position, sentence } from "./format.js";
+
+const place = (point) => position([...point.path, point]);
+
+function checkpointEvent(taken) {
+  const [kind, title] = taken.durable ? ["saved", "Checkpoint in the store"] : ["held", "Checkpoint in memory"];
+  return [kind, taken.at, title, `${place(taken)} · ${bytes(taken.bytes)}`];
+}
+
+function endEvent({ state, error, ended_at: at }) {
+  return state === "cancelled" ? ["paused", at, "Cancelled", sentence(error)] : ["failure", at, "Failed", sentence(error)];
+}
+
+function eventsOf(status) {
+  return [
+    ...status.checkpoints.map(checkpointEvent),
+    ...status.failures.map(({ attempt, worker, cause, at }) => {
+      return ["failure", at, `Attempt ${attempt} ended`, sentence(worker ? `worker ${worker} ${cause}` : cause)];
+    }),
+    ...status.moves.map(({ set_aside: aside, at, reason }) => ["moved", at, aside ? "Set aside" : "Moved", sentence(reason)]),
+    ...status.pauses.flatMap((pause) => [endEvent(pause), ["paused", pause.resumed_at, "Resumed", ""]]),
+    ...(status.error ? [endEvent(status)] : []),
+  ].sort((a, b) => b[1] - a[1]);
+}
+
+export function historyView(status) {
+  const { resumed_from: resumed, attempts, work_at_risk: risk } = status;
+  const events = eventsOf(status);
+  const item = ([kind, at, title, text]) => {
+    return h(`li.${kind}`, h("span", h("strong", title), " ", text), h("time.muted", date(at)));
+  };
+  return [
+    resumed.length > 0 && h("p.verdict", `Attempt ${attempts} resumed from ${resumed.map(place).join(", and ")}.`),
+    risk && h("p.verdict", `Losing a worker would redo ${duration(risk.seconds)}, and losing all ${duration(risk.durable_seconds)}.`),
+    events.length ? h("ol.events", events.map(item)) : empty("There has been no checkpoint and no restart."),
+  ];
+}

@@ -1,0 +1,34 @@
+// How many workers a run has, and why.
+
+import { empty, h, table } from "./dom.js";
+import { bytes, count, duration } from "./format.js";
+
+const where = ({ workers, machines }) => `${count(workers, "worker")} on ${count(machines, "machine")}`;
+
+function reason({ requested, alternatives, iteration_seconds: seconds }) {
+  if (requested) return "The run asked for its number of workers, and got as many as it could use.";
+  const others = alternatives.filter((option) => option.fits);
+  if (!others.length) return "No other placement would do.";
+  if (others.every((option) => option.iteration_seconds >= seconds)) return "It was predicted to be the quickest.";
+  return "Another was predicted to be quicker on idle workers, but by too little, or other runs needed them.";
+}
+
+function gatherNote({ line, operation, loop, bytes: size, by_every_worker: byAll }) {
+  const who = byAll ? "Every worker" : "One worker";
+  return h("li", `${who} gathers ${bytes(size)} for ${operation}${line && ` at ${line}`}${loop ? `, in ${loop}` : ""}.`);
+}
+
+export function placementView({ placement }) {
+  if (!placement) return empty("The run hasn't started.");
+  const row = (option) => {
+    const limit = option.fits === false ? "too little memory" : option.compiled === false ? "(estimated)" : option.limit;
+    const name = option === placement ? h("strong.chosen", where(option)) : where(option);
+    return [name, duration(option.iteration_seconds), limit];
+  };
+  const options = [placement, ...placement.alternatives].sort((a, b) => a.workers - b.workers);
+  return [
+    h("p.verdict", h("strong", `${where(placement)}. `), reason(placement)),
+    table(["Placement", placement.loop ? `An iteration of ${placement.loop}` : "The run", "Limited by"], options.map(row)),
+    placement.gathers.length > 0 && h("ul.muted", placement.gathers.map(gatherNote)),
+  ];
+}

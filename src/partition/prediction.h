@@ -35,7 +35,7 @@ struct Prediction {
   double hops = 0;            ///< For a plan on one machine: the latencies that it would wait for if it were on two.
   uint32_t workers = 1;       ///< That have any work.
   uint64_t memory_bytes = 0;  ///< On the worker that needs most.
-  double loading = 0;  ///< On workers that hold none of the inputs yet. It isn't stored with a run.
+  double loading = 0;         ///< On workers that hold none of the inputs yet. It isn't stored with a run.
 
   double total() const { return set_up + loading + executing; }
   void serialize(auto& archive) {

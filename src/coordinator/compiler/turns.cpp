@@ -13,7 +13,8 @@ constexpr std::pair<Lane, size_t> kTrialSlots[] = {{Lane::proven, 2}, {Lane::new
 /// While all of a lane's jobs have taken longer than this, they may all be hung.
 constexpr Duration kLongJob = std::chrono::seconds(2);
 
-/// Nothing tells which of two is hung. So one goes on until it has had twice the other's time, and little is thrown away.
+/// Nothing tells which of two is hung. So one goes on until it has had twice the other's time, and little is thrown
+/// away.
 bool has_had_its_turn(Duration own, Duration others) { return own > 2 * std::max(others, kTrialTime); }
 
 }  // namespace

@@ -57,8 +57,8 @@ class Turns {
     uint64_t bytes = 0;
     std::optional<Lane> running_in;
     bool is_heavy = false;  ///< It has met a shortage of memory. Such jobs run one at a time.
-    Duration spent{};  ///< In this turn.
-    Duration served{};  ///< In all its turns.
+    Duration spent{};       ///< In this turn.
+    Duration served{};      ///< In all its turns.
     uint64_t resident_bytes = 0;
   };
 
@@ -81,7 +81,7 @@ class Turns {
   const uint64_t memory_bytes_;
   std::map<Id, Job> jobs_;
   std::map<Id, Job*> running_;
-  std::map<std::string, Duration> heavy_time_;  ///< By user, since there was last no heavy job.
+  std::map<std::string, Duration> heavy_time_;                 ///< By user, since there was last no heavy job.
   mutable LruCache<store::Digest, Verdict> verdicts_{10'000};  ///< By graph.
   std::list<std::string> users_;  ///< Those who have jobs. The last to be served is at the back.
 };

@@ -27,7 +27,8 @@ void Holdings::note(const Key& key, std::span<Worker* const> crew, Instant now) 
   if (!key) return;
   const auto earlier = histories_.find(*key);
   History history = earlier ? *earlier : History{};
-  std::erase_if(history.by_width, [&](const auto& entry) { return now - entry.second.since > protocol::kInputsKeptFor; });
+  std::erase_if(history.by_width,
+                [&](const auto& entry) { return now - entry.second.since > protocol::kInputsKeptFor; });
   history.attempts = history.by_width.empty() ? 1 : history.attempts + 1;
   Crew& latest = history.by_width[crew.size()] = {.since = now};
   for (const Worker* worker : crew) latest.workers.emplace_back(worker->hello.id, worker->hello.incarnation);

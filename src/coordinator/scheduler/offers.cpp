@@ -49,8 +49,9 @@ Offer best_offer(Context& context, const Run& run, const Forecast& forecast, Pla
         {demand, &candidate, correction * time.iteration * crowding(time, crowd), crowd, slowdown, std::move(holders)});
     // What it measured beside a slow machine says little against the same placement without that one.
     const bool is_much_narrower = 2 * width <= run.width_when_slowed();
-    costs.push_back(fits && !is_much_narrower ? time.set_up + loading + correction * (time.executing + sharers * time.busiest + harm)
-                                              : std::numeric_limits<double>::infinity());
+    costs.push_back(fits && !is_much_narrower
+                        ? time.set_up + loading + correction * (time.executing + sharers * time.busiest + harm)
+                        : std::numeric_limits<double>::infinity());
   }
   return offers[partition::cheapest(costs)];
 }

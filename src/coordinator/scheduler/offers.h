@@ -10,7 +10,7 @@ struct Offer {
   const partition::Candidate* candidate = nullptr;
   double iteration = 0;  ///< In seconds, beside the other runs, and corrected by what the run has measured.
   size_t sharers = 0;
-  double slowdown = 1;  ///< By the slow machines that it can't do without.
+  double slowdown = 1;           ///< By the slow machines that it can't do without.
   std::vector<Worker*> holders;  ///< Workers that hold the run's inputs, if they are as good as any others.
 };
 

@@ -80,7 +80,8 @@ TEST(CompilerTurns, RunJobsThatDontFitTogetherOneAfterAnother) {
     turns.remove(newcomer);
     return stopped;
   };
-  for (Turns::Id newcomer = 4; newcomer < 10; ++newcomer) EXPECT_EQ(who_gives_way(newcomer, std::to_string(newcomer), 1s), 3);
+  for (Turns::Id newcomer = 4; newcomer < 10; ++newcomer)
+    EXPECT_EQ(who_gives_way(newcomer, std::to_string(newcomer), 1s), 3);
   // But one user's stream doesn't keep it from ending.
   EXPECT_EQ(who_gives_way(10, "ann", 10s), 3);
   EXPECT_EQ(who_gives_way(11, "ann", 10s), 11);

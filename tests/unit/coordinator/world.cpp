@@ -26,7 +26,7 @@ partition::PlacementOption fake_option(const Job& job, const partition::Target& 
            .hops = 2e6,
            .workers = width,
            .memory_bytes = job.bytes / width,
-.loading = job.loading / target.machine_count()}};
+           .loading = job.loading / target.machine_count()}};
 }
 
 }  // namespace

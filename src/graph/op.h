@@ -89,6 +89,7 @@ enum class Op : uint8_t {
   partial_tally,  ///< The same for a piece that starts at a leaf. Gives accumulators.
   /// (targets, sources, weights, x) [rows] `segment_sum(x[sources] * weights, targets)`, with all indices in range.
   edge_product,
+  lean_matmul,  ///< (a, b, perhaps a counter) [see `LeanProduct`]
 
   // With these, workers make lists of int32 from indices that the compiler has counted. None can fail. An index counts
   // from the end of `size` if it is negative.

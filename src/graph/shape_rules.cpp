@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "graph/block_factors.h"
+#include "graph/lean_matmul.h"
 #include "graph/limits.h"
 #include "graph/packed_matrix.h"
 #include "graph/sum_order.h"
@@ -216,6 +217,16 @@ Type partial_matmul(Types operands, const Attrs& attrs) {
   const Shape sums = matmul(operands, {}).shape;
   require(attrs[0] == 0 || sums.back() <= 1, "a piece has more columns than the whole");
   return accumulators_for(sums);
+}
+
+Type lean_matmul(Types operands, const Attrs& attrs) {
+  expect_attrs(attrs, LeanProduct().attrs().size());
+  const LeanProduct form = LeanProduct::from(attrs);
+  require(operands.size() == (form.filling == LeanProduct::neither ? 2 : 3), "only a filling operand has a counter");
+  Type a = *operands[0];
+  if (form.is_transposed) std::ranges::reverse(a.shape);
+  const std::array<const Type*, 2> factors = {&a, operands[1]};
+  return form.is_partial ? partial_matmul(factors, {form.has_runs}) : matmul(factors, {});
 }
 
 Type merge_sums(Types operands, const Attrs& attrs) {

@@ -12,7 +12,7 @@ using Rule = Type(Types operands, const Attrs& attrs);
 
 Rule elementwise, predicate, cast, where, add_n, add_rows;
 Rule reduce, reduce_nonempty, arg_reduce, along_axis, argsort, top_k, matmul;
-Rule partial_sum, partial_matmul, merge_sums, round_sum, all_reduce;
+Rule partial_sum, partial_matmul, lean_matmul, merge_sums, round_sum, all_reduce;
 Rule reshape, shard, transpose, broadcast, slice, concatenate, pad, iota;
 Rule take, take_along_axis, dynamic_slice, dynamic_update_slice, segments, spmv, check;
 Rule spmv_transposed, edge_product, tally, partial_tally;

@@ -66,6 +66,7 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
       return make_cumsum(signature, loops);
     case Op::matmul:
     case Op::partial_matmul:
+    case Op::lean_matmul:
       return make_matmul(signature, loops);
     case Op::merge_sums:
       return make_merge_sums(signature);
@@ -129,6 +130,7 @@ size_t workspace_bytes(const Signature& signature) {
       return all_reduce_workspace(signature);
     case Op::matmul:
     case Op::partial_matmul:
+    case Op::lean_matmul:
       return matmul_workspace(signature);
     case Op::sort:
     case Op::argsort:

@@ -21,15 +21,12 @@ struct Accumulator;
 /// Adds each column of a matrix to its accumulator.
 using BinLoop = void (*)(Accumulator* sums, const void* terms, int64_t rows, int64_t columns);
 
-/// `out[m] = a[m, k] @ b[k]`, each summed as one run.
-using DotsLoop = void (*)(void* out, const void* a, const void* b, int64_t m, int64_t k);
-
-/// The sizes of `a[m, k] @ b[k, n]`, and how many elements apart the operands' rows are.
+/// The sizes of `a[m, k] @ b[k, n]`, and how many elements apart the operands' rows are, and `a`'s columns.
 struct Product {
-  int64_t m, k, n, a_stride, b_stride;
+  int64_t m, k, n, a_stride, a_step, b_stride;
 };
 
-/// Adds products in the order of k, to give a dense result.
+/// Gives a dense result.
 using MatmulLoop = void (*)(void* out, const void* a, const void* b, const Product& product, void* workspace);
 constexpr int64_t kMatmulWorkspaceBytes = 32 * 1024;
 
@@ -65,8 +62,8 @@ struct Loops {
   BinLoop (*bin)(DType dtype);
   /// `argmax` or `argmin` of each column, in place of each row.
   ReduceLoop (*arg_columns)(Op op, DType dtype);
-  DotsLoop (*dots)(DType dtype);
-  MatmulLoop (*matmul)(DType dtype);
+  MatmulLoop (*dots)(DType dtype);    ///< For one column. Each element is summed as a run.
+  MatmulLoop (*matmul)(DType dtype);  ///< Adds products in the order of k.
   TopLoop (*top_few)(DType dtype);
   OrderLoop order_few;
   SearchLoop (*first_above)(DType dtype);

@@ -1,7 +1,8 @@
-// `matmul` and `partial_matmul`: the batch axes, and the leaves of a long inner axis.
+// `matmul`, `partial_matmul` and `lean_matmul`: the batch axes, the leaves of a long inner axis, and what is skipped.
 #include <algorithm>
 #include <cstring>
 
+#include "graph/lean_matmul.h"
 #include "kernels/accumulator.h"
 #include "kernels/families.h"
 #include "kernels/walk.h"
@@ -9,52 +10,53 @@
 namespace loomsplit::kernels {
 namespace {
 
-bool is_partial(const Signature& signature) { return signature.op == Op::partial_matmul; }
-
-bool has_leaves(const Signature& signature) {
-  const Type &a = signature.operands[0], &b = signature.operands[1];
-  return is_partial(signature) || (is_float(a.dtype) && leaf_of_product(a.shape, b.shape));
-}
-
-/// Whether the products are summed as runs, and not in the order of k.
-bool has_runs(const Signature& signature) {
-  return is_partial(signature) ? signature.attrs[0] != 0 : signature.result.shape.back() == 1;
+LeanProduct form_of(const Signature& signature) {
+  if (signature.op == Op::lean_matmul) return LeanProduct::from(signature.attrs);
+  const bool is_partial = signature.op == Op::partial_matmul;
+  return {is_partial, is_partial ? signature.attrs[0] != 0 : signature.result.shape.back() == 1};
 }
 
 Product product_of(const Signature& signature) {
   const Shape &a = signature.operands[0].shape, &b = signature.operands[1].shape;
-  return {.m = a[a.size() - 2], .k = a.back(), .n = b.back(), .a_stride = a.back(), .b_stride = b.back()};
+  const int64_t rows = a[a.size() - 2], columns = a.back(), n = b.back();
+  if (form_of(signature).is_transposed)
+    return {.m = columns, .k = rows, .n = n, .a_stride = 1, .a_step = columns, .b_stride = n};
+  return {.m = rows, .k = columns, .n = n, .a_stride = columns, .a_step = 1, .b_stride = n};
 }
 
-/// A product with leaves, done for one block of the result and a few leaves at a time. The workspace holds that of the
-/// loop, the block's accumulators, and the sums of those leaves.
-class LongProduct {
+/// Multiplies two matrices, or their first rows and columns. A product with leaves is done for one block of the result
+/// and a few leaves at a time. The workspace holds that of the loop, the block's accumulators, and the leaves' sums.
+class Multiplier {
  public:
-  LongProduct(const Signature& signature, const Loops& loops)
-      : whole_(product_of(signature)),
-        item_(size_of(signature.operands[0].dtype)),
-        has_runs_(has_runs(signature)),
-        rows_(has_runs_ ? 1 : std::min(whole_.m, kBlockRows)),
-        columns_(std::min(whole_.n, kBlockElements / kBlockRows * (kBlockRows / rows_))),
-        leaves_(std::clamp<int64_t>(leaves_of(whole_.k, kLeafLength), 1, kHeldSums / (rows_ * columns_))),
-        multiply_(loops.matmul(signature.operands[0].dtype)),
-        dots_(loops.dots(signature.operands[0].dtype)),
-        bin_(loops.bin(signature.operands[0].dtype)),
-        round_(is_partial(signature) ? nullptr : round_loop(signature.result.dtype)) {}
-
-  size_t workspace_bytes() const {
-    return loop_workspace() + rows_ * columns_ * (sizeof(Accumulator) + leaves_ * item_);
+  Multiplier(const Signature& signature, const Loops& loops) {
+    const DType dtype = signature.operands[0].dtype;
+    const LeanProduct form = form_of(signature);
+    const Product whole = product_of(signature);
+    item_ = size_of(dtype);
+    multiply_ = form.has_runs ? loops.dots(dtype) : loops.matmul(dtype);
+    loop_workspace_ = form.has_runs && !form.is_transposed ? 0 : kMatmulWorkspaceBytes;
+    if (!form.is_partial && !(is_float(dtype) && leaf_of_product({whole.m, whole.k}, {whole.k, whole.n}))) return;
+    rows_ = std::min(whole.m, form.is_transposed ? 4 * kBlockRows : kBlockRows);
+    columns_ = std::min(whole.n, kBlockElements / rows_);
+    leaves_ = std::clamp<int64_t>(leaves_of(whole.k, kLeafLength), 1, kHeldSums / (rows_ * columns_));
+    bin_ = loops.bin(dtype);
+    round_ = form.is_partial ? nullptr : round_loop(dtype);
   }
 
-  void operator()(char* out, const char* a, const char* b, char* workspace) const {
-    auto* sums = reinterpret_cast<Accumulator*>(workspace + loop_workspace());
-    for (int64_t j = 0; j < whole_.n; j += columns_) {
-      for (int64_t i = 0; i < whole_.m; i += rows_) {
-        Product block = whole_;
-        block.m = std::min(rows_, whole_.m - i);
-        block.n = std::min(columns_, whole_.n - j);
-        sum_block(sums, a + i * whole_.k * item_, b + j * item_, block, workspace);
-        for (int64_t row = 0; row < block.m; ++row) write(out, (i + row) * whole_.n + j, sums + row * block.n, block.n);
+  size_t workspace_bytes() const {
+    return loop_workspace_ + rows_ * columns_ * (sizeof(Accumulator) + leaves_ * item_);
+  }
+
+  void operator()(char* out, const char* a, const char* b, const Product& whole, char* workspace) const {
+    if (bin_ == nullptr) return multiply_(out, a, b, whole, workspace);
+    auto* sums = reinterpret_cast<Accumulator*>(workspace + loop_workspace_);
+    for (int64_t j = 0; j < whole.n; j += columns_) {
+      for (int64_t i = 0; i < whole.m; i += rows_) {
+        Product block = whole;
+        block.m = std::min(rows_, whole.m - i);
+        block.n = std::min(columns_, whole.n - j);
+        sum_block(sums, a + i * whole.a_stride * item_, b + j * item_, block, workspace);
+        for (int64_t row = 0; row < block.m; ++row) write(out, (i + row) * whole.n + j, sums + row * block.n, block.n);
       }
     }
   }
@@ -62,19 +64,16 @@ class LongProduct {
  private:
   static constexpr int64_t kBlockRows = 128, kBlockElements = 128 * kBlockRows, kHeldSums = 8 * kBlockElements;
 
-  int64_t loop_workspace() const { return has_runs_ ? 0 : kMatmulWorkspaceBytes; }
-
   void sum_block(Accumulator* sums, const char* a, const char* b, Product block, char* workspace) const {
-    const int64_t elements = block.m * block.n;
+    const int64_t elements = block.m * block.n, depth = block.k;
     char* leaf_sums = bytes(sums + elements);
     std::fill_n(sums, elements, Accumulator{});
-    for (int64_t first = 0; first < whole_.k;) {
+    for (int64_t first = 0; first < depth;) {
       int64_t held = 0;
-      for (; held < leaves_ && first < whole_.k; ++held, first += kLeafLength) {
-        block.k = std::min(kLeafLength, whole_.k - first);
-        char* out = leaf_sums + held * elements * item_;
-        const char *left = a + first * item_, *right = b + first * whole_.n * item_;
-        has_runs_ ? dots_(out, left, right, 1, block.k) : multiply_(out, left, right, block, workspace);
+      for (; held < leaves_ && first < depth; ++held, first += kLeafLength) {
+        block.k = std::min(kLeafLength, depth - first);
+        multiply_(leaf_sums + held * elements * item_, a + first * block.a_step * item_,
+                  b + first * block.b_stride * item_, block, workspace);
       }
       bin_(sums, leaf_sums, held, elements);
     }
@@ -85,21 +84,17 @@ class LongProduct {
     std::copy_n(sums, count, reinterpret_cast<Accumulator*>(out) + at);
   }
 
-  Product whole_;
-  int64_t item_;
-  bool has_runs_;
-  int64_t rows_, columns_, leaves_;
+  int64_t item_, loop_workspace_;
   MatmulLoop multiply_;
-  DotsLoop dots_;
-  BinLoop bin_;
-  RoundLoop round_;
+  int64_t rows_ = 0, columns_ = 0, leaves_ = 0;
+  BinLoop bin_ = nullptr;  ///< Null unless there are leaves.
+  RoundLoop round_ = nullptr;
 };
 
-/// Calls `multiply(out, a, b, workspace)` for each pair of matrices.
-KernelPtr for_each_pair(const Signature& signature, auto multiply) {
+KernelPtr for_each_pair(const Signature& signature, const Multiplier& multiply) {
   const Product product = product_of(signature);
   const int64_t item = size_of(signature.operands[0].dtype);
-  const int64_t result_item = is_partial(signature) ? int64_t{sizeof(Accumulator)} : item;
+  const int64_t result_item = form_of(signature).is_partial ? int64_t{sizeof(Accumulator)} : item;
   const auto batch_of = [](std::span<const int64_t> shape) { return shape.first(shape.size() - 2); };
   const auto a = batch_of(signature.operands[0].shape), b = batch_of(signature.operands[1].shape);
   const auto batch = std::span(signature.result.shape).first(std::max(a.size(), b.size()));
@@ -108,33 +103,49 @@ KernelPtr for_each_pair(const Signature& signature, auto multiply) {
                              broadcast_strides(b, batch.size(), product.k * product.n * item)});
   return kernel_from([=](void* result, Operands in, void* workspace) {
     walk.for_each([&](const auto& at) {
-      multiply(bytes(result) + at[0], bytes(in[0]) + at[1], bytes(in[1]) + at[2], bytes(workspace));
+      multiply(bytes(result) + at[0], bytes(in[0]) + at[1], bytes(in[1]) + at[2], product, bytes(workspace));
     });
   });
 }
 
-}  // namespace
-
-size_t matmul_workspace(const Signature& signature) {
-  if (has_leaves(signature)) return LongProduct(signature, kBaselineLoops).workspace_bytes();
-  return has_runs(signature) ? 0 : kMatmulWorkspaceBytes;
+/// Every sum starts from +0, so a zero changes none. A product with a row of zeros is one, if the other factor is
+/// finite.
+template <class T>
+KernelPtr skipping_zeros(const Signature& signature, const Multiplier& multiply, ReduceLoop sum) {
+  const LeanProduct form = form_of(signature);
+  const Product whole = product_of(signature);
+  const bool skips_results = form.filling == LeanProduct::first && !form.is_transposed;
+  const size_t other = 1 - form.filling;
+  return kernel_from(
+      [=, others = signature.operands[other].elements(), row_bytes = signature.result.bytes() / whole.m,
+       is_wide = signature.operands[2].dtype == DType::int64](void* result, Operands in, void* workspace) {
+        T total;
+        sum(&total, in[other], 1, others);
+        Product part = whole;
+        if (total - total == 0) {
+          const int64_t counter = is_wide ? *static_cast<const int64_t*>(in[2]) : *static_cast<const int32_t*>(in[2]);
+          int64_t& rows = skips_results ? part.m : part.k;
+          rows = form.filled_rows(counter, rows);
+        }
+        multiply(bytes(result), bytes(in[0]), bytes(in[1]), part, bytes(workspace));
+        std::memset(bytes(result) + part.m * row_bytes, 0, (whole.m - part.m) * row_bytes);
+      });
 }
 
+}  // namespace
+
+size_t matmul_workspace(const Signature& signature) { return Multiplier(signature, kBaselineLoops).workspace_bytes(); }
+
 KernelPtr make_matmul(const Signature& signature, const Loops& loops) {
-  const Product product = product_of(signature);
-  const DType dtype = signature.operands[0].dtype;
-  if (product.k == 0) {
+  if (product_of(signature).k == 0) {
     return kernel_from(
         [size = signature.result.bytes()](void* result, Operands, void*) { std::memset(result, 0, size); });
   }
-  if (has_leaves(signature)) return for_each_pair(signature, LongProduct(signature, loops));
-  if (has_runs(signature)) {
-    return for_each_pair(signature, [=, dots = loops.dots(dtype)](char* out, const char* a, const char* b, char*) {
-      dots(out, a, b, product.m, product.k);
-    });
-  }
-  return for_each_pair(signature, [=, loop = loops.matmul(dtype)](char* out, const char* a, const char* b,
-                                                                  char* spare) { loop(out, a, b, product, spare); });
+  const Multiplier multiply(signature, loops);
+  if (form_of(signature).filling == LeanProduct::neither) return for_each_pair(signature, multiply);
+  const DType dtype = signature.operands[0].dtype;
+  return (dtype == DType::float32 ? skipping_zeros<float> : skipping_zeros<double>)(signature, multiply,
+                                                                                    loops.reduce(Op::sum, dtype));
 }
 
 }  // namespace loomsplit::kernels

@@ -17,6 +17,7 @@
 #include "partition/layout/sparse_products.h"
 #include "partition/lower/blocks.h"
 #include "partition/lower/control.h"
+#include "partition/lower/lean_products.h"
 #include "partition/lower/memory.h"
 #include "partition/lower/overlap.h"
 #include "partition/lower/packing.h"
@@ -121,6 +122,7 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   passes.run("relay_exchanges", relay_exchanges, target);
   passes.run("choose_loads", choose_loads);
   passes.run("pack_matrices", pack_matrices);
+  passes.run("make_products_lean", make_products_lean);
 
   plan::Plan plan = lower(std::move(passes).finish(), target);
   outputs.rejoin(plan);

@@ -1,7 +1,7 @@
 // Matrix products. Vectors run along a row of the result, so each element adds its products in the order of k.
 #pragma once
 
-#include "kernels/simd/reduce.h"
+#include "kernels/simd/dots.h"
 
 namespace loomsplit::kernels {
 namespace {
@@ -13,20 +13,11 @@ inline constexpr int64_t kPanelDepth = kMatmulWorkspaceBytes / (kTileVectors * k
 /// Whether part of a vector loads as quickly as a whole one.
 inline constexpr bool kHasMasks = kVectorBytes == 64;
 
-template <class T>
-Vector<T> times(Vector<T> a, Vector<T> b) {
-  if constexpr (Boolean<T>) {
-    return a & b;
-  } else {
-    return a * b;
-  }
-}
-
 /// Some rows of `b`, no wider than a tile, and where they meet `a` and the result.
 template <class T>
 struct Panel {
   const T* b;
-  int64_t b_stride, a_stride, out_stride;
+  int64_t b_stride, a_stride, a_step, out_stride;
   int64_t depth, columns;
   bool is_first;
   /// A later panel, which is fetched into the cache while this one is used. It may lie past the end of `b`.
@@ -56,13 +47,18 @@ template <class T, int kRows, int kVectors>
     sums[r][kVectors - 1] = load_until(row + kLast, 0, rest, T{0});
   }
   const T* b = panel.b;
-  for (int64_t k = 0; k < panel.depth; ++k, b += panel.b_stride) {
+  // The next tile's elements of `a`, a line at each `k`.
+  const bool is_transposed = panel.a_step != 1;
+  const T* later = a + (is_transposed ? kPanelDepth * panel.a_step : kRows * panel.a_stride);
+  const int64_t later_stride = is_transposed ? 0 : panel.a_stride;
+  for (int64_t k = 0; k < panel.depth; ++k, b += panel.b_stride, a += panel.a_step, later += panel.a_step) {
+    if constexpr (kRows == 8) __builtin_prefetch(later + k % kRows * later_stride, 0, 2);
     if (ahead != nullptr && (k & skips) == 0) prefetch_row<kVectors>(ahead + k * panel.ahead_stride);
     Vector<T> row[kVectors];
     for (int v = 0; v < kVectors - 1; ++v) row[v] = load(b + v * kWidth<T>);
     row[kVectors - 1] = kHasMasks ? load_until(b + kLast, 0, rest, T{0}) : load(b + kLast);
     for (int r = 0; r < kRows; ++r) {
-      const Vector<T> x = splat(a[r * panel.a_stride + k]);
+      const Vector<T> x = splat(a[r * panel.a_stride]);
       for (int v = 0; v < kVectors; ++v) sums[r][v] = kAdd<T>(sums[r][v], times<T>(x, row[v]));
     }
   }
@@ -117,27 +113,43 @@ void pack(Panel<T>& panel, T* packed) {
   panel.b_stride = kColumns;
 }
 
-template <class T>
-void dots(void* result, const void* left, const void* right, int64_t m, int64_t k) {
-  const T *a = static_cast<const T*>(left), *b = static_cast<const T*>(right);
-  for (int64_t row = 0; row < m; ++row, a += k) {
-    static_cast<T*>(result)[row] = reduce_lanes<T>(
-        k, 0, [=](int64_t i) { return times<T>(load(a + i), load(b + i)); },
-        [=](int64_t i) { return times<T>(load_until(a, i, k, T{0}), load_until(b, i, k, T{0})); }, kAdd<T>);
-  }
-}
-
 /// For rows so short that part of a vector would take longer to load and store than their elements. `k` is at most 4.
 template <class T, int kColumns>
 void multiply_tiny(T* out, const T* a, const T* b, const Product& product) {
-  const auto [m, k, n, a_stride, b_stride] = product;
+  const auto [m, k, n, a_stride, a_step, b_stride] = product;
   for (int64_t i = 0; i < m; ++i, a += a_stride, out += kColumns) {
     T sums[kColumns] = {};
     for (int64_t at = 0; at < 4; ++at) {
       for (int j = 0; j < kColumns && at < k; ++j)
-        sums[j] = scalar::add(sums[j], scalar::mul(a[at], b[at * b_stride + j]));
+        sums[j] = scalar::add(sums[j], scalar::mul(a[at * a_step], b[at * b_stride + j]));
     }
     for (int j = 0; j < kColumns; ++j) out[j] = sums[j];
+  }
+}
+
+/// A few long rows times a row of factors. It starts from the last columns, which a product with the transposed matrix
+/// has just left in the cache.
+template <class T>
+void combine_long_rows(T* out, const T* factors, const T* b, const Product& product) {
+  constexpr int64_t kColumns = 32768 / sizeof(T), kStreams = 4;
+  for (int64_t first = (product.n - 1) / kColumns * kColumns; first >= 0; first -= kColumns) {
+    const int64_t end = lesser(first + kColumns, product.n), stride = product.b_stride;
+    const auto add_rows = [&]<int kRows>(int64_t k) {
+      Vector<T> x[kRows];
+      for (int r = 0; r < kRows; ++r) x[r] = splat(factors[(k + r) * product.a_step]);
+      const auto sum_at = [&](int64_t j, auto read) {
+        Vector<T> sum = k == 0 ? Vector<T>{} : read(out, j);
+        for (int r = 0; r < kRows; ++r) sum = kAdd<T>(sum, times<T>(x[r], read(b + (k + r) * stride, j)));
+        return sum;
+      };
+      int64_t j = first;
+      for (; j + kWidth<T> <= end; j += kWidth<T>)
+        store(out + j, sum_at(j, [](const T* row, int64_t at) { return load(row + at); }));
+      store_until(out, j, end, sum_at(j, [end](const T* row, int64_t at) { return load_until(row, at, end, T{0}); }));
+    };
+    int64_t k = 0;
+    for (; k + kStreams <= product.k; k += kStreams) add_rows.template operator()<kStreams>(k);
+    for (; k < product.k; ++k) add_rows.template operator()<1>(k);
   }
 }
 
@@ -146,12 +158,13 @@ void matmul(void* result, const void* left, const void* right, const Product& pr
   constexpr int64_t kColumns = kTileVectors * kWidth<T>;
   // This many rows of `a`, as deep as a panel, stay in the second-level cache while all the columns pass.
   constexpr int64_t kBlockRows = 384;
-  const auto [m, k, n, a_stride, b_stride] = product;
+  const auto [m, k, n, a_stride, a_step, b_stride] = product;
   T* out = static_cast<T*>(result);
   const T *a = static_cast<const T*>(left), *b = static_cast<const T*>(right);
   if (m <= 4 && k <= 4 && n == 2) return multiply_tiny<T, 2>(out, a, b, product);
   if (m <= 4 && k <= 4 && n == 3) return multiply_tiny<T, 3>(out, a, b, product);
   if (m <= 4 && k <= 4 && n == 4) return multiply_tiny<T, 4>(out, a, b, product);
+  if (m == 1 && n >= 16 * kColumns) return combine_long_rows(out, a, b, product);
   // With few rows a panel is read too seldom to pay for packing. Shallow ones read `b` in few streams, and take so
   // little time that memory must be asked for several in advance.
   const bool streams = m <= 16;
@@ -171,6 +184,7 @@ void matmul(void* result, const void* left, const void* right, const Product& pr
         Panel<T> panel{b + first * b_stride + j,
                        b_stride,
                        a_stride,
+                       a_step,
                        n,
                        lesser(step, k - first),
                        lesser(kColumns, n - j),
@@ -178,14 +192,10 @@ void matmul(void* result, const void* left, const void* right, const Product& pr
                        fetches ? b + later_row * b_stride + later_column : nullptr,
                        b_stride};
         if (!streams || (!kHasMasks && panel.columns % kWidth<T> != 0)) pack(panel, static_cast<T*>(workspace));
-        multiply_panel<T>(out + i * n + j, a + i * a_stride + first, lesser(kBlockRows, m - i), panel);
+        multiply_panel<T>(out + i * n + j, a + i * a_stride + first * a_step, lesser(kBlockRows, m - i), panel);
       }
     }
   }
-}
-
-inline DotsLoop find_dots(DType dtype) {
-  return with_type(dtype, []<class T>() -> DotsLoop { return dots<Wrapping<T>>; });
 }
 
 inline MatmulLoop find_matmul(DType dtype) {

@@ -9,6 +9,14 @@ namespace {
 
 inline constexpr int kLaneVectors = kLaneBytes / kVectorBytes;
 
+template <class T>
+[[gnu::always_inline]] inline T fold_lanes(Vector<T> (&lanes)[kLaneVectors], auto combine) {
+  for (int half = kLaneVectors / 2; half > 0; half /= 2) {
+    for (int v = 0; v < half; ++v) lanes[v] = combine(lanes[v], lanes[v + half]);
+  }
+  return fold<T>(lanes[0], combine);
+}
+
 /// Combines the vectors `term(i)`. In the last round, which may pass `length`, it takes `last_term(i)`.
 template <class T>
 [[gnu::always_inline]] inline T reduce_lanes(int64_t length, T start, auto term, auto last_term, auto combine) {
@@ -22,10 +30,7 @@ template <class T>
   if (i < length) {
     for (int v = 0; v < kLaneVectors; ++v) lanes[v] = combine(lanes[v], last_term(i + v * kWidth<T>));
   }
-  for (int half = kLaneVectors / 2; half > 0; half /= 2) {
-    for (int v = 0; v < half; ++v) lanes[v] = combine(lanes[v], lanes[v + half]);
-  }
-  return fold<T>(lanes[0], combine);
+  return fold_lanes<T>(lanes, combine);
 }
 
 template <class T>

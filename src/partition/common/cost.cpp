@@ -93,6 +93,10 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
       return kCall + product(elements);
     case Op::partial_matmul:
       return kCall + kCall * elements / kAccumulatorWords + product(elements / kAccumulatorWords);
+    case Op::lean_matmul:
+      return kCall +
+             width_of(operand(0).dtype) * (kMultiplyAdd * elements_of(0) * static_cast<double>(result.shape[1]) +
+                                           kPackedElement * (elements_of(0) + elements_of(1)));
     case Op::transpose:
       return kCall + kTransposedElement * elements;
     case Op::partial_sum:

@@ -58,6 +58,22 @@ inline Bytes run_kernel(const kernels::Signature& signature, const std::vector<B
   return canonical(signature.result.dtype, result.bytes());
 }
 
+struct Array {
+  Type type;
+  Bytes data;
+};
+
+inline Array run(kernels::Isa isa, Op op, const std::vector<Array>& operands, const Attrs& attrs = {}) {
+  kernels::Signature signature{op, attrs};
+  std::vector<const Type*> types;
+  std::vector<Bytes> data;
+  for (const Array& operand : operands) {
+    signature.operands.push_back(operand.type), types.push_back(&operand.type), data.push_back(operand.data);
+  }
+  signature.result = infer_type(op, types, attrs);
+  return {signature.result, run_kernel(signature, data, isa)};
+}
+
 class Random {
  public:
   explicit Random(uint64_t seed) : engine_(seed) {}

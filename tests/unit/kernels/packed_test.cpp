@@ -7,22 +7,6 @@
 namespace loomsplit::testing {
 namespace {
 
-struct Array {
-  Type type;
-  Bytes data;
-};
-
-Array run(kernels::Isa isa, Op op, const std::vector<Array>& operands, const Attrs& attrs = {}) {
-  kernels::Signature signature{op, attrs};
-  std::vector<const Type*> types;
-  std::vector<Bytes> data;
-  for (const Array& operand : operands) {
-    signature.operands.push_back(operand.type), types.push_back(&operand.type), data.push_back(operand.data);
-  }
-  signature.result = infer_type(op, types, attrs);
-  return {signature.result, run_kernel(signature, data, isa)};
-}
-
 Array integers(const std::vector<int64_t>& values, DType dtype) {
   const Bytes data(reinterpret_cast<const char*>(values.data()), values.size() * sizeof(int64_t));
   const Array wide{{DType::int64, {std::ssize(values)}}, data};

@@ -1,0 +1,33 @@
+// A product of two float matrices that reads less than `matmul` would, and gives its bits. Only the compiler makes it.
+#pragma once
+
+#include <algorithm>
+
+#include "graph/op.h"
+
+namespace loomsplit {
+
+/// The attributes of `lean_matmul`.
+struct LeanProduct {
+  enum Operand : int64_t { first, second, neither };
+
+  bool is_partial = false;     ///< It stands for a `partial_matmul`.
+  bool has_runs = false;       ///< The whole second operand has one column.
+  bool is_transposed = false;  ///< The first operand is given transposed.
+  /// The operand that holds only +0 after its `filled_rows`. The third operand is then an integer, the counter.
+  Operand filling = neither;
+  int64_t least_rows = 0, rows_past_counter = 0;
+
+  static LeanProduct from(const Attrs& attrs) {
+    return {attrs[0] != 0, attrs[1] != 0, attrs[2] != 0, static_cast<Operand>(attrs[3]), attrs[4], attrs[5]};
+  }
+  Attrs attrs() const { return {is_partial, has_runs, is_transposed, filling, least_rows, rows_past_counter}; }
+
+  /// From 1 to `rows`.
+  int64_t filled_rows(int64_t counter, int64_t rows) const {
+    const int64_t counted = std::clamp(counter, -rows_past_counter, rows - rows_past_counter) + rows_past_counter;
+    return std::clamp<int64_t>(std::max(least_rows, counted), 1, rows);
+  }
+};
+
+}  // namespace loomsplit

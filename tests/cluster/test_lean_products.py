@@ -1,0 +1,76 @@
+"""Dense products that skip a basis's unfilled rows, or a transposition, keep their bits."""
+
+import numpy as np
+import pytest
+from traffic import explanation
+
+import loomsplit as ls
+from bench.reference import digest
+
+ROWS, COLUMNS = 12, 6000
+
+
+def zeros_after(v):
+    return ls.zeros((ROWS, COLUMNS)).at[0].set(v)
+
+
+def append(V, j, v):
+    return V.at[j + 1].set(v)
+
+
+# For each: how the basis starts, how it is updated, and whether its last rows are known to be zeros.
+BASES = {
+    "set": (zeros_after, append, True),
+    "stacked": (lambda v: ls.stack([v] + (ROWS - 1) * [ls.zeros_like(v)]), append, True),
+    "padded": (lambda v: ls.pad(v[None], ((0, ROWS - 1), (0, 0))), append, True),
+    "added": (zeros_after, lambda V, j, v: V.at[j].add(v), True),
+    "clipped": (zeros_after, lambda V, j, v: V.at[ls.minimum(j + 6, ROWS - 1)].set(v), True),
+    "two rows": (zeros_after, lambda V, j, v: V.at[j + 3].set(v).at[j].set(-v), True),
+    "a later row too": (lambda v: zeros_after(v).at[7].set(-v), append, True),
+    "from the end": (zeros_after, lambda V, j, v: V.at[j - 3].set(v), False),
+    "backwards": (zeros_after, lambda V, j, v: V.at[10 - j].set(v), False),
+    "the last row too": (zeros_after, lambda V, j, v: V.at[j].set(v).at[-1].set(v), False),
+    "rolled": (zeros_after, lambda V, j, v: ls.roll(V, 2, axis=0).at[j].set(v), False),
+    "ones": (lambda v: ls.ones((ROWS, COLUMNS)) / 100, append, False),
+}
+
+
+def orthogonalise(start, update):
+    def fn(v, poison):
+        def step(j, state):
+            V, v, total = state
+            w = ls.cos(v * (j + 2.0)) + ls.where(j == 4, poison, 0.0)
+            h = V @ w
+            w = w - h @ V
+            V = update(V, j, w / ls.norm(w))
+            return V, w, total + h + V @ v
+
+        V, _, total = ls.fori_loop(0, 9, step, (start(v), v, ls.zeros(ROWS)))
+        return {"V": V, "total": total}
+
+    return fn
+
+
+@pytest.mark.parametrize("name", BASES)
+def test_a_basis_that_is_being_filled(cluster, tmp_path, name):
+    start, update, is_lean = BASES[name]
+    inputs = {"v": np.sin(np.arange(COLUMNS)), "poison": 0.0}
+    graph = ls.trace(orthogonalise(start, update), **inputs)
+    plan = explanation(graph, inputs, 1, tmp_path, "--after", "make_products_lean")
+    assert plan.count("= lean_matmul") == (3 if is_lean else 0)
+    for workers, poison in ((1, 0.0), (3, 0.0), (1, np.inf)):
+        inputs["poison"] = poison
+        assert digest(cluster.submit(graph, inputs, workers=workers).result(120)) == digest(ls.run_local(graph, inputs))
+
+
+@pytest.mark.parametrize("classes", [(), (9,)])
+def test_a_transposed_matrix_is_read_where_it_lies(cluster, tmp_path, classes):
+    def descend(X, w):
+        return {"w": ls.fori_loop(0, 3, lambda _, w: w - 1e-4 * (X.T @ ls.tanh(X @ w)), w)}
+
+    rng = np.random.default_rng(0)
+    inputs = {"X": rng.normal(size=(6000, 50)), "w": rng.normal(size=(50, *classes))}
+    graph = ls.trace(descend, **inputs)
+    for workers in (1, 3):
+        assert "= transpose" not in explanation(graph, inputs, workers, tmp_path, "--after", "make_products_lean")
+        assert digest(cluster.submit(graph, inputs, workers=workers).result(120)) == digest(ls.run_local(graph, inputs))

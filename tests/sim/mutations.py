@@ -314,9 +314,13 @@ MUTANTS = [
            arrays=True),
     Mutant("senders_out_of_turn", EXPAND + "known_indices.cpp", {
         "    return all;": "    return {all.rbegin(), all.rend()};"}, arrays=True),
+    Mutant("relay_hears_one_list", EXPAND + "forest.cpp", {"lists_.concatenate(lists, 0, rank)": "lists[0]"},
+           arrays=True),
+    Mutant("recipe_ignores_shifts", EXPAND + "term_recipe.cpp", {"(*tie)->scale != 1 ||": ""}, arrays=True),
     Mutant("merge_float_terms", "graph/scatter_form.cpp", {
         "Op::scatter_add && !is_float(node.type.dtype)": "Op::scatter_add"}, arrays=True),
-    Mutant("offers_out_of_turn", EXPAND + "known_indices.cpp", {"{result, rows}": "{rows, result}"}, arrays=True),
+    Mutant("offers_out_of_turn", EXPAND + "known_indices.cpp", {
+        "{so_far, offer.rows}": "{offer.rows, so_far}"}, arrays=True),
     Mutant("tables_out_of_turn", EXPAND + "operations.cpp", {
         "{tables[first], tables[next]}": "{tables[next], tables[first]}"}, arrays=True),
     Mutant("bands_start_at_zero", "partition/layout/pattern.cpp", {"leading->base * (size / extent)": "0"},

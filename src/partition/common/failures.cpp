@@ -30,11 +30,12 @@ bool updates_a_constant_box(const Graph& graph, const Node& update) {
 
 }  // namespace
 
+/// `renumber` keeps any index inside its table, and is made only for matrices whose `indptr` the compiler has checked.
+static bool gives_rows_in_range(Op op) { return op == Op::renumber; }
+
 bool may_fail(const Graph& graph, const Node& node) {
-  // Only indices that have been inspected are renumbered.
-  const auto was_inspected = [&] { return graph[node.operands[1]].op == Op::renumber; };
-  if (node.op == Op::take) return !was_inspected() && !takes_constant_rows(graph, node);
-  if (node.op == Op::spmv || is_scatter(node.op)) return !was_inspected();
+  if (node.op == Op::take) return !takes_constant_rows(graph, node);
+  if (node.op == Op::spmv || is_scatter(node.op)) return !gives_rows_in_range(graph[node.operands[1]].op);
   if (node.op == Op::dynamic_update_slice) return !updates_a_constant_box(graph, node);
   return can_fail(node.op, node.type.dtype);
 }

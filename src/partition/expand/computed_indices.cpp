@@ -10,22 +10,6 @@
 namespace loomsplit::partition {
 namespace {
 
-/// A part of an axis that isn't empty, and what its worker has made so far.
-struct Party {
-  Run run;
-  Rank rank = 0;
-  NodeId indices = 0;
-  NodeId value = 0;
-};
-
-std::vector<Party> parties_of(const Owners& owners) {
-  std::vector<Party> parties;
-  for (size_t part = 0; part < owners.size(); ++part) {
-    if (part_of(owners.cuts, part).size() > 0) parties.push_back({part_of(owners.cuts, part), owners[part]});
-  }
-  return parties;
-}
-
 int64_t longest_of(const std::vector<Party>& parties) {
   return std::ranges::max(parties, {}, [](const Party& party) { return party.run.size(); }).run.size();
 }
@@ -110,13 +94,11 @@ class Lookups : Exchange {
       for (size_t reader = 0; reader < readers_.size(); ++reader) unpack(reader, answers[reader]);
     });
 
-    Tiles tiles;
-    for (size_t index = 0; const Party& reader : readers_) {
+    for (size_t index = 0; Party & reader : readers_) {
       const NodeId here = lists_.add(Op::renumber, {reader.indices, marks_[index++]}, {pattern_.size, 0}, reader.rank);
-      tiles.push_back({with(cell_.box, factor_, reader.run),
-                       emitter_.add(Op::pick, {reader.value, here}, node_.attrs, reader.rank)});
+      reader.value = emitter_.add(Op::pick, {reader.value, here}, node_.attrs, reader.rank);
     }
-    return tiles;
+    return tiles_of(readers_);
   }
 
  private:
@@ -227,7 +209,7 @@ class Terms : Exchange {
     const NodeId most = label_terms();
     const std::vector<NodeId> dealt = deal_terms();
     const int64_t places_a_row = pattern_.size / pattern_.rows();
-    for (Party& owner : owners_) owner.value = start(with(cell_.box, 0, owner.run), owner.rank);
+    for (Party& owner : owners_) owner.value = start(owner);
     in_rounds(
         owners_, senders_, pattern_.entries() > turns_ ? std::optional(most) : std::nullopt, turns_,
         [&](auto count_at) {
@@ -246,9 +228,7 @@ class Terms : Exchange {
             ++index;
           }
         });
-    Tiles tiles;
-    for (const Party& owner : owners_) tiles.push_back({with(cell_.box, 0, owner.run), owner.value});
-    return tiles;
+    return tiles_of(owners_);
   }
 
  private:

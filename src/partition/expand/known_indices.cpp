@@ -4,11 +4,16 @@
 
 #include "graph/scatter_form.h"
 #include "partition/common/structure.h"
+#include "partition/expand/computed_indices.h"
+#include "partition/expand/forest.h"
 #include "partition/expand/neutral.h"
-#include "partition/layout/cuts.h"
+#include "partition/expand/term_recipe.h"
 
 namespace loomsplit::partition {
 namespace {
+
+/// Another way for terms to travel is taken only if it needs this many times fewer bytes, or less memory.
+constexpr int64_t kLeastSaving = 4;
 
 Box box_of(Run run) { return {{run.begin}, {run.size()}}; }
 
@@ -19,168 +24,322 @@ Shape flattened(const Shape& shape, size_t axes) {
   return flat;
 }
 
-}  // namespace
+/// Some entries that have all that one sender has for an owner, and the worker that deals with them.
+struct Delivery {
+  Run entries;
+  int64_t count = 0;
+  Rank at = 0;
+  bool is_dense = false;
+};
+using Deliveries = std::vector<Delivery>;
 
-class KnownIndices::Piece : IndexedCell {
+int64_t count_of(const Deliveries& deliveries) {
+  int64_t count = 0;
+  for (const Delivery& delivery : deliveries) count += delivery.count;
+  return count;
+}
+
+class Exchange : IndexedCell {
  public:
-  Piece(KnownIndices& known, const IndexedCell& cell) : IndexedCell(cell), known_(known), lists_(known.lists_) {}
+  Exchange(const IndexedCell& cell, RowLists& lists) : IndexedCell(cell), lists_(lists), parties_(parties_of(peers_)) {}
 
-  NodeId make() {
-    if (node_.op == Op::take) return lookups();
-    if (node_.op == Op::sparse_diagonal) return diagonal();
-    if (node_.op == Op::spmv) return product();
-    if (pattern_.kind == Pattern::Kind::edges) return product_of_edges();
-    return pattern_.kind == Pattern::Kind::terms ? terms_in_turn() : merged_terms();
+  Tiles run() && {
+    if (node_.op == Op::take) {
+      lookups();
+    } else if (node_.op == Op::sparse_diagonal) {
+      diagonal();
+    } else if (node_.op == Op::spmv) {
+      product();
+    } else if (pattern_.kind == Pattern::Kind::edges) {
+      product_of_edges();
+    } else if (pattern_.kind == Pattern::Kind::merged_terms) {
+      merged_terms();
+    } else if (!terms_in_order()) {
+      return exchange_in_rounds(*this, lists_);
+    }
+    return tiles_of(parties_);
   }
 
  private:
-  NodeId add(Op op, Operands operands, Attrs attrs) {
-    return pieces_.emitter().add(op, std::move(operands), std::move(attrs), cell_.rank);
+  NodeId add(Op op, Operands operands, Attrs attrs, Rank rank) {
+    return pieces_.emitter().add(op, std::move(operands), std::move(attrs), rank);
   }
+  Box box_of_piece(const Party& party) const { return with(cell_.box, factor_, party.run); }
+  Box whole(NodeId value) const { return Box::whole(graph_[value].type.shape); }
 
   /// One worker picks from a value that it makes whole.
-  Owners owners_of(size_t operand, size_t axis) const {
-    const NodeId value = node_.operands[operand];
+  Owners owners_of(NodeId value, size_t axis, const Box& box) const {
     const bool is_whole = !pieces_.is_loadable(value) && !pieces_.is_spread(value) && graph_[value].op != Op::broadcast;
-    if (is_whole && !division_of(value, axis, boxes_[operand], false))
-      return {{0, graph_[value].type.shape[axis]}, kUnplaced};
-    return sharers_of(value, axis, boxes_[operand]);
+    if (is_whole && !division_of(value, axis, box, false)) return {{0, graph_[value].type.shape[axis]}, kUnplaced};
+    return sharers_of(value, axis, box);
+  }
+  Owners owners_of(size_t operand, size_t axis) const {
+    return owners_of(node_.operands[operand], axis, boxes_[operand]);
   }
 
-  /// A worker loads a table itself, if that is no longer than its own indices.
-  Owners owners_of_table(size_t operand, size_t axis) const {
-    const NodeId table = node_.operands[operand];
-    const int64_t extent = graph_[table].type.shape[axis];
-    const bool is_loaded =
-        pieces_.is_loadable(table) && extent * static_cast<int64_t>(peers_.size()) <= pattern_.entries();
-    return is_loaded ? Owners{{0, extent}, cell_.rank} : owners_of(operand, axis);
+  // Tables.
+
+  using Naming = std::function<std::vector<Reaches>(const Cuts& readers, const Cuts& owners)>;
+
+  /// Where each stretch of the readers' rows has these entries.
+  Naming by_entries(auto entries_of) const {
+    return [=, this](const Cuts& readers, const Cuts& owners) {
+      std::vector<Reaches> named;
+      for (size_t part = 0; part + 1 < readers.size(); ++part)
+        named.push_back(pattern_.indices->rows_named(entries_of(part_of(readers, part)), owners));
+      return named;
+    };
+  }
+  Naming by_rows() const {
+    return by_entries([this](Run rows) { return pattern_.entries_of(rows); });
+  }
+  /// Where each reader has the sources of the entries that name its rows.
+  Naming by_sources(const Indices& sources, bool is_indptr) const {
+    return [&sources, is_indptr, this](Cuts readers, const Cuts& owners) {
+      readers.front() = 0, readers.back() = pattern_.rows();
+      for (int64_t& cut : readers) cut *= pattern_.size / pattern_.rows();
+      return lists_.sources_named(*pattern_.indices, readers, sources, is_indptr, owners);
+    };
   }
 
-  /// Gives the indices as they count in the table, and the table.
-  std::pair<NodeId, NodeId> read(size_t operand, size_t axis, NodeId indices, const Reaches& named,
-                                 const Owners& owners) {
-    const RowTable table = lists_.table_for(indices, named, owners, cell_.rank);
-    return {table.indices, lists_.fill(table, owners, node_.operands[operand], axis, boxes_[operand], cell_.rank)};
+  /// Gives each reader a table as its value, and its indices as they count in that.
+  void read(std::vector<Party>& readers, NodeId value, size_t axis, const Box& box, const Naming& naming) {
+    const int64_t extent = graph_[value].type.shape[axis];
+    // A worker loads a table itself, if that is no longer than its own indices.
+    const bool is_loaded = pieces_.is_loadable(value) && extent * std::ssize(parties_) <= pattern_.entries();
+    const Owners owners = is_loaded ? Owners{.cuts = {0, extent}, .is_loaded = true} : owners_of(value, axis, box);
+    const Forest forest(
+        lists_, owners, readers, [&](const Cuts& cuts) { return naming(cuts, owners.cuts); },
+        pattern_.is_known() ? Forest::Parts::exact : Forest::Parts::bounds);
+    for (size_t index = 0; Party & reader : readers) {
+      const RowTable& table = forest.table(index++);
+      reader.indices = forest.renumbered(table, reader.indices);
+      reader.value = forest.fill(table, value, axis, box);
+    }
   }
 
-  std::pair<NodeId, NodeId> read(size_t operand, size_t axis, const Box& indices) {
-    const Owners owners = owners_of_table(operand, axis);
-    const Reaches& named = pattern_.indices->rows_named(pattern_.entries_of(rows_), owners.cuts);
-    return read(operand, axis, fetch(1, indices, cell_.rank), named, owners);
+  void lookups() {
+    for (Party& party : parties_) party.indices = fetch(1, with(boxes_[1], index_axis_, party.run), party.rank);
+    read(parties_, node_.operands[0], axis_of(node_), boxes_[0], by_rows());
+    for (Party& party : parties_) party.value = add(Op::pick, {party.value, party.indices}, node_.attrs, party.rank);
   }
 
-  NodeId lookups() {
-    const auto [indices, table] = read(0, axis_of(node_), boxes_[1]);
-    return add(Op::take, {table, indices}, node_.attrs);
+  // Matrices.
+
+  NodeId entries_of(const Party& party, size_t operand) {
+    return fetch(operand, box_of(pattern_.entries_of(party.run)), party.rank);
   }
 
-  NodeId own_starts() {
-    const NodeId starts = lists_.as_int32(fetch(0, box_of({rows_.begin, rows_.end + 1}), cell_.rank), cell_.rank);
-    const NodeId first = lists_.as_int32(pieces_.emitter().integer(pattern_.entries_of(rows_).begin), cell_.rank);
-    return lists_.add(Op::sub, {starts, first}, {}, cell_.rank);
+  NodeId starts_of(const Party& party) {
+    const auto [rows, rank] = std::pair(party.run, party.rank);
+    const NodeId starts = lists_.as_int32(fetch(0, box_of({rows.begin, rows.end + 1}), rank), rank);
+    const NodeId first = lists_.as_int32(pieces_.emitter().integer(pattern_.entries_of(rows).begin), rank);
+    return lists_.add(Op::sub, {starts, first}, {}, rank);
   }
 
-  NodeId product() {
-    const Box entries = box_of(pattern_.entries_of(rows_));
-    const auto [indices, x] = read(3, 0, entries);
-    return add(Op::spmv, {own_starts(), indices, fetch(2, entries, cell_.rank), x}, {});
+  void product() {
+    for (Party& party : parties_) party.indices = entries_of(party, 1);
+    read(parties_, node_.operands[3], 0, boxes_[3], by_rows());
+    for (Party& party : parties_)
+      party.value = add(Op::spmv, {starts_of(party), party.indices, entries_of(party, 2), party.value}, {}, party.rank);
   }
 
-  NodeId diagonal() {
-    const Box entries = box_of(pattern_.entries_of(rows_));
+  void diagonal() {
     const auto [offset, columns] = diagonal_of(node_);
-    return add(
-        Op::sparse_diagonal,
-        {own_starts(), lists_.as_int32(fetch(1, entries, cell_.rank), cell_.rank), fetch(2, entries, cell_.rank)},
-        {offset + rows_.begin, columns});
+    for (Party& party : parties_) {
+      party.value = add(Op::sparse_diagonal,
+                        {starts_of(party), lists_.as_int32(entries_of(party, 1), party.rank), entries_of(party, 2)},
+                        {offset + party.run.begin, columns}, party.rank);
+    }
   }
 
-  size_t own_part() const { return peers_.part_with(rows_.begin); }
-
-  /// Some entries that have all that one sender has for this piece, and the worker that deals with them.
-  struct Delivery {
-    Run entries;
-    int64_t count = 0;
-    Rank at = 0;
-    bool is_dense = false;
-  };
+  // Entries that go to their places' owners.
 
   /// In the order of the entries. `senders` cut the outermost axis of the indices.
-  std::vector<Delivery> deliveries(const Owners& senders) const {
+  Deliveries deliveries_for(const Party& owner, const Owners& senders) const {
     const Cuts places = owners_of_places().cuts;
     const int64_t width = pattern_.width;
-    std::vector<Delivery> all;
+    Deliveries all;
     for (size_t sender = 0; sender < senders.size(); ++sender) {
       const Run whole{senders.cuts[sender] * width, senders.cuts[sender + 1] * width};
-      const auto [span, count] = pattern_.indices->entries_naming(whole, places)[own_part()];
+      const auto [span, count] = pattern_.indices->entries_naming(whole, places)[peers_.part_with(owner.run.begin)];
       if (count == 0) continue;
-      const bool is_own = senders[sender] == cell_.rank && lists_.is_dense(count, whole.size(), cell_.rank, cell_.rank);
+      const bool is_own = senders[sender] == owner.rank && lists_.is_dense(count, whole.size(), owner.rank, owner.rank);
       const Run run = is_own ? whole : Run{span.begin / width * width, (span.end + width - 1) / width * width};
-      const bool is_dense = lists_.is_dense(count, run.size(), senders[sender], cell_.rank);
-      all.push_back({is_dense ? run : whole, count, is_dense ? cell_.rank : senders[sender], is_dense});
+      const bool is_dense = lists_.is_dense(count, run.size(), senders[sender], owner.rank);
+      all.push_back({is_dense ? run : whole, count, is_dense ? owner.rank : senders[sender], is_dense});
     }
     return all;
   }
 
-  /// Of the rows of some arrays, those that are for this piece. The first array has their places.
-  void keep_own(std::span<NodeId> arrays, const Delivery& delivery) {
-    if (delivery.count == delivery.entries.size()) return;
-    const Run places = part_of(owners_of_places().cuts, own_part());
-    const NodeId list = lists_.add(Op::find_terms, {arrays[0]},
-                                   {pattern_.indices->size(), places.begin, places.end, delivery.count}, delivery.at);
-    for (NodeId& array : arrays) array = lists_.add(Op::pick, {array, list}, {0}, delivery.at);
+  /// Of an array's rows, those that are for this owner.
+  NodeId keep_own(NodeId array, NodeId places, const Party& owner, const Delivery& delivery) {
+    if (delivery.count == delivery.entries.size()) return array;
+    const int64_t places_a_row = pattern_.size / pattern_.rows();
+    const Attrs attrs{pattern_.size, owner.run.begin * places_a_row, owner.run.end * places_a_row, delivery.count};
+    return lists_.add(Op::pick, {array, lists_.add(Op::find_terms, {places}, attrs, delivery.at)}, {0}, delivery.at);
   }
 
-  /// The senders take turns in the order of their terms, so each place gets its terms in index order.
-  NodeId terms_in_turn() {
+  /// All an owner's rows of an array that has one for each entry. `rows_of` gives a delivery's.
+  NodeId brought(const Party& owner, const Deliveries& deliveries, auto rows_of) {
+    const size_t targets = node_.op == Op::edge_product ? 0 : 1;
+    Operands parts;
+    for (const Delivery& delivery : deliveries)
+      parts.push_back(
+          keep_own(rows_of(delivery), fetch(targets, box_of(delivery.entries), delivery.at), owner, delivery));
+    return lists_.concatenate(parts, 0, owner.rank);
+  }
+  NodeId brought(const Party& owner, const Deliveries& deliveries, NodeId value) {
+    return brought(owner, deliveries, [&](const Delivery& delivery) {
+      return pieces_.fetch_dense(value, with(whole(value), 0, delivery.entries), delivery.at);
+    });
+  }
+
+  /// Each place gets its terms in index order. False if one owner would hold too many of them at once.
+  bool terms_in_order() {
     const ScatterForm form(graph_, node_);
-    const Attrs attrs = with_band({static_cast<int64_t>(form.axes)}, {0, rows_.begin, pattern_.rows()});
-    NodeId result = start(cell_.box, cell_.rank);
-    for (const Delivery& delivery : deliveries(owners_of(form.terms, index_axis_))) {
+    const Owners senders = owners_of(form.terms, index_axis_);
+    std::vector<Deliveries> all;
+    int64_t crossing = 0, most = 0;
+    for (const Party& owner : parties_) {
+      all.push_back(deliveries_for(owner, senders));
+      int64_t foreign = 0;
+      for (size_t sender = 0; sender < senders.size(); ++sender) {
+        const Run whole{senders.cuts[sender] * pattern_.width, senders.cuts[sender + 1] * pattern_.width};
+        const Reaches& named = pattern_.indices->entries_naming(whole, owners_of_places().cuts);
+        if (senders[sender] != owner.rank) foreign += named[peers_.part_with(owner.run.begin)].count;
+      }
+      crossing += foreign, most = std::max(most, foreign);
+    }
+    const NodeId terms = node_.operands[form.terms];
+    const int64_t term_bytes = graph_[terms].type.bytes() / pattern_.entries();
+    if (pattern_.is_known() && boxes_[1].rank() == 1 && with(boxes_[form.terms], 0, {}) == with(whole(terms), 0, {}) &&
+        kLeastSaving * crossing > pattern_.entries()) {
+      const TermRecipe recipe(pieces_, patterns_, node_, terms);
+      const Target& target = lists_.target();
+      const size_t tables = target.machine_count() > 1 ? target.machine_count() : parties_.size();
+      const double bytes = recipe.bytes_a_term(static_cast<double>(pattern_.entries()) / static_cast<double>(tables));
+      if (recipe.steps().back().role != TermRecipe::Role::sent && 2 * bytes <= static_cast<double>(term_bytes))
+        return remake_terms(recipe, all), true;
+    }
+    if (pattern_.is_known() && most * std::ssize(senders) > kLeastSaving * pattern_.entries() &&
+        most * term_bytes > exchanged_bytes(lists_.target())) {
+      return false;
+    }
+    for (size_t index = 0; Party & owner : parties_) take_senders_in_turn(owner, all[index++]);
+    return true;
+  }
+
+  void apply(Party& owner, NodeId places, NodeId terms) {
+    const ScatterForm form(graph_, node_);
+    owner.value = add(form.scatter, {owner.value, places, terms},
+                      with_band({static_cast<int64_t>(form.axes)}, {0, owner.run.begin, pattern_.rows()}), owner.rank);
+  }
+
+  void take_senders_in_turn(Party& owner, const Deliveries& deliveries) {
+    const ScatterForm form(graph_, node_);
+    owner.value = start(owner);
+    for (const Delivery& delivery : deliveries) {
       const Run run{delivery.entries.begin / pattern_.width, delivery.entries.end / pattern_.width};
       std::array arrays{fetch(1, with(boxes_[1], index_axis_, run), delivery.at),
                         fetch(form.terms, with(boxes_[form.terms], index_axis_, run), delivery.at)};
       if (!delivery.is_dense) {
         for (NodeId& array : arrays)
           array = lists_.reshape(array, flattened(graph_[array].type.shape, boxes_[1].rank()), delivery.at);
-        keep_own(arrays, delivery);
+        for (const NodeId places = arrays[0]; NodeId & array : arrays) array = keep_own(array, places, owner, delivery);
       }
-      result = add(form.scatter, {result, arrays[0], arrays[1]}, attrs);
+      apply(owner, arrays[0], arrays[1]);
     }
-    return result;
   }
 
-  const Offer& offer_of(const ScatterForm& form, Run run, Rank sender) {
-    const Box terms = with(boxes_[form.terms], index_axis_, run);
-    const auto [found, added] = known_.offers_.try_emplace({id_, terms, sender});
-    Offer& offer = found->second;
-    if (!added) return offer;
-    const Owners owners = owners_of_places();
-    const Reaches& named =
-        pattern_.indices->rows_named({run.begin * pattern_.width, run.end * pattern_.width}, owners.cuts);
-    offer.table = lists_.table_for(fetch(1, with(boxes_[1], index_axis_, run), sender), named, owners, sender, true);
-    Shape shape = flattened(cell_.box.size, form.axes);
-    shape[0] = offer.table.size();
-    const NodeId empty = neutral_array(pieces_.emitter(), *form.merge, {node_.type.dtype, shape}, sender);
-    offer.rows = lists_.add(form.scatter, {empty, offer.table.indices, fetch(form.terms, terms, sender)}, {1}, sender);
-    return offer;
+  /// Each owner works out its own terms.
+  void remake_terms(const TermRecipe& recipe, const std::vector<Deliveries>& all) {
+    std::vector<size_t> busy;
+    for (size_t index = 0; index < parties_.size(); ++index) {
+      if (!all[index].empty()) busy.push_back(index);
+    }
+    std::vector<absl::flat_hash_map<NodeId, NodeId>> made(parties_.size());
+    for (const TermRecipe::Step& step : recipe.steps()) {
+      const Node node = pieces_.original(step.value);
+      std::vector<Party> readers;
+      for (const size_t index : busy) {
+        const Party& owner = parties_[index];
+        if (step.role == TermRecipe::Role::sent) made[index][step.value] = brought(owner, all[index], step.value);
+        if (step.role == TermRecipe::Role::looked_up)
+          readers.push_back({owner.run, owner.rank, brought(owner, all[index], node.operands[1])});
+        if (step.role != TermRecipe::Role::remade) continue;
+        Operands operands;
+        for (const NodeId operand : node.operands)
+          operands.push_back(step.reads_rows[operands.size()] ? made[index].at(operand)
+                                                              : pieces_.fetch_whole(operand, owner.rank));
+        made[index][step.value] = add(node.op, operands, recipe.attrs_of(step, count_of(all[index])), owner.rank);
+      }
+      if (readers.empty()) continue;
+      read(readers, node.operands[0], 0, whole(node.operands[0]),
+           by_sources(*patterns_.of(step.value)->indices, false));
+      for (size_t next = 0; const Party& reader : readers)
+        made[busy[next++]][step.value] = add(Op::pick, {reader.value, reader.indices}, {0}, reader.rank);
+    }
+    for (Party& owner : parties_) owner.value = start(owner);
+    for (const size_t index : busy) {
+      apply(parties_[index], brought(parties_[index], all[index], node_.operands[1]),
+            made[index].at(recipe.steps().back().value));
+    }
   }
 
-  /// Each sender combines its own terms first, so a row costs its owner one term for each sender at most.
-  NodeId merged_terms() {
+  /// Each sender combines its own terms first, and each relay those of its machine.
+  void merged_terms() {
     const ScatterForm form(graph_, node_);
-    const Owners senders = owners_of(form.terms, index_axis_);
-    NodeId result =
-        pieces_.emitter().reshape(start(cell_.box, cell_.rank), flattened(cell_.box.size, form.axes), cell_.rank);
-    for (size_t sender = 0; sender < senders.size(); ++sender) {
-      if (part_of(senders.cuts, sender).size() == 0) continue;
-      const Offer& offer = offer_of(form, part_of(senders.cuts, sender), senders[sender]);
-      const auto part = std::ranges::find(offer.table.parts, own_part(), &RowTable::Part::owner);
-      if (part == offer.table.parts.end()) continue;
-      const NodeId rows = lists_.slice(offer.rows, 0, part->here, senders[sender]);
-      result = part->list ? add(form.scatter, {result, *part->list, rows}, {1}) : add(*form.merge, {result, rows}, {});
+    const Owners owners = owners_of_places();
+    std::vector<Party> senders = parties_of(owners_of(form.terms, index_axis_));
+    for (Party& sender : senders) sender.indices = fetch(1, with(boxes_[1], index_axis_, sender.run), sender.rank);
+    const Naming naming = by_entries([&](Run run) {
+      return Run{run.begin * pattern_.width, run.end * pattern_.width};
+    });
+    const Forest forest(
+        lists_, owners, senders, [&](const Cuts& cuts) { return naming(cuts, owners.cuts); },
+        Forest::Parts::whole_or_listed);
+    const auto empty = [&](const RowTable& table) {
+      Shape shape = flattened(cell_.box.size, form.axes);
+      shape[0] = table.size();
+      return neutral_array(pieces_.emitter(), *form.merge, {node_.type.dtype, shape}, table.rank);
+    };
+    for (size_t index = 0; Party & sender : senders) {
+      const RowTable& table = forest.table(index++);
+      const NodeId terms = fetch(form.terms, with(boxes_[form.terms], index_axis_, sender.run), sender.rank);
+      sender.value =
+          lists_.add(form.scatter, {empty(table), forest.renumbered(table, sender.indices), terms}, {1}, sender.rank);
     }
-    return pieces_.emitter().reshape(result, cell_.box.size, cell_.rank);
+
+    struct Offer {
+      const RowTable::Part* part = nullptr;
+      NodeId rows = 0;
+    };
+    const auto combine = [&](NodeId so_far, const Offer& offer, Rank rank) {
+      return offer.part->list ? add(form.scatter, {so_far, *offer.part->list, offer.rows}, {1}, rank)
+                              : add(*form.merge, {so_far, offer.rows}, {}, rank);
+    };
+    for (Party& owner : parties_) {
+      std::vector<Offer> offers;
+      for (size_t index = 0; const Party& sender : senders) {
+        const RowTable& table = forest.table(index++);
+        const auto part = std::ranges::find(table.parts, peers_.part_with(owner.run.begin), &RowTable::Part::owner);
+        if (part == table.parts.end()) continue;
+        const Offer offer{&*part, lists_.slice(sender.value, 0, part->here, sender.rank)};
+        if (!part->relay) {
+          offers.push_back(offer);
+          continue;
+        }
+        const RowTable& relay = forest.relay(*part->relay);
+        if (offers.empty() || offers.back().part != relay.parts.data())
+          offers.push_back({relay.parts.data(), empty(relay)});
+        offers.back().rows = combine(offers.back().rows, offer, relay.rank);
+      }
+      const Shape shape = box_of_piece(owner).size;
+      NodeId result = pieces_.emitter().reshape(start(owner), flattened(shape, form.axes), owner.rank);
+      for (const Offer& offer : offers) result = combine(result, offer, owner.rank);
+      owner.value = pieces_.emitter().reshape(result, shape, owner.rank);
+    }
   }
 
   NodeId sources_of(const Delivery& delivery) {
@@ -194,44 +353,55 @@ class KnownIndices::Piece : IndexedCell {
   }
 
   /// The edges go to their targets' owner, who sorts them into a matrix. Then only rows of `x` travel.
-  NodeId product_of_edges() {
+  void product_of_edges() {
     const bool is_transposed = pattern_.starts != nullptr;
     Owners senders = owners_of(2, 0);
     for (int64_t& cut : senders.cuts) {
       if (is_transposed)
         cut = std::clamp(cut, (*pattern_.starts)[0], (*pattern_.starts)[pattern_.starts->entries() - 1]);
     }
-    std::array<Operands, 3> parts;
-    for (const Delivery& delivery : deliveries(senders)) {
-      const Box box = box_of(delivery.entries);
-      std::array arrays{fetch(is_transposed ? 1 : 0, box, delivery.at), sources_of(delivery),
-                        fetch(2, box, delivery.at)};
-      keep_own(arrays, delivery);
-      for (size_t i = 0; i < arrays.size(); ++i) parts[i].push_back(arrays[i]);
-    }
-    const Rank rank = cell_.rank;
-    if (parts[0].empty()) return neutral_array(pieces_.emitter(), Op::add, {node_.type.dtype, cell_.box.size}, rank);
-    const NodeId sorted = lists_.add(Op::sort_entries, {lists_.concatenate(parts[0], 0, rank)},
-                                     {pattern_.rows(), rows_.begin, rows_.size()}, rank);
-    const Run order{rows_.size() + 1, graph_[sorted].type.elements()};
-    const auto in_order = [&](const Operands& some) {
-      const NodeId all = lists_.concatenate(some, 0, rank);
-      return pattern_.indices->is_sorted()
-                 ? all
-                 : lists_.add(Op::pick, {all, lists_.slice(sorted, 0, order, rank)}, {0}, rank);
+    struct Matrix {
+      Party* owner;
+      NodeId starts, weights;
     };
-    const Owners owners = owners_of_table(3, 0);
-    const Indices* sources = is_transposed ? pattern_.starts : pattern_.sources;
-    const auto [named, added] = known_.sources_.try_emplace({pattern_.indices, sources, peers_.cuts, owners.cuts});
-    if (added) named->second = sources_named(*pattern_.indices, peers_.cuts, *sources, is_transposed, owners.cuts);
-    const auto [indices, x] = read(3, 0, in_order(parts[1]), named->second[own_part()], owners);
-    return add(Op::spmv, {lists_.slice(sorted, 0, {0, order.begin}, rank), indices, in_order(parts[2]), x}, {});
+    std::vector<Matrix> matrices;
+    std::vector<Party> readers;
+    for (Party& owner : parties_) {
+      const Deliveries deliveries = deliveries_for(owner, senders);
+      const Rank rank = owner.rank;
+      if (deliveries.empty()) {
+        owner.value = neutral_array(pieces_.emitter(), Op::add, {node_.type.dtype, box_of_piece(owner).size}, rank);
+        continue;
+      }
+      const NodeId sorted =
+          lists_.add(Op::sort_entries, {brought(owner, deliveries, node_.operands[is_transposed ? 1 : 0])},
+                     {pattern_.rows(), owner.run.begin, owner.run.size()}, rank);
+      const Run order{owner.run.size() + 1, graph_[sorted].type.elements()};
+      const auto in_order = [&](NodeId all) {
+        return pattern_.indices->is_sorted()
+                   ? all
+                   : lists_.add(Op::pick, {all, lists_.slice(sorted, 0, order, rank)}, {0}, rank);
+      };
+      readers.push_back({owner.run, rank,
+                         in_order(brought(owner, deliveries, [&](const Delivery& some) { return sources_of(some); }))});
+      matrices.push_back({&owner, lists_.slice(sorted, 0, {0, order.begin}, rank),
+                          in_order(brought(owner, deliveries, node_.operands[2]))});
+    }
+    if (readers.empty()) return;
+    read(readers, node_.operands[3], 0, boxes_[3],
+         by_sources(is_transposed ? *pattern_.starts : *pattern_.sources, is_transposed));
+    for (size_t index = 0; const auto& [owner, starts, weights] : matrices) {
+      const Party& reader = readers[index++];
+      owner->value = add(Op::spmv, {starts, reader.indices, weights, reader.value}, {}, reader.rank);
+    }
   }
 
-  KnownIndices& known_;
   RowLists& lists_;
+  std::vector<Party> parties_;
 };
 
-NodeId KnownIndices::make_piece(const IndexedCell& cell) { return Piece(*this, cell).make(); }
+}  // namespace
+
+Tiles exchange_by_lists(const IndexedCell& cell, RowLists& lists) { return Exchange(cell, lists).run(); }
 
 }  // namespace loomsplit::partition

@@ -8,6 +8,7 @@
 #include "graph/scatter_form.h"
 #include "graph/sum_order.h"
 #include "partition/expand/computed_indices.h"
+#include "partition/expand/known_indices.h"
 #include "partition/expand/movement.h"
 #include "partition/expand/neutral.h"
 #include "partition/expand/points.h"
@@ -36,7 +37,7 @@ class Divider {
     for (const Division& division : layout) {
       if (factors_[division.factor].in_turn) return in_turn(cells, division.factor);
     }
-    if (pattern_ != nullptr && pattern_->is_computed()) return exchanged(cells);
+    if (pattern_ != nullptr) return exchanged(cells);
     Tiles tiles;
     // Reduced factors come last, so the cells of one tile are neighbours.
     for (auto first = cells.begin(); first != cells.end();) {
@@ -103,22 +104,19 @@ class Divider {
     return box;
   }
 
-  IndexedCell indexed(const Cell& cell) const {
-    return {pieces_, indexing_.layouts, id_, *pattern_, cell, operand_boxes(cell)};
-  }
-
   Tiles exchanged(Cells cells) {
+    const auto exchange = pattern_->is_computed() ? exchange_in_rounds : exchange_by_lists;
     Tiles tiles;
     for (const Cell& cell : cells) {
-      if (cell.box.start[IndexedCell::factor_of(graph_, node_)] == 0)
-        std::ranges::move(exchange_in_rounds(indexed(cell), indexing_.lists), std::back_inserter(tiles));
+      if (cell.box.start[IndexedCell::factor_of(graph_, node_)] > 0) continue;
+      const IndexedCell first(pieces_, indexing_.layouts, indexing_.patterns, id_, cell, operand_boxes(cell));
+      std::ranges::move(exchange(first, indexing_.lists), std::back_inserter(tiles));
     }
     std::ranges::sort(tiles, {}, [](const Tile& tile) { return tile.box.start; });
     return tiles;
   }
 
   NodeId whole_piece(const Cell& cell) {
-    if (pattern_ != nullptr) return indexing_.known.make_piece(indexed(cell));
     if (node_.op == Op::dynamic_update_slice) return update_box(pieces_, id_, cell.box, cell.rank);
     if (node_.op == Op::dynamic_slice) return read_window(pieces_, id_, result_box(cell), offered(cell), cell.rank);
     if (node_.op == Op::take_along_axis && cell.box.rank() > axes_) return offer_along_axis(cell);

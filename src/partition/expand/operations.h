@@ -1,6 +1,6 @@
 #pragma once
 
-#include "partition/expand/known_indices.h"
+#include "partition/expand/row_lists.h"
 
 namespace loomsplit::partition {
 
@@ -9,7 +9,6 @@ struct Indexing {
   const Layouts& layouts;
   Patterns& patterns;
   RowLists lists;
-  KnownIndices known{lists};
 };
 
 /// Emits a piece of the operation for each cell of its layout, and combines the partial results of reduced factors.

@@ -6,19 +6,27 @@
 
 namespace loomsplit::partition {
 
-IndexedCell::IndexedCell(Pieces& pieces, const Layouts& layouts, NodeId id, const Pattern& pattern, const Cell& cell,
+std::vector<Party> parties_of(const Owners& owners) {
+  std::vector<Party> parties;
+  for (size_t part = 0; part < owners.size(); ++part) {
+    if (part_of(owners.cuts, part).size() > 0) parties.push_back({part_of(owners.cuts, part), owners[part]});
+  }
+  return parties;
+}
+
+IndexedCell::IndexedCell(Pieces& pieces, const Layouts& layouts, Patterns& patterns, NodeId id, const Cell& cell,
                          std::vector<Box> boxes)
     : pieces_(pieces),
       layouts_(layouts),
+      patterns_(patterns),
       graph_(pieces.graph()),
       id_(id),
       node_(graph_[id]),
-      pattern_(pattern),
+      pattern_(*patterns.of(id)),
       cell_(cell),
       boxes_(std::move(boxes)),
       index_axis_(outermost_axis(graph_[node_.operands[1]].type.shape)),
       factor_(factor_of(graph_, node_)),
-      rows_{cell.box.start[factor_], cell.box.end(factor_)},
       peers_(*division_of(id, factor_, cell.box, true)) {}
 
 size_t IndexedCell::factor_of(const Graph& graph, const Node& node) {
@@ -51,7 +59,15 @@ Owners IndexedCell::owners_of_places() const {
   return owners;
 }
 
-NodeId IndexedCell::start(const Box& box, Rank rank) const {
+Tiles IndexedCell::tiles_of(const std::vector<Party>& peers) const {
+  Tiles tiles;
+  for (const Party& peer : peers) tiles.push_back({with(cell_.box, factor_, peer.run), peer.value});
+  return tiles;
+}
+
+NodeId IndexedCell::start(const Party& owner) const {
+  const Box box = with(cell_.box, 0, owner.run);
+  const Rank rank = owner.rank;
   if (is_scatter(node_.op)) return pieces_.fetch(node_.operands[0], box, rank);
   return neutral_array(pieces_.emitter(), ScatterForm(graph_, node_).merge.value_or(Op::add),
                        {node_.type.dtype, box.size}, rank);

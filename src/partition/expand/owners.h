@@ -11,22 +11,33 @@ struct Owners {
   Cuts cuts;
   Rank first = 0;
   uint32_t stride = 0;
+  bool is_loaded = false;  ///< Each reader has all of it.
 
   size_t size() const { return cuts.size() - 1; }
   Rank operator[](size_t part) const { return static_cast<Rank>(first + part * stride); }
+  Rank for_reader(size_t part, Rank reader) const { return is_loaded ? reader : (*this)[part]; }
   size_t part_with(int64_t row) const { return std::ranges::upper_bound(cuts, row) - cuts.begin() - 1; }
 };
+
+/// A part that isn't empty, and what its worker has made so far.
+struct Party {
+  Run run;
+  Rank rank = 0;
+  NodeId indices = 0;
+  NodeId value = 0;
+};
+std::vector<Party> parties_of(const Owners& owners);
 
 inline Box with(Box box, size_t axis, Run run) {
   box.set(axis, run.begin, run.end);
   return box;
 }
 
-/// One cell of an operation that has a pattern.
+/// One cell of an operation that has a pattern. It stands for its peers too.
 class IndexedCell {
  public:
   /// `boxes` has the part of each operand that the cell reads, but for the axes that the pattern governs.
-  IndexedCell(Pieces& pieces, const Layouts& layouts, NodeId id, const Pattern& pattern, const Cell& cell,
+  IndexedCell(Pieces& pieces, const Layouts& layouts, Patterns& patterns, NodeId id, const Cell& cell,
               std::vector<Box> boxes);
 
   const Pattern& pattern() const { return pattern_; }
@@ -44,10 +55,12 @@ class IndexedCell {
   /// The operation's cuts, as a scatter's indices count.
   Owners owners_of_places() const;
   /// What a scatter's piece holds before its first term.
-  NodeId start(const Box& box, Rank rank) const;
+  NodeId start(const Party& owner) const;
+  Tiles tiles_of(const std::vector<Party>& peers) const;
 
   Pieces& pieces_;
   const Layouts& layouts_;
+  Patterns& patterns_;
   const Graph& graph_;
   NodeId id_;
   const Node node_;
@@ -56,7 +69,6 @@ class IndexedCell {
   const std::vector<Box> boxes_;
   size_t index_axis_;  ///< The outermost of the indices.
   size_t factor_;
-  Run rows_;
   Owners peers_;  ///< The cells that differ from this one only in those rows.
 };
 

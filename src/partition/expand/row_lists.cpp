@@ -14,57 +14,20 @@ size_t depth_of(const Graph& graph, NodeId value) {
 
 }  // namespace
 
+bool RowLists::is_far(Rank from, Rank to) const {
+  return from != kUnplaced && to != kUnplaced && target_.machines[from] != target_.machines[to];
+}
+
 /// Within a machine, picking a row costs about as much as copying two. Between machines the bytes count.
 bool RowLists::is_dense(int64_t count, int64_t span, Rank from, Rank to) const {
-  const bool is_far = from != kUnplaced && to != kUnplaced && target_.machines[from] != target_.machines[to];
-  return span <= count + (is_far ? count / 8 : count);
+  return span <= count + (is_far(from, to) ? count / 8 : count);
 }
 
-RowTable RowLists::table_for(NodeId indices, const Reaches& named, const Owners& owners, Rank rank,
-                             bool in_whole_parts) {
-  const Type type = pieces_.graph()[indices].type;
-  RowTable table;
-  Attrs marked{owners.cuts.back(), 0, 0};
-  for (size_t owner = 0; owner < owners.size(); ++owner) {
-    const auto [span, count] = named[owner];
-    if (count == 0) continue;
-    // A part that is already there needs no copy if it is kept whole.
-    const Run whole = part_of(owners.cuts, owner);
-    const bool is_whole = in_whole_parts || (owners[owner] == rank && is_dense(count, whole.size(), rank, rank));
-    const Run run = is_whole ? whole : span;
-    const bool is_listed = !is_dense(count, run.size(), owners[owner], rank);
-    if (table.parts.empty()) marked[1] = run.begin;
-    marked[2] = run.end;
-    if (!is_listed) marked.insert(marked.end(), {run.begin, run.end});
-    table.parts.push_back({owner,
-                           is_listed ? whole : run,
-                           {table.size(), table.size() + (is_listed ? count : run.size())},
-                           is_listed ? std::optional<NodeId>(0) : std::nullopt});
-  }
-  if (table.parts.empty()) return {.indices = pieces_.emitter().constant({DType::int32, type.shape}, {})};
-  const bool has_lists = std::ranges::any_of(table.parts, [](const auto& part) { return part.list.has_value(); });
-  const int64_t first = marked[1];
-  const NodeId marks = add(Op::mark_rows, {has_lists ? indices : pieces_.emitter().integer(first)}, marked, rank);
-  for (RowTable::Part& part : table.parts) {
-    const int64_t origin = part.rows.begin - first;
-    if (part.list)
-      part.list = add(Op::list_rows, {marks}, {std::max<int64_t>(origin, 0), part.here.size(), origin}, rank);
-  }
-  table.indices = add(Op::renumber, {indices, marks}, {marked[0], first}, rank);
-  return table;
-}
-
-NodeId RowLists::fill(const RowTable& table, const Owners& owners, NodeId value, size_t axis, Box box, Rank rank) {
-  box.set(axis, 0, 0);
-  if (table.parts.empty()) return pieces_.fetch(value, box, rank);
-  Operands parts;
-  for (const RowTable::Part& part : table.parts) {
-    box.set(axis, part.rows.begin, part.rows.end);
-    const Rank at = part.list ? owners[part.owner] : rank;
-    const NodeId rows = pieces_.fetch_dense(value, box, at);
-    parts.push_back(part.list ? add(Op::pick, {rows, *part.list}, {static_cast<int64_t>(axis)}, at) : rows);
-  }
-  return concatenate(parts, axis, rank);
+const std::vector<Reaches>& RowLists::sources_named(const Indices& targets, const Cuts& parts, const Indices& sources,
+                                                    bool is_indptr, const Cuts& owners) {
+  const auto [named, added] = sources_.try_emplace({&targets, &sources, is_indptr, parts, owners});
+  if (added) named->second = partition::sources_named(targets, parts, sources, is_indptr, owners);
+  return named->second;
 }
 
 NodeId RowLists::add(Op op, const Operands& operands, const Attrs& attrs, Rank rank) {

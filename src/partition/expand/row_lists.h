@@ -1,6 +1,4 @@
-// A worker's table of the rows that its indices name, as in PETSc's star forests. The plan has only the sizes of its
-// parts. The worker lists the rows itself, outside the loops that don't change its indices, and sends each owner a
-// list.
+// Emits the lists with which workers exchange rows: each once, and outside the loops that don't change it.
 #pragma once
 
 #include <map>
@@ -9,34 +7,22 @@
 
 namespace loomsplit::partition {
 
-struct RowTable {
-  struct Part {
-    size_t owner = 0;
-    Run rows;                    ///< With a list, all of the owner's.
-    Run here;                    ///< In the table.
-    std::optional<NodeId> list;  ///< It counts from the owner's first row.
-  };
-
-  std::vector<Part> parts;
-  NodeId indices = 0;  ///< The worker's, into the table.
-
-  int64_t size() const { return parts.empty() ? 0 : parts.back().here.end; }
-};
-
 class RowLists {
  public:
-  RowLists(Pieces& pieces, const Target& target) : pieces_(pieces), target_(target) {}
+  explicit RowLists(Pieces& pieces) : pieces_(pieces), target_(pieces.target()) {}
 
+  Pieces& pieces() const { return pieces_; }
+  Emitter& emitter() const { return pieces_.emitter(); }
+  const Graph& graph() const { return pieces_.graph(); }
   const Target& target() const { return target_; }
 
+  bool is_far(Rank from, Rank to) const;
   /// Whether to send all of `span` things rather than pick `count` of them.
   bool is_dense(int64_t count, int64_t span, Rank from, Rank to) const;
 
-  /// `indices` name the rows that `named` counts. With `in_whole_parts`, a part that has no list is all of an owner's.
-  RowTable table_for(NodeId indices, const Reaches& named, const Owners& owners, Rank rank,
-                     bool in_whole_parts = false);
-  /// Fills the table from a box of a value, whatever that says of `axis`.
-  NodeId fill(const RowTable& table, const Owners& owners, NodeId value, size_t axis, Box box, Rank rank);
+  /// As the function of that name, but each is worked out once.
+  const std::vector<Reaches>& sources_named(const Indices& targets, const Cuts& parts, const Indices& sources,
+                                            bool is_indptr, const Cuts& owners);
 
   /// Adds an operation that can't fail, once, and outside the loops that all its operands are outside of.
   NodeId add(Op op, const Operands& operands, const Attrs& attrs, Rank rank);
@@ -52,6 +38,7 @@ class RowLists {
   const Target& target_;
   absl::flat_hash_map<std::tuple<Op, Operands, Attrs>, uint32_t> variants_;
   std::map<Cuts, NodeId> constants_;
+  std::map<std::tuple<const Indices*, const Indices*, bool, Cuts, Cuts>, std::vector<Reaches>> sources_;
 };
 
 }  // namespace loomsplit::partition

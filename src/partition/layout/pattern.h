@@ -37,6 +37,8 @@ struct Pattern {
   int64_t rows() const { return row_count; }
   int64_t entries() const { return entry_count; }
   bool is_computed() const { return indices == nullptr; }
+  /// Between the two, computed indices are known to stay in bands.
+  bool is_known() const { return !is_computed() && indices->is_known(); }
   /// Where entries name rows and aren't sorted, only its size means anything, and that is an estimate.
   Run entries_of(Run rows) const { return {start_of(rows.begin), start_of(rows.end)}; }
   /// Whether the entries of a row are work for its owner, so that cuts should share them fairly.

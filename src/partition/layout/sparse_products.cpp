@@ -87,10 +87,7 @@ class Finder {
     return data && data->find_first_not_of(byte) == ByteView::npos;
   }
 
-  bool is_known(NodeId id) {
-    const Pattern* pattern = patterns_.of(id);
-    return pattern != nullptr && !pattern->is_computed() && pattern->indices->is_known();
-  }
+  bool is_known(NodeId id) { return patterns_.of(id) != nullptr && patterns_.of(id)->is_known(); }
 
   bool is_sound(NodeId sum, const Messages& messages) {
     return (graph_[sum].op == Op::segment_sum || is_filled_with(graph_[sum].operands[0], 0)) &&

@@ -61,6 +61,8 @@ void check_any_layout(const Program& program, const Truth& truth, Random& random
     coverage.note(Feature::terms_picked, node.op == Op::find_terms);
     coverage.note(Feature::edges_sorted, node.op == Op::sort_entries);
     coverage.note(Feature::rows_in_rounds, node.op == Op::count_marks);
+    coverage.note(Feature::relayed_rows,
+                  node.op == Op::renumber && divided.graph[node.operands[0]].op == Op::list_rows);
     coverage.note(Feature::terms_dealt, node.op == Op::deal_terms);
     coverage.note(Feature::tally_in_pieces, node.op == Op::partial_tally);
     coverage.note(Feature::band, !node.operands.empty() &&

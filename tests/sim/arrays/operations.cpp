@@ -339,7 +339,14 @@ NodeId Author::sparse(NodeId x) {
   }
   const NodeId targets = places({edges}, vertices);
   const NodeId weights = pick(with(Shape(shape_of(x).size(), 1), 0, edges));
-  const NodeId messages = op(Op::mul, {op(Op::take, {x, sources}, {0}), weights});
+  NodeId messages = op(Op::mul, {op(Op::take, {x, sources}, {0}), weights});
+  if (random_.chance(0.6)) {
+    // Terms that are larger than what they are made from.
+    if (random_.chance(0.3)) messages = slice(messages, 0, edges - 1, edges, -1);
+    Shape column = shape_of(messages);
+    column.push_back(1);
+    messages = op(Op::sin, {op(Op::add, {op(Op::reshape, {messages}, column), pick({5})})});
+  }
   const Op kind = random_.among({Op::segment_sum, Op::segment_sum, Op::segment_max});
   return op(Op::tanh, {op(kind, {messages, targets}, {vertices})});
 }

@@ -1,0 +1,78 @@
+#include "partition/expand/term_recipe.h"
+
+#include <algorithm>
+
+#include "partition/common/failures.h"
+#include "partition/common/structure.h"
+
+namespace loomsplit::partition {
+
+TermRecipe::TermRecipe(const Pieces& pieces, Patterns& patterns, const Node& scatter, NodeId terms)
+    : pieces_(pieces), graph_(pieces.graph()), patterns_(patterns), depth_(loop_depth(graph_, scatter.region)) {
+  visit(terms);
+}
+
+bool TermRecipe::is_invariant(NodeId value) const { return loop_depth(graph_, graph_[value].region) < depth_; }
+
+void TermRecipe::visit(NodeId value) {
+  constexpr size_t kMostSteps = 256;
+  if (std::ranges::count(steps_, value, &Step::value) > 0) return;
+  const Step step = ++visits_ > kMostSteps ? Step{value} : step_for(value);
+  for (size_t operand = 0; operand < step.reads_rows.size(); ++operand) {
+    if (step.reads_rows[operand]) visit(pieces_.original(value).operands[operand]);
+  }
+  steps_.push_back(step);
+}
+
+TermRecipe::Step TermRecipe::step_for(NodeId value) const {
+  const Node& node = pieces_.original(value);
+  if (!has_kernel(node.op) || node.op == Op::iota || node.op == Op::shard || node.rank != kUnplaced ||
+      node.type.elements() == 0 || (is_invariant(value) && node.op != Op::broadcast)) {
+    return {value};
+  }
+  if (const Pattern* pattern = patterns_.of(value)) {
+    const bool looks_up = node.op == Op::take && axis_of(node) == 0 && pattern->is_known() &&
+                          graph_[node.operands[1]].type.shape.size() == 1;
+    return {value, looks_up ? Role::looked_up : Role::sent};
+  }
+  const Factors factors = factors_of(graph_, node);
+  if (may_fail(graph_, node) || can_fail(node.op, node.type.dtype) || !factors[0].divisible || factors[0].least > 1)
+    return {value};
+  Step step{value, Role::remade};
+  for (const NodeId operand : node.operands) {
+    const Ties& ties = factors.operands[step.reads_rows.size()];
+    const auto tie = std::ranges::find_if(ties, [](const std::optional<Tie>& tie) { return tie && tie->factor == 0; });
+    if (step.reads_rows.emplace_back(tie != ties.end()) &&
+        (tie != ties.begin() || (*tie)->offset != 0 || (*tie)->scale != 1 ||
+         graph_[operand].type.shape[0] != node.type.shape[0])) {
+      return {value};
+    }
+  }
+  return step;
+}
+
+double TermRecipe::bytes_a_term(double sharing) const {
+  double bytes = 0;
+  for (const Step& step : steps_) {
+    const Node& node = pieces_.original(step.value);
+    const auto row = static_cast<double>(node.type.bytes()) / static_cast<double>(node.type.shape[0]);
+    if (step.role == Role::sent && !is_invariant(step.value)) bytes += row;
+    if (step.role == Role::looked_up && !is_invariant(node.operands[0]))
+      bytes += std::min(row, static_cast<double>(graph_[node.operands[0]].type.bytes()) / sharing);
+  }
+  return bytes;
+}
+
+Attrs TermRecipe::attrs_of(const Step& step, int64_t rows) const {
+  const Node& node = pieces_.original(step.value);
+  if (node.op == Op::slice) {
+    Progressions axes = progressions_of(node);
+    axes[0].count = rows;
+    return slice_attrs(axes);
+  }
+  Attrs attrs = node.attrs;
+  if (node.op == Op::reshape || node.op == Op::broadcast) attrs[0] = rows;
+  return attrs;
+}
+
+}  // namespace loomsplit::partition

@@ -173,7 +173,7 @@ MUTANTS = [
     Mutant("start_before_durable", SCHEDULER + "run.cpp", {
         "context_.registry.when_durable(in_this_phase([this]": "std::invoke(in_this_phase([this]"}, cluster=True),
     Mutant("keep_damaged_checkpoint", KEEPER, {"kept.name == name": "false"}, cluster=True),
-    Mutant("partner_on_the_same_machine", SCHEDULER + "copies.cpp", {"machines.upper_bound": "machines.lower_bound"},
+    Mutant("partner_on_the_same_machine", SCHEDULER + "copies.cpp", {"- 1 : own + 1)": "- 1 : own)"},
            cluster=True),
     Mutant("drop_the_old_one_first", KEEPER, {
         "detail().quick_checkpoints.push_back(checkpoint);": "detail().quick_checkpoints = {checkpoint};"},

@@ -56,7 +56,7 @@ std::map<uint32_t, store::Excerpt> excerpts_for(const RankPlan& rank, const Plan
   return excerpts;
 }
 
-protocol::ResumePoint resume_point(const Resumption& checkpoint, const RankPlan& rank) {
+protocol::ResumePoint resume_point(const Resumption& checkpoint, const RankPlan& rank, const std::string& host) {
   protocol::ResumePoint point{.name = checkpoint.name};
   const auto is_needed = [&](const runtime::SavedPiece& piece) {
     const auto boxes = rank.state.find({checkpoint.name.loop, piece.position});
@@ -70,6 +70,7 @@ protocol::ResumePoint resume_point(const Resumption& checkpoint, const RankPlan&
   }
   for (const auto& [owner, whole] : checkpoint.held) {
     protocol::HeldPieces held = whole;
+    std::ranges::stable_partition(held.shelves, [&](const auto& shelf) { return shelf.address.host == host; });
     std::ranges::copy_if(checkpoint.quick->pieces->at(owner), std::back_inserter(held.pieces), is_needed);
     if (!held.pieces.empty()) point.held.push_back(std::move(held));
   }
@@ -140,13 +141,13 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
   }
   context_.host.send_later(members_[rank].worker->channel,
                            [start = std::move(start), plan = plan_, &part, with_plan, submitted = detail_.submission,
-                            checkpoints = checkpoints_] {
+                            checkpoints = checkpoints_, host = members_[rank].worker->hello.shelf.host] {
                              protocol::StartAttempt order = start;
                              if (with_plan) order.plan = part.encoded;
                              order.stored_plan = part.stored;
                              order.inputs = excerpts_for(part, plan->names, submitted->inputs);
                              for (const Resumption& resume : checkpoints->resumes)
-                               order.resumes.push_back(resume_point(resume, part));
+                               order.resumes.push_back(resume_point(resume, part, host));
                              return order;
                            });
 }

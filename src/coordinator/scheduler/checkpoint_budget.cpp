@@ -23,10 +23,9 @@ constexpr double kLostShareOfLink = 0.4;
 double share_of(Level level) { return level == Level::quick ? kQuickShare : kShare; }
 Duration time_to_earn(Duration cost, double share) { return from_seconds(to_seconds(cost) / share); }
 
-Duration time_to_earn(Duration cost, Level level) {
-  const Duration excess = cost - from_seconds(to_seconds(kLongestUsualInterval) * kMostShare);
-  return std::min(time_to_earn(cost, share_of(level)),
-                  kLongestUsualInterval + time_to_earn(std::max(excess, Duration{}), kExcessShare));
+Duration least_time_to_earn(Duration cost) {
+  const Duration usual = std::min(cost, from_seconds(to_seconds(kLongestUsualInterval) * kMostShare));
+  return time_to_earn(usual, kMostShare) + time_to_earn(cost - usual, kExcessShare);
 }
 
 }  // namespace
@@ -57,16 +56,22 @@ bool CheckpointBudget::durable_is_cheap(LoopId loop) {
 }
 
 void CheckpointBudget::pay(Level level, Duration cost, Instant taken) {
-  paid_until_ = std::max(paid_until_ + time_to_earn(cost, level), taken);
+  paid_at_most_share_ = std::max(paid_at_most_share_ + least_time_to_earn(cost), taken);
+  // What was spent beyond the usual share, to keep the work at risk down, isn't owed.
+  const Instant most_owed = std::max(paid_at_most_share_, taken + kLongestUsualInterval);
+  paid_until_ = std::clamp(paid_until_ + time_to_earn(cost, share_of(level)), taken, most_owed);
+  paid_at_most_share_ = std::min(paid_at_most_share_, paid_until_);
 }
 
 Duration CheckpointBudget::interval(LoopId loop, Level level, Instant taken) {
   if (fixed_) return interval_;
-  return std::max(interval_, paid_until_ - taken + time_to_earn_one(loop, level));
+  return std::max(interval_, time_to_earn_one(loop, level, paid_until_ - taken, paid_at_most_share_ - taken));
 }
 
-Duration CheckpointBudget::time_to_earn_one(LoopId loop, Level level) {
-  return time_to_earn(prices_[loop].pause.value + cost(loop, level), level);
+Duration CheckpointBudget::time_to_earn_one(LoopId loop, Level level, Duration owed, Duration owed_at_most_share) {
+  const Duration price = prices_[loop].pause.value + cost(loop, level);
+  return std::min(owed + time_to_earn(price, share_of(level)),
+                  std::max(kLongestUsualInterval, owed_at_most_share + least_time_to_earn(price)));
 }
 
 bool CheckpointBudget::may_promote(Duration cost, Instant now) const {

@@ -13,9 +13,9 @@ class CheckpointBudget {
  public:
   /// If the interval is `fixed`, only the level is chosen. Otherwise it is the shortest.
   CheckpointBudget(Duration interval, bool fixed, Instant now)
-      : interval_(interval), fixed_(fixed), paid_until_(now), promotions_paid_until_(now) {}
+      : interval_(interval), fixed_(fixed), paid_until_(now), paid_at_most_share_(now), promotions_paid_until_(now) {}
 
-  void begin_attempt(Instant now) { paid_until_ = now; }
+  void begin_attempt(Instant now) { paid_until_ = paid_at_most_share_ = now; }
   /// Stands until a cost is measured. `byte_ns` is for the way to a partner.
   void estimate(LoopId loop, uint64_t bytes, uint64_t most_on_a_machine, double byte_ns);
   void measure_pause(LoopId loop, Duration pause) { prices_[loop].pause.measure(pause); }
@@ -26,8 +26,8 @@ class CheckpointBudget {
   bool durable_is_cheap(LoopId loop);
   /// Pays for one that a loop took at that time.
   void pay(Level level, Duration cost, Instant taken);
-  /// For a loop that must pay for one by itself.
-  Duration time_to_earn_one(LoopId loop, Level level);
+  /// For a loop that must pay for one by itself, after what is owed at the usual share and at the most.
+  Duration time_to_earn_one(LoopId loop, Level level, Duration owed = {}, Duration owed_at_most_share = {});
   /// From that time until the loop has earned its next.
   Duration interval(LoopId loop, Level level, Instant taken);
 
@@ -54,7 +54,8 @@ class CheckpointBudget {
   const Duration interval_;
   const bool fixed_;
   std::map<LoopId, Prices> prices_;
-  Instant paid_until_;  ///< The run's earnings up to this time are spent.
+  Instant paid_until_;          ///< The run's earnings up to this time are spent.
+  Instant paid_at_most_share_;  ///< The same, if it earned 5%.
   Instant promotions_paid_until_;
 };
 

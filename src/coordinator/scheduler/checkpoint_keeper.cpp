@@ -193,6 +193,12 @@ void CheckpointKeeper::add(CheckpointLedger::Gathered gathered, bool is_last) {
   std::erase_if(detail().quick_checkpoints,
                 [&](const QuickCheckpoint& quick) { return is_same(quick) && !quick.counts; });
   if (std::ranges::any_of(detail().quick_checkpoints, is_same)) return settle(checkpoint, Level::quick, open);
+  // A long inner loop's exit is often followed at once by a checkpoint of the loop around it, and one transfer will do.
+  const auto is_newer = [&](const QuickCheckpoint& quick) { return supersedes(quick.name, name); };
+  if (!is_last && std::ranges::any_of(detail().quick_checkpoints, is_newer))
+    return settle(checkpoint, Level::quick, open);
+  call_off_transfers_before(name);
+
   detail().quick_checkpoints.push_back(checkpoint);
   if (is_last) return;
   const bool quick = next_level(name) == Level::quick && start(checkpoint, Level::quick, open);

@@ -120,6 +120,8 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   bool start(const QuickCheckpoint& checkpoint, Level level, std::optional<Open> open = {});
   Transfer take_out(store::Claim claim);
   void fail(store::Claim claim);
+  /// Those that have only just begun, of checkpoints that this one supersedes.
+  void call_off_transfers_before(const runtime::CheckpointName& newer);
   void record(store::Claim claim);
   void count(store::Claim claim, bool saved);
   void note(const Transfer& transfer);

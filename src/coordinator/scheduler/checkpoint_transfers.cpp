@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kNotesKept = 8;
 /// Workers that can't write to their partners, as behind a firewall, don't try each time.
 constexpr Duration kNoPartnersFor = std::chrono::minutes(1);
+constexpr Duration kJustBegun = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -100,6 +101,20 @@ void CheckpointKeeper::fail(store::Claim claim) {
   }
   context_.touched.insert(run_);
   if (securing_) carry_on();
+}
+
+void CheckpointKeeper::call_off_transfers_before(const runtime::CheckpointName& newer) {
+  const auto is_needless = [&](const auto& entry) {
+    const Transfer& transfer = entry.second;
+    return transfer.open && context_.now() - transfer.open->taken < kJustBegun && transfer.blobs.empty() &&
+           !transfer.awaited.empty() && supersedes(newer, transfer.checkpoint.name);
+  };
+  for (auto found = transfers_.end(); (found = std::ranges::find_if(transfers_, is_needless)) != transfers_.end();) {
+    const store::Claim claim = found->first;
+    const Transfer transfer = take_out(claim);
+    if (transfer.level == Level::durable) context_.host.release(claim);
+    settle(transfer.checkpoint, transfer.level, *transfer.open);
+  }
 }
 
 void CheckpointKeeper::abandon_transfers() {

@@ -7,12 +7,26 @@
 namespace loomsplit::coordinator {
 namespace {
 
-using Machines = std::map<std::string_view, std::vector<Worker*>>;
+using Machines = std::vector<std::vector<Worker*>>;
 
+size_t place_of(const Worker& worker, const Machines& machines) {
+  const auto is_its = [&](const auto& machine) { return machine.front()->hello.machine == worker.hello.machine; };
+  return std::ranges::find_if(machines, is_its) - machines.begin();
+}
+
+/// In the order in which they first come up.
 Machines by_machine(const std::vector<Worker*>& workers) {
   Machines machines;
-  for (Worker* worker : workers) machines[worker->hello.machine].push_back(worker);
+  for (Worker* worker : workers) {
+    const size_t place = place_of(*worker, machines);
+    if (place == machines.size()) machines.emplace_back();
+    if (std::ranges::count(machines[place], worker) == 0) machines[place].push_back(worker);
+  }
   return machines;
+}
+
+bool is_in_first_half(const Worker* worker, const std::vector<Worker*>& workers) {
+  return std::ranges::find(workers, worker) - workers.begin() < std::ssize(workers) / 2;
 }
 
 /// The old checkpoint stays until the new one is whole, and then goes.
@@ -51,21 +65,25 @@ std::optional<Holders> find_holders(Context& context, RunId run, const QuickChec
 std::optional<std::vector<Worker*>> choose_partners(Context& context, RunId run, const runtime::CheckpointName& name,
                                                     const std::vector<Sender>& senders) {
   const std::vector<Worker*> usable = context.pool.usable(context.now());
-  std::set<const Worker*> sending;
-  for (const Sender& sender : senders) sending.insert(sender.worker);
+  const std::set<const Worker*> is_usable(usable.begin(), usable.end());
   std::vector<Worker*> involved;
-  std::ranges::copy_if(usable, std::back_inserter(involved), [&](Worker* worker) { return sending.contains(worker); });
+  for (const Sender& sender : senders) {
+    if (is_usable.contains(sender.worker)) involved.push_back(sender.worker);
+  }
   Machines machines = by_machine(involved);
+  const bool spans_machines = machines.size() > 1;
   if (machines.size() < 2) machines = by_machine(usable);
   if (machines.size() < 2 && involved.size() > 1) machines = by_machine(involved);
 
   std::vector<Worker*> partners;
   std::map<Worker*, uint64_t> bytes_on;
-  std::map<std::string_view, size_t> turns;
+  std::vector<size_t> turns(machines.size());
   for (const auto& [sender, bytes] : senders) {
     if (machines.empty()) return std::nullopt;
-    auto next = machines.upper_bound(sender->hello.machine);
-    const auto& [machine, workers] = next == machines.end() ? *machines.begin() : *next;
+    const size_t own = place_of(*sender, machines);
+    const bool goes_back = spans_machines && own < machines.size() && is_in_first_half(sender, machines[own]);
+    const size_t machine = (goes_back ? own + machines.size() - 1 : own + 1) % machines.size();
+    const std::vector<Worker*>& workers = machines[machine];
     const auto place = std::ranges::find(workers, sender);
     // Runs start their turns at different places, so that narrow ones don't all choose one worker.
     const size_t turn = place != workers.end() ? place - workers.begin() + 1 : run + turns[machine]++;

@@ -18,8 +18,11 @@ struct Sender {
   uint64_t bytes = 0;
 };
 
-/// A partner for each sender: on the senders' next machine, or else on any other, or else beside it. Nothing if there
-/// is none, or if some worker has no room for two checkpoints of that instance.
+/// A partner for each sender: on another of the senders' machines, or else on any other, or else beside it. Nothing if
+/// there is none, or if some worker has no room for two checkpoints of that instance.
+///
+/// The senders are in rank order. A machine's first half send to the machine before, and the rest to the next. When a
+/// machine is lost, the others' shares grow into their neighbours', so most of what they then need is at hand.
 std::optional<std::vector<Worker*>> choose_partners(Context& context, RunId run, const runtime::CheckpointName& name,
                                                     const std::vector<Sender>& senders);
 

@@ -97,6 +97,43 @@ TEST_F(Levels, ALittleMoreIsSpentToKeepFifteenSecondsAtRisk) {
   EXPECT_NEAR(steady_interval(2s), 100, 1);
 }
 
+TEST_F(Levels, NestedLoopsTogetherKeepFifteenSecondsAtRisk) {
+  CheckpointBudget budget(2s, /*fixed=*/false, Instant());
+  budget.measure(kInner, Level::quick, 450ms);
+  Instant now;
+  for (int solve = 0; solve < 10; ++solve) {
+    budget.pay(Level::quick, 450ms, now += 13s);
+    budget.pay(Level::quick, 150ms, now += 7s);
+    EXPECT_EQ(budget.interval(kInner, Level::quick, now), 13s);
+  }
+}
+
+TEST_F(Levels, AnExitThatAnOuterCheckpointSkipsAtOnceIsNotSent) {
+  submit();
+  for (FakeWorker& worker : world_.workers) worker.spreads = false;
+  world_.checkpoint(run_, {kInner, {{kOuter, 0}}, 9});
+  EXPECT_THAT(leader().settled, IsEmpty());
+  for (FakeWorker& worker : world_.workers) worker.spreads = true;
+  world_.checkpoint(run_, outer(1));
+  EXPECT_THAT(leader().settled, ElementsAre(kInner, kOuter));
+  EXPECT_THAT(leader().copies, SizeIs(2));
+}
+
+TEST(Partners, AreOnTheMachinesWhoseSharesWouldGrowIntoThePiece) {
+  World world(8, {}, /*per_machine=*/2);
+  world.copy_bytes = 50 << 20;
+  world.quick_cost = 100ms;
+  world.durable_cost = 2s;
+  const RunId run = world.submit({.devices = 8});
+  for (const int iteration : {1, 2}) world.checkpoint(run, outer(iteration));
+  const std::vector<size_t> crew = world.crew(run);
+  std::set<plan::Rank> held;
+  for (const size_t rank : {2, 3}) {
+    for (const protocol::CopyId& copy : world.workers[crew[rank]].copies) held.insert(copy.rank);
+  }
+  EXPECT_THAT(held, ElementsAre(1, 2, 3, 4));
+}
+
 TEST_F(Levels, TheStoreIsChosenOnceItIsSeenToCostNoMore) {
   submit();
   world_.quick_cost = 200ms;  // The first, of which half is fresh memory.

@@ -17,6 +17,7 @@ struct Factor {
   int64_t granule = 1;     ///< Pieces start at multiples of this.
   int64_t least = 1;       ///< No piece is shorter.
   bool in_turn = false;    ///< It isn't divisible, unless each piece goes on from the sums of the one before.
+  bool is_exact = false;   ///< And those sums are the same in any order, so no piece need wait for another's turn.
 };
 
 /// Index `i` of a factor reads an operand's axis near `offset + i * scale`. It is exactly there, unless the operation
@@ -57,8 +58,10 @@ std::vector<ReshapeGroup> groups_of(const Shape& from, const Shape& to);
 /// One axis of each group is tied: the first, or a longer one that the axes before it repeat up to `most_laps` times.
 Factors factors_of_reshape(const Shape& from, const Shape& to, int64_t most_laps);
 
-/// Whether so many elements are few enough for every piece of an array to go through all of them.
-constexpr bool are_few_among(int64_t points, int64_t elements) { return points <= elements / 256; }
+/// Whether so many points are few enough for every tile of a grid to go through all: fewer than a halo would have.
+inline bool are_few_in(int64_t points, const Shape& grid) {
+  return grid.size() > 1 && points <= Type{.shape = grid}.elements() / std::max<int64_t>(grid[0], 256);
+}
 
 /// The first axis whose extent is over 1, or the rank if there is none.
 size_t outermost_axis(const Shape& shape);

@@ -155,7 +155,9 @@ void along_axis(const Graph& /*graph*/, const Node& node, Factors& factors) {
   for (size_t axis = 0; axis < node.type.shape.size(); ++axis) {
     if (axis != axis_of(node)) tie(factors, 0, axis, {axis});
   }
-  if (node.op == Op::cumsum) tie_in_turn(factors, axis_of(node), axis_of(node));
+  if (node.op != Op::cumsum) return;
+  tie_in_turn(factors, axis_of(node), axis_of(node));
+  factors.factors[axis_of(node)].is_exact = !is_float(node.type.dtype);
 }
 
 void top_k(const Graph& graph, const Node& node, Factors& factors) {
@@ -296,7 +298,7 @@ void scatter(const Graph& graph, const Node& node, Factors& factors) {
     tie(factors, form.terms, axis - form.axes + indices.size(), {axis});
   }
   if (is_scatter(node.op) && form.axes > 0) tie(factors, 0, 0, {0});
-  if (is_scatter(node.op) && !factors.has_pattern && are_few_among(form.count, form.places)) {
+  if (form.has_few_points && !factors.has_pattern) {
     for (size_t axis = 1; axis < form.axes; ++axis) tie(factors, 0, axis, {axis});
   }
   const size_t axis = node.op == Op::tally ? 0 : outermost_axis(indices);

@@ -1,6 +1,7 @@
 #include "graph/scatter_form.h"
 
 #include "graph/attributes.h"
+#include "graph/factors.h"
 
 namespace loomsplit {
 
@@ -12,6 +13,7 @@ ScatterForm::ScatterForm(const Graph& graph, const Node& node)
       axes(is_scatter(node.op) ? indexed_axes(node) : 1),
       count(graph[node.operands[1]].type.elements()) {
   for (size_t axis = 0; axis < axes; ++axis) places *= node.type.shape[axis];
+  has_few_points = are_few_in(count, {node.type.shape.begin(), node.type.shape.begin() + axes});
   const bool is_bool = node.type.dtype == DType::boolean;
   if (scatter == Op::scatter_min) merge = Op::minimum;
   if (scatter == Op::scatter_max) merge = Op::maximum;

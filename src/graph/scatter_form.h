@@ -16,7 +16,8 @@ struct ScatterForm {
   size_t terms = 0;          ///< Their operand.
   size_t axes = 1;           ///< The leading ones of the result, over which the places run in row-major order.
   int64_t places = 1;
-  int64_t count = 0;  ///< Of the indices.
+  int64_t count = 0;            ///< Of the indices.
+  bool has_few_points = false;  ///< See `are_few_in`.
   /// The elementwise operation with which neighbouring terms may be combined first, if that keeps the bits.
   std::optional<Op> merge;
 };

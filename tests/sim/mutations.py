@@ -303,6 +303,7 @@ MUTANTS = [
         "emitter_.slice(value, slab.box,": "emitter_.slice(value, Box::whole(slab.box.size),"}, arrays=True),
     Mutant("joined_halo_is_cut_at_its_start", TRAFFIC + "slices.cpp", {
         "box.within(parcel)": "Box::whole(box.size)"}, halos=True),
+    Mutant("totals_ahead_stand_still", EXPAND + "operations.cpp", {"++row.start[axis];": ""}, arrays=True),
     Mutant("sum_starts_anew", EXPAND + "operations.cpp", {"cell.box.start[factor] > 0": "false"}, arrays=True),
     # Indices.
     Mutant("trust_known_indices", "partition/layout/indices.cpp", {"least >= -size && most < size &&": ""},

@@ -146,19 +146,55 @@ class Divider {
                {add(Op::equal, {place, nearest}), add(node_.op, {operands[0], nearest}, node_.attrs), absent});
   }
 
+  /// By the edge between two cells.
+  using SumsSoFar = absl::flat_hash_map<Box, NodeId>;
+
+  static Box edge_of(const Cell& cell, size_t factor, bool is_end) {
+    Box edge = cell.box;
+    const int64_t at = is_end ? edge.end(factor) : edge.start[factor];
+    edge.set(factor, at, at);
+    return edge;
+  }
+
+  /// The first cell of each line runs through the totals of all.
+  SumsSoFar sums_ahead(Cells cells, size_t axis) {
+    SumsSoFar so_far;
+    for (const Cell& first : cells) {
+      if (first.box.start[axis] > 0) continue;
+      Box row = Box::whole(first.box.size);
+      row.size[axis] = 1;
+      std::vector<Box> edges;
+      Operands totals;
+      for (const Cell& cell : cells) {
+        Box start = cell.box;
+        start.set(axis, 0, 0);
+        if (start != edge_of(first, axis, false)) continue;
+        edges.push_back(edge_of(cell, axis, true));
+        const NodeId total = emitter_.add(Op::sum, fetch_operands(cell), node_.attrs, cell.rank);
+        totals.push_back(emitter_.reshape(total, row.size, cell.rank));
+      }
+      const NodeId sums =
+          emitter_.add(Op::cumsum, {emitter_.concatenate(totals, axis, first.rank)}, node_.attrs, first.rank);
+      for (const Box& edge : edges) {
+        so_far[edge] = emitter_.slice(sums, row, first.rank);
+        ++row.start[axis];
+      }
+    }
+    return so_far;
+  }
+
   /// A sum in index order. Each cell adds the sums so far to its first terms, and passes its own on.
   Tiles in_turn(Cells cells, size_t factor) {
     const bool is_running = node_.op == Op::cumsum;
     const size_t axis = is_running ? factor : reduced_axes(node_)[0];
-    absl::flat_hash_map<Box, NodeId> so_far;  // By the other factors.
+    SumsSoFar so_far = factors_[factor].is_exact ? sums_ahead(cells, factor) : SumsSoFar();
     Tiles tiles;
     for (const Cell& cell : cells) {
       NodeId terms = fetch_operands(cell)[0];
-      Box line = cell.box, row = Box::whole(shape_of(terms));
-      line.set(factor, 0, 0);
+      Box row = Box::whole(shape_of(terms));
       row.size[axis] = 1;
       if (cell.box.start[factor] > 0) {
-        const Operands first{emitter_.reshape(so_far.at(line), row.size, cell.rank),
+        const Operands first{emitter_.reshape(so_far.at(edge_of(cell, factor, false)), row.size, cell.rank),
                              emitter_.slice(terms, row, cell.rank)};
         Operands update{terms, emitter_.add(Op::add, first, {}, cell.rank)};
         update.resize(2 + row.rank(), emitter_.integer(0));
@@ -166,7 +202,7 @@ class Divider {
       }
       const NodeId sums = emitter_.add(node_.op, {terms}, node_.attrs, cell.rank);
       row.start[axis] = cell.box.size[factor] - 1;
-      so_far[line] = is_running ? emitter_.slice(sums, row, cell.rank) : sums;
+      so_far.try_emplace(edge_of(cell, factor, true), is_running ? emitter_.slice(sums, row, cell.rank) : sums);
       if (is_running || cell.box.end(factor) == factors_[factor].extent) tiles.push_back({result_box(cell), sums});
     }
     return tiles;

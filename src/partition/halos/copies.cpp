@@ -75,6 +75,9 @@ bool Copies::may_copy(NodeId value, Rank rank) const {
   if (survey_->is_in_short_loop(value) && !enters_short_loops) return false;
   if (!survey_->is_field(value)) return !participants_->reads_remotely(rank, value) && is_at_hand(value, rank, 0);
   if (survey_->role_of(value).is_anchored) return false;
+  // What is broadcast is no halo: its operands would be broadcast in its place.
+  const auto readers = participants_->remote_readers.find(value);
+  if (readers != participants_->remote_readers.end() && readers->second.count() > kMostNeighbours) return false;
   if (node.op == Op::param) return policy_.mirrors || survey_->is_in_short_loop(value);
   if (node.op == Op::result) return enters_short_loops && survey_->trips_of(node.operands[0]) > 0;
   return can_copy(*graph_, node);

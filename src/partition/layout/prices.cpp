@@ -20,6 +20,7 @@ constexpr double kArraysAtOnce = 16;
 constexpr double kCrowdedByte = 1000;
 /// What a piece pays for each row that it holds only part of, in broken loops and gathered halos.
 constexpr double kShortenedRow = 4;
+constexpr double kTiling = 0.03;
 /// A product reads all of an operand that isn't divided, however little of the arithmetic it does.
 constexpr double kStreamedByte = 0.08;
 /// A product makes its columns in panels of this many bytes, and a narrower piece takes as long.
@@ -71,6 +72,17 @@ Prices::Prices(const Graph& graph, const Sites& sites, const Target& target, dou
   if (target.is_thrifty()) roomy_bytes_ = static_cast<double>(target.memory_bytes) / kArraysAtOnce;
 }
 
+/// The parts of an axis that differ in their machine. On a single machine every worker counts as one.
+uint32_t Prices::machines_along(const Split::Axis* axis) const {
+  return axis == nullptr ? 1 : std::min(axis->parts, (axis->parts * axis->stride + neighbours_ - 1) / neighbours_);
+}
+
+uint32_t Prices::machines_of(const Split& split) const {
+  uint32_t machines = 1;
+  for (const Split::Axis& axis : split.axes) machines *= machines_along(&axis);
+  return machines;
+}
+
 int64_t Prices::granule_of(const Site& site, const Split::Axis& axis) const {
   return site.measures[axis.factor].granule_for(site.factors[axis.factor].extent, axis.parts * axis.laps);
 }
@@ -78,7 +90,7 @@ int64_t Prices::granule_of(const Site& site, const Split::Axis& axis) const {
 /// The largest part of a factor, as a share of the whole.
 double Prices::share_of(const Site& site, const Split::Axis& axis) const {
   const Factor& factor = site.factors[axis.factor];
-  if (factor.in_turn) return 1;
+  if (factor.in_turn && !factor.is_exact) return 1;
   const Node& node = graph_[site.node];
   if (is_indexed_update(node.op) && axis.factor < node.type.shape.size()) {
     // Unless its terms are divided too, one piece may have them all.
@@ -118,6 +130,8 @@ double Prices::work(const Site& site, const Split& split) const {
     }
     if (node.op == Op::matmul) time += kStreamedByte * bytes;
   }
+  // Tiles are loaded, stored and restored by way of slabs, so they have to gain something.
+  if (split.axes.size() > 1) time *= 1 + overhead_ * kTiling;
   return time + (split.axes.empty() ? 0 : overhead_ * kStartingAPiece);
 }
 
@@ -145,8 +159,8 @@ double Prices::halos(const Site& site, const Split& split) const {
       const double sharing = graph_[site.node].op == Op::slice ? std::max(1.0, slices_[edge.from] / 2.0) : 1;
       const double bytes = halo.rows * row * divided->parts / pieces_of(split) / sharing;
       // Neighbours along an inner axis of the grid may share a machine. Along another, those beside them share a port.
-      const bool is_near = machines_ > 1 && neighbours_ % (divided->stride * divided->parts) == 0;
-      const bool has_two_sides = divided->stride * divided->parts > 2 * std::max(divided->stride, neighbours_);
+      const bool is_near = machines_ > 1 && machines_along(divided) == 1;
+      const bool has_two_sides = machines_along(divided) > 2;
       const double crossing =
           std::min(divided->stride, neighbours_) * divided->laps * (has_two_sides || machines_ == 1 ? 1 : 0.5);
       time += edge.repeats * (is_near ? near_hop_ + near_byte_ * bytes
@@ -162,20 +176,29 @@ double Prices::combining(const Site& site, const Split& split) const {
   const bool accumulates =
       (node.op == Op::sum || node.op == Op::matmul || node.op == Op::tally) && is_float(node.type.dtype);
   auto bytes = static_cast<double>(accumulates ? node.type.elements() * kAccumulatorWords * 8 : node.type.bytes());
-  double parts = 1;
+  double parts = 1, machines = 1, tiles = 1;
   for (const Split::Axis& axis : split.axes) {
     if (site.factors[axis.factor].in_turn) {
       const double carried = static_cast<double>(graph_[node.operands[0]].type.bytes()) /
                              static_cast<double>(site.factors[axis.factor].extent) * axis.parts / pieces_of(split);
-      return machines_ * (hop_ + byte_ * carried) + axis.parts * message_;
+      const double passing = site.factors[axis.factor].is_exact ? 2 * (hop_ + axis.parts * byte_ * carried)
+                                                                : machines_ * (hop_ + byte_ * carried);
+      return passing + axis.parts * message_;
     }
     if (axis.factor < node.type.shape.size()) {
       bytes *= share_of(site, axis);
+      tiles *= axis.parts;
     } else {
       parts *= axis.parts;
+      machines *= machines_along(&axis);
     }
   }
-  return parts == 1 || node.op == Op::check ? 0 : 2 * (hop_ + std::log2(parts) * (message_ + byte_ * bytes));
+  if (parts == 1 || node.op == Op::check) return 0;
+  const double within = std::log2(parts / machines) * (near_hop_ + near_byte_ * bytes);
+  if (machines == 1) return 2 * within;
+  // Machines total a slice each of a single tile. Otherwise all the tiles of a machine share its port.
+  const double terms = tiles == 1 && machines_ > 1 ? 1 : std::log2(machines) * tiles * machines / machines_of(split);
+  return 2 * (within + hop_ + std::log2(machines) * message_ + terms * byte_ * bytes);
 }
 
 /// Once a plan hasn't fitted, a piece that holds too much of an array costs more than any way of dividing it.
@@ -233,20 +256,25 @@ double Prices::of_edge(const Edge& edge, const Split& from, const Split& to) con
   const Site& maker = sites_.sites[edge.from];
   if (maker.loadable) return 0;
   const Ties& ties = sites_.sites[edge.to].factors.operands[edge.operand];
-  double owners = 1, distinct_parts = 1;
-  bool lined_up = true;
-  double missed_laps = 0, readers = pieces_of(to);
+  // Each count is of workers, and then of machines.
+  std::array<double, 2> owners{1, 1}, distinct_parts{1, 1},
+      readers{pieces_of(to), static_cast<double>(machines_of(to))};
+  bool lined_up = true, machines_line_up = true;
+  double missed_laps = 0;
   for (size_t axis = 0; axis < ties.size(); ++axis) {
     const Split::Axis *made = from.find(axis), *read = ties[axis] ? to.find(ties[axis]->factor) : nullptr;
     // One row that is cut from a long axis or joined to one, as a ghost row is, concerns one part and is a halo.
     const int64_t made_rows = maker.factors[axis].extent;
     const int64_t read_rows = ties[axis] ? sites_.sites[edge.to].factors[ties[axis]->factor].extent : made_rows;
     if (std::min(made_rows, read_rows) == 1 && std::max(made_rows, read_rows) > kMostLaps) {
-      if (read != nullptr) readers /= read->parts;
+      if (read != nullptr) readers = {readers[0] / read->parts, readers[1] / machines_along(read)};
       continue;
     }
-    if (made != nullptr) owners *= made->parts;
-    if (read != nullptr) distinct_parts *= read->parts;
+    if (made != nullptr) owners = {owners[0] * made->parts, owners[1] * machines_along(made)};
+    if (read != nullptr) distinct_parts = {distinct_parts[0] * read->parts, distinct_parts[1] * machines_along(read)};
+    machines_line_up &=
+        machines_along(made) == machines_along(read) &&
+        (machines_along(made) == 1 || std::max(made->stride, neighbours_) == std::max(read->stride, neighbours_));
     lined_up &= made && read ? made->parts == read->parts && made->stride == read->stride : made == read;
     if (made != nullptr && read != nullptr && ties[axis]->through == Tie::Through::nothing) {
       const auto extent = static_cast<double>(maker.factors[axis].extent);
@@ -257,13 +285,16 @@ double Prices::of_edge(const Edge& edge, const Split& from, const Split& to) con
       if (more != fewer * laps && !is_sliver) missed_laps += static_cast<double>(laps);
     }
   }
-  const double received = edge.bytes / distinct_parts;
   if (lined_up && owners == readers)
-    return edge.repeats * missed_laps * (hop_ / kHalosAHop + message_ + byte_ * received);
-  const double copies = lined_up ? std::min(readers / owners, kWidestFanOut)
-                                 : std::max(readers / owners, std::min<double>(readers, neighbours_));
-  const double peers = lined_up ? copies : std::max(readers, owners);
-  return edge.repeats * (hop_ + message_ * peers + byte_ * received * copies);
+    return edge.repeats * missed_laps * (hop_ / kHalosAHop + message_ + byte_ * edge.bytes / distinct_parts[0]);
+  const auto busiest = [&](size_t level, bool is_broadcast) {
+    const double copies = readers[level] / owners[level];
+    return edge.bytes / distinct_parts[level] * std::max(1.0, is_broadcast ? std::min(copies, kWidestFanOut) : copies);
+  };
+  const double peers = lined_up ? std::min(readers[0] / owners[0], kWidestFanOut) : std::max(readers[0], owners[0]);
+  const bool is_near = machines_ > 1 && machines_line_up && owners[1] == readers[1] && missed_laps == 0;
+  return edge.repeats * (is_near ? near_hop_ * peers + near_byte_ * busiest(0, lined_up)
+                                 : hop_ + message_ * peers + byte_ * busiest(1, machines_line_up));
 }
 
 double Prices::of_all(const std::vector<Split>& splits) const {

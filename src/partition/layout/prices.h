@@ -39,6 +39,8 @@ class Prices {
   uint32_t workers_a_machine() const { return neighbours_; }
 
  private:
+  uint32_t machines_along(const Split::Axis* axis) const;
+  uint32_t machines_of(const Split& split) const;
   int64_t granule_of(const Site& site, const Split::Axis& axis) const;
   double share_of(const Site& site, const Split::Axis& axis) const;
   double work(const Site& site, const Split& split) const;

@@ -35,7 +35,7 @@ std::optional<NodeId> grid_behind(const Graph& graph, const Node& node) {
   if (node.op != Op::take || node.rank != kUnplaced || node.type.elements() == 0) return std::nullopt;
   const Node& flat = graph[node.operands[0]];
   const bool is_flattened = flat.op == Op::reshape && flat.type.shape.size() == 1 && !is_view(graph, flat);
-  if (!is_flattened || flat.rank != kUnplaced || !are_few_among(node.type.elements(), flat.type.elements()))
+  if (!is_flattened || flat.rank != kUnplaced || !are_few_in(node.type.elements(), graph[flat.operands[0]].type.shape))
     return std::nullopt;
   return flat.operands[0];
 }

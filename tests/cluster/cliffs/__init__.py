@@ -21,6 +21,7 @@ class Row(NamedTuple):
     inputs: Callable = lambda n: {}  # more of them, such as indices that are known before the run
     n: int = 1 << 22
     cliff: str = ""  # why it can't be split, if so
+    small_factor: bool = False  # every worker reads all of an operand that is much smaller than a share
     serial: bool = False  # pieces run in turn, so a plan with memory to spare may spend it on something quicker
 
 
@@ -79,16 +80,19 @@ def check(row, graph, inputs, folder):
     few, many = (explain(graph, inputs, workers, folder, *options) for workers in (FEW, MANY))
     share = 8 * np.prod(row.shape(row.n)) / MANY
 
-    def falls(figure):
+    # An output in tiles is dealt out again to be stored, which holds a share more for each of the two.
+    is_tiled = any(array["shape"][0] > MANY > array["parts"][0] for array in many["divided"][:1])
+
+    def falls(figure, spare):
         """The wider plan may have another layout, and then hold and move a few shares more."""
         before, after = (max(worker[figure] for worker in plan["workers"]) for plan in (few, many))
-        assert after <= 1.25 * before * FEW / MANY + 5 * share, f"{figure} go from {before} to {after}"
+        assert after <= 1.25 * before * FEW / MANY + spare * share, f"{figure} go from {before} to {after}"
 
     gathers = many["placement"]["gathers"]
     if row.cliff:
         assert gathers or len(many["workers"]) < MANY, f"no gather is named, though {row.cliff}"
         assert all(".py:" in gather["line"] and gather["bytes"] > share for gather in gathers)
     else:
-        assert not gathers, gathers
-        falls("array_bytes")
-        falls("received_bytes")
+        assert all(row.small_factor and gather["bytes"] <= share / 8 for gather in gathers), gathers
+        falls("array_bytes", 5 if is_tiled else 3)
+        falls("received_bytes", 3)

@@ -97,6 +97,7 @@ ALONG_AN_AXIS = {
     "extremes": lambda xp, x, i, axis: x.max(axis) - x.min(axis),
     "any and all": lambda xp, x, i, axis: xp.any(x > 0, axis) ^ xp.all(x > 0, axis),
     "argmax": lambda xp, x, i, axis: xp.argmax(x, axis) + xp.argmin(x, axis),
+    "integer cumsum": lambda xp, x, i, axis: xp.cumsum(x > 0, axis),
     "var": lambda xp, x, i, axis: xp.var(x, axis),
     "top_k": lambda xp, x, i, axis: sum(xp.top_k(xp.moveaxis(x, axis, -1), 2)),
     "tensordot": lambda xp, x, i, axis: xp.tensordot(x, xp.ones((x.shape[axis], 2)), ((axis,), (0,))),
@@ -142,7 +143,6 @@ PORTABLE = [
     *(row for name, fn in ON_ANY_SHAPE.items() for row in on_each_shape(name, fn)),
     *(row._replace(serial=True) for row in [
         *along_each_axis("cumsum", lambda xp, x, i, axis: xp.cumsum(x, axis)),
-        *along_each_axis("integer cumsum", lambda xp, x, i, axis: xp.cumsum(x > 0, axis)),
         *on_each_shape("flat cumsum", lambda xp, x, i: xp.cumsum(x)),
     ]),
     *along_each_axis("prod", lambda xp, x, i, axis: xp.prod(x, axis), cliff="one worker multiplies in index order"),

@@ -205,7 +205,8 @@ NodeId Author::ordering(NodeId x) {
   const NodeId coarse = op(Op::floor, {op(Op::mul, {x, real(random_.among({2.0, 1000.0}))})});
   const Op kind = random_.among({Op::argmax, Op::argmin, Op::top_k, Op::top_k, Op::argsort, Op::sort, Op::cumsum});
   const int64_t attr = kind == Op::top_k ? random_.between(1, std::min<int64_t>(shape_of(x).back(), 9)) : any_axis(x);
-  return op(Op::sin, {as_real(op(kind, {kind == Op::cumsum ? x : coarse}, {attr}))});
+  const NodeId summed = random_.chance(0.5) ? x : op(Op::cast, {coarse}, {static_cast<int64_t>(DType::int64)});
+  return op(Op::sin, {as_real(op(kind, {kind == Op::cumsum ? summed : coarse}, {attr}))});
 }
 
 NodeId Author::lookup(NodeId x) {

@@ -56,7 +56,7 @@ MUTANTS = [
     Mutant("one_trip_too_few", "partition/common/trips.cpp", {
         "== wanted) return trip;\n      for": "== wanted) return trip - (trip > 1);\n      for"}, halos=True),
     Mutant("copy_ignores_layout_rule", COPIER, {
-        "!factor.divisible || box.size[axis] < factor.least": "false"}, halos=True),
+        "factor.divisible ? std::max(box.size[axis], factor.least) : factor.extent": "box.size[axis]"}, halos=True),
     # Order and agreement.
     Mutant("enter_in_any_order", "runtime/lanes.cpp", {"parent_ordinal - first_site_": "sites_.size()"}),
     Mutant("decisions_merge_across", CONTROL, {
@@ -302,8 +302,13 @@ MUTANTS = [
     Mutant("every_slab_is_the_first", EXPAND + "pieces.cpp", {
         "emitter_.slice(value, slab.box,": "emitter_.slice(value, Box::whole(slab.box.size),"}, arrays=True),
     Mutant("joined_halo_is_cut_at_its_start", TRAFFIC + "slices.cpp", {
-        "box.within(parcel)": "Box::whole(box.size)"}, halos=True),
+        "box.within(joined)": "Box::whole(box.size)"}, halos=True),
     Mutant("totals_ahead_stand_still", EXPAND + "operations.cpp", {"++row.start[axis];": ""}, arrays=True),
+    Mutant("early_halo_starts_at_the_corner", TRAFFIC + "early_halos.cpp", {
+        ".back()}, slice_attrs(own))": ".back()}, slice_attrs(Box::whole(own.size)))"}, halos=True),
+    Mutant("early_halo_stands_still", TRAFFIC + "early_halos.cpp", {
+        "copier.carry(mirror, std::exchange(part, mirror));": "part = mirror;"}, halos=True),
+    Mutant("derived_box_is_cut_at_its_start", COPIER, {"part.within(box)": "Box::whole(part.size)"}, halos=True),
     Mutant("sum_starts_anew", EXPAND + "operations.cpp", {"cell.box.start[factor] > 0": "false"}, arrays=True),
     # Indices.
     Mutant("trust_known_indices", "partition/layout/indices.cpp", {"least >= -size && most < size &&": ""},

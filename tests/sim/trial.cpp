@@ -91,7 +91,8 @@ class Trial {
     if (subject_ == Subject::idle) target.use_every_worker = random_.chance(0.5);
     // On such a machine, short rows get the treatment of large arrays.
     const partition::MachineSpeed cramped{.core_cache_bytes = 8, .shared_cache_bytes = 8, .core_bytes_a_ns = 1e-6};
-    if (subject_ == Subject::rows && random_.chance(0.5)) target.speeds.assign(target.machine_count(), cramped);
+    const bool has_passes = subject_ == Subject::rows || subject_ == Subject::halos || subject_ == Subject::arrays;
+    if (has_passes && random_.chance(0.5)) target.speeds.assign(target.machine_count(), cramped);
     return target;
   }
 

@@ -1,5 +1,7 @@
 #include "partition/common/copier.h"
 
+#include <ranges>
+
 #include "graph/validate.h"
 #include "partition/common/failures.h"
 #include "partition/common/structure.h"
@@ -21,7 +23,9 @@ Box copyable_box(const Graph& graph, const Node& node, Box box) {
   const Factors factors = factors_of(graph, node);
   for (size_t axis = 0; axis < box.rank(); ++axis) {
     const Factor& factor = factors[axis];
-    if (!factor.divisible || box.size[axis] < factor.least) box.set(axis, 0, factor.extent);
+    const int64_t size = factor.divisible ? std::max(box.size[axis], factor.least) : factor.extent;
+    const int64_t start = std::max<int64_t>(std::min(box.start[axis], factor.extent - size), 0);
+    box.set(axis, start, std::min(start + size, factor.extent));
   }
   return box;
 }
@@ -40,6 +44,32 @@ Recipe recipe_for(const Graph& graph, const Node& node, const Box& box) {
     recipe.ingredients.push_back({node.operands[recipe.ingredients.size()], std::move(part)});
   }
   return recipe;
+}
+
+std::optional<Derivation> Derivation::of(const Graph& graph, NodeId value, const Box& box,
+                                         absl::FunctionRef<bool(NodeId)> is_repeated, size_t most) {
+  std::vector<NodeId> order;
+  absl::flat_hash_map<NodeId, std::optional<Box>> needed;
+  const auto visit = [&](NodeId id, const auto& visit_operand) -> void {
+    if (needed.size() > most || needed.contains(id) || !is_repeated(id)) return;
+    needed[id];
+    for (const NodeId operand : graph[id].operands) visit_operand(operand, visit_operand);
+    order.push_back(id);
+  };
+  visit(value, visit);
+  if (order.empty() || needed.size() > most) return std::nullopt;
+  Derivation derivation{.wanted = box};
+  needed[value] = box;
+  for (const NodeId id : order | std::views::reverse) {
+    if (!needed[id]) continue;
+    const Box made = derivation.boxes.emplace_back(id, copyable_box(graph, graph[id], *needed[id])).second;
+    for (const Recipe::Ingredient& part : recipe_for(graph, graph[id], made).ingredients) {
+      const auto found = part.integer ? needed.end() : needed.find(part.value);
+      if (found != needed.end()) found->second = found->second ? hull(*found->second, part.box) : part.box;
+    }
+  }
+  std::ranges::reverse(derivation.boxes);
+  return derivation;
 }
 
 NodeId Copier::insert(const Place& place, Node node) {
@@ -84,24 +114,17 @@ NodeId Copier::repeat(const Place& place, NodeId operation, Operands operands) {
   return insert(place, std::move(copy));
 }
 
-NodeId Copier::make(const Place& place, NodeId value, const Box& box, absl::FunctionRef<bool(NodeId)> is_repeated) {
-  absl::flat_hash_map<std::pair<NodeId, Box>, NodeId> made;
-  const std::function<NodeId(NodeId, const Box&)> fetch = [&](NodeId id, const Box& part) {
-    if (const auto known = made.find({id, part}); known != made.end()) return known->second;
-    const bool is_whole = part.size == graph_[id].type.shape;
-    NodeId result = id;
-    if (!is_repeated(id)) {
-      if (!is_whole) result = add(place, Op::slice, {id}, slice_attrs(part));
-    } else if (is_whole) {
-      Operands operands = graph_[id].operands;
-      for (NodeId& operand : operands) operand = fetch(operand, Box::whole(graph_[operand].type.shape));
-      result = repeat(place, id, std::move(operands));
-    } else {
-      result = repeat(place, id, part, fetch);
-    }
-    return made[{id, part}] = result;
+NodeId Copier::make(const Place& place, const Derivation& derivation) {
+  absl::flat_hash_map<NodeId, std::pair<NodeId, Box>> made;
+  const auto fetch = [&](NodeId id, const Box& part) {
+    const auto [held, box] = made.try_emplace(id, id, Box::whole(graph_[id].type.shape)).first->second;
+    return part.size == box.size ? held : add(place, Op::slice, {held}, slice_attrs(part.within(box)));
   };
-  return fetch(value, box);
+  for (const auto& [id, box] : derivation.boxes) {
+    const NodeId copy = repeat(place, id, box, fetch);
+    made[id] = {copy, box};
+  }
+  return fetch(derivation.value(), derivation.wanted);
 }
 
 NodeId Copier::mirror(NodeId param, const Box& box, Rank rank, NodeId initial) {

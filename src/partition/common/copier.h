@@ -21,6 +21,21 @@ Box copyable_box(const Graph& graph, const Node& node, Box box);
 /// How a copy makes such a box.
 Recipe recipe_for(const Graph& graph, const Node& node, const Box& box);
 
+/// The operations that a box of a value is made from, each after its operands, with the least box that serves all its
+/// readers among them.
+struct Derivation {
+  /// It goes back through the operations for which `is_repeated` holds, as it must for the value. There is none if
+  /// those are more than `most`.
+  static std::optional<Derivation> of(const Graph& graph, NodeId value, const Box& box,
+                                      absl::FunctionRef<bool(NodeId)> is_repeated, size_t most);
+
+  NodeId value() const { return boxes.back().first; }
+  bool repeats(NodeId id) const { return std::ranges::count(boxes, id, &std::pair<NodeId, Box>::first) > 0; }
+
+  std::vector<std::pair<NodeId, Box>> boxes;
+  Box wanted;
+};
+
 /// All that add nodes invalidate references to them.
 class Copier {
  public:
@@ -45,8 +60,8 @@ class Copier {
   /// All of one operation, from other operands that are equal to its own.
   NodeId repeat(const Place& place, NodeId operation, Operands operands);
 
-  /// A box of a value. The operations behind it for which `is_repeated` holds are repeated, and the rest are sliced.
-  NodeId make(const Place& place, NodeId value, const Box& box, absl::FunctionRef<bool(NodeId)> is_repeated);
+  /// Makes the boxes, and gives the last. What else they read is sliced.
+  NodeId make(const Place& place, const Derivation& derivation);
 
   /// One more param of the same loop, which holds a box of the original and is never saved. It starts as `initial`,
   /// and stays so until `carry` gives it a next value.

@@ -48,6 +48,16 @@ void for_each_node(const Graph& graph, auto&& visit, RegionId region = kRootRegi
 plan::FrameId frame_of_region(const Graph& graph, RegionId region);
 uint32_t loop_depth(const Graph& graph, RegionId region);
 
+/// The same elements as a box of what the value is cut from, going back through the slices that `is_passed` allows.
+std::pair<NodeId, Box> behind_slices(const Graph& graph, NodeId value, Box box, auto&& is_passed) {
+  for (; graph[value].op == Op::slice && is_passed(value); value = graph[value].operands[0]) {
+    const std::optional<Box> taken = box_of_slice(graph[value]);
+    if (!taken) break;
+    box = box.outside(*taken);
+  }
+  return {value, std::move(box)};
+}
+
 /// Where a slice starts in its operand, in bytes, if it is one unbroken range.
 std::optional<uint64_t> contiguous_offset(const Type& whole, const Node& slice);
 

@@ -58,13 +58,9 @@ bool Copies::decays(const Loop& loop) const {
 // What to copy.
 
 Source Copies::behind_slices(NodeId value, Box box) const {
-  while ((*graph_)[value].op == Op::slice && survey_->covers(value)) {
-    const std::optional<Box> taken = box_of_slice((*graph_)[value]);
-    if (!taken) break;
-    box = box.outside(*taken);
-    value = (*graph_)[value].operands[0];
-  }
-  return {value, std::move(box)};
+  const auto is_covered = [&](NodeId slice) { return survey_->covers(slice); };
+  auto [array, part] = partition::behind_slices(*graph_, value, std::move(box), is_covered);
+  return {array, std::move(part)};
 }
 
 bool Copies::may_copy(NodeId value, Rank rank) const {

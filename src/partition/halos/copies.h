@@ -4,8 +4,8 @@
 #include <optional>
 #include <span>
 
-#include "partition/common/parcels.h"
 #include "partition/common/participants.h"
+#include "partition/common/sent_boxes.h"
 #include "partition/halos/survey.h"
 
 namespace loomsplit::partition::halos {
@@ -56,7 +56,7 @@ struct Copy {
 /// All that a policy makes the workers repeat and receive, found by following their reads backwards.
 class Copies {
  public:
-  using Receipts = std::map<std::pair<NodeId, Rank>, Parcels>;
+  using Receipts = std::map<std::pair<NodeId, Rank>, SentBoxes>;
 
   Copies(const Survey& survey, const Participants& participants, const Target& target, const Policy& policy);
 

@@ -40,7 +40,7 @@ Site site_for(const Graph& graph, Patterns& patterns, const Repeats& repeats, in
   site.bytes = static_cast<double>(node.type.bytes());
   site.measures.resize(site.factors.size());
   const auto is_empty = [&](NodeId value) { return graph[value].type.elements() == 0; };
-  const bool needs_all = node.op == Op::check ? is_empty(node.operands[0]) : is_empty(id);
+  const bool needs_all = node.op == Op::check ? is_empty(node.operands[0]) : is_empty(id) || grid_behind(graph, node);
   const bool reads_nothing =
       is_work(node) && node.op != Op::concatenate && std::ranges::any_of(node.operands, is_empty);
   for (Factor& factor : site.factors.factors) {
@@ -85,8 +85,7 @@ void add_sites_and_edges(const Graph& graph, Patterns& patterns, int64_t most_la
   for_each_node(graph, [&](NodeId id) {
     const Node& node = graph[id];
     // A value is saved where it lies, so that has no say in its layout.
-    if (is_ambient(node) || is_control(node) || is_save(node) || grid_behind(graph, node) || is_read_in_place[id])
-      return;
+    if (is_ambient(node) || is_control(node) || is_save(node) || is_read_in_place[id]) return;
     if (node.op == Op::result && graph[node.operands[0]].op == Op::loop) {
       site_of[id] = site_of[sources_of(graph, id).front()];
       return;
@@ -108,6 +107,7 @@ void add_sites_and_edges(const Graph& graph, Patterns& patterns, int64_t most_la
       for (uint32_t operand = 0; operand < values.size(); ++operand) {
         const Node& value = graph[values[operand]];
         const SiteId from = site_of[values[operand]];
+        if (operand == 0 && grid_behind(graph, reader)) continue;
         if (from == kNoSite || from == to || value.type.elements() <= 1) continue;
         for (const SiteId end : {from, to}) result.sites[end].edges.push_back(result.edges.size());
         result.edges.push_back({from, to, operand, bytes_read(graph, reader, operand, value),

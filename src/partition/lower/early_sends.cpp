@@ -1,5 +1,7 @@
 #include "partition/lower/early_sends.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cmath>
 #include <map>
 #include <ranges>
@@ -58,12 +60,30 @@ void split_off_early_sends(const Graph& graph, const Participants& participants,
       leading_work[id] += block_of[operand] == &block ? leading_work[operand] : 0;
   });
   const std::vector<bool> deciding = find_deciding_scalars(graph, participants);
+  absl::flat_hash_set<NodeId> sent;
+  for (const NodeId id : participants.remote_readers | std::views::keys)
+    sent.insert(graph[id].op == Op::param ? sources_of(graph, id).front() : id);
+  // A stencil shares so many operands that they have to be counted once each.
+  const auto is_a_rim = [&](NodeId id) {
+    if (is_tiny(graph[id]) || leading_work[id] == HUGE_VAL) return false;
+    absl::flat_hash_set<NodeId> seen{id};
+    double left = kEarlyShare * block_of[id]->nanoseconds;
+    for (std::vector<NodeId> pending{id}; !pending.empty() && left >= 0;) {
+      const NodeId next = pending.back();
+      pending.pop_back();
+      left -= estimate_nanoseconds(graph, next);
+      for (const NodeId operand : graph[next].operands) {
+        if (block_of[operand] == block_of[id] && seen.insert(operand).second) pending.push_back(operand);
+      }
+    }
+    return left >= 0 && seen.size() > 1;
+  };
   for (const Block& block : blocks | std::views::values) {
     if (block.nanoseconds < plan::kQuickNanoseconds) continue;
     const bool is_long = block.nanoseconds >= kLongBlockNanoseconds;
     for (const NodeId id : block.nodes | std::views::reverse) {
       const bool is_quick = leading_work[id] <= kEarlyShare * block.nanoseconds;
-      if (is_quick && is_long && participants.remote_readers.contains(id)) keys[id].is_bulk = false;
+      if (is_long && sent.contains(id) && (is_quick || is_a_rim(id))) keys[id].is_bulk = false;
       // The decision is then made in time to ride on the packets that are about to leave.
       if (is_quick && deciding[id]) keys[id].is_data = keys[id].is_bulk = false;
       if (keys[id].is_bulk) continue;

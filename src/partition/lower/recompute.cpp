@@ -1,6 +1,7 @@
 #include "partition/lower/recompute.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "partition/common/copier.h"
@@ -29,19 +30,18 @@ class Recomputer {
     find_readers();
     for (const NodeId value : candidates) {
       const std::vector<NodeId> readers = later_readers(value);
-      Derivation derivation;
-      if (!readers.empty() && trace(value, value, derivation) && pays(value, derivation, readers[0]))
-        recompute(value, derivation, readers);
+      if (readers.empty()) continue;
+      const auto is_repeated = [&](NodeId id) {
+        return share_a_block(value, id) && (id == value || !blocks_.escapes[id]);
+      };
+      const auto derivation =
+          Derivation::of(graph_, value, Box::whole(graph_[value].type.shape), is_repeated, kMostOperations);
+      if (derivation && fuses(*derivation) && pays(*derivation, readers[0])) recompute(*derivation, readers);
     }
     editor_.finish();
   }
 
  private:
-  struct Derivation {
-    std::vector<NodeId> operations;  ///< Each after its operands.
-    std::set<NodeId> arrays;         ///< What they read.
-  };
-
   bool is_out_of_cache(const Node& node) const {
     const uint32_t machine = target_.machines[node.rank];
     const MachineSpeed speed = target_.speed_of(machine);
@@ -83,33 +83,29 @@ class Recomputer {
     return is_kept_[value] || later.size() == readers_[value].size() ? std::vector<NodeId>() : later;
   }
 
-  bool trace(NodeId value, NodeId id, Derivation& derivation, size_t depth = 0) const {
-    if (id >= is_kept_.size()) return false;  // It is itself a copy.
-    if (!share_a_block(value, id) || (id != value && blocks_.escapes[id])) {
-      derivation.arrays.insert(id);
-      return true;
-    }
-    if (std::ranges::count(derivation.operations, id) > 0) return true;
-    const Node& node = graph_[id];
-    const bool is_view = node.op == Op::slice ? box_of_slice(node).has_value()
-                                              : node.op == Op::pad || node.op == Op::concatenate ||
-                                                    node.op == Op::reshape || node.op == Op::broadcast;
-    if (!(is_view || is_elementwise(node.op)) || !can_copy(graph_, node)) return false;
-    for (const NodeId operand : node.operands) {
+  bool fuses(const Derivation& derivation) const {
+    const auto is_computed = [&](NodeId id) { return is_elementwise(graph_[id].op) && derivation.repeats(id); };
+    const auto is_a_copy = [&](NodeId id) { return id >= is_kept_.size(); };
+    return std::ranges::all_of(derivation.boxes | std::views::keys, [&](NodeId id) {
+      const Node& node = graph_[id];
+      const bool is_view = node.op == Op::slice ? box_of_slice(node).has_value()
+                                                : node.op == Op::pad || node.op == Op::concatenate ||
+                                                      node.op == Op::reshape || node.op == Op::broadcast;
       // A view of something computed here would have that stored again.
-      const bool stores =
-          is_view && share_a_block(value, operand) && !blocks_.escapes[operand] && is_elementwise(graph_[operand].op);
-      if (stores || depth > kMostOperations || !trace(value, operand, derivation, depth + 1)) return false;
-    }
-    derivation.operations.push_back(id);
-    return derivation.operations.size() <= kMostOperations;
+      return (is_view ? std::ranges::none_of(node.operands, is_computed) : is_elementwise(node.op)) &&
+             can_copy(graph_, node) && std::ranges::none_of(node.operands, is_a_copy);
+    });
   }
 
   /// A large array must outlive the reader anyway. Otherwise the value could have taken its place.
-  bool pays(NodeId value, const Derivation& derivation, NodeId reader) const {
-    const Node& node = graph_[value];
+  bool pays(const Derivation& derivation, NodeId reader) const {
+    const Node& node = graph_[derivation.value()];
+    std::set<NodeId> arrays;
+    for (const NodeId id : derivation.boxes | std::views::keys)
+      arrays.insert(graph_[id].operands.begin(), graph_[id].operands.end());
+    std::erase_if(arrays, [&](NodeId id) { return derivation.repeats(id); });
     int64_t saved = kTripsOfAStoredByte * node.type.bytes();
-    for (const NodeId array : derivation.arrays) {
+    for (const NodeId array : arrays) {
       const auto is_later = [&](NodeId other) {
         return are_neighbours(other, reader) && blocks_.keys[other] > blocks_.keys[reader];
       };
@@ -120,7 +116,7 @@ class Recomputer {
       saved -= graph_[array].type.bytes();
     }
     double arithmetic = 0;
-    for (const NodeId id : derivation.operations) {
+    for (const NodeId id : derivation.boxes | std::views::keys) {
       const Node& operation = graph_[id];
       if (is_elementwise(operation.op))
         arithmetic +=
@@ -129,10 +125,9 @@ class Recomputer {
     return static_cast<double>(saved) * hardware_.memory_byte(node.rank) > arithmetic;
   }
 
-  void recompute(NodeId value, const Derivation& derivation, const std::vector<NodeId>& readers) {
-    const auto is_repeated = [&](NodeId id) { return std::ranges::count(derivation.operations, id) > 0; };
-    const Box whole = Box::whole(graph_[value].type.shape);
-    const NodeId copy = copier_.make(copier_.before(readers[0], graph_[value].rank), value, whole, is_repeated);
+  void recompute(const Derivation& derivation, const std::vector<NodeId>& readers) {
+    const NodeId value = derivation.value();
+    const NodeId copy = copier_.make(copier_.before(readers[0], graph_[value].rank), derivation);
     blocks_.keys.resize(graph_.nodes.size(), BlockKey(blocks_.keys[readers[0]]));
     blocks_.escapes.resize(graph_.nodes.size());
     for (const NodeId reader : readers) std::ranges::replace(graph_[reader].operands, value, copy);

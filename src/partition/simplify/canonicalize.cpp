@@ -60,6 +60,8 @@ class Canonicalizer {
     }
     if (auto value = evaluate(graph_, id)) return constant(node.type, std::move(*value));
     if (const auto plainer = with_boxes(id)) return *plainer;
+    if (moves_a_filled_array(node))
+      return add(id, id, Op::broadcast, graph_[node.operands[0]].operands, node.type.shape);
     if (repeats_its_operand(node)) return merge_with_operand(id);
     if (is_elementwise(node.op) && node.op != Op::add_n) return bypass_broadcasts(id);
     return share(id);
@@ -97,6 +99,12 @@ class Canonicalizer {
       return constant({DType::int64, {}}, Bytes(reinterpret_cast<const char*>(&value), sizeof value));
     };
     return with_plain_boxes(graph_, id, {operation, integer});
+  }
+
+  bool moves_a_filled_array(const Node& node) const {
+    if (node.op != Op::transpose && node.op != Op::reshape) return false;
+    const Node& filled = graph_[node.operands[0]];
+    return filled.op == Op::broadcast && filled.pin == node.pin && graph_[filled.operands[0]].type.shape.empty();
   }
 
   bool repeats_its_operand(const Node& node) const {

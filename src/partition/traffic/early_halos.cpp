@@ -2,67 +2,163 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "partition/common/copier.h"
 #include "partition/common/cost.h"
+#include "partition/common/hardware.h"
 #include "partition/common/stages.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
 namespace {
 
-constexpr int64_t kLeastPassBytes = 256 << 10;
-/// The pass has at least this many times the halo's elements.
-constexpr int64_t kLeastRatio = 16;
-constexpr size_t kMostOperations = 8;
+/// The pass takes at least this many times as long as the halo's share of it.
+constexpr double kLeastRatio = 3;
+/// Of the operations behind a halo for another machine, and for a worker of the same.
+constexpr size_t kMostOperations = 512, kMostOperationsNearby = 8;
 
-/// The operations of a slice's own stage that lead to it, each after its operands. None unless all are elementwise.
-std::vector<NodeId> pass_behind(const Graph& graph, const std::vector<Stage>& stages, NodeId slice) {
-  const Node& whole = graph[graph[slice].operands[0]];
-  std::vector<NodeId> pass;
-  size_t visits = 0;
-  const auto trace = [&](NodeId id, const auto& trace_operand) -> bool {
-    const Node& node = graph[id];
-    if (node.type.elements() == 1 || std::ranges::count(pass, id) > 0) return true;
-    if (node.type.shape != whole.type.shape || !(is_ambient(node) || node.rank == graph[slice].rank)) return false;
-    if (is_ambient(node) || node.region != graph[slice].region || stages[id] < stages[slice]) return true;
-    if (!is_elementwise(node.op) || !is_light(node.op) || !can_copy(graph, node) || ++visits > kMostOperations)
-      return false;
-    const auto is_traced = [&](NodeId operand) { return trace_operand(operand, trace_operand); };
-    if (!std::ranges::all_of(node.operands, is_traced)) return false;
-    pass.push_back(id);
-    return true;
+class Hastener {
+ public:
+  Hastener(Graph& graph, const Target& target)
+      : graph_(graph), target_(target), hardware_(target), participants_(find_participants(graph)) {}
+
+  void run() {
+    std::vector<Edge> edges = find_edges();
+    for (Edge& edge : edges) edge.derivation = derive(edge);
+    std::erase_if(edges, [](const Edge& edge) { return !edge.derivation; });
+    if (edges.empty()) return;
+    Editor editor(graph_);
+    Copier copier(graph_, editor);
+    for (const auto& [whole, reader, halos, box, derivation] : edges) {
+      const Copier::Place place = copier.before(derivation->value(), graph_[whole].rank);
+      const NodeId early = copier.make(place, *derivation);
+      for (const auto& [halo, own] : halos) {
+        NodeId part = own == box ? early : copier.add(place, Op::slice, {early}, slice_attrs(own.within(box)));
+        if (whole != derivation->value()) {
+          // A halo of the state becomes state of its own, which the iteration before works out.
+          const Copier::Place entry = copier.before(loop_at(graph_, whole).node, place.rank);
+          const NodeId initial = copier.add(entry, Op::slice, {sources_of(graph_, whole).back()}, slice_attrs(own));
+          const NodeId mirror = copier.mirror(whole, own, place.rank, initial);
+          copier.carry(mirror, std::exchange(part, mirror));
+        }
+        editor.replace(halo, part);
+      }
+    }
+    editor.finish();
+  }
+
+ private:
+  /// The halos of one array for one worker, and the box around them.
+  struct Edge {
+    NodeId whole = 0;
+    Rank reader = 0;
+    std::vector<std::pair<NodeId, Box>> halos;
+    Box box;
+    std::optional<Derivation> derivation;
   };
-  return trace(graph[slice].operands[0], trace) ? pass : std::vector<NodeId>();
-}
+
+  double cache_of(Rank rank) const { return target_.speed_of(target_.machines[rank]).core_cache_bytes; }
+
+  bool is_large(const Node& node) const { return 4 * static_cast<double>(node.type.bytes()) >= cache_of(node.rank); }
+
+  std::vector<Edge> find_edges() const {
+    std::map<std::pair<NodeId, Rank>, Edge> edges;
+    for_each_node(graph_, [&](NodeId id) {
+      const auto readers = participants_.remote_readers.find(id);
+      if (readers == participants_.remote_readers.end()) return;
+      const NodeId halo = graph_[id].op == Op::reshape ? graph_[id].operands[0] : id;
+      const Node& slice = graph_[halo];
+      if (slice.op != Op::slice || slice.region == kRootRegion || slice.type.elements() == 0) return;
+      const auto is_beside = [&](NodeId some) {
+        return graph_[some].region == slice.region && graph_[some].rank == slice.rank;
+      };
+      const auto [array, box] = behind_slices(graph_, halo, Box::whole(slice.type.shape), is_beside);
+      const Node& whole = graph_[array];
+      const bool is_state = whole.op == Op::param && is_directly_in(slice, loop_at(graph_, array));
+      if (array == halo || (whole.region != slice.region && !is_state) || whole.rank != slice.rank || !is_large(whole))
+        return;
+      const Rank reader =
+          std::ranges::max(ranks_in(readers->second), {}, [&](Rank rank) { return is_far(slice.rank, rank); });
+      Edge& edge = edges.try_emplace({array, reader}, Edge{array, reader, {}, box}).first->second;
+      edge.halos.emplace_back(halo, box);
+      edge.box = hull(edge.box, box);
+    });
+    const auto values = edges | std::views::values;
+    return {values.begin(), values.end()};
+  }
+
+  std::optional<Derivation> derive(const Edge& edge) {
+    const Node& whole = graph_[edge.whole];
+    const bool is_near = !is_far(whole.rank, edge.reader), is_state = whole.op == Op::param;
+    // Within a machine a hop is nothing beside a pass over memory, and cutting boxes out of the pass's operands would
+    // keep them from being recomputed.
+    if (is_near && (is_state || static_cast<double>(whole.type.bytes()) >= cache_of(whole.rank))) return std::nullopt;
+    const NodeId value = is_state ? sources_of(graph_, edge.whole).front() : edge.whole;
+    const RegionId region = is_state ? loop_at(graph_, edge.whole).body : whole.region;
+    if (stages_.empty()) find_waits();
+    const auto is_repeated = [&](NodeId id) {
+      const Node& node = graph_[id];
+      if (node.region != region || node.rank != whole.rank || node.type.elements() <= 1 || !can_copy(graph_, node))
+        return false;
+      if (is_near) return stages_[id] == stages_[value];
+      // What waits for fewer messages is fused into the pass too, unless it has to be stored for a halo of its own.
+      return follows_a_pass_[id] && stages_[id].after == stages_[value].after &&
+             (far_hops_[id] == far_hops_[value] || !gives_halo_[id]);
+    };
+    std::optional<Derivation> derivation =
+        Derivation::of(graph_, value, edge.box, is_repeated, is_near ? kMostOperationsNearby : kMostOperations);
+    if (!derivation) return std::nullopt;
+    double pass = 0, share = 0;
+    for (const auto& [id, box] : derivation->boxes) {
+      if (is_near && (!is_elementwise(graph_[id].op) || !is_light(graph_[id].op))) return std::nullopt;
+      const double nanoseconds = is_movement(graph_[id].op) ? 0 : estimate_nanoseconds(graph_, id);
+      pass += nanoseconds;
+      share += nanoseconds * static_cast<double>(box.elements()) / static_cast<double>(graph_[id].type.elements());
+    }
+    const double flight = is_near ? pass
+                                  : hardware_
+                                        .passage(whole.rank, edge.reader,
+                                                 static_cast<double>(Type{whole.type.dtype, edge.box.size}.bytes()))
+                                        .flight();
+    return pass > 0 && kLeastRatio * share <= std::min(pass, flight) ? derivation : std::nullopt;
+  }
+
+  bool is_far(Rank one, Rank other) const { return target_.machines[one] != target_.machines[other]; }
+
+  void find_waits() {
+    stages_ = find_stages(graph_, participants_);
+    far_hops_.resize(graph_.nodes.size());
+    gives_halo_.resize(graph_.nodes.size());
+    follows_a_pass_.resize(graph_.nodes.size());
+    for (const NodeId sent : participants_.remote_readers | std::views::keys)
+      gives_halo_[graph_[sent].op == Op::slice ? graph_[sent].operands[0] : sent] = true;
+    for_each_node(graph_, [&](NodeId id) {
+      const Node& node = graph_[id];
+      if (!has_kernel(node.op)) return;
+      std::pair<uint32_t, bool> latest;
+      for (const NodeId operand : node.operands) {
+        if (is_ambient(graph_[operand]) || graph_[operand].region != node.region) continue;
+        const bool comes_far = is_far(graph_[operand].rank, node.rank);
+        latest = std::max(latest, {far_hops_[operand] + (comes_far ? 1 : 0), !comes_far && follows_a_pass_[operand]});
+      }
+      far_hops_[id] = latest.first;
+      follows_a_pass_[id] = latest.second || is_large(node);
+    });
+  }
+
+  Graph& graph_;
+  const Target& target_;
+  const Hardware hardware_;
+  const Participants participants_;
+  std::vector<Stage> stages_;
+  std::vector<bool> gives_halo_;
+  std::vector<bool> follows_a_pass_;  ///< It is large, or waits for what is since the last message between machines.
+  std::vector<uint32_t> far_hops_;    ///< The messages between machines, one after another, that a node waits for.
+};
 
 }  // namespace
 
-void compute_halos_first(Graph& graph, const Target& target) {
-  const Participants participants = find_participants(graph);
-  std::map<NodeId, std::vector<NodeId>> passes;
-  for (const auto& [value, readers] : participants.remote_readers) {
-    const NodeId halo = graph[value].op == Op::reshape ? graph[value].operands[0] : value;
-    if (graph[halo].op != Op::slice || graph[halo].region == kRootRegion || !box_of_slice(graph[halo])) continue;
-    const Type& whole = graph[graph[halo].operands[0]].type;
-    // On one machine a hop is nothing beside a pass over memory, and cutting boxes out of the pass's operands would
-    // keep them from being recomputed.
-    const bool is_out_of_cache = static_cast<double>(whole.bytes()) >= target.speed_of(0).core_cache_bytes;
-    if (is_out_of_cache && target.machine_count() == 1) continue;
-    if (whole.bytes() >= kLeastPassBytes && whole.bytes() >= kLeastRatio * graph[halo].type.bytes()) passes[halo];
-  }
-  if (passes.empty()) return;
-  const std::vector<Stage> stages = find_stages(graph, participants);
-  Editor editor(graph);
-  Copier copier(graph, editor);
-  for (auto& [halo, pass] : passes) pass = pass_behind(graph, stages, halo);
-  for (const auto& [halo, pass] : passes) {
-    if (pass.empty()) continue;
-    const auto is_in_pass = [&](NodeId id) { return std::ranges::count(pass, id) > 0; };
-    const Box box = *box_of_slice(graph[halo]);
-    editor.replace(halo, copier.make(copier.before(halo, graph[halo].rank), pass.back(), box, is_in_pass));
-  }
-  editor.finish();
-}
+void compute_halos_first(Graph& graph, const Target& target) { Hastener(graph, target).run(); }
 
 }  // namespace loomsplit::partition

@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "partition/common/editor.h"
-#include "partition/common/parcels.h"
+#include "partition/common/sent_boxes.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -42,7 +42,7 @@ void join_overlapping(Graph& graph) {
     size_t operand = 0;
   };
   absl::flat_hash_map<NodeId, std::vector<Read>> reads;
-  absl::flat_hash_map<std::tuple<NodeId, RegionId, Rank>, Parcels> wanted;
+  absl::flat_hash_map<std::tuple<NodeId, RegionId, Rank>, SentBoxes> wanted;
   for_each_node(graph, [&](NodeId id) {
     const Node& reader = graph[id];
     for (size_t operand = 0; is_work(reader) && operand < reader.operands.size(); ++operand) {
@@ -64,12 +64,12 @@ void join_overlapping(Graph& graph) {
     const Box box = *box_of_slice(slice);
     sent.try_emplace({slice.operands[0], slice.region, box}, id);
     for (const auto [reader, operand] : found->second) {
-      const Box parcel = wanted.at({slice.operands[0], slice.region, graph[reader].rank}).around(box);
-      const auto [entry, is_new] = sent.try_emplace({slice.operands[0], slice.region, parcel});
-      if (is_new) entry->second = editor.insert_before(id, Op::slice, slice.operands, slice_attrs(parcel));
+      const Box joined = wanted.at({slice.operands[0], slice.region, graph[reader].rank}).around(box);
+      const auto [entry, is_new] = sent.try_emplace({slice.operands[0], slice.region, joined});
+      if (is_new) entry->second = editor.insert_before(id, Op::slice, slice.operands, slice_attrs(joined));
       NodeId part = entry->second;
-      if (parcel != box) {
-        part = editor.insert_before(id, Op::slice, {part}, slice_attrs(box.within(parcel)));
+      if (joined != box) {
+        part = editor.insert_before(id, Op::slice, {part}, slice_attrs(box.within(joined)));
         graph[part].rank = graph[reader].rank;
       }
       graph[reader].operands[operand] = part;

@@ -179,6 +179,23 @@ TEST(Halos, ALongUpdateIsRepeatedOnceForAllOfAWorkersMirrors) {
   EXPECT_LT(plan.operations, 3 * kParts * kRounds);
 }
 
+TEST(Halos, ALargeGridsRimsLeaveBeforeItsInteriorIsSwept) {
+  const plan::Plan plan = partition(relaxation(2048, /*window=*/2), machines(1000));
+  const plan::Frame& loop = plan.workers[kMiddle].frames.at(1);
+  const auto longest = std::ranges::max_element(loop.tasks, {}, &plan::Task::nanoseconds);
+  const auto is_sent = [&](plan::SlotId slot) { return !loop.slots[slot].sends.empty(); };
+  size_t rims = 0;
+  for (const plan::Task& task : loop.tasks) {
+    if (std::ranges::none_of(task.outputs, is_sent)) continue;
+    ASSERT_EQ(task.kind, plan::TaskKind::carry);
+    for (const plan::Operand rim : task.inputs) {
+      const auto makes_it = [&](const plan::Task& some) { return std::ranges::count(some.outputs, rim.index) > 0; };
+      rims += std::ranges::find_if(loop.tasks, makes_it) < longest ? 1 : 0;
+    }
+  }
+  EXPECT_EQ(rims, 2);
+}
+
 TEST(Halos, SweepsAndAProductShareOneExchange) {
   EXPECT_THAT(halos_of(partition(smoothed_descent(false), machines(1000)), 1), ElementsAre(4, 4));
 }

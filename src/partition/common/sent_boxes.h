@@ -7,7 +7,7 @@
 namespace loomsplit::partition {
 
 /// The boxes of one value that travel to one worker. Two go as one unless that is larger than both together.
-class Parcels {
+class SentBoxes {
  public:
   void add(Box box) {
     const auto joins = [&](const Box& other) {
@@ -23,7 +23,7 @@ class Parcels {
 
   /// The one that holds this box, or else the box itself.
   Box around(const Box& box) const {
-    const auto* found = std::ranges::find_if(boxes_, [&](const Box& parcel) { return hull(parcel, box) == parcel; });
+    const auto* found = std::ranges::find_if(boxes_, [&](const Box& joined) { return hull(joined, box) == joined; });
     return found == end() ? box : *found;
   }
 

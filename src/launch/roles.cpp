@@ -68,7 +68,7 @@ api::ServerOptions api_options(const Config& config) {
 void tune_compilers_allocator() {
   setenv("GLIBC_TUNABLES",
          "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=0x800000:glibc.malloc.mmap_threshold=0x2000000:"
-         "glibc.malloc.trim_threshold=0x4000000",
+         "glibc.malloc.trim_threshold=0x8000000",
          /*replace=*/0);
 }
 

@@ -6,6 +6,7 @@
 
 #include "coordinator/compiler/jobs.h"
 #include "coordinator/compiler/loop_states.h"
+#include "coordinator/compiler/warm_heap.h"
 #include "graph/file.h"
 #include "graph/prune.h"
 #include "store/mapped_blob.h"
@@ -14,6 +15,7 @@ namespace loomsplit::coordinator::compiler {
 namespace {
 
 constexpr uint64_t kMostBytesCheckedAtOnce = uint64_t{256} << 20;
+constexpr uint64_t kHeapForAByteOfNodes = 50, kMostWarmedBytes = uint64_t{80} << 20;
 
 std::shared_ptr<const StoredFile> file_in(store::Client& store, const store::Blob& blob) {
   const auto read = [&store, blob](uint64_t offset, std::span<char> out) { store.read(blob, offset, out); };
@@ -60,12 +62,20 @@ class Workshop {
   template <class Kind>
   Bytes answer(const Kind& job) {
     return to_message(result_of([&] {
-      if (!graph_ || graph_->blob() != job.graph) graph_.emplace(store_, job.graph);
+      if (!graph_ || graph_->blob() != job.graph) open(job.graph);
       return carry_out(job);
     }));
   }
 
  private:
+  /// A file starts with its nodes, and its large constants have chunks of their own.
+  void open(const store::Blob& file) {
+    graph_.reset();
+    const uint64_t of_nodes = file.chunks.empty() ? 0 : file.chunks.front().bytes;
+    warming_ = warm_heap(std::min(kHeapForAByteOfNodes * of_nodes, kMostWarmedBytes));
+    graph_.emplace(store_, file);
+  }
+
   Check::Answer carry_out(const Check& job) {
     if (job.graph.bytes() <= kMostBytesCheckedAtOnce) graph_->verify();
     const Graph& graph = graph_->written();
@@ -111,6 +121,7 @@ class Workshop {
 
   store::Client store_;
   std::optional<OpenGraph> graph_;
+  std::vector<std::jthread> warming_;
   IndexInputs indices_from_;
   std::map<uint32_t, store::MappedBlob> indices_;
 };

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <future>
 
 #include "partition/common/structure.h"
 #include "partition/predict/frame_time.h"
@@ -16,6 +17,7 @@ constexpr double kStartingARun = 5e6;
 constexpr double kStartingAWorker = 1e5;
 constexpr double kHopsToConnect = 8;
 constexpr double kLoadingAByte = 1;
+constexpr uint32_t kWorkersWorthAThread = 8;
 
 /// Inputs come in before the first iteration, and outputs leave after the last.
 double transfer_nanoseconds(const plan::Plan& plan, const Target& target,
@@ -101,15 +103,21 @@ Prediction predict(const plan::Plan& plan, const Target& target) {
   const FrameIndex index(plan);
   const Hardware hardware(target);
   const std::vector<plan::FrameId> inner_first = list_frames(plan.graph);
+  const auto workers = std::max<uint32_t>(1, std::ranges::count_if(plan.workers, has_work));
+  std::future<double> hops;
+  if (target.machine_count() == 1 && workers > 1) {
+    hops = std::async(workers < kWorkersWorthAThread ? std::launch::deferred : std::launch::async,
+                      [&] { return count_hops(plan, index); });
+  }
   const std::vector<FrameTime> times = time_frames(plan, index, hardware);
 
   const FrameTime& root = times[plan::kRootFrame];
   Prediction prediction{.set_up = kSecondsANanosecond * set_up_nanoseconds(plan, target),
                         .executing = kSecondsANanosecond * root.instance(),
                         .busiest = kSecondsANanosecond * std::ranges::max(root.loads, {}, &Load::total).total(),
-                        .workers = std::max<uint32_t>(1, std::ranges::count_if(plan.workers, has_work))};
+                        .workers = workers};
   prediction.loading = kSecondsANanosecond * transfer_nanoseconds(plan, target, &plan::WorkerPlan::inputs);
-  if (target.machine_count() == 1 && prediction.workers > 1) prediction.hops = count_hops(plan, index);
+  if (hops.valid()) prediction.hops = hops.get();
   for (const plan::WorkerPlan& worker : plan.workers) {
     prediction.memory_bytes = std::max(prediction.memory_bytes, worker.memory.total());
   }

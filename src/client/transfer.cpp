@@ -81,15 +81,18 @@ void Outbox::upload(Session& session, const std::vector<store::Digest>& wanted, 
   move_in_groups(blob, options, [&](const Group& group) {
     Bytes body;
     std::vector<uint64_t> sizes;
-    for (const ChunkRef& chunk : std::span(blob.chunks).subspan(group.first, group.count)) {
+    const auto chunks = std::span(blob.chunks).subspan(group.first, group.count);
+    for (const ChunkRef& chunk : chunks) {
       body += chunks_.at(chunk.digest);
       sizes.push_back(chunk.bytes);
     }
-    session.exchange({.method = "POST",
+    const Bytes answer = session.exchange({.method = "POST",
                       .target = fmt::format("/v1/chunks?sizes={}", fmt::join(sizes, ",")),
                       .body = body,
                       .content_type = "application/octet-stream",
                       .stop = options.stop});
+    const store::Blob stored = api::blob_from(api::list_field(api::parse_object(answer), "chunks"));
+    require(std::ranges::equal(stored.chunks, chunks), "an input was changed while it was being uploaded");
   });
 }
 

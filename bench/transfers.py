@@ -121,7 +121,7 @@ def main() -> None:
     parser.add_argument("--workers", nargs="+", type=int, default=[8])
     parser.add_argument("--mib", type=int, default=256)
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--rest", type=float, default=2, help="seconds between tries, for the last third copies")
+    parser.add_argument("--rest", type=float, default=6, help="seconds between tries, for the last third copies")
     options = parser.parse_args()
     if options.serve:
         return socketserver.ThreadingTCPServer(("", PORT), Echo).serve_forever()

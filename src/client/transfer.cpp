@@ -87,10 +87,10 @@ void Outbox::upload(Session& session, const std::vector<store::Digest>& wanted, 
       sizes.push_back(chunk.bytes);
     }
     const Bytes answer = session.exchange({.method = "POST",
-                      .target = fmt::format("/v1/chunks?sizes={}", fmt::join(sizes, ",")),
-                      .body = body,
-                      .content_type = "application/octet-stream",
-                      .stop = options.stop});
+                                           .target = fmt::format("/v1/chunks?sizes={}", fmt::join(sizes, ",")),
+                                           .body = body,
+                                           .content_type = "application/octet-stream",
+                                           .stop = options.stop});
     const store::Blob stored = api::blob_from(api::list_field(api::parse_object(answer), "chunks"));
     require(std::ranges::equal(stored.chunks, chunks), "an input was changed while it was being uploaded");
   });

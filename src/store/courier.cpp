@@ -7,8 +7,8 @@ namespace {
 
 constexpr size_t kThreads = 2;
 constexpr size_t kMostParcels = 256;
-/// Long enough for a run to start loading an upload, or a client to start fetching a result.
-constexpr Duration kQuietAfter = std::chrono::milliseconds(500);
+/// Long enough for a run to be compiled and start loading an upload, or a client to start fetching a result.
+constexpr Duration kQuietAfter = std::chrono::seconds(3);
 constexpr Duration kLongestDelay = std::chrono::seconds(10);
 
 }  // namespace

@@ -58,6 +58,30 @@ class PartFinder {
   std::vector<uint16_t> directory_;
 };
 
+/// Each is negative if any of the indices is, any step from one to the next, or any margin to the end of the range.
+template <class Index>
+struct Signs {
+  Index indices = 0, steps = 0, margins = 0;
+};
+
+/// With no comparison, and in blocks of a fixed size, so that it becomes vector code for any processor.
+template <class Index>
+Signs<Index> signs_of(std::span<const Index> all, Index size) {
+  using Unsigned = std::make_unsigned_t<Index>;
+  constexpr size_t kBlock = 256;
+  Index indices = 0, steps = 0, margins = 0;
+  const auto take = [&](Index index, Index next) {
+    indices |= index;
+    steps |= static_cast<Index>(static_cast<Unsigned>(next) - static_cast<Unsigned>(index));
+    margins |= size - 1 - (index ^ index >> std::numeric_limits<Index>::digits);
+  };
+  for (; all.size() > kBlock; all = all.subspan(kBlock)) {
+    for (size_t i = 0; i < kBlock; ++i) take(all[i], all[i + 1]);
+  }
+  for (size_t i = 0; i < all.size(); ++i) take(all[i], all[std::min(i + 1, all.size() - 1)]);
+  return {indices, steps, margins};
+}
+
 Reach overlap(Run a, Run b) {
   const Run both{std::max(a.begin, b.begin), std::min(a.end, b.end)};
   return both.size() > 0 ? Reach{both, both.size()} : Reach{};
@@ -77,14 +101,14 @@ std::unique_ptr<Indices> Indices::inspect(DType dtype, ByteView data, int64_t si
   auto indices = std::make_unique<Indices>();
   const auto take = [&]<class Index>(Index) {
     const std::span all(reinterpret_cast<const Index*>(data.data()), data.size() / sizeof(Index));
-    Index least = std::numeric_limits<Index>::max(), most = std::numeric_limits<Index>::min();
-    for (const Index index : all) least = std::min(least, index), most = std::max(most, index);
+    if (std::max(size, std::ssize(all)) >= INT32_MAX) return false;
+    const Signs<Index> signs = signs_of(all, static_cast<Index>(size));
     indices->data_ = all;
     indices->size_ = size;
     indices->entries_ = std::ssize(all);
-    indices->counts_from_end_ = least < 0;
-    indices->is_sorted_ = least >= 0 && std::ranges::is_sorted(all);
-    return least >= -size && most < size && std::max(size, std::ssize(all)) < INT32_MAX;
+    indices->counts_from_end_ = signs.indices < 0;
+    indices->is_sorted_ = (signs.indices | signs.steps) >= 0;
+    return signs.margins >= 0;
   };
   return (dtype == DType::int32 ? take(int32_t{}) : take(int64_t{})) ? std::move(indices) : nullptr;
 }

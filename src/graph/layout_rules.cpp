@@ -309,6 +309,9 @@ void scatter(const Graph& graph, const Node& node, Factors& factors) {
     // Each piece of the terms makes a table of its own.
     tie(factors, form.terms, axis, {add_reduced(factors, indices[axis])});
     if (node.op == Op::tally) factors.factors.back().granule = tally_of(node).leaf;
+  } else if (form.goes_in_turn) {
+    factors.operands[form.terms][axis] = Tie{add_reduced(factors, indices[axis])};
+    factors.factors.back().in_turn = true;
   }
   factors.operands[1][axis] = factors.operands[form.terms][axis];
 }

@@ -19,6 +19,7 @@ ScatterForm::ScatterForm(const Graph& graph, const Node& node)
   if (scatter == Op::scatter_max) merge = Op::maximum;
   if (scatter == Op::scatter_add && !is_float(node.type.dtype)) merge = is_bool ? Op::maximum : Op::add;
   if (scatter == Op::scatter_mul && !is_float(node.type.dtype)) merge = is_bool ? Op::minimum : Op::mul;
+  goes_in_turn = is_scatter(node.op) && !merge && places <= kMostLaps && count > kMostLaps * places;
 }
 
 }  // namespace loomsplit

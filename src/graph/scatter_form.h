@@ -18,6 +18,8 @@ struct ScatterForm {
   int64_t places = 1;
   int64_t count = 0;            ///< Of the indices.
   bool has_few_points = false;  ///< See `are_few_in`.
+  /// Many terms go in their order to too few places to share out. Each piece of the terms then passes the table on.
+  bool goes_in_turn = false;
   /// The elementwise operation with which neighbouring terms may be combined first, if that keeps the bits.
   std::optional<Op> merge;
 };

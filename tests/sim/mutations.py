@@ -309,6 +309,8 @@ MUTANTS = [
     Mutant("early_halo_stands_still", TRAFFIC + "early_halos.cpp", {
         "copier.carry(mirror, std::exchange(part, mirror));": "part = mirror;"}, halos=True),
     Mutant("derived_box_is_cut_at_its_start", COPIER, {"part.within(box)": "Box::whole(part.size)"}, halos=True),
+    Mutant("table_is_passed_backwards", EXPAND + "operations.cpp", {
+        "cells.subspan(1)) table": "cells.subspan(1) | std::views::reverse) table"}, arrays=True),
     Mutant("sum_starts_anew", EXPAND + "operations.cpp", {"cell.box.start[factor] > 0": "false"}, arrays=True),
     # Indices.
     Mutant("trust_known_indices", "partition/layout/indices.cpp", {"least >= -size && most < size &&": ""},

@@ -35,7 +35,7 @@ class Divider {
     for (const Factor& factor : factors_.factors) extents.push_back(factor.extent);
     const std::vector<Cell> cells = cells_of(layout, extents);
     for (const Division& division : layout) {
-      if (factors_[division.factor].in_turn) return in_turn(cells, division.factor);
+      if (factors_[division.factor].in_turn && !is_scatter(node_.op)) return in_turn(cells, division.factor);
     }
     if (pattern_ != nullptr) return exchanged(cells);
     Tiles tiles;
@@ -208,7 +208,23 @@ class Divider {
     return tiles;
   }
 
+  /// Each cell scatters its terms into what the one before has made.
+  Tiles passed_table(Cells cells) {
+    NodeId table = whole_piece(cells[0]);
+    for (const Cell& cell : cells.subspan(1)) table = scatter_into(table, cell);
+    return {{result_box(cells[0]), table}};
+  }
+
+  NodeId scatter_into(NodeId table, const Cell& cell) {
+    const std::vector<Box> boxes = operand_boxes(cell);
+    const Operands operands{table, pieces_.fetch_dense(node_.operands[1], boxes[1], cell.rank),
+                            pieces_.fetch_dense(node_.operands[2], boxes[2], cell.rank)};
+    const std::optional<Band> band = band_of(cell);
+    return emitter_.add(node_.op, operands, band ? with_band(node_.attrs, *band) : node_.attrs, cell.rank);
+  }
+
   Tiles combined(Cells cells) {
+    if (factors_.factors.back().in_turn) return passed_table(cells);
     if (has_scatter_form(node_.op)) return node_.op == Op::tally ? long_sum(cells) : merged_tables(cells);
     switch (node_.op) {
       case Op::check:
@@ -294,12 +310,7 @@ class Divider {
     const Op merge = *ScatterForm(graph_, node_).merge;
     const auto table_of = [&](const Cell& cell) {
       if (&cell == cells.data() || !is_scatter(node_.op)) return whole_piece(cell);
-      const std::vector<Box> boxes = operand_boxes(cell);
-      const Operands operands{neutral_array(emitter_, merge, {node_.type.dtype, boxes[0].size}, cell.rank),
-                              pieces_.fetch_dense(node_.operands[1], boxes[1], cell.rank),
-                              pieces_.fetch_dense(node_.operands[2], boxes[2], cell.rank)};
-      const std::optional<Band> band = band_of(cell);
-      return emitter_.add(node_.op, operands, band ? with_band(node_.attrs, *band) : node_.attrs, cell.rank);
+      return scatter_into(neutral_array(emitter_, merge, {node_.type.dtype, result_box(cell).size}, cell.rank), cell);
     };
     if (!is_float(node_.type.dtype) && merge != Op::mul) {
       return all_reduce(cells, merge == Op::add ? Op::add_n : merge == Op::minimum ? Op::min : Op::max, table_of);

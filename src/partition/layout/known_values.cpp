@@ -69,7 +69,7 @@ absl::InlinedVector<NodeId, 2> index_operands(const Graph& graph, const Node& no
   if (grid_behind(graph, node)) return {};
   if (node.op == Op::take) return {node.operands[1]};
   const ScatterForm form(graph, node);
-  if (form.has_few_points) return {};
+  if (form.has_few_points || form.goes_in_turn) return {};
   const bool has_few_places =
       node.type.bytes() <= kMostBytesOfFewPlaces && form.count > kFewestTermsAPlace * form.places;
   if (node.op != Op::tally && form.axes > 0 && !(form.merge && has_few_places)) return {node.operands[1]};

@@ -179,8 +179,8 @@ double Prices::combining(const Site& site, const Split& split) const {
   double parts = 1, machines = 1, tiles = 1;
   for (const Split::Axis& axis : split.axes) {
     if (site.factors[axis.factor].in_turn) {
-      const double carried = static_cast<double>(graph_[node.operands[0]].type.bytes()) /
-                             static_cast<double>(site.factors[axis.factor].extent) * axis.parts / pieces_of(split);
+      const int64_t rows = node.op == Op::cumsum ? site.factors[axis.factor].extent : 1;
+      const double carried = site.bytes / static_cast<double>(rows) * axis.parts / pieces_of(split);
       const double passing = site.factors[axis.factor].is_exact ? 2 * (hop_ + axis.parts * byte_ * carried)
                                                                 : machines_ * (hop_ + byte_ * carried);
       return passing + axis.parts * message_;

@@ -143,9 +143,9 @@ PORTABLE = [
     *(row for name, fn in ON_ANY_SHAPE.items() for row in on_each_shape(name, fn)),
     *(row._replace(serial=True) for row in [
         *along_each_axis("cumsum", lambda xp, x, i, axis: xp.cumsum(x, axis)),
+        *along_each_axis("prod", lambda xp, x, i, axis: xp.prod(x, axis)),
         *on_each_shape("flat cumsum", lambda xp, x, i: xp.cumsum(x)),
     ]),
-    *along_each_axis("prod", lambda xp, x, i, axis: xp.prod(x, axis), cliff="one worker multiplies in index order"),
     *along_each_axis("sort", lambda xp, x, i, axis: xp.sort(x, axis), cliff=SORTS),
     *along_each_axis("argsort", lambda xp, x, i, axis: xp.argsort(x, axis), cliff=SORTS),
     *along_each_axis("computed roll", lambda xp, x, i, axis: xp.roll(x, i, axis)),

@@ -299,6 +299,10 @@ NodeId Author::within_rows(NodeId x) {
 NodeId Author::scatter(NodeId x) {
   const Shape shape = shape_of(x);
   if (shape.size() > 1 && random_.chance(0.2)) return within_rows(x);
+  if (random_.chance(0.15)) {
+    const Operands operands{pick(with(shape, 0, 2)), places({shape[0]}, 2), x};
+    return op(Op::sin, {op(random_.among({Op::scatter, Op::scatter_add}), operands, {1})});
+  }
   const int64_t axes = shape.size() > 1 && random_.chance(0.3) ? 2 : 1, rows = shape[0] * (axes == 2 ? shape[1] : 1);
   const Shape count = random_.among<Shape>({{}, {4}, {rows}, {rows + 9}, {rows, 3}, {2, rows}, {1, rows + 1, 2}});
   const NodeId at = axes == 1

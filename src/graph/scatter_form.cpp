@@ -5,6 +5,12 @@
 
 namespace loomsplit {
 
+Op elementwise_of(Op scatter, DType dtype) {
+  if (scatter == Op::scatter_add) return dtype == DType::boolean ? Op::maximum : Op::add;
+  if (scatter == Op::scatter_mul) return dtype == DType::boolean ? Op::minimum : Op::mul;
+  return scatter == Op::scatter_min ? Op::minimum : Op::maximum;
+}
+
 ScatterForm::ScatterForm(const Graph& graph, const Node& node)
     : scatter(is_scatter(node.op)          ? node.op
               : node.op == Op::segment_max ? Op::scatter_max
@@ -14,11 +20,8 @@ ScatterForm::ScatterForm(const Graph& graph, const Node& node)
       count(graph[node.operands[1]].type.elements()) {
   for (size_t axis = 0; axis < axes; ++axis) places *= node.type.shape[axis];
   has_few_points = are_few_in(count, {node.type.shape.begin(), node.type.shape.begin() + axes});
-  const bool is_bool = node.type.dtype == DType::boolean;
-  if (scatter == Op::scatter_min) merge = Op::minimum;
-  if (scatter == Op::scatter_max) merge = Op::maximum;
-  if (scatter == Op::scatter_add && !is_float(node.type.dtype)) merge = is_bool ? Op::maximum : Op::add;
-  if (scatter == Op::scatter_mul && !is_float(node.type.dtype)) merge = is_bool ? Op::minimum : Op::mul;
+  const bool rounds = is_float(node.type.dtype) && (scatter == Op::scatter_add || scatter == Op::scatter_mul);
+  if (scatter != Op::scatter && !rounds) merge = elementwise_of(scatter, node.type.dtype);
   goes_in_turn = is_scatter(node.op) && !merge && places <= kMostLaps && count > kMostLaps * places;
 }
 

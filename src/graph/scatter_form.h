@@ -8,6 +8,9 @@ namespace loomsplit {
 constexpr bool is_segments(Op op) { return op == Op::segment_sum || op == Op::segment_max; }
 constexpr bool has_scatter_form(Op op) { return is_scatter(op) || is_segments(op) || op == Op::tally; }
 
+/// The elementwise operation by which a scatter that doesn't just set combines a term with its place.
+Op elementwise_of(Op scatter, DType dtype);
+
 /// The indices are operand 1. Only a scatter has an array to start from, as operand 0.
 struct ScatterForm {
   ScatterForm(const Graph& graph, const Node& node);

@@ -75,6 +75,12 @@ std::optional<int64_t> leaf_of_tally(const Shape& indices, int64_t places, bool 
   return std::bit_ceil<uint64_t>(leaves_of(std::max(kLeafLength, kLeafTermsAPlace * places), terms / indices[0]));
 }
 
+std::pair<Op, Attrs> partial_of(Op op, const Attrs& attrs, const Shape& first, const Shape& last) {
+  if (op == Op::sum) return {Op::partial_sum, partial_sum_attrs(first, attrs)};
+  if (op == Op::matmul) return {Op::partial_matmul, partial_matmul_attrs(first, last)};
+  return {op == Op::tally ? Op::partial_tally : op, attrs};
+}
+
 Attrs partial_sum_attrs(const Shape& whole, const Attrs& axes) {
   const auto leaves = SumLeaves::of_sum(whole, axes);
   if (!leaves) fail(ErrorKind::internal, "a short sum has no pieces");

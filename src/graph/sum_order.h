@@ -8,6 +8,7 @@
 
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "graph/op.h"
 
@@ -67,7 +68,8 @@ std::optional<int64_t> leaf_of_product(const Shape& a, const Shape& b);
 /// indices. Each leaf is added into a table of zeros in index order, and the tables go into accumulators.
 std::optional<int64_t> leaf_of_tally(const Shape& indices, int64_t places, bool indices_are_computed);
 
-/// The attributes for every piece of a long sum or product.
+/// The operation and its attributes for every piece of a long `sum`, `matmul` or `tally`, from its whole operands.
+std::pair<Op, Attrs> partial_of(Op op, const Attrs& attrs, const Shape& first, const Shape& last);
 Attrs partial_sum_attrs(const Shape& whole, const Attrs& axes);
 Attrs partial_matmul_attrs(const Shape& whole_a, const Shape& whole_b);
 

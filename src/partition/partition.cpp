@@ -17,7 +17,6 @@
 #include "partition/layout/sparse_products.h"
 #include "partition/lower/blocks.h"
 #include "partition/lower/control.h"
-#include "partition/lower/lean_products.h"
 #include "partition/lower/memory.h"
 #include "partition/lower/overlap.h"
 #include "partition/lower/packing.h"
@@ -87,7 +86,6 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
 
   // From graph to graph. Each pass keeps the bits and the failures.
   PassRunner passes(source, workers, watcher);
-  passes.run("drop_unchanging_state", drop_unchanging_state);
   passes.run("canonicalize", canonicalize, target);
   passes.run("simplify_indices", simplify_indices);
   std::optional<Patterns> patterns;
@@ -107,13 +105,14 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
     expand(graph, layouts, *patterns, target);
     patterns.reset();
   });
-  passes.run("name_ranges", name_ranges);
-  passes.run("split_outputs", split_outputs, target.most_gathered_bytes);
+  passes.run("name_ranges", [&](Graph& graph) {
+    name_input_ranges(graph);
+    split_outputs(graph, target.most_gathered_bytes);
+  });
   passes.require_ranks();
   passes.run("place", place, target);
 
-  passes.run("slice_at_producers", slice_at_producers);
-  passes.run("name_all_reduces", name_all_reduces);
+  passes.run("shape_crossings", shape_crossings);
   passes.run("deepen_halos", deepen_halos, target);
   passes.run("route_all_reduces", route_all_reduces, target);
   passes.run("reroll", reroll, target);
@@ -121,8 +120,7 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   passes.run("rotate_loops", rotate_loops, target);
   passes.run("relay_exchanges", relay_exchanges, target);
   passes.run("choose_loads", choose_loads);
-  passes.run("pack_matrices", pack_matrices);
-  passes.run("make_products_lean", make_products_lean);
+  passes.run("choose_kernels", choose_kernels);
 
   plan::Plan plan = lower(std::move(passes).finish(), target);
   outputs.rejoin(plan);

@@ -63,12 +63,8 @@ class BodyWriter {
   ValueId add_piece(ValueId value, const ValueIds& operands) {
     const Node& node = old_.node(value);
     const auto whole = [&](size_t operand) -> const Shape& { return old_.type(old_.operands(value)[operand]).shape; };
-    const auto make = [&](Op op, const Attrs& attrs) {
-      return body_.make(old_[value], op, accumulators_for(node), operands, attrs);
-    };
-    if (node.op == Op::sum) return make(Op::partial_sum, partial_sum_attrs(whole(0), node.attrs));
-    if (node.op == Op::matmul) return make(Op::partial_matmul, partial_matmul_attrs(whole(0), whole(1)));
-    return make(node.op == Op::tally ? Op::partial_tally : node.op, node.attrs);
+    const auto [op, attrs] = partial_of(node.op, node.attrs, whole(0), whole(old_.operands(value).size() - 1));
+    return body_.make(old_[value], op, accumulators_for(node), operands, attrs);
   }
 
   ValueId add(ValueId value) {

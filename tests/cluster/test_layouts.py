@@ -38,7 +38,7 @@ ODD, EVEN = np.arange(1, 1000, 2), np.arange(0, 1000, 2)
 ])
 def test_strides_get_one_plan_however_they_are_written(step, tmp_path):
     def operations(step):
-        text = explanation(*looped(step, 1000, 1000), 4, tmp_path, "--after", "pack_matrices")
+        text = explanation(*looped(step, 1000, 1000), 4, tmp_path, "--after", "choose_kernels")
         return sorted(re.findall(r"= (\w+) .*float64\[\d+,", text))
 
     assert operations(step) == operations(lambda x: x.at[1::2, ::2].set(ls.sin(x[::2, 1::2])))

@@ -56,7 +56,7 @@ def test_a_basis_that_is_being_filled(cluster, tmp_path, name):
     start, update, is_lean = BASES[name]
     inputs = {"v": np.sin(np.arange(COLUMNS)), "poison": 0.0}
     graph = ls.trace(orthogonalise(start, update), **inputs)
-    plan = explanation(graph, inputs, 1, tmp_path, "--after", "make_products_lean")
+    plan = explanation(graph, inputs, 1, tmp_path, "--after", "choose_kernels")
     assert plan.count("= lean_matmul") == (3 if is_lean else 0)
     for workers, poison in ((1, 0.0), (3, 0.0), (1, np.inf)):
         inputs["poison"] = poison
@@ -72,5 +72,5 @@ def test_a_transposed_matrix_is_read_where_it_lies(cluster, tmp_path, classes):
     inputs = {"X": rng.normal(size=(6000, 50)), "w": rng.normal(size=(50, *classes))}
     graph = ls.trace(descend, **inputs)
     for workers in (1, 3):
-        assert "= transpose" not in explanation(graph, inputs, workers, tmp_path, "--after", "make_products_lean")
+        assert "= transpose" not in explanation(graph, inputs, workers, tmp_path, "--after", "choose_kernels")
         assert digest(cluster.submit(graph, inputs, workers=workers).result(120)) == digest(ls.run_local(graph, inputs))

@@ -49,7 +49,7 @@ def test_entries_that_an_outer_loop_changes_are_packed_again(cluster, tmp_path):
 
     inputs = problem("shuffled:21")
     graph = ls.trace(relax, **inputs)
-    before, outer, inner = explanation(graph, inputs, 4, tmp_path, "--after", "pack_matrices").split("= loop ")
+    before, outer, inner = explanation(graph, inputs, 4, tmp_path, "--after", "choose_kernels").split("= loop ")
     assert "pack_pattern" in before and "pack_entries" in outer and "interior_product" in inner
     assert digest(cluster.submit(graph, inputs, workers=4).result(120)) == digest(ls.run_local(graph, inputs))
 

@@ -326,7 +326,7 @@ MUTANTS = [
            arrays=True),
     Mutant("recipe_ignores_shifts", EXPAND + "term_recipe.cpp", {"(*tie)->scale != 1 ||": ""}, arrays=True),
     Mutant("merge_float_terms", "graph/scatter_form.cpp", {
-        "Op::scatter_add && !is_float(node.type.dtype)": "Op::scatter_add"}, arrays=True),
+        "scatter != Op::scatter && !rounds": "scatter != Op::scatter"}, arrays=True),
     Mutant("offers_out_of_turn", EXPAND + "known_indices.cpp", {
         "{so_far, offer.rows}": "{offer.rows, so_far}"}, arrays=True),
     Mutant("tables_out_of_turn", EXPAND + "operations.cpp", {

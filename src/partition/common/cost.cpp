@@ -9,7 +9,6 @@
 namespace loomsplit::partition {
 namespace {
 
-constexpr double kCall = 3;
 constexpr double kLightElement = 0.12;
 constexpr double kMultiplyAdd = 0.036;
 /// Moving an element of a matrix into place for a product.
@@ -17,7 +16,6 @@ constexpr double kPackedElement = 0.05;
 constexpr double kTransposedElement = 0.8;
 /// Between that of a stencil and that of a mesh.
 constexpr double kPackedEntry = 0.25;
-constexpr double kReducedRow = 4;
 constexpr double kFusedElement = 0.025;
 constexpr double kFusedDivision = 0.3;
 
@@ -70,74 +68,76 @@ double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const T
     return width_of(operand(0).dtype) * (kMultiplyAdd * results * static_cast<double>(operand(0).shape.back()) +
                                          kPackedElement * (elements_of(0) + elements_of(1)));
   };
-  if (gives_parcel(op)) return kCall + elements / 2;
-  if (is_scatter(op)) return kCall + elements_of(2);
+  if (gives_parcel(op)) return kStartingACall + elements / 2;
+  if (is_scatter(op)) return kStartingACall + elements_of(2);
   if (is_reduction(op))
-    return kCall + kLightElement * elements_of(0) + std::min(kReducedRow * elements, elements_of(0));
+    return kStartingACall + kLightElement * elements_of(0) + std::min(kStartingARow * elements, elements_of(0));
   switch (op) {
     case Op::lu:
     case Op::cholesky:
     case Op::solve_triangular:
-      return kCall + elements * (1 + kLightElement * static_cast<double>(operand(0).shape.back()));
+      return kStartingACall + elements * (1 + kLightElement * static_cast<double>(operand(0).shape.back()));
     case Op::qr:
-      return kCall + elements * (2 + 0.3 * static_cast<double>(operand(0).shape.back()));
+      return kStartingACall + elements * (2 + 0.3 * static_cast<double>(operand(0).shape.back()));
     case Op::eigh:
     case Op::svd:
-      return kCall + elements * (100 + 10 * static_cast<double>(operand(0).shape.back()));
+      return kStartingACall + elements * (100 + 10 * static_cast<double>(operand(0).shape.back()));
     case Op::block_pattern:
     case Op::block_factors:
-      return kCall + 5 * elements;
+      return kStartingACall + 5 * elements;
     case Op::block_solve:
-      return kCall + elements * (6 + 0.7 * elements_of(1) / static_cast<double>(result.shape[0] * result.shape[1] + 1));
+      return kStartingACall +
+             elements * (6 + 0.7 * elements_of(1) / static_cast<double>(result.shape[0] * result.shape[1] + 1));
     case Op::matmul:
-      return kCall + product(elements);
+      return kStartingACall + product(elements);
     case Op::partial_matmul:
-      return kCall + kCall * elements / kAccumulatorWords + product(elements / kAccumulatorWords);
+      return kStartingACall + kStartingACall * elements / kAccumulatorWords + product(elements / kAccumulatorWords);
     case Op::lean_matmul:
-      return kCall +
+      return kStartingACall +
              width_of(operand(0).dtype) * (kMultiplyAdd * elements_of(0) * static_cast<double>(result.shape[1]) +
                                            kPackedElement * (elements_of(0) + elements_of(1)));
     case Op::transpose:
-      return kCall + kTransposedElement * elements;
+      return kStartingACall + kTransposedElement * elements;
     case Op::partial_sum:
-      return kCall + elements + kLightElement * elements_of(0);
+      return kStartingACall + elements + kLightElement * elements_of(0);
     case Op::merge_sums:
-      return kCall + 0.5 * elements * static_cast<double>(operands);
+      return kStartingACall + 0.5 * elements * static_cast<double>(operands);
     case Op::round_sum:
-      return kCall + 10 * elements;
+      return kStartingACall + 10 * elements;
     case Op::add_n:
     case Op::all_reduce:
-      return kCall + (1 + kLightElement * elements) * static_cast<double>(operands);
+      return kStartingACall + (1 + kLightElement * elements) * static_cast<double>(operands);
     case Op::add_rows:
-      return kCall + (elements == 1 ? 1 : kLightElement) * elements_of(0);
+      return kStartingACall + (elements == 1 ? 1 : kLightElement) * elements_of(0);
     case Op::spmv:
     case Op::spmv_transposed:
     case Op::edge_product:
-      return kCall + elements +
+      return kStartingACall + elements +
              elements_of(2) * (result.shape.size() == 1 ? 1 : 1 + kLightElement * static_cast<double>(result.shape[1]));
     case Op::sparse_diagonal:
-      return kCall + elements + elements_of(2);
+      return kStartingACall + elements + elements_of(2);
     case Op::pack_pattern:
     case Op::pack_entries:
-      return kCall + 2 * elements;
+      return kStartingACall + 2 * elements;
     case Op::interior_product:
-      return kCall + kPackedEntry * elements_of(1);
+      return kStartingACall + kPackedEntry * elements_of(1);
     case Op::boundary_product:
-      return kCall + kPackedEntry * elements_of(2) * std::min(1.0, (elements_of(3) + elements_of(5)) / (elements + 1));
+      return kStartingACall +
+             kPackedEntry * elements_of(2) * std::min(1.0, (elements_of(3) + elements_of(5)) / (elements + 1));
     case Op::sort:
     case Op::argsort:
-      return kCall + 2 * elements * std::log2(elements + 2);
+      return kStartingACall + 2 * elements * std::log2(elements + 2);
     case Op::dynamic_update_slice:
-      return kCall + nanoseconds_an_element(op) * elements_of(1);
+      return kStartingACall + nanoseconds_an_element(op) * elements_of(1);
     case Op::slice:
     case Op::dynamic_slice:
     case Op::take:
     case Op::pick:
     case Op::take_along_axis:
     case Op::iota:
-      return kCall + nanoseconds_an_element(op) * elements;
+      return kStartingACall + nanoseconds_an_element(op) * elements;
     default:
-      return kCall + nanoseconds_an_element(op) * std::max(elements, elements_of(0));
+      return kStartingACall + nanoseconds_an_element(op) * std::max(elements, elements_of(0));
   }
 }
 

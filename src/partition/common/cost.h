@@ -6,6 +6,13 @@
 
 namespace loomsplit::partition {
 
+// In nanoseconds.
+constexpr double kStartingACall = 3;  ///< Or a fused loop.
+constexpr double kStartingARow = 4;   ///< Of a kernel, or one that a cut has broken.
+constexpr double kStartingATask = 60;
+constexpr double kPassingAValue = 6;
+constexpr double kCompilingANode = 3000;
+
 /// Roughly how long one execution of a node takes. It orders and balances work; no result depends on it.
 double estimate_nanoseconds(const Graph& graph, NodeId id);
 double estimate_nanoseconds(Op op, const Type& result, absl::FunctionRef<const Type&(size_t)> operand, size_t operands);

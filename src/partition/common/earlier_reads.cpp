@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "graph/uses.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -31,7 +32,6 @@ EarlierReads::EarlierReads(const Graph& graph) {
 }
 
 void EarlierReads::find_used_up(const Graph& graph) {
-  constexpr size_t kMostVisits = 256;
   std::vector<uint32_t> uses(graph.nodes.size());
   for_each_node(graph, [&](NodeId id) {
     for (const NodeId operand : graph[id].operands) ++uses[operand];
@@ -40,7 +40,7 @@ void EarlierReads::find_used_up(const Graph& graph) {
     if (!is_indexed_update(graph[update].op)) continue;
     absl::flat_hash_map<NodeId, uint32_t> feeding_uses;
     std::vector<NodeId> feeding = {update};
-    for (size_t next = 0; next < std::min(feeding.size(), kMostVisits); ++next) {
+    for (size_t next = 0; next < std::min(feeding.size(), kMostTraced); ++next) {
       for (const NodeId operand : graph[feeding[next]].operands) {
         const Node& node = graph[operand];
         const bool is_near = has_kernel(node.op) && node.region == graph[update].region && !is_indexed_update(node.op);

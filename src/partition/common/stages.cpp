@@ -4,6 +4,7 @@
 
 #include "partition/common/earlier_reads.h"
 #include "partition/common/relay.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -11,8 +12,6 @@ namespace {
 
 /// A value with this many remote readers leaves before its own worker goes on with it.
 constexpr size_t kBroadcastReaders = 3;
-/// A pass over this much takes longer than starting another block.
-constexpr int64_t kLongSweepBytes = 16 << 10;
 
 void raise(Stage& stage, Stage at_least) {
   stage = {std::max(stage.hops, at_least.hops), std::max(stage.after, at_least.after)};
@@ -83,7 +82,7 @@ class Stager {
     if (node.op != Op::slice || halo_[id] || !gives_halo_[node.operands[0]]) return false;
     const Node& whole = graph_[node.operands[0]];
     return has_kernel(whole.op) && whole.region == node.region &&
-           node.type.bytes() >= std::max(kLongSweepBytes, whole.type.bytes() / 8);
+           node.type.bytes() >= std::max(kMediumBytes, whole.type.bytes() / 8);
   }
 
   Stage after_earlier_reads(NodeId update) const {

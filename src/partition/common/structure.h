@@ -7,6 +7,7 @@
 
 #include "graph/attributes.h"
 #include "graph/graph.h"
+#include "partition/common/scales.h"
 #include "plan/plan.h"
 
 namespace loomsplit::partition {
@@ -20,6 +21,13 @@ inline bool is_stored(const Graph& graph, const Node& node) {
 inline bool is_control(const Node& node) { return node.op == Op::loop || node.op == Op::branch; }
 /// Whether the node is work that a worker must be chosen for.
 inline bool is_work(const Node& node) { return has_kernel(node.op) || node.op == Op::emit; }
+
+/// What a comparison gives if its first operand exceeds its second by `gap`.
+constexpr bool holds_at(Op comparison, auto gap) {
+  if (gap < 0) return comparison == Op::less || comparison == Op::less_equal || comparison == Op::not_equal;
+  if (gap > 0) return comparison == Op::greater || comparison == Op::greater_equal || comparison == Op::not_equal;
+  return comparison == Op::less_equal || comparison == Op::greater_equal || comparison == Op::equal;
+}
 
 inline const Loop& loop_at(const Graph& graph, NodeId node) { return graph.loops[loop_id_of(graph[node])]; }
 inline const Branch& branch_at(const Graph& graph, NodeId node) { return graph.branches[branch_id_of(graph[node])]; }
@@ -65,10 +73,8 @@ std::optional<uint64_t> contiguous_offset(const Type& whole, const Node& slice);
 inline ByteView constant_bytes(const Graph& graph, const Node& constant) {
   return graph.constants[array_of(constant)].bytes().substr(load_offset(constant), constant.type.bytes());
 }
-/// A tape holds its own copy of a small constant. Larger ones get a slot, so that blocks share them.
-constexpr int64_t kMostEmbeddedBytes = 64;
 /// Passes may keep any number of such values alive.
-inline bool is_tiny(const Node& node) { return node.type.bytes() <= kMostEmbeddedBytes; }
+inline bool is_tiny(const Node& node) { return node.type.bytes() <= kTinyBytes; }
 inline bool touches_an_array(const Graph& graph, const Node& node) {
   return !is_tiny(node) || std::ranges::any_of(node.operands, [&](NodeId operand) { return !is_tiny(graph[operand]); });
 }

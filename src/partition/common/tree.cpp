@@ -6,6 +6,8 @@
 #include <map>
 #include <span>
 
+#include "partition/common/scales.h"
+
 namespace loomsplit::partition {
 namespace {
 
@@ -14,15 +16,13 @@ using plan::Rank;
 constexpr size_t kWidestTree = 64;
 /// All hubs send at once, which loads the network beyond what one message's cost tells. All to all has lost among 23.
 constexpr size_t kWidestButterfly = 16;
-/// Sizes below this all get one route.
-constexpr int64_t kSmallMessage = 1024;
 /// Between machines, the last of a level's packets is later by this many latencies for each e-fold of their number.
 /// See journal/wide-sums.md.
 constexpr double kSpread = 0.5;
 
 /// What one more message of this size adds to a level.
 double message_us(const LinkCost& link, int64_t bytes) {
-  return link.message_us + (bytes > kSmallMessage ? link.byte_ns * static_cast<double>(bytes) / 1000 : 0);
+  return link.message_us + (bytes > kSmallBytes ? link.byte_ns * static_cast<double>(bytes) / 1000 : 0);
 }
 
 void connect(std::span<const Rank> members, Rank root, size_t radix, Tree& tree) {

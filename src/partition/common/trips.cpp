@@ -24,8 +24,6 @@ constexpr double kMostTrips = 1e9;
 /// Of the nodes that one question visits, and of the operations that it runs.
 constexpr int kMostSteps = 2000;
 
-constexpr double kNever = std::numeric_limits<double>::infinity();
-
 /// Runs the part of a loop that one of its values depends on.
 class Evaluator {
  public:
@@ -100,17 +98,11 @@ struct Line {
 
 /// For `gap < 0`, `gap <= 0` and so on.
 double first_time_compared(Op op, const Line& gap, bool wanted) {
-  const auto holds_at = [&](double trip) {
-    const double x = gap.start + gap.step * trip;
-    if (x == 0) return op == Op::less_equal || op == Op::greater_equal || op == Op::equal;
-    return op == Op::not_equal ||
-           (x < 0 ? op == Op::less || op == Op::less_equal : op == Op::greater || op == Op::greater_equal);
-  };
   const double crossing = gap.step == 0 ? 0 : std::floor(std::max(0.0, -gap.start / gap.step));
   for (const double trip : {0.0, crossing, crossing + 1}) {
-    if (holds_at(trip) == wanted) return trip;
+    if (holds_at(op, gap.start + gap.step * trip) == wanted) return trip;
   }
-  return kNever;
+  return HUGE_VAL;
 }
 
 class Estimator {
@@ -122,7 +114,7 @@ class Estimator {
 
   double trips() && {
     const double trips = first_time(predicate_of(graph_, loop_), false);
-    return trips == kNever ? guess_ : std::clamp(trips, 1.0, kMostTrips);
+    return trips == HUGE_VAL ? guess_ : std::clamp(trips, 1.0, kMostTrips);
   }
 
  private:

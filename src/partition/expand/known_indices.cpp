@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "graph/scatter_form.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/expand/computed_indices.h"
 #include "partition/expand/forest.h"
@@ -11,9 +12,6 @@
 
 namespace loomsplit::partition {
 namespace {
-
-/// Another way for terms to travel is taken only if it needs this many times fewer bytes, or less memory.
-constexpr int64_t kLeastSaving = 4;
 
 Box box_of(Run run) { return {{run.begin}, {run.size()}}; }
 

@@ -4,6 +4,7 @@
 
 #include "graph/window.h"
 #include "partition/common/failures.h"
+#include "partition/common/scales.h"
 #include "partition/simplify/movement.h"
 
 namespace loomsplit::partition {
@@ -27,13 +28,11 @@ class Update {
 
   NodeId run() {
     return follow(pieces_, update_recipe(graph_, update_, box_), rank_, [&](NodeId value, const Box& part) {
-      return value == update_.operands[1] ? make(value, part, kMostSteps) : pieces_.fetch(value, part, rank_);
+      return value == update_.operands[1] ? make(value, part, kShortChain) : pieces_.fetch(value, part, rank_);
     });
   }
 
  private:
-  static constexpr int kMostSteps = 3;
-
   bool is_overwritten(NodeId value) const {
     const Node& read = graph_[value];
     return read.op == Op::dynamic_slice && pieces_.is_replaced(value) && read.operands[0] == update_.operands[0] &&

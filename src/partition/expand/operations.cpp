@@ -7,6 +7,7 @@
 #include "graph/attributes.h"
 #include "graph/scatter_form.h"
 #include "graph/sum_order.h"
+#include "partition/common/scales.h"
 #include "partition/expand/computed_indices.h"
 #include "partition/expand/known_indices.h"
 #include "partition/expand/movement.h"
@@ -289,15 +290,10 @@ class Divider {
   }
 
   Tiles long_sum(Cells cells) {
-    const Shape first = shape_of(node_.operands[0]);
-    const Op op = node_.op == Op::sum     ? Op::partial_sum
-                  : node_.op == Op::tally ? Op::partial_tally
-                                          : Op::partial_matmul;
-    const Attrs attrs = node_.op == Op::sum     ? partial_sum_attrs(first, node_.attrs)
-                        : node_.op == Op::tally ? node_.attrs
-                                                : partial_matmul_attrs(first, shape_of(node_.operands[1]));
+    const auto partial =
+        partial_of(node_.op, node_.attrs, shape_of(node_.operands[0]), shape_of(node_.operands.back()));
     Tiles totals = all_reduce(cells, Op::merge_sums, [&](const Cell& cell) {
-      return emitter_.add(op, fetch_operands(cell), attrs, cell.rank);
+      return emitter_.add(partial.first, fetch_operands(cell), partial.second, cell.rank);
     });
     for (Tile& total : totals)
       total.node =
@@ -316,12 +312,11 @@ class Divider {
       return all_reduce(cells, merge == Op::add ? Op::add_n : merge == Op::minimum ? Op::min : Op::max, table_of);
     }
     // Of +0 and -0 the later one wins, so tables must keep their order, which an all-reduce needn't.
-    constexpr size_t kRadix = 8;
     Operands tables;
     for (const Cell& cell : cells) tables.push_back(table_of(cell));
-    for (size_t step = 1; step < cells.size(); step *= kRadix) {
+    for (size_t step = 1; step < cells.size(); step *= kMostNeighbours) {
       for (size_t next = step; next < cells.size(); next += step) {
-        const size_t first = next - next % (step * kRadix);
+        const size_t first = next - next % (step * kMostNeighbours);
         if (first != next) tables[first] = emitter_.add(merge, {tables[first], tables[next]}, {}, cells[first].rank);
       }
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "partition/common/failures.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -15,9 +16,8 @@ TermRecipe::TermRecipe(const Pieces& pieces, Patterns& patterns, const Node& sca
 bool TermRecipe::is_invariant(NodeId value) const { return loop_depth(graph_, graph_[value].region) < depth_; }
 
 void TermRecipe::visit(NodeId value) {
-  constexpr size_t kMostSteps = 256;
   if (std::ranges::count(steps_, value, &Step::value) > 0) return;
-  const Step step = ++visits_ > kMostSteps ? Step{value} : step_for(value);
+  const Step step = ++visits_ > kMostTraced ? Step{value} : step_for(value);
   for (size_t operand = 0; operand < step.reads_rows.size(); ++operand) {
     if (step.reads_rows[operand]) visit(pieces_.original(value).operands[operand]);
   }

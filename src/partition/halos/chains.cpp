@@ -5,6 +5,7 @@
 
 #include "partition/common/copier.h"
 #include "partition/common/cost.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition::halos {
@@ -24,13 +25,12 @@ bool can_be_in_a_chain(const Graph& graph, const Node& node) {
 
 /// Going backwards, an operation joins the chain that all its readers are in.
 absl::flat_hash_map<NodeId, Chain> group(const Graph& graph, const Loop& loop) {
-  constexpr NodeId kOthers = UINT32_MAX;
   absl::flat_hash_map<NodeId, NodeId> read_by;
   const auto read = [&](NodeId value, NodeId chain) {
     NodeId& reader = read_by.try_emplace(value, chain).first->second;
-    if (reader != chain) reader = kOthers;
+    if (reader != chain) reader = kNone;
   };
-  for (const NodeId result : graph.regions[loop.body].results) read(result, kOthers);
+  for (const NodeId result : graph.regions[loop.body].results) read(result, kNone);
   std::vector<NodeId> order;
   for_each_node(
       graph, [&](NodeId id) { order.push_back(id); }, loop.body);
@@ -38,16 +38,16 @@ absl::flat_hash_map<NodeId, Chain> group(const Graph& graph, const Loop& loop) {
   absl::flat_hash_map<NodeId, Chain> chains;
   for (const NodeId id : order | std::views::reverse) {
     const Node& node = graph[id];
-    NodeId last = kOthers;
+    NodeId last = kNone;
     if (node.region == loop.body && can_be_in_a_chain(graph, node)) {
-      last = read_by.try_emplace(id, kOthers).first->second;
-      if (last == kOthers || graph[last].rank != node.rank) last = id;
+      last = read_by.try_emplace(id, kNone).first->second;
+      if (last == kNone || graph[last].rank != node.rank) last = id;
       chains[last].operations.push_back(id);
     }
     for (const NodeId operand : node.operands) read(operand, last);
     if (!is_control(node)) continue;
     for (const RegionId inner : regions_of(graph, id)) {
-      for (const NodeId result : graph.regions[inner].results) read(result, kOthers);
+      for (const NodeId result : graph.regions[inner].results) read(result, kNone);
     }
   }
   return chains;

@@ -4,6 +4,7 @@
 
 #include "partition/common/copier.h"
 #include "partition/common/cost.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition::halos {
@@ -11,17 +12,11 @@ namespace {
 
 /// Thin boxes make short loops, which are slower for each element, and each costs a call.
 constexpr double kSlowdown = 2;
-constexpr double kCopyNanoseconds = 6;
-constexpr double kMirrorNanoseconds = 60;
-/// For each copy, beyond those that vanish in the rest of a run's set-up.
-constexpr double kCompilingNanoseconds = 10'000;
+/// Compiling so many vanishes in the rest of a run's set-up. Each takes about three nodes.
 constexpr double kFreeCopies = 500;
 /// These bound the plan's size.
 constexpr size_t kMostCopiesANode = 4;
 constexpr size_t kSpareCopies = 30'000;
-/// Mirrors that still grow after this many iterations are taken never to stop.
-constexpr uint32_t kMostRounds = 4;
-constexpr int kLongestScalarChain = 4;
 
 }  // namespace
 
@@ -45,7 +40,7 @@ Copies::Copies(const Survey& survey, const Participants& participants, const Tar
 }
 
 double Copies::nanoseconds() const {
-  const double compiling = kCompilingNanoseconds * std::max(0.0, static_cast<double>(count_) - kFreeCopies);
+  const double compiling = 3 * kCompilingANode * std::max(0.0, static_cast<double>(count_) - kFreeCopies);
   return busiest_ + compiling / survey_->iterations();
 }
 
@@ -83,7 +78,7 @@ bool Copies::may_copy(NodeId value, Rank rank) const {
 bool Copies::is_at_hand(NodeId scalar, Rank rank, int depth) const {
   const Node& node = (*graph_)[scalar];
   if (!survey_->covers(scalar) || node.rank == rank || participants_->reads_remotely(rank, scalar)) return true;
-  return depth < kLongestScalarChain && is_elementwise(node.op) && node.op != Op::add_n && can_copy(*graph_, node) &&
+  return depth < int{kShortChain} && is_elementwise(node.op) && node.op != Op::add_n && can_copy(*graph_, node) &&
          std::ranges::all_of(node.operands, [&](NodeId operand) { return is_at_hand(operand, rank, depth + 1); });
 }
 
@@ -99,7 +94,7 @@ bool Copies::is_cut(NodeId reader, Rank rank, NodeId value) const {
   if (is_in_short_loop && policy_.depth != Policy::kUnlimited) return true;
   if (policy_.period > 1 || survey_->is_in_short_loop(value) || !survey_->is_field(value)) return false;
   // A worker that gathers an array would repeat the work of all the others.
-  const bool gathers = graph[reader].op == Op::concatenate && graph[reader].operands.size() > kMostNeighbours;
+  const bool gathers = graph[reader].op == Op::concatenate && graph[reader].operands.size() > kMostNeighbours + 1;
   if (gathers && graph[reader].type.bytes() > policy_.least_distinct_bytes) return true;
   const Role &late = survey_->role_of(reader), &early = survey_->role_of(value);
   if (early.epoch == late.epoch) {
@@ -213,7 +208,7 @@ void Copies::derive(NodeId operation, size_t index) {
   }
   const double share = static_cast<double>(copy.box.elements()) / static_cast<double>(node.type.elements());
   const double whole = chain != nullptr ? chain->nanoseconds : estimate_nanoseconds(*graph_, operation);
-  const double once = kCopyNanoseconds + kSlowdown * share * whole;
+  const double once = kPassingAValue + kSlowdown * share * whole;
   charge(copy, once * survey_->repeats_of(operation));
 }
 
@@ -230,7 +225,7 @@ void Copies::step_mirrors(const Loop& loop) {
       mirror.derived = mirror.box;
       const Source& next = wanted.emplace_back(source_of_next(param, mirror.rank, mirror.box), mirror.rank).first;
       mirror.inputs = {{next.value, next.is_copy, next.box.elements()}};
-      charge(mirror, kMirrorNanoseconds * survey_->repeats_of(param));
+      charge(mirror, kStartingATask * survey_->repeats_of(param));
     }
   }
   for (const auto& [source, rank] : wanted) ask(source, rank);

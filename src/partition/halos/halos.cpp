@@ -13,7 +13,6 @@ namespace halos {
 namespace {
 
 constexpr uint32_t kDepths[] = {1, 2, 3, 4, 6, 8, 12, 16, 24, 32};
-constexpr uint32_t kMostSumsTried = 4;
 
 class Chooser {
  public:
@@ -77,7 +76,7 @@ class Chooser {
     joined(Policy::kUnlimited);
     if (survey_.has_unlike_exchanges()) consider_by_size(within_machines);
     if (survey_.last_epoch() > 1 && survey_.most_exchanges() > 1) {
-      for (uint32_t sum = 1; sum <= std::min(survey_.last_epoch(), kMostSumsTried); ++sum) {
+      for (uint32_t sum = 1; sum <= std::min(survey_.last_epoch(), kMostTried); ++sum) {
         consider({.within_machines = within_machines, .only_sum = sum});
       }
     }

@@ -6,15 +6,13 @@
 
 #include "partition/common/structure.h"
 #include "partition/halos/clock.h"
+#include "tape/tape.h"
 
 namespace loomsplit::partition::halos {
 namespace {
 
 /// With all the iterations of a window in flight, mirrors and what they are made from stay below this share.
 constexpr double kShareOfMemory = 0.25;
-/// Beyond this, a worker's mirrors are at most half its own state. Repeating whole large arrays is bound by memory,
-/// which the price of work leaves out.
-constexpr int64_t kSmallMirrorBytes = 256 << 10;
 
 /// What sending and receiving take from each worker and each machine's port.
 class Traffic {
@@ -55,8 +53,9 @@ bool fits_in_memory(const Copies& copies, const Target& target) {
     own[graph[param].rank] += graph[param].type.bytes();
     for (const Copy& mirror : copies.of(param)) bytes[mirror.rank] += bytes_of(graph[param], mirror.box);
   }
+  // Repeating whole large arrays is bound by memory, which the price of work leaves out.
   for (size_t rank = 0; rank < bytes.size(); ++rank) {
-    if (bytes[rank] > kSmallMirrorBytes + own[rank] / 2) return false;
+    if (bytes[rank] > tape::kLargeArrayBytes + own[rank] / 2) return false;
   }
   for (const auto& [receipt, boxes] : copies.receipts()) {
     for (const Box& box : boxes) bytes[receipt.second] += bytes_of(graph[receipt.first], box);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "partition/common/copier.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition::halos {
@@ -14,7 +15,7 @@ constexpr int64_t kMostShortTrips = 8;
 constexpr int64_t kLeastShrinking = 16;
 
 bool sums_up(const Node& node, const Node& operand) {
-  if (node.op == Op::all_reduce) return node.operands.size() > kMostNeighbours;
+  if (node.op == Op::all_reduce) return node.operands.size() > kMostNeighbours + 1;
   if (is_elementwise(node.op) || is_movement(node.op) || is_indexed_update(node.op)) return false;
   if (node.op == Op::partial_sum || node.op == Op::partial_matmul) return true;
   return node.type.elements() <= 1 || kLeastShrinking * node.type.elements() <= operand.type.elements();
@@ -23,7 +24,7 @@ bool sums_up(const Node& node, const Node& operand) {
 }  // namespace
 
 void Survey::take(LoopId loop) {
-  for (const NodeId id : std::exchange(nodes_, {})) index_[id] = kNotCovered;
+  for (const NodeId id : std::exchange(nodes_, {})) index_[id] = kNone;
   entries_.clear();
   own_reads_.clear();
   crossings_.clear();

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "graph/graph.h"
+#include "partition/common/scales.h"
 #include "partition/common/trips.h"
 #include "partition/halos/chains.h"
 
@@ -19,9 +20,6 @@ struct Role {
   bool is_anchored = false;
   uint32_t level = 0;  ///< How many exchanges, one after another, follow it in its epoch.
 };
-
-/// An operation that reads more workers' arrays than this is no stencil.
-constexpr size_t kMostNeighbours = 9;
 
 /// A read of another worker's value.
 struct Crossing {
@@ -42,7 +40,7 @@ struct Entry {
 /// the inner loops that count a few iterations between constants.
 class Survey {
  public:
-  explicit Survey(const Graph& graph) : graph_(graph), repeats_(graph), index_(graph.nodes.size(), kNotCovered) {}
+  explicit Survey(const Graph& graph) : graph_(graph), repeats_(graph), index_(graph.nodes.size(), kNone) {}
 
   /// Forgets the previous loop.
   void take(LoopId loop);
@@ -56,7 +54,7 @@ class Survey {
 
   /// Numbers the covered nodes from 0.
   size_t size() const { return nodes_.size(); }
-  bool covers(NodeId id) const { return index_[id] != kNotCovered; }
+  bool covers(NodeId id) const { return index_[id] != kNone; }
   uint32_t index_of(NodeId id) const { return index_[id]; }
   const Entry& entry_of(NodeId id) const { return entries_[index_[id]]; }
   const Role& role_of(NodeId id) const { return roles_[index_[id]]; }
@@ -87,8 +85,6 @@ class Survey {
   bool has_unlike_exchanges() const;
 
  private:
-  static constexpr uint32_t kNotCovered = UINT32_MAX;
-
   void cover(const Loop& loop);
   Entry list_reads(NodeId id);
   void assign_roles(const Loop& loop);

@@ -9,9 +9,6 @@
 namespace loomsplit::partition {
 namespace {
 
-/// The corners of an element, or the points of a stencil, and an axis that is worth dividing.
-constexpr int64_t kLongestUnrolledAxis = 27, kShortestLongAxis = 1024;
-
 class Simplifier {
  public:
   explicit Simplifier(Graph& graph) : graph_(graph), editor_(graph) {}
@@ -25,7 +22,7 @@ class Simplifier {
       for (NodeId& operand : graph_[id].operands) operand = editor_.current(operand);
       const Shape& shape = graph_[graph_[id].operands[op == Op::ravel_index ? 0 : 1]].type.shape;
       const size_t axis = outermost_axis(shape);
-      if (axis + 1 < shape.size() && shape[axis] <= kLongestUnrolledAxis && shape[axis + 1] >= kShortestLongAxis &&
+      if (axis + 1 < shape.size() && shape[axis] <= kMostLaps && shape[axis + 1] >= kFewestIndices &&
           graph_[id].pin == kUnpinned && graph_[id].type.elements() > 0) {
         editor_.replace(id, unrolled(id, axis, shape[axis]));
       }

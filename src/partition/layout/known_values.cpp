@@ -11,19 +11,16 @@
 #include "graph/scatter_form.h"
 #include "kernels/kernel.h"
 #include "partition/common/cost.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/layout/views.h"
 
 namespace loomsplit::partition {
 namespace {
 
-/// Fewer indices than this cost less to deal with as they come than a plan of their own would.
-constexpr int64_t kFewestIndices = 1024;
 /// With so few places, each worker may as well have a table of them all, whatever the indices are.
 constexpr int64_t kMostBytesOfFewPlaces = 256 << 10, kFewestTermsAPlace = 64;
 // Limits on what is worked out while compiling.
-constexpr size_t kMostSteps = 256;
-constexpr int64_t kMostBytes = int64_t{8} << 30;
 constexpr double kMostNanoseconds = 5e9;
 
 /// The nodes that a value is made from, each after its operands. None if it can't be known before the run.
@@ -32,7 +29,7 @@ std::vector<NodeId> steps_behind(const Graph& graph, NodeId value) {
   absl::flat_hash_set<NodeId> seen;
   const auto visit = [&](NodeId id, const auto& visit_operand) -> bool {
     if (!seen.insert(id).second) return true;
-    if (seen.size() > kMostSteps || !(has_kernel(graph[id].op) || is_ambient(graph[id]))) return false;
+    if (seen.size() > kMostTraced || !(has_kernel(graph[id].op) || is_ambient(graph[id]))) return false;
     for (const NodeId operand : graph[id].operands) {
       if (!visit_operand(operand, visit_operand)) return false;
     }
@@ -48,7 +45,7 @@ std::vector<NodeId> steps_behind(const Graph& graph, NodeId value) {
     bytes += graph[id].type.bytes();
     nanoseconds += estimate_nanoseconds(graph, id);
   }
-  return bytes <= kMostBytes && nanoseconds <= kMostNanoseconds ? steps : std::vector<NodeId>{};
+  return bytes <= kMostHeldBytes && nanoseconds <= kMostNanoseconds ? steps : std::vector<NodeId>{};
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "graph/attributes.h"
 #include "graph/factors.h"
 #include "graph/scatter_form.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/simplify/lattice.h"
 
@@ -130,7 +131,6 @@ std::optional<Pattern> Patterns::inspect(const Node& node) {
 }
 
 std::optional<Pattern> Patterns::computed(const Node& node) const {
-  constexpr int64_t kLeastSaving = 4;
   constexpr double kHopsOfAnExchange = 4, kNanosecondsAnIndex = 3;
   const bool looks_up = node.op == Op::take;
   if (!looks_up && !has_scatter_form(node.op)) return std::nullopt;

@@ -6,6 +6,7 @@
 #include "graph/sum_order.h"
 #include "partition/common/cost.h"
 #include "partition/common/hardware.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/layout/layout.h"
 #include "partition/layout/views.h"
@@ -18,17 +19,12 @@ constexpr double kStartingAPiece = 20;
 /// A worker holds about this many large pieces.
 constexpr double kArraysAtOnce = 16;
 constexpr double kCrowdedByte = 1000;
-/// What a piece pays for each row that it holds only part of, in broken loops and gathered halos.
-constexpr double kShortenedRow = 4;
+/// Of its work, what a tile must gain over a slab.
 constexpr double kTiling = 0.03;
-/// A product reads all of an operand that isn't divided, however little of the arithmetic it does.
-constexpr double kStreamedByte = 0.08;
 /// A product makes its columns in panels of this many bytes, and a narrower piece takes as long.
 constexpr int64_t kPanelBytes = 128;
 /// A stencil's slices each count a halo, but wait for them together, and several sweeps share one deep halo.
 constexpr double kHalosAHop = 12;
-/// More readers of one value than this get it down a tree.
-constexpr double kWidestFanOut = 8;
 
 double pieces_of(const Split& split) {
   double pieces = 1;
@@ -64,6 +60,7 @@ Prices::Prices(const Graph& graph, const Sites& sites, const Target& target, dou
   message_ = overhead * 2 * empty.at_each_end;
   byte_ = overhead * std::max(2 * (one_byte.at_each_end - empty.at_each_end), one_byte.at_port - empty.at_port);
   near_hop_ = overhead * 1000 * (target.within_machine.latency_us + target.within_machine.message_us);
+  memory_byte_ = hardware.memory_byte(0);
   near_byte_ = overhead * target.within_machine.byte_ns;
   if (machines_ > 1) neighbours_ = target.workers_on(0);
   slices_.resize(sites.sites.size());
@@ -125,10 +122,11 @@ double Prices::work(const Site& site, const Split& split) const {
                              : has_computed_indices(node.op) ? node.type
                                                              : type;
         const auto rows = static_cast<double>(passed.elements()) / static_cast<double>(type.shape[axis]);
-        time += overhead_ * kShortenedRow * rows * divided->parts / pieces_of(split);
+        time += overhead_ * kStartingARow * rows * divided->parts / pieces_of(split);
       }
     }
-    if (node.op == Op::matmul) time += kStreamedByte * bytes;
+    // A product reads all of an operand that isn't divided, however little of the arithmetic it does.
+    if (node.op == Op::matmul) time += memory_byte_ * bytes;
   }
   // Tiles are loaded, stored and restored by way of slabs, so they have to gain something.
   if (split.axes.size() > 1) time *= 1 + overhead_ * kTiling;
@@ -289,9 +287,11 @@ double Prices::of_edge(const Edge& edge, const Split& from, const Split& to) con
     return edge.repeats * missed_laps * (hop_ / kHalosAHop + message_ + byte_ * edge.bytes / distinct_parts[0]);
   const auto busiest = [&](size_t level, bool is_broadcast) {
     const double copies = readers[level] / owners[level];
-    return edge.bytes / distinct_parts[level] * std::max(1.0, is_broadcast ? std::min(copies, kWidestFanOut) : copies);
+    return edge.bytes / distinct_parts[level] *
+           std::max(1.0, is_broadcast ? std::min(copies, double{kMostNeighbours}) : copies);
   };
-  const double peers = lined_up ? std::min(readers[0] / owners[0], kWidestFanOut) : std::max(readers[0], owners[0]);
+  const double peers =
+      lined_up ? std::min(readers[0] / owners[0], double{kMostNeighbours}) : std::max(readers[0], owners[0]);
   const bool is_near = machines_ > 1 && machines_line_up && owners[1] == readers[1] && missed_laps == 0;
   return edge.repeats * (is_near ? near_hop_ * peers + near_byte_ * busiest(0, lined_up)
                                  : hop_ + message_ * peers + byte_ * busiest(1, machines_line_up));

@@ -53,7 +53,7 @@ class Prices {
   const Sites& sites_;
   double overhead_, machines_;
   double hop_, message_, byte_, compiling_;
-  double near_hop_, near_byte_;
+  double near_hop_, near_byte_, memory_byte_;
   uint32_t neighbours_ = 1;
   std::vector<uint32_t> slices_;  ///< How many read each site.
   double roomy_bytes_ = HUGE_VAL;

@@ -11,7 +11,7 @@ namespace loomsplit::partition {
 namespace {
 
 /// How many times fewer rows must be sent, to repay picking them one by one.
-constexpr double kLeastSaving = 1.4;
+constexpr double kFewerRows = 1.4;
 /// This is the one pass whose time and output grow with the data: about a second, and 12 bytes for each of these.
 constexpr int64_t kMostEntries = 32 << 20;
 /// Moving the entries into their new order costs about as much as this many products save.
@@ -84,8 +84,7 @@ class Renumberer {
   std::optional<Matrix> renumbered(const Pattern& pattern) {
     const auto share = static_cast<double>(pattern.rows()) / workers_;
     // A part that is half read is sent whole. The vector and the product then travel once each.
-    const double most_halo =
-        std::min(2 * pattern.halo(workers_).rows, share * (workers_ - 1)) / kLeastSaving - 2 * share;
+    const double most_halo = std::min(2 * pattern.halo(workers_).rows, share * (workers_ - 1)) / kFewerRows - 2 * share;
     if (most_halo <= 0) return std::nullopt;
     const Numbers rows = breadth_first(pattern);
     Numbers places(rows.size()), indptr{0}, indices, entries;

@@ -4,14 +4,11 @@
 #include <cmath>
 #include <map>
 
+#include "partition/common/scales.h"
 #include "partition/layout/min_cut.h"
 
 namespace loomsplit::partition {
 namespace {
-
-constexpr int kMostSweeps = 4;
-/// Only the heaviest dimensions are also tried in pairs.
-constexpr size_t kMostPaired = 4;
 
 struct GridAxis {
   DimensionId dimension = 0;
@@ -33,7 +30,7 @@ class Search {
   std::vector<Split> run(uint32_t pieces) && {
     const std::vector<Grid> grids = list_grids(pieces);
     bool improved = true;
-    for (int sweep = 0; improved && sweep < kMostSweeps; ++sweep) {
+    for (int sweep = 0; improved && sweep < int{kMostRounds}; ++sweep) {
       improved = false;
       for (const Grid& grid : grids) improved |= move(offers_of(grid));
       Offers whole;
@@ -57,7 +54,7 @@ class Search {
       grids.push_back({{id, pieces, 1}});
       for (const double lap : sites_.dimensions[id].laps) grids.push_back({{id, pieces, 1, lap}});
     }
-    heaviest.resize(std::min(heaviest.size(), kMostPaired));
+    heaviest.resize(std::min<size_t>(heaviest.size(), kMostTried));  // Only these are also tried in pairs.
     for (auto outer = heaviest.begin(); outer != heaviest.end(); ++outer) {
       for (auto inner = outer + 1; inner != heaviest.end(); ++inner) {
         if (2 * shared_work(outer->second, inner->second) < -outer->first) continue;

@@ -11,16 +11,13 @@
 
 #include "graph/limits.h"
 #include "graph/window.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
 #include "partition/layout/views.h"
 
 namespace loomsplit::partition {
 namespace {
-
-constexpr SiteId kNoSite = UINT32_MAX;
-/// Of a lap, by which arrays may differ and still be dealt out alike.
-constexpr double kLapTolerance = 0.1;
 
 /// Units are products of scales, so a ratio that should be whole is only nearly so.
 std::optional<int64_t> whole_ratio(double longer, double shorter) {
@@ -80,7 +77,7 @@ std::vector<bool> find_grids_read_in_place(const Graph& graph) {
 
 void add_sites_and_edges(const Graph& graph, Patterns& patterns, int64_t most_laps, Sites& result) {
   const Repeats repeats(graph);
-  std::vector<SiteId> site_of(graph.nodes.size(), kNoSite);
+  std::vector<SiteId> site_of(graph.nodes.size(), kNone);
   const std::vector<bool> is_read_in_place = find_grids_read_in_place(graph);
   for_each_node(graph, [&](NodeId id) {
     const Node& node = graph[id];
@@ -92,13 +89,13 @@ void add_sites_and_edges(const Graph& graph, Patterns& patterns, int64_t most_la
     }
     site_of[id] = result.sites.size();
     const auto loadable = [&](NodeId value) {
-      return site_of[value] == kNoSite || result.sites[site_of[value]].loadable;
+      return site_of[value] == kNone || result.sites[site_of[value]].loadable;
     };
     result.sites.push_back(site_for(graph, patterns, repeats, most_laps, id));
     result.sites.back().loadable = is_view(graph, node) && std::ranges::all_of(node.operands, loadable);
   });
   for (const NamedValue& output : graph.outputs) {
-    if (site_of[output.node] != kNoSite) result.sites[site_of[output.node]].is_output = true;
+    if (site_of[output.node] != kNone) result.sites[site_of[output.node]].is_output = true;
   }
   for (SiteId to = 0; to < result.sites.size(); ++to) {
     const NodeId id = result.sites[to].node;
@@ -108,7 +105,7 @@ void add_sites_and_edges(const Graph& graph, Patterns& patterns, int64_t most_la
         const Node& value = graph[values[operand]];
         const SiteId from = site_of[values[operand]];
         if (operand == 0 && grid_behind(graph, reader)) continue;
-        if (from == kNoSite || from == to || value.type.elements() <= 1) continue;
+        if (from == kNone || from == to || value.type.elements() <= 1) continue;
         for (const SiteId end : {from, to}) result.sites[end].edges.push_back(result.edges.size());
         result.edges.push_back({from, to, operand, bytes_read(graph, reader, operand, value),
                                 std::min(repeats.of(value.region), result.sites[to].repeats)});
@@ -234,7 +231,6 @@ void find_rows(const Graph& graph, Sites& sites) {
 }
 
 void find_laps(Sites& sites) {
-  constexpr size_t kMostTried = 2;
   std::vector<Edge> edges = sites.edges;
   std::ranges::stable_sort(edges, std::greater{}, [](const Edge& edge) { return edge.bytes * edge.repeats; });
   for (const Edge& edge : edges) {
@@ -243,8 +239,8 @@ void find_laps(Sites& sites) {
       const double made = from.length_of(axis), read = to.length_of(tie.factor), lap = std::min(made, read);
       std::vector<double>& laps = sites.dimensions[from.dimensions[axis]].laps;
       const bool is_new =
-          std::ranges::all_of(laps, [&](double tried) { return std::abs(tried / lap - 1) > kLapTolerance; });
-      if (!from.loadable && is_new && laps.size() < kMostTried && laps_between(made, read) > 1) laps.push_back(lap);
+          std::ranges::all_of(laps, [&](double tried) { return std::abs(tried / lap - 1) > (kMostImbalance - 1); });
+      if (!from.loadable && is_new && 2 * laps.size() < kMostTried && laps_between(made, read) > 1) laps.push_back(lap);
     });
   }
   // An operation with known indices has one piece on each worker.
@@ -288,7 +284,7 @@ Sites::Sites(const Graph& graph, Patterns& patterns, int64_t most_laps) {
 
 int64_t laps_between(double length, double other) {
   const double ratio = std::max(length, other) / std::min(length, other), whole = std::round(ratio);
-  return whole <= kMostLaps && std::abs(ratio - whole) < kLapTolerance ? static_cast<int64_t>(whole) : 1;
+  return whole <= kMostLaps && std::abs(ratio - whole) < (kMostImbalance - 1) ? static_cast<int64_t>(whole) : 1;
 }
 
 }  // namespace loomsplit::partition

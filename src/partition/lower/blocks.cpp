@@ -9,6 +9,7 @@
 #include "partition/common/earlier_reads.h"
 #include "partition/common/failures.h"
 #include "partition/common/hardware.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/lower/early_sends.h"
 
@@ -16,8 +17,6 @@ namespace loomsplit::partition {
 namespace {
 
 constexpr double kMostCounterNanoseconds = 200;
-/// A longer chain of operations is worth running while its reader's other operands are on their way.
-constexpr uint8_t kLongestSunkChain = 8;
 
 /// All that the predicate depends on over the iterations, if that is a little work on the leader alone.
 std::optional<absl::flat_hash_set<NodeId>> find_counter(const Graph& graph, const Loop& loop, plan::Rank leader) {
@@ -133,7 +132,7 @@ class Cutter {
       if (!outweighs_a_wait(update.type.bytes(), update.rank)) continue;
       // What only the update reads follows it, by sinking.
       std::vector<NodeId> pending(update.operands.begin(), update.operands.end());
-      for (size_t visits = 0; visits < pending.size() && visits < kLongestSunkChain; ++visits) {
+      for (size_t visits = 0; visits < pending.size() && visits < kShortChain; ++visits) {
         const Node& operand = graph_[pending[visits]];
         const std::vector<NodeId>& others = readers[pending[visits]];
         if (operand.type != update.type) continue;
@@ -183,13 +182,13 @@ class Cutter {
       if (!has_kernel(node.op)) continue;
       const bool shrinks = node.op == Op::add_n || node.op == Op::partial_sum || is_reduction(node.op);
       // A failure must not wait for a later loop, which may never end.
-      uint8_t length = is_light(node.op) && !shrinks && !may_fail(graph_, node) ? 0 : kLongestSunkChain;
+      uint8_t length = is_light(node.op) && !shrinks && !may_fail(graph_, node) ? 0 : kShortChain;
       for (const NodeId operand : node.operands) {
         const bool is_in_block =
             graph_[operand].region == node.region && blocks_.keys[operand].stage == blocks_.keys[id].stage;
         if (is_in_block && !is_stored[operand]) length = std::max(length, lengths[operand]);
       }
-      lengths[id] = std::min(length, kLongestSunkChain) + 1;
+      lengths[id] = std::min<uint8_t>(length, kShortChain) + 1;
     }
     return lengths;
   }
@@ -214,9 +213,9 @@ class Cutter {
     for (const NodeId id : order_ | std::views::reverse) {
       if (!has_kernel(graph_[id].op)) continue;
       BlockKey& key = blocks_.keys[id];
-      const bool is_cheap = lengths[id] <= kLongestSunkChain || is_whole_view(id, sliced_bytes);
+      const bool is_cheap = lengths[id] <= kShortChain || is_whole_view(id, sliced_bytes);
       const BlockKey own = key;
-      if (read_by[id] && !blocks_.escapes[id] && is_cheap && spanned[id] < kLongestSunkChain) key = *read_by[id];
+      if (read_by[id] && !blocks_.escapes[id] && is_cheap && spanned[id] < kShortChain) key = *read_by[id];
       if (read_by[id] && key != read_by[id]) blocks_.escapes[id] = true;
       for (const NodeId operand : graph_[id].operands) {
         if (read_by[operand] && read_by[operand] != key) blocks_.escapes[operand] = true;

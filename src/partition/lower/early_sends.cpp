@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "partition/common/cost.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -14,8 +15,6 @@ namespace {
 
 /// A shorter block isn't worth a task, and perhaps a packet, of its own.
 constexpr double kLongBlockNanoseconds = 10'000;
-/// The most of a block's work that may lead to an early value.
-constexpr double kEarlyShare = 0.125;
 
 struct Block {
   std::vector<NodeId> nodes;
@@ -67,7 +66,7 @@ void split_off_early_sends(const Graph& graph, const Participants& participants,
   const auto is_a_rim = [&](NodeId id) {
     if (is_tiny(graph[id]) || leading_work[id] == HUGE_VAL) return false;
     absl::flat_hash_set<NodeId> seen{id};
-    double left = kEarlyShare * block_of[id]->nanoseconds;
+    double left = 2 * kEarlyShare * block_of[id]->nanoseconds;
     for (std::vector<NodeId> pending{id}; !pending.empty() && left >= 0;) {
       const NodeId next = pending.back();
       pending.pop_back();

@@ -4,13 +4,12 @@
 #include <cstring>
 
 #include "graph/window.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
 namespace {
 
-/// Bounds the recursion, and with `kLargestNumber` keeps sums far from overflow.
-constexpr int kMostSteps = 256;
 constexpr int64_t kLargestNumber = 1 << 20;
 
 /// An index that is never negative, and at most `counter + offset`.
@@ -26,7 +25,7 @@ class Survey {
 
   FilledRows rows_of(NodeId id) {
     const Node& node = graph_[id];
-    if (++steps_ > kMostSteps) return all_of(id);
+    if (++steps_ > int{kMostTraced}) return all_of(id);
     if (is_zero(id)) return {};
     if (node.op == Op::param) return rows_of_state(id);
     if (is_update(node)) return after_update(id, rows_of(node.operands[0]));
@@ -84,7 +83,7 @@ class Survey {
   std::optional<Bound> bound_of(NodeId id, bool is_clipped = false) {
     const Node& node = graph_[id];
     if (const auto number = number_in(id)) return Bound{{}, *number, *number};
-    if (++steps_ > kMostSteps || node.type.elements() != 1 || kind_of(node.type.dtype) != DTypeKind::integer ||
+    if (++steps_ > int{kMostTraced} || node.type.elements() != 1 || kind_of(node.type.dtype) != DTypeKind::integer ||
         (is_clipped && node.type.dtype != DType::int64)) {
       return std::nullopt;
     }

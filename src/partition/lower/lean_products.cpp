@@ -33,27 +33,23 @@ bool is_transposed_here(const Graph& graph, const Node& matrix, Rank rank) {
 
 }  // namespace
 
-void make_products_lean(Graph& graph) {
-  Editor editor(graph);
-  for_each_node(graph, [&](NodeId id) {
-    if (!multiplies_two_matrices(graph, graph[id])) return;
-    const Node product = graph[id];
-    Operands operands = product.operands;
-    LeanProduct lean{.is_partial = product.op == Op::partial_matmul};
-    lean.has_runs = lean.is_partial ? product.attrs[0] != 0 : product.type.shape[1] == 1;
-    lean.is_transposed = is_transposed_here(graph, graph[operands[0]], product.rank);
-    if (lean.is_transposed) operands[0] = graph[operands[0]].operands[0];
-    for (const LeanProduct::Operand operand : {LeanProduct::first, LeanProduct::second}) {
-      if (lean.filling != LeanProduct::neither || !is_large_matrix(graph[operands[operand]].type)) continue;
-      const FilledRows rows = filled_rows_of(graph, operands[operand]);
-      if (!rows.counter || rows.least >= graph[operands[operand]].type.shape[0]) continue;
-      lean.filling = operand, lean.least_rows = rows.least, lean.rows_past_counter = rows.past_counter;
-      operands.push_back(*rows.counter);
-    }
-    if (lean.is_transposed || lean.filling != LeanProduct::neither)
-      editor.replace(id, editor.insert_before(id, Op::lean_matmul, std::move(operands), lean.attrs()));
-  });
-  editor.finish();
+void make_product_lean(Graph& graph, Editor& editor, NodeId id) {
+  if (!multiplies_two_matrices(graph, graph[id])) return;
+  const Node product = graph[id];
+  Operands operands = product.operands;
+  LeanProduct lean{.is_partial = product.op == Op::partial_matmul};
+  lean.has_runs = lean.is_partial ? product.attrs[0] != 0 : product.type.shape[1] == 1;
+  lean.is_transposed = is_transposed_here(graph, graph[operands[0]], product.rank);
+  if (lean.is_transposed) operands[0] = graph[operands[0]].operands[0];
+  for (const LeanProduct::Operand operand : {LeanProduct::first, LeanProduct::second}) {
+    if (lean.filling != LeanProduct::neither || !is_large_matrix(graph[operands[operand]].type)) continue;
+    const FilledRows rows = filled_rows_of(graph, operands[operand]);
+    if (!rows.counter || rows.least >= graph[operands[operand]].type.shape[0]) continue;
+    lean.filling = operand, lean.least_rows = rows.least, lean.rows_past_counter = rows.past_counter;
+    operands.push_back(*rows.counter);
+  }
+  if (lean.is_transposed || lean.filling != LeanProduct::neither)
+    editor.replace(id, editor.insert_before(id, Op::lean_matmul, std::move(operands), lean.attrs()));
 }
 
 }  // namespace loomsplit::partition

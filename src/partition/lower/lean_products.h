@@ -1,10 +1,11 @@
 #pragma once
 
 #include "graph/graph.h"
+#include "partition/common/editor.h"
 
 namespace loomsplit::partition {
 
-/// Makes a `lean_matmul` of each product that can skip a large array's unfilled rows, or the copy that transposes it.
-void make_products_lean(Graph& graph);
+/// Makes a `lean_matmul` of a product that can skip a large array's unfilled rows, or the copy that transposes it.
+void make_product_lean(Graph& graph, Editor& editor, NodeId id);
 
 }  // namespace loomsplit::partition

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/parallel.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/lower/overlap.h"
 #include "partition/lower/peaks.h"
@@ -28,7 +29,6 @@ constexpr uint64_t kBytesBeingStored = 32 << 20;
 constexpr uint64_t kBytesARun = 2 << 20;
 /// Beyond this, overhead keeps no other run out: runs share the rings, and quick checkpoints give way to them.
 constexpr uint64_t kMostOverheadBytes = 16 << 20;
-constexpr size_t kNodesAThread = 20000;
 /// A worker with little memory has less than `Target::spare_bytes` to spare: this share of it.
 constexpr uint64_t kSpareShare = 64;
 /// A plan of up to this many times the spare bytes keeps its windows, since they also absorb uneven speeds.

@@ -8,6 +8,7 @@
 #include "graph/validate.h"
 #include "partition/common/editor.h"
 #include "partition/common/structure.h"
+#include "partition/lower/lean_products.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -19,9 +20,7 @@ class Packer {
   explicit Packer(Graph& graph) : graph_(graph), editor_(graph) {}
 
   void run() {
-    for_each_node(graph_, [&](NodeId id) {
-      if (can_pack(graph_[id])) pack(id);
-    });
+    for_each_node(graph_, [&](NodeId id) { can_pack(graph_[id]) ? pack(id) : make_product_lean(graph_, editor_, id); });
     editor_.finish();
   }
 
@@ -117,6 +116,6 @@ class Packer {
 
 }  // namespace
 
-void pack_matrices(Graph& graph) { Packer(graph).run(); }
+void choose_kernels(Graph& graph) { Packer(graph).run(); }
 
 }  // namespace loomsplit::partition

@@ -2,17 +2,15 @@
 
 #include <map>
 
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
 namespace {
 
-/// Where every worker has a few readers, as in a stencil, relaying would add hops and save nobody a message.
-constexpr size_t kMostDirectReaders = 8;
-
 /// Nor does it where every worker has many, as with a deep halo, unless they all read the same values.
 bool is_broadcast(const RankSet& readers, const RankSet& busy) {
-  if (readers.count() <= kMostDirectReaders) return false;
+  if (readers.count() <= kMostNeighbours) return false;
   return 2 * (readers & busy).count() < readers.count() || (busy & ~readers).count() <= 1;
 }
 
@@ -20,7 +18,7 @@ bool is_broadcast(const RankSet& readers, const RankSet& busy) {
 std::vector<RankSet> find_busy_workers(const Graph& graph, const Participants& participants) {
   std::vector<RankSet> busy(graph.regions.size());
   for (const auto& [value, readers] : participants.remote_readers) {
-    if (readers.count() > kMostDirectReaders) busy[graph[value].region].set(graph[value].rank);
+    if (readers.count() > kMostNeighbours) busy[graph[value].region].set(graph[value].rank);
   }
   return busy;
 }

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "partition/common/cost.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/lower/lifetimes.h"
 #include "tape/sweeps.h"
@@ -23,9 +24,6 @@ using plan::SlotId;
 using plan::Task;
 using plan::TaskKind;
 
-/// Over all workers. The coordinator makes every worker's plan, so more could take all its memory.
-constexpr uint64_t kMostConstantBytes = uint64_t{8} << 30;
-constexpr size_t kNodesAThread = 4000;
 /// Blocks that pass over large arrays go forwards and backwards by turns. A quicker one only cuts out an edge.
 constexpr int64_t kMostBytesANanosecond = 100;
 
@@ -266,10 +264,10 @@ void copy_constants(const Graph& graph, std::vector<LoweredWorker>& workers) {
   };
   uint64_t total = 0;
   for_each_constant([&](Bytes& /*copy*/, ByteView source) { total += source.size(); });
-  require(total <= kMostConstantBytes,
+  require(total <= uint64_t{kMostHeldBytes},
           "the workers' copies of the graph's small constants would take {} MiB, and may take {}: stack them into "
           "larger arrays",
-          total >> 20, kMostConstantBytes >> 20);
+          total >> 20, uint64_t{kMostHeldBytes} >> 20);
   for_each_constant([](Bytes& copy, ByteView source) { copy = source; });
 }
 

@@ -5,11 +5,11 @@
 #include <ranges>
 #include <set>
 
+#include "partition/common/cost.h"
+
 namespace loomsplit::partition {
 namespace {
 
-/// In seconds, for each node of a plan's graph.
-constexpr double kCompilingANode = 3e-6;
 /// The narrowest and the widest plan can differ in kind from those between, so this share of the time goes on them.
 constexpr double kShareForTheEnds = 0.05;
 /// A plan that is made for several machines saves up to this share of the hops of one that isn't.
@@ -95,7 +95,7 @@ std::vector<size_t> CandidateSearch::next() const {
   const size_t chosen = quickest(candidates_);
   const Candidate& best = candidates_[chosen];
   if (!best.compiled) return {chosen};
-  const double time = best.prediction.total(), compiling = kCompilingANode * static_cast<double>(most_nodes_);
+  const double time = best.prediction.total(), compiling = 1e-9 * kCompilingANode * static_cast<double>(most_nodes_);
   std::vector<size_t> round;
   for (size_t index = 0; index < candidates_.size(); ++index) {
     const Candidate& other = candidates_[index];
@@ -121,7 +121,7 @@ void CandidateSearch::learn(size_t candidate, const Prediction& prediction, size
   }
   estimate_the_rest();
   for (Candidate& other : candidates_) {
-    if (!other.compiled) other.prediction.set_up += kCompilingANode * static_cast<double>(most_nodes_);
+    if (!other.compiled) other.prediction.set_up += 1e-9 * kCompilingANode * static_cast<double>(most_nodes_);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <numeric>
 
+#include "partition/common/cost.h"
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
 #include "partition/predict/tape_cost.h"
@@ -15,8 +16,6 @@ namespace {
 using JobId = Timetable::JobId;
 using plan::TaskKind;
 
-constexpr double kStartingATask = 60;
-constexpr double kPassingAValue = 6;
 constexpr double kPackingAValue = 20;
 /// Control rides on data, or covers several iterations at once: between machines, a whole window.
 constexpr double kPacketsALocalControlLink = 0.15;

@@ -12,8 +12,7 @@ namespace {
 using tape::Instruction;
 using tape::Location;
 
-constexpr double kStartingALoop = 3;
-constexpr double kStartingARow = 1.5;
+constexpr double kStartingAFusedRow = 1.5;
 
 class Meter {
  public:
@@ -128,7 +127,8 @@ class Meter {
       stream(instruction.store, formula.length, instruction.out);
     }
     const double count = rows == nullptr ? 1 : static_cast<double>(rows->counts[0] * rows->counts[1] * rows->counts[2]);
-    cost_.nanoseconds += kStartingALoop + count * (kStartingARow + an_element * static_cast<double>(formula.length));
+    cost_.nanoseconds +=
+        kStartingACall + count * (kStartingAFusedRow + an_element * static_cast<double>(formula.length));
   }
 
   const tape::Tape& tape_;

@@ -11,18 +11,15 @@
 #include <tuple>
 
 #include "partition/common/failures.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/reroll/batching.h"
 #include "partition/reroll/gain.h"
 #include "tape/sweeps.h"
+#include "tape/tape.h"
 
 namespace loomsplit::partition {
 namespace {
-
-/// Cuts travel once round a loop in each round.
-constexpr int kMostRounds = 4;
-/// Larger values gain nothing, and their temporaries would no longer stay in the cache.
-constexpr int64_t kMostRowBytes = 256 << 10;
 
 constexpr NodeId kNobody = UINT32_MAX, kSeveral = UINT32_MAX - 1;
 
@@ -40,7 +37,7 @@ class Matcher {
   Batches run() && {
     find_sole_readers();
     sort_into_kinds();
-    for (int round = 0; round < kMostRounds; ++round) {
+    for (int round = 0; round < int{kMostRounds}; ++round) {
       const BatchId before = batches_.size();
       for (const BatchId batch : in_program_order()) cut_by_operands(batch);
       cut_backwards();
@@ -78,7 +75,7 @@ class Matcher {
 
   bool can_batch(NodeId id) const {
     const Node& node = graph_[id];
-    if (node.type.bytes() > kMostRowBytes) return false;
+    if (node.type.bytes() > tape::kLargeArrayBytes) return false;
     if (node.op != Op::param) return has_batched_form(graph_, node) && !joins_rows(id);
     // Another worker gets a param before the step's decision, and would get a row of one only after it.
     return node.type.elements() > 0 && !participants_.remote_readers.contains(id);
@@ -254,11 +251,11 @@ class Matcher {
       const std::vector<NodeId>& values = operands.emplace_back(batches_.operands(batch, position));
       const BatchId source = batches_.row_of(values[values.size() / 2]).batch;
       const bool is_again = std::ranges::count(operands, values) > 1;
-      sources.push_back(is_again ? kNoBatch : source);
+      sources.push_back(is_again ? kNone : source);
     }
     for (size_t position = 0; position < sources.size() && !batches_.members(batch).empty(); ++position) {
       const BatchId source = sources[position];
-      if (source == kNoBatch || source == batch || std::ranges::count(sources, source) > 1) continue;
+      if (source == kNone || source == batch || std::ranges::count(sources, source) > 1) continue;
       const std::span<const NodeId> members = batches_.members(batch);
       const bool is_next = graph_[members[0]].op == Op::param && position == Batches::kNext;
       std::vector<Label> is_read(batches_.members(source).size());

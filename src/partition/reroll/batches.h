@@ -6,22 +6,22 @@
 #include <vector>
 
 #include "graph/graph.h"
+#include "partition/common/scales.h"
 
 namespace loomsplit::partition {
 
 using BatchId = uint32_t;
-constexpr BatchId kNoBatch = UINT32_MAX;
 
 /// Fewer alike nodes than this are left as they are.
 constexpr size_t kLeastRows = 4;
 
 /// Where a value is in a batch. A loop's result has its param's row, in a stack of its own.
 struct Row {
-  BatchId batch = kNoBatch;
+  BatchId batch = kNone;
   uint32_t index = 0;
   bool is_final = false;
 
-  bool is_batched() const { return batch != kNoBatch; }
+  bool is_batched() const { return batch != kNone; }
   bool shares_stack(const Row& other) const {
     return is_batched() && batch == other.batch && is_final == other.is_final;
   }

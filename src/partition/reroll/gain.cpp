@@ -2,29 +2,24 @@
 
 #include <algorithm>
 
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/reroll/batching.h"
 
 namespace loomsplit::partition {
 namespace {
 
-/// A loss travels once round a loop in each round. Whatever is left after the last is still right.
-constexpr int kMostRounds = 8;
 /// A fused loop has a step for each piece that it reads through.
 constexpr size_t kMostRuns = 5;
 /// Rows that are stacked once, before a loop, then exist twice.
 constexpr int64_t kMostCopiedBytes = 1 << 20;
-/// An operation that isn't fused stores all its rows, where one row at a time would have stayed in the cache.
-constexpr int64_t kMostUnfusedRowBytes = 16 << 10;
-/// Rows this small are as cheaply copied as named.
-constexpr int64_t kTinyBytes = 64;
 
 class Judge {
  public:
   Judge(const Graph& graph, Batches& batches) : graph_(graph), batches_(batches) {}
 
   void run() {
-    for (int round = 0; round < kMostRounds; ++round) {
+    for (int round = 0; round < 2 * int{kMostRounds}; ++round) {
       find_single_reads();
       bool dropped = false;
       for (BatchId batch = 0; batch < batches_.size(); ++batch) {
@@ -63,12 +58,12 @@ class Judge {
     if (first.type.bytes() > kTinyBytes && 2 * single > members.size()) return false;
     if (first.op == Op::param) return can_carry(batch);
     const bool is_fused = reads_through_views(first.op) || first.op == Op::reshape;
-    if (!is_fused && first.type.bytes() > kMostUnfusedRowBytes) return false;
+    if (!is_fused && first.type.bytes() > kMediumBytes) return false;
     for (size_t position = 0; position < first.operands.size(); ++position) {
       const std::vector<NodeId> values = batches_.operands(batch, position);
       const std::vector<BatchRun> runs = batches_.runs_of(values);
       const Node& operand = graph_[values[0]];
-      if (!is_fused && operand.region == first.region && operand.type.bytes() > kMostUnfusedRowBytes) return false;
+      if (!is_fused && operand.region == first.region && operand.type.bytes() > kMediumBytes) return false;
       if (first.op == Op::pad && position == 1 && !(runs.size() == 1 && runs[0].repeats)) return false;
       const bool is_copied_once = region_for_stacking(graph_, values, first.region) != first.region;
       if (!are_few(runs, values.size()) && !(is_copied_once && is_small(values))) return false;

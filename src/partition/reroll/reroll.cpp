@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "partition/common/editor.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/reroll/alike.h"
 #include "partition/reroll/batching.h"
@@ -74,12 +75,12 @@ class Rewriter {
       }
       const BatchId batch = batches_.row_of(id).batch;
       const size_t waiting = pending.size();
-      for (const NodeId member : batch == kNoBatch ? std::span(&id, 1) : batches_.members(batch)) {
+      for (const NodeId member : batch == kNone ? std::span(&id, 1) : batches_.members(batch)) {
         std::ranges::copy_if(graph_[member].operands, back_inserter(pending), [&](NodeId x) { return !done_[x]; });
       }
       if (pending.size() == waiting) {
-        batch == kNoBatch ? rewrite_single(id) : rewrite_batch(batch);
-      } else if (batch != kNoBatch) {
+        batch == kNone ? rewrite_single(id) : rewrite_batch(batch);
+      } else if (batch != kNone) {
         ensure(!has_waited_[batch], "the batch of %{} waits for itself", id);
         has_waited_[batch] = true;
       }

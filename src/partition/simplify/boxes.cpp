@@ -6,6 +6,7 @@
 #include "graph/attributes.h"
 #include "graph/factors.h"
 #include "graph/limits.h"
+#include "graph/scatter_form.h"
 #include "graph/window.h"
 #include "partition/common/failures.h"
 #include "partition/simplify/lattice.h"
@@ -86,12 +87,6 @@ std::optional<Walk> walk_of(const Lattice& places, const Shape& shape) {
     if (low < 0 || high + (walk.offsets[axis] ? walk.offsets[axis]->most : 0) >= shape[axis]) return std::nullopt;
   }
   return walk;
-}
-
-Op elementwise_of(Op scatter, DType dtype) {
-  if (scatter == Op::scatter_add) return dtype == DType::boolean ? Op::bit_or : Op::add;
-  if (scatter == Op::scatter_mul) return dtype == DType::boolean ? Op::bit_and : Op::mul;
-  return scatter == Op::scatter_min ? Op::minimum : Op::maximum;
 }
 
 class Rewriter {

@@ -11,6 +11,7 @@
 #include "partition/common/structure.h"
 #include "partition/simplify/boxes.h"
 #include "partition/simplify/constants.h"
+#include "partition/simplify/invariants.h"
 #include "partition/simplify/movement.h"
 
 namespace loomsplit::partition {
@@ -37,6 +38,7 @@ class Canonicalizer {
         operations_(graph.nodes.size(), SameOperation{&graph}, SameOperation{&graph}) {}
 
   void run() {
+    drop_unchanging_state(graph_, editor_);
     for_each_node(graph_, [&](NodeId id) {
       if (is_embedded(graph_[id])) {
         constants_.try_emplace({graph_[id].type, Bytes(constant_bytes(graph_, graph_[id]))}, id);

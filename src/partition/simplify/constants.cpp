@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/float_environment.h"
 #include "kernels/kernel.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -25,7 +26,7 @@ std::optional<Bytes> evaluate(const Graph& graph, NodeId operation) {
   const auto is_known = [&](NodeId id) {
     return graph[id].op == Op::constant && graph[id].type.bytes() <= kMostOperandBytes;
   };
-  if (node.op == Op::check || node.type.bytes() > kMostEmbeddedBytes || !std::ranges::all_of(node.operands, is_known)) {
+  if (node.op == Op::check || node.type.bytes() > kTinyBytes || !std::ranges::all_of(node.operands, is_known)) {
     return std::nullopt;
   }
   std::vector<std::vector<Line>> copies;

@@ -78,8 +78,7 @@ void hoist_within(Graph& graph, RegionId region, const Target& target) {
 
 }  // namespace
 
-void drop_unchanging_state(Graph& graph) {
-  Editor editor(graph);
+void drop_unchanging_state(Graph& graph, Editor& editor) {
   std::vector<Survivor> survivors;  // Of the loop whose results are being visited.
   for_each_node(graph, [&](NodeId id) {
     Node& node = graph[id];
@@ -92,7 +91,6 @@ void drop_unchanging_state(Graph& graph) {
       editor.replace(id, survivor.initial);
     }
   });
-  editor.finish();
 }
 
 void hoist_invariants(Graph& graph, const Target& target) { hoist_within(graph, kRootRegion, target); }

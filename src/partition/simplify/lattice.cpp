@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "graph/limits.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -15,8 +16,6 @@ using Digit = Lattice::Digit;
 using Digits = Lattice::Digits;
 using Found = std::optional<Lattice>;
 
-/// Bounds the time that one question takes.
-constexpr size_t kMostNodes = 96;
 /// And its memory, since a large constant otherwise stays in the store.
 constexpr int64_t kMostScanned = 1 << 22;
 
@@ -114,11 +113,7 @@ Lattice filled(int64_t value, int64_t count) {
 /// Whether a comparison holds for all elements or for none, by their difference.
 std::optional<bool> verdict(Op op, const Lattice& difference) {
   const int64_t least = difference.least(), greatest = difference.greatest();
-  const auto holds = [op](int64_t x) {
-    return x < 0   ? op == Op::less || op == Op::less_equal || op == Op::not_equal
-           : x > 0 ? op == Op::greater || op == Op::greater_equal || op == Op::not_equal
-                   : op == Op::less_equal || op == Op::greater_equal || op == Op::equal;
-  };
+  const auto holds = [op](int64_t gap) { return holds_at(op, gap); };
   const bool agree = holds(least) == holds(greatest) && holds(least) == holds(std::clamp<int64_t>(0, least, greatest));
   return agree ? std::optional(holds(least)) : std::nullopt;
 }
@@ -129,7 +124,7 @@ class Finder {
 
   Found of(NodeId value) {
     const Type& type = graph_[value].type;
-    if (is_float(type.dtype) || type.elements() == 0 || found_.size() >= kMostNodes) return std::nullopt;
+    if (is_float(type.dtype) || type.elements() == 0 || found_.size() >= kMostTraced) return std::nullopt;
     if (const auto [known, is_new] = found_.try_emplace(value); !is_new) return known->second;
     Found found = derive(value);
     // Anything larger may have wrapped, and is no index.

@@ -81,7 +81,7 @@ void narrow(Graph& graph, Editor& editor, NodeId array, const std::vector<NodeId
 
 }  // namespace
 
-void name_ranges(Graph& graph) {
+void name_input_ranges(Graph& graph) {
   Editor editor(graph);
   for_each_node(graph, [&](NodeId id) {
     const Op op = graph[id].op;

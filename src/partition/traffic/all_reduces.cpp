@@ -8,14 +8,6 @@
 
 namespace loomsplit::partition {
 
-void name_all_reduces(Graph& graph) {
-  for_each_node(graph, [&](NodeId id) {
-    Node& node = graph[id];
-    if (node.op != Op::add_n || holders_of_terms(graph, node).count() == 1) return;
-    node.attrs = all_reduce_attrs(std::exchange(node.op, Op::all_reduce));
-  });
-}
-
 void route_all_reduces(Graph& graph, const Target& target) {
   std::vector<NodeId> sums;
   for_each_node(graph, [&](NodeId id) {

@@ -5,9 +5,6 @@
 
 namespace loomsplit::partition {
 
-/// Makes an `all_reduce` of each `add_n` whose terms lie on other workers. Divided reductions are such already.
-void name_all_reduces(Graph& graph);
-
 /// Gives each `all_reduce` a route, and the workers along it their additions. Where the route has several hubs, each
 /// also works out the small values that follow from the total. The order of additions stays.
 void route_all_reduces(Graph& graph, const Target& target);

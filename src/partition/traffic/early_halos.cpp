@@ -7,16 +7,12 @@
 #include "partition/common/copier.h"
 #include "partition/common/cost.h"
 #include "partition/common/hardware.h"
+#include "partition/common/scales.h"
 #include "partition/common/stages.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
 namespace {
-
-/// The pass takes at least this many times as long as the halo's share of it.
-constexpr double kLeastRatio = 3;
-/// Of the operations behind a halo for another machine, and for a worker of the same.
-constexpr size_t kMostOperations = 512, kMostOperationsNearby = 8;
 
 class Hastener {
  public:
@@ -107,7 +103,7 @@ class Hastener {
              (far_hops_[id] == far_hops_[value] || !gives_halo_[id]);
     };
     std::optional<Derivation> derivation =
-        Derivation::of(graph_, value, edge.box, is_repeated, is_near ? kMostOperationsNearby : kMostOperations);
+        Derivation::of(graph_, value, edge.box, is_repeated, is_near ? kShortChain : kMostTraced);
     if (!derivation) return std::nullopt;
     double pass = 0, share = 0;
     for (const auto& [id, box] : derivation->boxes) {
@@ -121,7 +117,7 @@ class Hastener {
                                         .passage(whole.rank, edge.reader,
                                                  static_cast<double>(Type{whole.type.dtype, edge.box.size}.bytes()))
                                         .flight();
-    return pass > 0 && kLeastRatio * share <= std::min(pass, flight) ? derivation : std::nullopt;
+    return pass > 0 && share <= 2 * kEarlyShare * std::min(pass, flight) ? derivation : std::nullopt;
   }
 
   bool is_far(Rank one, Rank other) const { return target_.machines[one] != target_.machines[other]; }

@@ -5,16 +5,13 @@
 
 #include "partition/common/cost.h"
 #include "partition/common/failures.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
 namespace {
 
-/// A butterfly moves more bytes than a tree does, and every hub keeps a copy.
-constexpr int64_t kMostCopiedBytes = 16 << 10;
 constexpr double kMostCopiedNanoseconds = 2000;
-/// Of an operand that follows from no all-reduce, and so is sent to every hub.
-constexpr int64_t kMostSentBytes = 64;
 constexpr size_t kMostFollowers = 4096;
 
 }  // namespace
@@ -40,7 +37,7 @@ void Followers::consider(NodeId id, const std::vector<Stage>& stages) {
   const bool is_candidate = has_kernel(node.op) || node.op == Op::param;
   if (!is_candidate || (followers_.empty() && node.op != Op::all_reduce)) return;
   const plan::FrameId frame = frame_of_region(graph_, node.region);
-  if (frame == plan::kRootFrame || node.type.bytes() > kMostCopiedBytes) return;
+  if (frame == plan::kRootFrame || node.type.bytes() > kMediumBytes) return;
   if (node.op == Op::all_reduce) {
     followers_.try_emplace(id, Follower{id});
     return;
@@ -51,8 +48,8 @@ void Followers::consider(NodeId id, const std::vector<Stage>& stages) {
   };
   const auto can_be_had = [&](NodeId value) {
     if (follows(value)) return true;
-    if (!is_inside(value)) return graph_[value].type.bytes() <= kMostCopiedBytes;
-    return graph_[value].type.bytes() <= kMostSentBytes && stages[value].hops < stages[id].hops;
+    if (!is_inside(value)) return graph_[value].type.bytes() <= kMediumBytes;
+    return graph_[value].type.bytes() <= kTinyBytes && stages[value].hops < stages[id].hops;
   };
   const Operands operands = node.op == Op::param ? Operands{sources_of(graph_, id).front()} : node.operands;
   const auto* const leading = std::ranges::find_if(operands, follows);

@@ -5,13 +5,11 @@
 #include <ranges>
 #include <span>
 
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
 namespace {
-
-/// Up to this size, passing a partial sum on costs less than a packet of its own would.
-constexpr int64_t kMostRelayedBytes = 1024;
 
 /// A term from further out comes once for many executions, so its home has no part in the sum.
 Rank holder_of(const Graph& graph, const Node& sum, NodeId term) {
@@ -105,7 +103,7 @@ class Adder {
     auto first = parts.begin();
     for (Partial& whole : merged) {
       const auto last = std::ranges::find(first, parts.end(), whole.end, &Partial::end) + 1;
-      const bool is_relayed = whole.holder != rank && sum_.type.bytes() <= kMostRelayedBytes;
+      const bool is_relayed = whole.holder != rank && sum_.type.bytes() <= kSmallBytes;
       if (last - first > 1 || is_relayed) whole = {whole.begin, whole.end, add({first, last}, rank), rank};
       first = last;
     }

@@ -9,6 +9,7 @@
 #include "partition/common/editor.h"
 #include "partition/common/hardware.h"
 #include "partition/common/relay.h"
+#include "partition/common/scales.h"
 #include "partition/common/stages.h"
 #include "partition/common/structure.h"
 
@@ -17,8 +18,6 @@ namespace {
 
 /// A relay waits for all that it passes on, and then for its own core. A slight saving isn't worth that.
 constexpr size_t kLeastReduction = 2;
-/// A larger value takes far longer than its packet does.
-constexpr int64_t kMostRelayedBytes = 16 << 10;
 
 struct Read {
   NodeId value = 0;
@@ -134,7 +133,7 @@ Ways choose_ways(const Graph& graph, const Target& target) {
     const Node& node = graph[id];
     const auto readers = participants.remote_readers.find(id);
     if (readers == participants.remote_readers.end() || frame_of_region(graph, node.region) == plan::kRootFrame) return;
-    if (node.type.bytes() > kMostRelayedBytes) return;
+    if (node.type.bytes() > kMediumBytes) return;
     for (const Rank reader : ranks_in(readers->second)) {
       if (target.machines[reader] != target.machines[node.rank])
         exchanges[{node.region, stages[id]}].push_back({id, reader});

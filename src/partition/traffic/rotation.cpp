@@ -17,13 +17,11 @@ namespace {
 
 using Nodes = absl::flat_hash_set<NodeId>;
 
-constexpr int64_t kMostScalarElements = 8;
 constexpr double kSlightWaste = 100'000;
 
 /// An addition of partial sums, or arithmetic on their total: a link of a chain of messages, and no work to speak of.
 bool is_slight(const Node& node) {
-  return node.type.elements() <= kMostScalarElements || node.op == Op::add_n || node.op == Op::merge_sums ||
-         node.op == Op::all_reduce;
+  return is_tiny(node) || node.op == Op::add_n || node.op == Op::merge_sums || node.op == Op::all_reduce;
 }
 
 class Rotator {

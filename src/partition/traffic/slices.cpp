@@ -5,6 +5,7 @@
 #include "partition/common/editor.h"
 #include "partition/common/sent_boxes.h"
 #include "partition/common/structure.h"
+#include "partition/traffic/partial_sums.h"
 
 namespace loomsplit::partition {
 
@@ -80,9 +81,14 @@ void join_overlapping(Graph& graph) {
 
 }  // namespace
 
-void slice_at_producers(Graph& graph) {
+void shape_crossings(Graph& graph) {
   move_to_producers(graph);
   join_overlapping(graph);
+  for_each_node(graph, [&](NodeId id) {
+    Node& node = graph[id];
+    if (node.op != Op::add_n || holders_of_terms(graph, node).count() == 1) return;
+    node.attrs = all_reduce_attrs(std::exchange(node.op, Op::all_reduce));
+  });
 }
 
 }  // namespace loomsplit::partition

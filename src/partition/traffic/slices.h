@@ -4,7 +4,8 @@
 
 namespace loomsplit::partition {
 
-/// Cuts a value where it is made, if a worker reads only part of it.
-void slice_at_producers(Graph& graph);
+/// Gives what crosses between workers its form. A value is cut where it is made, if a worker reads only part of it;
+/// overlapping parts travel as one; and an `add_n` whose terms lie on other workers becomes an `all_reduce`.
+void shape_crossings(Graph& graph);
 
 }  // namespace loomsplit::partition

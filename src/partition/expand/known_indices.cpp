@@ -1,6 +1,7 @@
 #include "partition/expand/known_indices.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "graph/scatter_form.h"
 #include "partition/common/scales.h"
@@ -9,6 +10,7 @@
 #include "partition/expand/forest.h"
 #include "partition/expand/neutral.h"
 #include "partition/expand/term_recipe.h"
+#include "partition/layout/cuts.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -94,9 +96,12 @@ class Exchange : IndexedCell {
   /// Where each reader has the sources of the entries that name its rows.
   Naming by_sources(const Indices& sources, bool is_indptr) const {
     return [&sources, is_indptr, this](Cuts readers, const Cuts& owners) {
-      readers.front() = 0, readers.back() = pattern_.rows();
+      const bool starts_late = readers.front() > 0, ends_early = readers.back() < pattern_.rows();
+      if (starts_late) readers.insert(readers.begin(), 0);
+      if (ends_early) readers.push_back(pattern_.rows());
       for (int64_t& cut : readers) cut *= pattern_.size / pattern_.rows();
-      return lists_.sources_named(*pattern_.indices, readers, sources, is_indptr, owners);
+      const std::vector<Reaches>& named = lists_.sources_named(*pattern_.indices, readers, sources, is_indptr, owners);
+      return std::vector(named.begin() + (starts_late ? 1 : 0), named.end() - (ends_early ? 1 : 0));
     };
   }
 
@@ -124,6 +129,32 @@ class Exchange : IndexedCell {
 
   // Matrices.
 
+  /// Long rows that read from everywhere would bring it all to one machine. So all the workers share each run of them.
+  void share_long_rows(const Naming& naming, int64_t columns) {
+    if (lists_.target().machine_count() == 1) return;
+    const auto entries_before = [&](int64_t row) { return pattern_.entries_of({0, row}).size(); };
+    const auto is_long = [&](const Party& party) {
+      return 4 * pattern_.entries_of(party.run).size() * pattern_.rows() > 5 * pattern_.entries() * party.run.size();
+    };
+    std::vector<Party> shared;
+    for (auto first = parties_.begin(); first != parties_.end();) {
+      const auto end = is_long(*first) ? std::find_if_not(first, parties_.end(), is_long) : first + 1;
+      const Run rows{first->run.begin, (end - 1)->run.end};
+      if (is_long(*first) && naming({rows.begin, rows.end}, {0, columns})[0][0].count > kLeastSaving * rows.size()) {
+        Owners sharers{even_cuts(pattern_.entries_of(rows).size(), peers_.size()), peers_.first, peers_.stride};
+        const auto all = std::views::iota(rows.begin, rows.end);
+        for (int64_t& cut : sharers.cuts)
+          cut = *std::ranges::lower_bound(all, entries_before(rows.begin) + cut, {}, entries_before);
+        sharers.cuts.back() = rows.end;
+        std::ranges::copy(parties_of(sharers), std::back_inserter(shared));
+      } else {
+        shared.insert(shared.end(), first, end);
+      }
+      first = end;
+    }
+    parties_ = std::move(shared);
+  }
+
   NodeId entries_of(const Party& party, size_t operand) {
     return fetch(operand, box_of(pattern_.entries_of(party.run)), party.rank);
   }
@@ -136,6 +167,7 @@ class Exchange : IndexedCell {
   }
 
   void product() {
+    share_long_rows(by_rows(), graph_[node_.operands[3]].type.shape[0]);
     for (Party& party : parties_) party.indices = entries_of(party, 1);
     read(parties_, node_.operands[3], 0, boxes_[3], by_rows());
     for (Party& party : parties_)
@@ -153,14 +185,20 @@ class Exchange : IndexedCell {
 
   // Entries that go to their places' owners.
 
+  Cuts cuts_of_places() const {
+    Cuts cuts{0};
+    for (const Party& owner : parties_) cuts.push_back(owner.run.end * (pattern_.size / pattern_.rows()));
+    return cuts;
+  }
+
   /// In the order of the entries. `senders` cut the outermost axis of the indices.
   Deliveries deliveries_for(const Party& owner, const Owners& senders) const {
-    const Cuts places = owners_of_places().cuts;
+    const Cuts places = cuts_of_places();
     const int64_t width = pattern_.width;
     Deliveries all;
     for (size_t sender = 0; sender < senders.size(); ++sender) {
       const Run whole{senders.cuts[sender] * width, senders.cuts[sender + 1] * width};
-      const auto [span, count] = pattern_.indices->entries_naming(whole, places)[peers_.part_with(owner.run.begin)];
+      const auto [span, count] = pattern_.indices->entries_naming(whole, places)[&owner - parties_.data()];
       if (count == 0) continue;
       const bool is_own = senders[sender] == owner.rank && lists_.is_dense(count, whole.size(), owner.rank, owner.rank);
       const Run run = is_own ? whole : Run{span.begin / width * width, (span.end + width - 1) / width * width};
@@ -204,8 +242,8 @@ class Exchange : IndexedCell {
       int64_t foreign = 0;
       for (size_t sender = 0; sender < senders.size(); ++sender) {
         const Run whole{senders.cuts[sender] * pattern_.width, senders.cuts[sender + 1] * pattern_.width};
-        const Reaches& named = pattern_.indices->entries_naming(whole, owners_of_places().cuts);
-        if (senders[sender] != owner.rank) foreign += named[peers_.part_with(owner.run.begin)].count;
+        const Reaches& named = pattern_.indices->entries_naming(whole, cuts_of_places());
+        if (senders[sender] != owner.rank) foreign += named[&owner - parties_.data()].count;
       }
       crossing += foreign, most = std::max(most, foreign);
     }
@@ -353,6 +391,8 @@ class Exchange : IndexedCell {
   /// The edges go to their targets' owner, who sorts them into a matrix. Then only rows of `x` travel.
   void product_of_edges() {
     const bool is_transposed = pattern_.starts != nullptr;
+    const Naming naming = by_sources(is_transposed ? *pattern_.starts : *pattern_.sources, is_transposed);
+    share_long_rows(naming, graph_[node_.operands[3]].type.shape[0]);
     Owners senders = owners_of(2, 0);
     for (int64_t& cut : senders.cuts) {
       if (is_transposed)
@@ -386,8 +426,7 @@ class Exchange : IndexedCell {
                           in_order(brought(owner, deliveries, node_.operands[2]))});
     }
     if (readers.empty()) return;
-    read(readers, node_.operands[3], 0, boxes_[3],
-         by_sources(is_transposed ? *pattern_.starts : *pattern_.sources, is_transposed));
+    read(readers, node_.operands[3], 0, boxes_[3], naming);
     for (size_t index = 0; const auto& [owner, starts, weights] : matrices) {
       const Party& reader = readers[index++];
       owner->value = add(Op::spmv, {starts, reader.indices, weights, reader.value}, {}, reader.rank);

@@ -256,6 +256,7 @@ Sites::Sites(const Graph& graph, Patterns& patterns, int64_t most_laps) {
   add_sites_and_edges(graph, patterns, most_laps, *this);
   Joiner joiner(*this);
   std::vector<std::optional<DimensionId>> dimension_of(joiner.size());
+  std::vector<double> most_entries(joiner.size());
   for (SiteId id = 0; id < sites.size(); ++id) {
     Site& site = sites[id];
     const Node& node = graph[site.node];
@@ -266,9 +267,9 @@ Sites::Sites(const Graph& graph, Patterns& patterns, int64_t most_laps) {
       if (!site.factors[factor].divisible) continue;
       Dimension& dimension = dimensions[*number];
       dimension.members.push_back({id, factor});
-      if (site.pattern != nullptr && site.pattern->weighs_rows() && factor == 0 &&
-          (dimension.pattern == nullptr || dimension.pattern->entries() < site.pattern->entries())) {
-        dimension.pattern = site.pattern;
+      if (site.pattern != nullptr && site.pattern->weighs_rows() && factor == 0) {
+        const double entries = static_cast<double>(site.pattern->entries()) * site.repeats;
+        if (entries > most_entries[*number]) most_entries[*number] = entries, dimension.pattern = site.pattern;
       }
       dimension.hinted |= node.op == Op::shard && std::ranges::count(hinted_axes(node), factor) > 0;
     }

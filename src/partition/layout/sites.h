@@ -69,7 +69,7 @@ struct Dimension {
   /// each worker has the same part of every array.
   std::vector<double> laps;
   bool hinted = false;
-  const Pattern* pattern = nullptr;  ///< The one with the most entries, of those whose rows it runs over.
+  const Pattern* pattern = nullptr;  ///< The one with the most entries in all, of those whose rows it runs over.
 };
 
 /// How many of the shorter length make the longer, if that is nearly a whole number of laps. Otherwise 1.

@@ -130,9 +130,9 @@ std::string in_words(const std::vector<std::pair<std::string, int64_t>>& place) 
 
 std::string describe(const Graph& graph, const Path& path) { return in_words(named(graph, path)); }
 
-/// What the user wrote, where the operation is another form of that.
-static Op as_written(const Node& node) {
+Op as_written(const Node& node) {
   if (node.op == Op::ravel_index) return checked_by(node, node.operands.size());
+  if (node.op == Op::pick) return Op::take;
   if (node.op == Op::tally || node.op == Op::partial_tally)
     return tally_of(node).from_end ? Op::scatter_add : Op::segment_sum;
   return is_packed(node.op) || node.op == Op::spmv_transposed ? Op::spmv : node.op;

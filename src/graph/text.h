@@ -38,4 +38,7 @@ std::string describe_failure(const Graph& graph, NodeId node, const Path& path, 
 std::string describe_failure(const FailureLabel& label, const std::vector<std::string>& strings,
                              const std::vector<std::pair<std::string, int64_t>>& place, std::string_view cause);
 
+/// What the user wrote, where the operation is another form of that.
+Op as_written(const Node& node);
+
 }  // namespace loomsplit

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from .. import _namespace as ls
-from .._array import Array, Operand
+from .._array import Array, Operand, apply
 from .._foreign.arithmetic import Combine, flat_index, positions
 from .._foreign.program import Rule
 
@@ -39,6 +39,7 @@ class _Windows(NamedTuple):
     sizes: Sequence[int]
     starts: dict[int, Operand]  # clamped, by axis; 0 on the other axes
     inside: "Array | None"  # which needed no clamping; None if that is all, or doesn't matter
+    batched: bool  # whether each has a row of its own, as under `vmap`
 
     @staticmethod
     def of(
@@ -53,7 +54,7 @@ class _Windows(NamedTuple):
                 inside = same if inside is None else inside & same
         for axis, batch_axis in batching.items():
             starts[axis] = ls.broadcast_to(positions(batch, batch_axis), batch)
-        return _Windows(batch, sizes, starts, inside)
+        return _Windows(batch, sizes, starts, inside, 0 in batching)
 
     def corner(self) -> list[Operand]:
         return [self.starts.get(axis, 0) for axis in range(len(self.sizes))]
@@ -66,11 +67,23 @@ class _Windows(NamedTuple):
     def places(self, x: Array, span: range) -> Array:
         """Indices into the flattened `span`, of the shape batch + window."""
         shape, window = [x.shape[axis] for axis in span], [self.sizes[axis] for axis in span]
+        if self.batched and len(span) > 1:
+            return self._places_by_axis(shape, window)
         corner = ls.broadcast_to(flat_index([self.starts.get(axis, 0) for axis in span], shape), self.batch)
         if math.prod(window) == 1:
             return corner
         offsets = flat_index([positions(window, i) for i in range(len(window))], shape)
         return corner.reshape([*self.batch, *[1] * len(window)]) + offsets
+
+    def _places_by_axis(self, shape: Sequence[int], window: Sequence[int]) -> Array:
+        """In this form the compiler sees that each stays in its row."""
+        spread = window if math.prod(window) > 1 else []
+        indices = []
+        for axis, size in enumerate(window):
+            index = ls.broadcast_to(self.starts.get(axis, 0), self.batch).reshape([*self.batch, *[1] * len(spread)])
+            index = index + positions(window, axis) if size > 1 else index
+            indices.append(ls.broadcast_to(index, [*self.batch, *spread]))
+        return apply("ravel_index", indices, shape)
 
     def keep_inside(self, blocks: Array, otherwise: Any, before: int = 0) -> Array:
         """`before` axes of the blocks precede the batch."""

@@ -105,6 +105,9 @@ double first_time_compared(Op op, const Line& gap, bool wanted) {
   return HUGE_VAL;
 }
 
+/// An exchange seldom needs more than its first.
+constexpr double kFurtherRounds = 0.01;
+
 class Estimator {
  public:
   Estimator(const Graph& graph, const Loop& loop)
@@ -113,6 +116,7 @@ class Estimator {
         guess_(loop_depth(graph, graph[loop.node].region) == 0 ? kOutermostTrips : kNestedTrips) {}
 
   double trips() && {
+    if (loop_.is_rounds) return line_of(graph_[loop_.node].operands[0]).start == 0 ? 1 : kFurtherRounds;
     const double trips = first_time(predicate_of(graph_, loop_), false);
     return trips == HUGE_VAL ? guess_ : std::clamp(trips, 1.0, kMostTrips);
   }
@@ -203,9 +207,7 @@ std::optional<int64_t> exact_trips(const Graph& graph, const Loop& loop, int64_t
   return Evaluator(graph, loop).first_time(predicate_of(graph, loop), false, most);
 }
 
-double expected_trips(const Graph& graph, const Loop& loop) {
-  return loop.is_rounds ? 1 : Estimator(graph, loop).trips();
-}
+double expected_trips(const Graph& graph, const Loop& loop) { return Estimator(graph, loop).trips(); }
 
 Repeats::Repeats(const Graph& graph) : graph_(graph), times_(graph.regions.size()) {
   times_[kRootRegion] = 1;

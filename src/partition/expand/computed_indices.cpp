@@ -6,6 +6,7 @@
 #include "graph/parcels.h"
 #include "graph/scatter_form.h"
 #include "partition/expand/neutral.h"
+#include "partition/layout/cuts.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -22,9 +23,11 @@ class Exchange : protected IndexedCell {
       : IndexedCell(cell), lists_(lists), emitter_(pieces_.emitter()), target_(lists.target()) {}
 
  protected:
-  /// A worker's rows or terms in one round: enough for indices that are spread evenly.
+  /// A worker's rows or terms in one round: enough for indices that are spread evenly, and to outlast its hops.
   int64_t round_for(int64_t share, int64_t row_bytes) const {
-    return std::max(share + share / 4, exchanged_bytes(target_) / row_bytes);
+    const auto least =
+        static_cast<int64_t>(target_.machine_count() > 1 ? target_.spare_bytes : exchanged_bytes(target_));
+    return std::max(share + share / 4, least / row_bytes);
   }
 
   /// Every check comes before any exchange, and in the order of the indices.
@@ -38,22 +41,19 @@ class Exchange : protected IndexedCell {
     }
   }
 
-  /// Replaces each party's value by `next(party, count_at)`, for counts that rise by `step` until they reach `end`.
-  /// There is no loop if there is no end.
-  void in_rounds(std::vector<Party>& parties, const std::vector<Party>& others, std::optional<NodeId> end, int64_t step,
+  /// A loop in which `next(count_at)` replaces each party's value, for counts from `first` by `step` up to `end`.
+  void in_rounds(std::vector<Party>& parties, const std::vector<Party>& others, int64_t first, int64_t step, NodeId end,
                  auto next) {
-    const NodeId zero = emitter_.integer(0);
-    if (!end) return next([&](Rank) { return zero; });
-    std::map<Rank, size_t> counters{{graph_[*end].rank, 0}};
+    std::map<Rank, size_t> counters{{graph_[end].rank, 0}};
     for (const auto& some : {parties, others}) {
       for (const Party& party : some) counters.emplace(party.rank, counters.size());
     }
     std::vector<Emitter::Carried> state(counters.size());
-    for (const auto& [rank, position] : counters) state[position] = {zero, rank};
+    for (const auto& [rank, position] : counters) state[position] = {emitter_.integer(first), rank};
     for (const Party& party : parties) state.push_back({party.value, party.rank});
 
     const std::vector<NodeId> params = emitter_.open_rounds(state, node_.op);
-    emitter_.open_body(emitter_.add(Op::less, {params[0], *end}, {}, state[0].rank));
+    emitter_.open_body(emitter_.add(Op::less, {params[0], end}, {}, state[0].rank));
     for (size_t position = counters.size(); Party & party : parties) party.value = params[position++];
     next([&](Rank rank) { return params[counters.at(rank)]; });
     std::vector<NodeId> results;
@@ -81,18 +81,24 @@ class Lookups : Exchange {
       marks_.push_back(lists_.add(Op::mark_rows, {reader.indices}, {pattern_.size, 0, pattern_.size}, reader.rank));
     make_requests();
 
-    const int64_t named = std::min(longest_of(readers_) * pattern_.width, pattern_.size);
+    // Readers that name more than a share of the table take more rounds rather than hold it twice.
+    const int64_t named = std::min(longest_of(readers_) * pattern_.width, longest_of(owners_));
     const int64_t step = rounded_up(round_for(named, row_bytes_), std::ssize(owners_));
+    // Between machines it pays to give the first round parcels of its own, since it needs no decision.
+    const int64_t ahead = target_.machine_count() > 1 ? step : 0;
+    std::vector<Request> at_once, repeated;
+    for (Request request : requests_) {
+      const bool is_whole = request.most <= step + ahead || (ahead > 0 && is_from_a_neighbour(request));
+      if (!is_whole) request.most = step, repeated.push_back(request);
+      if (is_whole || ahead > 0) at_once.push_back(request);
+    }
+    const std::vector<Operands> first = answer(at_once, [&](Rank) { return emitter_.integer(0); });
     for (size_t reader = 0; reader < readers_.size(); ++reader) start_table(reader);
-    in_rounds(readers_, owners_, most_requested(step), step, [&](auto count_at) {
-      std::vector<Operands> answers(readers_.size());
-      for (const Request& request : requests_) {
-        const Party& owner = owners_[request.owner];
-        const NodeId parcel = pack(owner, request.bits, count_at(owner.rank), std::min(step, request.most));
-        for (const size_t reader : request.readers) answers[reader].push_back(parcel);
-      }
-      for (size_t reader = 0; reader < readers_.size(); ++reader) unpack(reader, answers[reader]);
-    });
+    if (!repeated.empty()) {
+      in_rounds(readers_, owners_, ahead, step, most_requested(repeated),
+                [&](auto count_at) { unpack(answer(repeated, count_at)); });
+    }
+    unpack(first);
 
     for (size_t index = 0; Party & reader : readers_) {
       const NodeId here = lists_.add(Op::renumber, {reader.indices, marks_[index++]}, {pattern_.size, 0}, reader.rank);
@@ -106,7 +112,7 @@ class Lookups : Exchange {
     size_t owner = 0;
     std::vector<size_t> readers;
     NodeId bits = 0;
-    int64_t most = 0;  ///< Rows.
+    int64_t most = 0;  ///< Rows in a parcel.
   };
 
   static Run words_of(Run rows) { return {rows.begin / 64, rounded_up(rows.end, 64)}; }
@@ -157,11 +163,28 @@ class Lookups : Exchange {
     }
   }
 
-  /// Nothing if one round is sure to do.
-  std::optional<NodeId> most_requested(int64_t step) {
-    if (std::ranges::all_of(requests_, [&](const Request& request) { return request.most <= step; })) return {};
+  /// Indices often stay near their own places, and then name much of the next owner's rows and none of others'.
+  bool is_from_a_neighbour(const Request& request) const {
+    const size_t owners = owners_.size();
+    return std::ranges::any_of(request.readers, [&](size_t reader) {
+      return (reader * owners / readers_.size() + owners + 1 - request.owner) % owners <= 2;
+    });
+  }
+
+  /// For each reader, the parcels of one round.
+  std::vector<Operands> answer(const std::vector<Request>& requests, auto count_at) {
+    std::vector<Operands> answers(readers_.size());
+    for (const Request& request : requests) {
+      const Party& owner = owners_[request.owner];
+      const NodeId parcel = pack(owner, request.bits, count_at(owner.rank), request.most);
+      for (const size_t reader : request.readers) answers[reader].push_back(parcel);
+    }
+    return answers;
+  }
+
+  NodeId most_requested(const std::vector<Request>& requests) {
     std::map<size_t, Operands> by_owner;
-    for (const Request& request : requests_) by_owner[request.owner].push_back(request.bits);
+    for (const Request& request : requests) by_owner[request.owner].push_back(request.bits);
     Operands counts;
     for (const auto& [owner, bits] : by_owner)
       counts.push_back(lists_.add(Op::count_marks, bits, {}, owners_[owner].rank));
@@ -178,6 +201,12 @@ class Lookups : Exchange {
     Party& reader = readers_[index];
     parcels.insert(parcels.begin(), {reader.value, marks_[index]});
     reader.value = emitter_.add(Op::unpack_rows, std::move(parcels), node_.attrs, reader.rank);
+  }
+
+  void unpack(const std::vector<Operands>& answers) {
+    for (size_t reader = 0; reader < readers_.size(); ++reader) {
+      if (!answers[reader].empty()) unpack(reader, answers[reader]);
+    }
   }
 
   /// With the rows that the reader has itself.
@@ -208,31 +237,27 @@ class Terms : Exchange {
     fetch_and_check_indices(senders_);
     const NodeId most = label_terms();
     const std::vector<NodeId> dealt = deal_terms();
-    const int64_t places_a_row = pattern_.size / pattern_.rows();
     for (Party& owner : owners_) owner.value = start(owner);
-    in_rounds(
-        owners_, senders_, pattern_.entries() > turns_ ? std::optional(most) : std::nullopt, turns_,
-        [&](auto count_at) {
-          for (int64_t index = 0; Party & owner : owners_) {
-            Operands operands{owner.value, count_at(owner.rank)};
-            for (size_t from = 0; const Party& sender : senders_) {
-              const int64_t direct = sender.rank == owner.rank ? terms_of(sender) : std::min(direct_, terms_of(sender));
-              const TermParcel parcel{row_bytes_, index, direct, turns_};
-              operands.push_back(emitter_.add(
-                  Op::forward_terms, {cuts_, sender.value, dealt[from++], count_at(sender.rank)},
-                  parcel.attrs(std::min(turns_, direct + rounded_up(turns_, std::ssize(senders_)))), sender.rank));
-            }
-            const TermRound round{form_.scatter, static_cast<int64_t>(form_.axes), owner.run.begin * places_a_row,
-                                  turns_};
-            owner.value = emitter_.add(Op::apply_terms, operands, round.attrs(), owner.rank);
-            ++index;
-          }
-        });
+    const auto round = [&](auto count_at) {
+      for (size_t owner = 0; owner < owners_.size(); ++owner) deliver(owner, dealt, count_at);
+    };
+    if (turns_ < pattern_.entries()) {
+      in_rounds(owners_, senders_, 0, turns_, most, round);
+    } else {
+      round([&](Rank) { return emitter_.integer(0); });
+    }
     return tiles_of(owners_);
   }
 
  private:
   int64_t terms_of(const Party& sender) const { return sender.run.size() * pattern_.width; }
+
+  /// Fewer senders than owners would each need more room.
+  std::vector<Party> find_senders() const {
+    const Owners holders = sharers_of(node_.operands[form_.terms], index_axis_, boxes_[form_.terms]);
+    if (holders.size() >= peers_.size()) return parties_of(holders);
+    return parties_of({even_cuts(holders.cuts.back(), peers_.size()), peers_.first, peers_.stride});
+  }
 
   NodeId cuts_of_places() {
     Cuts cuts = owners_of_places().cuts;
@@ -277,16 +302,33 @@ class Terms : Exchange {
     return dealt;
   }
 
+  /// One round of an owner's terms.
+  void deliver(size_t index, const std::vector<NodeId>& dealt, auto count_at) {
+    Party& owner = owners_[index];
+    Operands operands{owner.value, count_at(owner.rank)};
+    for (size_t from = 0; const Party& sender : senders_) {
+      const int64_t direct = sender.rank == owner.rank ? terms_of(sender) : std::min(direct_, terms_of(sender));
+      const int64_t most = std::min(turns_, direct + rounded_up(turns_, std::ssize(senders_)));
+      operands.push_back(emitter_.add(Op::forward_terms, {cuts_, sender.value, dealt[from++], count_at(sender.rank)},
+                                      TermParcel{row_bytes_, static_cast<int64_t>(index), direct, turns_}.attrs(most),
+                                      sender.rank));
+    }
+    const int64_t first = owner.run.begin * (pattern_.size / pattern_.rows());
+    const TermRound round{form_.scatter, static_cast<int64_t>(form_.axes), first, turns_};
+    owner.value = emitter_.add(Op::apply_terms, operands, round.attrs(), owner.rank);
+  }
+
   const ScatterForm form_{graph_, node_};
   std::vector<Party> owners_ = parties_of(peers_);
-  std::vector<Party> senders_ = parties_of(sharers_of(node_.operands[form_.terms], index_axis_, boxes_[form_.terms]));
+  std::vector<Party> senders_ = find_senders();
   const NodeId cuts_ = cuts_of_places();
   const int64_t row_bytes_ =
       Type{node_.type.dtype, {cell_.box.size.begin() + form_.axes, cell_.box.size.end()}}.bytes();
   /// Of a round.
-  const int64_t turns_ = std::min(
-      pattern_.entries(),
-      round_for(std::max(longest_of(senders_) * pattern_.width, pattern_.entries() / std::ssize(owners_)), row_bytes_));
+  const int64_t turns_ =
+      std::min(pattern_.entries(),
+               round_for(std::max(longest_of(senders_) * pattern_.width, pattern_.entries() / std::ssize(owners_)),
+                         TermParcel{row_bytes_}.term_bytes()));
   const int64_t direct_ = rounded_up(turns_, std::ssize(senders_));
 };
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <ranges>
 
+#include "graph/text.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -59,7 +60,8 @@ class Finder {
     }
     if (is_scatter(node.op)) note_terms(id);
     if (!is_work(node)) return;
-    for (const NodeId value : node.operands) note(value, node.rank, where(node.source, name_of(node.op), value));
+    for (const NodeId value : node.operands)
+      note(value, node.rank, where(node.source, name_of(as_written(node)), value));
   }
 
   /// What a loop doesn't change is gathered before it.
@@ -90,6 +92,9 @@ class Finder {
     const int64_t bytes = node.type.bytes();
     const auto found = assemblies_.find(value);
     if (found != assemblies_.end() && (node.rank == reader || is_gather(found->second))) return found->second;
+    // Rows that are picked here and there grow fewer with the width.
+    if (node.op == Op::pick && 2 * bytes < graph_[node.operands[0]].type.bytes())
+      return {bytes, 0, piece_behind(value)};
     return is_ambient(node) || node.rank == reader ? Assembly{bytes, 0, bytes}
                                                    : Assembly{bytes, bytes, piece_behind(value)};
   }

@@ -12,6 +12,9 @@
 namespace loomsplit::partition {
 namespace {
 
+/// By computed indices: requests or counts, their total, the decision, and the parcels.
+constexpr double kHopsOfAnExchange = 5;
+
 /// As in `x[arange(n), j]`, where each row of the indices stays in a row of its own, whatever `j` is.
 std::unique_ptr<Indices> indices_in_bands(const Graph& graph, const Node& places, int64_t size) {
   if (places.op != Op::ravel_index || places.operands.size() < 2 || Type{.shape = places.attrs}.elements() != size)
@@ -40,7 +43,8 @@ Halo Pattern::halo(uint32_t parts) const {
   if (is_in_order()) return {};
   if (is_computed()) {
     const int64_t share = entry_count / parts;
-    return {static_cast<double>(kind == Kind::lookups ? std::min(share, size) : share / width), parts - 1.0};
+    return {static_cast<double>(kind == Kind::lookups ? std::min(share, size) : share / width), parts - 1.0,
+            kHopsOfAnExchange};
   }
   const int64_t middle = parts / 2;
   const auto middle_of = [&](int64_t extent) { return Run{extent * middle / parts, extent * (middle + 1) / parts}; };
@@ -131,7 +135,7 @@ std::optional<Pattern> Patterns::inspect(const Node& node) {
 }
 
 std::optional<Pattern> Patterns::computed(const Node& node) const {
-  constexpr double kHopsOfAnExchange = 4, kNanosecondsAnIndex = 3;
+  constexpr double kNanosecondsAnIndex = 3;
   const bool looks_up = node.op == Op::take;
   if (!looks_up && !has_scatter_form(node.op)) return std::nullopt;
   const Node &first = graph_[node.operands[0]], &indices = graph_[node.operands[1]];

@@ -15,6 +15,7 @@ namespace loomsplit::partition {
 struct Halo {
   double rows = 0;
   double owners = 1;
+  double hops = 1;
 };
 
 struct Pattern {
@@ -53,7 +54,7 @@ struct Pattern {
   Halo halo_of_edges(uint32_t parts) const;
 };
 
-/// A worker takes so much whole rather than by computed indices, and a round has room for at least so much.
+/// So much is as quickly sent whole as exchanged by computed indices.
 inline int64_t exchanged_bytes(const Target& target) { return static_cast<int64_t>(target.spare_bytes / 4); }
 
 /// Operations with the same indices share what is learnt from them.

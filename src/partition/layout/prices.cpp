@@ -161,8 +161,9 @@ double Prices::halos(const Site& site, const Split& split) const {
       const bool has_two_sides = machines_along(divided) > 2;
       const double crossing =
           std::min(divided->stride, neighbours_) * divided->laps * (has_two_sides || machines_ == 1 ? 1 : 0.5);
-      time += edge.repeats * (is_near ? near_hop_ + near_byte_ * bytes
-                                      : hop_ / kHalosAHop + halo.owners * message_ + byte_ * bytes * crossing);
+      const double wait = site.pattern != nullptr ? halo.hops * hop_ : hop_ / kHalosAHop;
+      time += edge.repeats *
+              (is_near ? near_hop_ + near_byte_ * bytes : wait + halo.owners * message_ + byte_ * bytes * crossing);
     }
   }
   return time;

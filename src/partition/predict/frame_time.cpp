@@ -13,6 +13,9 @@
 namespace loomsplit::partition {
 namespace {
 
+/// Indices that are spread evenly nearly fill their parcels, and those that stay near leave most empty.
+constexpr double kParcelsFilling = 0.25;
+
 using JobId = Timetable::JobId;
 using plan::TaskKind;
 
@@ -185,7 +188,8 @@ class FrameModel {
       member.sources[id].push_back(source);
       for (const plan::Send& send : member.frame->slots[id].sends) {
         packets[send.peer].first.push_back(send.slot);
-        packets[send.peer].second += static_cast<double>(member.frame->slots[id].bytes);
+        packets[send.peer].second += static_cast<double>(member.frame->slots[id].bytes) *
+                                     (member.frame->slots[id].is_parcel ? kParcelsFilling : 1);
       }
     }
     for (const auto& [peer, packet] : packets) {

@@ -110,9 +110,9 @@ ROWS = [
         for name, fn in _FEW_PLACES.items()
     ),
     *(
-        _vector(f"{name}-{make.__name__[1:]}", fn, lambda n, make=make, width=width: {"A": _matrix(make(n, width))})
+        _vector(f"{name}-{make.__name__[1:]}", fn, lambda n, make=make: {"A": _matrix(make(n, 3))})
         for name, fn in _MATRICES.items()
-        for make, width in [(_near, 3), (_anywhere, 1)]
+        for make in (_near, _anywhere)
     ),
     _in_rows("take", lambda x, key: x[key]),
     _in_rows("scatter-set", lambda x, key: x.at[key].set(1.0)),

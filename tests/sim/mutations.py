@@ -335,7 +335,8 @@ MUTANTS = [
            arrays=True),
     Mutant("cut_inside_a_tally_leaf", RULES, {"granule = tally_of(node).leaf": "granule = 1"}, arrays=True),
     Mutant("strays_pass", COMPUTED, {"is_segments(node_.op) ? 0 : -size": "-size"}, arrays=True),
-    Mutant("rounds_skip_a_row", COMPUTED, {"ahead, step, most_requested": "ahead + 1, step, most_requested"}, arrays=True),
+    Mutant("rounds_skip_a_row", COMPUTED, {
+        "ahead, step, most_requested": "ahead + 1, step, most_requested"}, arrays=True),
     Mutant("one_reader_asks", COMPUTED, {"Op::bit_or": "Op::bit_and"}, arrays=True),
     Mutant("turns_start_late", COMPUTED, {"lists_.slice(before,": "lists_.slice(through,"}, arrays=True),
     Mutant("no_room_for_dealt_terms", COMPUTED, {"direct + rounded_up(turns_, std::ssize(senders_))": "direct"},

@@ -2,7 +2,7 @@
 
     python -m bench.exchanges --widths 8,64 --url https://...
 
-The figure is the difference between a run of many iterations and a run of one.
+The figure is the difference between a run of many iterations and a second run of one.
 """
 
 import argparse
@@ -49,12 +49,12 @@ def main() -> None:
             for operation in OPERATIONS:
                 for places in PLACES:
                     graph, seconds = trace(operation, places, arguments.size), []
-                    for trips in (1, 1 + arguments.trips):
+                    for trips in (1, 1, 1 + arguments.trips):
                         run = client.submit(graph, {"trips": trips}, workers=width, progress=False)
                         total = run.result(progress=False)["sum"]
                         seconds.append(run.report()["seconds"]["execute"])
                     peak = max(run.report()["peak_memory_bytes"].values()) / 2**20
-                    each = 1000 * (seconds[1] - seconds[0]) / arguments.trips
+                    each = 1000 * (seconds[2] - seconds[1]) / arguments.trips
                     print(f"{operation} {places} on {width}: {each:.0f} ms; peak {peak:.0f} MiB; {total}", flush=True)
 
 

@@ -19,9 +19,12 @@ KernelPtr make_mark_rows(const Signature& signature) {
     const uint64_t rows = attrs[2] - first;
     const std::span marks(static_cast<Marks*>(result), words);
     std::ranges::fill(marks, Marks{});
-    for (const int64_t index : indices_at<Index>(in[0], count)) {
+    const auto fetch = [&](int64_t index) {
+      prefetch_row(result, static_cast<uint64_t>(index - first) / 64, sizeof(Marks));
+    };
+    for_each_index(indices_at<Index>(in[0], count), marks.size_bytes(), fetch, [&](int64_t index) {
       if (const uint64_t row = from_either_end(index, size) - first; row < rows) marks[row / 64].bits |= bit_of(row);
-    }
+    });
     for (size_t run = 3; run < attrs.size(); run += 2) {
       for (int64_t row = attrs[run] - first, end = attrs[run + 1] - first; row < end; row += 64 - row % 64) {
         marks[row / 64].bits |= -bit_of(row) & (end / 64 > row / 64 ? UINT64_MAX : bit_of(end) - 1);
@@ -52,9 +55,14 @@ KernelPtr make_renumber(const Signature& signature) {
   return kernel_from([=](void* result, Operands in, void*) {
     const Marks& end = static_cast<const Marks*>(in[1])[last / 64];
     const uint64_t most = end.before + count_of(end.bits) - 1;
-    std::ranges::transform(indices_at<Index>(in[0], count), static_cast<int32_t*>(result), [=](int64_t index) {
+    const auto* const marks = static_cast<const Marks*>(in[1]);
+    auto* out = static_cast<int32_t*>(result);
+    const auto fetch = [=](int64_t index) {
+      prefetch_row(marks, static_cast<uint64_t>(index - first) / 64, sizeof(Marks));
+    };
+    for_each_index(indices_at<Index>(in[0], count), last / 64 * sizeof(Marks), fetch, [&](int64_t index) {
       const uint64_t row = std::min<uint64_t>(from_either_end(index, size) - first, last);
-      return static_cast<int32_t>(std::min(static_cast<const Marks*>(in[1])[row / 64].count_before(row), most));
+      *out++ = static_cast<int32_t>(std::min(marks[row / 64].count_before(row), most));
     });
   });
 }

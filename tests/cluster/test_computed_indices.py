@@ -44,6 +44,16 @@ def test_the_plan_has_rounds_and_no_gather(tmp_path):
     assert not plan["placement"]["gathers"]
 
 
+def test_rows_cross_to_a_machine_once(tmp_path):
+    def fn(x):
+        return {"x": ls.fori_loop(0, 3, lambda i, x: x[(x * len(x)).astype(np.int32)], x)}
+
+    inputs = {"x": np.broadcast_to(0.0, 1 << 24)}
+    network = ["--machines", "8", "--cores", "8", "--round-trip", "3000", "--bandwidth", "200"]
+    rounds = explain(ls.trace(fn, **inputs), inputs, 64, tmp_path, *network)["loops"][-1]
+    assert rounds["name"].startswith("rounds") and rounds["link_bytes_per_iteration"] < 5 << 20
+
+
 def test_the_first_index_out_of_range_fails_the_run(cluster):
     graph, inputs = traced("even")
     inputs["where"][[N // 2, N - 1]] = -N - 1, N

@@ -26,9 +26,11 @@ std::vector<RankSet> find_busy_workers(const Graph& graph, const Participants& p
 Tree route(const Node& value, const RankSet& readers, const RankSet& busy, const Target& target) {
   const Rank home = value.rank;
   if (is_broadcast(readers, busy)) return span(target, home, readers, value.type.bytes());
-  // A value crosses to a machine once, if a second copy would hold up the link for longer than a hop takes.
+  // A value crosses to a machine once, if a second copy would hold up the link for longer than a hop takes. Every
+  // worker sends parcels at the same time, so even small ones add up.
   const LinkCost& link = target.between_machines;
-  const bool is_relayed = link.byte_ns * static_cast<double>(value.type.bytes()) > 1000 * link.latency_us;
+  const bool is_relayed =
+      gives_parcel(value.op) || link.byte_ns * static_cast<double>(value.type.bytes()) > 1000 * link.latency_us;
   std::map<uint32_t, std::vector<Rank>> machines;
   for (const Rank reader : ranks_in(readers)) machines[target.machines[reader]].push_back(reader);
   Tree tree;

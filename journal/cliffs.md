@@ -20,7 +20,7 @@ onto that axis; a hint wouldn't, since a hint that costs too much is ignored. Fi
 | The values of `top_k` | `take_along_axis` merges offers | 96 MiB becomes a few values |
 | Three fields in one vector | Laps | 804 MiB an iteration becomes 0.75 |
 
-Still listed, with their reasons: sorting along the split axis, `prod` along it, one large factorisation, a product of two large matrices, and a large
+Still listed, with their reasons: sorting along the split axis, one large factorisation, a product of two large matrices, and a large
 block that may move anywhere.
 
 ## Strides
@@ -96,3 +96,20 @@ Four times would need the halos to travel while the interior is computed.
 Four passes chose loads, and one joined the overlapping ranges that another had made. But a worker's loader already keeps such ranges in one buffer: that pass only
 corrected the bookkeeping. Now the bookkeeping counts their union, one pass names ranges, and one chooses boxes. Naming can't wait until the end, since
 placement and re-rolling must see that a range of an input has no worker.
+
+## Whole programs
+
+Eighteen steps of plain programs, from Maxwell's equations to attention, are now rows of the test. None lost its split. They showed faults in the prices:
+
+| Found | Change | Predicted |
+| --- | --- | --- |
+| A broadcast was priced once for each worker, so attention used 8 workers of 64 | Moves and sums count the bytes of a machine's link | 74 to 45 ms |
+| Tiles won by a thousandth, and then had to be dealt out again to be stored | They must gain 3% of the work | Shallow water on one machine, 63 to 41 ms and 180 to 120 MiB |
+| `prod` brought its factors to one worker | A scatter to a few places passes its table on | No longer a cliff |
+| A `cumsum` of integers waited its turn | Its pieces start from the totals of all | Parallel |
+
+The new prices are no clear gain everywhere: on eight machines a factorisation of low rank went from 57 to 71 ms, Sinkhorn's step from 25 to 32, and Floyd's from 6 to 10.
+Their 8 x 8 tiles summed in fewer hops than the prices see.
+
+The test allows three shares above the ideal again. A plan whose outputs aren't in slabs gets five for memory, since each of the test's two outputs is dealt out once more.
+A `cumsum` of floats still takes one worker's time, as its order is part of its bits. A product of two square matrices needs bytes that fall only with the root of the width.

@@ -67,3 +67,14 @@ Twelve other shapes of large program (many outputs, loops, branches, slices and 
 The profile of a large graph is flat, but for the check after each pass, at 16%. Large graphs are now checked once. On a quiet machine of 32 cores,
 482,000 operations compile for 256 workers in 1.15 to 1.24 s, against 0.64 to 0.69 at `a8f4a36`. A stencil of that size on many machines takes
 longer, as deep halos try their policies: about 4 s of processor time on a busy machine.
+
+## Fewer passes and constants
+
+The compiler had grown to 23 passes and 195 named constants, from 20 and 160 at `266ea1f`. At `00d1e40` it has 19 and 157, counting `constexpr` lines in `src/partition`.
+Two of the four merges share one walk or one editor; the other two only put steps of one purpose under one name. The constants that went were one quantity defined
+several times, such as what is tiny, and are in `common/scales.h` and `common/cost.h`.
+
+Recomputation and early halos now share one derivation of boxes. Deep halos keep their own, which goes round loops. Loads still take two steps, for the reason in [cliffs.md](cliffs.md#loads).
+
+In processor time on a busy machine, the main job's 410,000 operations compile for 256 workers in 1.1 to 1.3 s, on 1, 32 or 256 machines. `navier_stokes` at `large`
+takes 2.0 s on two cores with all its candidates. For 256 workers on 32 machines it becomes 307,000 operations and takes 6.5 s, a third of that in trying policies for deep halos.

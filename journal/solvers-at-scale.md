@@ -39,7 +39,7 @@ Their author had read only the user docs. A run was given up after 70 to 90 s. S
 
 Three gained and three didn't, and none makes 4 times one machine. So the table of operations in `test_no_cliffs.py` doesn't yet
 hold for whole programs. `molecular_dynamics` computes its neighbours' indices in the run, which is the case that still gathers.
-The plans of these six weren't opened, so that they stay held out. Whoever mends them by looking needs six new ones.
+Their plans have since been opened and mended ([grids-between-machines.md](grids-between-machines.md)), and six new ones are held out.
 
 ## The heavy main job
 

@@ -11,6 +11,10 @@ namespace loomsplit::partition {
 EarlierReads::EarlierReads(const Graph& graph) {
   if (std::ranges::none_of(graph.nodes, is_indexed_update, &Node::op)) return;
   const Uses uses(graph);
+  std::vector<bool> is_updated(graph.nodes.size());
+  for_each_node(graph, [&](NodeId id) {
+    for (const NodeId value : uses.updates(id)) is_updated[uses.array_of(value)] = true;
+  });
   for (const Region& region : graph.regions) {
     absl::flat_hash_map<NodeId, std::vector<NodeId>> readers;
     for (const NodeId id : region.nodes) {
@@ -24,7 +28,7 @@ EarlierReads::EarlierReads(const Graph& graph) {
       }
       uses.for_each_read(id, [&](NodeId value) {
         const NodeId array = uses.array_of(value);
-        if (has_value(graph[array].op) && is_at_home(array)) readers[array].push_back(id);
+        if (is_updated[array] && has_value(graph[array].op) && is_at_home(array)) readers[array].push_back(id);
       });
     }
   }

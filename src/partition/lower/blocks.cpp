@@ -115,7 +115,15 @@ class Cutter {
 
   /// An update that nothing waits for, such as `x += a * p`, moves to the last block that reads its operand anyway.
   void put_off_updates(const Loop& loop) {
-    if (std::ranges::none_of(loop.params, [&](NodeId param) { return is_large(param); })) return;
+    std::vector<NodeId> candidates;
+    std::ranges::copy_if(loop.params, std::back_inserter(candidates), [&](NodeId param) {
+      const NodeId next = sources_of(graph_, param).front();
+      const Node& update = graph_[next];
+      return is_large(param) && update.region == loop.body && is_elementwise(update.op) &&
+             blocks_.keys[next].can_wait && std::ranges::count(update.operands, param) > 0 &&
+             !may_fail(graph_, update) && outweighs_a_wait(update.type.bytes(), update.rank);
+    });
+    if (candidates.empty()) return;
     absl::flat_hash_map<NodeId, std::vector<NodeId>> readers;
     for (const RegionId region : regions_of(graph_, loop.node)) {
       const auto note = [&](NodeId id) {
@@ -123,13 +131,11 @@ class Cutter {
       };
       for_each_node(graph_, note, region);
     }
-    for (const NodeId param : loop.params) {
+    for (const NodeId param : candidates) {
       const NodeId next = sources_of(graph_, param).front();
       const Node& update = graph_[next];
       BlockKey& key = blocks_.keys[next];
-      if (!is_large(param) || update.region != loop.body || !is_elementwise(update.op) || !key.can_wait) continue;
-      if (may_fail(graph_, update) || !readers[next].empty() || readers[param] != std::vector{next}) continue;
-      if (!outweighs_a_wait(update.type.bytes(), update.rank)) continue;
+      if (!key.can_wait || !readers[next].empty() || readers[param] != std::vector{next}) continue;
       // What only the update reads follows it, by sinking.
       std::vector<NodeId> pending(update.operands.begin(), update.operands.end());
       for (size_t visits = 0; visits < pending.size() && visits < kShortChain; ++visits) {

@@ -46,6 +46,8 @@ struct Target {
   LinkCost between_machines{.latency_us = 100, .message_us = 10};
   /// What a byte takes between the store and a machine. It is 0 if no network is known to lie between them.
   double stored_byte_ns = 0;
+  /// Those times are for one pair of machines. A machine reaches so many others at once before its port is the limit.
+  uint32_t links_at_once = 1;
   /// For each worker. Windows shrink until the plan fits; `Memory::total` tells if even a window of 1 doesn't.
   uint64_t memory_bytes = std::numeric_limits<uint64_t>::max();
   /// What a worker may spend in each loop on running tasks in any order, and on a window that isn't known to gain.
@@ -68,8 +70,8 @@ struct Target {
 
   bool operator==(const Target&) const = default;
   void serialize(auto& archive) {
-    auto& [a, b, c, d, e, f, g, h, i, j] = *this;  // So that a new field can't be left out.
-    archive(a, b, c, d, e, f, g, h, i, j);
+    auto& [a, b, c, d, e, f, g, h, i, j, k] = *this;  // So that a new field can't be left out.
+    archive(a, b, c, d, e, f, g, h, i, j, k);
   }
 };
 

@@ -1,4 +1,4 @@
-// Finds the bandwidth between machines, by timing a large message to a few of them in turn.
+// Finds the bandwidth between machines, by timing a large message to a few of them in turn, and then at once.
 #pragma once
 
 #include "coordinator/scheduler/worker_pool.h"

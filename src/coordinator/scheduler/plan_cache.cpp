@@ -13,6 +13,7 @@ bool has_only_drifted(const partition::Target& before, const partition::Target& 
   forgive(before.between_machines.message_us, same.between_machines.message_us);
   forgive(before.between_machines.byte_ns, same.between_machines.byte_ns);
   forgive(before.stored_byte_ns, same.stored_byte_ns);
+  same.links_at_once = before.links_at_once;
   return same == before;
 }
 

@@ -153,16 +153,20 @@ bool WorkerPool::tick(Instant now) {
 void WorkerPool::update_speeds() {
   std::vector<double> round_trips, message_times, byte_times;
   std::vector<partition::MachineSpeed> speeds;
+  double crowd = 0, crowded_byte_ns = 0;
   measured_.clear();
   for (const auto& [id, worker] : workers_) {
     if (worker.connected()) round_trips.push_back(worker.round_trip_us);
     message_times.push_back(worker.message_us);
     byte_times.push_back(worker.byte_ns);
+    crowd += worker.crowded.byte_ns > 0 ? 1 : 0;
+    crowded_byte_ns = std::max(crowded_byte_ns, worker.crowded.byte_ns);
     if (worker.hello.place == 0) speeds.push_back(measured_[worker.hello.machine] = worker.hello.speed);
   }
   round_trip_us_.update(std::move(round_trips));
   message_us_.update(std::move(message_times));
   byte_ns_.update(std::move(byte_times));
+  if (crowd > 0) links_at_once_ = std::clamp(std::round(crowd * byte_ns_.value_or(0) / crowded_byte_ns), 1.0, crowd);
   speeds_.update(speeds);
 }
 
@@ -188,6 +192,7 @@ partition::Target WorkerPool::target_for(const std::vector<Worker*>& workers) co
     if (!hello.shared_memory) target.within_machine = partition::kLoopbackTcp;
   }
   target.stored_byte_ns = byte_ns_.value_or(0);
+  target.links_at_once = links_at_once_;
   if (target.speeds.size() < 2) return target;
   partition::LinkCost& link = target.between_machines;
   link.latency_us = round_trip_us_.value_or(2 * link.latency_us) / 2;

@@ -52,6 +52,13 @@ struct Probing {
   bool wanted = false;       ///< Afresh, since the link may have changed.
 };
 
+/// Of probes that went to several machines at once.
+struct Crowded {
+  bool is_awaited = false;
+  uint32_t count = 0;
+  double byte_ns = 0;
+};
+
 struct Worker {
   protocol::Hello hello;
   ChannelId channel = 0;  ///< 0 once it is lost.
@@ -67,7 +74,8 @@ struct Worker {
   double message_us = 0;
   Probing probing;
   double byte_ns = 0;  ///< From the scheduler, if that has been probed.
-  Duration echo{};     ///< The same for an empty message, there and back.
+  Crowded crowded;
+  Duration echo{};  ///< The same for an empty message, there and back.
   std::map<RunId, Seat> seats;
   std::map<protocol::AttemptId, Leaving> leaving;
   std::map<protocol::CopyId, HeldCopy> copies;
@@ -148,6 +156,7 @@ class WorkerPool {
   bool gathering_ = true;
   Instant last_arrival_;
   SteadyMedian round_trip_us_, message_us_, byte_ns_;
+  uint32_t links_at_once_ = 1;
   MachineSpeeds speeds_;
   std::map<std::string, partition::MachineSpeed> measured_;  ///< By machine.
 };

@@ -23,6 +23,7 @@ class Hardware {
   Resource core_of(Rank rank) const { return cores_[rank]; }
   /// A machine's workers share its way out to the network. These are numbered below twice `workers()`.
   Resource port_of(Rank rank) const { return workers() + target_.machines[rank]; }
+  uint32_t links_at_once() const { return target_.links_at_once; }
   double arithmetic_of(Rank rank) const { return arithmetic_[rank]; }
 
   /// For each rank, the time to read or write a byte, while each rank keeps going through so many.

@@ -55,6 +55,7 @@ class FrameModel {
     std::vector<double> working_sets(hardware_.workers());
     for (const FramePart& part : parts_) working_sets[part.rank] = enrol(part);
     byte_times_ = hardware_.byte_times(working_sets);
+    for (const FramePart& part : parts_) list_links(part);
     for (const FramePart& part : parts_) add_tasks(part);
     for (const FramePart& part : parts_) {
       order_tasks(part);
@@ -116,6 +117,24 @@ class FrameModel {
     }
     std::partial_sum(changes.begin(), changes.end(), changes.begin());
     return std::ranges::max(changes);
+  }
+
+  void list_links(const FramePart& part) {
+    std::map<Timetable::Resource, double>& links = links_[hardware_.port_of(part.rank)];
+    for (const plan::Slot& slot : part->slots) {
+      for (const plan::Send& send : slot.sends) {
+        if (hardware_.port_of(send.peer) != hardware_.port_of(part.rank))
+          links[hardware_.port_of(send.peer)] +=
+              hardware_.passage(part.rank, send.peer, static_cast<double>(slot.bytes)).at_port;
+      }
+    }
+  }
+
+  /// How many times quicker its machine's port is emptied than one link would empty it.
+  double links_of(Rank rank) const {
+    double all = 0, most = 0;
+    for (const auto& [port, time] : links_.at(hardware_.port_of(rank))) all += time, most = std::max(most, time);
+    return std::min<double>(all / most, hardware_.links_at_once());
   }
 
   JobId occupy(Timetable::Resource resource, double Load::*cause, double duration,
@@ -199,7 +218,7 @@ class FrameModel {
       JobId sent = occupy(hardware_.core_of(rank), &Load::messages, handling);
       table_.order(source.job, sent, 0, source.lag);
       if (passage.at_port > 0) {
-        const JobId left = occupy(hardware_.port_of(rank), &Load::messages, share * passage.at_port);
+        const JobId left = occupy(hardware_.port_of(rank), &Load::messages, share * passage.at_port / links_of(rank));
         table_.order(std::exchange(sent, left), left);
       }
       const JobId received = occupy(hardware_.core_of(peer), &Load::messages, handling);
@@ -274,6 +293,7 @@ class FrameModel {
   Timetable table_;
   std::vector<Member> members_;  ///< By rank, as are `byte_times_`.
   std::vector<double> byte_times_;
+  std::map<Timetable::Resource, std::map<Timetable::Resource, double>> links_;  ///< Their times, by their two ports.
   std::map<plan::FrameId, JobId> entries_;
   std::map<std::pair<plan::FrameId, Timetable::Resource>, JobId> inner_jobs_;
 };

@@ -37,8 +37,9 @@ double transfer_nanoseconds(const plan::Plan& plan, const Target& target,
     }
     most_of_a_worker = std::max(most_of_a_worker, own);
   }
-  return std::max(kLoadingAByte * most_of_a_worker,
-                  target.stored_byte_ns * std::max(std::ranges::max(of_machine), all / kStorageNodes));
+  const double at_a_machine = std::ranges::max(of_machine) / std::min(target.links_at_once, kStorageNodes);
+  const double at_a_node = all / kStorageNodes / std::min(target.links_at_once, target.machine_count());
+  return std::max(kLoadingAByte * most_of_a_worker, target.stored_byte_ns * std::max(at_a_machine, at_a_node));
 }
 
 double set_up_nanoseconds(const plan::Plan& plan, const Target& target) {

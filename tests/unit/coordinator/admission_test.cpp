@@ -268,6 +268,24 @@ TEST(Plans, AreForTheBandwidthThatProbesFound) {
   EXPECT_NEAR(world.compiled.back().between_machines.byte_ns, 8, 0.01);
 }
 
+TEST(Plans, KnowWhetherTheLinksShareAPort) {
+  for (const bool is_shared : {false, true}) {
+    World world(4, {}, /*per_machine=*/1);
+    world.round_trip_us = 1;
+    std::vector<size_t> probed;
+    for (int turn = 0; turn < 60; ++turn) {
+      if (std::exchange(probed, {}).empty()) world.pass(kTick);
+      for (size_t worker = 0; worker < 4; ++worker) {
+        if (std::exchange(world.workers[worker].probed_bytes, 0) > 0) probed.push_back(worker);
+      }
+      world.pause_scheduler(8ms * (is_shared ? probed.size() : 1));
+      for (const size_t worker : probed) world.say(worker, protocol::ProbeHeard{});
+    }
+    world.submit();
+    EXPECT_EQ(world.compiled.back().links_at_once, is_shared ? 1 : 4);
+  }
+}
+
 TEST(Queue, GoesByPriorityThenAgeAndShowsPlaces) {
   World world(2, exclusive());
   world.submit();

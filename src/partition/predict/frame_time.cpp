@@ -19,11 +19,17 @@ constexpr double kParcelsFilling = 0.25;
 using JobId = Timetable::JobId;
 using plan::TaskKind;
 
+/// The costs are those of short, well-fused blocks. This is the median for whole solvers: journal/getting-there.md.
+constexpr double kSlowdownOfLongBlocks = 1.5, kLongBlock = 5e5;
 constexpr double kPackingAValue = 20;
 /// Control rides on data, or covers several iterations at once: between machines, a whole window.
 constexpr double kPacketsALocalControlLink = 0.15;
 /// Bounds the time that a prediction takes.
 constexpr size_t kMostTurns = 20'000;
+
+double sent_bytes(const plan::Slot& slot) {
+  return static_cast<double>(slot.bytes) * (slot.is_parcel ? kParcelsFilling : 1);
+}
 
 /// How often a scope opens in an iteration. Without a period, each arm of a branch is taken to be as likely.
 double likelihood(const plan::Frame& frame, plan::ScopeId scope) {
@@ -124,8 +130,7 @@ class FrameModel {
     for (const plan::Slot& slot : part->slots) {
       for (const plan::Send& send : slot.sends) {
         if (hardware_.port_of(send.peer) != hardware_.port_of(part.rank))
-          links[hardware_.port_of(send.peer)] +=
-              hardware_.passage(part.rank, send.peer, static_cast<double>(slot.bytes)).at_port;
+          links[hardware_.port_of(send.peer)] += hardware_.passage(part.rank, send.peer, sent_bytes(slot)).at_port;
       }
     }
   }
@@ -170,8 +175,9 @@ class FrameModel {
     const double arithmetic =
         (kStartingATask + kPassingAValue * values + cost.nanoseconds) / hardware_.arithmetic_of(rank);
     const double memory = cost.bytes * byte_times_[rank];
-    // The two overlap, but not perfectly.
-    const double duration = likelihood(*members_[rank].frame, task.scope) * std::hypot(arithmetic, memory);
+    const double at_best = std::hypot(arithmetic, memory);  // The two overlap, but not perfectly.
+    const double slowdown = std::lerp(1, kSlowdownOfLongBlocks, at_best / (at_best + kLongBlock));
+    const double duration = likelihood(*members_[rank].frame, task.scope) * at_best * slowdown;
     const bool is_urgent = task.urgent || task.kind != TaskKind::compute;
     const JobId job = occupy(hardware_.core_of(rank), memory > arithmetic ? &Load::memory : &Load::arithmetic, duration,
                              is_urgent ? Timetable::Priority::urgent : Timetable::Priority::normal);
@@ -207,8 +213,7 @@ class FrameModel {
       member.sources[id].push_back(source);
       for (const plan::Send& send : member.frame->slots[id].sends) {
         packets[send.peer].first.push_back(send.slot);
-        packets[send.peer].second += static_cast<double>(member.frame->slots[id].bytes) *
-                                     (member.frame->slots[id].is_parcel ? kParcelsFilling : 1);
+        packets[send.peer].second += sent_bytes(member.frame->slots[id]);
       }
     }
     for (const auto& [peer, packet] : packets) {

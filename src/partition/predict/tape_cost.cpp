@@ -1,6 +1,7 @@
 #include "partition/predict/tape_cost.h"
 
 #include <algorithm>
+#include <cmath>
 #include <span>
 
 #include "partition/common/cost.h"
@@ -13,6 +14,13 @@ using tape::Instruction;
 using tape::Location;
 
 constexpr double kStartingAFusedRow = 1.5;
+/// Checking an index, and following it into a table that a core's cache holds, or into a larger one.
+constexpr double kNearIndex = 0.7, kFarIndex = 2, kNearBytes = 1 << 20;
+
+double following(const Type& indices, const Type& table) {
+  const double far = std::max(0.0, 1 - kNearBytes / static_cast<double>(table.bytes() + 1));
+  return static_cast<double>(indices.elements()) * std::lerp(kNearIndex, kFarIndex, far);
+}
 
 class Meter {
  public:
@@ -57,6 +65,8 @@ class Meter {
     const bool updates = call.op == Op::dynamic_update_slice || is_scatter(call.op);
     const bool picks = call.op == Op::slice || call.op == Op::dynamic_slice || call.op == Op::take ||
                        call.op == Op::pick || call.op == Op::take_along_axis;
+    if (call.op == Op::take || call.op == Op::pick || call.op == Op::take_along_axis || is_scatter(call.op))
+      cost_.nanoseconds += following(operand(1), operand(0));
     if (updates) {
       // The array is mostly changed where it lies.
       const Type& update = operand(is_scatter(call.op) ? 2 : 1);
@@ -109,8 +119,11 @@ class Meter {
       if (std::ranges::any_of(streams, overlaps)) return;
       streams.push_back(where);
       if (rows != nullptr && bytes >= tape::kLargeArrayBytes) {
-        if (std::ranges::any_of(swept_, overlaps)) return;
-        swept_.push_back(where);
+        const auto earlier = std::ranges::find_if(swept_, overlaps, &std::pair<Location, double>::first);
+        // That may have been a thin rim of the same array.
+        if (earlier != swept_.end())
+          cost_.bytes -= std::min(bytes, std::exchange(earlier->second, std::max(earlier->second, bytes)));
+        if (earlier == swept_.end()) swept_.emplace_back(where, bytes);
       }
       touch(where, bytes);
     };
@@ -133,7 +146,8 @@ class Meter {
 
   const tape::Tape& tape_;
   std::span<const Location> arguments_;  ///< Of the step in hand.
-  std::vector<Location> swept_;  ///< Large loops that follow one another take turns, and share these in the cache.
+  /// Large loops that follow one another take turns, and share so many bytes of each of these in the cache.
+  std::vector<std::pair<Location, double>> swept_;
   TapeCost cost_;
   std::vector<double> written_ = std::vector<double>(tape_.overwrites.size());  ///< By output.
 };

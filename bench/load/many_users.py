@@ -2,6 +2,7 @@
 
 import time
 from argparse import Namespace
+from dataclasses import replace
 
 from ..reference import digest
 from . import traffic
@@ -111,6 +112,22 @@ def burst(cluster: Cluster, options: Namespace, figures: Figures) -> None:
     )
     figures.target(percentile(acks, 99) <= 0.1, f"acknowledged in {spread_of(acks)} (p99 within 0.1)")
     figures.target(percentile(waits, 99) <= 1, f"a small run, all but executing: {spread_of(waits)} (p99 within 1)")
+
+
+def hogged(cluster: Cluster, options: Namespace, figures: Figures) -> None:
+    """One user's long runs hold every slot or all the memory, and other users bring narrow and wide short runs."""
+    hogs = Job(0, Carousel(options.mib, options.trips), range(options.runs), due=0, workers=cluster.workers)
+    widths = (1, cluster.workers) * 3
+    guests = [
+        Job(user, Carousel(1, 1), [user], due=(1 + user) * options.seconds, workers=width)
+        for user, width in enumerate(widths, 1)
+    ]
+    play(cluster, [replace(job, due=None) for job in guests[:2]], clients=2)
+    played = _play_day(cluster, [hogs, *guests], 1 + len(guests), figures, None)
+    for width in dict.fromkeys(widths):
+        own = (each for each in played.outcomes if each.job and each.digest and played.jobs[each.job].workers == width)
+        waits = [each.done - each.status["seconds"]["execute"] for each in own]
+        figures.target(percentile(waits, 100) <= 5, f"on {width} workers, all but executing: {spread_of(waits)} (5)")
 
 
 def election(cluster: Cluster, options: Namespace, figures: Figures) -> None:

@@ -20,6 +20,7 @@ SCENARIOS = [
         "steady --runs 28 --long-runs 2 --long-gib 0.1 --users 5 --clients 4 --trips 10 --seconds 2 --kill-every 0.7",
         "1 scheduler killed: 30 runs",
     ),
+    ("hogged --runs 4 --mib 1 --trips 20 --seconds 0.05", "on 2 workers"),
     ("follow --mib 1 --intervals 0,0.1", "checkpoint_every=0.1"),
     ("wide --operations 300", "busiest worker"),
     ("inputs --gib 0.01", "met: the second run sends only hashes"),

@@ -182,6 +182,7 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
       pulse.stats.tasks != member.stats->tasks || pulse.stats.received_messages != member.stats->received_messages;
   if (pulse.working || moved) last_work_ = context_.now();
   if (!began_) began_ = context_.now() - pulse.age;
+  if (pulse.working || pulse.stats.tasks != member.stats->tasks) last_computed_ = context_.now();
   member.withholds_chunks = pulse.withholds_chunks;
   member.stats = pulse.stats;
   member.effort.update(pulse.effort);

@@ -81,6 +81,8 @@ class Attempt {
   std::vector<float> computing_overall() const;
   /// Summed over the workers.
   double computed_seconds() const;
+  /// Since a worker was last seen to have computed, as while all wait for a silent one.
+  Duration idle_time() const { return last_computed_ ? context_.now() - *last_computed_ : Duration{}; }
   /// Once all have finished, puts the outputs and the timeline into the detail. Throws `internal`, and puts nothing,
   /// unless all participants of each loop agree on its trip counts and the outputs are whole.
   void collect_result();
@@ -125,6 +127,7 @@ class Attempt {
   size_t finished_ = 0;
   std::optional<Instant> began_;
   Instant last_work_;
+  std::optional<Instant> last_computed_;
   std::vector<Complaint> complaints_;
   Instant verdict_at_ = Instant::max();
 };

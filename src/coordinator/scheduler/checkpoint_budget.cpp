@@ -1,6 +1,7 @@
 #include "coordinator/scheduler/checkpoint_budget.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace loomsplit::coordinator {
 namespace {
@@ -63,9 +64,15 @@ void CheckpointBudget::pay(Level level, Duration cost, Instant taken) {
   paid_at_most_share_ = std::min(paid_at_most_share_, paid_until_);
 }
 
-Duration CheckpointBudget::interval(LoopId loop, Level level, Instant taken) {
+Duration CheckpointBudget::interval(LoopId loop, Level level, Instant taken, std::optional<Duration> between_faults) {
   if (fixed_) return interval_;
-  return std::max(interval_, time_to_earn_one(loop, level, paid_until_ - taken, paid_at_most_share_ - taken));
+  Duration longest = time_to_earn_one(loop, level, paid_until_ - taken, paid_at_most_share_ - taken);
+  if (between_faults) {
+    // Young's interval, which makes checkpoints and the work that is done twice cost least together.
+    const double price = to_seconds(prices_[loop].pause.value + cost(loop, level));
+    longest = std::min(longest, from_seconds(std::sqrt(2 * price * to_seconds(*between_faults))));
+  }
+  return std::max(interval_, longest);
 }
 
 Duration CheckpointBudget::time_to_earn_one(LoopId loop, Level level, Duration owed, Duration owed_at_most_share) {

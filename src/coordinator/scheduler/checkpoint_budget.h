@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "coordinator/scheduler/checkpoints.h"
 
@@ -28,8 +29,8 @@ class CheckpointBudget {
   void pay(Level level, Duration cost, Instant taken);
   /// For a loop that must pay for one by itself, after what is owed at the usual share and at the most.
   Duration time_to_earn_one(LoopId loop, Level level, Duration owed = {}, Duration owed_at_most_share = {});
-  /// From that time until the loop has earned its next.
-  Duration interval(LoopId loop, Level level, Instant taken);
+  /// From that time until the loop has earned its next, or until faults that come so often would cost more.
+  Duration interval(LoopId loop, Level level, Instant taken, std::optional<Duration> between_faults = {});
 
   /// Whether the run has earned that much for making quick checkpoints durable.
   bool may_promote(Duration cost, Instant now) const;

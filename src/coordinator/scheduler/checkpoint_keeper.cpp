@@ -53,7 +53,7 @@ CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, 
   // Faults that come sooner than the first checkpoint would otherwise keep the run where it is.
   const int haste = 1 << std::min(context_.registry.at(run_).strikes, kMostHalvings);
   for (LoopId loop = 0; loop < attempt_->plan->users_loops(); ++loop) {
-    const Duration first = budget_->interval(loop, next_level({loop}), now) / haste;
+    const Duration first = budget_->interval(loop, next_level({loop}), now, time_between_faults()) / haste;
     if (first > interval_) orders.intervals[loop] = first;
   }
   for (const LoopId loop : followed_loops(*attempt_->plan)) {
@@ -158,8 +158,16 @@ void CheckpointKeeper::estimate_costs(LoopId loop) {
     bytes += state_bytes.at(loop);
     most = std::max(most, by_machine[worker.hello.machine] += state_bytes.at(loop));
   }
-  // The cluster's steady figure: the slowest of the probes is usually one that met a busy link.
-  budget_->estimate(loop, bytes, most, attempt_->plan->target.stored_byte_ns);
+  // A guess that is too high is never put right, since no checkpoint comes.
+  budget_->estimate(loop, bytes, most, context_.pool.least_byte_ns());
+}
+
+/// That strike this attempt.
+std::optional<Duration> CheckpointKeeper::time_between_faults() const {
+  const std::optional<Duration> in_cluster = context_.faults.time_between(context_.now());
+  if (!in_cluster) return std::nullopt;
+  const int64_t own = attempt_->plan->target.machine_count();
+  return *in_cluster * std::max<int64_t>(own, context_.pool.machine_count()) / own;
 }
 
 Level CheckpointKeeper::next_level(const CheckpointName& name) {
@@ -213,7 +221,7 @@ void CheckpointKeeper::settle(const QuickCheckpoint& checkpoint, Level level, co
   drop_unwanted();
   const LoopId loop = checkpoint.name.loop;
   budget_->pay(level, open.cost, open.taken);
-  const Duration interval = budget_->interval(loop, next_level(checkpoint.name), open.taken);
+  const Duration interval = budget_->interval(loop, next_level(checkpoint.name), open.taken, time_between_faults());
   context_.host.send(attempt_->workers[attempt_->plan->loops[loop].leader]->channel,
                      protocol::CheckpointSettled{{run_, attempt_->number}, loop, interval});
 }

@@ -110,6 +110,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   std::vector<Resumption> choose_resumes();
   void begin_budget();
   void estimate_costs(LoopId loop);
+  std::optional<Duration> time_between_faults() const;
   Level next_level(const runtime::CheckpointName& name);
   void settle(const QuickCheckpoint& checkpoint, Level level, const Open& open);
   void promote_if_due();

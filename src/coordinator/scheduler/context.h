@@ -5,6 +5,7 @@
 #include "coordinator/policy.h"
 #include "coordinator/scheduler/counted_chunks.h"
 #include "coordinator/scheduler/fair_queue.h"
+#include "coordinator/scheduler/fault_rate.h"
 #include "coordinator/scheduler/holdings.h"
 #include "coordinator/scheduler/pace.h"
 #include "coordinator/scheduler/plan_cache.h"
@@ -99,6 +100,7 @@ struct Context {
   AwakeClock clock;
   Registry registry;
   WorkerPool pool;
+  FaultRate faults;
   Suspects suspects;
   Slots slots{[this] { return now(); }};
   FairQueue queue;

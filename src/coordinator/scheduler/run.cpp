@@ -79,6 +79,9 @@ const Forecast* Run::forecast(const std::shared_ptr<const partition::Target>& cl
   // One that has just come is used even if it is out of date, or a cluster that keeps changing would start nothing.
   if (std::exchange(in<phase::Waiting>()->has_new_forecast, false)) return forecast_.get();
   if (forecast_ && forecast_for_ == std::pair(cluster, width)) return forecast_.get();
+  // A run that has lost a few of its workers needs one plan, and no new search.
+  const bool lost_a_few = width < forecast_for_.second && 4 * width >= 3 * forecast_for_.second;
+  if (forecast_ && lost_a_few && restarting() && !record().has_just_moved()) return forecast_.get();
   forecast_.reset();
   forecast_for_ = {cluster, width};
   partition::Target target = partition::first_workers(*cluster, width);
@@ -218,19 +221,20 @@ void Run::dismiss_workers(bool returning) {
   if (auto* adopting = in<phase::Adopting>()) adopting->adoption->dismiss(returning);
   if (!in<phase::Attempting>()) return;
   if (const std::optional<Duration> age = attempt().age()) {
-    computing_a_second_ = returning ? attempt().computed_seconds() / to_seconds(std::max(*age, kTick)) : 0;
-    note_redone(end_exposure(detail_->get(), *age));
+    const Duration idle = attempt().idle_time();
+    computing_a_second_ = returning ? attempt().computed_seconds() / to_seconds(std::max(*age - idle, kTick)) : 0;
+    note_redone(end_exposure(detail_->get(), *age), to_seconds(idle));
   }
   context_.counters.computed_seconds += attempt().computed_seconds();
   attempt().send_end(returning);
   close_attempt();
 }
 
-/// Seconds of the last attempt.
-void Run::note_redone(double seconds) {
+/// Seconds of the last attempt, and those of them in which nobody computed.
+void Run::note_redone(double seconds, double idle) {
   RunRecord& record = context_.registry.edit(id_);
   record.limit_from = std::min(record.limit_from + seconds, record.seconds.execute);
-  context_.counters.redone_seconds += seconds * computing_a_second_;
+  context_.counters.redone_seconds += std::max(0.0, seconds - idle) * computing_a_second_;
 }
 
 void Run::wait_again() {

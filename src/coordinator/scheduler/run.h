@@ -183,7 +183,7 @@ class Run {
   std::string reason_for_waiting() const;
   void close_attempt();
   void dismiss_workers(bool returning = false);
-  void note_redone(double seconds);
+  void note_redone(double seconds, double idle = 0);
   void wait_again();
   void note_failure(const Setback& setback);
   void store_outcome(RunState state, std::string error);

@@ -152,6 +152,7 @@ void Scheduler::lose(Worker& worker, const std::string& cause) {
       if (!run(id).is_executing()) continue;
       context_.host.send(worker.channel, protocol::EndAttempt{{id, run(id).record().attempts}});
     }
+    context_.faults.note(context_.now());
     return drop(worker, setback);
   }
   context_.host.note("it has lost touch with its workers, and waits for them to join again");

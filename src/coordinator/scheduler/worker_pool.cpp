@@ -161,6 +161,7 @@ void WorkerPool::update_speeds() {
     byte_times.push_back(worker.byte_ns);
     crowd += worker.crowded.byte_ns > 0 ? 1 : 0;
     crowded_byte_ns = std::max(crowded_byte_ns, worker.crowded.byte_ns);
+    if (least_byte_ns_ == 0 || (worker.byte_ns > 0 && worker.byte_ns < least_byte_ns_)) least_byte_ns_ = worker.byte_ns;
     if (worker.hello.place == 0) speeds.push_back(measured_[worker.hello.machine] = worker.hello.speed);
   }
   round_trip_us_.update(std::move(round_trips));

@@ -133,12 +133,15 @@ class WorkerPool {
   /// Returns whether more could start than before.
   bool tick(Instant now);
 
-  /// Takes in the workers' latest measurements. The next three go by those.
+  /// Takes in the workers' latest measurements. The rest go by those.
   void update_speeds();
   /// Of its machine, for telling which is quicker. It isn't steadied.
   double quickness_of(const Worker& worker) const;
   /// Between machines, in microseconds, or 0 if it isn't known.
   double round_trip_us() const { return round_trip_us_.value_or(0); }
+  /// The quickest that any link has been, which no busy moment spoils. 0 if it isn't known.
+  double least_byte_ns() const { return least_byte_ns_; }
+  size_t machine_count() const { return measured_.size(); }
   /// The machines are numbered in the order given.
   partition::Target target_for(const std::vector<Worker*>& workers) const;
 
@@ -157,6 +160,7 @@ class WorkerPool {
   Instant last_arrival_;
   SteadyMedian round_trip_us_, message_us_, byte_ns_;
   uint32_t links_at_once_ = 1;
+  double least_byte_ns_ = 0;
   MachineSpeeds speeds_;
   std::map<std::string, partition::MachineSpeed> measured_;  ///< By machine.
 };

@@ -97,6 +97,40 @@ TEST_F(Levels, ALittleMoreIsSpentToKeepFifteenSecondsAtRisk) {
   EXPECT_NEAR(steady_interval(2s), 100, 1);
 }
 
+TEST_F(Levels, ComeSoonerWhileMachinesKeepFailing) {
+  submit();
+  world_.quick_cost = 400ms;
+  world_.durable_cost = 10s;
+  int iteration = 0;
+  const auto interval_after = [&](Duration time) {
+    world_.pass(time);
+    for (int round = 0; round < 6; ++round) world_.checkpoint(run_, outer(++iteration));
+    return to_seconds(leader().interval);
+  };
+  for (int fault = 0; fault < 4; ++fault) {
+    world_.pass(20s);
+    world_.crash(3);
+    world_.join(3);
+  }
+  EXPECT_LT(interval_after(0s), 5);
+  EXPECT_GE(interval_after(30min), 13);
+}
+
+TEST_F(Levels, WorkThatIsDoneTwiceIsCounted) {
+  submit();
+  for (FakeWorker& worker : world_.workers) {
+    worker.pulses[world_.order(run_).attempt] = {
+        world_.order(run_).attempt, true, {}, {.computing = 10, .elapsed = 10}};
+  }
+  world_.pass(8s);
+  world_.checkpoint(run_, outer(1));
+  world_.pass(2s);
+  world_.crash(1);
+  EXPECT_NEAR(world_.ask(call::Count{}).counters.redone_seconds, 4 * 2, 2.5);
+  EXPECT_EQ(world_.ask(call::Count{}).counters.computed_seconds, 4 * 10);
+  EXPECT_NEAR(world_.record(run_).limit_from, 2, 0.2);
+}
+
 TEST_F(Levels, NestedLoopsTogetherKeepFifteenSecondsAtRisk) {
   CheckpointBudget budget(2s, /*fixed=*/false, Instant());
   budget.measure(kInner, Level::quick, 450ms);

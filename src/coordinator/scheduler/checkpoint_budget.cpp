@@ -41,6 +41,10 @@ void CheckpointBudget::Price::measure(Duration cost) {
 
 void CheckpointBudget::estimate(LoopId loop, uint64_t bytes, uint64_t most_on_a_machine, double byte_ns) {
   Prices& prices = prices_[loop];
+  // What was measured on far more or fewer machines says little.
+  if (2 * most_on_a_machine <= prices.most_on_a_machine || most_on_a_machine >= 2 * prices.most_on_a_machine) {
+    prices = {.most_on_a_machine = most_on_a_machine};
+  }
   prices.pause.guess(kPauseNs * static_cast<double>(most_on_a_machine));
   prices.quick.guess(std::max(kSendNs, kLostShareOfLink * byte_ns) * static_cast<double>(most_on_a_machine));
   prices.durable.guess(std::max(std::max(kStoreNs, byte_ns) * static_cast<double>(most_on_a_machine),
@@ -50,7 +54,7 @@ void CheckpointBudget::estimate(LoopId loop, uint64_t bytes, uint64_t most_on_a_
 double CheckpointBudget::promotions_share() const { return fixed_ ? kShare : kShare - kQuickShare; }
 
 bool CheckpointBudget::durable_is_cheap(LoopId loop) {
-  const auto& [pause, quick, durable] = prices_[loop];
+  const auto& [pause, quick, durable, bytes] = prices_[loop];
   if (time_to_earn(durable.value, promotions_share()) <= interval_) return true;
   // It then needs no promotion, whose share it may spend.
   return durable.measured && quick.measured && durable.value <= quick.value * (fixed_ ? 1 : kShare / kQuickShare);

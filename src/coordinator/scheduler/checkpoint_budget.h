@@ -46,6 +46,7 @@ class CheckpointBudget {
   };
   struct Prices {
     Price pause, quick, durable;
+    uint64_t most_on_a_machine = 0;
 
     Price& spread(Level level) { return level == Level::quick ? quick : durable; }
   };

@@ -87,6 +87,25 @@ bool is_reached_directly(const RunDetail& detail, const CheckpointName& name) {
   return true;
 }
 
+// An outer loop's next iteration is often decided before the present one's work, so its checkpoint comes one late.
+bool is_reached_by_jumps(const RunDetail& detail, const CheckpointLedger::Gathered& next, Duration slack) {
+  const std::set<CheckpointName> names = listed(detail, Least::taken);
+  Path outer;
+  for (const LoopIteration& step : next.name.path) {
+    for (int64_t start = step.iteration; start > 0 && !names.contains({step.loop, outer, start}); --start) {
+      Path before = outer;
+      before.push_back({step.loop, start - 1});
+      if (std::ranges::count(names, before, &CheckpointName::path) == 0) return false;
+    }
+    outer.push_back(step);
+  }
+  Duration set_up = next.span.from;
+  for (const auto& [name, span] : detail.exposure.spans) {
+    if (names.contains(name)) set_up = std::min(set_up, span.from);
+  }
+  return redone_after(detail, next) - set_up <= slack;
+}
+
 std::set<LoopId> loops_saved_since(const RunDetail& detail, Duration age) {
   std::set<LoopId> loops;
   for (const auto& [name, span] : detail.exposure.spans) {

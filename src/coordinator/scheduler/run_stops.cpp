@@ -78,7 +78,9 @@ void Run::tend_stop() {
 bool Run::weigh_checkpoint(const CheckpointLedger::Gathered& gathered) {
   const RunDetail& detail = detail_->get();
   const Duration redo = redone_after(detail, gathered);
-  if (redo > kNegligibleRedo && !is_reached_directly(detail, gathered.name)) return false;
+  if (redo > kNegligibleRedo && !is_reached_directly(detail, gathered.name) &&
+      !is_reached_by_jumps(detail, gathered, kNegligibleRedo))
+    return false;
   unavoidable_redo_ = redo;
   const auto* stopping = in<phase::Stopping>();
   if (stopping == nullptr) return false;

@@ -137,6 +137,23 @@ TEST_F(Moves, WorkBeforeTheLoopCountsAgainstMovingAndNotAgainstTheTimeLimit) {
   EXPECT_THAT(world.record(old).error, HasSubstr("time limit"));
 }
 
+TEST_F(Moves, AnInnerCheckpointWillDoIfTheEarlierInnerLoopsSavedTheirExits) {
+  for (const bool saves_exit : {true, false}) {
+    World& world = start(2, exclusive(), 2);
+    takes_checkpoints = false;
+    const RunId old = world.submit();
+    world.entered = 1s;
+    work(10s);
+    if (saves_exit) world.checkpoint(old, {kInner, {{kOuter, 0}}, 100});
+    world.entered = 10s;
+    const RunId brief = world.submit({.user = "bob"});
+    work(4s);
+    world.checkpoint(old, {kInner, {{kOuter, 1}}, 40});
+    work(1s);
+    EXPECT_EQ(world.executing(brief), saves_exit);
+  }
+}
+
 TEST_F(Moves, ARunAtItsTimeLimitWaitsAWhileForItsCheckpoint) {
   for (const bool comes : {true, false}) {
     World& world = start(2);

@@ -267,9 +267,9 @@ void Attempt::flush_log() {
   log_bytes_ = 0;
   protocol::Logged logged{id_, std::exchange(log_, {}), frontier_};
   if (failure_) {
-    logged.stats = executor_->stats();
     const std::lock_guard lock(stats_mutex_);
-    stats_ = *logged.stats;
+    if (!finished_) stats_ = executor_->stats();  // Afterwards the thread that stores the outputs frees it.
+    logged.stats = stats_;
   }
   saves_.tell(std::move(logged));
 }
@@ -303,6 +303,10 @@ void Attempt::checkpoint_reached(const runtime::CheckpointName& name) {
 
 void Attempt::finish() {
   storing_outputs_ = !failure_;
+  if (failure_) {
+    const std::lock_guard lock(stats_mutex_);
+    stats_ = executor_->stats();
+  }
   finished_ = true;
   report();
   if (!failure_) host_.in_background(Chore::store_outputs, [self = shared_from_this()] { self->store_outputs(); });

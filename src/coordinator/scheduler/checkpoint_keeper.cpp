@@ -120,6 +120,7 @@ double CheckpointKeeper::forget_lost() {
   const Duration before = skipped_time(detail());
   std::erase_if(detail().quick_checkpoints,
                 [&](const QuickCheckpoint& quick) { return !find_holders(context_, run_, quick); });
+  drop_unwanted();
   return to_seconds(before - skipped_time(detail()));
 }
 

@@ -107,6 +107,11 @@ void drop_copies(Context& context, Worker& worker,
   });
 }
 
+bool would_drop_copies_too_soon(const Worker& worker, RunId run) {
+  return worker.planned_bytes() + worker.spare_bytes() > worker.hello.memory_bytes &&
+         std::ranges::any_of(worker.leaving, [&](const auto& entry) { return entry.first.run == run; });
+}
+
 void make_room(Context& context, Worker& worker) {
   uint64_t needed = worker.planned_bytes() + worker.spare_bytes();
   drop_copies(context, worker, [&](const protocol::CopyId& /*id*/, const HeldCopy& copy) {

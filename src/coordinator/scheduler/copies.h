@@ -29,6 +29,9 @@ std::optional<std::vector<Worker*>> choose_partners(Context& context, RunId run,
 /// Has the worker drop the copies that `goes` picks.
 void drop_copies(Context& context, Worker& worker,
                  const std::function<bool(const protocol::CopyId&, const HeldCopy&)>& goes);
+/// Whether `make_room` would drop copies now that it needn't once the run's last attempt has let go of its memory.
+bool would_drop_copies_too_soon(const Worker& worker, RunId run);
+
 /// Drops spare copies until those that are left fit beside the worker's plans.
 void make_room(Context& context, Worker& worker);
 

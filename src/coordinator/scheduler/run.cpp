@@ -184,6 +184,12 @@ void Run::use_plan(const PlanPtr& plan) {
     known_needs_[workers.size()] = plan->most_memory_bytes();
     return wait_again();
   }
+  note_redone(checkpoints_->forget_lost());
+  if (std::ranges::any_of(workers, [&](const Worker* worker) { return would_drop_copies_too_soon(*worker, id_); })) {
+    wait_again();
+    *in<phase::Preparing>() = {.not_before = context_.now(), .reason = "its last attempt is still freeing memory"};
+    return;
+  }
   lacks_room_since_.reset();
   RunRecord& record = context_.registry.start(id_);
   record.workers = workers.size();

@@ -192,6 +192,19 @@ TEST_F(Levels, ARunWithNoMemoryToSpareUsesTheStoreAlone) {
   EXPECT_GT(leader().interval, 60s);
 }
 
+TEST_F(Levels, ARestartWaitsForItsLastAttemptsMemoryRatherThanDropItsCheckpoint) {
+  submit({.devices = 4, .bytes = uint64_t{1600} << 20});
+  world_.checkpoint(run_, outer(1));
+  const protocol::AttemptId first = world_.order(run_).attempt;
+  for (FakeWorker& worker : world_.workers) worker.lets_go = false;
+  world_.crash(1);
+  world_.pass(300ms);
+  for (const size_t worker : {0, 2, 3}) world_.say(worker, protocol::AttemptGone{first});
+  world_.pass(2 * kTick);
+  ASSERT_THAT(world_.order(run_).resumes, SizeIs(1));
+  EXPECT_EQ(resume().name, outer(1));
+}
+
 TEST_F(Levels, CopiesMakeRoomForAnotherRun) {
   submit();
   world_.checkpoint(run_, outer(1));

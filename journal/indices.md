@@ -60,7 +60,7 @@ by the same indices would use. The most MiB that one of 16 workers receives, and
 | A fifth go to four places | 6.5, 5.6 | 4.5, 3.7 |
 
 Cuts share the terms fairly, from a sample of 65,536. With even cuts the last two minima took 7.5 and 3.7. A place with more than a
-worker's share of a float sum's terms still has them all sent to its owner, as their order demands.
+worker's share of a float sum's terms has them all sent to its owner, as their order demands: in rounds, if they are over 16 shares.
 
 `A.T @ x` was a gather, a product and a segment sum, over a row number for each entry that the compiler had to work out too. As one
 operation it stores no terms: with 100 columns and 500,000 entries its peak is 30 MiB, against 46 for `A.T.tocsr()`. Divided, each
@@ -96,12 +96,4 @@ indices. Tracing decides, and writes a `tally`, so that no pass can change the a
 - `x - (0 - sums)` kept a −0 at a place with no terms, but also where terms cancel. Accumulators have no −0, so it is now `x + sums`.
 - Tracing a `take_along_axis` as a `take` changed the name in its error. The compiler does it now, behind a check that carries the name.
 
-## Not built: computed indices and many places
-
-These still gather, and the plan names the line. A gather holds one copy of the table; a scatter holds all the terms on each owner.
-
-Rounds need a loop that the compiler makes, since a worker has room for every message of an iteration at once. Such a loop must take no
-checkpoint, since another width has another one, and the checkpoint keeper, the graph checker and the simulator's monitor all assume the
-user's loops. Two exchanges were reasoned about. With a fixed capacity for each pair of workers, index order makes senders wait for one
-another, so one hot place takes W²/2 rounds. Better: share the W × W counts, which give each term its rank at its owner, and send it by
-way of worker *rank* mod W. That first step has a fixed size, and each round then brings an owner its next terms in order, in W/2 rounds at most.
+Computed indices with many places are in [rounds.md](rounds.md), and what crosses between machines in [relays.md](relays.md).

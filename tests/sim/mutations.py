@@ -324,7 +324,10 @@ MUTANTS = [
         "    return all;": "    return {all.rbegin(), all.rend()};"}, arrays=True),
     Mutant("relay_hears_one_list", EXPAND + "forest.cpp", {"lists_.concatenate(lists, 0, rank)": "lists[0]"},
            arrays=True),
-    Mutant("recipe_ignores_shifts", EXPAND + "term_recipe.cpp", {"(*tie)->scale != 1 ||": ""}, arrays=True),
+    Mutant("long_rows_are_left_out", EXPAND + "known_indices.cpp", {
+        "cuts.back() = rows.end": "cuts.front() = sharers.cuts[1]"}, arrays=True),
+    Mutant("recipe_ignores_shifts", EXPAND + "term_recipe.cpp", {
+        "(*tie)->offset != 0 || (*tie)->scale != 1 ||": ""}, arrays=True),
     Mutant("merge_float_terms", "graph/scatter_form.cpp", {
         "scatter != Op::scatter && !rounds": "scatter != Op::scatter"}, arrays=True),
     Mutant("offers_out_of_turn", EXPAND + "known_indices.cpp", {
@@ -342,6 +345,7 @@ MUTANTS = [
     Mutant("no_room_for_dealt_terms", COMPUTED, {"direct + rounded_up(turns_, std::ssize(senders_))": "direct"},
            arrays=True),
     Mutant("own_terms_are_dealt", "kernels/parcels.cpp", {"owner == form.owner || ": ""}, arrays=True),
-    Mutant("parcels_lose_a_byte", "graph/parcels.h", {"kParcelHeaderBytes + std::min": "7 + std::min"}, arrays=True),
+    Mutant("parcels_are_cut_short", "runtime/frame_dataflow.cpp", {
+        "used_part(view(step, slot))": "used_part(view(step, slot)).substr(0, 64)"}, arrays=True),
     Mutant("rounds_take_checkpoints", "runtime/lanes.cpp", {"linked.plan->is_rounds ?": "false ?"}, arrays=True),
 ]

@@ -327,7 +327,7 @@ class Terms : Exchange {
   /// Of a round.
   const int64_t turns_ =
       std::min(pattern_.entries(),
-               round_for(std::max(longest_of(senders_) * pattern_.width, pattern_.entries() / std::ssize(owners_)),
+               round_for(std::max(longest_of(senders_) * pattern_.width, pattern_.entries() / std::ssize(peers_)),
                          TermParcel{row_bytes_}.term_bytes()));
   const int64_t direct_ = rounded_up(turns_, std::ssize(senders_));
 };

@@ -258,7 +258,9 @@ class Exchange : IndexedCell {
       if (recipe.steps().back().role != TermRecipe::Role::sent && 2 * bytes <= static_cast<double>(term_bytes))
         return remake_terms(recipe, all), true;
     }
-    if (pattern_.is_known() && most * std::ssize(senders) > kLeastSaving * pattern_.entries() &&
+    // Rounds hold about so many shares of the terms themselves.
+    constexpr int64_t kSharesInRounds = 16;
+    if (pattern_.is_known() && most * std::ssize(senders) > kSharesInRounds * pattern_.entries() &&
         most * term_bytes > exchanged_bytes(lists_.target())) {
       return false;
     }

@@ -41,8 +41,10 @@ Cuts balanced(Cuts cuts, const Pattern& pattern, int64_t granule) {
     return cuts;
   const auto rows = std::views::iota(int64_t{0}, pattern.rows() + 1);
   for (size_t part = 1; part + 1 < cuts.size(); ++part) {
-    const int64_t row = *std::ranges::lower_bound(rows, shares[part], {}, work_before);
-    cuts[part] = std::min((row + granule / 2) / granule * granule, pattern.rows());
+    // Each takes its share of what is left, so that one very long row leaves no parts empty.
+    const int64_t done = work_before(cuts[part - 1]), left = std::ssize(cuts) - static_cast<int64_t>(part);
+    const int64_t row = *std::ranges::lower_bound(rows, done + (work.back() - done) / left, {}, work_before);
+    cuts[part] = std::min(std::max((row + granule / 2) / granule * granule, cuts[part - 1] + granule), pattern.rows());
   }
   return cuts;
 }

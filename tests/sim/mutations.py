@@ -259,8 +259,8 @@ MUTANTS = [
     Mutant("wait_for_a_silent_scheduler", WORKER + "scheduler_link.cpp", {
         "kPeriodsUntilSearch = 3": "kPeriodsUntilSearch = 300", ">= kPeriodsUntilLost": ">= 300"}, cluster=True),
     Mutant("release_whole_window", LEADER, {"std::ceil(iterations)": "window_"}, cluster=True),
-    Mutant("mark_every_other_iteration", LEADER, {"released == saved_iteration_": "released <= saved_iteration_ + 1"},
-           cluster=True),
+    Mutant("mark_every_other_iteration", LEADER, {
+        "released == saved_iteration_) return;": "released <= saved_iteration_ + 1) return;"}, cluster=True),
     # Saved values.
     Mutant("checkpoint_overtakes_save", "protocol/save_queue.cpp", {
         "if (entries_.empty()) return":
@@ -313,7 +313,7 @@ MUTANTS = [
         "cells.subspan(1)) table": "cells.subspan(1) | std::views::reverse) table"}, arrays=True),
     Mutant("sum_starts_anew", EXPAND + "operations.cpp", {"cell.box.start[factor] > 0": "false"}, arrays=True),
     # Indices.
-    Mutant("trust_known_indices", "partition/layout/indices.cpp", {"least >= -size && most < size &&": ""},
+    Mutant("trust_known_indices", "partition/layout/indices.cpp", {"return signs.margins >= 0;": "return true;"},
            arrays=True),
     Mutant("segments_count_from_end", "partition/layout/pattern.cpp", {"is_segments(node.op) || ": ""}, arrays=True),
     Mutant("reuse_other_rows", EXPAND + "row_lists.cpp", {"{op, operands, attrs}, var": "{op, operands, {}}, var"},

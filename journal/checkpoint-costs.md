@@ -61,3 +61,31 @@ which has not been timed.
 
 After a machine's programs were killed, the next attempt began within 0.9 s, and was iterating after about 2 s: it loads 768 MiB in other
 pieces. It had no checkpoint to read. A loss of power takes the 3 s of silence on top. The aim of 1.5 s is missed.
+
+## Pacing, tried again
+
+One run cycled through these ways, with a checkpoint every 4 or 5 s ([the edits](alternatives/checkpoint-pacing.patch)). "At a block" holds each write until
+its worker starts a long block, when the links should be idle. Figures are iterations in 5 s: medians of 5 to 8, or single ones in brackets.
+
+| Way | Iterations |
+| --- | --- |
+| Nothing sent | 300 |
+| **128 KiB, unpaced** | 267 |
+| 56, 128 and 256 KiB, at a block | 262, 261, 240 |
+| 512 KiB, spread over 3 s | 262 |
+| 8, 16 and 48 KiB, spread over 3.5 s | (212), (224), (254) |
+
+I had expected small, even writes to cost a quarter as much, since a sum would wait behind less. They cost more, so the price is probably in handling
+packets and not in queues. Nothing beats the plain way. These links allow 0.5 s a checkpoint: 3% needs 17 s between them, and 10% needs 5 s.
+
+## What nested loops and large states showed
+
+- **The default left 23 s at risk.** A solve's exit and the Newton loop's checkpoint were both sent, at the same moment, and both were then owed at 2%.
+  The exit's transfer is now called off, and what is spent beyond 2% to keep 15 s isn't owed. Runs of a minute then cost 4.0 and 4.3%, with 16.2 and 14.4 s at risk.
+- **One run had 40 s at risk,** probably as links had been probed during a checkpoint. A guess that is too high is never put right, so it now takes the quickest probe.
+- **A run stayed 48 s on a machine that was found slow after 6 s.** Newton's next iteration is decided before the present solve, so its checkpoint comes one late.
+  A move may now end at an inner checkpoint if the earlier solves saved their exits.
+- **With 16 GiB, a crash lost everything.** The old attempt's memory still counted when the new plan was booked, and the run's own copies made room. It now waits for that memory.
+- **Partners.** Sending each piece to the very worker that would inherit it makes a restart local, but loads the middle machines by 9/7 at every checkpoint. Half to each
+  neighbour keeps the links even, and leaves at most half a share to fetch. This was reasoned, and its own gain wasn't timed.
+- **A restart searched placements again,** for 1.0 s, often for workers that were about to be found dead. After losing up to a quarter of them it now keeps its forecast.

@@ -30,7 +30,8 @@ One loop's checkpoint skips no earlier loop, so each saves its own exit if anoth
 work was at risk would leave the first 2 s unsaved for ever.
 
 An exit can't be marked while its loop's last checkpoint is on its way. The simulator showed that adding up: 4.9 s after 42 loops of 1 s, with
-saves of 120 ms and a leader whose early entry made it mark too often. Waiting at the exit would stall the run while there is no scheduler, so it stays, and the figure includes it.
+saves of 120 ms and a leader whose early entry made it mark too often. The exit now waits for that checkpoint, for 1 s at most, so that a lost scheduler stalls
+nothing for long. A second open checkpoint would need no wait, but a second copy in every plan. The simulator holds a row to one interval again.
 
 ## Runs that can't move
 

@@ -133,11 +133,11 @@ class Tally:
 
     @contextmanager
     def kept(self, faults: Faults | None) -> Iterator[None]:
-        with every(1, self._read), faults.striking() if faults else nullcontext():
+        with every(1, self.read), faults.striking() if faults else nullcontext():
             yield
-        self._read()
+        self.read()
 
-    def _read(self) -> None:
+    def read(self) -> None:
         with suppress(ls.Unavailable):
             now = self._cluster.metrics()
             if now["runs_submitted_total"] < self._last["runs_submitted_total"]:

@@ -23,10 +23,12 @@ def mixed(cluster: Cluster, options: Namespace, figures: Figures) -> None:
     """Mixed runs from many users, as fast as the cluster takes them."""
     jobs = _mixed_jobs(cluster, options)
     meter, sampler = Meter(cluster), Sampler(cluster)
+    tally = Tally(cluster)  # The meter starts only as the clients do, and can miss their first runs.
     played = play(cluster, jobs, options.clients, meanwhile=watched(meter, sampler, options.sample_every))
     figures.check(f"{len({job.user for job in jobs})} users, {options.clients} clients", played)
-    accepted, submitted = len(played.accepted), meter["runs_submitted"]
-    executed = meter["attempts"] - meter["attempts_failed"]
+    tally.read()
+    accepted, submitted = len(played.accepted), tally["runs_submitted"]
+    executed = tally["attempts"] - tally["attempts_failed"]
     figures.require(accepted == submitted == executed, f"{accepted} accepted, {submitted} made, {executed} executed")
     figures.say(
         f"largest sweep {max(len(job.variants) for job in jobs)}, {meter['compiles']:.0f} plans, "

@@ -15,9 +15,13 @@ constexpr double kRestartSeconds = 0.5;
 /// Of its iteration with the offer to that now.
 double time_ratio(const Run& run, const Offer& offer) {
   const double predicted = offer.iteration / run.expected_iteration();
+  const double alike = crowding(run.placement().prediction, offer.sharers) * offer.slowdown / run.hindrance();
+  // The placement without a slow machine is worth a try if it would gain with even shares, whatever is predicted.
+  if (offer.demand.width < run.width_when_slowed()) {
+    return std::min(predicted, alike * run.width_when_slowed() / offer.demand.width);
+  }
   if (offer.demand.width != run.crew().size()) return predicted;
   // At one width it has the same work. It saves its waits only if it is to leave the network behind.
-  const double alike = crowding(run.placement().prediction, offer.sharers) * offer.slowdown / run.hindrance();
   const bool leaves_network = offer.demand.one_machine && run.placement().machines > 1;
   return leaves_network ? std::max(predicted, alike * run.corrections().busy()) : alike;
 }

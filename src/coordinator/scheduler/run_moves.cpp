@@ -44,7 +44,12 @@ void Run::recall_experience() {
 double Run::learn(const Lap& lap) {
   const bool is_slowed = std::ranges::any_of(crew(), [](const Worker* worker) { return worker->slowdown > 1; });
   width_when_slowed_ = is_slowed ? crew().size() : 0;
-  const double slowed = corrections_.learn(attempt().id(), placement(), lap, hindrance(), context_.now());
+  // A slow machine computes nearly all the time, which would make any placement with larger shares look as slow.
+  Lap of_others = lap;
+  for (size_t rank = 0; rank < crew().size(); ++rank) {
+    if (crew()[rank]->slowdown > 1) of_others.computing[rank] = 0;
+  }
+  const double slowed = corrections_.learn(attempt().id(), placement(), of_others, hindrance(), context_.now());
   const std::pair key(record().user, source_.graph.chunks);
   context_.experience.erase(key);
   context_.experience.insert(key, std::make_shared<Corrections>(corrections_), 1 + key.second.size());

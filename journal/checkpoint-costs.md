@@ -86,6 +86,7 @@ packets and not in queues. Nothing beats the plain way. These links allow 0.5 s 
 - **A run stayed 48 s on a machine that was found slow after 6 s.** Newton's next iteration is decided before the present solve, so its checkpoint comes one late.
   A move may now end at an inner checkpoint if the earlier solves saved their exits.
 - **With 16 GiB, a crash lost everything.** The old attempt's memory still counted when the new plan was booked, and the run's own copies made room. It now waits for that memory.
+  The leader then iterated after 1.9 s, but the whole run was at speed only after about 18 s, with links of 100 MB/s and fresh memory to fault in.
 - **Partners.** Sending each piece to the very worker that would inherit it makes a restart local, but loads the middle machines by 9/7 at every checkpoint. Half to each
   neighbour keeps the links even, and leaves at most half a share to fetch. This was reasoned, and its own gain wasn't timed.
 - **A restart searched placements again,** for 1.0 s, often for workers that were about to be found dead. After losing up to a quarter of them it now keeps its forecast.

@@ -62,3 +62,16 @@ so the rates are rough. The processors were slowed by stopping them for 12 ms in
 | None, for 30 s | No move | 8 | 60 | 62 |
 | One machine's processors slow down | 10.3 s | 8, then 7 | 41 | 53 |
 | One link slows down | 8.1 s | 7, then 6 | 53 | 56 |
+
+## On virtual machines
+
+Heavy `tidewell` on 8 machines of 8 workers, with one machine's workers stopped for 12 ms in 18. The machine was found in 6 to 16 s, and the run stayed.
+
+| Change | Result, once each |
+| --- | --- |
+| None | 64 pinned devices on 56 workers were predicted to take 30 ms an iteration, like staying. They take 16 to 19. |
+| The slow machine's computing isn't taken for the run's | Still no move |
+| And the placement without it is tried if even shares would gain | Iterating on 56 workers 13.2 s after the slowdown, 62 times a second where it had made 34 |
+
+When six machines joined two, the run was on all eight 14 s later, and went from 30 iterations a second to 60. Saving its checkpoint took 6 s of that.
+A checkpoint that is timed beside a slow machine or link still sets the price of later ones, which left 24 and 30 s at risk.

@@ -183,7 +183,8 @@ MUTANTS = [
     Mutant("give_up_at_the_first_level", TRANSFERS, {"!std::exchange(open->tried_a_level, true)": "false"},
            cluster=True),
     Mutant("exit_without_waiting", LEADER, {"now - *exit_held_since_ < kLongestHeldExit": "false"}, cluster=True),
-    Mutant("try_a_suspect_once", SCHEDULER + "suspects.h", {"--known->tries > 0": "false"}, cluster=True),
+    Mutant("excuse_no_suspect", SCHEDULER + "run.cpp", {"if (context_.suspects.": "if (false && context_.suspects."},
+           cluster=True),
     Mutant("release_before_recording", TRANSFERS, {
         "replaced_.push_back(old.claim);": "context_.host.release(old.claim);"}, cluster=True),
     Mutant("release_nothing", TRANSFERS, {"replaced_.push_back(old.claim);": "{}"}, cluster=True),

@@ -26,6 +26,9 @@ def job(variant: str, steps: int, limit: int, shape: tuple[int, int] = SHAPE) ->
         wide = ls.pad(v, 1)
         return centre * v - DT * (wide[1:-1, :-2] + wide[1:-1, 2:] + wide[:-2, 1:-1] + wide[2:, 1:-1])
 
+    def goes_on(state: Any) -> Array:
+        return (state[1] > converged) & (state[0] < 50)
+
     def time_step(_: Array, state: Any) -> Any:
         total, old = state
 
@@ -38,7 +41,7 @@ def job(variant: str, steps: int, limit: int, shape: tuple[int, int] = SHAPE) ->
                                      maxiter=ls.where(size > converged, limit, 0))
             return k + 1, size, total + info.iterations, u + du
 
-        return ls.while_loop(lambda s: (s[1] > converged) & (s[0] < 50), newton, (0, math.inf, total, old))[2:]
+        return ls.while_loop(goes_on, newton, (0, math.inf, total, old), name="newton")[2:]
 
     def fn(u0: Array) -> Outputs:
         total, u = ls.fori_loop(0, steps, time_step, (0, u0), name="time")

@@ -90,6 +90,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | Entry | Subject |
 | --- | --- |
 | [store.md](store.md) | The store and the network layer |
+| [getting-there.md](getting-there.md) | From submit to the loop: compiling, uploads and the default width |
 | [uploads.md](uploads.md) | Shared chunks for separate users |
 | [etcd.md](etcd.md) | The election, and disks that come back empty or old |
 | [damage.md](damage.md) | Damaged disks, the wait after a possible rollback, and etcd's releases |

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/float_environment.h"
 #include "base/time.h"
+#include "client.h"
 #include "graph/attributes.h"
 #include "graph/builder.h"
 #include "graph/file.h"
@@ -15,7 +16,6 @@
 #include "graph/sum_order.h"
 #include "graph/text.h"
 #include "graph/validate.h"
-#include "net/local_user.h"
 #include "reference/interpreter.h"
 #include "reference/release.h"
 
@@ -51,12 +51,13 @@ void raise_in_python(std::exception_ptr thrown) {
   try {
     std::rethrow_exception(std::move(thrown));
   } catch (const Error& error) {
-    const char* name = error.kind() == ErrorKind::invalid      ? "Invalid"
-                       : error.kind() == ErrorKind::run_failed ? "RunFailed"
-                       : error.kind() == ErrorKind::not_found  ? "NotFound"
-                       : error.kind() == ErrorKind::denied     ? "Denied"
-                       : error.kind() == ErrorKind::refused    ? "Refused"
-                                                               : "LoomsplitError";
+    const char* name = error.kind() == ErrorKind::invalid       ? "Invalid"
+                       : error.kind() == ErrorKind::run_failed  ? "RunFailed"
+                       : error.kind() == ErrorKind::not_found   ? "NotFound"
+                       : error.kind() == ErrorKind::denied      ? "Denied"
+                       : error.kind() == ErrorKind::refused     ? "Refused"
+                       : error.kind() == ErrorKind::unavailable ? "Unavailable"
+                                                                : "LoomsplitError";
     PyErr_SetString(py::module_::import("loomsplit.errors").attr(name).ptr(), error.what());
   }
 }
@@ -187,11 +188,6 @@ void bind_graph(py::module_& module) {
     }
     return names;
   });
-  module.def("sizes_to_send", [](ByteView file) {
-    std::vector<size_t> sizes;
-    for (const ByteView part : parts_to_send(file)) sizes.push_back(part.size());
-    return sizes;
-  });
 }
 
 void bind_builder(py::module_& module) {
@@ -243,10 +239,9 @@ PYBIND11_MODULE(_core, module) {
   py::register_local_exception_translator(loomsplit::raise_in_python);
   module.attr("STRUCTURE_OUTPUT") = loomsplit::arrays::kStructureOutput;
   module.attr("RELEASE") = loomsplit::reference::this_release();
-  module.def("require_same_bits", &loomsplit::reference::require_same_bits);
   module.attr("MAX_DEVICES") = loomsplit::limits::kMaxDevices;
-  module.def("check_local_server", &loomsplit::net::check_local_server);
   loomsplit::bind_files(module);
   loomsplit::bind_graph(module);
   loomsplit::bind_builder(module);
+  loomsplit::bind_client(module);
 }

@@ -6,7 +6,6 @@ import base64
 import hashlib
 import os
 import secrets
-import weakref
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager
 from typing import Any, TypeVar
@@ -14,16 +13,15 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _core
-from ._chunks import Chunk, Outbox, cut_graph
 from ._conversion import to_numpy
 from ._dtypes import supported
 from ._graph import Graph
 from ._handles import RunOutput, UploadedArray
-from ._http import Json, Session, segment
 from ._run import Run
 from ._scipy import is_scipy_sparse
+from ._session import Json, Session, segment
 from ._sweep_cases import checked_cases
+from ._transfers import Outbox
 from .errors import Denied, Invalid, InvalidType, LoomsplitError, Refused, Unavailable
 
 DEFAULT_URL = "http://127.0.0.1:7070"
@@ -34,8 +32,6 @@ _LEAST_ENCLOSED_BYTES = 512
 
 Inputs = Mapping[str, Any]
 Self = TypeVar("Self", bound="Client")
-
-_graph_chunks: weakref.WeakKeyDictionary[Graph, list[Chunk]] = weakref.WeakKeyDictionary()
 
 
 class InvalidSubmission(Refused, Invalid):
@@ -49,7 +45,7 @@ class SweepRefused(Refused):
 
 
 class Client:
-    """A connection to a cluster. Threads may share it."""
+    """A connection to a cluster. Threads and forked processes may share it, and it can be pickled."""
 
     def __init__(
         self,
@@ -61,13 +57,6 @@ class Client:
     ) -> None:
         self.url = url
         self._session = Session(url, token, ca, user)
-        self._release_is_checked = False
-
-    def _check_release(self) -> None:
-        """The cluster checks each submission too, unless it is of 0.1.0."""
-        if not self._release_is_checked:
-            _core.require_same_bits(_core.RELEASE, self.health().get("release", "0.1.0"))
-            self._release_is_checked = True
 
     def submit(
         self,
@@ -92,7 +81,7 @@ class Client:
             body = _request(outbox, graph, workers, checkpoint_every, time_limit, priority, timeline)
             body["inputs"] = _describe(outbox, graph.check_inputs({} if inputs is None else inputs))
             body["key"] = _checked_key(key)
-            self._check_release()
+            self._session.check_release()
             return Run(self._session, outbox.post("/v1/runs", body)["id"])
 
     def sweep(
@@ -124,7 +113,7 @@ class Client:
                 {"key": f"{prefix}/{index}", "inputs": _describe(outbox, case, skip=common)}
                 for index, case in enumerate(checked)
             ]
-            self._check_release()
+            self._session.check_release()
             receipts = _post_sweep(outbox, body, runs)
         return self._runs_of(receipts)
 
@@ -224,7 +213,7 @@ class Client:
 
     def metrics(self) -> str:
         """One coordinator's metrics, in Prometheus's text format."""
-        return self._session.exchange("GET", "/metrics", [], "application/json", {}).decode()
+        return self._session.read("/metrics").decode()
 
     def health(self) -> dict[str, Any]:
         """The scheduler's name and the number of workers, or `Unavailable` if the cluster can't take runs."""
@@ -289,10 +278,8 @@ def _request(
 ) -> Json:
     if not isinstance(graph, Graph):
         raise InvalidType(f"a run needs a Graph from ls.trace or ls.load, not {type(graph).__name__}")
-    if graph not in _graph_chunks:
-        _graph_chunks[graph] = cut_graph(graph.to_bytes())
     return {
-        "graph": outbox.add(_graph_chunks[graph]),
+        "graph": outbox.add_graph(graph),
         "workers": workers,
         "checkpoint_every": checkpoint_every,
         "time_limit": time_limit,

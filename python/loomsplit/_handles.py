@@ -7,9 +7,9 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ._chunks import download
-from ._http import Json, Session, segment
 from ._outputs import STRUCTURE
+from ._session import Json, Session, segment
+from ._transfers import download
 from .errors import Invalid, NotFound
 
 if TYPE_CHECKING:

@@ -20,6 +20,10 @@ from .errors import LoomsplitError, Unavailable
 _START_SECONDS = 120.0
 _STOP_SECONDS = 30.0
 
+# A cluster stops once the last copy of its pipe is closed, so a forked child must keep none.
+_lifelines: weakref.WeakSet[Any] = weakref.WeakSet()
+os.register_at_fork(after_in_child=lambda: [pipe.close() for pipe in _lifelines])
+
 
 def find_program() -> str:
     """The path of `loomsplit`: LOOMSPLIT_BIN, or the one from this package's wheel or checkout, or else on PATH."""
@@ -84,6 +88,7 @@ class LocalCluster(Client):
             stderr=self._messages,
             start_new_session=True,
         )
+        _lifelines.add(self._process.stdin)
         self._stop = weakref.finalize(self, _stop, self._process, self._messages, os.getpid())
         try:
             ready = self._wait_until_ready()
@@ -103,6 +108,10 @@ class LocalCluster(Client):
         self._messages.seek(0)
         cause = advice_on_libraries() or self._messages.read().decode(errors="replace").strip()[-2000:]
         raise Unavailable(f"the local cluster didn't start: {cause or f'it was not ready in {_START_SECONDS:.0f} s'}")
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """The copy is a plain client. The cluster stays this object's."""
+        return Client, (self.url,)
 
     def close(self) -> None:
         """Stops all of the cluster's processes."""

@@ -87,9 +87,18 @@ def flat_outputs(result: Any) -> dict[str, Any]:
 
 
 @functools.cache
-def _stand_in(kind: str, name: str, fields: tuple[str, ...]) -> type:
-    name = name.rpartition(".")[2]
-    return collections.namedtuple(name, fields) if kind == "namedtuple" else dataclasses.make_dataclass(name, fields)
+def _stand_in(kind: str, module: str, name: str, fields: tuple[str, ...]) -> type:
+    def reduce(record: Any) -> Any:
+        return _unpickle_record, (kind, module, name, {field: getattr(record, field) for field in fields})
+
+    make: Any = collections.namedtuple if kind == "namedtuple" else dataclasses.make_dataclass
+    stand_in: type = make(name.rpartition(".")[2], fields)
+    setattr(stand_in, "__reduce__", reduce)
+    return stand_in
+
+
+def _unpickle_record(kind: str, module: str, name: str, items: dict[str, Any]) -> Any:
+    return build(_record_class(kind, module, name, tuple(items)), items)
 
 
 def _record_class(kind: str, module: str, name: str, fields: tuple[str, ...]) -> type:
@@ -103,7 +112,7 @@ def _record_class(kind: str, module: str, name: str, fields: tuple[str, ...]) ->
         declared = getattr(found, "_fields", None) or tuple(field.name for field in dataclasses.fields(found))
         if declared == (fields if issubclass(found, tuple) else fields[: len(declared)]):
             return found
-    return _stand_in(kind, name, fields)
+    return _stand_in(kind, module, name, fields)
 
 
 def restore_nest(part: Any, leaves: Mapping[str, Any]) -> Any:

@@ -3,9 +3,8 @@
 from __future__ import annotations
 
 import sys
-import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 _DELAY_SECONDS = 0.5
@@ -22,19 +21,22 @@ def _open_bar(shown: bool | None, **options: Any) -> Any:
 
 
 @contextmanager
-def byte_bar(name: str, total: int, shown: bool | None) -> Iterator[Callable[[int], None]]:
-    """Gives a function that any thread may call with the bytes that it has moved."""
-    if not is_shown(shown):
-        yield lambda count: None
-        return
-    lock = threading.Lock()
-    with _open_bar(shown, desc=name, total=total, unit="B", unit_scale=True, unit_divisor=1024) as bar:
+def byte_bar(name: str, shown: bool | None) -> Iterator[Callable[[int, int], None]]:
+    """Gives a function that shows the bytes done and the bytes in all. There is no bar until there are some."""
+    with ExitStack() as stack:
+        bar = None
 
-        def advance(count: int) -> None:
-            with lock:
-                bar.update(count)
+        def show(done: int, total: int) -> None:
+            nonlocal bar
+            if not (total and is_shown(shown)):
+                return
+            if bar is None:
+                options = {"unit": "B", "unit_scale": True, "unit_divisor": 1024}
+                bar = stack.enter_context(_open_bar(shown, desc=name, total=total, **options))
+            bar.total = total
+            bar.update(done - bar.n)
 
-        yield advance
+        yield show
 
 
 @contextmanager

@@ -15,11 +15,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._arguments import text
-from ._chunks import download
+from ._core import POLL_SECONDS
 from ._handles import RunOutput
-from ._http import POLL_SECONDS, Json, Session, segment
 from ._outputs import nested_outputs
 from ._progress import is_shown, run_bar
+from ._session import Json, Session, segment
+from ._transfers import download
 from ._values import LoopState, SavedValues, list_saved, read_state
 
 _ENDED = ("succeeded", "failed", "cancelled")
@@ -108,7 +109,7 @@ class Run:
     def save_timeline(self, path: str | os.PathLike[str]) -> None:
         """Waits for a run that was submitted with `timeline=True`, and writes its trace in Chrome's format."""
         self.wait()
-        Path(path).write_bytes(self._session.exchange("GET", f"{self._path}/timeline", [], "application/json", {}))
+        Path(path).write_bytes(self._session.read(f"{self._path}/timeline"))
 
     def cancel(self) -> dict[str, Any]:
         """Does nothing to a run that has ended. Gives the status."""

@@ -9,9 +9,9 @@ from typing import Any, overload
 
 from numpy.typing import NDArray
 
-from ._chunks import download_parts
-from ._http import Json, Session
 from ._outputs import restore_nest
+from ._session import Json, Session
+from ._transfers import download_parts
 from .errors import NotFound
 
 _STATE_TRIES = 3  # A run that goes on can replace a checkpoint while it is being read.

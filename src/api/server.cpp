@@ -168,7 +168,7 @@ struct Server::Parts {
                              .status = response.status,
                              .took = Clock::now() - start,
                              .bytes_in = request.body.size(),
-                             .bytes_out = response.stream_bytes.value_or(response.body.size())});
+                             .bytes_out = response.size()});
     return response;
   }
 

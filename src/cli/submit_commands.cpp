@@ -3,10 +3,8 @@
 #include "cli/run_display.h"
 #include "cli/run_files.h"
 #include "cli/run_logs.h"
-#include "graph/file.h"
 #include "graph/prune.h"
 #include "graph/validate.h"
-#include "reference/release.h"
 
 namespace loomsplit::cli {
 namespace {
@@ -51,13 +49,9 @@ std::string submit(client::Session& session, const Arguments& arguments, const G
   check_before_upload(file.graph, inputs);
   const coordinator::RunOptions& options = arguments.options;
   require(std::isfinite(options.time_limit.value_or(0) + options.checkpoint_every.value_or(0)), "times must be finite");
-  // The cluster checks this too, unless it is of 0.1.0.
-  const Json health = api::parse_object(session.exchange({.target = "/v1/health", .stop = stop}));
-  reference::require_same_bits(reference::this_release(), health.value("release", "0.1.0"));
+  session.check_release(stop);
   client::Outbox outbox;
-  Json graph = Json::array();
-  for (const ByteView part : parts_to_send(file.bytes)) std::ranges::copy(outbox.add(part), std::back_inserter(graph));
-  Json body{{"graph", graph},
+  Json body{{"graph", outbox.add(client::cut_graph(file.bytes, stop))},
             {"inputs", inputs.handles},
             {"workers", api::or_null(options.workers)},
             {"checkpoint_every", api::or_null(options.checkpoint_every)},

@@ -36,6 +36,8 @@ class Change {
 
   /// Sends the call, and again at once for as long as it only lacks a fresh lease.
   net::HttpReply send(net::HttpClient& http, net::HttpCall call);
+  /// Whether a try went unanswered, and so may yet take effect.
+  bool may_arrive_late() const { return !first_lease_.empty(); }
 
  private:
   LeaseKeeper& leases_;

@@ -11,7 +11,8 @@ constexpr Duration kShunnedFor = std::chrono::minutes(1);
 
 }  // namespace
 
-Roster::Roster(size_t count) : servers_(count), preferred_(std::random_device()() % count) {}
+Roster::Roster(size_t count, std::optional<size_t> first)
+    : servers_(count), preferred_((first ? *first : std::random_device()()) % count) {}
 
 std::vector<size_t> Roster::order() const {
   const std::lock_guard lock(mutex_);

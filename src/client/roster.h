@@ -1,17 +1,18 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
 
 namespace loomsplit::client {
 
-/// Which coordinator to ask next. Clients start at random, and stay with one that answers. Requests made at once are
-/// shared out. Thread-safe.
+/// Which coordinator to ask next. Clients start at random unless told, and stay with one that answers. Requests made at
+/// once are shared out. Thread-safe.
 class Roster {
  public:
-  explicit Roster(size_t count);
+  Roster(size_t count, std::optional<size_t> first);
 
   /// Those that failed lately come last.
   std::vector<size_t> order() const;

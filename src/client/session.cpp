@@ -4,8 +4,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
-#include <thread>
-
+#include "base/sleep.h"
 #include "reference/release.h"
 #include "store/digest.h"
 
@@ -14,12 +13,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// With an answer, before the next coordinator is asked. It grows with each round, so slow answers get through too.
+constexpr Duration kFirstPatience = 3s;
 /// For each of the requests that run in parallel.
 constexpr double kSlowestBytesPerSecond = 128 << 10;
 
 std::string header_word(std::string_view what, const std::string& text) {
   std::string word(absl::StripAsciiWhitespace(text));
-  require(std::ranges::all_of(word, absl::ascii_isgraph), "the {} has spaces or characters that are not ASCII", what);
+  require(!word.empty() && std::ranges::all_of(word, absl::ascii_isgraph),
+          "the {} is empty, or has spaces or characters that are not ASCII", what);
   return word;
 }
 
@@ -33,7 +35,7 @@ std::string header_word(std::string_view what, const std::string& text) {
   const Json& problem = body["error"];
   if (problem["kind"] == "stale_lease") fail(ErrorKind::unavailable, "it honours none of the leases that it gives");
   if (problem["kind"] != "missing_chunks") throw api::error_from(problem);
-  ChunksWanted wanted;
+  ChunksWanted wanted(api::field<std::string>(problem, "message"));
   for (const Json& hash : api::list_field(problem, "missing")) {
     wanted.digests.push_back(store::digest_from_hex(api::convert<std::string>(hash, "missing")));
   }
@@ -44,30 +46,56 @@ std::string header_word(std::string_view what, const std::string& text) {
 
 }  // namespace
 
-Session::Session(const SessionOptions& options) : options_(options), roster_(std::ranges::count(options.url, ',') + 1) {
+Session::Session(const SessionOptions& options)
+    : options_(options), roster_(std::ranges::count(options.url, ',') + 1, options.first) {
+  net::TlsContext tls;
   for (const auto part : absl::StrSplit(options.url, ',')) {
     const std::string text(absl::StripAsciiWhitespace(part));
     const net::Url url = net::parse_url(text);
     require(url.tls || options.token.empty() || net::is_loopback(url.address),
             "a token is never sent unencrypted beyond this machine: use https in place of {}", text);
-    net::HttpClientOptions http{.address = url.address, .max_body_bytes = size_t{4} << 30};
-    if (url.tls) http.tls = net::TlsFiles{.ca = options.ca};
-    servers_.push_back({text, std::make_unique<net::HttpClient>(http)});
+    if (url.tls && !tls) tls = net::make_tls_context({.ca = options.ca}, net::TlsRole::http_client);
+    const net::HttpClientOptions http{.address = url.address, .max_body_bytes = size_t{4} << 30};
+    servers_.push_back({text, std::make_unique<net::HttpClient>(http, url.tls ? tls : nullptr)});
   }
   headers_["Loomsplit-Release"] = reference::this_release();
   if (!options.token.empty()) headers_["Authorization"] = "Bearer " + header_word("token", options.token);
   if (!options.user.empty()) headers_["Loomsplit-User"] = header_word("user's name", options.user);
 }
 
-Json Session::send(const std::string& method, const std::string& target, const Json& body) {
+Bytes Session::exchange(const Request& request) {
+  if (const uint64_t given_up = given_up_; request.method == "GET" && given_up > voided_) {
+    repeat({.method = "DELETE", .target = "/v1/lease", .stop = request.stop}, nullptr);
+    voided_ = given_up;
+  }
+  return repeat(request, nullptr);
+}
+
+Bytes Session::change(const Request& request) {
   Change change(leases_);
-  return api::parse_object(exchange({.method = method, .target = target, .body = api::to_text(body)}, &change));
+  try {
+    return repeat(request, &change);
+  } catch (...) {
+    if (change.may_arrive_late()) ++given_up_;
+    throw;
+  }
+}
+
+Json Session::send(const std::string& method, const std::string& target, const Json& body) {
+  return api::parse_object(change({.method = method, .target = target, .body = api::to_text(body)}));
+}
+
+void Session::check_release(const std::stop_token& stop) {
+  if (release_is_checked_) return;
+  const Json health = api::parse_object(exchange({.target = "/v1/health", .stop = stop}));
+  reference::require_same_bits(reference::this_release(), health.value("release", "0.1.0"));
+  release_is_checked_ = true;
 }
 
 std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, Change* change, std::string& problem) {
   bool answered = false, served = false;
   roster_.begin(server);
-  const absl::Cleanup at_exit = [&] { roster_.end(server, served); };
+  const absl::Cleanup at_exit = [&] { roster_.end(server, served || call.stop.stop_requested()); };
   try {
     net::HttpClient& http = *servers_[server].http;
     net::HttpReply reply = change != nullptr ? change->send(http, call) : http.call(call);
@@ -83,7 +111,7 @@ std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, Chan
     return std::move(reply.body);
   } catch (const Error& error) {
     if (!answered && error.kind() == ErrorKind::denied) {
-      fail(ErrorKind::denied, "{}; give the cluster's certificate authority with --ca or in LOOMSPLIT_CA",
+      fail(ErrorKind::denied, "{}; give the cluster's certificate authority with the option `ca` or in LOOMSPLIT_CA",
            error.what());
     }
     if (error.kind() != ErrorKind::unavailable && (served || !answered || error.kind() != ErrorKind::invalid)) throw;
@@ -93,37 +121,38 @@ std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, Chan
   }
 }
 
-Bytes Session::exchange(const Request& request, Change* change) {
+Bytes Session::repeat(const Request& request, Change* change) {
   net::HttpCall call{.method = request.method,
                      .target = request.target,
                      .headers = headers_,
                      .body = request.body,
+                     .is_patient = true,
                      .stop = request.stop};
   call.headers["Content-Type"] = request.content_type;
-  const Instant deadline = Clock::now() + options_.give_up_after;
+  const Instant deadline = Clock::now() + give_up_after_.load();
   std::vector<std::string> problems(servers_.size());
   const std::vector<size_t> order = roster_.order();
-  Duration patience = servers_.size() > 1 ? options_.first_patience : options_.give_up_after;
-  const Duration slow_transfer =
-      from_seconds(static_cast<double>(request.body.size() + request.answer_bytes) / kSlowestBytesPerSecond);
-  for (Duration pause = 50ms; Clock::now() < deadline; pause = std::min<Duration>(2 * pause, 500ms)) {
+  // The system takes megabytes at once, so a slow upload looks like silence.
+  const Duration slow_upload = from_seconds(static_cast<double>(request.body.size()) / kSlowestBytesPerSecond);
+  Duration patience = servers_.size() > 1 ? kFirstPatience : kGiveUpAfter, time_left = patience;
+  for (Duration pause = 50ms;; pause = std::min<Duration>(2 * pause, 500ms)) {
     // Until there is a sign of a slow link or disk, silence more likely means a coordinator that has stopped.
-    const bool is_slow = transfers_are_slow_ || patience > options_.first_patience;
+    const bool is_slow = uploads_are_slow_ || patience > kFirstPatience;
     for (const size_t server : order) {
+      if (request.stop.stop_requested()) throw Stopped();
       const Instant start = Clock::now();
-      if (start >= deadline) break;
-      call.timeout = std::min(patience, std::max<Duration>(deadline - start, 1s)) + request.extra_time;
-      if (is_slow) call.timeout += slow_transfer;
+      call.timeout = std::min(patience, std::max<Duration>(time_left, 1s)) + request.extra_time;
+      if (is_slow) call.timeout += slow_upload;
       if (auto answer = ask(server, call, change, problems[server])) {
-        if (slow_transfer > 1s) transfers_are_slow_ = Clock::now() - start > options_.first_patience / 2;
+        if (slow_upload > 1s) uploads_are_slow_ = Clock::now() - start > kFirstPatience / 2;
         return *std::move(answer);
       }
-      if (request.stop.stop_requested()) throw Stopped();
+      if (server == order.back()) sleep_for(pause, request.stop);
+      time_left = deadline - Clock::now();
+      if (time_left <= 0s && !request.stop.stop_requested()) give_up(problems);
     }
-    std::this_thread::sleep_for(pause);
-    patience = std::min(4 * patience, options_.give_up_after);
+    patience = std::min<Duration>(4 * patience, kGiveUpAfter);
   }
-  give_up(problems);
 }
 
 void Session::give_up(const std::vector<std::string>& problems) const {
@@ -133,7 +162,7 @@ void Session::give_up(const std::vector<std::string>& problems) const {
       causes += fmt::format("{}{}: {}", causes.empty() ? "" : "; ", servers_[i].url, problems[i]);
   }
   fail(ErrorKind::unavailable, "the cluster has not been available for {:.0f} s ({})",
-       to_seconds(options_.give_up_after), causes);
+       to_seconds(give_up_after_.load()), causes);
 }
 
 }  // namespace loomsplit::client

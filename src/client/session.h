@@ -18,15 +18,14 @@ using api::Json;
 
 /// Short, since only a late answer shows that a coordinator is paused.
 constexpr std::chrono::seconds kPollPeriod{2};
+constexpr std::chrono::seconds kGiveUpAfter{25};
 
 struct SessionOptions {
   std::string url = "http://127.0.0.1:7070";  ///< Several coordinators are separated by commas.
   std::string token;
-  std::filesystem::path ca;  ///< With none, the system's authorities are trusted.
-  std::string user;          ///< Counts only on a cluster without tokens.
-  Duration give_up_after = std::chrono::seconds(25);
-  /// For an answer, before the next coordinator is asked. It grows with each round, so slow answers get through too.
-  Duration first_patience = std::chrono::seconds(3);
+  std::filesystem::path ca;     ///< With none, the system's authorities are trusted.
+  std::string user;             ///< Counts only on a cluster without tokens.
+  std::optional<size_t> first;  ///< The coordinator to ask first.
 };
 
 struct Request {
@@ -34,8 +33,7 @@ struct Request {
   std::string target;
   ByteView body;
   std::string content_type = "application/json";
-  Duration extra_time{};      ///< That a healthy server takes on purpose, as in a long poll.
-  uint64_t answer_bytes = 0;  ///< If the answer is known to be long.
+  Duration extra_time{};  ///< That a healthy server takes on purpose, as in a long poll.
   std::stop_token stop;
 };
 
@@ -43,7 +41,9 @@ struct Request {
 struct Stopped : std::exception {};
 
 /// The request named chunks that this user has yet to upload.
-struct ChunksWanted : std::exception {
+struct ChunksWanted : Error {
+  explicit ChunksWanted(const std::string& message) : Error(ErrorKind::invalid, message) {}
+
   std::vector<store::Digest> digests;
 };
 
@@ -55,11 +55,20 @@ class Session {
 
   const SessionOptions& options() const { return options_; }
 
-  /// For reads and chunks, which do no harm if they are repeated or late.
-  Bytes exchange(const Request& request) { return exchange(request, nullptr); }
+  /// However short it is, a request gets one try.
+  void give_up_after(Duration time) { give_up_after_ = time; }
+
+  /// For reads and chunks, which do no harm if they are repeated or late. A read settles whether the changes that were
+  /// given up have happened.
+  Bytes exchange(const Request& request);
   Json get(const std::string& target) { return api::parse_object(exchange({.target = target})); }
-  /// For changes. Each takes effect at most once, and never after a later one has been answered.
+  /// Each change takes effect at most once, and never after a later one has been answered.
+  Bytes change(const Request& request);
   Json send(const std::string& method, const std::string& target, const Json& body = Json::object());
+
+  /// Throws `refused` if the cluster's arithmetic isn't this client's. It checks submissions too, unless it is of
+  /// 0.1.0.
+  void check_release(const std::stop_token& stop);
 
  private:
   struct Server {
@@ -68,7 +77,7 @@ class Session {
     std::unique_ptr<std::atomic<bool>> has_other_release = std::make_unique<std::atomic<bool>>();
   };
 
-  Bytes exchange(const Request& request, Change* change);
+  Bytes repeat(const Request& request, Change* change);
   /// Gives nothing if it is worth trying again, and then may have put a better account in `problem`.
   std::optional<Bytes> ask(size_t server, const net::HttpCall& call, Change* change, std::string& problem);
 
@@ -79,7 +88,11 @@ class Session {
   net::HttpHeaders headers_;
   LeaseKeeper leases_;
   Roster roster_;
-  std::atomic<bool> transfers_are_slow_ = false;
+  std::atomic<Duration> give_up_after_{kGiveUpAfter};
+  std::atomic<bool> uploads_are_slow_ = false;
+  std::atomic<bool> release_is_checked_ = false;
+  std::atomic<uint64_t> given_up_ = 0;  ///< Changes so far that may arrive late,
+  std::atomic<uint64_t> voided_ = 0;    ///< and how many of them no longer can.
 };
 
 }  // namespace loomsplit::client

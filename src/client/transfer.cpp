@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/parallel.h"
+#include "graph/file.h"
 #include "store/digest.h"
 
 namespace loomsplit::client {
@@ -37,6 +38,7 @@ void move_in_groups(const store::Blob& blob, const TransferOptions& options,
   std::mutex mutex;
   uint64_t done = 0;
   const uint64_t total = blob.bytes();
+  if (options.on_progress) options.on_progress(0, total);
   parallel_for(groups.size(), kParallel, [&](size_t i) {
     if (options.stop.stop_requested()) throw Stopped();
     move(groups[i]);
@@ -45,29 +47,55 @@ void move_in_groups(const store::Blob& blob, const TransferOptions& options,
   });
 }
 
+/// Their digests are yet to be filled in.
+void append_chunks(uint64_t bytes, store::Blob& blob) {
+  for (uint64_t at = 0; at < bytes; at += store::kMaxChunkBytes) {
+    blob.chunks.push_back({.bytes = std::min(store::kMaxChunkBytes, bytes - at)});
+  }
+}
+
+std::vector<ByteView> pieces_of(const Payload& payload) {
+  std::vector<ByteView> pieces;
+  for (uint64_t at = 0; const ChunkRef& chunk : payload.blob.chunks) {
+    pieces.push_back(payload.bytes.substr(std::exchange(at, at + chunk.bytes), chunk.bytes));
+  }
+  return pieces;
+}
+
+Payload cut_in_parts(ByteView bytes, const std::vector<ByteView>& parts, const std::stop_token& stop) {
+  Payload payload{bytes};
+  for (const ByteView part : parts) append_chunks(part.size(), payload.blob);
+  const std::vector<ByteView> pieces = pieces_of(payload);
+  parallel_for(pieces.size(), threads_for(bytes.size(), store::kMaxChunkBytes), [&](size_t i) {
+    if (stop.stop_requested()) throw Stopped();
+    payload.blob.chunks[i].digest = store::digest_of(pieces[i]);
+  });
+  return payload;
+}
+
 }  // namespace
 
-Json Outbox::add(ByteView bytes) {
-  const auto piece = [&](size_t i) { return bytes.substr(i * store::kMaxChunkBytes, store::kMaxChunkBytes); };
-  store::Blob blob{std::vector<ChunkRef>((bytes.size() + store::kMaxChunkBytes - 1) / store::kMaxChunkBytes)};
-  parallel_for(blob.chunks.size(), kParallel, [&](size_t i) {
-    blob.chunks[i] = {store::digest_of(piece(i)), piece(i).size()};
-  });
-  for (size_t i = 0; i < blob.chunks.size(); ++i) chunks_.emplace(blob.chunks[i].digest, piece(i));
-  return api::to_json(blob);
+Payload cut(ByteView bytes, const std::stop_token& stop) { return cut_in_parts(bytes, {bytes}, stop); }
+
+Payload cut_graph(ByteView file, const std::stop_token& stop) { return cut_in_parts(file, parts_to_send(file), stop); }
+
+Json Outbox::add(const Payload& payload) {
+  const std::vector<ByteView> pieces = pieces_of(payload);
+  for (size_t i = 0; i < pieces.size(); ++i) chunks_.emplace(payload.blob.chunks[i].digest, pieces[i]);
+  return api::to_json(payload.blob);
 }
 
 Json Outbox::add(const arrays::Array& array) {
   Json json = api::to_json(array.type);
-  json["chunks"] = add(array.data);
+  json["chunks"] = add(cut(array.data));
   return json;
 }
 
-Json Outbox::post(Session& session, const std::string& target, const Json& body, const TransferOptions& options) const {
+Bytes Outbox::post(Session& session, const Request& request, const TransferOptions& options) const {
   for (int round = 0; round < kUploadRounds; ++round) {
     if (options.stop.stop_requested()) throw Stopped();
     try {
-      return session.send("POST", target, body);
+      return session.change(request);
     } catch (const ChunksWanted& wanted) {
       upload(session, wanted.digests, options);
     }
@@ -75,20 +103,24 @@ Json Outbox::post(Session& session, const std::string& target, const Json& body,
   fail(ErrorKind::unavailable, "the cluster keeps losing what was uploaded to it");
 }
 
+Json Outbox::post(Session& session, const std::string& target, const Json& body, const TransferOptions& options) const {
+  return api::parse_object(post(session, {.method = "POST", .target = target, .body = api::to_text(body)}, options));
+}
+
 void Outbox::upload(Session& session, const std::vector<store::Digest>& wanted, const TransferOptions& options) const {
   store::Blob blob;
   for (const store::Digest& digest : wanted) blob.chunks.push_back({digest, chunks_.at(digest).size()});
   move_in_groups(blob, options, [&](const Group& group) {
-    Bytes body;
+    Bytes joined;
     std::vector<uint64_t> sizes;
     const auto chunks = std::span(blob.chunks).subspan(group.first, group.count);
     for (const ChunkRef& chunk : chunks) {
-      body += chunks_.at(chunk.digest);
+      if (chunks.size() > 1) joined += chunks_.at(chunk.digest);
       sizes.push_back(chunk.bytes);
     }
     const Bytes answer = session.exchange({.method = "POST",
                                            .target = fmt::format("/v1/chunks?sizes={}", fmt::join(sizes, ",")),
-                                           .body = body,
+                                           .body = chunks.size() > 1 ? joined : chunks_.at(chunks[0].digest),
                                            .content_type = "application/octet-stream",
                                            .stop = options.stop});
     const store::Blob stored = api::blob_from(api::list_field(api::parse_object(answer), "chunks"));
@@ -96,49 +128,62 @@ void Outbox::upload(Session& session, const std::vector<store::Digest>& wanted, 
   });
 }
 
-arrays::Arrays download_outputs(Session& session, const std::string& run, const TransferOptions& options) {
-  arrays::Arrays results;
+void download_chunks(Session& session, const std::string& path, uint64_t first,
+                     std::span<const Destination> destinations, const TransferOptions& options) {
   store::Blob all;
   std::vector<char*> places;
-  const Json listing = session.get(run_path(run) + "/outputs");
-  for (const Json& output : api::list_field(listing, "outputs")) {
-    const auto [type, blob] = api::array_from(output);
-    const auto [result, added] = results.emplace(api::field<std::string>(output, "name"), arrays::Array{type});
-    ensure(added, "the cluster lists an output twice");
-    result->second.data.resize(type.bytes());
-    for (char* place = result->second.data.data(); const ChunkRef& chunk : blob.chunks) {
+  for (const auto& [memory, blob] : destinations) {
+    ensure(blob.bytes() == memory.size(), "the cluster described an array whose chunks don't add up to its size");
+    for (char* place = memory.data(); const ChunkRef& chunk : blob.chunks) {
       all.chunks.push_back(chunk);
       places.push_back(std::exchange(place, place + chunk.bytes));
     }
   }
   move_in_groups(all, options, [&](const Group& group) {
     const Bytes body = session.exchange(
-        {.target = fmt::format("{}/outputs/data?first={}&count={}", run_path(run), group.first, group.count),
-         .answer_bytes = group.bytes,
-         .stop = options.stop});
+        {.target = fmt::format("{}?first={}&count={}", path, first + group.first, group.count), .stop = options.stop});
     ByteView rest = body;
     for (size_t i = group.first; i < group.first + group.count; ++i) {
       const ByteView data = rest.substr(0, all.chunks[i].bytes);
-      if (store::digest_of(data) != all.chunks[i].digest) {
+      if (store::chunk_of(data) != all.chunks[i]) {
         fail(ErrorKind::unavailable, "the data was damaged on its way from the cluster: its hash is wrong");
       }
       std::ranges::copy(data, places[i]);
       rest.remove_prefix(data.size());
     }
   });
+}
+
+arrays::Arrays download_outputs(Session& session, const std::string& run, const TransferOptions& options) {
+  arrays::Arrays results;
+  std::vector<Destination> destinations;
+  const Json listing = session.get(run_path(run) + "/outputs");
+  for (const Json& output : api::list_field(listing, "outputs")) {
+    const auto [type, blob] = api::array_from(output);
+    const auto [result, added] = results.emplace(api::field<std::string>(output, "name"), arrays::Array{type});
+    ensure(added, "the cluster lists an output twice");
+    result->second.data.resize(type.bytes());
+    destinations.push_back({result->second.data, blob});
+  }
+  download_chunks(session, run_path(run) + "/outputs/data", 0, destinations, options);
   return results;
 }
 
-arrays::Array download_array(Session& session, const std::string& target, const Type& type) {
-  static constexpr uint64_t kPart = store::kMaxChunkBytes;
-  arrays::Array array{type, Bytes(type.bytes(), '\0')};
-  parallel_for((array.data.size() + kPart - 1) / kPart, kParallel, [&](size_t part) {
-    const uint64_t bytes = std::min(kPart, array.data.size() - part * kPart);
-    const Bytes body =
-        session.exchange({.target = fmt::format("{}&first={}&count=1", target, part), .answer_bytes = bytes});
-    ensure(body.size() == bytes, "the cluster sent a part of the wrong size");
-    body.copy(array.data.data() + part * kPart, bytes);
+void download_parts(Session& session, const std::string& target, std::span<char> memory,
+                    const TransferOptions& options) {
+  store::Blob parts;
+  append_chunks(memory.size(), parts);
+  move_in_groups(parts, options, [&](const Group& group) {
+    const Bytes body = session.exchange(
+        {.target = fmt::format("{}&first={}&count={}", target, group.first, group.count), .stop = options.stop});
+    ensure(body.size() == group.bytes, "the cluster sent a part of the wrong size");
+    body.copy(&memory[group.first * store::kMaxChunkBytes], body.size());
   });
+}
+
+arrays::Array download_array(Session& session, const std::string& target, const Type& type) {
+  arrays::Array array{type, Bytes(type.bytes(), '\0')};
+  download_parts(session, target, array.data, {});
   return array;
 }
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <span>
 
 #include "arrays/npy.h"
 #include "client/session.h"
@@ -15,15 +16,28 @@ struct TransferOptions {
   std::stop_token stop;
 };
 
+/// Bytes that are held elsewhere, and the chunks that lie in them end to end.
+struct Payload {
+  ByteView bytes;
+  store::Blob blob;
+};
+
+Payload cut(ByteView bytes, const std::stop_token& stop = {});
+/// A large constant gets the same chunks in any graph.
+Payload cut_graph(ByteView file, const std::stop_token& stop = {});
+
 /// The chunks that one request names. Only those that the cluster asks for are sent. The bytes must outlive it.
 class Outbox {
  public:
   /// Both give the JSON that names the data in a request.
-  Json add(ByteView bytes);
+  Json add(const Payload& payload);
   Json add(const arrays::Array& array);
+  void add(const Outbox& other) { chunks_.insert(other.chunks_.begin(), other.chunks_.end()); }
 
-  /// A stop ends an upload, but not the request itself: the caller must learn of a run that it has made.
-  Json post(Session& session, const std::string& target, const Json& body, const TransferOptions& options = {}) const;
+  /// Makes the change, and uploads what it needs. The request has its own `stop`, since a caller who ends an upload may
+  /// still want to learn of a run that it has made.
+  Bytes post(Session& session, const Request& request, const TransferOptions& options) const;
+  Json post(Session& session, const std::string& target, const Json& body, const TransferOptions& options) const;
 
  private:
   void upload(Session& session, const std::vector<store::Digest>& wanted, const TransferOptions& options) const;
@@ -31,10 +45,20 @@ class Outbox {
   std::map<store::Digest, ByteView> chunks_;
 };
 
-/// Fetches the outputs of a run that has succeeded, and checks them against their hashes.
+struct Destination {
+  std::span<char> memory;
+  store::Blob blob;
+};
+
+/// Fetches the chunks that `path` serves in a row from number `first` on, and checks them against their hashes.
+void download_chunks(Session& session, const std::string& path, uint64_t first,
+                     std::span<const Destination> destinations, const TransferOptions& options);
+/// Those of a run that has succeeded.
 arrays::Arrays download_outputs(Session& session, const std::string& run, const TransferOptions& options = {});
 
-/// Fetches an array that `target`, which has a query, serves in parts.
+/// Fetches an array that the cluster puts together, and that `target`, which has a query, serves in parts.
+void download_parts(Session& session, const std::string& target, std::span<char> memory,
+                    const TransferOptions& options);
 arrays::Array download_array(Session& session, const std::string& target, const Type& type);
 
 /// Such as "/v1/runs/17".

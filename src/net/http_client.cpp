@@ -1,34 +1,46 @@
 #include "net/http_client.h"
 
+#include <absl/strings/ascii.h>
+
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/span_body.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <boost/beast/http/write.hpp>
 #include <deque>
 #include <mutex>
 
 #include "base/error.h"
 #include "net/http_connection.h"
+#include "net/local_user.h"
 
 namespace loomsplit::net {
 namespace {
 
-constexpr size_t kMaxHeadBytes = size_t{64} << 10;
+namespace http = boost::beast::http;
+using Request = http::request<http::span_body<const char>>;
+
+constexpr uint32_t kMaxHeadBytes = 60 << 10;
 /// Enough for a crowd of callers, who would otherwise spend most of their time on handshakes.
 constexpr size_t kMaxIdleConnections = 256;
 /// Well below a server's idle timeout, so that a request doesn't cross the server's hanging up.
 constexpr auto kMaxIdleTime = std::chrono::seconds(20);
-constexpr size_t kJoinedBodyBytes = size_t{16} << 10;
 
-Bytes head_of(const HttpCall& call, const Address& address) {
-  require(call.target.find(' ') == std::string::npos, "the URL '{}' holds a space", call.target);
-  HttpHeaders headers = call.headers;
-  if (!headers.contains("Host")) headers.try_emplace("host", to_string(address));
-  if (!call.body.empty() || call.method != "GET") headers["content-length"] = std::to_string(call.body.size());
-  return format_head(fmt::format("{} {} HTTP/1.1", call.method, call.target), headers);
+Request request_of(const HttpCall& call, const Address& address) {
+  require(std::ranges::all_of(call.target, absl::ascii_isgraph), "the URL '{}' is not encoded", call.target);
+  Request request;
+  request.method_string(call.method);
+  request.target(call.target);
+  request.set(http::field::host, to_string(address));
+  set_headers(request, call.headers);
+  request.body() = {call.body.data(), call.body.size()};
+  if (!call.body.empty() || call.method != "GET") request.content_length(call.body.size());
+  return request;
 }
 
 /// Returns false if the connection failed. The server may have said why before it hung up, so read on.
-bool send_request(HttpConnection& connection, const Bytes& head, ByteView body) {
+bool send_request(HttpConnection& connection, const Request& request) {
   try {
-    connection.write(head + Bytes(body.substr(0, kJoinedBodyBytes)));
-    connection.write(body.substr(std::min(body.size(), kJoinedBodyBytes)));
+    http::write(connection, request);
     return true;
   } catch (const Error&) {
     return false;
@@ -39,23 +51,24 @@ bool send_request(HttpConnection& connection, const Bytes& head, ByteView body) 
 
 class HttpClient::Impl {
  public:
-  explicit Impl(HttpClientOptions options)
-      : options_(std::move(options)),
-        tls_(options_.tls ? make_tls_context(*options_.tls, TlsRole::http_client) : nullptr) {}
+  Impl(HttpClientOptions options, TlsContext tls) : options_(std::move(options)), tls_(std::move(tls)) {}
 
   const Address& address() const { return options_.address; }
 
   HttpReply call(const HttpCall& call) {
-    const Bytes head = head_of(call, address());
-    bool in_callers_sink = false;
+    const Request request = request_of(call, address());
+    const auto failure = [&](ErrorKind kind, const std::string& cause) {
+      return Error(kind == ErrorKind::denied ? kind : ErrorKind::unavailable,
+                   fmt::format("{}: {}", to_string(address()), call.stop.stop_requested() ? "cancelled" : cause));
+    };
     try {
-      return exchange(call, head, in_callers_sink);
+      return exchange(call, request);
     } catch (const ForeignServer&) {
       throw;
     } catch (const Error& error) {
-      if (in_callers_sink) throw;
-      fail(error.kind() == ErrorKind::denied ? ErrorKind::denied : ErrorKind::unavailable, "{}: {}",
-           to_string(address()), call.stop.stop_requested() ? "the call was cancelled" : error.what());
+      throw failure(error.kind(), error.what());
+    } catch (const boost::beast::system_error& error) {
+      throw failure(ErrorKind::unavailable, "no whole reply came: " + error.code().message());
     }
   }
 
@@ -67,52 +80,47 @@ class HttpClient::Impl {
 
   static bool is_stale(const Idle& idle) { return Clock::now() - idle.since >= kMaxIdleTime; }
 
-  HttpReply exchange(const HttpCall& call, const Bytes& request_head, bool& in_callers_sink) {
+  HttpReply exchange(const HttpCall& call, const Request& request) {
     const Instant start = Clock::now();
     const Duration connect_timeout = std::min(options_.connect_timeout, call.timeout);
     std::unique_ptr<HttpConnection> connection = take_idle();
     const bool is_new = !connection;
     if (is_new) {
-      connection = std::make_unique<HttpConnection>(
-          Stream(start_connecting(resolve(address(), connect_timeout)), Side::connector, tls_.get(), address().host));
+      Descriptor socket = start_connecting(resolve(address(), connect_timeout, call.stop));
+      connection =
+          std::make_unique<HttpConnection>(Stream(std::move(socket), Side::connector, tls_.get(), address().host));
     }
     HttpReply reply;
     bool reusable = false;
     {
       const std::stop_callback on_stop(call.stop, [&] { connection->cut(); });
       connection->set_timeout(connect_timeout - (Clock::now() - start));
-      connection->handshake();
-      if (is_new && !tls_ && is_loopback(address())) connection->check_server(to_string(address()));
-      connection->set_timeout(call.timeout - (Clock::now() - start));
-      reusable = send_request(*connection, request_head, call.body);
-      reusable &= read_reply(*connection, call, reply, in_callers_sink);
+      if (is_new) connection->handshake();
+      if (is_new && !tls_ && is_loopback(address()))
+        check_local_server(connection->stream().fd(), to_string(address()));
+      const Duration left = call.timeout - (Clock::now() - start);
+      call.is_patient ? connection->set_patience(left) : connection->set_timeout(left);
+      reusable = send_request(*connection, request);
+      reusable &= read_reply(*connection, request, reply);
     }
     if (reusable && !call.stop.stop_requested()) keep_idle(std::move(connection));
     return reply;
   }
 
   /// Returns whether the server keeps the connection.
-  bool read_reply(HttpConnection& connection, const HttpCall& call, HttpReply& reply, bool& in_callers_sink) const {
-    using Expect = HttpConnection::Expect;
-    HttpHead head;
-    while (head.status < 200) {
-      head = connection.read_head(call.method == "HEAD" ? Expect::reply_to_head : Expect::reply, kMaxHeadBytes);
+  bool read_reply(HttpConnection& connection, const Request& request, HttpReply& reply) const {
+    while (true) {
+      http::response_parser<http::string_body> parser;
+      parser.header_limit(kMaxHeadBytes);
+      parser.body_limit(options_.max_body_bytes);
+      parser.skip(request.method() == http::verb::head);
+      // Reading both at once, Beast 1.74 would overlook an announced length above the limit.
+      http::read_header(connection, connection.input(), parser);
+      http::read(connection, connection.input(), parser);
+      http::response<http::string_body>& message = parser.get();
+      reply = {static_cast<int>(message.result_int()), headers_of(message), std::move(message.body())};
+      if (reply.status >= 200) return parser.keep_alive();
     }
-    reply = {.status = head.status, .headers = std::move(head.headers)};
-    connection.read_body([&](ByteView piece) {
-      require(!call.stop.stop_requested(), "cancelled");
-      if (call.on_body && reply.status < 300) {
-        in_callers_sink = true;
-        call.on_body(piece);
-        in_callers_sink = false;
-        connection.set_timeout(call.timeout);
-      } else {
-        require(reply.body.size() + piece.size() <= options_.max_body_bytes, "the reply is over the limit of {} bytes",
-                options_.max_body_bytes);
-        reply.body.append(piece);
-      }
-    });
-    return head.keep_alive;
   }
 
   std::unique_ptr<HttpConnection> take_idle() {
@@ -137,7 +145,11 @@ class HttpClient::Impl {
   std::deque<Idle> idle_;  ///< Oldest first.
 };
 
-HttpClient::HttpClient(HttpClientOptions options) : impl_(std::make_unique<Impl>(std::move(options))) {}
+HttpClient::HttpClient(const HttpClientOptions& options)
+    : HttpClient(options, options.tls ? make_tls_context(*options.tls, TlsRole::http_client) : nullptr) {}
+
+HttpClient::HttpClient(HttpClientOptions options, TlsContext tls)
+    : impl_(std::make_unique<Impl>(std::move(options), std::move(tls))) {}
 
 HttpClient::~HttpClient() = default;
 

@@ -25,10 +25,9 @@ struct HttpCall {
   std::string target = "/";  ///< The path and query, already encoded.
   HttpHeaders headers;
   ByteView body;
-  /// For the whole call. With `on_body`, it starts again after each piece.
   Duration timeout = std::chrono::seconds(30);
-  /// If set, the body of a 2xx reply goes here as it arrives, and not into the reply. It may throw to end the call.
-  BodySink on_body;
+  /// Whether the time starts again whenever bytes move. Otherwise it is for the whole call.
+  bool is_patient = false;
   /// Ends the call at once, as `unavailable`.
   std::stop_token stop;
 };
@@ -44,13 +43,15 @@ struct HttpClientOptions {
   /// If set, the server's certificate must come from `ca` and name the host. The certificate and key are optional.
   std::optional<TlsFiles> tls;
   Duration connect_timeout = std::chrono::seconds(5);
-  size_t max_body_bytes = size_t{1} << 30;  ///< For a reply that isn't streamed.
+  size_t max_body_bytes = size_t{1} << 30;
 };
 
 /// Blocking and thread-safe: each call in progress has its own connection, and later calls reuse them.
 class HttpClient {
  public:
-  explicit HttpClient(HttpClientOptions options);
+  explicit HttpClient(const HttpClientOptions& options);
+  /// Several clients can share one context, which takes longer to make than a handshake. It stands for `options.tls`.
+  HttpClient(HttpClientOptions options, TlsContext tls);
   ~HttpClient();
 
   /// Returns a reply of any status. Throws `denied` if a certificate is rejected, and `unavailable` if no whole reply

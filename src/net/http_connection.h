@@ -1,73 +1,87 @@
 #pragma once
 
-#include <optional>
+#include <array>
+#include <boost/asio/error.hpp>
+#include <boost/beast/core/buffers_range.hpp>
+#include <boost/beast/core/error.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/fields.hpp>
 
 #include "net/http.h"
-#include "net/local_user.h"
 #include "net/socket.h"
 
 namespace loomsplit::net {
 
-/// What comes before a message's body.
-struct HttpHead {
-  std::string method;  ///< Of a request.
-  std::string target;  ///< Of a request.
-  int status = 0;      ///< Of a reply.
-  HttpHeaders headers;
-  std::optional<uint64_t> body_bytes;  ///< If announced.
-  bool has_body = false;
-  bool keep_alive = false;
-};
-
-/// The standard words for a status.
-std::string_view http_reason(int status);
-
-/// A first line and headers. Throws `invalid` if any of them holds a line break.
-Bytes format_head(std::string_view first_line, const HttpHeaders& headers);
-
-/// Blocking HTTP/1.1 on one connection, for either side. Calls throw `unavailable` if the connection ends or the
-/// deadline passes, `invalid` if what arrives is not HTTP, and `refused` if a head is too large.
+/// A blocking connection for Beast to read and write messages on. Beast's own streams have deadlines only when they are
+/// asynchronous. Calls throw `unavailable` if the connection breaks or the time runs out.
 class HttpConnection {
  public:
-  enum class Expect { request, reply, reply_to_head };
-
-  explicit HttpConnection(Stream stream);
-  ~HttpConnection();
+  explicit HttpConnection(Stream stream) : stream_(std::move(stream)) {}
 
   /// What follows must be done within `timeout`.
   void set_timeout(Duration timeout);
+  /// The same, but the time starts again whenever bytes move.
+  void set_patience(Duration timeout);
 
   void handshake();
-  void write(ByteView bytes);
   /// Waits for the first byte of a message. Returns false if the other side hangs up instead.
   bool await_message();
-  HttpHead read_head(Expect expect, size_t max_bytes);
-  void read_body(const BodySink& sink);
   /// Ends this side's stream and discards the other's, since closing with bytes unread would destroy the reply too.
   void drain();
 
   /// True if nothing has arrived beyond the last message, not even the end of the stream.
   bool is_quiet() const;
   bool has_hung_up() const;
-  Address peer() const { return stream_.peer(); }
-  std::optional<uid_t> local_user() const { return user_at_other_end(stream_.fd()); }
-  void check_server(std::string_view address) const { check_local_server(stream_.fd(), address); }
   /// Thread-safe. Makes the call in progress, and all later ones, fail.
   void cut() const;
 
-  class Parser;
+  const Stream& stream() const { return stream_; }
+  /// What has arrived, and is yet to be parsed.
+  boost::beast::flat_buffer& input() { return input_; }
+
+  template <class Buffers>
+  size_t read_some(const Buffers& buffers, boost::beast::error_code& error) {
+    const size_t bytes = read_some(buffers);
+    error = bytes == 0 ? boost::asio::error::eof : boost::beast::error_code();
+    return bytes;
+  }
+  template <class Buffers>
+  size_t read_some(const Buffers& buffers) {
+    const boost::asio::mutable_buffer first = *boost::asio::buffer_sequence_begin(buffers);
+    return read({static_cast<char*>(first.data()), first.size()});
+  }
+
+  template <class Buffers>
+  size_t write_some(const Buffers& buffers, boost::beast::error_code& error) {
+    error = {};
+    return write_some(buffers);
+  }
+  /// Small pieces are joined, so that a head and a short body leave in one packet.
+  template <class Buffers>
+  size_t write_some(const Buffers& buffers) {
+    std::array<char, size_t{16} << 10> joined;
+    for (const boost::asio::const_buffer piece : boost::beast::buffers_range_ref(buffers)) {
+      if (piece.size() >= joined.size()) return write({static_cast<const char*>(piece.data()), piece.size()});
+      if (piece.size() > 0) break;
+    }
+    return write({joined.data(), boost::asio::buffer_copy(boost::asio::buffer(joined), buffers)});
+  }
 
  private:
+  size_t read(std::span<char> buffer);
+  size_t write(ByteView bytes);
+  size_t finish(const std::function<Transfer()>& attempt);
   void wait_for(Wait wait) const;
-  bool fill();
-  void parse_some();
 
   Stream stream_;
   Duration timeout_{};
   Instant deadline_;
-  Bytes input_;
-  size_t parsed_ = 0;  ///< Of `input_`.
-  std::unique_ptr<Parser> parser_;
+  bool is_patient_ = false;
+  boost::beast::flat_buffer input_{size_t{1} << 20};  ///< No head, chunk header or trailer is longer.
 };
+
+HttpHeaders headers_of(const boost::beast::http::fields& fields);
+/// Throws `invalid` if one holds a line break, which Beast would pass on.
+void set_headers(boost::beast::http::fields& fields, const HttpHeaders& headers);
 
 }  // namespace loomsplit::net

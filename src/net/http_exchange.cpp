@@ -1,18 +1,19 @@
 #include "net/http_exchange.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/write.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/write.hpp>
+
 #include "base/error.h"
+#include "net/local_user.h"
 
 namespace loomsplit::net {
 namespace {
 
-constexpr size_t kJoinedBodyBytes = size_t{16} << 10;
-/// The I/O timeout starts again after each slice.
-constexpr size_t kSliceBytes = size_t{256} << 10;
+namespace http = boost::beast::http;
 
 void parse_target(const std::string& target, HttpRequest& request) {
   require(target.starts_with('/'), "the URL must start with a slash");
@@ -37,7 +38,7 @@ bool HttpExchange::run(const HttpServer::Handler& handler, const std::function<v
   if (!response.stream) release_body();
   respond(std::move(response));
   release_body();
-  if (request_consumed_) return head_.keep_alive;
+  if (parser_.is_done()) return parser_.keep_alive();
   connection_.set_timeout(options_.io_timeout);
   connection_.drain();
   return false;
@@ -61,18 +62,22 @@ HttpResponse HttpExchange::answer(const HttpServer::Handler& handler, const std:
 }
 
 void HttpExchange::read_head() {
+  parser_.header_limit(static_cast<uint32_t>(options_.max_header_bytes));
+  parser_.body_limit(std::numeric_limits<uint64_t>::max());  // The screen comes first.
   try {
     connection_.set_timeout(options_.io_timeout);
-    head_ = connection_.read_head(HttpConnection::Expect::request, options_.max_header_bytes);
-    request_consumed_ = !head_.has_body;
-    request_ = {.method = head_.method,
-                .headers = std::move(head_.headers),
-                .peer = connection_.peer(),
+    http::read_header(connection_, connection_.input(), parser_);
+    const Stream& stream = connection_.stream();
+    request_ = {.method = std::string(parser_.get().method_string()),
+                .headers = headers_of(parser_.get()),
+                .peer = stream.peer(),
                 .abandoned = [this] { return connection_.has_hung_up(); },
-                .local_user = [this] { return connection_.local_user(); }};
-    parse_target(head_.target, request_);
+                .local_user = [&stream] { return user_at_other_end(stream.fd()); }};
+    parse_target(std::string(parser_.get().target()), request_);
+  } catch (const boost::beast::system_error& error) {
+    throw Rejection{error.code() == http::error::header_limit ? 431 : 400, "malformed HTTP: " + error.code().message()};
   } catch (const Error& error) {
-    throw Rejection{error.kind() == ErrorKind::refused ? 431 : 400, error.what()};
+    throw Rejection{400, error.what()};
   }
 }
 
@@ -81,30 +86,30 @@ void HttpExchange::read_body() {
     if (bytes <= options_.max_body_bytes) return;
     throw Rejection{413, fmt::format("the request's body is over the limit of {} bytes", options_.max_body_bytes)};
   };
-  check_size(head_.body_bytes.value_or(0));
-  request_.body.reserve(head_.body_bytes.value_or(0));
+  check_size(parser_.content_length().value_or(0));
+  Bytes& body = parser_.get().body();
   try {
-    const auto expect = request_.headers.find("expect");
-    if (expect != request_.headers.end() && absl::EqualsIgnoreCase(expect->second, "100-continue")) {
-      write("HTTP/1.1 100 Continue\r\n\r\n");
+    connection_.set_patience(options_.io_timeout);
+    if (boost::beast::iequals(parser_.get()[http::field::expect], "100-continue")) {
+      http::write(connection_, http::response<http::string_body>(http::status::continue_, 11));
     }
-    connection_.set_timeout(options_.io_timeout);
-    connection_.read_body([&](ByteView piece) {
-      check_size(request_.body.size() + piece.size());
-      own_buffered_bytes_ += piece.size();
-      if ((buffered_bytes_ += piece.size()) > options_.max_buffered_bytes) {
-        throw Rejection{503, "the server is busy with other uploads"};
-      }
-      request_.body.append(piece);
-      connection_.set_timeout(options_.io_timeout);
-    });
+    while (!parser_.is_done()) {
+      http::read_some(connection_, connection_.input(), parser_);
+      const size_t added = body.size() - std::exchange(own_buffered_bytes_, body.size());
+      const size_t buffered = buffered_bytes_ += added;
+      check_size(body.size());
+      if (buffered > options_.max_buffered_bytes) throw Rejection{503, "the server is busy with other uploads"};
+    }
+  } catch (const boost::beast::system_error& error) {
+    throw Rejection{400, "malformed HTTP: " + error.code().message()};
   } catch (const Error& error) {
     throw Rejection{400, error.what()};
   }
-  request_consumed_ = true;
+  request_.body = std::move(body);
 }
 
 void HttpExchange::release_body() {
+  Bytes().swap(parser_.get().body());
   Bytes().swap(request_.body);
   buffered_bytes_ -= std::exchange(own_buffered_bytes_, 0);
 }
@@ -115,51 +120,26 @@ HttpResponse HttpExchange::error_response(int status, const std::string& message
 }
 
 void HttpExchange::respond(HttpResponse response) {
+  http::response<http::string_body> message;
+  message.result(static_cast<unsigned>(response.status));
+  set_headers(message, response.headers);
+  message.keep_alive(can_take_another());
   const bool bodiless = response.status == 204 || response.status == 304;
-  if (!request_consumed_ || !head_.keep_alive) response.headers["connection"] = "close";
-  if (response.stream && !response.stream_bytes) {
-    response.headers["transfer-encoding"] = "chunked";
-  } else if (!bodiless) {
-    response.headers["content-length"] =
-        std::to_string(response.stream ? *response.stream_bytes : response.body.size());
-  }
-  const Bytes head =
-      format_head(fmt::format("HTTP/1.1 {} {}", response.status, http_reason(response.status)), response.headers);
+  if (!bodiless) message.content_length(response.size());
+  const bool sends_body = !bodiless && request_.method != "HEAD";
+  if (sends_body && !response.stream) message.body() = std::move(response.body);
 
-  if (bodiless || head_.method == "HEAD") {
-    write(head);
-  } else if (response.stream) {
-    write(head);
-    write_streamed(response);
-  } else if (response.body.size() <= kJoinedBodyBytes) {
-    write(head + response.body);
-  } else {
-    write(head);
-    write(response.body);
-  }
-}
-
-void HttpExchange::write_streamed(const HttpResponse& response) {
-  if (!response.stream_bytes) {
-    response.stream([this](ByteView piece) {
-      if (!piece.empty()) write(fmt::format("{:x}\r\n{}\r\n", piece.size(), piece));
-    });
-    return write("0\r\n\r\n");
-  }
-  uint64_t left = *response.stream_bytes;
+  connection_.set_patience(options_.io_timeout);
+  http::write(connection_, message);
+  if (!sends_body || !response.stream) return;
+  uint64_t left = response.stream_bytes;
   response.stream([&](ByteView piece) {
     ensure(piece.size() <= left, "a response is longer than it announced");
     left -= piece.size();
-    write(piece);
+    connection_.set_patience(options_.io_timeout);
+    boost::asio::write(connection_, boost::asio::buffer(piece.data(), piece.size()));
   });
   ensure(left == 0, "a response is shorter than it announced");
-}
-
-void HttpExchange::write(ByteView bytes) {
-  for (size_t offset = 0; offset < bytes.size(); offset += kSliceBytes) {
-    connection_.set_timeout(options_.io_timeout);
-    connection_.write(bytes.substr(offset, kSliceBytes));
-  }
 }
 
 }  // namespace loomsplit::net

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <atomic>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
 
 #include "net/http_connection.h"
 #include "net/http_server.h"
@@ -31,16 +33,14 @@ class HttpExchange {
   void release_body();
   HttpResponse error_response(int status, const std::string& message) const;
   void respond(HttpResponse response);
-  void write_streamed(const HttpResponse& response);
-  void write(ByteView bytes);
+  bool can_take_another() const { return parser_.is_done() && parser_.keep_alive(); }
 
   HttpConnection& connection_;
   const HttpServerOptions& options_;
   std::atomic<size_t>& buffered_bytes_;  ///< Of the whole server.
   size_t own_buffered_bytes_ = 0;
-  HttpHead head_;
+  boost::beast::http::request_parser<boost::beast::http::string_body> parser_;
   HttpRequest request_;
-  bool request_consumed_ = false;
 };
 
 }  // namespace loomsplit::net

@@ -34,8 +34,9 @@ struct HttpResponse {
   /// If set, this writes the body. The sink blocks while the client is slow, and throws if it has left. If this
   /// throws, the connection is cut, so that the client can't mistake a part for the whole.
   std::function<void(const BodySink& sink)> stream;
-  /// How much `stream` will write, if that is known.
-  std::optional<uint64_t> stream_bytes;
+  uint64_t stream_bytes = 0;  ///< How much `stream` will write.
+
+  uint64_t size() const { return stream ? stream_bytes : body.size(); }
 };
 
 struct HttpServerOptions {

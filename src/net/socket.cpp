@@ -4,11 +4,12 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <atomic>
 #include <cstring>
-#include <future>
 #include <thread>
 
 #include "base/error.h"
+#include "base/sleep.h"
 #include "base/system.h"
 
 namespace loomsplit::net {
@@ -69,21 +70,25 @@ std::optional<Endpoint> resolve_at_once(const Address& address) {
   return std::nullopt;
 }
 
-Endpoint resolve(const Address& address, Duration timeout) {
+Endpoint resolve(const Address& address, Duration timeout, const std::stop_token& stop) {
   if (const auto endpoint = resolve_at_once(address)) return *endpoint;
 
   // getaddrinfo has no deadline, so it gets a thread that can be left behind.
-  std::packaged_task<std::pair<int, Endpoint>()> task([address] {
+  struct Answer {
+    std::stop_source arrival;
+    std::atomic<int> code = EAI_AGAIN;
     Endpoint endpoint;
-    const int code = look_up(address, 0, endpoint);
-    return std::pair(code, endpoint);
-  });
-  auto answer = task.get_future();
-  std::thread(std::move(task)).detach();
-  const auto [code, endpoint] =
-      answer.wait_for(timeout) == std::future_status::ready ? answer.get() : std::pair(EAI_AGAIN, Endpoint{});
+  };
+  const auto answer = std::make_shared<Answer>();
+  std::thread([address, answer] {
+    answer->code = look_up(address, 0, answer->endpoint);
+    answer->arrival.request_stop();
+  }).detach();
+  const std::stop_callback on_stop(stop, [&] { answer->arrival.request_stop(); });
+  sleep_for(timeout, answer->arrival.get_token());
+  const int code = answer->code;
   if (code != 0) fail(ErrorKind::unavailable, "can't look up the host '{}': {}", address.host, ::gai_strerror(code));
-  return endpoint;
+  return answer->endpoint;
 }
 
 Listener listen_on(const Address& address) {

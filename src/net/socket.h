@@ -6,6 +6,7 @@
 
 #include <memory>
 #include <span>
+#include <stop_token>
 
 #include "base/file.h"
 #include "base/time.h"
@@ -22,7 +23,7 @@ struct Endpoint {
 };
 
 /// Blocks only if the host is a name other than "localhost". Prefers IPv4.
-Endpoint resolve(const Address& address, Duration timeout);
+Endpoint resolve(const Address& address, Duration timeout, const std::stop_token& stop = {});
 /// Never blocks, and so gives nothing for such a name.
 std::optional<Endpoint> resolve_at_once(const Address& address);
 

@@ -32,10 +32,11 @@ std::string url_decode(std::string_view text) {
 }
 
 Url parse_url(std::string_view text) {
-  Url url{.tls = text.starts_with("https://")};
-  require(url.tls || text.starts_with("http://"), "the URL '{}' must start with http:// or https://", text);
-  std::string authority(text.substr(text.find("//") + 2));
-  if (authority.ends_with('/')) authority.pop_back();
+  const std::string lower = absl::AsciiStrToLower(std::string(text));
+  Url url{.tls = lower.starts_with("https://")};
+  require(url.tls || lower.starts_with("http://"), "the URL '{}' must start with http:// or https://", text);
+  std::string authority = lower.substr(lower.find("//") + 2);
+  while (authority.ends_with('/')) authority.pop_back();
   require(authority.find('/') == std::string::npos, "the URL '{}' must have no path", text);
   if (authority.ends_with(']') || authority.find(':') == std::string::npos) authority += url.tls ? ":443" : ":80";
   url.address = parse_address(authority);

@@ -7,7 +7,6 @@ import socket
 import pytest
 
 import loomsplit as ls
-from loomsplit._http import MissingChunks
 
 
 def test_a_token_and_the_clusters_authority_are_needed(secure, cli):
@@ -21,7 +20,7 @@ def test_a_token_and_the_clusters_authority_are_needed(secure, cli):
 def test_a_strangers_upload_is_turned_away_with_the_reason(secure):
     session = ls.connect(**{**secure.admin, "token": "guess"})._session
     with pytest.raises(ls.Denied):
-        session.exchange("POST", "/v1/chunks", [memoryview(bytes(4 << 20))], "application/octet-stream", {})
+        session.call("POST", "/v1/chunks", "x" * (4 << 20))
 
 
 def test_a_token_is_never_sent_in_clear_beyond_loopback(cli):
@@ -91,8 +90,8 @@ def test_a_newcomer_gets_no_deleted_data_of_a_removed_user(secure, job, replace)
 
     session = ls.connect(**{**secure.admin, "token": admin.add_user(name, replace=replace)})._session
     with pytest.raises(ls.NotFound):
-        session.exchange("GET", f"/v1/runs/{run.id}/outputs/data", [], "application/json", {})
-    with pytest.raises(MissingChunks):
+        session.read(f"/v1/runs/{run.id}/outputs/data")
+    with pytest.raises(ls.Invalid, match="must be uploaded first"):
         session.call("POST", "/v1/arrays", claim_of(job.x))
 
 
@@ -158,7 +157,7 @@ def test_anothers_run_looks_like_none_at_all(secure, add_user, job, tmp_path):
 def test_knowing_a_hash_or_an_id_gives_nothing(add_user, job):
     keeper, curious = ls.connect(**add_user("keeper")), ls.connect(**add_user("curious"))
     handle = keeper.upload(job.x)
-    with pytest.raises(MissingChunks):
+    with pytest.raises(ls.Invalid, match="must be uploaded first"):
         curious._session.call("POST", "/v1/arrays", claim_of(job.x))
     with pytest.raises(ls.NotFound):
         curious.uploaded(handle.id)

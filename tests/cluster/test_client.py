@@ -79,7 +79,7 @@ def test_a_deleted_result_is_not_served_from_a_coordinators_memory(cluster, job)
 
     def is_gone():
         try:
-            cluster._session.exchange("GET", f"/v1/runs/{run.id}/outputs/data", [], "application/json", {})
+            cluster._session.read(f"/v1/runs/{run.id}/outputs/data")
         except ls.NotFound:
             return True
 

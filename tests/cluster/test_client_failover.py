@@ -21,14 +21,18 @@ import loomsplit as ls
 
 
 @contextlib.contextmanager
-def proxy(url, tamper):
-    """Passes requests on. `tamper(path, status, body)` gives the body to answer with, or None to hang up."""
+def proxy(url, tamper=lambda path, status, body: body, headers={}):
+    """Passes requests on. `tamper(path, status, body)` gives the body to answer with, or None to hang up.
+
+    `headers` replace the client's, and None removes one.
+    """
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def forward(self):
             upstream = http.client.HTTPConnection(url.removeprefix("http://"))
             request = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            upstream.request(self.command, self.path, request, dict(self.headers))
+            sent = {name: value for name, value in {**self.headers, **headers}.items() if value is not None}
+            upstream.request(self.command, self.path, request, sent)
             answer = upstream.getresponse()
             if (body := tamper(self.path, answer.status, answer.read())) is not None:
                 self.send_response(answer.status)
@@ -96,13 +100,14 @@ def test_a_sweep_that_is_cut_short_can_be_finished_without_repeats(cluster, job)
             return None
         if path == "/v1/sweeps" and status == 200:
             answered.append(path)
-            patch.setattr(ls._http, "GIVE_UP_SECONDS", 0.5)
+            client._session.core.give_up_after(0.5)
         return body
 
     cases = [job.inputs] * 101
-    with proxy(cluster.url, answer_only_the_first) as url, pytest.MonkeyPatch.context() as patch:
+    with proxy(cluster.url, answer_only_the_first) as url:
+        client = ls.connect(url, user="interrupted")
         with pytest.raises(ls.Unavailable, match="100 of 101") as cut:
-            ls.connect(url, user="interrupted").sweep(job.graph, cases)
+            client.sweep(job.graph, cases)
     client = ls.connect(cluster.url, user="interrupted")
     runs = client.sweep(job.graph, cases, key=re.search(r"key='(\w+)'", str(cut.value))[1])
     assert {run.id for run in runs} == {run["id"] for run in client.runs(limit=None)}

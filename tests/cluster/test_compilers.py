@@ -1,5 +1,6 @@
 """A graph that harms the compiler fails its own run, and no other."""
 
+import json
 import contextlib
 import re
 import signal
@@ -8,9 +9,9 @@ import numpy as np
 import psutil
 import pytest
 from launch_support import alive, eventually
+from test_client_failover import proxy
 
 import loomsplit as ls
-from loomsplit._chunks import Outbox
 
 MIB = 2**20
 INPUTS = {"x": np.ones(64)}
@@ -96,24 +97,30 @@ def test_a_hung_compiler_holds_up_nobody_and_ends_on_cancel(large, job):
         eventually(lambda: not alive([hung]))
 
 
-def test_a_graph_is_compiled_while_its_floats_are_uploaded(monkeypatch):
+def test_a_graph_is_compiled_while_its_floats_are_uploaded():
     rng = np.random.default_rng(0)
     inputs = {"x": rng.random(3 * MIB), "i": rng.integers(0, 3 * MIB, MIB)}
     graph = ls.trace(lambda x, i: {"y": ls.max(ls.shard(x, 2)[i])}, **inputs)
-    upload, uploaded = Outbox._upload, []
+    uploaded, sizes = [], []
     with ls.LocalCluster(workers=2) as cluster:
 
         def compiles():
             return int(re.search(r"^loomsplit_compiles_total (\d+)", cluster.metrics(), re.M)[1])
 
-        def wait_for_the_compiler(outbox, chunks):
-            uploaded.append(sum(len(chunk.data) for chunk in chunks) // MIB)
-            eventually(lambda: compiles() == len(uploaded) - 1)
-            upload(outbox, chunks)
+        def wait_for_the_compiler(path, status, body):
+            if status == 409:
+                uploaded.append(0)
+                eventually(lambda: compiles() == len(uploaded) - 1)
+            elif path.startswith("/v1/chunks"):
+                sizes.append((len(uploaded) - 1, sum(chunk["bytes"] for chunk in json.loads(body)["chunks"])))
+            return body
 
-        monkeypatch.setattr(Outbox, "_upload", wait_for_the_compiler)
-        assert cluster.submit(graph, inputs, workers=2).result(60)["y"] == inputs["x"][inputs["i"]].max()
-        assert (uploaded, compiles()) == ([8, 24], 1)
+        with proxy(cluster.url, wait_for_the_compiler) as url:
+            y = ls.connect(url).submit(graph, inputs, workers=2).result(60)["y"]
+        assert y == inputs["x"][inputs["i"]].max()
+        for turn, size in sizes:
+            uploaded[turn] += size
+        assert ([size // MIB for size in uploaded], compiles()) == ([8, 24], 1)
 
 
 @pytest.mark.parametrize(

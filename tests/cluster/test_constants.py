@@ -6,7 +6,7 @@ import pytest
 
 import loomsplit as ls
 from bench.reference import digest
-from loomsplit._chunks import CHUNK_BYTES, cut_graph
+from loomsplit._transfers import Outbox
 
 
 @pytest.fixture(scope="module")
@@ -68,8 +68,8 @@ def test_the_coordinator_never_holds_large_weights(cluster, weights, cli, tmp_pa
 def test_large_weights_have_the_same_chunks_in_any_graph():
     table = np.arange(34 << 20)
     graphs = [ls.trace(lambda: {name: ls.asarray(table)}) for name in ("y", "a longer name")]
-    first, second = ({chunk.sha256 for chunk in cut_graph(graph.to_bytes())} for graph in graphs)
-    assert len(first & second) >= table.nbytes // CHUNK_BYTES
+    first, second = ({chunk["sha256"] for chunk in Outbox(None, False).add_graph(graph)} for graph in graphs)
+    assert len(first & second) >= table.nbytes // (4 << 20)
 
 
 def test_damage_to_large_weights_fails_the_run(cluster, weights):

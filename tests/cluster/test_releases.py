@@ -1,12 +1,12 @@
 """A cluster gives the bits of its client's local run, or refuses, naming both releases."""
 
+import contextlib
 import json
 import re
 from pathlib import Path
 
 import numpy as np
 import pytest
-import urllib3
 from test_client_failover import proxy
 
 import loomsplit as ls
@@ -21,18 +21,20 @@ def cluster():
         yield started
 
 
-def client_that_sends(cluster, headers):
-    client = ls.connect(cluster.url)
-    client._session._headers = headers
-    return client
+@pytest.fixture
+def client_that_sends():
+    with contextlib.ExitStack() as stack:
+        yield lambda cluster, headers: ls.connect(
+            stack.enter_context(proxy(cluster.url, headers={"Loomsplit-Release": None, **headers}))
+        )
 
 
 @pytest.mark.parametrize("headers, release", [
     ({"Loomsplit-Release": "0.3.0+0123456789abcdef"}, "0.3.0+0123456789abcdef"),
-    ({"User-Agent": urllib3.util.SKIP_HEADER}, "0.1.0"),  # As its command line.
-    ({}, "0.1.0"),  # As its Python package.
+    ({}, "0.1.0"),  # As its command line.
+    ({"User-Agent": "python-urllib3/1.26.12"}, "0.1.0"),  # As its Python package.
 ])
-def test_a_client_of_another_release_can_read_but_not_submit(cluster, headers, release):
+def test_a_client_of_another_release_can_read_but_not_submit(cluster, client_that_sends, headers, release):
     client, graph = client_that_sends(cluster, headers), ls.load(OLD_GRAPH)
     both = re.escape(f"client is Loomsplit {release} and the cluster is {ls.__version__}+")
     with pytest.raises(ls.Refused, match=both):
@@ -42,7 +44,7 @@ def test_a_client_of_another_release_can_read_but_not_submit(cluster, headers, r
     assert client.run(cluster.submit(GRAPH, INPUTS).id).result()["y"] == 2
 
 
-def test_plain_callers_and_releases_with_the_same_arithmetic_are_served(cluster):
+def test_plain_callers_and_releases_with_the_same_arithmetic_are_served(cluster, client_that_sends):
     renamed = cluster.health()["release"].replace(ls.__version__, "9.9.9", 1)
     for headers in ({"User-Agent": "curl/8"}, {"Loomsplit-Release": renamed}):
         result = client_that_sends(cluster, headers).submit(ls.load(OLD_GRAPH), {"rounds": 0}).result()

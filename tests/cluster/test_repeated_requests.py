@@ -1,5 +1,6 @@
 """A change takes effect at most once, and never after a later one of its client, however late its tries arrive."""
 
+import contextlib
 import os
 import subprocess
 import threading
@@ -28,6 +29,14 @@ def admin(secure, relay):
 @pytest.fixture
 def direct(secure):
     return ls.connect(**secure.admin)
+
+
+@contextlib.contextmanager
+def giving_up_after_one_try(client):
+    client._session.core.give_up_after(0)
+    with pytest.raises(ls.Unavailable):
+        yield
+    client._session.core.give_up_after(25)
 
 
 def upload_and_delete(client, job, name):
@@ -109,12 +118,11 @@ PAIRS += [remove_and_add, two_limits, drain_and_undrain]
 
 @pytest.mark.parametrize("gives_up", [False, True], ids=["repeats", "gives_up"])
 @pytest.mark.parametrize("pair", PAIRS)
-def test_a_late_try_undoes_no_later_call(admin, relay, job, pair, gives_up, monkeypatch):
+def test_a_late_try_undoes_no_later_call(admin, relay, job, pair, gives_up):
     first, second, second_holds = pair(admin, job, f"{pair.__name__}-{gives_up}")
     relay.hold_next()
     if gives_up:
-        with monkeypatch.context() as patch, pytest.raises(ls.Unavailable):
-            patch.setattr(ls._http.Session, "_turns", lambda *_: iter([(0, 20)]))
+        with giving_up_after_one_try(admin):
             first()
     else:
         first()
@@ -123,11 +131,10 @@ def test_a_late_try_undoes_no_later_call(admin, relay, job, pair, gives_up, monk
     assert second_holds()
 
 
-def test_a_change_that_was_given_up_does_not_land_after_a_read(admin, relay, job, monkeypatch):
+def test_a_change_that_was_given_up_does_not_land_after_a_read(admin, relay, job):
     admin.submit(job.graph, job.inputs).wait()
     relay.hold_next()
-    with monkeypatch.context() as patch, pytest.raises(ls.Unavailable):
-        patch.setattr(ls._http.Session, "_turns", lambda *_: iter([(0, 20)]))
+    with giving_up_after_one_try(admin):
         admin.submit(job.graph, job.inputs)
     newest = admin.runs()[0]["id"]
     assert relay.release() == [412]
@@ -189,11 +196,10 @@ def test_a_token_whose_answer_is_lost_is_not_put_back(admin, relay, direct):
         ls.connect(admin.url, older).runs()
 
 
-def test_a_removed_users_late_try_gives_a_newcomer_nothing(admin, relay, direct, job, monkeypatch):
+def test_a_removed_users_late_try_gives_a_newcomer_nothing(admin, relay, direct, job):
     user = ls.connect(admin.url, direct.add_user("leaver"))
     relay.hold_next()
-    with monkeypatch.context() as patch, pytest.raises(ls.Unavailable):
-        patch.setattr(ls._http.Session, "_turns", lambda *_: iter([(0, 20)]))
+    with giving_up_after_one_try(user):
         user.upload(job.x)
     direct.remove_user("leaver")
     newcomer = ls.connect(admin.url, direct.add_user("leaver"))

@@ -17,6 +17,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import loomsplit as ls
+from loomsplit._session import Session
 from loomsplit.cluster import find_program
 from programs import draw_job, draw_whole_array_job
 from record import Recorder, describe_array, describe_logs, describe_outputs, read_record
@@ -56,7 +57,7 @@ def connect(token, rng):
 
 def connect_in_order(urls, token):
     client = ls.connect(",".join(urls), token)
-    client._session._roster.answered(0)
+    client._session = Session(client.url, token, os.environ.get("LOOMSPLIT_CA"), None, first=0)
     return client
 
 

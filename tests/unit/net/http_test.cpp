@@ -3,6 +3,7 @@
 #include <atomic>
 #include <list>
 
+#include "base/sleep.h"
 #include "net/http_client.h"
 #include "net/http_server.h"
 #include "unit/net/peers.h"
@@ -30,12 +31,14 @@ class HttpTest : public testing::Test {
       --polling;
     }
     if (request.path == "/stream") {
-      return {.stream = [this](const BodySink& sink) {
-        for (Bytes piece = pieces.take(); piece != "end"; piece = pieces.take()) {
-          ensure(piece != "fail", "the source failed");
-          sink(piece);
-        }
-      }};
+      return {.stream =
+                  [this](const BodySink& sink) {
+                    for (Bytes piece = pieces.take(); piece != "end"; piece = pieces.take()) {
+                      ensure(piece != "fail", "the source failed");
+                      sink(piece);
+                    }
+                  },
+              .stream_bytes = std::stoul(request.query["bytes"])};
     }
     if (request.path == "/short") return {.stream = [](const BodySink& sink) { sink("abc"); }, .stream_bytes = 4};
     if (request.segments.size() == 2)
@@ -95,22 +98,30 @@ TEST_F(HttpTest, ListensBeyondLoopbackOnlyWithTls) {
   EXPECT_EQ(error_of([&] { start({.address = {"0.0.0.0", 0}}); }), ErrorKind::invalid);
 }
 
-TEST_F(HttpTest, StreamsEachPieceAsItIsWritten) {
+TEST_F(HttpTest, OnlyAPatientCallOutlastsItsTimeoutWhilePiecesArrive) {
   HttpClient client({.address = start()});
-  Bytes received;
-  pieces.put("a");
-  client.call({.target = "/stream", .on_body = [&](ByteView piece) {
-                 received += piece;
-                 pieces.put(received.size() < 3 ? "b" : "end");
-               }});
-  EXPECT_EQ(received, "abb");
+  const std::jthread source([this](const std::stop_token& stop) {
+    for (int i = 0; i < 100; ++i, std::this_thread::sleep_for(12ms)) pieces.put("a");
+    pieces.put("end");
+    while (sleep_for(12ms, stop)) pieces.put("b");
+    pieces.put("end");
+  });
+  EXPECT_EQ(client.call({.target = "/stream?bytes=100", .timeout = 1s, .is_patient = true}).body, Bytes(100, 'a'));
+  EXPECT_EQ(error_of([&] { client.call({.target = "/stream?bytes=100000", .timeout = 50ms}); }),
+            ErrorKind::unavailable);
+}
+
+TEST_F(HttpTest, RefusesAReplyOverItsLimit) {
+  HttpClient client({.address = start(), .max_body_bytes = 100});
+  EXPECT_EQ(client.call({.method = "PUT", .body = Bytes(100, 'x')}).body, Bytes(100, 'x'));
+  EXPECT_EQ(error_of([&] { client.call({.method = "PUT", .body = Bytes(101, 'x')}); }), ErrorKind::unavailable);
 }
 
 TEST_F(HttpTest, APartIsNeverTakenForTheWhole) {
   HttpClient client({.address = start()});
   pieces.put("a");
   pieces.put("fail");
-  EXPECT_EQ(error_of([&] { client.call({.target = "/stream"}); }), ErrorKind::unavailable);
+  EXPECT_EQ(error_of([&] { client.call({.target = "/stream?bytes=2"}); }), ErrorKind::unavailable);
   EXPECT_EQ(error_of([&] { client.call({.target = "/short"}); }), ErrorKind::unavailable);
 }
 

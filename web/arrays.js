@@ -1,22 +1,61 @@
 // Arrays' bytes: as numbers, as text, and as NumPy's files.
 
-const VIEWS = { float64: Float64Array, float32: Float32Array, int64: BigInt64Array, int32: Int32Array, bool: Uint8Array };
 const NPY_ALIGNMENT = 64;
 
-export const elementsOf = (dtype, buffer) => new VIEWS[dtype](buffer);
+function fromFloat16(bits) {
+  const [exponent, fraction] = [(bits >> 10) & 31, (bits & 1023) / 1024];
+  const size = exponent === 31 ? (fraction ? NaN : Infinity) : exponent ? (1 + fraction) * 2 ** (exponent - 15) : fraction * 2 ** -14;
+  return bits >> 15 ? -size : size;
+}
+
+const plain = (View) => (buffer) => new View(buffer);
+
+/** As a number, such as in a plot, each is its magnitude. */
+const complex = (View) => (buffer) => {
+  const parts = new View(buffer);
+  return Array.from({ length: parts.length / 2 }, (_, i) => {
+    const [real, imag] = parts.subarray(2 * i, 2 * i + 2);
+    return { real, imag, valueOf: () => Math.hypot(real, imag) };
+  });
+};
+
+/** NumPy's code, how to read it, and for a short float the bits of its fraction. */
+const DTYPES = {
+  float64: ["f8", plain(Float64Array)],
+  float32: ["f4", plain(Float32Array), 23],
+  float16: ["f2", (buffer) => Array.from(new Uint16Array(buffer), fromFloat16), 10],
+  bfloat16: ["V2", (buffer) => new Float32Array(Uint32Array.from(new Uint16Array(buffer), (bits) => bits << 16).buffer), 7],
+  int64: ["i8", plain(BigInt64Array)],
+  int32: ["i4", plain(Int32Array)],
+  int16: ["i2", plain(Int16Array)],
+  int8: ["i1", plain(Int8Array)],
+  uint64: ["u8", plain(BigUint64Array)],
+  uint32: ["u4", plain(Uint32Array)],
+  uint16: ["u2", plain(Uint16Array)],
+  uint8: ["u1", plain(Uint8Array)],
+  bool: ["b1", plain(Uint8Array)],
+  complex128: ["c16", complex(Float64Array)],
+  complex64: ["c8", complex(Float32Array), 23],
+};
+
+export const elementsOf = (dtype, buffer) => DTYPES[dtype][1](buffer);
 export const typeText = ({ dtype, shape }) => (shape.length ? `${dtype}[${shape.join(", ")}]` : dtype);
 
-/** The shortest text that reads back as the same element. */
+/** A short text that reads back as the same element. */
 export function elementText(dtype, value) {
   if (dtype === "bool") return String(Boolean(value));
-  if (dtype !== "float32" || !Number.isFinite(value)) return String(value);
+  if (typeof value === "object") return `${elementText(dtype, value.real)}${value.imag < 0 ? "" : "+"}${elementText(dtype, value.imag)}j`;
+  const fractionBits = DTYPES[dtype][2];
+  if (!fractionBits || !value || !Number.isFinite(value)) return String(value);
+  // Just below a power of two, the neighbours are twice as near.
+  const halfStep = 2 ** (Math.ceil(Math.log2(Math.abs(value))) - fractionBits - 2);
   let digits = 1;
-  while (Math.fround(value.toPrecision(digits)) !== value) digits++;
+  while (Math.abs(value.toPrecision(digits) - value) >= halfStep) digits++;
   return String(Number(value.toPrecision(digits)));
 }
 
 export function npyFile({ dtype, shape }, data) {
-  const descr = `<${dtype[0]}${VIEWS[dtype].BYTES_PER_ELEMENT}`;
+  const descr = `<${DTYPES[dtype][0]}`;
   const fields = `{'descr': '${descr}', 'fortran_order': False, 'shape': (${shape.map((extent) => `${extent},`).join("")})}`;
   const magic = [0x93, ...new TextEncoder().encode("NUMPY"), 1, 0];
   const before = magic.length + Uint16Array.BYTES_PER_ELEMENT;

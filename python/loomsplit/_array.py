@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
+import functools
 import math
 import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import TYPE_CHECKING, Any, NoReturn, TypeAlias, TypeVar
+from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn, TypeAlias, TypeVar
 
 import numpy as np
 import numpy.typing as npt
@@ -13,7 +14,10 @@ import numpy.typing as npt
 from . import _scipy
 from ._arguments import Shape
 from ._conversion import refuse_numpy_matrix, to_numpy
-from ._dtypes import CODES, DTYPES, PYTHON_SCALARS, DType, NDArray, promote, supported
+from ._dtypes import (
+    CODES, COMPLEX64, COMPUTED, DTYPES, FLOAT32, PYTHON_SCALARS, DType, NDArray, as_buffer, converted, is_half, kind_of,
+    name_of, order_of, promote, promote_pair, real_dtype, supported,
+)
 from ._in_place import View, expect_unchanged, record_write
 from ._tracing import Trace, current_trace
 from .errors import Invalid, InvalidType
@@ -24,6 +28,7 @@ if TYPE_CHECKING:
 ArrayLike: TypeAlias = "Array | npt.ArrayLike | Sequence[Any]"
 Operand: TypeAlias = Any  # what `operand` gives: an Array, a NumPy array or a Python scalar
 Made = TypeVar("Made")
+Function = TypeVar("Function", bound=Callable[..., Any])
 
 FUNCTIONS: dict[str, Callable[..., Any]] = {}  # What Array's methods call. `_methods` fills it.
 
@@ -53,7 +58,7 @@ def _augmented(operator: Callable[..., Array], symbol: str) -> Callable[..., Arr
         result = operator(self, other)
         if self.is_scalar:
             return result
-        result = result.astype(self.dtype if result.dtype.kind == self.dtype.kind else result.dtype)
+        result = result.astype(self.dtype if order_of(result.dtype) == order_of(self.dtype) else result.dtype)
         result.is_scalar = False
         record_write(self, symbol)
         return result
@@ -69,16 +74,23 @@ def _method(function: str) -> Callable[..., Array]:
     return method
 
 
+class Parts(NamedTuple):
+    """The nodes of a complex array."""
+
+    real: int
+    imag: int | None  # One that was made from a real array needs none.
+
+
 class Array:
     """A value in a graph that is being traced. It has a shape and a dtype, but no data.
 
     A `weak` array stands for a Python scalar, such as a loop's counter, and gives way to other dtypes as one does.
     """
 
-    __slots__ = ("trace", "node", "dtype", "_shape", "weak", "is_scalar", "scope", "view", "writes")
+    __slots__ = ("trace", "node", "dtype", "_shape", "weak", "is_scalar", "scope", "viewed", "writes")
     __pandas_priority__ = 5000  # pandas then leaves `series * x` to this class.
 
-    def __init__(self, trace: Trace, node: int, dtype: DType, shape: Shape, weak: bool = False) -> None:
+    def __init__(self, trace: Trace, node: int | Parts, dtype: DType, shape: Shape, weak: bool = False) -> None:
         self.trace, self.node, self.dtype, self._shape, self.weak = trace, node, dtype, shape, weak
         self.is_scalar = not shape  # NumPy also has arrays without axes, which `+=` changes in place.
         self.own_memory()
@@ -86,7 +98,7 @@ class Array:
     def own_memory(self) -> None:
         """Makes it a new array as far as `+=` and its like are concerned."""
         self.scope = self.trace.scope
-        self.view: View | None = None
+        self.viewed: View | None = None
         self.writes: tuple[tuple[Array, str], ...] = ()  # to it and its views, each with the statement
 
     def copy(self) -> Array:
@@ -105,7 +117,7 @@ class Array:
     def expect_trace(self, trace: Trace) -> None:
         if self.trace is not trace:
             raise Invalid(f"{self!r} belongs to another call of ls.trace")
-        if self.view is not None or self.writes:
+        if self.viewed is not None or self.writes:
             expect_unchanged(self)
 
     @property
@@ -133,6 +145,14 @@ class Array:
         return _call("swapaxes", self, -1, -2)
 
     @property
+    def real(self) -> Array:
+        return _call("real", self)
+
+    @property
+    def imag(self) -> Array:
+        return _call("imag", self)
+
+    @property
     def at(self) -> Indexer:
         """For `x.at[key].set(value)`, and likewise `add`, `subtract`, `multiply`, `min` and `max`."""
         indexer: Indexer = FUNCTIONS["at"](self)
@@ -156,7 +176,7 @@ class Array:
     ravel, squeeze, argsort = _method("ravel"), _method("squeeze"), _method("argsort")
     prod, var, std, round = _method("prod"), _method("var"), _method("std"), _method("round")
     swapaxes, diagonal = _method("swapaxes"), _method("diagonal")
-    repeat, conj = _method("repeat"), _method("asarray")
+    repeat, view, conj, conjugate = _method("repeat"), _method("view"), _method("conj"), _method("conj")
 
     __neg__, __pos__ = _operator("negative"), _operator("array")
     __abs__, __invert__ = _operator("abs"), _operator("invert")
@@ -240,7 +260,7 @@ class Array:
 
 
 def type_name(dtype: DType, shape: Shape) -> str:
-    return f"{dtype}[{','.join(map(str, shape))}]"
+    return f"{name_of(dtype)}[{','.join(map(str, shape))}]"
 
 
 def is_weak(value: Any) -> bool:
@@ -284,6 +304,8 @@ def common_dtype(values: Iterable[Operand]) -> DType:
 
 
 def fits(number: int, dtype: DType) -> bool:
+    if dtype.kind == "u":
+        return 0 <= number < 1 << 8 * dtype.itemsize
     return dtype.kind != "i" or -(limit := 1 << (8 * dtype.itemsize - 1)) <= number < limit
 
 
@@ -292,20 +314,34 @@ def _expect_fit(number: int, dtype: DType) -> None:
         raise Invalid(f"the Python integer {number} is out of range for {dtype}")
 
 
+def _new_constant(data: NDArray) -> Array:
+    if data.dtype.kind == "c":
+        real, imag = (np.asarray(part, order="C") for part in (data.real, data.imag))
+        is_real = not imag.reshape(-1).view(np.uint8).any()
+        return from_parts(_new_constant(real), None if is_real else _new_constant(imag))
+    trace, dtype = current_trace(), supported(data.dtype)
+    return Array(trace, trace.here().constant((CODES[dtype], data.shape), as_buffer(data)), dtype, data.shape)
+
+
 def convert(value: Operand, dtype: DType) -> Array:
     """The operand as a node of this dtype."""
-    trace = current_trace()
+    trace, is_complex = current_trace(), dtype_of(value).kind == "c"
+    if is_complex and dtype.kind not in "bc":
+        raise InvalidType(f"{name_of(dtype)} can't hold complex numbers; take x.real, x.imag or abs(x)")
     if not isinstance(value, Array):
         if type(value) is int:
             _expect_fit(value, dtype)
-        data = np.asarray(value, dtype, order="C")
-        return Array(trace, trace.here().constant((CODES[dtype], data.shape), data), dtype, data.shape)
+        return _new_constant(converted(value, dtype))
     if value.dtype == dtype:
         value.expect_trace(trace)
         return value.with_weakness(False)
-    if value.weak and dtype.itemsize == 4:
+    if value.weak and dtype not in PYTHON_SCALARS.values():
         trace.narrowings += 1
-    return apply("cast", [value], [CODES[dtype]])
+    if dtype.kind == "c":
+        real, imag = parts(value) if is_complex else (value, None)
+        part = real_dtype(dtype)
+        return from_parts(convert(real, part), None if is_known_real(value) else convert(imag, part))
+    return _call("not_equal", value, 0) if is_complex else add_node("cast", [value], [CODES[dtype]])
 
 
 def asarray(x: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
@@ -316,7 +352,7 @@ def asarray(x: ArrayLike, dtype: npt.DTypeLike = None) -> Array:
     if type(x) in PYTHON_SCALARS or _holds_arrays(x):
         return convert(operand(x), supported(dtype))
     data, wanted = _constant(x), supported(dtype)
-    if data.dtype.kind not in "biuf":
+    if kind_of(data.dtype) not in "biufc":
         raise InvalidType(f"the dtype {data.dtype} can't be converted to {wanted}")
     if isinstance(x, list | tuple) and data.dtype.kind in "iu" and data.size:
         for extreme in (data.min(), data.max()):
@@ -341,16 +377,76 @@ def promoted(values: Iterable[ArrayLike]) -> list[Array]:
     return [convert(value, dtype) for value in operands]
 
 
+def parts(z: Array) -> tuple[Array, Array]:
+    """Of a complex array."""
+    assert isinstance(z.node, Parts)
+    z.expect_trace(current_trace())
+    real = Array(z.trace, z.node.real, real_dtype(z.dtype), z.shape)
+    if z.node.imag is None:
+        return real, _call("zeros_like", real)
+    return real, Array(z.trace, z.node.imag, real.dtype, z.shape)
+
+
+def from_parts(real: Array, imag: Array | None) -> Array:
+    """They are `float32` or `float64` alike, and broadcast."""
+    trace = current_trace()
+    if imag is not None and imag.shape != real.shape:
+        real, imag = (_call("broadcast_to", x, np.broadcast_shapes(real.shape, imag.shape)) for x in (real, imag))
+    nodes = Parts(node_of(real, trace), None if imag is None else node_of(imag, trace))
+    return Array(trace, nodes, promote_pair(real.dtype, COMPLEX64), real.shape)
+
+
+def is_known_real(z: Array) -> bool:
+    return not isinstance(z.node, Parts) or z.node.imag is None
+
+
 def node_of(array: Array, trace: Trace) -> int:
+    """For a complex array it adds a node that joins the parts."""
     array.expect_trace(trace)
-    return array.node
+    return array.node if isinstance(array.node, int) else _add_op("complex", parts(array), ())[0]
+
+
+def from_node(node: int, dtype: DType, shape: Shape) -> Array:
+    """The inverse of `node_of`."""
+    whole = Array(current_trace(), node, dtype, shape)
+    return from_parts(add_node("real", [whole]), add_node("imag", [whole])) if dtype.kind == "c" else whole
+
+
+def _add_op(op: str, operands: Sequence[Array], attrs: Sequence[int]) -> tuple[int, tuple[int, Shape]]:
+    trace = current_trace()
+    nodes = [node_of(array, trace) for array in operands]
+    return trace.here().op(op, nodes, attrs)
+
+
+def add_node(op: str, operands: Sequence[Array], attrs: Sequence[int] = ()) -> Array:
+    """Adds one operation of src/graph/op.h, whose rule checks the operands and gives the result's type."""
+    node, (code, shape) = _add_op(op, operands, attrs)
+    return Array(current_trace(), node, DTYPES[code], shape)
 
 
 def apply(op: str, operands: Sequence[Array], attrs: Sequence[int] = ()) -> Array:
-    """Adds one operation of src/graph/op.h, whose rule checks the operands and gives the result's type."""
-    trace = current_trace()
-    node, (code, shape) = trace.here().op(op, [node_of(array, trace) for array in operands], attrs)
-    return Array(trace, node, DTYPES[code], shape)
+    """As `add_node`, but for any dtype."""
+    for array in operands:
+        if array.dtype not in COMPUTED:
+            return _call("spell_out", op, operands, attrs)
+    return add_node(op, operands, attrs)
+
+
+def rounded_once(operands: int = 1) -> Callable[[Function], Function]:
+    """For a function of several steps: if its first `operands` are halves, it works in `float32` and rounds last."""
+
+    def decorate(function: Any) -> Any:
+        @functools.wraps(function)
+        def wrapper(*args: Any, **options: Any) -> Any:
+            values = [operand(x) for x in args[:operands]]
+            if not is_half(dtype := common_dtype(values)):
+                return function(*values, *args[operands:], **options)
+            result = function(*(convert(x, dtype).astype(FLOAT32) for x in values), *args[operands:], **options)
+            return result.astype(dtype) if result.dtype == FLOAT32 else result
+
+        return wrapper
+
+    return decorate
 
 
 def hoisted(make: Callable[[], Made], *operands: Array) -> Made:
@@ -359,4 +455,7 @@ def hoisted(make: Callable[[], Made], *operands: Array) -> Made:
     The compiler can't do that for an operation that may fail, such as one with indices.
     """
     trace = current_trace()
-    return trace.outside(max(trace.builder.depth_of(node_of(array, trace)) for array in operands), make)
+    for array in operands:
+        array.expect_trace(trace)
+    nodes = [node for x in operands for node in (x.node if isinstance(x.node, Parts) else [x.node]) if node is not None]
+    return trace.outside(max(map(trace.builder.depth_of, nodes)), make)

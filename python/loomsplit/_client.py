@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from ._conversion import to_numpy
-from ._dtypes import supported
+from ._dtypes import name_of, supported
 from ._graph import Graph
 from ._handles import RunOutput, UploadedArray
 from ._run import Run
@@ -296,7 +296,7 @@ def _describe(outbox: Outbox, inputs: Inputs, skip: Iterable[str] = ()) -> Json:
             described[name] = value._as_input(outbox.session)
         elif isinstance(value, np.ndarray) and (cost := max(value.nbytes, _LEAST_ENCLOSED_BYTES)) <= room:
             data = base64.b64encode(value.tobytes()).decode()
-            described[name], room = {"dtype": value.dtype.name, "shape": value.shape, "data": data}, room - cost
+            described[name], room = {"dtype": name_of(value.dtype), "shape": value.shape, "data": data}, room - cost
         elif isinstance(value, np.ndarray):
             described[name] = outbox.add_array(value)
         else:

@@ -8,6 +8,7 @@ only the body makes a sum.
 import contextlib
 import copy
 import inspect
+import math
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
@@ -15,9 +16,10 @@ import numpy as np
 
 from ._arguments import Shape, integer, text
 from ._array import (
-    Array, ArrayLike, Operand, asarray, convert, dtype_of, is_weak, operand, shape_of, snapshot, type_name,
+    Array, ArrayLike, Operand, Parts, asarray, convert, dtype_of, is_weak, node_of, operand, parts, shape_of, snapshot,
+    type_name,
 )
-from ._dtypes import KIND_ORDER, DType, promote
+from ._dtypes import DType, order_of, promote
 from ._elementwise import less
 from ._nest import children, copy_nest, leaves, loses_its_class, map_leaves, rebuild
 from ._outputs import describe_state
@@ -60,16 +62,22 @@ class _Slot(NamedTuple):
         """What a function that was traced with it has relied on, besides its weakness."""
         return self.dtype, self.matrix.doubts if self.matrix else ()
 
-    def node(self, value: Operand) -> int:
-        return convert(value.stored if self.matrix else value, self.dtype).node
+    def nodes(self, value: Operand) -> list[int]:
+        return _carried(convert(value.stored if self.matrix else value, self.dtype))
 
-    def stand_in(self) -> int:
-        return zeros(self.matrix.stored_count if self.matrix else self.shape, self.dtype).node
+    def stand_ins(self) -> list[int]:
+        return _carried(zeros(self.matrix.stored_count if self.matrix else self.shape, self.dtype))
 
-    def value(self, trace: Trace, node: int) -> Any:
+    def value(self, trace: Trace, nodes: Iterator[int]) -> Any:
+        node: int | Parts = Parts(next(nodes), next(nodes)) if self.dtype.kind == "c" else next(nodes)
         if self.matrix:
             return self.matrix.passed_on(Array(trace, node, self.dtype, (self.matrix.stored_count,)))
         return Array(trace, node, self.dtype, self.shape, self.weak)
+
+
+def _carried(array: Array) -> list[int]:
+    """A complex array is carried as its two parts."""
+    return [node_of(x, array.trace) for x in (parts(array) if array.dtype.kind == "c" else [array])]
 
 
 @contextlib.contextmanager
@@ -121,11 +129,12 @@ def _joined(slots: Sequence[_Slot], values: Sequence[tuple[str, Operand]]) -> li
 
 
 def _nodes(values: Sequence[tuple[str, Operand]], slots: Sequence[_Slot]) -> list[int]:
-    return [slot.node(value) for (_, value), slot in zip(values, slots)]
+    return [node for (_, value), slot in zip(values, slots) for node in slot.nodes(value)]
 
 
 def _values(trace: Trace, nodes: Sequence[int], slots: Sequence[_Slot]) -> list[Any]:
-    return [slot.value(trace, node) for node, slot in zip(nodes, slots)]
+    remaining = iter(nodes)
+    return [slot.value(trace, remaining) for slot in slots]
 
 
 def _changes(before: Sequence[_Slot], after: Sequence[_Slot]) -> list[tuple[_Slot, _Slot]]:
@@ -134,8 +143,8 @@ def _changes(before: Sequence[_Slot], after: Sequence[_Slot]) -> list[tuple[_Slo
 
 def _is_settled(changes: Sequence[tuple[_Slot, _Slot]], slots: Sequence[_Slot]) -> bool:
     """A value that still seems weak may have been computed from one that no longer is, if that is of no higher kind."""
-    lowest = min((KIND_ORDER[new.dtype.kind] or len(KIND_ORDER) for _, new in changes), default=len(KIND_ORDER))
-    return not any(slot.weak and KIND_ORDER[slot.dtype.kind] >= lowest for slot in slots)
+    lowest = min((order_of(new.dtype) or math.inf for _, new in changes), default=math.inf)
+    return not any(slot.weak and order_of(slot.dtype) >= lowest for slot in slots)
 
 
 def trace_loop(
@@ -153,23 +162,22 @@ def trace_loop(
     initial = [("counter", start) for start in counter] + _operands(init, init, path)
     slots = [_Slot.of(value) for _, value in initial]
     on_trial = trace.on_trial or any(slot.weak for slot in slots[counters:])
-    structure = describe_state(counters > 0, init)
     while True:
         nodes = _nodes(initial, slots)
         params = _values(trace, trace.here().begin_loop(nodes, name, window), slots)
-        trace.builder.describe_state(structure)
+        trace.builder.describe_state(describe_state(counters > 0, rebuild(init, params[counters:])))
         narrowings, stand_ins, index, state = trace.narrowings, trace.stand_ins, params[:counters], params[counters:]
         with _abandoned_on_error(trace):
             with trace.inner_scope(), _on_trial(trace, on_trial):
                 given = _by_value(state)
-                trace.builder.begin_body(asarray(cond(*index, rebuild(init, given))).node)
+                trace.builder.begin_body(node_of(asarray(cond(*index, rebuild(init, given))), trace))
                 if any(map(_is_written, given)):
                     raise Invalid(f"the condition of loop {name!r} can't change the state; do that in the body")
                 counted = [("counter", i + 1) for i in index]
                 next_state, added = body(*index, rebuild(init, _by_value(state)))
                 following = counted + _operands(next_state, init, path)
             traced_with, slots = slots, _joined(slots, following)
-            nodes = _nodes(following, slots) + [array.node for array in added]
+            nodes = _nodes(following, slots) + [node for array in added for node in _carried(array)]
         changes, all_slots = _changes(traced_with, slots), slots + [_Slot.of(array) for array in added]
         settled, narrowed = _is_settled(changes, slots), trace.narrowings != narrowings
         if settled and trace.stand_ins == stand_ins and not any(narrowed or a.traits != b.traits for a, b in changes):
@@ -179,7 +187,7 @@ def trace_loop(
         # Or else each level of a nest would double the time. What a scan stacks may still depend on the new dtypes.
         if settled and trace.on_trial and not (added and changes):
             trace.stand_ins += 1
-            nodes = [slot.stand_in() for slot in all_slots]
+            nodes = [node for slot in all_slots for node in slot.stand_ins()]
             break
         on_trial, trace.stand_ins = trace.on_trial, stand_ins
     results = _values(trace, nodes, all_slots)
@@ -190,7 +198,8 @@ def new_state(initial: Callable[[], Array]) -> Array:
     """One more value for the innermost open loop to carry. `initial` is traced before that loop."""
     trace = current_trace()
     start = trace.outside(trace.builder.depth() - 1, initial)
-    return Array(trace, trace.builder.add_state(start.node), start.dtype, start.shape)
+    param: Array = _Slot.of(start).value(trace, map(trace.builder.add_state, _carried(start)))
+    return param
 
 
 def _expect_arguments(function: Callable[..., Any], what: str, *names: str) -> None:
@@ -235,11 +244,13 @@ def counted_loop(
     """`body` and the result are as for `trace_loop`."""
     start, stop = operand(lo), operand(hi)
     for bound in (start, stop):
-        if dtype_of(bound).kind != "i" or shape_of(bound):
+        if dtype_of(bound).kind not in "iu" or shape_of(bound):
             found = type_name(dtype_of(bound), shape_of(bound))
             raise InvalidType(f"the bounds of fori_loop must be integer scalars, but one is {found}")
     # The counter must be able to reach `stop`, so it takes the wider dtype.
     dtype = promote([(dtype_of(start), is_weak(start)), (dtype_of(stop), is_weak(stop))])
+    if dtype.kind == "f":
+        raise InvalidType("the bounds of fori_loop have no integer dtype in common; convert one with astype")
     if not (is_weak(start) and is_weak(stop)):
         start, stop = convert(start, dtype), convert(stop, dtype)
 
@@ -261,7 +272,7 @@ def cond(pred: ArrayLike, if_true: Callable[..., Any], if_false: Callable[..., A
             raise Invalid("an arm of cond can't change an operand that is a container of your own class; copy it first")
         return result
 
-    trace.here().begin_branch(predicate.node)
+    trace.here().begin_branch(node_of(predicate, trace))
     with _abandoned_on_error(trace):
         like = arm(if_true)
         first = _operands(like, like, path)

@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from ._dtypes import PYTHON_SCALARS, NDArray
+from ._dtypes import PYTHON_SCALARS, NDArray, is_inexact, kind_of
 from .errors import InvalidType
 
 _SEQUENCES = list, tuple, deque, UserList
@@ -39,10 +39,10 @@ def _from_pandas(value: Any) -> NDArray:
 def _joined(parts: list[NDArray]) -> NDArray:
     if len({part.shape for part in parts}) > 1:
         raise InvalidType("a sequence whose items have different shapes can't be an array")
-    if odd := [part for part in parts if part.dtype.kind not in "biuf"]:
+    if odd := [part for part in parts if kind_of(part.dtype) not in "biufc"]:
         raise InvalidType(f"expected numbers, but got items of the dtype {odd[0].dtype}")
     array = np.array(parts)
-    for part in parts if array.dtype.kind == "f" else ():
+    for part in parts if is_inexact(array.dtype) else ():
         if part.dtype.kind in "iu" and any(float(n) != n for n in part[(part > 2**53) | (part < -2**53)].tolist()):
             raise InvalidType("in one array with floats, these integers would be rounded; keep the two apart")
     return array

@@ -3,7 +3,7 @@
 from typing import Any, overload
 
 from ._arguments import text
-from ._array import Array, ArrayLike, asarray
+from ._array import Array, ArrayLike, asarray, node_of
 from ._elementwise import logarithm
 from ._tracing import current_trace
 from .errors import InvalidType
@@ -11,7 +11,7 @@ from .errors import InvalidType
 
 def check(condition: ArrayLike, message: str) -> None:
     """Fails the run with `message`, the line and the iteration, unless every element of `condition` is true."""
-    node = asarray(condition).node
+    node = node_of(asarray(condition), current_trace())
     current_trace().here().check(node, text(message, "the message of ls.check"))
 
 
@@ -31,12 +31,12 @@ def log(x: Any, value: Any = None, /) -> Array | None:
         if isinstance(x, str):
             raise InvalidType(f"ls.log({x!r}, value) needs the value to record")
         return logarithm(x)
-    name, node = text(x, "the name in ls.log(name, value)"), asarray(value).node
+    name, node = text(x, "the name in ls.log(name, value)"), node_of(asarray(value), current_trace())
     current_trace().here().emit(name, node)
     return None
 
 
 def save(name: str, value: ArrayLike) -> None:
     """Stores a large value each time that the run gets here, without gathering it. `run.saved(name)` gives them."""
-    name, node = text(name, "the name in ls.save(name, value)"), asarray(value).node
+    name, node = text(name, "the name in ls.save(name, value)"), node_of(asarray(value), current_trace())
     current_trace().here().save(name, node)

@@ -2,10 +2,20 @@
 
 from collections.abc import Iterable
 
-from ._array import Array, ArrayLike, apply, asarray, common_dtype, convert, fits, is_weak, operand, promoted, snapshot
-from ._dtypes import BOOL, FLOAT64, INT32, INT64, inexact
-from ._shapes import full
-from .errors import Invalid
+import numpy.typing as npt
+
+from ._array import (
+    Array, ArrayLike, apply, asarray, common_dtype, convert, dtype_of, fits, from_parts, is_weak, operand,
+    parts, promoted, snapshot,
+)
+from ._dtypes import (
+    BOOL, CODES, FLOAT64, INT32, INT64, UINT16, UINT64, inexact, is_half, is_inexact, name_of, order_of, supported,
+)
+from ._in_place import as_view
+from ._shapes import full, zeros_like
+from .errors import Invalid, InvalidType
+
+_MOST_MULTIPLIED_POWER = 100  # As in NumPy.
 
 
 def _binary(op: str, a: ArrayLike, b: ArrayLike) -> Array:
@@ -27,17 +37,30 @@ def _on_numbers(op: str, a: ArrayLike, b: ArrayLike) -> Array:
 
 
 def _compare(op: str, a: ArrayLike, b: ArrayLike) -> Array:
-    """An int32 array compares rightly with a weak integer that it couldn't hold."""
+    """Integers compare rightly though no dtype holds both."""
     values = [operand(a), operand(b)]
     dtype = common_dtype(values)
-    if dtype == INT32 and any(is_weak(x) and (isinstance(x, Array) or not fits(x, INT32)) for x in values):
-        dtype = INT64
+    if all(order_of(dtype_of(x)) <= 1 for x in values):
+        may_not_fit = any(is_weak(x) and (isinstance(x, Array) or not fits(x, dtype)) for x in values)
+        if dtype == FLOAT64 or (dtype == UINT64 and may_not_fit):
+            return _compare_across_signs(op, [x if dtype_of(x) == UINT64 else convert(x, INT64) for x in values])
+        dtype = INT64 if may_not_fit and dtype != BOOL else dtype
     return apply(op, [convert(x, dtype) for x in values])
 
 
+def _compare_across_signs(op: str, values: list[ArrayLike]) -> Array:
+    a, b = map(asarray, values)
+    holds_if_a_is_less, holds_if_b_is_less = (op.startswith((word, "not")) for word in ("less", "greater"))
+    is_negative, holds = (b < 0, holds_if_b_is_less) if a.dtype == UINT64 else (a < 0, holds_if_a_is_less)
+    return where(is_negative, holds, apply(op, [a.astype(UINT64), b.astype(UINT64)]))
+
+
+def _as_floats(x: Array) -> Array:
+    return x if is_half(x.dtype) else convert(x, inexact(x.dtype))
+
+
 def _on_floats(op: str, x: ArrayLike) -> Array:
-    array = asarray(x)
-    return apply(op, [convert(array, inexact(array.dtype))])
+    return apply(op, [_as_floats(asarray(x))])
 
 
 def add(a: ArrayLike, b: ArrayLike) -> Array:
@@ -51,11 +74,18 @@ def multiply(a: ArrayLike, b: ArrayLike) -> Array:
 def divide(a: ArrayLike, b: ArrayLike) -> Array:
     values = [operand(a), operand(b)]
     dtype = common_dtype(values)
-    return apply("div", [convert(x, dtype if dtype.kind == "f" else FLOAT64) for x in values])
+    return apply("div", [convert(x, dtype if is_inexact(dtype) else FLOAT64) for x in values])
 
 
 def arctan2(y: ArrayLike, x: ArrayLike) -> Array:
-    return apply("atan2", [convert(part, inexact(part.dtype)) for part in promoted((y, x))])
+    return apply("atan2", [_as_floats(part) for part in promoted((y, x))])
+
+
+def _multiplied_out(z: Array, times: int) -> Array:
+    if times < 2:
+        return z.copy() if times else full(z.shape, 1, z.dtype)
+    root = _multiplied_out(z, times // 2)
+    return root * root * z if times % 2 else root * root
 
 
 def power(a: ArrayLike, b: ArrayLike) -> Array:
@@ -64,6 +94,8 @@ def power(a: ArrayLike, b: ArrayLike) -> Array:
         base = operand(a)
         x = convert(base, common_dtype([base, b]))
         return x * x if b == 2 else sqrt(x)
+    if type(b) is int and -_MOST_MULTIPLIED_POWER < b < _MOST_MULTIPLIED_POWER and dtype_of(operand(a)).kind == "c":
+        return _multiplied_out(asarray(a), b) if b >= 0 else 1 / _multiplied_out(asarray(a), -b)
     return _on_numbers("pow", a, b)
 
 
@@ -79,17 +111,17 @@ def abs(x: ArrayLike) -> Array:
 def floor(x: ArrayLike) -> Array:
     """Integers stay integers."""
     array = asarray(x)
-    return apply("floor", [array]) if array.dtype.kind == "f" else array
+    return apply("floor", [array]) if is_inexact(array.dtype) else array
 
 
 def isnan(x: ArrayLike) -> Array:
     array = asarray(x)
-    return apply("is_nan", [array]) if array.dtype.kind == "f" else full(array.shape, False)
+    return apply("is_nan", [array]) if is_inexact(array.dtype) else full(array.shape, False)
 
 
 def isfinite(x: ArrayLike) -> Array:
     array = asarray(x)
-    return apply("is_finite", [array]) if array.dtype.kind == "f" else full(array.shape, True)
+    return apply("is_finite", [array]) if is_inexact(array.dtype) else full(array.shape, True)
 
 
 def clip(x: ArrayLike, min: "ArrayLike | None" = None, max: "ArrayLike | None" = None) -> Array:
@@ -111,6 +143,37 @@ def add_n(terms: Iterable[ArrayLike]) -> Array:
     if not arrays:
         raise Invalid("add_n needs at least one term")
     return apply("add_n", arrays)
+
+
+def real(x: ArrayLike) -> Array:
+    array = asarray(x)
+    return as_view(parts(array)[0], array) if array.dtype.kind == "c" else array
+
+
+def imag(x: ArrayLike) -> Array:
+    array = asarray(x)
+    return as_view(parts(array)[1], array) if array.dtype.kind == "c" else zeros_like(array)
+
+
+def conj(x: ArrayLike) -> Array:
+    array = asarray(x)
+    return from_parts(real(array), -imag(array)) if array.dtype.kind == "c" else array.copy()
+
+
+def angle(x: ArrayLike) -> Array:
+    return arctan2(imag(x), real(x))
+
+
+def view(x: Array, dtype: npt.DTypeLike) -> Array:
+    """The same bits as another real dtype of the same size. Every NaN reads as the positive quiet one."""
+    wanted = supported(dtype)
+    if wanted == x.dtype:
+        return as_view(x.copy(), x)
+    if wanted.itemsize != x.dtype.itemsize or wanted == BOOL or "c" in (wanted.kind, x.dtype.kind):
+        raise InvalidType(f"{x!r} can't be viewed as {name_of(wanted)}; both must be real, and of one size")
+    if is_half(wanted) and is_half(x.dtype):
+        return view(view(x, UINT16), wanted)
+    return as_view(apply("bitcast" if is_inexact(wanted) or is_inexact(x.dtype) else "cast", [x], [CODES[wanted]]), x)
 
 
 def subtract(a: ArrayLike, b: ArrayLike) -> Array:

@@ -10,8 +10,8 @@ import numpy as np
 
 from . import _core
 from ._arguments import Shape
-from ._array import Array, asarray
-from ._dtypes import CODES, DTYPES, ArrayType, NDArray
+from ._array import Array, asarray, from_node, node_of
+from ._dtypes import CODES, DTYPES, ArrayType, NDArray, as_buffer
 from ._inputs import Matrices, argument_type, as_input, flat_inputs, map_arguments, type_of
 from ._outputs import STRUCTURE, flat_outputs, nested_outputs
 from ._scipy import is_scipy_sparse
@@ -102,8 +102,7 @@ def _to_numpy(array: tuple[tuple[int, Shape], bytearray]) -> NDArray:
 
 
 def _input(name: str, like: ArrayType) -> Array:
-    tracing = current_trace()
-    return Array(tracing, tracing.builder.input(name, _core_type(like)), like.dtype, like.shape)
+    return from_node(current_trace().builder.input(name, _core_type(like)), like.dtype, like.shape)
 
 
 def _symbol(name: str, value: Any, matrices: list[SparseArgument]) -> Array | SparseMatrix:
@@ -139,7 +138,7 @@ def trace_flat(fn: Callable[..., Mapping[str, Any]], arguments: Mapping[str, Any
         matrices: list[SparseArgument] = []
         for name, value in fn(**map_arguments(functools.partial(_symbol, matrices=matrices), arguments)).items():
             try:
-                tracing.builder.output(name, asarray(value).node)
+                tracing.builder.output(name, node_of(asarray(value), tracing))
             except Invalid as error:
                 raise type(error)(f"the output {name!r}: {error}") from None
         for argument in matrices:
@@ -177,6 +176,6 @@ def run_local(
     def forward(to: Callable[..., object]) -> Callable[..., object]:
         return lambda name, value, iterations: to(name, _to_numpy(value), iterations)
 
-    typed = {name: (_core_type(array), array) for name, array in arrays.items()}
+    typed = {name: (_core_type(array), as_buffer(array)) for name, array in arrays.items()}
     outputs = graph._core.run(typed, *(None if to is None else forward(to) for to in (on_log, on_save)))
     return nested_outputs({name: _to_numpy(array) for name, array in outputs.items()})

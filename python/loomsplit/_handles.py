@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ._dtypes import name_of, supported
 from ._outputs import STRUCTURE
 from ._session import Json, Session, segment
 from ._transfers import download
@@ -23,7 +24,7 @@ class UploadedArray:
         self._session = session
         self.id: str = description["id"]
         self.name: str = description["name"]
-        self.dtype: np.dtype[Any] = np.dtype(description["dtype"])
+        self.dtype = supported(description["dtype"])
         self.shape: tuple[int, ...] = tuple(description["shape"])
         self.expires_at: float = description["expires_at"]
 
@@ -44,7 +45,7 @@ class UploadedArray:
         return {"array": self.id}
 
     def __repr__(self) -> str:
-        return f"UploadedArray({self.id!r}, {self.dtype}{list(self.shape)})"
+        return f"UploadedArray({self.id!r}, {name_of(self.dtype)}{list(self.shape)})"
 
 
 class RunOutput:
@@ -56,8 +57,7 @@ class RunOutput:
 
     @property
     def dtype(self) -> np.dtype[Any]:
-        dtype: np.dtype[Any] = np.dtype(self._locate()[0]["dtype"])
-        return dtype
+        return supported(self._locate()[0]["dtype"])
 
     @property
     def shape(self) -> tuple[int, ...]:

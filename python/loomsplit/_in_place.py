@@ -31,19 +31,19 @@ def as_view(result: Array, base: Array, box: Box = ()) -> Array:
     """Scalars never share memory, but arrays without axes do."""
     if result is base or base.is_scalar:
         return result
-    result.view, result.is_scalar = View(base, box, _owner(base)), False
+    result.viewed, result.is_scalar = View(base, box, _owner(base)), False
     return result
 
 
 def _owner(x: Array) -> Array:
-    return x if x.view is None else x.view.owner
+    return x if x.viewed is None else x.viewed.owner
 
 
 def _boxes(x: Array) -> dict[int, Box]:
     """For `x` and each of its bases, nearest first: the part of it that `x` lies in."""
     boxes: dict[int, Box] = {id(x): ()}
-    while x.view is not None:
-        boxes[id(x.view.base)], x = x.view.box, x.view.base
+    while x.viewed is not None:
+        boxes[id(x.viewed.base)], x = x.viewed.box, x.viewed.base
     return boxes
 
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from ._arguments import Ints, integer, integers
 from ._array import Array, ArrayLike, apply, asarray, convert, dtype_of, node_of, operand, promoted
-from ._dtypes import INT32, INT64
+from ._dtypes import INT32, INT64, is_inexact
 from ._in_place import as_view
 from ._places import find_places, gather, picks_are_apart
 from ._shapes import broadcast_to, flat_if_no_axis, reshape
@@ -17,7 +17,7 @@ from .errors import Invalid, InvalidIndex, InvalidType
 
 def _indices(x: ArrayLike) -> Array:
     value = operand(x)
-    if dtype_of(value).kind != "i" and not (isinstance(x, list) and not x):
+    if dtype_of(value).kind not in "iu" and not (isinstance(x, list) and not x):
         raise InvalidType(f"indices must be integers, but are {dtype_of(value)}; for a mask, use ls.where")
     return convert(value, INT64)
 
@@ -129,7 +129,7 @@ def dynamic_update_slice(x: ArrayLike, update: ArrayLike, starts: Iterable[Array
 
 def tally(terms: Array, indices: Array, places: int, from_end: bool) -> Array | None:
     """The sum of each place's terms, if they are floats and so many that they get the order of a long sum."""
-    if terms.dtype.kind != "f" or indices.ndim == 0 or terms.shape[:indices.ndim] != indices.shape:
+    if not is_inexact(terms.dtype) or indices.ndim == 0 or terms.shape[:indices.ndim] != indices.shape:
         return None
     longest = indices.shape.index(max(indices.shape))
     order = [longest, *(axis for axis in range(terms.ndim) if axis != longest)]

@@ -9,7 +9,7 @@ import numpy as np
 from ._arguments import Shape, integers
 from ._array import fits
 from ._conversion import holds_only_numbers, refuse_numpy_matrix, to_numpy
-from ._dtypes import PYTHON_SCALARS, ArrayType, promote, supported
+from ._dtypes import PYTHON_SCALARS, ArrayType, converted, promote, supported
 from ._hierarchy import is_hierarchy, levels_of
 from ._nest import map_leaves
 from ._scipy import (
@@ -74,7 +74,7 @@ def as_input(name: str, value: Any, expected: ArrayType | None) -> Any:
     if expected is not None and type(value) in PYTHON_SCALARS:
         dtype = promote([(expected.dtype, False), (PYTHON_SCALARS[type(value)], True)])
         if fits(value, dtype):
-            return np.asarray(value, dtype)
+            return converted(value, dtype)
     with blamed_on_input(name):
         if _is_handle(value):
             type_of(value)

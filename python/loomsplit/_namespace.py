@@ -1,12 +1,15 @@
 """All that a traced function can call. The importers know it as `ls`."""
 
-from numpy import float32, float64, inf, int32, int64, nan, newaxis, pi
+from numpy import (
+    complex64, complex128, float16, float32, float64, inf, int8, int16, int32, int64, nan, newaxis, pi, uint8, uint16,
+    uint32, uint64,
+)
 
 from . import linalg, random, solvers
 from ._array import Array, array, asarray
 from ._composed.elementwise import (
-    arccosh, arcsinh, arctanh, ceil, cosh, divmod, hypot, isclose, isinf, logaddexp, logical_xor, nan_to_num, relu,
-    round, sigmoid, sinh, trunc,
+    arccosh, arcsinh, arctanh, ceil, copysign, cosh, divmod, hypot, isclose, isinf, logaddexp, logical_xor, nan_to_num,
+    relu, round, sigmoid, sinh, trunc,
 )
 from ._composed.matrices import diag, diagonal, eye, inner, outer, tensordot, tril, triu, vdot
 from ._composed.movement import (
@@ -14,14 +17,15 @@ from ._composed.movement import (
 )
 from ._composed.reductions import allclose, count_nonzero, diff, log_softmax, prod, softmax, std, var
 from ._control import cond, fori_loop, while_loop
-from ._dtypes import ArrayType
+from ._dtypes import ArrayType, bfloat16
 from ._effects import check, log, save
 from ._einsum import einsum
 from ._elementwise import (
-    abs, add, add_n, arccos, arcsin, arctan, arctan2, bitwise_and, bitwise_or, bitwise_xor, cbrt, clip, cos, divide,
-    equal, erf, erfc, exp, expm1, floor, floor_divide, greater, greater_equal, invert, isfinite, isnan, left_shift,
-    less, less_equal, lgamma, log10, log1p, log2, logical_and, logical_not, logical_or, maximum, minimum, mod, multiply,
-    negative, not_equal, power, right_shift, sign, sin, sqrt, square, subtract, tan, tanh, where,
+    abs, add, add_n, angle, arccos, arcsin, arctan, arctan2, bitwise_and, bitwise_or, bitwise_xor, cbrt, clip, conj,
+    cos, divide, equal, erf, erfc, exp, expm1, floor, floor_divide, greater, greater_equal, imag, invert, isfinite,
+    isnan, left_shift, less, less_equal, lgamma, log10, log1p, log2, logical_and, logical_not, logical_or, maximum,
+    minimum, mod, multiply, negative, not_equal, power, real, right_shift, sign, sin, sqrt, square, subtract, tan, tanh,
+    where,
 )
 from ._graph import Graph, load, run_local, trace
 from ._hints import shard

@@ -8,7 +8,7 @@ from . import _namespace, linalg
 from .errors import InvalidType
 
 _ALIASES = {
-    "absolute": "abs", "amax": "max", "amin": "min", "around": "round", "conjugate": "array", "copy": "array",
+    "absolute": "abs", "amax": "max", "amin": "min", "around": "round", "conjugate": "conj", "copy": "array",
     "empty_like": "zeros_like", "expit": "sigmoid", "fabs": "abs", "gammaln": "lgamma", "remainder": "mod",
     "rint": "round", "round_": "round", "true_divide": "divide",
 }

@@ -19,13 +19,22 @@ import numpy as np
 from . import _core
 from ._dtypes import NDArray
 from ._inputs import is_list_of_numbers
-from ._nest import build, child_name, children, is_record, plain_key
+from ._nest import build, child_name, children, is_record, map_leaves, plain_key
 from .errors import Invalid, InvalidType
 
 STRUCTURE = _core.STRUCTURE_OUTPUT
 
+
+class _Complex(dict[str, Any]):
+    """Stands for a complex array in a loop's state, which is carried as two."""
+
+    def __init__(self) -> None:
+        super().__init__(real=0, imag=0)
+
+
 _CONTAINERS: dict[str, type] = {
-    "None": type(None), "list": list, "tuple": tuple, "OrderedDict": collections.OrderedDict, "dict": dict,
+    "complex": _Complex, "None": type(None), "list": list, "tuple": tuple, "OrderedDict": collections.OrderedDict,
+    "dict": dict,
 }
 
 # A class that is defined in a function can't be found by its name.
@@ -70,6 +79,7 @@ def describe_nest(whole: Any, is_leaf: Callable[[Any], bool], is_strict: bool = 
 
 def describe_state(counted: bool, state: Any) -> str:
     """The structure of what a loop carries."""
+    state = map_leaves(lambda _, leaf: _Complex() if leaf.dtype.kind == "c" else leaf, state)
     carried = {"counter": 0, "state": state} if counted else {"state": state}
     return json.dumps(describe_nest(carried, lambda _: False, is_strict=False)[1], separators=(",", ":"))
 
@@ -120,6 +130,10 @@ def restore_nest(part: Any, leaves: Mapping[str, Any]) -> Any:
     if isinstance(part, str):
         return leaves[part]
     items = {ast.literal_eval(key): restore_nest(item, leaves) for key, item in part["items"]}
+    if part["kind"] == "complex":
+        real, imag = items["real"], items["imag"]
+        is_missing = real is None or imag is None
+        return None if is_missing else np.stack([real, imag], -1).view(f"c{2 * real.itemsize}")[..., 0]
     kind = _CONTAINERS.get(part["kind"]) or _record_class(part["kind"], part["module"], part["class"], tuple(items))
     return build(kind, items)
 

@@ -4,7 +4,7 @@ import math
 from typing import Any
 
 from ._array import Array, apply, asarray, promoted
-from ._dtypes import BOOL, INT64
+from ._dtypes import BOOL, FLOAT32, INT64, is_half
 from ._reductions import sum
 from ._scipy import is_sparse
 from ._shapes import reshape, transpose
@@ -25,6 +25,8 @@ def matmul(a: Any, b: Any) -> Array:
     _expect_inner_sizes("matmul", x, y)
     if x.dtype == BOOL:
         return matmul(x.astype(INT64), y.astype(INT64)).astype(BOOL)
+    if is_half(x.dtype):
+        return matmul(x.astype(FLOAT32), y.astype(FLOAT32)).astype(x.dtype)
     if x.ndim == y.ndim == 1:
         return sum(x * y, dtype=x.dtype)
     product = apply("matmul", [x[None] if x.ndim == 1 else x, y[:, None] if y.ndim == 1 else y])

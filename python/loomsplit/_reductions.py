@@ -6,8 +6,8 @@ import numpy as np
 import numpy.typing as npt
 
 from ._arguments import Ints, integer, many_axes
-from ._array import Array, ArrayLike, apply, asarray
-from ._dtypes import BOOL, FLOAT64, INT64, inexact
+from ._array import Array, ArrayLike, apply, asarray, rounded_once
+from ._dtypes import BOOL, FLOAT32, FLOAT64, INT64, UINT64, inexact, is_half, is_inexact
 from ._elementwise import exp, isfinite, logarithm, where
 from ._indexing import take_along_axis
 from ._shapes import expand_dims, flat_if_no_axis, full
@@ -22,7 +22,9 @@ def _reduce(op: str, x: Array, axis: Ints | None, keepdims: bool) -> Array:
 def accumulable(x: ArrayLike, dtype: npt.DTypeLike) -> Array:
     """In the dtype that sums and products are made in."""
     array = asarray(x, dtype)
-    return array if dtype is not None or array.dtype.kind == "f" else array.astype(INT64)
+    if dtype is not None or is_inexact(array.dtype):
+        return array
+    return array.astype(UINT64 if array.dtype.kind == "u" else INT64)
 
 
 def count_along(x: Array, axis: Ints | None) -> int:
@@ -35,8 +37,9 @@ def sum(x: ArrayLike, axis: Ints | None = None, dtype: npt.DTypeLike = None, *, 
 
 def mean(x: ArrayLike, axis: Ints | None = None, dtype: npt.DTypeLike = None, *, keepdims: bool = False) -> Array:
     array = asarray(x)
-    total = sum(array, axis, FLOAT64 if dtype is None and array.dtype.kind != "f" else dtype, keepdims=keepdims)
-    return (total / count_along(array, axis)).astype(total.dtype)
+    array = asarray(array, FLOAT64 if dtype is None and not is_inexact(array.dtype) else dtype)
+    total = sum(array, axis, FLOAT32 if is_half(array.dtype) else array.dtype, keepdims=keepdims)
+    return (total / count_along(array, axis)).astype(array.dtype)
 
 
 def max(x: ArrayLike, axis: Ints | None = None, *, keepdims: bool = False) -> Array:
@@ -77,6 +80,7 @@ def cumsum(x: ArrayLike, axis: int | None = None, dtype: npt.DTypeLike = None) -
     return _along_axis("cumsum", accumulable(x, dtype), axis)
 
 
+@rounded_once()
 def logsumexp(x: ArrayLike, axis: Ints | None = None, *, keepdims: bool = False) -> Array:
     """`log(sum(exp(x)))`, without overflow."""
     array = asarray(x)

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from ._arguments import text
 from ._core import POLL_SECONDS
+from ._dtypes import supported
 from ._handles import RunOutput
 from ._outputs import nested_outputs
 from ._progress import is_shown, run_bar
@@ -85,7 +86,8 @@ class Run:
         while True:
             page = self._session.call("GET", f"{self._path}/logs", first=position, wait=wait, build=build)
             for entry in page["entries"]:
-                value = np.frombuffer(base64.b64decode(entry["data"]), entry["dtype"]).reshape(entry["shape"])
+                data = base64.b64decode(entry["data"])
+                value = np.frombuffer(data, supported(entry["dtype"])).reshape(entry["shape"])
                 iterations = {step["loop"]: step["iteration"] for step in entry["path"]}
                 yield LoggedValue(entry["name"], value.copy(), iterations)
             if page["complete"] or not (follow or page["entries"]):

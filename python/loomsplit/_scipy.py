@@ -101,7 +101,7 @@ def _expect(condition: Any, otherwise: str) -> None:
 
 def _values(data: Any, ndim: int, dtype: DType) -> NDArray:
     array = to_numpy(data)
-    _expect(array.ndim == ndim and array.dtype.kind in "biuf", f"its data must be real numbers, with ndim {ndim}")
+    _expect(array.ndim == ndim and array.dtype.kind in "biufc", f"its data must be numbers, with ndim {ndim}")
     return np.asarray(array, dtype, order="C")
 
 

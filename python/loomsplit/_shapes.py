@@ -10,7 +10,7 @@ import numpy.typing as npt
 from ._arguments import Ints, integer, integers, many_axes, one_axis
 from ._array import Array, ArrayLike, apply, asarray, dtype_of, operand, promoted, shape_of
 from ._conversion import to_numpy
-from ._dtypes import FLOAT64
+from ._dtypes import FLOAT64, INT64
 from ._in_place import as_view
 from .errors import Invalid
 
@@ -150,9 +150,9 @@ def roll(x: ArrayLike, shift: "Ints | Array", axis: Ints | None = None) -> Array
 def _roll_axis(x: Array, shift: Array | int, axis: int) -> Array:
     size = x.shape[axis]
     if isinstance(shift, Array):
-        if shift.shape or shift.dtype.kind != "i":
+        if shift.shape or shift.dtype.kind not in "iu":
             raise Invalid(f"a computed shift must be an integer scalar, but is {shift!r}")
-        return x.take(arange(size) - shift % size, axis)
+        return x.take(arange(size) - shift.astype(INT64) % size, axis)
     cut, before = -shift % size, (slice(None),) * axis
     return x if cut == 0 else concatenate([x[(*before, slice(cut, None))], x[(*before, slice(cut))]], axis)
 

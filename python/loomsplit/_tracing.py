@@ -27,7 +27,7 @@ _device: ContextVar[int] = ContextVar("loomsplit.device", default=_UNPINNED)
 class Trace:
     def __init__(self) -> None:
         self.builder = _core.Builder()
-        self.narrowings = 0  # how often a weak array has given way to a 32-bit dtype
+        self.narrowings = 0  # how often a weak array has given way to a narrower dtype
         self.memo: dict[Hashable, Any] = {}  # what has been worked out from sparse patterns
         self.on_trial = False  # whether an open loop may yet be traced again
         self.stand_ins = 0  # how many loops have left their tracing to that second time

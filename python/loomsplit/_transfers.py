@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _core
+from ._dtypes import name_of, supported
 from ._graph import Graph
 from ._progress import byte_bar
 from ._session import Json, Session, encoded, finish, target_of
@@ -45,9 +46,9 @@ class Outbox:
         return described
 
     def add_array(self, array: NDArray[Any]) -> Json:
-        dense = np.asarray(array, array.dtype.newbyteorder("="), order="C")
+        dense = np.asarray(array, supported(array.dtype), order="C")
         chunks = json.loads(finish(self._chunks.add(_bytes_of(dense), False)))
-        return {"dtype": dense.dtype.name, "shape": dense.shape, "chunks": chunks}
+        return {"dtype": name_of(dense.dtype), "shape": dense.shape, "chunks": chunks}
 
     def post(self, path: str, body: Json) -> Json:
         task = self.session.core.post(path, encoded(body), self._chunks)
@@ -55,7 +56,7 @@ class Outbox:
 
 
 def _empty(described: Json) -> NDArray[Any]:
-    return np.empty(described["shape"], described["dtype"])
+    return np.empty(described["shape"], supported(described["dtype"]))
 
 
 def download(

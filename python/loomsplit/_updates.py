@@ -4,7 +4,7 @@ import math
 from typing import Any
 
 from ._array import Array, ArrayLike, apply, asarray, convert, dtype_of, operand
-from ._dtypes import KIND_ORDER
+from ._dtypes import COMPUTED, name_of, order_of
 from ._elementwise import add, maximum, minimum, multiply
 from ._indexing import dynamic_update_slice, index, resolve, tally
 from ._places import find_places, picks_are_apart
@@ -53,12 +53,16 @@ class Selection:
 
     def _converted(self, value: ArrayLike) -> Array:
         given = operand(value)
-        if KIND_ORDER[dtype_of(given).kind] > KIND_ORDER[self._x.dtype.kind]:
-            raise InvalidType(f"{self._x!r} can't hold {dtype_of(given)} values; convert one side with astype")
+        if order_of(dtype_of(given)) > order_of(self._x.dtype):
+            raise InvalidType(f"{self._x!r} can't hold {name_of(dtype_of(given))} values; convert one side with astype")
         return convert(given, self._x.dtype)
 
     def _update(self, op: str, value: ArrayLike) -> Array:
         x, items, updates = self._x, resolve(self._key, self._x), self._converted(value)
+        if op in _COMBINE and x.dtype not in COMPUTED and not any(isinstance(i, Array) and i.size > 1 for i in items):
+            # No place is repeated, so the rest of the array needn't be widened.
+            old = self.get()
+            return self._update("scatter", _COMBINE[op](old, broadcast_to(updates, old.shape)))
         if any(isinstance(item, Array) or (isinstance(item, range) and item.step != 1) for item in items):
             places = find_places(x, items, picks_are_apart(self._key))
             updates = reshape(broadcast_to(updates, places.shape), places.indices.shape + x.shape[places.axes:])

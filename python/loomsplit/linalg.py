@@ -9,20 +9,21 @@ from typing import Any
 import numpy as np
 
 from ._arguments import Ints, many_axes
-from ._array import Array, ArrayLike, apply, asarray, promoted
+from ._array import Array, ArrayLike, apply, asarray, promoted, rounded_once
 from ._composed.decompositions import eigh, eigvalsh, lstsq, matrix_rank, pinv, qr, svd, svdvals
-from ._composed.elementwise import floats
+from ._composed.elementwise import floats, squared_size
 from ._composed.matrices import diagonal, eye, triu
 from ._composed.movement import moveaxis, swapaxes
 from ._composed.reductions import prod
-from ._dtypes import INT64, inexact
-from ._elementwise import abs, logarithm, sign, sqrt
+from ._dtypes import INT64, inexact, promote_pair, real_dtype
+from ._elementwise import abs, conj, logarithm, sign, sqrt
 from ._indexing import take, take_along_axis
 from ._reductions import max, min, sum
 from ._scipy import is_sparse
 from ._shapes import broadcast_to, expand_dims, squeeze
 from ._sparse.factors import solve_sparse_triangle
 from ._sparse.matrix import as_matrix
+from ._storage.complex_numbers import as_real_matrix, as_real_rows, from_real_rows
 from .errors import Invalid
 
 __all__ = [
@@ -31,12 +32,13 @@ __all__ = [
 ]
 
 
+@rounded_once()
 def norm(x: ArrayLike, ord: float | str | None = None, axis: Ints | None = None, keepdims: bool = False) -> Array:
     """As NumPy's."""
     array = floats(x)
     axes = many_axes(axis, array.ndim)
     if ord is None or (ord, len(axes)) in [(2, 1), ("fro", 2)]:
-        return sqrt(sum(array * array, axes, keepdims=keepdims))
+        return sqrt(sum(squared_size(array), axes, keepdims=keepdims))
     if len(axes) == 2 and ord in (1, -1, math.inf, -math.inf):
         sums = sum(abs(array), axes[0] if ord in (1, -1) else axes[1], keepdims=True)
         return (max if float(ord) > 0 else min)(sums, axes, keepdims=keepdims)
@@ -49,7 +51,7 @@ def norm(x: ArrayLike, ord: float | str | None = None, axis: Ints | None = None,
     if math.isinf(ord):
         return (max if ord > 0 else min)(abs(array), axes, keepdims=keepdims)
     if ord in (0, 1):
-        return sum(abs(array) if ord == 1 else array != 0, axes, array.dtype, keepdims=keepdims)
+        return sum(abs(array) if ord == 1 else array != 0, axes, real_dtype(array.dtype), keepdims=keepdims)
     return sum(abs(array) ** float(ord), axes, keepdims=keepdims) ** (1 / float(ord))
 
 
@@ -81,17 +83,17 @@ def solve_triangular(
     Without `lower`, a dense matrix counts as upper, and a sparse one must be triangular.
     """
     if not (transposes := trans in (1, 2, "T", "C")) and trans not in (0, "N"):
-        raise Invalid(f"trans must be 0, 1, 'N' or 'T', but is {trans!r}")
+        raise Invalid(f"trans must be 0, 1, 2, 'N', 'T' or 'C', but is {trans!r}")
     if is_sparse(a):
         sparse, sides = as_matrix(a), asarray(b)
         if sides.ndim not in (1, 2) or sparse.shape != (len(sides),) * 2:
             raise Invalid(f"solve_triangular needs shapes [n, n] and [n] or [n, k], but got {sparse!r} and {sides!r}")
-        sides = sides.astype(inexact(np.promote_types(sparse.dtype, sides.dtype)))
+        sides = sides.astype(inexact(promote_pair(sparse.dtype, sides.dtype)))
         lower = None if lower is None else bool(lower) != transposes
         return solve_sparse_triangle(sparse.T if transposes else sparse, sides, lower, bool(unit_diagonal))
     matrix, columns, is_vector = _system("solve_triangular", a, b)
     if transposes:
-        matrix, lower = swapaxes(matrix, -1, -2), not lower
+        matrix, lower = swapaxes(conj(matrix) if trans in (2, "C") else matrix, -1, -2), not lower
     x = apply("solve_triangular", [matrix, columns], [bool(lower), bool(unit_diagonal)])
     return squeeze(x, -1) if is_vector else x
 
@@ -100,7 +102,7 @@ def cho_solve(c_and_lower: tuple[ArrayLike, bool], b: ArrayLike) -> Array:
     """As SciPy's: `cho_solve((cholesky(a), True), b)` solves `a @ x = b`."""
     factor, lower = c_and_lower
     factor, columns, is_vector = _system("cho_solve", factor, b)
-    x = solve_triangular(factor, solve_triangular(factor, columns, int(not lower), lower), int(lower), lower)
+    x = solve_triangular(factor, solve_triangular(factor, columns, 0 if lower else 2, lower), 2 if lower else 0, lower)
     return squeeze(x, -1) if is_vector else x
 
 
@@ -128,12 +130,17 @@ def lu_solve(lu_and_order: tuple[ArrayLike, ArrayLike], b: ArrayLike) -> Array:
 def solve(a: ArrayLike, b: ArrayLike) -> Array:
     """The `x` of `a @ x = b`, by elimination with partial pivoting. `b` is a vector only if it has one axis."""
     matrix, sides = promoted((a, b))
-    _system("solve", matrix, sides)
+    square, columns, is_vector = _system("solve", matrix, sides)
+    if matrix.dtype.kind == "c":
+        x = from_real_rows(solve(as_real_matrix(square), as_real_rows(columns)))
+        return squeeze(x, -1) if is_vector else x
     return lu_solve(lu_factor(matrix), sides)
 
 
 def inv(a: ArrayLike) -> Array:
-    lu, order = lu_factor(a)
+    if (matrix := asarray(a)).dtype.kind == "c" and matrix.ndim > 1:
+        return solve(matrix, eye(matrix.shape[-1], dtype=matrix.dtype))
+    lu, order = lu_factor(matrix)
     return lu_solve((lu, order), eye(lu.shape[-1], dtype=lu.dtype))
 
 

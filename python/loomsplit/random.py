@@ -10,7 +10,7 @@ import numpy.typing as npt
 
 from ._arguments import Ints, integers
 from ._array import Array, ArrayLike, apply, asarray
-from ._dtypes import FLOAT32, FLOAT64, INT64, DType, supported
+from ._dtypes import BFLOAT16, FLOAT32, FLOAT64, INT64, DType, kind_of, name_of, supported
 from ._effects import check
 from ._elementwise import cos, log1p, maximum, sqrt
 from ._reductions import argsort
@@ -22,14 +22,14 @@ __all__ = ["bernoulli", "bits", "fold_in", "key", "normal", "permutation", "rand
 
 def _integer_scalar(value: ArrayLike, what: str) -> Array:
     array = asarray(value)
-    if array.shape or array.dtype.kind != "i":
+    if array.shape or array.dtype.kind not in "iu":
         raise InvalidType(f"{what} must be an integer scalar, but is {array!r}")
     return array.astype(INT64)
 
 
-def _of_kind(dtype: npt.DTypeLike, kind: str, function: str) -> DType:
-    if supported(dtype).kind != kind:
-        raise InvalidType(f"{function} can't give {supported(dtype)}")
+def _of_kind(dtype: npt.DTypeLike, kinds: str, function: str) -> DType:
+    if kind_of(supported(dtype)) not in kinds:
+        raise InvalidType(f"{function} can't give {name_of(supported(dtype))}")
     return supported(dtype)
 
 
@@ -56,7 +56,7 @@ def split(key: ArrayLike, num: Ints = 2) -> Array:
 
 def _unit(key: ArrayLike, shape: Ints, dtype: DType) -> Array:
     """From 0 up to 1, in equal steps of the dtype's epsilon."""
-    random, digits = bits(key, shape), int(np.finfo(dtype).nmant)
+    random, digits = bits(key, shape), 7 if dtype == BFLOAT16 else int(np.finfo(dtype).nmant)
     if dtype == FLOAT32:
         random = random ^ (random << 32)
     return asarray((random >> (64 - digits)) & (2**digits - 1), dtype) * 2.0**-digits
@@ -85,11 +85,12 @@ def bernoulli(key: ArrayLike, p: ArrayLike = 0.5, shape: Ints | None = None) -> 
 def randint(key: ArrayLike, shape: Ints, minval: ArrayLike, maxval: ArrayLike, dtype: npt.DTypeLike = INT64) -> Array:
     """From `minval` up to, but not including, `maxval`. The bias is at most their difference over 2**63."""
     low, high = asarray(minval), asarray(maxval)
-    if low.dtype.kind != "i" or high.dtype.kind != "i":
+    if low.dtype.kind not in "iu" or high.dtype.kind not in "iu":
         raise InvalidType(f"the bounds of randint must be integers, but are {low!r} and {high!r}")
-    limits, span = np.iinfo(_of_kind(dtype, "i", "randint")), high.astype(INT64) - low
+    low, high = (x if x.dtype.kind == "i" else x.astype(INT64) for x in (low, high))
+    limits, span = np.iinfo(_of_kind(dtype, "iu", "randint")), high.astype(INT64) - low
     check(
-        (low < high) & (span > 0) & (low >= limits.min) & (high - 1 <= limits.max),
+        (low < high) & (span > 0) & (low >= limits.min) & (high - 1 <= min(limits.max, 2**63 - 1)),
         f"randint needs minval < maxval, less than 2**63 apart, and values that fit {limits.dtype}",
     )
     return broadcast_to(low + (bits(key, shape) & (2**63 - 1)) % span, shape).astype(dtype)

@@ -119,7 +119,7 @@ class Batch {
     Claim for_plans;
     for_plans.add(first.graph);
     for (const auto& [name, array] : first.inputs) {
-      if (!is_float(array.type.dtype)) for_plans.add(array.blob);
+      if (!is_inexact(array.type.dtype)) for_plans.add(array.blob);
     }
     const auto later = std::ranges::stable_partition(
         missing.chunks, [&](const store::ChunkRef& chunk) { return for_plans.chunks.contains(chunk); });

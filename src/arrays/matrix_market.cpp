@@ -17,7 +17,11 @@ class Parser {
   MatrixMarket parse(std::optional<DType> dtype) {
     try {
       read_banner();
-      entries_.data.type.dtype = dtype.value_or(field_ == "integer" ? DType::int64 : DType::float64);
+      entries_.data.type.dtype = dtype.value_or(field_ == "integer"   ? DType::int64
+                                                : field_ == "complex" ? DType::complex128
+                                                                      : DType::float64);
+      require(field_ != "complex" || is_complex(entries_.data.type.dtype), "{} can't hold the file's complex numbers",
+              name_of(entries_.data.type.dtype));
       const int64_t count = read_size();
       for (int64_t i = 0; i < count; ++i) {
         require(has_word() || next_line(), "the file ends after {} of its {} entries", i, count);
@@ -83,10 +87,11 @@ class Parser {
     keyword("the first word", {"%%matrixmarket", "%matrixmarket"});
     keyword("the object", {"matrix"});
     dense_ = keyword("the storage", {"coordinate", "array"}) == "array";
-    field_ = keyword("the kind of number", {"real", "double", "integer", "pattern"});
+    field_ = keyword("the kind of number", {"real", "double", "integer", "complex", "pattern"});
     const std::string symmetry = keyword("the symmetry", {"general", "symmetric", "skew-symmetric", "hermitian"});
     mirrored_ = symmetry != "general";
     skew_ = symmetry == "skew-symmetric";
+    hermitian_ = symmetry == "hermitian";
     pattern_ = field_ == "pattern";
     require(!pattern_ || !dense_, "a pattern needs coordinate storage");
   }
@@ -111,7 +116,7 @@ class Parser {
 
   /// Array storage goes down each column.
   void read_next_value() {
-    add(next_row_, next_column_, word("the value"));
+    add(next_row_, next_column_);
     end_line();
     if (++next_row_ < entries_.rows) return;
     ++next_column_;
@@ -125,34 +130,45 @@ class Parser {
             entries_.columns);
     below_ = below_ || row > column, above_ = above_ || row < column;
     require(!(mirrored_ && below_ && above_), "a symmetric file holds one triangle, but this has entries in both");
-    add(row - 1, column - 1, pattern_ ? "1" : word("the value"));
+    add(row - 1, column - 1);
     end_line();
   }
 
-  void add(int64_t row, int64_t column, std::string_view value) {
-    if (value.find(',') != value.npos) fail(ErrorKind::invalid, "{} has a comma; use a decimal point", excerpt(value));
-    store(row, column, value);
-    if (!mirrored_) return;
-    if (row == column) {
-      const bool is_zero = value.find_first_of("123456789nN") >= value.find_first_of("eEdD");
-      return require(!skew_ || is_zero, "the diagonal of a skew-symmetric matrix must be zero");
-    }
-    if (!skew_) return store(column, row, value);
-    const bool negative = value.starts_with('-');
-    if (negative || value.starts_with('+')) value.remove_prefix(1);
-    store(column, row, (negative ? "" : "-") + std::string(value));
+  std::string_view number(std::string_view what) {
+    const std::string_view text = word(what);
+    if (text.find(',') != text.npos) fail(ErrorKind::invalid, "{} has a comma; use a decimal point", excerpt(text));
+    return text;
   }
 
-  void store(int64_t row, int64_t column, std::string_view value) {
+  static bool is_zero(std::string_view text) { return text.find_first_of("123456789nN") >= text.find_first_of("eEdD"); }
+  static std::string with_sign(std::string_view text, bool negates) {
+    const bool is_negative = text.starts_with('-');
+    if (is_negative || text.starts_with('+')) text.remove_prefix(1);
+    return (is_negative == negates ? "+" : "-") + std::string(text);
+  }
+
+  void add(int64_t row, int64_t column) {
+    const std::string_view real = pattern_ ? "1" : number("the value");
+    const std::string_view imaginary = field_ == "complex" ? number("the imaginary part") : "";
+    store(row, column, real, imaginary);
+    if (!mirrored_) return;
+    if (row == column)
+      return require(!skew_ || (is_zero(real) && is_zero(imaginary)),
+                     "the diagonal of a skew-symmetric matrix must be zero");
+    store(column, row, skew_ ? with_sign(real, true) : real,
+          imaginary.empty() ? "" : with_sign(imaginary, skew_ || hermitian_));
+  }
+
+  void store(int64_t row, int64_t column, std::string_view real, std::string_view imaginary) {
     entries_.row.push_back(row);
     entries_.column.push_back(column);
-    append_number(entries_.data, value);
+    append_number(entries_.data, imaginary.empty() ? real : fmt::format("{}{}j", real, with_sign(imaginary, false)));
   }
 
   std::string_view rest_, line_;
   size_t number_ = 0;
   std::string field_;
-  bool dense_ = false, pattern_ = false, mirrored_ = false, skew_ = false;
+  bool dense_ = false, pattern_ = false, mirrored_ = false, skew_ = false, hermitian_ = false;
   bool below_ = false, above_ = false;
   int64_t next_row_ = 0, next_column_ = 0;
   Entries entries_;

@@ -20,8 +20,9 @@ namespace {
 constexpr size_t kMaxHeaderBytes = 4096;
 constexpr size_t kHeaderAlignment = 64;
 constexpr size_t kReadBytes = size_t{4} << 20;
-/// In the order of `DType`.
-constexpr auto kTypeCodes = std::to_array<std::string_view>({"f8", "f4", "i8", "i4", "b1"});
+/// In the order of `DType`. NumPy saves the `bfloat16` of ml_dtypes as two opaque bytes.
+constexpr auto kTypeCodes = std::to_array<std::string_view>(
+    {"f8", "f4", "i8", "i4", "b1", "f2", "V2", "i2", "i1", "u8", "u4", "u2", "u1", "c16", "c8"});
 static_assert(kTypeCodes.size() == kDTypeCount);
 
 struct Header {
@@ -71,7 +72,7 @@ Header read_header(const ByteSource& source) {
 
   const std::string dtype = header_value(text, "descr", R"(['"]([<>|=][\w\[\]]+)['"])");
   const auto* code = std::ranges::find(kTypeCodes, dtype.substr(1));
-  require(code != kTypeCodes.end(), "its dtype is `{}`; use float64, float32, int64, int32 or bool", dtype);
+  require(code != kTypeCodes.end(), "its dtype is `{}`; use bools, or numbers of up to 64 bits a part", dtype);
   Header header{.big_endian = dtype.front() == '>',
                 .fortran_order = header_value(text, "fortran_order", "(True|False)") == "True"};
   header.type.dtype = static_cast<DType>(code - kTypeCodes.begin());
@@ -84,7 +85,7 @@ Header read_header(const ByteSource& source) {
 }
 
 void swap_bytes(Array& array) {
-  const int64_t width = size_of(array.type.dtype);
+  const int64_t width = size_of(array.type.dtype) / (is_complex(array.type.dtype) ? 2 : 1);
   for (auto element = array.data.begin(); element != array.data.end(); element += width) {
     std::reverse(element, element + width);
   }
@@ -131,7 +132,7 @@ Array load_npy(const std::filesystem::path& path) {
 
 Bytes npy_header(const Type& type) {
   std::string text = fmt::format("{{'descr': '{}{}', 'fortran_order': False, 'shape': ({}{}), }}",
-                                 type.dtype == DType::boolean ? '|' : '<', kTypeCodes[static_cast<size_t>(type.dtype)],
+                                 size_of(type.dtype) == 1 ? '|' : '<', kTypeCodes[static_cast<size_t>(type.dtype)],
                                  fmt::join(type.shape, ", "), type.shape.size() == 1 ? "," : "");
   Bytes header = Bytes(kNpyMagic) + Bytes{1, 0, 0, 0};
   text.append(kHeaderAlignment - 1 - (header.size() + text.size()) % kHeaderAlignment, ' ').push_back('\n');

@@ -38,6 +38,21 @@ Array zeros(const Type& type) {
   return {type, Bytes(bytes, '\0')};
 }
 
+template <class T>
+T sum_of(T a, T b) {
+  if constexpr (Half<T>) {
+    return T(static_cast<float>(a) + static_cast<float>(b));
+  } else {
+    return kernels::scalar::add(a, b);
+  }
+}
+
+template <class T>
+bool is_zero(T value) {
+  using Comparable = std::conditional_t<Half<T>, float, T>;
+  return static_cast<Comparable>(value) == Comparable{};
+}
+
 int64_t cell_of(int64_t row, int64_t column) { return row << 32 | column; }
 
 /// Each entry's place, which is its row and then its column, with its value. Equal places keep their order.
@@ -70,7 +85,7 @@ Sparse compress_as(const Entries& entries) {
   matrix.column.reserve(entries.row.size());
   for (int64_t last = -1; const auto& [place, value] : sorted<T>(entries)) {
     if (std::exchange(last, place) == place) {
-      data.back() = kernels::scalar::add(data.back(), value);
+      data.back() = sum_of(data.back(), value);
     } else {
       matrix.row.push_back(static_cast<int32_t>(place >> 32));
       matrix.column.push_back(static_cast<int32_t>(place));
@@ -103,7 +118,7 @@ const Array& member(const Arrays& arrays, const std::string& name) {
 std::vector<int64_t> integers(const Arrays& arrays, const std::string& name, int64_t count, int64_t greatest) {
   const Array& array = member(arrays, name);
   std::vector<int64_t> values;
-  with_type(array.type.dtype, [&]<class T>() {
+  with_element(array.type.dtype, [&]<class T>() {
     if constexpr (std::is_integral_v<T> && !std::is_same_v<T, Bool>) {
       const auto elements = elements_of<T>(array);
       values.assign(elements.begin(), elements.end());
@@ -122,7 +137,7 @@ void validate_matrix_size(int64_t rows, int64_t columns) {
 }
 
 Sparse compress(Entries entries) {
-  Sparse matrix = with_type(entries.data.type.dtype, [&]<class T>() { return compress_as<T>(entries); });
+  Sparse matrix = with_element(entries.data.type.dtype, [&]<class T>() { return compress_as<T>(entries); });
   matrix.listed = std::move(entries.row);
   std::ranges::transform(matrix.listed, entries.column, matrix.listed.begin(), cell_of);
   return matrix;
@@ -153,10 +168,10 @@ Sparse without_zeros(const Array& dense) {
   require(dense.type.shape.size() == 2, "a matrix is needed, but it holds {}", to_string(dense.type));
   Sparse matrix{dense.type.shape[0], dense.type.shape[1]};
   validate_matrix_size(matrix.rows, matrix.columns);
-  with_type(dense.type.dtype, [&]<class T>() {
+  with_element(dense.type.dtype, [&]<class T>() {
     std::vector<T> data;
     for (int64_t i = 0; const T value : elements_of<T>(dense)) {
-      if (value != 0) {
+      if (!is_zero(value)) {
         matrix.row.push_back(static_cast<int32_t>(i / matrix.columns));
         matrix.column.push_back(static_cast<int32_t>(i % matrix.columns));
         data.push_back(value);
@@ -180,11 +195,11 @@ Array to_dense(const Sparse& matrix, const Wanted& wanted) {
           "as a dense array its matrix would take {} MiB; read it as sparse inputs, or give the shape",
           type.bytes() >> 20);
   Array dense = zeros(type);
-  with_type(type.dtype, [&]<class T>() {
+  with_element(type.dtype, [&]<class T>() {
     const auto values = elements_of<T>(matrix.data);
     for (size_t i = 0; i < values.size(); ++i) {
       T& element = reinterpret_cast<T*>(dense.data.data())[matrix.row[i] * matrix.columns + matrix.column[i]];
-      element = element == 0 ? values[i] : kernels::scalar::add(element, values[i]);
+      element = is_zero(element) ? values[i] : sum_of(element, values[i]);
     }
   });
   return dense;

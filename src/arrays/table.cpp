@@ -286,7 +286,7 @@ Array read_column(const Table& column, const Wanted& wanted) {
 Array parse_with(std::string_view text, char delimiter, const Wanted& wanted) {
   const Cells cells(text, delimiter);
   Table table(cells, text);
-  const bool wants_floats = wanted.shape && is_float(wanted.dtype.value_or(DType::float64));
+  const bool wants_floats = wanted.shape && is_inexact(wanted.dtype.value_or(DType::float64));
   if (wants_floats && fitting_shape(table.rows(), 1, wanted) && table.may_be_decimals()) {
     require(!table.first_column_is_index(), "its lines may be an index and a value, or decimal commas; add a header");
     return parse_with(text, kNoDelimiter, wanted);

@@ -14,6 +14,7 @@
 
 #include "base/error.h"
 #include "base/file.h"
+#include "kernels/scalar.h"
 
 namespace loomsplit::arrays {
 namespace {
@@ -37,8 +38,10 @@ std::errc parse_float(std::string_view cell, T& value) {
   return parse_whole(plain, value);
 }
 
-/// Whether some way of printing `single` gives the number `written`.
-bool prints_as(float single, double written) {
+/// Whether some way of printing `narrow` gives the number `written`.
+template <class T>
+bool prints_as(T narrow, double written) {
+  const auto single = static_cast<float>(narrow);
   if (single == written || std::isnan(written)) return true;
   std::array<char, 32> buffer{};
   const auto print = [&](auto value, auto... precision) {
@@ -52,6 +55,18 @@ bool prints_as(float single, double written) {
   if (is_written(print(single))) return true;
   const int before_exponent = static_cast<int>(print(std::abs(written)).find('e'));
   return is_written(print(single, std::max(before_exponent - 2, 0)));
+}
+
+/// Of `1+2j`, `(1+2j)` or `2j`. Anything else is a real part alone.
+std::array<std::string_view, 2> complex_parts(std::string_view cell) {
+  if (cell.starts_with('(') && cell.ends_with(')')) cell = cell.substr(1, cell.size() - 2);
+  if (!cell.ends_with('j')) return {cell, "0"};
+  cell.remove_suffix(1);
+  size_t sign = cell.find_last_of("+-");
+  if (sign != cell.npos && sign > 0 && std::string_view("eEdD").find(cell[sign - 1]) != cell.npos)
+    sign = cell.find_last_of("+-", sign - 1);
+  if (sign == cell.npos || sign == 0) return {"0", cell};
+  return {cell.substr(0, sign), cell.substr(sign)};
 }
 
 /// Given that the cell rounds to a whole `double`, whether it has a fraction all the same.
@@ -71,30 +86,37 @@ bool append(Array& array, T value) {
   return true;
 }
 
+template <class T>
 bool append_exactly(Array& array, std::string_view cell, double real) {
   constexpr double kAllIntegersBelow = 0x1p53;
   const bool small = std::abs(real) < kAllIntegersBelow;
-  const std::optional<int64_t> large = small ? std::nullopt : parse_integer(cell);
-  const auto append_whole = [&]<class T>(T least, T greatest) {
-    if (!large && (!small || real != std::trunc(real) || hides_fraction(cell))) return false;
-    const int64_t whole = large ? *large : static_cast<int64_t>(real);
-    return whole >= least && whole <= greatest && append(array, static_cast<T>(whole));
-  };
-  switch (array.type.dtype) {
-    case DType::float64:
-      return (!large || static_cast<__int128_t>(real) == *large) && append(array, real);
-    case DType::float32: {
-      float single = 0;
-      return parse_float(cell, single) == std::errc{} && prints_as(single, real) && append(array, single);
-    }
-    case DType::int64:
-      return append_whole(INT64_MIN, INT64_MAX);
-    case DType::int32:
-      return append_whole(INT32_MIN, INT32_MAX);
-    case DType::boolean:
-      return append_whole(Bool{0}, Bool{1});
+  if constexpr (std::is_integral_v<T>) {
+    std::conditional_t<std::is_signed_v<T>, int64_t, uint64_t> large = 0;
+    if (small ? real != std::trunc(real) || hides_fraction(cell) : parse_whole(cell, large) != std::errc{})
+      return false;
+    const __int128_t whole = small ? static_cast<__int128_t>(real) : large;
+    return whole >= kernels::kLeast<T> && whole <= kernels::kGreatest<T> && append(array, static_cast<T>(whole));
+  } else if constexpr (std::is_same_v<T, double>) {
+    const std::optional<int64_t> large = small ? std::nullopt : parse_integer(cell);
+    return (!large || static_cast<__int128_t>(real) == *large) && append(array, real);
+  } else {
+    float single = 0;
+    return parse_float(cell, single) == std::errc{} && prints_as(T(single), real) && append(array, T(single));
   }
-  no_such_dtype(static_cast<int64_t>(array.type.dtype));
+}
+
+template <class T>
+void append_as(Array& array, std::string_view cell) {
+  if constexpr (Complex<T>) {
+    for (const std::string_view part : complex_parts(cell)) append_as<typename T::value_type>(array, part);
+  } else {
+    double real = 0;
+    const std::errc error = parse_float(cell, real);
+    if (error == std::errc::invalid_argument) fail(ErrorKind::invalid, "{} is not a plain number", excerpt(cell));
+    if (error != std::errc{} || !append_exactly<T>(array, cell, real)) {
+      fail(ErrorKind::invalid, "{} can't hold {} without loss", name_of(array.type.dtype), excerpt(cell));
+    }
+  }
 }
 
 Shape squeezed(Shape shape) {
@@ -149,7 +171,8 @@ std::string excerpt(std::string_view cell) {
 
 bool is_number(std::string_view cell) {
   double value = 0;
-  return parse_float(cell, value) != std::errc::invalid_argument;
+  const auto is_real = [&](std::string_view text) { return parse_float(text, value) != std::errc::invalid_argument; };
+  return is_real(cell) || (cell.find('j') != cell.npos && std::ranges::all_of(complex_parts(cell), is_real));
 }
 
 std::optional<int64_t> parse_integer(std::string_view cell) {
@@ -163,12 +186,7 @@ std::optional<bool> parse_bool(std::string_view cell) {
 }
 
 void append_number(Array& array, std::string_view cell) {
-  double real = 0;
-  const std::errc error = parse_float(cell, real);
-  if (error == std::errc::invalid_argument) fail(ErrorKind::invalid, "{} is not a plain number", excerpt(cell));
-  if (error != std::errc{} || !append_exactly(array, cell, real)) {
-    fail(ErrorKind::invalid, "{} can't hold {} without loss", name_of(array.type.dtype), excerpt(cell));
-  }
+  with_element(array.type.dtype, [&]<class T>() { append_as<T>(array, cell); });
 }
 
 }  // namespace loomsplit::arrays

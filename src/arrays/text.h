@@ -35,7 +35,7 @@ bool equal_ignoring_case(std::string_view a, std::string_view b);
 /// A cell as an error shows it.
 std::string excerpt(std::string_view cell);
 
-/// Takes a sign, Fortran's `D` exponent, a decimal comma, `nan`, `inf`, `true` and `false`.
+/// Takes a sign, Fortran's `D` exponent, a decimal comma, `nan`, `inf`, `true`, `false`, and a complex `1+2j`.
 bool is_number(std::string_view cell);
 std::optional<int64_t> parse_integer(std::string_view cell);
 std::optional<bool> parse_bool(std::string_view cell);

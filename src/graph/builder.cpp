@@ -193,7 +193,7 @@ bool GraphBuilder::is_computed(NodeId value) const {
   for (Values left{value}; !left.empty();) {
     const Node& node = graph_[left.back()];
     left.pop_back();
-    if (node.op == Op::param || node.op == Op::result || (node.op == Op::input && is_float(node.type.dtype)))
+    if (node.op == Op::param || node.op == Op::result || (node.op == Op::input && is_inexact(node.type.dtype)))
       return true;
     std::ranges::copy_if(node.operands, std::back_inserter(left), [&](NodeId id) { return seen.insert(id).second; });
   }

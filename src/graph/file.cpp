@@ -302,6 +302,11 @@ void migrate_from_version_1(Graph& graph) {
   }
 }
 
+/// Version 3 adds only the storage dtypes.
+uint64_t version_for(const Graph& graph) {
+  return std::ranges::any_of(graph.nodes, [](const Node& node) { return is_for_storage(node.type.dtype); }) ? 3 : 2;
+}
+
 Header checked_header(const StoredFile& file) {
   require(file.size > 0, "the graph file is empty");
   Bytes start(std::min<uint64_t>(file.size, sizeof(Header)), '\0');
@@ -331,6 +336,7 @@ Graph decode(const std::shared_ptr<const StoredFile>& file, LargeConstants large
   try {
     transfer(decoder, graph, version);
     require(decoder.at_end(), "there are bytes after the graph");
+    require(std::max<uint64_t>(version, 2) == version_for(graph), "its dtypes and its version don't agree");
     if (version == 1) migrate_from_version_1(graph);
     validate(graph);
   } catch (const Error& error) {
@@ -345,9 +351,10 @@ Graph decode(const std::shared_ptr<const StoredFile>& file, LargeConstants large
 Bytes save_graph(const Graph& graph) {
   Bytes file(sizeof(Header), '\0');
   Encoder encoder(file);
-  transfer(encoder, graph, kGraphFileVersion);
+  const uint64_t version = version_for(graph);
+  transfer(encoder, graph, version);
   const ByteView contents = ByteView(file).substr(sizeof(Header));
-  Header header{{}, kGraphFileVersion, contents.size(), XXH3_64bits(contents.data(), contents.size())};
+  Header header{{}, version, contents.size(), XXH3_64bits(contents.data(), contents.size())};
   std::ranges::copy(kMagic, header.magic.begin());
   std::memcpy(file.data(), &header, sizeof header);
   return file;

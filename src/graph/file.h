@@ -11,9 +11,9 @@ namespace loomsplit {
 
 /// Raise it for whatever a reader of this version would refuse or misread, but for a new operation, which such a reader
 /// refuses by name. tests/unit/graph/format_test.cpp holds the format to it.
-constexpr uint64_t kGraphFileVersion = 2;
+constexpr uint64_t kGraphFileVersion = 3;
 
-/// Equal graphs give equal bytes.
+/// Equal graphs give equal bytes. A graph with no storage dtype is written as version 2, and so keeps its file.
 Bytes save_graph(const Graph& graph);
 
 /// Safe on any bytes: gives a graph that has passed `validate`, or throws `ErrorKind::invalid`.

@@ -15,15 +15,17 @@ namespace shape = shape_rules;
 namespace layout = layout_rules;
 
 /// A set of dtypes, one bit each.
-using DTypes = uint8_t;
+using DTypes = uint16_t;
 constexpr DTypes only(DType dtype) { return 1U << static_cast<unsigned>(dtype); }
 constexpr DTypes kFloats = only(DType::float64) | only(DType::float32);
 constexpr DTypes kIntegers = only(DType::int64) | only(DType::int32);
 constexpr DTypes kBool = only(DType::boolean);
 constexpr DTypes kNumbers = kFloats | kIntegers;
 constexpr DTypes kBits = kIntegers | kBool;
-constexpr DTypes kAny = kNumbers | kBool;
-static_assert(kAny == (1U << kDTypeCount) - 1);
+constexpr DTypes kComputed = kNumbers | kBool;
+constexpr DTypes kAny = (1U << kDTypeCount) - 1;
+constexpr DTypes kComplex = only(DType::complex128) | only(DType::complex64);
+constexpr DTypes kReal = kAny & ~kComplex;
 
 struct Arity {
   size_t count = 0;
@@ -35,7 +37,7 @@ struct Definition {
   Op op;
   std::string_view name;
   Arity arity;
-  DTypes accepts = kAny;  ///< For the first operand. The rule checks the others.
+  DTypes accepts = kAny;  ///< For the first operand, and for any of a storage dtype. The rule checks the others.
   shape::Rule* infer = nullptr;
   layout::Rule* lay_out = layout::whole;
   DTypes can_fail = 0;  ///< By the result's dtype.
@@ -74,7 +76,10 @@ constexpr std::array<Definition, kOpCount> kDefinitions{{
     {Op::erf, "erf", {1}, kFloats, shape::elementwise, layout::elementwise},
     {Op::erfc, "erfc", {1}, kFloats, shape::elementwise, layout::elementwise},
     {Op::lgamma, "lgamma", {1}, kFloats, shape::elementwise, layout::elementwise},
-    {Op::cast, "cast", {1}, kAny, shape::cast, layout::elementwise},
+    {Op::real, "real", {1}, kComplex, shape::complex_part, layout::elementwise},
+    {Op::imag, "imag", {1}, kComplex, shape::complex_part, layout::elementwise},
+    {Op::bitcast, "bitcast", {1}, kReal & ~kBool, shape::bitcast, layout::elementwise},
+    {Op::cast, "cast", {1}, kReal, shape::cast, layout::elementwise},
     {Op::add, "add", {2}, kNumbers, shape::elementwise, layout::elementwise},
     {Op::sub, "sub", {2}, kNumbers, shape::elementwise, layout::elementwise},
     {Op::mul, "mul", {2}, kNumbers, shape::elementwise, layout::elementwise},
@@ -82,30 +87,31 @@ constexpr std::array<Definition, kOpCount> kDefinitions{{
     {Op::floor_div, "floor_div", {2}, kNumbers, shape::elementwise, layout::elementwise},
     {Op::mod, "mod", {2}, kNumbers, shape::elementwise, layout::elementwise},
     {Op::pow, "pow", {2}, kNumbers, shape::elementwise, layout::elementwise, kIntegers},
-    {Op::minimum, "minimum", {2}, kAny, shape::elementwise, layout::elementwise},
-    {Op::maximum, "maximum", {2}, kAny, shape::elementwise, layout::elementwise},
+    {Op::minimum, "minimum", {2}, kComputed, shape::elementwise, layout::elementwise},
+    {Op::maximum, "maximum", {2}, kComputed, shape::elementwise, layout::elementwise},
     {Op::bit_and, "bit_and", {2}, kBits, shape::elementwise, layout::elementwise},
     {Op::bit_or, "bit_or", {2}, kBits, shape::elementwise, layout::elementwise},
     {Op::bit_xor, "bit_xor", {2}, kBits, shape::elementwise, layout::elementwise},
     {Op::shift_left, "shift_left", {2}, kIntegers, shape::elementwise, layout::elementwise},
     {Op::shift_right, "shift_right", {2}, kIntegers, shape::elementwise, layout::elementwise},
     {Op::atan2, "atan2", {2}, kFloats, shape::elementwise, layout::elementwise},
+    {Op::complex, "complex", {2}, kFloats, shape::complex, layout::elementwise},
     {Op::threefry, "threefry", {2}, only(DType::int64), shape::elementwise, layout::elementwise},
-    {Op::less, "less", {2}, kAny, shape::predicate, layout::elementwise},
-    {Op::less_equal, "less_equal", {2}, kAny, shape::predicate, layout::elementwise},
-    {Op::greater, "greater", {2}, kAny, shape::predicate, layout::elementwise},
-    {Op::greater_equal, "greater_equal", {2}, kAny, shape::predicate, layout::elementwise},
-    {Op::equal, "equal", {2}, kAny, shape::predicate, layout::elementwise},
-    {Op::not_equal, "not_equal", {2}, kAny, shape::predicate, layout::elementwise},
-    {Op::where, "where", {3}, kAny, shape::where, layout::elementwise},
+    {Op::less, "less", {2}, kComputed, shape::predicate, layout::elementwise},
+    {Op::less_equal, "less_equal", {2}, kComputed, shape::predicate, layout::elementwise},
+    {Op::greater, "greater", {2}, kComputed, shape::predicate, layout::elementwise},
+    {Op::greater_equal, "greater_equal", {2}, kComputed, shape::predicate, layout::elementwise},
+    {Op::equal, "equal", {2}, kComputed, shape::predicate, layout::elementwise},
+    {Op::not_equal, "not_equal", {2}, kComputed, shape::predicate, layout::elementwise},
+    {Op::where, "where", {3}, kReal, shape::where, layout::elementwise},
     {Op::add_n, "add_n", at_least(1), kNumbers, shape::add_n, layout::elementwise},
     {Op::sum, "sum", {1}, kNumbers, shape::reduce, layout::reduce},
-    {Op::max, "max", {1}, kAny, shape::reduce_nonempty, layout::reduce},
-    {Op::min, "min", {1}, kAny, shape::reduce_nonempty, layout::reduce},
+    {Op::max, "max", {1}, kComputed, shape::reduce_nonempty, layout::reduce},
+    {Op::min, "min", {1}, kComputed, shape::reduce_nonempty, layout::reduce},
     {Op::any, "any", {1}, kBool, shape::reduce, layout::reduce},
     {Op::all, "all", {1}, kBool, shape::reduce, layout::reduce},
-    {Op::argmax, "argmax", {1}, kAny, shape::arg_reduce, layout::reduce},
-    {Op::argmin, "argmin", {1}, kAny, shape::arg_reduce, layout::reduce},
+    {Op::argmax, "argmax", {1}, kComputed, shape::arg_reduce, layout::reduce},
+    {Op::argmin, "argmin", {1}, kComputed, shape::arg_reduce, layout::reduce},
     {Op::cumsum, "cumsum", {1}, kNumbers, shape::along_axis, layout::along_axis},
     {Op::matmul, "matmul", {2}, kNumbers, shape::matmul, layout::matmul},
     {Op::add_rows, "add_rows", {1}, kNumbers, shape::add_rows},
@@ -113,7 +119,7 @@ constexpr std::array<Definition, kOpCount> kDefinitions{{
     {Op::partial_matmul, "partial_matmul", {2}, kFloats, shape::partial_matmul, layout::whole},
     {Op::merge_sums, "merge_sums", at_least(1), only(DType::int64), shape::merge_sums, layout::whole},
     {Op::round_sum, "round_sum", {1}, only(DType::int64), shape::round_sum, layout::whole},
-    {Op::all_reduce, "all_reduce", at_least(1), kAny, shape::all_reduce, layout::whole},
+    {Op::all_reduce, "all_reduce", at_least(1), kComputed, shape::all_reduce, layout::whole},
     {Op::reshape, "reshape", {1}, kAny, shape::reshape, layout::reshape},
     {Op::shard, "shard", {1}, kAny, shape::shard, layout::elementwise},
     {Op::transpose, "transpose", {1}, kAny, shape::transpose, layout::transpose},
@@ -122,10 +128,10 @@ constexpr std::array<Definition, kOpCount> kDefinitions{{
     {Op::concatenate, "concatenate", at_least(1), kAny, shape::concatenate, layout::concatenate},
     {Op::pad, "pad", {2}, kAny, shape::pad, layout::pad},
     {Op::iota, "iota", {0}, kAny, shape::iota, layout::elementwise},
-    {Op::take, "take", {2}, kAny, shape::take, layout::take, kAny},
-    {Op::take_along_axis, "take_along_axis", {2}, kAny, shape::take_along_axis, layout::take_along_axis, kAny},
-    {Op::dynamic_slice, "dynamic_slice", at_least(1), kAny, shape::dynamic_slice, layout::dynamic_slice, kAny},
-    {Op::dynamic_update_slice, "dynamic_update_slice", at_least(2), kAny, shape::dynamic_update_slice,
+    {Op::take, "take", {2}, kReal, shape::take, layout::take, kAny},
+    {Op::take_along_axis, "take_along_axis", {2}, kReal, shape::take_along_axis, layout::take_along_axis, kAny},
+    {Op::dynamic_slice, "dynamic_slice", at_least(1), kReal, shape::dynamic_slice, layout::dynamic_slice, kAny},
+    {Op::dynamic_update_slice, "dynamic_update_slice", at_least(2), kReal, shape::dynamic_update_slice,
      layout::dynamic_update_slice, kAny},
     {Op::segment_sum, "segment_sum", {2}, kNumbers, shape::segments, layout::scatter, kAny},
     {Op::segment_max, "segment_max", {2}, kNumbers, shape::segments, layout::scatter, kAny},
@@ -149,7 +155,7 @@ constexpr std::array<Definition, kOpCount> kDefinitions{{
     {Op::unpack_rows, "unpack_rows", at_least(2), kAny, shape::as_first},
     {Op::apply_terms, "apply_terms", at_least(2), kAny, shape::as_first},
     {Op::pack_rows, "pack_rows", {3}, kAny, shape::parcel},
-    {Op::label_terms, "label_terms", {5}, kIntegers, shape::parcel},
+    {Op::label_terms, "label_terms", {5}, kAny, shape::parcel},
     {Op::deal_terms, "deal_terms", {2}, only(DType::int64), shape::parcel},
     {Op::join_terms, "join_terms", at_least(1), only(DType::int64), shape::parcel},
     {Op::forward_terms, "forward_terms", {4}, only(DType::int64), shape::parcel},
@@ -157,15 +163,15 @@ constexpr std::array<Definition, kOpCount> kDefinitions{{
     {Op::pack_entries, "pack_entries", {3}, kIntegers, shape::pack_entries},
     {Op::interior_product, "interior_product", {3}, kIntegers, shape::interior_product, layout::whole, kAny},
     {Op::boundary_product, "boundary_product", {6}, kFloats, shape::boundary_product},
-    {Op::sort, "sort", {1}, kAny, shape::along_axis, layout::along_axis},
-    {Op::argsort, "argsort", {1}, kAny, shape::argsort, layout::along_axis},
-    {Op::top_k, "top_k", {1}, kAny, shape::top_k, layout::top_k},
+    {Op::sort, "sort", {1}, kComputed, shape::along_axis, layout::along_axis},
+    {Op::argsort, "argsort", {1}, kComputed, shape::argsort, layout::along_axis},
+    {Op::top_k, "top_k", {1}, kComputed, shape::top_k, layout::top_k},
     {Op::ravel_index, "ravel_index", at_least(1), only(DType::int64), shape::ravel_index, layout::ravel_index, kAny},
-    {Op::scatter, "scatter", {3}, kAny, shape::scatter, layout::scatter, kAny},
-    {Op::scatter_add, "scatter_add", {3}, kAny, shape::scatter, layout::scatter, kAny},
-    {Op::scatter_mul, "scatter_mul", {3}, kAny, shape::scatter, layout::scatter, kAny},
-    {Op::scatter_min, "scatter_min", {3}, kAny, shape::scatter, layout::scatter, kAny},
-    {Op::scatter_max, "scatter_max", {3}, kAny, shape::scatter, layout::scatter, kAny},
+    {Op::scatter, "scatter", {3}, kReal, shape::scatter, layout::scatter, kAny},
+    {Op::scatter_add, "scatter_add", {3}, kComputed, shape::scatter, layout::scatter, kAny},
+    {Op::scatter_mul, "scatter_mul", {3}, kComputed, shape::scatter, layout::scatter, kAny},
+    {Op::scatter_min, "scatter_min", {3}, kComputed, shape::scatter, layout::scatter, kAny},
+    {Op::scatter_max, "scatter_max", {3}, kComputed, shape::scatter, layout::scatter, kAny},
     {Op::lu, "lu", {1}, kFloats, shape::lu, layout::matrices},
     {Op::cholesky, "cholesky", {1}, kFloats, shape::cholesky, layout::matrices},
     {Op::solve_triangular, "solve_triangular", {2}, kFloats, shape::solve_triangular, layout::matrices},
@@ -222,8 +228,10 @@ Type infer_type(Op op, std::span<const Type* const> operands, const Attrs& attrs
     const auto [count, or_more] = definition.arity;
     require(or_more ? operands.size() >= count : operands.size() == count, "it takes {} operands{}", count,
             or_more ? " or more" : "");
-    if (!operands.empty()) {
-      require((definition.accepts & only(operands[0]->dtype)) != 0, "it doesn't take {}", name_of(operands[0]->dtype));
+    for (size_t k = 0; k < operands.size(); ++k) {
+      const DType dtype = operands[k]->dtype;
+      const bool is_left_to_the_rule = k > 0 && !is_for_storage(dtype);
+      require(is_left_to_the_rule || (definition.accepts & only(dtype)) != 0, "it doesn't take {}", name_of(dtype));
     }
     const auto band = operands.empty() ? std::nullopt : band_of(op, attrs, operands[0]->shape.size());
     Type result =

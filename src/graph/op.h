@@ -30,9 +30,12 @@ enum class Op : uint8_t {
   // Elementwise. Operands broadcast as in NumPy.
   neg, abs, sign, sqrt, exp, expm1, log, log1p, log2, log10, tanh, sin, cos, floor, is_nan, is_finite, bit_not,
   tan, asin, acos, atan, cbrt, erf, erfc, lgamma,
-  cast,  ///< (x) [dtype]
+  real, imag,  ///< (complex)
+  bitcast,     ///< (x) [dtype of the same size] Between a float and an integer. Every NaN reads as the positive quiet one.
+  cast,        ///< (x) [dtype]
   add, sub, mul, div, floor_div, mod, pow, minimum, maximum, bit_and, bit_or, bit_xor, shift_left, shift_right,
   atan2,     ///< (y, x)
+  complex,   ///< (real part, imaginary part)
   threefry,  ///< (key, counter) 64 random bits, by Threefry-2x32 with 20 rounds. An int64's high half is its first word.
   less, less_equal, greater, greater_equal, equal, not_equal,
   where,  ///< (condition, if true, if false)
@@ -162,6 +165,7 @@ Op parse_op(std::string_view name);
 /// Whether the operation is computed by a kernel, as opposed to giving the graph its structure.
 constexpr bool has_kernel(Op op) { return op > Op::emit; }
 constexpr bool is_elementwise(Op op) { return op >= Op::neg && op <= Op::add_n; }
+constexpr bool converts(Op op) { return (op >= Op::real && op <= Op::cast) || op == Op::complex; }
 /// Those that reduce any set of axes to values, which leaves out `argmax` and `argmin`.
 constexpr bool is_reduction(Op op) { return op >= Op::sum && op <= Op::all; }
 constexpr bool is_movement(Op op) { return op >= Op::reshape && op <= Op::iota; }

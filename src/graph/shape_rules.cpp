@@ -29,9 +29,7 @@ void expect_one_dtype(Types operands) {
 
 void expect_indices(const Type& type) { require(type.dtype == DType::int64, "indices must be int64"); }
 
-void expect_integers(const Type& type) {
-  require(type.dtype == DType::int64 || type.dtype == DType::int32, "indices must be int64 or int32");
-}
+void expect_integers(const Type& type) { require(is_index(type.dtype), "indices must be int64 or int32"); }
 
 size_t checked_axis(const Type& type, int64_t axis) {
   require(axis >= 0 && axis < std::ssize(type.shape), "there is no axis {}", axis);
@@ -130,7 +128,26 @@ Type predicate(Types operands, const Attrs& attrs) { return {DType::boolean, ele
 Type cast(Types operands, const Attrs& attrs) {
   expect_attrs(attrs, 1);
   require(attrs[0] >= 0 && attrs[0] < int64_t{kDTypeCount}, "there is no dtype number {}", attrs[0]);
-  return {static_cast<DType>(attrs[0]), operands[0]->shape};
+  const auto dtype = static_cast<DType>(attrs[0]);
+  require(!is_complex(dtype), "it can't give {}", name_of(dtype));
+  return {dtype, operands[0]->shape};
+}
+
+Type bitcast(Types operands, const Attrs& attrs) {
+  const Type result = cast(operands, attrs);
+  const DType from = operands[0]->dtype;
+  require(size_of(from) == size_of(result.dtype) && is_float(from) != is_float(result.dtype), "it can't give {}",
+          name_of(result.dtype));
+  return result;
+}
+
+Type complex_part(Types operands, const Attrs& attrs) {
+  return {computed_as(operands[0]->dtype), elementwise(operands, attrs).shape};
+}
+
+Type complex(Types operands, const Attrs& attrs) {
+  const Type parts = elementwise(operands, attrs);
+  return {parts.dtype == DType::float64 ? DType::complex128 : DType::complex64, parts.shape};
 }
 
 Type where(Types operands, const Attrs& attrs) {
@@ -237,7 +254,7 @@ Type merge_sums(Types operands, const Attrs& attrs) {
 Type round_sum(Types operands, const Attrs& attrs) {
   expect_accumulators(*operands[0]);
   Type result = cast(operands, attrs);
-  require(is_float(result.dtype), "it can't give {}", name_of(result.dtype));
+  require(is_float(result.dtype) && !is_for_storage(result.dtype), "it can't give {}", name_of(result.dtype));
   result.shape.pop_back();
   return result;
 }

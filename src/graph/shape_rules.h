@@ -10,7 +10,7 @@ namespace loomsplit::shape_rules {
 using Types = std::span<const Type* const>;
 using Rule = Type(Types operands, const Attrs& attrs);
 
-Rule elementwise, predicate, cast, where, add_n, add_rows;
+Rule elementwise, predicate, cast, bitcast, complex_part, complex, where, add_n, add_rows;
 Rule reduce, reduce_nonempty, arg_reduce, along_axis, argsort, top_k, matmul;
 Rule partial_sum, partial_matmul, lean_matmul, merge_sums, round_sum, all_reduce;
 Rule reshape, shard, transpose, broadcast, slice, concatenate, pad, iota;

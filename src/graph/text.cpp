@@ -6,6 +6,7 @@
 #include <span>
 
 #include "graph/attributes.h"
+#include "graph/elements.h"
 
 namespace loomsplit {
 namespace {
@@ -56,6 +57,7 @@ std::string format_attrs(const Graph& graph, const Node& node) {
     case Op::check:
       return fmt::format(" '{}'", graph.strings[string_of(node)]);
     case Op::branch:
+    case Op::bitcast:
     case Op::cast:
       return "";
     default:
@@ -89,13 +91,32 @@ void write_nodes(const Graph& graph, RegionId region, const std::string& indent,
   }
 }
 
+/// With the fewest digits that read back as it.
+template <Half T>
+std::string format_half(T value) {
+  const auto exact = static_cast<float>(value);
+  for (int digits = 1; digits <= 5; ++digits) {
+    const float rounded = std::strtof(fmt::format("{:.{}g}", exact, digits).c_str(), nullptr);
+    if (static_cast<float>(T(rounded)) == exact) return fmt::format("{}", rounded);
+  }
+  return fmt::format("{}", exact);
+}
+
 }  // namespace
 
 std::string format_element(DType dtype, const char* place) {
-  return with_type(dtype, [&]<class T>() {
-    std::conditional_t<std::is_same_v<T, Bool>, bool, T> value{};
+  return with_element(dtype, [&]<class T>() {
+    T value;
     std::memcpy(&value, place, sizeof value);
-    return fmt::format("{}", value);
+    if constexpr (Complex<T>) {
+      return fmt::format("{}{:+}j", value.real(), value.imag());
+    } else if constexpr (Half<T>) {
+      return format_half(value);
+    } else if constexpr (std::is_same_v<T, Bool>) {
+      return fmt::format("{}", value != 0);
+    } else {
+      return fmt::format("{}", +value);
+    }
   });
 }
 

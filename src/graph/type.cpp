@@ -3,36 +3,24 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
+#include <ranges>
 
 #include "base/error.h"
 #include "graph/limits.h"
 
 namespace loomsplit {
-namespace {
-
-constexpr auto kDTypeNames = std::to_array<std::string_view>({"float64", "float32", "int64", "int32", "bool"});
-static_assert(kDTypeNames.size() == kDTypeCount);
-
-void check_dtype(DType dtype) {
-  if (kind_of(dtype) == DTypeKind::none) no_such_dtype(static_cast<int64_t>(dtype));
-}
-
-}  // namespace
 
 void no_such_dtype(int64_t number) { fail(ErrorKind::invalid, "there is no dtype number {}", number); }
 
-std::string_view name_of(DType dtype) {
-  check_dtype(dtype);
-  return kDTypeNames[static_cast<size_t>(dtype)];
-}
+void no_arithmetic(DType dtype) { fail(ErrorKind::internal, "no kernel computes in {}", name_of(dtype)); }
 
 DType parse_dtype(std::string_view name) {
-  const auto found = std::ranges::find(kDTypeNames, name);
-  if (found == kDTypeNames.end()) {
-    fail(ErrorKind::invalid, "the dtype {} is not supported; use one of {}", name, fmt::join(kDTypeNames, ", "));
+  const auto* found = std::ranges::find(kDTypeTraits, name, &DTypeTraits::name);
+  if (found == kDTypeTraits.end()) {
+    fail(ErrorKind::invalid, "the dtype {} is not supported; use one of {}", name,
+         fmt::join(kDTypeTraits | std::views::transform(&DTypeTraits::name), ", "));
   }
-  return static_cast<DType>(found - kDTypeNames.begin());
+  return static_cast<DType>(found - kDTypeTraits.begin());
 }
 
 std::string to_string(const Type& type) {
@@ -40,7 +28,6 @@ std::string to_string(const Type& type) {
 }
 
 void validate(const Type& type) {
-  check_dtype(type.dtype);
   require(type.shape.size() <= limits::kMaxRank, "an array has {} axes, and the limit is {}", type.shape.size(),
           limits::kMaxRank);
   int64_t bytes = size_of(type.dtype);

@@ -4,6 +4,7 @@
 
 #include "kernels/cutoff.h"
 #include "kernels/families.h"
+#include "kernels/indices.h"
 #include "kernels/scalar.h"
 #include "kernels/walk.h"
 
@@ -105,12 +106,9 @@ MapLoop map_loop(const Loops& loops, Op op, DType dtype) { return map_loop(loops
 
 KernelPtr make_elementwise(const Signature& signature, const Loops& loops) {
   KernelPtr kernel = make_map(signature, loops);
-  return with_type(signature.result.dtype, [&]<class T>() {
-    if constexpr (Integer<T>) {
-      if (signature.op == Op::pow)
-        return refusing_negative_exponents<T>(std::move(kernel), signature.operands[1].elements());
-    }
-    return std::move(kernel);
+  if (signature.op != Op::pow || is_float(signature.result.dtype)) return kernel;
+  return with_index_type(signature.result, [&]<class T>() {
+    return refusing_negative_exponents<T>(std::move(kernel), signature.operands[1].elements());
   });
 }
 

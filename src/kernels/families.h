@@ -34,6 +34,13 @@ KernelPtr with_float_type(const Signature& signature, auto make) {
                                                   : make.template operator()<float>();
 }
 
+/// What a piece reads where it lacks an element, as the `T` of `with_width`: -0 or 0. Adding it changes no bit.
+template <class T>
+T absent_element(DType dtype) {
+  if constexpr (std::is_integral_v<T>) return static_cast<T>(T{is_float(dtype)} << (8 * sizeof(T) - 1));
+  return T{};
+}
+
 inline char* bytes(void* data) { return static_cast<char*>(data); }
 inline const char* bytes(const void* data) { return static_cast<const char*>(data); }
 

@@ -4,10 +4,10 @@
 #include <span>
 
 #include "graph/attributes.h"
+#include "graph/elements.h"
 #include "kernels/cutoff.h"
 #include "kernels/families.h"
 #include "kernels/indices.h"
-#include "kernels/scalar.h"
 #include "kernels/walk.h"
 
 namespace loomsplit::kernels {
@@ -44,6 +44,7 @@ KernelPtr make_take(const Signature& signature, auto row_of) {
 template <class T, class Index>
 KernelPtr make_banded_take(const Signature& signature, Band band) {
   const AroundAxis shape = around_axis(signature.operands[0].shape, band.axis);
+  const T absent = absent_element<T>(signature.result.dtype);
   return kernel_from([=, count = signature.operands[1].elements()](void* result, Operands operands, void*) {
     T* out = static_cast<T*>(result);
     for (int64_t o = 0; o < shape.outer; ++o) {
@@ -51,7 +52,7 @@ KernelPtr make_banded_take(const Signature& signature, Band band) {
       for (const int64_t index : indices_at<Index>(operands[1], count)) {
         const int64_t row = checked_from_either_end(index, band.whole_extent) - band.first;
         out = row >= 0 && row < shape.length ? std::copy_n(in + row * shape.inner, shape.inner, out)
-                                             : std::fill_n(out, shape.inner, scalar::kAbsent<T>);
+                                             : std::fill_n(out, shape.inner, absent);
       }
     }
   });
@@ -88,7 +89,7 @@ KernelPtr make_pick(const Signature& signature) {
 
 KernelPtr make_indexing(const Signature& signature) {
   const DType dtype = signature.result.dtype;
-  return with_type(dtype, [&]<class T>() {
+  return with_width(dtype, [&]<class T>() {
     switch (signature.op) {
       case Op::take:
         return with_index_type(signature.operands[1], [&]<class Index>() {

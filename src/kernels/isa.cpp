@@ -24,6 +24,7 @@ Isa widest_allowed() {
 std::vector<Isa> supported_isas() {
   std::vector<Isa> isas = {Isa::baseline};
 #ifdef __x86_64__
+  if (!__builtin_cpu_supports("f16c")) return isas;
   if (__builtin_cpu_supports("avx2")) isas.push_back(Isa::avx2);
   if (__builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw") &&
       __builtin_cpu_supports("avx512vl")) {

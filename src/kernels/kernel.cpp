@@ -1,13 +1,12 @@
 #include "kernels/kernel.h"
 
 #include <algorithm>
-#include <cmath>
-#include <limits>
 
 #include "base/float_environment.h"
 #include "graph/window.h"
 #include "kernels/cutoff.h"
 #include "kernels/families.h"
+#include "kernels/scalar.h"
 
 namespace loomsplit::kernels {
 namespace {
@@ -23,13 +22,6 @@ KernelPtr make_check(int64_t count) {
 bool does_nothing(const Signature& signature) {
   const Op op = signature.op;
   return signature.result.elements() == 0 && (is_elementwise(op) || !can_fail(op, signature.result.dtype));
-}
-
-template <class T>
-void replace_nans(void* data, size_t elements) {
-  for (T& x : std::span(static_cast<T*>(data), elements)) {
-    if (std::isnan(x)) x = std::numeric_limits<T>::quiet_NaN();
-  }
 }
 
 }  // namespace
@@ -175,8 +167,13 @@ bool may_overwrite(const Signature& signature, size_t operand) {
 }
 
 void canonicalize_nans(DType dtype, void* data, size_t elements) {
-  with_type(dtype, [&]<class T>() {
-    if constexpr (!std::is_integral_v<T>) replace_nans<T>(data, elements);
+  if (is_complex(dtype)) return canonicalize_nans(computed_as(dtype), data, 2 * elements);
+  with_element(dtype, [&]<class T>() {
+    if constexpr (Float<T> || Half<T>) {
+      for (T& x : std::span(static_cast<T*>(data), elements)) {
+        if (scalar::is_nan(x)) x = scalar::canonical(x);
+      }
+    }
   });
 }
 

@@ -6,6 +6,7 @@
 #include <limits>
 #include <type_traits>
 
+#include "graph/elements.h"
 #include "graph/op.h"
 
 namespace loomsplit::kernels {
@@ -36,7 +37,11 @@ auto unordered(auto x) {
 
 template <class T>
 Bool is_nan(T x) {
-  return unordered(x);
+  if constexpr (Half<T>) {
+    return (__builtin_bit_cast(uint16_t, x) & 0x7fff) > (std::is_same_v<T, Float16> ? 0x7c00 : 0x7f80);
+  } else {
+    return unordered(x);
+  }
 }
 
 /// Integers are computed unsigned, where overflow wraps.
@@ -48,10 +53,6 @@ auto wrapping(T x) {
     return x;
   }
 }
-
-/// What a piece reads where it lacks an element. Adding it changes no bit.
-template <class T>
-constexpr T kAbsent = Float<T> ? static_cast<T>(-0.0) : T{0};
 
 template <class T>
 T add(T a, T b) {
@@ -239,14 +240,35 @@ T shift_right(T x, T count) {
 
 template <class To, class From>
 To cast(From x) {
-  if constexpr (Boolean<To>) {
+  if constexpr (Half<From>) {
+    return cast<To>(static_cast<float>(x));
+  } else if constexpr (Boolean<To>) {
     return x != 0;
-  } else if constexpr (Integer<To> && Float<From>) {
+  } else if constexpr (Half<To>) {
+    // As in NumPy and ml_dtypes, only `float16` is rounded straight from a double.
+    return std::is_same_v<To, Float16> && Float<From> ? static_cast<To>(x) : To(static_cast<float>(x));
+  } else if constexpr (Float<To> || !Float<From>) {
+    return static_cast<To>(x);
+  } else if constexpr (Integer<To> && sizeof(To) >= 4) {
     constexpr From kLowest = static_cast<From>(kLeast<To>);
     return static_cast<To>(abs(x) < -kLowest ? x : kLowest);
+  } else if constexpr (sizeof(To) == 8) {
+    return x >= From{0x1p63} ? cast<int64_t>(x - From{0x1p63}) ^ INT64_MIN : cast<int64_t>(x);
   } else {
-    return static_cast<To>(x);
+    return static_cast<To>(cast<std::conditional_t<sizeof(To) == 4, int64_t, int32_t>>(x));
   }
+}
+
+/// The positive quiet NaN in place of any other.
+template <class T>
+T canonical(T x) {
+  if constexpr (Float<T> || Half<T>) return is_nan(x) ? T(__builtin_nanf("")) : x;
+  return x;
+}
+
+template <class To, class From>
+To bitcast(From x) {
+  return __builtin_bit_cast(To, canonical(x));
 }
 
 }  // namespace scalar

@@ -172,6 +172,12 @@ KernelPtr make_ravel_index(const Signature& signature) {
 
 KernelPtr make_scatter(const Signature& signature, const Loops& loops) {
   const DType dtype = signature.result.dtype;
+  if (signature.op == Op::scatter) {
+    return with_width(dtype, [&]<class T>() {
+      return with_index_type(signature.operands[1],
+                             [&]<class Index>() { return make_combining<T, replace<T>, Index>(signature, nullptr); });
+    });
+  }
   const auto rows = [&](Op op) { return map_loop(loops, op, dtype); };
   return with_type(dtype, [&]<class T>() {
     return with_index_type(signature.operands[1], [&]<class Index>() {
@@ -184,8 +190,6 @@ KernelPtr make_scatter(const Signature& signature, const Loops& loops) {
           return make_combining<T, extreme<T, false>, Index>(signature, rows(Op::minimum));
         case Op::scatter_max:
           return make_combining<T, extreme<T, true>, Index>(signature, rows(Op::maximum));
-        case Op::scatter:
-          return make_combining<T, replace<T>, Index>(signature, nullptr);
         case Op::segment_sum:
           return make_segments<T, scalar::add<T>, Index>(signature, rows(Op::add), 0);
         case Op::segment_max:

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "kernels/scalar.h"
+#include "graph/elements.h"
 
 namespace loomsplit::kernels {
 namespace {
@@ -60,7 +60,7 @@ StridedCopy::StridedCopy(DType dtype, std::span<const int64_t> shape, const Shap
   const auto dense_source = std::ranges::find(axes, item, [](const Axis& axis) { return axis.strides[1]; });
   const bool transposes = dense_source != axes.end() && columns_.strides[1] > item;
   rows_ = transposes ? walk_.take(dense_source - axes.begin()) : walk_.take_innermost();
-  copy_plane_ = with_type(dtype, [&]<class T>() {
+  copy_plane_ = with_width(dtype, [&]<class T>() {
     if (std::ranges::count(shape, 0) > 0) return copy_nothing;
     if (transposes) return copy_tiles<T>;
     if (columns_.strides[0] == item && columns_.strides[1] == 0) return fill_runs<T>;

@@ -1,10 +1,10 @@
 // Reading and writing a box at a computed place.
 #include <algorithm>
 
+#include "graph/elements.h"
 #include "graph/window.h"
 #include "kernels/cutoff.h"
 #include "kernels/families.h"
-#include "kernels/scalar.h"
 #include "kernels/strided_copy.h"
 
 namespace loomsplit::kernels {
@@ -72,10 +72,10 @@ class WindowCopy {
 
 template <class T>
 KernelPtr make_dynamic_slice(const Signature& signature) {
-  return kernel_from([window = WindowCopy(signature, signature.result.shape), count = signature.result.elements()](
-                         void* result, Operands in, void*) {
+  return kernel_from([window = WindowCopy(signature, signature.result.shape), count = signature.result.elements(),
+                      absent = absent_element<T>(signature.result.dtype)](void* result, Operands in, void*) {
     if (const auto offset = window.locate(in + 1)) return window.copy_all(result, bytes(in[0]) + *offset);
-    std::fill_n(static_cast<T*>(result), count, scalar::kAbsent<T>);
+    std::fill_n(static_cast<T*>(result), count, absent);
     window.copy_overlap(result, in[0], in + 1);
   });
 }
@@ -94,7 +94,7 @@ KernelPtr make_dynamic_update_slice(const Signature& signature) {
 
 KernelPtr make_window(const Signature& signature) {
   if (signature.op == Op::dynamic_update_slice) return make_dynamic_update_slice(signature);
-  return with_type(signature.result.dtype, [&]<class T>() { return make_dynamic_slice<T>(signature); });
+  return with_width(signature.result.dtype, [&]<class T>() { return make_dynamic_slice<T>(signature); });
 }
 
 }  // namespace loomsplit::kernels

@@ -1,6 +1,7 @@
 // What a fused loop does to one row: elementwise operations on registers, and perhaps a reduction of the last result.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <vector>
@@ -59,6 +60,11 @@ struct Formula {
   std::vector<uint16_t> streams;  ///< Arguments whose elements are worth fetching ahead, ascending.
 
   bool reduces() const { return totals != Instruction::kNone; }
+  int64_t widest_item() const {
+    int64_t bytes = 0;
+    for (const Instruction& step : instructions) bytes = std::max({bytes, size_of(step.in), size_of(step.out)});
+    return bytes;
+  }
   bool has_leaves() const { return reduces() && length > leaf; }
   bool operator==(const Formula&) const = default;
   void serialize(auto& archive) {

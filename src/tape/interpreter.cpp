@@ -3,25 +3,25 @@
 #include <algorithm>
 #include <cstring>
 
+#include "graph/elements.h"
+
 // The workspace holds a tile for each register, then where each register's value really is, then a leaf to sum.
 namespace loomsplit::tape {
 namespace {
 
 constexpr int64_t kTileLength = 512;
-constexpr int64_t kLargestItem = [] {
-  int64_t largest = 0;
-  for (size_t i = 0; i < kDTypeCount; ++i) largest = std::max(largest, size_of(static_cast<DType>(i)));
-  return largest;
-}();
-/// The extra line spreads the registers over the sets of the cache.
-constexpr int64_t kTileBytes = kTileLength * kLargestItem + 64;
 
-size_t leaf_offset(const Formula& formula) { return formula.registers * (kTileBytes + sizeof(char*)); }
+/// The extra line spreads the registers over the sets of the cache.
+int64_t tile_bytes(const Formula& formula) { return kTileLength * formula.widest_item() + 64; }
+
+size_t leaf_offset(const Formula& formula, int64_t tile_bytes) {
+  return formula.registers * (tile_bytes + sizeof(char*));
+}
 
 /// The steps are in elements.
 void copy(DType dtype, char* to, int64_t to_step, const char* from, int64_t from_step, int64_t count) {
   if (to_step == 1 && from_step == 1) return void(std::memmove(to, from, count * size_of(dtype)));
-  with_type(dtype, [&]<class T>() {
+  with_width(dtype, [&]<class T>() {
     T* out = reinterpret_cast<T*>(to);
     const T* in = reinterpret_cast<const T*>(from);
     if (to_step == 1 && from_step == 0) return void(std::fill_n(out, count, T{*in}));
@@ -87,13 +87,15 @@ struct Interpreter::Tile {
 };
 
 size_t Interpreter::workspace_bytes(const Formula& formula) {
-  return leaf_offset(formula) + (formula.leaf > kTileLength ? formula.leaf * kLargestItem : 0);
+  return leaf_offset(formula, tile_bytes(formula)) + (formula.leaf > kTileLength ? formula.leaf * sizeof(double) : 0);
 }
 
 Interpreter::Interpreter(const Formula& formula, kernels::Isa isa)
-    : formula_(&formula), rows_in_tile_(formula.has_leaves() ? 0 : kTileLength / formula.length) {
+    : formula_(&formula),
+      tile_bytes_(tile_bytes(formula)),
+      rows_in_tile_(formula.has_leaves() ? 0 : kTileLength / formula.length) {
   const kernels::Loops& loops = kernels::loops_for(isa);
-  reduce_ = loops.reduce(formula.reduction, formula.instructions.back().out);
+  if (formula.reduces()) reduce_ = loops.reduce(formula.reduction, formula.instructions.back().out);
   loops_.reserve(formula.instructions.size());
   for (const Instruction& step : formula.instructions) {
     loops_.push_back(has_kernel(step.op) ? kernels::map_loop(loops, step.op, step.in, step.out, step.repeated())
@@ -103,7 +105,7 @@ Interpreter::Interpreter(const Formula& formula, kernels::Isa isa)
 
 /// Gives where the last result is.
 const char* Interpreter::run_tile(const Tile& tile, char* workspace) const {
-  const auto** values = reinterpret_cast<const char**>(workspace + formula_->registers * kTileBytes);
+  const auto** values = reinterpret_cast<const char**>(workspace + formula_->registers * tile_bytes_);
   const kernels::MapLoop* loop = loops_.data();
   const char* value = nullptr;
   for (const Instruction& step : formula_->instructions) {
@@ -112,7 +114,7 @@ const char* Interpreter::run_tile(const Tile& tile, char* workspace) const {
     if (step.op == Instruction::kStore) {
       value = values[step.operands[0]];
     } else {
-      char* out = is_direct ? tile.destination(step) : workspace + step.result * kTileBytes;
+      char* out = is_direct ? tile.destination(step) : workspace + step.result * tile_bytes_;
       value = step.op == Instruction::kLoad ? tile.load(&formula_->segments[step.operands[0]], step.out, out) : out;
       if (step.op != Instruction::kLoad) tile.compute(step, *loop, out, values);
       values[step.result] = value;
@@ -126,7 +128,7 @@ const char* Interpreter::run_tile(const Tile& tile, char* workspace) const {
 void Interpreter::run_long_row(Tile tile, char* workspace) const {
   const int64_t length = formula_->length, item = size_of(formula_->instructions.back().out);
   const int64_t leaf = formula_->reduces() ? formula_->leaf : length;
-  char* gathered = workspace + leaf_offset(*formula_);
+  char* gathered = workspace + leaf_offset(*formula_, tile_bytes_);
   for (int64_t first = 0; first < length; first += leaf) {
     const int64_t end = std::min(first + leaf, length);
     const bool gathers = formula_->reduces() && end - first > kTileLength;

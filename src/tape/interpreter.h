@@ -23,8 +23,9 @@ class Interpreter {
   void run_long_row(Tile tile, char* workspace) const;
 
   const Formula* formula_;
+  int64_t tile_bytes_;
   std::vector<kernels::MapLoop> loops_;  ///< For each instruction that computes.
-  kernels::ReduceLoop reduce_;
+  kernels::ReduceLoop reduce_ = nullptr;
   int64_t rows_in_tile_;
 };
 

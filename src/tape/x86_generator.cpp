@@ -29,13 +29,6 @@ constexpr unsigned kFewestChainsInACall = 4;
 /// One for each operand that may be in the frame.
 constexpr int kStagingRegisters = 3;
 
-/// That of the formula's widest dtype.
-int lane_bytes(const Formula& formula) {
-  int64_t bytes = 0;
-  for (const Instruction& step : formula.instructions) bytes = std::max({bytes, size_of(step.in), size_of(step.out)});
-  return bytes;
-}
-
 bool has_short_offsets(const Formula& formula) {
   const auto is_short = [](int64_t step) { return std::abs(step) <= kLongestStep; };
   return formula.length <= kLongestRow && std::ranges::all_of(formula.segments, is_short, &Segment::step) &&
@@ -51,7 +44,7 @@ bool has_short_offsets(const Formula& formula) {
 class Generator : X86Vectors {
  public:
   Generator(const Formula& formula, uint8_t* buffer, kernels::Isa isa)
-      : X86Vectors(buffer, kMostCodeBytes, isa == kernels::Isa::avx512, lane_bytes(formula)),
+      : X86Vectors(buffer, kMostCodeBytes, isa == kernels::Isa::avx512, formula.widest_item()),
         formula_(formula),
         loops_(kernels::loops_for(isa)),
         reduced_(formula.instructions.back().out),
@@ -376,7 +369,8 @@ class Generator : X86Vectors {
 
 Bytes generate_x86(const Formula& formula, kernels::Isa isa) {
   // The kernels' loops take four times as many booleans at once.
-  if (isa == kernels::Isa::baseline || lane_bytes(formula) < 4 || !has_short_offsets(formula)) return {};
+  const int64_t lane_bytes = formula.widest_item();
+  if (isa == kernels::Isa::baseline || lane_bytes < 4 || lane_bytes > 8 || !has_short_offsets(formula)) return {};
   const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(kMostCodeBytes);
   try {
     return Generator(formula, buffer.get(), isa).generate();

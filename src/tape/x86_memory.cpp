@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <numeric>
 #include <vector>
 
@@ -62,8 +63,37 @@ void X86Vectors::blend(const Vector& to, const Vector& from, Lanes lanes) {
   lane_bytes_ == 8 ? vmovapd(to | k1, from) : vmovaps(to | k1, from);
 }
 
+void X86Vectors::spread(const Vector& to, const Xbyak::Operand& from, int bytes) {
+  if (bytes == 4) return vpmovzxdq(to, from);
+  if (bytes == 2) return lane_bytes_ == 8 ? vpmovzxwq(to, from) : vpmovzxwd(to, from);
+  lane_bytes_ == 8 ? vpmovzxbq(to, from) : vpmovzxbd(to, from);
+}
+
+void X86Vectors::truncate(const Xbyak::Operand& to, const Vector& lanes, int bytes) {
+  if (bytes == 4) return vpmovqd(to, lanes);
+  if (bytes == 2) return lane_bytes_ == 8 ? vpmovqw(to, lanes) : vpmovdw(to, lanes);
+  lane_bytes_ == 8 ? vpmovqb(to, lanes) : vpmovdb(to, lanes);
+}
+
+X86Vectors::Vector X86Vectors::packed(const Vector& lanes, int bytes) {
+  const int total = width() * bytes;
+  const Vector run = total > kPartBytes ? half(temporary()) : Vector(temporary().getIdx());
+  if (avx512_) return truncate(run, lanes, bytes), run;
+  // Each part packs its own lanes into its first words. Those are then brought together.
+  std::array<uint8_t, sizeof(Words)> picks{};
+  for (size_t i = 0; i < picks.size(); ++i) picks[i] = i % (total / 2) / bytes * lane_bytes_ + i % bytes;
+  vpshufb(temporary(), lanes, constant(std::bit_cast<Words>(picks)));
+  constexpr uint8_t kFirstAndThird = 0x08;
+  vpermq(full(temporary()), temporary(), kFirstAndThird);
+  if (total == kPartBytes) return run;
+  for (int i = 0; i < total; ++i) picks[i] = i < total / 2 ? i : 8 + i - total / 2;
+  vpshufb(run, run, ptr[rip + constants_[std::bit_cast<Words>(picks)]]);
+  return run;
+}
+
 void X86Vectors::repeat(const Vector& to, const Elements& from) {
-  if (from.dtype == DType::boolean) return vpbroadcastb(to, ptr[from.start]);
+  if (size_of(from.dtype) == 1) return vpbroadcastb(to, ptr[from.start]);
+  if (size_of(from.dtype) == 2) return vpbroadcastw(to, ptr[from.start]);
   is_wide(from.dtype) ? vbroadcastsd(full(to), ptr[from.start]) : vbroadcastss(to, ptr[from.start]);
 }
 
@@ -73,8 +103,7 @@ void X86Vectors::load_run(const Vector& to, const Elements& from, Lanes lanes) {
   const Vector masked = is_whole(lanes) ? to : to | k1 | T_z;
   if (fills_a_lane(from.dtype))
     return is_wide(from.dtype) ? vmovupd(masked, ptr[from.start]) : vmovups(masked, ptr[from.start]);
-  if (from.dtype != DType::boolean) return vpmovzxdq(masked, ptr[from.start]);
-  lane_bytes_ == 8 ? vpmovzxbq(masked, ptr[from.start]) : vpmovzxbd(masked, ptr[from.start]);
+  spread(masked, ptr[from.start], size_of(from.dtype));
 }
 
 bool X86Vectors::is_closely_spaced(const Elements& elements, Lanes lanes) const {
@@ -125,12 +154,12 @@ void X86Vectors::load_each(const Vector& to, const Elements& from, Lanes lanes) 
   for (int index = 0; index * in_a_part < lanes.end; ++index) {
     const Vector part((index == 0 ? to : temporary()).getIdx());
     const int first = index * in_a_part;
-    if (first < lanes.first || from.dtype == DType::boolean) vxorps(part, part, part);
+    if (first < lanes.first || size_of(from.dtype) < 4) vxorps(part, part, part);
     for (int lane = std::max(first, lanes.first); lane < std::min(first + in_a_part, lanes.end); ++lane) {
       const Xbyak::Address element = ptr[from.at(lane)];
       const int byte = (lane - first) * lane_bytes_;
-      if (from.dtype == DType::boolean) {
-        vpinsrb(part, part, element, byte);
+      if (size_of(from.dtype) < 4) {
+        size_of(from.dtype) == 1 ? vpinsrb(part, part, element, byte) : vpinsrw(part, part, element, byte / 2);
       } else if (is_wide(from.dtype)) {
         byte == 0 ? vmovsd(part, element) : vmovhps(part, part, element);
       } else {
@@ -169,8 +198,10 @@ void X86Vectors::store_run(const Elements& to, const Vector& from, Lanes lanes) 
   if (!is_whole(lanes) && !avx512_) return vmaskmovps(ptr[to.start], temporary(), from);
   const Xbyak::Address masked = is_whole(lanes) ? ptr[to.start] : ptr[to.start] | k1;
   if (fills_a_lane(to.dtype)) return is_wide(to.dtype) ? vmovupd(masked, from) : vmovups(masked, from);
-  if (to.dtype != DType::boolean) return avx512_ ? vpmovqd(masked, from) : vmovups(masked, packed(from));
-  lane_bytes_ == 8 ? vpmovqb(masked, from) : vpmovdb(masked, from);
+  if (avx512_) return truncate(masked, from, size_of(to.dtype));
+  const Vector run = packed(from, size_of(to.dtype));
+  const int64_t bytes = width() * size_of(to.dtype);
+  bytes == 16 ? vmovups(masked, run) : bytes == 8 ? vmovq(masked, run) : vmovd(masked, run);
 }
 
 void X86Vectors::store_each(const Elements& to, const Vector& from, Lanes lanes) {
@@ -181,8 +212,8 @@ void X86Vectors::store_each(const Elements& to, const Vector& from, Lanes lanes)
     const Xbyak::Ymm whole = full(from);
     if (index > 0 && byte == 0) avx512_ ? vextractf32x4(part, whole, index) : vextractf128(part, whole, index);
     const Xbyak::Address element = ptr[to.at(lane)];
-    if (to.dtype == DType::boolean) {
-      vpextrb(element, part, byte);
+    if (size_of(to.dtype) < 4) {
+      size_of(to.dtype) == 1 ? vpextrb(element, part, byte) : vpextrw(element, part, byte / 2);
     } else if (is_wide(to.dtype)) {
       byte == 0 ? vmovsd(element, part) : vmovhps(element, part);
     } else {
@@ -194,7 +225,7 @@ void X86Vectors::store_each(const Elements& to, const Vector& from, Lanes lanes)
 void X86Vectors::store(const Elements& to, const Vector& from, Lanes lanes) {
   const bool is_boolean = to.dtype == DType::boolean;
   if (is_boolean) vpabsb(spare(), from);
-  const bool has_instruction = avx512_ || fills_a_lane(to.dtype) || (is_whole(lanes) && !is_boolean);
+  const bool has_instruction = avx512_ || fills_a_lane(to.dtype) || is_whole(lanes);
   // Unlike a masked store, a plain one is forwarded to the next load.
   if (to.step == 1 && lanes.end > 1 && has_instruction) return store_run(to, is_boolean ? spare() : from, lanes);
   store_each(to, is_boolean ? spare() : from, lanes);

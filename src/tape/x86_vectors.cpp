@@ -34,6 +34,8 @@ uint8_t predicate_of(Op op, DType dtype) {
   }
 }
 
+constexpr bool is_whole_number(DType dtype) { return !is_inexact(dtype) && dtype != DType::boolean; }
+
 uint64_t bits_of(DType dtype, float number) {
   if (!is_float(dtype)) return static_cast<int64_t>(number);
   return dtype == DType::float64 ? std::bit_cast<uint64_t>(double{number}) : std::bit_cast<uint32_t>(number);
@@ -43,12 +45,20 @@ uint64_t bits_of(DType dtype, float number) {
 
 /// Names each operation that `compute` has a case for, so that a new one is left to its kernel.
 bool X86Vectors::covers(const Instruction& step) const {
+  if (is_for_storage(step.in) || is_for_storage(step.out)) {
+    if (step.op == Op::bitcast) return is_float(step.out);
+    if (step.op != Op::cast) return step.op == Op::where;
+    return (is_whole_number(step.in) && is_whole_number(step.out)) || step.in == step.out ||
+           (is_float(step.in) && is_float(step.out) && (step.in == DType::float32 || step.out == DType::float32));
+  }
   const bool is_integer = kind_of(step.in) == DTypeKind::integer;
   const bool has_all_instructions = is_integer && (avx512_ || !is_wide(step.in));
   switch (step.op) {
     case Op::cast:
       return avx512_ ||
              !((step.in == DType::int64 && is_float(step.out)) || (step.out == DType::int64 && is_float(step.in)));
+    case Op::bitcast:
+      return is_float(step.out);
     case Op::where:
     case Op::bit_not:
     case Op::bit_and:
@@ -165,20 +175,10 @@ void X86Vectors::extreme(Op op, DType dtype, const Vector& to, const Vector& a, 
   vxorps(to, to, temporary());
 }
 
-X86Vectors::Vector X86Vectors::packed(const Vector& lanes) {
-  constexpr uint8_t kFirstAndThird = 0x08;
-  if (avx512_) {
-    vpmovqd(half(temporary()), lanes);
-  } else {
-    vpshufd(temporary(), lanes, kFirstAndThird);
-    vpermq(Xbyak::Ymm(temporary().getIdx()), temporary(), kFirstAndThird);
-  }
-  return half(temporary());
-}
-
 /// The conversions to integers give the least one for NaN and for what is out of range, as a cast must.
 void X86Vectors::cast(DType in, DType out, const Vector& to, const Vector& a) {
   if (in == out || (in == DType::int64 && out == DType::int32)) return vmovaps(to, a);
+  if (is_for_storage(in) || is_for_storage(out)) return convert_storage(in, out, to, a);
   if (in == DType::boolean) return vandps(to, a, constant(out, bits_of(out, 1)));
   if (out == DType::boolean) return compare(Op::not_equal, in, to, a, constant(in, 0));
   if (is_wide(in) && is_wide(out)) return is_float(in) ? vcvttpd2qq(to, a) : vcvtqq2pd(to, a);
@@ -194,6 +194,40 @@ void X86Vectors::cast(DType in, DType out, const Vector& to, const Vector& a) {
     vcvtqq2ps(half(to), a);
   }
   vpmovzxdq(to, half(to));
+}
+
+void X86Vectors::convert_storage(DType in, DType out, const Vector& to, const Vector& a) {
+  constexpr uint8_t kToNearest = 0;
+  if (in == DType::bfloat16) return vpslld(to, a, 16);
+  if (in == DType::float16) {
+    const Vector halves = packed(a, 2), floats = lane_bytes_ == 4 ? to : half(to);
+    vcvtph2ps(floats, halves);
+    return lane_bytes_ == 4 ? void() : spread(to, floats, 4);
+  }
+  if (out == DType::float16) {
+    const Vector halves = lane_bytes_ == 4 ? half(to) : Vector(to.getIdx());
+    vcvtps2ph(halves, lane_bytes_ == 4 ? a : packed(a), kToNearest);
+    return spread(to, halves, 2);
+  }
+  if (out == DType::bfloat16) {
+    // A NaN's payload could carry into its sign, so it becomes a NaN of ones with nothing to round.
+    compare(Op::is_nan, in, temporary(), a, a);
+    vorps(to, a, temporary());
+    vpsrld(temporary(), temporary(), 16);
+    vxorps(to, to, temporary());
+    vpslld(temporary(), to, 15);
+    vpsrld(temporary(), temporary(), 31);
+    vpaddd(to, to, temporary());
+    vpaddd(to, to, constant(in, 0x7fff));
+    return vpsrld(to, to, 16);
+  }
+  const int bits = 8 * size_of(in);
+  if (size_of(out) <= size_of(in)) return vmovaps(to, a);
+  const DType wide = is_wide(out) ? DType::int64 : DType::int32;
+  vandps(to, a, constant(wide, (uint64_t{1} << bits) - 1));
+  if (kind_of(in) == DTypeKind::unsigned_integer) return;
+  vxorps(to, to, constant(wide, uint64_t{1} << (bits - 1)));
+  compute_integers(Op::sub, wide, to, to, temporary());
 }
 
 void X86Vectors::compute_integers(Op op, DType dtype, const Vector& to, const Vector& a, const Vector& b) {
@@ -261,6 +295,8 @@ void X86Vectors::compute_floats(Op op, DType dtype, const Vector& to, const Vect
 void X86Vectors::compute(const Instruction& step, const Vector& to, const Vector& a, const Vector& b, const Vector& c) {
   if (is_comparison(step.op)) return compare(step.op, step.in, to, a, b);
   switch (step.op) {
+    case Op::bitcast:
+      return vmovaps(to, a);
     case Op::cast:
       return cast(step.in, step.out, to, a);
     case Op::where:

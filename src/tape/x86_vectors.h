@@ -16,7 +16,7 @@ struct Lanes {
   int first = 0, end = 0;
 };
 
-/// All lanes have one size, of 4 or 8 bytes. A narrower number lies in the low half of its lane, and a boolean is a
+/// All lanes have one size, of 4 or 8 bytes. A narrower number lies in the low bytes of its lane, and a boolean is a
 /// lane of all ones or all zeros. The operations use `rdx`, `k1` and the two spare registers.
 class X86Vectors : public Xbyak::CodeGenerator {
  public:
@@ -87,6 +87,8 @@ class X86Vectors : public Xbyak::CodeGenerator {
   /// Sets `k1`, or with AVX2 the temporary.
   void set_mask(Lanes lanes);
   void blend(const Vector& to, const Vector& from, Lanes lanes);
+  /// With AVX-512, what `packed` gives.
+  void truncate(const Xbyak::Operand& to, const Vector& lanes, int bytes);
   void repeat(const Vector& to, const Elements& from);
   void load_run(const Vector& to, const Elements& from, Lanes lanes);
   bool is_closely_spaced(const Elements& elements, Lanes lanes) const;
@@ -99,9 +101,12 @@ class X86Vectors : public Xbyak::CodeGenerator {
   void compare_integers_by_avx2(Op op, bool wide, const Vector& to, const Vector& a, const Vector& b);
   void select(const Vector& to, const Vector& condition, const Vector& a, const Vector& b);
   void extreme(Op op, DType dtype, const Vector& to, const Vector& a, const Vector& b);
-  /// The low halves of the lanes, next to each other.
-  Vector packed(const Vector& lanes);
+  /// The low `bytes` of each lane, next to each other. It is in the temporary.
+  Vector packed(const Vector& lanes, int bytes = 4);
+  /// The inverse, from a register or from memory.
+  void spread(const Vector& to, const Xbyak::Operand& from, int bytes);
   void cast(DType in, DType out, const Vector& to, const Vector& a);
+  void convert_storage(DType in, DType out, const Vector& to, const Vector& a);
   void compute_floats(Op op, DType dtype, const Vector& to, const Vector& a, const Vector& b);
   void compute_integers(Op op, DType dtype, const Vector& to, const Vector& a, const Vector& b);
 

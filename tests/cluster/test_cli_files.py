@@ -11,7 +11,7 @@ import loomsplit as ls
 @pytest.mark.parametrize("save", [np.savez, np.savez_compressed])
 def test_numpys_files_go_in_and_come_out(cli, tmp_path, save):
     arrays = {}
-    for code in ("f8", "f4", "i8", "i4", "b1"):
+    for code in ("f8", "f4", "i8", "i4", "b1", "f2", "i2", "i1", "u8", "u4", "u2", "u1", "c16", "c8"):
         for shape in [(), (5,), (0, 2), (2, 3, 4)]:
             values = np.arange(int(np.prod(shape))).reshape(shape) % 5
             for byte_order, order in ("<C", ">C", "<F", ">F"):

@@ -4,11 +4,11 @@ import re
 
 import cliffs
 import pytest
-from cliffs import boxes, indices, programs, solvers
+from cliffs import boxes, dtypes, indices, programs, solvers
 
 from loomsplit import _core
 
-ROWS = [*boxes.ROWS, *indices.ROWS, *programs.ROWS, *solvers.ROWS]
+ROWS = [*boxes.ROWS, *dtypes.ROWS, *indices.ROWS, *programs.ROWS, *solvers.ROWS]
 
 # Users can't write these. They are made of pieces that are already divided.
 MADE_BY_THE_COMPILER = {

@@ -1,5 +1,6 @@
 """The web page in a real browser, and the parts of the API that it rests on."""
 
+import ast
 import http.server
 import os
 import signal
@@ -214,6 +215,21 @@ def test_outputs_are_listed_and_downloaded(browser, cluster, tmp_path):
         browser.until((tmp_path / f"{name}.npy").exists)
         np.testing.assert_array_equal(np.load(tmp_path / f"{name}.npy"), run.result()[name], strict=True)
     assert browser.all("main img") == [] and browser.errors() == []
+
+
+def test_outputs_of_the_storage_dtypes(browser, cluster, tmp_path):
+    shown = {"float16": "-0.1", "bfloat16": "-0.1", "int8": "-128", "uint64": str(2**64 - 1), "complex64": "0.1-2j"}
+    graph = ls.trace(lambda: {dtype: ls.asarray(ast.literal_eval(text), dtype) for dtype, text in shown.items()})
+    run = cluster.submit(graph, {})
+    browser.execute_cdp_cmd("Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(tmp_path)})
+    browser.get(f"{cluster.url}/#/runs/{run.id}")
+    for dtype, text in shown.items():
+        browser.find(".outputs tr", f"{dtype} {dtype} {text} ")
+        browser.find(f"[aria-label='Download {dtype}']").click()
+        browser.until((tmp_path / f"{dtype}.npy").exists)
+        got, want = ls.read_array(tmp_path / f"{dtype}.npy"), run.result()[dtype]
+        assert (got.dtype, got.tobytes()) == (want.dtype, want.tobytes())
+    assert browser.errors() == []
 
 
 def test_a_sweeps_runs_are_told_apart_searched_and_paged(browser, own_cluster):

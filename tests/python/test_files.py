@@ -1,5 +1,6 @@
 """Files as people save them give the clean file's numbers, or an error that names the cause."""
 
+import decimal
 import gzip
 import io
 import subprocess
@@ -126,7 +127,7 @@ def test_text_takes_a_dtype_that_loses_nothing(file):
         ("1,2".encode("utf-16"), None, "UTF-16"),
         (b"\x89HDF\r\n\x1a\n\0", None, "neither"),
         (gzip.compress(b"1,2\n" * 50, mtime=0)[:-6], None, "cut short"),
-        (BANNER + "coordinate complex general\n1 1 1\n1 1 1 0\n", None, 'line 1: .*"complex"'),
+        (BANNER + "coordinate complex general\n1 1 1\n1 1 1\n", None, "line 3: the imaginary part is missing"),
         (BANNER + "coordinate real general\n2 2 2\n1 1 1\n", None, "ends after 1 of its 2 entries"),
         (BANNER + "coordinate real general\n2 2 1\n1 1 1\n2 2 1\n", None, "line 4: there are more entries"),
         (BANNER + "coordinate real general\n2 2 1\n0 1 1\n", None, "line 3: .* counted from 1"),
@@ -310,3 +311,33 @@ def test_an_archive_may_hold_anything_beside_the_graphs_inputs(unread, tmp_path)
     np.savez(path, labels=unread)
     with pytest.raises(ls.Invalid, match='no input with the name of any of its arrays: "labels"'):
         ls.read_inputs(graph, path)
+
+
+@pytest.mark.parametrize("symmetry", ["general", "symmetric", "skew-symmetric", "hermitian"])
+@pytest.mark.parametrize("form", [np.asarray, scipy.sparse.coo_matrix])
+def test_complex_matrix_market_files(tmp_path, symmetry, form):
+    lower = np.tril(np.random.default_rng(0).integers(-9, 9, (4, 4, 2)).astype(float).view(complex)[..., 0] / 8e7, -1)
+    rest = {"general": 1j, "symmetric": lower.T, "skew-symmetric": -lower.T, "hermitian": lower.conj().T}
+    matrix = lower + rest[symmetry]
+    scipy.io.mmwrite(tmp_path / "A.mtx", form(matrix), symmetry=symmetry, precision=17)
+    if form is not np.asarray or symmetry != "skew-symmetric":  # SciPy 1.10 writes that one's diagonal too.
+        np.testing.assert_array_equal(ls.read_array(tmp_path / "A.mtx"), matrix, strict=True)
+    with pytest.raises(ls.Invalid, match="float64 can't hold the file's complex numbers"):
+        ls.read_array(tmp_path / "A.mtx", float)
+
+
+@pytest.mark.parametrize("dtype, cells, refused", [
+    ("uint8", "0 255 1e2", "256 -1 1.5"), ("int8", "-128 127", "128"), ("uint64", f"{2**64 - 1} 7", f"{2**64} -1"),
+    ("float16", "0.1 0.09998 65504 6e-08 nan", "0.12345 2049 1e5"), ("float64", "1", "1+2j"),
+    ("complex64", "1 2j -1e-3-2e+3j (0.1+0j)", "1+j 1+16777217j"),
+])
+def test_text_takes_a_storage_dtype_that_loses_nothing(tmp_path, dtype, cells, refused):
+    path = tmp_path / "x.csv"
+    path.write_text(cells.replace(" ", "\n") + "\n1\n")
+    parse = {"c": complex, "f": float}.get(np.dtype(dtype).kind, lambda cell: int(decimal.Decimal(cell)))
+    want = np.array([*map(parse, cells.split()), 1], dtype)
+    np.testing.assert_array_equal(ls.read_array(path, dtype), want, strict=True)
+    for cell in refused.split():
+        path.write_text(f"1\n{cell}\n")
+        with pytest.raises(ls.Invalid, match="line 2"):
+            ls.read_array(path, dtype)

@@ -32,7 +32,7 @@ def test_a_hint_is_one_operation_whatever_the_devices():
     (lambda x: ls.shard(x[0], 2), "out of range for an array of 0 axes"),
     (lambda x: ls.shard(x, 2) + x[1:], r"add\(float64\[6\], float64\[5\]\): the shapes don't broadcast"),
     (lambda x: scipy.sparse.eye(5) @ ls.shard(x, 2), r"sparse matrix of shape \(5, 5\) by Array\(float64\[6\]"),
-    (lambda x: scipy.sparse.eye(6, dtype=complex) @ x, "complex128 is not supported"),
+    (lambda x: scipy.sparse.eye(6, dtype=np.longdouble) @ x, "float128 is not supported"),
     (lambda x: scipy.sparse.csr_matrix(([1.0], [9], [0, 1]), (1, 6)) @ x, "malformed"),
     (lambda x: ls.shard(scipy.sparse.eye(6), 2, axis=1), "only by rows"),
     (lambda x: np.asarray(ls.shard(x, 2)), "NumPy can't use it"),

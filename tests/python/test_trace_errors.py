@@ -42,7 +42,7 @@ MISTAKES = {
     "axis 2 is out of range": lambda x: ls.sum(x, 2),
     "can't be reshaped": lambda x: x.reshape(4, -1),
     "the inner sizes must match": lambda x: x @ x,
-    "complex128 is not supported": lambda x: x * 1j,
+    "float128 is not supported": lambda x: x * np.longdouble(1),
     "expected an array or a number": lambda x: x + None,
     "a device must be from 0 to 65535, but is -1": lambda x: ls.device(-1).__enter__(),
     "over the limit of 64 GiB": lambda x: ls.zeros((2**40, 2**40)),
@@ -79,8 +79,8 @@ def test_tracing_goes_on_after_a_caught_error():
 def test_misuse_of_trace():
     with pytest.raises(ls.Invalid, match="must return a dict"):
         ls.trace(lambda x: x, x=X)
-    with pytest.raises(ls.Invalid, match="the input 'x': the dtype uint8 is not supported"):
-        ls.trace(lambda x: {}, x=X.astype(np.uint8))
+    with pytest.raises(ls.Invalid, match="the input 'x': the dtype float128 is not supported"):
+        ls.trace(lambda x: {}, x=X.astype(np.longdouble))
     with pytest.raises(ls.Invalid, match="only inside a function that ls.trace is calling"):
         ls.sum(X)
 

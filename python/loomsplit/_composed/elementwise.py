@@ -5,11 +5,11 @@ import math
 import numpy as np
 
 from .._arguments import integer
-from .._array import Array, ArrayLike, asarray, promoted
-from .._dtypes import BOOL, FLOAT64, inexact
+from .._array import Array, ArrayLike, asarray, from_parts, parts, promoted, rounded_once
+from .._dtypes import BFLOAT16, BOOL, FLOAT64, inexact, is_inexact
 from .._elementwise import (
-    abs, clip, equal, exp, floor, floor_divide, isfinite, isnan, log1p, logarithm, maximum, minimum, mod, sign,
-    sqrt, tanh, where,
+    abs, arccos, arcsin, arctan, clip, cos, equal, exp, floor, floor_divide, isfinite, isnan, log1p, logarithm, maximum,
+    minimum, mod, sign, sin, sqrt, tanh, where,
 )
 
 _FAR = 2.0**28  # From here on, adding 1 to a square changes nothing.
@@ -20,9 +20,13 @@ def floats(x: ArrayLike) -> Array:
     return array.astype(inexact(array.dtype))
 
 
+def squared_size(x: Array) -> Array:
+    return x.real * x.real + x.imag * x.imag if x.dtype.kind == "c" else x * x
+
+
 def ceil(x: ArrayLike) -> Array:
     array = asarray(x)
-    return -floor(-array) if array.dtype.kind == "f" else array
+    return -floor(-array) if is_inexact(array.dtype) else array
 
 
 def trunc(x: ArrayLike) -> Array:
@@ -30,9 +34,12 @@ def trunc(x: ArrayLike) -> Array:
     return where(array < 0, ceil(array), floor(array))
 
 
+@rounded_once()
 def round(x: ArrayLike, decimals: int = 0) -> Array:
     """A half goes to the even neighbour."""
     array, decimals = asarray(x), integer(decimals, "decimals")
+    if array.dtype.kind == "c":
+        return from_parts(*(round(part, decimals) for part in parts(array)))
     if array.dtype.kind != "f":
         return array if decimals >= 0 else round(array.astype(FLOAT64), decimals).astype(array.dtype)
     if decimals > 0:
@@ -50,14 +57,29 @@ def divmod(a: ArrayLike, b: ArrayLike) -> tuple[Array, Array]:
 
 
 def isinf(x: ArrayLike) -> Array:
-    return equal(abs(x), math.inf)
+    array = asarray(x)
+    return isinf(array.real) | isinf(array.imag) if array.dtype.kind == "c" else equal(abs(array), math.inf)
+
+
+@rounded_once(2)
+def copysign(a: ArrayLike, b: ArrayLike) -> Array:
+    """A NaN counts as positive."""
+    x, y = map(floats, promoted((a, b)))
+    return where(y.view(f"i{y.dtype.itemsize}") < 0, -abs(x), abs(x))
+
+
+def turned(z: Array) -> Array:
+    """`1j * z`, with the signs of zeros kept."""
+    return from_parts(-z.imag, z.real)
 
 
 def nan_to_num(x: ArrayLike, *, nan: float = 0.0, posinf: float | None = None, neginf: float | None = None) -> Array:
     array = asarray(x)
-    if array.dtype.kind != "f":
+    if array.dtype.kind == "c":
+        return from_parts(*(nan_to_num(part, nan=nan, posinf=posinf, neginf=neginf) for part in parts(array)))
+    if not is_inexact(array.dtype):
         return array
-    most = float(np.finfo(array.dtype).max)
+    most = float.fromhex("1.fep127") if array.dtype == BFLOAT16 else float(np.finfo(array.dtype).max)
     finite = clip(array, -most, most)
     for infinity, value in ((math.inf, posinf), (-math.inf, neginf)):
         finite = finite if value is None else where(equal(array, infinity), value, finite)
@@ -73,34 +95,46 @@ def isclose(a: ArrayLike, b: ArrayLike, rtol: ArrayLike = 1e-5, atol: ArrayLike 
     return equal(x, y) | (isfinite(y) & (abs(x - y) <= abs(y) * rtol + atol))
 
 
+@rounded_once(2)
 def logaddexp(a: ArrayLike, b: ArrayLike) -> Array:
     """`log(exp(a) + exp(b))`, without overflow."""
     x, y = map(floats, promoted((a, b)))
     return where(equal(x, y), x + math.log(2), maximum(x, y) + log1p(exp(-abs(x - y))))
 
 
+@rounded_once()
 def cosh(x: ArrayLike) -> Array:
-    root = exp(abs(floats(x)) / 2)  # Halved, so that it overflows no sooner than the result.
+    if (array := floats(x)).dtype.kind == "c":
+        return cos(turned(array))
+    root = exp(abs(array) / 2)  # Halved, so that it overflows no sooner than the result.
     return root * (root / 2) + 0.5 / root / root
 
 
+@rounded_once()
 def sinh(x: ArrayLike) -> Array:
-    return tanh(x) * cosh(x)
+    array = asarray(x)
+    return -turned(sin(turned(array))) if array.dtype.kind == "c" else tanh(array) * cosh(array)
 
 
+@rounded_once()
 def arcsinh(x: ArrayLike) -> Array:
-    array = floats(x)
+    if (array := floats(x)).dtype.kind == "c":
+        return -turned(arcsin(turned(array)))
     size = abs(array)
     near = log1p(size + size * size / (1 + sqrt(1 + size * size)))
     return where(equal(array, 0), array, sign(array) * where(size > _FAR, logarithm(size) + math.log(2), near))
 
 
+@rounded_once()
 def arccosh(x: ArrayLike) -> Array:
-    array = floats(x)
+    if (array := floats(x)).dtype.kind == "c":
+        angle, stretch = parts(arccos(array))
+        return from_parts(abs(stretch), copysign(angle, array.imag))
     excess = where(array < 1, math.nan, array - 1)
     return where(array > _FAR, logarithm(array) + math.log(2), log1p(excess + sqrt(excess * (excess + 2))))
 
 
+@rounded_once(2)
 def hypot(a: ArrayLike, b: ArrayLike) -> Array:
     """`sqrt(a * a + b * b)`, without overflow."""
     x, y = (abs(floats(part)) for part in promoted((a, b)))
@@ -108,12 +142,15 @@ def hypot(a: ArrayLike, b: ArrayLike) -> Array:
     return where(isinf(x) | isinf(y), math.inf, where(equal(long, 0), 0, long * sqrt(1 + (short / long) ** 2)))
 
 
+@rounded_once()
 def arctanh(x: ArrayLike) -> Array:
-    array = floats(x)
+    if (array := floats(x)).dtype.kind == "c":
+        return -turned(arctan(turned(array)))
     size = abs(array)
     return where(equal(array, 0), array, sign(array) * 0.5 * log1p(2 * size / (1 - size)))
 
 
+@rounded_once()
 def sigmoid(x: ArrayLike) -> Array:
     return 1 / (1 + exp(-floats(x)))
 

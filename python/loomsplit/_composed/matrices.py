@@ -9,7 +9,7 @@ import numpy.typing as npt
 from .._arguments import integer, many_axes
 from .._array import Array, ArrayLike, asarray, promoted
 from .._dtypes import FLOAT64
-from .._elementwise import equal, where
+from .._elementwise import conj, equal, where
 from .._products import matmul
 from .._shapes import arange, ravel, reshape, transpose, zeros
 from ..errors import Invalid
@@ -21,7 +21,7 @@ def outer(a: ArrayLike, b: ArrayLike) -> Array:
 
 
 def vdot(a: ArrayLike, b: ArrayLike) -> Array:
-    return ravel(a) @ ravel(b)
+    return conj(ravel(a)) @ ravel(b)
 
 
 def tensordot(a: ArrayLike, b: ArrayLike, axes: Any = 2) -> Array:

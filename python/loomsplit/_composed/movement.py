@@ -9,7 +9,7 @@ import numpy.typing as npt
 
 from .._arguments import Ints, integer, integers, many_axes, one_axis
 from .._array import Array, ArrayLike, asarray
-from .._dtypes import FLOAT64
+from .._dtypes import FLOAT64, INT32, INT64
 from .._effects import check
 from .._elementwise import equal
 from .._shapes import arange, broadcast_to, concatenate, ravel, reshape, transpose
@@ -94,8 +94,9 @@ def append(x: ArrayLike, values: ArrayLike, axis: int | None = None) -> Array:
 def unravel_index(indices: ArrayLike, shape: Ints) -> tuple[Array, ...]:
     """An index out of range fails the run."""
     rest, sizes = asarray(indices), integers(shape, "a size")
-    if rest.dtype.kind != "i":
+    if rest.dtype.kind not in "iu":
         raise Invalid(f"unravel_index needs integers, but got {rest!r}")
+    rest = rest if rest.dtype == INT32 else rest.astype(INT64)
     check((rest >= 0) & (rest < math.prod(sizes)), f"unravel_index: an index is out of range for the shape {sizes}")
     return tuple(rest // math.prod(sizes[axis + 1:]) % size for axis, size in enumerate(sizes))
 

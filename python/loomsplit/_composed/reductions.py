@@ -6,23 +6,29 @@ import math
 import numpy.typing as npt
 
 from .._arguments import Ints, integer, many_axes, one_axis
-from .._array import Array, ArrayLike, asarray
-from .._dtypes import BOOL, INT64
+from .._array import Array, ArrayLike, asarray, rounded_once
+from .._dtypes import BOOL, FLOAT32, INT64, is_half, is_inexact
 from .._elementwise import exp, not_equal, sqrt
 from .._reductions import accumulable, all, count_along, logsumexp, max, mean, sum
-from .._shapes import ones, reshape, transpose, zeros
+from .._shapes import concatenate, ones, reshape, transpose, zeros
 from ..errors import InvalidType
-from .elementwise import floats, isclose
+from .elementwise import floats, isclose, squared_size
 
 
 def prod(x: ArrayLike, axis: Ints | None = None, dtype: npt.DTypeLike = None, *, keepdims: bool = False) -> Array:
-    """Multiplies in index order."""
+    """Multiplies in index order, but complex numbers in pairs."""
     array = accumulable(x, dtype)
     axes = sorted(many_axes(axis, array.ndim))
     others = [i for i in range(array.ndim) if i not in axes]
     count, shape = math.prod(array.shape[i] for i in axes), [array.shape[i] for i in others]
     factors = reshape(transpose(array, axes + others), (count, *shape))
-    product = ones((1, *shape), array.dtype).at[zeros(count, INT64)].multiply(factors)
+    product = ones((1, *shape), array.dtype)
+    if array.dtype.kind != "c":
+        product = product.at[zeros(count, INT64)].multiply(factors)
+    elif count:
+        while (half := len(factors) // 2) > 0:
+            factors = concatenate([factors[:half] * factors[half:2 * half], factors[2 * half:]])
+        product = factors
     kept = [1 if i in axes else size for i, size in enumerate(array.shape)]
     return reshape(product, kept if keepdims else shape).copy()
 
@@ -31,10 +37,12 @@ def var(
     x: ArrayLike, axis: Ints | None = None, dtype: npt.DTypeLike = None, *, ddof: int = 0, keepdims: bool = False
 ) -> Array:
     array = asarray(x, dtype)
-    if dtype is not None and array.dtype.kind != "f":
+    if dtype is not None and not is_inexact(array.dtype):
         raise InvalidType(f"a variance needs a float dtype, but got {array.dtype}")
+    if is_half(array.dtype):
+        return var(array, axis, FLOAT32, ddof=ddof, keepdims=keepdims).astype(array.dtype)
     freedom = builtins.max(count_along(array, axis) - ddof, 0)
-    return sum((array - mean(array, axis, keepdims=True)) ** 2, axis, keepdims=keepdims) / freedom
+    return sum(squared_size(array - mean(array, axis, keepdims=True)), axis, keepdims=keepdims) / freedom
 
 
 def std(
@@ -51,12 +59,14 @@ def allclose(a: ArrayLike, b: ArrayLike, rtol: ArrayLike = 1e-5, atol: ArrayLike
     return all(isclose(a, b, rtol, atol))
 
 
+@rounded_once()
 def softmax(x: ArrayLike, axis: Ints | None = -1) -> Array:
     array = floats(x)
     weights = exp(array - max(array, axis, keepdims=True))
     return weights / sum(weights, axis, keepdims=True)
 
 
+@rounded_once()
 def log_softmax(x: ArrayLike, axis: Ints | None = -1) -> Array:
     array = floats(x)
     shifted = array - max(array, axis, keepdims=True)

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from .._array import Array, apply, asarray, hoisted
+from .._array import Array, apply, asarray, from_parts, hoisted, parts
 from .._dtypes import INT32
 from .._effects import check
 from .._elementwise import clip, minimum, not_equal, where
@@ -81,6 +81,8 @@ class Factors:
         return self._factors[:, :self._blocks.rows]
 
     def solve(self, b: Array) -> Array:
+        if b.dtype.kind == "c":
+            return from_parts(*map(self.solve, parts(b)))
         x = apply("block_solve", [self._pattern, self._factors, self._blocks.of_rows(b.astype(self._factors.dtype))])
         return x.reshape(len(x) * self._blocks.rows, *b.shape[1:])[:len(b)].copy()
 

@@ -12,10 +12,13 @@ import numpy.typing as npt
 
 from .._arguments import Ints, integer, integers, one_axis
 from .._array import Array, ArrayLike, Operand, apply, asarray, hoisted, is_weak, operand, shape_of, snapshot
-from .._dtypes import BOOL, FLOAT64, INT32, INT64, DType, supported
+from .._dtypes import (
+    BOOL, FLOAT64, INT32, INT64, DType, inexact, is_half, is_inexact, order_of, promote_pair, supported,
+)
 from .._effects import check
 from .._elementwise import (
-    abs, add, divide, equal, invert, isfinite, less_equal, multiply, negative, not_equal, power, subtract, where,
+    abs, add, conj, divide, equal, imag, invert, isfinite, less_equal, multiply, negative, not_equal, power, real,
+    subtract, where,
 )
 from .._in_place import as_view, record_write
 from .._indexing import segment_sum, spmv, spmv_transposed
@@ -119,6 +122,19 @@ class SparseMatrix(Sparse):
     def transpose(self) -> SparseMatrix:
         return self.T
 
+    def conj(self) -> SparseMatrix:
+        return self._mapped(conj)
+
+    conjugate = conj
+
+    @property
+    def real(self) -> SparseMatrix:
+        return self._mapped(real)
+
+    @property
+    def imag(self) -> SparseMatrix:
+        return self._mapped(imag)
+
     def with_data(self, values: ArrayLike) -> SparseMatrix:
         """The same pattern with other entries, in the order of `data`."""
         data, places = snapshot(values), self._places()
@@ -158,7 +174,7 @@ class SparseMatrix(Sparse):
         if supported(dtype) == BOOL != self.dtype:
             return self._mapped_by_cell(Array.astype, dtype)
         converted = self._mapped(Array.astype, dtype)
-        return converted if np.dtype(dtype) == self._given_dtype else converted._tidied()
+        return converted if supported(dtype) == self._given_dtype else converted._tidied()
 
     def tocsr(self) -> SparseMatrix:
         """Stored by rows. For a transpose that costs a sort before the loops, and makes each product quicker."""
@@ -381,20 +397,20 @@ class SparseMatrix(Sparse):
     def _replaced_by(self, result: SparseMatrix, symbol: str) -> SparseMatrix:
         """As for an array, only the name is bound anew, and any later use of these entries is refused."""
         record_write(self.stored, symbol)
-        return result.astype(self.dtype) if result.dtype.kind == self.dtype.kind else result
+        return result.astype(self.dtype) if order_of(result.dtype) == order_of(self.dtype) else result
 
     def _mapped(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
         return self.with_stored(_derived(function, self.stored, *others))._with(_gaps=self._gaps)
 
     def _promoted(self, other: DType) -> SparseMatrix:
-        dtype = _widened(np.promote_types(self._given_dtype, other))
+        dtype = _widened(promote_pair(self._given_dtype, other))
         return self if dtype == self.dtype else self._mapped(Array.astype, dtype)
 
     def _scaled(self, function: Callable[..., Array], *others: Operand) -> SparseMatrix:
         """The factor comes last. SciPy drops what cancels in a sum, so that stays zero even times an infinity."""
         matrix = self if is_weak(others[-1]) else self._promoted(others[-1].dtype)
         scaled = matrix._mapped(function, *others)
-        if self._gaps is None or scaled.dtype.kind != "f":
+        if self._gaps is None or not is_inexact(scaled.dtype):
             return scaled
         if self._gaps.is_exact:
             return scaled._mapped(lambda data, gaps: where(gaps, 0, data), self._gaps.mask())
@@ -421,7 +437,7 @@ class SparseMatrix(Sparse):
         if self.dtype == x.dtype == BOOL:
             return self._times(x.astype(INT64)).astype(BOOL)
         data = self._promoted(x.dtype).stored
-        if self._gaps is not None and x.dtype.kind == "f":
+        if self._gaps is not None and is_inexact(x.dtype):
             check(isfinite(x) | self._columns_without(self._gaps).reshape(len(x), *[1] * (x.ndim - 1)), _MEETS_A_GAP)
         x = x.astype(data.dtype)
         if not self._by_columns:
@@ -483,14 +499,15 @@ def csr_matrix(source: Any, shape: Ints | None = None) -> SparseMatrix:
     sizes, (data, indices, indptr) = integers(shape, "a size"), map(asarray, source)
     if len(sizes) != 2 or min(sizes) < 0 or indptr.shape != (sizes[0] + 1,) or indices.ndim != 1:
         raise Invalid(f"the indices {indices!r} and the indptr {indptr!r} don't make a matrix of shape {sizes}")
-    if indices.dtype.kind != "i" or indptr.dtype.kind != "i":
+    if indices.dtype.kind not in "iu" or indptr.dtype.kind not in "iu":
         raise InvalidType(f"the indices {indices!r} and the indptr {indptr!r} must be integers")
+    indptr, indices = (x if x.dtype in (INT32, INT64) else _derived(Array.astype, x, INT64) for x in (indptr, indices))
     return SparseMatrix(Pattern.of_user(indptr, indices, (sizes[0], sizes[1])), data).with_data(data)
 
 
 def _widened(dtype: DType) -> DType:
     """Matrices of graphs often have small integers."""
-    return supported(np.promote_types(dtype, np.int32) if dtype.kind in "iu" else dtype)
+    return supported(np.promote_types(dtype, np.int32) if dtype.kind in "iu" and dtype.itemsize < 8 else dtype)
 
 
 def sparse_product(a: Any, b: Any) -> Array:
@@ -498,13 +515,13 @@ def sparse_product(a: Any, b: Any) -> Array:
         raise InvalidType("two sparse matrices can't be multiplied while tracing; write A @ (B @ x)")
     matrix, x = (a, asarray(b)) if is_sparse(a) else (b, asarray(a))
     if is_scipy_sparse(matrix):
-        dtype = np.promote_types(matrix.dtype, x.dtype)
+        dtype = promote_pair(matrix.dtype, inexact(x.dtype) if is_half(x.dtype) else x.dtype)
         matrix = _of_csr(as_csr(matrix, dtype)) if is_sparse(a) else _of_csr(as_csr(matrix, dtype).T.tocsr()).T
     if not is_sparse(a):
         matrix, x = matrix.T, x.T
     if x.ndim not in (1, 2) or matrix.shape[1] != x.shape[0]:
         raise Invalid(f"matmul can't multiply a sparse matrix of shape {matrix.shape} by {x!r}")
-    product: Array = matrix._times(x)
+    product: Array = matrix._times(x).astype(promote_pair(matrix._given_dtype, x.dtype))
     return product if is_sparse(a) else product.T
 
 

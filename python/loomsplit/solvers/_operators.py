@@ -3,10 +3,8 @@
 from collections.abc import Callable
 from typing import Any, TypeAlias
 
-import numpy as np
-
 from .._array import Array, ArrayLike, asarray, is_weak
-from .._dtypes import DType, inexact
+from .._dtypes import DType, inexact, promote
 from .._elementwise import equal, where
 from .._reductions import sum
 from .._scipy import is_sparse
@@ -43,7 +41,7 @@ def square_matrix(value: Any, what: str) -> Matrix:
 
 def float_dtype(*values: Any) -> DType:
     """Of arrays and matrices. Functions have no say."""
-    return inexact(np.result_type(*(x.dtype for x in values if hasattr(x, "dtype") and not is_weak(x))))
+    return inexact(promote((x.dtype, False) for x in values if hasattr(x, "dtype") and not is_weak(x)))
 
 
 def as_operator(value: Any, what: str) -> Any:

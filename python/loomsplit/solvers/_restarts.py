@@ -5,13 +5,13 @@ from __future__ import annotations
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, TypeAlias
 
-from .._array import Array, ArrayLike, asarray
+from .._array import Array, ArrayLike, asarray, from_parts, parts
 from .._control import while_loop
 from .._dtypes import INT64
 from .._effects import check, log
 from .._elementwise import abs, equal, isfinite, maximum, sqrt, where
 from .._reductions import max
-from .._shapes import ones, zeros, zeros_like
+from .._shapes import ones, stack, zeros, zeros_like
 from ..errors import Invalid, InvalidType
 from ._operators import Map, as_map, as_operator, float_dtype, inner, ratio
 
@@ -100,6 +100,18 @@ def _expect_convergence(name: str, state: _State, converged: Array, limit: Array
     check(converged, f"{name} didn't converge: its residual stopped falling before it reached the tolerance")
 
 
+def _paired(z: Array) -> Array:
+    return stack(parts(z), -1)
+
+
+def _unpaired(pairs: Array) -> Array:
+    return from_parts(pairs[..., 0], pairs[..., 1])
+
+
+def _on_parts(function: Map) -> Map:
+    return lambda pairs: _paired(function(_unpaired(pairs)))
+
+
 def solve(
     method: Method, name: str, A: Any, b: ArrayLike, x0: ArrayLike | None, rtol: ArrayLike, atol: ArrayLike,
     maxiter: ArrayLike | None, M: Any, throw: bool, log_name: str | None,
@@ -110,6 +122,14 @@ def solve(
     if not callable(A) and given.shape != A.shape[:1]:
         raise Invalid(f"{name} needs a vector b of shape {A.shape[:1]}, but got {given!r}")
     side, product = given.astype(float_dtype(A, given)), as_map(A, f"{name}'s A")
+    if side.dtype.kind == "c":
+        # The methods see the two parts as one real vector, so a Hermitian matrix becomes a symmetric one.
+        guess = None if x0 is None else _paired(asarray(x0, side.dtype))
+        on_parts = None if M is None else _on_parts(as_map(M, f"{name}'s M"))
+        both, info = solve(
+            method, name, _on_parts(product), _paired(side), guess, rtol, atol, maxiter, on_parts, throw, log_name
+        )
+        return _unpaired(both), info
     limit = scalar(maximum(10 * side.size, 10_000) if maxiter is None else maxiter, "maxiter", "i").astype(INT64)
     greatest = max(abs(side)) if side.size else zeros((), side.dtype)
     unit = where(equal(greatest, 0), 1, greatest)

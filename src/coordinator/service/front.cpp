@@ -38,7 +38,7 @@ std::vector<Receipt> Front::submit_batch(const Change& change, std::vector<Submi
 void Front::foresee(const Caller& caller, const Submission& submission) {
   call::Foresee foresee{submission.graph, {}, submission.options.workers};
   for (const auto& [name, array] : submission.inputs) {
-    if (!is_float(array.type.dtype)) foresee.inputs[name] = array.blob;
+    if (!is_inexact(array.type.dtype)) foresee.inputs[name] = array.blob;
   }
   router_.call(caller, std::move(foresee));
 }

@@ -1,32 +1,12 @@
 // Elementwise loops. Each element is computed alone, so the compiler may vectorise them as it likes.
 #pragma once
 
+#include "kernels/simd/conversion.h"
 #include "kernels/simd/division.h"
 #include "kernels/simd/transcendental.h"
 
-// A result overlaps an operand wholly or not at all, so no iteration depends on another.
-#ifdef __clang__
-#define LOOMSPLIT_INDEPENDENT _Pragma("clang loop vectorize(assume_safety)")
-#else
-#define LOOMSPLIT_INDEPENDENT _Pragma("GCC ivdep")
-#endif
-
 namespace loomsplit::kernels {
 namespace {
-
-/// Operand `kIndex` of a loop: an array, or one value that is read before anything is written.
-template <class T, unsigned kRepeated, int kIndex>
-struct Operand {
-  static constexpr bool kOneValue = (kRepeated >> kIndex) & 1;
-
-  explicit Operand(const void* from) : data(static_cast<const T*>(from)), value(kOneValue ? *data : T{}) {}
-  T operator[](int64_t i) const { return kOneValue ? value : data[i]; }
-  Vector<T> vector(int64_t at) const { return kOneValue ? splat(value) : load(data + at); }
-  Vector<T> vector(int64_t at, int64_t end) const { return kOneValue ? splat(value) : load_until(data, at, end, T{1}); }
-
-  const T* data;
-  T value;
-};
 
 template <class T, auto kFunction>
 void unary(void* result, const void* a, const void*, const void*, int64_t length) {
@@ -266,10 +246,8 @@ MapLoop map_of_number(Op op, unsigned repeated) {
 }
 
 template <class T>
-MapLoop map_of(Op op, DType out, unsigned repeated) {
+MapLoop map_of(Op op, unsigned repeated) {
   switch (op) {
-    case Op::cast:
-      return with_type(out, []<class To>() -> MapLoop { return unary<T, scalar::cast<To, T>>; });
     case Op::abs:
       return unary<T, scalar::abs<T>>;
     case Op::floor:
@@ -298,15 +276,18 @@ MapLoop map_of(Op op, DType out, unsigned repeated) {
       return pairwise<T, scalar::equal<T>>(repeated);
     case Op::not_equal:
       return pairwise<T, scalar::not_equal<T>>(repeated);
-    case Op::where:
-      return selection<T>(repeated);
     default:
       return map_of_number<T>(op, repeated);
   }
 }
 
 inline MapLoop find_map(Op op, DType in, DType out, unsigned repeated) {
-  return with_type(in, [&]<class T>() { return map_of<T>(op, out, repeated); });
+  if (converts(op)) return find_conversion(op, in, out, repeated);
+  if (op != Op::where) return with_type(in, [&]<class T>() { return map_of<T>(op, repeated); });
+  return with_width(in, [&]<class T>() -> MapLoop {
+    if constexpr (std::is_integral_v<T>) return selection<T>(repeated);
+    return nullptr;
+  });
 }
 
 }  // namespace

@@ -8,6 +8,13 @@
 #include "kernels/loops.h"
 #include "kernels/scalar.h"
 
+// A result overlaps an operand wholly or not at all, so no iteration depends on another.
+#ifdef __clang__
+#define LOOMSPLIT_INDEPENDENT _Pragma("clang loop vectorize(assume_safety)")
+#else
+#define LOOMSPLIT_INDEPENDENT _Pragma("GCC ivdep")
+#endif
+
 namespace loomsplit::kernels {
 namespace {
 
@@ -81,6 +88,20 @@ void store_until(T* to, int64_t at, int64_t end, Vector<T> v) {
   for (int i = 0; i < kWidth<T> && at + i < end; ++i) to[at + i] = v[i];
 #endif
 }
+
+/// Operand `kIndex` of a loop: an array, or one value that is read before anything is written.
+template <class T, unsigned kRepeated, int kIndex>
+struct Operand {
+  static constexpr bool kOneValue = (kRepeated >> kIndex) & 1;
+
+  explicit Operand(const void* from) : data(static_cast<const T*>(from)), value(kOneValue ? *data : T{}) {}
+  T operator[](int64_t i) const { return kOneValue ? value : data[i]; }
+  Vector<T> vector(int64_t at) const { return kOneValue ? splat(value) : load(data + at); }
+  Vector<T> vector(int64_t at, int64_t end) const { return kOneValue ? splat(value) : load_until(data, at, end, T{1}); }
+
+  const T* data;
+  T value;
+};
 
 /// Combines the upper half of a vector with the lower half until one element is left.
 template <class T, int kBytes = kVectorBytes>

@@ -90,7 +90,8 @@ NodeId Copier::add(const Place& place, Op op, Operands operands, Attrs attrs) {
 NodeId Copier::constant(DType dtype, int64_t value) {
   const auto [entry, added] = constants_.try_emplace({dtype, value});
   if (!added) return entry->second;
-  graph_.constants.emplace_back(Bytes(reinterpret_cast<const char*>(&value), size_of(dtype)));
+  const __int128_t widest = value;
+  graph_.constants.emplace_back(Bytes(reinterpret_cast<const char*>(&widest), size_of(dtype)));
   const Attrs attrs = load_attrs(graph_.constants.size() - 1, 0);
   return entry->second = editor_.prepend(kRootRegion, {.op = Op::constant, .type = {dtype, {}}, .attrs = attrs});
 }

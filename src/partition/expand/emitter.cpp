@@ -52,6 +52,10 @@ NodeId Emitter::reshape(NodeId value, const Shape& shape, Rank rank) {
   return shape == graph_[value].type.shape ? value : add(Op::reshape, {value}, shape, rank);
 }
 
+NodeId Emitter::cast(NodeId value, DType dtype, Rank rank) {
+  return graph_[value].type.dtype == dtype ? value : add(Op::cast, {value}, {static_cast<int64_t>(dtype)}, rank);
+}
+
 NodeId Emitter::concatenate(Operands parts, size_t axis, Rank rank) {
   return parts.size() == 1 ? parts[0] : add(Op::concatenate, std::move(parts), {static_cast<int64_t>(axis)}, rank);
 }

@@ -34,6 +34,7 @@ class Emitter {
   /// Each of these gives its operand if that is already what is asked for.
   NodeId slice(NodeId value, const Box& box, Rank rank);
   NodeId reshape(NodeId value, const Shape& shape, Rank rank);
+  NodeId cast(NodeId value, DType dtype, Rank rank);
   NodeId concatenate(Operands parts, size_t axis, Rank rank);
 
   /// A loop for the rounds of an exchange. These give its params, and its results.

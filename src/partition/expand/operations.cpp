@@ -141,8 +141,8 @@ class Divider {
                                        emitter_.integer(cell.box.start[axes_])});
     const NodeId nearest =
         add(Op::minimum, {add(Op::maximum, {place, emitter_.integer(0)}), emitter_.integer(length - 1)});
-    NodeId absent = add(Op::cast, {emitter_.integer(0)}, {static_cast<int64_t>(node_.type.dtype)});
-    if (is_float(node_.type.dtype)) absent = add(Op::neg, {absent});
+    const NodeId zero = emitter_.cast(emitter_.integer(0), DType::float32, cell.rank);
+    const NodeId absent = emitter_.cast(add(Op::neg, {zero}), node_.type.dtype, cell.rank);
     return add(Op::where,
                {add(Op::equal, {place, nearest}), add(node_.op, {operands[0], nearest}, node_.attrs), absent});
   }
@@ -241,7 +241,7 @@ class Divider {
       case Op::take:
       case Op::take_along_axis:
       case Op::dynamic_slice:
-        return merged(cells, node_.type.dtype == DType::boolean ? Op::any : Op::add_n);
+        return merged_offers(cells);
       default:
         return merged(cells, node_.op);
     }
@@ -287,6 +287,16 @@ class Divider {
 
   Tiles merged(Cells cells, Op combiner) {
     return all_reduce(cells, combiner, [&](const Cell& cell) { return whole_piece(cell); });
+  }
+
+  /// Each element is in one cell's piece, and absent from the others.
+  Tiles merged_offers(Cells cells) {
+    const DType dtype = node_.type.dtype;
+    Tiles totals = all_reduce(cells, dtype == DType::boolean ? Op::any : Op::add_n, [&](const Cell& cell) {
+      return emitter_.cast(whole_piece(cell), computed_as(dtype), cell.rank);
+    });
+    for (Tile& total : totals) total.node = emitter_.cast(total.node, dtype, graph_[total.node].rank);
+    return totals;
   }
 
   Tiles long_sum(Cells cells) {

@@ -11,8 +11,7 @@ NodeId places_within(Pieces& pieces, Op op, NodeId places, const Shape& grid, co
   const auto apply = [&](Op some, NodeId value, int64_t number) {
     return emitter.add(some, {value, emitter.integer(number)}, {}, tile.rank);
   };
-  if (pieces.graph()[places].type.dtype != DType::int64)
-    places = emitter.add(Op::cast, {places}, {static_cast<int64_t>(DType::int64)}, tile.rank);
+  places = emitter.cast(places, DType::int64, tile.rank);
   places =
       emitter.add(Op::ravel_index, {places}, {Type{.shape = grid}.elements(), static_cast<int64_t>(op)}, tile.rank);
   const int64_t outside = tile.box.elements();
@@ -42,10 +41,12 @@ std::optional<NodeId> read_points(Pieces& pieces, const Layouts& layouts, NodeId
     const int64_t size = tile.box.elements();
     const NodeId places = places_within(pieces, node.op, pieces.fetch_whole(node.operands[1], tile.rank), shape, tile);
     const NodeId flat = emitter.reshape(pieces.fetch_dense(*grid, tile.box, tile.rank), {size}, tile.rank);
-    offers.push_back(emitter.add(node.op, {flat, places}, with_band(node.attrs, {0, 0, size + 1}), tile.rank));
+    const NodeId offer = emitter.add(node.op, {flat, places}, with_band(node.attrs, {0, 0, size + 1}), tile.rank);
+    offers.push_back(emitter.cast(offer, computed_as(node.type.dtype), tile.rank));
   }
   const Op combiner = node.type.dtype == DType::boolean ? Op::any : Op::add_n;
-  return emitter.add(Op::all_reduce, offers, all_reduce_attrs(combiner), tiles[0].rank);
+  const NodeId total = emitter.add(Op::all_reduce, offers, all_reduce_attrs(combiner), tiles[0].rank);
+  return emitter.cast(total, node.type.dtype, tiles[0].rank);
 }
 
 NodeId write_points(Pieces& pieces, const Node& scatter, const Operands& operands, const Cell& tile) {

@@ -41,7 +41,7 @@ std::vector<NodeId> steps_behind(const Graph& graph, NodeId value) {
   double nanoseconds = 0;
   for (const NodeId id : steps) {
     // Indices that come from measurements differ from run to run, and aren't worth a plan each.
-    if (graph[id].op == Op::input && is_float(graph[id].type.dtype)) return {};
+    if (graph[id].op == Op::input && is_inexact(graph[id].type.dtype)) return {};
     bytes += graph[id].type.bytes();
     nanoseconds += estimate_nanoseconds(graph, id);
   }

@@ -52,8 +52,7 @@ class Survey {
 
   std::optional<int64_t> number_in(NodeId id) const {
     const Node& node = graph_[id];
-    if (node.op != Op::constant || node.type.elements() != 1 || cutout_of(node) ||
-        kind_of(node.type.dtype) != DTypeKind::integer) {
+    if (node.op != Op::constant || node.type.elements() != 1 || cutout_of(node) || !is_index(node.type.dtype)) {
       return std::nullopt;
     }
     const auto read = [&](auto number) -> int64_t {
@@ -83,7 +82,7 @@ class Survey {
   std::optional<Bound> bound_of(NodeId id, bool is_clipped = false) {
     const Node& node = graph_[id];
     if (const auto number = number_in(id)) return Bound{{}, *number, *number};
-    if (++steps_ > int{kMostTraced} || node.type.elements() != 1 || kind_of(node.type.dtype) != DTypeKind::integer ||
+    if (++steps_ > int{kMostTraced} || node.type.elements() != 1 || !is_index(node.type.dtype) ||
         (is_clipped && node.type.dtype != DType::int64)) {
       return std::nullopt;
     }

@@ -124,7 +124,8 @@ class Finder {
 
   Found of(NodeId value) {
     const Type& type = graph_[value].type;
-    if (is_float(type.dtype) || type.elements() == 0 || found_.size() >= kMostTraced) return std::nullopt;
+    if (is_float(type.dtype) || is_for_storage(type.dtype) || type.elements() == 0 || found_.size() >= kMostTraced)
+      return std::nullopt;
     if (const auto [known, is_new] = found_.try_emplace(value); !is_new) return known->second;
     Found found = derive(value);
     // Anything larger may have wrapped, and is no index.

@@ -54,6 +54,7 @@ class Author {
   NodeId scatter(NodeId x);
   NodeId sparse(NodeId x);
   NodeId solve(NodeId x);
+  NodeId stored(NodeId x);
 
   Random& random_;
   GraphBuilder builder_;

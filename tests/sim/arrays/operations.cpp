@@ -95,10 +95,10 @@ NodeId Author::statement() {
   if (random_.chance(0.04)) builder_.emit(fmt::format("log{}", names_++), x);
   if (random_.chance(0.05))
     builder_.check(op(Op::less, {x, real(random_.chance(risky_) ? 0.95 : 1e30)}), "it is large");
-  const auto make = random_.among({&Author::elementwise, &Author::elementwise, &Author::stencil, &Author::stencil,
-                                   &Author::movement, &Author::movement, &Author::reduction, &Author::reduction,
-                                   &Author::product, &Author::ordering, &Author::lookup, &Author::update,
-                                   &Author::stepped, &Author::scatter, &Author::sparse, &Author::solve});
+  const auto make = random_.among(
+      {&Author::elementwise, &Author::elementwise, &Author::stencil, &Author::stencil, &Author::movement,
+       &Author::movement, &Author::reduction, &Author::reduction, &Author::product, &Author::ordering, &Author::lookup,
+       &Author::update, &Author::stepped, &Author::scatter, &Author::sparse, &Author::solve, &Author::stored});
   return (this->*make)(x);
 }
 
@@ -354,6 +354,38 @@ NodeId Author::sparse(NodeId x) {
   }
   const Op kind = random_.among({Op::segment_sum, Op::segment_sum, Op::segment_max});
   return op(Op::tanh, {op(kind, {messages, targets}, {vertices})});
+}
+
+/// Moves, looks up, updates or multiplies the array in a storage dtype.
+NodeId Author::stored(NodeId x) {
+  const Shape shape = shape_of(x);
+  const int64_t axis = any_axis(x), extent = shape[axis], cut = random_.between(0, extent - 1);
+  const auto rolled = [&](NodeId value) {
+    return op(Op::concatenate, {slice(value, axis, cut, extent - cut), slice(value, axis, 0, cut)}, {axis});
+  };
+  if (random_.chance(0.15)) {
+    const NodeId pairs = rolled(op(Op::complex, {x, pick(shape)}));
+    if (random_.chance(0.3)) builder_.emit(fmt::format("log{}", names_++), pairs);
+    return op(Op::sin, {op(Op::sub, {op(Op::real, {pairs}), op(Op::imag, {pairs})})});
+  }
+  const DType dtype = random_.among({DType::float16, DType::bfloat16, DType::int8, DType::uint16, DType::uint64});
+  const auto narrow = [&](NodeId value) {
+    return op(Op::cast, {op(Op::mul, {value, real(300)})}, {static_cast<int64_t>(dtype)});
+  };
+  NodeId kept = narrow(x);
+  switch (random_.below(5)) {
+    case 0:
+      kept = rolled(kept);
+      break;
+    case 1:
+      kept = op(Op::scatter, {kept, places({shape[0]}, shape[0]), narrow(pick(shape))}, {1});
+      break;
+    case 2:
+      return product(as_real(kept));
+    default:
+      kept = lookup(kept);
+  }
+  return op(Op::sin, {as_real(kept)});
 }
 
 NodeId Author::solve(NodeId x) {

@@ -45,7 +45,7 @@ TEST(Npy, RefusesAFileOfTheWrongLength) {
 }
 
 TEST(Npy, RefusesOtherDtypesAndBadBooleans) {
-  EXPECT_THAT([] { parse(file_with("i4", "u4")); }, testing::ThrowsMessage<Error>(testing::HasSubstr("<u4")));
+  EXPECT_THAT([] { parse(file_with("i4", "U1")); }, testing::ThrowsMessage<Error>(testing::HasSubstr("<U1")));
   EXPECT_THROW(parse(file_with("<i4", "|b1", "\1\1\2\1\1\1")), Error);
 }
 

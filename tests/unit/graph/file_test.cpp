@@ -72,8 +72,8 @@ TEST(GraphFile, RefusesOtherFilesAndNewerVersions) {
   EXPECT_THAT([] { load_graph(""); }, is_rejected("empty"));
   EXPECT_THAT([] { load_graph("PK\3\4"); }, is_rejected("not a Loomsplit graph"));
   Bytes file = save_graph(example_graph());
-  file[8] = 3;
-  EXPECT_THAT([&] { load_graph(file); }, is_rejected("version 3, but this Loomsplit reads versions 1 to 2; upgrade"));
+  file[8] = 4;
+  EXPECT_THAT([&] { load_graph(file); }, is_rejected("version 4, but this Loomsplit reads versions 1 to 3; upgrade"));
 }
 
 }  // namespace

@@ -8,11 +8,30 @@
 namespace loomsplit {
 namespace {
 
-static_assert(kGraphFileVersion == 2, "record the new version's figures");
+static_assert(kGraphFileVersion == 3, "record the new version's figures");
 
 uint32_t hash_of(std::string_view bytes) { return XXH32(bytes.data(), bytes.size(), 0); }
 
 TEST(GraphFormat, HasTheLayoutOfItsVersion) { EXPECT_EQ(hash_of(save_graph(example_graph())), 2613669216U); }
+
+TEST(GraphFormat, NeedsVersion3OnlyForStorageDTypes) {
+  for (uint8_t number = 0; number < kDTypeCount; ++number) {
+    GraphBuilder builder;
+    builder.output("y", builder.input("x", {DType{number}, {2}}));
+    Bytes file = save_graph(builder.finish());
+    char& version = file[8];
+    EXPECT_EQ(version, number < 5 ? 2 : 3);
+    EXPECT_EQ(load_graph(file).nodes[0].type.dtype, DType{number});
+    version = 2;
+    if (number < 5) continue;
+    EXPECT_THROW(load_graph(file), Error);
+  }
+  std::string names;
+  for (const DTypeTraits& dtype : kDTypeTraits) names += fmt::format("{} ", dtype.name);
+  EXPECT_EQ(names,
+            "float64 float32 int64 int32 bool float16 bfloat16 int16 int8 uint64 uint32 uint16 uint8 complex128 "
+            "complex64 ");
+}
 
 TEST(GraphFormat, GivesStructureNoMoreAttributesThanItsVersionDoes) {
   const Graph example = example_graph();
@@ -88,7 +107,7 @@ constexpr std::pair<std::string_view, uint32_t> kFingerprints[] = {
     {"check", 0xdea9402e}, {"spmv_transposed", 0x4880e839}, {"tally", 0xced15a10},
     {"tan", 0xe56a694a}, {"asin", 0xe56a694a}, {"acos", 0xe56a694a}, {"atan", 0xe56a694a}, {"cbrt", 0xe56a694a},
     {"erf", 0xe56a694a}, {"erfc", 0xe56a694a}, {"lgamma", 0xe56a694a}, {"atan2", 0x46b59484}, {"eigh", 0x5f6c2731},
-    {"svd", 0x5f6c2731}, {"qr", 0xb7754633},
+    {"svd", 0x5f6c2731}, {"qr", 0xb7754633}, {"bitcast", 0x8c2e6d06}, {"complex", 0x67dd9bdd},
     // clang-format on
 };
 

@@ -15,7 +15,7 @@
 namespace loomsplit::testing {
 
 constexpr DType kDTypes[] = {DType::float64, DType::float32, DType::int64, DType::int32, DType::boolean};
-static_assert(std::size(kDTypes) == kDTypeCount);
+static_assert(is_for_storage(DType{std::size(kDTypes)}));
 
 /// Bytes that touch an inaccessible page at one end.
 class GuardedBuffer {
@@ -86,7 +86,15 @@ class Random {
     return items.begin()[between(0, items.size() - 1)];
   }
 
+  DType any_dtype() { return static_cast<DType>(between(0, kDTypeCount - 1)); }
+
+  /// Those of a storage dtype have any bits.
   Bytes array(const Type& type) {
+    if (is_for_storage(type.dtype)) {
+      Bytes bits(type.bytes(), '\0');
+      for (char& byte : bits) byte = static_cast<char>(one_in(4) ? pick({0, 0x7c, 0x7f, 0x80, 0xff}) : engine_());
+      return bits;
+    }
     const int64_t corner_odds = pick<int64_t>({3, 100, 1'000'000, 1'000'000});
     return with_type(type.dtype, [&]<class T>() {
       std::vector<T> values(type.elements());

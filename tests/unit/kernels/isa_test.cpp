@@ -25,8 +25,10 @@ Shape broadcasting_to(Random& random, Shape shape) {
 Signature random_signature(Random& random, Op op, DType dtype) {
   const Shape shape = random_shape(random, random.between(0, 3));
   Signature signature{op, {}, {{dtype, shape}}};
-  if (op == Op::cast) {
-    signature.attrs = {static_cast<int64_t>(random.pick(testing::kDTypes))};
+  if (op == Op::cast || op == Op::bitcast) {
+    DType to = random.any_dtype();
+    while (op == Op::bitcast && size_of(to) != size_of(dtype)) to = random.any_dtype();
+    signature.attrs = {static_cast<int64_t>(to)};
   } else if (op == Op::add_n) {
     signature.operands.resize(random.between(1, 9), {dtype, shape});
   } else if (op == Op::matmul) {
@@ -80,8 +82,10 @@ class EveryIsa : public ::testing::TestWithParam<int> {};
 TEST_P(EveryIsa, GivesTheSameBits) {
   Random random(GetParam());
   int valid = 0;
-  for (int trial = 0; trial < 200; ++trial) {
-    Signature signature = random_signature(random, static_cast<Op>(GetParam()), testing::kDTypes[trial % 5]);
+  const auto op = static_cast<Op>(GetParam());
+  const int dtypes = converts(op) || op == Op::where ? kDTypeCount : std::size(testing::kDTypes);
+  for (int trial = 0; trial < 8 * dtypes * dtypes; ++trial) {
+    Signature signature = random_signature(random, op, static_cast<DType>(trial % dtypes));
     if (!complete(signature)) continue;
     ++valid;
     const std::vector<Bytes> operands = random_operands(random, signature);

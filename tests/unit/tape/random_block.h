@@ -113,7 +113,9 @@ class RandomBlock {
                                    Op::neg, Op::abs, Op::floor, Op::sqrt, Op::tanh, Op::mod});
     const Op chosen = plain_floats_ ? plain : static_cast<Op>(random_.between(int(Op::neg), int(Op::not_equal)));
     if (can_fail(chosen, type.dtype)) return;
-    if (chosen == Op::cast) {
+    if (!plain_floats_ && random_.one_in(is_for_storage(type.dtype) ? 2 : 5)) {
+      convert(x, type);
+    } else if (chosen == Op::cast) {
       op(chosen, {x}, {static_cast<int64_t>(random_.pick(kDTypes))});
     } else if (chosen == Op::abs && random_.one_in(2)) {
       op(Op::add, {x, op(Op::cast, {condition(x, type)}, {static_cast<int64_t>(type.dtype)})});
@@ -123,6 +125,20 @@ class RandomBlock {
       const NodeId y = broadcasting_to(type);
       random_.one_in(2) ? op(chosen, {x, y}) : op(chosen, {y, x});
     }
+  }
+
+  /// To or from a storage dtype.
+  void convert(NodeId x, const Type& type) {
+    if (is_complex(type.dtype)) return void(op(random_.pick({Op::real, Op::imag}), {x}));
+    const DType other = random_.one_in(3) ? random_.pick({DType::float16, DType::bfloat16}) : random_.any_dtype();
+    if (is_complex(other)) return void(op(Op::complex, {x, broadcasting_to(type)}));
+    if (!is_for_storage(type.dtype) && random_.one_in(2)) {
+      const NodeId loaded = broadcasting_to({other, type.shape});
+      return void(op(Op::maximum, {x, op(Op::cast, {loaded}, {static_cast<int64_t>(type.dtype)})}));
+    }
+    const bool keeps_bits = size_of(other) == size_of(type.dtype) && is_float(other) != is_float(type.dtype);
+    const DType to = is_for_storage(type.dtype) && random_.one_in(2) ? computed_as(type.dtype) : other;
+    op(keeps_bits && to == other && random_.one_in(2) ? Op::bitcast : Op::cast, {x}, {static_cast<int64_t>(to)});
   }
 
   NodeId condition(NodeId x, const Type& type) {

@@ -27,7 +27,7 @@ constexpr int64_t slices_of(int64_t rows) { return (rows + kSliceRows - 1) / kSl
 
 /// Room for any pattern, in 32-bit words. Most leave much of it untouched.
 constexpr int64_t packed_pattern_words(int64_t rows, int64_t entries) {
-  return 32 + 16 * slices_of(rows) + entries + entries / 8;
+  return 32 + 18 * slices_of(rows) + entries + entries / 8;
 }
 
 }  // namespace loomsplit

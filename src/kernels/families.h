@@ -109,6 +109,7 @@ size_t add_n_workspace(const Signature& signature);
 size_t all_reduce_workspace(const Signature& signature);
 size_t reduction_workspace(const Signature& signature);
 size_t long_sum_workspace(const Signature& signature);
+size_t boundary_product_workspace(const Signature& signature);
 size_t tally_workspace(const Signature& signature);
 size_t matmul_workspace(const Signature& signature);
 size_t ordering_workspace(const Signature& signature);

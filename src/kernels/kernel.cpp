@@ -138,6 +138,8 @@ size_t workspace_bytes(const Signature& signature) {
     case Op::block_pattern:
     case Op::block_factors:
       return block_sweep_workspace(signature);
+    case Op::boundary_product:
+      return boundary_product_workspace(signature);
     default:
       return 0;
   }

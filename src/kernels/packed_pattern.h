@@ -23,14 +23,17 @@ struct PackedHeader {
 
   /// The slices that read only the worker's own part of the vector come first.
   int32_t interior_slices, boundary_slices;
+  int32_t gathered_at_boundary;  ///< The entries of the boundary's slices, but for those on diagonals.
   Fault fault;
 };
 
 struct Slice {
   enum class Kind : uint16_t {
-    /// A `Diagonal` for each step. Stencils and bands need no index for an entry, and load neighbours together.
+    /// Adjacent rows, and a `Diagonal` for each step. Stencils and bands need no index for an entry, and load
+    /// neighbours together.
     diagonals,
-    /// A byte of mask for each step, filled up to a word, and then each entry's column, less the slice's origin.
+    /// The others open with `SliceRows`. These go on with a byte of mask for each step, filled up to a word, and then
+    /// each entry's column, less the slice's origin.
     /// Zeros follow, so that eight columns can be read at every step.
     near_columns,  ///< In 16 bits.
     far_columns,   ///< In 32 bits.
@@ -45,6 +48,13 @@ struct Slice {
   uint16_t steps;
   Kind kind;
 };
+
+/// Each lane's row.
+struct SliceRows {
+  uint8_t past_first[kSliceRows];
+};
+
+constexpr unsigned kAllLanes = (1U << kSliceRows) - 1;
 
 /// Lane `i` reads column `origin + offset + i`.
 struct Diagonal {

@@ -177,18 +177,35 @@ KernelPtr make_interior_product(const Signature& signature, const Loops& loops) 
   });
 }
 
+/// Room to join the vector's parts, where so much of it is the others' that most rows may be at the boundary.
+size_t boundary_product_workspace(const Signature& signature) {
+  const int64_t own = signature.operands[4].bytes(),
+                others = signature.operands[3].bytes() + signature.operands[5].bytes();
+  return 8 * others >= own ? own + others : 0;
+}
+
 KernelPtr make_boundary_product(const Signature& signature, const Loops& loops) {
-  const SlicesLoop multiply = loops.slices(signature.result.dtype, false);
-  const int64_t rows = signature.result.elements(), item = size_of(signature.result.dtype);
+  const DType dtype = signature.result.dtype;
+  const SlicesLoop of_parts = loops.slices(dtype, false), of_whole = loops.slices(dtype, true);
+  const int64_t rows = signature.result.elements(), item = size_of(dtype);
   const auto own_begin = static_cast<int32_t>(signature.operands[3].elements());
   const auto own_end = static_cast<int32_t>(own_begin + signature.operands[4].elements());
-  return kernel_from([=](void* result, Operands in, void*) {
+  const int64_t columns = own_end + signature.operands[5].elements();
+  const bool can_join = boundary_product_workspace(signature) > 0;
+  return kernel_from([=](void* result, Operands in, void* workspace) {
     if (result != in[0]) std::memcpy(result, in[0], rows * item);
     PackedProduct product = product_of(result, rows, in[1], in[2], boundary_of(in[1]));
+    if (can_join && header_of(in[1]).gathered_at_boundary > 2 * columns) {
+      char* own = std::copy_n(bytes(in[3]), own_begin * item, bytes(workspace));
+      std::copy_n(bytes(in[5]), (columns - own_end) * item,
+                  std::copy_n(bytes(in[4]), (own_end - own_begin) * item, own));
+      product.bases[1] = base_of(workspace, 0);
+      return of_whole(product);
+    }
     std::ranges::copy(std::array{base_of(in[3], 0), base_of(in[4], own_begin * item), base_of(in[5], own_end * item)},
                       product.bases);
     product.own_begin = own_begin, product.own_end = own_end;
-    multiply(product);
+    of_parts(product);
   });
 }
 

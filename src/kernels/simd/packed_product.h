@@ -33,33 +33,47 @@ Column column_at(const char* columns, int64_t index) {
 
 #ifdef __AVX512BW__
 
+/// The lanes outside a mask add +0, which changes no sum.
 template <class T>
 struct RowSums {
   static constexpr bool kIsWide = sizeof(T) == 8;
 
-  void add_diagonal(unsigned mask, const T* entries, const T* x) {
+  static SliceOf<T> whole(const T* from) {
+    SliceOf<T> lanes;
+    __builtin_memcpy(&lanes, from, sizeof lanes);
+    return lanes;
+  }
+  static SliceOf<T> some(unsigned mask, const T* from) {
     if constexpr (kIsWide) {
-      sums = _mm512_mask_add_pd(sums, mask, sums,
-                                _mm512_maskz_expandloadu_pd(mask, entries) * _mm512_maskz_loadu_pd(mask, x));
+      return _mm512_maskz_loadu_pd(mask, from);
     } else {
-      sums = _mm256_mask_add_ps(sums, mask, sums,
-                                _mm256_maskz_expandloadu_ps(mask, entries) * _mm256_maskz_loadu_ps(mask, x));
+      return _mm256_maskz_loadu_ps(mask, from);
+    }
+  }
+  /// Fills the lanes of the mask from adjacent entries.
+  static SliceOf<T> spread(unsigned mask, const T* entries) {
+    if constexpr (kIsWide) {
+      return _mm512_maskz_expandloadu_pd(mask, entries);
+    } else {
+      return _mm256_maskz_expandloadu_ps(mask, entries);
     }
   }
 
-  /// The products are made side by side, and then spread out to their rows.
+  void add_diagonal(unsigned mask, const T* entries, const T* x) {
+    sums += mask == kAllLanes ? whole(entries) * whole(x) : spread(mask, entries) * some(mask, x);
+  }
+
   template <class Column, bool kIsInterior>
   void add_columns(unsigned mask, const T* entries, const char* columns, int32_t origin, Parts<T, kIsInterior> x) {
-    const __mmask8 first = (1U << __builtin_popcount(mask)) - 1;
     // Eight loads are quicker than a gather instruction. The spare ones read the next step's columns.
     const auto at = [&](int lane) { return x.from(origin, column_at<Column>(columns, lane)); };
     const SliceOf<T> found{at(0), at(1), at(2), at(3), at(4), at(5), at(6), at(7)};
-    if constexpr (kIsWide) {
-      sums = _mm512_mask_add_pd(sums, mask, sums,
-                                _mm512_maskz_expand_pd(mask, _mm512_maskz_loadu_pd(first, entries) * found));
+    if (mask == kAllLanes) {
+      sums += whole(entries) * found;
+    } else if constexpr (kIsWide) {
+      sums += spread(mask, entries) * _mm512_maskz_expand_pd(mask, found);
     } else {
-      sums = _mm256_mask_add_ps(sums, mask, sums,
-                                _mm256_maskz_expand_ps(mask, _mm256_maskz_loadu_ps(first, entries) * found));
+      sums += spread(mask, entries) * _mm256_maskz_expand_ps(mask, found);
     }
   }
 
@@ -70,10 +84,8 @@ struct RowSums {
 
 template <class T>
 struct RowSums {
-  static constexpr unsigned kAllRows = (1U << kSliceRows) - 1;
-
   void add_diagonal(unsigned mask, const T* entries, const T* x) {
-    if (mask == kAllRows) {
+    if (mask == kAllLanes) {
       for (int lane = 0; lane < kSliceRows; ++lane) sums[lane] += entries[lane] * x[lane];
       return;
     }
@@ -83,7 +95,7 @@ struct RowSums {
   template <class Column, bool kIsInterior>
   void add_columns(unsigned mask, const T* entries, const char* columns, int32_t origin, Parts<T, kIsInterior> x) {
     const auto term = [&](int entry) { return entries[entry] * x.from(origin, column_at<Column>(columns, entry)); };
-    if (mask == kAllRows) {
+    if (mask == kAllLanes) {
       for (int lane = 0; lane < kSliceRows; ++lane) sums[lane] += term(lane);
       return;
     }
@@ -128,15 +140,16 @@ template <class Column, class T, bool kIsInterior>
 }
 
 template <class T, bool kIsInterior>
-void sum_rows_apart(T* out, int64_t rows, const Slice& slice, const T* entries, const int32_t* words,
-                    Parts<T, kIsInterior> x) {
+RowSums<T> sum_rows_apart(const Slice& slice, const T* entries, const int32_t* words, Parts<T, kIsInterior> x) {
+  RowSums<T> rows;
   const int32_t* column = words + kSliceRows;
-  for (int64_t row = 0; row < rows; ++row) {
+  for (int64_t lane = 0; lane < kSliceRows; ++lane) {
     T sum = 0;
-    for (const int32_t* end = column + words[row]; column < end; ++column)
+    for (const int32_t* end = column + words[lane]; column < end; ++column)
       sum += *entries++ * x.from(slice.origin, *column);
-    out[row] = sum;
+    rows.sums[lane] = sum;
   }
+  return rows;
 }
 
 template <class T, bool kIsInterior>
@@ -147,19 +160,23 @@ void multiply_slices(const PackedProduct& given) {
     T* out = static_cast<T*>(product.out) + slice->first_row;
     const T* entries = static_cast<const T*>(product.entries) + slice->first_entry;
     const int32_t* words = product.words + slice->first_word;
-    const int64_t rows = lesser(kSliceRows, product.rows - slice->first_row);
-    if (slice->kind == Slice::Kind::rows) {
-      sum_rows_apart(out, rows, *slice, entries, words, x);
+    const int64_t rows = product.rows - slice->first_row;
+    if (slice->kind == Slice::Kind::diagonals) {
+      const RowSums<T> found = sum_diagonals(*slice, entries, words, x);
+      if (rows >= kSliceRows) {
+        __builtin_memcpy(out, &found.sums, sizeof found.sums);
+      } else {
+        for (int64_t row = 0; row < rows; ++row) out[row] = found.sums[row];
+      }
       continue;
     }
-    const RowSums<T> found = slice->kind == Slice::Kind::diagonals ? sum_diagonals(*slice, entries, words, x)
-                             : slice->kind == Slice::Kind::near_columns
-                                 ? sum_columns<uint16_t>(*slice, entries, words, x)
-                                 : sum_columns<int32_t>(*slice, entries, words, x);
-    if (rows == kSliceRows) {
-      __builtin_memcpy(out, &found.sums, sizeof found.sums);
-    } else {
-      for (int64_t row = 0; row < rows; ++row) out[row] = found.sums[row];
+    const SliceRows& lanes = *reinterpret_cast<const SliceRows*>(words);
+    words += sizeof lanes / sizeof *words;
+    const RowSums<T> found = slice->kind == Slice::Kind::near_columns ? sum_columns<uint16_t>(*slice, entries, words, x)
+                             : slice->kind == Slice::Kind::far_columns ? sum_columns<int32_t>(*slice, entries, words, x)
+                                                                       : sum_rows_apart(*slice, entries, words, x);
+    for (int lane = 0; lane < kSliceRows; ++lane) {
+      if (lanes.past_first[lane] < rows) out[lanes.past_first[lane]] = found.sums[lane];
     }
   }
 }

@@ -31,7 +31,7 @@ Matrix random_matrix(Random& random, int64_t columns) {
     for (int64_t& offset : offsets) offset = random.between(-10, columns);
     if (!random.one_in(4)) std::ranges::sort(offsets);
     const int64_t kind = random.between(0, 3), holes = random.pick<int64_t>({2, 10, 1000});
-    for (int64_t row = 0, rows = random.between(1, 40); row < rows; ++row) {
+    for (int64_t row = 0, rows = random.between(1, random.pick({40, 200})); row < rows; ++row) {
       for (const int64_t offset : offsets) {
         const int64_t column = kind < 2 ? offset + row : random.between(0, columns - 1);
         if (column >= 0 && column < columns && !random.one_in(holes)) matrix.indices.push_back(column);

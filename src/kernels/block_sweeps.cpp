@@ -115,19 +115,22 @@ void substitute(T* x, const Triangles<const int32_t>& pattern, const T* pivots, 
   const auto* columns = reinterpret_cast<const uint32_t*>(pattern.columns);
   const auto* bound = reinterpret_cast<const uint32_t*>(pattern.bounds);
   const uint64_t rows = pattern.rows, room = pattern.room;
-  uint64_t first = 0;
+  uint64_t first = 0, latest_row = rows;
+  T latest = 0;  // In a stencil each row waits for the one before, and reading that back would be much of its time.
   const auto solve_row = [&](uint64_t row, const T* from, uint64_t first_known, uint64_t known, auto finish) {
     const uint64_t end = std::min<uint64_t>(*++bound, room);
     for (uint64_t side = 0; side < width; ++side) {
       T rest = from[row * width + side];
-      for (uint64_t at = first; at < end; ++at) {
+      const bool ends_with_latest = width == 1 && first < end && columns[end - 1] == latest_row;
+      for (uint64_t at = first; at < end - ends_with_latest; ++at) {
         if (columns[at] - first_known < known) [[likely]] {
           rest -= entries[at] * x[columns[at] * width + side];
         }
       }
-      x[row * width + side] = finish(rest);
+      if (ends_with_latest) rest -= entries[end - 1] * latest;
+      x[row * width + side] = latest = finish(rest);
     }
-    first = end;
+    first = end, latest_row = row;
   };
   for (uint64_t row = 0; row < rows; ++row) solve_row(row, b, 0, row, [](T rest) { return rest; });
   for (uint64_t row = rows; row-- > 0;) {

@@ -21,6 +21,11 @@ struct LeanProduct {
   static LeanProduct from(const Attrs& attrs) {
     return {attrs[0] != 0, attrs[1] != 0, attrs[2] != 0, static_cast<Operand>(attrs[3]), attrs[4], attrs[5]};
   }
+  /// Of any of the three products, given its second operand's shape.
+  static LeanProduct of(Op op, const Attrs& attrs, const Shape& second) {
+    if (op == Op::lean_matmul) return from(attrs);
+    return {op == Op::partial_matmul, op == Op::partial_matmul ? attrs[0] != 0 : second.back() == 1};
+  }
   Attrs attrs() const { return {is_partial, has_runs, is_transposed, filling, least_rows, rows_past_counter}; }
 
   /// From 1 to `rows`.

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/error.h"
+#include "graph/lean_matmul.h"
 
 namespace loomsplit {
 namespace {
@@ -78,6 +79,11 @@ std::optional<int64_t> leaf_of_tally(const Shape& indices, int64_t places, bool 
 std::pair<Op, Attrs> partial_of(Op op, const Attrs& attrs, const Shape& first, const Shape& last) {
   if (op == Op::sum) return {Op::partial_sum, partial_sum_attrs(first, attrs)};
   if (op == Op::matmul) return {Op::partial_matmul, partial_matmul_attrs(first, last)};
+  if (op == Op::lean_matmul) {
+    LeanProduct form = LeanProduct::from(attrs);
+    form.is_partial = true;
+    return {op, form.attrs()};
+  }
   return {op == Op::tally ? Op::partial_tally : op, attrs};
 }
 

@@ -11,17 +11,17 @@ namespace loomsplit::kernels {
 namespace {
 
 LeanProduct form_of(const Signature& signature) {
-  if (signature.op == Op::lean_matmul) return LeanProduct::from(signature.attrs);
-  const bool is_partial = signature.op == Op::partial_matmul;
-  return {is_partial, is_partial ? signature.attrs[0] != 0 : signature.result.shape.back() == 1};
+  return LeanProduct::of(signature.op, signature.attrs, signature.operands[1].shape);
 }
 
+/// In a strip, an operand may have more columns than are read: see `tape::RowCut::wide_operand`.
 Product product_of(const Signature& signature) {
-  const Shape &a = signature.operands[0].shape, &b = signature.operands[1].shape;
-  const int64_t rows = a[a.size() - 2], columns = a.back(), n = b.back();
-  if (form_of(signature).is_transposed)
-    return {.m = columns, .k = rows, .n = n, .a_stride = 1, .a_step = columns, .b_stride = n};
-  return {.m = rows, .k = columns, .n = n, .a_stride = columns, .a_step = 1, .b_stride = n};
+  const Shape &a = signature.operands[0].shape, &b = signature.operands[1].shape, &result = signature.result.shape;
+  const LeanProduct form = form_of(signature);
+  const int64_t k = b[b.size() - 2], n = result[result.size() - (form.is_partial ? 2 : 1)];
+  if (form.is_transposed)
+    return {.m = a.back(), .k = k, .n = n, .a_stride = 1, .a_step = a.back(), .b_stride = b.back()};
+  return {.m = a[a.size() - 2], .k = k, .n = n, .a_stride = a.back(), .a_step = 1, .b_stride = b.back()};
 }
 
 /// Multiplies two matrices, or their first rows and columns. A product with leaves is done for one block of the result

@@ -17,6 +17,8 @@ constexpr int64_t kFewestStrips = 4;
 constexpr int64_t kRoundParts = 64;
 /// A strip may be this many times as large as is best, if its rows or leaves are.
 constexpr int64_t kMostExcess = 4;
+/// A wide matrix stands for this many arrays, so that each of its rows is read in long bursts.
+constexpr int64_t kArraysOfAWideMatrix = 8;
 /// Bounds the recursion through views of views.
 constexpr int kMostViews = 64;
 
@@ -85,7 +87,8 @@ class Finder {
     link.add_sizes({.parts = cut.parts, .granule = cut.granule});
     if (cut.joining == RowCut::Joining::rows) link.add_sizes({.widest_bytes = listing_.type(value).bytes()});
     for (size_t k = 0; const ValueId operand : listing_.operands(value)) {
-      const bool is_cut = cut.cuts_operand[k], is_start = k++ == 0 && cut.joining == RowCut::Joining::in_place;
+      const bool is_cut = cut.cuts_operand[k], is_wide = cut.wide_operand == k;
+      const bool is_start = k++ == 0 && cut.joining == RowCut::Joining::in_place;
       if (is_cut && (link.members.contains(operand) || link.views.contains(operand))) continue;
       if (is_cut && groups_[operand].role == Role::view && depth < kMostViews) {
         if (const std::optional<RowCut> own = row_cut_of(listing_, operand)) {
@@ -95,8 +98,9 @@ class Finder {
         }
       }
       if (link.members.contains(operand) || (!may_copy && is_large(operand) && !is_dense(operand))) return false;
-      link.inputs.insert({operand, is_cut, is_start});
+      link.inputs.insert({operand, is_cut, is_start, is_wide});
       if (is_cut) link.add_sizes({.widest_bytes = listing_.type(operand).bytes()});
+      if (is_wide) link.add_sizes({.widest_bytes = listing_.type(operand).bytes() / kArraysOfAWideMatrix});
     }
     return true;
   }
@@ -168,8 +172,8 @@ class Finder {
     absl::flat_hash_map<ValueId, size_t> first_users;
     for (size_t index = 0; index < open_.size(); ++index) {
       for (const ValueId member : open_[index].members) first_users[member] = index;
-      for (const auto [value, is_cut, is_start] : open_[index].inputs) {
-        const size_t user = is_cut ? first_users.try_emplace(value, index).first->second : index;
+      for (const auto [value, is_cut, is_start, is_wide] : open_[index].inputs) {
+        const size_t user = is_cut || is_wide ? first_users.try_emplace(value, index).first->second : index;
         if (user == index || !(is_large(value) || waits(value))) continue;
         first = std::min(first, user);
         last = index;

@@ -10,6 +10,7 @@ struct Chain {
     ValueId value = 0;
     bool is_cut = false;    ///< Otherwise each strip reads all of it.
     bool is_start = false;  ///< A scatter starts from it.
+    bool is_wide = false;   ///< Each strip is given it from its own first column on.
 
     auto operator<=>(const Input&) const = default;
   };

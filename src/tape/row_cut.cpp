@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "graph/attributes.h"
+#include "graph/lean_matmul.h"
 #include "graph/sum_order.h"
 
 namespace loomsplit::tape {
@@ -19,6 +20,8 @@ constexpr int64_t kRowsOfAReduction = 16;
 constexpr int64_t kRowsSideBySide = 4, kNarrowRow = 8;
 /// Each strip of a tally clears and merges a table of accumulators.
 constexpr int64_t kLeavesOfATally = 8;
+/// A leaf's columns of so many rows still fit in the cache.
+constexpr int64_t kMostRowsOfAWideMatrix = 128;
 
 class Cutter {
  public:
@@ -103,6 +106,29 @@ class Cutter {
     return cut(0, shape_of(0).size() - 1) && cut(1, shape_of(1).size() - 2);
   }
 
+  bool lies_in_an_input(ValueId value) const {
+    if (listing_.is_input(value)) return true;
+    const Op op = listing_.node(value).op;
+    return (op == Op::reshape || op == Op::slice) && lies_in_an_input(listing_.operands(value)[0]);
+  }
+
+  /// A wide matrix times a column, or a row times a wide matrix. One that the block computes does better by rows.
+  bool cut_columns() {
+    const Shape &a = shape_of(0), &b = shape_of(1);
+    if (a.size() != 2 || b.size() != 2 || (a[0] == 1) == (b[1] == 1) || !is_float(listing_.type(operands_[0]).dtype))
+      return false;
+    const size_t wide = a[0] == 1 ? 1 : 0;
+    const LeanProduct form = LeanProduct::of(node_.op, node_.attrs, b);
+    if (shape_of(wide)[0] > kMostRowsOfAWideMatrix || shape_of(wide)[1] <= kMostShortTerms || form.is_transposed ||
+        form.filling == static_cast<LeanProduct::Operand>(1 - wide) || (wide == 1 && form.is_partial) || !lies_in_an_input(operands_[wide])) {
+      return false;
+    }
+    cut_.wide_operand = wide;
+    cut_.granule = kLeafLength;
+    if (wide == 0) cut_.joining = Joining::merging;
+    return wide == 1 || cut(1);
+  }
+
   bool cut_product() {
     const bool is_long = is_float(node_.type.dtype) && leaf_of_product(shape_of(0), shape_of(1));
     if (is_long && axis_ + 1 >= rank()) return cut_inner_axis();
@@ -154,9 +180,11 @@ class Cutter {
       case Op::partial_sum:
         return cut_sum(SumLeaves::from(node_.attrs));
       case Op::partial_matmul:
-        return cut_inner_axis();
+        return cut_columns() || cut_inner_axis();
       case Op::matmul:
-        return cut_product();
+        return cut_columns() || cut_product();
+      case Op::lean_matmul:
+        return cut_columns();
       case Op::tally:
       case Op::partial_tally:
         cut_.joining = Joining::merging;

@@ -36,23 +36,27 @@ class BodyWriter {
       : old_(old), chain_(chain), parts_(parts), body_(old.graph()) {}
 
   Listing run(const std::vector<Output>& outputs, const std::vector<bool>& disposable) && {
-    for (size_t k = 0; const auto [value, is_cut, is_start] : chain_.inputs) {
+    for (size_t k = 0; const auto [value, is_cut, is_start, is_wide] : chain_.inputs) {
       const Type& type = old_.type(value);
-      (is_cut ? rows_ : wholes_)[value] = body_.add_input(is_cut ? strip_of(type) : type, disposable[k++]);
+      values(is_cut, is_wide)[value] = body_.add_input(is_cut ? strip_of(type) : type, disposable[k++]);
     }
     for (const Output& output : outputs) {
       const Node& node = old_.node(output.value);
       if (output.is_carried())
         carried_[output.value] = body_.add_input(is_scatter(node.op) ? node.type : accumulators_for(node), true);
     }
-    std::vector<ValueId> values;
-    std::ranges::merge(chain_.members, chain_.views, std::back_inserter(values));
-    for (const ValueId value : values) rows_[value] = add(value);
+    std::vector<ValueId> in_order;
+    std::ranges::merge(chain_.members, chain_.views, std::back_inserter(in_order));
+    for (const ValueId value : in_order) rows_[value] = add(value);
     for (const Output& output : outputs) body_.outputs.push_back(rows_[output.value]);
     return std::move(body_);
   }
 
  private:
+  using Values = absl::flat_hash_map<ValueId, ValueId>;
+
+  Values& values(bool is_cut, bool is_wide) { return is_cut ? rows_ : is_wide ? columns_ : wholes_; }
+
   Type strip_of(Type type) const {
     int64_t& rows = type.shape[outermost_axis(type.shape)];
     rows = rows / chain_.parts * parts_;
@@ -73,7 +77,7 @@ class BodyWriter {
     ValueIds operands;
     if (cut.joining == Joining::in_place) operands.push_back(carried_.at(value));
     for (size_t k = operands.size(); k < cut.cuts_operand.size(); ++k)
-      operands.push_back((cut.cuts_operand[k] ? rows_ : wholes_).at(old_.operands(value)[k]));
+      operands.push_back(values(cut.cuts_operand[k], cut.wide_operand == k).at(old_.operands(value)[k]));
     if (cut.joining == Joining::merging)
       return body_.make(old_[value], Op::merge_sums, accumulators_for(node),
                         {carried_.at(value), add_piece(value, operands)});
@@ -92,7 +96,7 @@ class BodyWriter {
   const Chain& chain_;
   int64_t parts_;
   Listing body_;
-  absl::flat_hash_map<ValueId, ValueId> rows_, wholes_, carried_;
+  Values rows_, columns_, wholes_, carried_;
 };
 
 class Rewriter {
@@ -167,9 +171,11 @@ class Rewriter {
     };
     ValueIds operands;
     std::vector<bool> disposable;
-    for (const auto [value, is_cut, is_start] : chain.inputs) {
+    for (const auto [value, is_cut, is_start, is_wide] : chain.inputs) {
       operands.push_back(states_[value].made);
-      strips.advances.push_back(is_cut ? strip_bytes(value) : 0);
+      strips.advances.push_back(is_cut    ? strip_bytes(value)
+                                : is_wide ? strip_bytes(value) / old_.type(value).shape[0]
+                                          : 0);
       disposable.push_back(is_cut && (!old_.is_input(value) || old_.disposable[value]));
     }
     for (const Output& output : outputs) {

@@ -37,8 +37,7 @@ void make_product_lean(Graph& graph, Editor& editor, NodeId id) {
   if (!multiplies_two_matrices(graph, graph[id])) return;
   const Node product = graph[id];
   Operands operands = product.operands;
-  LeanProduct lean{.is_partial = product.op == Op::partial_matmul};
-  lean.has_runs = lean.is_partial ? product.attrs[0] != 0 : product.type.shape[1] == 1;
+  LeanProduct lean = LeanProduct::of(product.op, product.attrs, graph[operands[1]].type.shape);
   lean.is_transposed = is_transposed_here(graph, graph[operands[0]], product.rank);
   if (lean.is_transposed) operands[0] = graph[operands[0]].operands[0];
   for (const LeanProduct::Operand operand : {LeanProduct::first, LeanProduct::second}) {

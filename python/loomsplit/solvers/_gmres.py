@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import functools
 from collections.abc import Callable
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
 
 from .._arguments import integer
 from .._array import Array, ArrayLike
@@ -13,81 +15,88 @@ from .._composed.matrices import eye
 from .._control import cond
 from .._dtypes import INT64
 from .._elementwise import equal, minimum, sqrt, where
-from .._shapes import arange, pad, zeros
+from .._shapes import arange, ones, pad, zeros
 from ..errors import Invalid
 from ..linalg import solve_triangular
 from ._operators import Map, inner, ratio
 from ._restarts import Cycle, Info, Progress, choose, solve
 
-# From the number of a column and a state, which starts with the basis: the column down to its diagonal, the element
-# below that, and the next state.
+# From the number of a column and a state: the column down to its diagonal, the element below that, and the next state.
 Arnoldi: TypeAlias = Callable[[Array, Any], tuple[Array, Array, Any]]
 
-_ROWS_AT_A_TIME = 4
+
+class _Classic(NamedTuple):
+    basis: Array
+    scales: Array  # They give the basis's rows length 1.
+    u: Array  # The next row.
+    size: Array  # Of `u`.
 
 
-def _on_rows(last: Array, basis: Array, function: Callable[[Array], Any]) -> Any:
-    """`function` of the rows up to `last`. Shapes are static, so it also gets a few more, which are zero."""
-
-    def among(counts: list[int]) -> Any:
-        if len(counts) == 1:
-            return function(basis[:counts[0]])
-        fewer, more = counts[:len(counts) // 2], counts[len(counts) // 2:]
-        return cond(last < fewer[-1], lambda: among(fewer), lambda: among(more))
-
-    step = max(_ROWS_AT_A_TIME, len(basis) // 16)
-    return among([*range(step, len(basis) - step // 2, step), len(basis)])
-
-
-def _widened(x: Array, length: int) -> Array:
-    return pad(x, (0, length - len(x)))
+class _Single(NamedTuple):
+    basis: Array
+    scales: Array
+    w: Array  # The product of the last row.
+    size: Array  # Of `w`, with that row's scale.
+    h: Array  # Its projections.
+    columns: Array
+    overlaps: Array  # The rows' products with one another.
+    errors: Array  # Row i says how many times each step's rounding is in row i's product.
 
 
 def _classic(product: Map, r: Array, length: int) -> tuple[Arnoldi, Any]:
     """Classical Gram-Schmidt: one sum for the projections, and one for the length of what is left."""
 
-    def step(j: Array, state: Any) -> tuple[Array, Array, Any]:
-        basis, u, size = state
-        v = u * ratio(1, size)
-        basis, w = basis.at[j].set(v), product(v)
+    def step(j: Array, state: _Classic) -> tuple[Array, Array, _Classic]:
+        v = state.u * ratio(1, state.size)
+        basis, w = state.basis.at[j].set(v), product(v)
+        h = basis @ w
+        u = w - h @ basis
+        size = sqrt(inner(u, u))
+        return h, size, state._replace(basis=basis, u=u, size=size)
 
-        def projected(rows: Array) -> tuple[Array, Array, Array]:
-            h = rows @ w
-            u = w - h @ rows
-            return _widened(h, length + 1), u, sqrt(inner(u, u))
-
-        h, u, size = _on_rows(j, basis, projected)
-        return h, size, (basis, u, size)
-
-    return step, (zeros((length, len(r)), r.dtype), r, zeros((), r.dtype) + 1)
+    return step, _Classic(zeros((length + 1, len(r)), r.dtype), ones(length + 1, r.dtype), r, ones((), r.dtype))
 
 
 def _single(product: Map, r: Array, length: int) -> tuple[Arnoldi, Any]:
     """Modified Gram-Schmidt with one sum, after Swirydowicz, Langou, Ananthan, Yang and Thomas.
 
-    A vector is multiplied before its length is known. `overlaps` has the products of the basis's rows.
+    It also reads the basis only once: `w` is multiplied before it is projected, and the earlier columns say what that
+    adds to its product. Their rounding is then passed on, so a step that would magnify it too much projects first.
+    See journal/solvers.md.
     """
-    places = arange(length + 1)
+    places, most_growth = arange(length + 1), float(np.finfo(r.dtype).eps) ** -0.2
 
-    def step(j: Array, state: Any) -> tuple[Array, Array, Any]:
-        basis, overlaps, w, scale, h = state
-        u = _on_rows(j, basis, lambda rows: scale * w - h[:len(rows)] @ rows)
-        w = product(u)
+    def step(j: Array, state: _Single) -> tuple[Array, Array, _Single]:
+        basis, scales, w, size, h, columns, overlaps, errors = state
+        is_next = equal(places, j + 1)
+        inherited = where(is_next, size, -h @ errors)
+        defers = inner(inherited, inherited) < most_growth**2 * (size * size - inner(h, h))
+        per_scale, factor = ratio(1, scales[j]), ratio(scales[j], size)
+        weights, known = per_scale * h * scales, per_scale * (h @ columns) * scales
+        t = cond(defers, lambda: w, lambda: w - weights @ basis)
+        z = product(t)
 
-        def measured(rows: Array) -> tuple[Array, ...]:
-            return _widened(rows @ u, length + 1), _widened(rows @ w, length + 1), inner(u, u), inner(u, w)
+        def measured(u: Array, w: Array) -> tuple[Array, ...]:
+            u, w = factor * u, factor * w
+            return u, w, basis @ u, basis @ w, inner(u, u), inner(u, w), inner(w, w)
 
-        on_u, on_w, uu, uw = _on_rows(j, basis, measured)
-        size = sqrt(uu)
-        scale = ratio(1, size)
-        overlaps = overlaps.at[j + 1].set(scale * on_u)
-        projections = scale * where(equal(places, j + 1), scale * uw, on_w)
-        following = solve_triangular(overlaps, projections, lower=True, unit_diagonal=True)
-        return h, size, (basis.at[j + 1].set(scale * u), overlaps, w, scale, following)
+        u, w, on_u, on_w, uu, uw, ww = cond(
+            defers, lambda: measured(t - weights @ basis, z - weights[j] * t - known @ basis), lambda: measured(t, z))
+        scale, below = ratio(1, sqrt(uu)), sqrt(uu) * size
+        scales = where(is_next, scale, scales)
+        overlaps = overlaps.at[j + 1].set(scale * scales * on_u)
+        projections = scale * scales * where(is_next, uw, on_w)
+        return h, below, _Single(
+            basis.at[j + 1].set(u), scales, w, scale * sqrt(ww),
+            solve_triangular(overlaps, projections, lower=True, unit_diagonal=True),
+            columns.at[j].set(where(is_next, below, h)), overlaps,
+            errors.at[j + 1].set(where(defers, inherited * ratio(1, below), is_next)),
+        )
 
-    w, basis = product(r), pad(r[None], [(0, length), (0, 0)])
-    overlaps, one = zeros((length + 1, length + 1), r.dtype), zeros((), r.dtype) + 1
-    return step, (basis, overlaps, w, one, _widened(inner(r, w)[None], length + 1))
+    w, square = product(r), zeros((length + 1, length + 1), r.dtype)
+    first = equal(places, 0).astype(r.dtype)
+    basis, errors = pad(r[None], [(0, length), (0, 0)]), square.at[0].set(first)
+    return step, _Single(basis, first, w, sqrt(inner(w, w)), first * inner(r, w), square, square, errors)
 
 
 def _gmres(cycle: Cycle, start: Callable[..., tuple[Arnoldi, Any]], restart: int) -> tuple[Array, Progress]:
@@ -110,8 +119,8 @@ def _gmres(cycle: Cycle, start: Callable[..., tuple[Arnoldi, Any]], restart: int
     state = zeros((), INT64), eye(length, length + 1, 1, dtype=dtype), eye(length + 1, dtype=dtype)[0], first
     state, progress = cycle._replace(limit=minimum(cycle.limit, cycle.iterations + length)).iterate(step, state)
     q, r = qr(state[1].T)
-    weights = solve_triangular(r, q[0])
-    return cycle.M((weights @ state[3][0][:length]).reshape(shape)), progress
+    weights = solve_triangular(r, q[0]) * state[3].scales[:length]
+    return cycle.M((weights @ state[3].basis[:length]).reshape(shape)), progress
 
 
 def gmres(

@@ -120,7 +120,8 @@ class Cutter {
     const size_t wide = a[0] == 1 ? 1 : 0;
     const LeanProduct form = LeanProduct::of(node_.op, node_.attrs, b);
     if (shape_of(wide)[0] > kMostRowsOfAWideMatrix || shape_of(wide)[1] <= kMostShortTerms || form.is_transposed ||
-        form.filling == static_cast<LeanProduct::Operand>(1 - wide) || (wide == 1 && form.is_partial) || !lies_in_an_input(operands_[wide])) {
+        form.filling == static_cast<LeanProduct::Operand>(1 - wide) || (wide == 1 && form.is_partial) ||
+        !lies_in_an_input(operands_[wide])) {
       return false;
     }
     cut_.wide_operand = wide;

@@ -7,7 +7,7 @@ from traffic import explanation
 import loomsplit as ls
 from bench.reference import digest
 
-ROWS, COLUMNS = 12, 6000
+ROWS, COLUMNS = 12, 24_001  # On one worker, that is several strips.
 
 
 def zeros_after(v):

@@ -5,7 +5,6 @@
 #include <fstream>
 
 #include "base/codec.h"
-#include "graph/lean_matmul.h"
 #include "graph/text.h"
 #include "tape/program.h"
 #include "unit/tape/random_block.h"
@@ -274,28 +273,26 @@ TEST_F(Lowered, AGradientReadsItsMatrixOnce) {
 }
 
 /// A step of Gram-Schmidt. The last strip has 1, 3 or many columns, or is like the others.
-class WideMatrix : public Lowered, public ::testing::WithParamInterface<std::tuple<int64_t, DType, bool>> {};
+class WideMatrix : public Lowered, public ::testing::WithParamInterface<std::tuple<int64_t, DType>> {};
 
 TEST_P(WideMatrix, IsReadOnceForAllItsProducts) {
-  const auto [columns, dtype, is_lean] = GetParam();
+  const auto [columns, dtype] = GetParam();
   constexpr int64_t kRows = 32;
   const NodeId basis = op(Op::slice, {input({kRows + 2, columns}, dtype)}, {1, 1, kRows, 0, 1, columns});
-  const auto product = [&, is_lean = is_lean](NodeId a, NodeId b) {
-    const LeanProduct form{false, a == basis, false, a == basis ? LeanProduct::first : LeanProduct::second, 0, 1};
-    return is_lean ? op(Op::lean_matmul, {a, b, builder_.scalar(int64_t{20})}, form.attrs()) : op(Op::matmul, {a, b});
-  };
-  const NodeId rest = op(Op::sub, {input({1, columns}, dtype), product(input({1, kRows}, dtype), basis)});
+  const NodeId rest = op(Op::sub, {input({1, columns}, dtype), op(Op::matmul, {input({1, kRows}, dtype), basis})});
   const NodeId column = op(Op::reshape, {rest}, {columns, 1});
-  const Tape tape = finish({rest, product(basis, column), op(Op::partial_matmul, {basis, column}, {1})});
+  const Tape tape = finish({rest, op(Op::matmul, {basis, column}), op(Op::partial_matmul, {basis, column}, {1})});
   ASSERT_FALSE(tape.inner.empty());
-  EXPECT_EQ(std::ranges::count_if(tape.calls, [](const Call& call) { return call.signature.result.elements() > 200; }), 0);
-  EXPECT_EQ(std::ranges::count(tape.inner[0].calls, Op::merge_sums, [](const Call& call) { return call.signature.op; }), 2);
+  EXPECT_EQ(std::ranges::count_if(tape.calls, [](const Call& call) { return call.signature.result.elements() > 200; }),
+            0);
+  EXPECT_EQ(std::ranges::count(tape.inner[0].calls, Op::merge_sums, [](const Call& call) { return call.signature.op; }),
+            2);
   expect_right(tape);
 }
 
 INSTANTIATE_TEST_SUITE_P(Fusion, WideMatrix,
                          ::testing::Combine(::testing::Values(16'384, 16'385, 16'387, 17'000),
-                                            ::testing::Values(DType::float32, DType::float64), ::testing::Bool()));
+                                            ::testing::Values(DType::float32, DType::float64)));
 
 TEST_F(Lowered, ATallyStoresNoTerms) {
   const NodeId x = input({100'000}), counts = input({100'000}, DType::int64);

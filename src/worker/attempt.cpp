@@ -236,6 +236,7 @@ void Attempt::send(runtime::Packets packets) {
 void Attempt::emit(NodeId node, const Path& path, ByteView data) {
   if (saving_nodes_.contains(node)) {
     const bool is_first = saves_.add({node, path, Bytes(data)});
+    frontier_due_ = {};  // Or a failure would leave stored values unlisted.
     if (is_first) host_.in_background(Chore::store_saves, [self = shared_from_this()] { self->store_saves(); });
     return;
   }

@@ -7,7 +7,8 @@ namespace {
 
 /// A try that was really left behind is overtaken only once, and so holds nobody up.
 constexpr uint32_t kOvertakenBeforeAwaited = 2;
-constexpr Duration kAwaitedFor = std::chrono::seconds(2);
+/// It is awaited for twice as long as its last try took to arrive, within these bounds.
+constexpr Duration kLeastAwaited = std::chrono::seconds(2), kMostAwaited = std::chrono::seconds(10);
 
 uint64_t microseconds(Duration duration) { return duration / std::chrono::microseconds(1); }
 
@@ -20,8 +21,11 @@ bool Leases::is_current(const std::optional<Lease>& lease) const {
          now() < lease->issued + microseconds(kLeaseLasts);
 }
 
-bool Leases::use(const std::string& user, const std::optional<Lease>& lease) {
+bool Leases::use(const std::string& user, const Ticket& ticket) {
+  const std::optional<Lease>& lease = ticket.lease;
+  if (ticket.first_lease && !lease) repeated_[ticket.id] = next_stamp();
   if (!is_current(lease)) return false;
+  if (const auto own = repeated_.find(ticket.id); own != repeated_.end() && lease->issued < own->second) return false;
   User& holder = users_[user];
   if (lease->issued < std::max(holder.floor, floor_)) return false;
   holder.floor = std::max(holder.floor, lease->born);
@@ -32,7 +36,8 @@ bool Leases::use(const std::string& user, const std::optional<Lease>& lease) {
 bool Leases::must_yield(const std::string& user, const std::optional<Lease>& lease) const {
   const auto holder = users_.find(user);
   return is_current(lease) && holder != users_.end() &&
-         std::ranges::any_of(holder->second.awaited, [&](const auto& other) { return other.second < lease->born; });
+         std::ranges::any_of(holder->second.awaited,
+                             [&](const auto& other) { return other.second.issued < lease->born; });
 }
 
 Lease Leases::renew(const std::optional<Lease>& lease) {
@@ -45,7 +50,10 @@ Lease Leases::replace(const std::string& user, const std::optional<Lease>& lease
   const uint32_t overtaken = is_current(lease) ? lease->overtaken + 1 : 0;
   Lease next = renew(lease);
   next.overtaken = overtaken;
-  if (overtaken >= kOvertakenBeforeAwaited) users_[user].awaited[next.born] = next.issued;
+  if (overtaken < kOvertakenBeforeAwaited) return next;
+  const uint64_t patience =
+      std::clamp(2 * (next.issued - lease->issued), microseconds(kLeastAwaited), microseconds(kMostAwaited));
+  users_[user].awaited[next.born] = {next.issued, next.issued + patience};
   return next;
 }
 
@@ -54,8 +62,9 @@ void Leases::void_all(const std::string& user) { users_[user].floor = next_stamp
 void Leases::forget_old() {
   const uint64_t time = now();
   for (auto& [name, user] : users_) {
-    std::erase_if(user.awaited, [&](const auto& entry) { return entry.second + microseconds(kAwaitedFor) <= time; });
+    std::erase_if(user.awaited, [&](const auto& entry) { return entry.second.until <= time; });
   }
+  std::erase_if(repeated_, [&](const auto& entry) { return entry.second + microseconds(kLeaseLasts) <= time; });
   std::erase_if(users_, [&](const auto& entry) {
     return entry.second.awaited.empty() && entry.second.floor + microseconds(kLeaseLasts) <= time;
   });

@@ -17,8 +17,8 @@ class Leases {
 
   /// Whether it is this scheduler's, and hasn't expired. It may be void.
   bool is_current(const std::optional<Lease>& lease) const;
-  /// Whether a try under this lease may take effect.
-  bool use(const std::string& user, const std::optional<Lease>& lease);
+  /// Whether this try may take effect. The repeat of one that went unanswered voids that one at once.
+  bool use(const std::string& user, const Ticket& ticket);
   /// Whether using it now would void a client that keeps being overtaken, and which gets a moment to come back.
   bool must_yield(const std::string& user, const std::optional<Lease>& lease) const;
 
@@ -30,9 +30,13 @@ class Leases {
   void forget_old();
 
  private:
+  struct Awaited {
+    uint64_t issued = 0;  ///< Its new lease.
+    uint64_t until = 0;
+  };
   struct User {
-    uint64_t floor = 0;                    ///< Leases that were issued before this are void.
-    std::map<uint64_t, uint64_t> awaited;  ///< When each overtaken client, by its birth, got its new lease.
+    uint64_t floor = 0;                   ///< Leases that were issued before this are void.
+    std::map<uint64_t, Awaited> awaited;  ///< Overtaken clients, by birth.
   };
 
   uint64_t now() const;
@@ -43,6 +47,7 @@ class Leases {
   uint64_t last_stamp_ = 0;
   uint64_t floor_ = 0;  ///< For all users.
   std::map<std::string, User> users_;
+  std::map<RequestId, uint64_t> repeated_;  ///< The floors of single requests.
 };
 
 inline double seconds_of(uint64_t stamp) {

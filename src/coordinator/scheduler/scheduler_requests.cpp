@@ -36,8 +36,7 @@ void Scheduler::settle(Request request, Respond respond) {
   const auto conclude = [&](Bytes answer) {
     reply(std::move(respond), Settled{std::move(answer), leases_.renew(ticket.lease)});
   };
-  if (ticket.first_lease && !ticket.lease) leases_.void_all(user);
-  const bool is_timely = leases_.use(user, ticket.lease);
+  const bool is_timely = leases_.use(user, ticket);
   if (const RequestRecord* earlier = ledger.find(ticket.id)) return conclude(earlier->answer);
   if (ticket.first_lease && seconds_of(ticket.first_lease->issued) < context_.registry.requests_kept_since()) {
     return conclude(try_later("the request was first sent so long ago that the cluster no longer knows its outcome"));
@@ -61,6 +60,9 @@ void Scheduler::settle(Request request, Respond respond) {
 }
 
 void Scheduler::settle_held() {
+  // In this order, none of them voids another.
+  std::ranges::stable_sort(held_, {},
+                           [](const auto& held) { return held.first.ticket->lease.value_or(Lease{}).issued; });
   for (auto& [request, respond] : std::exchange(held_, {})) settle(std::move(request), std::move(respond));
 }
 

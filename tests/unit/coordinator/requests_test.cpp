@@ -1,4 +1,7 @@
 // Changing requests that are repeated, or arrive late.
+#include <list>
+#include <random>
+
 #include "unit/coordinator/world.h"
 
 namespace loomsplit::coordinator {
@@ -122,6 +125,44 @@ TEST_F(Requests, ARepeatThatFindsNothingVoidsTheFirstTry) {
   const Request late = limit_to(1);
   EXPECT_FALSE(send(repeat_of(late)).answer);
   EXPECT_FALSE(send(late).answer);
+}
+
+TEST_F(Requests, ARepeatVoidsNoOtherRequestOfItsUser) {
+  const Request lost = limit_to(1), other = limit_to(2);
+  EXPECT_FALSE(send(repeat_of(lost)).answer);
+  EXPECT_TRUE(send(other).answer);
+}
+
+/// Each of a stream of new clients takes up to 5 s to use a lease, and gives up on a first answer after 3 s.
+TEST_F(Requests, NewClientsOfOneUserAllGetThroughASlowCluster) {
+  struct Client {
+    Request request;
+    int due = 0;  ///< In ticks.
+    int tries = 0;
+    std::shared_ptr<std::optional<Reply>> reply;
+  };
+  std::mt19937 random(1);
+  std::list<Client> clients;
+  int most_tries = 0;
+  for (int tick = 0; tick < 1200 || !clients.empty(); ++tick, world.pass(100ms)) {
+    ASSERT_LT(tick, 2000);
+    const auto some_time_later = [&] { return tick + static_cast<int>(random() % 50); };
+    if (tick < 1200) {
+      Request request = limit_to(1);
+      if (random() % 4 == 0) request = repeat_of(request);
+      clients.push_back({request, request.ticket->lease ? some_time_later() : tick});
+    }
+    std::erase_if(clients, [&](Client& client) {
+      if (!client.reply && tick >= client.due) client.reply = world.start_call(client.request);
+      if (!client.reply || !*client.reply) return false;
+      const Settled settled = std::get<Settled>(**std::exchange(client.reply, nullptr));
+      most_tries = std::max(most_tries, client.request.ticket->lease ? ++client.tries : 0);
+      client.request.ticket->lease = settled.lease;
+      client.due = some_time_later();
+      return settled.answer.has_value();
+    });
+  }
+  EXPECT_LE(most_tries, 4);
 }
 
 TEST_F(Requests, ACopyOfARefusedTryIsRefusedToo) {

@@ -130,7 +130,7 @@ def _do(index: int, job: Job, cases: list[Any], client: ls.Client, clock: Callab
                 outputs = run.result(progress=False)
                 outcome.done, outcome.digest = clock(), digest(outputs)
         except (ls.LoomsplitError, TimeoutError) as error:
-            outcome.problem = f"run {outcome.run}: {error!r}"
+            outcome.problem = f"run {outcome.run}, {clock():.1f} s after it was due: {error!r}"
 
     with ThreadPoolExecutor(job.collectors) as pool:
         list(pool.map(collect, outcomes, runs))

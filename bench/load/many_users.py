@@ -71,7 +71,8 @@ def _play_day(cluster: Cluster, jobs: list[Job], clients: int, figures: Figures,
         f"the workers computed for {computed / cluster.workers / played.seconds:.0%} of the time"
     )
     redone = tally["redone_seconds"] / computed if computed else 0
-    figures.target(redone < 0.05, f"{redone:.2%} of the workers' computing was done again (under 5%)")
+    of_time = tally["redone_seconds"] / cluster.workers / played.seconds
+    figures.target(redone < 0.05, f"{redone:.2%} of the computing was done again (under 5%): {of_time:.2%} of the time")
     return played
 
 
@@ -106,11 +107,16 @@ def burst(cluster: Cluster, options: Namespace, figures: Figures) -> None:
     flooded = [each for each in played.outcomes if each.job < senders]
     probed = [each for each in played.outcomes if each.job >= senders and each.digest]
     acks = [each.acknowledged for each in flooded]
+    firsts = [each for each in flooded if each.variant < senders]
     dates = [each.status["submitted_at"] for each in flooded if each.status]
     waits = [each.done - each.status["seconds"]["execute"] for each in probed]
     figures.say(
         f"{options.runs} submissions from {senders} clients took {max(dates) - min(dates):.2f} s; "
         f"{len(probed)} small runs over the first {options.seconds:g} s, to result: {spread_of(e.done for e in probed)}"
+    )
+    figures.say(
+        f"each client's first, with its handshake and the graph: {spread_of(each.acknowledged for each in firsts)}",
+        f"the others: {spread_of(each.acknowledged for each in flooded if each not in firsts)}",
     )
     figures.target(percentile(acks, 99) <= 0.1, f"acknowledged in {spread_of(acks)} (p99 within 0.1)")
     figures.target(percentile(waits, 99) <= 1, f"a small run, all but executing: {spread_of(waits)} (p99 within 1)")

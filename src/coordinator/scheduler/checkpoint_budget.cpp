@@ -16,6 +16,9 @@ constexpr double kMostShare = 0.05;
 /// At which a cost beyond that is earned, so that large states are soon back at their share.
 constexpr double kExcessShare = 0.01;
 
+/// Even one that costs its run nothing is a write for the scheduler.
+constexpr Duration kLeastPrice = std::chrono::milliseconds(10);
+
 /// What a run loses for each byte: of a machine's copying, its sending to partners and its storing, and of all storing.
 constexpr double kPauseNs = 0.2, kSendNs = 0.8, kStoreNs = 10, kAllStoreNs = 2;
 /// Of the time for which a link is busy.
@@ -70,13 +73,12 @@ void CheckpointBudget::pay(Level level, Duration cost, Instant taken) {
 
 Duration CheckpointBudget::interval(LoopId loop, Level level, Instant taken, std::optional<Duration> between_faults) {
   if (fixed_) return interval_;
-  Duration longest = time_to_earn_one(loop, level, paid_until_ - taken, paid_at_most_share_ - taken);
-  if (between_faults) {
-    // Young's interval, which makes checkpoints and the work that is done twice cost least together.
-    const double price = to_seconds(prices_[loop].pause.value + cost(loop, level));
-    longest = std::min(longest, from_seconds(std::sqrt(2 * price * to_seconds(*between_faults))));
-  }
-  return std::max(interval_, longest);
+  const Duration earned =
+      std::max(interval_, time_to_earn_one(loop, level, paid_until_ - taken, paid_at_most_share_ - taken));
+  if (!between_faults) return earned;
+  // Young's interval, which makes checkpoints and the work that is done twice cost least together.
+  const double price = to_seconds(std::max(prices_[loop].pause.value + cost(loop, level), kLeastPrice));
+  return std::min(earned, from_seconds(std::sqrt(2 * price * to_seconds(*between_faults))));
 }
 
 Duration CheckpointBudget::time_to_earn_one(LoopId loop, Level level, Duration owed, Duration owed_at_most_share) {

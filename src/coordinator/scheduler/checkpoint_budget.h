@@ -12,7 +12,7 @@ namespace loomsplit::coordinator {
 /// that keeps the work at risk within 15 s.
 class CheckpointBudget {
  public:
-  /// If the interval is `fixed`, only the level is chosen. Otherwise it is the shortest.
+  /// If the interval is `fixed`, only the level is chosen. Otherwise it is the shortest while faults are rare.
   CheckpointBudget(Duration interval, bool fixed, Instant now)
       : interval_(interval), fixed_(fixed), paid_until_(now), paid_at_most_share_(now), promotions_paid_until_(now) {}
 

@@ -53,8 +53,9 @@ CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, 
   // Faults that come sooner than the first checkpoint would otherwise keep the run where it is.
   const int haste = 1 << std::min(context_.registry.at(run_).strikes, kMostHalvings);
   for (LoopId loop = 0; loop < attempt_->plan->users_loops(); ++loop) {
-    const Duration first = budget_->interval(loop, next_level({loop}), now, time_between_faults()) / haste;
-    if (first > interval_) orders.intervals[loop] = first;
+    const Duration usual = budget_->interval(loop, next_level({loop}), now, time_between_faults());
+    const Duration first = std::max(usual / haste, std::min(usual, interval_));
+    if (first != interval_) orders.intervals[loop] = first;
   }
   for (const LoopId loop : followed_loops(*attempt_->plan)) {
     orders.exits[loop] = std::max(kShortestSavedLoop, budget_->time_to_earn_one(loop, next_level({loop})));
@@ -163,12 +164,8 @@ void CheckpointKeeper::estimate_costs(LoopId loop) {
   budget_->estimate(loop, bytes, most, context_.pool.least_byte_ns());
 }
 
-/// That strike this attempt.
 std::optional<Duration> CheckpointKeeper::time_between_faults() const {
-  const std::optional<Duration> in_cluster = context_.faults.time_between(context_.now());
-  if (!in_cluster) return std::nullopt;
-  const int64_t own = attempt_->plan->target.machine_count();
-  return *in_cluster * std::max<int64_t>(own, context_.pool.machine_count()) / own;
+  return context_.time_between_faults(attempt_->plan->target.machine_count());
 }
 
 Level CheckpointKeeper::next_level(const CheckpointName& name) {

@@ -86,6 +86,13 @@ struct Context {
 
   Instant now() { return clock.now(); }
 
+  /// That strike a run on so many machines, if workers have been lost lately.
+  std::optional<Duration> time_between_faults(int64_t machines) {
+    const std::optional<Duration> in_cluster = faults.time_between(now());
+    if (!in_cluster) return std::nullopt;
+    return *in_cluster * std::max<int64_t>(machines, pool.machine_count()) / machines;
+  }
+
   /// With every field set.
   UserLimits limits_of(const std::string& user) const {
     const auto& all = registry.cluster().limits;

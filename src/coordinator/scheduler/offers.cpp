@@ -9,6 +9,14 @@ namespace {
 constexpr double kRoundTripsNotMinded = 50;
 /// A queue may be gone long before a run ends, so a longer one counts for no more.
 constexpr double kMostWaitingAWorker = 4;
+/// Noticing it, restarting, and doing the unsaved work again.
+constexpr double kSecondsLostToAFault = 5;
+
+/// How many times longer a run takes for the faults that strike its machines.
+double interruption(Context& context, uint32_t machines) {
+  const std::optional<Duration> between = context.time_between_faults(machines);
+  return between ? 1 + kSecondsLostToAFault / to_seconds(*between) : 1;
+}
 
 }  // namespace
 
@@ -49,9 +57,9 @@ Offer best_offer(Context& context, const Run& run, const Forecast& forecast, Pla
         {demand, &candidate, correction * time.iteration * crowding(time, crowd), crowd, slowdown, std::move(holders)});
     // What it measured beside a slow machine says little against the same placement without that one.
     const bool is_much_narrower = 2 * width <= run.width_when_slowed();
-    costs.push_back(fits && !is_much_narrower
-                        ? time.set_up + loading + correction * (time.executing + sharers * time.busiest + harm)
-                        : std::numeric_limits<double>::infinity());
+    const double cost = time.set_up + loading + correction * (time.executing + sharers * time.busiest + harm);
+    costs.push_back(fits && !is_much_narrower ? cost * interruption(context, machines)
+                                              : std::numeric_limits<double>::infinity());
   }
   return offers[partition::cheapest(costs)];
 }

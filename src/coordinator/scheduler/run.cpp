@@ -158,6 +158,7 @@ void Run::start(const std::vector<Worker*>& workers, Lane lane, const Placement&
                  {rank++, needed_bytes(workers.size()), lane == Lane::express, placement.held_back_bytes(*worker)});
   }
   context_.queue.remove(record());
+  seated_at_ = context_.now();
   if (record().attempts == 0) {
     Seconds& seconds = context_.registry.seconds(id_);
     seconds.queued = std::max(0.0, context_.host.date() - record().submitted_at - seconds.compile);
@@ -165,12 +166,14 @@ void Run::start(const std::vector<Worker*>& workers, Lane lane, const Placement&
   enter(phase::Compiling{std::move(booking)});
   partition::Target target = context_.pool.target_for(workers);
   target.use_every_worker = chose_its_width();
-  // Machines of other speeds get the same plan, so the one that was compiled for the forecast serves.
-  for (const partition::Candidate& candidate : forecast_->candidates) {
-    if (candidate.target.machines != target.machines) continue;
-    target.speeds = candidate.target.speeds;
-    if (has_only_drifted(candidate.target, target)) target = candidate.target;
-  }
+  // Machines of other speeds get the same plan, so one that is compiled already serves.
+  const auto reuse = [&](const partition::Target& compiled) {
+    if (compiled.machines != target.machines) return;
+    target.speeds = compiled.speeds;
+    if (has_only_drifted(compiled, target)) target = compiled;
+  };
+  if (standby_) reuse(*standby_);
+  for (const partition::Candidate& candidate : forecast_->candidates) reuse(candidate.target);
   context_.plans.plan(source_, target, errand(), in_this_phase([this](const Result<PlanPtr>& result) {
                         if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");
                         use_plan(std::get<PlanPtr>(result));
@@ -206,6 +209,17 @@ void Run::use_plan(const PlanPtr& plan) {
     enter(phase::Executing{{std::move(*in<phase::Attempting>()), {context_.now()}}});
     attempt().start();
   }));
+}
+
+/// A run that spans all machines can only get narrower when one fails. It then needn't wait for its plan.
+void Run::compile_standby() {
+  const partition::Target& own = attempt().plan().target;
+  if (own.machine_count() < std::max<size_t>(2, context_.pool.machine_count())) return;
+  std::vector<Worker*> survivors(crew().begin(), crew().end());
+  std::erase_if(survivors, [&](const Worker* worker) { return worker->hello.machine == crew().back()->hello.machine; });
+  standby_ = context_.pool.target_for(survivors);
+  standby_->use_every_worker = chose_its_width();
+  context_.plans.plan(source_, *standby_, errand(), [](const Result<PlanPtr>& /*plan*/) {});
 }
 
 /// Keeps its figures. The phase must change next.

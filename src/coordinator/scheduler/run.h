@@ -75,6 +75,8 @@ class Run {
   double correction(const partition::Prediction& predicted, uint32_t workers, uint32_t machines) const;
   /// Its width when a slow machine held it up, until it has been measured without one. Otherwise 0.
   uint32_t width_when_slowed() const { return width_when_slowed_; }
+  /// When this scheduler last gave it workers.
+  Instant seated_at() const { return seated_at_; }
   /// For how long its attempt has been executing.
   Duration stint() const;
   /// It will be back in its user's queue once its checkpoint is saved.
@@ -179,6 +181,7 @@ class Run {
   void fetch_graph();
   void stumble(const Problem& problem, std::string_view doing);
   void use_plan(const PlanPtr& plan);
+  void compile_standby();
   Report attempt_report() const;
   std::string reason_for_waiting() const;
   void close_attempt();
@@ -218,6 +221,7 @@ class Run {
   Wish wish_;  ///< For whatever this phase has asked for.
   Instant counted_until_;
   Instant workers_seen_;
+  Instant seated_at_;
 
   // What has been fetched.
   std::shared_ptr<DetailKeeper> detail_;
@@ -227,6 +231,7 @@ class Run {
   Holdings::Key holdings_key_;
   ForecastPtr forecast_;
   std::pair<std::shared_ptr<const partition::Target>, uint32_t> forecast_for_;
+  std::optional<partition::Target> standby_;
 
   // What one try at a placement teaches the next.
   std::optional<Instant> lacks_room_since_;

@@ -74,6 +74,7 @@ bool Run::measure() {
   }
   const std::optional<Lap> lap = measured.timer.add(std::move(reading));
   if (!lap) return false;
+  if (!std::exchange(measured.has_standby, true)) compile_standby();
   const double slowed = learn(*lap);
   if (width_when_slowed_ > 0) return true;
   const partition::Prediction& predicted = placement().prediction;

@@ -14,6 +14,20 @@ Setback failure_of(const Worker& worker, std::string cause) {
   return setback;
 }
 
+/// From the failures that runs met under earlier schedulers.
+void recall_faults(Context& context) {
+  constexpr double kRecentSeconds = 3600;
+  const double date = context.host.date();
+  std::set<double, std::greater<>> ages;
+  for (const auto& [id, record] : context.registry.runs()) {
+    for (const Failure& failure : record.failures) {
+      const double age = date - failure.date;
+      if (!failure.worker.empty() && age >= 0 && age < kRecentSeconds) ages.insert(age);
+    }
+  }
+  for (const double age : ages) context.faults.note(context.now() - from_seconds(age));
+}
+
 }  // namespace
 
 Scheduler::Scheduler(Host& host, const Policy& policy, uint64_t epoch, Snapshot snapshot)
@@ -23,6 +37,7 @@ Scheduler::Scheduler(Host& host, const Policy& policy, uint64_t epoch, Snapshot 
       epoch_(epoch),
       admission_(context_, [this](RunId id) -> Run& { return run(id); }) {
   context_.pool.set_drained(context_.registry.cluster().drained);
+  recall_faults(context_);
   for (const auto& [id, record] : context_.registry.runs()) {
     if (fatal_runs_.contains(id) && !has_ended(record.state)) {
       run(id).end(RunState::failed,

@@ -37,7 +37,7 @@ bool waits_for_old_runs(Context& context, const Blocked& waiter, const std::vect
                         const Placement& placement) {
   Placement::Ranking gone = victims_for(context, waiter, running);
   for (const Run* run : running) {
-    if (run->stint() < std::max(context.now() - waiter.since, kShortestStint)) gone[run->record().id] = 0;
+    if (run->stint() < kShortestStint || run->seated_at() > waiter.since) gone[run->record().id] = 0;
   }
   return !placement.in_the_way(waiter.demand, gone);
 }
@@ -51,11 +51,16 @@ Duration patience_of(const RunRecord& run) {
 const Blocked* set_aside_for_one(Context& context, const std::vector<Blocked>& waiting,
                                  const std::vector<Run*>& running, const Placement& placement) {
   const Blocked& holder = waiting.front();
-  const bool may_pass = waits_for_old_runs(context, holder, running, placement);
-  for (const Blocked& waiter : std::span(waiting).first(may_pass ? std::min(waiting.size(), kMostTried) : 1)) {
+  const bool is_stuck = waits_for_old_runs(context, holder, running, placement);
+  const auto may_pass = [&](const Blocked& waiter, bool makes_its_own_room) {
+    if (!goes_before(context, waiter, holder.user)) return makes_its_own_room && (is_stuck || &waiter == &holder);
+    // Or one user's queue would shield that user's long runs from all but one other run.
+    return is_stuck || (makes_its_own_room && context.slots.held(holder.user) > 0);
+  };
+  for (const Blocked& waiter : std::span(waiting).first(std::min(waiting.size(), kMostTried))) {
     if (context.now() - waiter.since < kStagnantAfter) continue;
     const auto victims = placement.in_the_way(waiter.demand, victims_for(context, waiter, running));
-    if (!victims || (victims->empty() && !goes_before(context, waiter, holder.user))) continue;
+    if (!victims || !may_pass(waiter, !victims->empty())) continue;
     for (Run* run : running) {
       if (victims->contains(run->record().id)) run->move(/*set_aside=*/true, "another user's run needed the room");
     }

@@ -116,6 +116,22 @@ TEST_F(Levels, ComeSoonerWhileMachinesKeepFailing) {
   EXPECT_GE(interval_after(30min), 13);
 }
 
+TEST(FrequentFaults, ShortenIntervalsAlsoUnderTheNextScheduler) {
+  World world(2, {}, 1);
+  const RunId run = world.submit();
+  for (int fault = 0; fault < 4; ++fault) {
+    world.pass(20s);
+    const size_t victim = world.crew(run).front();
+    world.crash(victim);
+    world.join(victim);
+  }
+  world.replace_scheduler();
+  for (const size_t i : {0, 1}) world.join(i);
+  world.pass(3s);
+  EXPECT_LT(world.order(world.submit()).intervals.at(kOuter), 1s);
+  EXPECT_THAT(world.order(world.submit({.options = {.checkpoint_every = 2}})).intervals, IsEmpty());
+}
+
 TEST_F(Levels, WorkThatIsDoneTwiceIsCounted) {
   submit();
   for (FakeWorker& worker : world_.workers) {

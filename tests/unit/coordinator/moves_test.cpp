@@ -298,6 +298,20 @@ TEST_F(Moves, AReservationThatWaitsForItsOwnUsersRunsHoldsNobodyUp) {
   EXPECT_TRUE(world.executing(brief));
 }
 
+TEST_F(Moves, OneUsersQueueShieldsNoneOfItsLongRuns) {
+  World& world = start(2, {.runs_per_worker = 3, .express_workers = 0}, 2);
+  world.hold_commits = true;
+  for (int i = 0; i < 6; ++i) world.start_call(world.submission({}));
+  world.pass(1s);
+  world.hold_commits = false;
+  for (const char* user : {"bob", "cat"}) {
+    work(30s);
+    const RunId guest = world.submit({.user = user});
+    work(5s);
+    EXPECT_TRUE(world.executing(guest)) << user;
+  }
+}
+
 TEST_F(Moves, TwoLongRunsThatDoNotFitTogetherTakeLongTurns) {
   World& world = start(2, exclusive(), 2);
   const RunId one = world.submit(), other = world.submit({.user = "bob"});
@@ -427,6 +441,15 @@ TEST_F(Moves, AmongOtherRunsOnlyProcessorsAreBlamed) {
     work(15s);
     EXPECT_EQ(std::ranges::count(world.crew(run), 3), fault == &link ? 1 : 0);
   }
+}
+
+TEST_F(Moves, ARunOnAllMachinesRestartsWithoutWaitingForAPlan) {
+  World& world = start(8);
+  const RunId run = world.submit(heavy(8));
+  work(5s);
+  world.hold_compiles = true;
+  world.crash(3);
+  EXPECT_THAT(world.crew(run), SizeIs(7));
 }
 
 TEST_F(Moves, NoiseMovesNothing) {

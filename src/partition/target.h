@@ -68,6 +68,13 @@ struct Target {
   uint32_t workers_on(uint32_t machine) const { return std::ranges::count(machines, machine); }
   uint32_t machine_count() const { return std::ranges::max(machines) + 1; }
 
+  /// Whether the workers can send a packet to all at once, through shared memory. With more of them than cores,
+  /// every such packet would call each to its core.
+  bool has_bulletin() const {
+    return machines.size() > 2 && machines.size() <= speed_of(0).cores && machine_count() == 1 &&
+           within_machine == kSharedMemory;
+  }
+
   bool operator==(const Target&) const = default;
   void serialize(auto& archive) {
     auto& [a, b, c, d, e, f, g, h, i, j, k] = *this;  // So that a new field can't be left out.

@@ -39,6 +39,9 @@ constexpr uint32_t kQuickNanoseconds = 500;
 /// The rings, one each way, between two workers of a machine.
 constexpr uint64_t kBytesANearPeer = 516 << 10;
 
+/// As a packet's peer: all the other workers. They share a machine, and read it from their bulletin there.
+constexpr Rank kEveryone = UINT16_MAX;
+
 struct Send {
   Rank peer = 0;
   SlotId slot = 0;  ///< In the peer's copy of the same frame.
@@ -55,8 +58,10 @@ struct Slot {
   std::vector<Send> sends;        ///< Made as soon as the slot is filled, also on arrival: that is a relay.
   bool ordered = false;           ///< All tasks that fill or read it are in one strand.
   bool is_parcel = false;         ///< Only its used part travels: see graph/parcels.h.
+  /// If the sends are one packet to `kEveryone`: the number by which all workers know the value in this frame.
+  std::optional<uint32_t> post;
 
-  void serialize(auto& archive) { archive(value, bytes, scope, sender, sends, ordered, is_parcel); }
+  void serialize(auto& archive) { archive(value, bytes, scope, sender, sends, ordered, is_parcel, post); }
 };
 
 /// A slot of the step, or a value of an enclosing frame that the instance captured when it was entered.
@@ -132,6 +137,8 @@ struct Control {
   std::vector<ControlLink> decisions_to;
   std::vector<Rank> progress_from;
   std::optional<ControlLink> progress_to;  ///< Not set on the leader.
+  /// Whether that tree is a star whose records go to `kEveryone`.
+  bool posts_decisions = false, posts_progress = false;
   /// On the leader: it keeps no smaller window than this for the sake of checkpoints.
   uint32_t least_in_flight = 1;
   /// On the leader: once the window is full, it asks to be told when so many iterations are left, or half the window.
@@ -142,7 +149,7 @@ struct Control {
 
   bool leads() const { return !decisions_from; }
   void serialize(auto& archive) {
-    archive(decisions_from, decisions_to, progress_from, progress_to, least_in_flight, reserve, trips);
+    archive(decisions_from, decisions_to, progress_from, progress_to, least_in_flight, reserve, trips, posts_decisions, posts_progress);
   }
 };
 
@@ -219,10 +226,13 @@ struct WorkerPlan {
   std::vector<ConstantSlot> constants;
   std::vector<ArrayRange> outputs;  ///< Over all workers, these cover each output once.
   std::vector<Rank> peers;          ///< Those it sends to or hears from, ascending.
+  Rank bulletin_members = 0;        ///< All the workers, if any sends to `kEveryone`. Rank 0 is then a peer of each.
   Memory memory;
   Duration linger{};  ///< How much quick work a value may wait for, in the hope of sharing its packet.
 
-  void serialize(auto& archive) { archive(rank, frames, tapes, inputs, constants, outputs, peers, memory, linger); }
+  void serialize(auto& archive) {
+    archive(rank, frames, tapes, inputs, constants, outputs, peers, bulletin_members, memory, linger);
+  }
 };
 
 struct LoopSummary {

@@ -9,6 +9,8 @@ namespace {
 /// A record waits for data only while some iterations are released and have yet to send theirs: this share of those
 /// that the leader keeps in reserve, and at least one.
 constexpr uint64_t kReserveASlack = 4;
+/// Every worker has to read a report that is posted, so one rides only as often as keeps the window from filling.
+constexpr uint64_t kPostsAWindow = 4;
 
 /// Decisions merge only within an instance. Returns whether this one is news.
 bool merge(auto& decisions, const wire::Decision& decision) {
@@ -30,7 +32,10 @@ ControlLoop::ControlLoop(const plan::Frame& frame, uint32_t lane)
       runs_(frame.tasks.size()),
       instance_(lane),
       finished_below_(below_.empty() ? UINT64_MAX : 0) {
-  for (const plan::ControlLink& link : frame.control.decisions_to) children_.emplace_back().link = link;
+  const plan::Control& control = frame.control;
+  for (const plan::ControlLink& link : control.decisions_to) children_.emplace_back().link = link;
+  if (control.posts_decisions && control.leads()) children_ = {{.link = {plan::kEveryone}}};
+  if (control.progress_to) reports_to_ = control.posts_progress ? plan::kEveryone : control.progress_to->peer;
 }
 
 void ControlLoop::hear(const wire::Decision& decision) {
@@ -38,10 +43,12 @@ void ControlLoop::hear(const wire::Decision& decision) {
   gos_heard_ = std::max(gos_heard_, decision.gos);
   if (decision.wanted > wanted_) slack_ = std::max<uint64_t>((decision.gos - decision.wanted) / kReserveASlack, 1);
   wanted_ = std::max(wanted_, decision.wanted);
+  window_ = decision.window;
   for (Child& child : children_) merge(child.unsent, decision);
 }
 
 void ControlLoop::hear(plan::Rank from, const wire::Progress& progress) {
+  if (reports_to_ == plan::kEveryone) return;
   const auto& senders = frame_.control.progress_from;
   const auto sender = std::ranges::find(senders, from);
   require(sender != senders.end(), "progress came from worker {}, which doesn't report here", from);
@@ -97,8 +104,7 @@ void ControlLoop::relay(Child& child, Outbox& outbox) {
 
 void ControlLoop::report(Outbox& outbox) {
   reported_ = progress();
-  outbox.add_control(frame_.control.progress_to->peer,
-                     wire::Progress{.frame = frame_.id, .instance = instance_, .finished = reported_});
+  outbox.add_control(reports_to_, wire::Progress{.frame = frame_.id, .instance = instance_, .finished = reported_});
 }
 
 void ControlLoop::send_due(Outbox& outbox, const ControlLoop* outer) {
@@ -122,7 +128,8 @@ bool ControlLoop::send_riders(Outbox& outbox) {
   }
   const auto& up = frame_.control.progress_to;
   if (!up || reported_ == progress()) return unsent;
-  if (!outbox.is_leaving(up->peer)) return true;
+  if (reports_to_ == plan::kEveryone && kPostsAWindow * (progress() - reported_) < window_) return true;
+  if (!outbox.is_leaving(reports_to_)) return true;
   report(outbox);
   return unsent;
 }

@@ -66,6 +66,8 @@ class ControlLoop {
   std::vector<uint64_t> below_;  ///< For each of `Control::progress_from`.
   std::vector<uint64_t> runs_;   ///< For each task.
   Decisions decisions_;          ///< The latest for each instance not yet left.
+  plan::Rank reports_to_ = 0;
+  uint64_t window_ = 0;  ///< The leader's, as last heard.
   uint64_t instance_;
   uint64_t gos_heard_ = 0;
   uint64_t wanted_ = 0;

@@ -13,8 +13,12 @@ using plan::TaskId;
 using plan::TaskKind;
 
 void FrameRunner::receive(plan::Rank from, const wire::Value& header, ByteView data) {
-  require(header.slot < frame_.slots.size(), "a value is addressed to a slot that doesn't exist");
-  const auto id = static_cast<SlotId>(header.slot);
+  uint64_t id = header.slot;
+  if (header.kind == wire::Kind::posted_value) {
+    if (id >= linked_.posted.size() || linked_.posted[id] == LinkedFrame::kUnread) return;
+    id = linked_.posted[id];
+  }
+  require(id < frame_.slots.size(), "a value is addressed to a slot that doesn't exist");
   const plan::Slot& slot = frame_.slots[id];
   require(slot.sender == from && (slot.is_parcel ? data.size() <= slot.bytes : data.size() == slot.bytes),
           "a value doesn't fit its slot");
@@ -70,16 +74,15 @@ void FrameRunner::publish(Step& step, const Publication& publication) {
   }
 }
 
-void FrameRunner::send(const Step& step, SlotId slot) {
-  const ByteView data = frame_.slots[slot].is_parcel ? used_part(view(step, slot)) : view(step, slot);
-  for (const plan::Send& send : frame_.slots[slot].sends) {
-    const wire::Value header{.frame = frame_.id,
-                             .instance = step.tag.instance,
-                             .iteration = step.tag.iteration,
-                             .slot = send.slot,
-                             .bytes = data.size()};
-    context_.outbox.add_value(send.peer, header, data.data());
-  }
+void FrameRunner::send(const Step& step, SlotId id) {
+  const plan::Slot& slot = frame_.slots[id];
+  const ByteView data = slot.is_parcel ? used_part(view(step, id)) : view(step, id);
+  const auto add = [&](plan::Rank peer, wire::Kind kind, uint64_t address) {
+    const wire::Value header{kind, frame_.id, step.tag.instance, step.tag.iteration, address, data.size()};
+    context_.outbox.add_value(peer, header, data.data());
+  };
+  if (slot.post) return add(plan::kEveryone, wire::Kind::posted_value, *slot.post);
+  for (const plan::Send& send : slot.sends) add(send.peer, wire::Kind::value, send.slot);
 }
 
 void FrameRunner::release(SlotState& slot) { context_.pool.release(std::exchange(slot.buffer, nullptr)); }

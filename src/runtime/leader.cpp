@@ -65,6 +65,7 @@ const wire::Decision* Leader::foresee(uint64_t instance, int64_t trips, uint64_t
 }
 
 const wire::Decision& Leader::settle(bool predicate, uint64_t progress) {
+  decision_.window = limit_;
   if (!predicate) {
     decision_.closed = 1;
     return decision_;

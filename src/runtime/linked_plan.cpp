@@ -142,6 +142,15 @@ void link_strands(LinkedFrame& linked) {
   }
 }
 
+void link_posts(LinkedFrame& linked) {
+  for (SlotId slot = 0; slot < linked.slots.size(); ++slot) {
+    const std::optional<uint32_t> post = linked.plan->slots[slot].post;
+    if (!post) continue;
+    if (*post >= linked.posted.size()) linked.posted.resize(*post + 1, LinkedFrame::kUnread);
+    linked.posted[*post] = slot;
+  }
+}
+
 void link_landmarks(LinkedFrame& linked) {
   const std::vector<plan::Task>& tasks = linked.plan->tasks;
   for (TaskId id = 0; id < tasks.size(); ++id) {
@@ -182,6 +191,7 @@ LinkedPlan::LinkedPlan(plan::WorkerPlan worker_plan) : plan(std::move(worker_pla
       for (const plan::ArrayRange& output : plan.outputs) ++linked.counters.slots[output.slot].uses;
     }
     link_publications(linked, readers);
+    link_posts(linked);
     link_landmarks(linked);
   }
   for (const tape::Tape& tape : plan.tapes) {

@@ -43,10 +43,13 @@ struct LinkedScope {
 };
 
 struct LinkedFrame {
+  static constexpr plan::SlotId kUnread = UINT32_MAX;
+
   const plan::Frame* plan = nullptr;
   uint32_t parent = 0;     ///< An index in `WorkerPlan::frames`.
   plan::TaskId entry = 0;  ///< The parent's `enter` task.
   std::vector<LinkedSlot> slots;
+  std::vector<plan::SlotId> posted;  ///< By `Slot::post`, with `kUnread` for what others read.
   std::vector<LinkedScope> scopes;
   std::vector<Publication> publications;  ///< One for each task's outputs, and then those of single slots.
   std::vector<std::vector<plan::TaskId>> strands;

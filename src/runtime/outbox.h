@@ -11,10 +11,10 @@ namespace loomsplit::runtime {
 class Outbox {
  public:
   Outbox(const plan::WorkerPlan& plan, Host& host)
-      : host_(host), packets_(plan.peers.empty() ? 0 : plan.peers.back() + 1) {}
+      : host_(host), packets_(plan.peers.empty() ? 0 : place_of(plan.peers.back()) + 1) {}
 
   void add_value(plan::Rank peer, const wire::Value& header, const char* data) {
-    if (packets_[peer].bytes.size() >= plan::kPacketBytes) send({&peer, 1});
+    if (packets_[place_of(peer)].bytes.size() >= plan::kPacketBytes) send({&peer, 1});
     Packet& packet = open(peer);
     if (header.bytes >= plan::kPacketBytes) make_room(packet.bytes, header.bytes + 2 * plan::kPacketBytes);
     wire::append(packet.bytes, header, data);
@@ -24,12 +24,12 @@ class Outbox {
   void add_control(plan::Rank peer, const auto& record) { wire::append(open(peer).bytes, record); }
 
   bool empty() const { return leaving_.empty(); }
-  bool is_leaving(plan::Rank peer) const { return packets_[peer].listed; }
+  bool is_leaving(plan::Rank peer) const { return packets_[place_of(peer)].listed; }
 
   void flush() {
     if (leaving_.empty()) return;
     send(leaving_);
-    for (const plan::Rank peer : leaving_) packets_[peer].listed = false;
+    for (const plan::Rank peer : leaving_) packets_[place_of(peer)].listed = false;
     leaving_.clear();
   }
 
@@ -43,6 +43,9 @@ class Outbox {
     bool listed = false;
   };
 
+  /// `kEveryone` wraps round to the first.
+  static plan::Rank place_of(plan::Rank peer) { return peer + 1; }
+
   /// Growing as a string does would double a large buffer, and hold the old one meanwhile.
   static void make_room(Bytes& bytes, uint64_t capacity) {
     if (bytes.capacity() >= capacity) return;
@@ -51,7 +54,7 @@ class Outbox {
   }
 
   Packet& open(plan::Rank peer) {
-    Packet& packet = packets_[peer];
+    Packet& packet = packets_[place_of(peer)];
     if (!std::exchange(packet.listed, true)) leaving_.push_back(peer);
     return packet;
   }
@@ -59,11 +62,11 @@ class Outbox {
   void send(std::span<const plan::Rank> peers) {
     views_.clear();
     for (const plan::Rank peer : peers) {
-      ++(std::exchange(packets_[peer].has_value, false) ? data_messages_ : control_messages_);
-      views_.emplace_back(peer, packets_[peer].bytes);
+      ++(std::exchange(packets_[place_of(peer)].has_value, false) ? data_messages_ : control_messages_);
+      views_.emplace_back(peer, packets_[place_of(peer)].bytes);
     }
     host_.send(views_);
-    for (const plan::Rank peer : peers) packets_[peer].bytes.clear();
+    for (const plan::Rank peer : peers) packets_[place_of(peer)].bytes.clear();
   }
 
   Host& host_;

@@ -11,7 +11,7 @@
 
 namespace loomsplit::runtime::wire {
 
-enum class Kind : uint32_t { value = 1, decision, progress };
+enum class Kind : uint32_t { value = 1, posted_value, decision, progress };
 
 /// Followed by the value's bytes.
 struct Value {
@@ -19,7 +19,7 @@ struct Value {
   plan::FrameId frame = 0;
   uint64_t instance = 0;  ///< Counts the frame's instances in this attempt.
   int64_t iteration = 0;
-  uint64_t slot = 0;
+  uint64_t slot = 0;  ///< Of a posted value: its `Slot::post`.
   uint64_t bytes = 0;
 };
 
@@ -31,7 +31,8 @@ struct Decision {
   plan::FrameId frame = 0;
   uint64_t instance = 0;
   int64_t released = 0;    ///< Iterations below this one have their `go`.
-  uint64_t closed = 0;     ///< Whether the instance exits at iteration `released`.
+  uint32_t closed = 0;     ///< Whether the instance exits at iteration `released`.
+  uint32_t window = 0;     ///< The leader's, just now.
   int64_t mark = kNoMark;  ///< The iteration before which the state is to be saved.
   uint64_t gos = 0;        ///< How many `go`s the lane has had, over all instances.
   uint64_t wanted = 0;     ///< The leader gives no further `go` until it hears of this much progress.
@@ -69,7 +70,7 @@ Record peek(ByteView packet) {
 void parse(ByteView packet, auto&& visitor) {
   while (!packet.empty()) {
     const auto kind = peek<Kind>(packet);
-    if (kind == Kind::value) {
+    if (kind == Kind::value || kind == Kind::posted_value) {
       const auto header = peek<Value>(packet);
       packet.remove_prefix(sizeof header);
       require(header.bytes <= packet.size() && padded(header.bytes) <= packet.size(), "a packet is cut short");

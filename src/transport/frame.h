@@ -21,11 +21,12 @@ struct Tag {
 
 enum class FrameKind : uint32_t {
   packet = 1,
-  goodbye,   ///< The sender has sent all that it owes in this attempt, and needs nothing more.
-  spanning,  ///< The attempt has workers on another machine.
-  ping,      ///< The body is the sender's clock.
-  pong,      ///< The body is the ping's.
-  nudge,     ///< Says nothing: see overdue.h.
+  goodbye,         ///< The sender has sent all that it owes in this attempt, and needs nothing more.
+  spanning,        ///< The attempt has workers on another machine.
+  ping,            ///< The body is the sender's clock.
+  pong,            ///< The body is the ping's.
+  wants_bulletin,  ///< To rank 0. The body is the number of members.
+  nudge,           ///< Says nothing: see overdue.h.
 };
 
 struct FrameHeader {

@@ -114,7 +114,9 @@ Wait Handshake::hear_verdict() {
     if (const Wait wait = hear(verdict_, 1); wait != Wait::none) return wait;
   } else {
     verdict_.resize(1);
-    if (!receive_with_fd(fd(), verdict_[0], memory_)) return Wait::readable;
+    const Arrival arrival = receive_with_fd(fd(), verdict_[0], memory_);
+    if (arrival == Arrival::nothing_yet) return Wait::readable;
+    if (arrival == Arrival::end) fail(ErrorKind::unavailable, "the connection was closed");
   }
   stage_ = Stage::done;
   return Wait::none;

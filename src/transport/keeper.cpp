@@ -57,7 +57,7 @@ void Switchboard::stand_in(Instant until, uint64_t polls) {
 
 void Switchboard::pump_for_compute_thread() {
   if (busy_links_changed_) list_busy_links();
-  poll_rings(Delivery::hold);
+  poll_memory(Delivery::hold);
   const bool took_events = poll_sockets(Delivery::hold);
   if (sleeping_ && (took_events || holding_)) {
     woken_ = false;  // The event of an earlier wake may be among those taken.

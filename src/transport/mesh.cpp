@@ -10,6 +10,7 @@ Session::Session(Switchboard& switchboard, std::unique_ptr<SessionState> state)
 Session::~Session() { close(); }
 
 void Session::start(Receiver& receiver) { switchboard_.start(*state_, receiver); }
+void Session::open_bulletin(Rank rank, Rank members) { switchboard_.open_bulletin(*state_, rank, members); }
 void Session::send(Packets packets) { switchboard_.send(*state_, packets); }
 void Session::finish() { switchboard_.finish(*state_); }
 void Session::close() { switchboard_.close(*state_); }

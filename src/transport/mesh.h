@@ -23,6 +23,9 @@ namespace loomsplit::transport {
 /// A worker's number within an attempt.
 using Rank = uint16_t;
 
+/// As a peer: all the other members of the session's bulletin.
+constexpr Rank kEveryone = UINT16_MAX;
+
 /// Packets that leave together, each with its peer.
 using Packets = std::span<const std::pair<Rank, ByteView>>;
 
@@ -73,6 +76,10 @@ class Session {
 
   /// Packets are kept until this is called, and handed over by the next `poll`.
   void start(Receiver& receiver);
+
+  /// For an attempt whose workers all share one machine's memory, and have rank 0 as a peer: lets them send to
+  /// `kEveryone`. All must call it. Such a packet goes out only while the session is open.
+  void open_bulletin(Rank rank, Rank members);
 
   /// Never blocks. What the connection can't take at once is kept, and goes out even after the session has closed.
   /// Within a machine, several packets take little longer than one does.

@@ -4,9 +4,12 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include <array>
-
 namespace loomsplit::transport {
+namespace {
+
+constexpr char kBell = '!', kPassing = '+';
+
+}  // namespace
 
 struct SharedStream::Side {
   /// Set while this side looks at the rings by itself, or has a bell on its way. Both sides change it only by
@@ -36,13 +39,16 @@ void SharedStream::read_ring(ByteSink sink) {
 }
 
 void SharedStream::read(ByteSink sink) {
-  std::array<char, 64> bells;
-  const ssize_t count = ::recv(fd(), bells.data(), bells.size(), 0);
-  const bool ended = count == 0 || (count < 0 && !would_block());
+  char byte = kBell;
+  Descriptor attached;
+  const bool ended = receive_with_fd(fd(), byte, attached) == Arrival::end;
+  if (byte == kPassing) passed_.push_back(std::move(attached));
   if (bell_wanted_) want_bell(true);
   read_ring(sink);
   if (ended) fail(ErrorKind::unavailable, "the connection was closed");
 }
+
+void SharedStream::pass(const Descriptor& descriptor) { send_with_fd(fd(), kPassing, descriptor); }
 
 void SharedStream::want_bell(bool wanted) {
   bell_wanted_ = wanted;
@@ -63,7 +69,7 @@ void SharedStream::ring_bell() {
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (theirs_.alert.load(std::memory_order_relaxed) != 0 || theirs_.alert.exchange(1) != 0) return;
   // A full socket has bells enough, and a closed one is found by `read`.
-  ::send(fd(), "!", 1, MSG_NOSIGNAL);
+  ::send(fd(), &kBell, 1, MSG_NOSIGNAL);
 }
 
 }  // namespace loomsplit::transport

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "transport/ring.h"
@@ -9,7 +10,7 @@
 namespace loomsplit::transport {
 
 /// A stream through two shared rings. Its socket carries no data: it rings a bell for a side that isn't looking,
-/// and closes when the peer dies.
+/// passes descriptors, and closes when the peer dies.
 class SharedStream final : public Stream {
  public:
   /// Has no name in any file system, so it goes away with the last process that maps it.
@@ -24,6 +25,10 @@ class SharedStream final : public Stream {
 
   /// Wakes the peer, unless it is looking.
   void ring_bell();
+
+  /// After the peer's next `read`s, the descriptor is at the back of its `passed`.
+  void pass(const Descriptor& descriptor);
+  std::deque<Descriptor>& passed() { return passed_; }
 
   /// These four need no system call.
   void prepare_write(size_t length) const { writer_.look_ahead(length); }
@@ -51,6 +56,7 @@ class SharedStream final : public Stream {
   Side& theirs_;
   RingReader reader_;
   RingWriter writer_;
+  std::deque<Descriptor> passed_;
   bool bell_wanted_ = true;
 };
 

@@ -8,7 +8,6 @@
 namespace loomsplit::transport {
 namespace {
 
-constexpr uint64_t kWakeKey = 0;
 /// While sessions use only shared memory, sockets bring nothing urgent.
 constexpr uint64_t kPollsPerSocketCheck = 512;
 
@@ -78,11 +77,16 @@ void Switchboard::send(SessionState& session, Packets packets) {
   const Lock lock(mutex_);
   if (session.finished) return;
   for (const auto& [peer, packet] : packets) {
+    if (peer == kEveryone) continue;
     ensure(peer < session.peers.size() && session.peers[peer], "rank {} is not among this worker's peers", peer);
     if (const SharedStream* rings = session.peers[peer]->link.rings())
       rings->prepare_write(sizeof(FrameHeader) + packet.size());
   }
   for (const auto& [peer, packet] : packets) {
+    if (peer == kEveryone) {
+      session.bulletin.value().post(packet);
+      continue;
+    }
     Neighbour& other = *session.peers[peer];
     if (batching_ && other.link.can_gather(packet)) {
       if (!other.link.has_gathered()) batched_.push_back(session.peers[peer]);
@@ -93,8 +97,8 @@ void Switchboard::send(SessionState& session, Packets packets) {
     }
   }
   for (const auto& [peer, packet] : packets) {
+    if (peer == kEveryone || session.peers[peer]->link.rings() == nullptr) continue;
     const Neighbour& other = *session.peers[peer];
-    if (other.link.rings() == nullptr) continue;
     other.link.rings()->ring_bell();
     if (options_.board != nullptr) options_.board->note_work_for(other.place);
   }
@@ -119,6 +123,7 @@ void Switchboard::finish(SessionState& session) {
   const Lock lock(mutex_);
   if (std::exchange(session.finished, true)) return;
   session.held.clear();
+  if (session.bulletin) session.bulletin->leave();
   for (const auto& peer : session.peers) {
     if (peer) peer->link.send(session.tag, FrameKind::goodbye, {});
   }
@@ -132,6 +137,7 @@ void Switchboard::close(SessionState& session) {
   }
   session.finished = true;
   session.peers.clear();
+  session.bulletin.reset();
   session.held.clear();
   early_.end(session.tag);
   busy_links_changed_ = true;
@@ -173,7 +179,7 @@ void Switchboard::drop(Neighbour& neighbour, bool silent, const std::string& why
 void Switchboard::list_busy_links() {
   want_bells(true);
   busy_links_changed_ = false;
-  poll_rings(Delivery::hold);
+  poll_memory(Delivery::hold);
   busy_rings_.clear();
   busy_sockets_ = false;
   for (const auto& [incarnation, other] : neighbours_) {
@@ -184,6 +190,7 @@ void Switchboard::list_busy_links() {
 }
 
 void Switchboard::want_bells(bool wanted) {
+  if (wanted) want_bulletins_bells();
   if (std::exchange(bells_wanted_, wanted) == wanted) return;
   for (const auto& other : busy_rings_) {
     if (other->link.rings() != nullptr) other->link.rings()->want_bell(wanted);
@@ -195,7 +202,7 @@ bool Switchboard::poll() {
   if (busy_links_changed_) list_busy_links();
   want_bells(false);
   bool moved = holding_ && deliver_held();
-  moved |= poll_rings(Delivery::direct);
+  moved |= poll_memory(Delivery::direct);
   if (++polls_ % kPollsPerSocketCheck == 0 || busy_sockets_) moved |= poll_sockets(Delivery::direct);
   nudge_overdue_links();
   return moved;
@@ -206,7 +213,7 @@ void Switchboard::sleep(Duration timeout) {
   ++polls_;
   if (busy_links_changed_) list_busy_links();
   want_bells(true);
-  if ((holding_ && deliver_held()) || poll_rings(Delivery::direct) || woken_.exchange(false)) return;
+  if ((holding_ && deliver_held()) || poll_memory(Delivery::direct) || woken_.exchange(false)) return;
   nudge_overdue_links();
   if (next_nudge_ != Instant::max()) timeout = std::min(timeout, next_nudge_ - Clock::now());
   sleeping_ = true;
@@ -240,7 +247,7 @@ void Switchboard::nudge_overdue_links() {
   }
 }
 
-bool Switchboard::poll_rings(Delivery delivery) {
+bool Switchboard::poll_memory(Delivery delivery) {
   for (const auto& other : busy_rings_) {
     if (other->link.rings() != nullptr) other->link.rings()->look_ahead();
   }
@@ -254,7 +261,7 @@ bool Switchboard::poll_rings(Delivery delivery) {
       drop(*other, false, error.what());
     }
   }
-  return moved;
+  return poll_bulletins(delivery) || moved;
 }
 
 bool Switchboard::poll_sockets(Delivery delivery) {
@@ -271,6 +278,7 @@ void Switchboard::service(std::span<const epoll_event> events, Delivery delivery
     Neighbour& other = *found->second;
     try {
       other.link.service([&](const FrameHeader& header, ByteView body) { route(other, header, body, delivery); });
+      if (other.link.rings() != nullptr) take_bulletins(*other.link.rings());
     } catch (const std::exception& error) {
       drop(*std::shared_ptr(found->second), false, error.what());
     }
@@ -285,14 +293,18 @@ void Switchboard::route(Neighbour& from, const FrameHeader& header, ByteView bod
     from.users.erase(user);
   } else if (header.kind == FrameKind::spanning) {
     note_spanning(session);
-  } else if (session.finished) {
-    return;
-  } else if (delivery == Delivery::direct && session.receiver != nullptr) {
-    session.receiver->receive(user->rank, body);
+  } else if (header.kind == FrameKind::wants_bulletin) {
+    pass_bulletin(session, from, body);
   } else {
-    session.held.push_back({user->rank, Bytes(body)});
-    holding_ = true;
+    deliver(session, user->rank, body, delivery);
   }
+}
+
+void Switchboard::deliver(SessionState& session, Rank from, ByteView packet, Delivery delivery) {
+  if (session.finished) return;
+  if (delivery == Delivery::direct && session.receiver != nullptr) return session.receiver->receive(from, packet);
+  session.held.push_back({from, Bytes(packet)});
+  holding_ = true;
 }
 
 bool Switchboard::deliver_held() {

@@ -9,6 +9,7 @@
 #include <span>
 #include <thread>
 
+#include "transport/bulletin.h"
 #include "transport/connector.h"
 #include "transport/early_frames.h"
 #include "transport/link.h"
@@ -43,6 +44,7 @@ struct SessionState {
   const Tag tag;
   FailureHandler on_failure;                      ///< Empty once called.
   std::vector<std::shared_ptr<Neighbour>> peers;  ///< By rank, with gaps.
+  std::optional<Bulletin> bulletin;
   Receiver* receiver = nullptr;
   std::vector<Held> held;  ///< Packets that came before `start`, or were read by another thread.
   bool finished = false;
@@ -58,6 +60,7 @@ class Switchboard {
   const net::Address& address() const { return connector_->address(); }
   void open(SessionState& session, const std::vector<Peer>& peers);
   void start(SessionState& session, Receiver& receiver);
+  void open_bulletin(SessionState& session, Rank rank, Rank members);
   void send(SessionState& session, Packets packets);
   void finish(SessionState& session);
   void close(SessionState& session);
@@ -70,6 +73,9 @@ class Switchboard {
   LinkTimes link_times() const { return {round_trip_, message_time_}; }
 
  private:
+  /// The poller's key for events that only end a sleep.
+  static constexpr uint64_t kWakeKey = 0;
+
   using Lock = std::unique_lock<std::recursive_mutex>;
   using Events = std::array<epoll_event, 64>;
   /// Only the compute thread may call receivers.
@@ -84,12 +90,19 @@ class Switchboard {
   void watch_last_packet(Neighbour& neighbour);
   void nudge_overdue_links();
 
-  bool poll_rings(Delivery delivery);
+  bool poll_memory(Delivery delivery);
   bool poll_sockets(Delivery delivery);
   void service(std::span<const epoll_event> events, Delivery delivery);
   void route(Neighbour& from, const FrameHeader& header, ByteView body, Delivery delivery);
+  void deliver(SessionState& session, Rank from, ByteView packet, Delivery delivery);
   bool deliver_held();
   void want_bells(bool wanted);
+
+  // In posting.cpp.
+  void pass_bulletin(SessionState& session, Neighbour& to, ByteView request);
+  void take_bulletins(SharedStream& from);
+  bool poll_bulletins(Delivery delivery);
+  void want_bulletins_bells();
 
   // In keeper.cpp.
   void keep(const std::stop_token& stop);

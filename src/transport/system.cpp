@@ -88,18 +88,18 @@ void send_with_fd(int socket, char byte, const Descriptor& attached) {
   if (sendmsg(socket, &envelope.message, MSG_NOSIGNAL) != 1) fail_with_errno("pass shared memory");
 }
 
-bool receive_with_fd(int socket, char& byte, Descriptor& attached) {
+Arrival receive_with_fd(int socket, char& byte, Descriptor& attached) {
   Envelope envelope(byte);
   const ssize_t count = recvmsg(socket, &envelope.message, MSG_CMSG_CLOEXEC);
-  if (count < 0 && would_block()) return false;
-  if (count != 1) fail(ErrorKind::unavailable, "the connection was closed");
+  if (count < 0 && would_block()) return Arrival::nothing_yet;
+  if (count != 1) return Arrival::end;
   const cmsghdr* header = CMSG_FIRSTHDR(&envelope.message);
   if (header != nullptr && header->cmsg_type == SCM_RIGHTS && header->cmsg_len == CMSG_LEN(sizeof(int))) {
     int fd = -1;
     std::memcpy(&fd, CMSG_DATA(header), sizeof fd);
     attached = Descriptor(fd);
   }
-  return true;
+  return Arrival::byte;
 }
 
 }  // namespace loomsplit::transport

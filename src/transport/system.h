@@ -32,7 +32,7 @@ Descriptor dial_local(uint64_t incarnation);
 
 /// Sends one byte with a descriptor attached.
 void send_with_fd(int socket, char byte, const Descriptor& attached);
-/// Returns false if nothing has arrived yet.
-bool receive_with_fd(int socket, char& byte, Descriptor& attached);
+enum class Arrival : uint8_t { nothing_yet, byte, end };
+Arrival receive_with_fd(int socket, char& byte, Descriptor& attached);
 
 }  // namespace loomsplit::transport

@@ -47,6 +47,9 @@ class MeshSession final : public AttemptHost {
 
   std::unique_ptr<runtime::Executor> make_executor(std::shared_ptr<const runtime::LinkedPlan> plan,
                                                    runtime::Start start, runtime::Host& attempt) override {
+    static_assert(transport::kEveryone == plan::kEveryone);
+    const plan::WorkerPlan& part = runtime::plan_of(*plan);
+    if (part.bulletin_members > 0) session_->open_bulletin(part.rank, part.bulletin_members);
     start.long_block = BlockThread::kShortest;
     return std::make_unique<runtime::Executor>(std::move(plan), std::move(start), attempt);
   }

@@ -60,7 +60,18 @@ void Attempt::later(Duration scale, std::function<void()> action) {
 }
 
 void Attempt::send(Rank from, Rank to, ByteView packet) {
-  monitor_.sent(from, to, packet);
+  if (to == plan::kEveryone) {
+    for (Rank reader = 0; reader < workers_.size(); ++reader) {
+      if (reader != from) carry(from, reader, packet);
+    }
+    return;
+  }
+  expect(std::ranges::binary_search(orders_.plan->workers[from].peers, to), "peers: worker {} sends to {}", from, to);
+  carry(from, to, packet);
+}
+
+void Attempt::carry(Rank from, Rank to, ByteView packet) {
+  monitor_.sent(to, packet);
   struct Flight {
     Bytes packet;
     bool arrived = false;

@@ -35,6 +35,7 @@ class Attempt : private Surroundings {
 
  private:
   void send(plan::Rank from, plan::Rank to, ByteView packet) override;
+  void carry(plan::Rank from, plan::Rank to, ByteView packet);
   void save_piece(plan::Rank rank, const runtime::CheckpointName& name, const StatePart& part, ByteView data) override;
   void checkpoint_reached(plan::Rank rank, const runtime::CheckpointName& name) override;
   void emit(NodeId node, const Path& path, ByteView data) override;

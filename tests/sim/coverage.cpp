@@ -94,7 +94,13 @@ void note_resumed_halos(const plan::Frame& frame, const Truth& truth, Coverage& 
 }
 
 void note_frame(const plan::Frame& frame, Coverage& coverage) {
-  for (const plan::Slot& slot : frame.slots) coverage.note(relayed_value, slot.sender && !slot.sends.empty());
+  for (const plan::Slot& slot : frame.slots) {
+    coverage.note(relayed_value, slot.sender && !slot.sends.empty());
+    coverage.note(posted_value, slot.post.has_value());
+    coverage.note(unread_post, slot.post && frame.control.leads() && !slot.sender &&
+                                   slot.sends.size() < frame.control.decisions_to.size());
+  }
+  coverage.note(posted_progress, frame.control.posts_progress);
   for (const plan::ControlLink& link : frame.control.decisions_to) {
     coverage.note(relayed_decision, !frame.control.leads());
     coverage.note(early_carrier, link.early_carrier.has_value());

@@ -30,7 +30,7 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(captured_predicate) X(carried_predicate) X(wide_add_n) X(pad) X(concatenate) X(update_slice) X(unpinned)         \
   X(partly_pinned)                                                                                                   \
   /* Of a plan. */                                                                                                   \
-  X(one_worker) X(sixteen_workers) X(several_machines) X(relayed_value) X(relayed_decision) X(carried_control)       \
+  X(one_worker) X(sixteen_workers) X(several_machines) X(relayed_value) X(posted_value) X(posted_progress) X(unread_post) X(relayed_decision) X(carried_control)       \
   X(lanes) X(exchange) X(output_in_parts) X(strand) X(several_strands) X(rotated) X(early_carrier)                   \
   X(mirror) X(sliced_input) X(overwrite) X(shrunk_window) X(spread_unpinned)                                         \
   X(relayed_exchange) X(relayed_by_grid) X(foreseen) X(small_reserve)                                                \

@@ -64,6 +64,9 @@ void Monitor::release(StepId parent, LoopId loop, int64_t below) {
 }
 
 void Monitor::saw_value(plan::Rank to, const wire::Value& value) {
+  const bool is_unread = value.kind == wire::Kind::posted_value &&
+                         std::ranges::count(frame_of(to, value.frame).slots, value.slot, &plan::Slot::post) == 0;
+  if (is_unread) return;
   const auto parent = parent_of(value.frame, value.instance);
   if (parent) steps_[step_of(*parent, plan::loop_of(value.frame), value.iteration)].held[to].include(now_);
 }
@@ -78,9 +81,8 @@ void Monitor::saw_decision(const wire::Decision& decision) {
          decision.released, trips);
 }
 
-void Monitor::sent(plan::Rank from, plan::Rank to, ByteView packet) {
+void Monitor::sent(plan::Rank to, ByteView packet) {
   ++now_;
-  expect(std::ranges::binary_search(plan_.workers[from].peers, to), "peers: worker {} sends to {}", from, to);
   wire::parse(packet, Overloaded{[&](const wire::Value& value, ByteView) { saw_value(to, value); },
                                  [&](const wire::Decision& decision) { saw_decision(decision); },
                                  [](const wire::Progress&) {}});

@@ -18,7 +18,7 @@ class Monitor {
  public:
   Monitor(const plan::Plan& plan, const Truth& truth);
 
-  void sent(plan::Rank from, plan::Rank to, ByteView packet);
+  void sent(plan::Rank to, ByteView packet);
   /// For the first copy of a packet.
   void delivered(plan::Rank to, ByteView packet);
   void block_started(plan::Rank rank, plan::FrameId frame, plan::TaskId task, const Path& path);

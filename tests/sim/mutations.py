@@ -117,6 +117,12 @@ MUTANTS = [
         "linked.strands.at(*task.strand).push_back(id);": "continue;"}),
     Mutant("twins_stay_shared", DATAFLOW, {"if (task.strand) separate_twins(step, task);": ""}),
     Mutant("dead_arm_keeps_inputs", DATAFLOW, {"for (const SlotId slot : dead.reads) drop_use(step, slot);": ""}),
+    # The bulletin.
+    Mutant("posts_share_a_number", "runtime/linked_plan.cpp",
+           {"linked.posted[*post] = slot;": "linked.posted[0] = slot;"}),
+    Mutant("unread_post_fills_a_slot", "runtime/linked_plan.cpp", {"*post + 1, LinkedFrame::kUnread": "*post + 1, 0"}),
+    Mutant("posted_report_only_rides", "runtime/control_loop.cpp",
+           {"if (up && reported_ < wanted_": "if (up && reports_to_ != plan::kEveryone && reported_ < wanted_"}),
     # Checkpoints.
     Mutant("resume_ignores_the_path", LIFECYCLE, {" && candidate.name.path == path": ""}),
     Mutant("late_resume_wakes_nobody", "runtime/executor.cpp", {", {})) frame->wake();": ", {})) (void)frame;"},

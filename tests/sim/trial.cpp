@@ -84,6 +84,8 @@ class Trial {
     for (int rank = 1; rank < workers; ++rank) {
       target.machines.push_back(target.machines.back() + random_.chance(new_machine));
     }
+    if (target.machine_count() == 1 && target.within_machine.latency_us < 5)
+      target.within_machine = partition::kSharedMemory;
     if (plan_ && random_.chance(0.15))
       target.memory_bytes = plan_->workers[0].memory.without_overhead() * random_.fraction();
     if (random_.chance(0.5)) target.spare_bytes = random_.among({0, 0, 300, 3000, 30000});

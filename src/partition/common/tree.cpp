@@ -73,6 +73,12 @@ std::vector<Rank> ranks_in(const RankSet& set) {
   return ranks;
 }
 
+Tree star(Rank root, RankSet members) {
+  Tree tree;
+  for (const Rank member : ranks_in(members.reset(root))) tree.push_back({root, member});
+  return tree;
+}
+
 Tree span(const Target& target, Rank root, RankSet members, int64_t bytes) {
   std::map<uint32_t, std::vector<Rank>> machines;
   for (const Rank rank : ranks_in(members.set(root))) machines[target.machines[rank]].push_back(rank);

@@ -38,6 +38,8 @@ struct Hop {
 /// Edges away from the root. A worker's own edge comes before its children's, and larger subtrees come first.
 using Tree = std::vector<Hop>;
 
+Tree star(plan::Rank root, RankSet members);
+
 /// The quickest tree, by the target's link costs, for a message of this size to reach `members` from `root` or to be
 /// gathered from them. Subtrees are aligned runs of members, like the pairs of `add_n`. Equal arguments give equal
 /// trees, which is what lets a loop's control ride with its sums and broadcasts.

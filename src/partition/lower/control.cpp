@@ -6,6 +6,7 @@
 
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
+#include "partition/lower/routes.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -34,7 +35,7 @@ Edges steady_sends(plan::FrameId frame, const RankSet& members, std::vector<Lowe
   Edges edges(workers.size());
   for (const Rank rank : ranks_in(members)) {
     for (const plan::Slot& slot : workers[rank].frame(frame).slots) {
-      if (slot.scope > plan::kBodyScope) continue;
+      if (slot.scope > plan::kBodyScope || slot.post) continue;
       for (const plan::Send& send : slot.sends) edges[rank].set(send.peer);
     }
   }
@@ -140,7 +141,7 @@ Tree control_tree(const Target& target, Rank leader, const RankSet& members, con
 plan::ControlLink link_to(const plan::Frame& frame, Rank peer, bool counted) {
   plan::ControlLink link{peer};
   const auto goes_to_peer = [&](plan::SlotId slot) {
-    return std::ranges::count(frame.slots[slot].sends, peer, &plan::Send::peer) > 0;
+    return !frame.slots[slot].post && std::ranges::count(frame.slots[slot].sends, peer, &plan::Send::peer) > 0;
   };
   for (plan::TaskId id = 0; id < frame.tasks.size() && !link.carrier; ++id) {
     const plan::Task& task = frame.tasks[id];
@@ -149,6 +150,12 @@ plan::ControlLink link_to(const plan::Frame& frame, Rank peer, bool counted) {
     if (task.scope == plan::kOpeningScope && !counted) link.early_carrier = id;
   }
   return link;
+}
+
+/// Whether it posts a value in every iteration.
+bool posts_steadily(const plan::Frame& frame) {
+  return std::ranges::any_of(
+      frame.slots, [](const plan::Slot& slot) { return slot.post && !slot.sender && slot.scope <= plan::kBodyScope; });
 }
 
 /// An inner loop with the same leader and participants.
@@ -181,10 +188,18 @@ void add_control(const Graph& graph, const Participants& participants, const Blo
     const uint32_t chain = counted ? std::min(graph.loops[loop].window / kWindowAChainEdge, kLongestChain) : 0;
     const std::set<uint64_t> sizes = message_sizes(workers[leader].frame(id));
     const Edges sends = steady_sends(id, members, workers);
-    const std::optional<Tree> early = counted ? std::nullopt : early_tree(id, leader, members, blocks, workers);
+    const bool posts = posts_in(loop, participants, target);
+    const bool all_post = std::ranges::all_of(ranks_in(members), [&](Rank rank) {
+      return posts && (rank == leader || posts_steadily(workers[rank].frame(id)));
+    });
+    for (const Rank rank : ranks_in(members))
+      workers[rank].frame(id).control = {.posts_decisions = posts, .posts_progress = all_post};
+    const std::optional<Tree> early =
+        counted || posts ? std::nullopt : early_tree(id, leader, members, blocks, workers);
 
     const InnerLoop* inner = !early && inner_loops.contains(id) ? &inner_loops[id] : nullptr;
-    const Tree down = early   ? *early
+    const Tree down = posts   ? star(leader, members)
+                      : early ? *early
                       : inner ? inner->decisions
                               : control_tree(target, leader, members, sends, sizes, chain, {});
     for (const auto [parent, child] : down) {
@@ -193,9 +208,10 @@ void add_control(const Graph& graph, const Participants& participants, const Blo
       if (inner && !counted) link.carrier = entry_of(frame, *inner);
       workers[child].frame(id).control.decisions_from = parent;
     }
-    for (const auto [parent, child] : control_tree(target, leader, members, reversed(sends), sizes, chain, early)) {
+    const Tree up = all_post ? down : control_tree(target, leader, members, reversed(sends), sizes, chain, early);
+    for (const auto [parent, child] : up) {
       plan::Frame& frame = workers[child].frame(id);
-      frame.control.progress_to = link_to(frame, parent, counted);
+      frame.control.progress_to = all_post ? plan::ControlLink{parent} : link_to(frame, parent, counted);
       workers[parent].frame(id).control.progress_from.push_back(child);
     }
 

@@ -13,14 +13,22 @@ std::vector<plan::Rank> peers_of(const plan::WorkerPlan& worker) {
   RankSet peers;
   for (const plan::Frame& frame : worker.frames) {
     for (const plan::Slot& slot : frame.slots) {
+      if (slot.post) continue;
       if (slot.sender) peers.set(*slot.sender);
       for (const plan::Send& send : slot.sends) peers.set(send.peer);
     }
     const plan::Control& control = frame.control;
-    if (control.decisions_from) peers.set(*control.decisions_from);
-    if (control.progress_to) peers.set(control.progress_to->peer);
-    for (const plan::ControlLink& link : control.decisions_to) peers.set(link.peer);
-    for (const plan::Rank child : control.progress_from) peers.set(child);
+    if (!control.posts_decisions) {
+      if (control.decisions_from) peers.set(*control.decisions_from);
+      for (const plan::ControlLink& link : control.decisions_to) peers.set(link.peer);
+    }
+    if (!control.posts_progress) {
+      if (control.progress_to) peers.set(control.progress_to->peer);
+      for (const plan::Rank child : control.progress_from) peers.set(child);
+    }
+  }
+  for (plan::Rank member = 0; member < worker.bulletin_members; ++member) {
+    if ((member == 0) != (worker.rank == 0)) peers.set(member);
   }
   return ranks_in(peers);
 }
@@ -35,6 +43,8 @@ Duration linger_of(const plan::WorkerPlan& worker, const Target& target) {
 }  // namespace
 
 void list_peers(plan::WorkerPlan& worker, const Target& target) {
+  const auto posts = [](const plan::Frame& frame) { return frame.control.posts_decisions; };
+  if (std::ranges::any_of(worker.frames, posts)) worker.bulletin_members = target.machines.size();
   worker.peers = peers_of(worker);
   worker.linger = linger_of(worker, target);
 }

@@ -1,5 +1,6 @@
 #include "partition/lower/routes.h"
 
+#include <algorithm>
 #include <map>
 
 #include "partition/common/scales.h"
@@ -46,15 +47,32 @@ Tree route(const Node& value, const RankSet& readers, const RankSet& busy, const
 
 }  // namespace
 
+bool posts_in(LoopId loop, const Participants& participants, const Target& target) {
+  return target.has_bulletin() && participants.of_loop[loop].count() == target.machines.size();
+}
+
 void add_routes(const Graph& graph, const Participants& participants, const Target& target,
                 std::vector<LoweredWorker>& workers) {
   const std::vector<RankSet> busy = find_busy_workers(graph, participants);
-  for (const auto& [value, readers] : participants.remote_readers) {
-    const plan::FrameId frame = frame_of_region(graph, graph[value].region);
-    for (const auto [from, to] : route(graph[value], readers, busy[graph[value].region], target)) {
+  std::vector<uint32_t> posts(graph.loops.size());
+  std::vector<NodeId> values;
+  for (const auto& [value, readers] : participants.remote_readers) values.push_back(value);
+  std::ranges::sort(values);  // So that equal graphs number their posts alike.
+  for (const NodeId value : values) {
+    const RankSet& readers = participants.remote_readers.at(value);
+    const Node& node = graph[value];
+    const plan::FrameId frame = frame_of_region(graph, node.region);
+    const bool is_posted = frame != plan::kRootFrame && 2 * readers.count() > workers.size() &&
+                           node.type.bytes() <= kSmallBytes &&
+                           posts_in(plan::loop_of(frame), participants, target);
+    const auto post = is_posted ? std::optional(posts[plan::loop_of(frame)]++) : std::nullopt;
+    for (const auto [from, to] : is_posted ? star(node.rank, readers) : route(node, readers, busy[node.region], target)) {
       const plan::SlotId arrival = workers[to].slot_of.at(value);
-      workers[to].frame(frame).slots[arrival].sender = from;
-      workers[from].frame(frame).slots[workers[from].slot_of.at(value)].sends.push_back({to, arrival});
+      plan::Slot& sent = workers[from].frame(frame).slots[workers[from].slot_of.at(value)];
+      plan::Slot& received = workers[to].frame(frame).slots[arrival];
+      sent.sends.push_back({to, arrival});
+      received.sender = from;
+      sent.post = received.post = post;
     }
   }
 }

@@ -7,7 +7,11 @@
 
 namespace loomsplit::partition {
 
-/// Joins each value's slot at its home to those of its readers: straight, or down a tree if they are many.
+/// Whether a loop sends its decisions, and the small values that most workers read, by the bulletin.
+bool posts_in(LoopId loop, const Participants& participants, const Target& target);
+
+/// Joins each value's slot at its home to those of its readers: straight or, if they are many, by the bulletin or down
+/// a tree.
 void add_routes(const Graph& graph, const Participants& participants, const Target& target,
                 std::vector<LoweredWorker>& workers);
 

@@ -22,6 +22,7 @@ using plan::TaskKind;
 /// The costs are those of short, well-fused blocks. This is the median for whole solvers: journal/getting-there.md.
 constexpr double kSlowdownOfLongBlocks = 1.5, kLongBlock = 5e5;
 constexpr double kPackingAValue = 20;
+constexpr double kReadingAPost = 30;
 /// Control rides on data, or covers several iterations at once: between machines, a whole window.
 constexpr double kPacketsALocalControlLink = 0.15;
 /// Bounds the time that a prediction takes.
@@ -208,13 +209,28 @@ class FrameModel {
   /// The values that one job fills share a packet to each peer, which may pass them on.
   void deliver(Rank rank, std::span<const plan::SlotId> slots, Source source, double share) {
     Member& member = members_[rank];
-    std::map<Rank, std::pair<std::vector<plan::SlotId>, double>> packets;
+    std::map<Rank, std::pair<std::vector<plan::SlotId>, double>> packets, posts;
     for (const plan::SlotId id : slots) {
       member.sources[id].push_back(source);
-      for (const plan::Send& send : member.frame->slots[id].sends) {
-        packets[send.peer].first.push_back(send.slot);
-        packets[send.peer].second += sent_bytes(member.frame->slots[id]);
+      const plan::Slot& slot = member.frame->slots[id];
+      for (const plan::Send& send : slot.sends) {
+        auto& [values, bytes] = (slot.post ? posts : packets)[send.peer];
+        values.push_back(send.slot);
+        bytes += sent_bytes(slot);
       }
+    }
+    std::optional<JobId> posted;
+    for (const auto& [peer, packet] : posts) {
+      const auto& [values, bytes] = packet;
+      const Hardware::Passage passage = hardware_.passage(rank, peer, bytes);
+      if (!posted) {
+        posted = occupy(hardware_.core_of(rank), &Load::messages, share * passage.at_each_end);
+        table_.order(source.job, *posted, 0, source.lag);
+      }
+      const double reading = kReadingAPost + kPackingAValue * static_cast<double>(values.size());
+      const JobId read = occupy(hardware_.core_of(peer), &Load::messages, share * reading);
+      table_.order(*posted, read, share * passage.latency);
+      deliver(peer, values, {read, 0}, share);
     }
     for (const auto& [peer, packet] : packets) {
       const auto& [values, bytes] = packet;
@@ -256,8 +272,9 @@ class FrameModel {
 
   void add_control(const FramePart& part) {
     const Member& member = members_[part.rank];
-    const auto cross = [&](Rank peer) {
+    const auto cross = [&](Rank peer, bool by_post) {
       const Hardware::Passage passage = hardware_.passage(part.rank, peer, 0);
+      if (by_post) return passage.latency;
       const double packets = passage.at_port > 0 ? 1.0 / window_ : kPacketsALocalControlLink;
       for (const Rank end : {part.rank, peer}) {
         const JobId handling =
@@ -267,10 +284,10 @@ class FrameModel {
       return passage.latency;
     };
     for (const plan::ControlLink& link : part->control.decisions_to) {
-      table_.order(member.go, members_[link.peer].go, cross(link.peer));
+      table_.order(member.go, members_[link.peer].go, cross(link.peer, part->control.posts_decisions));
     }
     if (const auto& link = part->control.progress_to)
-      table_.order(member.done, members_[link->peer].done, cross(link->peer));
+      table_.order(member.done, members_[link->peer].done, cross(link->peer, part->control.posts_progress));
   }
 
   /// A full window can move in bursts, so the period is taken over the second of two, as far as time allows.

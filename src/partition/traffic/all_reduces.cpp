@@ -19,11 +19,16 @@ void route_all_reduces(Graph& graph, const Target& target) {
   // The sums of one loop take alike routes, whoever reads each, so that those which are ready together share packets.
   const auto frame_of = [&](NodeId sum) { return frame_of_region(graph, graph[sum].region); };
   std::map<plan::FrameId, RankSet> readers_in;
-  for (const NodeId sum : sums) readers_in[frame_of(sum)] |= followers.readers_of(sum);
+  std::map<plan::FrameId, size_t> sums_in;
+  for (const NodeId sum : sums) {
+    readers_in[frame_of(sum)] |= followers.readers_of(sum);
+    ++sums_in[frame_of(sum)];
+  }
   for (const NodeId sum : sums) {
     const RankSet readers = followers.can_be_copied(sum) ? readers_in[frame_of(sum)] : RankSet();
     const Node& node = graph[sum];
-    SumRoute route = choose_sum_route(target, node.rank, holders_of_terms(graph, node), readers, node.type.bytes());
+    SumRoute route = choose_sum_route(target, node.rank, holders_of_terms(graph, node), readers, node.type.bytes(),
+                                      sums_in[frame_of(sum)]);
     std::vector<NodeId> totals = add_along_route(graph, editor, sum, route, target);
     editor.replace(sum, totals[graph[sum].rank]);
     followers.add_totals(sum, std::move(route), std::move(totals));

@@ -7,6 +7,10 @@
 namespace loomsplit::partition {
 namespace {
 
+/// By the bulletin every worker reads every term. With more or larger ones, a tree's hops cost less than that.
+constexpr size_t kMostTermsRead = 128;
+constexpr int64_t kMostPostedTerm = 256;
+
 /// A machine that holds terms. Within one, a tree is quickest, since messages cost more there than hops do.
 struct Site {
   Rank head = 0;
@@ -32,8 +36,14 @@ std::optional<size_t> radix_of_butterfly(size_t machines, const LinkCost& link, 
 
 }  // namespace
 
-SumRoute choose_sum_route(const Target& target, Rank root, RankSet holders, const RankSet& readers, int64_t bytes) {
-  SumRoute route{.hubs = {root}, .hub_of = std::vector<Rank>(target.machines.size(), root)};
+SumRoute choose_sum_route(const Target& target, Rank root, RankSet holders, const RankSet& readers, int64_t bytes,
+                          size_t sums) {
+  const size_t workers = target.machines.size();
+  if (target.has_bulletin() && holders.count() == workers && 2 * readers.count() > workers &&
+      sums * workers <= kMostTermsRead && bytes <= kMostPostedTerm) {
+    return {.hubs = ranks_in(holders), .radix = workers, .hub_of = ranks_in(holders)};
+  }
+  SumRoute route{.hubs = {root}, .hub_of = std::vector<Rank>(workers, root)};
   const std::vector<Site> sites = machines_of(target, root, holders.set(root));
   const auto reads = [&](const Site& site) { return site.head == root || (site.ranks & readers).any(); };
   const std::optional<size_t> radix = radix_of_butterfly(sites.size(), target.between_machines, bytes);

@@ -14,7 +14,9 @@ struct SumRoute {
   std::vector<Rank> hub_of;  ///< For each rank.
 };
 
-/// The quickest route, by the target's link costs, from `holders` to `root` and to `readers`.
-SumRoute choose_sum_route(const Target& target, Rank root, RankSet holders, const RankSet& readers, int64_t bytes);
+/// The quickest route, by the target's link costs, from `holders` to `root` and to `readers`, for one of a loop's
+/// `sums`.
+SumRoute choose_sum_route(const Target& target, Rank root, RankSet holders, const RankSet& readers, int64_t bytes,
+                          size_t sums);
 
 }  // namespace loomsplit::partition

@@ -49,6 +49,12 @@ void check_tree(const FrameIndex& index, const FramePart& leader, std::string_vi
 void check_participant(const FramePart& part, const FramePart& leader, const plan::LoopSummary& loop) {
   expect(part->parent == leader->parent && part->window == loop.window && loop.window > 0, part,
          "its parent or window is not the loop's");
+  const plan::Control& leaders = leader->control;
+  expect(part->control.posts_decisions == leaders.posts_decisions &&
+             part->control.posts_progress == leaders.posts_progress &&
+             (part.rank == leader.rank || ((!leaders.posts_decisions || part->control.decisions_from == leader.rank) &&
+                                           (!leaders.posts_progress || part->control.progress_from.empty()))),
+         part, "its control isn't posted as the leader's is");
   expect(part->max_steps > part->window, part, "it has too few steps for its window");
   const bool contains_loop = std::ranges::count(part->tasks, plan::TaskKind::enter, &plan::Task::kind) > 0;
   expect(part->lanes == loop.lanes && loop.lanes >= 1 && loop.lanes <= (contains_loop ? 1 : loop.window), part,

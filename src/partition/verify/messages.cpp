@@ -1,3 +1,5 @@
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "partition/verify/rules.h"
@@ -25,15 +27,24 @@ void check_peers(const plan::Plan& plan, const FramePart& part) {
     expect(peer != part.rank && std::ranges::binary_search(plan.workers[part.rank].peers, peer), part,
            "worker {} is not among its peers", peer);
   };
+  const auto reached = [&](plan::Rank peer, bool by_post) {
+    if (!by_post) return listed(peer);
+    // Otherwise a worker would get packets for a frame that it hasn't, or that no window holds to its pace.
+    expect(part->id != plan::kRootFrame &&
+               plan.loops[plan::loop_of(part->id)].participants.size() == plan.workers.size() &&
+               plan.workers[part.rank].bulletin_members == plan.workers.size(),
+           part, "it posts, but not all workers take part");
+    if (part.rank == 0 || peer == 0) listed(peer);
+  };
   for (const plan::Slot& slot : part->slots) {
-    if (slot.sender) listed(*slot.sender);
-    for (const plan::Send& send : slot.sends) listed(send.peer);
+    if (slot.sender) reached(*slot.sender, slot.post.has_value());
+    for (const plan::Send& send : slot.sends) reached(send.peer, slot.post.has_value());
   }
   const plan::Control& control = part->control;
-  if (control.decisions_from) listed(*control.decisions_from);
-  if (control.progress_to) listed(control.progress_to->peer);
-  for (const plan::ControlLink& link : control.decisions_to) listed(link.peer);
-  for (const plan::Rank child : control.progress_from) listed(child);
+  if (control.decisions_from) reached(*control.decisions_from, control.posts_decisions);
+  if (control.progress_to) reached(control.progress_to->peer, control.posts_progress);
+  for (const plan::ControlLink& link : control.decisions_to) reached(link.peer, control.posts_decisions);
+  for (const plan::Rank child : control.progress_from) reached(child, control.posts_progress);
 }
 
 }  // namespace
@@ -45,8 +56,12 @@ void check_messages(const plan::Plan& plan, const FrameIndex& index) {
     scopes.push_back(name_scopes(part));
     arrivals.emplace_back(part->slots.size());
   }
+  absl::flat_hash_set<std::pair<plan::FrameId, uint32_t>> posts;
   for (const FramePart& part : index.parts()) {
     for (const plan::Slot& slot : part->slots) {
+      if (slot.post && !slot.sends.empty()) {
+        expect(posts.emplace(part->id, *slot.post).second, part, "post {} has two writers", *slot.post);
+      }
       for (const plan::Send& send : slot.sends) {
         const FramePart* peer = index.find(part->id, send.peer);
         expect(peer && send.slot < (*peer)->slots.size() && (*peer)->slots[send.slot].sender == part.rank, part,
@@ -55,6 +70,8 @@ void check_messages(const plan::Plan& plan, const FrameIndex& index) {
         expect(target.value == slot.value && target.bytes == slot.bytes &&
                    scopes[peer->number][target.scope] == scopes[part.number][slot.scope],
                part, "it sends value {} to a slot of worker {} with another value, size or scope", slot.value,
+               send.peer);
+        expect(target.post == slot.post, part, "it posts value {} under another number than worker {} has", slot.value,
                send.peer);
         ++arrivals[peer->number][send.slot];
       }

@@ -115,15 +115,33 @@ void Part::block_started(plan::FrameId id, plan::TaskId task, const Path& path) 
 
 void Part::send(runtime::Packets packets) {
   for (const auto& [peer, bytes] : packets) {
-    Node* node = peers_.at(peer).node;
-    if (node == nullptr) continue;
-    effects_.emplace_back([this, node, packet = Bytes(bytes)] {
-      node_.send(*node, id_, [from = rank_, packet](Part& to) {
-        to.inbox_.emplace_back(from, packet);
-        to.wake();
-      });
+    effects_.emplace_back([this, peer, packet = Bytes(bytes)] {
+      peer == plan::kEveryone ? post(rank_, packet) : pass(rank_, peer, packet);
     });
   }
+}
+
+void Part::pass(plan::Rank from, plan::Rank peer, const Bytes& packet) {
+  Node* node = peers_.at(peer).node;
+  if (node != nullptr) node_.send(*node, id_, [from, packet](Part& to) { to.take(from, packet); });
+}
+
+// Only rank 0 knows all the members, so it stands for their shared memory.
+void Part::post(plan::Rank from, const Bytes& packet) {
+  if (rank_ != 0) {
+    Node* node = peers_.at(0).node;
+    if (node != nullptr) node_.send(*node, id_, [from, packet](Part& to) { to.post(from, packet); });
+    return;
+  }
+  if (from != 0) take(from, packet);
+  for (const auto& [rank, peer] : peers_) {
+    if (rank != from) pass(from, rank, packet);
+  }
+}
+
+void Part::take(plan::Rank from, const Bytes& packet) {
+  inbox_.emplace_back(from, packet);
+  wake();
 }
 
 void Part::emit(NodeId node, const Path& path, ByteView data) {

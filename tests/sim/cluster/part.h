@@ -39,6 +39,9 @@ class Part final : public worker::AttemptHost, runtime::Host, runtime::Observer 
   void run();
   void report();
   void take_effect();
+  void pass(plan::Rank from, plan::Rank peer, const Bytes& packet);
+  void post(plan::Rank from, const Bytes& packet);
+  void take(plan::Rank from, const Bytes& packet);
   void lose(plan::Rank peer, bool silent);
 
   std::unique_ptr<runtime::Executor> make_executor(std::shared_ptr<const runtime::LinkedPlan> plan,

@@ -80,7 +80,7 @@ TEST(Prediction, AGlobalConditionCostsARoundTripForTwoIterationsAndAnyOtherOneAW
 
 TEST(Prediction, APlanForOneMachineTellsTheHopsThatTwoWouldCost) {
   const auto hops = [](const Graph& graph) { return predict(partition(graph, one_machine(8)), one_machine(8)).hops; };
-  EXPECT_NEAR(hops(scaled_stencil(8)), 10 * 3, 10);
+  EXPECT_NEAR(hops(scaled_stencil(8)), 10, 5);  // A sum goes all to all, beside the halo.
   EXPECT_LT(hops(chain(8, false)), 5);
 }
 

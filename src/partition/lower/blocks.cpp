@@ -190,6 +190,7 @@ class Cutter {
       // A failure must not wait for a later loop, which may never end.
       uint8_t length = is_light(node.op) && !shrinks && !may_fail(graph_, node) ? 0 : kShortChain;
       for (const NodeId operand : node.operands) {
+        if (is_tiny(graph_[operand]) && !is_tiny(node)) continue;  // It can stay behind, at no cost.
         const bool is_in_block =
             graph_[operand].region == node.region && blocks_.keys[operand].stage == blocks_.keys[id].stage;
         if (is_in_block && !is_stored[operand]) length = std::max(length, lengths[operand]);

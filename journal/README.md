@@ -62,7 +62,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [checkpoint-levels.md](checkpoint-levels.md) | Why checkpoints go to partners, how they are spaced, and what they still cost |
 | [transport.md](transport.md) | Rings, sockets and waiting, between workers |
 | [cores.md](cores.md) | 64 workers on 32 cores: binding, yielding, the radix, and the gap that is left |
-| [local-sums.md](local-sums.md) | Why a sum among 32 cores takes 11 µs when the hardware needs 1.4, and what didn't help |
+| [local-sums.md](local-sums.md) | Sums among 32 cores by a bulletin, why they still take far longer than the hardware needs, and what didn't help |
 | [stalls.md](stalls.md) | Two stalls in the main job, and the options for its iterations that lost |
 | [sharing.md](sharing.md) | Why many runs at once lost throughput: caches, turns and batched writes |
 | [loading.md](loading.md) | Large inputs: a nearby node's files, and a cache in memory that isn't promised |

@@ -54,14 +54,50 @@ The switches are in `alternatives/local-sum-knobs.patch`.
 | `barrier`, 32 | 65–90 | 83–108 | 81–98 | 39–45 |
 
 Radix 4 gains a tenth on one program at one width, with 2.6 times the messages. Where the loop isn't rotated, every `go` travels
-alone: 15 and 31 control messages an iteration, against a bound of 2. The tree stays.
+alone: 15 and 31 control messages an iteration, against a bound of 2. So the tree stayed, until the bulletin.
+
+## The bulletin
+
+If messages are what costs, there must be fewer on the longest path. Three designs were weighed:
+
+| Design | Outcome |
+| --- | --- |
+| A table with a row for each step, which one task waits on and adds up in place | Not built. Decisions and progress would need a second way to travel, and the proof a new case. |
+| One ring for each worker, kept between runs, which all the others read | Not built. A worker that sleeps, or serves another run, holds up the writer, and reusing it while a paused worker still writes needs a tag in each cell. |
+| **Memory of the attempt's own, in which a packet is written once for all** | Taken. To the executor and the proof it is still a packet. The last process to let go frees it. |
+
+Thousands of iterations a second, by turns, three passes of three runs each. The hand-written loop with the same bits made 23 to 26 on this machine.
+
+| | Tree, `5e8b4db` | Bulletin |
+| --- | --- | --- |
+| `tidewell`, 32 workers | 16.8–20.1 | 18.8–22.2 |
+| `tidewell`, 16 | 15.1–18.7 | 15.9–18.0 |
+| `cg`, 32 | 5.5–6.3 | 5.9–6.9 |
+| `barrier`, 32 | 55–86 | 45–67 |
+| `barrier`, 8 | 103–141 | 129–147 |
+| `nested`, 32, and its control messages an iteration | 174–236; 2.8 | 193–235; 1.1 |
+
+So the main job gained a sixth, where the count of messages had promised a third. `barrier` on 32 gained nothing: its leader gets fewer devices, so the
+others' terms aren't whole subtrees of `add_n`, and each posts up to three.
+
+Fewer posts, with the terms first gathered in groups (`alternatives/bulletin-groups.patch`), on another machine:
+
+| Workers for each post | `tidewell` | Its control messages an iteration | `barrier` |
+| --- | --- | --- | --- |
+| **1** | 20.2–22.3 | 0 | 76–80 |
+| 4 | 21.3–23.6 | 1.6 | 74–80 |
+| 8 | 18.3–21.5 | 1.0 | 75–81 |
+| 32 | 19.0–20.7 | 0 | 80–93 |
+
+The ranges overlap, so the simplest stays. A loop with many sums keeps the tree on the way up, and posts the total. Twelve `pause`s between looks in place of
+one, to leave more of a core to its other hardware thread, changed nothing.
+
+A worker that adds up a total itself had its update of *x* held back in a block of its own, which cost a fourth pass over memory. That had been so for the leader
+and for every hub of a butterfly, unnoticed until all workers were hubs.
 
 ## What is left
 
-A packet that all read would still cost each reader 31 passes through `receive`, which is about 5 µs a sum by the costs above. To come
-near 2.5 µs, the terms must not be messages at all: one task waits on a table in shared memory, with a row for each step of the window, and
-adds it up in place. That needs decisions and progress to travel in the table too, a way to wake a sleeper that has no link to the last
-writer, and a new case in the proof. It would take about 17 µs off the 55. It isn't built.
-
-Of the rest, a timeline with a butterfly showed 21 µs of arithmetic in four passes, and a run's fixed cost is 17 ms, with 0.3 ms for each Newton step: 9% of
-the main job.
+The 32 cores of these machines are 16 with two threads each: there and back between cores 0 and 31 takes 0.10 µs. With all busy, the four passes take 17 to
+25 µs, differing from worker to worker, and one worker alone needs 8. Time stamps along the path show the slowest worker reading a post in 0.13 to 0.25 µs, spread
+over six layers with no hot spot. So of the 46 µs, about 22 are arithmetic, 8 reading, 5 halos and tasks, and 11 waiting for whichever worker is slowest or was interrupted.
+The table would take about 6 off that. MPI's whole iteration takes about as long as our arithmetic, so 1.15 times its rate needs two passes in place of four as well.

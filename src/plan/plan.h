@@ -149,7 +149,8 @@ struct Control {
 
   bool leads() const { return !decisions_from; }
   void serialize(auto& archive) {
-    archive(decisions_from, decisions_to, progress_from, progress_to, least_in_flight, reserve, trips, posts_decisions, posts_progress);
+    archive(decisions_from, decisions_to, progress_from, progress_to, least_in_flight, reserve, trips, posts_decisions,
+            posts_progress);
   }
 };
 

@@ -34,8 +34,9 @@ struct Hello {
   int32_t pid = 0;
   net::Address address;  ///< Where peers reach it.
   uint64_t memory_bytes = 0;
-  bool shared_memory = true;  ///< Whether it reaches the workers of its machine without sockets.
-  uint32_t place = 0;         ///< Its index among the workers of its machine.
+  /// Workers of one machine share memory if this is the same for both, and not 0. Containers may differ in it.
+  uint64_t local_domain = 1;
+  uint32_t place = 0;  ///< Its index among the workers of its machine.
   /// Only the first worker of a machine measures it. The others give its cores.
   partition::MachineSpeed speed;
   std::string build = this_build();
@@ -46,7 +47,7 @@ struct Hello {
 
   /// The first two are the same in every build.
   void serialize(auto& archive) {
-    archive(build, id, incarnation, machine, pid, address, memory_bytes, shared_memory, place, speed, shelf, holder,
+    archive(build, id, incarnation, machine, pid, address, memory_bytes, local_domain, place, speed, shelf, holder,
             shelf_secret, claims);
   }
 };

@@ -64,6 +64,12 @@ Descriptor listen_local(uint64_t incarnation) {
   return listener;
 }
 
+uint64_t local_domain() {
+  struct stat network {};
+  checked(stat("/proc/self/ns/net", &network), "find the network namespace");
+  return network.st_ino;
+}
+
 Descriptor accept_local(const Descriptor& listener) {
   Descriptor socket(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket && !would_block() && errno != ECONNABORTED) fail_with_errno("accept a local connection");

@@ -25,6 +25,8 @@ void raise_event(const Descriptor& event);
 
 /// Local sockets are non-blocking, and have abstract names, which vanish with their process.
 Descriptor listen_local(uint64_t incarnation);
+/// Equal for the processes of a machine that can reach each other's local sockets.
+uint64_t local_domain();
 /// Empty if no connection is waiting.
 Descriptor accept_local(const Descriptor& listener);
 /// Empty if no such process listens in this machine's network namespace.

@@ -18,6 +18,7 @@
 #include "protocol/encoding.h"
 #include "transport/handshake.h"
 #include "transport/ring.h"
+#include "transport/system.h"
 #include "worker/compute_loop.h"
 #include "worker/connections.h"
 #include "worker/spare_copies.h"
@@ -87,12 +88,12 @@ class Process final : Host {
                                                 .credentials = options.credentials,
                                                 .max_threads = kShelfThreads},
                           [this](ByteView request) { return serve_shelf(request); });
-    worker_.emplace(
-        static_cast<Host&>(*this),
-        protocol::Hello{options.id, incarnation_, options.machine, getpid(), mesh_.address(), options.memory_bytes,
-                        options.shared_memory, options.index, speed, protocol::this_build(), shelf_server_->address(),
-                        options.credentials.own_name(), drawn_at_random<store::Digest>()},
-        options.coordinators.size());
+    worker_.emplace(static_cast<Host&>(*this),
+                    protocol::Hello{options.id, incarnation_, options.machine, getpid(), mesh_.address(),
+                                    options.memory_bytes, options.shared_memory ? transport::local_domain() : 0,
+                                    options.index, speed, protocol::this_build(), shelf_server_->address(),
+                                    options.credentials.own_name(), drawn_at_random<store::Digest>()},
+                    options.coordinators.size());
     serving_ = true;
   }
 

@@ -186,11 +186,12 @@ partition::Target WorkerPool::target_for(const std::vector<Worker*>& workers) co
   partition::Target target{.machines = {}, .max_logged_bytes = max_logged_bytes_};
   for (size_t rank = 0; rank < workers.size(); ++rank) {
     const protocol::Hello& hello = workers[rank]->hello;
-    if (rank == 0 || hello.machine != workers[rank - 1]->hello.machine)
-      target.speeds.push_back(speeds_.steadied(measured_speed(*workers[rank])));
+    const bool is_first = rank == 0 || hello.machine != workers[rank - 1]->hello.machine;
+    if (is_first) target.speeds.push_back(speeds_.steadied(measured_speed(*workers[rank])));
     target.machines.push_back(target.speeds.size() - 1);
     target.memory_bytes = std::min(target.memory_bytes, hello.memory_bytes);
-    if (!hello.shared_memory) target.within_machine = partition::kLoopbackTcp;
+    if (hello.local_domain == 0 || (!is_first && hello.local_domain != workers[rank - 1]->hello.local_domain))
+      target.within_machine = partition::kLoopbackTcp;
   }
   target.stored_byte_ns = byte_ns_.value_or(0);
   target.links_at_once = links_at_once_;

@@ -63,10 +63,10 @@ void add_routes(const Graph& graph, const Participants& participants, const Targ
     const Node& node = graph[value];
     const plan::FrameId frame = frame_of_region(graph, node.region);
     const bool is_posted = frame != plan::kRootFrame && 2 * readers.count() > workers.size() &&
-                           node.type.bytes() <= kSmallBytes &&
-                           posts_in(plan::loop_of(frame), participants, target);
+                           node.type.bytes() <= kSmallBytes && posts_in(plan::loop_of(frame), participants, target);
     const auto post = is_posted ? std::optional(posts[plan::loop_of(frame)]++) : std::nullopt;
-    for (const auto [from, to] : is_posted ? star(node.rank, readers) : route(node, readers, busy[node.region], target)) {
+    for (const auto [from, to] :
+         is_posted ? star(node.rank, readers) : route(node, readers, busy[node.region], target)) {
       const plan::SlotId arrival = workers[to].slot_of.at(value);
       plan::Slot& sent = workers[from].frame(frame).slots[workers[from].slot_of.at(value)];
       plan::Slot& received = workers[to].frame(frame).slots[arrival];

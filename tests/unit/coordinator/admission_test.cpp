@@ -268,6 +268,18 @@ TEST(Plans, AreForTheBandwidthThatProbesFound) {
   EXPECT_NEAR(world.compiled.back().between_machines.byte_ns, 8, 0.01);
 }
 
+TEST(Plans, UseNoBulletinAmongContainersOfOneName) {
+  for (const uint64_t domain : {1, 2}) {
+    World world(4);
+    world.crash(3);
+    world.workers[3].hello.local_domain = domain;
+    world.join(3);
+    world.pass(10s);
+    world.submit({.devices = 4});
+    EXPECT_EQ(world.compiled.back().has_bulletin(), domain == 1);
+  }
+}
+
 TEST(Plans, KnowWhetherTheLinksShareAPort) {
   for (const bool is_shared : {false, true}) {
     World world(4, {}, /*per_machine=*/1);

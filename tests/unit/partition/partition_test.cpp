@@ -116,7 +116,9 @@ TEST(Partition, SendsDecisionsDownTheTreeOfALargeBroadcast) {
   const Graph graph = b.counted([&](const Values& x) {
     return b.map([&](int d) { return b.op(Op::add, {x[d], x[0]}); });
   });
-  for (const plan::WorkerPlan& worker : partition(graph, one_machine(64)).workers) {
+  Target target = one_machine(64);
+  target.speeds = {{.cores = 32}};  // Too few for a bulletin.
+  for (const plan::WorkerPlan& worker : partition(graph, target).workers) {
     const plan::Frame& loop = worker.frames.at(1);
     for (const plan::Slot& slot : loop.slots) {
       EXPECT_THAT(slot.sender, ::testing::AnyOf(std::nullopt, loop.control.decisions_from));

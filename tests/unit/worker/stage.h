@@ -108,7 +108,10 @@ class Stage : public testing::Test {
   }
 
   plan::Plan plan_for(const Graph& graph) const {
-    return partition::partition(graph, {.machines = std::vector<uint32_t>(lines_.size())});
+    const bool all_share = std::ranges::all_of(lines_, [](const auto& line) { return line->hello.local_domain != 0; });
+    return partition::partition(graph,
+                                {.machines = std::vector<uint32_t>(lines_.size()),
+                                 .within_machine = all_share ? partition::kSharedMemory : partition::kLoopbackTcp});
   }
 
   protocol::StartAttempt order_for(const plan::WorkerPlan& part, protocol::AttemptId id) const {

@@ -102,6 +102,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 
 | Entry | Subject |
 | --- | --- |
+| [traced-programs.md](traced-programs.md) | Users' programs in the simulator, and what they and other differential tests found |
 | [simulator.md](simulator.md) | Random programs in virtual time, and the mutants that check the checks |
 | [fault-tests.md](fault-tests.md) | How the fault suite is built, and what it found |
 | [assumptions.md](assumptions.md) | The code against etcd's and the libraries' sources, and the defaults that were unsafe |

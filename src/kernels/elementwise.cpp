@@ -43,7 +43,8 @@ template <class T>
 KernelPtr refusing_negative_exponents(KernelPtr power, int64_t exponents) {
   return kernel_from([power = std::move(power), exponents](void* result, Operands in, void* workspace) {
     for (const T exponent : std::span(static_cast<const T*>(in[1]), exponents)) {
-      if (exponent < 0) fail_run("an integer cannot be raised to the negative power {}", exponent);
+      // Pieces along any axis must give one error, so it names no element.
+      if (exponent < 0) fail_run("an integer cannot be raised to a negative power");
     }
     power->run(result, in, workspace);
   });

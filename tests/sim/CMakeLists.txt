@@ -2,7 +2,7 @@ loomsplit_library(sim loomsplit_coordinator loomsplit_worker loomsplit_reference
 target_include_directories(loomsplit_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 add_executable(simulate main.cpp)
-target_link_libraries(simulate PRIVATE loomsplit_sim absl::strings)
+target_link_libraries(simulate PRIVATE loomsplit_sim loomsplit_arrays absl::strings)
 add_test(NAME simulate COMMAND simulate --seeds 1..10000 --require-coverage)
 add_test(NAME simulate_arrays COMMAND simulate --arrays --seeds 1..2000 --require-coverage)
 add_test(NAME simulate_idle COMMAND simulate --idle --seeds 1..1500)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "graph/text.h"
+#include "kernels/kernel.h"
 #include "sim/loads.h"
 
 namespace loomsplit::sim {
@@ -123,8 +124,11 @@ void Attempt::settle(const CheckpointName& name) {
 void Attempt::emit(NodeId node, const Path& path, ByteView data) {
   const uint32_t name = plan_.graph[node].attrs[0];
   const plan::Moment moment = order_.moment_of(node, path);
+  const Type& type = plan_.graph[plan_.graph[node].operands[0]].type;
+  Bytes value(data);
+  kernels::canonicalize_nans(type.dtype, value.data(), type.elements());
   expect(frontiers_[plan_.graph[node].rank] <= moment &&
-             held_logs_.emplace(moment, Logged{name, path, Bytes(data)}).second,
+             held_logs_.emplace(moment, Logged{name, path, std::move(value)}).second,
          "logs: '{}' at '{}' is repeated, or behind its worker's frontier", plan_.graph.strings.at(name),
          describe(plan_.graph, path));
   coverage_.note(Feature::logged);
@@ -135,7 +139,8 @@ void Attempt::block_started(Rank rank, plan::FrameId frame, plan::TaskId task, c
 }
 
 void Attempt::failed(const runtime::Fault& fault) {
-  expect(frontier() <= fault.moment, "fault: an operation fails behind every frontier");
+  expect(frontier() <= fault.moment, "fault: an operation fails behind every frontier: {}",
+         describe_failure(plan_.graph, fault.node, fault.path, fault.cause));
   if (fault_ && fault_->moment <= fault.moment) return;
   coverage_.note(Feature::earlier_fault, fault_.has_value());
   coverage_.note(Feature::fault_in_lanes, !fault.path.empty() && plan_.loops[fault.path.back().loop].lanes > 1);

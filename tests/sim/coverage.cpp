@@ -192,6 +192,11 @@ void note_instances(const plan::Plan& plan, const Truth& truth, Coverage& covera
   for (LoopId loop = 0; loop < truth.instances.size(); ++loop) {
     const bool rotates = is_rotated(plan.graph, plan.graph.loops[loop]);
     for (const Instance& instance : truth.instances[loop]) {
+      if (plan.loops[loop].is_rounds) {
+        coverage.note(several_rounds, instance.trips > 1);
+        coverage.note(rounds_after_restart, instance.trips > 0 && !resumed_frames.empty());
+        continue;
+      }
       coverage.note(rotated_without_trips, rotates && instance.trips == 0);
       coverage.note(resumed_rotated, rotates && instance.first > 0);
       coverage.note(three_deep, instance.path.size() == 2 && instance.trips > 0);
@@ -205,7 +210,7 @@ void note_instances(const plan::Plan& plan, const Truth& truth, Coverage& covera
   }
   for (const plan::WorkerPlan& worker : plan.workers) {
     for (const plan::Frame& frame : worker.frames) {
-      if (frame.id != plan::kRootFrame && !frame.is_rounds) note_resumed_halos(frame, truth, coverage);
+      if (frame.id != plan::kRootFrame) note_resumed_halos(frame, truth, coverage);
       coverage.note(resumed_mirror, resumed_frames.contains(frame.id) && has_mirror(frame));
       coverage.note(resumed_stack, resumed_frames.contains(frame.id) && has_stack(frame));
       coverage.note(resumed_divided, resumed_frames.contains(frame.id) && divided_axes(frame) > 0);

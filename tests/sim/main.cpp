@@ -12,6 +12,10 @@
 #include <mutex>
 #include <thread>
 
+#include "arrays/inputs.h"
+#include "base/file.h"
+#include "graph/file.h"
+#include "graph/prune.h"
 #include "sim/cluster/trial.h"
 #include "sim/trial.h"
 
@@ -25,6 +29,7 @@ struct Options {
   size_t max_failures = 10;
   bool require_coverage = false;
   Subject subject = Subject::loops;
+  std::optional<GivenProgram> given;
 };
 
 struct Totals {
@@ -52,8 +57,9 @@ Totals run_all(const Options& options) {
   std::atomic<bool> enough = false;
   const auto work = [&] {
     while (!enough && (current_seed = next++) <= options.last) {
-      Outcome outcome = options.subject == Subject::cluster ? cluster::run_trial(current_seed)
-                                                            : run_trial(current_seed, options.subject);
+      Outcome outcome = options.given                         ? run_trial(current_seed, *options.given)
+                        : options.subject == Subject::cluster ? cluster::run_trial(current_seed)
+                                                              : run_trial(current_seed, options.subject);
       const std::lock_guard lock(mutex);
       ++totals.programs;
       totals.attempts += outcome.attempts;
@@ -90,6 +96,14 @@ bool report(const Totals& totals, const Options& options) {
   return totals.failures.empty() && (covered || !options.require_coverage);
 }
 
+void read_program(const std::vector<std::string>& files, Options& options) {
+  Program program{prune(load_graph(read_file(files[0])))};
+  for (auto& [name, array] : arrays::read_inputs(files[1], std::nullopt, arrays::signature_of(program.graph)))
+    program.inputs[name] = {array.type, Bytes(array.data)};
+  options.given = {program, *find_truth(program, UINT64_MAX)};
+  options.subject = Subject::arrays;
+}
+
 void parse_seeds(const std::string& text, Options& options) {
   const std::vector<std::string> ends = absl::StrSplit(text, "..");
   if (ends.size() > 2 || !absl::SimpleAtoi(ends.front(), &options.first) ||
@@ -122,6 +136,10 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--cluster", [&] { options.subject = Subject::cluster; },
       "Simulate a cluster, with the real scheduler and workers, and faults");
+  app.add_option_function<std::vector<std::string>>(
+         "--program", [&](const std::vector<std::string>& files) { read_program(files, options); },
+         "Use this graph file and archive of inputs")
+      ->expected(2);
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::off);
   for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGABRT}) std::signal(signal, report_crash);

@@ -41,7 +41,7 @@ Monitor::StepId Monitor::step_at(const Path& path) {
 }
 
 std::optional<Monitor::StepId> Monitor::parent_of(plan::FrameId frame, uint64_t ordinal) const {
-  if (frame == plan::kRootFrame || is_rounds(plan::loop_of(frame))) return std::nullopt;
+  if (frame == plan::kRootFrame) return std::nullopt;
   const std::vector<StepId>& parents = parents_.at(plan::loop_of(frame));
   if (ordinal < parents.size()) return parents[ordinal];
   expect(truth_.fault.has_value(), "agreement: frame {} has no instance {}", frame, ordinal);
@@ -105,8 +105,7 @@ void Monitor::block_started(plan::Rank rank, plan::FrameId frame, plan::TaskId t
   for (const LoopIteration& level : path) {
     const auto [loop, iteration] = level;
     Site& site = sites_[{step, loop}];
-    check(site.instance ? iteration >= site.instance->first : truth_.fault || is_rounds(loop), "once",
-          "which should not run");
+    check(site.instance ? iteration >= site.instance->first : truth_.fault.has_value(), "once", "which should not run");
     const auto promise = site.promised.find(rank);
     check(promise == site.promised.end() || iteration >= promise->second, "checkpoint", "after vouching for it");
     release(step, loop, iteration + (in_body && &level == &path.back()));
@@ -172,7 +171,6 @@ void Monitor::check_all_blocks_ran() const {
   for (const plan::WorkerPlan& worker : plan_.workers) check_step(worker.rank, worker.frames[0], kRootStep, false);
   for (const auto& [place, site] : sites_) {
     const auto [parent, loop] = place;
-    if (is_rounds(loop)) continue;
     for (int64_t iteration = site.instance->first; iteration <= site.instance->trips; ++iteration) {
       const auto found = step_ids_.find(std::tuple(parent, loop, iteration));
       const StepId step = found == step_ids_.end() ? steps_.size() : found->second;

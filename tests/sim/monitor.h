@@ -31,9 +31,6 @@ class Monitor {
   void check_all_blocks_ran() const;
 
  private:
-  /// The interpreter has no such loop, so the outputs must show that it ran as it should.
-  bool is_rounds(LoopId loop) const { return plan_.loops[loop].is_rounds; }
-
   /// Counts the events that the monitor has seen.
   using Moment = int64_t;
   using StepId = uint32_t;

@@ -24,10 +24,16 @@ constexpr uint64_t kMaxOperations = 20'000;
 constexpr uint64_t kMaxHazardOperations = 2000;
 constexpr uint64_t kMaxEvents = 3'000'000;
 constexpr int kMaxWorkers = 20;
+constexpr int kMostGivenDevices = 9;
 
 partition::LinkCost random_link(Random& random) {
   return {.latency_us = random.among({0.5, 2.0, 10.0, 100.0, 5000.0}),
           .message_us = random.among({0.01, 0.2, 6.0, 50.0})};
+}
+
+partition::Target thrifty(partition::Target target) {
+  target.spare_bytes = 0;
+  return target;
 }
 
 /// Plays the scheduler.
@@ -40,9 +46,9 @@ class Trial {
         hazardous_(subject == Subject::loops && seed % 5 == 0),
         endless_(hazardous_ && seed % 10 == 0) {}
 
-  Outcome run() && {
+  Outcome run(const GivenProgram* given = nullptr) && {
     try {
-      choose_program();
+      given != nullptr ? adopt(*given) : choose_program();
       if (subject_ == Subject::arrays || subject_ == Subject::idle)
         arrays::check_any_layout(program_, truth_, random_, outcome_.coverage);
       const uint64_t events = run_attempt({}, std::nullopt);
@@ -76,6 +82,12 @@ class Trial {
     note_graph(program_.graph, outcome_.coverage);
   }
 
+  void adopt(const GivenProgram& given) {
+    program_ = given.program;
+    program_.devices = random_.between(2, kMostGivenDevices);
+    truth_ = given.truth;
+  }
+
   partition::Target random_target() {
     partition::Target target{.within_machine = random_link(random_), .between_machines = random_link(random_)};
     const int most = random_.chance(0.15) ? kMaxWorkers : program_.devices;
@@ -98,19 +110,34 @@ class Trial {
     return target;
   }
 
+  bool is_made_for(const plan::Plan& plan, const partition::Target& target) const {
+    const auto encoded = [](const plan::WorkerPlan& worker) { return plan::encode(worker); };
+    return std::ranges::equal(plan.workers,
+                              partition::partition(program_.graph, target, known_inputs(program_)).workers, {}, encoded,
+                              encoded);
+  }
+
+  /// The program lacks the loops that the compiler makes, so the reference runs the graph that they first appear in.
+  void note_rounds(const plan::Plan& plan, const Graph& in_pieces) {
+    const size_t written = program_.graph.loops.size();
+    truth_.instances.resize(written);
+    if (plan.loops.size() == written) return;
+    const Truth pieces = truth_of_pieces({in_pieces, program_.inputs}, plan.graph.loops);
+    truth_.instances.insert(truth_.instances.end(), pieces.instances.begin() + written, pieces.instances.end());
+  }
+
   void replan() {
     const partition::Target target = random_target();
     diary_ += fmt::format("Attempt {} on machines {}\n", ++outcome_.attempts, fmt::join(target.machines, " "));
     plan_.reset();
-    plan::Plan plan = partition::partition(program_.graph, target, known_inputs(program_));
+    std::vector<Graph> in_pieces;
+    const auto watch = [&](std::string_view pass, const Graph& graph) {
+      if (pass == "expand") in_pieces.push_back(graph);
+    };
+    plan::Plan plan = partition::partition(program_.graph, target, known_inputs(program_), watch);
     partition::verify(plan);
-    if (random_.chance(0.05)) {
-      const auto encoded = [](const plan::WorkerPlan& worker) { return plan::encode(worker); };
-      expect(
-          std::ranges::equal(plan.workers, partition::partition(program_.graph, target, known_inputs(program_)).workers,
-                             {}, encoded, encoded),
-          "plan: the same graph and target give another plan");
-    }
+    note_rounds(plan, in_pieces.size() > 1 && is_made_for(plan, thrifty(target)) ? in_pieces[1] : in_pieces[0]);
+    if (random_.chance(0.05)) expect(is_made_for(plan, target), "plan: the same graph and target give another plan");
     plan_ = std::make_shared<plan::Plan>(std::move(plan));
     note_plan(*plan_, target, outcome_.coverage);
   }
@@ -156,5 +183,7 @@ class Trial {
 }  // namespace
 
 Outcome run_trial(uint64_t seed, Subject subject) { return Trial(seed, subject).run(); }
+
+Outcome run_trial(uint64_t seed, const GivenProgram& given) { return Trial(seed, Subject::arrays).run(&given); }
 
 }  // namespace loomsplit::sim

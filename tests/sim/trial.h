@@ -4,6 +4,7 @@
 #include <string>
 
 #include "sim/findings.h"
+#include "sim/truth.h"
 
 namespace loomsplit::sim {
 
@@ -17,5 +18,14 @@ struct Outcome {
 
 /// One random program: a run to its end, then a run that crashes one to three times and resumes on other workers.
 Outcome run_trial(uint64_t seed, Subject subject);
+
+/// A program that someone has written, with what the reference says of it.
+struct GivenProgram {
+  Program program;
+  Truth truth;
+};
+
+/// The same for that, on workers that the seed chooses.
+Outcome run_trial(uint64_t seed, const GivenProgram& given);
 
 }  // namespace loomsplit::sim

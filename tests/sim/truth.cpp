@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "graph/prune.h"
 
 namespace loomsplit::sim {
 namespace {
@@ -55,6 +56,25 @@ std::optional<Truth> find_truth(const Program& program, uint64_t max_operations)
     recorder.truth.fault->error = error.what();
   }
   return std::move(recorder.truth);
+}
+
+Truth truth_of_pieces(Program pieces, const std::vector<Loop>& loops) {
+  pieces.graph = compact(pieces.graph);
+  Truth truth = *find_truth(pieces, UINT64_MAX);
+  const auto number_of = [&](LoopId loop) -> LoopId {
+    return std::ranges::find(loops, pieces.graph.loops[loop].name, &Loop::name) - loops.begin();
+  };
+  const auto renumber = [&](auto& events) {
+    for (auto& event : events) {
+      for (LoopIteration& level : event.path) level.loop = number_of(level.loop);
+    }
+  };
+  renumber(truth.logs);
+  std::vector<std::vector<Instance>> instances(loops.size());
+  for (LoopId loop = 0; loop < truth.instances.size(); ++loop)
+    renumber(instances.at(number_of(loop)) = std::move(truth.instances[loop]));
+  truth.instances = std::move(instances);
+  return truth;
 }
 
 Truth after_resuming(Truth truth, std::span<const runtime::CheckpointName> resumes) {

@@ -42,6 +42,9 @@ struct Truth {
 /// Nothing if the program runs more than `max_operations`.
 std::optional<Truth> find_truth(const Program& program, uint64_t max_operations);
 
+/// For a graph in pieces, which may have gained loops. Loops are numbered as those of the same name in `loops`.
+Truth truth_of_pieces(Program pieces, const std::vector<Loop>& loops);
+
 /// What is left to do for an attempt that jumps to these checkpoints.
 Truth after_resuming(Truth truth, std::span<const runtime::CheckpointName> resumes);
 

@@ -79,17 +79,7 @@ void Attempt::check_counts() const {
   std::vector<runtime::Stats> stats;
   for (const auto& worker : workers_) stats.push_back(worker->executor().stats());
   std::map<uint64_t, std::vector<int64_t>> trips_by_digest;
-  for (LoopId loop = truth_.instances.size(); loop < plan_.loops.size(); ++loop) {
-    const auto stats_of = [&](plan::Rank rank) {
-      return *std::ranges::find(stats[rank].loops, loop, &runtime::LoopStats::loop);
-    };
-    const runtime::LoopStats leader = stats_of(plan_.loops[loop].leader);
-    for (const plan::Rank rank : plan_.loops[loop].participants)
-      expect(stats_of(rank).digest == leader.digest, "trips: worker {} makes other rounds than its leader", rank);
-    coverage_.note(Feature::several_rounds, leader.iterations > leader.instances);
-    coverage_.note(Feature::rounds_after_restart, leader.iterations > 0 && !orders_.resumes.empty());
-  }
-  for (LoopId loop = 0; loop < truth_.instances.size(); ++loop) {
+  for (LoopId loop = 0; loop < plan_.loops.size(); ++loop) {
     std::vector<int64_t> trips;
     uint64_t iterations = 0;
     for (const Instance& instance : truth_.instances[loop]) {

@@ -12,11 +12,12 @@ std::optional<NodeId> landmark_of(const Graph& graph, const plan::WorkerPlan& wo
                                   const plan::Task& task) {
   switch (task.kind) {
     case plan::TaskKind::compute: {
-      std::optional<NodeId> first;
+      // Strips start with a copy that goes by the name of their last operation, so the tape's order doesn't tell.
+      const tape::Call* first = nullptr;
       tape::for_each_call(worker.tapes[task.target], [&](const tape::Call& call) {
-        if (!first && may_fail(graph, graph[call.node])) first = call.node;
+        if ((first == nullptr || call.position < first->position) && may_fail(graph, graph[call.node])) first = &call;
       });
-      return first;
+      return first != nullptr ? std::optional(first->node) : std::nullopt;
     }
     case plan::TaskKind::emit:
       return task.target;

@@ -51,6 +51,7 @@ void check_any_layout(const Program& program, const Truth& truth, Random& random
   for (const partition::Site& site : sites.sites)
     splits.push_back(random_split(site.factors, site.pattern == nullptr, random));
   partition::expand(divided.graph, partition::place_cuts(divided.graph, sites, splits), patterns, target);
+  const Truth found = truth_of_pieces(divided, divided.graph.loops);
   divided.graph = compact(divided.graph);
   coverage.note(Feature::long_sum_in_pieces, std::ranges::count(divided.graph.nodes, Op::partial_sum, &Node::op) > 0);
   coverage.note(Feature::long_product_in_pieces,
@@ -69,13 +70,6 @@ void check_any_layout(const Program& program, const Truth& truth, Random& random
                                      band_of(node.op, node.attrs, divided.graph[node.operands[0]].type.shape.size()));
   }
 
-  Truth found = *find_truth(divided, UINT64_MAX);
-  // Compacting numbers the rounds of exchanges among the other loops.
-  const std::vector<Loop>& loops = program.graph.loops;
-  for (auto& log : found.logs) {
-    for (LoopIteration& level : log.path)
-      level.loop = std::ranges::find(loops, divided.graph.loops[level.loop].name, &Loop::name) - loops.begin();
-  }
   const auto error_of = [](const Truth& run) { return run.fault ? run.fault->error : "none"; };
   expect(error_of(found) == error_of(truth), "pieces: the error is '{}', not '{}'", error_of(found), error_of(truth));
   expect(found.logs == truth.logs, "pieces: the logs differ");

@@ -372,7 +372,7 @@ TEST(Corners, BadValuesFailTheRun) {
   EXPECT_THAT([&] { compute(Op::segment_sum, {x, Ints{0, -1, 0}}, {2}); }, fails("index -1"));
   EXPECT_THAT([&] { compute(Op::dynamic_slice, {x, {Ints{kMax}, Shape{}}}, {2}); }, fails("out of range"));
   EXPECT_THAT([&] { compute(Op::spmv, {Ints{0, 4}, Ints{0, 1, 2}, x, x}); }, fails("indptr"));
-  EXPECT_THAT([&] { compute(Op::pow, {Ints{1}, Ints{-1}}); }, fails("negative power -1"));
+  EXPECT_THAT([&] { compute(Op::pow, {Ints{1}, Ints{-1}}); }, fails("a negative power"));
 }
 
 }  // namespace

@@ -1,0 +1,42 @@
+"""Traced programs in the simulator: on random workers and machines, through crashes and restarts on other widths."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+from traced_programs import random_program
+
+import loomsplit as ls
+from loomsplit.cluster import find_program
+
+FIRST, LAST = map(int, os.environ.get("LOOMSPLIT_PROGRAM_SEEDS", "1..100").split(".."))
+
+
+def simulate(graph, inputs, seeds, folder):
+    graph.save(folder / "graph")
+    np.savez(folder / "inputs.npz", **graph.check_inputs(inputs))
+    program = Path(find_program()).with_name("simulate")
+    command = [program, "--program", "graph", "inputs.npz", "--seeds", seeds, "--jobs", "1"]
+    done = subprocess.run(command, cwd=folder, capture_output=True, text=True, timeout=200)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
+def test_a_random_program(seed, tmp_path):
+    simulate(*random_program(seed), str(seed), tmp_path)
+
+
+def test_a_bad_index_in_strips_that_end_in_a_scatter_holds_back_the_frontier(tmp_path):
+    def fn(x, at):
+        return {"x": ls.fori_loop(0, 2, lambda i, x: ls.sin(x.at[:, at + i].set(x[0, 0])), x)}
+
+    inputs = {"x": np.ones((600, 5)), "at": np.arange(3001) % 5}
+    simulate(ls.trace(fn, **inputs), inputs, "1..4", tmp_path)
+
+
+def test_pieces_of_columns_fail_as_the_whole_does(tmp_path):
+    inputs = {"x": np.ones((2, 4000), int)}
+    inputs["x"][[0, 1], [-1, 0]] = -1, -2
+    simulate(ls.trace(lambda x: {"x": 2 ** ls.shard(x, axis=1)}, **inputs), inputs, "1..4", tmp_path)

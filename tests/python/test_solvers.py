@@ -72,6 +72,12 @@ def test_an_ill_conditioned_power_network(name, variant, M):
     assert_solved(A, b, solve(name, A, b, PRECONDITIONERS[M], rtol=1e-8, variant=variant, **options), 1e-8)
 
 
+@pytest.mark.parametrize("A", [public("1138_bus"), sp.diags([1.0, 1e10]), -sp.diags([1.0, 1e10])])
+def test_pipelined_cg_starts_again_once_it_has_drifted(A):
+    b = noise(A.shape[0])
+    assert_solved(A, b, solve("cg", A, b, rtol=1e-9, variant="pipelined"), 1e-9)
+
+
 @pytest.mark.parametrize("name, variant", [form for form in FORMS if form[0] in ("gmres", "bicgstab")])
 def test_an_ill_conditioned_flow(name, variant):
     A, b = public("olm1000"), noise(1000)

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 
 from .._array import Array, ArrayLike
-from .._elementwise import equal, maximum
+from .._elementwise import equal, maximum, sign
 from .._shapes import zeros_like
 from ._operators import inner, ratio
 from ._restarts import Cycle, Info, Progress, choose, solve
@@ -33,11 +33,12 @@ def _classic(cycle: Cycle) -> tuple[Array, Progress]:
 
 def _scalars(r: Array, z: Array, w: Array, before: Any) -> tuple[Any, Array]:
     """From one sum, with w = A @ z: the step's length, the share of the old direction, and whether it is stuck."""
-    alpha, _, rz_before = before
+    alpha_before, _, rz_before = before
     rz = inner(r, z)
     beta = ratio(rz, rz_before)
-    alpha = ratio(rz, inner(z, w) - beta * ratio(rz, alpha))
-    return (alpha, beta, rz), equal(alpha, 0)
+    alpha = ratio(rz, inner(z, w) - beta * ratio(rz, alpha_before))
+    # A definite matrix keeps the sign. If that turns, the recurrences have drifted, and only a new start helps.
+    return (alpha, beta, rz), equal(alpha, 0) | (sign(alpha) * sign(alpha_before) < 0)
 
 
 def _single(cycle: Cycle) -> tuple[Array, Progress]:

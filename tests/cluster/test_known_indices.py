@@ -1,6 +1,7 @@
 """What crosses between machines where indices are known."""
 
 import numpy as np
+import pytest
 import scipy.sparse
 from traffic import explain
 
@@ -51,3 +52,10 @@ def test_one_place_with_nearly_all_the_terms_gets_them_in_rounds(tmp_path):
     plan = explain(graph, inputs, 128, tmp_path, "--memory", "64MiB")
     assert not plan["placement"]["gathers"]
     assert max(worker["array_bytes"] for worker in plan["workers"]) < inputs["x"].nbytes / 2
+
+
+@pytest.mark.parametrize("neighbours, is_gather", [(3, False), (20, True)])
+def test_picked_rows_are_a_gather_once_they_are_many_shares(tmp_path, neighbours, is_gather):
+    inputs = {"x": np.zeros(N), "at": anywhere(N * neighbours, N).reshape(N, neighbours)}
+    graph = ls.trace(lambda x, at: {"x": ls.fori_loop(0, 50, lambda i, x: x[at].sum(1), x)}, **inputs)
+    assert bool(explain(graph, inputs, 64, tmp_path)["placement"]["gathers"]) == is_gather

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "graph/text.h"
+#include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
@@ -93,9 +94,9 @@ class Finder {
     const auto found = assemblies_.find(value);
     if (found != assemblies_.end() && (node.rank == reader || is_gather(found->second))) return found->second;
     if (node.op == Op::count_terms) return {};  // An exchange's counts are no part of the user's arrays.
-    // Rows that are picked here and there grow fewer with the width.
+    // Rows that are picked here and there grow fewer with the width, so a few shares of them are no gather.
     if (node.op == Op::pick && 2 * bytes < graph_[node.operands[0]].type.bytes())
-      return {bytes, 0, piece_behind(value)};
+      return {bytes, node.rank == reader ? 0 : bytes / kLeastSaving, piece_behind(value)};
     return is_ambient(node) || node.rank == reader ? Assembly{bytes, 0, bytes}
                                                    : Assembly{bytes, bytes, piece_behind(value)};
   }

@@ -60,7 +60,12 @@ void Switchboard::open(SessionState& session, const std::vector<Peer>& peers) {
     report(session, {peers.front().rank, false, "packets came so long before the attempt that they were dropped"});
   }
   for (const EarlyFrames::Frame& frame : early_.take(session.tag)) {
-    route(*neighbour(frame.from), frame.header, frame.body, Delivery::hold);
+    const std::shared_ptr<Neighbour> from = neighbour(frame.from);
+    try {
+      route(*from, frame.header, frame.body, Delivery::hold);
+    } catch (const std::exception& error) {
+      drop(*from, false, error.what());  // It may have died since it asked for the bulletin.
+    }
   }
   busy_links_changed_ = true;
 }

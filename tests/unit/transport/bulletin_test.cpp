@@ -105,6 +105,24 @@ TEST_F(Bulletins, GiveTheLastPostsOfAMemberThatHasFinished) {
   expect_from(ends[3], {1}, 1'000);
 }
 
+TEST_F(Bulletins, ReportAMemberThatAskedAndDiedBeforeRankZeroBegan) {
+  const Peer first = members_[0].as_peer(0), last = members_.back().as_peer(1);
+  {
+    Endpoint early(members_.back(), {7, 1}, {first});
+    early.session->open_bulletin(1, 2);
+    // Frames come in order, so this one shows that the request has arrived.
+    Endpoint sender(members_.back(), {8, 1}, {first}), witness(members_[0], {8, 1}, {last});
+    sender.session->send(0, "after");
+    witness.packets.take();
+    early.session.reset();
+    sender.session.reset();
+    members_.pop_back();
+    witness.failures.take();
+  }
+  Endpoint late(members_[0], {7, 1}, {last});
+  EXPECT_EQ(late.failures.take().peer, 1);
+}
+
 TEST_F(Bulletins, KeepAttemptsApart) {
   std::deque<Endpoint> first = connect({7, 1}), second = connect({7, 2});
   for (Rank rank = 0; rank < kMembers; ++rank) {

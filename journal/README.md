@@ -29,10 +29,13 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [exchanges.md](exchanges.md) | All-reduces, loop rotation, lost packets, and why workers are unbound between machines |
 | [wide-sums.md](wide-sums.md) | Routes by turns on 64 machines, and counting the slowest packet |
 | [hops.md](hops.md) | Fewer hops an iteration: mirrored halos, exchanged sums and lanes |
+| [grids-between-machines.md](grids-between-machines.md) | Grids and dense programs between machines |
 | [routes.md](routes.md) | Routing sums and broadcasts by the costs of links |
 | [rerolling.md](rerolling.md) | Batching the alike operations of an unrolled program |
 | [passes.md](passes.md) | Fewer passes over large arrays: putting off, sweeping and recomputing |
 | [indices.md](indices.md) | Gathers and scatters: counts in the plan, lists on the workers, and the order of sums into places |
+| [rounds.md](rounds.md) | Computed indices, in rounds |
+| [relays.md](relays.md) | Known indices between machines |
 | [sparse-products.md](sparse-products.md) | Packed matrices, shuffled ones, and how near PETSc the solvers come |
 | [blocks.md](blocks.md) | Cutting a worker's operations into blocks by hop count, over pooled buffers |
 | [memory.md](memory.md) | Plans that claim about what a run uses |
@@ -83,6 +86,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [overhead.md](overhead.md) | All of a run that isn't iterating |
 | [large-constants.md](large-constants.md) | Constants that stay in the store, and what the scheduler's thread may do |
 | [scale.md](scale.md) | What broke under ten times the load, and what would limit 10,000 workers |
+| [busy-day.md](busy-day.md) | A busy day on separate machines |
 | [light-runs.md](light-runs.md) | Keeping a run to one machine on a busy cluster: the first design of placement |
 
 ## Storage and operation

@@ -69,7 +69,7 @@ build/frameworks/bin/python: | .venv/bin/loomsplit
 	  { echo "Install micromamba, or set FRAMEWORKS_PYTHON to a Python with JAX, TensorFlow, pandas and pytest"; exit 1; }
 	micromamba create -y -q -p $(CURDIR)/build/frameworks --override-channels -c conda-forge \
 	  python=$$($(PYTHON) -c 'import sysconfig; print(sysconfig.get_python_version())') \
-	  jax=0.9 'jaxlib=*=cpu*' tensorflow-cpu=2.19 pandas pytest pytest-timeout tqdm
+	  jax=0.9 'jaxlib=*=cpu*' equinox=0.13 tensorflow-cpu=2.19 pandas pytest pytest-timeout tqdm
 
 lint:
 	@$(INSTALL) lint

@@ -19,6 +19,12 @@ def _is_pandas(value: Any) -> bool:
     )
 
 
+def is_typed_key(value: Any) -> bool:
+    """One of `jax.random.key`."""
+    jax = sys.modules.get("jax")
+    return jax is not None and isinstance(value, jax.Array) and jax.dtypes.issubdtype(value.dtype, jax.dtypes.prng_key)
+
+
 def _from_column(column: Any) -> NDArray:
     pandas = sys.modules["pandas"]
     if isinstance(column.dtype, np.dtype | pandas.SparseDtype):
@@ -74,6 +80,8 @@ def to_numpy(value: Any) -> NDArray:
         array = _joined([to_numpy(item) for item in value])
     elif _is_pandas(value):
         array = _from_pandas(value)
+    elif is_typed_key(value):
+        array = np.asarray(sys.modules["jax"].random.key_data(value))
     else:
         try:
             array = np.asanyarray(value)

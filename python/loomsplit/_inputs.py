@@ -12,11 +12,12 @@ from ._conversion import holds_only_numbers, refuse_numpy_matrix, to_numpy
 from ._dtypes import PYTHON_SCALARS, ArrayType, converted, promote, supported
 from ._hierarchy import is_hierarchy, levels_of
 from ._nest import map_leaves
+from ._pytrees import STATIC_SUFFIX, is_pytree, map_data, static_hash
 from ._scipy import (
     ORDER_SUFFIX, REPEATS_HAVE_NO_PLACE, as_csr, count_repeats, csr_inputs, entry_places, is_scipy_sparse,
     listed_format,
 )
-from .errors import Invalid
+from .errors import Invalid, InvalidType
 
 Matrices = Mapping[str, tuple[int, bool]]  # By the name of its indices: its columns, and whether its order matters.
 
@@ -47,9 +48,11 @@ def _map_inputs(change: Callable[[str, Any], Any], nest: Any, is_leaf: Callable[
     return map_leaves(visit, nest, is_leaf=is_leaf)
 
 
-def map_arguments(change: Callable[[str, Any], Any], arguments: Mapping[str, Any]) -> Any:
+def map_arguments(
+    change: Callable[[str, Any], Any], arguments: Mapping[str, Any], is_leaf: Callable[[Any], bool] = lambda _: False
+) -> Any:
     """Replaces each leaf by `change(name, leaf)`."""
-    return _map_inputs(change, arguments, lambda _, value: is_list_of_numbers(value))
+    return _map_inputs(change, arguments, lambda _, value: is_list_of_numbers(value) or is_leaf(value))
 
 
 def _is_handle(value: Any) -> bool:
@@ -117,6 +120,11 @@ def flat_inputs(arguments: Mapping[str, Any], types: Mapping[str, ArrayType], ma
     inputs: dict[str, Any] = {}
 
     def add(name: str, value: Any) -> None:
+        if name + STATIC_SUFFIX in types:
+            if not is_pytree(value):
+                raise InvalidType(f"the input {name!r} must be a pytree like the one that was imported")
+            map_data(add, value, name)
+            name, value = name + STATIC_SUFFIX, static_hash(value)
         parts = _sparse_inputs(name, value, types, matrices) if is_scipy_sparse(value) else {name: value}
         if twice := parts.keys() & inputs.keys():
             raise Invalid(f"the input {min(twice)!r} is given twice")
@@ -124,7 +132,7 @@ def flat_inputs(arguments: Mapping[str, Any], types: Mapping[str, ArrayType], ma
 
     def is_leaf(name: str, value: Any) -> bool:
         """A list may feed one array, as NumPy would make it, or the inputs that a tuple was traced as."""
-        return isinstance(value, list | tuple) and name in types
+        return (isinstance(value, list | tuple) and name in types) or name + STATIC_SUFFIX in types
 
     _map_inputs(add, arguments, is_leaf)
     return inputs

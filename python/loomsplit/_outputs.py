@@ -20,6 +20,7 @@ from . import _core
 from ._dtypes import NDArray
 from ._inputs import is_list_of_numbers
 from ._nest import build, child_name, children, is_record, map_leaves, plain_key
+from ._pytrees import TreeData, restore_tree
 from .errors import Invalid, InvalidType
 
 STRUCTURE = _core.STRUCTURE_OUTPUT
@@ -67,6 +68,8 @@ def describe_nest(whole: Any, is_leaf: Callable[[Any], bool], is_strict: bool = 
             return name
         kind = type(nest)
         parts = [[_literal(key, is_strict), describe(child_name(name, key), x)] for key, x in items.items()]
+        if isinstance(nest, TreeData):
+            return {"kind": "dict", "items": parts, "pytree": nest.hash}
         if not is_record(kind):
             base = next((word for word, container in _CONTAINERS.items() if isinstance(nest, container)), "dict")
             return {"kind": base, "items": parts}
@@ -134,6 +137,8 @@ def restore_nest(part: Any, leaves: Mapping[str, Any]) -> Any:
         real, imag = items["real"], items["imag"]
         is_missing = real is None or imag is None
         return None if is_missing else np.stack([real, imag], -1).view(f"c{2 * real.itemsize}")[..., 0]
+    if "pytree" in part:
+        return restore_tree(part["pytree"], items)
     kind = _CONTAINERS.get(part["kind"]) or _record_class(part["kind"], part["module"], part["class"], tuple(items))
     return build(kind, items)
 

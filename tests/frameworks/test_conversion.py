@@ -88,7 +88,6 @@ LOSSY = {
     "rounded ids": (pd.DataFrame({"id": [2**53 + 1], "x": [0.5]}), "would be rounded"),
     "words": (pd.DataFrame({"x": [0.5], "note": ["1"]}), "expected numbers"),
     "dates": (pd.Series(pd.to_datetime(["2020-01-01"])), "datetime64"),
-    "complex": (V * 1j, "complex128"),
     "digits": (np.array(["1", "2"]), "<U1"),
     "objects": (np.array([1.0, None]), "dtype object"),
     "records": (np.rec.fromarrays([V, V]), "dtype"),

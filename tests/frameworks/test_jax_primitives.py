@@ -6,8 +6,9 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
-from agreement import assert_close, normal, positive_definite
+from agreement import assert_close, leaves_of, normal, positive_definite
 from jax import lax
+from jax.scipy import special
 
 import loomsplit as ls
 
@@ -32,6 +33,33 @@ CASES = {
             lambda v: lax.lgamma(abs(v)),
         )
     ],
+    "composed functions": lambda x, y, n, wild: [
+        special.erfinv(jnp.tanh(3 * x)), special.erfinv(wild), special.digamma(9 * x), special.digamma(wild[2:]),
+        special.polygamma(n[:6] % 4, 3 * y), special.zeta(1 + abs(x), abs(y)), special.i0e(20 * x), special.i1e(20 * x),
+        special.gammainc(abs(x), abs(y)), special.betainc(abs(x), abs(y), 0.3), lax.cumlogsumexp(x),
+    ],
+    "bits of floats": lambda x, n, wild: (
+        jnp.signbit(wild[:-1]), jnp.copysign(2.0, x), jnp.frexp(x), jnp.nextafter(wild, 1.5).view(jnp.int32)[:-2],
+        lax.reduce_precision(wild * 1.1, 5, 3), x.view(jnp.uint8), n.view(jnp.int16).view(jnp.float32)[::2],
+        lax.population_count(n), lax.clz(n), jnp.bitwise_xor.reduce(n), jnp.bitwise_or.reduce(n[:2]),
+    ),
+    "any reduction": lambda m, t: (
+        lax.reduce((t, -t), (1.0, 0.0), lambda a, b: (a[0] * b[0], lax.max(a[1], b[1])), (0, 2)),
+        lax.reduce_max(m[:0], [0]), lax.approx_min_k(m, 2),
+    ),
+    "windows": lambda m, t: (
+        lax.reduce_window(t, 0.0, lax.add, (2, 1, 5), (1, 2, 2), "SAME", (1, 2, 1), (2, 1, 1)),
+        lax.reduce_window(m, 1.0, lax.mul, (2, 3), (1, 1), "VALID"),
+        lax.reduce_window(m, 1.0, lax.add, (9, 15), (2, 1), "SAME"),
+        jax.value_and_grad(lambda m: (lax.reduce_window(m, -np.inf, lax.max, (3, 2), (2, 1), "SAME") ** 2).sum())(m),
+    ),
+    "convolutions": lambda x, m, t: (
+        jnp.convolve(x, x[:3]), jax.scipy.signal.convolve2d(m, m[:3, :3], "same"),
+        jnp.convolve(jnp.tile(x, 30), jnp.tile(x, 25)) / 9,
+        jax.grad(lambda both: lax.conv_general_dilated(*both, [2], [(1, 2)], [2], [2], feature_group_count=2).var())(
+            (t, t.reshape(12, 2, 3))
+        ),
+    ),
     "nn": lambda m: [
         f(m) for f in (jax.nn.relu, jax.nn.sigmoid, jax.nn.softmax, jax.nn.log_softmax, jax.nn.softplus, jax.nn.gelu,
                        jax.nn.logsumexp, jax.nn.standardize)
@@ -120,6 +148,24 @@ CASES = {
         jnp.linalg.svd(t, compute_uv=False), abs(jnp.linalg.svd(m)[0]), jnp.linalg.pinv(t), jnp.linalg.lstsq(m.T, x),
         jnp.linalg.norm(m, 2), jax.grad(lambda a: jnp.linalg.eigvalsh(a)[-1])(a),
     ),
+    "reflections and bands": lambda x, y, m, t: (
+        jnp.linalg.qr(t, "raw"), lax.linalg.householder_product(m.T, x[:3]),
+        lax.linalg.tridiagonal_solve(x, y, x + 2, m.T),
+    ),
+    "complex numbers": lambda x, y, m: (
+        (z := lax.complex(x, y)) * z.conj() / (z + 1), abs(z), jnp.exp(z), z**3, z.real - z.imag, lax.conj(x), m @ z,
+        jnp.vdot(z, z), lax.convert_element_type(z, int), z.at[jnp.array([1, 70, 1])].add(1j), z.prod(),
+        jax.grad(lambda z: abs(jnp.sin(z)).sum())(z), lax.scan(lambda c, e: (c * e, c), z[0], z),
+    ),
+    "complex and oblong matrices": lambda m, wide, x: (
+        jnp.linalg.solve(z := wide + 1j * wide[::-1], x), jax.scipy.linalg.lu(m), jax.scipy.linalg.lu(z[:, :3]),
+        jnp.linalg.qr(z[:, :3], "complete"), jnp.linalg.qr(z[:3]), [abs(part) for part in jnp.linalg.eigh(z)],
+        jax.scipy.linalg.solve_triangular(z + 9 * jnp.eye(6), x, trans="C"),
+    ),
+    "transforms": lambda x, t: (
+        jnp.fft.fftn(t), jnp.fft.ifft(t, axis=1), jnp.fft.rfft2(t, (4, 5)), jnp.fft.irfft2(t + 1j), jnp.fft.irfft(x, 7),
+        [jnp.fft.fft(x, n) for n in (1, 37, 257, 17 * 19, 960)],
+    ),
     "gradients": lambda x, m, i: jax.grad(lambda x, m: jnp.tanh(m @ x[i]).var() + x[::2].max(), (0, 1))(x, m),
 }
 
@@ -127,9 +173,7 @@ CASES = {
 @pytest.mark.parametrize("x64", [False, True], ids=["x32", "x64"])
 @pytest.mark.parametrize("name", CASES)
 def test_agrees_with_jax(name, x64):
-    def fn(**arrays):
-        return {f"{i:02}": leaf for i, leaf in enumerate(jax.tree.leaves(CASES[name](**arrays)))}
-
+    fn = leaves_of(CASES[name])
     inputs = {key: ARRAYS[key] for key in inspect.signature(CASES[name]).parameters}
     inputs = {key: a if x64 or a.dtype.kind != "f" else a.astype(np.float32) for key, a in inputs.items()}
     with jax.enable_x64(x64):

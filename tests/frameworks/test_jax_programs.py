@@ -3,11 +3,13 @@
 import inspect
 
 import jax
+import jax.extend
 import jax.numpy as jnp
 import numpy as np
 import pytest
 from agreement import assert_close, normal, positive_definite, run_on
 from jax import lax
+from jax.interpreters import mlir
 from jax.scipy.sparse.linalg import bicgstab, cg, gmres
 
 import loomsplit as ls
@@ -141,30 +143,79 @@ def test_source_lines_and_loop_names_are_kept():
     assert any("'relax'" in line for line in lines)
 
 
+def in_python(x):
+    return jax.pure_callback(np.negative, x, x)
+
+
 def test_all_unsupported_operations_are_named_at_once():
     def fn(x):
-        jnp.linalg.qr(jnp.outer(x, x))  # Nothing needs this one.
-        looped = lax.fori_loop(0, 2, lambda _, v: lax.digamma(v), x)
-        return {"a": jnp.fft.fft(x).real, "b": looped, "c": x.astype(jnp.float16) + 1, "d": lax.digamma(x)}
+        jax.scipy.linalg.hessenberg(jnp.outer(x, x))  # Nothing needs this one.
+        looped = lax.fori_loop(0, 2, lambda _, v: in_python(v), x)
+        return {"a": jnp.linalg.eigvals(jnp.outer(x, x)), "b": looped, "c": x.astype("float8_e5m2"), "d": in_python(x)}
 
     with pytest.raises(ls.Invalid) as raised:
         ls.from_jax(fn, x=normal(4))
-    for part in ("fft at test_jax_programs.py:", "digamma at", "and 1 more", "add on float16"):
+    for part in ("eig at test_jax_programs.py:", "pure_callback at", "and 1 more", "on float8_e5m2"):
         assert part in str(raised.value)
-    assert "qr" not in str(raised.value)
+    assert "hessenberg" not in str(raised.value)
+
+
+def test_what_can_never_run_blocks_nothing():
+    def fn(x, n, taken=False):
+        def count(state):
+            return state[0] + 1, in_python(state[1])
+
+        # An arm of this condition is ruled out in the first iteration only.
+        counted, unsupported = lax.while_loop(
+            lambda s: lax.cond(s[0] > 0, lambda: s[0] < n, lambda: True), count, (0, x)
+        )
+        return {
+            "counted": counted,
+            "arm": lax.cond(jnp.add(1, 2) > 3 - taken, lambda: jax.debug.callback(print) or unsupported, lambda: -x),
+            "loop": lax.while_loop(lambda s: s[0] < 0, count, (0, x))[1],
+        }
+
+    inputs = {"x": normal(3), "n": 4}
+    assert_close(ls.run_local(ls.from_jax(fn, **inputs), inputs), in_jax(fn, inputs))
+    with pytest.raises(ls.Invalid, match=r"debug_callback at \S+\n  pure_callback at \S+$"):
+        ls.from_jax(lambda x, n: fn(x, n, True), **inputs)
+
+
+def test_a_primitive_of_ones_own_is_imported_from_its_lowering():
+    def primitive(name, function):
+        made = jax.extend.core.Primitive(name)
+        made.def_abstract_eval(lambda x, **_: x)
+        mlir.register_lowering(made, mlir.lower_fun(function, multiple_results=False))
+        return made.bind
+
+    scaled, broken = primitive("scaled", lambda x, by: x * by), primitive("broken", lambda x: {}["key"])
+    graph = ls.from_jax(lambda x: {"y": (broken(x), scaled(x, by=3))[1]}, x=normal(3))
+    assert_close(ls.run_local(graph, {"x": normal(3)}), {"y": 3 * normal(3)})
+    with pytest.raises(ls.Invalid, match=r"broken \(KeyError: 'key'\) at test_jax_programs"):
+        ls.from_jax(lambda x: {"y": broken(x)}, x=normal(3))
+
+
+def test_prints_become_logs():
+    def fn(x):
+        jax.debug.print("{} {}", "text", 3)
+        return {"y": lax.fori_loop(0, 2, lambda i, x: jax.debug.print("step = {}: {r:.2f}", i, r=x) or x / 2, x)}
+
+    logs = []
+    ls.run_local(ls.from_jax(fn, x=1.0), {"x": 1.0}, on_log=lambda name, value, _: logs.append((name, value.item())))
+    assert logs == [("print1", 3), ("step", 0), ("r", 1), ("step", 1), ("r", 0.5)]
 
 
 def test_bad_arguments():
     with pytest.raises(ls.Invalid, match="dict of outputs"):
         ls.from_jax(lambda x: x, x=normal(2))
-    with pytest.raises(ls.Invalid, match="'x'.*complex128"):
-        ls.from_jax(lambda x: {"y": x}, x=np.ones(2, complex))
+    with pytest.raises(ls.Invalid, match="'x'.*float8_e5m2"):
+        ls.from_jax(lambda x: {"y": x}, x=np.ones(2, "float8_e5m2"))
     with pytest.raises(ls.Invalid, match="apply at"):
         ls.from_jax(lambda x: {"y": x.at[1].apply(jnp.sin)}, x=normal(2))
-    with pytest.raises(ls.Invalid, match="random_bits"):
-        ls.from_jax(lambda x: {"y": jax.random.normal(jax.random.key(0)) + x}, x=normal(2))
-    with pytest.raises(ls.Invalid, match="debug_print"):
-        ls.from_jax(lambda x: jax.debug.print("{}", x) or {"y": x}, x=normal(2))
+    with pytest.raises(ls.InvalidType, match="JAX can't trace.*boolean conversion"):
+        ls.from_jax(lambda x: {"y": x if x[0] else -x}, x=normal(2))
+    with pytest.raises(ls.InvalidIndex, match="JAX can't trace.*Too many indices"):
+        ls.from_jax(lambda x: {"y": x[0, 0]}, x=normal(2))
 
 
 def test_a_dict_of_parameters():

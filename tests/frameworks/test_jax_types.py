@@ -8,11 +8,12 @@ import jax
 import jax.numpy as jnp
 import numpy as np
 import pytest
-from agreement import assert_close
+from agreement import assert_close, leaves_of
 from jax import lax
 from jax.experimental import sparse
 
 import loomsplit as ls
+from loomsplit import _pytrees
 from loomsplit._foreign.program import Rule
 from loomsplit._from_jax import primitives
 
@@ -48,6 +49,30 @@ def test_mixed_dtypes(name, x64):
     assert compared
 
 
+@pytest.mark.parametrize("dtype", ["int8", "uint8", "uint32", "uint64", "float16", "bfloat16"])
+def test_narrow_and_unsigned_dtypes(dtype):
+    @leaves_of
+    def fn(a, b, wild):
+        index, rows = abs(a).astype(dtype if "int" in dtype else "uint8"), a.reshape(2, 4)
+        results = [
+            lax.div(a, b), lax.rem(a, b), a**3, wild.astype(dtype), a.astype("int16"), a.astype("uint32"), a.prod(),
+            a.cumsum(dtype=dtype), rows @ rows.T, lax.top_k(a, 3), lax.dynamic_slice(a, [index[0]], [2]),
+            lax.dot(a, b, preferred_element_type=f"float{max(32, 8 * a.itemsize)}"),
+            wild[index], jnp.take(a, index), a.at[index].min(b), a.at[index].add(b),
+        ]
+        if "int" in dtype:
+            return results, lax.shift_right_arithmetic(a, b), lax.shift_right_logical(a, b), a << b, lax.clz(a)
+        return results, lax.rsqrt(a), jnp.cosh(b), lax.round(a), lax.erf_inv(b / 9), jnp.nextafter(a, b).view("int16")
+
+    inputs = {
+        "a": np.array([-7, 7, 100, -128, 0, 3, 1, 5]).astype(dtype),
+        "b": np.array([2, -2, 0, -1, 3, 8, 1, 4]).astype(dtype),
+        "wild": np.float32([-np.inf, -300, -0.9, 2.5, 300, 5e9, 3e19, np.nan]),
+    }
+    with jax.enable_x64(True):
+        assert_close(ls.run_local(ls.from_jax(fn, **inputs), inputs), jax.jit(fn)(**inputs))
+
+
 def test_a_rule_that_gives_another_type_is_refused(monkeypatch):
     monkeypatch.setitem(primitives._RULES, "neg", Rule(lambda x: -x.astype(np.float64)))
     with pytest.raises(ls.Invalid, match=r"neg at test_jax_types.py.*would give float64\[2\], and not float32\[2\]"):
@@ -59,6 +84,14 @@ def test_a_rule_that_gives_another_type_is_refused(monkeypatch):
 class Layer:
     w: jax.Array
     b: jax.Array
+
+
+def test_a_pytree_of_another_kind_is_an_input_and_an_output(monkeypatch):
+    matrix = sparse.BCOO.fromdense(MATRIX.astype(np.float32))
+    graph = ls.from_jax(lambda a: {"twice": a.T * 2}, a=matrix)
+    np.testing.assert_array_equal(ls.run_local(graph, {"a": -matrix})["twice"].todense(), -2 * MATRIX.T)
+    monkeypatch.setattr(_pytrees, "_results", {})
+    np.testing.assert_array_equal(ls.run_local(graph, {"a": matrix})["twice"]["0"], 2 * matrix.data)
 
 
 def test_parameters_come_back_as_they_went_in():

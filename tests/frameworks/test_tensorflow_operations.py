@@ -37,6 +37,15 @@ CASES = {
                        tf.nn.relu6, tf.nn.leaky_relu, tf.nn.softplus, tf.nn.softmax, tf.nn.log_softmax, tf.nn.l2_loss,
                        tf.norm, tf.reduce_logsumexp, tf.math.reduce_std, tf.zeros_like, tf.ones_like)
     ],
+    "narrow dtypes": lambda x, n, d: (
+        (u := tf.cast(n, tf.uint8)) // tf.cast(d, tf.uint8), tf.reduce_mean(tf.cast(n, tf.uint64)), tf.cumsum(u),
+        (h := tf.cast(x, tf.bfloat16)) // (h + 3), tf.reduce_mean(h), tf.math.unsorted_segment_max(h, abs(d) % 3, 4),
+    ),
+    "complex numbers": lambda a, m: (
+        z := tf.complex(a, a[::-1] / 9), tf.matmul(z, z, adjoint_a=True), tf.linalg.solve(z, z * z, adjoint=True),
+        abs(z), tf.linalg.adjoint(z), tf.math.squared_difference(z, z[0]), tf.cast(z, a.dtype), tf.math.angle(z),
+        [tf.gradients(tf.math.real(f(z / 9)), z) for f in (tf.sqrt, tf.math.rsqrt, tf.math.reciprocal, tf.tanh)],
+    ),
     "rounding": lambda wild: [
         f(wild) for f in (tf.round, tf.floor, tf.math.ceil, tf.math.is_nan, tf.math.is_inf, tf.math.is_finite)
     ],

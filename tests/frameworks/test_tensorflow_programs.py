@@ -187,15 +187,59 @@ def test_the_workloads_as_tensorflow_builds_them(name, cluster):
 @pytest.mark.parametrize("style", STYLES)
 def test_all_unsupported_operations_are_named_at_once(style):
     def fn(x, n):
-        tf.math.digamma(x)  # Nothing needs this one.
-        looped = repeat(n, lambda _, y: tf.cond(n > 0, lambda: tf.math.digamma(y), lambda: y), x)
-        return looped, tf.math.digamma(x), tf.unique(x).y, tf.cast(x, tf.float16), tf.random.uniform([2])
+        tf.math.bessel_i1(x)  # Nothing needs this one.
+        looped = repeat(n, lambda _, y: tf.cond(n > 0, lambda: tf.math.bessel_i0(y), lambda: y), x)
+        tiny = tf.cast(x, tf.dtypes.experimental.float8_e5m2)
+        return looped, tf.math.bessel_i0(x), tf.unique(x).y, tiny, tf.random.uniform([2])
 
     with pytest.raises(ls.Invalid) as raised:
         Model(fn, style, **INPUTS).imported()
-    for part in ("Digamma at", "and 1 more", "Unique at", "Cast on float16", "RandomUniform"):
+    for part in ("BesselI0 at", "and 1 more", "Unique at", "Cast on float8_e5m2", "RandomUniform"):
         assert part in str(raised.value)
-    assert "Digamma" not in str(raised.value)
+    assert "BesselI1" not in str(raised.value)
+
+
+@pytest.mark.parametrize("style", STYLES)
+def test_what_can_never_run_blocks_nothing(style):
+    def fn(x, n):
+        unsupported = tf.math.bessel_i0(x)
+        skipped = repeat(tf.rank(x) - 1, lambda _, y: tf.math.bessel_i0(y), x)
+        return skipped, tf.cond(tf.shape(x)[0] > 99, lambda: unsupported, lambda: tf.math.digamma(x))
+
+    model = Model(fn, style, **INPUTS)
+    assert_close(ls.run_local(model.imported(), INPUTS), model.run(**INPUTS))
+
+
+@pytest.mark.parametrize("fn, style, message", [
+    *((lambda x, n: tf.gradients(tf.scan(tf.multiply, x), x), s, ":\n  the gradient of a loop.*$") for s in STYLES),
+    (lambda x, n: tf.gradients(tf.cond(n > 0, lambda: tf.sin(x * x), lambda: x), x), STYLES[1], "gradient of a cond"),
+    (lambda x, n: tf.cond(n > 0, lambda: tf.gradients(x * x, x)[0], lambda: x), "frames", "gradient inside a cond"),
+])
+def test_a_refused_gradient_is_called_one(fn, style, message):
+    with pytest.raises(ls.Invalid, match=message):
+        Model(fn, style, **INPUTS).imported()
+
+
+def test_a_function_that_is_called_by_its_name_inside_another():
+    from tensorflow.python.framework.function import Defun
+
+    def fn(x, n):
+        both = Defun(tf.float64, func_name="both")(lambda y: (y * 2, y + 1))
+        return repeat(n, lambda _, y: tf.reshape(both(y)[1], x.shape), x)
+
+    model = Model(fn, "functional", **INPUTS)
+    assert_close(ls.run_local(model.imported(), INPUTS), model.run(**INPUTS))
+
+
+@pytest.mark.parametrize("damage, message", [
+    (lambda node: setattr(node, "op", "Unheard"), "Unheard at Sin"), (lambda node: node.input.pop(), "Sin at Sin"),
+    (lambda node: setattr(node.attr["T"], "type", 0), "GraphDef is malformed"),
+])
+def test_a_damaged_graph_is_invalid(damage, message):
+    model = Model(lambda x, n: tf.sin(x), "functional", **INPUTS)
+    damage(next(node for node in model.graph_def.node if node.op == "Sin"))
+    with pytest.raises(ls.Invalid, match=message):
+        model.imported()
 
 
 def test_inputs_of_unknown_shape_and_inner_tensors():

@@ -5,8 +5,10 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
+from .. import _array
 from .. import _namespace as ls
 from .._array import Array
+from .._dtypes import is_inexact
 
 Combine: TypeAlias = Callable[[Array, Array], Array]
 
@@ -26,15 +28,27 @@ def _rounded_down(a: Array, b: Array, remainder: Array) -> Array:
 
 def truncated_divide(a: Array, b: Array) -> Array:
     """C's `/`."""
-    return a / b if a.dtype.kind == "f" else a // b + _rounded_down(a, b, a % b).astype(a.dtype)
+    if is_inexact(a.dtype):
+        return a / b
+    return a // b if a.dtype.kind == "u" else a // b + _rounded_down(a, b, a % b).astype(a.dtype)
 
 
 def truncated_remainder(a: Array, b: Array) -> Array:
     """C's `%` and `fmod`."""
-    if a.dtype.kind == "f":
+    if is_inexact(a.dtype):
         return abs(a) % abs(b) * ls.sign(a)
     remainder = a % b
-    return ls.where(_rounded_down(a, b, remainder), remainder - b, remainder)
+    return remainder if a.dtype.kind == "u" else ls.where(_rounded_down(a, b, remainder), remainder - b, remainder)
+
+
+def rounded_once(function: Callable[..., Any]) -> Callable[..., Any]:
+    """For any number of operands."""
+    return lambda *operands, **options: _array.rounded_once(len(operands))(function)(*operands, **options)
+
+
+def from_parts(real: Array, imag: Array) -> Array:
+    shape = np.broadcast_shapes(real.shape, imag.shape)
+    return _array.from_parts(ls.broadcast_to(real, shape), ls.broadcast_to(imag, shape))
 
 
 def product(x: Array, axes: Sequence[int]) -> Array:

@@ -33,6 +33,7 @@ class Rule(NamedTuple):
 
     function: Callable[..., Any]
     raw: Container[int] = ()
+    folds: bool = True  # whether it may be run while importing, if its operands are constants
 
 
 class Declared(NamedTuple):
@@ -55,7 +56,8 @@ class Op:
     types: Sequence[Declared] = ()  # of its outputs
 
 
-class Block(NamedTuple):
+@dataclass(slots=True, eq=False)
+class Block:
     """Its steps may use the values of the enclosing blocks."""
 
     steps: list[Step]
@@ -93,24 +95,24 @@ Step: TypeAlias = Op | Loop | Branch
 Needed: TypeAlias = set[Step | Value]
 
 
-def walk(steps: Iterable[Step]) -> Iterator[Step]:
+def walk(steps: Iterable[Step], never_run: Container[Block] = ()) -> Iterator[Step]:
     """The steps, and all those inside them."""
     for step in steps:
         yield step
         if not isinstance(step, Op):
             for block in step.blocks():
-                yield from walk(block.steps)
+                yield from walk(() if block in never_run else block.steps, never_run)
 
 
-def has_effect(step: Step) -> bool:
-    return any(isinstance(each, Op) and each.has_effect for each in walk([step]))
+def has_effect(step: Step, never_run: Container[Block] = ()) -> bool:
+    return any(isinstance(each, Op) and each.has_effect for each in walk([step], never_run))
 
 
-def needed_by(program: Block) -> Needed:
+def needed_by(program: Block, never_run: Container[Block]) -> Needed:
     """The steps and values that the results and effects depend on. Each variable of a loop counts on its own."""
     needs: dict[Step | Value, Sequence[Step | Value]] = {}
     pending: list[Step | Value] = [*program.results]
-    for step in walk(program.steps):
+    for step in walk(program.steps, never_run):
         if isinstance(step, Op):
             needs[step] = step.inputs
             for output in step.outputs:
@@ -118,12 +120,12 @@ def needed_by(program: Block) -> Needed:
         elif isinstance(step, Loop):
             needs[step] = step.condition.results
             for start, param, following, output in zip(step.inputs, step.params, step.body.results, step.outputs):
-                needs[output], needs[param] = (step, param), (start, following)
+                needs[output], needs[param] = (step, param), (start, start if step.body in never_run else following)
         else:
             needs[step] = step.inputs
-            for output, *results in zip(step.outputs, step.if_true.results, step.if_false.results):
+            for output, *results in zip(step.outputs, *(arm.results for arm in step.blocks() if arm not in never_run)):
                 needs[output] = (step, *results)
-        if step.has_effect if isinstance(step, Op) else has_effect(step):
+        if step.has_effect if isinstance(step, Op) else has_effect(step, never_run):
             pending.append(step)
     needed: Needed = set()
     while pending:
@@ -133,7 +135,7 @@ def needed_by(program: Block) -> Needed:
     return needed
 
 
-def refuse_unsupported(operations: Iterable[Op], framework: str) -> None:
+def refusal(operations: Iterable[Op], framework: str) -> Invalid:
     places: dict[str, list[str]] = {}
     for op in operations:
         if op.rule is None:
@@ -142,5 +144,4 @@ def refuse_unsupported(operations: Iterable[Op], framework: str) -> None:
         f"\n  {kind} at {first}" + (f" and {len(others)} more" if others else "")
         for kind, (first, *others) in sorted(places.items())
     ]
-    if lines:
-        raise Invalid(f"Loomsplit doesn't support these {framework} operations:{''.join(lines)}")
+    return Invalid(f"Loomsplit doesn't support these {framework} operations:{''.join(lines)}")

@@ -15,7 +15,7 @@ from .._dtypes import DType, NDArray
 from .._graph import trace_flat
 from .._tracing import current_trace
 from ..errors import Invalid, RunFailed
-from .program import Block, Branch, Declared, Loop, Op, Rule, Step, Value, needed_by, refuse_unsupported, walk
+from .program import Block, Branch, Declared, Loop, Op, Rule, Step, Value, has_effect, needed_by, refusal, walk
 
 # Enough for any shape or list of axes. A larger array is cheaper to compute than to store in the graph.
 _FOLDED_ELEMENTS = 64
@@ -53,20 +53,26 @@ def to_graph(
     number_devices: Callable[[set[Any]], Mapping[Any, int]] = lambda _: {},
 ) -> ls.Graph:
     """`outputs` names the program's results."""
-    needed = needed_by(program)
-    operations = [step for step in walk(program.steps) if isinstance(step, Op) and step in needed]
-    refuse_unsupported(operations, framework)
-    replay = _Replay(needed, number_devices({op.device for op in operations} - {None}))
 
     def traced(**arrays: ls.Array) -> dict[str, Any]:
         # The tracer sets the source again only when the user's line changes, so from now on `_set_place` decides.
         current_trace().here()
         for name, array in arrays.items():
             inputs[name][0].data = array
-        replay.steps(program.steps)
-        return {name: value.data for name, value in zip(outputs, program.results)}
+        return dict(zip(outputs, replay.results(program, range(len(outputs)))))
 
-    return trace_flat(traced, {name: like for name, (_, like) in inputs.items()})
+    never_run: set[Block] = set()
+    needed = needed_by(program, never_run)
+    while True:
+        operations = [step for step in walk(program.steps) if isinstance(step, Op) and step in needed]
+        replay = _Replay(needed, number_devices({op.device for op in operations} - {None}), never_run)
+        try:
+            return trace_flat(traced, {name: like for name, (_, like) in inputs.items()})
+        except _Blocked:
+            # Perhaps only an arm or loop that can never run needed it.
+            needed, before = needed_by(program, never_run), needed
+        if needed == before:
+            raise refusal(operations, framework)
 
 
 def _call(rule: Rule, operands: Sequence[Any], options: Mapping[str, Any]) -> list[Any]:
@@ -123,40 +129,62 @@ def _blamed_on(kind: str, place: str) -> Iterator[None]:
     try:
         yield
     except Invalid as error:
-        raise error if isinstance(error, _StepError) else _StepError(f"{kind} at {place}: {error}") from None
+        if isinstance(error, _StepError):
+            raise
+        raise _StepError(f"{kind} at {place}: {error}") from None
 
 
 class _StepError(Invalid):
     """Already names its step."""
 
 
+class _Blocked(Exception):
+    """A step is unsupported, or depends on one that is. Its outputs then hold this class in place of data."""
+
+
+def _data(values: Sequence[Value]) -> list[Any]:
+    if any(value.data is _Blocked for value in values):
+        raise _Blocked
+    return [value.data for value in values]
+
+
 class _Replay:
-    def __init__(self, needed: set[Step | Value], devices: Mapping[Any, int]) -> None:
-        self.needed, self.devices = needed, devices
+    def __init__(self, needed: set[Step | Value], devices: Mapping[Any, int], never_run: set[Block]) -> None:
+        """It adds to `never_run` the arms and bodies that constants rule out."""
+        self.needed, self.devices, self.never_run = needed, devices, never_run
 
-    def steps(self, steps: Sequence[Step]) -> None:
-        for step in steps:
-            if step not in self.needed:
-                continue
-            if isinstance(step, Op):
-                self.op(step)
-            elif isinstance(step, Loop):
-                with _blamed_on("the loop", step.place):
-                    self.loop(step)
-            else:
-                with _blamed_on("the branch", step.place):
-                    self.branch(step)
+    def results(self, block: Block, positions: Sequence[int], place: str | None = None) -> list[Any]:
+        """It goes on after a blocked step, to find what later ones never run."""
+        lacks_an_effect = False
+        for step in filter(self.needed.__contains__, block.steps):
+            try:
+                self.step(step)
+            except _Blocked:
+                lacks_an_effect |= has_effect(step, self.never_run)
+                for output in step.outputs:
+                    output.data = _Blocked
+        if lacks_an_effect:
+            raise _Blocked
+        if place:
+            _set_place(place)
+        return [_whole(data) for data in _data([block.results[i] for i in positions])]
 
-    def results(self, block: Block, positions: Sequence[int], place: str) -> list[Any]:
-        self.steps(block.steps)
-        _set_place(place)
-        return [_whole(block.results[i].data) for i in positions]
+    def step(self, step: Step) -> None:
+        if isinstance(step, Op):
+            self.op(step)
+        elif isinstance(step, Loop):
+            with _blamed_on("the loop", step.place):
+                self.loop_if_it_runs(step)
+        else:
+            with _blamed_on("the branch", step.place):
+                self.branch(step)
 
     def op(self, op: Op) -> None:
-        assert op.rule is not None
-        operands, results = [value.data for value in op.inputs], None
+        if op.rule is None:
+            raise _Blocked
+        operands, results = _data(op.inputs), None
         try:
-            if all(map(_is_small_constant, operands)):
+            if op.rule.folds and all(map(_is_small_constant, operands)):
                 results = _folded(op.rule, operands, op.options)
             if results is None:
                 _set_place(op.place)
@@ -168,8 +196,24 @@ class _Replay:
                 _expect_type(result, declared)
         except Invalid as error:
             raise _StepError(f"{op.kind} at {op.place}: {error}") from None
+        except (TypeError, ValueError, LookupError, AttributeError) as error:
+            raise _StepError(f"{op.kind} at {op.place}: it isn't supported for these operands: {error}") from error
         for output, result in zip(op.outputs, results):
             output.data = result
+
+    def loop_if_it_runs(self, loop: Loop) -> None:
+        try:
+            if loop.body in self.never_run:
+                raise _Blocked
+            self.loop(loop)
+        except (_Blocked, Invalid):
+            for start, param, output in zip(loop.inputs, loop.params, loop.outputs):
+                param.data = output.data = start.data
+            # What this finds about the condition's own arms holds only for the first iteration.
+            (enters,) = _Replay(self.needed, self.devices, set(self.never_run)).results(loop.condition, [0])
+            if not isinstance(enters, np.ndarray) or enters:
+                raise
+            self.never_run.add(loop.body)
 
     def loop(self, loop: Loop) -> None:
         # Frameworks pass what a body captures as variables that never change. Here those are plain outer values.
@@ -178,7 +222,7 @@ class _Replay:
             param.data = loop.outputs[i].data = start.data
             if param in self.needed and loop.body.results[i] is not param:
                 carried.append(i)
-        initial = {i: _whole(loop.inputs[i].data) for i in carried}
+        initial = dict(zip(carried, map(_whole, _data([loop.inputs[i] for i in carried]))))
         shaped = {i: x for i, x in initial.items() if not isinstance(x, Unshaped)}
         late: dict[int, ls.Array] = {}
         trace = current_trace()
@@ -217,7 +261,8 @@ class _Replay:
             return results
 
         # The arm that a constant rules out may not even have valid shapes.
-        if isinstance(predicate := branch.inputs[0].data, np.ndarray):
+        if isinstance(predicate := _data(branch.inputs)[0], np.ndarray):
+            self.never_run.add(branch.if_false if predicate else branch.if_true)
             results = arm(bool(predicate))
         else:
             results = ls.cond(predicate, lambda: arm(True), lambda: arm(False))

@@ -9,8 +9,8 @@ T = TypeVar("T")
 
 # The parameter that holds the function.
 _CALLS = {
-    "checkpoint": "jaxpr", "closed_call": "call_jaxpr", "custom_jvp_call": "call_jaxpr",
-    "custom_vjp_call": "call_jaxpr", "jit": "jaxpr", "remat2": "jaxpr",
+    "call": "call_jaxpr", "checkpoint": "jaxpr", "closed_call": "call_jaxpr", "composite": "jaxpr",
+    "custom_jvp_call": "call_jaxpr", "custom_vjp_call": "call_jaxpr", "jit": "jaxpr", "remat2": "jaxpr",
 }
 
 

@@ -7,11 +7,15 @@ import jax
 import numpy as np
 
 from .. import _namespace as ls
-from .._dtypes import CODES, FLOAT64, INT32, INT64, PYTHON_SCALARS
+from .._conversion import is_typed_key
+from .._dtypes import CODES, COMPLEX128, FLOAT64, PYTHON_SCALARS, DType
+from .._foreign.errors import as_invalid
 from .._foreign.program import Block, Op, Rule, Step, Value, values
 from .._foreign.replay import collector_paused, to_graph
-from .._inputs import argument_type, map_arguments
+from .._inputs import argument_type, is_list_of_numbers, map_arguments
+from .._nest import map_leaves
 from .._outputs import flat_outputs
+from .._pytrees import STATIC_SUFFIX, TreeData, is_pytree, map_data, static_hash
 from .._scipy import is_sparse
 from ..errors import Invalid, InvalidType
 from .jaxpr import hinted, inline
@@ -19,11 +23,35 @@ from .jaxpr import hinted, inline
 
 def _as_output(name: str, value: Any) -> Any:
     try:
-        return jax.numpy.asarray(value)
+        array = jax.numpy.asarray(value)
+        return jax.random.key_data(array) if is_typed_key(array) else array
     except (TypeError, ValueError):
         raise InvalidType(f"the output {name!r} must be an array or a number, but is {type(value).__name__}") from None
 
 
+def _plain(result: Any) -> Any:
+    return map_leaves(
+        lambda _, part: TreeData(part) if is_pytree(part) else part, result,
+        is_leaf=lambda _, part: is_list_of_numbers(part) or is_pytree(part),
+    )
+
+
+def _map_leaves(change: Callable[[str, Any], Any], arguments: Mapping[str, Any]) -> Any:
+    def visit(name: str, value: Any) -> Any:
+        if not is_pytree(value):
+            return change(name, value)
+        change(name + STATIC_SUFFIX, static_hash(value))
+        return map_data(change, value, name)
+
+    return map_arguments(visit, arguments, is_pytree)
+
+
+def _as_given(tracer: Any, example: Any) -> Any:
+    """A typed key comes in, and goes out, as its words."""
+    return jax.random.wrap_key_data(tracer, impl=jax.random.key_impl(example)) if is_typed_key(example) else tracer
+
+
+@as_invalid("JAX can't trace the function", TypeError, ValueError, IndexError, OverflowError, NotImplementedError)
 def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.Graph:
     arrays: dict[str, Any] = {}
     declared: dict[str, ls.ArrayType] = {}
@@ -39,18 +67,21 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
             declared[name] = argument_type(name, value)
 
     def flat(*tracers: Any) -> list[Any]:
-        by_name = dict(zip(arrays, tracers))
-        outputs = flat_outputs(fn(**map_arguments(lambda name, _: by_name[name], arguments)))
+        by_name = {name: _as_given(tracer, arrays[name]) for name, tracer in zip(arrays, tracers)}
+        outputs = flat_outputs(_plain(fn(**_map_leaves(lambda name, _: by_name[name], arguments))))
         names.extend(outputs)
         return [_as_output(name, value) for name, value in outputs.items()]
 
-    map_arguments(declare, arguments)
-    with jax.enable_x64(jax.config.jax_enable_x64 or any(like.dtype == FLOAT64 for like in declared.values())):
+    _map_leaves(declare, arguments)
+    is_double = any(like.dtype in (FLOAT64, COMPLEX128) for like in declared.values())
+    with jax.enable_x64(jax.config.jax_enable_x64 or is_double):
         examples = [_example(x, declared[name]) if name in declared else x for name, x in arrays.items()]
         return _converted(jax.make_jaxpr(flat)(*examples), dict(zip(arrays, examples)), declared, names)
 
 
 def _example(value: Any, like: ls.ArrayType) -> Any:
+    if isinstance(value, np.generic):
+        return value
     sharding = getattr(value, "sharding", None)
     return jax.ShapeDtypeStruct(*like, sharding=sharding if isinstance(sharding, jax.NamedSharding) else None)
 
@@ -64,9 +95,13 @@ def _converted(
     for (name, example), seen, argument in zip(examples.items(), traced.in_avals, values(len(examples))):
         like = declared.get(name, ls.ArrayType((), seen.dtype))
         inputs[name] = argument, like
-        if like.dtype == INT64 and seen.dtype == INT32:
+        if name.endswith(STATIC_SUFFIX):
+            options = {"name": name.removesuffix(STATIC_SUFFIX), "traced": example}
+            steps.append(Op("input", Rule(_expect_static), [argument], [], "from_jax", options, has_effect=True))
+        if like.dtype != seen.dtype:
             inputs[name] = (wide := Value()), like
-            steps.append(Op("input", Rule(_narrowed), [wide], [argument], f"input {name!r}", {"name": name}))
+            options = {"name": name, "dtype": seen.dtype}
+            steps.append(Op("input", Rule(_narrowed), [wide], [argument], f"input {name!r}", options))
         arguments.append(hinted(argument, seen, getattr(example, "sharding", None), steps, f"input {name!r}"))
     results = inline(traced, arguments, steps, None)
     for name, seen, result in zip(names, traced.out_avals, results):
@@ -75,7 +110,12 @@ def _converted(
     return to_graph(Block(steps, results), inputs, names, "JAX")
 
 
-def _narrowed(x: ls.Array, name: str) -> ls.Array:
-    narrow = x.astype(np.int32)
-    ls.check(ls.equal(narrow, x), f"the input {name!r} doesn't fit the int32 of JAX; turn on jax_enable_x64")
+def _expect_static(given: ls.Array, name: str, traced: np.int32) -> list[ls.Array]:
+    ls.check(ls.equal(given, traced), f"the static parts of the input {name!r} differ from those that were imported")
+    return []
+
+
+def _narrowed(x: ls.Array, name: str, dtype: DType) -> ls.Array:
+    narrow = x.astype(dtype)
+    ls.check(ls.equal(narrow, x), f"the input {name!r} doesn't fit the {dtype} of JAX; turn on jax_enable_x64")
     return narrow

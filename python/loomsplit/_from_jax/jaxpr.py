@@ -1,27 +1,27 @@
 """Reads a jaxpr into a program: calls, loops and branches."""
 
-import os
-import re
+import functools
 from collections.abc import Callable, Sequence
 from typing import Any
 
 import jax
 import numpy as np
-from jax.extend import source_info_util
 from jax.extend.core import Literal
 
 from .. import _namespace as ls
 from .._dtypes import CODES
 from .._foreign.program import DEFAULT_WINDOW, Block, Branch, Declared, Loop, Op, Rule, Step, Value, values
-from .._tracing import _place
+from . import effects
 from .calls import callee, opened
+from .definitions import definition_of
+from .keys import constant, held_as
+from .places import is_jax, source_line
 from .primitives import options_for, rule_for, vdot
 from .shard_map import as_whole_arrays, mesh_axes
+from .windows import rolled
 
-_JAX_FOLDER = os.path.dirname(jax.__file__) + os.sep
-_SUMMARY = re.compile(r"(.*?):(\d+)(?::\d+)? \(.*\)")
-
-_IDENTITIES = {"copy", "name", "optimization_barrier", "stop_gradient"}
+_RECENT_STEPS = 32
+_IDENTITIES = {"copy", "layout_constraint", "name", "optimization_barrier", "random_clone", "stop_gradient"}
 # The parameter that holds the sharding, or one for each operand.
 _ANNOTATIONS = {"device_put": "devices", "reshard": "dst_sharding", "sharding_constraint": "sharding"}
 
@@ -44,34 +44,26 @@ def hinted(value: Value, like: Any, sharding: Any, steps: list[Step], place: str
     """With a hint on the axes that a sharding or a `PartitionSpec` splits."""
     spec = sharding if isinstance(sharding, jax.P) else getattr(sharding, "spec", ())
     axes = [axis for axis, entry in enumerate(spec) if mesh_axes(entry)]
-    if not axes or like.dtype not in CODES:
+    if not axes or held_as(like.dtype) not in CODES:
         return value
     steps.append(Op("sharding", Rule(ls.shard), [value], [output := Value()], place, {"axis": axes}))
     return output
 
 
 def _constant(data: Any, atom: Any) -> Value:
-    dtype = atom.aval.dtype
-    if not isinstance(dtype, np.dtype):
-        return Value()  # Whatever uses a random key is refused, for its dtype.
-    return Value(np.asarray(data, np.int64 if dtype == np.uint32 else dtype))
+    return Value(constant(data, atom.aval.dtype))
 
 
 def _declared(like: Any) -> Declared:
-    dtype = getattr(like, "dtype", None)
+    dtype = held_as(getattr(like, "dtype", None))
     return Declared(dtype if dtype in CODES else None, getattr(like, "shape", None))
-
-
-def _source_line(equation: Any) -> str:
-    found = _SUMMARY.fullmatch(source_info_util.summarize(equation.source_info))
-    return _place(found[1], int(found[2])) if found else "jax"
 
 
 class _Equation:
     def __init__(self, equation: Any, steps: list[Step], place: str | None) -> None:
         self.equation, self.params, self.steps = equation, equation.params, steps
         self.imposed_place = place
-        self.place = place or _source_line(equation)
+        self.place = place or source_line(equation)
 
     def convert(self, inputs: list[Value]) -> list[Value]:
         kind = self.equation.primitive.name
@@ -94,12 +86,28 @@ class _Equation:
         if kind == "scan":
             return self.scan(inputs)
         if kind == "cond":
-            return self.switch(inputs[0], inputs[1:], range(len(self.params["branches"])), self.steps)
+            branches = self.params["branches"]
+            if len(branches) == 2 and (failure := effects.failure_in(branches[1])):
+                return self.unless_failed(inputs[0], inputs[1:], failure)
+            return self.switch(inputs[0], inputs[1:], range(len(branches)), self.steps)
+        return self.primitive(inputs)
+
+    def primitive(self, inputs: list[Value]) -> list[Value]:
+        kind, rule = rule_for(self.equation)
+        if rule is None and kind == self.equation.primitive.name:
+            try:
+                definition = definition_of(self.equation)
+            except Exception as error:  # Any library's code may raise it. That matters only if the result is needed.
+                definition, kind = None, f"{kind} ({type(error).__name__}: {error})"
+            if definition:
+                return inline(definition, inputs, self.steps, self.imposed_place)
         outputs, has_effect = values(len(self.equation.outvars)), bool(self.equation.effects)
-        (kind, rule), types = rule_for(self.equation), [_declared(var.aval) for var in self.equation.outvars]
-        options = options_for(self.equation)
+        options, types = options_for(self.equation), [_declared(var.aval) for var in self.equation.outvars]
         if rule and kind == "dot_general" and (arrays := self.before_flattening(inputs)):
             rule, inputs = Rule(vdot), arrays
+        if rule and kind == "dynamic_slice" and (joining := self.doubling(inputs[0])):
+            axis = joining.options["dimension"]
+            rule, inputs, options = Rule(rolled), [joining.inputs[0], inputs[1 + axis]], {"axis": axis}
         self.steps.append(Op(kind, rule, inputs, outputs, self.place, options, has_effect=has_effect, types=types))
         return outputs
 
@@ -115,10 +123,20 @@ class _Equation:
         is_dot = [var.aval.ndim for var in (*self.equation.invars, *self.equation.outvars)] == [1, 1, 0]
         return [sources[x] for x in vectors] if is_dot and sources.keys() >= set(vectors) else None
 
+    def doubling(self, sliced: Value) -> Op | None:
+        """`roll` by a computed shift slices half of two joined copies, which every worker would have to gather."""
+        for step in self.steps[-_RECENT_STEPS:]:
+            if isinstance(step, Op) and step.kind == "concatenate" and step.outputs[0] is sliced:
+                half = list(self.equation.invars[0].aval.shape)
+                half[step.options["dimension"]] //= 2
+                is_roll = list(step.inputs) == [step.inputs[0]] * 2 and list(self.params["slice_sizes"]) == half
+                return step if is_roll and 0 not in half else None
+        return None
+
     def call(self, function: Any, inputs: list[Value]) -> list[Value]:
         # JAX caches the jaxprs of its own functions, such as `where`, with the lines of their first caller.
-        is_library = (getattr(function, "jaxpr", function).debug_info.func_filename or "").startswith(_JAX_FOLDER)
-        return inline(function, inputs, self.steps, self.place if is_library else self.imposed_place)
+        is_cached = is_jax(getattr(function, "jaxpr", function).debug_info.func_filename or "")
+        return inline(function, inputs, self.steps, self.place if is_cached else self.imposed_place)
 
     def block(self, function: Any, arguments: list[Value]) -> Block:
         steps: list[Step] = []
@@ -164,10 +182,22 @@ class _Equation:
         return self.loop([Value(np.zeros((), np.int64)), *carry, *stacks], [counter, *params], condition, body)[1:]
 
     def zeros(self, like: Any) -> Value:
-        kind, rule = ("scan", Rule(ls.zeros)) if like.dtype in CODES else (f"scan on {like.dtype}", None)
-        options = {"shape": like.shape, "dtype": like.dtype}
+        kind, rule = ("scan", Rule(ls.zeros)) if held_as(like.dtype) in CODES else (f"scan on {like.dtype}", None)
+        options = {"shape": like.shape, "dtype": held_as(like.dtype)}
         self.steps.append(Op(kind, rule, [], [output := Value()], self.place, options))
         return output
+
+    def unless_failed(self, happened: Value, operands: list[Value], failure: effects.Failure) -> list[Value]:
+        """The results pass no branch. As in JAX, the check is dropped if none of them is needed."""
+        passing, failing = self.params["branches"]
+        atom, known = failure.index, dict(zip(failing.jaxpr.invars, operands))
+        index = _constant(atom.val, atom) if isinstance(atom, Literal) else known[atom]
+        checked = self.add(self.steps, functools.partial(effects.fail_if, messages=failure.messages), happened, index)
+        results = inline(passing, operands, self.steps, self.imposed_place)
+        outputs = values(len(results))
+        for result, output in zip(results, outputs):
+            self.steps.append(Op("cond", Rule(lambda x, _: x, [0, 1]), [result, checked], [output], self.place))
+        return outputs
 
     def switch(self, index: Value, operands: list[Value], cases: range, steps: list[Step]) -> list[Value]:
         """A binary search over the branches."""

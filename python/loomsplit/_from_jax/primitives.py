@@ -5,39 +5,54 @@ import math
 from collections.abc import Callable, Sequence
 from typing import Any
 
+import jax
 import numpy as np
 
 from .. import _namespace as ls
 from .._array import Array
-from .._dtypes import CODES, INT64, DType
-from .._foreign import arithmetic
+from .._dtypes import CODES, FLOAT32, DType, is_half, is_inexact, kind_of
+from .._foreign import arithmetic, special
 from .._foreign.arithmetic import along, positions
 from .._foreign.program import Rule
 from ..errors import Invalid
-from . import windows
+from . import effects, fourier, keys, windows
 from .products import dot_general
 
 
 def _without_parameters(function: Callable[..., Array]) -> Rule:
-    return Rule(lambda *operands, **_: function(*operands))
+    return Rule(arithmetic.rounded_once(lambda *operands, **_: function(*operands)))
 
 
 def _divide(a: Array, b: Array) -> Array:
     quotient = arithmetic.truncated_divide(a, b)
-    return quotient if a.dtype.kind == "f" else ls.where(b == 0, -1, quotient)
+    return quotient if is_inexact(a.dtype) else ls.where(b == 0, np.array(-1).astype(a.dtype), quotient)
 
 
 def _remainder(a: Array, b: Array) -> Array:
     remainder = arithmetic.truncated_remainder(a, b)
-    return remainder if a.dtype.kind == "f" else ls.where(b == 0, a, remainder)
+    return remainder if is_inexact(a.dtype) else ls.where(b == 0, a, remainder)
 
 
 def _convert(x: Array, new_dtype: DType, **_: Any) -> Array:
     """From float to integer it saturates, and NaN gives 0."""
-    if x.dtype.kind != "f" or new_dtype.kind != "i":
+    if x.dtype.kind == "c" and new_dtype.kind != "c":
+        x = ls.real(x)
+    if kind_of(x.dtype) != "f" or new_dtype.kind not in "iu":
         return x.astype(new_dtype)
-    most = int(np.iinfo(new_dtype).max)
-    return ls.where(x >= float(most + 1), most, ls.where(ls.isnan(x), 0, x).astype(new_dtype))
+    x, limits = x.astype(FLOAT32) if is_half(x.dtype) else x, np.iinfo(new_dtype)
+    within = ls.where(ls.isnan(x), 0, ls.maximum(x, float(limits.min))).astype(new_dtype)
+    return ls.where(x >= float(limits.max + 1), np.asarray(limits.max, new_dtype), within)
+
+
+def _bitcast(x: Array, new_dtype: DType) -> Array:
+    """Between sizes, the smaller elements lie along a last axis, the lowest first."""
+    old, new = (8 * dtype.itemsize for dtype in (x.dtype, new_dtype))
+    if old == new:
+        return x.view(new_dtype)
+    bits, wide = x.view(f"uint{old}"), np.dtype(f"uint{max(old, new)}")
+    shifts = np.arange(0, max(old, new), min(old, new), wide)
+    moved = bits[..., None] >> shifts if old > new else ls.sum(bits.astype(wide) << shifts, -1, wide)
+    return moved.astype(f"uint{new}").view(new_dtype)
 
 
 def _integer_pow(x: Array, y: int) -> Array:
@@ -56,10 +71,10 @@ def _round(x: Array, rounding_method: Any) -> Array:
     return ls.sign(x) * ls.where(abs(x) - whole >= 0.5, whole + 1, whole)
 
 
-def _shift_right_logical(x: Array, count: Array) -> Array:
-    width = 8 * x.dtype.itemsize
-    sign_copies = ls.asarray(-2, x.dtype) << (width - 1 - count)
-    return ls.where((count >= 0) & (count < width), (x >> count) & ~sign_copies, 0)
+def _shift_right(kind: str, x: Array, count: Array) -> Array:
+    """As if it were of that kind: `u` shifts in zeros, and `i` the sign."""
+    dtype = f"{kind}{x.dtype.itemsize}"
+    return (x.astype(dtype) >> count.astype(dtype)).astype(x.dtype)
 
 
 def _select_n(which: Array, *cases: Array) -> Array:
@@ -77,32 +92,34 @@ def _reduction(function: Callable[[Array, Sequence[int]], Array]) -> Rule:
     return Rule(lambda x, axes, **_: function(x, axes))
 
 
-def _logical_reduction(function: Callable[..., Array]) -> Rule:
+def _extreme(function: Callable[[Array, Sequence[int]], Array], method: str) -> Rule:
     def reduce(x: Array, axes: Sequence[int]) -> Array:
-        if x.dtype != bool:
-            raise Invalid("only bools can be reduced bit by bit")
-        return function(x, axes)
+        if x.size or x.dtype.kind == "c":
+            return function(x, axes)
+        return ls.full([size for axis, size in enumerate(x.shape) if axis not in axes], windows.neutral(method, x))
 
     return _reduction(reduce)
 
 
 def _running(combine: arithmetic.Combine) -> Rule:
-    return Rule(functools.partial(arithmetic.running, combine))
+    return Rule(arithmetic.rounded_once(functools.partial(arithmetic.running, combine)))
 
 
-def _dot_general(a: Array, b: Array, dimension_numbers: Any, dtype: DType, **_: Any) -> Array:
-    if a.dtype == b.dtype != dtype and not np.can_cast(a.dtype, dtype):
-        return _convert(_dot_general(a, b, dimension_numbers, a.dtype), dtype)
-    return dot_general(_convert(a, dtype), _convert(b, dtype), dimension_numbers)
+def _dot_general(a: Array, b: Array, dimension_numbers: Any, result: Any, **_: Any) -> Array:
+    """Products of mixed dtypes follow XLA's rules, and not NumPy's. Those of halves are summed as `float32`."""
+    narrows_last = a.dtype == b.dtype and is_inexact(a.dtype) and not np.can_cast(a.dtype, result.dtype)
+    dtype = a.dtype if narrows_last else result.dtype
+    product = arithmetic.rounded_once(dot_general)(_convert(a, dtype), _convert(b, dtype), numbers=dimension_numbers)
+    return _convert(product, result.dtype)
 
 
-def vdot(a: Array, b: Array, dtype: DType, **_: Any) -> Array:
+def vdot(a: Array, b: Array, result: Any, **_: Any) -> Array:
     axes = range(a.ndim)
-    return _dot_general(a, b.reshape(a.shape), ((axes, axes), ((), ())), dtype)
+    return _dot_general(a, b.reshape(a.shape), ((axes, axes), ((), ())), result)
 
 
 def _sparse_dot(
-    data: Array, indices: Array, dense: Array, dimension_numbers: Any, lhs_spinfo: Any, dtype: DType, **_: Any
+    data: Array, indices: Array, dense: Array, dimension_numbers: Any, lhs_spinfo: Any, result: Any, **_: Any
 ) -> Array:
     """A BCOO matrix times an array. Entries out of range are padding."""
     (inner, dense_inner), (batch, _batch) = dimension_numbers
@@ -110,7 +127,7 @@ def _sparse_dot(
         raise Invalid("the sparse operand must be one matrix, with no batch or dense axes")
     rows, columns = indices[:, 1 - inner[0]], indices[:, inner[0]]
     height, width = lhs_spinfo.shape[1 - inner[0]], lhs_spinfo.shape[inner[0]]
-    data, dense, others = _convert(data, dtype), _convert(dense, dtype), range(1, dense.ndim)
+    data, dense, others = _convert(data, result.dtype), _convert(dense, result.dtype), range(1, dense.ndim)
     terms = ls.expand_dims(data, others) * ls.moveaxis(dense, dense_inner[0], 0)[ls.minimum(columns, width - 1)]
     return ls.segment_sum(terms, ls.where((rows < height) & (columns < width), rows, height), height + 1)[:height]
 
@@ -169,8 +186,9 @@ def _platform_index(platforms: Sequence[Sequence[str] | None]) -> Any:
 
 
 def _triangular_solve(
-    a: Array, b: Array, left_side: bool, lower: bool, transpose_a: bool, unit_diagonal: bool, **_: Any
+    a: Array, b: Array, left_side: bool, lower: bool, transpose_a: bool, conjugate_a: bool, unit_diagonal: bool
 ) -> Array:
+    a = ls.conj(a) if conjugate_a else a
     if transpose_a == left_side:
         a, lower = a.mT, not lower
     x = ls.solve_triangular(a, b if left_side else b.mT, lower=lower, unit_diagonal=unit_diagonal)
@@ -187,8 +205,8 @@ def _lu(a: Array) -> list[Array]:
         other = ls.argmax(ls.equal(order, permutation[..., k, None]) & (rows >= k), -1, keepdims=True).astype(np.int32)
         return ls.where(ls.equal(rows, k), other, ls.where(ls.equal(rows, other), order[..., k, None], order))
 
-    swaps = ls.fori_loop(0, a.shape[-1], swap, ls.broadcast_to(rows, permutation.shape), name="lu_pivots")
-    return [factors, swaps, permutation]
+    start = ls.broadcast_to(rows, permutation.shape)
+    return [factors, ls.fori_loop(0, len(rows), swap, start, name="lu_pivots") if a.size else start, permutation]
 
 
 def _svd(a: Array, full_matrices: bool, compute_uv: bool, **_: Any) -> list[Array]:
@@ -201,25 +219,33 @@ _ELEMENTWISE: dict[str, Callable[..., Array]] = {
     "add": ls.add, "add_any": ls.add, "sub": ls.subtract, "mul": ls.multiply, "div": _divide, "rem": _remainder,
     "neg": ls.negative, "max": ls.maximum, "min": ls.minimum, "is_finite": ls.isfinite, "cbrt": ls.cbrt,
     "pow": lambda a, b: ls.power(a, b.astype(a.dtype)), "exp2": lambda x: ls.power(2.0, x),
-    "clamp": lambda low, x, high: ls.clip(x, low, high), "select_n": _select_n,
+    "clamp": lambda low, x, high: ls.clip(x, low, high),
     "and": ls.bitwise_and, "or": ls.bitwise_or, "xor": ls.bitwise_xor, "not": ls.invert,
-    "shift_left": ls.left_shift, "shift_right_arithmetic": ls.right_shift, "shift_right_logical": _shift_right_logical,
+    "shift_left": ls.left_shift, "shift_right_arithmetic": functools.partial(_shift_right, "i"),
+    "shift_right_logical": functools.partial(_shift_right, "u"),
+    "real": ls.real, "imag": ls.imag, "complex": arithmetic.from_parts,
+    "conj": lambda x: ls.conj(x if x.dtype.kind == "c" else x + 0j),
     "eq": ls.equal, "ne": ls.not_equal, "lt": ls.less, "le": ls.less_equal, "gt": ls.greater, "ge": ls.greater_equal,
+    "erf_inv": special.erf_inv, "digamma": special.digamma, "polygamma": special.polygamma, "zeta": special.zeta,
+    "bessel_i1e": special.bessel_i1e, "eq_to": lambda a, b: ls.equal(a, b) | (ls.isnan(a) & ls.isnan(b)),
     "lt_to": _sorts_before, "le_to": lambda a, b: ~_sorts_before(b, a),
 }
 
 _RULES: dict[str, Rule] = {
     **{name: _without_parameters(function) for name, function in _ELEMENTWISE.items()},
     "convert_element_type": Rule(_convert),
-    "integer_pow": Rule(_integer_pow),
-    "round": Rule(_round),
+    "bitcast_convert_type": Rule(_bitcast),
+    "select_n": Rule(_select_n),
+    "integer_pow": Rule(arithmetic.rounded_once(_integer_pow)),
+    "round": Rule(arithmetic.rounded_once(_round)),
+    "fft": Rule(fourier.fft),
     # `vmap` leaves collectives along the axes of an array.
     **dict.fromkeys(["reduce_sum", "psum"], _reduction(lambda x, axes: ls.sum(x, axes, x.dtype))),
-    **dict.fromkeys(["reduce_max", "pmax"], _reduction(ls.max)),
-    **dict.fromkeys(["reduce_min", "pmin"], _reduction(ls.min)),
+    **dict.fromkeys(["reduce_max", "pmax"], _extreme(ls.max, "max")),
+    **dict.fromkeys(["reduce_min", "pmin"], _extreme(ls.min, "min")),
     "reduce_prod": _reduction(arithmetic.product),
-    "reduce_and": _logical_reduction(ls.all),
-    "reduce_or": _logical_reduction(ls.any),
+    "reduce_and": _reduction(ls.all),
+    "reduce_or": _reduction(ls.any),
     "argmax": Rule(lambda x, axes, index_dtype: ls.argmax(x, axes[0]).astype(index_dtype)),
     "argmin": Rule(lambda x, axes, index_dtype: ls.argmin(x, axes[0]).astype(index_dtype)),
     "cumsum": _running(ls.add),
@@ -248,42 +274,38 @@ _RULES: dict[str, Rule] = {
     "qr": Rule(lambda a, full_matrices, **_: list(ls.linalg.qr(a, "complete" if full_matrices else "reduced"))),
     "eigh": Rule(lambda a, lower, **_: list(ls.linalg.eigh(a, "L" if lower else "U"))[::-1]),
     "svd": Rule(_svd),
+    "empty": Rule(lambda shape, dtype, **_: ls.zeros(shape, keys.held_as(dtype))),
+    "debug_print": Rule(effects.log, folds=False),
+    **keys.RULES,
     **windows.RULES,
 }
 
 
-def _low_bits(x: Array) -> Array:
-    return ls.bitwise_and(x, 2**32 - 1)
-
-
-# `searchsorted` finds its midpoints in uint32, which is held in an int64 here. The keys end with the dtypes.
-_UINT32_RULES = {
-    ("convert_element_type", "int32", "uint32"): _without_parameters(lambda x: _low_bits(x.astype(INT64))),
-    ("convert_element_type", "uint32", "int32"): _RULES["convert_element_type"],
-    ("add", "uint32", "uint32", "uint32"): _without_parameters(lambda a, b: _low_bits(a + b)),
-    ("div", "uint32", "uint32", "uint32"): _without_parameters(lambda a, b: _low_bits(_divide(a, b))),
-}
-
-
 def options_for(equation: Any) -> dict[str, Any]:
-    """Products of mixed dtypes follow XLA's rules and not NumPy's, so their rules are told the result's dtype."""
+    """Some rules are also told the type of the result."""
     options = dict(equation.params)
-    if equation.primitive.name in ("dot_general", "bcoo_dot_general"):
-        options["dtype"] = equation.outvars[0].aval.dtype
+    if equation.primitive.name in ("dot_general", "bcoo_dot_general", "fft"):
+        options["result"] = equation.outvars[0].aval
     return options
 
 
 def rule_for(equation: Any) -> tuple[str, Rule | None]:
-    """The rule, if there is one, and what to call the equation in an error."""
+    """The rule, if there is one, and what to call the equation in an error. That says why, if there is more to say."""
     kind, types = equation.primitive.name, [var.aval for var in (*equation.invars, *equation.outvars)]
     if kind not in _RULES:
         return kind, None
-    if others := [like.dtype for like in types if like.dtype not in CODES]:
-        return f"{kind} on {others[0]}", _UINT32_RULES.get((kind, *(str(like.dtype) for like in types)))
+    if others := [like.dtype for like in types if keys.held_as(like.dtype) not in CODES]:
+        return f"{kind} on {others[0]}", None
+    if kind in ("reduce_and", "reduce_or") and types[0].dtype != bool:
+        return kind, None
+    if kind in ("random_split", "random_bits") and not jax.config.jax_threefry_partitionable:
+        return kind, None
     if kind == "scatter" and equation.params["update_jaxpr"] is not None:
         return "x.at[...].apply", None
     if kind == "lu" and types[0].shape[-2] != types[0].shape[-1]:
-        return "lu of a matrix that isn't square", None
+        return kind, None
     if kind == "qr" and equation.params["pivoting"]:
         return "qr with pivoting", None
+    if kind in ("eigh", "lu", "qr") and types[0].dtype.kind == "c":
+        return kind, None
     return kind, _RULES[kind]

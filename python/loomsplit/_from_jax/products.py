@@ -40,8 +40,8 @@ def _copied(left: _Factor, right: _Factor) -> int:
     return left.copied(*left.free, *left.inner) + right.copied(*stack, *right.inner, *columns)
 
 
-def dot_general(a: Array, b: Array, dimension_numbers: Any) -> Array:
-    (a_inner, b_inner), (a_batch, b_batch) = dimension_numbers
+def dot_general(a: Array, b: Array, numbers: Any) -> Array:
+    (a_inner, b_inner), (a_batch, b_batch) = numbers
     if a.ndim == b.ndim == len(a_inner) and a.dtype != bool:
         return (a.transpose(list(a_inner)) * b.transpose(list(b_inner))).sum(dtype=a.dtype)
     first, second = _Factor(a, a_batch, a_inner), _Factor(b, b_batch, b_inner)

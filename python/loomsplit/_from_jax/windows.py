@@ -9,14 +9,18 @@ import numpy as np
 
 from .. import _namespace as ls
 from .._array import Array, Operand, apply
+from .._dtypes import kind_of
 from .._foreign.arithmetic import Combine, flat_index, positions
 from .._foreign.program import Rule
+from .keys import constant
 
 
 def _clamped(start: Operand, most: int) -> Operand:
     """A constant stays one."""
-    if isinstance(start, np.ndarray):
-        return np.asarray(np.clip(start, 0, most), np.int64)
+    if start.dtype == np.uint64:
+        start = np.minimum(start, np.uint64(most))
+    if isinstance(start, np.ndarray | np.generic):
+        return np.asarray(np.clip(start.astype(np.int64), 0, most))
     return ls.clip(start.astype(np.int64), 0, most)
 
 
@@ -26,6 +30,10 @@ def _starts(x: Array, starts: Sequence[Operand], sizes: Sequence[int]) -> list[O
 
 def _dynamic_slice(x: Array, *starts: Operand, slice_sizes: Sequence[int]) -> Array:
     return ls.dynamic_slice(x, _starts(x, starts, slice_sizes), slice_sizes)
+
+
+def rolled(x: Array, start: Array, axis: int) -> Array:
+    return ls.roll(x, -_clamped(start, x.shape[axis]), axis)
 
 
 def _dynamic_update_slice(x: Array, update: Operand, *starts: Operand) -> Array:
@@ -118,7 +126,7 @@ def _gather(
     # The batch stays where `take` puts it, which is mostly where it is wanted.
     blocks = blocks.reshape([*window[:before], *windows.batch, *window[before:]])
     if windows.inside is not None:
-        blocks = windows.keep_inside(blocks, np.asarray(fill_value, x.dtype), before)
+        blocks = windows.keep_inside(blocks, constant(fill_value, x.dtype), before)
     wanted = _batch_first(blocks.ndim, numbers.offset_dims)
     batch, offsets = wanted[:len(windows.batch)], wanted[len(windows.batch):]
     return blocks.transpose(np.argsort([*offsets[:before], *batch, *offsets[before:]]).tolist())
@@ -144,7 +152,7 @@ def _scatter(
     rows, places = _merged(x, span), windows.places(x, span)
     blocks = blocks.reshape([*places.shape, *rows.shape[1:]])
     if windows.inside is not None and method != "set":
-        blocks = windows.keep_inside(blocks, _neutral(method, x))
+        blocks = windows.keep_inside(blocks, neutral(method, x))
     elif windows.inside is not None:
         places, blocks = _without_dropped(rows, places, blocks, windows.inside)
     updated: Array = getattr(rows.at[places], method)(blocks)
@@ -160,12 +168,14 @@ def _without_dropped(rows: Array, places: Array, blocks: Array, inside: Array) -
     return places, ls.where(last_kept >= 0, blocks, rows[places])
 
 
-def _neutral(method: str, x: Array) -> Any:
+def neutral(method: str, x: Array) -> Any:
     """The update that changes nothing."""
-    least, most = {"f": (-math.inf, math.inf), "b": (False, True)}.get(x.dtype.kind) or (
+    if method in ("add", "multiply"):
+        return np.asarray(-0.0 if method == "add" else 1, x.dtype)
+    least, most = {"f": (-math.inf, math.inf), "b": (False, True)}.get(kind_of(x.dtype)) or (
         np.iinfo(x.dtype).min, np.iinfo(x.dtype).max
     )
-    return np.asarray({"add": -0.0, "multiply": 1, "min": most, "max": least}[method], x.dtype)
+    return np.asarray(most if method == "min" else least, x.dtype)
 
 
 def _scatter_sub(x: Array, indices: Operand, updates: Array, **parameters: Any) -> Array:

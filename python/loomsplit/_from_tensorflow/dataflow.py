@@ -173,6 +173,11 @@ class Dataflow:
                 raise Invalid(f"two inputs of the Merge {merge.name!r} are alive together")
             while len(alive) != 1:
                 arm = next((s for s in alive if isinstance(s, Arm) and s.side and s.opposite() in alive), None)
+                if arm is None and merge.name.rpartition("/")[2].startswith("cond_grad"):
+                    raise Invalid(
+                        f"{merge.name!r} is a gradient inside a cond, of a value from outside it; "
+                        "take the gradient outside, or of a tf.identity made inside"
+                    )
                 if arm is None or arm.outer in alive:
                     raise Invalid(f"exactly one input of the Merge {merge.name!r} must be alive, whatever the data")
                 if arm not in branches:

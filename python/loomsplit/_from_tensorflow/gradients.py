@@ -36,10 +36,10 @@ RULES: dict[str, Rule] = {
     "ConcatOffset": Rule(_concat_offsets, EVERY),
     "InvertPermutation": Rule(lambda order, node: ls.argsort(order).astype(order.dtype)),
     "StridedSliceGrad": Rule(_strided_slice, range(4)),
-    "ReciprocalGrad": Rule(lambda y, dy, node: -dy * y * y),
+    "ReciprocalGrad": Rule(lambda y, dy, node: -dy * ls.conj(y * y)),
     "ReluGrad": Rule(lambda dy, x, node: ls.where(x > 0, dy, 0)),
-    "RsqrtGrad": Rule(lambda y, dy, node: -0.5 * dy * y * y * y),
+    "RsqrtGrad": Rule(lambda y, dy, node: -0.5 * dy * ls.conj(y * y * y)),
     "SigmoidGrad": Rule(lambda y, dy, node: dy * y * (1 - y)),
-    "SqrtGrad": Rule(lambda y, dy, node: 0.5 * dy / y),
+    "SqrtGrad": Rule(lambda y, dy, node: 0.5 * dy / ls.conj(y)),
     "TanhGrad": Rule(lambda y, dy, node: dy * (1 - y * y)),
 }

@@ -7,6 +7,7 @@ import tensorflow as tf
 
 from .. import _namespace as ls
 from .._arguments import text
+from .._foreign.errors import as_invalid
 from .._foreign.program import Block, Step, Value
 from .._foreign.replay import collector_paused, to_graph
 from .._inputs import argument_type
@@ -16,6 +17,7 @@ from .nodes import Library, Node, Tensor, numpy_dtype, parse_tensor, reachable
 
 
 @collector_paused()
+@as_invalid("the GraphDef is malformed", Exception)
 def import_graph(
     graph_def: Any, inputs: Mapping[str, str], outputs: Mapping[str, str], types: Mapping[str, Any]
 ) -> ls.Graph:

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
+import tensorflow as tf
 
 from .. import _namespace as ls
 from .._array import Array, Operand
@@ -113,7 +114,7 @@ def _segments(data: Array, ids: Array, count: Operand, node: Node) -> Array:
     present = (flat >= 0).reshape([ids.size, *[1] * (rows.ndim - 1)])
     if node.kind == "UnsortedSegmentSum":
         return ls.segment_sum(ls.where(present, rows, 0), ls.maximum(flat, 0), static(count))
-    least: Any = np.finfo(data.dtype).min if data.dtype.kind == "f" else np.iinfo(data.dtype).min
+    least = np.asarray(tf.as_dtype(data.dtype).min, data.dtype)
     return ls.maximum(ls.segment_max(ls.where(present, rows, least), ls.maximum(flat, 0), static(count)), least)
 
 

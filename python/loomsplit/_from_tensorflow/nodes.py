@@ -18,7 +18,7 @@ def definition(kind: str) -> Any:
     """The OpDef, or None for an operation that TensorFlow itself doesn't know."""
     try:
         return tf.Graph().op_def_for_type(kind)
-    except tf.errors.NotFoundError:
+    except (tf.errors.NotFoundError, RuntimeError):
         return None
 
 
@@ -126,8 +126,8 @@ def reachable(
 
 
 class Function:
-    def __init__(self, function_def: Any) -> None:
-        signature = function_def.signature
+    def __init__(self, function_def: Any, signatures: Mapping[str, Any]) -> None:
+        signature, self._signatures = function_def.signature, signatures
         self.protos = {node.name: node for node in function_def.node_def}
         self.params = [(param.name, 0) for param in signature.input_arg]
         self.results = [self._parse(function_def.ret[result.name]) for result in signature.output_arg]
@@ -139,17 +139,16 @@ class Function:
         node, *rest = name.split(":")
         if not rest or node not in self.protos:
             return node, 0
-        return node, _output_positions(self.protos[node].op).get(rest[0], 0) + int(rest[-1])
-
-
-@functools.cache
-def _output_positions(kind: str) -> dict[str, int]:
-    return {output.name: i for i, output in enumerate(definition(kind).output_arg)} if definition(kind) else {}
+        kind = self.protos[node].op
+        signature = self._signatures.get(kind) or definition(kind)
+        outputs = [output.name for output in signature.output_arg] if signature else []
+        return node, (outputs.index(rest[0]) if rest[0] in outputs else 0) + int(rest[-1])
 
 
 class Library:
     def __init__(self, library: Any) -> None:
         self._definitions = {function.signature.name: function for function in library.function}
+        self._signatures = {name: function.signature for name, function in self._definitions.items()}
         self._functions: dict[str, Function] = {}
 
     def __contains__(self, name: str) -> bool:
@@ -159,5 +158,5 @@ class Library:
         if name not in self._functions:
             if name not in self._definitions:
                 raise Invalid(f"the GraphDef calls the function {name!r}, which isn't in its library")
-            self._functions[name] = Function(self._definitions[name])
+            self._functions[name] = Function(self._definitions[name], self._signatures)
         return self._functions[name]

@@ -7,31 +7,47 @@ import numpy as np
 from .. import _namespace as ls
 from .._arguments import one_axis
 from .._array import Array, Operand
-from .._dtypes import CODES
-from .._foreign import arithmetic
+from .._dtypes import CODES, is_inexact
+from .._foreign import arithmetic, special
 from .._foreign.arithmetic import along
 from .._foreign.program import Rule
 from .._foreign.replay import static
 from . import gradients, indexing, shapes, tensor_arrays
 from .nodes import Node
 
+_LOOP_GRADIENT = "the gradient of a loop, or another list that grows (from_jax takes gradients of scans)"
+# Users write none of these operations themselves, so an error names what makes them.
+_CAUSES = {
+    "Placeholder": "Placeholder that isn't one of the inputs",
+    **{kind: f"{kind} (freeze variables into constants)" for kind in ("VarHandleOp", "VariableV2")},
+    **dict.fromkeys(
+        ["StackV2", "StackPushV2", "StackPopV2", "TensorArrayGradV3", "EmptyTensorList", "TensorListPushBack",
+         "TensorListPopBack", "TensorListElementShape"], _LOOP_GRADIENT
+    ),
+    **dict.fromkeys(
+        ["OptionalFromValue", "OptionalGetValue", "OptionalNone"],
+        "the gradient of a cond or case (take it inside the arms, or use tf.where)",
+    ),
+    **dict.fromkeys(["PyFunc", "PyFuncStateless", "EagerPyFunc"], "a call of Python (py_function or numpy_function)"),
+}
+
 
 def rule_for(node: Node) -> tuple[str, Rule | None]:
     """The rule, if there is one, and what to call the node in an error."""
-    if node.kind == "Placeholder":
-        return "Placeholder that isn't one of the inputs", None
-    if node.kind in ("VarHandleOp", "VariableV2"):
-        return f"{node.kind} (freeze variables into constants)", None
+    if node.kind in _CAUSES:
+        return _CAUSES[node.kind], None
     if node.kind == "Const":
         return f"Const of {node.dtype_name('dtype')}", None
     if node.kind not in _RULES:
         return node.kind, None
     if node.kind == "TensorArrayV3" and node["dynamic_size"]:
         return "TensorArrayV3 with dynamic_size", None
-    if node.kind == "Cast" and node["Truncate"] and (node["SrcT"], node["DstT"]) == (np.float64, np.float32):
+    if node.kind == "Cast" and node["Truncate"] and is_inexact(node["SrcT"]) and is_inexact(node["DstT"]):
         return "Cast with Truncate", None
     if node.kind == "BiasAdd" and node["data_format"] != b"NHWC":
         return "BiasAdd with channels first", None
+    if node.kind in ("AddN", "ZerosLike") and node.dtype_name("T") == "variant":
+        return _LOOP_GRADIENT, None
     for name in node.type_attributes():
         if node[name] not in CODES:
             return f"{node.kind} on {node.dtype_name(name)}", None
@@ -39,7 +55,7 @@ def rule_for(node: Node) -> tuple[str, Rule | None]:
 
 
 def _without_attributes(function: Callable[..., Array]) -> Rule:
-    return Rule(lambda *operands, node: function(*operands))
+    return Rule(arithmetic.rounded_once(lambda *operands, node: function(*operands)))
 
 
 def _select(condition: Array, x: Array, y: Array) -> Array:
@@ -51,7 +67,7 @@ def _division(function: arithmetic.Combine) -> Rule:
     """As in TensorFlow, an integer division by zero fails."""
 
     def divide(a: Array, b: Operand, node: Node) -> Array:
-        if a.dtype.kind == "i" and not (isinstance(b, np.ndarray) and b.all()):
+        if not is_inexact(a.dtype) and not (isinstance(b, np.ndarray) and b.all()):
             ls.check(ls.not_equal(b, 0), "integer division by zero")
         return function(a, ls.asarray(b))
 
@@ -67,10 +83,11 @@ def _reduction(function: Callable[[Array, Sequence[int]], Array]) -> Rule:
 
 
 def _mean(x: Array, axes: Sequence[int]) -> Array:
-    if x.dtype.kind == "f":
+    if is_inexact(x.dtype):
         return ls.mean(x, axes)
     count = ls.asarray(np.prod([x.shape[axis] for axis in axes]), np.int64)
-    return arithmetic.truncated_divide(ls.sum(x, axes), count).astype(x.dtype)
+    total = ls.sum(x, axes)
+    return arithmetic.truncated_divide(total, count.astype(total.dtype)).astype(x.dtype)
 
 
 def _locating(function: Callable[[Array, int], Array]) -> Rule:
@@ -89,9 +106,13 @@ def _running(combine: arithmetic.Combine, identity: int) -> Rule:
     return Rule(run, [1])
 
 
-def _matmul(*flags: str) -> Rule:
+def _adjoint(a: Array) -> Array:
+    return ls.conj(a.mT)
+
+
+def _matmul(turn: Callable[[Array], Array], *flags: str) -> Rule:
     def multiply(*operands: Array, node: Node) -> Array:
-        return ls.matmul(*(x.mT if node[flag] else x for x, flag in zip(operands, flags)))
+        return ls.matmul(*(turn(x) if node[flag] else x for x, flag in zip(operands, flags)))
 
     return Rule(multiply)
 
@@ -102,18 +123,18 @@ def _top_k(x: Array, k: Operand, node: Node) -> list[Array]:
 
 
 def _triangular_solve(a: Array, b: Array, node: Node) -> Array:
-    return ls.solve_triangular(a.mT if node["adjoint"] else a, b, lower=node["lower"] != node["adjoint"])
+    return ls.solve_triangular(_adjoint(a) if node["adjoint"] else a, b, lower=node["lower"] != node["adjoint"])
 
 
 def _inverting(function: Callable[..., Array]) -> Rule:
     """As in TensorFlow, a singular matrix fails. It shows as a result that isn't finite, although the operands are."""
 
     def invert(a: Array, *others: Array, node: Node) -> Array:
-        fine = ls.all(ls.isfinite(result := function(a.mT if node["adjoint"] else a, *others)))
+        fine = ls.all(ls.isfinite(result := function(_adjoint(a) if node["adjoint"] else a, *others)))
         for operand in (a, *others):
             fine = fine | ls.any(~ls.isfinite(operand))
         ls.check(fine, "the matrix is not invertible")
-        return result
+        return ls.asarray(result, a.dtype)
 
     return Rule(invert)
 
@@ -133,13 +154,17 @@ _ELEMENTWISE: dict[str, Callable[..., Array]] = {
     "Add": ls.add, "AddV2": ls.add, "BiasAdd": ls.add, "AddN": lambda *terms: ls.add_n(terms), "Sub": ls.subtract,
     "Mul": ls.multiply, "RealDiv": arithmetic.truncated_divide, "Neg": ls.negative, "Pow": ls.power,
     "Reciprocal": lambda x: arithmetic.truncated_divide(ls.asarray(1, x.dtype), x),
-    "SquaredDifference": lambda a, b: ls.square(a - b), "DivNoNan": lambda a, b: ls.where(b == 0, 0, a / b),
+    "Real": ls.real, "Imag": ls.imag, "Conj": ls.conj, "ComplexAbs": ls.abs, "Angle": ls.angle,
+    "Complex": arithmetic.from_parts,
+    "SquaredDifference": lambda a, b: ls.multiply(ls.conj(a - b), a - b),
+    "DivNoNan": lambda a, b: ls.where(b == 0, 0, a / b),
     "MulNoNan": lambda a, b: ls.where(b == 0, 0, a * b), "Xlogy": lambda a, b: ls.where(a == 0, 0, a * ls.log(b)),
     "Maximum": ls.maximum, "Minimum": ls.minimum,
     "ClipByValue": lambda x, low, high: ls.maximum(ls.minimum(x, high), low),
     "Round": ls.round, "Rint": ls.round,
     "Sigmoid": ls.sigmoid, "Relu": ls.relu, "Relu6": lambda x: ls.clip(x, 0, 6),
     "Softplus": lambda x: ls.logaddexp(x, 0.0), "Softmax": ls.softmax, "LogSoftmax": ls.log_softmax,
+    "Erfinv": special.erf_inv, "Digamma": special.digamma, "Polygamma": special.polygamma, "Zeta": special.zeta,
     "L2Loss": lambda x: ls.sum(x * x) / 2,
     "IsNan": ls.isnan, "IsFinite": ls.isfinite, "IsInf": ls.isinf,
     "Less": ls.less, "LessEqual": ls.less_equal, "Greater": ls.greater, "GreaterEqual": ls.greater_equal,
@@ -153,11 +178,11 @@ _ELEMENTWISE: dict[str, Callable[..., Array]] = {
 
 _RULES: dict[str, Rule] = {
     **{name: _without_attributes(function) for name, function in _ELEMENTWISE.items()},
-    "Cast": Rule(lambda x, node: x.astype(node["DstT"])),
+    "Cast": Rule(lambda x, node: (x if node["DstT"].kind == "c" else ls.real(x)).astype(node["DstT"])),
     "LeakyRelu": Rule(lambda x, node: ls.where(x > 0, x, x * node["alpha"])),
     "Div": _division(arithmetic.truncated_divide),
     "TruncateDiv": _division(lambda a, b: ls.trunc(arithmetic.truncated_divide(a, b))),
-    "FloorDiv": _division(lambda a, b: ls.floor(a / b) if a.dtype.kind == "f" else a // b),
+    "FloorDiv": _division(lambda a, b: ls.floor(a / b) if is_inexact(a.dtype) else a // b),
     "FloorMod": _division(ls.mod),
     "Mod": _division(arithmetic.truncated_remainder),
     "TruncateMod": _division(arithmetic.truncated_remainder),
@@ -173,8 +198,8 @@ _RULES: dict[str, Rule] = {
     "Cumsum": _running(ls.add, 0),
     "Cumprod": _running(ls.multiply, 1),
     "TopKV2": Rule(_top_k, [1]),
-    "MatMul": _matmul("transpose_a", "transpose_b"),
-    **dict.fromkeys(["BatchMatMul", "BatchMatMulV2"], _matmul("adj_x", "adj_y")),
+    "MatMul": _matmul(lambda a: a.mT, "transpose_a", "transpose_b"),
+    **dict.fromkeys(["BatchMatMul", "BatchMatMulV2"], _matmul(_adjoint, "adj_x", "adj_y")),
     "Einsum": Rule(lambda *operands, node: ls.einsum(node["equation"].decode(), *operands)),
     "MatrixSolve": _inverting(ls.solve),
     "MatrixInverse": _inverting(ls.linalg.inv),

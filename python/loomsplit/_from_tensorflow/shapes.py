@@ -58,7 +58,7 @@ def _roll(x: Array, shift: Operand, axis: Operand, node: Node) -> Array:
 
 def _range(start: Operand, limit: Operand, step: Operand, node: Node) -> Array:
     first, last, stride = static(start), static(limit), static(step)
-    if node["Tidx"].kind == "i" or stride == 0:
+    if node["Tidx"].kind in "iu" or stride == 0:
         return ls.arange(first, last, stride, node["Tidx"])
     count = int(np.ceil((limit - start) / step))
     return ls.add(ls.multiply(ls.arange(count, dtype=node["Tidx"]), stride), first)
@@ -123,6 +123,7 @@ RULES: dict[str, Rule] = {
     "ExpandDims": Rule(lambda x, axis, node: ls.expand_dims(x, static(axis)), [1]),
     "Squeeze": Rule(lambda x, node: ls.squeeze(x, node["squeeze_dims"] or None)),
     "Transpose": Rule(lambda x, order, node: ls.transpose(x, static(order)), [1]),
+    "ConjugateTranspose": Rule(lambda x, order, node: ls.conj(ls.transpose(x, static(order))), [1]),
     "BroadcastTo": Rule(lambda x, shape, node: ls.broadcast_to(x, static(shape)), [1]),
     "Tile": Rule(lambda x, counts, node: ls.tile(x, static(counts)), [1]),
     "ReverseV2": Rule(lambda x, axes, node: ls.flip(x, static(axes)), [1]),

@@ -1,0 +1,33 @@
+"""The user's line that made an equation."""
+
+import contextlib
+import functools
+import os
+import sys
+from typing import Any
+
+from .._tracing import _place
+
+# A user wants to know which of their own lines called these.
+_LIBRARIES = ("loomsplit", "jax", "diffrax", "equinox", "flax", "jaxtyping", "lineax", "optax", "optimistix")
+
+
+def _folder(module: str) -> str:
+    return os.path.dirname(sys.modules[module].__file__ or "") + os.sep
+
+
+def is_jax(file: str) -> bool:
+    return file.startswith(_folder("jax"))
+
+
+@functools.lru_cache(maxsize=4096)
+def _is_library(file: str) -> bool:
+    return file.startswith((*map(_folder, sys.modules.keys() & _LIBRARIES), contextlib.__file__, functools.__file__))
+
+
+def source_line(equation: Any) -> str:
+    traceback = equation.source_info.traceback
+    for code, instruction in zip(*traceback.raw_frames()) if traceback else ():
+        if not _is_library(code.co_filename):
+            return _place(code.co_filename, traceback.code_addr2line(code, instruction))
+    return "jax"

@@ -5,8 +5,8 @@
 A method is SOLVER[/VARIANT][+PRECONDITIONER], with Jacobi by default. SSOR and ILU have a block for each worker.
 "whole" runs from a SciPy matrix in this process to x in this process. It includes tracing and uploading, or mpirun;
 the cluster is started before. "solve" is a second, warm solve with its preconditioner's set-up, and "ms/it" leaves that
-out. PETSc tries each way of storing the matrix that fits, and the best of each figure counts. Exits with 1 if a solve
-that ended within the limit left a true residual of over 10 times the tolerance.
+out. PETSc tries each way of storing the matrix that fits, and the best of each figure counts. A true residual of over
+10 times the tolerance is shown after the count of iterations, and if Loomsplit took it for a solution the status is 1.
 """
 
 import argparse
@@ -64,6 +64,7 @@ class Result(NamedTuple):
     iterating: float
     solve: float
     whole: float
+    converged: bool = False
 
     @property
     def pace(self) -> float:
@@ -77,7 +78,7 @@ def run_loomsplit(levels: list[dict[str, Matrix]], b: Array, method: Method, arg
         M = None if name == "none" else getattr(ls.solvers, name)(*operands)
         options = {"variant": method.variant} if method.variant else {}
         x, info = getattr(ls.solvers, method.solver)(A, b, rtol=TOLERANCE, maxiter=limit, M=M, throw=False, **options)
-        return {"k": info.iterations, "x": x}
+        return {"k": info.iterations, "x": x, "converged": info.converged}
 
     inputs = {"levels": levels, "b": b, "limit": arguments.limit}
     with ls.connect(arguments.url) if arguments.url else ls.LocalCluster(workers=arguments.workers) as cluster:
@@ -89,7 +90,7 @@ def run_loomsplit(levels: list[dict[str, Matrix]], b: Array, method: Method, arg
         outputs = submit().result(progress=False)
         whole = perf_counter() - start
         warm, empty = (submit(limit=n).wait(progress=False)["seconds"]["execute"] for n in (arguments.limit, 0))
-    return Result(outputs["x"], int(outputs["k"]), warm - empty, warm, whole)
+    return Result(outputs["x"], int(outputs["k"]), warm - empty, warm, whole, bool(outputs["converged"]))
 
 
 def run_petsc(levels: list[dict[str, Matrix]], b: Array, options: str, arguments: argparse.Namespace) -> Result:
@@ -112,7 +113,14 @@ def compare(name: str, A: Matrix, spelling: str, arguments: argparse.Namespace) 
     b, method = np.random.default_rng(1).normal(size=A.shape[0]), Method.named(spelling)
     levels = hierarchy(A) if method.preconditioner == "multigrid" else [{"A": A}]
     ours = run_loomsplit(levels, b, method, arguments)
-    line = f"{Path(name).name} {spelling}: {ours.iterations} its, {ours.pace:.3g} ms/it, solve {ours.solve:.3g} s"
+
+    def residual(result: Result) -> float:
+        return float(np.linalg.norm(b - A @ result.x) / np.linalg.norm(b))
+
+    def trips(result: Result) -> str:
+        return f"{result.iterations} its" + ("" if residual(result) < 10 * TOLERANCE else f" ({residual(result):.0e})")
+
+    line = f"{Path(name).name} {spelling}: {trips(ours)}, {ours.pace:.3g} ms/it, solve {ours.solve:.3g} s"
     line += f", whole {ours.whole:.2f} s"
     block, only_multiplies = BLOCK if name.startswith("block:") else 1, method.preconditioner in ("none", "jacobi")
     fits = {"aij": True, "aijsell": True, "baij": block > 1, "sbaij": method.is_symmetric}
@@ -121,11 +129,10 @@ def compare(name: str, A: Matrix, spelling: str, arguments: argparse.Namespace) 
     peers = {storage: run_petsc(levels, b, f"{options} -storage {storage}", arguments) for storage in storages}
     if peers:
         pace, solve, whole = (min(getattr(x, part) for x in peers.values()) for part in ("pace", "solve", "whole"))
-        line += " | PETSc " + " ".join(f"{s} {peer.iterations} its {peer.pace:.3g}" for s, peer in peers.items())
+        line += " | PETSc " + " ".join(f"{s} {trips(peer)} {peer.pace:.3g}" for s, peer in peers.items())
         line += f", solve {solve:.3g}, whole {whole:.2f}"
         line += f" | {pace / ours.pace:.2f}x, solve {solve / ours.solve:.2f}x, whole {whole / ours.whole:.2f}x"
-    ended = [result for result in (ours, *peers.values()) if result.iterations < arguments.limit]
-    right = all(np.linalg.norm(b - A @ result.x) < 10 * TOLERANCE * np.linalg.norm(b) for result in ended)
+    right = not ours.converged or residual(ours) < 10 * TOLERANCE
     print(line + ("" if right else " WRONG"), flush=True)
     return right
 

@@ -43,6 +43,9 @@ inline size_t position_of(const Node& node) {
 }
 /// An `emit`'s name or a `check`'s message, in `Graph::strings`.
 inline uint32_t string_of(Attributed node) { return node.of(Op::emit, Op::check)[0]; }
+/// The partitioner's `check` of a piece has a second operand: where the piece starts, row-major, in an array of this
+/// shape.
+inline std::span<const int64_t> checked_shape(Attributed node) { return node.of(Op::check).subspan(1); }
 /// Whether it is the `emit` of an `ls.save`.
 inline bool is_save(const Node& node) { return node.op == Op::emit && node.attrs.size() > 1; }
 /// The partitioner may divide a save into pieces, which follow one another and tile the whole.

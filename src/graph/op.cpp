@@ -181,7 +181,7 @@ constexpr std::array<Definition, kOpCount> kDefinitions{{
     {Op::block_pattern, "block_pattern", {2}, only(DType::int32), shape::block_pattern, layout::blocks},
     {Op::block_factors, "block_factors", {3}, only(DType::int32), shape::block_factors, layout::blocks},
     {Op::block_solve, "block_solve", {3}, only(DType::int32), shape::block_solve, layout::blocks},
-    {Op::check, "check", {1}, kBool, shape::check, layout::check, kAny},
+    {Op::check, "check", at_least(1), kBool, shape::check, layout::check, kAny},
 }};
 
 static_assert(std::ranges::all_of(kDefinitions, [](const Definition& entry) {

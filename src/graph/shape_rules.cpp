@@ -545,8 +545,10 @@ Type block_solve(Types operands, const Attrs& attrs) {
   return *operands[2];
 }
 
-Type check(Types /*operands*/, const Attrs& attrs) {
-  expect_attrs(attrs, 1);
+Type check(Types operands, const Attrs& attrs) {
+  if (operands.size() == 1) expect_attrs(attrs, 1);
+  require(operands.size() == 1 || (operands.size() == 2 && *operands[1] == Type{DType::int64} && !attrs.empty()),
+          "a check has one condition");
   return {DType::boolean, {0}};
 }
 

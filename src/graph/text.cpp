@@ -169,11 +169,11 @@ std::string describe_failure(const Graph& graph, NodeId node, const Path& path, 
 
 std::string describe_failure(const FailureLabel& label, const std::vector<std::string>& strings,
                              const std::vector<std::pair<std::string, int64_t>>& place, std::string_view cause) {
-  if (label.op == Op::check) cause = strings[label.message];
   // No type is named, since the node may be one piece of the user's operation.
   const std::string& source = strings[label.source];
-  return fmt::format("{}{}{} failed{}{}: {}", name_of(label.op), source.empty() ? "" : " at ", source,
-                     place.empty() ? "" : " in ", in_words(place), cause);
+  return fmt::format("{}{}{} failed{}{}: {}{}", name_of(label.op), source.empty() ? "" : " at ", source,
+                     place.empty() ? "" : " in ", in_words(place), label.op == Op::check ? strings[label.message] : "",
+                     cause);
 }
 
 }  // namespace loomsplit

@@ -174,6 +174,7 @@ class Validator {
     if (node.op == Op::take || has_scatter_form(node.op)) {
       require(graph_[node.operands[1]].type.dtype == DType::int64, "the indices of node {} must be int64", id);
     }
+    require(node.op != Op::check || node.operands.size() == 1, "node {} has too many operands", id);
     if (node.op == Op::check) entry_of(node, graph_.strings);
   }
 

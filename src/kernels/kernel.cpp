@@ -1,8 +1,13 @@
 #include "kernels/kernel.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <cstring>
+#include <ranges>
 
 #include "base/float_environment.h"
+#include "graph/attributes.h"
 #include "graph/window.h"
 #include "kernels/cutoff.h"
 #include "kernels/families.h"
@@ -11,10 +16,18 @@
 namespace loomsplit::kernels {
 namespace {
 
-KernelPtr make_check(int64_t count) {
-  return kernel_from([count](void*, Operands in, void*) {
-    const std::span holds(bytes(in[0]), count);
-    if (std::ranges::find(holds, 0) != holds.end()) fail_run("a check failed");
+KernelPtr make_check(const Signature& signature) {
+  const bool is_piece = signature.operands.size() > 1;
+  const auto whole = is_piece ? checked_shape(signature) : std::span(signature.operands[0].shape);
+  return kernel_from([is_piece, count = signature.operands[0].elements(), shape = Shape(whole.begin(), whole.end())](
+                         void*, Operands in, void*) {
+    const void* const failing = std::memchr(in[0], 0, count);
+    if (failing == nullptr) return;
+    int64_t place = static_cast<const char*>(failing) - static_cast<const char*>(in[0]);
+    if (is_piece) place += *static_cast<const int64_t*>(in[1]);
+    Shape index = shape;
+    for (int64_t& along : index | std::views::reverse) along = std::exchange(place, place / along) % along;
+    fail_run("{}", index.empty() ? "" : fmt::format(" (first at index [{}])", fmt::join(index, ", ")));
   });
 }
 
@@ -103,7 +116,7 @@ std::unique_ptr<Kernel> make_kernel(const Signature& signature, Isa isa) {
     case Op::ravel_index:
       return make_ravel_index(signature);
     case Op::check:
-      return make_check(signature.operands[0].elements());
+      return make_check(signature);
     default:
       no_kernel(op);
   }

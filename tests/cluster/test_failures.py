@@ -84,6 +84,17 @@ def test_a_failed_run_has_the_error_and_the_log_of_run_local(cluster, function, 
         assert list(run.logs()) == logged
 
 
+@pytest.mark.parametrize("axis", [0, 1, 2])
+def test_a_failed_check_names_its_first_index_however_it_is_split(cluster, axis):
+    x = np.ones((16, 12, 20))
+    x[5, 11, 19] = x[6, 0, 0] = x[15, 3, 1] = -1
+    graph = ls.trace(lambda x: {"y": ls.check(ls.shard(x, axis=axis) > 0, "it is negative") or x.sum()}, x=x)
+    with pytest.raises(ls.RunFailed, match=r"it is negative \(first at index \[5, 11, 19\]\)$") as here:
+        ls.run_local(graph, {"x": x})
+    assert {cluster.submit(graph, {"x": x}, workers=n).wait()["error"] for n in (1, 3, 4)} == {str(here.value)}
+    assert cluster.submit(graph, {"x": abs(x)}, workers=4).result()["y"] == x.size
+
+
 def test_a_long_operation_lets_others_run_and_ends_with_its_run(cluster):
     inputs = {"x": np.ones(8)}
     long_runs = [cluster.submit(ls.trace(one_long_operation, **inputs), inputs, workers=1) for _ in range(4)]

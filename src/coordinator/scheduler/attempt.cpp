@@ -309,14 +309,24 @@ std::vector<LoopId> Attempt::outermost_loops_under_way() const {
   return loops;
 }
 
-NamedPath Attempt::last_position_of(const protocol::WorkerId& worker) const {
+std::string Attempt::whereabouts_of(const protocol::WorkerId& worker) const {
   const auto member = std::ranges::find(members_, worker, [](const Member& one) { return one.worker->hello.id; });
   if (member == members_.end()) return {};
+  if (const NamedPath own = last_position_of(*member); !own.empty())
+    return fmt::format(" (last seen in {})", loomsplit::in_words(own));
+  for (const Member& other : members_) {
+    if (const NamedPath path = last_position_of(other); !path.empty())
+      return fmt::format(" (while others were in {})", loomsplit::in_words(path));
+  }
+  return {};
+}
+
+NamedPath Attempt::last_position_of(const Member& member) const {
   Path path;
   // Of a frame's loops, the one under way has begun, and has the fewest exits.
   for (plan::FrameId frame = plan::kRootFrame;; frame = plan::frame_of(path.back().loop)) {
     const runtime::LoopStats* found = nullptr;
-    for (const runtime::LoopStats& stats : member->stats->loops) {
+    for (const runtime::LoopStats& stats : member.stats->loops) {
       const bool is_here = stats.loop < plan_->users_loops() && plan_->layout.loops[stats.loop].parent == frame;
       if (is_here && stats.iteration > 0 && (!found || stats.instances < found->instances)) found = &stats;
     }

@@ -73,8 +73,8 @@ class Attempt {
 
   /// As of the last pulses: those that have begun to iterate, and have yet to exit.
   std::vector<LoopId> outermost_loops_under_way() const;
-  /// The loops in which the worker was at its last pulse, and how far it had come in each.
-  NamedPath last_position_of(const protocol::WorkerId& worker) const;
+  /// To end a failure's cause: the loops and iterations that the worker had last told of, or else that another had.
+  std::string whereabouts_of(const protocol::WorkerId& worker) const;
   Report report() const;
   Reading reading() const;
   /// Each worker's share of the whole attempt, where `report` gives its share of recent time.
@@ -106,6 +106,7 @@ class Attempt {
 
   void advance_frontier(Member& member, plan::Moment frontier);
   Setback weigh_complaints();
+  NamedPath last_position_of(const Member& member) const;
   std::vector<Shared<runtime::Stats>> all_stats() const;
   void check_agreement() const;
   NamedArrays assemble_outputs() const;

@@ -268,9 +268,7 @@ void Run::set_back(const Setback& setback) {
   if (has_ended(record().state)) return finish_stop();
   const bool had_begun = !in<phase::Compiling>();
   Setback placed = setback;
-  if (const NamedPath path = in<phase::Working>() ? attempt().last_position_of(setback.worker) : NamedPath();
-      !path.empty())
-    placed.cause += fmt::format(" (last seen in {})", loomsplit::in_words(path));
+  if (in<phase::Working>()) placed.cause += attempt().whereabouts_of(setback.worker);
   wait_again();
   if (!had_begun) return;
   note_failure(placed);

@@ -8,6 +8,7 @@
 #include "graph/scatter_form.h"
 #include "graph/sum_order.h"
 #include "partition/common/scales.h"
+#include "partition/expand/checks.h"
 #include "partition/expand/computed_indices.h"
 #include "partition/expand/known_indices.h"
 #include "partition/expand/movement.h"
@@ -229,8 +230,7 @@ class Divider {
     if (has_scatter_form(node_.op)) return node_.op == Op::tally ? long_sum(cells) : merged_tables(cells);
     switch (node_.op) {
       case Op::check:
-        for (const Cell& cell : cells.first(cells.size() - 1)) whole_piece(cell);
-        return {{result_box(cells[0]), whole_piece(cells.back())}};
+        return {{result_box(cells[0]), checks(cells)}};
       case Op::argmax:
       case Op::argmin:
       case Op::top_k:
@@ -331,6 +331,13 @@ class Divider {
       }
     }
     return {{result_box(cells[0]), tables[0]}};
+  }
+
+  NodeId checks(Cells cells) {
+    const Shape whole = shape_of(node_.operands[0]);
+    std::vector<CheckedPiece> parts;
+    for (const Cell& cell : cells) parts.push_back({fetch_operands(cell)[0], operand_boxes(cell)[0], cell.rank});
+    return check_pieces(emitter_, parts, whole, string_of(node_));
   }
 
   /// Each cell names its best, and the same operation chooses among those. They stay in order, which settles ties.

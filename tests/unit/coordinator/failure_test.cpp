@@ -42,6 +42,17 @@ TEST(Failure, SilenceIsNoticedAtTheTimeoutAndTheRestartAvoidsOtherSilentWorkers)
   EXPECT_EQ(world.record(run).failures.at(0).cause, "went silent");
 }
 
+TEST(Failure, AWorkerThatFallsSilentBeforeItTellsOfALoopIsPlacedByTheOthers) {
+  World world(2);
+  const RunId run = world.submit({.devices = 2});
+  const protocol::AttemptId attempt = world.order(run).attempt;
+  world.workers[0].pulses[attempt] = {attempt, true, {.loops = {{.loop = kOuter, .iteration = 7}}}};
+  world.workers[1].beating = false;
+  world.pass(4s);
+  EXPECT_THAT(world.record(run).failures.at(0).cause,
+              testing::MatchesRegex("went silent .while others were in .* iteration 7."));
+}
+
 TEST(Failure, TheSchedulersOwnPauseCondemnsNobody) {
   World world(2);
   const RunId run = world.submit();

@@ -51,6 +51,11 @@ Grouping::Grouping(const Listing& listing) : listing_(listing) {
     values_[value].role = role_of(value);
     values_[value].ending = ending_of(value);
     if (values_[value].ending != Ending::none) values_[value].role = Role::fused;
+    const Node& node = *values_[value].node;
+    values_[value].has_random_bits =
+        values_[value].role == Role::fused && node.type.dtype == DType::int64 &&
+        (node.op == Op::threefry ||
+         std::ranges::any_of(operands(value), [&](ValueId operand) { return values_[operand].has_random_bits; }));
   }
   form_groups();
   join_siblings();
@@ -113,6 +118,13 @@ bool Grouping::reads_in_step(ValueId value, size_t operand) const {
           listing_.type(operands(value)[operand]).elements() == reader.node->type.elements());
 }
 
+/// A loop's lanes are as wide as its widest value. Storing this one costs little beside making its bits, and gives the
+/// work after it twice the lanes.
+bool Grouping::narrows_random_bits(ValueId value) const {
+  const Node& node = *values_[value].node;
+  return node.op == Op::cast && size_of(node.type.dtype) == 4 && values_[operands(value)[0]].has_random_bits;
+}
+
 /// Going backwards, an operation joins the first group to read it, if that reads it element for element. All its
 /// other readers then run later, so groups form no cycle.
 void Grouping::form_groups() {
@@ -127,7 +139,7 @@ void Grouping::form_groups() {
   for (ValueId id = values_.size(); id-- > 0;) {
     Value& value = values_[id];
     if (value.role == Role::given) continue;
-    const bool may_join = value.role == Role::fused && value.ending == Ending::none;
+    const bool may_join = value.role == Role::fused && value.ending == Ending::none && !narrows_random_bits(id);
     const auto has_room = [](const Readers& group) {
       return group.members < kLargestGroup && group.kept_alive < kMostKeptAlive;
     };

@@ -19,7 +19,8 @@ struct Value {
   const Node* node = nullptr;
   Role role = Role::given;
   Ending ending = Ending::none;
-  bool stored = false;  ///< Something outside its group reads it.
+  bool stored = false;           ///< Something outside its group reads it.
+  bool has_random_bits = false;  ///< It is made from `threefry` by elementwise operations on 64 bits.
   /// A group runs in the place of its last member, which all the others feed.
   ValueId root = kNoValue;
   ValueId first_member = kNoValue;  ///< Set on a root.
@@ -46,6 +47,7 @@ class Grouping {
   std::span<const ValueId> operands(ValueId value) const { return listing_.operands(value); }
   Ending ending_of(ValueId value) const;
   bool reads_in_step(ValueId value, size_t operand) const;
+  bool narrows_random_bits(ValueId value) const;
   Role role_of(ValueId value) const;
   void form_groups();
   void join_siblings();

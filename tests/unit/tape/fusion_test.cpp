@@ -227,6 +227,15 @@ TEST_F(Lowered, MasksCastsAndStridesGetMachineCode) {
   expect_right(tape);
 }
 
+TEST_F(Lowered, WorkOnRandomFloatsIsNotHeldToTheLanesOfTheirBits) {
+  const NodeId bits = op(Op::threefry, {input({}, DType::int64), input({1000}, DType::int64)});
+  const NodeId high = op(Op::shift_right, {bits, builder_.scalar(int64_t{60})});
+  const Tape tape = finish({op(Op::exp, {op(Op::cast, {high}, {int(DType::float32)})})});
+  ASSERT_EQ(tape.formulas.size(), 2);
+  EXPECT_EQ(tape.formulas[1].widest_item(), 4);
+  expect_right(tape);
+}
+
 TEST_F(Lowered, ABatchOfTinyProductsIsOneLoopAlongTheBatch) {
   const NodeId x = input({5000, 3, 1}), y = op(Op::matmul, {input({5000, 3, 3}), x});
   const NodeId length = op(Op::sqrt, {op(Op::sum, {op(Op::mul, {y, y})}, {1})});

@@ -86,6 +86,28 @@ def test_an_ill_conditioned_flow(name, variant):
     assert info.converged == (np.linalg.norm(b - A @ x) <= 1e-9 * np.linalg.norm(b))
 
 
+@pytest.mark.parametrize("matrix, name, M, petscs", [
+    ("1138_bus", "cg", None, 2963), ("1138_bus", "cg", solvers.jacobi, 1016), ("1138_bus", "cg", solvers.ssor, 498),
+    ("1138_bus", "cg", solvers.ilu, 145), ("1138_bus", "minres", None, 2912),
+    ("1138_bus", "bicgstab", solvers.ilu, 182),
+    ("olm1000", "gmres", solvers.ilu, 22), ("olm1000", "bicgstab", solvers.ilu, 39),
+])
+def test_it_takes_no_more_iterations_than_petsc(matrix, name, M, petscs):
+    """PETSc 3.18's counts are from `python -m bench.sparse FILE --workers 1 --methods ...`."""
+    A = public(matrix)
+    b = np.random.default_rng(1).normal(size=A.shape[0])
+    result = solve(name, A, b, M or (lambda A: None), rtol=1e-8)
+    assert_solved(A, b, result, 1e-8)
+    assert result[1].iterations <= 1.02 * petscs
+
+
+def test_gmres_projects_first_where_its_rounding_would_grow():
+    """A penalty gives a few huge eigenvalues. If every step multiplied first, the solve would stall."""
+    A = poisson(30) + sp.diags(np.where(np.arange(900) < 30, 1e9 * (1 + np.arange(900) % 3), 0))
+    b = A @ noise(900)
+    assert_solved(A, b, solve("gmres", A, b, rtol=1e-13, maxiter=400), 1e-13)
+
+
 @every_form
 @pytest.mark.parametrize("preconditioned", [False, True])
 def test_the_iterates_are_scipys(name, variant, preconditioned):

@@ -2,8 +2,8 @@
 // diagonal blocks, so blocks are divided among workers as any batch is.
 //
 // A block's triangles are listed in the order of a solve, as *lines*: the rows of the lower one from first to last,
-// then those of the upper one from last to first. A line has each column once, and ends with the nearest to the
-// diagonal.
+// then those of the upper one from last to first. Within each *window* of rows, they may take their turns in another
+// order, which changes no bit. A line has each column once, and ends with the nearest to the diagonal.
 #pragma once
 
 #include <cstdint>
@@ -11,14 +11,16 @@
 namespace loomsplit {
 
 /// Of a block's rows, and of its room for entries. All that is counted from them must fit in 32 bits.
-constexpr int64_t kMostInABlock = (int64_t{1} << 30) - 1;
+constexpr int64_t kMostInABlock = (int64_t{1} << 30) - 256;
+constexpr int32_t kRowsOfAWindow = 256;
 
 struct BlockSize {
   int64_t rows = 0;
   int64_t room = 0;
 
-  /// The bounds of the lines, their columns, and for each of the matrix's entries its place among those, or -1.
-  int64_t pattern_words() const { return 2 * rows + 1 + 2 * room; }
+  /// The bounds of the lines; their columns; for each of the matrix's entries its place among those, or -1; and a byte
+  /// for each line, which counts its row within the window.
+  int64_t pattern_words() const { return 2 * rows + 1 + 2 * room + (2 * rows + 3) / 4; }
   /// The reciprocals of the pivots, and the lines' entries. The lower factor has a unit diagonal.
   int64_t factor_elements() const { return rows + room; }
 };

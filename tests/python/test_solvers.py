@@ -220,7 +220,7 @@ def relaxed(a, omega):
 
 
 @pytest.mark.parametrize("given_as", ["argument", "constant", "transpose", "dense"])
-@pytest.mark.parametrize("n, blocks", [(1, 1), (30, 1), (30, 3), (31, 4), (5, 9)])
+@pytest.mark.parametrize("n, blocks", [(1, 1), (30, 1), (30, 3), (31, 4), (5, 9), (270, 1)])
 def test_blocks_have_the_textbook_factors(n, blocks, given_as):
     A, r = untidy(n), noise(n, 3)
     block = np.arange(n) // -(-n // blocks)
@@ -252,9 +252,9 @@ def test_a_block_that_outgrows_its_room_and_a_zero_pivot_are_named():
 @pytest.mark.parametrize("options", [
     {"lower": True}, {"lower": False}, {"lower": True, "trans": "T"}, {"lower": False, "unit_diagonal": True},
 ])
-@pytest.mark.parametrize("shape", [(40,), (40, 2)])
+@pytest.mark.parametrize("shape", [(600,), (40, 2)])
 def test_a_sparse_triangle(options, shape):
-    A, b = untidy(40), noise(*shape)
+    A, b = untidy(shape[0]), noise(*shape)
     want = scipy.linalg.solve_triangular(A.toarray(), b, **options)
     np.testing.assert_allclose(run(lambda A, b: ls.solve_triangular(A, b, **options), A, b), want, rtol=1e-11)
     triangle, rest = (sp.tril if options["lower"] else sp.triu)(A), {**options, "lower": None}

@@ -126,7 +126,7 @@ TEST(GraphFormat, LaysOutBlockFactorsAsItsVersionDoes) {
   const NodeId diagonal = input(DType::float64, 3);
   const NodeId pattern = builder.op(Op::block_pattern, {input(DType::int32, 4), input(DType::int32, 5)});
   const NodeId factors = builder.op(Op::block_factors, {pattern, input(DType::float64, 5), diagonal}, {1});
-  EXPECT_EQ(to_string(builder.type_of(pattern)), "int32[2,17]");
+  EXPECT_EQ(to_string(builder.type_of(pattern)), "int32[2,19]");
   EXPECT_EQ(to_string(builder.type_of(factors)), "float64[2,8]");
   EXPECT_EQ(to_string(builder.type_of(builder.op(Op::block_solve, {pattern, factors, diagonal}))), "float64[2,3]");
   EXPECT_THROW(builder.op(Op::block_solve, {pattern, diagonal, diagonal}), Error);

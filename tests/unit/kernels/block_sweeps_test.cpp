@@ -21,30 +21,10 @@ Bytes run(Op op, const std::vector<Type>& types, const std::vector<Bytes>& opera
 TEST(BlockSweeps, ListEachTriangleInTheOrderOfASolve) {
   const Bytes starts = bytes_of<int32_t>({0, 3, 5, 8}), columns = bytes_of<int32_t>({1, 0, 2, 7, 0, 1, 0, 1});
   const Bytes pattern = run(Op::block_pattern, {{DType::int32, {1, 4}}, {DType::int32, {1, 8}}}, {starts, columns});
-  EXPECT_EQ(pattern, bytes_of<int32_t>({0,
-                                        0,
-                                        1,
-                                        3,
-                                        3,
-                                        3,
-                                        5,
-                                        /* columns */ 0,
-                                        0,
-                                        1,
-                                        2,
-                                        1,
-                                        0,
-                                        0,
-                                        0,
-                                        /* places */ 4,
-                                        -1,
-                                        3,
-                                        -1,
-                                        0,
-                                        2,
-                                        1,
-                                        2}));
-  const std::vector<Type> types{{DType::int32, {1, 23}}, {DType::float64, {1, 8}}, {DType::float64, {1, 3}}};
+  const Bytes bounds = bytes_of<int32_t>({0, 0, 1, 3, 3, 3, 5}), lines = bytes_of<int32_t>({0, 0, 1, 2, 1, 0, 0, 0});
+  const Bytes places = bytes_of<int32_t>({4, -1, 3, -1, 0, 2, 1, 2});
+  EXPECT_EQ(pattern, bounds + lines + places + /* turns */ bytes_of<uint8_t>({0, 1, 2, 0, 1, 2, 0, 0}));
+  const std::vector<Type> types{{DType::int32, {1, 25}}, {DType::float64, {1, 8}}, {DType::float64, {1, 3}}};
   const Bytes data = bytes_of<double>({2, 9, 4, 9, 1, 3, 2, 5}), diagonal = bytes_of<double>({2, 3, 8});
   EXPECT_EQ(run(Op::block_factors, types, {pattern, data, diagonal}, {1}),
             bytes_of<double>({0.5, 0.5, 0.25, /* entries */ 0.5, 1, 3, 4, 2, 0, 0, 0}));

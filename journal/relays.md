@@ -12,7 +12,7 @@ Bytes are those of the busiest link in an iteration, counted in the plan for 8 m
 | Change | Its own gain |
 | --- | --- |
 | A relay on each machine joins its workers' lists for one owner, and merges their minima | `shortest_paths`: about 42 MB to 24.9. `als`: each table crosses once, though three operations read it. |
-| Owners make terms from the rows that they come from (`expand/term_recipe.h`) | `als`: about 1,000 MB to 15.7, and it fits on one machine. Sorting the terms in the compiler would be less code, but the compiler would hold the data. |
+| Owners make terms from the rows that they come from (`layout/term_recipe.h`) | `als`: about 1,000 MB to 15.7, and it fits on one machine. Sorting the terms in the compiler would be less code, but the compiler would hold the data. |
 | Cuts follow the product that runs most often | `pagerank`'s followed one that runs once, so one worker had 4.2 million entries and most had 0.6. One machine went from 55 s to 25, with quicker kernels too. |
 | All workers share a run of long rows that read from everywhere | `pagerank`: 11.6 MB to 7.4, and 29.8 s to 21.1. The sum over all links rose from 23 MB to 38, since a worker's two pieces don't share rows. |
 | A halo by indices is priced as a whole hop | `amg_cg` keeps its two coarsest levels on one worker: 17.5 s to 9.7 and 10.9, on other machines and with other changes. They had taken 30 ms of an iteration's 78. |

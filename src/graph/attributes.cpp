@@ -35,10 +35,10 @@ Attrs save_attrs(uint32_t name, const SavedBox& piece) {
 StatePart part_of(const Node& param) {
   const auto attrs = Attributed(param).of(Op::param);
   if (attrs.size() == 2) return {static_cast<uint32_t>(attrs[1]), Box::whole(param.type.shape)};
-  ensure(attrs.size() >= 5 && attrs[4] >= 1 && std::ssize(attrs) >= 4 + attrs[4], "a param has {} attributes",
+  ensure(attrs.size() >= 5 && attrs[4] >= 0 && std::ssize(attrs) >= 4 + attrs[4], "a param has {} attributes",
          attrs.size());
   const Shape& shape = param.type.shape;
-  const auto later = attrs.subspan(5, attrs[4] - 1);
+  const auto later = attrs.subspan(5, std::max<int64_t>(attrs[4] - 1, 0));
   return {.position = static_cast<uint32_t>(attrs[2]),
           .box = {Shape(later.end(), attrs.end()), Shape(shape.begin() + (later.empty() ? 0 : 1), shape.end())},
           .mirror = attrs[3] != 0,

@@ -73,7 +73,8 @@ struct StatePart {
   uint32_t position = 0;
   Box box;
   bool mirror = false;  ///< A copy of what others save.
-  /// With more than one row, the param stacks this box of several values along a new first axis.
+  /// With more than one row, the param stacks this box of several values along a new first axis. With none, it
+  /// holds nothing of the user's, and a restart makes it zeros.
   uint32_t rows = 1;
   std::vector<uint32_t> later_positions;  ///< Of the rows after the first.
 

@@ -113,8 +113,10 @@ enum class Op : uint8_t {
   /// (table, marks, parcels...) [axis] Puts each marked row where `renumber` looks for it.
   unpack_rows,
   apply_terms,  ///< (x, the round's first turn, parcels...) [see `TermRound`]
+  apply_changes,  ///< (x, parcel of changes)
   // These give parcels. Their first attribute is its length.
   pack_rows,      ///< (x, words of bits, marks to skip) [see `RowParcel`] The next marked rows.
+  pack_changes,   ///< (x, an earlier x) [see `changes_attrs`]
   label_terms,    ///< (indices, cuts, terms, their counts, their first turns) [see `TermParcel`]
   deal_terms,     ///< (cuts, parcel) Those that one worker is dealt.
   join_terms,     ///< (cuts, parcels in the senders' order...)

@@ -37,6 +37,9 @@ struct RowParcel {
   }
 };
 
+/// In a parcel of changes, each 64 elements have a word of bits, and then those of them whose bit is set.
+inline Attrs changes_attrs(const Type& type) { return {parcel_words(type.bytes() + (type.elements() + 63) / 64 * 8)}; }
+
 /// In a parcel of terms, each follows this. They are sorted by owner, and then by turn.
 struct TermLabel {
   int32_t turn = 0;  ///< How many of all workers' terms its owner applies before it.

@@ -31,6 +31,7 @@ std::string format_values(std::span<const NodeId> values) {
 std::string format_part(const Node& node) {
   if (node.op == Op::param && node.attrs.size() > 2) {
     const StatePart part = part_of(node);
+    if (part.rows == 0) return " unsaved";
     const std::string values = part.rows == 1 ? fmt::format("value {}", part.position)
                                               : fmt::format("values {}, {} ... {}", part.position, part.row(1).position,
                                                             part.row(part.rows - 1).position);

@@ -176,9 +176,9 @@ bool may_overwrite(const Signature& signature, size_t operand) {
   const Type& type = signature.operands[operand];
   if (type.elements() != signature.result.elements() || type.bytes() != signature.result.bytes()) return false;
   return is_elementwise(op) || op == Op::merge_sums ||
-         (operand == 0 &&
-          (op == Op::reshape || op == Op::shard || op == Op::cumsum || op == Op::dynamic_update_slice ||
-           op == Op::boundary_product || op == Op::unpack_rows || op == Op::apply_terms || is_scatter(op)));
+         (operand == 0 && (op == Op::reshape || op == Op::shard || op == Op::cumsum || op == Op::dynamic_update_slice ||
+                           op == Op::boundary_product || op == Op::unpack_rows || op == Op::apply_terms ||
+                           op == Op::apply_changes || is_scatter(op)));
 }
 
 void canonicalize_nans(DType dtype, void* data, size_t elements) {

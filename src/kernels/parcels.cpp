@@ -1,4 +1,4 @@
-// The parcels in which rows and terms travel where indices are computed: see graph/parcels.h. In a run that has failed
+// The parcels in which rows, terms and changes travel: see graph/parcels.h. In a run that has failed
 // the operands may be anything, and the kernels still stay inside their arrays.
 #include "graph/parcels.h"
 
@@ -58,6 +58,7 @@ uint64_t take_distance(ByteView& contents) {
 
 /// A short copy of a known size needs no call.
 KernelPtr with_row_bytes(int64_t row_bytes, auto make) {
+  if (row_bytes == 1) return make(std::integral_constant<size_t, 1>{});
   if (row_bytes == 4) return make(std::integral_constant<size_t, 4>{});
   if (row_bytes == 8) return make(std::integral_constant<size_t, 8>{});
   if (row_bytes == 16) return make(std::integral_constant<size_t, 16>{});
@@ -127,6 +128,45 @@ KernelPtr make_unpack_rows(const Signature& signature, auto row_bytes) {
         for (int64_t o = 0; o < shape.outer; ++o)
           std::memcpy(bytes(result) + (o * shape.length + here) * row_bytes, &contents[o * row_bytes], row_bytes);
       }
+    }
+  });
+}
+
+// Changes.
+
+KernelPtr make_pack_changes(const Signature& signature, auto size) {
+  return kernel_from([=, count = signature.operands[0].elements()](void* result, Operands in, void*) {
+    char* const start = bytes(result) + kParcelHeaderBytes;
+    char* out = start;
+    for (int64_t first = 0; first < count; first += 64) {
+      const char *now = bytes(in[0]) + first * size, *before = bytes(in[1]) + first * size;
+      const int64_t length = std::min<int64_t>(count - first, 64);
+      char* const word = std::exchange(out, out + 8);
+      uint64_t bits = 0;
+      const bool is_alike = std::memcmp(now, before, length * size) == 0;
+      for (int64_t i = 0; i < length && !is_alike; ++i) {
+        const uint64_t differs = std::memcmp(now + i * size, before + i * size, size) != 0 ? 1 : 0;
+        std::memcpy(out, now + i * size, size);
+        out += differs * size;
+        bits |= differs << i;
+      }
+      std::memcpy(word, &bits, 8);
+    }
+    *static_cast<int64_t*>(result) = out - start;
+  });
+}
+
+KernelPtr make_apply_changes(const Signature& signature, auto size) {
+  return kernel_from([=, types = signature.operands](void* result, Operands in, void*) {
+    if (result != in[0]) std::memcpy(result, in[0], types[0].bytes());
+    ByteView contents = contents_of(in[1], types[1]);
+    for (int64_t first = 0, count = types[0].elements(); first < count && contents.size() >= 8; first += 64) {
+      uint64_t bits = 0;
+      std::memcpy(&bits, contents.data(), 8);
+      contents.remove_prefix(8);
+      if (count - first < 64) bits &= bit_of(count) - 1;
+      for (; bits != 0 && contents.size() >= size; bits &= bits - 1, contents.remove_prefix(size))
+        std::memcpy(bytes(result) + (first + std::countr_zero(bits)) * size, contents.data(), size);
     }
   });
 }
@@ -347,6 +387,10 @@ KernelPtr make_parcels(const Signature& signature, Isa isa) {
     case Op::unpack_rows:
       return with_row_bytes(row_bytes_of(first, axis_of(signature)),
                             [&](auto row_bytes) { return make_unpack_rows(signature, row_bytes); });
+    case Op::pack_changes:
+      return with_row_bytes(size_of(first.dtype), [&](auto size) { return make_pack_changes(signature, size); });
+    case Op::apply_changes:
+      return with_row_bytes(size_of(first.dtype), [&](auto size) { return make_apply_changes(signature, size); });
     case Op::count_terms:
       return with_index_type(first, [&]<class Index>() { return make_count_terms<Index>(signature); });
     case Op::label_terms:

@@ -11,6 +11,7 @@
 #include "partition/common/structure.h"
 #include "partition/expand/expand.h"
 #include "partition/halos/halos.h"
+#include "partition/layout/column_sort.h"
 #include "partition/layout/divided_arrays.h"
 #include "partition/layout/index_forms.h"
 #include "partition/layout/renumbering.h"
@@ -33,6 +34,7 @@
 #include "partition/simplify/loads.h"
 #include "partition/simplify/outputs.h"
 #include "partition/traffic/all_reduces.h"
+#include "partition/traffic/changes.h"
 #include "partition/traffic/early_halos.h"
 #include "partition/traffic/relays.h"
 #include "partition/traffic/rotation.h"
@@ -87,11 +89,12 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   // From graph to graph. Each pass keeps the bits and the failures.
   PassRunner passes(source, workers, watcher);
   passes.run("canonicalize", canonicalize, target);
-  passes.run("simplify_indices", simplify_indices);
   std::optional<Patterns> patterns;
-  passes.run("hoist_known_indices",
-             [&](Graph& graph) { hoist_known_indices(graph, patterns.emplace(graph, known, target).values()); });
-  passes.run("find_sparse_products", [&](Graph& graph) { find_sparse_products(graph, *patterns); });
+  passes.run("simplify_indices", [&](Graph& graph) {
+    simplify_indices(graph);
+    hoist_known_indices(graph, patterns.emplace(graph, known, target).values());
+    find_sparse_products(graph, *patterns);
+  });
   passes.run("hoist_invariants", hoist_invariants, target);
   passes.run("renumber_matrices", [&](Graph& graph) { renumber_matrices(graph, *patterns, target); });
 
@@ -99,6 +102,7 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   OutputParts outputs;
   passes.run("fold_devices", fold_devices, workers);
   passes.run("expand", [&](Graph& graph) {
+    sort_in_columns(graph, *patterns);
     outputs.skip_reshapes(graph);
     const Layouts layouts = lay_out(graph, *patterns, target);
     divided = list_divided_arrays(graph, layouts);
@@ -118,7 +122,10 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   passes.run("reroll", reroll, target);
   passes.run("compute_halos_first", compute_halos_first, target);
   passes.run("rotate_loops", rotate_loops, target);
-  passes.run("relay_exchanges", relay_exchanges, target);
+  passes.run("relay_exchanges", [&](Graph& graph) {
+    relay_exchanges(graph, target);
+    send_changes(graph, target);
+  });
   passes.run("choose_loads", choose_loads);
   passes.run("choose_kernels", choose_kernels);
 

@@ -32,7 +32,7 @@ std::vector<BoxCopy> prepare_resume(const plan::WorkerPlan& plan, std::span<cons
   for (const plan::Carried& carried : frame->carried) {
     const Box& box = carried.part.box;
     Bytes& value = resume.carried.emplace_back(frame->slots[carried.param].bytes, '\0');
-    if (value.empty()) continue;
+    if (value.empty() || carried.part.rows == 0) continue;
     const uint64_t row_bytes = value.size() / carried.part.rows;
     const int64_t element_bytes = static_cast<int64_t>(row_bytes) / box.elements();
     for (uint32_t row = 0; row < carried.part.rows; ++row) {

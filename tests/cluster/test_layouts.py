@@ -10,6 +10,7 @@ from traffic import explain, explanation
 
 import loomsplit as ls
 from bench.reference import digest
+from bench.whole.learning import als
 
 SLOW_LINKS = ["--machines", "8", "--cores", "2", "--round-trip", "3000", "--bandwidth", "60"]
 
@@ -124,3 +125,28 @@ def test_a_cycle_of_multigrid_sends_little_more_than_its_stencils_read(tmp_path)
     [most] = between_machines(*looped(cycle, 8192, 8192), tmp_path)
     rows, sides, levels = 4, 2, 2  # Each level's rows are half as long.
     assert most <= 1.5 * rows * sides * levels * (8192 * 8)
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float64, np.int32, np.bool_])
+def test_a_sort_in_columns_is_stable(dtype, tmp_path):
+    x = np.random.default_rng(0).choice([-np.inf, -1, -0.0, 0.0, 1, np.inf, np.nan, -np.nan], 1_200_003)
+    x = (x if np.dtype(dtype).kind == "f" else np.nan_to_num(x, posinf=2**31 - 1, neginf=0)).astype(dtype)
+    graph = ls.trace(lambda x: {"values": ls.sort(x), "order": ls.argsort(x)}, x=x)
+    assert "sort" not in str(explain(graph, {"x": x}, 6, tmp_path)["placement"]["gathers"])
+    with ls.LocalCluster(workers=6) as wide:
+        outputs = wide.submit(graph, {"x": x}, workers=6).result(120)
+    assert np.array_equal(outputs["order"], np.argsort(x, kind="stable"))
+    assert digest(outputs) == digest(ls.run_local(graph, {"x": x}))
+
+
+@pytest.mark.parametrize("combine, settles", [(ls.minimum, True), (ls.add, False)])
+def test_only_the_changes_of_what_settles_cross_machines(combine, settles, tmp_path):
+    graph, inputs = looped(lambda x: combine(x, x.T + 1), 8192, 8192)
+    text = explanation(graph, inputs, 16, tmp_path, *SLOW_LINKS, "--after", "choose_loads")
+    assert ("pack_changes" in text) == settles
+
+
+def test_large_terms_are_made_by_their_owners_within_a_machine_too(tmp_path):
+    fn, inputs, _ = als(ls, "full", 0)
+    [loop] = explain(ls.trace(fn, **inputs), inputs, 8, tmp_path)["loops"]
+    assert loop["bytes_per_iteration"] < 64 * len(inputs["rating"])  # A term has 512 bytes.

@@ -40,6 +40,10 @@ bool has_mirror(const plan::Frame& frame) {
   return std::ranges::any_of(frame.carried, &StatePart::mirror, &plan::Carried::part);
 }
 
+bool has_unsaved(const plan::Frame& frame) {
+  return std::ranges::any_of(frame.carried, [](const plan::Carried& each) { return each.part.rows == 0; });
+}
+
 bool has_stack(const plan::Frame& frame) {
   return std::ranges::any_of(frame.carried, [](const plan::Carried& each) { return each.part.rows > 1; });
 }
@@ -109,6 +113,7 @@ void note_frame(const plan::Frame& frame, Coverage& coverage) {
   coverage.note(foreseen, frame.control.trips.has_value());
   coverage.note(small_reserve, frame.control.reserve < frame.window / 2);
   coverage.note(mirror, has_mirror(frame));
+  coverage.note(changes_sent, has_unsaved(frame));
   coverage.note(stacked_state, has_stack(frame));
   coverage.note(interleaved_state, has_scattered_stack(frame));
   coverage.note(mirror_leaves_loop, has_mirror_with_result(frame));
@@ -213,6 +218,7 @@ void note_instances(const plan::Plan& plan, const Truth& truth, Coverage& covera
       if (frame.id != plan::kRootFrame) note_resumed_halos(frame, truth, coverage);
       coverage.note(resumed_mirror, resumed_frames.contains(frame.id) && has_mirror(frame));
       coverage.note(resumed_stack, resumed_frames.contains(frame.id) && has_stack(frame));
+      coverage.note(resumed_changes, resumed_frames.contains(frame.id) && has_unsaved(frame));
       coverage.note(resumed_divided, resumed_frames.contains(frame.id) && divided_axes(frame) > 0);
     }
   }

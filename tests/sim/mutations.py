@@ -333,8 +333,13 @@ MUTANTS = [
            arrays=True),
     Mutant("long_rows_are_left_out", EXPAND + "known_indices.cpp", {
         "cuts.back() = rows.end": "cuts.front() = sharers.cuts[1]"}, arrays=True),
-    Mutant("recipe_ignores_shifts", EXPAND + "term_recipe.cpp", {
+    Mutant("recipe_ignores_shifts", "partition/layout/term_recipe.cpp", {
         "(*tie)->offset != 0 || (*tie)->scale != 1 ||": ""}, arrays=True),
+    Mutant("seams_stay_unsorted", "partition/layout/column_sort.cpp", {
+        "seams = in_order(each": "seams = (each"}, arrays=True),
+    Mutant("ties_lose_their_order", "partition/layout/column_sort.cpp", {
+        "by_key(ordered_by(entries, entries.places))": "by_key(entries)"}, arrays=True),
+    Mutant("changes_are_forgotten", TRAFFIC + "changes.cpp", {"copier_.carry(last, copy);": ""}, arrays=True),
     Mutant("merge_float_terms", "graph/scatter_form.cpp", {
         "scatter != Op::scatter && !rounds": "scatter != Op::scatter"}, arrays=True),
     Mutant("offers_out_of_turn", EXPAND + "known_indices.cpp", {

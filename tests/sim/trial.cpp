@@ -107,6 +107,8 @@ class Trial {
     const partition::MachineSpeed cramped{.core_cache_bytes = 8, .shared_cache_bytes = 8, .core_bytes_a_ns = 1e-6};
     const bool has_passes = subject_ == Subject::rows || subject_ == Subject::halos || subject_ == Subject::arrays;
     if (has_passes && random_.chance(0.5)) target.speeds.assign(target.machine_count(), cramped);
+    // On such links, even a short row that settles is worth sending as its changes.
+    if (has_passes && random_.chance(0.3)) target.between_machines = {.latency_us = 0.5, .byte_ns = 100};
     return target;
   }
 

@@ -130,15 +130,24 @@ NodeId Copier::make(const Place& place, const Derivation& derivation) {
 
 NodeId Copier::mirror(NodeId param, const Box& box, Rank rank, NodeId initial) {
   Node copy = graph_[param];
-  const LoopId id = loop_id_of(copy);
-  Loop& loop = graph_.loops[id];
   StatePart part = part_of(copy);
   part.box = box.outside(part.box);
   part.mirror = true;
-  set_part(copy, id, loop.params.size(), part);
   copy.rank = rank;
+  return add_param(std::move(copy), loop_id_of(graph_[param]), part, initial);
+}
+
+NodeId Copier::unsaved_param(LoopId loop, NodeId initial) {
+  const Node& first = graph_[initial];
+  return add_param({.op = Op::param, .rank = first.rank, .source = first.source, .type = first.type}, loop,
+                   {.box = Box::whole(first.type.shape), .mirror = true, .rows = 0}, initial);
+}
+
+NodeId Copier::add_param(Node param, LoopId id, const StatePart& part, NodeId initial) {
+  Loop& loop = graph_.loops[id];
+  set_part(param, id, loop.params.size(), part);
   graph_[loop.node].operands.push_back(initial);
-  loop.params.push_back(editor_.prepend(loop.condition, std::move(copy)));
+  loop.params.push_back(editor_.prepend(loop.condition, std::move(param)));
   return graph_.regions[loop.body].results.emplace_back(loop.params.back());
 }
 

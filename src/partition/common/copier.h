@@ -66,10 +66,13 @@ class Copier {
   /// One more param of the same loop, which holds a box of the original and is never saved. It starts as `initial`,
   /// and stays so until `carry` gives it a next value.
   NodeId mirror(NodeId param, const Box& box, Rank rank, NodeId initial);
+  /// The same for a value that is no part of the user's state, on its initial value's worker. A restart makes it zeros.
+  NodeId unsaved_param(LoopId loop, NodeId initial);
   void carry(NodeId param, NodeId next);
 
  private:
   NodeId insert(const Place& place, Node node);
+  NodeId add_param(Node param, LoopId id, const StatePart& part, NodeId initial);
 
   Graph& graph_;
   Editor& editor_;

@@ -12,6 +12,12 @@ constexpr double kStartingARow = 4;   ///< Of a kernel, or one that a cut has br
 constexpr double kStartingATask = 60;
 constexpr double kPassingAValue = 6;
 constexpr double kCompilingANode = 3000;
+constexpr double kHandingOver = 2000;  ///< Some work to another core.
+/// Checking an index, and following it into a table that a core's cache holds, or into a larger one.
+constexpr double kNearIndex = 0.7, kFarIndex = 2;
+
+/// An estimate may be this many times too long.
+constexpr double kDoubt = 1.5;
 
 /// Roughly how long one execution of a node takes. It orders and balances work; no result depends on it.
 double estimate_nanoseconds(const Graph& graph, NodeId id);

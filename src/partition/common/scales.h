@@ -13,6 +13,9 @@ constexpr int64_t kSmallBytes = 1024;
 /// From this size on, a pass over a value takes longer than starting a block, and sending it longer than a packet.
 constexpr int64_t kMediumBytes = 16 << 10;
 
+/// Fewer elements cost less to deal with as they come than a piece, a list or a kernel of their own would.
+constexpr int64_t kFewElements = 1024;
+
 /// So many readers or terms of one value are a stencil's. With more it is a broadcast or a sum, which goes by a tree.
 constexpr size_t kMostNeighbours = 8;
 /// Another way for indexed rows to travel is taken only if it needs this many times fewer bytes, or less memory.
@@ -32,6 +35,9 @@ constexpr uint32_t kMostTried = 4;
 constexpr int64_t kMostHeldBytes = int64_t{8} << 30;
 /// Fewer aren't worth another thread of the compiler.
 constexpr size_t kNodesAThread = 4000;
+
+/// Of the rows of a table that users read.
+constexpr size_t kMostListed = 16;
 
 /// In place of a node's number, or of another index.
 constexpr uint32_t kNone = UINT32_MAX;

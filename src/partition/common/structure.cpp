@@ -47,4 +47,19 @@ std::optional<uint64_t> contiguous_offset(const Type& whole, const Node& slice) 
   return offset * size_of(whole.dtype);
 }
 
+absl::InlinedVector<NodeId*, 2> reads_of(Graph& graph, NodeId id) {
+  Node& node = graph[id];
+  absl::InlinedVector<NodeId*, 2> reads;
+  if (is_work(node)) {
+    for (NodeId& operand : node.operands) reads.push_back(&operand);
+  } else if (node.op == Op::param) {
+    const Loop& loop = loop_at(graph, id);
+    reads = {&graph.regions[loop.body].results[position_of(node)], &graph[loop.node].operands[position_of(node)]};
+  } else if (node.op == Op::result && graph[node.operands[0]].op == Op::branch) {
+    for (const RegionId arm : regions_of(graph, node.operands[0]))
+      reads.push_back(&graph.regions[arm].results[position_of(node)]);
+  }
+  return reads;
+}
+
 }  // namespace loomsplit::partition

@@ -42,6 +42,9 @@ std::array<RegionId, 2> regions_of(const Graph& graph, NodeId control);
 /// The values that a param or result stands for. A param's next value comes first, as does a true arm's result.
 absl::InlinedVector<NodeId, 2> sources_of(const Graph& graph, NodeId node);
 
+/// The places in the graph that name what the node's worker reads for it.
+absl::InlinedVector<NodeId*, 2> reads_of(Graph& graph, NodeId id);
+
 /// Calls `visit(node)` in program order. A loop or branch comes after all that it contains.
 void for_each_node(const Graph& graph, auto&& visit, RegionId region = kRootRegion) {
   for (const NodeId id : graph.regions[region].nodes) {

@@ -9,8 +9,8 @@
 #include "partition/expand/computed_indices.h"
 #include "partition/expand/forest.h"
 #include "partition/expand/neutral.h"
-#include "partition/expand/term_recipe.h"
 #include "partition/layout/cuts.h"
+#include "partition/layout/term_recipe.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -249,14 +249,10 @@ class Exchange : IndexedCell {
     }
     const NodeId terms = node_.operands[form.terms];
     const int64_t term_bytes = graph_[terms].type.bytes() / pattern_.entries();
-    if (pattern_.is_known() && boxes_[1].rank() == 1 && with(boxes_[form.terms], 0, {}) == with(whole(terms), 0, {}) &&
-        kLeastSaving * crossing > pattern_.entries()) {
-      const TermRecipe recipe(pieces_, patterns_, node_, terms);
-      const Target& target = lists_.target();
-      const size_t tables = target.machine_count() > 1 ? target.machine_count() : parties_.size();
-      const double bytes = recipe.bytes_a_term(static_cast<double>(pattern_.entries()) / static_cast<double>(tables));
-      if (recipe.steps().back().role != TermRecipe::Role::sent && 2 * bytes <= static_cast<double>(term_bytes))
-        return remake_terms(recipe, all), true;
+    if (kLeastSaving * crossing > pattern_.entries() && boxes_[1].rank() == 1 &&
+        with(boxes_[form.terms], 0, {}) == with(whole(terms), 0, {})) {
+      const auto original = [&](NodeId value) -> const Node& { return pieces_.original(value); };
+      if (const auto recipe = TermRecipe::of(graph_, patterns_, id_, original)) return remake_terms(*recipe, all), true;
     }
     // Rounds hold about so many shares of the terms themselves.
     constexpr int64_t kSharesInRounds = 16;

@@ -13,7 +13,6 @@
 namespace loomsplit::partition {
 namespace {
 
-constexpr size_t kMostGathers = 32;
 constexpr int64_t kLeastBytes = 64 << 10;
 
 /// What a worker puts together from parts of arrays.
@@ -140,7 +139,7 @@ class Finder {
     }
     std::ranges::stable_sort(notes, std::greater{},
                              [](const GatherNote& note) { return std::pair(!note.loop.empty(), note.bytes); });
-    notes.resize(std::min(notes.size(), kMostGathers));
+    notes.resize(std::min(notes.size(), 2 * kMostListed));
     return notes;
   }
 

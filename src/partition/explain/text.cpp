@@ -5,6 +5,7 @@
 #include <array>
 #include <map>
 
+#include "partition/common/scales.h"
 #include "partition/explain.h"
 
 namespace loomsplit::partition {
@@ -12,7 +13,6 @@ namespace {
 
 using plan::Rank;
 
-constexpr size_t kMaxRows = 16;   ///< In a table of workers.
 constexpr size_t kMaxRanges = 9;  ///< In a list of ranks.
 constexpr size_t kMaxRangesInCell = 3;
 constexpr size_t kWidth = 100;
@@ -109,9 +109,9 @@ WorkerTable placement_table(const std::vector<WorkerFigures>& workers, size_t gr
 
 std::string placement_text(const std::vector<WorkerFigures>& workers) {
   const WorkerTable exact = placement_table(workers, 1);
-  if (exact.size() <= kMaxRows) return "Placement, for each worker\n" + exact.text();
+  if (exact.size() <= kMostListed) return "Placement, for each worker\n" + exact.text();
   return "Placement, the most for one worker of each row\n" +
-         placement_table(workers, (workers.size() + kMaxRows - 1) / kMaxRows).text();
+         placement_table(workers, (workers.size() + kMostListed - 1) / kMostListed).text();
 }
 
 std::string time_text(double seconds) {

@@ -10,8 +10,6 @@
 namespace loomsplit::partition {
 namespace {
 
-constexpr size_t kMostListed = 8;
-
 int64_t parts_of(const Layout& layout, size_t factor) {
   const auto division = std::ranges::find(layout, factor, &Division::factor);
   return division == layout.end() ? 1 : division->parts();
@@ -47,7 +45,7 @@ std::vector<plan::DividedArrays> list_divided_arrays(const Graph& graph, const L
     }
   });
   std::ranges::stable_sort(arrays, std::greater{}, [](const auto& alike) { return alike.type.bytes(); });
-  arrays.resize(std::min(arrays.size(), kMostListed));
+  arrays.resize(std::min(arrays.size(), kMostListed / 2));
   return arrays;
 }
 

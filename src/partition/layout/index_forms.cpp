@@ -22,7 +22,7 @@ class Simplifier {
       for (NodeId& operand : graph_[id].operands) operand = editor_.current(operand);
       const Shape& shape = graph_[graph_[id].operands[op == Op::ravel_index ? 0 : 1]].type.shape;
       const size_t axis = outermost_axis(shape);
-      if (axis + 1 < shape.size() && shape[axis] <= kMostLaps && shape[axis + 1] >= kFewestIndices &&
+      if (axis + 1 < shape.size() && shape[axis] <= kMostLaps && shape[axis + 1] >= kFewElements &&
           graph_[id].pin == kUnpinned && graph_[id].type.elements() > 0) {
         editor_.replace(id, unrolled(id, axis, shape[axis]));
       }

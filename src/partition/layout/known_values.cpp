@@ -55,7 +55,7 @@ bool is_flat_take(const Graph& graph, const Node& node) {
   if (node.op != Op::take_along_axis || node.pin != kUnpinned || node.type.elements() == 0) return false;
   const Shape& table = graph[node.operands[0]].type.shape;
   const size_t axis = axis_of(node);
-  return axis == outermost_axis(table) && node.type.shape[axis] >= kFewestIndices &&
+  return axis == outermost_axis(table) && node.type.shape[axis] >= kFewElements &&
          node.type.elements() <= kMostColumns * node.type.shape[axis];
 }
 
@@ -80,7 +80,7 @@ std::vector<uint32_t> inputs_worth_knowing(const Graph& graph) {
   for_each_node(graph, [&](NodeId id) {
     auto indices = index_operands(graph, graph[id]);
     if (is_flat_take(graph, graph[id])) indices = {graph[id].operands[1]};
-    if (indices.empty() || graph[indices.back()].type.elements() < kFewestIndices) return;
+    if (indices.empty() || graph[indices.back()].type.elements() < kFewElements) return;
     if (graph[id].pin != kUnpinned && !has_hints) return;
     for (const NodeId value : indices) {
       if (!seen.insert(value).second) continue;

@@ -8,9 +8,6 @@
 
 namespace loomsplit::partition {
 
-/// Fewer indices than this cost less to deal with as they come than a plan of their own would.
-constexpr int64_t kFewestIndices = 1024;
-
 /// Works out, on demand, values that depend only on constants and known inputs.
 class KnownValues {
  public:

@@ -14,8 +14,7 @@ namespace {
 
 /// Of all operations together. It bounds the time that the later passes take.
 constexpr size_t kMostPieces = 600'000;
-/// If pieces would be smaller than this on average, independent operations are better dealt out whole.
-constexpr double kFewestElementsAPiece = 1024;
+/// If pieces would have few elements, so many independent operations are better dealt out whole.
 constexpr double kFewestIndependentOperations = 8;
 
 bool is_hinted(const Sites& sites, const Site& site) {
@@ -37,7 +36,7 @@ std::vector<bool> find_free_sites(const Graph& graph, const Sites& sites, double
   std::vector<bool> dealt_whole;
   for (const RegionWork& region : measure_regions(graph)) {
     dealt_whole.push_back(region.parallelism() >= std::max(workers, kFewestIndependentOperations) &&
-                          region.elements < kFewestElementsAPiece * workers * region.operations);
+                          region.elements < kFewElements * workers * region.operations);
   }
   std::vector<bool> free;
   for (const Site& site : sites.sites) {

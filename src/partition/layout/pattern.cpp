@@ -5,6 +5,7 @@
 #include "graph/attributes.h"
 #include "graph/factors.h"
 #include "graph/scatter_form.h"
+#include "partition/common/cost.h"
 #include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/simplify/lattice.h"
@@ -135,7 +136,6 @@ std::optional<Pattern> Patterns::inspect(const Node& node) {
 }
 
 std::optional<Pattern> Patterns::computed(const Node& node) const {
-  constexpr double kNanosecondsAnIndex = 3;
   const bool looks_up = node.op == Op::take;
   if (!looks_up && !has_scatter_form(node.op)) return std::nullopt;
   const Node &first = graph_[node.operands[0]], &indices = graph_[node.operands[1]];
@@ -159,9 +159,9 @@ std::optional<Pattern> Patterns::computed(const Node& node) const {
   if (loop_depth(graph_, first.region) < loop_depth(graph_, node.region))
     return is_large && target_.is_thrifty() ? std::optional(pattern) : std::nullopt;
   const LinkCost& link = target_.between_machines;
-  const bool is_slow = target_.machine_count() > 1 &&
-                       link.byte_ns * static_cast<double>(bytes) > kHopsOfAnExchange * 1000 * link.latency_us +
-                                                                       kNanosecondsAnIndex * static_cast<double>(share);
+  const bool is_slow = target_.machine_count() > 1 && link.byte_ns * static_cast<double>(bytes) >
+                                                          kHopsOfAnExchange * 1000 * link.latency_us +
+                                                              (kNearIndex + kFarIndex) * static_cast<double>(share);
   return is_large || is_slow ? std::optional(pattern) : std::nullopt;
 }
 

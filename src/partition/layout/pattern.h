@@ -66,6 +66,7 @@ class Patterns {
   /// Null unless the node has indices that are known and all in range, or others that repay an exchange.
   const Pattern* of(NodeId id);
   KnownValues& values() { return values_; }
+  const Target& target() const { return target_; }
 
  private:
   std::optional<Pattern> inspect(const Node& node);

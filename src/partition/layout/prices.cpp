@@ -155,7 +155,8 @@ double Prices::halos(const Site& site, const Split& split) const {
       const double row = static_cast<double>(type.bytes()) / static_cast<double>(type.shape[axis]);
       // However many slices a stencil has, one halo comes from each side.
       const double sharing = graph_[site.node].op == Op::slice ? std::max(1.0, slices_[edge.from] / 2.0) : 1;
-      const double bytes = halo.rows * row * divided->parts / pieces_of(split) / sharing;
+      const double bytes = halo.rows * row * divided->parts / pieces_of(split) / sharing *
+                           (split.axes.size() == 1 ? site.share_sent : 1);
       // Neighbours along an inner axis of the grid may share a machine. Along another, those beside them share a port.
       const bool is_near = machines_ > 1 && machines_along(divided) == 1;
       const bool has_two_sides = machines_along(divided) > 2;

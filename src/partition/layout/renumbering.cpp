@@ -16,8 +16,6 @@ constexpr double kFewerRows = 1.4;
 constexpr int64_t kMostEntries = 32 << 20;
 /// Moving the entries into their new order costs about as much as this many products save.
 constexpr double kFewestProducts = 4;
-/// With fewer for each worker, a product may well stay whole.
-constexpr int64_t kFewestEntriesAWorker = 4096;
 
 using Numbers = std::vector<int32_t>;
 
@@ -73,7 +71,7 @@ class Renumberer {
     if (node.op != Op::spmv || node.pin != kUnpinned) return false;
     const Node& data = graph_[node.operands[2]];
     return graph_[node.operands[3]].type.shape[0] == node.type.shape[0] && data.type.elements() <= kMostEntries &&
-           (target_.use_every_worker || data.type.elements() >= kFewestEntriesAWorker * workers_) &&
+           (target_.use_every_worker || data.type.elements() >= kLeastSaving * kFewElements * workers_) &&
            repeats_.of(node.region) >= kFewestProducts * repeats_.of(data.region);
   }
 

@@ -14,6 +14,7 @@
 #include "partition/common/scales.h"
 #include "partition/common/structure.h"
 #include "partition/common/trips.h"
+#include "partition/layout/term_recipe.h"
 #include "partition/layout/views.h"
 
 namespace loomsplit::partition {
@@ -35,6 +36,9 @@ Site site_for(const Graph& graph, Patterns& patterns, const Repeats& repeats, in
   if (node.op == Op::reshape)
     site.factors = factors_of_reshape(graph[node.operands[0]].type.shape, node.type.shape, most_laps);
   site.bytes = static_cast<double>(node.type.bytes());
+  if (const auto recipe =
+          TermRecipe::of(graph, patterns, id, [&](NodeId value) -> const Node& { return graph[value]; }))
+    site.share_sent = recipe->share_sent();
   site.measures.resize(site.factors.size());
   const auto is_empty = [&](NodeId value) { return graph[value].type.elements() == 0; };
   const bool needs_all = node.op == Op::check ? is_empty(node.operands[0]) : is_empty(id) || grid_behind(graph, node);

@@ -41,6 +41,7 @@ struct Site {
   double repeats = 1;
   bool loadable = false;  ///< Any worker can have any part of it with no message, as of an input.
   double bytes = 0;       ///< Of its value.
+  double share_sent = 1;  ///< Of the terms that its indices send to other workers: see `TermRecipe`.
   bool is_output = false;
   bool is_hub = false;  ///< See `with_hubs`. Its node is the one that it passes on.
 

@@ -220,12 +220,13 @@ std::vector<uint64_t> window_costs(const plan::Plan& plan) {
 }
 
 /// Each loop keeps the window that it gains from, and as much more as the spare bytes pay for.
-void narrow_costly_windows(plan::Plan& plan, uint64_t spare_bytes) {
+void narrow_costly_windows(plan::Plan& plan, const Target& target, uint64_t spare_bytes) {
   const std::vector<uint64_t> costs = window_costs(plan);
   for (LoopId id = 0; id < plan.loops.size(); ++id) {
     plan::LoopSummary& loop = plan.loops[id];
-    // A second iteration hides the wait for progress, which is nothing beside an iteration that moves this much.
-    const uint64_t least = std::max(useful_window(plan, id), costs[id] < spare_bytes ? 2U : 1U);
+    // A second iteration hides the wait for progress. On one machine that is nothing beside a costly iteration.
+    const bool hides_a_wait = costs[id] < spare_bytes || (target.machine_count() > 1 && !loop.is_rounds);
+    const uint64_t least = std::max(useful_window(plan, id), hides_a_wait ? 2U : 1U);
     loop.window = std::min<uint64_t>(loop.window, std::max(least, spare_bytes / costs[id]));
     loop.lanes = std::min(loop.lanes, lanes_in(loop.window));
   }
@@ -235,7 +236,7 @@ void fit_windows(plan::Plan& plan, const Target& target) {
   const uint64_t spare_bytes = std::min(target.spare_bytes, target.memory_bytes / kSpareShare);
   uint64_t needed = apply_windows(plan, target, spare_bytes);
   if (needed > kSparesASmallPlan * spare_bytes) {
-    narrow_costly_windows(plan, spare_bytes);
+    narrow_costly_windows(plan, target, spare_bytes);
     needed = apply_windows(plan, target, spare_bytes);
   }
   while (needed > target.memory_bytes && !plan.loops.empty()) {

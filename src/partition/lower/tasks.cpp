@@ -157,9 +157,9 @@ class Lowerer {
 
   /// A saved value is copied. Its cost also ends the executor's turn, so that the worker can hold back the next.
   uint32_t emit_cost(const Node& node) const {
-    constexpr int64_t kNanosecondsToQueue = 2000, kBytesANanosecond = 4;
+    constexpr int64_t kBytesANanosecond = 4;
     const int64_t copying = graph_[node.operands[0]].type.bytes() / kBytesANanosecond;
-    return std::min<int64_t>(copying + (is_save(node) ? kNanosecondsToQueue : 0), INT32_MAX);
+    return std::min<int64_t>(copying + static_cast<int64_t>(is_save(node) ? kHandingOver : 0), INT32_MAX);
   }
 
   Task& add_task(TaskKind kind, ScopeId scope, int64_t target, std::span<const NodeId> inputs,

@@ -12,9 +12,6 @@
 namespace loomsplit::partition {
 namespace {
 
-/// Less work than this for a worker, in one pass over a region, is lost in the cost of a message.
-constexpr double kLeastNanosecondsAWorker = 2000;
-
 /// The placed nodes of rank `r` together are vertex `r`. Each other node is a vertex of its own.
 struct Vertices {
   std::vector<int32_t> of_node;
@@ -65,7 +62,7 @@ std::vector<int32_t> cut(const Graph& graph, const Affinity& affinity, const Ver
 uint32_t useful_workers(const Graph& graph, bool at_any_cost) {
   double most = 1;
   for (const RegionWork& region : measure_regions(graph)) {
-    const double paid_for = at_any_cost ? kMaxWorkers : region.nanoseconds / kLeastNanosecondsAWorker;
+    const double paid_for = at_any_cost ? kMaxWorkers : region.nanoseconds / kHandingOver;
     most = std::max(most, std::min(paid_for, region.parallelism() + 0.5));
   }
   return static_cast<uint32_t>(std::min<double>(most, kMaxWorkers));

@@ -14,8 +14,6 @@ namespace {
 constexpr double kShareForTheEnds = 0.05;
 /// A plan that is made for several machines saves up to this share of the hops of one that isn't.
 constexpr double kHopsSaved = 0.5;
-/// How much too long an estimate from a neighbouring width may be.
-constexpr double kDoubt = 1.5;
 
 bool spans_machines(const Candidate& candidate) { return candidate.target.machine_count() > 1; }
 

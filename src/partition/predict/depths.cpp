@@ -3,14 +3,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "partition/common/cost.h"
 #include "partition/common/structure.h"
 #include "partition/predict/frame_time.h"
 
 namespace loomsplit::partition {
 namespace {
-
-/// Estimates of an iteration's time can be this much too long.
-constexpr double kMargin = 1.5;
 
 /// Where no data carries control, each release costs two packets for every participant. So the leader keeps only the
 /// reserve that lasts until its answer arrives, and none to speak of if even a whole window wouldn't.
@@ -31,7 +29,7 @@ void choose_reserve(plan::Plan& plan, const FrameIndex& index, const Hardware& h
   if (2 * riding >= loop.participants.size()) return;
   const double meanwhile = 2 * one_way / period;
   std::ranges::find(plan.workers[loop.leader].frames, frame, &plan::Frame::id)->control.reserve =
-      kMargin * meanwhile >= loop.window ? 1 : std::ceil(kMargin * meanwhile) + loop.depth - 1;
+      kDoubt * meanwhile >= loop.window ? 1 : std::ceil(kDoubt * meanwhile) + loop.depth - 1;
 }
 
 }  // namespace

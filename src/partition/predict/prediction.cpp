@@ -17,7 +17,6 @@ constexpr double kStartingARun = 5e6;
 constexpr double kStartingAWorker = 1e5;
 constexpr double kHopsToConnect = 8;
 constexpr double kLoadingAByte = 1;
-constexpr uint32_t kWorkersWorthAThread = 8;
 
 /// Inputs come in before the first iteration, and outputs leave after the last.
 double transfer_nanoseconds(const plan::Plan& plan, const Target& target,
@@ -107,7 +106,7 @@ Prediction predict(const plan::Plan& plan, const Target& target) {
   const auto workers = std::max<uint32_t>(1, std::ranges::count_if(plan.workers, has_work));
   std::future<double> hops;
   if (target.machine_count() == 1 && workers > 1) {
-    hops = std::async(workers < kWorkersWorthAThread ? std::launch::deferred : std::launch::async,
+    hops = std::async(plan.graph.nodes.size() < kNodesAThread ? std::launch::deferred : std::launch::async,
                       [&] { return count_hops(plan, index); });
   }
   const std::vector<FrameTime> times = time_frames(plan, index, hardware);

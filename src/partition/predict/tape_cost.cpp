@@ -5,6 +5,7 @@
 #include <span>
 
 #include "partition/common/cost.h"
+#include "partition/target.h"
 #include "tape/sweeps.h"
 
 namespace loomsplit::partition {
@@ -14,11 +15,9 @@ using tape::Instruction;
 using tape::Location;
 
 constexpr double kStartingAFusedRow = 1.5;
-/// Checking an index, and following it into a table that a core's cache holds, or into a larger one.
-constexpr double kNearIndex = 0.7, kFarIndex = 2, kNearBytes = 1 << 20;
 
 double following(const Type& indices, const Type& table) {
-  const double far = std::max(0.0, 1 - kNearBytes / static_cast<double>(table.bytes() + 1));
+  const double far = std::max(0.0, 1 - MachineSpeed{}.core_cache_bytes / static_cast<double>(table.bytes() + 1));
   return static_cast<double>(indices.elements()) * std::lerp(kNearIndex, kFarIndex, far);
 }
 

@@ -21,7 +21,7 @@
 namespace loomsplit::partition {
 namespace {
 
-constexpr NodeId kNobody = UINT32_MAX, kSeveral = UINT32_MAX - 1;
+constexpr NodeId kSeveral = kNone - 1;
 
 class Matcher {
  public:
@@ -30,7 +30,7 @@ class Matcher {
         participants_(participants),
         blocks_(blocks),
         batches_(graph),
-        sole_readers_(graph.nodes.size(), kNobody),
+        sole_readers_(graph.nodes.size(), kNone),
         kinds_(graph.nodes.size()),
         barriers_(graph.nodes.size()) {}
 
@@ -59,7 +59,7 @@ class Matcher {
     for_each_node(graph_, [&](NodeId id) {
       for (const NodeId operand : graph_[id].operands) {
         NodeId& reader = sole_readers_[operand];
-        reader = (reader == kNobody || reader == id) && !blocks_.escapes[operand] ? id : kSeveral;
+        reader = (reader == kNone || reader == id) && !blocks_.escapes[operand] ? id : kSeveral;
       }
     });
   }
@@ -88,7 +88,7 @@ class Matcher {
                       barriers_[id], node.operands.size());
   }
   /// Within a block, operands must be of one kind. So the members of a kind are equally deep in it.
-  NodeId kind_read(NodeId id, NodeId operand) const { return share_a_block(id, operand) ? kinds_[operand] : kNobody; }
+  NodeId kind_read(NodeId id, NodeId operand) const { return share_a_block(id, operand) ? kinds_[operand] : kNone; }
 
   struct SameKind {
     const Matcher* matcher;

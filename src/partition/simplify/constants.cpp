@@ -11,8 +11,6 @@
 namespace loomsplit::partition {
 namespace {
 
-constexpr int64_t kMostOperandBytes = 1024;
-
 struct alignas(64) Line {
   std::array<char, 64> bytes;
 };
@@ -24,7 +22,7 @@ std::vector<Line> aligned(size_t bytes) { return std::vector<Line>(bytes / sizeo
 std::optional<Bytes> evaluate(const Graph& graph, NodeId operation) {
   const Node& node = graph[operation];
   const auto is_known = [&](NodeId id) {
-    return graph[id].op == Op::constant && graph[id].type.bytes() <= kMostOperandBytes;
+    return graph[id].op == Op::constant && graph[id].type.bytes() <= kSmallBytes;
   };
   if (node.op == Op::check || node.type.bytes() > kTinyBytes || !std::ranges::all_of(node.operands, is_known)) {
     return std::nullopt;

@@ -11,7 +11,6 @@
 namespace loomsplit::partition {
 namespace {
 
-constexpr double kMostCopiedNanoseconds = 2000;
 constexpr size_t kMostFollowers = 4096;
 
 }  // namespace
@@ -54,7 +53,7 @@ void Followers::consider(NodeId id, const std::vector<Stage>& stages) {
   const Operands operands = node.op == Op::param ? Operands{sources_of(graph_, id).front()} : node.operands;
   const auto* const leading = std::ranges::find_if(operands, follows);
   if (leading == operands.end() || !std::ranges::all_of(operands, can_be_had)) return;
-  if (may_fail(graph_, node) || estimate_nanoseconds(graph_, id) > kMostCopiedNanoseconds) return;
+  if (may_fail(graph_, node) || estimate_nanoseconds(graph_, id) > kHandingOver) return;
   if (followers_.size() < kMostFollowers) followers_.try_emplace(id, Follower{followers_.at(*leading).all_reduce});
 }
 

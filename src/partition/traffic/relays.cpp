@@ -179,22 +179,6 @@ Copies add_relays(Graph& graph, Editor& editor, const Ways& ways) {
   return last_copies;
 }
 
-/// The places in the graph that name what the node's worker reads for it.
-absl::InlinedVector<NodeId*, 2> reads_of(Graph& graph, NodeId id) {
-  Node& node = graph[id];
-  absl::InlinedVector<NodeId*, 2> reads;
-  if (is_work(node)) {
-    for (NodeId& operand : node.operands) reads.push_back(&operand);
-  } else if (node.op == Op::param) {
-    const Loop& loop = loop_at(graph, id);
-    reads = {&graph.regions[loop.body].results[position_of(node)], &graph[loop.node].operands[position_of(node)]};
-  } else if (node.op == Op::result && graph[node.operands[0]].op == Op::branch) {
-    for (const RegionId arm : regions_of(graph, node.operands[0]))
-      reads.push_back(&graph.regions[arm].results[position_of(node)]);
-  }
-  return reads;
-}
-
 }  // namespace
 
 void relay_exchanges(Graph& graph, const Target& target) {

@@ -9,8 +9,6 @@ from traffic import explain
 
 import loomsplit as ls
 
-FEW, MANY = 4, 16
-
 
 class Row(NamedTuple):
     """`fn(xp, x, i, **inputs)` is run in a loop, where `x` is float state and `i` the counter. `xp` is loomsplit."""
@@ -23,16 +21,17 @@ class Row(NamedTuple):
     cliff: str = ""  # why it can't be split, if so
     small_factor: bool = False  # every worker reads all of an operand that is much smaller than a share
     serial: bool = False  # pieces run in turn, so a plan with memory to spare may spend it on something quicker
+    few: int = 4  # workers, against four times as many; more for a plan that only then takes its last form
 
 
-def along_each_axis(name, fn, *, cliff=""):
+def along_each_axis(name, fn, *, few=4):
     """Rows for `fn(xp, x, i, axis)` on three axes, of which only one is long enough to split, and on a square.
 
-    `cliff` holds where the long axis is `axis`.
+    `few` holds where the long axis is `axis`.
     """
     rows = [
         Row(f"{name}-axis{axis}-long{long}", functools.partial(fn, axis=axis), functools.partial(_one_long, long),
-            cliff=cliff if axis == long else "")
+            few=few if axis == long else 4)
         for axis, long in [(0, 0), (1, 1), (2, 2), (0, 1), (1, 2), (2, 0)]
     ]
     return rows + [on_a_square(f"{name}-axis{axis}-square", functools.partial(fn, axis=axis)) for axis in (0, 1)]
@@ -44,8 +43,8 @@ def on_each_shape(name, fn, *, cliff=""):
     return [*rows, on_a_square(f"{name}-square", fn, cliff=cliff)]
 
 
-def on_a_square(name, fn, *, n=4096, cliff=""):
-    return Row(name, fn, lambda n: (n, n), n=n, cliff=cliff)
+def on_a_square(name, fn, *, n=4096, **options):
+    return Row(name, fn, lambda n: (n, n), n=n, **options)
 
 
 def _one_long(long, n):
@@ -77,22 +76,28 @@ def trace(row, convert=ls.trace, **options):
 def check(row, graph, inputs, folder):
     """A worker's memory and bytes received fall with the width, or else the plan names a line that gathers."""
     options = ["--memory", "128MiB"] if row.serial else []
-    few, many = (explain(graph, inputs, workers, folder, *options) for workers in (FEW, MANY))
-    share = 8 * np.prod(row.shape(row.n)) / MANY
+    width = 4 * row.few
+    few, many = (explain(graph, inputs, workers, folder, *options) for workers in (row.few, width))
+    share = 8 * np.prod(row.shape(row.n)) / width
 
-    # An output in tiles is dealt out again to be stored, which holds a share more for each of the two.
-    is_tiled = any(array["shape"][0] > MANY > array["parts"][0] for array in many["divided"][:1])
+    def is_tiled(plan):
+        return any(array["shape"][0] > len(plan["workers"]) > array["parts"][0] for array in plan["divided"][:1])
 
-    def falls(figure, spare):
+    def falls(figure, spare=3):
         """The wider plan may have another layout, and then hold and move a few shares more."""
         before, after = (max(worker[figure] for worker in plan["workers"]) for plan in (few, many))
-        assert after <= 1.25 * before * FEW / MANY + spare * share, f"{figure} go from {before} to {after}"
+        assert after <= 1.25 * before / 4 + spare * share, f"{figure} go from {before} to {after}"
 
     gathers = many["placement"]["gathers"]
     if row.cliff:
-        assert gathers or len(many["workers"]) < MANY, f"no gather is named, though {row.cliff}"
+        assert gathers or len(many["workers"]) < width, f"no gather is named, though {row.cliff}"
         assert all(".py:" in gather["line"] and gather["bytes"] > share for gather in gathers)
     else:
         assert all(row.small_factor and gather["bytes"] <= share / 8 for gather in gathers), gathers
-        falls("array_bytes", 5 if is_tiled else 3)
-        falls("received_bytes", 3)
+        falls("received_bytes")
+        if row.few == 4 and is_tiled(many) and not is_tiled(few):
+            # Going from slabs to tiles costs once, as both outputs are dealt out again to be stored.
+            falls("array_bytes", 5)
+            check(row._replace(few=width), graph, inputs, folder)
+        else:
+            falls("array_bytes")

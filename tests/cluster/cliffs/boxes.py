@@ -4,7 +4,6 @@ import numpy as np
 
 from . import Row, along_each_axis, on_a_square, on_each_shape
 
-SORTS = "any element may go anywhere in a sorted row, and plans are static"
 ONE_MATRIX = "one worker factorises or solves with a whole matrix"
 
 
@@ -146,8 +145,12 @@ PORTABLE = [
         *along_each_axis("prod", lambda xp, x, i, axis: xp.prod(x, axis)),
         *on_each_shape("flat cumsum", lambda xp, x, i: xp.cumsum(x)),
     ]),
-    *along_each_axis("sort", lambda xp, x, i, axis: xp.sort(x, axis), cliff=SORTS),
-    *along_each_axis("argsort", lambda xp, x, i, axis: xp.argsort(x, axis), cliff=SORTS),
+    *along_each_axis("sort", lambda xp, x, i, axis: xp.sort(x, axis), few=16),
+    *along_each_axis("argsort", lambda xp, x, i, axis: xp.argsort(x, axis), few=16),
+    Row("sort of a vector", lambda xp, x, i: xp.sort(x), lambda n: (n + 77,), few=8),
+    Row("rows by a key", lambda xp, x, i: x[xp.argsort(x[:, 0])], lambda n: (n, 3), few=8),
+    Row("half of an array", lambda xp, x, i: xp.dynamic_slice(x, [i], [len(x) // 2]), lambda n: (n,),
+        cliff="it may lie anywhere, and is too large for each owner to offer its part"),
     *along_each_axis("computed roll", lambda xp, x, i, axis: xp.roll(x, i, axis)),
     on_a_square("red and black", red_black, n=4097),
     on_a_square("two grids", coarsen_and_refine),

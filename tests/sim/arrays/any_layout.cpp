@@ -5,6 +5,7 @@
 #include "graph/attributes.h"
 #include "graph/prune.h"
 #include "partition/expand/expand.h"
+#include "partition/layout/column_sort.h"
 #include "partition/layout/cuts.h"
 #include "partition/layout/index_forms.h"
 #include "partition/layout/sparse_products.h"
@@ -46,6 +47,9 @@ void check_any_layout(const Program& program, const Truth& truth, Random& random
   partition::simplify_indices(divided.graph);
   if (random.chance(0.5)) partition::hoist_known_indices(divided.graph, patterns.values());
   partition::find_sparse_products(divided.graph, patterns);
+  const size_t unsorted = divided.graph.nodes.size();
+  partition::sort_in_columns(divided.graph, patterns);
+  coverage.note(Feature::sorted_in_columns, divided.graph.nodes.size() > unsorted);
   const partition::Sites sites(divided.graph, patterns, random.among<int64_t>({1, kMostLaps}));
   std::vector<Split> splits;
   for (const partition::Site& site : sites.sites)

@@ -1,16 +1,32 @@
-#include "partition/expand/term_recipe.h"
+#include "partition/layout/term_recipe.h"
 
 #include <algorithm>
 
+#include "graph/attributes.h"
+#include "graph/factors.h"
+#include "graph/scatter_form.h"
 #include "partition/common/failures.h"
 #include "partition/common/scales.h"
 #include "partition/common/structure.h"
 
 namespace loomsplit::partition {
 
-TermRecipe::TermRecipe(const Pieces& pieces, Patterns& patterns, const Node& scatter, NodeId terms)
-    : pieces_(pieces), graph_(pieces.graph()), patterns_(patterns), depth_(loop_depth(graph_, scatter.region)) {
-  visit(terms);
+std::optional<TermRecipe> TermRecipe::of(const Graph& graph, Patterns& patterns, NodeId scatter, Originals original) {
+  const Node& node = graph[scatter];
+  const Pattern* pattern = patterns.of(scatter);
+  if (pattern == nullptr || pattern->kind != Pattern::Kind::terms || !pattern->is_known() ||
+      graph[node.operands[1]].type.shape.size() != 1) {
+    return std::nullopt;
+  }
+  const NodeId terms = node.operands[ScatterForm(graph, node).terms];
+  TermRecipe recipe(graph, patterns, std::move(original), loop_depth(graph, node.region));
+  recipe.visit(terms);
+  const Target& target = patterns.target();
+  const auto tables = static_cast<double>(target.machine_count() > 1 ? target.machine_count() : target.machines.size());
+  const auto entries = static_cast<double>(pattern->entries());
+  recipe.share_sent_ = recipe.bytes_a_term(entries / tables) * entries / static_cast<double>(graph[terms].type.bytes());
+  const bool pays = recipe.steps_.back().role != Role::sent && 2 * recipe.share_sent_ <= 1;
+  return pays ? std::optional(std::move(recipe)) : std::nullopt;
 }
 
 bool TermRecipe::is_invariant(NodeId value) const { return loop_depth(graph_, graph_[value].region) < depth_; }
@@ -19,13 +35,13 @@ void TermRecipe::visit(NodeId value) {
   if (std::ranges::count(steps_, value, &Step::value) > 0) return;
   const Step step = ++visits_ > kMostTraced ? Step{value} : step_for(value);
   for (size_t operand = 0; operand < step.reads_rows.size(); ++operand) {
-    if (step.reads_rows[operand]) visit(pieces_.original(value).operands[operand]);
+    if (step.reads_rows[operand]) visit(original_(value).operands[operand]);
   }
   steps_.push_back(step);
 }
 
 TermRecipe::Step TermRecipe::step_for(NodeId value) const {
-  const Node& node = pieces_.original(value);
+  const Node& node = original_(value);
   if (!has_kernel(node.op) || node.op == Op::iota || node.op == Op::shard || node.rank != kUnplaced ||
       node.type.elements() == 0 || (is_invariant(value) && node.op != Op::broadcast)) {
     return {value};
@@ -54,7 +70,7 @@ TermRecipe::Step TermRecipe::step_for(NodeId value) const {
 double TermRecipe::bytes_a_term(double sharing) const {
   double bytes = 0;
   for (const Step& step : steps_) {
-    const Node& node = pieces_.original(step.value);
+    const Node& node = original_(step.value);
     const auto row = static_cast<double>(node.type.bytes()) / static_cast<double>(node.type.shape[0]);
     if (step.role == Role::sent && !is_invariant(step.value)) bytes += row;
     if (step.role == Role::looked_up && !is_invariant(node.operands[0]))
@@ -64,7 +80,7 @@ double TermRecipe::bytes_a_term(double sharing) const {
 }
 
 Attrs TermRecipe::attrs_of(const Step& step, int64_t rows) const {
-  const Node& node = pieces_.original(step.value);
+  const Node& node = original_(step.value);
   if (node.op == Op::slice) {
     Progressions axes = progressions_of(node);
     axes[0].count = rows;

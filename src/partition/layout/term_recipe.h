@@ -1,7 +1,8 @@
 // How a scatter's terms follow, row by row, from what is cheaper to send than they are.
 #pragma once
 
-#include "partition/expand/pieces.h"
+#include <functional>
+
 #include "partition/layout/pattern.h"
 
 namespace loomsplit::partition {
@@ -19,24 +20,34 @@ class TermRecipe {
     absl::InlinedVector<bool, 4> reads_rows;  ///< For each operand of what is remade.
   };
 
-  TermRecipe(const Pieces& pieces, Patterns& patterns, const Node& scatter, NodeId terms);
+  /// A node as it was before expansion changed its operands.
+  using Originals = std::function<const Node&(NodeId)>;
+
+  /// Nothing unless it at least halves the bytes that travel.
+  static std::optional<TermRecipe> of(const Graph& graph, Patterns& patterns, NodeId scatter, Originals original);
 
   /// Each after its operands. The last gives the terms.
   const std::vector<Step>& steps() const { return steps_; }
-  /// What travels each time for one term, where so many terms share the rows that they look up.
-  double bytes_a_term(double sharing) const;
+  /// What travels each time, as a share of the terms' own bytes.
+  double share_sent() const { return share_sent_; }
   /// Of a step that is remade, for so many rows.
   Attrs attrs_of(const Step& step, int64_t rows) const;
 
  private:
+  TermRecipe(const Graph& graph, Patterns& patterns, Originals original, uint32_t depth)
+      : graph_(graph), patterns_(patterns), original_(std::move(original)), depth_(depth) {}
+
+  /// Where so many terms share the rows that they look up.
+  double bytes_a_term(double sharing) const;
   void visit(NodeId value);
   Step step_for(NodeId value) const;
   bool is_invariant(NodeId value) const;
 
-  const Pieces& pieces_;
   const Graph& graph_;
   Patterns& patterns_;
+  Originals original_;
   uint32_t depth_;
+  double share_sent_ = 1;
   size_t visits_ = 0;
   std::vector<Step> steps_;
 };

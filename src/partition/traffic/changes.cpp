@@ -1,0 +1,142 @@
+#include "partition/traffic/changes.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "graph/parcels.h"
+#include "graph/scatter_form.h"
+#include "partition/common/copier.h"
+#include "partition/common/structure.h"
+#include "partition/expand/neutral.h"
+
+namespace loomsplit::partition {
+namespace {
+
+/// If the value's elements are chosen rather than worked out in floats, the operation whose neutral they start from.
+std::optional<Op> how_it_settles(const Graph& graph, NodeId value) {
+  absl::flat_hash_set<NodeId> seen{value};
+  for (std::vector<NodeId> left{value}; !left.empty() && seen.size() <= kMostTraced;) {
+    const NodeId id = left.back();
+    left.pop_back();
+    const Node& node = graph[id];
+    const auto is_param = [&](NodeId operand) { return graph[operand].op == Op::param; };
+    if (node.op == Op::minimum || node.op == Op::scatter_min) return Op::minimum;
+    if (node.op == Op::maximum || node.op == Op::scatter_max || node.op == Op::segment_max) return Op::maximum;
+    if (node.op == Op::where && std::ranges::any_of(node.operands, is_param)) return Op::add;
+    Operands moved;
+    if (node.op == Op::param || node.op == Op::result) {
+      moved = {sources_of(graph, id).front()};
+    } else if (node.op == Op::concatenate) {
+      moved = node.operands;
+    } else if ((is_movement(node.op) && node.op != Op::iota) || node.op == Op::take || node.op == Op::pick) {
+      moved = {node.operands[0]};
+    } else if (!is_inexact(node.type.dtype) && (is_elementwise(node.op) || has_scatter_form(node.op))) {
+      return Op::add;
+    }
+    std::ranges::copy_if(moved, std::back_inserter(left), [&](NodeId operand) { return seen.insert(operand).second; });
+  }
+  return std::nullopt;
+}
+
+class Sender {
+ public:
+  Sender(Graph& graph, const Target& target)
+      : graph_(graph), target_(target), editor_(graph), copier_(graph, editor_) {}
+
+  void run() && {
+    struct Read {
+      NodeId reader = 0;
+      size_t index = 0;
+    };
+    std::vector<Read> reads;
+    for_each_node(graph_, [&](NodeId id) {
+      for (size_t index = 0; const NodeId* value : reads_of(graph_, id)) {
+        if (is_worth_it(*value, graph_[id].rank)) reads.push_back({id, index});
+        ++index;
+      }
+    });
+    if (reads.empty()) return;
+    for (const auto [reader, index] : reads) {
+      const NodeId copy = copy_at(*reads_of(graph_, reader)[index], graph_[reader].rank);
+      *reads_of(graph_, reader)[index] = copy;
+    }
+    editor_.finish();
+  }
+
+ private:
+  struct Settling {
+    std::optional<Op> neutral;
+    std::optional<NodeId> changes;
+  };
+
+  /// The loop that makes the value in every iteration.
+  std::optional<LoopId> loop_of(const Node& value) const {
+    if (value.region == kRootRegion) return std::nullopt;
+    const Node& owner = graph_[graph_.regions[value.region].owner];
+    return owner.op == Op::loop && !graph_.loops[loop_id_of(owner)].is_rounds ? std::optional(loop_id_of(owner))
+                                                                              : std::nullopt;
+  }
+
+  bool is_worth_it(NodeId id, Rank reader) {
+    const Node& value = graph_[id];
+    if (value.type.bytes() <= target_.between_machines.bytes_in_flight() || is_ambient(value) || !loop_of(value) ||
+        target_.machines[value.rank] == target_.machines[reader]) {
+      return false;
+    }
+    const auto [settling, is_new] = values_.try_emplace(id);
+    if (is_new) settling->second.neutral = how_it_settles(graph_, id);
+    return settling->second.neutral.has_value();
+  }
+
+  Copier::Place after(NodeId value, Rank rank) const {
+    const std::vector<NodeId>& nodes = graph_.regions[graph_[value].region].nodes;
+    const auto next = std::find_if(std::ranges::find(nodes, value) + 1, nodes.end(), [&](NodeId id) {
+      return graph_[id].op != Op::param && graph_[id].op != Op::result;
+    });
+    return {rank, graph_[value].region, next == nodes.end() ? std::nullopt : std::optional(*next),
+            graph_[value].source};
+  }
+
+  NodeId last_of(NodeId value, Rank rank) {
+    const Type type = graph_[value].type;
+    const LoopId loop = *loop_of(graph_[value]);
+    const NodeId neutral = editor_.add_constant({type.dtype, {}}, neutral_of(*values_.at(value).neutral, type.dtype));
+    const Copier::Place before = copier_.before(graph_.loops[loop].node, rank);
+    return copier_.unsaved_param(loop, copier_.add(before, Op::broadcast, {neutral}, type.shape));
+  }
+
+  NodeId changes_of(NodeId value) {
+    if (const std::optional<NodeId> made = values_.at(value).changes) return *made;
+    const Rank home = graph_[value].rank;
+    const NodeId last = last_of(value, home);
+    copier_.carry(last, value);
+    const NodeId changes =
+        copier_.add(after(value, home), Op::pack_changes, {value, last}, changes_attrs(graph_[value].type));
+    return *(values_.at(value).changes = changes);
+  }
+
+  NodeId copy_at(NodeId value, Rank rank) {
+    if (const auto made = copies_.find({value, rank}); made != copies_.end()) return made->second;
+    const NodeId changes = changes_of(value), last = last_of(value, rank);
+    const NodeId copy = copier_.add(after(value, rank), Op::apply_changes, {last, changes}, {});
+    copier_.carry(last, copy);
+    return copies_[{value, rank}] = copy;
+  }
+
+  Graph& graph_;
+  const Target& target_;
+  Editor editor_;
+  Copier copier_;
+  absl::flat_hash_map<NodeId, Settling> values_;
+  absl::flat_hash_map<std::pair<NodeId, Rank>, NodeId> copies_;
+};
+
+}  // namespace
+
+void send_changes(Graph& graph, const Target& target) {
+  const bool is_slow = target.between_machines.byte_ns >= kLeastSaving * target.within_machine.byte_ns;
+  if (target.machine_count() > 1 && is_slow && !target.is_thrifty()) Sender(graph, target).run();
+}
+
+}  // namespace loomsplit::partition

@@ -131,6 +131,7 @@ NodeId Copier::make(const Place& place, const Derivation& derivation) {
 NodeId Copier::mirror(NodeId param, const Box& box, Rank rank, NodeId initial) {
   Node copy = graph_[param];
   StatePart part = part_of(copy);
+  ensure(part.rows == 1, "%{} holds {} values, so it can have no mirror", param, part.rows);
   part.box = box.outside(part.box);
   part.mirror = true;
   copy.rank = rank;

@@ -71,6 +71,7 @@ class Hastener {
       };
       const auto [array, box] = behind_slices(graph_, halo, Box::whole(slice.type.shape), is_beside);
       const Node& whole = graph_[array];
+      if (whole.op == Op::param && part_of(whole).rows > 1) return;  // A stack has no mirrors.
       const bool is_state = whole.op == Op::param && is_directly_in(slice, loop_at(graph_, array));
       if (array == halo || (whole.region != slice.region && !is_state) || whole.rank != slice.rank || !is_large(whole))
         return;

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/error.h"
 #include "graph/validate.h"
 #include "partition/common/failures.h"
 #include "partition/common/structure.h"

@@ -11,7 +11,7 @@ import numpy as np
 from ._arguments import Ints, many_axes
 from ._array import Array, ArrayLike, apply, asarray, promoted, rounded_once
 from ._composed.decompositions import eigh, eigvalsh, lstsq, matrix_rank, pinv, qr, svd, svdvals
-from ._composed.elementwise import floats, squared_size
+from ._composed.elementwise import linalg_floats, squared_size
 from ._composed.matrices import diagonal, eye, triu
 from ._composed.movement import moveaxis, swapaxes
 from ._composed.reductions import prod
@@ -35,7 +35,7 @@ __all__ = [
 @rounded_once()
 def norm(x: ArrayLike, ord: float | str | None = None, axis: Ints | None = None, keepdims: bool = False) -> Array:
     """As NumPy's."""
-    array = floats(x)
+    array = linalg_floats(x)
     axes = many_axes(axis, array.ndim)
     if ord is None or (ord, len(axes)) in [(2, 1), ("fro", 2)]:
         return sqrt(sum(squared_size(array), axes, keepdims=keepdims))
@@ -57,12 +57,12 @@ def norm(x: ArrayLike, ord: float | str | None = None, axis: Ints | None = None,
 
 def cholesky(a: ArrayLike, *, upper: bool = False) -> Array:
     """The lower factor `L` of `a = L @ L.T`, or its transpose. Only that triangle of `a` is read."""
-    return swapaxes(cholesky(swapaxes(a, -1, -2)), -1, -2) if upper else apply("cholesky", [floats(a)])
+    return swapaxes(cholesky(swapaxes(a, -1, -2)), -1, -2) if upper else apply("cholesky", [linalg_floats(a)])
 
 
 def _system(function: str, a: ArrayLike, b: ArrayLike) -> tuple[Array, Array, bool]:
     """`a` and `b` as matrices of one dtype and one batch shape, and whether `b` was a vector."""
-    matrix, sides = map(floats, promoted((a, b)))
+    matrix, sides = map(linalg_floats, promoted((a, b)))
     columns = expand_dims(sides, -1) if sides.ndim == 1 else sides
     mismatch = Invalid(f"{function} needs shapes [..., n, n] and [n] or [..., n, k], but got {matrix!r} and {sides!r}")
     if columns.ndim < 2 or matrix.shape[-2:] != (columns.shape[-2],) * 2:
@@ -111,7 +111,7 @@ def lu_factor(a: ArrayLike) -> tuple[Array, Array]:
 
     SciPy's second result is a list of swaps instead.
     """
-    both = apply("lu", [floats(a)])
+    both = apply("lu", [linalg_floats(a)])
     return both[..., :-1], both[..., -1].astype(INT64)
 
 

@@ -28,6 +28,11 @@ struct LeanProduct {
   }
   Attrs attrs() const { return {is_partial, has_runs, is_transposed, filling, least_rows, rows_past_counter}; }
 
+  /// One operand, but not a column, may have such a dtype. It then stands for its cast to the other's.
+  static bool can_widen(DType dtype) {
+    return dtype == DType::float16 || dtype == DType::bfloat16 || dtype == DType::int8;
+  }
+
   /// From 1 to `rows`.
   int64_t filled_rows(int64_t counter, int64_t rows) const {
     const int64_t counted = std::clamp(counter, -rows_past_counter, rows - rows_past_counter) + rows_past_counter;

@@ -141,7 +141,7 @@ constexpr std::array<Definition, kOpCount> kDefinitions{{
     {Op::tally, "tally", {2}, kFloats, shape::tally, layout::scatter, kAny},
     {Op::partial_tally, "partial_tally", {2}, kFloats, shape::partial_tally, layout::whole, kAny},
     {Op::edge_product, "edge_product", {4}, kIntegers, shape::edge_product, layout::spmv},
-    {Op::lean_matmul, "lean_matmul", at_least(2), kFloats, shape::lean_matmul},
+    {Op::lean_matmul, "lean_matmul", at_least(2), kReal, shape::lean_matmul},
     {Op::mark_rows, "mark_rows", {1}, kIntegers, shape::mark_rows},
     {Op::list_rows, "list_rows", {1}, only(DType::int64), shape::list_rows},
     {Op::renumber, "renumber", {2}, kIntegers, shape::renumber},

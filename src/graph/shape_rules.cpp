@@ -240,9 +240,12 @@ Type lean_matmul(Types operands, const Attrs& attrs) {
   expect_attrs(attrs, LeanProduct().attrs().size());
   const LeanProduct form = LeanProduct::from(attrs);
   require(operands.size() == (form.filling == LeanProduct::neither ? 2 : 3), "only a filling operand has a counter");
-  Type a = *operands[0];
-  if (form.is_transposed) std::ranges::reverse(a.shape);
-  const std::array<const Type*, 2> factors = {&a, operands[1]};
+  std::array wide = {*operands[0], *operands[1]};
+  if (form.is_transposed) std::ranges::reverse(wide[0].shape);
+  for (const int k : {0, 1}) {
+    if (LeanProduct::can_widen(wide[k].dtype)) wide[k].dtype = wide[1 - k].dtype;
+  }
+  const std::array<const Type*, 2> factors = {&wide[0], &wide[1]};
   return form.is_partial ? partial_matmul(factors, {form.has_runs}) : matmul(factors, {});
 }
 

@@ -62,8 +62,9 @@ struct Loops {
   BinLoop (*bin)(DType dtype);
   /// `argmax` or `argmin` of each column, in place of each row.
   ReduceLoop (*arg_columns)(Op op, DType dtype);
-  MatmulLoop (*dots)(DType dtype);    ///< For one column. Each element is summed as a run.
-  MatmulLoop (*matmul)(DType dtype);  ///< Adds products in the order of k.
+  /// With runs, there is one column, and each element is summed as a run. Otherwise products are added in the order of
+  /// k. `stored` is the dtype of `a` with runs, and else of `b`. It may be one that `LeanProduct::can_widen`.
+  MatmulLoop (*matmul)(DType dtype, DType stored, bool has_runs);
   TopLoop (*top_few)(DType dtype);
   OrderLoop order_few;
   SearchLoop (*first_above)(DType dtype);

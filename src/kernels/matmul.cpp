@@ -29,14 +29,21 @@ Product product_of(const Signature& signature) {
 class Multiplier {
  public:
   Multiplier(const Signature& signature, const Loops& loops) {
-    const DType dtype = signature.operands[0].dtype;
     const LeanProduct form = form_of(signature);
+    const DType a = signature.operands[0].dtype, b = signature.operands[1].dtype, dtype = is_for_storage(a) ? b : a;
     const Product whole = product_of(signature);
     item_ = size_of(dtype);
-    multiply_ = form.has_runs ? loops.dots(dtype) : loops.matmul(dtype);
+    a_item_ = size_of(a), b_item_ = size_of(b);
+    multiply_ = loops.matmul(dtype, form.has_runs ? a : b, form.has_runs);
     loop_workspace_ = form.has_runs && !form.is_transposed ? 0 : kMatmulWorkspaceBytes;
+    // A leaf of a narrow row is too short for the processor to fetch ahead, unless it soon goes on in that row.
+    most_rows_ = form.is_transposed ? 4 * kBlockRows : a == dtype ? kBlockRows : form.has_runs ? 8 : std::clamp<int64_t>(whole.n / 4 * 8, 32, kBlockRows);
+    if (a != dtype && !form.has_runs) {
+      widen_ = map_loop(loops, Op::cast, a, dtype, 0);
+      loop_workspace_ += most_rows_ * std::min(whole.k, kMostShortTerms) * item_;
+    }
     if (!form.is_partial && !(is_float(dtype) && leaf_of_product({whole.m, whole.k}, {whole.k, whole.n}))) return;
-    rows_ = std::min(whole.m, form.is_transposed ? 4 * kBlockRows : kBlockRows);
+    rows_ = std::min(whole.m, most_rows_);
     columns_ = std::min(whole.n, kBlockElements / rows_);
     leaves_ = std::clamp<int64_t>(leaves_of(whole.k, kLeafLength), 1, kHeldSums / (rows_ * columns_));
     bin_ = loops.bin(dtype);
@@ -48,14 +55,14 @@ class Multiplier {
   }
 
   void operator()(char* out, const char* a, const char* b, const Product& whole, char* workspace) const {
-    if (bin_ == nullptr) return multiply_(out, a, b, whole, workspace);
+    if (bin_ == nullptr) return multiply(out, a, b, whole, workspace);
     auto* sums = reinterpret_cast<Accumulator*>(workspace + loop_workspace_);
     for (int64_t j = 0; j < whole.n; j += columns_) {
       for (int64_t i = 0; i < whole.m; i += rows_) {
         Product block = whole;
         block.m = std::min(rows_, whole.m - i);
         block.n = std::min(columns_, whole.n - j);
-        sum_block(sums, a + i * whole.a_stride * item_, b + j * item_, block, workspace);
+        sum_block(sums, a + i * whole.a_stride * a_item_, b + j * b_item_, block, workspace);
         for (int64_t row = 0; row < block.m; ++row) write(out, (i + row) * whole.n + j, sums + row * block.n, block.n);
       }
     }
@@ -63,6 +70,21 @@ class Multiplier {
 
  private:
   static constexpr int64_t kBlockRows = 128, kBlockElements = 128 * kBlockRows, kHeldSums = 8 * kBlockElements;
+
+  /// The loop for several columns reads single elements of `a`, so a narrow one is widened first, a block at a time.
+  void multiply(char* out, const char* a, const char* b, const Product& whole, char* workspace) const {
+    if (widen_ == nullptr) return multiply_(out, a, b, whole, workspace);
+    char* wide = workspace + kMatmulWorkspaceBytes;
+    for (int64_t i = 0; i < whole.m; i += most_rows_) {
+      Product block = whole;
+      block.m = std::min(most_rows_, whole.m - i);
+      const int64_t run = whole.a_step == 1 ? block.k : block.m;
+      const int64_t stride = std::exchange(whole.a_step == 1 ? block.a_stride : block.a_step, run);
+      for (int64_t line = 0; line * run < block.m * block.k; ++line)
+        widen_(wide + line * run * item_, a + (i * whole.a_stride + line * stride) * a_item_, nullptr, nullptr, run);
+      multiply_(out + i * whole.n * item_, wide, b, block, workspace);
+    }
+  }
 
   void sum_block(Accumulator* sums, const char* a, const char* b, Product block, char* workspace) const {
     const int64_t elements = block.m * block.n, depth = block.k;
@@ -72,8 +94,8 @@ class Multiplier {
       int64_t held = 0;
       for (; held < leaves_ && first < depth; ++held, first += kLeafLength) {
         block.k = std::min(kLeafLength, depth - first);
-        multiply_(leaf_sums + held * elements * item_, a + first * block.a_step * item_,
-                  b + first * block.b_stride * item_, block, workspace);
+        multiply(leaf_sums + held * elements * item_, a + first * block.a_step * a_item_,
+                  b + first * block.b_stride * b_item_, block, workspace);
       }
       bin_(sums, leaf_sums, held, elements);
     }
@@ -84,8 +106,9 @@ class Multiplier {
     std::copy_n(sums, count, reinterpret_cast<Accumulator*>(out) + at);
   }
 
-  int64_t item_, loop_workspace_;
+  int64_t item_, a_item_, b_item_, most_rows_, loop_workspace_;
   MatmulLoop multiply_;
+  MapLoop widen_ = nullptr;
   int64_t rows_ = 0, columns_ = 0, leaves_ = 0;
   BinLoop bin_ = nullptr;  ///< Null unless there are leaves.
   RoundLoop round_ = nullptr;

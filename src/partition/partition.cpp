@@ -33,6 +33,7 @@
 #include "partition/simplify/invariants.h"
 #include "partition/simplify/loads.h"
 #include "partition/simplify/outputs.h"
+#include "partition/simplify/widening.h"
 #include "partition/traffic/all_reduces.h"
 #include "partition/traffic/changes.h"
 #include "partition/traffic/early_halos.h"
@@ -97,6 +98,7 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   });
   passes.run("hoist_invariants", hoist_invariants, target);
   passes.run("renumber_matrices", [&](Graph& graph) { renumber_matrices(graph, *patterns, target); });
+  passes.run("widen_late", widen_late);
 
   std::vector<plan::DividedArrays> divided;
   OutputParts outputs;

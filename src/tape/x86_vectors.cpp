@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cmath>
+#include <optional>
 
 #include "base/error.h"
 
@@ -36,6 +37,15 @@ uint8_t predicate_of(Op op, DType dtype) {
 
 constexpr bool is_whole_number(DType dtype) { return !is_inexact(dtype) && dtype != DType::boolean; }
 
+/// A dtype by way of which this cast gives the same, if it has no instructions of its own.
+std::optional<DType> stop_between(DType in, DType out) {
+  const auto is_short = [](DType dtype) { return is_for_storage(dtype) && size_of(dtype) < 4; };
+  if (in == out || (is_whole_number(in) && is_whole_number(out))) return std::nullopt;
+  if (is_short(in) && out != computed_as(in)) return computed_as(in);
+  const bool would_round_twice = in == DType::float64 && out == DType::float16;
+  return is_short(out) && in != computed_as(out) && !would_round_twice ? std::optional(computed_as(out)) : std::nullopt;
+}
+
 uint64_t bits_of(DType dtype, float number) {
   if (!is_float(dtype)) return static_cast<int64_t>(number);
   return dtype == DType::float64 ? std::bit_cast<uint64_t>(double{number}) : std::bit_cast<uint32_t>(number);
@@ -48,6 +58,8 @@ bool X86Vectors::covers(const Instruction& step) const {
   if (is_for_storage(step.in) || is_for_storage(step.out)) {
     if (step.op == Op::bitcast) return is_float(step.out);
     if (step.op != Op::cast) return step.op == Op::where;
+    if (const auto stop = stop_between(step.in, step.out))
+      return covers({Op::cast, step.in, *stop}) && covers({Op::cast, *stop, step.out});
     return (is_whole_number(step.in) && is_whole_number(step.out)) || step.in == step.out ||
            (is_float(step.in) && is_float(step.out) && (step.in == DType::float32 || step.out == DType::float32));
   }
@@ -178,6 +190,10 @@ void X86Vectors::extreme(Op op, DType dtype, const Vector& to, const Vector& a, 
 /// The conversions to integers give the least one for NaN and for what is out of range, as a cast must.
 void X86Vectors::cast(DType in, DType out, const Vector& to, const Vector& a) {
   if (in == out || (in == DType::int64 && out == DType::int32)) return vmovaps(to, a);
+  if (const auto stop = stop_between(in, out)) {
+    cast(in, *stop, to, a);
+    return cast(*stop, out, to, to);
+  }
   if (is_for_storage(in) || is_for_storage(out)) return convert_storage(in, out, to, a);
   if (in == DType::boolean) return vandps(to, a, constant(out, bits_of(out, 1)));
   if (out == DType::boolean) return compare(Op::not_equal, in, to, a, constant(in, 0));

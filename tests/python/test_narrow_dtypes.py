@@ -94,6 +94,13 @@ def test_functions_of_integers(dtype):
         run(lambda x: x + 2**64, x)
 
 
+@pytest.mark.parametrize("dtype", INTEGERS)
+def test_linear_algebra_of_integers_is_in_float64(dtype):
+    for name in ["norm", "inv", "cholesky", "det", "pinv", "eigvalsh"]:
+        agree(lambda xp, x: getattr(xp.linalg, name)(x), np.eye(1, dtype=dtype))
+    agree(lambda xp, x: xp.linalg.solve(x, x), np.eye(2, dtype=dtype))
+
+
 def test_casts():
     for source, target in itertools.product(NARROW + DTYPES, repeat=2):
         x = corners(source)

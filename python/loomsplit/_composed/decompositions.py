@@ -11,7 +11,7 @@ from .._elementwise import where
 from .._reductions import sum
 from .._shapes import pad
 from ..errors import Invalid
-from .elementwise import floats
+from .elementwise import linalg_floats
 from .matrices import diagonal
 
 
@@ -32,7 +32,7 @@ class SVDResult(NamedTuple):
 
 
 def _matrices(function: str, a: ArrayLike) -> Array:
-    array = floats(a)
+    array = linalg_floats(a)
     if array.ndim < 2:
         raise Invalid(f"{function} needs a matrix, but got {array!r}")
     return array
@@ -114,7 +114,7 @@ def lstsq(a: ArrayLike, b: ArrayLike, rcond: ArrayLike | None = None) -> tuple[A
 
     As in JAX, the residuals are given whatever the rank.
     """
-    matrix, sides = map(floats, promoted((a, b)))
+    matrix, sides = map(linalg_floats, promoted((a, b)))
     if matrix.ndim != 2 or sides.ndim not in (1, 2) or len(sides) != len(matrix):
         raise Invalid(f"lstsq needs shapes [m, n] and [m] or [m, k], but got {matrix!r} and {sides!r}")
     outer, inner, values = _truncated(matrix, rcond)

@@ -20,6 +20,12 @@ def floats(x: ArrayLike) -> Array:
     return array.astype(inexact(array.dtype))
 
 
+def linalg_floats(x: ArrayLike) -> Array:
+    """NumPy's linear algebra takes even small integers as `float64`."""
+    array = asarray(x)
+    return array.astype(FLOAT64) if array.dtype.kind in "iu" else floats(array)
+
+
 def squared_size(x: Array) -> Array:
     return x.real * x.real + x.imag * x.imag if x.dtype.kind == "c" else x * x
 

@@ -1,10 +1,6 @@
 // The elementwise loops that change a dtype. With `where`, they are all that the storage dtypes have.
 #pragma once
 
-#ifdef __F16C__
-#include <immintrin.h>
-#endif
-
 #include "kernels/simd/vector.h"
 
 namespace loomsplit::kernels {
@@ -15,9 +11,10 @@ void convert(void* result, const void* a, const void*, const void*, int64_t leng
   To* out = static_cast<To*>(result);
   const From* x = static_cast<const From*>(a);
   int64_t i = 0;
-#ifdef __F16C__  // GCC 12 converts these one at a time.
-  for (; std::is_same_v<From, Float16> && std::is_same_v<To, float> && i + 8 <= length; i += 8)
-    _mm256_storeu_ps((float*)(out + i), _mm256_cvtph_ps(_mm_loadu_si128((const __m128i*)(x + i))));
+  if constexpr (std::is_same_v<From, Float16> && Float<To>) {
+    for (; i + kWidth<To> <= length; i += kWidth<To>) store(out + i, load_as<To>(x + i));
+  }
+#ifdef __F16C__
   for (; std::is_same_v<From, float> && std::is_same_v<To, Float16> && i + 8 <= length; i += 8)
     _mm_storeu_si128((__m128i*)(out + i), _mm256_cvtps_ph(_mm256_loadu_ps((const float*)(x + i)), 0));
 #endif

@@ -21,8 +21,8 @@ struct Panel {
   int64_t depth, columns;
   bool is_first;
   /// A later panel, which is fetched into the cache while this one is used. It may lie past the end of `b`.
-  const T* ahead;
-  int64_t ahead_stride;
+  const char* ahead;
+  int64_t ahead_stride;  ///< In bytes.
 };
 
 template <int kVectors>
@@ -35,7 +35,7 @@ template <int kVectors>
 /// Only the last vector of a row may be partly filled. Unless `ahead` is null, the tile fetches one row from there
 /// at each `k` that has no bit of `skips`. Spread out like this, the fetches don't hold up the arithmetic.
 template <class T, int kRows, int kVectors>
-[[gnu::always_inline]] inline void multiply_tile(T* out, const T* a, const Panel<T>& panel, const T* ahead,
+[[gnu::always_inline]] inline void multiply_tile(T* out, const T* a, const Panel<T>& panel, const char* ahead,
                                                  int64_t skips) {
   constexpr int kLast = (kVectors - 1) * kWidth<T>;
   const int64_t rest = panel.columns - kLast;
@@ -102,11 +102,11 @@ void multiply_panel(T* out, const T* a, int64_t rows, Panel<T>& panel) {
 
 /// Copies a panel to where it is dense, aligned and filled up with zeros.
 template <class T>
-void pack(Panel<T>& panel, T* packed) {
+void pack(Panel<T>& panel, const auto* b, T* packed) {
   constexpr int64_t kColumns = kTileVectors * kWidth<T>;
   for (int64_t k = 0; k < panel.depth; ++k) {
     for (int64_t j = 0; j < panel.columns; j += kWidth<T>) {
-      store(packed + k * kColumns + j, load_until(panel.b + k * panel.b_stride, j, panel.columns, T{0}));
+      store(packed + k * kColumns + j, load_as<T>(b + k * panel.b_stride, j, panel.columns));
     }
   }
   panel.b = packed;
@@ -130,7 +130,7 @@ void multiply_tiny(T* out, const T* a, const T* b, const Product& product) {
 /// A few long rows times a row of factors. It starts from the last columns, which a product with the transposed matrix
 /// has just left in the cache.
 template <class T>
-void combine_long_rows(T* out, const T* factors, const T* b, const Product& product) {
+[[gnu::flatten]] void combine_long_rows(T* out, const T* factors, const auto* b, const Product& product) {
   constexpr int64_t kColumns = 32768 / sizeof(T), kStreams = 4;
   for (int64_t first = (product.n - 1) / kColumns * kColumns; first >= 0; first -= kColumns) {
     const int64_t end = lesser(first + kColumns, product.n), stride = product.b_stride;
@@ -139,13 +139,16 @@ void combine_long_rows(T* out, const T* factors, const T* b, const Product& prod
       for (int r = 0; r < kRows; ++r) x[r] = splat(factors[(k + r) * product.a_step]);
       const auto sum_at = [&](int64_t j, auto read) {
         Vector<T> sum = k == 0 ? Vector<T>{} : read(out, j);
+#pragma GCC unroll 4
         for (int r = 0; r < kRows; ++r) sum = kAdd<T>(sum, times<T>(x[r], read(b + (k + r) * stride, j)));
         return sum;
       };
       int64_t j = first;
-      for (; j + kWidth<T> <= end; j += kWidth<T>)
-        store(out + j, sum_at(j, [](const T* row, int64_t at) { return load(row + at); }));
-      store_until(out, j, end, sum_at(j, [end](const T* row, int64_t at) { return load_until(row, at, end, T{0}); }));
+      for (; j + kWidth<T> <= end; j += kWidth<T>) {
+        for (int r = 0; r < kRows && sizeof *b < sizeof(T); ++r) __builtin_prefetch(b + (k + kRows + r) * stride + j, 0, 2);
+        store(out + j, sum_at(j, [](const auto* row, int64_t at) { return load_as<T>(row + at); }));
+      }
+      store_until(out, j, end, sum_at(j, [end](const auto* row, int64_t at) { return load_as<T>(row, at, end); }));
     };
     int64_t k = 0;
     for (; k + kStreams <= product.k; k += kStreams) add_rows.template operator()<kStreams>(k);
@@ -153,17 +156,21 @@ void combine_long_rows(T* out, const T* factors, const T* b, const Product& prod
   }
 }
 
-template <class T>
+template <class T, class Stored = T>
 void matmul(void* result, const void* left, const void* right, const Product& product, void* workspace) {
   constexpr int64_t kColumns = kTileVectors * kWidth<T>;
   // This many rows of `a`, as deep as a panel, stay in the second-level cache while all the columns pass.
   constexpr int64_t kBlockRows = 384;
   const auto [m, k, n, a_stride, a_step, b_stride] = product;
   T* out = static_cast<T*>(result);
-  const T *a = static_cast<const T*>(left), *b = static_cast<const T*>(right);
-  if (m <= 4 && k <= 4 && n == 2) return multiply_tiny<T, 2>(out, a, b, product);
-  if (m <= 4 && k <= 4 && n == 3) return multiply_tiny<T, 3>(out, a, b, product);
-  if (m <= 4 && k <= 4 && n == 4) return multiply_tiny<T, 4>(out, a, b, product);
+  const auto* a = static_cast<const T*>(left);
+  const auto* b = static_cast<const Stored*>(right);
+  constexpr bool kWidens = !std::is_same_v<T, Stored>;
+  if constexpr (!kWidens) {
+    if (m <= 4 && k <= 4 && n == 2) return multiply_tiny<T, 2>(out, a, b, product);
+    if (m <= 4 && k <= 4 && n == 3) return multiply_tiny<T, 3>(out, a, b, product);
+    if (m <= 4 && k <= 4 && n == 4) return multiply_tiny<T, 4>(out, a, b, product);
+  }
   if (m == 1 && n >= 16 * kColumns) return combine_long_rows(out, a, b, product);
   // With few rows a panel is read too seldom to pay for packing. Shallow ones read `b` in few streams, and take so
   // little time that memory must be asked for several in advance.
@@ -181,7 +188,8 @@ void matmul(void* result, const void* left, const void* right, const Product& pr
     for (int lead = !fetches ? 0 : streams ? 4 : 1; lead > 0; --lead) advance();
     for (int64_t first = 0; first < k; first += step) {
       for (int64_t j = 0; j < n; j += kColumns, advance()) {
-        Panel<T> panel{b + first * b_stride + j,
+        const Stored* corner = b + first * b_stride + j;
+        Panel<T> panel{reinterpret_cast<const T*>(corner),
                        b_stride,
                        a_stride,
                        a_step,
@@ -189,17 +197,27 @@ void matmul(void* result, const void* left, const void* right, const Product& pr
                        lesser(step, k - first),
                        lesser(kColumns, n - j),
                        first == 0,
-                       fetches ? b + later_row * b_stride + later_column : nullptr,
-                       b_stride};
-        if (!streams || (!kHasMasks && panel.columns % kWidth<T> != 0)) pack(panel, static_cast<T*>(workspace));
+                       fetches ? reinterpret_cast<const char*>(b + later_row * b_stride + later_column) : nullptr,
+                       b_stride * int64_t{sizeof(Stored)}};
+        if (kWidens || !streams || (!kHasMasks && panel.columns % kWidth<T> != 0)) pack(panel, corner, static_cast<T*>(workspace));
         multiply_panel<T>(out + i * n + j, a + i * a_stride + first * a_step, lesser(kBlockRows, m - i), panel);
       }
     }
   }
 }
 
-inline MatmulLoop find_matmul(DType dtype) {
-  return with_type(dtype, []<class T>() -> MatmulLoop { return matmul<Wrapping<T>>; });
+inline MatmulLoop find_matmul(DType dtype, DType stored, bool has_runs) {
+  return with_type(dtype, [&]<class T>() {
+    const auto loop = [&]<class Stored>(Stored) -> MatmulLoop {
+      return has_runs ? dots<Wrapping<T>, Stored> : matmul<Wrapping<T>, Stored>;
+    };
+    if constexpr (Float<T>) {
+      if (stored == DType::float16) return loop(Float16{});
+      if (stored == DType::bfloat16) return loop(BFloat16{});
+      if (stored == DType::int8) return loop(int8_t{});
+    }
+    return loop(Wrapping<T>{});
+  });
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 // Vectors as wide as the instruction set being compiled for. This folder follows the rule at the top of scalar.h.
 #pragma once
 
-#ifdef __AVX512BW__
+#ifdef __F16C__
 #include <immintrin.h>
 #endif
 
@@ -87,6 +87,55 @@ void store_until(T* to, int64_t at, int64_t end, Vector<T> v) {
 #else
   for (int i = 0; i < kWidth<T> && at + i < end; ++i) to[at + i] = v[i];
 #endif
+}
+
+template <int kCount>
+void widen_halves(float* to, const Float16* from) {
+#ifdef __F16C__  // GCC 12 would convert them one at a time.
+  if constexpr (kCount == 4) return _mm_storeu_ps(to, _mm_cvtph_ps(_mm_loadu_si64(from)));
+  if constexpr (kCount == 8) return _mm256_storeu_ps(to, _mm256_cvtph_ps(_mm_loadu_si128((const __m128i*)from)));
+#endif
+#ifdef __AVX512BW__
+  if constexpr (kCount == 16) return _mm512_storeu_ps(to, _mm512_maskz_cvtph_ps(-1, _mm256_loadu_epi16(from)));
+#endif
+  for (int i = 0; i < kCount; ++i) to[i] = from[i];
+}
+
+/// `load`, from elements that may be of a narrower dtype.
+template <class T, class Stored>
+[[gnu::always_inline]] inline Vector<T> load_as(const Stored* from) {
+  if constexpr (std::is_same_v<T, Stored>) {
+    return load(from);
+  } else {
+    using Floats = Vector<float, 4 * kWidth<T>>;
+    using Words = Vector<int32_t, sizeof(Floats)>;
+    // GCC makes one instruction of such a loop, and several of a conversion of vectors.
+    Words words{};
+    for (int i = 0; i < kWidth<T>; ++i) {
+      if constexpr (std::is_same_v<Stored, BFloat16>) words[i] = from[i].bits;
+      if constexpr (std::is_integral_v<Stored>) words[i] = from[i];
+    }
+    Floats floats = std::is_integral_v<Stored> ? __builtin_convertvector(words, Floats) : (Floats)(words << 16);
+    if constexpr (std::is_same_v<Stored, Float16>) widen_halves<kWidth<T>>((float*)&floats, from);
+    return __builtin_convertvector(floats, Vector<T>);
+  }
+}
+
+template <class T, class Stored>
+[[gnu::noinline]] Vector<T> load_few_as(const Stored* from, int64_t count) {
+  Stored some[kWidth<T>] = {};
+  for (int64_t i = 0; i < count; ++i) some[i] = from[i];
+  return load_as<T>(some);
+}
+
+/// Likewise `load_until`, with zeros after the end.
+template <class T, class Stored>
+[[gnu::always_inline]] inline Vector<T> load_as(const Stored* from, int64_t at, int64_t end) {
+  if constexpr (std::is_same_v<T, Stored>) {
+    return load_until(from, at, end, T{0});
+  } else {
+    return end - at >= kWidth<T> ? load_as<T>(from + at) : load_few_as<T>(from + at, end - at);
+  }
 }
 
 /// Operand `kIndex` of a loop: an array, or one value that is read before anything is written.

@@ -8,7 +8,7 @@ namespace loomsplit::testing {
 namespace {
 
 TEST(LeanMatmul, HasTheBitsOfTheProductThatItStandsFor) {
-  for (uint64_t seed = 0; seed < 400; ++seed) {
+  for (uint64_t seed = 0; seed < 700; ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
     const DType dtype = random.pick({DType::float32, DType::float64});
@@ -30,11 +30,18 @@ TEST(LeanMatmul, HasTheBitsOfTheProductThatItStandsFor) {
       operands.push_back({{DType::int64, {}}, {reinterpret_cast<const char*>(&counter), sizeof counter}});
     }
     const kernels::Isa plain = kernels::Isa::baseline;
+    std::vector<Array> given = operands;
+    if (form.filling == LeanProduct::neither && !random.one_in(3)) {
+      const DType stored = random.pick({DType::float16, DType::bfloat16, DType::int8});
+      const int narrow = n > 1 && random.one_in(2);
+      given[narrow] = run(plain, Op::cast, {operands[narrow]}, {static_cast<int64_t>(stored)});
+      operands[narrow] = run(plain, Op::cast, {given[narrow]}, {static_cast<int64_t>(dtype)});
+    }
     const Array a = form.is_transposed ? run(plain, Op::transpose, {operands[0]}, {1, 0}) : operands[0];
     const Array want = form.is_partial ? run(plain, Op::partial_matmul, {a, operands[1]}, {form.has_runs})
                                        : run(plain, Op::matmul, {a, operands[1]});
     for (const kernels::Isa isa : kernels::supported_isas())
-      ASSERT_TRUE(run(isa, Op::lean_matmul, operands, form.attrs()).data == want.data);
+      ASSERT_TRUE(run(isa, Op::lean_matmul, given, form.attrs()).data == want.data);
   }
 }
 

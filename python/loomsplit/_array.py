@@ -314,12 +314,12 @@ def _expect_fit(number: int, dtype: DType) -> None:
         raise Invalid(f"the Python integer {number} is out of range for {dtype}")
 
 
-def _new_constant(data: NDArray) -> Array:
-    if data.dtype.kind == "c":
+def _new_constant(trace: Trace, data: NDArray, dtype: DType) -> Array:
+    if dtype.kind == "c":
         real, imag = (np.asarray(part, order="C") for part in (data.real, data.imag))
         is_real = not imag.reshape(-1).view(np.uint8).any()
-        return from_parts(_new_constant(real), None if is_real else _new_constant(imag))
-    trace, dtype = current_trace(), supported(data.dtype)
+        part = real_dtype(dtype)
+        return from_parts(_new_constant(trace, real, part), None if is_real else _new_constant(trace, imag, part))
     return Array(trace, trace.here().constant((CODES[dtype], data.shape), as_buffer(data)), dtype, data.shape)
 
 
@@ -331,7 +331,7 @@ def convert(value: Operand, dtype: DType) -> Array:
     if not isinstance(value, Array):
         if type(value) is int:
             _expect_fit(value, dtype)
-        return _new_constant(converted(value, dtype))
+        return _new_constant(trace, converted(value, dtype), dtype)
     if value.dtype == dtype:
         value.expect_trace(trace)
         return value.with_weakness(False)
@@ -403,7 +403,7 @@ def is_known_real(z: Array) -> bool:
 def node_of(array: Array, trace: Trace) -> int:
     """For a complex array it adds a node that joins the parts."""
     array.expect_trace(trace)
-    return array.node if isinstance(array.node, int) else _add_op("complex", parts(array), ())[0]
+    return array.node if isinstance(array.node, int) else node_of(add_node("complex", parts(array)), trace)
 
 
 def from_node(node: int, dtype: DType, shape: Shape) -> Array:
@@ -412,16 +412,12 @@ def from_node(node: int, dtype: DType, shape: Shape) -> Array:
     return from_parts(add_node("real", [whole]), add_node("imag", [whole])) if dtype.kind == "c" else whole
 
 
-def _add_op(op: str, operands: Sequence[Array], attrs: Sequence[int]) -> tuple[int, tuple[int, Shape]]:
-    trace = current_trace()
-    nodes = [node_of(array, trace) for array in operands]
-    return trace.here().op(op, nodes, attrs)
-
-
 def add_node(op: str, operands: Sequence[Array], attrs: Sequence[int] = ()) -> Array:
     """Adds one operation of src/graph/op.h, whose rule checks the operands and gives the result's type."""
-    node, (code, shape) = _add_op(op, operands, attrs)
-    return Array(current_trace(), node, DTYPES[code], shape)
+    trace = current_trace()
+    nodes = [node_of(array, trace) for array in operands]
+    node, (code, shape) = trace.here().op(op, nodes, attrs)
+    return Array(trace, node, DTYPES[code], shape)
 
 
 def apply(op: str, operands: Sequence[Array], attrs: Sequence[int] = ()) -> Array:

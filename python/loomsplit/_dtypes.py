@@ -26,7 +26,7 @@ CODES = {dtype: code for code, dtype in enumerate(DTYPES)}
 COMPUTED = frozenset(DTYPES[:5])  # Kernels compute in these. `_storage` spells out the arithmetic of the others.
 
 PYTHON_SCALARS: dict[type, DType] = {complex: COMPLEX128, float: FLOAT64, int: INT64, bool: BOOL}
-_KIND_ORDER = {"b": 0, "i": 1, "u": 1, "f": 2, "c": 3}
+_KIND_ORDER = {"b": 0, "i": 1, "u": 1, "f": 2, "V": 2, "c": 3}
 
 
 class ArrayType(NamedTuple):
@@ -51,12 +51,12 @@ def name_of(dtype: DType) -> str:
 
 def kind_of(dtype: DType) -> str:
     """NumPy's letter, which `bfloat16` lacks."""
-    return "f" if dtype == BFLOAT16 else dtype.kind
+    return "f" if dtype.kind == "V" and dtype == BFLOAT16 else dtype.kind
 
 
 def order_of(dtype: DType) -> int:
     """Booleans, integers, floats and complex numbers, from 0 to 3."""
-    return _KIND_ORDER[kind_of(dtype)]
+    return _KIND_ORDER[dtype.kind]
 
 
 def is_inexact(dtype: DType) -> bool:
@@ -73,8 +73,10 @@ def real_dtype(dtype: DType) -> DType:
 
 def promote_pair(a: DType, b: DType) -> DType:
     """`bfloat16` mixes as `float16` does, and with that gives `float32`."""
+    if a is b or a is BOOL:
+        return b
     if BFLOAT16 not in (a, b) or a == b:
-        return a if a is b else np.promote_types(a, b)
+        return np.promote_types(a, b)
     other = b if a == BFLOAT16 else a
     wider = np.promote_types(FLOAT32 if other == FLOAT16 else FLOAT16, other)
     return BFLOAT16 if wider == FLOAT16 else wider
@@ -100,10 +102,10 @@ def inexact(dtype: DType) -> DType:
 
 def converted(value: Any, dtype: DType) -> NDArray:
     """`np.asarray` in row-major order, which without ml_dtypes can't convert `bfloat16`."""
-    if getattr(value, "dtype", BOOL) == BFLOAT16:
+    if type(value) not in PYTHON_SCALARS and value.dtype == BFLOAT16:
         if dtype != BFLOAT16:
             value = np.asarray(value.view(np.uint16).astype(np.uint32) << np.uint32(16)).view(np.float32)
-    elif dtype == BFLOAT16:
+    elif dtype.kind == "V":
         single = np.asarray(value, np.float32)
         bits = single.view(np.uint32).astype(np.int64)
         rounded = (bits + 0x7FFF + (bits >> 16 & 1)) >> 16
@@ -113,4 +115,4 @@ def converted(value: Any, dtype: DType) -> NDArray:
 
 def as_buffer(array: NDArray) -> NDArray:
     """The same memory, in a dtype that Python's buffers can describe."""
-    return array.view(np.uint16) if array.dtype == BFLOAT16 else array
+    return array.view(np.uint16) if array.dtype.kind == "V" else array

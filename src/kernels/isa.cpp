@@ -1,5 +1,9 @@
 #include "kernels/isa.h"
 
+#ifdef __x86_64__
+#include <cpuid.h>
+#endif
+
 #include <algorithm>
 #include <array>
 #include <cstdlib>
@@ -24,7 +28,9 @@ Isa widest_allowed() {
 std::vector<Isa> supported_isas() {
   std::vector<Isa> isas = {Isa::baseline};
 #ifdef __x86_64__
-  if (!__builtin_cpu_supports("f16c")) return isas;
+  unsigned unused = 0, features = 0;
+  __cpuid(1, unused, unused, features, unused);
+  if ((features & bit_F16C) == 0) return isas;
   if (__builtin_cpu_supports("avx2")) isas.push_back(Isa::avx2);
   if (__builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw") &&
       __builtin_cpu_supports("avx512vl")) {

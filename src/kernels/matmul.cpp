@@ -37,7 +37,10 @@ class Multiplier {
     multiply_ = loops.matmul(dtype, form.has_runs ? a : b, form.has_runs);
     loop_workspace_ = form.has_runs && !form.is_transposed ? 0 : kMatmulWorkspaceBytes;
     // A leaf of a narrow row is too short for the processor to fetch ahead, unless it soon goes on in that row.
-    most_rows_ = form.is_transposed ? 4 * kBlockRows : a == dtype ? kBlockRows : form.has_runs ? 8 : std::clamp<int64_t>(whole.n / 4 * 8, 32, kBlockRows);
+    most_rows_ = form.is_transposed ? 4 * kBlockRows
+                 : a == dtype       ? kBlockRows
+                 : form.has_runs    ? 8
+                                    : std::clamp<int64_t>(whole.n / 4 * 8, 32, kBlockRows);
     if (a != dtype && !form.has_runs) {
       widen_ = map_loop(loops, Op::cast, a, dtype, 0);
       loop_workspace_ += most_rows_ * std::min(whole.k, kMostShortTerms) * item_;
@@ -95,7 +98,7 @@ class Multiplier {
       for (; held < leaves_ && first < depth; ++held, first += kLeafLength) {
         block.k = std::min(kLeafLength, depth - first);
         multiply(leaf_sums + held * elements * item_, a + first * block.a_step * a_item_,
-                  b + first * block.b_stride * b_item_, block, workspace);
+                 b + first * block.b_stride * b_item_, block, workspace);
       }
       bin_(sums, leaf_sums, held, elements);
     }

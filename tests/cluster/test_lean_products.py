@@ -79,7 +79,8 @@ def test_a_transposed_matrix_is_read_where_it_lies(cluster, tmp_path, classes):
 
 
 @pytest.mark.parametrize("dtype", ["float16", "bfloat16", "int8"])
-def test_narrow_weights_are_never_stored_wide(cluster, tmp_path, dtype):
+@pytest.mark.parametrize("shape", [(2100, 2030), (10, 300_001)])
+def test_narrow_weights_are_never_stored_wide(cluster, tmp_path, dtype, shape):
     def layers(w, x):
         def step(_, x):
             hidden = ls.tanh(w @ x[0] / 1e3)
@@ -88,10 +89,10 @@ def test_narrow_weights_are_never_stored_wide(cluster, tmp_path, dtype):
         return {"x": ls.fori_loop(0, 3, step, x)}
 
     rng = np.random.default_rng(0)
-    values = rng.uniform(-100, 100, (2100, 2030))
+    values = rng.uniform(-100, 100, shape)
     inputs = ls.run_local(ls.trace(lambda v: {"w": v.astype(dtype), "x": v[:3].astype("f4")}, v=values), {"v": values})
     graph = ls.trace(layers, **inputs)
     for workers in (1, 3):
         plan = explanation(graph, inputs, workers, tmp_path, "--after", "choose_kernels")
-        assert not re.search(r"float32\[\d{3,},\d{3,}\]", plan)
+        assert not re.search(r"float32\[\d{2,},\d{3,}\]", plan)
         assert digest(cluster.submit(graph, inputs, workers=workers).result(120)) == digest(ls.run_local(graph, inputs))

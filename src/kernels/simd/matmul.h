@@ -145,7 +145,8 @@ template <class T>
       };
       int64_t j = first;
       for (; j + kWidth<T> <= end; j += kWidth<T>) {
-        for (int r = 0; r < kRows && sizeof *b < sizeof(T); ++r) __builtin_prefetch(b + (k + kRows + r) * stride + j, 0, 2);
+        for (int r = 0; r < kRows && sizeof *b < sizeof(T); ++r)
+          __builtin_prefetch(b + (k + kRows + r) * stride + j, 0, 2);
         store(out + j, sum_at(j, [](const auto* row, int64_t at) { return load_as<T>(row + at); }));
       }
       store_until(out, j, end, sum_at(j, [end](const auto* row, int64_t at) { return load_as<T>(row, at, end); }));
@@ -199,7 +200,8 @@ void matmul(void* result, const void* left, const void* right, const Product& pr
                        first == 0,
                        fetches ? reinterpret_cast<const char*>(b + later_row * b_stride + later_column) : nullptr,
                        b_stride * int64_t{sizeof(Stored)}};
-        if (kWidens || !streams || (!kHasMasks && panel.columns % kWidth<T> != 0)) pack(panel, corner, static_cast<T*>(workspace));
+        if (kWidens || !streams || (!kHasMasks && panel.columns % kWidth<T> != 0))
+          pack(panel, corner, static_cast<T*>(workspace));
         multiply_panel<T>(out + i * n + j, a + i * a_stride + first * a_step, lesser(kBlockRows, m - i), panel);
       }
     }

@@ -22,8 +22,8 @@ void widen_late(Graph& graph) {
   Editor editor(graph);
   for_each_node(graph, [&](NodeId id) {
     const Node reader = graph[id];
-    const bool moves = reader.op == Op::transpose || reader.op == Op::reshape || reader.op == Op::slice ||
-                       reader.op == Op::shard;
+    const bool moves =
+        reader.op == Op::transpose || reader.op == Op::reshape || reader.op == Op::slice || reader.op == Op::shard;
     for (size_t k = 0; k < reader.operands.size(); ++k) {
       if (!widens(graph, graph[editor.current(reader.operands[k])], reader)) continue;
       const Node cast = graph[editor.current(reader.operands[k])];

@@ -50,6 +50,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [fusion.md](fusion.md) | Generated machine code, with an interpreter behind it |
 | [short-axes.md](short-axes.md) | Unrolling short axes, running chains in strips, and the limits by hand |
 | [updates-in-place.md](updates-in-place.md) | Indexed updates without a copy |
+| [dtypes.md](dtypes.md) | Halves, small integers and complex numbers, with no kernels of their own |
 | [long-kernels.md](long-kernels.md) | Stopping a kernel with a signal, and a thread for each long block |
 
 ## Loops and workers

@@ -191,14 +191,30 @@ def test_loops_and_branches():
     assert (last, last.dtype) == (-1j * inputs["xs"][0], "complex64")
 
 
-@pytest.mark.parametrize("solver", ["cg", "minres", "gmres", "bicgstab"])
-def test_solvers(solver):
-    hop = scipy.sparse.diags(np.exp(1j * np.arange(99.0)), 1)
-    is_hermitian = solver in ("cg", "minres")
-    a, b = (hop + hop.conj().T + (2.1 if is_hermitian else 2.1 + 0.5j) * scipy.sparse.eye(100)).tocsr(), normal(100)
-    for M in [lambda a: None, ls.solvers.jacobi, lambda a: ls.solvers.ilu(a.real.power(2) * 0.1)][:3 - is_hermitian]:
-        x = run(lambda a, b: getattr(ls.solvers, solver)(a, b, b, rtol=1e-10, M=M(a))[0], a, b)
-        assert np.linalg.norm(a @ x - b) <= 1e-10 * np.linalg.norm(b)
+@pytest.mark.parametrize("dtype", DTYPES)
+@pytest.mark.parametrize("method", "cg/classic cg/single cg/pipelined minres/classic minres/single".split())
+def test_solvers_of_hermitian_matrices(method, dtype):
+    solver, variant = method.split("/")
+    hop, rtol = scipy.sparse.diags(np.exp(1j * np.arange(99.0)), 1), 1e-10 if dtype == "complex128" else 1e-4
+    a, b = (hop + hop.conj().T + 2.1 * scipy.sparse.eye(100)).tocsr().astype(dtype), normal(100, dtype)
+    for M in [lambda a: None, ls.solvers.jacobi, ls.solvers.chebyshev]:
+        x = run(lambda a, b: getattr(ls.solvers, solver)(a, b, b, rtol=rtol, M=M(a), variant=variant)[0], a, b)
+        assert x.dtype == dtype and np.linalg.norm(a @ x - b) <= 1.1 * rtol * np.linalg.norm(b)
+
+
+@pytest.mark.parametrize("variant", ["classic", "single"])
+@pytest.mark.parametrize("solver, most_iterations", [("gmres", 200), ("bicgstab", 250)])
+def test_helmholtz_takes_scipys_iterations(solver, most_iterations, variant):
+    """SciPy's take 190 and 187. Solving for the two parts as one real vector would take thousands."""
+    line = scipy.sparse.diags([-1, 2, -1], [-1, 0, 1], (60, 60))
+    a = (scipy.sparse.kronsum(line, line) - (0.3 + 0.15j) * scipy.sparse.eye(3600)).tocsr()
+    b = np.eye(1, 3600, 1830)[0]
+    for M in [lambda a: None, ls.solvers.jacobi, lambda a: ls.solvers.ilu(a.real + 2 * scipy.sparse.eye(3600))]:
+        def solve(a, b):
+            return getattr(ls.solvers, solver)(a, b, rtol=1e-8, M=M(a), variant=variant)
+
+        x, info = ls.run_local(ls.trace(solve, a=a, b=b), {"a": a, "b": b})
+        assert np.linalg.norm(a @ x - b) <= 1e-8 and info.iterations <= most_iterations
 
 
 @pytest.mark.parametrize("fn", [

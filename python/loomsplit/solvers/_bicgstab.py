@@ -8,7 +8,7 @@ from typing import Any
 from .._array import Array, ArrayLike
 from .._elementwise import equal, maximum
 from .._shapes import zeros_like
-from ._operators import inner, ratio
+from ._operators import inner, ratio, vdot
 from ._restarts import Cycle, Info, Progress, choose, solve
 
 
@@ -19,22 +19,22 @@ def _bicgstab(cycle: Cycle, merges_sums: bool) -> tuple[Array, Progress]:
         x, r, p, rho = state
         y = cycle.M(p)
         v = cycle.A(y)
-        alpha = ratio(rho, inner(shadow, v))
+        alpha = ratio(rho, vdot(shadow, v))
         s = r - alpha * v
         z = cycle.M(s)
         t = cycle.A(z)
-        ts = inner(t, s)
+        ts = vdot(t, s)
         omega = ratio(ts, inner(t, t))
         r = s - omega * t
         if merges_sums:
-            rho_next = inner(shadow, s) - omega * inner(shadow, t)
-            squared_residual = maximum(inner(s, s) - omega * ts, 0)
+            rho_next = vdot(shadow, s) - omega * vdot(shadow, t)
+            squared_residual = maximum(inner(s, s) - (omega * ts.conj()).real, 0)
         else:
-            rho_next, squared_residual = inner(shadow, r), inner(r, r)
+            rho_next, squared_residual = vdot(shadow, r), inner(r, r)
         beta = ratio(rho_next, rho) * ratio(alpha, omega)
         return (x + alpha * y + omega * z, r, r + beta * (p - omega * v), rho_next), squared_residual, equal(beta, 0)
 
-    state, progress = cycle.iterate(step, (zeros_like(shadow), shadow, shadow, inner(shadow, shadow)))
+    state, progress = cycle.iterate(step, (zeros_like(shadow), shadow, shadow, vdot(shadow, shadow)))
     return state[0], progress
 
 

@@ -11,14 +11,16 @@ import numpy as np
 from .._arguments import integer
 from .._array import Array, ArrayLike
 from .._composed.decompositions import qr
+from .._composed.elementwise import squared_size
 from .._composed.matrices import eye
 from .._control import cond
-from .._dtypes import INT64
+from .._dtypes import INT64, real_dtype
 from .._elementwise import equal, minimum, sqrt, where
 from .._shapes import arange, ones, pad, zeros
+from .._storage.complex_numbers import as_real_matrix, from_real_rows
 from ..errors import Invalid
 from ..linalg import solve_triangular
-from ._operators import Map, inner, ratio
+from ._operators import Map, inner, ratio, vdot
 from ._restarts import Cycle, Info, Progress, choose, solve
 
 # From the number of a column and a state: the column down to its diagonal, the element below that, and the next state.
@@ -43,18 +45,24 @@ class _Single(NamedTuple):
     errors: Array  # Row i says how many times each step's rounding is in row i's product.
 
 
+def _projections(basis: Array, w: Array) -> Array:
+    """Conjugating the vector twice spares the basis."""
+    return (basis @ w.conj()).conj()
+
+
 def _classic(product: Map, r: Array, length: int) -> tuple[Arnoldi, Any]:
     """Classical Gram-Schmidt: one sum for the projections, and one for the length of what is left."""
 
     def step(j: Array, state: _Classic) -> tuple[Array, Array, _Classic]:
         v = state.u * ratio(1, state.size)
         basis, w = state.basis.at[j].set(v), product(v)
-        h = basis @ w
+        h = _projections(basis, w)
         u = w - h @ basis
         size = sqrt(inner(u, u))
         return h, size, state._replace(basis=basis, u=u, size=size)
 
-    return step, _Classic(zeros((length + 1, len(r)), r.dtype), ones(length + 1, r.dtype), r, ones((), r.dtype))
+    real = real_dtype(r.dtype)
+    return step, _Classic(zeros((length + 1, len(r)), r.dtype), ones(length + 1, real), r, ones((), real))
 
 
 def _single(product: Map, r: Array, length: int) -> tuple[Arnoldi, Any]:
@@ -78,7 +86,7 @@ def _single(product: Map, r: Array, length: int) -> tuple[Arnoldi, Any]:
 
         def measured(u: Array, w: Array) -> tuple[Array, ...]:
             u, w = factor * u, factor * w
-            return u, w, basis @ u, basis @ w, inner(u, u), inner(u, w), inner(w, w)
+            return u, w, basis @ u.conj(), _projections(basis, w), inner(u, u), vdot(u, w), inner(w, w)
 
         u, w, on_u, on_w, uu, uw, ww = cond(
             defers, lambda: measured(t - weights @ basis, z - weights[j] * t - known @ basis), lambda: measured(t, z))
@@ -94,9 +102,17 @@ def _single(product: Map, r: Array, length: int) -> tuple[Arnoldi, Any]:
         )
 
     w, square = product(r), zeros((length + 1, length + 1), r.dtype)
-    first = equal(places, 0).astype(r.dtype)
+    first = equal(places, 0).astype(real_dtype(r.dtype))
     basis, errors = pad(r[None], [(0, length), (0, 0)]), square.at[0].set(first)
-    return step, _Single(basis, first, w, sqrt(inner(w, w)), first * inner(r, w), square, square, errors)
+    return step, _Single(basis, first, w, sqrt(inner(w, w)), first * vdot(r, w), square, square, errors)
+
+
+def _nearest_to_first_axis(matrix: Array) -> Array:
+    """The weights of its columns."""
+    if matrix.dtype.kind == "c":
+        return from_real_rows(_nearest_to_first_axis(as_real_matrix(matrix))[:, None])[:, 0]
+    q, r = qr(matrix)
+    return solve_triangular(r, q[0])
 
 
 def _gmres(cycle: Cycle, start: Callable[..., tuple[Arnoldi, Any]], restart: int) -> tuple[Array, Progress]:
@@ -108,18 +124,17 @@ def _gmres(cycle: Cycle, start: Callable[..., tuple[Arnoldi, Any]], restart: int
         # `normal` is orthogonal to the columns so far, so its first element is the least residual that they allow.
         j, columns, normal, inside = state
         h, below, inside = arnoldi(j, inside)
-        along, is_next = inner(normal, h), equal(places, j + 1)
-        size = sqrt(along * along + below * below)
+        along, is_next = (normal * h).sum(), equal(places, j + 1)
+        size = sqrt(squared_size(along) + below * below)
         is_stuck = equal(size, 0)
         normal = where(is_stuck, normal, where(is_next, along, -below * normal) / size)
         columns = columns.at[j].set(where(is_next, where(is_stuck, 1, below), where(is_stuck, 0, h)))
-        return (j + 1, columns, normal, inside), normal[0] * normal[0], is_stuck
+        return (j + 1, columns, normal, inside), squared_size(normal[0]), is_stuck
 
     # A column that is never reached keeps a lone 1, and so gets no weight.
     state = zeros((), INT64), eye(length, length + 1, 1, dtype=dtype), eye(length + 1, dtype=dtype)[0], first
     state, progress = cycle._replace(limit=minimum(cycle.limit, cycle.iterations + length)).iterate(step, state)
-    q, r = qr(state[1].T)
-    weights = solve_triangular(r, q[0]) * state[3].scales[:length]
+    weights = _nearest_to_first_axis(state[1].T) * state[3].scales[:length]
     return cycle.M((weights @ state[3].basis[:length]).reshape(shape)), progress
 
 

@@ -5,7 +5,7 @@ from typing import Any, TypeAlias
 
 from .._array import Array, ArrayLike, asarray, is_weak
 from .._dtypes import DType, inexact, promote
-from .._elementwise import equal, where
+from .._elementwise import conj, equal, where
 from .._reductions import sum
 from .._scipy import is_sparse
 from .._sparse.matrix import SparseMatrix, as_matrix
@@ -65,8 +65,13 @@ def by_rows(factors: Array, x: Array) -> Array:
     return (factors if x.ndim == 1 else factors[:, None]) * x
 
 
+def vdot(a: Array, b: Array) -> Array:
+    return sum(conj(a) * b)
+
+
 def inner(a: Array, b: Array) -> Array:
-    return sum(a * b)
+    """The real part is all that a length, or a product by way of a Hermitian matrix, has."""
+    return vdot(a, b).real
 
 
 def ratio(a: ArrayLike, b: Array) -> Array:

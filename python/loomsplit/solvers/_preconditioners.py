@@ -12,6 +12,7 @@ from .._composed.decompositions import eigvalsh
 from .._composed.elementwise import isinf
 from .._composed.matrices import diag
 from .._effects import check
+from .._dtypes import real_dtype
 from .._elementwise import abs, equal, sqrt, where
 from .._reductions import argmax
 from .._scan import scan
@@ -52,8 +53,8 @@ def _greatest_eigenvalue(product: Map, like: Array) -> Array:
         beta = sqrt(inner(w, w))
         return (v, w * ratio(1, beta), beta), (alpha, beta)
 
-    v = random.uniform(random.key(0), like.shape, like.dtype, -1, 1)
-    start = zeros_like(v), v / sqrt(inner(v, v)), zeros((), v.dtype)
+    v = random.uniform(random.key(0), like.shape, real_dtype(like.dtype), -1, 1).astype(like.dtype)
+    start = zeros_like(v), v / sqrt(inner(v, v)), zeros((), real_dtype(v.dtype))
     _, (alphas, betas) = scan(step, start, length=_LANCZOS_STEPS, name="chebyshev_bound")
     values = eigvalsh(diag(alphas) + diag(betas[:-1], -1))
     return _MARGIN * values[argmax(abs(values))]
@@ -112,7 +113,7 @@ def chebyshev(A: Any, degree: int = 3, *, bounds: tuple[ArrayLike, ArrayLike] | 
     inverse, product = _inverse_diagonal(matrix), as_map(matrix, "chebyshev's A")
     if bounds is None:
         root = sqrt(abs(inverse))
-        upper, lower = abs(_greatest_eigenvalue(lambda v: root * product(root * v), root)), None
+        upper, lower = abs(_greatest_eigenvalue(lambda v: root * product(root * v), inverse)), None
     else:
         upper, lower = asarray(bounds[1]).astype(inverse.dtype), asarray(bounds[0]).astype(inverse.dtype)
     return Preconditioner(len(inverse), _polynomial(product, lambda r: by_rows(inverse, r), degree, upper, lower))

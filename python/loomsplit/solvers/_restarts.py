@@ -5,13 +5,13 @@ from __future__ import annotations
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, TypeAlias
 
-from .._array import Array, ArrayLike, asarray, from_parts, parts
+from .._array import Array, ArrayLike, asarray
 from .._control import while_loop
-from .._dtypes import INT64
+from .._dtypes import INT64, real_dtype
 from .._effects import check, log
 from .._elementwise import abs, equal, isfinite, maximum, sqrt, where
 from .._reductions import max
-from .._shapes import ones, stack, zeros, zeros_like
+from .._shapes import ones, zeros, zeros_like
 from ..errors import Invalid, InvalidType
 from ._operators import Map, as_map, as_operator, float_dtype, inner, ratio
 
@@ -55,12 +55,12 @@ class Cycle(NamedTuple):
             self.report(squared_residual)
             return state, Progress(both[1].iterations + 1, squared_residual, is_stuck)
 
-        start = Progress(self.iterations, ones((), self.r.dtype), zeros((), bool))
+        start = Progress(self.iterations, ones((), real_dtype(self.r.dtype)), zeros((), bool))
         state, progress = while_loop(goes_on, body, (state, start), name=self.name)
         return state, progress
 
     def zero(self) -> Array:
-        return zeros((), self.r.dtype)
+        return zeros((), real_dtype(self.r.dtype))
 
     def preconditioned(self, vector: Array) -> Array | None:
         """For a state, where without a preconditioner it would be a second copy."""
@@ -100,18 +100,6 @@ def _expect_convergence(name: str, state: _State, converged: Array, limit: Array
     check(converged, f"{name} didn't converge: its residual stopped falling before it reached the tolerance")
 
 
-def _paired(z: Array) -> Array:
-    return stack(parts(z), -1)
-
-
-def _unpaired(pairs: Array) -> Array:
-    return from_parts(pairs[..., 0], pairs[..., 1])
-
-
-def _on_parts(function: Map) -> Map:
-    return lambda pairs: _paired(function(_unpaired(pairs)))
-
-
 def solve(
     method: Method, name: str, A: Any, b: ArrayLike, x0: ArrayLike | None, rtol: ArrayLike, atol: ArrayLike,
     maxiter: ArrayLike | None, M: Any, throw: bool, log_name: str | None,
@@ -122,16 +110,9 @@ def solve(
     if not callable(A) and given.shape != A.shape[:1]:
         raise Invalid(f"{name} needs a vector b of shape {A.shape[:1]}, but got {given!r}")
     side, product = given.astype(float_dtype(A, given)), as_map(A, f"{name}'s A")
-    if side.dtype.kind == "c":
-        # The methods see the two parts as one real vector, so a Hermitian matrix becomes a symmetric one.
-        guess = None if x0 is None else _paired(asarray(x0, side.dtype))
-        on_parts = None if M is None else _on_parts(as_map(M, f"{name}'s M"))
-        both, info = solve(
-            method, name, _on_parts(product), _paired(side), guess, rtol, atol, maxiter, on_parts, throw, log_name
-        )
-        return _unpaired(both), info
+    real = real_dtype(side.dtype)
     limit = scalar(maximum(10 * side.size, 10_000) if maxiter is None else maxiter, "maxiter", "i").astype(INT64)
-    greatest = max(abs(side)) if side.size else zeros((), side.dtype)
+    greatest = max(abs(side)) if side.size else zeros((), real)
     unit = where(equal(greatest, 0), 1, greatest)
 
     def measured(r: Array) -> tuple[Array, Array]:
@@ -139,7 +120,7 @@ def solve(
         return scaled, sqrt(inner(scaled, scaled))
 
     x, (r, size) = zeros_like(side), measured(side)
-    tolerance = maximum(scalar(rtol, "rtol").astype(x.dtype) * size, scalar(atol, "atol").astype(x.dtype) / unit)
+    tolerance = maximum(scalar(rtol, "rtol").astype(real) * size, scalar(atol, "atol").astype(real) / unit)
     if x0 is not None:
         if (guess := asarray(x0)).shape != side.shape:
             raise Invalid(f"{name} needs an x0 of the shape of b, {side.shape}, but got {guess!r}")
@@ -155,7 +136,7 @@ def solve(
                 log(log_name, sqrt(squared_residual) * (state.size * unit))
 
         # A method that has wrongly thought itself done is given a margin for its rounding.
-        goal = tolerance / state.size * where(equal(state.progress.squared_residual, 0), 0.5, 1).astype(x.dtype)
+        goal = tolerance / state.size * where(equal(state.progress.squared_residual, 0), 0.5, 1).astype(real)
         correction, progress = method(Cycle(
             product, as_map(M, f"{name}'s M"), M is not None, state.r * ratio(1, state.size), goal,
             state.progress.iterations, limit, name, report,
@@ -165,7 +146,7 @@ def solve(
         left = where(progress.squared_residual <= goal * goal, 0, progress.squared_residual)
         return _State(better, r, size, size < state.size, progress._replace(squared_residual=left))
 
-    start = _State(x, r, size, isfinite(size), Progress(zeros((), INT64), ones((), x.dtype), zeros((), bool)))
+    start = _State(x, r, size, isfinite(size), Progress(zeros((), INT64), ones((), real), zeros((), bool)))
     end = while_loop(goes_on, restart, start, name=f"{name}_restarts")
     converged = (end.size <= tolerance) & isfinite(end.size)
     if throw:

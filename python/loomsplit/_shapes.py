@@ -10,7 +10,7 @@ import numpy.typing as npt
 from ._arguments import Ints, integer, integers, many_axes, one_axis
 from ._array import Array, ArrayLike, apply, asarray, dtype_of, operand, promoted, shape_of
 from ._conversion import to_numpy
-from ._dtypes import FLOAT64, INT64
+from ._dtypes import BFLOAT16, FLOAT64, INT64, supported
 from ._in_place import as_view
 from .errors import Invalid
 
@@ -48,7 +48,8 @@ def arange(start: Any, stop: Any = None, step: Any = 1, dtype: npt.DTypeLike = N
     if not isinstance(step, Array) and step == 0:
         raise Invalid("the step of arange can't be 0")
     if any(isinstance(bound, float | np.floating) for bound in bounds):
-        return asarray(np.arange(*map(float, bounds), dtype=dtype))
+        is_numpys = dtype is not None and supported(dtype) != BFLOAT16
+        return asarray(np.arange(*map(float, bounds), dtype=dtype if is_numpys else None), dtype)
     first, last, stride = integers(bounds, "a bound of arange")
     values = apply("iota", [], [integer(max(0, -((first - last) // stride)), "the length of arange")])
     values = values if stride == 1 else values * stride

@@ -218,7 +218,8 @@ def test_helmholtz_takes_scipys_iterations(solver, most_iterations, variant):
 
 
 @pytest.mark.parametrize("fn", [
-    lambda z: z < 1, ls.max, ls.sort, ls.floor, lambda z: z % 2, ls.erf, ls.linalg.eigh, ls.linalg.svd, ls.linalg.qr,
+    lambda z: z < 1, ls.max, ls.sort, ls.floor, lambda z: z % 2, lambda z: ls.copysign(z, z), ls.erf,
+    ls.linalg.eigh, ls.linalg.svd, ls.linalg.qr,
     ls.linalg.det, ls.linalg.pinv, lambda z: z.at[[0, 0]].multiply(2), lambda z: z.astype(float),
     lambda z: z.real.at[0].set(1j), lambda z: ls.solvers.lobpcg(z, z[:, :1].real),
     lambda z: ls.solvers.ilu(scipy.sparse.eye(9, dtype=complex))(z),

@@ -162,6 +162,7 @@ def test_bfloat16_mixes_as_float16_does():
     ]:
         assert run(lambda x: x.astype("bfloat16") * other, np.ones(2)).dtype == want
     assert run(lambda x: (x.astype("bfloat16") + 1).astype(float), np.array([256.0, 2.0])).tolist() == [256, 3]
+    assert run(lambda: ls.arange(255.0, 259.0, dtype="bfloat16").astype(float)).tolist() == [255, 256, 256, 258]
 
 
 @pytest.mark.parametrize("name", "sqrt exp log tanh sin arctan sinh cosh arcsinh floor ceil round sign".split())

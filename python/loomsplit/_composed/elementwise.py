@@ -6,7 +6,7 @@ import numpy as np
 
 from .._arguments import integer
 from .._array import Array, ArrayLike, asarray, from_parts, parts, promoted, rounded_once
-from .._dtypes import BFLOAT16, BOOL, FLOAT64, inexact, is_inexact
+from .._dtypes import BFLOAT16, BOOL, FLOAT64, INT32, INT64, inexact, is_inexact
 from .._elementwise import (
     abs, arccos, arcsin, arctan, clip, cos, equal, exp, floor, floor_divide, isfinite, isnan, log1p, logarithm, maximum,
     minimum, mod, sign, sin, sqrt, tanh, where,
@@ -71,7 +71,7 @@ def isinf(x: ArrayLike) -> Array:
 def copysign(a: ArrayLike, b: ArrayLike) -> Array:
     """A NaN counts as positive."""
     x, y = map(floats, promoted((a, b)))
-    return where(y.view(f"i{y.dtype.itemsize}") < 0, -abs(x), abs(x))
+    return where(y.view(INT64 if y.dtype == FLOAT64 else INT32) < 0, -abs(x), abs(x))
 
 
 def turned(z: Array) -> Array:

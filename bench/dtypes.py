@@ -36,7 +36,7 @@ def on_cluster(cluster: ls.Client, fn: Callable[..., Any], inputs: Mapping[str, 
     graph = ls.trace(lambda **given: [fn(**given)], **inputs, trips=0)
     arrays = graph.check_inputs({**inputs, "trips": 0})
     uploads = {name: cluster.upload(array) for name, array in arrays.items() if array.ndim}
-    return each_trip(lambda count: cluster.submit(graph, {**uploads, "trips": count}, checkpoint_every=0).result(), trips)
+    return each_trip(lambda n: cluster.submit(graph, {**uploads, "trips": n}, checkpoint_every=0).result(), trips)
 
 
 def weights(cluster: ls.Client) -> None:

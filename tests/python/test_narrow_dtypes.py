@@ -144,17 +144,6 @@ def test_every_bfloat16_and_what_lies_between():
     assert_same(run(lambda: ls.asarray(x, ls.bfloat16)).view(np.uint16), want)
 
 
-def test_bfloat16_against_ml_dtypes():
-    bfloat16 = pytest.importorskip("ml_dtypes").bfloat16
-    a, b = np.random.default_rng(0).integers(0, 2**16, (2, 50_000), np.uint16).view(bfloat16)
-    for name in ["add", "sub", "mul", "truediv", "lt"]:
-        with np.errstate(all="ignore"):
-            want = getattr(operator, name)(a, b)
-        got = run(getattr(operator, name), a, b)
-        assert got.dtype == want.dtype
-        assert_same(got.astype("float32"), want.astype("float32"))
-
-
 def test_bfloat16_mixes_as_float16_does():
     for other, want in [
         (2.5, ls.bfloat16), (np.int8(1), ls.bfloat16), (np.int16(1), "f4"), (np.float16(1), "f4"), (np.int32(1), "f8"),

@@ -150,3 +150,9 @@ def test_large_terms_are_made_by_their_owners_within_a_machine_too(tmp_path):
     fn, inputs, _ = als(ls, "full", 0)
     [loop] = explain(ls.trace(fn, **inputs), inputs, 8, tmp_path)["loops"]
     assert loop["bytes_per_iteration"] < 64 * len(inputs["rating"])  # A term has 512 bytes.
+
+
+def test_a_gather_is_named_though_only_its_changes_travel(tmp_path):
+    graph, inputs = looped(lambda x: ls.minimum(x, x @ x), 4096, 4096)
+    assert "pack_changes" in explanation(graph, inputs, 16, tmp_path, *SLOW_LINKS, "--after", "choose_loads")
+    assert "matmul" in str(explain(graph, inputs, 16, tmp_path, *SLOW_LINKS)["placement"]["gathers"])

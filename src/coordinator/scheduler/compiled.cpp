@@ -71,7 +71,7 @@ RankPlan make_rank(const plan::WorkerPlan& worker) {
     for (const plan::Carried& carried : frame.carried) {
       for (uint32_t row = 0; row < carried.part.rows; ++row)
         rank.state[{plan::loop_of(frame.id), carried.part.row(row).position}].push_back(carried.part.box);
-      rank.state_bytes[plan::loop_of(frame.id)] += frame.slots[carried.param].bytes;
+      rank.state_bytes[plan::loop_of(frame.id)] += carried.part.rows > 0 ? frame.slots[carried.param].bytes : 0;
     }
   }
   return rank;

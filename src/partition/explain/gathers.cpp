@@ -51,8 +51,10 @@ class Finder {
   void visit(NodeId id) {
     const Node& node = graph_[id];
     if (only_passes_on(node)) return assemble(id);
+    if (node.op == Op::pack_changes) return;
     if (node.op == Op::loop) {
       for (const NodeId param : loop_at(graph_, id).params) {
+        if (part_of(graph_[param]).rows == 0) continue;
         for (const NodeId value : sources_of(graph_, param)) {
           note(value, graph_[param].rank, where(graph_[value].source, "loop", value));
         }
@@ -89,6 +91,7 @@ class Finder {
 
   Assembly assembly_of(NodeId value, Rank reader) const {
     const Node& node = graph_[value];
+    if (node.op == Op::apply_changes) return assembly_of(graph_[node.operands[1]].operands[0], reader);
     const int64_t bytes = node.type.bytes();
     const auto found = assemblies_.find(value);
     if (found != assemblies_.end() && (node.rank == reader || is_gather(found->second))) return found->second;

@@ -30,8 +30,10 @@ void SocketStream::write(Gather& bytes) {
 }
 
 size_t SocketStream::write_some(const Gather& bytes) {
+  if (bytes.head.empty()) return socket_.write_some(bytes.body).bytes;
   if (tls_ || bytes.size() <= kJoinBytes) {
-    std::array<char, kTlsRecordBytes> joined;
+    // A byte beyond the record shows that more follows, so that records fill TCP's packets.
+    std::array<char, kTlsRecordBytes + 1> joined;
     const size_t count = std::min(bytes.size(), joined.size());
     bytes.copy_front(joined.data(), count);
     return socket_.write_some({joined.data(), count}).bytes;

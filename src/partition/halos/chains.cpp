@@ -72,7 +72,7 @@ std::vector<int64_t> describe(const Graph& graph, Chain& chain) {
              : chain.inputs.push_back(operand);
     }
     numbers.emplace(id, numbers.size());
-    chain.nanoseconds += estimate_nanoseconds(graph, id);
+    chain.nanoseconds += fused_nanoseconds(node.op, node.type.dtype) * static_cast<double>(node.type.elements());
   }
   return words;
 }

@@ -14,7 +14,7 @@ struct Chain {
   std::vector<NodeId> operations;  ///< In program order.
   std::vector<NodeId> inputs;      ///< Of that shape, or with one element. Small constants are left out.
   uint32_t kind = 0;               ///< Equal for chains that do the same to their inputs.
-  double nanoseconds = 0;
+  double nanoseconds = 0;          ///< As one fused loop.
 };
 
 /// Those of the loop's body, by their last operation.

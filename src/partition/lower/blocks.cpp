@@ -60,7 +60,7 @@ class Cutter {
     }
     spread_urgency();
     for (const Loop& loop : graph_.loops) put_off_updates(loop);
-    if (!target_.is_thrifty()) split_off_early_sends(graph_, participants_, blocks_.keys);
+    if (!target_.is_thrifty()) split_off_early_sends(graph_, participants_, target_, blocks_.keys);
     mark_structural_reads();
     sink_and_find_escapes();
     return std::move(blocks_);

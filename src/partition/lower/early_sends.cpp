@@ -42,7 +42,8 @@ std::vector<bool> find_deciding_scalars(const Graph& graph, const Participants& 
 
 }  // namespace
 
-void split_off_early_sends(const Graph& graph, const Participants& participants, std::vector<BlockKey>& keys) {
+void split_off_early_sends(const Graph& graph, const Participants& participants, const Target& target,
+                           std::vector<BlockKey>& keys) {
   if (participants.remote_readers.empty()) return;
   std::map<std::tuple<RegionId, Rank, BlockKey>, Block> blocks;
   std::vector<const Block*> block_of(graph.nodes.size());
@@ -59,6 +60,7 @@ void split_off_early_sends(const Graph& graph, const Participants& participants,
       leading_work[id] += block_of[operand] == &block ? leading_work[operand] : 0;
   });
   const std::vector<bool> deciding = find_deciding_scalars(graph, participants);
+  const bool spans_machines = target.machine_count() > 1;
   absl::flat_hash_set<NodeId> sent;
   for (const NodeId id : participants.remote_readers | std::views::keys)
     sent.insert(graph[id].op == Op::param ? sources_of(graph, id).front() : id);
@@ -82,7 +84,9 @@ void split_off_early_sends(const Graph& graph, const Participants& participants,
     const bool is_long = block.nanoseconds >= kLongBlockNanoseconds;
     for (const NodeId id : block.nodes | std::views::reverse) {
       const bool is_quick = leading_work[id] <= kEarlyShare * block.nanoseconds;
-      if (is_long && sent.contains(id) && (is_quick || is_a_rim(id))) keys[id].is_bulk = false;
+      // Between machines, a scalar that waited for the block would miss the packet of a decision.
+      const bool is_awaited = is_long || (spans_machines && is_tiny(graph[id]));
+      if (is_awaited && sent.contains(id) && (is_quick || is_a_rim(id))) keys[id].is_bulk = false;
       // The decision is then made in time to ride on the packets that are about to leave.
       if (is_quick && deciding[id]) keys[id].is_data = keys[id].is_bulk = false;
       if (keys[id].is_bulk) continue;

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <limits>
+#include <map>
+#include <optional>
 #include <vector>
 
 namespace loomsplit::partition {
@@ -23,6 +26,16 @@ struct LinkCost {
 
 constexpr LinkCost kLoopbackTcp{.latency_us = 10, .message_us = 6, .byte_ns = 0.5};
 constexpr LinkCost kSharedMemory{.latency_us = 1, .message_us = 0.3, .byte_ns = 0.2};
+
+/// The way of a small sum among machines. Each run of so many gathers at a hub, the hubs exchange what they have in a
+/// butterfly, and each answers its own. With one hub that is a tree.
+struct Route {
+  uint32_t machines_a_hub = 1;
+  uint32_t radix = 2;  ///< Of the trees and of the butterfly.
+
+  bool operator==(const Route&) const = default;
+  void serialize(auto& archive) { archive(machines_a_hub, radix); }
+};
 
 struct MachineSpeed {
   uint32_t cores = kMaxWorkers;
@@ -59,6 +72,8 @@ struct Target {
   bool use_every_worker = true;
   std::vector<MachineSpeed> speeds;                ///< By machine. One that isn't listed is typical.
   uint64_t max_logged_bytes = uint64_t{64} << 20;  ///< Of a run. A larger value is left out, and so needs no copy.
+  /// The quickest that was timed, by the number of machines, rounded up to a power of two.
+  std::map<uint32_t, Route> routes;
 
   /// Of an attempt's logged values that aren't durable: a worker sends or waits at this, and holds twice as much.
   uint64_t log_backlog_bytes() const { return std::clamp<uint64_t>(memory_bytes / 64, 1 << 20, 16 << 20); }
@@ -67,6 +82,10 @@ struct Target {
   MachineSpeed speed_of(uint32_t machine) const { return machine < speeds.size() ? speeds[machine] : MachineSpeed{}; }
   uint32_t workers_on(uint32_t machine) const { return std::ranges::count(machines, machine); }
   uint32_t machine_count() const { return std::ranges::max(machines) + 1; }
+  std::optional<Route> timed_route() const {
+    const auto found = routes.find(std::bit_ceil(machine_count()));
+    return found != routes.end() ? std::optional(found->second) : std::nullopt;
+  }
 
   /// Whether the workers can send a packet to all at once, through shared memory. With more of them than cores,
   /// every such packet would call each to its core.
@@ -77,8 +96,8 @@ struct Target {
 
   bool operator==(const Target&) const = default;
   void serialize(auto& archive) {
-    auto& [a, b, c, d, e, f, g, h, i, j, k] = *this;  // So that a new field can't be left out.
-    archive(a, b, c, d, e, f, g, h, i, j, k);
+    auto& [a, b, c, d, e, f, g, h, i, j, k, l] = *this;  // So that a new field can't be left out.
+    archive(a, b, c, d, e, f, g, h, i, j, k, l);
   }
 };
 

@@ -222,9 +222,16 @@ struct ProbeHeard {
   void serialize(auto& /*archive*/) {}
 };
 
+struct RoutesTimed {
+  AttemptId trial;
+  std::vector<double> seconds;  ///< Of one sum, for each route.
+
+  void serialize(auto& archive) { archive(trial, seconds); }
+};
+
 using ToScheduler =
     std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished, AttemptFailed,
-                 OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread, SettledBefore, Recapped>;
+                 OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread, SettledBefore, Recapped, RoutesTimed>;
 
 /// Of the logged values in a message.
 inline size_t logged_bytes(const ToScheduler& message) {

@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "net/address.h"
+#include "partition/route_choices.h"
 #include "plan/plan.h"
 #include "protocol/build.h"
 #include "protocol/common.h"
@@ -177,7 +178,21 @@ struct LinkProbe {
   void serialize(auto& archive) { archive(padding); }
 };
 
-using ToWorker = std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled, FailureFound,
-                              LinkProbe, CheckpointsWanted, SpreadCopy, DropCopy, Adopt, LogSaved, LogHeard>;
+/// So long after `TimeRoutes`, all concerned give up on it.
+constexpr Duration kLongestRouteTrial = std::chrono::seconds(30);
+
+/// Goes to one worker on each of many machines. They time each route together, and rank 0 answers with `RoutesTimed`.
+struct TimeRoutes {
+  AttemptId trial;  ///< Of no run.
+  plan::Rank rank = 0;
+  std::vector<Peer> peers;
+  std::vector<partition::RouteSteps> routes;
+
+  void serialize(auto& archive) { archive(trial, rank, peers, routes); }
+};
+
+using ToWorker =
+    std::variant<Welcome, SchedulerHeartbeat, StartAttempt, EndAttempt, CheckpointSettled, FailureFound, LinkProbe,
+                 CheckpointsWanted, SpreadCopy, DropCopy, Adopt, LogSaved, LogHeard, TimeRoutes>;
 
 }  // namespace loomsplit::protocol

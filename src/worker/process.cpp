@@ -21,6 +21,7 @@
 #include "transport/system.h"
 #include "worker/compute_loop.h"
 #include "worker/connections.h"
+#include "worker/route_trial.h"
 #include "worker/spare_copies.h"
 #include "worker/speed.h"
 #include "worker/worker.h"
@@ -145,13 +146,30 @@ class Process final : Host {
     tick_wanted_.notify_all();
   }
 
-  std::shared_ptr<AttemptHost> open(const protocol::StartAttempt& order, transport::FailureHandler failed) override {
+  std::unique_ptr<transport::Session> open_session(protocol::AttemptId id, const std::vector<protocol::Peer>& named,
+                                                   transport::FailureHandler failed) {
     std::vector<transport::Peer> peers;
-    for (const protocol::Peer& peer : order.peers) {
+    for (const protocol::Peer& peer : named) {
       peers.push_back({peer.rank, peer.incarnation, peer.address, peer.machine == options_.machine, peer.place});
     }
-    const auto [run, number] = order.attempt;
-    return std::make_shared<MeshSession>(mesh_.open({run, number}, peers, std::move(failed)), compute_, attempt_freed_);
+    return mesh_.open({id.run, id.number}, peers, std::move(failed));
+  }
+
+  std::shared_ptr<AttemptHost> open(const protocol::StartAttempt& order, transport::FailureHandler failed) override {
+    return std::make_shared<MeshSession>(open_session(order.attempt, order.peers, std::move(failed)), compute_,
+                                         attempt_freed_);
+  }
+
+  void time_routes(const protocol::TimeRoutes& order, RouteTrial::Done done) override {
+    trial_expiry_ = Clock::now() + protocol::kLongestRouteTrial;
+    compute_.post([this, order, done = std::move(done)] {
+      route_trial_.emplace(open_session(order.trial, order.peers, nullptr), order.routes, done);
+    });
+  }
+
+  void expire_route_trial() {
+    if (Instant due = trial_expiry_; Clock::now() >= due && trial_expiry_.compare_exchange_strong(due, Instant::max()))
+      compute_.post([this] { route_trial_.reset(); });
   }
 
   std::shared_ptr<Copy> allocate(uint64_t bytes) override { return spares_.allocate(bytes); }
@@ -179,6 +197,7 @@ class Process final : Host {
     }
     return_memory();
     expire_inputs();
+    expire_route_trial();
     return {verdict, mesh_.link_times()};
   }
 
@@ -262,6 +281,8 @@ class Process final : Host {
   std::optional<net::ThreadPool> orders_{1};
   std::optional<net::RpcServer> shelf_server_;
   std::optional<Worker> worker_;
+  std::optional<RouteTrial> route_trial_;
+  std::atomic<Instant> trial_expiry_ = Instant::max();
   ComputeLoop compute_;
 };
 

@@ -100,6 +100,12 @@ void Worker::obey(const protocol::SpreadCopy& order, const Scheduler& scheduler)
   });
 }
 
+void Worker::obey(const protocol::TimeRoutes& order, const Scheduler& scheduler) {
+  host_.time_routes(order, [scheduler, trial = order.trial, reports = order.rank == 0](std::vector<double> seconds) {
+    if (reports) scheduler->send(protocol::RoutesTimed{trial, std::move(seconds)});
+  });
+}
+
 void Worker::obey(const protocol::LinkProbe& /*order*/, const Scheduler& scheduler) {
   scheduler->send(protocol::ProbeHeard{});
 }

@@ -43,6 +43,7 @@ class Trial {
       : subject_(subject),
         world_(seed),
         random_(world_.random()),
+        routes_(seed),
         hazardous_(subject == Subject::loops && seed % 5 == 0),
         endless_(hazardous_ && seed % 10 == 0) {}
 
@@ -109,6 +110,9 @@ class Trial {
     if (has_passes && random_.chance(0.5)) target.speeds.assign(target.machine_count(), cramped);
     // On such links, even a short row that settles is worth sending as its changes.
     if (has_passes && random_.chance(0.3)) target.between_machines = {.latency_us = 0.5, .byte_ns = 100};
+    if (routes_.chance(0.4))
+      target.routes[std::bit_ceil(target.machine_count())] = {routes_.among({1U, 2U, 3U, 32U}),
+                                                              routes_.among({2U, 8U})};
     return target;
   }
 
@@ -172,6 +176,7 @@ class Trial {
   Subject subject_;
   World world_;
   Random& random_;
+  Random routes_;
   const bool hazardous_;
   const bool endless_;
   Program program_;

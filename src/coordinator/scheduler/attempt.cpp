@@ -123,10 +123,7 @@ void Attempt::send_start(plan::Rank rank, bool with_plan) {
     start.charter.target = plan_->target;
     std::ranges::transform(checkpoints_->resumes, std::back_inserter(start.charter.resumed), &Resumption::name);
   }
-  for (const plan::Rank peer : part.peers) {
-    const protocol::Hello& hello = members_[peer].worker->hello;
-    start.peers.push_back({peer, hello.id, hello.incarnation, hello.machine, hello.address, hello.place});
-  }
+  for (const plan::Rank peer : part.peers) start.peers.push_back(members_[peer].worker->as_peer(peer));
   const auto is_beside = [&](const Member& other) {
     return other.worker->hello.machine == members_[rank].worker->hello.machine;
   };

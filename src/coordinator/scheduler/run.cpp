@@ -164,7 +164,7 @@ void Run::start(const std::vector<Worker*>& workers, Lane lane, const Placement&
     seconds.queued = std::max(0.0, context_.host.date() - record().submitted_at - seconds.compile);
   }
   enter(phase::Compiling{std::move(booking)});
-  partition::Target target = context_.pool.target_for(workers);
+  partition::Target target = partition::first_workers(context_.pool.target_for(workers), workers.size());
   target.use_every_worker = chose_its_width();
   // Machines of other speeds get the same plan, so one that is compiled already serves.
   const auto reuse = [&](const partition::Target& compiled) {

@@ -31,7 +31,8 @@ void recall_faults(Context& context) {
 }  // namespace
 
 Scheduler::Scheduler(Host& host, const Policy& policy, uint64_t epoch, Snapshot snapshot)
-    : leases_(epoch ^ snapshot.nonce, [this] { return context_.registry.age(); }),
+    : term_(epoch ^ snapshot.nonce),
+      leases_(term_, [this] { return context_.registry.age(); }),
       fatal_runs_(std::move(snapshot.fatal_runs)),
       context_(host, policy, std::move(snapshot)),
       epoch_(epoch),
@@ -75,6 +76,8 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
             hear(*worker, content);
           } else if constexpr (std::is_same_v<Message, protocol::ProbeHeard>) {
             hear_probe(*worker, context_.host);
+          } else if constexpr (std::is_same_v<Message, protocol::RoutesTimed>) {
+            route_timer_.hear(content);
           } else if constexpr (std::is_same_v<Message, protocol::AttemptGone>) {
             if (worker->leaving.erase(content.attempt) > 0) context_.admission_due = true;
           } else if constexpr (std::is_same_v<Message, protocol::CopyHeld>) {
@@ -221,6 +224,7 @@ void Scheduler::tick() {
   const Instant now = context_.now();
   tend_workers();
   probe_links(context_.pool, context_.host);
+  route_timer_.tick(now);
   const bool stranded = handover_.most_are_stranded(now);
   for (const auto& [id, run] : runs_) {
     const InHand in_hand(context_.host, id);

@@ -9,6 +9,7 @@
 #include "coordinator/scheduler/calls.h"
 #include "coordinator/scheduler/handover.h"
 #include "coordinator/scheduler/leases.h"
+#include "coordinator/scheduler/route_timer.h"
 
 namespace loomsplit::coordinator {
 
@@ -90,11 +91,13 @@ class Scheduler {
   RunView view(RunId id);
   void reply(Respond respond, Reply reply);
 
+  const uint64_t term_;  ///< Tells this scheduler from every other.
   Leases leases_;
   const std::set<RunId> fatal_runs_;
   Context context_;
   const uint64_t epoch_;
   Admission admission_;
+  RouteTimer route_timer_{context_.pool, context_.host, term_};
   LogTurns log_turns_;
   Handover handover_{context_.pool};
   /// Those at the head of a queue, under way, or not yet at rest. The others are just records.

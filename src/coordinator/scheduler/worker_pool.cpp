@@ -200,6 +200,7 @@ partition::Target WorkerPool::target_for(const std::vector<Worker*>& workers) co
   link.latency_us = round_trip_us_.value_or(2 * link.latency_us) / 2;
   link.message_us = message_us_.value_or(link.message_us);
   link.byte_ns = byte_ns_.value_or(link.byte_ns);
+  target.routes = routes_;
   return target;
 }
 

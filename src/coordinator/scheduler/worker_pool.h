@@ -91,6 +91,9 @@ struct Worker {
   uint64_t spare_bytes() const;
   uint64_t free_bytes() const { return hello.memory_bytes - std::min(hello.memory_bytes, planned_bytes()); }
   std::string_view state() const;
+  protocol::Peer as_peer(plan::Rank rank) const {
+    return {rank, hello.id, hello.incarnation, hello.machine, hello.address, hello.place};
+  }
   /// Returns whether it probably has the plan already.
   bool remember_plan(const store::Digest& key);
 };
@@ -142,6 +145,8 @@ class WorkerPool {
   /// The quickest that any link has been, which no busy moment spoils. 0 if it isn't known.
   double least_byte_ns() const { return least_byte_ns_; }
   size_t machine_count() const { return measured_.size(); }
+  /// See `Target::routes`.
+  std::map<uint32_t, partition::Route>& routes() { return routes_; }
   /// The machines are numbered in the order given.
   partition::Target target_for(const std::vector<Worker*>& workers) const;
 
@@ -160,6 +165,7 @@ class WorkerPool {
   Instant last_arrival_;
   SteadyMedian round_trip_us_, message_us_, byte_ns_;
   uint32_t links_at_once_ = 1;
+  std::map<uint32_t, partition::Route> routes_;
   double least_byte_ns_ = 0;
   MachineSpeeds speeds_;
   std::map<std::string, partition::MachineSpeed> measured_;  ///< By machine.

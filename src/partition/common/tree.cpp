@@ -88,8 +88,9 @@ Tree span(const Target& target, Rank root, RankSet members, int64_t bytes) {
   std::ranges::sort(heads);
 
   Tree tree;
+  const std::optional<Route> timed = bytes <= kSmallBytes ? target.timed_route() : std::nullopt;
   const Fan across = quickest_fan(Traffic::tree, heads.size(), target.between_machines, bytes);
-  connect(heads, root, across.radix, tree);
+  connect(heads, root, timed ? timed->radix : across.radix, tree);
   for (const auto& [machine, ranks] : machines) {
     const Fan within = quickest_fan(Traffic::local_tree, ranks.size(), target.within_machine, bytes);
     connect(ranks, head_of(ranks, root), within.radix, tree);

@@ -68,8 +68,9 @@ Target first_workers(const Target& cluster, uint32_t width) {
   Target target = cluster;
   target.machines.resize(std::min<size_t>(width, cluster.machines.size()));
   target.speeds.resize(std::min<size_t>(target.speeds.size(), target.machine_count()));
-  // Then a plan for one machine outlasts a change in the network.
+  // Then a plan outlasts changes in parts of the network that it doesn't use.
   if (target.machine_count() == 1) target.between_machines = Target{}.between_machines;
+  std::erase_if(target.routes, [&](const auto& timed) { return timed.first != std::bit_ceil(target.machine_count()); });
   return target;
 }
 

@@ -68,16 +68,12 @@ class Adder {
     return at_hubs;
   }
 
-  /// Each run of `stride` hubs holds the same terms. A hub hears from its counterpart in each other run of its group.
   std::vector<Partials> exchange(const std::vector<Partials>& at_hubs, const SumRoute& route, size_t stride) {
     std::vector<Partials> after;
-    const size_t hubs = at_hubs.size(), group = stride * route.radix;
-    for (size_t hub = 0; hub < hubs; ++hub) {
+    for (size_t hub = 0; hub < at_hubs.size(); ++hub) {
       Partials heard;
-      const size_t first = hub - hub % group;
-      for (size_t run = first; run < std::min(first + group, hubs); run += stride) {
-        std::ranges::copy(at_hubs[run + hub % stride % (hubs - run)], std::back_inserter(heard));
-      }
+      for (const size_t source : route.sources_of(hub, stride))
+        std::ranges::copy(at_hubs[source], std::back_inserter(heard));
       after.push_back(merge(std::move(heard), route.hubs[hub]));
     }
     return after;

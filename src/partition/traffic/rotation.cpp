@@ -43,7 +43,10 @@ class Rotator {
     time_two_iterations(id);
     const double decided = ready_[predicate_of(graph_, loop)];
     if (decided == 0) return;  // The leader waits for nobody, so it can run ahead.
-    go_ = decided + hop_;
+    // Where each of a few hubs works out a total and tells its own, `go` has one hop more to make than that.
+    const std::optional<Route> route = target_.timed_route();
+    const bool has_hubs = route && route->machines_a_hub > 1 && route->machines_a_hub < target_.machine_count();
+    go_ = decided + (has_hubs ? 2 : 1) * hop_;
     const auto& next = graph_.regions[loop.body].results;
     const Nodes next_values(next.begin(), next.end());
     Nodes moved = choose(loop, {});

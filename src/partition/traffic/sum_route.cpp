@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <ranges>
+
+#include "partition/common/scales.h"
 
 namespace loomsplit::partition {
 namespace {
@@ -28,13 +31,23 @@ std::vector<Site> machines_of(const Target& target, Rank root, const RankSet& ho
   return sites;
 }
 
-std::optional<size_t> radix_of_butterfly(size_t machines, const LinkCost& link, int64_t bytes) {
-  const Fan butterfly = quickest_fan(Traffic::butterfly, machines, link, bytes);
-  const Fan tree = quickest_fan(Traffic::tree, machines, link, bytes);
-  return butterfly.microseconds < tree.microseconds ? std::optional(butterfly.radix) : std::nullopt;
+Route route_for(const Target& target, uint32_t machines, int64_t bytes) {
+  if (const std::optional<Route> timed = target.timed_route(); timed && bytes <= kSmallBytes) return *timed;
+  const Fan butterfly = quickest_fan(Traffic::butterfly, machines, target.between_machines, bytes);
+  const Fan tree = quickest_fan(Traffic::tree, machines, target.between_machines, bytes);
+  return {butterfly.microseconds < tree.microseconds ? 1 : machines, static_cast<uint32_t>(butterfly.radix)};
 }
 
 }  // namespace
+
+// Each run of `stride` hubs holds the same terms. A hub hears from its counterpart in each run of its group.
+std::vector<size_t> SumRoute::sources_of(size_t hub, size_t stride) const {
+  std::vector<size_t> sources;
+  const size_t group = stride * radix, first = hub - hub % group;
+  for (size_t run = first; run < std::min(first + group, hubs.size()); run += stride)
+    sources.push_back(run + hub % stride % (hubs.size() - run));
+  return sources;
+}
 
 SumRoute choose_sum_route(const Target& target, Rank root, RankSet holders, const RankSet& readers, int64_t bytes,
                           size_t sums) {
@@ -46,13 +59,15 @@ SumRoute choose_sum_route(const Target& target, Rank root, RankSet holders, cons
   SumRoute route{.hubs = {root}, .hub_of = std::vector<Rank>(workers, root)};
   const std::vector<Site> sites = machines_of(target, root, holders.set(root));
   const auto reads = [&](const Site& site) { return site.head == root || (site.ranks & readers).any(); };
-  const std::optional<size_t> radix = radix_of_butterfly(sites.size(), target.between_machines, bytes);
-  if (!radix || 2 * std::ranges::count_if(sites, reads) <= std::ssize(sites)) return route;
-  route.radix = *radix;
+  const auto [machines_a_hub, radix] = route_for(target, sites.size(), bytes);
+  if (machines_a_hub >= sites.size() || 2 * std::ranges::count_if(sites, reads) <= std::ssize(sites)) return route;
+  route.radix = radix;
   route.hubs.clear();
-  for (const auto& [head, ranks] : sites) {
-    route.hubs.push_back(head);
-    for (const Rank rank : ranks_in(ranks)) route.hub_of[rank] = head;
+  for (size_t first = 0; first < sites.size(); first += machines_a_hub) {
+    RankSet served;
+    for (const Site& site : sites | std::views::drop(first) | std::views::take(machines_a_hub)) served |= site.ranks;
+    const Rank hub = route.hubs.emplace_back(served[root] ? root : sites[first].head);
+    for (const Rank rank : ranks_in(served)) route.hub_of[rank] = hub;
   }
   return route;
 }

@@ -12,10 +12,13 @@ struct SumRoute {
   std::vector<Rank> hubs;    ///< Ascending. The root is one.
   size_t radix = 2;          ///< How many hubs exchange with one another at each level.
   std::vector<Rank> hub_of;  ///< For each rank.
+
+  /// The places in `hubs` that one hears from, itself included, at the level where runs of `stride` are joined.
+  std::vector<size_t> sources_of(size_t hub, size_t stride) const;
 };
 
-/// The quickest route, by the target's link costs, from `holders` to `root` and to `readers`, for one of a loop's
-/// `sums`.
+/// The quickest route, as timed or else by the target's link costs, from `holders` to `root` and to `readers`, for one
+/// of a loop's `sums`.
 SumRoute choose_sum_route(const Target& target, Rank root, RankSet holders, const RankSet& readers, int64_t bytes,
                           size_t sums);
 

@@ -51,6 +51,8 @@ class Node final : worker::Host {
   void tick_soon() override { tick_at(now()); }
   std::shared_ptr<worker::AttemptHost> open(const protocol::StartAttempt& order,
                                             transport::FailureHandler failed) override;
+  /// The answer is lost, as it may be anywhere.
+  void time_routes(const protocol::TimeRoutes& /*order*/, std::function<void(std::vector<double>)> /*done*/) override {}
   std::shared_ptr<worker::Copy> allocate(uint64_t bytes) override;
   void in_turn(worker::Job job) override { orders_.push_back(std::move(job)); }
   void in_background(worker::Chore chore, worker::Job job) override;

@@ -141,6 +141,7 @@ int main(int argc, char** argv) try {
   std::filesystem::path graph_file, inputs_file;
   uint32_t machines = 1, workers = 1;
   bool lists_packets = false;
+  std::optional<partition::Route> route;
   partition::Target target{
       .between_machines{.latency_us = 1e6 * to_seconds(sim::kHop), .message_us = 20, .byte_ns = 8}};
   CLI::App app("Runs a graph on a steady network in virtual time, and prints its hops and packets as JSON.");
@@ -149,8 +150,11 @@ int main(int argc, char** argv) try {
   app.add_option("--machines", machines)->check(CLI::PositiveNumber);
   app.add_option("--workers", workers, "Over all machines")->check(CLI::PositiveNumber);
   app.add_option("--spare-bytes", target.spare_bytes, "With fewer, small arrays are planned as large ones would be");
+  const auto set_route = [&](const std::pair<uint32_t, uint32_t>& given) { route = {given.first, given.second}; };
+  app.add_option_function<std::pair<uint32_t, uint32_t>>("--route", set_route, "Machines for each hub, and the radix");
   app.add_flag("--packets", lists_packets, "List each: its time in hops, its ends and its records' tags");
   CLI11_PARSE(app, argc, argv);
+  if (route) target.routes[std::bit_ceil(machines)] = *route;
   target.machines.resize(workers);
   for (uint32_t rank = 0; rank < workers; ++rank) target.machines[rank] = rank * machines / workers;
   const Graph graph = load_graph(read_file(graph_file));

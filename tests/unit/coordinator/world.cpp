@@ -257,6 +257,7 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
         [this, channel, id = adopt->attempt] { scheduler_->receive(channel, protocol::Recapped{id}); });
   }
   if (const auto* drop = std::get_if<protocol::DropCopy>(&message)) worker->copies.erase(drop->copy);
+  if (const auto* trial = std::get_if<protocol::TimeRoutes>(&message)) worker->trial = *trial;
   if (const auto* probe = std::get_if<protocol::LinkProbe>(&message)) {
     worker->probed = true;
     worker->probed_bytes = probe->padding.size();

@@ -51,6 +51,7 @@ struct FakeWorker {
   std::set<RunId> stopping;                                      ///< Those that want a last checkpoint.
   std::map<protocol::AttemptId, protocol::AttemptPulse> pulses;  ///< What it reports, if not just that it works.
   int heartbeats = 0;                                            ///< From the scheduler.
+  std::optional<protocol::TimeRoutes> trial;
   bool probed = false;
   size_t probed_bytes = 0;  ///< Of the probe that it has yet to answer.
 };

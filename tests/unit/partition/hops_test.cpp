@@ -2,9 +2,11 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <set>
 
 #include "partition/common/structure.h"
 #include "partition/partition.h"
+#include "partition/route_choices.h"
 #include "unit/partition/strips.h"
 
 namespace loomsplit::partition {
@@ -102,6 +104,40 @@ TEST(Hops, EveryDecisionCanRideWithTheFirstExchange) {
   for (const Target& target : {machines_of(8, 8), machines_of(64, 1, 60)}) {
     for (const plan::WorkerPlan& worker : partition(conjugate_gradient(64), target).workers) {
       for (const plan::ControlLink& link : worker.frames.at(1).control.decisions_to) EXPECT_TRUE(link.early_carrier);
+    }
+  }
+}
+
+TEST(Hops, ATimedRouteIsTaken) {
+  for (const auto& [route, hops, peers] : {std::tuple(Route{1, 8}, 4, 14), {{16, 16}, 6, 3}, {{64, 64}, 4, 3}}) {
+    Target target = machines_of(64, 1);
+    target.routes[64] = route;
+    EXPECT_EQ(hops_an_iteration(conjugate_gradient(64), target), hops);
+    EXPECT_EQ(partition(conjugate_gradient(64), target).workers[5].peers.size(), peers);
+  }
+}
+
+TEST(Hops, ARouteIsTimedByThePacketsThatItsPlanSends) {
+  for (const uint32_t machines : {8, 23, 64}) {
+    Strips b(machines);
+    const Values state = b.begin_loop({b.input("total", {DType::float64, {}}), b.scalar(int64_t{0})});
+    b.begin_body(b.op(Op::less, {state[1], b.scalar(int64_t{10})}));
+    const NodeId total = b.norm(b.map([&](int d) { return b.op(Op::add, {b.initial[d], state[0]}); }));
+    b.output("total", b.end_loop({total, b.op(Op::add, {state[1], b.scalar(int64_t{1})})})[0]);
+    const Graph graph = prune(b.finish());
+    for (const Route& route : routes_worth_timing(machines)) {
+      Target target = machines_of(machines, 1);
+      target.routes[std::bit_ceil(machines)] = route;
+      const std::vector<RouteSteps> timed = steps_of(route, machines);
+      for (const plan::WorkerPlan& worker : partition(graph, target).workers) {
+        std::set<Rank> planned, tried;
+        for (const plan::Slot& slot : worker.frames.at(1).slots) {
+          for (const plan::Send& send : slot.sends) planned.insert(send.peer);
+        }
+        for (const RouteStep& step : timed[worker.rank]) tried.insert(step.to.begin(), step.to.end());
+        EXPECT_EQ(planned, tried) << machines << " machines, " << route.machines_a_hub << " a hub, rank "
+                                  << worker.rank;
+      }
     }
   }
 }

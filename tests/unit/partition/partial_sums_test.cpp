@@ -1,4 +1,4 @@
-// The simulator has too few machines for a butterfly of several levels to be chosen, so these routes are forced.
+// Wider butterflies than the simulator has machines for.
 #include "partition/traffic/partial_sums.h"
 
 #include <gtest/gtest.h>

@@ -1,0 +1,87 @@
+#include "coordinator/scheduler/route_timer.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <bit>
+
+namespace loomsplit::coordinator {
+namespace {
+
+/// Among fewer, all to all is one hop of few packets.
+constexpr uint32_t kFewestMachines = 8;
+constexpr Duration kRetimeEvery = std::chrono::minutes(10);
+/// Another route costs every graph a compile, and a trial is about this far from exact.
+constexpr double kLeastGain = 0.1;
+
+std::vector<Worker*> one_on_each_machine(std::vector<Worker*> workers) {
+  const auto rest = std::ranges::unique(workers, {}, [](const Worker* worker) { return worker->hello.machine; });
+  workers.erase(rest.begin(), rest.end());
+  workers.resize(std::min<size_t>(workers.size(), partition::kMaxWorkers));
+  return workers;
+}
+
+}  // namespace
+
+void RouteTimer::tick(Instant now) {
+  if (given_up_at_ && now < *given_up_at_) return;
+  if (std::exchange(given_up_at_, std::nullopt) && !std::exchange(has_failed_, true)) next_round_ = now;
+  if (pool_.gathering()) return;
+  std::vector<Worker*> members = one_on_each_machine(pool_.usable(now));
+  if (members.size() < kFewestMachines) return;
+  if (now >= next_round_ || members.size() > widest_) {
+    next_round_ = now + kRetimeEvery;
+    widest_ = members.size();
+  } else if (width_ > kFewestMachines) {
+    members.resize(std::min<size_t>(members.size(), std::bit_floor(width_ - 1)));
+  } else {
+    return;
+  }
+  start(members, now);
+}
+
+void RouteTimer::start(const std::vector<Worker*>& members, Instant now) {
+  ++trial_.number;
+  width_ = members.size();
+  given_up_at_ = now + protocol::kLongestRouteTrial;
+  std::vector<protocol::TimeRoutes> orders(width_, {trial_});
+  for (const partition::Route& route : partition::routes_worth_timing(width_)) {
+    for (size_t rank = 0; partition::RouteSteps & steps : partition::steps_of(route, width_))
+      orders[rank++].routes.push_back(std::move(steps));
+  }
+  for (plan::Rank rank = 0; rank < width_; ++rank) {
+    std::set<plan::Rank> peers;
+    for (const partition::RouteSteps& steps : orders[rank].routes) {
+      for (const auto& [to, from] : steps) {
+        peers.insert(to.begin(), to.end());
+        peers.insert(from.begin(), from.end());
+      }
+    }
+    orders[rank].rank = rank;
+    for (const plan::Rank peer : peers) orders[rank].peers.push_back(members[peer]->as_peer(peer));
+    host_.send(members[rank]->channel, std::move(orders[rank]));
+  }
+}
+
+void RouteTimer::hear(const protocol::RoutesTimed& timed) {
+  if (timed.trial != trial_ || !given_up_at_) return;
+  const std::vector<partition::Route> routes = partition::routes_worth_timing(width_);
+  require(timed.seconds.size() == routes.size(), "it timed other routes than it was told to");
+  given_up_at_.reset();
+  has_failed_ = false;
+
+  const size_t best = std::ranges::min_element(timed.seconds) - timed.seconds.begin();
+  const auto [chosen, is_first] = pool_.routes().try_emplace(std::bit_ceil(width_), routes[best]);
+  const double kept = timed.seconds[std::ranges::find(routes, chosen->second) - routes.begin()];
+  if (!is_first && !(timed.seconds[best] < (1 - kLeastGain) * kept)) return;
+  chosen->second = routes[best];
+
+  std::vector<std::string> times;
+  for (size_t index = 0; index < routes.size(); ++index) {
+    times.push_back(fmt::format("{:.2f} ms with {} a hub and radix {}{}", 1000 * timed.seconds[index],
+                                routes[index].machines_a_hub, routes[index].radix, index == best ? " (chosen)" : ""));
+  }
+  host_.note(fmt::format("a sum among {} machines takes {}", width_, fmt::join(times, ", ")));
+}
+
+}  // namespace loomsplit::coordinator

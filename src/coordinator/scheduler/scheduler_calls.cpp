@@ -114,7 +114,8 @@ void Scheduler::check_quota(const std::string& user, uint64_t more) const {
 const RunRecord& Scheduler::visible_run(const Caller& caller, RunId id) const {
   const RunRecord* record = context_.registry.find(id);
   if (record == nullptr || !may_see(caller, *record)) {
-    fail(ErrorKind::not_found, "there is no run {}", id);
+    fail(ErrorKind::not_found, "there is no run {} (one that has ended is kept for {:g} s)", id,
+         to_seconds(context_.policy.retention));
   }
   return *record;
 }

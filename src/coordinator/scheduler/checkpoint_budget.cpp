@@ -34,30 +34,23 @@ Duration least_time_to_earn(Duration cost) {
 
 }  // namespace
 
-void CheckpointBudget::Price::guess(double nanoseconds) {
-  if (!measured) value = from_seconds(nanoseconds / 1e9);
-}
-
 void CheckpointBudget::Price::measure(Duration cost) {
   value = std::exchange(measured, true) ? (value + cost) / 2 : cost;
 }
 
 void CheckpointBudget::estimate(LoopId loop, uint64_t bytes, uint64_t most_on_a_machine, double byte_ns) {
   Prices& prices = prices_[loop];
-  // What was measured on far more or fewer machines says little.
-  if (2 * most_on_a_machine <= prices.most_on_a_machine || most_on_a_machine >= 2 * prices.most_on_a_machine) {
-    prices = {.most_on_a_machine = most_on_a_machine};
-  }
-  prices.pause.guess(kPauseNs * static_cast<double>(most_on_a_machine));
-  prices.quick.guess(std::max(kSendNs, kLostShareOfLink * byte_ns) * static_cast<double>(most_on_a_machine));
-  prices.durable.guess(std::max(std::max(kStoreNs, byte_ns) * static_cast<double>(most_on_a_machine),
-                                kAllStoreNs * static_cast<double>(bytes)));
+  const auto guess = [](double ns, uint64_t size) { return Price{from_seconds(ns * static_cast<double>(size) / 1e9)}; };
+  prices.pause = guess(kPauseNs, most_on_a_machine);
+  prices.quick = guess(std::max(kSendNs, kLostShareOfLink * byte_ns), most_on_a_machine);
+  prices.durable = std::ranges::max(guess(std::max(kStoreNs, byte_ns), most_on_a_machine), guess(kAllStoreNs, bytes),
+                                    {}, &Price::value);
 }
 
 double CheckpointBudget::promotions_share() const { return fixed_ ? kShare : kShare - kQuickShare; }
 
 bool CheckpointBudget::durable_is_cheap(LoopId loop) {
-  const auto& [pause, quick, durable, bytes] = prices_[loop];
+  const auto& [pause, quick, durable] = prices_[loop];
   if (time_to_earn(durable.value, promotions_share()) <= interval_) return true;
   // It then needs no promotion, whose share it may spend.
   return durable.measured && quick.measured && durable.value <= quick.value * (fixed_ ? 1 : kShare / kQuickShare);

@@ -17,7 +17,7 @@ class CheckpointBudget {
       : interval_(interval), fixed_(fixed), paid_until_(now), paid_at_most_share_(now), promotions_paid_until_(now) {}
 
   void begin_attempt(Instant now) { paid_until_ = paid_at_most_share_ = now; }
-  /// Stands until a cost is measured. `byte_ns` is for the way to a partner.
+  /// For each attempt, as what ended the last may have spoilt its measurements. `byte_ns` is for the way to a partner.
   void estimate(LoopId loop, uint64_t bytes, uint64_t most_on_a_machine, double byte_ns);
   void measure_pause(LoopId loop, Duration pause) { prices_[loop].pause.measure(pause); }
   void measure(LoopId loop, Level level, Duration cost) { prices_[loop].spread(level).measure(cost); }
@@ -41,12 +41,10 @@ class CheckpointBudget {
     Duration value{};
     bool measured = false;
 
-    void guess(double nanoseconds);
     void measure(Duration cost);
   };
   struct Prices {
     Price pause, quick, durable;
-    uint64_t most_on_a_machine = 0;
 
     Price& spread(Level level) { return level == Level::quick ? quick : durable; }
   };

@@ -75,6 +75,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     uint32_t number = 0;
     PlanPtr plan;
     std::vector<Worker*> workers;
+    uint64_t earlier_transfers = 0;
     bool may_be_loading = true;
     Instant no_partners_until;
     Instant recapping_until;  ///< Its workers may yet say that any of its copies is planned.

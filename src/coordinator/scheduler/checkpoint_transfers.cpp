@@ -53,7 +53,8 @@ void CheckpointKeeper::hear(protocol::CopySpread spread) {
   if (found == transfers_.end() || found->second.awaited.erase(spread.copy.rank) == 0) return;
   Transfer& transfer = found->second;
   // Half the cost of the first two is fresh memory, which later ones reuse.
-  const bool warms_up = transfer.level == Level::quick && transfers_begun_ <= 2;
+  const bool warms_up =
+      transfer.level == Level::quick && attempt_ && transfers_begun_ <= attempt_->earlier_transfers + 2;
   transfer.cost = std::max(transfer.cost, warms_up ? spread.cost / 2 : spread.cost);
   if (spread.outcome == no_room) {
     // The next one is worth more than a second to fall back on.
@@ -139,7 +140,9 @@ void CheckpointKeeper::free_all() {
 void CheckpointKeeper::record(store::Claim claim) {
   Transfer& transfer = transfers_.at(claim);
   const QuickCheckpoint& checkpoint = transfer.checkpoint;
-  if (budget_) budget_->measure(checkpoint.name.loop, transfer.level, transfer.cost);
+  // With its attempt gone, all of a transfer's time would be taken for its cost.
+  if (budget_ && attempt_ && attempt_->number == checkpoint.attempt)
+    budget_->measure(checkpoint.name.loop, transfer.level, transfer.cost);
   if (transfer.level == Level::durable) {
     std::vector<protocol::SavedPieces> parts;
     for (auto& [rank, blob] : std::exchange(transfer.blobs, {}))

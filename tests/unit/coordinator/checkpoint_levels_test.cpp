@@ -116,6 +116,17 @@ TEST_F(Levels, ComeSoonerWhileMachinesKeepFailing) {
   EXPECT_GE(interval_after(30min), 13);
 }
 
+TEST_F(Levels, AreNotSpacedByWhatAnEarlierAttemptMeasured) {
+  submit();
+  world_.quick_cost = world_.durable_cost = 10s;
+  world_.checkpoint(run_, outer(1));
+  ASSERT_GT(leader().interval, 1min);
+  const size_t victim = world_.crew(run_).back();
+  world_.crash(victim);
+  world_.join(victim);
+  for (const auto& [loop, interval] : world_.order(run_).intervals) EXPECT_LT(interval, 1min);
+}
+
 TEST(FrequentFaults, ShortenIntervalsAlsoUnderTheNextScheduler) {
   World world(2, {}, 1);
   const RunId run = world.submit();

@@ -160,8 +160,13 @@ void CheckpointKeeper::estimate_costs(LoopId loop) {
     bytes += state_bytes.at(loop);
     most = std::max(most, by_machine[worker.hello.machine] += state_bytes.at(loop));
   }
+  attempt_->most_on_a_machine = std::max(attempt_->most_on_a_machine, most);
   // A guess that is too high is never put right, since no checkpoint comes.
   budget_->estimate(loop, bytes, most, context_.pool.least_byte_ns());
+}
+
+Duration CheckpointKeeper::time_to_carry() const {
+  return from_seconds(2e-9 * context_.pool.least_byte_ns() * static_cast<double>(attempt_->most_on_a_machine));
 }
 
 std::optional<Duration> CheckpointKeeper::time_between_faults() const {

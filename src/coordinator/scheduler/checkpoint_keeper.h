@@ -39,6 +39,9 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
   /// Whether a quick checkpoint has pieces that no worker is known to hold.
   bool lacks_holders() const;
 
+  /// For the attempt's state to reach its partners, and then other workers.
+  Duration time_to_carry() const;
+
   /// Call it before `begin_attempt`. Forgets those, and returns the seconds of the last attempt that only they skipped.
   double forget_lost();
   /// The workers outlive the attempt.
@@ -76,6 +79,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     PlanPtr plan;
     std::vector<Worker*> workers;
     uint64_t earlier_transfers = 0;
+    uint64_t most_on_a_machine = 0;  ///< Of one loop's state.
     bool may_be_loading = true;
     Instant no_partners_until;
     Instant recapping_until;  ///< Its workers may yet say that any of its copies is planned.

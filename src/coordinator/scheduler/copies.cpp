@@ -112,13 +112,21 @@ bool would_drop_copies_too_soon(const Worker& worker, RunId run) {
          std::ranges::any_of(worker.leaving, [&](const auto& entry) { return entry.first.run == run; });
 }
 
-void make_room(Context& context, Worker& worker) {
+uint64_t bytes_of_copies(const Worker& worker, RunId run) {
+  uint64_t bytes = 0;
+  for (const auto& [id, copy] : worker.copies) bytes += id.attempt.run == run && !copy.planned ? copy.bytes : 0;
+  return bytes;
+}
+
+void make_room(Context& context, Worker& worker, RunId starting) {
   uint64_t needed = worker.planned_bytes() + worker.spare_bytes();
-  drop_copies(context, worker, [&](const protocol::CopyId& /*id*/, const HeldCopy& copy) {
-    if (!copy.spare() || needed <= worker.hello.memory_bytes) return false;
-    needed -= copy.bytes;
-    return true;
-  });
+  for (const RunId spared : {starting, RunId{0}}) {
+    drop_copies(context, worker, [&](const protocol::CopyId& id, const HeldCopy& copy) {
+      if (!copy.spare() || needed <= worker.hello.memory_bytes || id.attempt.run == spared) return false;
+      needed -= copy.bytes;
+      return true;
+    });
+  }
 }
 
 }  // namespace loomsplit::coordinator

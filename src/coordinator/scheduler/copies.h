@@ -32,7 +32,10 @@ void drop_copies(Context& context, Worker& worker,
 /// Whether `make_room` would drop copies now that it needn't once the run's last attempt has let go of its memory.
 bool would_drop_copies_too_soon(const Worker& worker, RunId run);
 
-/// Drops spare copies until those that are left fit beside the worker's plans.
-void make_room(Context& context, Worker& worker);
+/// Of the run's, beyond the one that its plan has room for.
+uint64_t bytes_of_copies(const Worker& worker, RunId run);
+
+/// Drops spare copies until those that are left fit beside the worker's plans. Those of a `starting` run go last.
+void make_room(Context& context, Worker& worker, RunId starting = 0);
 
 }  // namespace loomsplit::coordinator

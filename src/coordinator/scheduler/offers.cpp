@@ -9,6 +9,7 @@ namespace {
 constexpr double kRoundTripsNotMinded = 50;
 /// A queue may be gone long before a run ends, so a longer one counts for no more.
 constexpr double kMostWaitingAWorker = 4;
+constexpr double kNever = std::numeric_limits<double>::infinity();
 /// Noticing it, restarting, and doing the unsaved work again.
 constexpr double kSecondsLostToAFault = 5;
 
@@ -35,7 +36,7 @@ Offer best_offer(Context& context, const Run& run, const Forecast& forecast, Pla
   const auto waiting = static_cast<double>(context.queue.size() - (context.queue.contains(run.record()) ? 1 : 0));
   const auto own_seats = run.crew().empty() ? std::nullopt : std::optional(run.record().id);
   std::vector<Offer> offers;
-  std::vector<double> costs;
+  std::vector<double> costs, costs_if_nothing_is_lost;
   for (const partition::Candidate& candidate : forecast.candidates) {
     const partition::Prediction& time = candidate.prediction;
     const uint32_t width = std::clamp<size_t>(placement.usable(), 1, candidate.width());
@@ -58,10 +59,13 @@ Offer best_offer(Context& context, const Run& run, const Forecast& forecast, Pla
     // What it measured beside a slow machine says little against the same placement without that one.
     const bool is_much_narrower = 2 * width <= run.width_when_slowed();
     const double cost = time.set_up + loading + correction * (time.executing + sharers * time.busiest + harm);
-    costs.push_back(fits && !is_much_narrower ? cost * interruption(context, machines)
-                                              : std::numeric_limits<double>::infinity());
+    costs.push_back(fits && !is_much_narrower ? cost * interruption(context, machines) : kNever);
+    const bool keeps_copies = run.leaves_room_for_copies(std::max(demand.bytes, time.memory_bytes));
+    costs_if_nothing_is_lost.push_back(keeps_copies ? costs.back() : kNever);
   }
-  return offers[partition::cheapest(costs)];
+  // A plan that pushes the run's own checkpoints out of memory is the last resort.
+  return offers[partition::cheapest(std::ranges::min(costs_if_nothing_is_lost) < kNever ? costs_if_nothing_is_lost
+                                                                                        : costs)];
 }
 
 }  // namespace loomsplit::coordinator

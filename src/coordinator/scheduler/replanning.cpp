@@ -49,7 +49,8 @@ bool replan(Context& context, Run& run, const std::shared_ptr<const partition::T
 
   const double gain = 1 - time_ratio(run, offer);
   // Nobody knows how long it will go on. The best guess is as long again.
-  const double cost = kRestartSeconds + predicted.set_up + predicted.loading + to_seconds(run.cost_of_moving());
+  const double cost = kRestartSeconds + predicted.set_up + predicted.loading +
+                      to_seconds(run.cost_of_moving() + run.time_to_carry_state());
   if (!(gain >= kLeastGain) || gain * record.seconds.execute < cost) return false;
   stint.promising_laps = promising_laps + 1;
   const Worker& slowest = **std::ranges::max_element(run.crew(), {}, &Worker::slowdown);

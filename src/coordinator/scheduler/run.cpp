@@ -180,10 +180,20 @@ void Run::start(const std::vector<Worker*>& workers, Lane lane, const Placement&
                       }));
 }
 
+bool Run::leaves_room_for_copies(uint64_t planned_bytes) const {
+  return record().attempts == 0 || std::ranges::all_of(context_.pool.all(), [&](const auto& entry) {
+           const uint64_t held = bytes_of_copies(entry.second, id_);
+           return held == 0 || planned_bytes + held <= entry.second.hello.memory_bytes;
+         });
+}
+
 void Run::use_plan(const PlanPtr& plan) {
   Slots::Booking& booking = in<phase::Compiling>()->booking;
   const std::vector<Worker*>& workers = booking.workers();
-  if (!booking.resize(plan->ranks)) {
+  // A width that nobody knew to be so tight gets another thought.
+  const bool would_lose_copies =
+      !known_needs_.contains(workers.size()) && !leaves_room_for_copies(plan->most_memory_bytes());
+  if (would_lose_copies || !booking.resize(plan->ranks)) {
     known_needs_[workers.size()] = plan->most_memory_bytes();
     return wait_again();
   }
@@ -199,7 +209,7 @@ void Run::use_plan(const PlanPtr& plan) {
   ++context_.counters.attempts;
   RunDetail& detail = detail_->get();
   forget_last_attempt(detail);
-  for (Worker* worker : workers) make_room(context_, *worker);
+  for (Worker* worker : workers) make_room(context_, *worker, id_);
   note_redone(checkpoints_->forget_lost());
   const protocol::AttemptId id{id_, ++record.attempts};
   auto next = std::make_unique<Attempt>(context_, id, plan, workers, detail,

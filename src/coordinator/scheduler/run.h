@@ -40,6 +40,8 @@ class Run {
   const Forecast* last_forecast() const { return forecast_.get(); }
   /// What a plan for that many workers was found to need on each, or 0.
   uint64_t needed_bytes(uint32_t width) const { return known_needs_.contains(width) ? known_needs_.at(width) : 0; }
+  /// Whether a plan that needs so much on each worker would let them keep the run's quick checkpoints.
+  bool leaves_room_for_copies(uint64_t planned_bytes) const;
   void wait_because(std::string reason) {
     if (auto* waiting = in<phase::Waiting>()) waiting->reason = std::move(reason);
   }
@@ -100,6 +102,7 @@ class Run {
   bool has_settled() const;
   /// What the last move took, and the work that the next would have done twice.
   Duration cost_of_moving() const { return time_to_secure_ + unavoidable_redo_; }
+  Duration time_to_carry_state() const { return checkpoints_->time_to_carry(); }
   /// Ends the attempt at a checkpoint that leaves nothing unsaved, if one comes in time. The run then takes the best
   /// workers at once, or is set aside and waits for its turn. This is no failure, and costs no strike.
   void move(bool set_aside, std::string reason);

@@ -144,7 +144,10 @@ void Scheduler::tend_copies(Worker& worker) {
     const auto live = runs_.find(id.attempt.run);
     return live == runs_.end() || !live->second->wants(id, copy);
   });
-  make_room(context_, worker);
+  const auto is_about_to_restart = [&](const auto& seat) {
+    return run(seat.first).crew().empty() && would_drop_copies_too_soon(worker, seat.first);
+  };
+  if (std::ranges::none_of(worker.seats, is_about_to_restart)) make_room(context_, worker);
 }
 
 /// Whatever belongs to an attempt that is over, or to one that this worker has no part in, is dropped.

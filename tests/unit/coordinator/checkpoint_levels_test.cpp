@@ -232,6 +232,21 @@ TEST_F(Levels, ARestartWaitsForItsLastAttemptsMemoryRatherThanDropItsCheckpoint)
   EXPECT_EQ(resume().name, outer(1));
 }
 
+TEST(Restart, TakesNoWidthThatWouldPushItsCheckpointOut) {
+  World world(6, {}, /*per_machine=*/1);
+  world.copy_bytes = 50 << 20;
+  const RunId run = world.submit({.devices = 6, .bytes = 960 << 20, .work_us = 1e4});
+  ASSERT_THAT(world.crew(run), SizeIs(6));
+  world.checkpoint(run, outer(1));
+  ASSERT_THAT(world.durable_detail(run).checkpoints, IsEmpty());
+  world.round_trip_us = 1e5;  // One worker would now be quickest.
+  world.pass(1s);
+  const std::vector<size_t> crew = world.crew(run);
+  for (const size_t rank : {0, 3}) world.crash(crew[rank]);
+  world.pass(1s);
+  EXPECT_THAT(world.order(run).resumes, SizeIs(1));
+}
+
 TEST_F(Levels, CopiesMakeRoomForAnotherRun) {
   submit();
   world_.checkpoint(run_, outer(1));

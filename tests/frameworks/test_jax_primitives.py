@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from agreement import assert_close, leaves_of, normal, positive_definite
 from jax import lax
+from jax.experimental import sparse
 from jax.scipy import special
 
 import loomsplit as ls
@@ -161,6 +162,10 @@ CASES = {
         jnp.linalg.solve(z := wide + 1j * wide[::-1], x), jax.scipy.linalg.lu(m), jax.scipy.linalg.lu(z[:, :3]),
         jnp.linalg.qr(z[:, :3], "complete"), jnp.linalg.qr(z[:3]), [abs(part) for part in jnp.linalg.eigh(z)],
         jax.scipy.linalg.solve_triangular(z + 9 * jnp.eye(6), x, trans="C"),
+    ),
+    "sparse products": lambda m, t, x: (
+        (rows := sparse.BCSR.fromdense(m * (m > 0), nse=20)) @ x, rows @ jnp.outer(x, x), rows.to_bcoo().T @ m,
+        sparse.BCSR.fromdense(t, nse=24, n_batch=1) @ x, sparse.BCOO.fromdense(t, nse=24, n_batch=1) @ x,
     ),
     "transforms": lambda x, t: (
         jnp.fft.fftn(t), jnp.fft.ifft(t, axis=1), jnp.fft.rfft2(t, (4, 5)), jnp.fft.irfft2(t + 1j), jnp.fft.irfft(x, 7),

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from agreement import assert_close, normal, positive_definite, run_on
 from jax import lax
+from jax.experimental import checkify
 from jax.interpreters import mlir
 from jax.scipy.sparse.linalg import bicgstab, cg, gmres
 
@@ -72,7 +73,17 @@ def calls(x, n):
     }
 
 
-PROGRAMS = [loops, scans, switches, calls]
+def refs(x, n):
+    def step(i, _):
+        ref[i % 5] += ref[(i + 1) % 5]
+
+    ref = jax.new_ref(x)
+    lax.fori_loop(0, n, step, None)
+    checkify.debug_check(n > 99, "only checkify looks at this")
+    return {"y": ref[...]}
+
+
+PROGRAMS = [loops, scans, switches, calls, refs]
 
 
 @pytest.mark.parametrize("fn", PROGRAMS)

@@ -22,6 +22,7 @@ def exact(key, seed):
         random.choice(key, 4, (20,), p=jnp.array([0.1, 0.2, 0.3, 0.4])), random.categorical(key, jnp.eye(7)),
         jax.vmap(jax.vmap(lambda k: random.bits(random.fold_in(k, 1), (2,))))(keys),
         jax.vmap(random.fold_in, (None, 0))(key, jnp.arange(4)), keys[seed % 2, ::-1], keys[1, jnp.array([2, 0])],
+        jnp.take(keys, jnp.array([1, 9])), jnp.zeros_like(key),
     )
 
 

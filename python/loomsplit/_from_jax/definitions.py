@@ -1,6 +1,7 @@
 """Primitives that are defined by a JAX function, which is traced and imported in their place.
 
 JAX and the libraries on top of it give the compiler such a function for many of theirs. The others are written here.
+Only this module reaches into JAX's private ones.
 """
 
 import functools
@@ -11,7 +12,8 @@ from typing import Any
 import jax
 import jax.numpy as jnp
 from jax import lax
-from jax._src.interpreters import mlir
+from jax._src.interpreters import mlir, pxla
+from jax.experimental import sparse
 from jax.extend import source_info_util
 
 from . import folds, matrices
@@ -83,12 +85,23 @@ def _approximate_top_k(x: Any, k: int, reduction_dimension: int, is_max_k: bool,
     return best if is_max_k else -best, indices
 
 
+def _csr_product(data: Any, indices: Any, indptr: Any, dense: Any, lhs_spinfo: Any, **options: Any) -> Any:
+    matrix = sparse.BCSR((data, indices, indptr), shape=lhs_spinfo.shape)
+    return sparse.bcoo_dot_general(matrix.to_bcoo(), dense, **options)
+
+
 _DEFINITIONS: dict[str, Callable[..., Any]] = {
     "population_count": _population_count, "clz": _leading_zeros, "nextafter": _next_after,
     "reduce_precision": _reduce_precision, "approx_top_k": _approximate_top_k,
-    "random_split": _old_split, "random_bits": _old_bits,
+    "random_split": _old_split, "random_bits": _old_bits, "bcsr_dot_general": _csr_product,
     **folds.DEFINITIONS, **matrices.DEFINITIONS,
 }
+
+
+def without_refs(traced: Any) -> Any:
+    """Reads and writes of `jax.new_ref` become functions of arrays, as they do in `jit`."""
+    has_refs = any(type(effect).__name__ == "InternalMutableArrayEffect" for effect in traced.effects)
+    return pxla._discharge_internal_refs(traced) if has_refs else traced
 
 
 def definition_of(equation: Any) -> Any:

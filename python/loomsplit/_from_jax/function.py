@@ -18,6 +18,7 @@ from .._outputs import flat_outputs
 from .._pytrees import STATIC_SUFFIX, TreeData, is_pytree, map_data, static_hash
 from .._scipy import is_sparse
 from ..errors import Invalid, InvalidType
+from .definitions import without_refs
 from .jaxpr import hinted, inline
 
 
@@ -59,7 +60,7 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
 
     def declare(name: str, value: Any) -> None:
         if is_sparse(value):
-            raise InvalidType(f"the input {name!r}: JAX can't take a SciPy matrix; use ls.trace, or close over a BCOO")
+            raise InvalidType(f"the input {name!r}: JAX can't take a SciPy matrix; use ls.trace, or pass a BCSR")
         if name in arrays:
             raise Invalid(f"two inputs are named {name!r}")
         arrays[name] = value
@@ -76,7 +77,7 @@ def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.
     is_double = any(like.dtype in (FLOAT64, COMPLEX128) for like in declared.values())
     with jax.enable_x64(jax.config.jax_enable_x64 or is_double):
         examples = [_example(x, declared[name]) if name in declared else x for name, x in arrays.items()]
-        return _converted(jax.make_jaxpr(flat)(*examples), dict(zip(arrays, examples)), declared, names)
+        return _converted(without_refs(jax.make_jaxpr(flat)(*examples)), dict(zip(arrays, examples)), declared, names)
 
 
 def _example(value: Any, like: ls.ArrayType) -> Any:

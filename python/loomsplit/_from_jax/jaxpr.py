@@ -16,7 +16,8 @@ from .calls import callee, opened
 from .definitions import definition_of
 from .keys import constant, held_as
 from .places import is_jax, source_line
-from .primitives import options_for, rule_for, vdot
+from .primitives import options_for, rule_for
+from .products import vdot
 from .shard_map import as_whole_arrays, mesh_axes
 from .windows import rolled
 

@@ -12,9 +12,13 @@ from .._dtypes import INT64, NDArray
 from .._foreign.program import Rule
 
 
+def is_threefry(dtype: Any) -> bool:
+    return not isinstance(dtype, np.dtype) and str(dtype) == "key<fry>"
+
+
 def held_as(dtype: Any) -> Any:
     """The dtype of the array that stands for one of JAX's. Keys of other generators stay, and so are refused."""
-    return INT64 if not isinstance(dtype, np.dtype) and str(dtype) == "key<fry>" else dtype
+    return INT64 if is_threefry(dtype) else dtype
 
 
 def _joined(high: Any, low: Any) -> Any:
@@ -28,6 +32,10 @@ def _words(keys: Array) -> list[Array]:
 def _wrapped(words: Any) -> Any:
     """Of an Array, or of a constant."""
     return _joined(words[..., 0], words[..., 1])
+
+
+def with_both_words(word: int) -> Any:
+    return _wrapped(np.full(2, word, np.uint32))
 
 
 def constant(data: Any, dtype: Any) -> NDArray:

@@ -10,82 +10,11 @@ import numpy as np
 
 from .. import _namespace as ls
 from .._array import Array
-from .._dtypes import CODES, FLOAT32, DType, is_half, is_inexact, kind_of
-from .._foreign import arithmetic, special
+from .._dtypes import CODES, DType
+from .._foreign import arithmetic
 from .._foreign.arithmetic import along, positions
 from .._foreign.program import Rule
-from ..errors import Invalid
-from . import effects, fourier, keys, windows
-from .products import dot_general
-
-
-def _without_parameters(function: Callable[..., Array]) -> Rule:
-    return Rule(arithmetic.rounded_once(lambda *operands, **_: function(*operands)))
-
-
-def _divide(a: Array, b: Array) -> Array:
-    quotient = arithmetic.truncated_divide(a, b)
-    return quotient if is_inexact(a.dtype) else ls.where(b == 0, np.array(-1).astype(a.dtype), quotient)
-
-
-def _remainder(a: Array, b: Array) -> Array:
-    remainder = arithmetic.truncated_remainder(a, b)
-    return remainder if is_inexact(a.dtype) else ls.where(b == 0, a, remainder)
-
-
-def _convert(x: Array, new_dtype: DType, **_: Any) -> Array:
-    """From float to integer it saturates, and NaN gives 0."""
-    if x.dtype.kind == "c" and new_dtype.kind != "c":
-        x = ls.real(x)
-    if kind_of(x.dtype) != "f" or new_dtype.kind not in "iu":
-        return x.astype(new_dtype)
-    x, limits = x.astype(FLOAT32) if is_half(x.dtype) else x, np.iinfo(new_dtype)
-    within = ls.where(ls.isnan(x), 0, ls.maximum(x, float(limits.min))).astype(new_dtype)
-    return ls.where(x >= float(limits.max + 1), np.asarray(limits.max, new_dtype), within)
-
-
-def _bitcast(x: Array, new_dtype: DType) -> Array:
-    """Between sizes, the smaller elements lie along a last axis, the lowest first."""
-    old, new = (8 * dtype.itemsize for dtype in (x.dtype, new_dtype))
-    if old == new:
-        return x.view(new_dtype)
-    bits, wide = x.view(f"uint{old}"), np.dtype(f"uint{max(old, new)}")
-    shifts = np.arange(0, max(old, new), min(old, new), wide)
-    moved = bits[..., None] >> shifts if old > new else ls.sum(bits.astype(wide) << shifts, -1, wide)
-    return moved.astype(f"uint{new}").view(new_dtype)
-
-
-def _integer_pow(x: Array, y: int) -> Array:
-    if y < 0:
-        return 1 / _integer_pow(x, -y)
-    if y < 2:
-        return x if y else ls.ones_like(x)
-    rest = _integer_pow(x * x, y // 2)
-    return x * rest if y % 2 else rest
-
-
-def _round(x: Array, rounding_method: Any) -> Array:
-    if rounding_method.name == "TO_NEAREST_EVEN":
-        return ls.round(x)
-    whole = ls.floor(abs(x))
-    return ls.sign(x) * ls.where(abs(x) - whole >= 0.5, whole + 1, whole)
-
-
-def _shift_right(kind: str, x: Array, count: Array) -> Array:
-    """As if it were of that kind: `u` shifts in zeros, and `i` the sign."""
-    dtype = f"{kind}{x.dtype.itemsize}"
-    return (x.astype(dtype) >> count.astype(dtype)).astype(x.dtype)
-
-
-def _select_n(which: Array, *cases: Array) -> Array:
-    result = cases[0]
-    for i, case in enumerate(cases[1:], 1):
-        result = ls.where(which if which.dtype == bool else which >= i, case, result)
-    return result
-
-
-def _sorts_before(a: Array, b: Array) -> Array:
-    return (a < b) | (ls.isnan(b) & ~ls.isnan(a))
+from . import effects, elementwise, fourier, keys, products, windows
 
 
 def _reduction(function: Callable[[Array, Sequence[int]], Array]) -> Rule:
@@ -103,33 +32,6 @@ def _extreme(function: Callable[[Array, Sequence[int]], Array], method: str) -> 
 
 def _running(combine: arithmetic.Combine) -> Rule:
     return Rule(arithmetic.rounded_once(functools.partial(arithmetic.running, combine)))
-
-
-def _dot_general(a: Array, b: Array, dimension_numbers: Any, result: Any, **_: Any) -> Array:
-    """Products of mixed dtypes follow XLA's rules, and not NumPy's. Those of halves are summed as `float32`."""
-    narrows_last = a.dtype == b.dtype and is_inexact(a.dtype) and not np.can_cast(a.dtype, result.dtype)
-    dtype = a.dtype if narrows_last else result.dtype
-    product = arithmetic.rounded_once(dot_general)(_convert(a, dtype), _convert(b, dtype), numbers=dimension_numbers)
-    return _convert(product, result.dtype)
-
-
-def vdot(a: Array, b: Array, result: Any, **_: Any) -> Array:
-    axes = range(a.ndim)
-    return _dot_general(a, b.reshape(a.shape), ((axes, axes), ((), ())), result)
-
-
-def _sparse_dot(
-    data: Array, indices: Array, dense: Array, dimension_numbers: Any, lhs_spinfo: Any, result: Any, **_: Any
-) -> Array:
-    """A BCOO matrix times an array. Entries out of range are padding."""
-    (inner, dense_inner), (batch, _batch) = dimension_numbers
-    if batch or len(inner) != 1 or data.ndim != 1 or indices.shape != (len(data), 2):
-        raise Invalid("the sparse operand must be one matrix, with no batch or dense axes")
-    rows, columns = indices[:, 1 - inner[0]], indices[:, inner[0]]
-    height, width = lhs_spinfo.shape[1 - inner[0]], lhs_spinfo.shape[inner[0]]
-    data, dense, others = _convert(data, result.dtype), _convert(dense, result.dtype), range(1, dense.ndim)
-    terms = ls.expand_dims(data, others) * ls.moveaxis(dense, dense_inner[0], 0)[ls.minimum(columns, width - 1)]
-    return ls.segment_sum(terms, ls.where((rows < height) & (columns < width), rows, height), height + 1)[:height]
 
 
 def _broadcast_in_dim(x: Array, shape: Sequence[int], broadcast_dimensions: Sequence[int], **_: Any) -> Array:
@@ -214,30 +116,7 @@ def _svd(a: Array, full_matrices: bool, compute_uv: bool, **_: Any) -> list[Arra
     return [values, left, right] if compute_uv else [values]
 
 
-_ELEMENTWISE: dict[str, Callable[..., Array]] = {
-    **arithmetic.FUNCTIONS,
-    "add": ls.add, "add_any": ls.add, "sub": ls.subtract, "mul": ls.multiply, "div": _divide, "rem": _remainder,
-    "neg": ls.negative, "max": ls.maximum, "min": ls.minimum, "is_finite": ls.isfinite, "cbrt": ls.cbrt,
-    "pow": lambda a, b: ls.power(a, b.astype(a.dtype)), "exp2": lambda x: ls.power(2.0, x),
-    "clamp": lambda low, x, high: ls.clip(x, low, high),
-    "and": ls.bitwise_and, "or": ls.bitwise_or, "xor": ls.bitwise_xor, "not": ls.invert,
-    "shift_left": ls.left_shift, "shift_right_arithmetic": functools.partial(_shift_right, "i"),
-    "shift_right_logical": functools.partial(_shift_right, "u"),
-    "real": ls.real, "imag": ls.imag, "complex": arithmetic.from_parts,
-    "conj": lambda x: ls.conj(x if x.dtype.kind == "c" else x + 0j),
-    "eq": ls.equal, "ne": ls.not_equal, "lt": ls.less, "le": ls.less_equal, "gt": ls.greater, "ge": ls.greater_equal,
-    "erf_inv": special.erf_inv, "digamma": special.digamma, "polygamma": special.polygamma, "zeta": special.zeta,
-    "bessel_i1e": special.bessel_i1e, "eq_to": lambda a, b: ls.equal(a, b) | (ls.isnan(a) & ls.isnan(b)),
-    "lt_to": _sorts_before, "le_to": lambda a, b: ~_sorts_before(b, a),
-}
-
 _RULES: dict[str, Rule] = {
-    **{name: _without_parameters(function) for name, function in _ELEMENTWISE.items()},
-    "convert_element_type": Rule(_convert),
-    "bitcast_convert_type": Rule(_bitcast),
-    "select_n": Rule(_select_n),
-    "integer_pow": Rule(arithmetic.rounded_once(_integer_pow)),
-    "round": Rule(arithmetic.rounded_once(_round)),
     "fft": Rule(fourier.fft),
     # `vmap` leaves collectives along the axes of an array.
     **dict.fromkeys(["reduce_sum", "psum"], _reduction(lambda x, axes: ls.sum(x, axes, x.dtype))),
@@ -252,8 +131,6 @@ _RULES: dict[str, Rule] = {
     "cumprod": _running(ls.multiply),
     "cummax": _running(ls.maximum),
     "cummin": _running(ls.minimum),
-    "dot_general": Rule(_dot_general),
-    "bcoo_dot_general": Rule(_sparse_dot),
     "broadcast_in_dim": Rule(_broadcast_in_dim),
     "reshape": Rule(_reshape),
     "squeeze": Rule(lambda x, dimensions: ls.squeeze(x, dimensions)),
@@ -275,37 +152,47 @@ _RULES: dict[str, Rule] = {
     "eigh": Rule(lambda a, lower, **_: list(ls.linalg.eigh(a, "L" if lower else "U"))[::-1]),
     "svd": Rule(_svd),
     "empty": Rule(lambda shape, dtype, **_: ls.zeros(shape, keys.held_as(dtype))),
+    "check": Rule(lambda *_, **__: []),  # `debug_check` does nothing outside `checkify`.
     "debug_print": Rule(effects.log, folds=False),
+    **elementwise.RULES,
     **keys.RULES,
+    **products.RULES,
     **windows.RULES,
 }
 
 
 def options_for(equation: Any) -> dict[str, Any]:
-    """Some rules are also told the type of the result."""
     options = dict(equation.params)
-    if equation.primitive.name in ("dot_general", "bcoo_dot_general", "fft"):
+    if equation.primitive.name in (*products.RULES, "fft"):
         options["result"] = equation.outvars[0].aval
+    if equation.primitive.name == "gather" and keys.is_threefry(equation.outvars[0].aval.dtype):
+        options["fill_value"] = keys.with_both_words(options["fill_value"] or 0)
     return options
 
 
+def _has_rule(kind: str, params: Any, types: Sequence[Any]) -> bool:
+    """Some rules take only the common operands, and leave the others to a definition in JAX."""
+    match kind:
+        case "reduce_and" | "reduce_or":
+            return bool(types[0].dtype == bool)
+        case "random_split" | "random_bits":
+            return bool(jax.config.jax_threefry_partitionable)
+        case "eigh" | "lu" | "qr":
+            return types[0].dtype.kind != "c" and (kind != "lu" or types[0].shape[-2] == types[0].shape[-1])
+        case "bcoo_dot_general" | "bcsr_dot_general":
+            return products.is_plain(kind, params, types)
+        case "check":
+            return bool(params["debug"])
+    return kind in _RULES
+
+
 def rule_for(equation: Any) -> tuple[str, Rule | None]:
-    """The rule, if there is one, and what to call the equation in an error. That says why, if there is more to say."""
+    """What to call the equation in an error, and its rule. With neither a rule nor a reason, it needs a definition."""
     kind, types = equation.primitive.name, [var.aval for var in (*equation.invars, *equation.outvars)]
-    if kind not in _RULES:
-        return kind, None
-    if others := [like.dtype for like in types if keys.held_as(like.dtype) not in CODES]:
+    if kind in _RULES and (others := [like.dtype for like in types if keys.held_as(like.dtype) not in CODES]):
         return f"{kind} on {others[0]}", None
-    if kind in ("reduce_and", "reduce_or") and types[0].dtype != bool:
-        return kind, None
-    if kind in ("random_split", "random_bits") and not jax.config.jax_threefry_partitionable:
-        return kind, None
     if kind == "scatter" and equation.params["update_jaxpr"] is not None:
         return "x.at[...].apply", None
-    if kind == "lu" and types[0].shape[-2] != types[0].shape[-1]:
-        return kind, None
     if kind == "qr" and equation.params["pivoting"]:
         return "qr with pivoting", None
-    if kind in ("eigh", "lu", "qr") and types[0].dtype.kind == "c":
-        return kind, None
-    return kind, _RULES[kind]
+    return kind, _RULES[kind] if _has_rule(kind, equation.params, types) else None

@@ -1,10 +1,17 @@
-"""`dot_general` as one `matmul`, arranged so that little is copied on the way in and out."""
+"""Sparse and dense products. `dot_general` is one `matmul`, arranged so that little is copied on the way in and out."""
 
 import math
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
+import numpy as np
+
+from .. import _namespace as ls
 from .._array import Array
+from .._dtypes import is_inexact
+from .._foreign.arithmetic import rounded_once
+from .._foreign.program import Rule
+from .elementwise import convert
 
 
 class _Factor(NamedTuple):
@@ -40,7 +47,7 @@ def _copied(left: _Factor, right: _Factor) -> int:
     return left.copied(*left.free, *left.inner) + right.copied(*stack, *right.inner, *columns)
 
 
-def dot_general(a: Array, b: Array, numbers: Any) -> Array:
+def _product(a: Array, b: Array, numbers: Any) -> Array:
     (a_inner, b_inner), (a_batch, b_batch) = numbers
     if a.ndim == b.ndim == len(a_inner) and a.dtype != bool:
         return (a.transpose(list(a_inner)) * b.transpose(list(b_inner))).sum(dtype=a.dtype)
@@ -59,3 +66,45 @@ def dot_general(a: Array, b: Array, numbers: Any) -> Array:
     rows = range(len(a_batch) + len(stack), product.ndim - len(columns))
     others = [axis for axis in range(len(a_batch), product.ndim) if axis not in rows]
     return product.transpose([*range(len(a_batch)), *([*others, *rows] if swapped else [*rows, *others])])
+
+
+def _dot_general(a: Array, b: Array, dimension_numbers: Any, result: Any, **_: Any) -> Array:
+    """Products of mixed dtypes follow XLA's rules, and not NumPy's. Those of halves are summed as `float32`."""
+    narrows_last = a.dtype == b.dtype and is_inexact(a.dtype) and not np.can_cast(a.dtype, result.dtype)
+    dtype = a.dtype if narrows_last else result.dtype
+    product = rounded_once(_product)(convert(a, dtype), convert(b, dtype), numbers=dimension_numbers)
+    return convert(product, result.dtype)
+
+
+def vdot(a: Array, b: Array, result: Any, **_: Any) -> Array:
+    axes = range(a.ndim)
+    return _dot_general(a, b.reshape(a.shape), ((axes, axes), ((), ())), result)
+
+
+def _coo_product(
+    data: Array, indices: Array, dense: Array, dimension_numbers: Any, lhs_spinfo: Any, result: Any, **_: Any
+) -> Array:
+    """A BCOO matrix times an array. Entries out of range are padding."""
+    inner, dense_inner = dimension_numbers[0]
+    rows, columns = indices[:, 1 - inner[0]], indices[:, inner[0]]
+    height, width = lhs_spinfo.shape[1 - inner[0]], lhs_spinfo.shape[inner[0]]
+    data, dense, others = convert(data, result.dtype), convert(dense, result.dtype), range(1, dense.ndim)
+    terms = ls.expand_dims(data, others) * ls.moveaxis(dense, dense_inner[0], 0)[ls.minimum(columns, width - 1)]
+    return ls.segment_sum(terms, ls.where((rows < height) & (columns < width), rows, height), height + 1)[:height]
+
+
+def _csr_product(data: Array, indices: Array, indptr: Array, dense: Array, result: Any, **_: Any) -> Array:
+    return ls.spmv(indptr, indices, convert(data, result.dtype), convert(dense, result.dtype))
+
+
+def is_plain(kind: str, params: Any, types: Sequence[Any]) -> bool:
+    """Whether a sparse product is of one matrix, with no batch or dense axes."""
+    (inner, dense_inner), (batch, _) = params["dimension_numbers"]
+    if batch or len(inner) != 1 or types[0].ndim != 1 or len(params["lhs_spinfo"].shape) != 2:
+        return False
+    return kind == "bcoo_dot_general" or ((*inner, *dense_inner) == (1, 0) and types[3].ndim <= 2)
+
+
+RULES: dict[str, Rule] = {
+    "dot_general": Rule(_dot_general), "bcoo_dot_general": Rule(_coo_product), "bcsr_dot_general": Rule(_csr_product),
+}

@@ -12,7 +12,6 @@ from .._array import Array, Operand, apply
 from .._dtypes import kind_of
 from .._foreign.arithmetic import Combine, flat_index, positions
 from .._foreign.program import Rule
-from .keys import constant
 
 
 def _clamped(start: Operand, most: int) -> Operand:
@@ -126,7 +125,7 @@ def _gather(
     # The batch stays where `take` puts it, which is mostly where it is wanted.
     blocks = blocks.reshape([*window[:before], *windows.batch, *window[before:]])
     if windows.inside is not None:
-        blocks = windows.keep_inside(blocks, constant(fill_value, x.dtype), before)
+        blocks = windows.keep_inside(blocks, np.asarray(fill_value, x.dtype), before)
     wanted = _batch_first(blocks.ndim, numbers.offset_dims)
     batch, offsets = wanted[:len(windows.batch)], wanted[len(windows.batch):]
     return blocks.transpose(np.argsort([*offsets[:before], *batch, *offsets[before:]]).tolist())

@@ -10,7 +10,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [values.md](values.md) | `x += y`, nested results, and arrays that would lose their meaning |
 | [weak-state.md](weak-state.md) | Python scalars in a loop's state |
 | [hints.md](hints.md) | Python without shards: sparse values, tracing once, and `shard_map` by way of `vmap` |
-| [frameworks.md](frameworks.md) | One program form between JAX, TensorFlow and the tracer |
+| [frameworks.md](frameworks.md) | One program form between JAX, TensorFlow and the tracer; random numbers, libraries, and a sample of JAX's tests |
 | [input-files.md](input-files.md) | Reading CSV and Matrix Market |
 | [graph-file.md](graph-file.md) | The graph file's encoding, against the general codec |
 | [saves.md](saves.md) | Getting snapshots and a loop's state out of a run |

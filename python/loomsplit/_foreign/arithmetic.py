@@ -1,5 +1,6 @@
 """Functions that both frameworks have as operations, and that Loomsplit composes from others."""
 
+import functools
 from collections.abc import Callable, Sequence
 from typing import Any, TypeAlias
 
@@ -43,7 +44,8 @@ def truncated_remainder(a: Array, b: Array) -> Array:
 
 def rounded_once(function: Callable[..., Any]) -> Callable[..., Any]:
     """For any number of operands."""
-    return lambda *operands, **options: _array.rounded_once(len(operands))(function)(*operands, **options)
+    for_count = functools.cache(lambda count: _array.rounded_once(count)(function))
+    return lambda *operands, **options: for_count(len(operands))(*operands, **options)
 
 
 def from_parts(real: Array, imag: Array) -> Array:

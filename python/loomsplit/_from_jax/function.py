@@ -52,7 +52,7 @@ def _as_given(tracer: Any, example: Any) -> Any:
     return jax.random.wrap_key_data(tracer, impl=jax.random.key_impl(example)) if is_typed_key(example) else tracer
 
 
-@as_invalid("JAX can't trace the function", TypeError, ValueError, IndexError, OverflowError, NotImplementedError)
+@as_invalid("JAX can't trace the function", TypeError, ValueError, IndexError, OverflowError, RuntimeError)
 def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.Graph:
     arrays: dict[str, Any] = {}
     declared: dict[str, ls.ArrayType] = {}

@@ -109,30 +109,32 @@ class _Equation:
         if rule and kind == "dynamic_slice" and (joining := self.doubling(inputs[0])):
             axis = joining.options["dimension"]
             rule, inputs, options = Rule(rolled), [joining.inputs[0], inputs[1 + axis]], {"axis": axis}
+        if rule and kind == "sort" and len(inputs) == 2 and (counting := self.made_by("iota", inputs[1])):
+            options["is_argsort"] = counting.options["dimension"] == options["dimension"]
         self.steps.append(Op(kind, rule, inputs, outputs, self.place, options, has_effect=has_effect, types=types))
         return outputs
 
     def hinted(self, arrays: list[Value], atoms: Sequence[Any], shardings: Sequence[Any]) -> list[Value]:
         return [hinted(x, atom.aval, how, self.steps, self.place) for x, atom, how in zip(arrays, atoms, shardings)]
 
+    def made_by(self, kind: str, value: Value) -> Op | None:
+        recent = (step for step in self.steps[-_RECENT_STEPS:] if isinstance(step, Op) and step.kind == kind)
+        return next((step for step in recent if step.outputs[0] is value), None)
+
     def before_flattening(self, vectors: list[Value]) -> list[Value] | None:
         """For `vdot`, whose arrays can be split on any axis and fused with their stencils only if they keep a shape."""
-        sources = {
-            step.outputs[0]: step.inputs[0] for step in self.steps[-len(vectors):]
-            if isinstance(step, Op) and step.kind == "reshape" and step.options["dimensions"] is None
-        }
+        reshapes = [self.made_by("reshape", x) for x in vectors]
+        arrays = [step.inputs[0] for step in reshapes if step and step.options["dimensions"] is None]
         is_dot = [var.aval.ndim for var in (*self.equation.invars, *self.equation.outvars)] == [1, 1, 0]
-        return [sources[x] for x in vectors] if is_dot and sources.keys() >= set(vectors) else None
+        return arrays if is_dot and len(arrays) == 2 else None
 
     def doubling(self, sliced: Value) -> Op | None:
         """`roll` by a computed shift slices half of two joined copies, which every worker would have to gather."""
-        for step in self.steps[-_RECENT_STEPS:]:
-            if isinstance(step, Op) and step.kind == "concatenate" and step.outputs[0] is sliced:
-                half = list(self.equation.invars[0].aval.shape)
-                half[step.options["dimension"]] //= 2
-                is_roll = list(step.inputs) == [step.inputs[0]] * 2 and list(self.params["slice_sizes"]) == half
-                return step if is_roll and 0 not in half else None
-        return None
+        if not (step := self.made_by("concatenate", sliced)) or list(step.inputs) != [step.inputs[0]] * 2:
+            return None
+        half = list(self.equation.invars[0].aval.shape)
+        half[step.options["dimension"]] //= 2
+        return step if list(self.params["slice_sizes"]) == half and 0 not in half else None
 
     def call(self, function: Any, inputs: list[Value]) -> list[Value]:
         # JAX caches the jaxprs of its own functions, such as `where`, with the lines of their first caller.

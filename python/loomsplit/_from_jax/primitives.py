@@ -67,9 +67,11 @@ def _iota(dtype: DType, shape: Sequence[int], dimension: int, **_: Any) -> Array
     return ls.broadcast_to(positions(shape, dimension).astype(dtype), shape)
 
 
-def _sort(*operands: Array, dimension: int, num_keys: int, **_: Any) -> list[Array]:
+def _sort(*operands: Array, dimension: int, num_keys: int, is_argsort: bool = False, **_: Any) -> list[Array]:
     if len(operands) == 1:
         return [ls.sort(operands[0], dimension)]
+    if is_argsort and num_keys == 1:
+        return [ls.sort(operands[0], dimension), ls.argsort(operands[0], dimension).astype(operands[1].dtype)]
     arrays = list(operands)
     for key in reversed(range(num_keys)):
         order = ls.argsort(arrays[key], dimension)

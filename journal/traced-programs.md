@@ -10,7 +10,7 @@ machine, one order of events, and no check of frontiers.
 | Traced programs on a `LocalCluster` | | One machine, and outputs alone |
 | Traced programs by `simulate --program` (kept) | About 4, each with 3 to 5 attempts | Any machines, restarts on other widths, and every check |
 
-Only the last was built. About 15,000 programs gave no wrong value. They found two wrong errors, both older than the passes that were suspected.
+Only the last was built. About 30,000 programs gave no wrong value. They found two wrong errors, both older than the passes that were suspected.
 
 | Finding | Cause | Mend |
 | --- | --- | --- |

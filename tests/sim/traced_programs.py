@@ -110,6 +110,7 @@ class Author:
             lambda: sum(shifted() for _ in range(self.random.randint(2, 14))) / 4,
             lambda: ls.roll(x, 1, axis) - ls.roll(x, -3, 0),
             lambda: ls.roll(x, -7 * i, axis),
+            lambda: ls.argsort(ls.where(x > 0.9, np.nan, ls.round(3 * x)), axis),
             lambda: ls.cumsum(self.random.choice([x, x > 0]), axis),
             lambda: x * ls.prod(1 + x / 100, axis, keepdims=True) - x.mean(),
             lambda: 2 ** ((3 * x).astype(int) + (2 if self.strays else 30)),
@@ -166,6 +167,8 @@ class Author:
                 x = self.control(x, i, depth)
             else:
                 x = ls.sin(fitted(self.random.choice(self.kinds)(x, i), x))
+            if self.strays and self.chance(0.2):
+                ls.check(self.random.choice([x, x.T, ls.broadcast_to(x[..., -1:], x.shape)]) < 0.999, "too high")
             if self.chance(0.15):
                 ls.log("corner", x.ravel()[:2])
         return x

@@ -9,6 +9,7 @@
 #include <cstring>
 #include <optional>
 #include <thread>
+#include <vector>
 
 #include "base/error.h"
 #include "base/time.h"
@@ -17,44 +18,117 @@
 namespace loomsplit::worker {
 namespace {
 
-constexpr uint64_t kRingBytes = 256 << 20;
+/// Of the latest chunks. Older ones stay only while a worker has them mapped.
+constexpr uint64_t kKeptBytes = 256 << 20;
 constexpr uint64_t kIndexBytes = 1 << 20;
+constexpr uint64_t kPageBytes = 4096;
 constexpr size_t kEntries = 1 << 15;
 /// Fewer than a load has threads, so that the workers share the fetching among their connections.
 constexpr ptrdiff_t kFetchesAtOnce = 6;
 constexpr Duration kLookEvery = std::chrono::milliseconds(2);
 /// The worker that is fetching may be paused.
 constexpr Duration kLongestWait = std::chrono::seconds(5);
-/// Every load holds a shared lock on this byte. A chunk's lock is on a byte that its digest picks.
-constexpr off_t kUsersByte = 0;
+
+struct Range {
+  off_t start = 0;
+  off_t bytes = 1;
+
+  off_t end() const { return start + bytes; }
+};
+
+/// Every load holds a shared lock on this byte. Who fetches a chunk locks a byte that its digest picks, past all pages.
+constexpr Range kUsers;
+constexpr off_t kPastAllPages = off_t{1} << 62;
 
 uint64_t tag_of(const store::ChunkRef& chunk) {
   uint64_t tag = 0;
   std::memcpy(&tag, chunk.digest.data(), sizeof tag);
-  return (tag >> 2) + 1;
+  return (tag >> 2) | kPastAllPages;
 }
 
-/// Locks belong to the opening of a file, and not to its descriptor.
-Descriptor open_again(const Descriptor& file) { return open_file(fmt::format("/proc/self/fd/{}", file.get()), O_RDWR); }
+Range pages_at(uint64_t position, uint64_t bytes) {
+  return {static_cast<off_t>(kIndexBytes + position),
+          static_cast<off_t>((bytes + kPageBytes - 1) / kPageBytes * kPageBytes)};
+}
 
-bool try_lock(const Descriptor& file, short type, off_t byte) {
-  const flock lock{.l_type = type, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
+/// Locks belong to the opening of a file, and not to its descriptor. If this fails, so do they.
+Descriptor open_again(const Descriptor& file) {
+  return Descriptor(::open(fmt::format("/proc/self/fd/{}", file.get()).c_str(), O_RDWR | O_CLOEXEC));
+}
+
+flock lock_on(short type, Range range) {
+  return {.l_type = type, .l_whence = SEEK_SET, .l_start = range.start, .l_len = range.bytes};
+}
+
+bool try_lock(const Descriptor& file, short type, Range range) {
+  const flock lock = lock_on(type, range);
   return fcntl(file.get(), F_OFD_SETLK, &lock) == 0;
 }
 
-/// A chunk may reach past the ring's end.
-off_t place_of(uint64_t position) { return static_cast<off_t>(kIndexBytes + position % kRingBytes); }
+void free_pages(const Descriptor& file, Range range) {
+  fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range.start, range.bytes);
+}
+
+/// Frees the pages that nobody has locked, and returns whether that was all of them.
+bool free_unused(const Descriptor& memory, Range whole) {
+  const Descriptor file = open_again(memory);
+  bool is_all = true;
+  for (std::vector<Range> pending{whole}; !pending.empty();) {
+    const Range range = pending.back();
+    pending.pop_back();
+    if (range.bytes <= 0) continue;
+    if (try_lock(file, F_WRLCK, range)) {
+      free_pages(file, range);
+      continue;
+    }
+    is_all = false;
+    flock held = lock_on(F_WRLCK, range);
+    if (fcntl(file.get(), F_OFD_GETLK, &held) != 0 || held.l_type == F_UNLCK) continue;
+    pending.push_back({range.start, held.l_start - range.start});
+    pending.push_back({held.l_start + held.l_len, range.end() - held.l_start - held.l_len});
+  }
+  return is_all;
+}
+
+bool copy_pages(const Descriptor& file, off_t start, const store::ChunkRef& chunk, std::span<char> out) {
+  return std::cmp_equal(pread(file.get(), out.data(), out.size(), start), out.size()) &&
+         store::digest_of({out.data(), out.size()}) == chunk.digest;
+}
+
+/// The mapping keeps the file open, and so its lock.
+bool map_pages(const Descriptor& file, off_t start, const store::ChunkRef& chunk, std::span<char> out) {
+  void* const pages = mmap(nullptr, out.size(), PROT_READ, MAP_SHARED, file.get(), start);
+  if (pages == MAP_FAILED) return false;
+  const bool is_in_place =
+      madvise(pages, out.size(), MADV_POPULATE_READ) == 0 &&
+      store::digest_of({static_cast<char*>(pages), out.size()}) == chunk.digest &&
+      mremap(pages, out.size(), out.size(), MREMAP_MAYMOVE | MREMAP_FIXED, out.data()) != MAP_FAILED;
+  if (!is_in_place) munmap(pages, out.size());
+  return is_in_place;
+}
+
+/// Through a mapping: `pwrite` locks the whole file while it finds new pages, so a machine's loads would take turns.
+bool write_pages(const Descriptor& memory, Range range, std::span<const char> bytes) {
+  const Descriptor file = open_again(memory);
+  if (!try_lock(file, F_WRLCK, range) || fallocate(file.get(), 0, range.end() - 1, 1) != 0) return false;
+  void* const pages = mmap(nullptr, range.bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), range.start);
+  if (pages == MAP_FAILED) return false;
+  const bool has_memory = madvise(pages, range.bytes, MADV_POPULATE_WRITE) == 0;
+  if (has_memory) std::memcpy(pages, bytes.data(), bytes.size());
+  munmap(pages, range.bytes);
+  return has_memory;
+}
 
 }  // namespace
 
-/// All zeros at first. Positions count all bytes that were ever offered.
+/// All zeros at first, and again whenever the depot is empty. Positions count all bytes that were offered since.
 struct Depot::Index {
   struct Entry {
     std::atomic<uint64_t> tag;
     std::atomic<uint64_t> position;
   };
 
-  std::atomic<uint64_t> head;
+  std::atomic<uint64_t> head;  ///< First, where `tidy` reads it.
   Entry entries[kEntries];
 };
 
@@ -64,54 +138,73 @@ Descriptor Depot::make_memory() {
   return memory;
 }
 
+std::shared_ptr<char[]> Depot::make_buffer(std::shared_ptr<const Descriptor> memory, uint64_t bytes) {
+  void* const start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (start == MAP_FAILED) throw std::bad_alloc();
+  return {static_cast<char*>(start), [memory = std::move(memory), bytes](char* unused) {
+            munmap(unused, bytes);
+            tidy(*memory);
+          }};
+}
+
+void Depot::tidy(const Descriptor& memory) {
+  const Descriptor file = open_again(memory);
+  const bool is_idle = try_lock(file, F_WRLCK, kUsers);
+  uint64_t head = 0;
+  if (pread(file.get(), &head, sizeof head, 0) != sizeof head) return;
+  if (free_unused(file, pages_at(0, is_idle ? head : head - std::min(head, kKeptBytes))) && is_idle) {
+    free_pages(file, {0, kIndexBytes});
+  }
+}
+
 Depot::Depot(const Descriptor& memory)
     : file_(open_again(memory)),
       index_(static_cast<Index*>(mmap(nullptr, sizeof(Index), PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0))),
       fetches_(kFetchesAtOnce) {
   static_assert(sizeof(Index) <= kIndexBytes);
   if (index_ == MAP_FAILED) fail_on_file("map", "shared memory");
-  try_lock(file_, F_RDLCK, kUsersByte);
+  try_lock(file_, F_RDLCK, kUsers);
 }
 
 Depot::~Depot() {
   munmap(index_, sizeof(Index));
-  try_lock(file_, F_UNLCK, kUsersByte);
-  if (!try_lock(file_, F_WRLCK, kUsersByte)) return;
-  fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0,
-            kIndexBytes + kRingBytes + store::kMaxChunkBytes);
+  try_lock(file_, F_UNLCK, kUsers);
+  tidy(file_);
 }
 
-void Depot::read(const store::ChunkRef& chunk, std::span<char> out, const std::function<void()>& fetch,
+void Depot::read(const store::ChunkRef& chunk, std::span<char> out, bool may_map, const std::function<void()>& fetch,
                  const std::function<void()>& check) {
   const Descriptor lock = open_again(file_);
-  for (std::optional<Instant> give_up; !take(chunk, out); std::this_thread::sleep_for(kLookEvery)) {
+  for (std::optional<Instant> give_up; !take(chunk, out, may_map); std::this_thread::sleep_for(kLookEvery)) {
     fetches_.acquire();
     const absl::Cleanup release = [this] { fetches_.release(); };
     check();
     if (!give_up) give_up = Clock::now() + kLongestWait;
-    if (!try_lock(lock, F_WRLCK, static_cast<off_t>(tag_of(chunk))) && Clock::now() < *give_up) continue;
-    if (take(chunk, out)) return;
+    if (!try_lock(lock, F_WRLCK, {static_cast<off_t>(tag_of(chunk))}) && Clock::now() < *give_up) continue;
+    if (take(chunk, out, may_map)) return;
     fetch();
     return offer(chunk, out);
   }
 }
 
-bool Depot::take(const store::ChunkRef& chunk, std::span<char> out) const {
+bool Depot::take(const store::ChunkRef& chunk, std::span<char> out, bool may_map) const {
   Index::Entry& entry = index_->entries[tag_of(chunk) % kEntries];
   if (entry.tag != tag_of(chunk)) return false;
-  const uint64_t position = entry.position;
-  if (index_->head - position <= kRingBytes &&
-      std::cmp_equal(pread(file_.get(), out.data(), out.size(), place_of(position)), out.size()) &&
-      store::digest_of({out.data(), out.size()}) == chunk.digest) {
+  const Range range = pages_at(entry.position, out.size());
+  const Descriptor file = open_again(file_);
+  const bool maps = may_map && (reinterpret_cast<uintptr_t>(out.data()) | out.size()) % kPageBytes == 0;
+  // Mapping pages that have been freed would make new ones.
+  if (try_lock(file, F_RDLCK, range) && lseek(file.get(), range.start, SEEK_DATA) == range.start &&
+      (maps ? map_pages : copy_pages)(file, range.start, chunk, out))
     return true;
-  }
   entry.tag = 0;
   return false;
 }
 
 void Depot::offer(const store::ChunkRef& chunk, std::span<const char> bytes) {
-  const uint64_t position = index_->head.fetch_add(bytes.size());
-  if (std::cmp_not_equal(pwrite(file_.get(), bytes.data(), bytes.size(), place_of(position)), bytes.size())) return;
+  const uint64_t size = pages_at(0, bytes.size()).bytes, position = index_->head.fetch_add(size);
+  if (position >= kKeptBytes) free_unused(file_, pages_at(position - kKeptBytes, size));
+  if (!write_pages(file_, pages_at(position, size), bytes)) return;
   Index::Entry& entry = index_->entries[tag_of(chunk) % kEntries];
   entry.position = position;
   entry.tag = tag_of(chunk);

@@ -31,6 +31,16 @@ bool read_cached(const std::filesystem::path& path, std::span<char> out) {
 }  // namespace
 
 void InputReader::read(const store::ChunkRef& chunk, std::span<const store::Comb> combs, std::span<char> window) {
+  fill(chunk, combs, window, /*may_map=*/false);
+}
+
+void InputReader::read_or_map(const store::ChunkRef& chunk, std::span<const store::Comb> combs,
+                              std::span<char> window) {
+  fill(chunk, combs, window, /*may_map=*/true);
+}
+
+void InputReader::fill(const store::ChunkRef& chunk, std::span<const store::Comb> combs, std::span<char> window,
+                       bool may_map) {
   const auto check = [this] {
     if (abandoned_) fail(ErrorKind::unavailable, "the attempt has ended");
   };
@@ -40,7 +50,7 @@ void InputReader::read(const store::ChunkRef& chunk, std::span<const store::Comb
   if (read_nearby(chunk, window)) return;
   if (!depot_memory_) return fetch();
   std::call_once(opened_, [this] { depot_.emplace(depot_memory_); });
-  depot_->read(chunk, window, fetch, check);
+  depot_->read(chunk, window, may_map, fetch, check);
 }
 
 bool InputReader::read_nearby(const store::ChunkRef& chunk, std::span<char> out) {

@@ -25,8 +25,11 @@ class InputReader {
 
   /// As `store::Client::read`.
   void read(const store::ChunkRef& chunk, std::span<const store::Comb> combs, std::span<char> window);
+  /// The same for a window in a buffer from `Depot::make_buffer`, which nothing will write to again.
+  void read_or_map(const store::ChunkRef& chunk, std::span<const store::Comb> combs, std::span<char> window);
 
  private:
+  void fill(const store::ChunkRef& chunk, std::span<const store::Comb> combs, std::span<char> window, bool may_map);
   bool read_nearby(const store::ChunkRef& chunk, std::span<char> out);
 
   store::Client& store_;

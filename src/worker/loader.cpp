@@ -1,6 +1,9 @@
 #include "worker/loader.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
+#include <functional>
 #include <numeric>
 
 #include "base/error.h"
@@ -51,27 +54,33 @@ void load_cutouts(const plan::WorkerPlan& plan, const std::map<uint32_t, store::
 }
 
 /// All that the lease still lacks. Siblings that need the same arrays come to each chunk at about the same time.
-void load_stretches(size_t count, InputCache::Lease& lease, InputReader& reader) {
+void load_stretches(size_t count, InputCache::Lease& lease, InputReader& reader,
+                    const std::shared_ptr<const Descriptor>& depot) {
   struct Part {
     store::ChunkRef chunk;
     store::Comb range;
     char* to;
+    bool may_map;
   };
   std::vector<Part> parts;
-  std::map<size_t, runtime::AlignedBytes> buffers;
+  std::map<size_t, std::shared_ptr<char[]>> buffers;
   for (size_t index = 0; index < count; ++index) {
     if (lease.data(index) != nullptr) continue;
     const auto& [chunks, offset, bytes, form] = lease.key(index);
-    char* const buffer = (buffers[index] = runtime::allocate_aligned(bytes)).get();
+    const bool may_map = *depot && bytes >= store::kMaxChunkBytes;
+    buffers[index] = may_map ? Depot::make_buffer(depot, bytes) : runtime::allocate_aligned(bytes);
+    char* const buffer = buffers[index].get();
     for (uint64_t done = 0, skip = offset; const store::ChunkRef& chunk : chunks) {
       const auto size = static_cast<uint32_t>(std::min(bytes - done, chunk.bytes - skip));
-      if (size > 0) parts.push_back({chunk, {static_cast<uint32_t>(std::exchange(skip, 0)), size}, buffer + done});
+      if (size > 0)
+        parts.push_back({chunk, {static_cast<uint32_t>(std::exchange(skip, 0)), size}, buffer + done, may_map});
       done += size;
     }
   }
   parallel_for(parts.size(), kChunksAtOnce, [&](size_t index) {
-    const auto& [chunk, range, to] = parts[index];
-    reader.read(chunk, {&range, 1}, {to, range.bytes});
+    const auto& [chunk, range, to, may_map] = parts[index];
+    std::invoke(may_map ? &InputReader::read_or_map : &InputReader::read, reader, chunk, std::span(&range, 1),
+                std::span(to, range.bytes));
   });
   for (auto& [index, buffer] : buffers) lease.fill(index, std::move(buffer));
 }
@@ -102,7 +111,12 @@ std::vector<Extent> merge_ranges(std::span<const plan::ArrayRange> ranges) {
 }
 
 Loader::Loader(store::Client& store, InputCache& cache, const Descriptor& depot)
-    : store_(store), cache_(cache), depot_(depot), plans_(kPlanCacheBytes) {}
+    : store_(store),
+      cache_(cache),
+      depot_(std::make_shared<Descriptor>(fcntl(depot.get(), F_DUPFD_CLOEXEC, 0))),
+      plans_(kPlanCacheBytes) {
+  Depot::tidy(depot);  // This worker's last process may have left chunks there.
+}
 
 std::shared_ptr<const runtime::LinkedPlan> Loader::plan(const protocol::StartAttempt& order) {
   auto linked = plans_.find(order.plan_key);
@@ -123,9 +137,9 @@ Inputs Loader::inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, sto
     keys.push_back(key_of(arrays.at(extent.array), extent, plan.inputs[extent.ranges[0]]));
   }
   auto lease = std::make_unique<InputCache::Lease>(cache_, plan.memory.total(), std::move(keys));
-  InputReader reader(store_, depot_, abandoned);
+  InputReader reader(store_, *depot_, abandoned);
   load_cutouts(plan, arrays, extents, *lease, reader);
-  load_stretches(extents.size(), *lease, reader);
+  load_stretches(extents.size(), *lease, reader, depot_);
   std::vector<ByteView> views(plan.inputs.size(), "");
   for (size_t position = 0; position < extents.size(); ++position) {
     for (const size_t index : extents[position].ranges) {
@@ -145,7 +159,7 @@ runtime::Resume Loader::resume(const plan::WorkerPlan& plan, const protocol::Res
     pieces.push_back(part.pieces);
   }
   const std::atomic<bool> abandoned = false;
-  InputReader reader(store_, depot_, abandoned);
+  InputReader reader(store_, *depot_, abandoned);
   read_boxes(runtime::prepare_resume(plan, pieces, resume), blobs, std::bind_front(&InputReader::read, &reader));
   return resume;
 }

@@ -52,7 +52,7 @@ class Loader {
  private:
   store::Client& store_;
   InputCache& cache_;
-  const Descriptor& depot_;
+  const std::shared_ptr<const Descriptor> depot_;  ///< Cached inputs may need it for longer.
   LruCache<store::Digest, runtime::LinkedPlan> plans_;
 };
 

@@ -12,6 +12,7 @@
 #include <unistd.h>
 
 #include <condition_variable>
+#include <csignal>
 #include <cstdlib>
 
 #include "base/parallel.h"
@@ -289,7 +290,8 @@ class Process final : Host {
 }  // namespace
 
 void run(const Options& options, std::stop_token stop) {
-  mallopt(M_ARENA_MAX, 1);  // `malloc_trim` leaves the free tops of any further arenas alone.
+  mallopt(M_ARENA_MAX, 1);        // `malloc_trim` leaves the free tops of any further arenas alone.
+  std::signal(SIGXFSZ, SIG_IGN);  // The depot is a file, and does without what a limit on files' sizes refuses.
   const partition::MachineSpeed unmeasured{.cores = processor_count()};
   Process(options, options.index == 0 ? measure_speed(options.count) : unmeasured).run(stop);
 }

@@ -26,7 +26,7 @@ class Siblings : public testing::Test {
       ++fetches_;
       std::ranges::copy(chunk, out.begin());
     };
-    depot.read(store::chunk_of(chunk), out, fetch, [] {});
+    depot.read(store::chunk_of(chunk), out, /*may_map=*/false, fetch, [] {});
     EXPECT_TRUE(out == chunk);
   }
 
@@ -58,17 +58,45 @@ TEST_F(Siblings, FetchEachChunkOnceAndLeaveNoMemoryBehind) {
 TEST_F(Siblings, TakeNoChunkThatWasOverwritten) {
   Depot first(memory_), second(memory_);
   expect_to_read(first, chunks_[0]);
-  ASSERT_EQ(pwrite(memory_.get(), "overwritten", 11, status().st_size - 11), 11);
+  ASSERT_EQ(pwrite(memory_.get(), "overwritten", 11, status().st_size - 4096), 11);
   expect_to_read(second, chunks_[0]);
   EXPECT_EQ(fetches_, 2);
+}
+
+TEST_F(Siblings, ShareMappedPagesThatLastAsLongAsABufferDoes) {
+  constexpr size_t kBytes = store::kMaxChunkBytes;
+  const Bytes shared = net::random_bytes(kBytes);
+  const auto memory = std::make_shared<Descriptor>(dup(memory_.get()));
+  std::vector<std::shared_ptr<char[]>> buffers;
+  {
+    Depot fetcher(memory_), taker(memory_);
+    expect_to_read(fetcher, chunks_[0]);
+    expect_to_read(fetcher, shared);
+    for (int i = 0; i < 2; ++i) {
+      buffers.push_back(Depot::make_buffer(memory, kBytes));
+      taker.read(
+          store::chunk_of(shared), {buffers[i].get(), kBytes}, /*may_map=*/true, [] { FAIL(); }, [] {});
+    }
+    for (char letter = 0; letter < 80; ++letter) expect_to_read(fetcher, Bytes(kBytes, letter));
+    EXPECT_LT(status().st_blocks * 512, 270 << 20);
+  }
+  const auto chunks_held = [&] { return status().st_blocks * 512 / kBytes; };
+  for (; !buffers.empty(); buffers.pop_back()) {
+    Depot later(memory_);
+    expect_to_read(later, net::random_bytes(kBytes));
+    EXPECT_TRUE(ByteView(buffers[0].get(), kBytes) == shared);
+    EXPECT_EQ(chunks_held(), 2);
+  }
+  EXPECT_EQ(status().st_blocks, 0);
 }
 
 TEST_F(Siblings, TakeOverFromOneThatFails) {
   Depot first(memory_), second(memory_);
   Bytes out(chunks_[0].size(), '\0');
-  EXPECT_THROW(first.read(
-                   store::chunk_of(chunks_[0]), out, [] { fail(ErrorKind::unavailable, "no"); }, [] {}),
-               Error);
+  EXPECT_THROW(
+      first.read(
+          store::chunk_of(chunks_[0]), out, /*may_map=*/false, [] { fail(ErrorKind::unavailable, "no"); }, [] {}),
+      Error);
   expect_to_read(second, chunks_[0]);
 }
 

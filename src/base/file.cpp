@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <memory>
 #include <random>
 #include <system_error>
 
@@ -46,6 +47,40 @@ void write_all(const Descriptor& file, ByteView contents, const fs::path& path) 
   }
 }
 
+/// Lets a file be read or written past the cache, which takes whole pages in aligned memory. The caller does the rest
+/// in the usual way: the last part, all of it if the system refuses, and reporting errors.
+class DirectAccess {
+ public:
+  explicit DirectAccess(const Descriptor& file) : fd_(file.get()), is_allowed_(::fcntl(fd_, F_SETFL, O_DIRECT) == 0) {}
+  DirectAccess(const DirectAccess&) = delete;
+  ~DirectAccess() { ::fcntl(fd_, F_SETFL, 0); }
+
+  void read(Bytes& contents) {
+    for (ssize_t count = sizeof *stage_; is_allowed_ && count == sizeof *stage_;) {
+      count = ::read(fd_, stage_->bytes, sizeof *stage_);
+      contents.append(stage_->bytes, std::max<ssize_t>(count, 0));
+    }
+  }
+
+  void write(ByteView& contents) {
+    while (is_allowed_ && contents.size() >= alignof(Stage)) {
+      const size_t size = std::min(sizeof *stage_, contents.size() - contents.size() % alignof(Stage));
+      const ssize_t count = ::write(fd_, stage_->bytes, contents.copy(stage_->bytes, size));
+      if (count <= 0) return;
+      contents.remove_prefix(count);
+    }
+  }
+
+ private:
+  struct alignas(4096) Stage {
+    char bytes[size_t{1} << 20];
+  };
+
+  const int fd_;
+  const bool is_allowed_;
+  const std::unique_ptr<Stage> stage_ = std::make_unique_for_overwrite<Stage>();
+};
+
 }  // namespace
 
 Descriptor::~Descriptor() {
@@ -63,14 +98,18 @@ Descriptor open_file(const fs::path& path, int flags, mode_t mode) {
   return file;
 }
 
-Bytes read_file(const fs::path& path) {
+Bytes read_file(const fs::path& path, Caching caching, Bytes buffer) {
   const Descriptor file = open_file(path, O_RDONLY);
   struct stat status {};
   if (::fstat(file.get(), &status) != 0) fail_on_file("examine", path);
 
   // Pipes and /proc report no size, so it is only a first guess.
-  Bytes contents(std::max<size_t>(static_cast<size_t>(status.st_size) + 1, 4096), '\0');
-  size_t size = 0;
+  const size_t room = std::max<size_t>(static_cast<size_t>(status.st_size) + 1, 4096);
+  Bytes contents = std::move(buffer.erase());
+  contents.reserve(room);
+  if (caching == Caching::bypass) DirectAccess(file).read(contents);
+  size_t size = contents.size();
+  contents.resize(std::max(room, size + 1));
   while (const ssize_t count = TEMP_FAILURE_RETRY(::read(file.get(), &contents[size], contents.size() - size))) {
     if (count < 0) fail_on_file("read", path);
     size += static_cast<size_t>(count);
@@ -80,12 +119,13 @@ Bytes read_file(const fs::path& path) {
   return contents;
 }
 
-void write_file_durably(const fs::path& path, ByteView contents, mode_t mode) {
+void write_file_durably(const fs::path& path, ByteView contents, mode_t mode, Caching caching) {
   thread_local std::mt19937_64 random(std::random_device{}());
   const std::string unfinished = fmt::format("{}.{:x}{}", path.string(), random(), kUnfinishedSuffix);
   const Descriptor file(::open(unfinished.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!file) fail_on_file("create", path);
   try {
+    if (caching == Caching::bypass) DirectAccess(file).write(contents);
     write_all(file, contents, path);
     if (::fsync(file.get()) != 0) fail_on_file("sync", path);
     if (::rename(unfinished.c_str(), path.c_str()) != 0) fail_on_file("replace", path);

@@ -36,11 +36,17 @@ class Descriptor {
 /// `open(2)`, close-on-exec.
 Descriptor open_file(const std::filesystem::path& path, int flags, mode_t mode = 0644);
 
-Bytes read_file(const std::filesystem::path& path);
+/// Whether a large file's pages pass through the system's cache. It is only a wish, as not every file system can do
+/// without.
+enum class Caching : uint8_t { use, bypass };
+
+/// `buffer` only lends its memory.
+Bytes read_file(const std::filesystem::path& path, Caching caching = Caching::use, Bytes buffer = {});
 
 /// Creates or replaces a file. After a crash or a power cut, it holds either its old contents or all of the new ones;
 /// once this returns, the new ones. Pass a `mode` of 0600 for secrets.
-void write_file_durably(const std::filesystem::path& path, ByteView contents, mode_t mode = 0644);
+void write_file_durably(const std::filesystem::path& path, ByteView contents, mode_t mode = 0644,
+                        Caching caching = Caching::use);
 
 /// Creates a directory and its missing parents, so that they survive a power cut. It may exist already.
 void create_directories_durably(const std::filesystem::path& path, mode_t mode = 0755);

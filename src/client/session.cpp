@@ -126,6 +126,7 @@ Bytes Session::repeat(const Request& request, Change* change) {
                      .target = request.target,
                      .headers = headers_,
                      .body = request.body,
+                     .into = request.into,
                      .is_patient = true,
                      .stop = request.stop};
   call.headers["Content-Type"] = request.content_type;

@@ -32,6 +32,7 @@ struct Request {
   std::string method = "GET";
   std::string target;
   ByteView body;
+  std::span<char> into;  ///< As in `net::HttpCall`.
   std::string content_type = "application/json";
   Duration extra_time{};  ///< That a healthy server takes on purpose, as in a long poll.
   std::stop_token stop;

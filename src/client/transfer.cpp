@@ -140,15 +140,18 @@ void download_chunks(Session& session, const std::string& path, uint64_t first,
     }
   }
   move_in_groups(all, options, [&](const Group& group) {
-    const Bytes body = session.exchange(
-        {.target = fmt::format("{}?first={}&count={}", path, first + group.first, group.count), .stop = options.stop});
-    ByteView rest = body;
+    const auto into = group.count == 1 ? std::span(places[group.first], group.bytes) : std::span<char>();
+    const Bytes body =
+        session.exchange({.target = fmt::format("{}?first={}&count={}", path, first + group.first, group.count),
+                          .into = into,
+                          .stop = options.stop});
+    ByteView rest = body.empty() ? ByteView(into.data(), into.size()) : body;
     for (size_t i = group.first; i < group.first + group.count; ++i) {
       const ByteView data = rest.substr(0, all.chunks[i].bytes);
       if (store::chunk_of(data) != all.chunks[i]) {
         fail(ErrorKind::unavailable, "the data was damaged on its way from the cluster: its hash is wrong");
       }
-      std::ranges::copy(data, places[i]);
+      if (!body.empty()) std::ranges::copy(data, places[i]);
       rest.remove_prefix(data.size());
     }
   });

@@ -45,13 +45,12 @@ void limit_arenas() { mallopt(M_ARENA_MAX, 4); }
 void run_store(const Config& config) {
   limit_arenas();
   const store::NodeRef self = config.own_storage_node().value();
-  // Workers on this machine read its files from the cache.
   const bool has_workers = config.workers.count > 0U;
   const store::StoreNode node({.address = config.listen_address(self.address),
                                .directory = config.data / "store",
                                .credentials = config.member_credentials(),
                                .peers = config.storage_nodes(),
-                               .caches_as = has_workers ? std::nullopt : std::optional(self.name)});
+                               .large_chunks = has_workers ? Caching::use : Caching::bypass});
   wait_for_termination();
 }
 

@@ -113,6 +113,7 @@ void Connection::start_deadline() {
 void Connection::attach(Descriptor socket) {
   if (limits_.impatient) end_if_unreachable(socket);
   stream_.emplace(std::move(socket), side_, credentials_.member_context());
+  stream_->read_ahead();
   if (side_ == Side::acceptor) peer_ = stream_->peer();
   watch_.emplace(stream_->fd(), [this, self = shared_from_this()] { guarded([this] { advance(); }); });
   advance();

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "net/spare_buffers.h"
 
 namespace loomsplit::net {
 
@@ -31,6 +32,7 @@ void Outbox::consume(size_t count) {
   bytes_ -= count;
   written_ += count;
   if (written_ < pieces_.front().size()) return;
+  give_back(std::move(pieces_.front()));
   pieces_.pop_front();
   written_ = 0;
 }
@@ -47,6 +49,7 @@ std::optional<Bytes> Inbox::feed(ByteView& input, size_t max_message_bytes) {
     if (length > max_message_bytes) {
       fail(ErrorKind::unavailable, "it sent a message of {} bytes, and the limit is {}", length, max_message_bytes);
     }
+    message_ = take_buffer(length);
     message_.resize(length);
   }
   const size_t count = input.copy(gap().data(), gap().size());

@@ -101,24 +101,29 @@ class HttpClient::Impl {
       const Duration left = call.timeout - (Clock::now() - start);
       call.is_patient ? connection->set_patience(left) : connection->set_timeout(left);
       reusable = send_request(*connection, request);
-      reusable &= read_reply(*connection, request, reply);
+      reusable &= read_reply(*connection, call, reply);
     }
     if (reusable && !call.stop.stop_requested()) keep_idle(std::move(connection));
     return reply;
   }
 
   /// Returns whether the server keeps the connection.
-  bool read_reply(HttpConnection& connection, const Request& request, HttpReply& reply) const {
+  bool read_reply(HttpConnection& connection, const HttpCall& call, HttpReply& reply) const {
     while (true) {
       http::response_parser<http::string_body> parser;
       parser.header_limit(kMaxHeadBytes);
       parser.body_limit(options_.max_body_bytes);
-      parser.skip(request.method() == http::verb::head);
+      parser.skip(call.method == "HEAD");
       // Reading both at once, Beast 1.74 would overlook an announced length above the limit.
       http::read_header(connection, connection.input(), parser);
+      reply = {static_cast<int>(parser.get().result_int()), headers_of(parser.get())};
+      if (reply.status == 200 && !call.into.empty() && parser.content_length() == call.into.size()) {
+        http::response_parser<http::span_body<char>> in_place(std::move(parser), call.into.data(), call.into.size());
+        http::read(connection, connection.input(), in_place);
+        return in_place.keep_alive();
+      }
       http::read(connection, connection.input(), parser);
-      http::response<http::string_body>& message = parser.get();
-      reply = {static_cast<int>(message.result_int()), headers_of(message), std::move(message.body())};
+      reply.body = std::move(parser.get().body());
       if (reply.status >= 200) return parser.keep_alive();
     }
   }

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <stop_token>
 
 #include "base/time.h"
@@ -25,6 +26,8 @@ struct HttpCall {
   std::string target = "/";  ///< The path and query, already encoded.
   HttpHeaders headers;
   ByteView body;
+  /// A reply of status 200 and just this size puts its body here, and not into the reply.
+  std::span<char> into;
   Duration timeout = std::chrono::seconds(30);
   /// Whether the time starts again whenever bytes move. Otherwise it is for the whole call.
   bool is_patient = false;

@@ -46,6 +46,7 @@ void HttpConnection::set_patience(Duration timeout) {
 }
 
 void HttpConnection::handshake() {
+  stream_.read_ahead();
   finish([this] { return Transfer{.wait = stream_.handshake()}; });
   input_.reserve(kReadBytes);
 }
@@ -60,7 +61,9 @@ void HttpConnection::drain() {
   while (await_message()) input_.clear();
 }
 
-bool HttpConnection::is_quiet() const { return input_.size() == 0 && !has_event(stream_.fd(), POLLIN, 0); }
+bool HttpConnection::is_quiet() const {
+  return input_.size() == 0 && !stream_.holds_unread() && !has_event(stream_.fd(), POLLIN, 0);
+}
 
 bool HttpConnection::has_hung_up() const { return has_event(stream_.fd(), POLLRDHUP, 0); }
 

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "net/local_user.h"
+#include "net/spare_buffers.h"
 
 namespace loomsplit::net {
 namespace {
@@ -87,7 +88,7 @@ void HttpExchange::read_body() {
     throw Rejection{413, fmt::format("the request's body is over the limit of {} bytes", options_.max_body_bytes)};
   };
   check_size(parser_.content_length().value_or(0));
-  Bytes& body = parser_.get().body();
+  Bytes& body = parser_.get().body() = take_buffer(parser_.content_length().value_or(0));
   try {
     connection_.set_patience(options_.io_timeout);
     if (boost::beast::iequals(parser_.get()[http::field::expect], "100-continue")) {
@@ -109,8 +110,8 @@ void HttpExchange::read_body() {
 }
 
 void HttpExchange::release_body() {
-  Bytes().swap(parser_.get().body());
-  Bytes().swap(request_.body);
+  give_back(std::exchange(parser_.get().body(), {}));
+  give_back(std::exchange(request_.body, {}));
   buffered_bytes_ -= std::exchange(own_buffered_bytes_, 0);
 }
 
@@ -131,6 +132,7 @@ void HttpExchange::respond(HttpResponse response) {
 
   connection_.set_patience(options_.io_timeout);
   http::write(connection_, message);
+  give_back(std::move(message.body()));
   if (!sends_body || !response.stream) return;
   uint64_t left = response.stream_bytes;
   response.stream([&](ByteView piece) {

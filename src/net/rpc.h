@@ -52,8 +52,9 @@ class RpcClient {
   /// Throws the handler's error, or `unavailable` if the connection fails or the time runs out.
   Bytes call(ByteView request, Duration timeout);
 
-  /// Never blocks. `done` runs exactly once, later, under the rules for a channel's callbacks.
-  void start_call(ByteView request, Duration timeout, std::function<void(RpcResult)> done);
+  /// Never blocks. `done` runs exactly once, later, under the rules for a channel's callbacks. `payload` is the rest of
+  /// the request, if that would take a copy to join.
+  void start_call(ByteView request, Duration timeout, std::function<void(RpcResult)> done, ByteView payload = {});
 
   /// When a byte last went either way on its latest connection.
   Instant last_moved() const;

@@ -6,6 +6,7 @@
 #include "net/event_loop.h"
 #include "net/rpc.h"
 #include "net/rpc_trailer.h"
+#include "net/spare_buffers.h"
 
 namespace loomsplit::net {
 
@@ -127,10 +128,9 @@ Bytes RpcClient::call(ByteView request, Duration timeout) {
   return std::get<Bytes>(std::move(result));
 }
 
-void RpcClient::start_call(ByteView request, Duration timeout, std::function<void(RpcResult)> done) {
-  Bytes message;
-  message.reserve(request.size() + sizeof(RpcTrailer));
-  message.append(request);
+void RpcClient::start_call(ByteView request, Duration timeout, std::function<void(RpcResult)> done, ByteView payload) {
+  Bytes message = take_buffer(request.size() + payload.size() + sizeof(RpcTrailer));
+  message.append(request).append(payload);
   loop::post([impl = impl_, message = std::move(message), timeout, done = std::move(done)]() mutable {
     impl->start(std::move(message), timeout, std::move(done));
   });

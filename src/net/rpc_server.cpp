@@ -2,6 +2,7 @@
 
 #include "net/rpc.h"
 #include "net/rpc_trailer.h"
+#include "net/spare_buffers.h"
 #include "net/thread_pool.h"
 
 namespace loomsplit::net {
@@ -39,10 +40,11 @@ class RpcServer::Impl {
     }
     ++waiting_;
     waiting_bytes_ += bytes;
-    pool_.submit([this, channel, call, request = std::move(request)] {
+    pool_.submit([this, channel, call, request = std::move(request)]() mutable {
       --waiting_;
       waiting_bytes_ -= request.size();
       answer(*channel, call, request);
+      give_back(std::move(request));
     });
   }
 

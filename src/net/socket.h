@@ -69,6 +69,11 @@ class Stream {
   Wait handshake();
   /// After a handshake in mutual TLS.
   Holder holder() const;
+  /// For bulk, before the handshake: TLS takes several records from the system at once, where it makes two calls for
+  /// each.
+  void read_ahead();
+  /// Whether TLS has taken bytes that are yet to be read.
+  bool holds_unread() const;
   /// TLS may hold bytes that `poll` can't see, so read until told to wait.
   Transfer read_some(std::span<char> buffer);
   /// After a wait, offer the same bytes again. They may have moved, and more may follow them.

@@ -15,6 +15,9 @@ namespace {
 /// Among a `BIO`'s flags, in bits that OpenSSL leaves alone: another record follows at once.
 constexpr int kMoreFollows = 1 << 30;
 
+/// OpenSSL frees its buffer whenever that is empty, and the allocator would map a larger one anew each time.
+constexpr size_t kReadAheadBytes = size_t{100} << 10;
+
 /// OpenSSL's socket, except that writing to a closed connection raises no SIGPIPE.
 const BIO_METHOD* quiet_socket_method() {
   static const BIO_METHOD* const method = [] {
@@ -102,6 +105,14 @@ Holder Stream::holder() const {
   ensure(certificate != nullptr, "the other end has shown no certificate");
   return holder_of(certificate);
 }
+
+void Stream::read_ahead() {
+  if (!tls_) return;
+  SSL_set_read_ahead(tls_.get(), 1);
+  SSL_set_default_read_buffer_len(tls_.get(), kReadAheadBytes);
+}
+
+bool Stream::holds_unread() const { return tls_ && SSL_has_pending(tls_.get()) == 1; }
 
 Transfer Stream::read_some(std::span<char> buffer) {
   if (!tls_) return outcome_of_plain(::recv(fd(), buffer.data(), buffer.size(), 0), Wait::readable);

@@ -9,8 +9,8 @@
 #include <regex>
 
 #include "base/error.h"
+#include "net/spare_buffers.h"
 #include "store/digest.h"
-#include "store/placement.h"
 #include "store/requests.h"
 
 namespace loomsplit::store {
@@ -79,19 +79,17 @@ void ChunkFiles::recover(uint32_t shard) {
 void ChunkFiles::write(const Digest& digest, ByteView bytes, uint64_t room_to_leave) {
   begin_write(digest, bytes.size(), room_to_leave);
   try {
-    write_file_durably(path_of(digest), bytes, kPrivateFile);
+    write_file_durably(path_of(digest), bytes, kPrivateFile, caching_for(bytes.size()));
   } catch (const Error&) {
     ::unlink(path_of(digest).c_str());  // It may have its name without being durable.
     end_write(bytes.size(), false);
     throw;
   }
   end_write(bytes.size(), true);
-  if (!is_worth_caching(digest, bytes.size())) uncache(digest);
 }
 
-bool ChunkFiles::is_worth_caching(const Digest& digest, uint64_t bytes) const {
-  return !options_.caches_as || bytes < kLargeBytes ||
-         options_.peers[rank_nodes(options_.peers, digest).front()].name == options_.caches_as;
+Caching ChunkFiles::caching_for(uint64_t bytes) const {
+  return bytes < kLargeBytes ? Caching::use : options_.large_chunks;
 }
 
 struct statvfs ChunkFiles::examine_disk() const {
@@ -139,9 +137,8 @@ void ChunkFiles::end_write(uint64_t bytes, bool written) {
 }
 
 Bytes ChunkFiles::read(const Digest& digest) const {
-  Bytes bytes = read_file(path_of(digest));
-  if (!is_worth_caching(digest, bytes.size())) uncache(digest);
-  return bytes;
+  const uint64_t bytes = size(digest).value_or(0);
+  return read_file(path_of(digest), caching_for(bytes), net::take_buffer(bytes + 1));
 }
 
 std::optional<uint64_t> ChunkFiles::size(const Digest& digest) const {

@@ -40,7 +40,7 @@ class ChunkFiles {
   std::filesystem::path path_of(const Digest& digest) const;
   struct statvfs examine_disk() const;
   uint64_t reserve_of(const struct statvfs& disk) const;
-  bool is_worth_caching(const Digest& digest, uint64_t bytes) const;
+  Caching caching_for(uint64_t bytes) const;
   void check_format() const;
   void recover(uint32_t shard);
   void begin_write(const Digest& digest, uint64_t bytes, uint64_t room_to_leave);

@@ -3,12 +3,15 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/parallel.h"
+#include "net/spare_buffers.h"
 #include "store/batches.h"
 #include "store/replicas.h"
 #include "store/requests.h"
 
 namespace loomsplit::store {
 namespace {
+
+static_assert(kMaxChunkBytes < net::kSpareBufferBytes);
 
 constexpr size_t kPutsAtOnce = 8;
 /// A run's workers all read at the same moment, and a node holds each answer until the network has taken it.
@@ -66,7 +69,8 @@ Bytes Client::read_chunk(const ChunkRef& chunk) { return read_any_copy(*nodes_, 
 
 Bytes Client::read(const Blob& blob) {
   if (blob.chunks.size() == 1) return read_chunk(blob.chunks.front());
-  Bytes bytes(blob.bytes(), '\0');
+  Bytes bytes = net::take_buffer(blob.bytes());
+  bytes.resize(blob.bytes());
   read(blob, 0, bytes);
   return bytes;
 }
@@ -89,18 +93,21 @@ void Client::read(const Blob& blob, uint64_t offset, std::span<char> out) {
   }
   parallel_for(parts.size(), kReadsAtOnce, [&](size_t i) {
     const Part& part = parts[i];
-    read_any_copy(*nodes_, part.chunk, part.offset, part.out.size()).copy(part.out.data(), part.out.size());
+    Bytes bytes = read_any_copy(*nodes_, part.chunk, part.offset, part.out.size());
+    bytes.copy(part.out.data(), part.out.size());
+    net::give_back(std::move(bytes));
   });
 }
 
 void Client::read(const ChunkRef& chunk, std::span<const Comb> combs, std::span<char> window) {
   require(!combs.empty() && fit_in(combs, chunk.bytes) && combs.back().end() - combs[0].offset <= window.size(),
           "the ranges overlap, or are outside the chunk or the window");
-  const Bytes bytes = read_any_copy(*nodes_, chunk, combs);
+  Bytes bytes = read_any_copy(*nodes_, chunk, combs);
   const char* next = bytes.data();
   for_each_range(combs, [&](uint64_t offset, uint64_t size) {
     std::copy_n(std::exchange(next, next + size), size, &window[offset - combs[0].offset]);
   });
+  net::give_back(std::move(bytes));
 }
 
 std::vector<ChunkRef> Client::missing(std::span<const ChunkRef> chunks, Grace grace, Claim claim) {

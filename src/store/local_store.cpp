@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "net/spare_buffers.h"
 #include "store/digest.h"
 #include "store/requests.h"
 
@@ -120,7 +121,10 @@ uint64_t LocalStore::scrub(const Digest& digest) {
 SharedBytes LocalStore::load(const Digest& digest) {
   SharedBytes bytes;
   try {
-    bytes = std::make_shared<Bytes>(files_.read(digest));
+    bytes.reset(new Bytes(files_.read(digest)), [](Bytes* unused) {
+      net::give_back(std::move(*unused));
+      delete unused;
+    });
   } catch (const Error& error) {
     if (error.kind() == ErrorKind::not_found) return nullptr;
     set_unreadable(digest, true);

@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "base/sleep.h"
 #include "net/rpc.h"
+#include "net/spare_buffers.h"
 #include "store/courier.h"
 #include "store/local_store.h"
 #include "store/requests.h"
@@ -69,8 +70,7 @@ class StoreNode::Impl {
   Bytes answer(const GatherRequest& request, ByteView) {
     const SharedBytes bytes = store_.read(request.chunk);
     require(fit_in(request.combs, bytes->size()), "the ranges overlap, or are outside the chunk");
-    Bytes reply;
-    reply.reserve(bytes_in(request.combs) + net::kRoomAfterReply);
+    Bytes reply = net::take_buffer(bytes_in(request.combs) + net::kRoomAfterReply);
     for_each_range(request.combs, [&](uint64_t offset, uint64_t size) { reply.append(*bytes, offset, size); });
     return reply;
   }
@@ -84,8 +84,7 @@ class StoreNode::Impl {
     const SharedBytes bytes = store_.read(request.chunk);
     require(request.offset <= bytes->size() && request.bytes <= bytes->size() - request.offset,
             "the range is outside the chunk");
-    Bytes reply;
-    reply.reserve(request.bytes + net::kRoomAfterReply);
+    Bytes reply = net::take_buffer(request.bytes + net::kRoomAfterReply);
     return std::move(reply.append(*bytes, request.offset, request.bytes));
   }
 

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/file.h"
 #include "base/time.h"
 #include "store/client.h"
 
@@ -13,9 +14,8 @@ struct NodeOptions {
   std::filesystem::path directory;
   net::Credentials credentials;
   std::vector<NodeRef> peers;  ///< Those that it may pass copies on to.
-  /// If set, it is this node's among the peers, and the system's cache keeps only the large chunks that readers ask
-  /// this node for first. The caches then hold three times as much between them, and most writes touch no new memory.
-  std::optional<std::string> caches_as;
+  /// Filling the system's cache costs more than sending a chunk. It pays if workers on this machine read the files.
+  Caching large_chunks = Caching::use;
 
   /// Writes are refused once they would leave less than this free, or a tenth of the disk if that is less. Small
   /// chunks may use half of it, so that runs can still be recorded, and small ones run.

@@ -83,8 +83,14 @@ void NodeSet::avoid(size_t node) {
 void Inquiry::ask(size_t node, ByteView request, uint64_t reply_bytes) {
   const uint64_t cost = request.size() + reply_bytes + kRequestOverheadBytes;
   const uint64_t awaited = reply_bytes > kRequestOverheadBytes ? reply_bytes : 0;
-  unsent_.push_back({node, request, cost, awaited, Clock::now() + nodes_.options().timeout});
+  unsent_.push_back({node, request, {}, cost, awaited, Clock::now() + nodes_.options().timeout});
   ++unanswered_;
+}
+
+void Inquiry::ask(size_t node, ByteView request, ByteView payload) {
+  ask(node, request);
+  unsent_.back().payload = payload;
+  unsent_.back().cost += payload.size();
 }
 
 void Inquiry::flush() {
@@ -161,7 +167,8 @@ void Inquiry::send(const Unsent& unsent) {
     inbox->changed.notify_one();
     for (std::condition_variable_any* waiter : nodes.waiting_for_room_) waiter->notify_one();
   };
-  nodes_.clients_[unsent.node].start_call(unsent.request, unsent.deadline - Clock::now(), std::move(done));
+  nodes_.clients_[unsent.node].start_call(unsent.request, unsent.deadline - Clock::now(), std::move(done),
+                                          unsent.payload);
 }
 
 Bytes call(NodeSet& nodes, size_t node, ByteView request, const std::stop_token& stop) {

@@ -68,6 +68,8 @@ class Inquiry {
 
   /// `request` must outlive the inquiry.
   void ask(size_t node, ByteView request, uint64_t reply_bytes = 0);
+  /// The same for a put, whose payload follows its request.
+  void ask(size_t node, ByteView request, ByteView payload);
   /// Sends now those that there is room for, which otherwise `next` does.
   void flush();
   size_t unanswered() const { return unanswered_; }
@@ -82,6 +84,7 @@ class Inquiry {
   struct Unsent {
     size_t node;
     ByteView request;
+    ByteView payload;
     uint64_t cost;
     uint64_t awaited;
     Instant deadline;

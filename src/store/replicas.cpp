@@ -84,11 +84,11 @@ void write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace gr
   const std::vector<size_t> homes = nodes.write_order(digest);
   const PutRequest put{digest, grace, claim};
   bool third_waits = bytes.size() >= kLargeBytes && homes.size() > nodes.majority();
-  const Bytes plain = encode_request(put, bytes);
-  const Bytes pass_on = third_waits ? encode_request(PassOnRequest{put, nodes.refs()[homes.back()].name}, bytes) : "";
+  const Bytes plain = encode_request(put);
+  const Bytes pass_on = third_waits ? encode_request(PassOnRequest{put, nodes.refs()[homes.back()].name}) : "";
   std::vector<size_t> awaited(homes.begin(), homes.end() - (third_waits ? 1 : 0));
   Inquiry inquiry(nodes);
-  for (const size_t home : awaited) inquiry.ask(home, third_waits && home == homes[0] ? pass_on : plain);
+  for (const size_t home : awaited) inquiry.ask(home, third_waits && home == homes[0] ? pass_on : plain, bytes);
   const auto overdue_at = [&, since = Clock::now()](size_t home) {
     return nodes.overdue_at(home, since, kPatienceWithPuts * nodes.options().hedge_after);
   };
@@ -109,13 +109,13 @@ void write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace gr
       ++stored;
       std::erase(awaited, answer->node);
     } else if (is_first && answer->error->kind() == ErrorKind::invalid && !std::exchange(is_known_kind, true)) {
-      inquiry.ask(homes[0], plain);  // It is of an earlier release.
+      inquiry.ask(homes[0], plain, bytes);  // It is of an earlier release.
     } else {
       failures.add(*answer->error);
     }
     if (third_waits && (!answer || answer->error || (is_first && answer->reply.empty()))) {
       third_waits = false;
-      inquiry.ask(homes.back(), plain);
+      inquiry.ask(homes.back(), plain, bytes);
       inquiry.flush();
     }
   }

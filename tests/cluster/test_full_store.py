@@ -38,7 +38,8 @@ def one_user_fills_it_and_frees_it(cluster, disk):
     filler = ann.submit(ls.trace(logistic(2**60), x=x), {"x": x}, workers=1)
     failure = eventually(lambda: filler.status()["failures"])[0]
     assert failure["worker"] is None and "disk is full" in failure["cause"]
-    assert "short of room" in cluster.health()["warnings"][0]
+    # Nodes are asked four times a second, and the disk can fill between two questions.
+    assert "short of room" in eventually(lambda: cluster.health()["warnings"], seconds=2)[0]
     small = bob.submit(ls.trace(lambda x: {"y": ls.sum(ls.shard(x, axis=0))}, x=values), {"x": kept}, workers=2)
     assert small.wait(60)["placement"]["workers"] == 2
 

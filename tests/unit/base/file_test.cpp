@@ -1,5 +1,7 @@
 #include "base/file.h"
 
+#include <algorithm>
+
 #include "unit/net/helpers.h"
 
 namespace loomsplit {
@@ -18,6 +20,22 @@ TEST(File, ReplacesContentsAndLeavesNothingElse) {
   EXPECT_EQ(fs::status(directory / "file").permissions(), fs::perms::owner_read | fs::perms::owner_write);
   EXPECT_EQ(error_of([&] { write_file_durably(scratch.path() / "a/b", "over a directory"); }), ErrorKind::invalid);
   EXPECT_EQ(std::ranges::distance(fs::recursive_directory_iterator(scratch.path())), 3);
+}
+
+TEST(File, HasTheSameContentsWithOrWithoutTheCache) {
+  const ScratchDirectory scratch;
+  const fs::path path = scratch.path() / "file";
+  for (const size_t size : {0, 1, 4095, 4096, 4097, 1 << 20, (2 << 20) + 4096, (2 << 20) + 5000}) {
+    Bytes contents(size, '\0');
+    std::ranges::generate(contents, [at = 0]() mutable { return static_cast<char>(at++ % 251); });
+    for (const Caching writing : {Caching::use, Caching::bypass}) {
+      write_file_durably(path, contents, 0600, writing);
+      EXPECT_TRUE(read_file(path, Caching::bypass, "lent") == contents) << size;
+      EXPECT_TRUE(read_file(path) == contents) << size;
+    }
+  }
+  EXPECT_TRUE(read_file("/proc/self/status", Caching::bypass).starts_with("Name:"));
+  EXPECT_EQ(error_of([&] { read_file(scratch.path(), Caching::bypass); }), ErrorKind::invalid);
 }
 
 TEST(File, ReadsAFileThatReportsNoSize) { EXPECT_TRUE(read_file("/proc/self/status").starts_with("Name:")); }

@@ -111,6 +111,17 @@ TEST_F(HttpTest, OnlyAPatientCallOutlastsItsTimeoutWhilePiecesArrive) {
             ErrorKind::unavailable);
 }
 
+TEST_F(HttpTest, OnlyAReplyOfTheExpectedSizeGoesIntoTheCallersMemory) {
+  HttpClient client({.address = start()});
+  const Bytes body = random_bytes(4 << 20);
+  Bytes memory(body.size(), 'x');
+  EXPECT_EQ(client.call({.method = "PUT", .body = body + "!", .into = memory}).body.size(), body.size() + 1);
+  EXPECT_TRUE(memory == Bytes(body.size(), 'x'));
+  EXPECT_TRUE(client.call({.method = "PUT", .body = body, .into = memory}).body.empty());
+  EXPECT_TRUE(memory == body);
+  EXPECT_EQ(client.call({.method = "PUT", .body = "next"}).body, "next");
+}
+
 TEST_F(HttpTest, RefusesAReplyOverItsLimit) {
   HttpClient client({.address = start(), .max_body_bytes = 100});
   EXPECT_EQ(client.call({.method = "PUT", .body = Bytes(100, 'x')}).body, Bytes(100, 'x'));

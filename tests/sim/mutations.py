@@ -293,7 +293,8 @@ MUTANTS = [
     Mutant("piece_of_one_column", RULES, {"factors.factors[rank - 1].least = 2;": ""}, arrays=True),
     Mutant("summed_column_becomes_row", RULES, {"rounds && kept < axis": "false"}, arrays=True),
     Mutant("halo_from_wrong_place", EXPAND + "pieces.cpp", {"part.within(sent)": "Box::whole(part.size)"}, arrays=True),
-    Mutant("check_only_one_piece", EXPAND + "operations.cpp", {"cells.first(cells.size() - 1)": "cells.first(0)"},
+    Mutant("check_only_one_piece", EXPAND + "checks.cpp", {"rank] : pieces)": "rank] : pieces.last(1))"}, arrays=True),
+    Mutant("checks_never_interleave", EXPAND + "checks.cpp", {"if (lie_end_to_end(": "if (true || lie_end_to_end("},
            arrays=True),
     Mutant("pieces_saved_at_origin", EXPAND + "expand.cpp", {
         "ports[port].cell.box}": "Box::whole(ports[port].cell.box.size)}"}, arrays=True),

@@ -18,11 +18,13 @@ constexpr int64_t kFewElements = 1024;
 
 /// So many readers or terms of one value are a stencil's. With more it is a broadcast or a sum, which goes by a tree.
 constexpr size_t kMostNeighbours = 8;
-/// Another way for indexed rows to travel is taken only if it needs this many times fewer bytes, or less memory.
+/// A longer way round is taken only if it needs this many times less of something, or is used this often.
 constexpr int64_t kLeastSaving = 4;
 /// The most of a block's work that may go ahead, to make what others wait for. A stencil's rim may take twice as much.
 constexpr double kEarlyShare = 0.125;
 
+/// Fewer alike operations are left apart, since putting their operands together takes about as many.
+constexpr size_t kFewestAlike = 4;
 /// So many light operations in a row are moved or repeated without pricing them.
 constexpr size_t kShortChain = 8;
 /// Of the operations behind a value that one question goes through.

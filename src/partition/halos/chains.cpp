@@ -11,9 +11,6 @@
 namespace loomsplit::partition::halos {
 namespace {
 
-/// Laying the inputs end to end takes about as many nodes.
-constexpr size_t kLeastOperations = 4;
-
 bool can_be_in_a_chain(const Graph& graph, const Node& node) {
   const auto lines_up = [&](NodeId operand) {
     const Shape& shape = graph[operand].type.shape;
@@ -84,7 +81,7 @@ absl::flat_hash_map<NodeId, Chain> find_chains(const Graph& graph, const Loop& l
   absl::flat_hash_map<std::vector<int64_t>, uint32_t> kinds;
   for (const NodeId last : graph.regions[loop.body].nodes) {
     const auto found = groups.find(last);
-    if (found == groups.end() || found->second.operations.size() < kLeastOperations) continue;
+    if (found == groups.end() || found->second.operations.size() < kFewestAlike) continue;
     Chain& chain = chains[last] = std::move(found->second);
     std::ranges::reverse(chain.operations);
     chain.kind = kinds.try_emplace(describe(graph, chain), kinds.size()).first->second;

@@ -62,7 +62,7 @@ bool Copies::may_copy(NodeId value, Rank rank) const {
   const Node& node = (*graph_)[value];
   if (policy_.depth == 0 || !survey_->covers(value) || node.rank == rank || node.type.elements() == 0) return false;
   if (!policy_.within_machines && target_->machines[node.rank] == target_->machines[rank]) return false;
-  const bool enters_short_loops = policy_.depth == Policy::kUnlimited;
+  const bool enters_short_loops = policy_.depth == kNone;
   if (survey_->is_in_short_loop(value) && !enters_short_loops) return false;
   if (!survey_->is_field(value)) return !participants_->reads_remotely(rank, value) && is_at_hand(value, rank, 0);
   if (survey_->role_of(value).is_anchored) return false;
@@ -91,7 +91,7 @@ bool Copies::is_sent_beside_a_sum(uint32_t after_epoch, uint32_t up_to_epoch) co
 bool Copies::is_cut(NodeId reader, Rank rank, NodeId value) const {
   const Graph& graph = *graph_;
   const bool is_in_short_loop = survey_->is_in_short_loop(reader);
-  if (is_in_short_loop && policy_.depth != Policy::kUnlimited) return true;
+  if (is_in_short_loop && policy_.depth != kNone) return true;
   if (policy_.period > 1 || survey_->is_in_short_loop(value) || !survey_->is_field(value)) return false;
   // A worker that gathers an array would repeat the work of all the others.
   const bool gathers = graph[reader].op == Op::concatenate && graph[reader].operands.size() > kMostNeighbours + 1;

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "partition/common/participants.h"
+#include "partition/common/scales.h"
 #include "partition/common/sent_boxes.h"
 #include "partition/halos/survey.h"
 
@@ -12,10 +13,8 @@ namespace loomsplit::partition::halos {
 
 /// Which values a worker works out itself. Any policy gives the same bits.
 struct Policy {
-  static constexpr uint32_t kUnlimited = UINT32_MAX;
-
   bool within_machines = false;  ///< It does so for its own machine's workers too.
-  uint32_t depth = kUnlimited;   ///< How many exchanges of an epoch become one. 0 leaves all as they are.
+  uint32_t depth = kNone;        ///< How many exchanges of an epoch become one, if not all. 0 leaves all as they are.
   /// Exchanges of unlike sizes stay apart, as those of a fine grid and a coarse one, unless both are below this.
   int64_t least_distinct_bytes = INT64_MAX;
   /// The sum beside which the only exchange travels, counting from 1; or else one travels beside each.

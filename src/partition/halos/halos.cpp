@@ -73,7 +73,7 @@ class Chooser {
       return time ? time : consider({.within_machines = within_machines, .depth = depth, .mirrors = false});
     };
     descend(kDepths, std::max(survey_.most_exchanges(), 1U) - 1, joined);
-    joined(Policy::kUnlimited);
+    joined(kNone);
     if (survey_.has_unlike_exchanges()) consider_by_size(within_machines);
     if (survey_.last_epoch() > 1 && survey_.most_exchanges() > 1 && survey_.most_exchanges() <= kShortChain) {
       for (uint32_t sum = 1; sum <= std::min(survey_.last_epoch(), kMostTried); ++sum) {

@@ -14,8 +14,6 @@ namespace {
 constexpr double kFewerRows = 1.4;
 /// This is the one pass whose time and output grow with the data: about a second, and 12 bytes for each of these.
 constexpr int64_t kMostEntries = 32 << 20;
-/// Moving the entries into their new order costs about as much as this many products save.
-constexpr double kFewestProducts = 4;
 
 using Numbers = std::vector<int32_t>;
 
@@ -72,7 +70,7 @@ class Renumberer {
     const Node& data = graph_[node.operands[2]];
     return graph_[node.operands[3]].type.shape[0] == node.type.shape[0] && data.type.elements() <= kMostEntries &&
            (target_.use_every_worker || data.type.elements() >= kLeastSaving * kFewElements * workers_) &&
-           repeats_.of(node.region) >= kFewestProducts * repeats_.of(data.region);
+           repeats_.of(node.region) >= kLeastSaving * repeats_.of(data.region);
   }
 
   NodeId constant(const Numbers& numbers) {

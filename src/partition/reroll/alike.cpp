@@ -67,7 +67,7 @@ class Matcher {
   /// Such an operation goes across the rows of a batch, not along them.
   bool joins_rows(NodeId id) const {
     const Operands& parts = graph_[id].operands;
-    if (parts.size() < kLeastRows) return false;
+    if (parts.size() < kFewestAlike) return false;
     const NodeId one = parts[parts.size() / 2 - 1], other = parts[parts.size() / 2];
     const bool are_own = sole_readers_[one] == id || graph_[one].type.elements() == 1;
     return are_own && kinds_[one] == kinds_[other];
@@ -130,10 +130,10 @@ class Matcher {
     places_.resize(graph_.nodes.size());
     for (uint32_t place = 0; const NodeId id : order) {
       places_[id] = place++;
-      if (counts[kinds_[id]] >= kLeastRows) members[kinds_[id]].push_back(id);
+      if (counts[kinds_[id]] >= kFewestAlike) members[kinds_[id]].push_back(id);
     }
     for (const NodeId id : order) {
-      if (counts[id] < kLeastRows) continue;
+      if (counts[id] < kFewestAlike) continue;
       // A stack of params takes its next values as they are made, however the state lists them.
       const auto place_of_next = [&](NodeId param) { return places_[sources_of(graph_, param).front()]; };
       if (graph_[id].op == Op::param) std::ranges::stable_sort(members[id], {}, place_of_next);
@@ -188,7 +188,7 @@ class Matcher {
   /// With one source, a few odd rows, such as a stencil's edges, are read as pieces of a view.
   static bool has_several_sources(std::span<const Label> labels) {
     absl::flat_hash_map<Label, size_t> counts;
-    return std::ranges::count_if(labels, [&](Label label) { return ++counts[label] == kLeastRows; }) > 1;
+    return std::ranges::count_if(labels, [&](Label label) { return ++counts[label] == kFewestAlike; }) > 1;
   }
 
   /// A pass over memory can be put off or recomputed only if its arrays match, and one more step costs it nothing.
@@ -266,8 +266,8 @@ class Matcher {
         is_sole_reader &= sole_readers_[value] == members[k] && has_kernel(graph_[value].op);
       }
       const size_t read = std::ranges::count(is_read, 1), unread = is_read.size() - read;
-      const bool leaves_much = unread >= kLeastRows && 2 * unread >= read;
-      if (read >= kLeastRows && (is_next || is_sole_reader || leaves_much)) cut(source, is_read);
+      const bool leaves_much = unread >= kFewestAlike && 2 * unread >= read;
+      if (read >= kFewestAlike && (is_next || is_sole_reader || leaves_much)) cut(source, is_read);
     }
   }
 

@@ -38,7 +38,7 @@ void Batches::replace(BatchId batch, std::vector<NodeId> members) {
   for (const NodeId old : members_[batch]) {
     if (rows_[old].batch == batch) rows_[old] = {};
   }
-  const bool too_few = members.size() < kLeastRows;
+  const bool too_few = members.size() < kFewestAlike;
   for (uint32_t index = 0; index < members.size(); ++index) rows_[members[index]] = too_few ? Row{} : Row{batch, index};
   members_[batch] = too_few ? std::vector<NodeId>() : std::move(members);
 }

@@ -12,9 +12,6 @@ namespace loomsplit::partition {
 
 using BatchId = uint32_t;
 
-/// Fewer alike nodes than this are left as they are.
-constexpr size_t kLeastRows = 4;
-
 /// Where a value is in a batch. A loop's result has its param's row, in a stack of its own.
 struct Row {
   BatchId batch = kNone;

@@ -108,8 +108,9 @@ bool Attempt::load(const protocol::StartAttempt& order) {
 runtime::Resume Attempt::load_resume(const protocol::ResumePoint& point) {
   const plan::WorkerPlan& plan = runtime::plan_of(*plan_);
   runtime::Resume resume;
-  guarded({.kind = FailureKind::checkpoint_unreadable, .checkpoint = point.name},
-          [&] { resume = point.held.empty() ? host_.load_checkpoint(plan, point) : shelf_.resume(plan, point); });
+  guarded({.kind = FailureKind::checkpoint_unreadable, .checkpoint = point.name}, [&] {
+    resume = point.held.empty() ? host_.load_checkpoint(plan, point, over_) : shelf_.resume(plan, point, over_);
+  });
   return resume;
 }
 

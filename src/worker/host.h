@@ -98,7 +98,8 @@ class Host {
   virtual std::shared_ptr<const runtime::LinkedPlan> load_plan(const protocol::StartAttempt& order) = 0;
   virtual Inputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
                              const std::atomic<bool>& abandoned) = 0;
-  virtual runtime::Resume load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point) = 0;
+  virtual runtime::Resume load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,
+                                          const std::atomic<bool>& abandoned) = 0;
   virtual std::vector<store::Blob> put(protocol::AttemptId attempt, std::span<const ByteView> values,
                                        const std::atomic<bool>& abandoned) = 0;
   virtual store::Blob put_checkpoint(ByteView pieces, store::Claim claim) = 0;

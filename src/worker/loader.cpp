@@ -150,7 +150,8 @@ Inputs Loader::inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, sto
   return {std::move(views), std::move(lease)};
 }
 
-runtime::Resume Loader::resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point) {
+runtime::Resume Loader::resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,
+                               const std::atomic<bool>& abandoned) {
   runtime::Resume resume{point.name};
   std::vector<store::Blob> blobs;
   std::vector<std::vector<runtime::SavedPiece>> pieces;
@@ -158,7 +159,6 @@ runtime::Resume Loader::resume(const plan::WorkerPlan& plan, const protocol::Res
     blobs.push_back(part.blob);
     pieces.push_back(part.pieces);
   }
-  const std::atomic<bool> abandoned = false;
   InputReader reader(store_, *depot_, abandoned);
   read_boxes(runtime::prepare_resume(plan, pieces, resume), blobs, std::bind_front(&InputReader::read, &reader));
   return resume;

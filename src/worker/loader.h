@@ -47,7 +47,8 @@ class Loader {
                 const std::atomic<bool>& abandoned);
 
   /// From the point's `parts`.
-  runtime::Resume resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point);
+  runtime::Resume resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,
+                         const std::atomic<bool>& abandoned);
 
  private:
   store::Client& store_;

@@ -234,8 +234,9 @@ class Process final : Host {
     return loader_.inputs(plan, order.inputs, abandoned);
   }
 
-  runtime::Resume load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point) override {
-    return loader_.resume(plan, point);
+  runtime::Resume load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,
+                                  const std::atomic<bool>& abandoned) override {
+    return loader_.resume(plan, point, abandoned);
   }
 
   std::vector<store::Blob> put(protocol::AttemptId attempt, std::span<const ByteView> values,

@@ -105,7 +105,8 @@ void Shelf::fetch(const protocol::ShelfPass& shelf, const CopyId& id, uint64_t o
   }
 }
 
-runtime::Resume Shelf::resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point) {
+runtime::Resume Shelf::resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,
+                              const std::atomic<bool>& abandoned) {
   runtime::Resume resume{point.name};
   std::vector<uint64_t> sizes;
   std::vector<std::vector<runtime::SavedPiece>> pieces;
@@ -123,6 +124,7 @@ runtime::Resume Shelf::resume(const plan::WorkerPlan& plan, const protocol::Resu
   }
   std::vector<std::atomic<size_t>> failed_shelves(point.held.size());
   read_boxes(elsewhere, sizes, [&](uint32_t source, uint64_t offset, std::span<char> out) {
+    if (abandoned) fail(ErrorKind::unavailable, "the attempt has ended");
     const protocol::HeldPieces& part = point.held[source];
     for (size_t shelf = failed_shelves[source];; failed_shelves[source] = ++shelf) {
       try {

@@ -26,7 +26,8 @@ class Shelf {
   /// Blocks, and doesn't throw.
   protocol::CopySpread spread(const protocol::SpreadCopy& order);
   /// Blocks. Reads the point's `held` pieces from here, or else from the first shelf that answers.
-  runtime::Resume resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point);
+  runtime::Resume resume(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,
+                         const std::atomic<bool>& abandoned);
   /// Answers another worker's call.
   Bytes serve(ByteView message);
 

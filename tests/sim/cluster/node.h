@@ -64,7 +64,8 @@ class Node final : worker::Host {
   std::shared_ptr<const runtime::LinkedPlan> load_plan(const protocol::StartAttempt& order) override;
   worker::Inputs load_inputs(const plan::WorkerPlan& plan, const protocol::StartAttempt& order,
                              const std::atomic<bool>& abandoned) override;
-  runtime::Resume load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point) override;
+  runtime::Resume load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,
+                                  const std::atomic<bool>& abandoned) override;
   std::vector<store::Blob> put(protocol::AttemptId attempt, std::span<const ByteView> values,
                                const std::atomic<bool>& abandoned) override;
   store::Blob put_checkpoint(ByteView pieces, store::Claim claim) override;

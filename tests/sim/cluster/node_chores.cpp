@@ -69,7 +69,8 @@ worker::Inputs Node::load_inputs(const plan::WorkerPlan& plan, const protocol::S
   return inputs;
 }
 
-runtime::Resume Node::load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point) {
+runtime::Resume Node::load_checkpoint(const plan::WorkerPlan& plan, const protocol::ResumePoint& point,
+                                      const std::atomic<bool>& /*abandoned*/) {
   runtime::Resume resume{point.name};
   std::vector<std::vector<runtime::SavedPiece>> pieces;
   for (const protocol::SavedPieces& part : point.parts) pieces.push_back(part.pieces);

@@ -1,1 +1,1 @@
-loomsplit_library(net loomsplit_base absl::strings OpenSSL::SSL spdlog::spdlog)
+loomsplit_library(net loomsplit_base absl::cleanup absl::strings OpenSSL::SSL spdlog::spdlog)

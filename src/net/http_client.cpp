@@ -1,7 +1,9 @@
 #include "net/http_client.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 
+#include <atomic>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/span_body.hpp>
 #include <boost/beast/http/string_body.hpp>
@@ -85,8 +87,10 @@ class HttpClient::Impl {
     const Duration connect_timeout = std::min(options_.connect_timeout, call.timeout);
     std::unique_ptr<HttpConnection> connection = take_idle();
     const bool is_new = !connection;
+    const size_t turn = turn_;
+    absl::Cleanup unless_connected = [&] { turn_ = turn + 1; };
     if (is_new) {
-      Descriptor socket = start_connecting(resolve(address(), connect_timeout, call.stop));
+      Descriptor socket = start_connecting(resolve(address(), connect_timeout, call.stop, turn));
       connection =
           std::make_unique<HttpConnection>(Stream(std::move(socket), Side::connector, tls_.get(), address().host));
     }
@@ -96,6 +100,7 @@ class HttpClient::Impl {
       const std::stop_callback on_stop(call.stop, [&] { connection->cut(); });
       connection->set_timeout(connect_timeout - (Clock::now() - start));
       if (is_new) connection->handshake();
+      std::move(unless_connected).Cancel();
       if (is_new && !tls_ && is_loopback(address()))
         check_local_server(connection->stream().fd(), to_string(address()));
       const Duration left = call.timeout - (Clock::now() - start);
@@ -146,6 +151,7 @@ class HttpClient::Impl {
 
   const HttpClientOptions options_;
   const TlsContext tls_;
+  std::atomic<size_t> turn_ = 0;  ///< Among the host's addresses.
   std::mutex mutex_;
   std::deque<Idle> idle_;  ///< Oldest first.
 };

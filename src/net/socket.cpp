@@ -4,9 +4,11 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstring>
 #include <thread>
+#include <vector>
 
 #include "base/error.h"
 #include "base/sleep.h"
@@ -37,14 +39,15 @@ Descriptor open_socket(const Endpoint& endpoint) {
 }
 
 /// Returns getaddrinfo's code.
-int look_up(const Address& address, int flags, Endpoint& endpoint) {
+int look_up(const Address& address, int flags, size_t turn, Endpoint& endpoint) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   const char* host = address.host == "localhost" ? "127.0.0.1" : address.host.c_str();
   addrinfo* found = nullptr;
   if (const int code = ::getaddrinfo(host, std::to_string(address.port).c_str(), &hints, &found)) return code;
-  const addrinfo* chosen = found;
-  while (chosen && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
-  if (!chosen) chosen = found;
+  std::vector<const addrinfo*> all;
+  for (const addrinfo* each = found; each != nullptr; each = each->ai_next) all.push_back(each);
+  std::ranges::stable_partition(all, [](const addrinfo* each) { return each->ai_family == AF_INET; });
+  const addrinfo* const chosen = all[turn % all.size()];
   std::memcpy(&endpoint.storage, chosen->ai_addr, chosen->ai_addrlen);
   endpoint.size = chosen->ai_addrlen;
   ::freeaddrinfo(found);
@@ -66,11 +69,11 @@ Address address_of(int fd, int (*get_name)(int, sockaddr*, socklen_t*)) {
 }  // namespace
 
 std::optional<Endpoint> resolve_at_once(const Address& address) {
-  if (Endpoint endpoint; look_up(address, AI_NUMERICHOST, endpoint) == 0) return endpoint;
+  if (Endpoint endpoint; look_up(address, AI_NUMERICHOST, 0, endpoint) == 0) return endpoint;
   return std::nullopt;
 }
 
-Endpoint resolve(const Address& address, Duration timeout, const std::stop_token& stop) {
+Endpoint resolve(const Address& address, Duration timeout, const std::stop_token& stop, size_t turn) {
   if (const auto endpoint = resolve_at_once(address)) return *endpoint;
 
   // getaddrinfo has no deadline, so it gets a thread that can be left behind.
@@ -80,8 +83,8 @@ Endpoint resolve(const Address& address, Duration timeout, const std::stop_token
     Endpoint endpoint;
   };
   const auto answer = std::make_shared<Answer>();
-  std::thread([address, answer] {
-    answer->code = look_up(address, 0, answer->endpoint);
+  std::thread([address, turn, answer] {
+    answer->code = look_up(address, 0, turn, answer->endpoint);
     answer->arrival.request_stop();
   }).detach();
   const std::stop_callback on_stop(stop, [&] { answer->arrival.request_stop(); });

@@ -22,8 +22,8 @@ struct Endpoint {
   socklen_t size = 0;
 };
 
-/// Blocks only if the host is a name other than "localhost". Prefers IPv4.
-Endpoint resolve(const Address& address, Duration timeout, const std::stop_token& stop = {});
+/// Blocks only if the host is a name other than "localhost". `turn` picks among its addresses, IPv4 first.
+Endpoint resolve(const Address& address, Duration timeout, const std::stop_token& stop = {}, size_t turn = 0);
 /// Never blocks, and so gives nothing for such a name.
 std::optional<Endpoint> resolve_at_once(const Address& address);
 

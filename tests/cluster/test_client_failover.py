@@ -4,8 +4,11 @@ import contextlib
 import http.client
 import http.server
 import json
+import os
 import re
 import socket
+import subprocess
+import sys
 import threading
 import time
 import urllib.request
@@ -16,6 +19,7 @@ import numpy as np
 import psutil
 import pytest
 from launch_support import paused
+from testbed import isolated, why_no_namespaces
 
 import loomsplit as ls
 
@@ -183,6 +187,24 @@ def test_dead_and_silent_coordinators_are_passed_over(cluster, run_job):
         urls = [f"http://127.0.0.1:{each.getsockname()[1]}" for each in (*[dead] * 100, silent)]  # It starts anywhere.
         _, user = run_job(",".join([*urls, cluster.url]))
     assert len(cluster.runs(user=user)) == 1
+
+
+def test_a_name_with_several_addresses_is_tried_at_each(tmp_path):
+    if reason := why_no_namespaces():
+        pytest.skip(f"namespaces can't be made here: {reason}")
+    (tmp_path / "hosts").write_text("127.0.0.2 cluster\n127.0.0.3 cluster\n")
+    source = f"""if True:
+        import http.server, os, threading, loomsplit as ls
+        assert os.system("ip link set lo up && mount --bind {tmp_path}/hosts /etc/hosts") == 0
+        os.chdir({str(tmp_path)!r})
+        open("metrics", "w").write("served")
+        for host, port in ("127.0.0.2", 7002), ("127.0.0.3", 7003):
+            server = http.server.HTTPServer((host, port), http.server.SimpleHTTPRequestHandler)
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            assert ls.connect(f"http://cluster:{{port}}").metrics() == "served"
+    """
+    environment = {**os.environ, "RESOLV_MULTI": "on"}
+    subprocess.run(isolated(sys.executable, "-c", source), env=environment, check=True)
 
 
 def test_clients_ride_out_each_coordinators_pause_and_report_a_lost_majority(job, cli):

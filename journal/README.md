@@ -96,6 +96,8 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | --- | --- |
 | [store.md](store.md) | The store and the network layer |
 | [getting-there.md](getting-there.md) | From submit to the loop: compiling, uploads and the default width |
+| [one-client.md](one-client.md) | One client for Python and the command line, its HTTP library, and a failed check's index |
+| [transfers.md](transfers.md) | What limits uploading, loading, storing and fetching |
 | [uploads.md](uploads.md) | Shared chunks for separate users |
 | [etcd.md](etcd.md) | The election, and disks that come back empty or old |
 | [damage.md](damage.md) | Damaged disks, the wait after a possible rollback, and etcd's releases |

@@ -49,6 +49,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [long-sums.md](long-sums.md) | An order for long sums that any split reproduces: binned leaves, against binning every term |
 | [fusion.md](fusion.md) | Generated machine code, with an interpreter behind it |
 | [short-axes.md](short-axes.md) | Unrolling short axes, running chains in strips, and the limits by hand |
+| [solvers.md](solvers.md) | Ready solvers: GMRES with one pass over its basis, the default forms, and triangular sweeps |
 | [updates-in-place.md](updates-in-place.md) | Indexed updates without a copy |
 | [dtypes.md](dtypes.md) | Halves, small integers and complex numbers, with no kernels of their own |
 | [long-kernels.md](long-kernels.md) | Stopping a kernel with a signal, and a thread for each long block |

@@ -73,7 +73,7 @@ Small programs on one worker of the quiet machines, in milliseconds a step, one 
 | Jacobi with its greatest change, 1024 x 1024 | A fused `max` | 3.8 | 1.8 |
 | Jacobi by `.at[1:-1, 1:-1].set` | Placements | 6.4 | 1.9 |
 | Shallow water on `(600, 600, 3)` | | 9.5 | 8.6 |
-| Ising in `float32`, mostly `exp`; the median of three turns. The cause of the loss isn't known. | | 1.6 | 2.0 |
+| Ising in `float32`, mostly `exp`; the median of three turns. [Since mended](#random-numbers-in-narrow-lanes). | | 1.6 | 2.0 |
 
 Three later steps:
 
@@ -85,6 +85,13 @@ Three later steps:
 | Strips of 64 KiB, not 16 | `fem_newton`, the same | 3.75, 3.69 | 3.44, 3.17 |
 
 On 8 workers the last two are within the noise.
+
+## Random numbers in narrow lanes
+
+An Ising step on 1024² points took 1.32 to 1.39 ms with its random numbers given, against 1.79 to 1.89 at 266ea1f. With `ls.random.uniform` in
+the step it took 9.9 to 10.3, against 8.0 to 8.3. Threefry's 64 bits gave the whole loop 8 lanes, so `exp` was called on 32 floats, too few for its
+four chains. A loop now ends where random bits are narrowed: on a busy machine, best of 12, 3.6 and 3.7 ms became 2.3 and 2.5. Twice the chains
+gained nothing, and nor did the interpreter.
 
 ## Options not taken, and wrong guesses
 

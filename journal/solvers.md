@@ -1,0 +1,60 @@
+# Ready solvers
+
+## The problem
+
+Tried as a researcher would try it, Loomsplit lost to PETSc before speed came into it. There was no solver to call, no sparse triangular
+solve and so no ILU, and no QR or eigenvalues. Block SSOR by hand was 4 to 40 times slower than PETSc's.
+
+## The shape
+
+- **Solvers are traced Python,** so they nest, checkpoint and split as any program does. Only what can't be spelled with arrays is a kernel.
+- **One loop decides convergence for all** (`solvers/_restarts.py`), from `b - A @ x`. A method only proposes a correction, and is started
+  again while that helps. So a recurrence that drifts costs iterations, and never passes for a result.
+- **The blocks of SSOR and ILU are a batch axis** (`graph/block_factors.h`), which the compiler divides with no new rule. A block's rows don't end
+  at the leaves where vectors are cut, so each application copies its vector twice. A sparse triangular solve is one block.
+- **`qr`, `eigh` and `svd` are short kernels** by Householder's and Jacobi's methods, with sums in index order. LAPACK's bits depend on its
+  BLAS and the processor. Their speed wasn't measured. The new special functions are SLEEF's, for the reasons in [kernels.md](kernels.md).
+
+## GMRES: one pass over the basis
+
+With 30 vectors, a pass over the basis moves 132 bytes a row on average, and all else in an iteration on a 7-point stencil about 170.
+PETSc makes two passes. The form with one sum made three here, since each product read the basis from memory again.
+
+1. **Strips of columns.** A tape now cuts a matrix of a few long rows by columns, so all its products in a block share one reading
+   (`RowCut::wide_operand`). That gives two passes, and also serves a user's own reorthogonalisation. The tree of `cond`s that chose how many rows
+   to read is gone, since `lean_matmul` skips the unfilled ones.
+2. **Multiply first, project later.** The next vector is `w - h @ V`, and its product is `A @ w - h @ (A V)`, where `A V` is known from the
+   Hessenberg matrix. So subtracting, for both, joins the pass that takes the next projections: one pass.
+3. **Not always.** That passes each step's rounding on to later ones. The solver follows the growth in a small matrix, and a step that would
+   take it over `eps ** -0.2` projects first, at the cost of the second pass.
+
+The forms were tried on 13 public matrices and 7 made ones, with no preconditioner, Jacobi and ILU, and with 30 and 150 vectors. That is 112
+solves whose ILU exists, each for 3,000 iterations or to 1e-13 (1e-6 in `float32`).
+
+| Gram-Schmidt | Passes | Solves that converged | Iterations, over the 61 that the last two share |
+| --- | --- | --- | --- |
+| Classical, as PETSc's default | 2 | 53 | |
+| Modified, always multiplying first | 1 | 55 | |
+| Modified, always projecting first | 2, with strips | 62 | 12,472 |
+| **Modified, choosing at each step** | 1 to 2 | 62 | 12,589 |
+
+With `eps ** -0.25`, `watt_2` under ILU stalled at 9e-10. With `eps ** -0.125`, a quarter of the steps on Poisson's equation projected first, against 0 to 2% at
+the wider limits. A few steps at once (s-step GMRES) would read less still; I only reasoned about it, and expect its basis to need more care than this.
+Fetching the next rows ahead in a strip was a fifth slower.
+
+## The defaults
+
+DEFAULTS
+
+## Sweeps
+
+Nanoseconds for each entry of ILU's two sweeps, on one core of a busy machine with about 500,000 entries. Each is the best of 12, in three turns.
+
+| | 7-point stencil | 27-point | Blocks of 3 | Mesh |
+| --- | --- | --- | --- | --- |
+| Rows in their order | 1.16 to 1.25 | 0.58 to 0.60 | 0.63 to 0.76 | 2.06 to 2.37 |
+| The latest row in a register (best of 8, two turns) | 0.95, 0.98 | 0.63, 0.99 | 0.51, 0.66 | 3.65, 3.73 |
+| That, and independent rows sorted by length | 1.01 to 1.32 | 0.72 to 0.77 | 0.72 to 0.73 | 1.30 to 1.40 |
+| **That, and entries in pairs** | 0.86 to 0.97 | 0.46 to 0.52 | 0.34 to 0.45 | 1.05 to 1.16 |
+
+I first dropped the sorting on a profile taken under heavy load, and kept only the register. That made meshes slower than before.

@@ -73,6 +73,9 @@ Heavy with no trips then executed in 0.20 to 0.23 s, against 0.64 to 0.73. Outsi
 and 0.30 to 0.86 s without. `cg-sharded n=4096` fell back to 13,600 (12,600–21,900): halos that were computed first cut boxes
 out of the product, which was then stored. That pass now leaves large arrays alone on one machine. The plan is tested, but wasn't timed again.
 
+Measured again by `python -m bench`, whose rate includes loading and storing, heavy made 0.96 of MPI's rate on 32 workers, with 60 iterations on one machine and 150 on
+another. So its iterations are level with MPI's, and the tenth that fusing the update of `p` would save is still to be had.
+
 ## Wrong guesses
 
 - **Huge pages** for large buffers took 0.1 s off heavy's start, and nothing off its iterations. On a machine whose host

@@ -114,4 +114,4 @@ gained nothing, and nor did the interpreter.
 - **Conjugate gradient still makes three passes.** They move 11 arrays, as the two passes by hand do ([passes.md](passes.md)), and are as quick: with 512 rows
   on 8 workers, 245 and 403 microseconds against 305 and 658 for 2,048 columns, and 10,800 and 12,400 against 13,800 and 12,400 for 16,384.
   Fusing the update of `p` would save one array in eleven, and needs loop state that checkpoints don't name.
-- **`matmul`** makes 98 GFLOP/s at 512³ and 78 at 2,048³ in `float64`. It wasn't changed.
+- **`matmul`** makes 98 GFLOP/s at 512³ and 78 at 2,048³ in `float64`. On a slower machine those were later 35 and 28.

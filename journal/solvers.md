@@ -31,7 +31,7 @@ PETSc makes two passes. The form with one sum made three here, since each produc
 The forms were tried on 13 public matrices and 7 made ones, with no preconditioner, Jacobi and ILU, and with 30 and 150 vectors. That is 112
 solves whose ILU exists, each for 3,000 iterations or to 1e-13 (1e-6 in `float32`).
 
-| Gram-Schmidt | Passes | Solves that converged | Iterations, over the 61 that the last two share |
+| Gram-Schmidt | Passes | Solves that converged | Iterations, over the solves that the last two share |
 | --- | --- | --- | --- |
 | Classical, as PETSc's default | 2 | 53 | |
 | Modified, always multiplying first | 1 | 55 | |
@@ -40,11 +40,38 @@ solves whose ILU exists, each for 3,000 iterations or to 1e-13 (1e-6 in `float32
 
 With `eps ** -0.25`, `watt_2` under ILU stalled at 9e-10. With `eps ** -0.125`, a quarter of the steps on Poisson's equation projected first, against 0 to 2% at
 the wider limits. A few steps at once (s-step GMRES) would read less still; I only reasoned about it, and expect its basis to need more care than this.
-Fetching the next rows ahead in a strip was a fifth slower.
+
+**It gains less than the bytes promise.** Over seven turns on a fairly quiet machine, an iteration on `p7:100` took 4.5 ms (4.2–6.1), against 5.8 (4.2–6.2) when always
+projecting first and 5.5 (4.0–7.3) by the classical form. On `mesh:80` those were 2.4, 2.7 and 2.2. A core here reads memory at 18 GB/s and a strip in its cache at 75, so the three further
+products on each strip cost most of a pass. One kernel for all four would save that. Strips of 512 to 2,560 columns were alike, and fetching the next rows ahead was a fifth slower.
 
 ## The defaults
 
-DEFAULTS
+Milliseconds an iteration with Jacobi, on 8 workers of a quiet virtual machine, in three turns. Iterations are to 1e-12 on `1138_bus` and `bcsstk13`, with Jacobi.
+The defaults are in bold. A graph's bits can't depend on where it runs, so the default can't either.
+
+| Form | A million rows | 27,000 rows | Iterations |
+| --- | --- | --- | --- |
+| **CG, classic** | 1.14, 1.72, 1.80 | 0.046, 0.040, 0.053 | 1,048 and 1,480 |
+| CG, single | 2.85, 2.27, 3.27 | 0.055, 0.037, 0.043 | 1,048 and 1,483 |
+| CG, pipelined | 3.73, 2.91, 4.22 | 0.067, 0.042, 0.042 | 1,773 and 2,616 |
+| **BiCGStab, classic** | 5.29, 4.92, 6.82 | 0.106, 0.097, 0.109 | 1,647 and 3,561 |
+| BiCGStab, single | 6.93, 5.86, 7.77 | 0.090, 0.076, 0.106 | 1,673 and 3,018 |
+| MINRES, classic | 4.50, 2.66, 4.01 | 0.052, 0.057, 0.059 | 1,046 and 1,462 |
+| **MINRES, single** | 2.89, 2.42, 3.54 | 0.053, 0.056, 0.055 | 1,045 and 1,462 |
+| GMRES, classic | 7.81, 7.66, 6.18 | 0.092, 0.081, 0.110 | |
+| **GMRES, single** | 8.60, 6.66, 8.48 | 0.150, 0.110, 0.155 | |
+
+GMRES's default is chosen for its accuracy. Pipelined CG also stalled at 2e-7 on a matrix with a penalty, which the other two solved. Between machines,
+choose `single`.
+
+## Against PETSc
+
+[performance.md](../docs/performance.md#petsc) has most figures. In the same turns, an iteration made these multiples of PETSc's rate: classic MINRES on `p7:100`
+1.29 to 1.74, `bicgstab+ssor` there 1.04 to 1.36, `gmres+ilu` on `mesh:80` 0.91 to 1.02, and `bicgstab+ilu` on `p27:80` 0.83 to 1.24. A second solve, with its
+preconditioner's set-up and the loading of its inputs, made 0.72 to 1.09 with ILU and 0.83 to 1.04 with multigrid. ILU's sweeps move the bytes that PETSc's do, and the two copies are
+extra. With up to 2,048 rows a sum is short and has no pieces, so GMRES on several workers sends its basis round. PETSc has no LOBPCG to compare with.
+Four such measurements at once on a 32-core machine varied threefold, and were useless.
 
 ## Sweeps
 

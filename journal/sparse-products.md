@@ -19,16 +19,14 @@ each entry, and its CG about 20 passes over vectors; fused loops need about 14.
 | GMRES(30) unrolled, 7-point stencil | 450 | | 385 | 1.15x |
 | The same with the basis as one array | 450 | | 625 | 0.7x |
 
-So 1.3x on each is out of reach. Storing one triangle changes the order of a row's sum. GMRES reads its basis twice in
-each step whoever runs it, and with the basis as one array it also reads the rows that are still zero. Skipping those
-would change the result where the other factor is infinite.
+So 1.3x on each is out of reach. Against PETSc's blocks, which also take 8 bytes for each entry, the limit is about 1. A basis's rows of zeros are now skipped
+where the other factor is finite, and [GMRES](solvers.md#gmres-one-pass-over-the-basis) can do with one pass.
 
 ## Packing
 
 Eight rows share a vector, so each keeps its order (`src/kernels/packed_pattern.h`). Unlike sliced ELLPACK, the entries
 have no padding: a mask says which rows take part in a step. Their size then follows from the shapes alone, so packing
-also serves one worker, pinned graphs and patterns that the compiler never sees. Padding, and sorting rows by length,
-were only reasoned about.
+also serves one worker, pinned graphs and patterns that the compiler never sees. Padding was only reasoned about.
 
 Nanoseconds for each entry on one core of an EPYC with AVX-512, the best of 100, with about 860,000 entries. The
 machine's load was about 60 on 32 cores, so ranges are over two runs.
@@ -43,6 +41,27 @@ machine's load was about 60 on 32 cores, so ranges are over two runs.
 
 Packing a stencil costs 10 to 15 ns for each entry, or about 15 unpacked products, and a mesh up to four times that. A loop
 of a few trips loses by it.
+
+### Sorted rows, and mirror images
+
+Irregular rows are now sorted by length within windows of 256, and a step with all eight lanes at work uses plain loads. Nanoseconds for each entry, in the
+cache of a busy machine, best of 8 in two turns:
+
+| | 7-point | 27-point | Blocks of 3 | Mesh |
+| --- | --- | --- | --- | --- |
+| Before | 0.41, 0.35 | 0.34, 0.36 | 0.43, 0.44 | 0.54, 0.68 |
+| After | 0.22, 0.22 | 0.25, 0.23 | 0.25, 0.28 | 0.47, 0.47 |
+
+A symmetric matrix can keep its rows' order and still be read once, if a step below the diagonal loads the entries of its mirror image, which are in the cache
+(`alternatives/mirrored-entries.patch`). It lost, since an image lies in two runs, which two expanding loads must join. Milliseconds for one worker's share, with
+eight cores at work and six copies taken in turn, so that they come from memory:
+
+| | `p7:100` | `p27:80` | `block:40` |
+| --- | --- | --- | --- |
+| All entries | 0.28 to 0.38 | 0.46 to 0.67 | 0.67 to 0.94 |
+| Mirror images | 0.31 to 0.53 | 0.85 to 1.08 | 1.56 to 2.03 |
+
+Other distances of fetching ahead didn't mend that, and a loop with no branches was slower still.
 
 ## Shuffled matrices
 

@@ -71,7 +71,7 @@ def _minres(cycle: Cycle, merges_sums: bool) -> tuple[Array, Progress]:
 
 def minres(
     A: Any, b: ArrayLike, x0: ArrayLike | None = None, *, rtol: ArrayLike = 1e-5, atol: ArrayLike = 0.0,
-    maxiter: ArrayLike | None = None, M: Any = None, throw: bool = True, variant: str = "classic",
+    maxiter: ArrayLike | None = None, M: Any = None, throw: bool = True, variant: str = "single",
     log: str | None = None,
 ) -> tuple[Array, Info]:
     """Solves `A @ x = b` for a symmetric `A`, which may be indefinite. `M` is positive definite."""

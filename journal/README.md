@@ -27,6 +27,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [one-model.md](one-model.md) | One count of trips, one model of the hardware and one copier for all passes; passes that give way to memory |
 | [deep-halos.md](deep-halos.md) | Repeating a neighbour's work to save exchanges, within a body and across iterations |
 | [exchanges.md](exchanges.md) | All-reduces, loop rotation, lost packets, and why workers are unbound between machines |
+| [timed-routes.md](timed-routes.md) | The machines time a sum's routes; relays, control packets, bursts, and what is left between machines |
 | [wide-sums.md](wide-sums.md) | Routes by turns on 64 machines, and counting the slowest packet |
 | [hops.md](hops.md) | Fewer hops an iteration: mirrored halos, exchanged sums and lanes |
 | [grids-between-machines.md](grids-between-machines.md) | Grids and dense programs between machines |

@@ -105,8 +105,7 @@ Sharing copies among a machine's workers would not help machines of one worker.
 
 ## What is left
 
-- Between refreshes control travels alone: 6 to 8 packets an iteration on 64 workers.
-- A loop's first exchange still comes from every mirror's home, which is most of `nested`'s packets.
+- Between refreshes control travels alone. [timed-routes.md](timed-routes.md#fewer-packets) has the count, and the relays for a loop's first exchange.
 - Sparse products aren't repeated, since a piece's pattern is fixed in `expand`, and the kernel can fail.
 - Sweeps in an inner loop send no data, but the loop's `go` still takes a hop.
 - `lay_out` prices a halo as a hop in every iteration, so it may leave whole an array that deep halos would repay dividing.

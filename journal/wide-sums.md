@@ -61,8 +61,8 @@ the network. The model chose all to all. Hence the limit on the radix.
 
 Second, the butterfly won here by a quarter, once its connections were open. Over the four clusters on which real runs have taken both
 routes, the star's rate was about 1.1, 1.1, 1.1 and 0.8 of the butterfly's. That is a draw. The star stays because it sends a third of the
-packets and has no slow first run, but **the main job on 64 machines got no quicker**, and no formula has yet told the clusters apart. The
-routes must be timed on the cluster itself, by moving a long run to the other route and remembering the winner. That isn't built.
+packets and has no slow first run, but **the main job on 64 machines got no quicker**, and no formula has yet told the clusters apart. So the routes are now
+[timed on the cluster](timed-routes.md), and the model serves only large values, few machines and a cluster's first seconds.
 
 ## Eight machines: what made no difference
 

@@ -1,4 +1,4 @@
-// The routes that a sum could take among machines, in a form that the machines can time. See journal/wide-sums.md.
+// The routes that a sum could take among machines, in a form that the machines can time. See journal/timed-routes.md.
 #pragma once
 
 #include <vector>

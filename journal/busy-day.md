@@ -14,7 +14,9 @@ form. The machines were 8 virtual ones of 8 cores and three coordinators of 2, w
 | 10 submissions were `Unavailable` after 25 s. | One read of etcd for each token. Slow reads were hedged and abandoned, and 4,200 handshakes broke off. | One read at a time for all waiting tokens. | 120 broke off, and 3 submissions still failed. |
 
 Those three came while sweeps' clients opened thousands of connections to the small coordinators, and requests took up to 5 s.
-They were refused for stale leases in between, so one user's fresh clients probably kept voiding each other. That isn't mended.
+They were refused for stale leases in between. A client that had timed out voided all its user's leases with its repeat, at once, and past the rule
+that makes newcomers wait. A repeat now voids only its own request, and an overtaken client is awaited for two of its round trips. The next play
+had no failure in 6,060, and a test has 1,200 new clients with delays of up to 5 s get through in four tries.
 
 ## With faults
 
@@ -33,13 +35,41 @@ The aim of 5% is missed. A long run here mostly spans all machines, so each faul
 
 In the last column, intervals shrink to √(2 × cost × time between faults), and the 3 s of waiting for a silent machine no longer count as computing. I expected
 both to help, and one play shows no gain. The rate is known only after two faults, and a new scheduler forgets it. The formula stays for large states,
-whose intervals are minutes, but that gain is reasoned and not measured. Next to try: narrower placements while machines keep failing.
+whose intervals are minutes, but that gain is reasoned and not measured. 
+
+Four changes then came together, and weren't timed apart: placements pay 5 s for each fault that their machines should meet; intervals may fall
+below 2 s; a new scheduler takes the rate from runs' failures; and a run on all machines has its plan for one fewer. Redone work fell to 3.6%, which is 1.1% of the
+workers' time. Half of that was one run with 18 s at risk: the transfer for its move had no attempt beside it, so all its time had been taken for its cost.
+Each attempt now prices its checkpoints afresh.
+
+A second play had that change, but my script killed the new scheduler too, so there was no majority for 12 s. It also hit twice as many attempts, on a cluster with no history. It redid 6.5%, or 2.4% of
+the workers' time, and its p99 was 17 s. Nearly half of that work came before a rate was known or while no scheduler could settle a checkpoint. So 5% is met in one play of two.
+
+Single short runs' p99 grows by more than 2 s, as a silent machine is noticed after 3 s and over 1% of them meet one. Long runs' p99 is
+their slowest run, and says more of placement than of faults: it was 94 s on the calm day, with runs that started narrow behind a sweep, and 46 s with faults.
 
 ## One user's long runs
 
 In `hogged`, 20 runs of 64 workers held all 16 slots. Other users' runs of one worker waited 0.17 s at most. Those of 64 waited 6.6 s at the median
-and 12.3 s at most, where 5 s is the aim, and nothing was set aside before the long runs ended after 22 s. The likely cause is the least stay, of
-four times a start that sharing had made slow. It wasn't confirmed.
+and 12.3 s at most, where 5 s is the aim, and nothing was set aside before the long runs ended after 22 s. I had blamed the least stay. With longer runs
+the wait was 37 s, and every one of them was free to move. The hog's own next run held the reservation, and could be passed only if older runs were in its way. But the hog's runs had begun
+to execute a moment after it began to wait, so they counted as newer. Runs now count from when they got their seats. And a run that makes its own room may pass a user who holds
+workers, or one long guest would have shielded the rest. The wait is 4.6 s at most.
+
+## A burst
+
+An acknowledgement takes 65 to 85 ms at the median: 9 ms to store the inputs, and then one and a half commits. A commit takes 11 ms when it is small, and 44 ms
+with 25 records, on coordinators of 2 cores that are 55 to 77% busy with etcd, the store and the tunnel. Each client's first submission, 1.6% of them, also has a handshake and the
+graph, and took 0.13 s on a warm cluster and 0.6 to 0.9 s on a cold one. So the p99 of 100 ms is missed; one machine makes 35 ms. Reading back only a commit's last write from the second member,
+and not all, gained nothing that I could see ([the edit](alternatives/confirm-last-write.patch)).
+
+## Memory
+
+- **Runs that weren't found** with `retention=20` had most likely expired. The clients fetch a sweep of 1,000 more slowly than it runs: 3,951 of 150,000 were missed, the first 28 s after they were due. With 60 and 90 s, none
+  of 750,000 was. The error now says how long runs are kept.
+- **A worker** rose by 4 MiB a minute, and stopped at 83 MiB, which fits its cache of 64 MiB of inputs.
+- **The scheduler's** live heap stayed between 63 and 73 MiB for 5 minutes, once its answers had begun to expire. Its resident memory is higher, and still rose by about 2 MiB a minute in the
+  second half of 23 minutes. The allocator's holes, 22 to 31 MiB, are the likely cause. It isn't shown to be level.
 
 ## A run that crashes its worker
 

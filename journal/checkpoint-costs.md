@@ -90,3 +90,22 @@ packets and not in queues. Nothing beats the plain way. These links allow 0.5 s 
 - **Partners.** Sending each piece to the very worker that would inherit it makes a restart local, but loads the middle machines by 9/7 at every checkpoint. Half to each
   neighbour keeps the links even, and leaves at most half a share to fetch. This was reasoned, and its own gain wasn't timed.
 - **A restart searched placements again,** for 1.0 s, often for workers that were about to be found dead. After losing up to a quarter of them it now keeps its forecast.
+
+## 16 GiB
+
+A crash lost all the work twice more, in ways that no small state shows.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| The run began again from the top | It restarted on 32 workers, whose plan left no memory for its copies. | Such a width is the last resort, and other runs' copies go first. |
+| The same, after 50 s of reading | 64 reads at once on each machine took over 3 s each, which counted as unreadable. | Only silence ends a read, and a worker has two under way. |
+| An attempt waited 12 s for memory | The one before went on reading its checkpoint. | It stops. |
+| A move after 9 s cost 45 s | Its first transfer had no price. | It counts the state's time on the links, twice. |
+
+A crash then cost 9.5 s: 0.6 to the next attempt, 2.3 to read, and probably the rest to touch fresh memory. A first checkpoint stalls the run for 7 s, probably for the same reason, and then slows
+it by 30% for 22 s. By default a run of a minute takes none, so it pays nothing and risks all.
+
+Not mended: with checkpoints back to back, single workers' heartbeats arrived 1.2 to over 3 s late, and ended five attempts in two runs. They had been sent on time, and several workers of a machine were late together, so
+the delay is probably in the tunnels. It didn't happen with 45 s between checkpoints.
+
+For the heavy job, the plan for one machine fewer now takes no time after a crash, and the next attempt begins within 0.2 s. Reading takes 0.3 to 0.8 s.

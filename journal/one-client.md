@@ -16,6 +16,18 @@ and only it tried every address of a name. The HTTP under the C++ one was 885 li
 A forked child opens a session of its own, and never frees the inherited one, which another thread may have been changing. Timeouts now count silence, as Python's did,
 so a long answer on a slow link needn't be announced.
 
+On an idle machine of 32 cores, four turns each, with the changes of [transfers.md](transfers.md):
+
+| | Two clients | One |
+| --- | --- | --- |
+| `import loomsplit`, ms | 120 to 186 | 90 to 121 |
+| A status of the main job, ms | 2.4 to 2.7 | 2.1 to 2.5 |
+| Uploading 512 MiB, MB/s | 723 to 853 | 943 to 1,077 |
+| Downloading it | 1,115 to 1,352 | 1,378 to 1,512 |
+| The main job's set-up, ms | 16.5, 16.5, 16.5, 17.5 | **17.6, 16.6, 17.9, 18.2** |
+
+Set-up lost up to a millisecond. The likely cause is six threads, which take 0.1 ms each to start. One of them has since gone, which wasn't timed. Keeping a thread for each caller would save the rest.
+
 ## The library
 
 | Option | Verdict |

@@ -70,6 +70,7 @@ class Session:
     ) -> None:
         self._url, self._token, self._ca, self._user = url, token, ca and os.path.abspath(ca), user
         self._opened = self._open(first)
+        self._release_is_checked = False
 
     def _open(self, first: int | None = None) -> tuple[int, _core.Session]:
         ca = os.fsencode(self._ca or "")
@@ -101,7 +102,9 @@ class Session:
         return Session(self._url, token, self._ca, None)
 
     def check_release(self) -> None:
-        finish(self.core.check_release())
+        if not self._release_is_checked:
+            finish(self.core.check_release())
+            self._release_is_checked = True
 
     def read(self, path: str, **query: Any) -> bytes:
         """A `wait` in the query makes it a long poll."""

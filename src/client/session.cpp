@@ -86,10 +86,8 @@ Json Session::send(const std::string& method, const std::string& target, const J
 }
 
 void Session::check_release(const std::stop_token& stop) {
-  if (release_is_checked_) return;
   const Json health = api::parse_object(exchange({.target = "/v1/health", .stop = stop}));
   reference::require_same_bits(reference::this_release(), health.value("release", "0.1.0"));
-  release_is_checked_ = true;
 }
 
 std::optional<Bytes> Session::ask(size_t server, const net::HttpCall& call, Change* change, std::string& problem) {

@@ -91,7 +91,6 @@ class Session {
   Roster roster_;
   std::atomic<Duration> give_up_after_{kGiveUpAfter};
   std::atomic<bool> uploads_are_slow_ = false;
-  std::atomic<bool> release_is_checked_ = false;
   std::atomic<uint64_t> given_up_ = 0;  ///< Changes so far that may arrive late,
   std::atomic<uint64_t> voided_ = 0;    ///< and how many of them no longer can.
 };

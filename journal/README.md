@@ -37,6 +37,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | [indices.md](indices.md) | Gathers and scatters: counts in the plan, lists on the workers, and the order of sums into places |
 | [rounds.md](rounds.md) | Computed indices, in rounds |
 | [relays.md](relays.md) | Known indices between machines |
+| [changes-and-columns.md](changes-and-columns.md) | Sending only changes, sorting in columns, and nineteen solvers against their limits |
 | [sparse-products.md](sparse-products.md) | Packed matrices, shuffled ones, and how near PETSc the solvers come |
 | [blocks.md](blocks.md) | Cutting a worker's operations into blocks by hop count, over pooled buffers |
 | [memory.md](memory.md) | Plans that claim about what a run uses |

@@ -20,7 +20,7 @@ onto that axis; a hint wouldn't, since a hint that costs too much is ignored. Fi
 | The values of `top_k` | `take_along_axis` merges offers | 96 MiB becomes a few values |
 | Three fields in one vector | Laps | 804 MiB an iteration becomes 0.75 |
 
-Still listed, with their reasons: sorting along the split axis, one large factorisation, a product of two large matrices, and a large
+Still listed, with their reasons: one large factorisation, a product of two large matrices, and a large
 block that may move anywhere.
 
 ## Strides

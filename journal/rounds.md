@@ -57,4 +57,4 @@ The first row is from other machines, so the first round's own gain isn't well m
 - A reader's table has room for a row for each index, or the whole table. So `molecular_dynamics` peaks at 224 MiB on 64 workers and 233 on 8, though few of those pages are used.
 - Marks take 2 bits for each row of the whole table on every worker.
 - The prediction takes parcels to be a quarter full. By default `molecular_dynamics` began narrow, and moved to 64 workers after 4 of its 20 stretches.
-- A sort along the split axis still gathers. By count, a sample sort or columnsort and the exchanges after it would take longer here than the 90 ms that they replace.
+- Its sort is short, so it still gathers: see [changes-and-columns.md](changes-and-columns.md#sorting).

@@ -1,7 +1,7 @@
 # Thirteen solvers on eight machines
 
 What [indices.md](indices.md), [cliffs.md](cliffs.md), [one-model.md](one-model.md) and [short-axes.md](short-axes.md) come to together, at
-`9c07ce7`. [performance.md](../docs/performance.md#whole-array-solvers) has the method. Four clusters of 8 machines of 8 cores ran side by side,
+`9c07ce7`. [changes-and-columns.md](changes-and-columns.md) has later figures. Four clusters of 8 machines of 8 cores ran side by side,
 perhaps on shared hosts, and every figure is one run. All runs of a solver that ended had the same bits, and passed its check.
 
 ## The seven that the work was aimed at

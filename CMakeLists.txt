@@ -24,7 +24,7 @@ endif()
 
 include(cmake/Library.cmake)
 
-# A folder may use only those before it; `make lint` checks that. docs/architecture.md says what each is for.
+# A folder may use only those before it; `make lint` checks that. See docs/contributors/architecture.md.
 foreach(folder base graph kernels reference arrays tape plan partition runtime
                net transport store state protocol worker coordinator api launch client cli)
   add_subdirectory(src/${folder})

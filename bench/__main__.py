@@ -1,4 +1,4 @@
-"""Times workloads on Loomsplit and its peers, and checks every answer. See docs/benchmarks.md."""
+"""Times workloads on Loomsplit and its peers, and checks every answer. See docs/contributors/benchmarks.md."""
 
 import argparse
 import json

@@ -109,7 +109,7 @@ The machine was shared, with a load average of up to 112. All records were check
 Each had all 27 kinds 12 times. Each case of a sweep counts as a submission. The first two commits have the same C++. After
 them, 33a2b51 changed which packets carry control, hence the third run. **The recovery times and the run on separate machines
 are from f4dd23b.** Only the three kinds of worker crash were timed again, on cb7bf2b: 0.30 to 0.73 s.
-The times are in [docs/faults.md](../docs/faults.md). All are within their limits,
+The times are in [docs/operators/faults.md](../docs/operators/faults.md). All are within their limits,
 but one crash of the leader took 0.99 s of the 1 s, with up to 0.5 s of that in the heartbeat that shows it.
 
 ### On separate machines
@@ -183,7 +183,7 @@ Closing the first fault's whole kind would need each change to name the version 
 The two commits have the same C++. The long run had all 30 kinds 12 times, 826 uploads, 336 deletions and 374 revocations. Of its
 runs, 2,955 ended on several machines and 6,449 on one. Faults ended at least 756 attempts on several machines, and 223 on one.
 Every cluster was whole within 10.6 s of each fault's end. Seed 1 also passed on two cores. The recovery times in
-[docs/faults.md](../docs/faults.md) are from 6a8a3cb, at a load average of 27 to 74.
+[docs/operators/faults.md](../docs/operators/faults.md) are from 6a8a3cb, at a load average of 27 to 74.
 
 ### On separate machines
 
@@ -242,7 +242,7 @@ would have rested for 5 minutes after each of the first three.
 **Still open:** the first of those passes began only after about 116 s. By the code, the janitor was resting for ten times the pass
 that had finished the first rebuild, and a node's restart doesn't end a rest. So whoever replaces coordinators in turn may wait for up
 to 5 more minutes for each, with chunks short of a copy. Nothing was lost, and `await-repair` rightly waited.
-[docs/operating.md](../docs/operating.md#replacing-a-machine) now gives these times.
+[docs/operators/operating.md](../docs/operators/operating.md#replacing-a-machine) now gives these times.
 
 ## A check of the fixes for lost data and wrong values
 

@@ -1,6 +1,6 @@
 # Rehearsing the operator's page, and who may do what
 
-I followed `docs/operating.md` as written with release 0.1.0, on loopback addresses: one or three coordinators, storage
+I followed `docs/operators/operating.md` as written with release 0.1.0, on loopback addresses: one or three coordinators, storage
 nodes and a worker machine, with a user, an upload, a result and a run in progress. `tests/cluster/test_operating.py`
 now repeats the procedures. Folders stood in for machines; systemd, the `.deb` and rsync weren't used.
 

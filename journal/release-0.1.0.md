@@ -35,7 +35,7 @@ A ratio is of innermost iterations a second. Unless a row says otherwise, it is 
 
 A virtual machine with 32 AMD EPYC cores that ran nothing else, on a host with other tenants. Debian 12, Open MPI 4.1.4 and
 TensorFlow 2.19. Commit `6a8a3cb` and [`baseline`](baseline.md) took three turns each, with default settings. In a turn,
-[the benchmark](../docs/benchmarks.md) ran each workload as a new graph, then again, and then on MPI. Every run had `run_local`'s bits.
+[the benchmark](../docs/contributors/benchmarks.md) ran each workload as a new graph, then again, and then on MPI. Every run had `run_local`'s bits.
 [samples.txt](samples.txt) has the samples.
 
 Figures are medians with ranges, and ratios are of medians. The machine drifts: MPI's `tidewell` ranged from 7,556 to 12,725 over

@@ -117,7 +117,7 @@ extra iteration and no allowance for a lost scheduler, and it fails a crash that
 
 A model that wrote none of that change judged it, since a fault test may only be replaced by one as strict.
 
-**The old check was wrong for those three seeds, but not for asking more than the docs.** `docs/faults.md` then said "one
+**The old check was wrong for those three seeds, but not for asking more than the docs.** `docs/operators/faults.md` then said "one
 iteration if that is longer", so the page was wrong too. It also said that a loop carries on when the store is slow, and
 both can't hold while a checkpoint is being saved. The product's promise is only to restart from the last *saved*
 checkpoint, and those seeds did. So an exception is right.

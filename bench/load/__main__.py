@@ -43,7 +43,7 @@ HELP = {
     "coordinators": "of the local cluster",
     "transport": "of the local cluster: auto or tcp",
     "set": "settings of the local cluster, as in runs_per_worker=4",
-    "workload": "one from docs/benchmarks.md",
+    "workload": "one from docs/contributors/benchmarks.md",
     "size": "of the workload, as in steps=1",
     "small": "make tidewell take a moment",
     "trips": "about how many iterations a run makes; in `follow` and `hogged`, outer ones",

@@ -1,4 +1,7 @@
-"""Times each program by default and on each number of workers, against the prediction. See docs/benchmarks.md."""
+"""Times each program by default and on each number of workers, against the prediction.
+
+See docs/contributors/benchmarks.md.
+"""
 
 import argparse
 import json

@@ -1,4 +1,4 @@
-"""Trace a looping computation, then run it here or on a cluster with the same bits. See docs/python.md."""
+"""Trace a looping computation, then run it here or on a cluster with the same bits. See docs/researchers/python.md."""
 
 from . import _load_core  # noqa: F401
 from . import _methods  # noqa: F401

@@ -1,4 +1,4 @@
-"""Arrays from files, read as the command line reads them. See docs/files.md."""
+"""Arrays from files, read as the command line reads them. See docs/researchers/files.md."""
 
 import os
 from typing import TypeAlias

@@ -33,7 +33,9 @@ def shard(x: Any, devices: Ints | None = None, axis: Ints = 0) -> Any:
 
 
 def shard(x: Any, devices: Ints | None = None, axis: Ints = 0) -> Any:
-    """Gives `x`, and hints that `axis`, or a tuple of axes, should be divided among the workers. See docs/sharding.md.
+    """Gives `x`, and hints that `axis`, or a tuple of axes, should be divided among the workers.
+
+    See docs/researchers/sharding.md.
 
     `devices` is a count or a list. It has no effect, since an array is divided among the workers that its run has.
     """

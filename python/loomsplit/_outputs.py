@@ -1,7 +1,7 @@
 """How a function's result maps to a graph's outputs, and back.
 
 Each leaf is an output that is named by its path. Unless the result is a plain dict of arrays, one more output holds its
-structure, so that it reaches whoever gets the outputs. docs/graph-format.md describes it.
+structure, so that it reaches whoever gets the outputs. docs/contributors/graph-format.md describes it.
 """
 
 import ast

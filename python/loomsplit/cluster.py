@@ -1,4 +1,4 @@
-"""Runs graphs on a cluster. docs/running.md is the guide."""
+"""Runs graphs on a cluster. docs/researchers/running.md is the guide."""
 
 from ._client import Client, SweepRefused, connect
 from ._handles import RunOutput, UploadedArray

@@ -1,4 +1,4 @@
-// The HTTP API that clients talk to. Any coordinator serves it; docs/http-api.md describes it.
+// The HTTP API that clients talk to. Any coordinator serves it; docs/researchers/http-api.md describes it.
 #pragma once
 
 #include <chrono>

@@ -1,4 +1,4 @@
-// A graph's inputs, from files of any kind. docs/files.md gives the rules.
+// A graph's inputs, from files of any kind. docs/researchers/files.md gives the rules.
 #pragma once
 
 #include "arrays/text.h"

@@ -1,4 +1,4 @@
-// CSV, and other text with a row of numbers on each line. docs/files.md gives the rules.
+// CSV, and other text with a row of numbers on each line. docs/researchers/files.md gives the rules.
 #pragma once
 
 #include "arrays/text.h"

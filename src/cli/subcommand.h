@@ -11,7 +11,7 @@ namespace loomsplit::cli {
 
 using client::Json;
 
-/// Scripts rely on these; docs/cli.md lists them.
+/// Scripts rely on these; docs/researchers/cli.md lists them.
 enum ExitCode : int {
   kExitInternal = 1,
   kExitInvalid = 2,

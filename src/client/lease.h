@@ -1,4 +1,5 @@
-// The client's side of making a request take effect at most once, and never late. docs/http-api.md has the rules.
+// The client's side of making a request take effect at most once, and never late.
+// docs/researchers/http-api.md has the rules.
 #pragma once
 
 #include <memory>

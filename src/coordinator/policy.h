@@ -1,4 +1,4 @@
-// What an operator may set about scheduling. docs/scheduling.md explains each.
+// What an operator may set about scheduling. docs/operators/scheduling.md explains each.
 #pragma once
 
 #include <chrono>

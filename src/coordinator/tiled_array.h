@@ -55,7 +55,7 @@ struct LoopState {
   std::string loop;
   NamedPath path;
   int64_t iteration = 0;
-  std::string structure;             ///< See docs/graph-format.md. It may be empty.
+  std::string structure;             ///< See docs/contributors/graph-format.md. It may be empty.
   std::vector<CarriedValue> values;  ///< As the graph's file lists them.
 
   void serialize(auto& archive) { archive(loop, path, iteration, structure, values); }

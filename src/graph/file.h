@@ -1,4 +1,4 @@
-// The graph file, which docs/graph-format.md describes.
+// The graph file, which docs/contributors/graph-format.md describes.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-// What a graph may hold. The builder and `validate` enforce these; docs/graph-format.md lists them.
+// What a graph may hold. The builder and `validate` enforce these; docs/contributors/graph-format.md lists them.
 #pragma once
 
 #include <cstddef>

@@ -1,4 +1,5 @@
-// The order in which float sums add their terms. It is part of every graph's meaning: see docs/arithmetic.md.
+// The order in which float sums add their terms. It is part of every graph's meaning:
+// see docs/researchers/arithmetic.md.
 //
 // A long sum is cut into leaves. Each leaf is summed in floating point, and the leaves' sums go into an accumulator
 // that ignores their order. A piece of a sum is a box that starts at multiples of the leaf, and ends at one or at the

@@ -1,4 +1,4 @@
-// One machine's configuration. docs/operating.md describes the file.
+// One machine's configuration. docs/operators/operating.md describes the file.
 #pragma once
 
 #include <filesystem>

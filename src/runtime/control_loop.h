@@ -1,5 +1,5 @@
 // One worker's nodes of a loop's control subgraph: hear and relay decisions, sum up and report progress.
-// docs/correctness.md says why holding a message back, as this does, can't deadlock.
+// docs/contributors/correctness.md says why holding a message back, as this does, can't deadlock.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Holds a record against the promises in docs/promises.md. It needs no cluster."""
+"""Holds a record against the promises in docs/researchers/promises.md. It needs no cluster."""
 
 import argparse
 import functools

@@ -1,4 +1,4 @@
-// The parsers that are fuzzed. docs/testing.md says what each target does.
+// The parsers that are fuzzed. docs/contributors/testing.md says what each target does.
 #pragma once
 
 #include <array>

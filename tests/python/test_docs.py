@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
-PAGES = sorted(page for folder in (".", "docs", "journal") for page in (ROOT / folder).glob("*.md"))
+PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/**/*.md")])
 
 
 def prose(page):
@@ -31,7 +31,7 @@ def test_links_lead_somewhere(page):
         assert not anchor or anchor in anchors(path), path
 
 
-@pytest.mark.parametrize("index, folder", [("README.md", "docs"), ("journal/README.md", "journal")])
-def test_the_index_lists_every_page(index, folder):
+@pytest.mark.parametrize("index, pages", [("README.md", "docs/**/*.md"), ("journal/README.md", "journal/*.md")])
+def test_the_index_lists_every_page(index, pages):
     listed = {ROOT / index} | {path for path, _ in links(ROOT / index)}
-    assert not set((ROOT / folder).glob("*.md")) - listed
+    assert not set(ROOT.glob(pages)) - listed

@@ -149,7 +149,8 @@ def test_a_new_pattern_has_scipys_order(matrix):
 
 
 def test_every_documented_name_is_compared():
-    table = (Path(__file__).parents[2] / "docs/sharding.md").read_text().split("| Kind | Names |")[1].split("\n\n")[0]
+    page = Path(__file__).parents[2] / "docs/researchers/sharding.md"
+    table = page.read_text().split("| Kind | Names |")[1].split("\n\n")[0]
     names = set(re.findall(r"[a-z_T]{2,}|T", " ".join(re.findall("`(.*?)`", table)))) - {"values", "array"}
     assert len(names) > 15 and names <= set(re.findall(r"\w+", " ".join(MATRICES + VALUES + ENTRIES)))
 

@@ -1,4 +1,4 @@
-"""Float sums with many terms for each place, and the order that docs/arithmetic.md gives them."""
+"""Float sums with many terms for each place, and the order that docs/researchers/arithmetic.md gives them."""
 
 import math
 

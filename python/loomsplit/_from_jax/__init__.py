@@ -7,7 +7,7 @@ from .._graph import Graph
 
 
 def from_jax(fn: Callable[..., Any], /, **arrays: Any) -> Graph:
-    """As `ls.trace`, for a function written with `jax.numpy` and `jax.lax`. See docs/frameworks.md.
+    """As `ls.trace`, for a function written with `jax.numpy` and `jax.lax`. See docs/researchers/frameworks.md.
 
     A float64 input turns JAX's x64 mode on while `fn` is traced, so that it isn't narrowed.
     """

@@ -9,7 +9,7 @@ from .._graph import Graph
 def from_tensorflow(
     graph_def: Any, inputs: Mapping[str, str], outputs: Mapping[str, str], *, types: Mapping[str, Any] | None = None
 ) -> Graph:
-    """A Graph from a `GraphDef`. `inputs` and `outputs` map names to tensor names. See docs/frameworks.md.
+    """A Graph from a `GraphDef`. `inputs` and `outputs` map names to tensor names. See docs/researchers/frameworks.md.
 
     `types` gives an array or `ls.ArrayType` for each input that isn't a placeholder of a known shape.
     """

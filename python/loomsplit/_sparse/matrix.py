@@ -43,7 +43,9 @@ _REORDERED = (
 
 
 class SparseMatrix(Sparse):
-    """A pattern and its entries, with the names of SciPy's matrices. It never changes. See docs/sharding.md.
+    """A pattern and its entries, with the names of SciPy's matrices. It never changes.
+
+    See docs/researchers/sharding.md.
 
     It comes from `ls.csr_matrix`, or from a SciPy matrix that is an argument of `ls.trace` or meets a traced value.
     """

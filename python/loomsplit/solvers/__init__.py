@@ -1,4 +1,4 @@
-"""Krylov solvers and their preconditioners. They are ordinary traced programs. See docs/solvers.md."""
+"""Krylov solvers and their preconditioners. They are ordinary traced programs. See docs/researchers/solvers.md."""
 
 from ._bicgstab import bicgstab
 from ._cg import cg

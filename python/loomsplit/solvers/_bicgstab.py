@@ -43,6 +43,6 @@ def bicgstab(
     maxiter: ArrayLike | None = None, M: Any = None, throw: bool = True, variant: str = "classic",
     log: str | None = None,
 ) -> tuple[Array, Info]:
-    """Solves `A @ x = b` for any square `A`. An iteration has two products. See docs/solvers.md."""
+    """Solves `A @ x = b` for any square `A`. An iteration has two products. See docs/researchers/solvers.md."""
     method = functools.partial(_bicgstab, merges_sums=choose({"classic": False, "single": True}, variant, "bicgstab"))
     return solve(method, "bicgstab", A, b, x0, rtol, atol, maxiter, M, throw, log)

@@ -95,6 +95,9 @@ def cg(
     maxiter: ArrayLike | None = None, M: Any = None, throw: bool = True, variant: str = "classic",
     log: str | None = None,
 ) -> tuple[Array, Info]:
-    """Solves `A @ x = b` by conjugate gradient. `A` and `M` are symmetric and definite. See docs/solvers.md."""
+    """Solves `A @ x = b` by conjugate gradient. `A` and `M` are symmetric and definite.
+
+    See docs/researchers/solvers.md.
+    """
     method = choose({"classic": _classic, "single": _single, "pipelined": _pipelined}, variant, "cg")
     return solve(method, "cg", A, b, x0, rtol, atol, maxiter, M, throw, log)

@@ -143,7 +143,7 @@ def gmres(
     maxiter: ArrayLike | None = None, M: Any = None, throw: bool = True, variant: str = "single",
     log: str | None = None, restart: int = 30,
 ) -> tuple[Array, Info]:
-    """Solves `A @ x = b` for any square `A`. It keeps `restart` vectors. See docs/solvers.md."""
+    """Solves `A @ x = b` for any square `A`. It keeps `restart` vectors. See docs/researchers/solvers.md."""
     if (length := integer(restart, "restart")) < 1:
         raise Invalid(f"restart must be 1 or more, but is {length}")
     start = choose({"classic": _classic, "single": _single}, variant, "gmres")

@@ -137,7 +137,8 @@ def lobpcg(
 ) -> tuple[Any, ...]:
     """As SciPy's: the extreme eigenvalues of `A @ x = value * B @ x`, the most extreme first, and their vectors.
 
-    There is one for each column of the guess `X`, and they are orthogonal to those of `Y`. See docs/solvers.md.
+    There is one for each column of the guess `X`, and they are orthogonal to those of `Y`.
+    See docs/researchers/solvers.md.
     """
     if A is None:
         raise InvalidType("lobpcg needs a matrix or a function, but A is None")

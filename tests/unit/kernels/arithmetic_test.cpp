@@ -1,4 +1,4 @@
-// The orders and corners that docs/arithmetic.md promises.
+// The orders and corners that docs/researchers/arithmetic.md promises.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 

@@ -22,7 +22,7 @@ using plan::TaskKind;
 /// The costs are those of short, well-fused blocks. This is the median for whole solvers: journal/getting-there.md.
 constexpr double kSlowdownOfLongBlocks = 1.5, kLongBlock = 5e5;
 constexpr double kPackingAValue = 20;
-constexpr double kReadingAPost = 30;
+constexpr double kReadingAPost = 50;
 /// Control rides on data, or covers several iterations at once: between machines, a whole window.
 constexpr double kPacketsALocalControlLink = 0.15;
 /// Bounds the time that a prediction takes.
@@ -182,7 +182,15 @@ class FrameModel {
     const bool is_urgent = task.urgent || task.kind != TaskKind::compute;
     const JobId job = occupy(hardware_.core_of(rank), memory > arithmetic ? &Load::memory : &Load::arithmetic, duration,
                              is_urgent ? Timetable::Priority::urgent : Timetable::Priority::normal);
-    return {job, job};
+    const plan::Frame& frame = *members_[rank].frame;
+    const auto posts = std::ranges::count_if(task.inputs, [&](plan::Operand input) {
+      return !input.captured && frame.slots[input.index].post && frame.slots[input.index].sender;
+    });
+    if (posts == 0) return {job, job};
+    const double reading = likelihood(frame, task.scope) * kReadingAPost * static_cast<double>(posts);
+    const JobId read = occupy(hardware_.core_of(rank), &Load::messages, reading);
+    table_.order(read, job);
+    return {read, job};
   }
 
   /// An inner loop starts once all its workers have come to it. Instances in other lanes fill its waits.
@@ -209,28 +217,20 @@ class FrameModel {
   /// The values that one job fills share a packet to each peer, which may pass them on.
   void deliver(Rank rank, std::span<const plan::SlotId> slots, Source source, double share) {
     Member& member = members_[rank];
-    std::map<Rank, std::pair<std::vector<plan::SlotId>, double>> packets, posts;
+    std::map<Rank, std::pair<std::vector<plan::SlotId>, double>> packets;
+    std::optional<JobId> posted;
     for (const plan::SlotId id : slots) {
       member.sources[id].push_back(source);
       const plan::Slot& slot = member.frame->slots[id];
       for (const plan::Send& send : slot.sends) {
-        auto& [values, bytes] = (slot.post ? posts : packets)[send.peer];
-        values.push_back(send.slot);
-        bytes += sent_bytes(slot);
+        if (slot.post) {
+          if (!posted) posted = post(rank, send.peer, source, share);
+          members_[send.peer].sources[send.slot].push_back({*posted, 0});
+        } else {
+          packets[send.peer].first.push_back(send.slot);
+          packets[send.peer].second += sent_bytes(slot);
+        }
       }
-    }
-    std::optional<JobId> posted;
-    for (const auto& [peer, packet] : posts) {
-      const auto& [values, bytes] = packet;
-      const Hardware::Passage passage = hardware_.passage(rank, peer, bytes);
-      if (!posted) {
-        posted = occupy(hardware_.core_of(rank), &Load::messages, share * passage.at_each_end);
-        table_.order(source.job, *posted, 0, source.lag);
-      }
-      const double reading = kReadingAPost + kPackingAValue * static_cast<double>(values.size());
-      const JobId read = occupy(hardware_.core_of(peer), &Load::messages, share * reading);
-      table_.order(*posted, read, share * passage.latency);
-      deliver(peer, values, {read, 0}, share);
     }
     for (const auto& [peer, packet] : packets) {
       const auto& [values, bytes] = packet;
@@ -246,6 +246,16 @@ class FrameModel {
       table_.order(sent, received, share * passage.latency);
       deliver(peer, values, {received, 0}, share);
     }
+  }
+
+  /// Returns the job after which all can read it. Their reading counts with the tasks that want the values.
+  JobId post(Rank rank, Rank reader, Source source, double share) {
+    const Hardware::Passage passage = hardware_.passage(rank, reader, 0);
+    const JobId written = occupy(hardware_.core_of(rank), &Load::messages, share * passage.at_each_end);
+    const JobId visible = table_.add();
+    table_.order(source.job, written, 0, source.lag);
+    table_.order(written, visible, share * passage.latency);
+    return visible;
   }
 
   void order_tasks(const FramePart& part) {

@@ -26,7 +26,7 @@ include(cmake/Library.cmake)
 
 # A folder may use only those before it; `make lint` checks that. See docs/contributors/architecture.md.
 foreach(folder base graph kernels reference arrays tape plan partition runtime
-               net transport store state protocol worker coordinator api launch client cli)
+               net transport cores store state protocol worker coordinator api launch client cli)
   add_subdirectory(src/${folder})
 endforeach()
 

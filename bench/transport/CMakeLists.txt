@@ -1,2 +1,2 @@
 add_executable(transport_bench transport_bench.cpp)
-target_link_libraries(transport_bench PRIVATE loomsplit_transport)
+target_link_libraries(transport_bench PRIVATE loomsplit_cores)

@@ -14,7 +14,7 @@
 #include <thread>
 
 #include "base/error.h"
-#include "transport/waiter.h"
+#include "cores/waiter.h"
 
 namespace {
 
@@ -41,11 +41,11 @@ class Player final : transport::Receiver {
         mesh_({.incarnation = uint64_t(getppid()) << 16 | (rank + 1),
                .credentials = net::Credentials("transport bench"),
                .shared_memory = settings.shared_memory,
-               .board = &board_}),
-        waiter_(mesh_, board_, settings.workers),
+               .on_shared_packet = [this](uint32_t place) { board_.note_work_for(place); }}),
+        waiter_(mesh_, board_),
         packet_(settings.bytes, 'x'),
         inbox_(settings.workers) {
-    waiter_.take_seat({uint32_t(rank), uint32_t(settings.workers)});
+    waiter_.set_rank({uint32_t(rank), uint32_t(settings.workers)});
     choose_peers(rank);
     ports[rank] = mesh_.address().port;
     std::vector<transport::Peer> peers;
@@ -125,9 +125,9 @@ class Player final : transport::Receiver {
   }
 
   const Settings settings_;
-  transport::Board board_;
+  cores::Scoreboard board_;
   transport::Mesh mesh_;
-  transport::Waiter waiter_;
+  cores::Waiter waiter_;
   const std::atomic<bool> never_ = false;
   std::vector<Rank> children_, parents_;
   Bytes packet_;
@@ -155,7 +155,7 @@ int main(int argc, char** argv) try {
   const Settings settings = parse({argv + 1, argv + argc});
   auto* ports = static_cast<std::atomic<uint16_t>*>(
       mmap(nullptr, settings.workers * sizeof(uint16_t), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
-  const Descriptor board = transport::Board::make_memory();
+  const Descriptor board = cores::Scoreboard::make_memory();
   for (int rank = 0; rank < settings.workers; ++rank) {
     if (fork() != 0) continue;
     const std::vector<double> times = Player(settings, rank, ports, board).play();

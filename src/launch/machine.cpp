@@ -5,11 +5,11 @@
 #include "base/parallel.h"
 #include "base/system.h"
 #include "coordinator/service/black_box.h"
+#include "cores/scoreboard.h"
 #include "launch/config_file.h"
 #include "launch/etcd_upgrade.h"
 #include "launch/host.h"
 #include "launch/roles.h"
-#include "transport/board.h"
 #include "worker/depot.h"
 
 namespace loomsplit::launch {
@@ -84,7 +84,7 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
   config = with_defaults_filled_in(std::move(config));
   config.member_credentials();
   const std::function<void()> mend_file = freeze(config);
-  const auto board = std::make_shared<const Descriptor>(transport::Board::make_memory());
+  const auto scoreboard = std::make_shared<const Descriptor>(cores::Scoreboard::make_memory());
   const auto black_box = std::make_shared<const Descriptor>(coordinator::BlackBox::make_memory());
   const auto depot = std::make_shared<const Descriptor>(worker::Depot::make_memory());
   const auto start = [&](const std::string& role, const std::string& name, StopOrder order, uint32_t index = 0) {
@@ -93,7 +93,7 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
                           {program_invocation_name, kRoleCommand, role, config.running_file(), std::to_string(index)},
                           supervisor.log_of(name),
                           true,
-                          role == "coordinator" ? black_box : board,
+                          role == "coordinator" ? black_box : scoreboard,
                           role == "worker" ? depot : nullptr};
     supervisor.start({name, command, order, mend_file});
   };

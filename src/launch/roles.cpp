@@ -123,7 +123,7 @@ void run_worker(const Config& config, uint32_t index) {
                           .shared_memory = workers.shared_memory,
                           .index = index,
                           .count = workers.count.value(),
-                          .board = Descriptor(STDIN_FILENO),
+                          .scoreboard = Descriptor(STDIN_FILENO),
                           .depot = Descriptor(workers.count > 1U ? kExtraDescriptor : -1)};
   for (const CoordinatorRef& each : config.coordinators) options.coordinators.push_back(each.at(&Ports::workers));
   const std::stop_source stop;

@@ -8,7 +8,7 @@ namespace loomsplit::launch {
 inline constexpr char kRoleCommand[] = "process";
 
 /// Works as a "coordinator", "store" or "worker" until SIGTERM. A worker has an `index`, and its machine's
-/// `transport::Board` as its standard input. A coordinator has its `BlackBox` there, and itself starts each
+/// `cores::Scoreboard` as its standard input. A coordinator has its `BlackBox` there, and itself starts each
 /// "compiler", which needs no file.
 void run_role(const std::string& role, const std::filesystem::path& config_file, uint32_t index);
 

@@ -14,7 +14,6 @@
 
 #include "base/time.h"
 #include "net/credentials.h"
-#include "transport/board.h"
 #include "transport/frame.h"
 #include "transport/link_timer.h"
 
@@ -34,7 +33,7 @@ struct Peer {
   uint64_t incarnation = 0;
   net::Address address;
   bool same_machine = false;
-  uint32_t place = 0;  ///< On its machine's board.
+  uint32_t place = 0;  ///< Among its machine's workers.
 };
 
 struct PeerFailure {
@@ -59,7 +58,8 @@ struct MeshOptions {
   net::Address listen{"127.0.0.1", 0};
   bool shared_memory = true;
   Duration silence_timeout = std::chrono::seconds(3);
-  const Board* board = nullptr;  ///< Told of packets for this machine's workers.
+  /// Called with a peer's `place` once a packet is in the memory that they share.
+  std::function<void(uint32_t place)> on_shared_packet;
   /// How long packets wait for their session to be opened. If that happens later still, the session fails.
   Duration early_packet_timeout = std::chrono::seconds(60);
 };
@@ -126,7 +126,7 @@ class Mesh {
   void begin_batch();
   void end_batch();
 
-  /// Compute thread. Whether, as of the last `poll`, all input comes from workers that tell the board.
+  /// Compute thread. Whether, as of the last `poll`, all input comes through shared memory.
   bool uses_only_rings() const;
 
   /// Any thread. Ends the current `sleep`, or else the next. Takes no lock.

@@ -105,7 +105,7 @@ void Switchboard::send(SessionState& session, Packets packets) {
     if (peer == kEveryone || session.peers[peer]->link.rings() == nullptr) continue;
     const Neighbour& other = *session.peers[peer];
     other.link.rings()->ring_bell();
-    if (options_.board != nullptr) options_.board->note_work_for(other.place);
+    if (options_.on_shared_packet) options_.on_shared_packet(other.place);
   }
 }
 

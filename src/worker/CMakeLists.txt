@@ -1,1 +1,1 @@
-loomsplit_library(worker loomsplit_protocol loomsplit_transport)
+loomsplit_library(worker loomsplit_protocol loomsplit_cores)

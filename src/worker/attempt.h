@@ -5,8 +5,8 @@
 #include <memory>
 #include <mutex>
 
+#include "cores/local_rank.h"
 #include "protocol/save_queue.h"
-#include "transport/seat.h"
 #include "worker/attempt_line.h"
 #include "worker/effort_meter.h"
 #include "worker/log_thinner.h"
@@ -53,7 +53,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   void run(Duration budget);
   const protocol::AttemptId& id() const { return id_; }
   uint64_t run_id() const { return id_.run; }
-  transport::Seat seat() const { return seat_; }
+  cores::LocalRank local_rank() const { return local_rank_; }
   uint64_t memory_bytes() const { return memory_bytes_; }
   bool spans_machines() const { return session_->spans_machines(); }
   EffortMeter& effort() { return effort_; }
@@ -101,7 +101,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   worker::Host& host_;
   Shelf& shelf_;
   const protocol::AttemptId id_;
-  const transport::Seat seat_;
+  const cores::LocalRank local_rank_;
   const bool logs_;
   const size_t resumes_loaded_first_;
   const size_t log_piece_bytes_;

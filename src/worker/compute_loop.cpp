@@ -5,12 +5,8 @@
 namespace loomsplit::worker {
 namespace {
 
-using namespace std::chrono_literals;
+using cores::kBatch;
 
-/// Packets that this worker must relay wait for the end of a slice.
-constexpr Duration kSlice = 100us;
-/// A packet may wait about this long for other attempts' packets to the same peer.
-constexpr Duration kBatch = 300us;
 /// Giving this much back to the system takes milliseconds, which other attempts shouldn't wait for.
 constexpr uint64_t kSlowToFreeBytes = 64 << 20;
 
@@ -26,20 +22,20 @@ void ComputeLoop::run(const std::stop_token& stop) {
     }
     const Instant now = Clock::now();
     const Instant deadline = tidy(now);
-    if (const Attempts::Choice choice = rota_.choose(now); choice.share != nullptr) {
+    if (const Attempts::Choice choice = queue_.choose(now); choice.share != nullptr) {
       if (run_batch(choice, now)) mesh_.poll();
-    } else if (rota_.shares().empty() || std::ranges::any_of(rota_.shares(), &Attempt::in_long_block, &Share::job)) {
+    } else if (queue_.shares().empty() || std::ranges::any_of(queue_.shares(), &Attempt::in_long_block, &Share::job)) {
       mesh_.sleep(std::min(deadline, choice.look_again) - now);  // Polling would take the core from a long block.
     } else {
       waiter_.wait(now, std::min(deadline, choice.look_again), interrupted_);
     }
   }
-  rota_.shares().clear();
+  queue_.shares().clear();
 }
 
 void ComputeLoop::adopt(std::shared_ptr<Attempt> attempt) {
   post([this, attempt = std::move(attempt)] {
-    rota_.add(attempt);
+    queue_.add(attempt);
     attempt->start();
   });
 }
@@ -69,21 +65,21 @@ void ComputeLoop::run_posted() {
 
 /// Drops the attempts that have stopped, and lets the others report. Returns when it is next due.
 Instant ComputeLoop::tidy(Instant now) {
-  for (Share& share : rota_.shares()) {
+  for (Share& share : queue_.shares()) {
     if (share.job->running()) continue;
     std::shared_ptr<Attempt> stopped = std::move(share.job);
     if (stopped->memory_bytes() >= kSlowToFreeBytes) background_.submit([stopped = std::move(stopped)] {});
   }
-  std::erase_if(rota_.shares(), [](const Share& share) { return share.job == nullptr; });
+  std::erase_if(queue_.shares(), [](const Share& share) { return share.job == nullptr; });
   Instant due = now + Vitals::kMaxSleep;
-  transport::Seat widest;
-  for (Share& share : rota_.shares()) {
+  cores::LocalRank widest;
+  for (Share& share : queue_.shares()) {
     if (now >= share.next_report) share.next_report = now + share.job->report();
     due = std::min(due, share.next_report);
     // Where the network sets the pace, a worker that is bound to a core can't make way for the network's own threads.
-    if (!share.job->spans_machines()) widest = std::max(widest, share.job->seat());
+    if (!share.job->spans_machines()) widest = std::max(widest, share.job->local_rank());
   }
-  waiter_.take_seat(widest);
+  waiter_.set_rank(widest);
   return due;
 }
 
@@ -96,7 +92,7 @@ bool ComputeLoop::run_batch(Attempts::Choice choice, Instant start) {
   Instant now = start;
   do {
     now = run_slice(*choice.share, now);
-    choice = rota_.choose(now);
+    choice = queue_.choose(now);
   } while (batching && choice.share != nullptr && is_quick(*choice.share) && now - start < kBatch);
   if (batching) mesh_.end_batch();
   return choice.share != nullptr;
@@ -106,11 +102,11 @@ bool ComputeLoop::run_batch(Attempts::Choice choice, Instant start) {
 Instant ComputeLoop::run_slice(Share& share, Instant start) {
   vitals_.set_computing(true);
   if (!share.job->in_long_block()) share.job->effort().resume(start);
-  share.job->run(kSlice);
+  share.job->run(cores::kSlice);
   const Instant end = Clock::now();
   if (!share.job->in_long_block()) share.job->effort().pause(end);
   vitals_.set_computing(false);
-  rota_.ran(share, start, end);
+  queue_.ran(share, start, end);
   return end;
 }
 

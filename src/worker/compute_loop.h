@@ -6,10 +6,10 @@
 #include <stop_token>
 #include <vector>
 
-#include "transport/waiter.h"
+#include "cores/run_queue.h"
+#include "cores/waiter.h"
 #include "worker/attempt.h"
 #include "worker/background.h"
-#include "worker/rota.h"
 #include "worker/watchdog.h"
 
 namespace loomsplit::worker {
@@ -17,8 +17,8 @@ namespace loomsplit::worker {
 /// What the compute thread does: it runs attempts in small slices, moves their packets, and waits.
 class ComputeLoop {
  public:
-  ComputeLoop(transport::Mesh& mesh, transport::Board& board, Vitals& vitals, Background& background, uint32_t workers)
-      : mesh_(mesh), vitals_(vitals), background_(background), waiter_(mesh, board, workers) {}
+  ComputeLoop(transport::Mesh& mesh, cores::Scoreboard& scoreboard, Vitals& vitals, Background& background)
+      : mesh_(mesh), vitals_(vitals), background_(background), waiter_(mesh, scoreboard) {}
 
   void run(const std::stop_token& stop);
 
@@ -29,10 +29,10 @@ class ComputeLoop {
   void post(std::function<void()> job);
   /// Makes it look at its attempts now: one may have ended, or be ready again.
   void interrupt();
-  transport::Waiter& waiter() { return waiter_; }
+  cores::Waiter& waiter() { return waiter_; }
 
  private:
-  using Attempts = Rota<std::shared_ptr<Attempt>>;
+  using Attempts = cores::RunQueue<std::shared_ptr<Attempt>>;
   using Share = Attempts::Share;
 
   void run_posted();
@@ -43,8 +43,8 @@ class ComputeLoop {
   transport::Mesh& mesh_;
   Vitals& vitals_;
   Background& background_;
-  transport::Waiter waiter_;
-  Attempts rota_;
+  cores::Waiter waiter_;
+  Attempts queue_;
 
   std::atomic<bool> interrupted_ = false;
   std::mutex mutex_;

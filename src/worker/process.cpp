@@ -76,15 +76,15 @@ class Process final : Host {
  public:
   Process(const Options& options, const partition::MachineSpeed& speed)
       : options_(options),
-        board_(options.board, options.index),
+        scoreboard_(options.scoreboard, options.index),
         mesh_({incarnation_, options.credentials, options.listen, options.shared_memory, protocol::kSilenceTimeout,
-               &board_}),
+               [this](uint32_t place) { scoreboard_.note_work_for(place); }}),
         // A run's workers all read at the same moment.
         store_(options.storage_nodes, options.credentials, {.max_awaited_bytes = 2 * store::kMaxChunkBytes}),
         inputs_(options.memory_bytes),
         loader_(store_, inputs_, options.depot),
         shelves_(options.credentials),
-        compute_(mesh_, board_, vitals_, *background_, options.count) {
+        compute_(mesh_, scoreboard_, vitals_, *background_) {
     require(!options.coordinators.empty(), "a worker needs at least one coordinator");
     shelf_server_.emplace(net::RpcServerOptions{.address = {options.listen.host, options.shelf_port},
                                                 .credentials = options.credentials,
@@ -260,7 +260,7 @@ class Process final : Host {
 
   const Options& options_;
   const uint64_t incarnation_ = transport::incarnation_for(options_.credentials, drawn_at_random<uint64_t>() | 1);
-  transport::Board board_;
+  cores::Scoreboard scoreboard_;
   transport::Mesh mesh_;
   store::Client store_;
   InputCache inputs_;

@@ -6,11 +6,11 @@
 #include <string>
 #include <vector>
 
+#include "cores/scoreboard.h"
 #include "net/address.h"
 #include "net/credentials.h"
 #include "protocol/common.h"
 #include "store/client.h"
-#include "transport/board.h"
 
 namespace loomsplit::worker {
 
@@ -26,8 +26,8 @@ struct Options {
   bool shared_memory = true;                  ///< False sends packets over TCP within a machine too.
   uint32_t index = 0;                         ///< Among the `count` workers of this machine.
   uint32_t count = 1;
-  Descriptor board = transport::Board::make_memory();  ///< The same for all workers of one machine.
-  Descriptor depot{-1};                                ///< The same, if there are several. See `Depot`.
+  Descriptor scoreboard = cores::Scoreboard::make_memory();  ///< The same for all workers of one machine.
+  Descriptor depot{-1};                                      ///< The same, if there are several. See `Depot`.
 };
 
 /// Works until `stop` is requested, with the calling thread as the compute thread. Waits for a scheduler for as long

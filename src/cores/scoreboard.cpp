@@ -1,4 +1,4 @@
-#include "transport/board.h"
+#include "cores/scoreboard.h"
 
 #include <sys/mman.h>
 
@@ -6,7 +6,7 @@
 
 #include "transport/system.h"
 
-namespace loomsplit::transport {
+namespace loomsplit::cores {
 namespace {
 
 constexpr uint32_t kPlaces = 1024;
@@ -14,7 +14,7 @@ constexpr uint32_t kPlaces = 1024;
 }  // namespace
 
 /// All zeros at first.
-struct Board::Memory {
+struct Scoreboard::Memory {
   struct alignas(128) Flag {
     std::atomic<bool> has_work;
   };
@@ -24,30 +24,30 @@ struct Board::Memory {
   std::atomic<int> core_plus_one[kPlaces];
 };
 
-Descriptor Board::make_memory() { return make_shared_memory("loomsplit-board", sizeof(Memory)); }
+Descriptor Scoreboard::make_memory() { return transport::make_shared_memory("loomsplit-scoreboard", sizeof(Memory)); }
 
-Board::Board(const Descriptor& memory, uint32_t place)
-    : memory_(static_cast<Memory*>(map_shared_memory(memory, sizeof(Memory)))), place_(place % kPlaces) {}
+Scoreboard::Scoreboard(const Descriptor& memory, uint32_t place)
+    : memory_(static_cast<Memory*>(transport::map_shared_memory(memory, sizeof(Memory)))), place_(place % kPlaces) {}
 
-void Board::Unmap::operator()(Memory* memory) const { munmap(memory, sizeof(Memory)); }
+void Scoreboard::Unmap::operator()(Memory* memory) const { munmap(memory, sizeof(Memory)); }
 
-void Board::note_work_for(uint32_t place) const {
+void Scoreboard::note_work_for(uint32_t place) const {
   std::atomic<bool>& theirs = memory_->flags[place % kPlaces].has_work;
   if (!theirs.load(std::memory_order_relaxed)) theirs.store(true, std::memory_order_release);
 }
 
-void Board::note_idle() const {
+void Scoreboard::note_idle() const {
   std::atomic<bool>& mine = memory_->flags[place_].has_work;
   if (mine.load(std::memory_order_relaxed)) mine.exchange(false);
 }
 
-void Board::note_core(int core) {
+void Scoreboard::note_core(int core) {
   if (std::exchange(core_, core) == core) return;
   memory_->core_plus_one[place_] = core + 1;
   ++memory_->moves;
 }
 
-bool Board::core_is_wanted() {
+bool Scoreboard::core_is_wanted() {
   if (const uint64_t moves = memory_->moves; std::exchange(moves_seen_, moves) != moves) {
     mates_.clear();
     for (uint32_t place = 0; place < kPlaces; ++place) {
@@ -59,4 +59,4 @@ bool Board::core_is_wanted() {
   return std::ranges::any_of(mates_, [](const auto* has_work) { return has_work->load(std::memory_order_relaxed); });
 }
 
-}  // namespace loomsplit::transport
+}  // namespace loomsplit::cores

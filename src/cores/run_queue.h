@@ -8,8 +8,9 @@
 #include <vector>
 
 #include "base/time.h"
+#include "cores/tuning.h"
 
-namespace loomsplit::worker {
+namespace loomsplit::cores {
 
 /// Of the ready jobs, the one that has computed least goes first.
 ///
@@ -18,18 +19,10 @@ namespace loomsplit::worker {
 /// the same order, with no message: it follows from the machine's clock and the runs' ids. A job rests while enough
 /// that come before it are active, so one that is held up elsewhere leaves its turn to the next.
 ///
-/// `Job` points to something with `ready()`, `run_id()`, `seat()`, `memory_bytes()` and `spans_machines()`.
+/// `Job` points to something with `ready()`, `run_id()`, `local_rank()`, `memory_bytes()` and `spans_machines()`.
 template <class Job>
-class Rota {
+class RunQueue {
  public:
-  /// Enough is this many jobs, with this much memory between them: about a core's own cache.
-  static constexpr size_t kEnoughJobs = 3;
-  static constexpr uint64_t kEnoughBytes = 1 << 20;
-  /// Long beside the time that it takes to fill the caches again.
-  static constexpr Duration kTurn = std::chrono::milliseconds(50);
-  /// A job is active while it is ready, and for this long after it has computed.
-  static constexpr Duration kLately = std::chrono::milliseconds(3);
-
   struct Share {
     Job job;
     Duration used{};
@@ -54,14 +47,14 @@ class Rota {
 
   /// Pointers to shares last until the next call.
   Choice choose(Instant now) {
-    if (shares_.size() > kEnoughJobs && now >= turn_ends_) begin_turn(now);
+    if (shares_.size() > kEnoughAttempts && now >= turn_ends_) begin_turn(now);
     Choice choice;
     Active active;
     for (Share& share : shares_) {
       const bool ready = share.job->ready();
       if (!share.job->spans_machines()) {
-        if (active.width != share.job->seat().count) active = {.width = share.job->seat().count};
-        if (active.jobs >= kEnoughJobs && active.bytes >= kEnoughBytes) {
+        if (active.width != share.job->local_rank().count) active = {.width = share.job->local_rank().count};
+        if (active.jobs >= kEnoughAttempts && active.bytes >= kEnoughBytes) {
           if (ready) choice.look_again = std::min(turn_ends_, now + kLately);
           continue;
         }
@@ -81,15 +74,12 @@ class Rota {
     share.last_ran = end;
     share.longest_slice = std::max(end - start, share.longest_slice * 7 / 8);
     if (shares_.size() == 1) return;
-    share.used = std::max(share.used, front_ - kMaxCredit);
+    share.used = std::max(share.used, front_ - kLately);
     front_ = std::max(front_, share.used);
     share.used += end - start;
   }
 
  private:
-  /// How far a job may fall behind the others by waiting, and so how long it may then run ahead of them.
-  static constexpr Duration kMaxCredit = std::chrono::milliseconds(2);
-
   struct Active {
     uint32_t width = 0;
     size_t jobs = 0;
@@ -101,7 +91,7 @@ class Rota {
     turn_ends_ = Instant((turn + 1) * kTurn);
     std::ranges::sort(shares_, {}, [turn](const Share& share) {
       const uint64_t run = share.job->run_id();
-      return std::tuple(share.job->seat().count, XXH3_64bits_withSeed(&run, sizeof run, turn));
+      return std::tuple(share.job->local_rank().count, XXH3_64bits_withSeed(&run, sizeof run, turn));
     });
   }
 
@@ -110,4 +100,4 @@ class Rota {
   Instant turn_ends_;
 };
 
-}  // namespace loomsplit::worker
+}  // namespace loomsplit::cores

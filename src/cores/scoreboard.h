@@ -7,17 +7,19 @@
 
 #include "base/file.h"
 
-namespace loomsplit::transport {
+namespace loomsplit::cores {
 
 /// Memory that all workers of a machine share, in which each says what core it is on and whether it has work. Two
 /// pollers on one core then switch when the other has something to do, instead of all the time.
 /// Everything here is a hint: a wrong or stale entry costs microseconds.
-class Board {
+class Scoreboard {
  public:
+  static constexpr int kAnyCore = -1;
+
   static Descriptor make_memory();
 
   /// `place` is this worker's index on the machine.
-  Board(const Descriptor& memory, uint32_t place);
+  Scoreboard(const Descriptor& memory, uint32_t place);
 
   /// Any thread. Call it after the bytes are in the ring, and a fence.
   void note_work_for(uint32_t place) const;
@@ -40,9 +42,9 @@ class Board {
 
   std::unique_ptr<Memory, Unmap> memory_;
   uint32_t place_;
-  int core_ = -1;
+  int core_ = kAnyCore;
   uint64_t moves_seen_ = 0;
   std::vector<const std::atomic<bool>*> mates_;
 };
 
-}  // namespace loomsplit::transport
+}  // namespace loomsplit::cores

@@ -1,0 +1,1 @@
+loomsplit_library(cores loomsplit_transport xxhash)

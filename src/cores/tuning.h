@@ -1,0 +1,45 @@
+// Every number by which workers share a machine's cores. They change only speed. journal/cores.md has the measurements.
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace loomsplit::cores {
+
+// Among the attempts of one worker.
+
+/// How long an attempt computes at a time. Packets that the worker must pass on wait for that long.
+constexpr Duration kSlice = std::chrono::microseconds(100);
+/// How long a packet may wait to share a system call with other attempts' packets.
+constexpr Duration kBatch = std::chrono::microseconds(300);
+/// An attempt counts as active for this long after it has computed, and may run this far ahead after it has waited.
+constexpr Duration kLately = std::chrono::milliseconds(3);
+/// Once this many attempts with this much memory are active, more would push their values out of the core's cache.
+constexpr size_t kEnoughAttempts = 3;
+constexpr uint64_t kEnoughBytes = 1 << 20;
+/// The others then wait for a turn, which is long beside the time that it takes to fill the cache again.
+constexpr Duration kTurn = std::chrono::milliseconds(50);
+
+// Waiting for packets.
+
+/// Polling lasts through a round trip between machines, since waking up costs many hops through shared memory.
+constexpr Duration kLongestPoll = std::chrono::milliseconds(10);
+/// The scoreboard knows only workers, so a bound one yields this often for the machine's other threads.
+constexpr Duration kLongestSpin = std::chrono::microseconds(20);
+
+// Beside other busy programs.
+
+/// A poller that was away for longer has lost its core: a yield to another poller comes back in microseconds.
+constexpr Duration kLongGap = std::chrono::milliseconds(1);
+/// A bound worker leaves once it has lost this much. Starting a run takes a core for less, and a busy program for more.
+constexpr Duration kLossToUnbind = std::chrono::milliseconds(10);
+/// A core that is lost within so few yields is lost by yielding, so sleeping is better than polling.
+constexpr uint64_t kFewYields = 8;
+/// How long a worker backs off. Most intruders are soon gone, so it starts short, and grows while losses go on.
+constexpr Duration kShortestBackoff = std::chrono::milliseconds(25);
+constexpr Duration kLongestBackoff = std::chrono::seconds(1);
+/// How much longer than this worker the machine's others may take to write their parts of a checkpoint.
+constexpr Duration kCheckpointSkew = std::chrono::milliseconds(400);
+
+}  // namespace loomsplit::cores

@@ -72,7 +72,8 @@ def main() -> None:
 
     for kind, is_first in ("new", True), ("seen", False):
         if turns := [turn for turn in range(len(totals)) if (turn % (1 + options.repeats) == 0) == is_first]:
-            print(f"{kind} {spread([totals[t] for t in turns])}, set-up {spread([set_ups[t] for t in turns])}", end="; ")
+            total, set_up = (spread([seconds[turn] for turn in turns]) for seconds in (totals, set_ups))
+            print(f"{kind} {total}, set-up {set_up}", end="; ")
     print(f"{len(report['workers'])} workers; {digests.pop()[:8]}")
 
 

@@ -4,7 +4,6 @@
 """
 
 import argparse
-from pathlib import Path
 
 import numpy as np
 import scipy.io
@@ -13,7 +12,7 @@ import scipy.sparse
 import loomsplit as ls
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-parser.add_argument("matrix", nargs="?", default=Path(__file__).parents[1] / "tests/matrices/1138_bus.mtx.gz")
+parser.add_argument("matrix", nargs="?", help="by default, the Laplacian of a 100 x 100 grid")
 parser.add_argument("--solver", choices=["cg", "gmres", "bicgstab", "minres"], help="by default, cg or else gmres")
 parser.add_argument("--preconditioner", choices=["jacobi", "chebyshev", "ssor", "ilu"], default="ssor")
 parser.add_argument("--rtol", type=float, default=1e-8)
@@ -21,7 +20,11 @@ parser.add_argument("--workers", type=int, default=4)
 parser.add_argument("--save", metavar="GRAPH", help="also write the graph, for: loomsplit run GRAPH -i A=A.mtx")
 options = parser.parse_args()
 
-A = scipy.sparse.csr_matrix(scipy.io.mmread(options.matrix), dtype=np.float64)
+if options.matrix:
+    A = scipy.sparse.csr_matrix(scipy.io.mmread(options.matrix), dtype=np.float64)
+else:
+    line = scipy.sparse.diags([-1.0, 2.0, -1.0], [-1, 0, 1], (100, 100))
+    A = scipy.sparse.kronsum(line, line, "csr")
 name = options.solver or ("gmres" if (A != A.T).nnz else "cg")
 
 

@@ -8,6 +8,8 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import scipy.io
+from public_matrices import public
 
 import loomsplit as ls
 from bench import reference
@@ -27,6 +29,11 @@ def python(*arguments, code=0, **variables):
 @pytest.mark.parametrize("example", sorted((ROOT / "examples").glob("*.py")), ids=lambda path: path.stem)
 def test_an_example_checks_its_own_result(example):
     assert "with run_local's bits" in python(example).stdout
+
+
+def test_the_matrix_market_example_solves_a_file(tmp_path):
+    scipy.io.mmwrite(tmp_path / "A.mtx", public("arc130"))
+    assert python("examples/matrix_market.py", tmp_path / "A.mtx").stdout.startswith("gmres left")
 
 
 def test_the_benchmark_command_measures_an_existing_cluster_and_a_peer(cluster, tmp_path):

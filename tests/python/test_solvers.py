@@ -1,15 +1,14 @@
-"""`ls.solvers` against SciPy, and against dense references. tests/matrices has the public matrices."""
+"""`ls.solvers` against SciPy, and against dense references."""
 
-from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
-import scipy.io
 import scipy.linalg
 import scipy.sparse as sp
 import scipy.sparse.linalg
 from numpy_oracle import run
+from public_matrices import public
 
 import loomsplit as ls
 from loomsplit import solvers
@@ -21,8 +20,9 @@ FORMS = [
 every_form = pytest.mark.parametrize("name, variant", FORMS)
 
 
-def public(name):
-    return scipy.io.mmread(Path(__file__).parents[1] / "matrices" / f"{name}.mtx.gz").tocsr()
+def arena():
+    """Positive definite, with a condition number of 2e6. The whole matrix has 2e11, and defeats some methods."""
+    return public("bcsstk24")[-1100:, -1100:]
 
 
 def poisson(side):
@@ -64,37 +64,41 @@ def assert_solved(A, b, result, rtol):
 
 @every_form
 @pytest.mark.parametrize("M", PRECONDITIONERS)
-def test_an_ill_conditioned_power_network(name, variant, M):
-    A = public("1138_bus")
-    b = A @ noise(1138)
+def test_an_ill_conditioned_structure(name, variant, M):
+    A = arena()
+    b = A @ noise(1100)
     # Classical Gram-Schmidt loses a long basis's orthogonality.
     options = {"restart": 600 if variant == "single" else 100, "maxiter": 50_000} if name == "gmres" else {}
     assert_solved(A, b, solve(name, A, b, PRECONDITIONERS[M], rtol=1e-8, variant=variant, **options), 1e-8)
 
 
-@pytest.mark.parametrize("A", [public("1138_bus"), sp.diags([1.0, 1e10]), -sp.diags([1.0, 1e10])])
-def test_pipelined_cg_starts_again_once_it_has_drifted(A):
+@pytest.mark.parametrize("make", [arena, lambda: sp.diags([1.0, 1e10]), lambda: -sp.diags([1.0, 1e10])])
+def test_pipelined_cg_starts_again_once_it_has_drifted(make):
+    A = make()
     b = noise(A.shape[0])
     assert_solved(A, b, solve("cg", A, b, rtol=1e-9, variant="pipelined"), 1e-9)
 
 
 @pytest.mark.parametrize("name, variant", [form for form in FORMS if form[0] in ("gmres", "bicgstab")])
-def test_an_ill_conditioned_flow(name, variant):
-    A, b = public("olm1000"), noise(1000)
-    M = solvers.ilu if name == "gmres" else lambda A: solvers.ilu(A, shift=-1.0)
-    x, info = solve(name, A, b, M, rtol=1e-9, variant=variant, throw=name == "gmres")
+def test_an_ill_conditioned_plasma(name, variant):
+    A, b = public("utm300"), noise(300)
+    options = {"restart": 100} if name == "gmres" else {}
+    assert_solved(A, b, solve(name, A, b, solvers.ilu, rtol=1e-9, variant=variant, **options), 1e-9)
+    x, info = solve(name, A, b, solvers.jacobi, rtol=1e-9, variant=variant, throw=False)
     assert info.converged == (np.linalg.norm(b - A @ x) <= 1e-9 * np.linalg.norm(b))
 
 
 @pytest.mark.parametrize("matrix, name, M, petscs", [
-    ("1138_bus", "cg", None, 2963), ("1138_bus", "cg", solvers.jacobi, 1016), ("1138_bus", "cg", solvers.ssor, 498),
-    ("1138_bus", "cg", solvers.ilu, 145), ("1138_bus", "minres", None, 2912),
-    ("1138_bus", "bicgstab", solvers.ilu, 182),
-    ("olm1000", "gmres", solvers.ilu, 22), ("olm1000", "bicgstab", solvers.ilu, 39),
+    ("arena", "cg", None, 4851), ("arena", "cg", solvers.jacobi, 566), ("arena", "cg", solvers.ssor, 225),
+    ("arena", "cg", solvers.ilu, 23), ("arena", "minres", None, 4794),
+    ("arena", "bicgstab", solvers.ilu, 14), ("arena", "gmres", solvers.ilu, 23),
+    ("bcsstk24", "cg", solvers.jacobi, 10313), ("bcsstk24", "cg", solvers.ssor, 4134),
+    ("arc130", "gmres", solvers.jacobi, 35), ("utm300", "bicgstab", solvers.ilu, 234),
 ])
 def test_it_takes_no_more_iterations_than_petsc(matrix, name, M, petscs):
-    """PETSc 3.18's counts are from `python -m bench.sparse FILE --workers 1 --methods ...`."""
-    A = public(matrix)
+    """PETSc 3.18's counts are from `python -m bench.sparse FILE --workers 1 --methods ...`, with
+    PETSC_OPTIONS=-mat_no_inode so that its SSOR relaxes single rows too."""
+    A = arena() if matrix == "arena" else public(matrix)
     b = np.random.default_rng(1).normal(size=A.shape[0])
     result = solve(name, A, b, M or (lambda A: None), rtol=1e-8)
     assert_solved(A, b, result, 1e-8)
@@ -171,7 +175,7 @@ def test_a_solve_that_fails_says_why(name, variant, A, b, options, cause):
 
 @pytest.mark.parametrize("variant", ["classic", "single", "pipelined"])
 def test_a_recurrence_that_drifts_is_not_believed(variant):
-    A, b = public("1138_bus"), noise(1138)
+    A, b = arena(), noise(1100)
     assert_solved(A, b, solve("cg", A, b, solvers.jacobi, rtol=3e-11, variant=variant), 3e-11)
     x, info = solve("cg", A, b, solvers.jacobi, rtol=1e-15, variant=variant, throw=False)
     assert not info.converged and info.residual > 1e-15 * np.linalg.norm(b)
@@ -246,7 +250,7 @@ def test_a_block_that_outgrows_its_room_and_a_zero_pivot_are_named():
     with pytest.raises(ls.RunFailed, match="trace the graph with this matrix"):
         ls.run_local(graph, {"A": lopsided(2)})
     with pytest.raises(ls.RunFailed, match="ilu met a zero pivot"):
-        solve("gmres", public("west0067"), np.ones(67), solvers.ilu)
+        solve("gmres", public("ex14")[::-1], np.ones(3251), solvers.ilu)
 
 
 @pytest.mark.parametrize("options", [
@@ -303,15 +307,15 @@ def test_lobpcg_finds_the_extreme_eigenvalues(largest, general, side, count):
 
 
 def test_lobpcg_with_a_preconditioner_and_constraints():
-    A = public("1138_bus")
+    A = 3e4 / scipy.sparse.linalg.norm(arena(), 1) * arena()  # The tolerance is absolute.
     want, known = scipy.linalg.eigh(A.toarray(), subset_by_index=(0, 4))
 
     def fn(A, X, **options):
         return solvers.lobpcg(A, X, M=solvers.ilu(A), Y=known[:, :2], tol=1e-8, largest=False, **options)
 
-    np.testing.assert_allclose(run(fn, A, noise(1138, 3))[0], want[2:], rtol=1e-9)
-    assert not run(lambda A, X: fn(A, X, maxiter=3, throw=False, return_info=True), A, noise(1138, 3))[2].converged
-    for X, cause in [(noise(1138, 3), "in maxiter"), (np.ones((1138, 3)), "independent"), (np.nan * known, "NaN")]:
+    np.testing.assert_allclose(run(fn, A, noise(1100, 3))[0], want[2:], rtol=1e-9)
+    assert not run(lambda A, X: fn(A, X, maxiter=3, throw=False, return_info=True), A, noise(1100, 3))[2].converged
+    for X, cause in [(noise(1100, 3), "in maxiter"), (np.ones((1100, 3)), "independent"), (np.nan * known, "NaN")]:
         with pytest.raises(ls.RunFailed, match=cause):
             run(lambda A, X: fn(A, X, maxiter=3), A, X)
 

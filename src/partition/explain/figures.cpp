@@ -25,7 +25,7 @@ uint32_t period_of(const plan::Frame& frame, plan::ScopeId scope) {
   return branch == frame.branches.end() ? 1 : branch->period;
 }
 
-/// The values that one task makes for one peer share a packet.
+/// The values that one task makes for one peer share a packet. A posted value is sent once, however many read it.
 void add_traffic(const plan::Frame& frame, Traffic& traffic) {
   std::vector<size_t> batch(frame.slots.size());
   for (size_t id = 0; id < batch.size(); ++id) batch[id] = frame.tasks.size() + id;
@@ -34,10 +34,16 @@ void add_traffic(const plan::Frame& frame, Traffic& traffic) {
   }
   absl::flat_hash_set<std::pair<size_t, plan::Rank>> packets;
   for (size_t id = 0; id < batch.size(); ++id) {
-    for (const plan::Send& send : frame.slots[id].sends) {
+    const plan::Slot& slot = frame.slots[id];
+    const auto add = [&](plan::Rank peer) {
       ++traffic.values;
-      traffic.bytes += frame.slots[id].bytes / period_of(frame, frame.slots[id].scope);
-      packets.emplace(batch[id], send.peer);
+      traffic.bytes += slot.bytes / period_of(frame, slot.scope);
+      packets.emplace(batch[id], peer);
+    };
+    if (slot.post && !slot.sends.empty()) {
+      add(plan::kEveryone);
+    } else {
+      for (const plan::Send& send : slot.sends) add(send.peer);
     }
   }
   traffic.messages += packets.size();

@@ -58,14 +58,21 @@ class EtcdServer {
     return ended_.get_token();
   }
 
-  void pause(size_t member = 0) { ::kill(members_.at(member).pid, SIGSTOP); }
+  /// Waits, since the other threads go on answering until one has had a core to take the signal on.
+  void pause(size_t member = 0) {
+    ::kill(members_.at(member).pid, SIGSTOP);
+    waitpid(members_.at(member).pid, nullptr, WUNTRACED);
+  }
+
   void resume(size_t member = 0) { ::kill(members_.at(member).pid, SIGCONT); }
 
   void kill(size_t member = 0) {
     const pid_t pid = std::exchange(members_.at(member).pid, 0);
     if (pid == 0) return;
     ::kill(pid, SIGKILL);
-    waitpid(pid, nullptr, 0);
+    int status = 0;
+    waitpid(pid, &status, 0);
+    if (status != SIGKILL) fmt::print("etcd had ended with status {}:\n{}", status, read_file(directory_ / "etcd.log"));
   }
 
   /// Changes bytes in place, wherever they are in a member's database. It needn't be running.

@@ -313,7 +313,8 @@ def test_lobpcg_with_a_preconditioner_and_constraints():
     def fn(A, X, **options):
         return solvers.lobpcg(A, X, M=solvers.ilu(A), Y=known[:, :2], tol=1e-8, largest=False, **options)
 
-    np.testing.assert_allclose(run(fn, A, noise(1100, 3))[0], want[2:], rtol=1e-9)
+    # The three lie in a tight cluster of eight, where SciPy's stalls.
+    np.testing.assert_allclose(run(lambda A, X: fn(A, X, maxiter=2000), A, noise(1100, 3))[0], want[2:], rtol=1e-9)
     assert not run(lambda A, X: fn(A, X, maxiter=3, throw=False, return_info=True), A, noise(1100, 3))[2].converged
     for X, cause in [(noise(1100, 3), "in maxiter"), (np.ones((1100, 3)), "independent"), (np.nan * known, "NaN")]:
         with pytest.raises(ls.RunFailed, match=cause):

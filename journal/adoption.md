@@ -58,3 +58,13 @@ A cut that blocks only the way from some workers to the scheduler looks like the
 call no other coordinator. So does any cut of a minority. A stop for a last checkpoint isn't carried over.
 
 When the workers have really gone too, the restart now waits 0.5 s for claims, or 2 s if the cluster's size isn't known.
+
+## The limits of 0.2.0
+
+Workers go on computing, and keep the logged values, checkpoints and results that aren't saved yet. The next scheduler, or
+the same one when it is back, **adopts** each attempt whose workers all join it. The status then shows no failure.
+
+- Meanwhile a loop takes at most one more checkpoint, and a worker waits once an attempt's logged values take 16 MiB,
+  or 1/64 of the workers' memory if that is less.
+- A worker that has had no scheduler for 30 s drops its attempts.
+- A run restarts from its checkpoints if one of its workers failed too, or had over twice that yet to be saved.

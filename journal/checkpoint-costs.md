@@ -109,3 +109,48 @@ Not mended: with checkpoints back to back, single workers' heartbeats arrived 1.
 the delay is probably in the tunnels. It didn't happen with 45 s between checkpoints.
 
 For the heavy job, the plan for one machine fewer now takes no time after a crash, and the next attempt begins within 0.2 s. Reading takes 0.3 to 0.8 s.
+
+## The figures and rules of 0.2.0
+
+`python -m bench.load follow` watched `tidewell` with 768 MiB of state, on 8 virtual machines of 8 workers with TLS. Their links are tunnels of
+about 100 MB/s that use the workers' cores, and drift by 5%. Each figure is from one run. Progress is seen through heartbeats, so a time can be half a second too high.
+
+| Case | Result |
+| --- | --- |
+| Default checkpoints | 2.2, 2.7 and 5.5% fewer iterations a second, with up to 14.1 s at risk |
+| The same on 64 machines | Lost in their drift of 20%, with 13.9 s at risk |
+| `checkpoint_every=2` | 20% fewer. These links make each checkpoint cost 0.4 s. |
+| A loop with 16 GiB of state | Each checkpoint costs up to 12 s, so by default they are minutes apart. Back to back, they can delay heartbeats enough to end an attempt. |
+| One machine's processors get a third of the time | At full speed on the other seven after 13 s |
+| One link gets 6 ms of delay and 300 Mbit/s | The run stays, at 78% of its rate |
+| A machine crashes | Iterating after 1.3 and 1.8 s, and with 16 GiB after 9.5 s |
+| The scheduler's machine loses power | The attempt goes on at its usual rate |
+| Four of seven machines crash | Iterating after 3.1 s, from the durable checkpoint |
+| All lose power | Iterating about 10 s after they start again, from the durable checkpoint |
+
+Runs that met these faults had the right bits.
+
+Every checkpoint is durable if that is cheap or is seen to cost no more, if there is no partner, or if a worker hasn't room for three more copies of
+its pieces. Quick ones give up their memory to any run that needs it.
+
+Unless `checkpoint_every` is set, intervals follow the time that the run is measured to lose. The budget is 2% for quick checkpoints
+and 1% for durable ones, and no interval is under 2 s. A run spends up to 5% on its checkpoints if that keeps the work at risk within 15 s.
+While machines keep failing, intervals shrink, even below 2 s, to what makes checkpoints and redone work cost least together. A number fixes the interval, and leaves 3% for making checkpoints
+durable. 0 turns them off.
+
+The status gives the `work_at_risk`: the `seconds` that a restart would do again, and the `durable_seconds` if all workers
+were lost. A restart runs from the top, so that includes loading, work before and between loops, and any outer iterations
+or finished loops that no checkpoint skips. A loop that another follows saves its exit, if it ran for 50 ms and
+long enough to earn that. It waits up to 1 s for its previous checkpoint to count first.
+
+- A loop takes its next checkpoint only once the last one counts. If one level fails, the other is tried. If both
+  fail, it is skipped and the loop carries on.
+- An attempt resumes from the newest checkpoints whose pieces all have a holder, on any number of workers. Survivors read
+  their own pieces from memory. If a worker can't read one, the next attempt uses an older one, or does the work again.
+  An outage of the whole store doesn't count as that.
+- It serves only the build that wrote it.
+- It makes the checkpoints nested in its earlier iterations garbage. The previous durable one of its own instance is kept,
+  and older ones are removed at once. So the store has at most three of each instance.
+- A run that is cancelled gets 0.6 s to reach a new checkpoint, and its latest is then saved. One that is iterating at its
+  time limit goes on until a checkpoint leaves no iteration unsaved: for as long as its limit at most, within 10 s to 10 minutes.
+  If it finishes first, it succeeds.

@@ -57,3 +57,19 @@ A fresh heap costs page faults: 22,000 in one compile, and 10,000 with `glibc.ma
 Counting a run's schedulers in its record would blame innocent runs whenever machines fail in a row. Instead the scheduler's thread writes the run
 that it works on into memory that the supervisor keeps. A file on disk was ruled out, as a write to a mapped page can stall or, on a full disk,
 kill. So the count is each coordinator's own: three coordinators can die four times before one has seen two deaths. Other threads aren't covered.
+
+## The rules of 0.2.0
+
+A plan is compiled once for each graph and shape of placement: the workers on each machine, the least memory, the transport,
+and the measured speeds. A speed changes only when its measurement is 1.5 times off, and a run waits for a new plan only if
+the links have changed fourfold. Clients send the graph and the integer inputs first, and those are compiled while the floats follow.
+Workers keep their recent plans, and a run on all machines has one ready for the loss of a machine.
+
+On 8 machines or more, one worker of each times the routes that a sum can take: a star, a tree, a few hubs or a butterfly. That takes a few
+seconds, when machines join and every 10 minutes, and the scheduler logs each change. New attempts take the quickest. No route changes a bit.
+
+Graphs are read and compiled in processes of their own, which each coordinator starts. Users take turns there, and
+one user gets at most half of them. Submissions and restarts have processes set aside. A new graph also gets
+a trial of 0.25 s ahead of the queue, the latest first, so a quick one waits for no slow ones. If all
+processes have been busy for 2 s, the latest gives way to a user who has none. Cancelling a run ends its compiling. A graph that passes `compiler_memory_bytes` or
+`compile_time_limit`, or crashes the compiler twice, fails its own run, which can be resumed.

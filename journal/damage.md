@@ -92,3 +92,33 @@ fixes to promoted and removed members, which our replacements make.
 
 I considered converting automatically and keeping a copy. But going back to that copy is a rollback, so it takes a command. A package
 can also replace the program under a running node, so each restart of etcd asks for its version again.
+
+## How 0.2.0 recognises a rollback or damage
+
+To recognise a rollback, each coordinator counts up a number on its disk about once a second, and the others remember
+the highest that they have heard. A coordinator starts etcd only once it has asked those who would know. Only an answer counts:
+silence, a refusal or a closed connection never shows that a coordinator is down. After a restart of several, those with the longest logs
+start first, and the rest once those have written together.
+
+Against damage, records carry checksums, and an answer from etcd counts only if two members give it. Each coordinator
+also compares its records with the others' every 10 s, or every 2 s for each 1,000 records if that is longer. One that the majority
+contradicts takes the majority's records and keeps its own in `etcd/differed`, and `health` warns until you delete that. To go back
+to them, put that folder in place of `etcd/data`, and recover. If no majority
+shows which copy is right, `health` names the record, and calls that need it fail. A cluster's only coordinator
+can't repair itself: it names a damaged record, and collects nothing until you restore or recover. If its etcd's
+log has lost its end, it answers 503 until you recover.
+
+## etcd's known bugs
+
+etcd's changelogs list these bugs in what recovery and replacement use. None is known to lose records. 3.5.26 and 3.6.6 have all the fixes, and 3.4's
+changelog has only the first.
+
+| Fixed in | Bug | It touches |
+| --- | --- | --- |
+| 3.4.24, 3.5.7 | A learner that hasn't started can be promoted | Replacement |
+| 3.5.20, 3.5.24, 3.5.26 | Promoted and removed members stay wrong in the list that 3.6 reads | Upgrading etcd after a replacement |
+| 3.5.22, 3.6.1 | `--force-new-cluster` can leave other members | `recover` |
+| 3.5.25, 3.6.6 | `--force-new-cluster` leaves a learner that is in a snapshot | `recover` during a replacement |
+| 3.6.4 | A restart fails as it replays a promotion | Replacement |
+
+3.6 and 3.7 are accepted, and were checked only against their source.

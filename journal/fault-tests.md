@@ -242,7 +242,7 @@ would have rested for 5 minutes after each of the first three.
 **Still open:** the first of those passes began only after about 116 s. By the code, the janitor was resting for ten times the pass
 that had finished the first rebuild, and a node's restart doesn't end a rest. So whoever replaces coordinators in turn may wait for up
 to 5 more minutes for each, with chunks short of a copy. Nothing was lost, and `await-repair` rightly waited.
-[docs/operators/operating.md](../docs/operators/operating.md#replacing-a-machine) now gives these times.
+[The manual](../docs/operators/maintenance.md#replacing-a-machine) has the steps.
 
 ## A check of the fixes for lost data and wrong values
 

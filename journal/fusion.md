@@ -96,3 +96,19 @@ early reuse of scratch, a dropped NaN in `maximum`, the wrong lane in a sum) wer
 ## Not done
 
 There is no generator for ARM. [short-axes.md](short-axes.md) has what came next.
+
+## What 0.2.0 fuses
+
+A worker runs each block of operations as a tape (`src/tape/`). `run_local` doesn't, so comparing the two tests it.
+
+| In the graph | On a worker |
+| --- | --- |
+| `broadcast_to`, `pad`, `concatenate`, slices, and most uses of `reshape` | Read through by the operations that use them, with no copy. Arrays of over 4 axes, over 12 pieces, or in pieces and with over 32 readers are copied once. So is a `transpose` of the last axis. |
+| Elementwise operations of one shape, `add_n` of up to 32 arrays, and a float `sum`, `max` or `min` of their last axes | One loop, of up to 1,024 operations. Only values that something else reads are stored. A loop that makes most of a grid, as in `u.at[1:-1].set(...)`, writes straight into it. |
+| Work along short axes, as in shapes `(n, 3)`, `(n, 3, 3)` or `(9, n, n)`: broadcasts, reductions, `argmin`, small products, `stack`, `roll` | Unrolled into the same loop, which runs along the long axes. The limits are 64 elements at a point, and 32 terms in a sum. |
+| A chain of operations that each work row by row: loops, `take`, `matmul`, `sort`, solves and reductions, ending perhaps in a scatter or a long sum | Done for a strip of rows at a time. What passes between them stays in the cache, and is never stored whole. |
+| A loop | Machine code for AVX2 or AVX-512, shared by the block's alike loops. It is never writable and executable at once. For an operation that has no instruction, such as `exp` or `%`, it calls the kernel's loop. |
+| A loop of booleans alone or largely of such calls, another processor, or a system that forbids generated code | The kernels' own loops, on 512 elements at a time. |
+| A result whose operand is not read again | Written in its place. |
+
+`LOOMSPLIT_TEST_BLOCKS=20000 build/release/tape_test` compares random blocks with the unfused kernels.

@@ -38,3 +38,19 @@ minute, since a large store would hold up a rolling restart for hours; the comma
 
 A wrong guess: the first test damaged all copies of a result that it had just read, and expected a loss. A node still had the
 good bytes in memory, and repair put them back.
+
+## The rule of 0.2.0, and its times
+
+A worker without a scheduler keeps calling every coordinator, and each tells the scheduler whom it hears and which storage
+nodes answer it. The scheduler hands over to one that, for 2 s, can write to the store when it can't, or hears more
+such workers than it has itself. Workers or storage nodes that are gone for everyone cause no handover.
+
+`tests/faults/recovery.py --main-job` injected each of the scheduler's faults three times, on release 0.2.0, with 16 worker machines and three
+coordinators as network namespaces of one idle machine. The run kept its attempt in all 21. Each figure is a range, in seconds.
+
+| The scheduler | A new one shows the run iterating |
+| --- | --- |
+| Crashes or pauses | 3.5 to 4.1 |
+| Is cut from everyone, or from the other coordinators | 3.7 to 6.0 |
+| Is cut from all or most workers | 5.2 to 5.9 |
+| Is cut from the store | 6.0 to 6.1 |

@@ -83,3 +83,35 @@ So hints still gain beam search a fifth.
 - GMRES on a grid of 500² took 3.0 s against 1.3 s by hand. A product took its cuts from the vector, whose grid rows end
   elsewhere than the basis's leaves, so every worker copied its whole piece of the basis to shift it by a few elements. Now the
   larger operand decides. The traffic test had missed it: its basis had five rows.
+
+## What crosses between workers in 0.2.0
+
+The compiler splits up to three axes of an array, or leaves it whole where that is quicker. `loomsplit explain` shows
+the bytes that an iteration sends. It and a run's status name each line that gathers: one that brings a worker more than its
+share of an array, or six shares of scattered rows. Each loop has its own layout, so sweeps along two axes transpose between their loops. Steps, and
+indices that rise evenly, count as slices. Along an axis that isn't split, no operation sends anything. Along one that is:
+
+| Operation | What crosses |
+| --- | --- |
+| Elementwise operations, `transpose`, `broadcast_to`, batches of dense solves | Nothing |
+| `reshape`, and joining or splitting up to 32 fields of one size | Little or nothing: each worker has the same part of every field |
+| `cumsum`, `prod`, and a float `sum` down a column of up to 2,048 terms | The results so far, from each worker to the next. They work in turn, except in a `cumsum` of integers. |
+| `dynamic_slice`, `dynamic_update_slice`, `x[i, j]`, `take_along_axis` | A small block, or the halo that a large one can move over. A large block that can move far gathers. |
+| `sum`, `max`, `argmax`, `top_k`, `norm` and their like | A partial result from each worker |
+| `a @ b` | The smaller operand, or partial products |
+| Slices, `pad`, `concatenate`, `roll`, `x.at[slice]` | Halos, which travel between machines while the rest of a piece is computed. Where hops are slow, sweeps with no sum between them share one deep halo. |
+| `A @ x`, `A.T @ x` and `x[indices]`, with known indices | The rows that each worker reads, once for each machine |
+| `x.at[indices]`, `segment_sum` and `segment_max`, with known indices | The terms for other workers' places, or the rows that they are made from if those are smaller. For minima, maxima and integers, one from each machine for each place. |
+| Minima, maxima and long sums into few places, with any indices | A table from each worker |
+| `x[ls.arange(n), j]` and `x.at[ls.arange(n), j]` | Nothing |
+| `x[indices]` with other indices | The rows that each worker reads, once for each machine. If `x` is small, or the loop doesn't change it and memory allows, all of `x`. |
+| `x.at[indices]`, `segment_sum` and `segment_max` with other indices | The terms for other workers' places, each with 8 bytes more |
+| `sort`, `argsort` | Each element twice, with its place. A short row, or one that up to 4 workers share, is gathered if memory allows. |
+| A large `solve` | The whole array |
+
+Indices of any shape are known if they are computed from constants and integer inputs alone. Other indices are exchanged in
+rounds, so a place that many of them name costs time but no memory. `explain` shows the rounds as a loop, with the most bytes that one can send.
+Of minima, maxima and integers, such as distances or labels, a loop sends other machines only what has changed.
+
+Each worker holds consecutive rows of a vector. If a square matrix of up to 32 million entries is badly numbered, the
+compiler renumbers it, and the vector travels there and back. `segment_sum(x[sources] * weights, ids)` counts as a sparse product.

@@ -85,3 +85,16 @@ The client's made 400 to 600 on twelve. The tunnels use the machines' own cores.
 
 The changes weren't timed one by one, but each row exercises mainly one. An upload is far from the client's link: the coordinators together receive each byte twice and send it once.
 On an earlier set of such machines, plain TCP between coordinators made 83 to 108 MB/s, and the tunnels took more of their time than Loomsplit did. So I take those links for the limit. Untried: loading while the graph compiles.
+
+## How workers load inputs in 0.2.0
+
+A worker reads only its own ranges of the inputs, and of constants of over 4 KiB, which it takes straight from the graph's
+file. Constants that the partitioner makes, and plans of over 8 MiB in all, go through the store too.
+
+Of a column or a tile, the node sends only those bytes. If a storage node on its machine has a whole chunk in the system's file cache, the
+worker reads that file itself, and checks its digest. A whole chunk that several workers of one machine need crosses the network once: while they load,
+they pass the latest 256 MiB through shared memory, check the digests, and keep those pages instead of a copy each. Loading stops if the attempt ends.
+
+It then keeps the ranges, by content, for later runs that need the same ones. What no run is using takes at most half of the
+worker's `memory_bytes`, and is dropped before a run needs the memory that its plan was promised. All but 64 MiB of it goes
+after 10 idle minutes.

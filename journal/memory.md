@@ -63,3 +63,13 @@ with 255 neighbours would charge each run 128 MiB for rings that they all share.
 
 - Overhead beyond 16 MiB is in no plan. The scheduler counts quick checkpoints' copies by themselves, so small ones count twice.
 - A large value from another worker is counted in every step of the window, at both ends.
+
+## What a plan claims in 0.2.0
+
+**Memory.** A plan states an upper bound for each worker, and a run starts only where that fits beside the other runs.
+The bound is what the run can hold at once, a copy of each loop's state, values on their way to the log or the store, and up to 16 MiB of overhead: threads, shared memory and
+quick checkpoints. Copies beyond that, or for other runs, use memory that no plan needs, and a worker's `planned_bytes` includes them.
+Windows shrink until the plan fits. If that isn't enough, the plan is made
+again so that it keeps no array for longer than the program does. A run that still fits none of its candidates
+fails, and says how much it needs. If lost or drained workers would make it fit, it waits for them. A lost worker is
+forgotten after 10 minutes.

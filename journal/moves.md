@@ -75,3 +75,41 @@ Heavy `tidewell` on 8 machines of 8 workers, with one machine's workers stopped 
 
 When six machines joined two, the run was on all eight 14 s later, and went from 30 iterations a second to 60. Saving its checkpoint took 6 s of that.
 A checkpoint that is timed beside a slow machine or link still sets the price of later ones, which left 24 and 30 s at risk.
+
+## The rules of 0.2.0
+
+**Reservations.** The first run whose turn comes when there is no room reserves it on as many workers as it needs. Other
+runs, including its user's next four, may use whatever can't delay it. A narrower run can't take the reservation; one that
+is as wide can, if its user is ahead by the rule above. Every 10 s, the run that has lacked room longest for its width and
+share, and for at least 10 s, gets the reservation and keeps it. So every wait ends.
+
+The scheduler may end an attempt at a checkpoint taken for the purpose, which counts as no failure. The run computes on
+until a checkpoint leaves no inner iteration unsaved and under 0.25 s of outer ones, which can take one iteration of an outer loop. A restart
+repeats the work outside loops, so a run stays for at least 3 s, and for four times as long as that work and its last save
+took. A run with `checkpoint_every=0` stays where it is.
+
+**Setting aside.** When no room has come for 2 s, as few of other users' runs as will do are saved to the store and go back into
+their queues. The waiting run's user must hold no workers, or still hold fewer for their share afterwards. A run that was set aside
+takes room that comes free, but claims none until it has waited as long as it has executed, or a minute. If the store can't take
+its checkpoint, it goes on at once. A run that is slow to reach its checkpoint holds up other moves for 2 s at most.
+
+A looping run with `checkpoint_every=0` would never give room back. So unless its time limit is a minute or less, no run is set
+aside for it, and it takes no room that a run which was set aside is waiting for.
+
+| A run | Has room within |
+| --- | --- |
+| Whose user holds no workers | 2 s, the rest of the other runs' least stay, and the time for them to reach and save a checkpoint |
+| That was set aside | The same, once it claims room and its user's usage is below theirs |
+| Whose workers keep failing, while their other runs are tried without it | 5 minutes |
+| Behind runs of its own user, or runs that can't move | Their time limits |
+
+**A quicker placement.** Every 2 s a run's speed corrects its predictions. It moves if another placement has room, should save a
+fifth of its time, and would repay the move, with its transfers and repeated work, if the run lasted as long again. Each move doubles the time before the next.
+For six hours, or until the scheduler changes, the user's next runs of that graph start from what it measured.
+
+**Slow machines.** A machine is slow once it has held a run up for about 6 s, and its computing, its round trip or its link's time
+for a byte is 1.8 times the others'. All the run's links are timed when it slows down, and computing counts only if it explains the lost time.
+The run first tries a placement over half as wide without the machine. Runs avoid it, if they gain by that, for a minute that doubles each time. A run with
+`workers=N` leaves it only for N other workers. A run on one machine has none to compare it with.
+A run that shares half its workers with others blames no link, as their traffic looks the same. It blames a machine that
+has no more runs than most, and computes for 2.5 times as long.

@@ -88,3 +88,19 @@ of a removed user's name. The command line had gone by stored bytes, which miss 
 With two of three coordinators upgraded from 0.1.0, the old scheduler said that it was healthy, and could store nothing. Teaching new nodes the old protocol would have served that one release.
 Instead the election's record names the build, and a candidate whose build most coordinators have takes the place. The witnesses tell it that, since they work across releases. Calls are forwarded only
 within a build, as their form isn't versioned. The test passes from a renamed copy of the program, and from `a8f4a36` and `266ea1f`.
+
+## What a machine's folder allows
+
+| The folder of | Can | Can't |
+| --- | --- | --- |
+| A worker machine | Join as workers, and so see and compute the runs that it is given. Add chunks, and read those whose hashes it knows. | List or remove chunks. Reach etcd. Read or write the checkpoints in other workers' memory, unless the scheduler tells it to. Pose as another machine. |
+| A storage node | The same, and serve as that one node. | The same, for the other nodes. |
+| A coordinator | Everything but make certificates. | |
+
+Everything listens on loopback. etcd, the store and the workers need secrets that only you can read. Files are private,
+and shared memory has no name. The API has no tokens: like the store and the scheduler, it asks the kernel whose
+connection it is, and serves only you. To share it, use `loomsplit init` with `127.0.0.1`.
+
+A new cluster counts its runs from 1. After each restart or election, the scheduler skips a random number of ids, up to
+10^12. So whatever copy of the data is put back, the id of a run that it lacks gives "not found", and not another run's
+result. If 10,000 runs are lost and as many follow, the chance that any two share an id is about 1 in 50 million.

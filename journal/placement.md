@@ -156,3 +156,17 @@ So set-up got slower.
 - Gathers over many machines vary most from turn to turn: `particles-8000` was 0.98, 1.03 and 1.75 times the best on 32 workers.
 - Machines are measured once, when they start. A slower machine gets an equal share.
 - The cost to others on a busy cluster is reasoned and unit-tested, and wasn't measured under load.
+
+## The rules of 0.2.0
+
+The candidates are 1, 2, 4 and more workers of the largest machine, and then 2, 4 and more machines, up to all. The
+scheduler compiles the few that could win, and plays each plan's iterations against a model of the cluster: the cores,
+caches and memory that each machine measures when it starts, and the round trip and bandwidth between machines. The time
+includes storing outputs, and loading inputs unless the workers hold them from an earlier run of the graph. The more often those inputs
+have been used, the less loading counts. A loop is taken to be long unless a counter bounds it, however that is written.
+
+- Of the candidates that have the memory, the run gets the narrowest that is within 7% of the quickest.
+- A candidate also costs the time that it would take from other runs, and that recent faults would take from it. So runs get narrower.
+- A restart takes a width that leaves no memory for its quick checkpoints only if there is no other.
+- The least busy workers are chosen first, and among equals those that hold the inputs, or else those on the fewest machines. A run whose iteration is shorter
+  than 50 round trips stays on one machine if it can, even a busier one.

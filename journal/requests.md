@@ -81,3 +81,37 @@ the repeat names it. The proof that the client still wants it is the same, and t
 
 A thousand clients of one user, as threads of ten processes that each submitted, fetched and deleted a run, all succeeded before that change, on one coordinator and on three. On a loaded machine,
 the slowest submission took 2.7 s.
+
+## The rules of 0.2.0
+
+A cut can deliver a request long after its client has moved on. So every change goes through the scheduler, with
+an id and a lease.
+
+- The scheduler saves a request's answer in the transaction that holds its effect, and gives it to any repeat. It
+  forgets answers after 3 to 4 minutes, and refuses a repeat of anything older.
+- A lease ends after 2 minutes, or with its scheduler.
+- A client's first change voids all leases that its user got before that client did. A client that misses an answer
+  starts afresh, like a new process. So its next change voids the lost try. Other clients just renew their leases, and newer ones
+  wait up to 10 s for one that they have overtaken twice.
+- Revoking a token voids its user's leases, and a hurried collection voids all.
+
+A client that has given up on a change also voids it before its next read. So that read shows whether it has happened.
+If the process ends first, the change may take effect until a new process makes one, or until its lease ends.
+
+### What a client does
+
+The client, like the command line, starts at a random coordinator, repeats each request until one serves it, and keeps to that one.
+Requests that it makes at once, as in a large transfer, are shared among those that have not failed in the last minute.
+A call that changes something takes effect at most once, and never after a later one.
+
+| Fault | What the client does |
+| --- | --- |
+| A coordinator has crashed | Asks the next at once. |
+| A coordinator is paused or cut off | Asks the next after 3 s, or up to 5 s while waiting for a run. Later rounds wait longer, so that a slow link still works. |
+| The scheduler changes | Tries again, at least twice a second. |
+| There is no majority | Raises `ls.Unavailable` within 30 s, with each coordinator's reason. |
+
+After `ls.Unavailable` from `submit`, the run may or may not exist. Give a `key` if your program will try again.
+
+Large transfers run 16 requests of 4 MiB at a time. Each may take 32 s longer than the times above once the first round
+has failed or the link has proved slow, or if there is only one URL. So they need a link of about 20 Mbit/s.

@@ -118,3 +118,21 @@ a status paired the new number with the last attempt's report. The first idea wa
 phase. But every answer waits for the same commit, so the attempt has begun by the time that anyone reads it. The attempt
 is now made with its number, and started later. A new scheduler had the same fault in another form: it showed the last
 report that had been stored, which could be several attempts old.
+
+## Why an old scheduler or worker can change nothing
+
+- Each attempt's number is durable before any worker hears of it. Messages of any other attempt are dropped.
+  Only that attempt can be adopted, and not once its end is on record.
+- Each write to etcd is a transaction that fails once another scheduler is elected. It also replaces a sequence key, so a
+  write that is repeated after a lost answer takes effect once, and never after a later write.
+- Each answer, even "there is no such run", waits for such a transaction that began after the answer was made.
+- A run succeeds in one such transaction, after its outputs are durable and all trip-count digests agree.
+
+## Workers that are cut from each other
+
+If two workers reach the scheduler but not each other, one of them sits out: the one that is cut off from the most
+others, or in a tie the one complained of. If they are on different machines, that whole machine sits out, since finding
+its bad pairs one by one would cost an attempt each. It is tried again after 30 s. Each try that fails doubles that, up
+to 10 minutes. A worker that can't reach the store, when the scheduler can, also sits out for 30 s.
+
+For several seconds after a cut ends, a run that is given the returning machine may lose one more attempt.

@@ -62,3 +62,10 @@ core, so a run alone is untouched. With `columns=8` and `--transport tcp`:
 
 Over shared memory batches gained nothing, so they aren't used there. [light-runs.md](light-runs.md) has separate machines. Polling is
 unchanged: with a core for each worker it takes only idle time, and gives way every 20 µs.
+
+## The rule of 0.2.0
+
+**Turns.** On a worker, the ready run that has computed least goes first. Many large runs within one machine would push
+each other out of the processor's caches, so those of one width take turns of 50 ms: three at a time, or as many as hold
+1 MiB a worker between them. A run that is held up for 3 ms passes its turn on. Runs that span machines take no turns.
+When several are ready, their packets to a peer share one write, which delays a packet by about 0.3 ms.

@@ -95,3 +95,98 @@ found them all. The new graces are new values in old requests, which nodes of `2
 
 Half of the reserve went to small chunks. Without that, one user's large values stop every other run's record. What is left: after a node restarts, its old chunks wait for the
 attempts of that time, for an hour at most, and a refused upload's chunks stay for a minute.
+
+## The rules of 0.2.0, and why collection is safe
+
+### Writing and reading
+
+A chunk's three **homes** come from rendezvous hashing of its digest with the nodes' names. A node may change its
+address and keep its chunks, but not its name.
+
+| Call | What it promises | How it fails |
+| --- | --- | --- |
+| Put | A majority of the homes have synced the file and its directory. It doesn't wait for the third. | `refused` if a majority can't be had because of full disks, otherwise `unavailable` |
+| Read | The bytes match the digest. Homes are asked first, then all other nodes. | `not_found` only if every node says that it has no good copy, otherwise `unavailable` |
+| Missing | A chunk that isn't listed is durable on a majority of its homes, and its grace starts again. | `unavailable` if a majority doesn't answer |
+
+- A node hashes a whole chunk before it serves any range of it, and keeps 128 MiB of verified chunks in memory. The
+  client hashes whole chunks again. An empty, old or damaged disk can slow a read, and can't falsify it.
+- A chunk of 256 KiB or more is sent to two homes. One passes it on to the third when its links have been quiet for 3 s, or
+  after 10 s. If either fails, or is overdue, the third gets it at once.
+- A request is **overdue** when its node's connection has been quiet for a while: 0.5 s for a put, and for a read 50 ms plus 20 ms a MB. So is
+  one that takes four times as long as others lately did. A read then also asks the next node, and that node is asked last for 5 s.
+  A coordinator asks its own machine's node first.
+- Large chunks bypass the system's file cache, unless the machine has workers.
+- A worker awaits at most 8 MiB from each node, which bounds what a node behind a full link must hold.
+- A request to one node ends after 20 s, or 4 s if its machine is out of reach. A client leaves at most about 64 MiB
+  unanswered on a node. Past that, writes that have their majority skip the node, and repair fills it in.
+- With two nodes, a write needs both.
+- "Missing" checks names and sizes, not contents. It also lists a chunk that can still be read from a single copy.
+
+Any member may put, read and ask what is missing. Only a coordinator's certificate lets it list chunks, sweep or remove.
+A client accepts a node only if its certificate has the node's name, or is a coordinator's.
+
+### When room is short
+
+A node refuses large chunks that would leave less than 2 GiB free, or a tenth of the disk if that is less. Chunks under 256 KiB may
+use half of that reserve, so small runs go on, and the rest is etcd's. Checkpoints must also leave as much room as they take.
+An attempt whose outputs or saved values are refused fails, and blames no worker. Reading and deleting work on a full disk.
+
+Below twice the reserve, `health` warns, and collection **hurries**. Passes follow each other within a second, and
+end a grace as soon as nobody can still rely on it. So deleting a run or an upload frees its room within a few seconds.
+
+| Grace for | Ends, in a hurry | Why that is safe |
+| --- | --- | --- |
+| An attempt's outputs and saved values | With the attempt | The list of live chunks names every attempt that could still record them. |
+| What a request names | After 3 s | The pass voids all leases, so the request looks for its chunks again. |
+| An upload under way | Once a request that names it all has been checked, or its user has sent nothing for a minute | The request that names them finds any that are missing. |
+| What coordinators write | After a minute | They record it at once, as they do checkpoints. |
+| All chunks of a node that restarted | After a minute, with the attempts of that time | As above. |
+| Receipts | When the node restarts | The client sends those chunks again. |
+| A backup's hold | No sooner | |
+
+### Collection
+
+The scheduler runs a pass of maintenance every 15 s, or less often if a pass is slow and no repair is under way. A pass
+begins a **sweep** on every node, then lists the live
+chunks, and then tells each node to remove the others. Every put, and every "missing" that finds a chunk, gives the
+chunk a **grace**: one minute for checkpoint pieces, two days for the API's receipts, and one hour for everything else. A node removes a chunk only if
+the sweep is its latest, and the chunk has had no grace at any time since that sweep began.
+
+This is safe provided that each reference is recorded within the chunk's grace, and the list of live chunks is current:
+
+| Race | Why the chunk stays |
+| --- | --- |
+| The reference was recorded before the sweep began | It is in the list. |
+| It was recorded later, or not yet | The chunk had grace at some time after the sweep began. |
+| A deposed scheduler's removal arrives late | The same two cases hold however late it is, and a newer sweep cancels it. |
+| The node restarted | No earlier sweep counts, and all its chunks get an hour's grace. |
+
+Checkpoints don't wait for a pass. Their puts carry a **claim**, which the scheduler releases once no durable record
+names the checkpoint. A node then removes the chunks that have no other claim, unless it had them before, has been asked
+for them without a claim, or has restarted since.
+
+Nothing is collected while a run's or an upload's list of chunks can't be read. The scheduler's log names it; restore
+or delete it.
+
+Grace is measured on each node's monotonic clock. No wall clock or file time is used, and no two clocks are compared.
+
+For a backup, `loomsplit hold-store` gives a longer grace to all that is stored at the time, or in
+the next two minutes. A node that restarts holds all its chunks for the time that was left.
+
+### Repair
+
+The same pass copies each live chunk to the homes that lack it, those with the fewest copies first, for up to 30 s.
+That covers an emptied or rolled-back disk, a node that was away, and a changed list of nodes. A copy on a node that is
+no longer a home is removed in a later pass, once all three homes have verified theirs.
+
+A node removes a copy whose hash is wrong, whether a reader or its scrubber finds it, and the next pass replaces it. The
+scrubber reads 4 MiB a second, which is 3 days for a TiB. A file that can't be read counts as missing, and stays until
+it is replaced.
+
+The scheduler asks each node four times a second whether it is there, and starts a pass as soon as one returns. A pass
+that reaches all nodes and leaves nothing to copy tells them so, and what was lost.
+`loomsplit await-repair` makes them forget that, which calls for a new pass, and waits.
+
+A node that is down still counts as a home, so its chunks have two copies until it returns or leaves the list. Remove
+one node from the list at a time, and let repair finish in between.

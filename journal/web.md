@@ -90,3 +90,46 @@ The API used to refuse every request with an `Origin`. It now takes those whose 
 `Sec-Fetch-Site` is `same-origin`. That alone would let in a site that points its own name at 127.0.0.1, so a cluster
 without tokens still insists on a loopback `Host`. The token is in `sessionStorage` and not in a cookie: cookies aren't
 kept apart by port, and browsers send them unasked.
+
+## How to read the page of 0.2.0
+
+**Outputs.** A run that has succeeded lists its first 200, with the values of those of up to six elements. **Download** gives a
+`.npy` file.
+
+**Loops.** `At` is the iteration of the latest instance. An outermost loop's `Iterations` are those of the whole run, up
+to any failure. An inner loop's are added up over its instances. After a resume they count from there (`≥`), and after a failure a little past it (`≤`). A loop has no
+known end, so its bar compares the current instance with the average of the earlier ones, and is striped until one has ended.
+
+**Logged values.** Each name of `ls.log` has a plot against its loop's iterations, up to 24 names. An inner loop's instances lie end to end.
+The latest value is shown once the log has loaded. Point at a plot for any other. Values that
+aren't negative and are spread over more than two decades get a log scale; `log` switches it. Where values share a pixel, the
+least and the greatest are drawn, so no spike is lost. NaNs and infinities leave gaps. An array of up to six elements has a line for each, and a larger
+one its mean, minimum and maximum.
+
+When the log is full, a plot of values of up to 4 KiB still goes on to the run's end. After a dashed line it has evenly spaced
+values and the latest, so a spike there can be missed.
+
+**Placement.** The run's workers and machines, why it has those, and what was predicted for the alternatives.
+
+**Partition.** A cell shows the bytes that its row's worker sends to its column's in one iteration of the chosen loop,
+without the loops inside it. Halos lie beside the diagonal, and a reduction's root has a row and a column. Lines divide
+machines, and the bars at the right are each worker's operations. `loomsplit explain` gives the control subgraphs too.
+
+**Time spent computing.** Each worker measures the share of its time in which it executes this run's tasks. The rest goes
+to waiting and to other runs. The figure covers about the last 2 s, or the whole attempt once that is over.
+
+| You see | It means |
+| --- | --- |
+| "The others wait for ..." | That worker computes at least half of the time, and 1.25 times as much as the median of the others. It has more work, or a slower or shared processor. |
+| All bars high | The work is balanced, and more workers may help. |
+| All bars low | The run waits for messages, or shares its workers or their processors. Fewer workers may be faster. |
+
+A status has the same figures as `computing` and `waiting_for`, and `loomsplit status` names that worker.
+
+**History.** The latest eight checkpoints, in workers' memory or in the store, and as many failures, moves and resumes. Each of the last three
+counts as a restart if the run had begun. It also says where the current attempt resumed, and how much work a fault would redo. **Cancel run** and
+**Resume** do what the commands do.
+
+It is the folder web/: plain HTML, CSS and JavaScript modules, which `make` puts into the program. It uses only
+the HTTP API. Its content security policy allows no other host, no inline script, no framing, and no way
+to turn a string into markup. `tests/cluster/test_web.py` drives it in Chromium.

@@ -1,4 +1,4 @@
-// What makes a changing request take effect at most once, and never late. docs/operators/faults.md gives the argument.
+// What makes a changing request take effect at most once, and never late. journal/requests.md gives the argument.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-"""A cluster that is in use, for rehearsing the steps of docs/operators/operating.md."""
+"""A cluster that is in use, for rehearsing the steps of docs/operators/maintenance.md."""
 
 import contextlib
 import shutil

@@ -1,4 +1,4 @@
-"""The procedures of docs/operators/operating.md, step by step, with results stored and a run in progress."""
+"""The procedures of docs/operators/maintenance.md, step by step, with results stored and a run in progress."""
 
 import json
 import os

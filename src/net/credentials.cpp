@@ -5,6 +5,7 @@
 #include <openssl/rand.h>
 
 #include "base/error.h"
+#include "net/openssl_guard.h"
 
 namespace loomsplit::net {
 namespace {
@@ -15,6 +16,7 @@ unsigned char* unsigned_data(Bytes& bytes) { return reinterpret_cast<unsigned ch
 
 Bytes random_bytes(size_t count) {
   Bytes bytes(count, '\0');
+  const OpenSslGuard guard;
   ensure(RAND_bytes(unsigned_data(bytes), static_cast<int>(count)) == 1, "the system gave no random bytes");
   return bytes;
 }

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "net/openssl_guard.h"
 #include "net/socket.h"
 
 namespace loomsplit::net {
@@ -44,6 +45,11 @@ Transfer outcome_of_plain(ssize_t result, Wait wait) {
   fail(ErrorKind::unavailable, "the connection broke: {}", std::strerror(errno));
 }
 
+void free_tls(SSL* tls) {
+  const OpenSslGuard guard;
+  SSL_free(tls);
+}
+
 [[noreturn]] void fail_on_tls(const SSL* tls) {
   const unsigned long code = ERR_get_error();
   ERR_clear_error();
@@ -69,8 +75,10 @@ Transfer outcome_of_plain(ssize_t result, Wait wait) {
 }  // namespace
 
 Stream::Stream(Descriptor socket, Side side, ssl_ctx_st* tls, const std::string& expected_host)
-    : socket_(std::move(socket)), tls_(tls ? SSL_new(tls) : nullptr, SSL_free), connecting_(side == Side::connector) {
+    : socket_(std::move(socket)), tls_(nullptr, free_tls), connecting_(side == Side::connector) {
   if (!tls) return;
+  const OpenSslGuard guard;
+  tls_.reset(SSL_new(tls));
   BIO* bio = BIO_new(quiet_socket_method());
   ensure(tls_ && bio, "OpenSSL is out of memory");
   BIO_set_fd(bio, fd(), BIO_NOCLOSE);
@@ -93,6 +101,7 @@ Wait Stream::handshake() {
     connecting_ = false;
   }
   if (!tls_) return Wait::none;
+  const OpenSslGuard guard;
   ERR_clear_error();
   const int result = SSL_do_handshake(tls_.get());
   const Wait wait = outcome_of_tls(result, 0).wait;
@@ -116,6 +125,7 @@ bool Stream::holds_unread() const { return tls_ && SSL_has_pending(tls_.get()) =
 
 Transfer Stream::read_some(std::span<char> buffer) {
   if (!tls_) return outcome_of_plain(::recv(fd(), buffer.data(), buffer.size(), 0), Wait::readable);
+  const OpenSslGuard guard;
   size_t bytes = 0;
   ERR_clear_error();
   const int result = SSL_read_ex(tls_.get(), buffer.data(), buffer.size(), &bytes);
@@ -124,6 +134,7 @@ Transfer Stream::read_some(std::span<char> buffer) {
 
 Transfer Stream::write_some(ByteView bytes) {
   if (!tls_) return outcome_of_plain(::send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL), Wait::writable);
+  const OpenSslGuard guard;
   size_t written = 0;
   ERR_clear_error();
   // Each call sends one record, which would otherwise leave in a packet of its own.

@@ -7,10 +7,12 @@
 #include <cctype>
 
 #include "base/error.h"
+#include "net/openssl_guard.h"
 
 namespace loomsplit::store {
 
 Digest digest_of(ByteView bytes) {
+  const net::OpenSslGuard guard;
   Digest digest;
   ensure(SHA256(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size(), digest.data()), "SHA-256 failed");
   return digest;

@@ -77,15 +77,16 @@ void ChunkFiles::recover(uint32_t shard) {
 }
 
 void ChunkFiles::write(const Digest& digest, ByteView bytes, uint64_t room_to_leave) {
+  const std::optional<uint64_t> replaced = size(digest);
   begin_write(digest, bytes.size(), room_to_leave);
   try {
     write_file_durably(path_of(digest), bytes, kPrivateFile, caching_for(bytes.size()));
   } catch (const Error&) {
-    ::unlink(path_of(digest).c_str());  // It may have its name without being durable.
-    end_write(bytes.size(), false);
+    if (!replaced) ::unlink(path_of(digest).c_str());  // It may have its name without being durable.
+    end_write(bytes.size(), bytes.size());
     throw;
   }
-  end_write(bytes.size(), true);
+  end_write(bytes.size(), replaced.value_or(0));
 }
 
 Caching ChunkFiles::caching_for(uint64_t bytes) const {
@@ -130,10 +131,10 @@ void ChunkFiles::begin_write(const Digest& digest, uint64_t bytes, uint64_t room
   writing_bytes_ += bytes;
 }
 
-void ChunkFiles::end_write(uint64_t bytes, bool written) {
+void ChunkFiles::end_write(uint64_t bytes, uint64_t freed) {
   const std::lock_guard lock(mutex_);
   writing_bytes_ -= bytes;
-  if (written) stored_bytes_ += bytes;
+  stored_bytes_ += bytes - std::min(stored_bytes_ + bytes, freed);
 }
 
 Bytes ChunkFiles::read(const Digest& digest) const {

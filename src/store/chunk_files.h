@@ -44,7 +44,7 @@ class ChunkFiles {
   void check_format() const;
   void recover(uint32_t shard);
   void begin_write(const Digest& digest, uint64_t bytes, uint64_t room_to_leave);
-  void end_write(uint64_t bytes, bool written);
+  void end_write(uint64_t bytes, uint64_t freed);
 
   const NodeOptions options_;
   Descriptor lock_;

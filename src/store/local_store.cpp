@@ -45,11 +45,14 @@ void LocalStore::put(const Digest& digest, ByteView bytes, Grace grace, Claim cl
   if (has_good_copy(digest)) {
     claims_.add_use(digest, checkpoint_of(grace, claim));
   } else {
-    erase(digest);
+    // A file that can't be read just now may be good, and others may count on it. So only a new one takes its place.
+    const bool is_new = !files_.size(digest);
+    if (is_new) claims_.forget(digest);
     // Checkpoints leave as much room as they take.
     files_.write(digest, bytes, /*room_to_leave=*/claimed ? claims_.bytes() + bytes.size() : 0);
     set_unreadable(digest, false);
-    if (claimed && !claims_.add_new({digest, bytes.size()}, claim)) erase(digest);
+    if (!is_new) claims_.add_use(digest, checkpoint_of(grace, claim));
+    if (is_new && claimed && !claims_.add_new({digest, bytes.size()}, claim)) erase(digest);
   }
   if (grace == Grace::sent) guard_.expect_more_from(claim, Clock::now() + options_.brief_grace);
   protect(digest, grace, claim);

@@ -1,3 +1,6 @@
+#include <sys/resource.h>
+
+#include "store/local_store.h"
 #include "unit/store/test_cluster.h"
 
 namespace loomsplit::store {
@@ -29,6 +32,20 @@ TEST_F(Claimed, AChunkWithAnyOtherUseStays) {
   client_.missing({&chunks[2], 1});
   client_.release(1);
   for (const ChunkRef& chunk : chunks) EXPECT_TRUE(is_here(chunk));
+}
+
+TEST_F(Claimed, AFileThatCouldNotBeReadForAMomentStays) {
+  const ChunkRef chunk = client_.put_chunk("result");
+  cluster_.stop(0);
+  LocalStore store({.directory = cluster_.directory(0)});
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit no_files{0, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &no_files);
+  EXPECT_THROW(store.put(chunk.digest, "result", Grace::brief, 1), Error);
+  setrlimit(RLIMIT_NOFILE, &usual);
+  store.release(1);
+  EXPECT_EQ(*store.read(chunk), "result");
 }
 
 TEST_F(Claimed, ABackupKeepsThem) {

@@ -1,15 +1,12 @@
 #include "protocol/build.h"
 
 #include <fmt/format.h>
-#include <sleef.h>
 
+#include "kernels/sleef_version.h"
 #include "source_hash.h"
 
 namespace loomsplit::protocol {
 
-std::string this_build() {
-  return fmt::format("{} with SLEEF {}.{}.{}", kVersionAndSourceHash, SLEEF_VERSION_MAJOR, SLEEF_VERSION_MINOR,
-                     SLEEF_VERSION_PATCHLEVEL);
-}
+std::string this_build() { return fmt::format("{} with SLEEF {}", kVersionAndSourceHash, kernels::sleef_version()); }
 
 }  // namespace loomsplit::protocol

@@ -1,16 +1,12 @@
 #include "reference/release.h"
 
-#include <sleef.h>
-
 #include "base/error.h"
+#include "kernels/sleef_version.h"
 #include "source_hash.h"
 
 namespace loomsplit::reference {
 
-std::string this_release() {
-  return fmt::format("{}.sleef{}.{}.{}", kVersionAndSourceHash, SLEEF_VERSION_MAJOR, SLEEF_VERSION_MINOR,
-                     SLEEF_VERSION_PATCHLEVEL);
-}
+std::string this_release() { return fmt::format("{}.sleef{}", kVersionAndSourceHash, kernels::sleef_version()); }
 
 void require_same_bits(std::string_view client, std::string_view cluster) {
   const auto hash_of = [](std::string_view release) { return release.substr(release.find('+') + 1); };

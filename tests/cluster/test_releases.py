@@ -2,10 +2,15 @@
 
 import contextlib
 import json
+import os
 import re
+import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 from test_client_failover import proxy
 
@@ -61,3 +66,12 @@ def test_both_clients_notice_a_cluster_that_is_too_old_to_check(cluster, cli):
             ls.connect(url).submit(GRAPH, INPUTS)
         refused = cli("submit", OLD_GRAPH, "-i", "rounds=1", url=url, code=4)
     assert f"Loomsplit {ls.__version__}+" in refused.stderr and "the cluster is 0.1.0," in refused.stderr
+
+
+def test_the_release_names_the_sleef_that_is_loaded(cluster, tmp_path):
+    (library,) = (mapped.path for mapped in psutil.Process().memory_maps() if "libsleef" in mapped.path)
+    (tmp_path / "libsleef.so.3").symlink_to(shutil.copy(library, tmp_path / "libsleef.so.3.99.0"))
+    source = f"import loomsplit as ls; ls.connect({cluster.url!r}).submit(ls.trace(lambda x: [x], x=0), dict(x=1))"
+    environment = {**os.environ, "LD_LIBRARY_PATH": str(tmp_path)}
+    done = subprocess.run([sys.executable, "-c", source], env=environment, capture_output=True, text=True, timeout=60)
+    assert "Refused" in done.stderr and "sleef3.99.0 and the cluster is" in done.stderr

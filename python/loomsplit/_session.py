@@ -6,6 +6,7 @@ import json
 import os
 import select
 from collections.abc import Callable
+from multiprocessing.reduction import ForkingPickler
 from typing import Any
 from urllib.parse import quote, urlencode
 
@@ -20,6 +21,7 @@ _LOOK_EVERY_MS = 100  # For progress, and for a signal that another thread has r
 
 # A forked child can't use these, nor take them apart: a thread may have been inside one.
 _inherited: list[_core.Session] = []
+_aliases: dict[str, bytes] = {}  # What stands for each token in pickles.
 
 
 def finish(task: _core.Task, show: Callable[[int, int], None] = lambda done, total: None) -> bytes:
@@ -93,9 +95,13 @@ class Session:
     __del__ = close
 
     def __reduce__(self) -> tuple[Any, ...]:
-        """Pickles end up in files, so a token that the environment holds is left there."""
-        if self._token and self._token == os.environ.get("LOOMSPLIT_TOKEN"):
-            return _with_token_of_environment, (self._url, self._ca, self._user)
+        """Pickles end up in files, so the token stays in this process."""
+        if not self._token:
+            return self._reduce_with_token()
+        alias = _aliases.setdefault(self._token, os.urandom(16))
+        return _with_token_at_hand, (self._url, alias, self._ca, self._user)
+
+    def _reduce_with_token(self) -> tuple[Any, ...]:
         return Session, (self._url, self._token, self._ca, self._user)
 
     def with_token(self, token: str) -> Session:
@@ -116,5 +122,10 @@ class Session:
         return json.loads(finish(self.core.change(method, target_of(path, query), encoded(body))))
 
 
-def _with_token_of_environment(url: str, ca: str | None, user: str | None) -> Session:
-    return Session(url, os.environ.get("LOOMSPLIT_TOKEN"), ca, user)
+def _with_token_at_hand(url: str, alias: bytes, ca: str | None, user: str | None) -> Session:
+    own = next((token for token, known in _aliases.copy().items() if known == alias), None)
+    return Session(url, own or os.environ.get("LOOMSPLIT_TOKEN"), ca, user)
+
+
+# What `multiprocessing` pickles goes only to the program's own processes.
+ForkingPickler.register(Session, Session._reduce_with_token)

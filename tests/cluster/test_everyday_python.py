@@ -45,13 +45,21 @@ def test_clients_runs_uploads_results_and_errors_pass_through_a_pool(cluster, st
     assert cluster.health()
 
 
-def test_a_pickle_keeps_the_login_but_not_the_environments_token(add_user, job, monkeypatch):
+def test_a_token_reaches_a_pool_but_no_pickle_that_could_be_kept(add_user, job):
     login = add_user("pickler")
     run = ls.connect(**login).submit(job.graph, job.inputs)
-    job.check(pickle.loads(pickle.dumps(run)).result(60))
-    monkeypatch.setenv("LOOMSPLIT_TOKEN", login["token"])
-    assert login["token"].encode() not in pickle.dumps(run)
-    job.check(pickle.loads(pickle.dumps(run)).result(60))
+    kept = pickle.dumps(run)
+    assert login["token"].encode() not in kept
+    job.check(pickle.loads(kept).result(60))
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        job.check(pool.submit(run.result).result(60))
+
+    def load_elsewhere(**variables):
+        command = [sys.executable, "-c", "import pickle, sys; pickle.load(sys.stdin.buffer).result()"]
+        return subprocess.run(command, input=kept, env={**os.environ, **variables}, capture_output=True, timeout=60)
+
+    assert b"Denied" in load_elsewhere().stderr
+    assert load_elsewhere(LOOMSPLIT_TOKEN=login["token"]).returncode == 0
 
 
 def test_a_local_cluster_ends_with_a_killed_owner_that_has_forked():
@@ -100,18 +108,24 @@ def test_python_exits_cleanly_while_a_daemon_thread_waits_for_the_cluster():
             assert program.wait(20) == 0
 
 
-def test_children_can_be_forked_while_threads_use_the_client(cluster):
-    done = threading.Event()
+def test_children_can_be_forked_while_threads_use_the_client(secure):
+    """About one fork in a hundred comes while a thread holds a lock of OpenSSL."""
+    client, done = ls.connect(**secure.admin), threading.Event()
 
     def keep_asking():
         while not done.is_set():
-            cluster.health()
+            client.health()
+            ls.connect(**secure.admin).runs()
+
+    def fork_and_ask():
+        child = multiprocessing.get_context("fork").Process(target=client.runs)
+        child.start()
+        child.join(30)
+        child.kill()
+        return child.exitcode == 0
 
     with ThreadPoolExecutor() as pool:
-        askers = [pool.submit(keep_asking) for _ in range(3)]
-        children = [multiprocessing.get_context("fork").Process(target=cluster.runs) for _ in range(20)]
-        for child in children:
-            child.start()
-            child.join(30)
+        askers = [pool.submit(keep_asking) for _ in range(4)]
+        all_ended = all(fork_and_ask() for _ in range(400))
         done.set()
-    assert [child.exitcode for child in children] == [0] * 20 and not any(asker.exception() for asker in askers)
+    assert all_ended and not any(asker.exception() for asker in askers)

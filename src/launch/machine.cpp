@@ -1,6 +1,7 @@
 #include "launch/machine.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "base/parallel.h"
 #include "base/system.h"
@@ -47,7 +48,18 @@ std::vector<PortReservation> reserve_ports(const Config& config) {
   return ports;
 }
 
+/// Otherwise every start with an empty disk would pass for the first, and begin a new cluster.
+void require_first_start_can_be_noted(const Config& config) {
+  if (config.started_note.empty() || has_log(config) || fs::exists(config.started_note)) return;
+  require(
+      ::access(config.started_note.parent_path().c_str(), W_OK) == 0,
+      "{} has no data, and {} can't be written, so a lost disk would look like a first start. Is the disk mounted? If "
+      "it is meant to be empty, make that folder writable for this start",
+      config.data.string(), config.started_note.string());
+}
+
 void start_etcd(Supervisor& supervisor, const Config& config, const std::string& name) {
+  require_first_start_can_be_noted(config);
   const EtcdProgram etcd = admit_etcd(config);
   const Command alone = etcd_command(etcd, config, {.members = config.coordinators}, supervisor.log_of(name));
   if (config.coordinators.size() > 1) return supervisor.adopt(std::make_unique<EtcdKeeper>(etcd, config, alone.log));

@@ -67,7 +67,8 @@ Descriptor listen_local(uint64_t incarnation) {
 uint64_t local_domain() {
   struct stat network {};
   checked(stat("/proc/self/ns/net", &network), "find the network namespace");
-  return network.st_ino;
+  // Every machine's first namespace has the same number, and two machines may have been given one name.
+  return std::hash<std::string>()(read_file("/proc/sys/kernel/random/boot_id")) ^ network.st_ino;
 }
 
 Descriptor accept_local(const Descriptor& listener) {

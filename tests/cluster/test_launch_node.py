@@ -2,10 +2,15 @@
 
 import signal
 import socket
+import subprocess
 
 import pytest
 import requests
-from launch_support import API_PORT, ETCD_PORT, Machine, alive, eventually, http, machines, run_program
+from launch_support import API_PORT, ETCD_PORT, PROGRAM, Machine, admin_login, alive, eventually, http, machines
+from launch_support import run_program
+from testbed import isolated, why_no_namespaces
+
+import loomsplit as ls
 
 
 def test_machines_join_and_leave(tmp_path):
@@ -54,6 +59,34 @@ def test_workers_follow_a_new_scheduler(tmp_path, fault):
         old.send(fault)
         other = next(machine for machine in group if machine is not old)
         eventually(lambda: (health := other.health())["scheduler"] != old.host and health["workers"] == 2)
+
+
+def test_a_second_machine_of_one_name_waits_until_the_first_has_gone(tmp_path, job):
+    with machines(tmp_path, 1, workers=1) as group:
+        coordinator, first = group
+        group.append(second := Machine(tmp_path, first.host, "--dir", tmp_path / "second", "--worker-port", "0"))
+        client = ls.connect(**admin_login(tmp_path, f"{coordinator.host}:{API_PORT}"))
+        coordinator.start(), first.start()
+        eventually(lambda: coordinator.health()["workers"] == 2)
+        run = client.submit(job.graph, job.endless, workers=2)
+        eventually(lambda: run.status()["attempts"])
+        second.start()
+        assert "name" in eventually(lambda: coordinator.health()["warnings"])[0]
+        assert not run.status()["failures"]
+        first.kill()
+        own = {child.pid for child in second.children()}
+        eventually(lambda: {worker["pid"] for worker in client.workers()} == own)
+        assert not coordinator.health()["warnings"]
+
+
+def test_an_empty_disk_begins_no_cluster_if_that_cant_be_noted(tmp_path):
+    if reason := why_no_namespaces():
+        pytest.skip(f"namespaces can't be made here: {reason}")
+    with machines(tmp_path, 1) as (machine,):
+        script = 'ip link set lo up && mount --bind -o ro "$1" "$1" && exec "$0" node --config "$1/node.toml" --dir "$2"'
+        command = isolated("sh", "-c", script, PROGRAM, machine.folder, tmp_path / "data")
+        done = subprocess.run(command, capture_output=True, text=True, timeout=60)
+        assert done.returncode != 0 and "node.started can't be written" in done.stderr
 
 
 def test_a_taken_port_is_named(tmp_path):

@@ -14,6 +14,7 @@ Adoption::Adoption(Context& context, const RunRecord& record, Setback if_given_u
     : context_(context),
       id_{record.id, record.attempts},
       width_(record.workers),
+      crew_(record.crew),
       booking_(context.slots, record, width_),
       if_given_up_(std::move(if_given_up)) {}
 
@@ -57,7 +58,7 @@ bool Adoption::fits(const CompiledPlan& plan, const RunDetail& detail) const {
     const protocol::AttemptClaim& claim = entry.second.claim;
     return claim.plan_key == plan.ranks[entry.first].key && claim.saved_entries <= detail.entries();
   };
-  return plan.ranks.size() == width_ && std::ranges::all_of(members_, agrees) &&
+  return plan.ranks.size() == width_ && mark_of(booking_.workers()) == crew_ && std::ranges::all_of(members_, agrees) &&
          std::ranges::all_of(charter().resumed, is_covered);
 }
 

@@ -27,7 +27,8 @@ class Adoption {
 
   // Once it is whole.
   const protocol::Charter& charter() const { return members_.at(0).claim.charter; }
-  /// Whether the workers run this plan, and have passed over no logged value that the detail lacks.
+  /// Whether the workers are those on record, run this plan, and have passed over no logged value that the detail
+  /// lacks.
   bool fits(const CompiledPlan& plan, const RunDetail& detail) const;
   Slots::Booking take_booking() { return std::move(booking_); }
 
@@ -43,6 +44,7 @@ class Adoption {
   Context& context_;
   const protocol::AttemptId id_;
   const uint32_t width_;
+  const ProcessMark crew_;
   Slots::Booking booking_;
   const Setback if_given_up_;
   const Instant began_ = context_.now();

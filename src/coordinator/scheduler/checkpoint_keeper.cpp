@@ -187,11 +187,12 @@ void CheckpointKeeper::add(CheckpointLedger::Gathered gathered, bool is_last) {
   require(is_on(), "a worker took a checkpoint that nobody asked for");
   const CheckpointName& name = gathered.name;
   const CompiledPlan& plan = *attempt_->plan;
-  const QuickCheckpoint checkpoint{name,
-                                   attempt_->number,
-                                   std::move(gathered.pieces),
-                                   {plan.names.loops[name.loop], plan.named(name.path), name.iteration},
-                                   executed()};
+  QuickCheckpoint checkpoint{name,
+                             attempt_->number,
+                             std::move(gathered.pieces),
+                             {plan.names.loops[name.loop], plan.named(name.path), name.iteration},
+                             executed()};
+  for (const auto& [rank, pieces] : *checkpoint.pieces) checkpoint.keepers.emplace(rank, attempt_->workers[rank]->mark);
   const Open open{context_.now(), gathered.pause};
   attempt_->may_be_loading = false;
   note_span(detail(), name, gathered.span);

@@ -54,7 +54,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
 
   /// An attempt's last checkpoint stays where it is, until `secure`.
   void add(CheckpointLedger::Gathered gathered, bool is_last);
-  void hear(protocol::CopySpread spread);
+  void hear(const Worker& sender, protocol::CopySpread spread);
   void tick();
 
   /// Has every loop take a checkpoint as soon as it can.

@@ -35,23 +35,34 @@ bool CheckpointKeeper::start(const QuickCheckpoint& checkpoint, Level level, std
   Transfer& transfer = transfers_[claim] = {checkpoint, level, open};
   for (size_t index = 0; const auto& [rank, workers] : *holders) {
     protocol::SpreadCopy order{copy_id(run_, checkpoint, rank), claim};
-    if (partners) order.partner = pass_to((*partners)[index]->hello, protocol::ShelfUse::write, order.copy);
-    // Its room is taken from now, or two runs could count on the same.
-    if (partners) (*partners)[index]->copies.try_emplace(order.copy, HeldCopy{senders[index].bytes});
+    if (partners) {
+      Worker& partner = *(*partners)[index];
+      order.partner = pass_to(partner.hello, protocol::ShelfUse::write, order.copy);
+      // Its room is taken from now, or two runs could count on the same.
+      partner.copies.try_emplace(order.copy, HeldCopy{senders[index].bytes});
+      transfer.checkpoint.keepers.emplace(rank, partner.mark);
+    }
     workers.front()->copies.at(order.copy).spreading = true;
     transfer.awaited[rank] = workers.front()->channel;
     transfer.bytes += senders[index++].bytes;
     context_.host.send(workers.front()->channel, std::move(order));
   }
+  for (QuickCheckpoint& quick : detail().quick_checkpoints) {
+    if (quick.name == checkpoint.name && quick.attempt == checkpoint.attempt)
+      quick.keepers.insert(transfer.checkpoint.keepers.begin(), transfer.checkpoint.keepers.end());
+  }
   if (transfer.awaited.empty()) record(claim);
   return true;
 }
 
-void CheckpointKeeper::hear(protocol::CopySpread spread) {
+void CheckpointKeeper::hear(const Worker& sender, protocol::CopySpread spread) {
   using enum protocol::CopySpread::Outcome;
   const auto found = transfers_.find(spread.claim);
-  if (found == transfers_.end() || found->second.awaited.erase(spread.copy.rank) == 0) return;
+  if (found == transfers_.end()) return;
   Transfer& transfer = found->second;
+  const auto awaited = transfer.awaited.find(spread.copy.rank);
+  if (awaited == transfer.awaited.end() || awaited->second != sender.channel) return;
+  transfer.awaited.erase(awaited);
   // Half the cost of the first two is fresh memory, which later ones reuse.
   const bool warms_up =
       transfer.level == Level::quick && attempt_ && transfers_begun_ <= attempt_->earlier_transfers + 2;

@@ -53,7 +53,7 @@ std::optional<Holders> find_holders(Context& context, RunId run, const QuickChec
     for (auto held = worker.copies.lower_bound(first); held != worker.copies.end(); ++held) {
       const auto& [id, copy] = *held;
       if (id.attempt != first.attempt || id.name != first.name) break;
-      if (!copy.whole || !checkpoint.pieces->contains(id.rank)) continue;
+      if (!copy.whole || !checkpoint.keepers.contains({id.rank, worker.mark})) continue;
       std::vector<Worker*>& list = holders[id.rank];
       list.insert(copy.own ? list.begin() : list.end(), &worker);
     }

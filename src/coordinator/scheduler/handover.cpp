@@ -121,6 +121,13 @@ void Handover::describe(Census& census, Instant now) const {
   } else if (pool_.connected() == 0 && census.unfinished > 0) {
     census.problems.emplace_back("runs are waiting, and there is no worker");
   }
+  const auto has_namesake = [&](const auto& entry) {
+    return entry.second.namesake_heard && now - *entry.second.namesake_heard < protocol::kSilenceTimeout;
+  };
+  if (const auto taken = std::ranges::find_if(pool_.all(), has_namesake); taken != pool_.all().end()) {
+    census.problems.push_back(fmt::format(
+        "two machines have the name {}, so one can't join: give it another with --name", taken->second.hello.machine));
+  }
   if (own_.silent_nodes.empty()) return;
   census.problems.push_back(fmt::format("the store on {} doesn't answer{}", fmt::join(own_.silent_nodes, ", "),
                                         own_.store_shortfall > 0 ? ", so runs can't start or end" : ""));

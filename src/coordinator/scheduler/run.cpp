@@ -206,6 +206,7 @@ void Run::use_plan(const PlanPtr& plan) {
   lacks_room_since_.reset();
   RunRecord& record = context_.registry.start(id_);
   record.workers = workers.size();
+  record.crew = mark_of(workers);
   ++context_.counters.attempts;
   RunDetail& detail = detail_->get();
   forget_last_attempt(detail);

@@ -65,7 +65,7 @@ class Run {
   bool is_executing(const protocol::AttemptId& id) const { return in<phase::Working>() && attempt().id() == id; }
   /// These outlast attempts.
   bool lacks_holders() const { return checkpoints_->lacks_holders(); }
-  void receive(protocol::CopySpread spread);
+  void receive(const Worker& sender, protocol::CopySpread spread);
   bool wants(const protocol::CopyId& id, const HeldCopy& copy) const;
 
   // These are in run_moves.cpp and run_stops.cpp.

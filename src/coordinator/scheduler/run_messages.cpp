@@ -66,8 +66,8 @@ void Run::draw_conclusions() {
   }
 }
 
-void Run::receive(protocol::CopySpread spread) {
-  if (detail_) checkpoints_->hear(std::move(spread));
+void Run::receive(const Worker& sender, protocol::CopySpread spread) {
+  if (detail_) checkpoints_->hear(sender, std::move(spread));
 }
 
 /// Until the detail is read and the attempt is adopted, any copy may be of use.

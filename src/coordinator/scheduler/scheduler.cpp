@@ -83,7 +83,8 @@ void Scheduler::receive(ChannelId channel, protocol::ToScheduler message) {
           } else if constexpr (std::is_same_v<Message, protocol::CopyHeld>) {
             hear(*worker, content);
           } else if constexpr (std::is_same_v<Message, protocol::CopySpread>) {
-            if (const RunId id = content.copy.attempt.run; runs_.contains(id)) run(id).receive(std::move(content));
+            if (const RunId id = content.copy.attempt.run; runs_.contains(id))
+              run(id).receive(*worker, std::move(content));
           } else {
             deliver(*worker, std::move(content));
           }
@@ -111,7 +112,13 @@ void Scheduler::join(ChannelId channel, protocol::Hello hello) {
     return context_.host.send(channel, protocol::Welcome{epoch_});
   }
   if (Worker* old = context_.pool.find(hello.id); old != nullptr && old->connected()) {
-    lose(*old, old->hello.incarnation == hello.incarnation ? "lost its connection" : "was restarted");
+    const bool is_same = old->mark == mark_of(hello);
+    // Two that share a name would keep throwing each other out. One that has restarted calls again.
+    if (!is_same && !old->suspect(context_.now())) {
+      old->namesake_heard = context_.now();
+      return context_.host.disconnect(channel);
+    }
+    lose(*old, is_same ? "lost its connection" : "was restarted");
   }
   std::vector<protocol::AttemptClaim> claims = std::exchange(hello.claims, {});
   Worker& worker = context_.pool.join(channel, std::move(hello), context_.now());

@@ -110,6 +110,10 @@ struct ResumedFrom {
   void serialize(auto& archive) { archive(loop, path, iteration); }
 };
 
+/// Stands for one process of a worker, or for those of an attempt in rank order. It comes from their shelves' secrets,
+/// so no other process can show it, whatever name or certificate that has.
+using ProcessMark = uint64_t;
+
 /// A checkpoint in workers' memory. It serves for as long as some worker has each rank's copy.
 struct QuickCheckpoint {
   runtime::CheckpointName name;
@@ -118,6 +122,8 @@ struct QuickCheckpoint {
   ResumedFrom point;
   double executed = 0;  ///< The run's `Seconds::execute` when it was taken.
   bool counts = false;  ///< Partners have had their copies.
+  /// Who took each rank's copy, or was told to keep it. Nobody else's serves. It is stored at the end of the detail.
+  std::set<std::pair<plan::Rank, ProcessMark>> keepers;
 
   void serialize(auto& archive) { archive(name, attempt, pieces, point, executed, counts); }
 };
@@ -201,6 +207,7 @@ struct RunDetail {
   void serialize(auto& archive) {
     serialize_version_3(archive);
     archive(log_samples);
+    for (QuickCheckpoint& quick : quick_checkpoints) archive(quick.keepers);
   }
   void serialize_version_3(auto& archive) {
     serialize_version_2(archive);
@@ -288,6 +295,7 @@ struct RunRecord {
   std::vector<Move> moves;
   std::vector<Pause> pauses;
   SmallInputs small_inputs;
+  ProcessMark crew = 0;  ///< Of the latest attempt.
 
   bool may_execute() const { return !has_ended(state) || resumable; }
   bool has_just_moved() const { return !moves.empty() && moves.back().attempt == attempts; }
@@ -297,7 +305,7 @@ struct RunRecord {
   }
   void serialize(auto& archive) {
     serialize_version_2(archive);
-    archive(pauses, small_inputs);
+    archive(pauses, small_inputs, crew);
   }
   void serialize_version_2(auto& archive) {
     serialize_version_1(archive);

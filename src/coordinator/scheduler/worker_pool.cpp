@@ -2,6 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
+
+#include "base/codec.h"
+#include "store/digest.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -11,7 +15,23 @@ constexpr Duration kGatherQuiet = std::chrono::seconds(2);
 constexpr Duration kBenchFor = std::chrono::seconds(30);
 constexpr Duration kForgetLostAfter = std::chrono::minutes(10);
 
+ProcessMark mark_from(const auto& value) {
+  ProcessMark mark = 0;
+  std::memcpy(&mark, store::digest_of(codec::encode(value)).data(), sizeof mark);
+  return mark;
+}
+
 }  // namespace
+
+ProcessMark mark_of(const protocol::Hello& hello) {
+  return mark_from(std::pair(hello.id, std::pair(hello.incarnation, hello.shelf_secret)));
+}
+
+ProcessMark mark_of(const std::vector<Worker*>& crew) {
+  std::vector<ProcessMark> marks;
+  std::ranges::transform(crew, std::back_inserter(marks), &Worker::mark);
+  return mark_from(marks);
+}
 
 bool in_rank_order(const Worker* left, const Worker* right) {
   const auto key = [](const protocol::Hello& hello) {
@@ -72,6 +92,7 @@ Worker& WorkerPool::join(ChannelId channel, protocol::Hello hello, Instant now) 
   if (worker.hello.id.empty() || worker.hello.incarnation == hello.incarnation) last_arrival_ = now;
   const bool drained = is_drained(hello.id, hello.machine);
   worker = {.hello = std::move(hello), .channel = channel, .joined = now, .heard = now, .drained = drained};
+  worker.mark = mark_of(worker.hello);
   channels_[channel] = &worker;
   ordered_.clear();
   if (channels_.size() == 1) last_arrival_ = now;

@@ -11,6 +11,7 @@
 #include "coordinator/scheduler/cuts.h"
 #include "coordinator/scheduler/host.h"
 #include "coordinator/scheduler/speeds.h"
+#include "coordinator/scheduler/stored.h"
 #include "protocol/to_scheduler.h"
 
 namespace loomsplit::coordinator {
@@ -61,9 +62,11 @@ struct Crowded {
 
 struct Worker {
   protocol::Hello hello;
+  ProcessMark mark = 0;
   ChannelId channel = 0;  ///< 0 once it is lost.
   Instant joined;
   Instant heard;
+  std::optional<Instant> namesake_heard;  ///< Another process that wants to join under its name.
   bool stuck = false;
   bool drained = false;
   std::optional<Instant> benched_until;
@@ -100,6 +103,9 @@ struct Worker {
 
 /// By machine, then shorter ids first, so that "a/9" comes before "a/10".
 bool in_rank_order(const Worker* left, const Worker* right);
+
+ProcessMark mark_of(const protocol::Hello& hello);
+ProcessMark mark_of(const std::vector<Worker*>& crew);
 
 /// A `Worker` keeps its address while it has a seat.
 class WorkerPool {

@@ -34,6 +34,11 @@ TEST_F(Adoptions, KeepTheAttemptAndRecordNoFailure) {
   EXPECT_EQ(world_.ask(call::Workers{})[0].state, "busy");
 }
 
+TEST_F(Adoptions, NeedTheProcessesThatWereGivenTheAttempt) {
+  world_.workers[1].hello.shelf_secret[0] ^= 1;
+  EXPECT_FALSE(change_scheduler());
+}
+
 TEST_F(Adoptions, NeedThePlanThatCompilingGives) {
   EXPECT_FALSE(change_scheduler([](protocol::AttemptClaim& claim) { claim.plan_key[0] ^= 1; }));
 }

@@ -57,6 +57,20 @@ TEST_F(Levels, TheDurableOneServesWhenAMachineAndItsPartnerDie) {
   EXPECT_THAT(resume().parts, SizeIs(1));
 }
 
+TEST_F(Levels, ACopyCountsOnlyWhereItWasTakenOrSent) {
+  submit();
+  world_.checkpoint(run_, outer(1));
+  const protocol::AttemptId attempt = world_.order(run_).attempt;
+  world_.replace_scheduler();
+  for (FakeWorker& worker : world_.workers) {
+    for (plan::Rank rank = 0; rank < 4; ++rank) worker.copies.insert({attempt, outer(1), rank});
+  }
+  for (const size_t worker : {1, 2}) world_.workers[worker].hello.shelf_secret[0] ^= 1;
+  for (size_t worker = 0; worker < 4; ++worker) world_.join(worker);
+  world_.pass(kForClaims);
+  EXPECT_THAT(world_.order(run_).resumes, IsEmpty());
+}
+
 TEST_F(Levels, TogetherTakeThreePercent) {
   submit();
   Duration elapsed{}, spent{}, longest{};

@@ -101,7 +101,7 @@ class Session:
         alias = _aliases.setdefault(self._token, os.urandom(16))
         return _with_token_at_hand, (self._url, alias, self._ca, self._user)
 
-    def _reduce_with_token(self) -> tuple[Any, ...]:
+    def _reduce_with_token(self) -> tuple[type[Session], tuple[Any, ...]]:
         return Session, (self._url, self._token, self._ca, self._user)
 
     def with_token(self, token: str) -> Session:

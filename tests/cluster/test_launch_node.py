@@ -83,8 +83,8 @@ def test_an_empty_disk_begins_no_cluster_if_that_cant_be_noted(tmp_path):
     if reason := why_no_namespaces():
         pytest.skip(f"namespaces can't be made here: {reason}")
     with machines(tmp_path, 1) as (machine,):
-        script = 'ip link set lo up && mount --bind -o ro "$1" "$1" && exec "$0" node --config "$1/node.toml" --dir "$2"'
-        command = isolated("sh", "-c", script, PROGRAM, machine.folder, tmp_path / "data")
+        shell = 'ip link set lo up && mount --bind -o ro "$1" "$1" && exec "$0" node --config "$1/node.toml" --dir "$2"'
+        command = isolated("sh", "-c", shell, PROGRAM, machine.folder, tmp_path / "data")
         done = subprocess.run(command, capture_output=True, text=True, timeout=60)
         assert done.returncode != 0 and "node.started can't be written" in done.stderr
 

@@ -80,7 +80,7 @@ A checkpoint that is timed beside a slow machine or link still sets the price of
 
 **Reservations.** The first run whose turn comes when there is no room reserves it on as many workers as it needs. Other
 runs, including its user's next four, may use whatever can't delay it. A narrower run can't take the reservation; one that
-is as wide can, if its user is ahead by the rule above. Every 10 s, the run that has lacked room longest for its width and
+is as wide can, if its user has used less of their share. Every 10 s, the run that has lacked room longest for its width and
 share, and for at least 10 s, gets the reservation and keeps it. So every wait ends.
 
 The scheduler may end an attempt at a checkpoint taken for the purpose, which counts as no failure. The run computes on

@@ -43,10 +43,11 @@ def test_the_readme_solves_its_equation():
     np.testing.assert_allclose(2.1 * x - np.roll(x, 1) - np.roll(x, -1), names["b"], atol=1e-8)
 
 
-def test_the_first_graph_prints_what_its_comment_says(capsys):
-    code = python_of("docs/researchers/python.md")[0]
-    exec(code, {})
-    assert capsys.readouterr().out == code.rpartition("# ")[2]
+def test_the_example_graphs_print_what_their_comments_say(capsys):
+    names = {}
+    for code in python_of("docs/researchers/python.md"):
+        exec(code, names)
+        assert capsys.readouterr().out == code.rpartition("# ")[2]
 
 
 def test_the_tutorial(shared_cluster, tmp_path, monkeypatch, capfd):
@@ -63,7 +64,7 @@ def test_the_tutorial(shared_cluster, tmp_path, monkeypatch, capfd):
     first, later = programs
     assert first["expected"]["x"].tobytes() == later["x"].tobytes() == np.load("solution.npz")["x"].tobytes()
     printed = capfd.readouterr().out
-    assert "149 residual" in printed and "succeeded" in printed
+    assert f"{first['expected']['iterations'] - 1} residual" in printed and "succeeded" in printed
 
 
 def test_the_snippets_of_running_on_a_cluster(cluster):

@@ -69,6 +69,8 @@ class Stream {
   Wait handshake();
   /// After a handshake in mutual TLS.
   Holder holder() const;
+  /// After a handshake in TLS: bytes that both ends of this connection have, and no other. A relay can't pass them on.
+  Bytes binding() const;
   /// For bulk, before the handshake: TLS takes several records from the system at once, where it makes two calls for
   /// each.
   void read_ahead();

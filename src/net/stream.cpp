@@ -115,6 +115,15 @@ Holder Stream::holder() const {
   return holder_of(certificate);
 }
 
+Bytes Stream::binding() const {
+  constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";
+  Bytes binding(32, '\0');
+  ensure(SSL_export_keying_material(tls_.get(), reinterpret_cast<uint8_t*>(binding.data()), binding.size(),
+                                    kLabel.data(), kLabel.size(), nullptr, 0, 0) == 1,
+         "TLS has no keys yet");
+  return binding;
+}
+
 void Stream::read_ahead() {
   if (!tls_) return;
   SSL_set_read_ahead(tls_.get(), 1);

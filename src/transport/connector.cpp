@@ -106,8 +106,9 @@ void Connector::accept_all() {
 }
 
 void Connector::add(Descriptor socket, Medium medium, Incarnation peer) {
-  pending_.push_back({Handshake(std::move(socket), medium, options_.credentials, options_.incarnation, peer),
-                      Clock::now() + options_.handshake_timeout});
+  pending_.push_back(
+      {Handshake(std::move(socket), medium, options_.credentials, options_.key, options_.incarnation, peer),
+       Clock::now() + options_.handshake_timeout});
 }
 
 /// Returns whether the handshake goes on.

@@ -30,6 +30,7 @@ class Connector {
     net::Address listen;
     bool shared_memory = true;
     Duration handshake_timeout{};
+    ProcessKey key;
   };
 
   /// Called on the connector's thread.

@@ -26,22 +26,22 @@ Bytes digest(ByteView greeting) {
   return out;
 }
 
-Incarnation marked_with(const std::string& holder, uint64_t random) {
-  constexpr uint64_t kRandomBits = (uint64_t{1} << 40) - 1;
-  uint64_t mark = 0;
-  std::memcpy(&mark, digest(holder).data(), sizeof mark);
-  return (mark & ~kRandomBits) | (random & kRandomBits);
+Incarnation incarnation_of(const ProcessKey::Public& key, const std::string& holder) {
+  Incarnation incarnation = 0;
+  std::memcpy(&incarnation, digest(Bytes(bytes_of(key)) + holder).data(), sizeof incarnation);
+  return incarnation | 1;
 }
 
 }  // namespace
 
-Incarnation incarnation_for(const net::Credentials& credentials, uint64_t random) {
-  return credentials.tls() ? marked_with(credentials.own_name(), random) : random;
+Incarnation incarnation_for(const net::Credentials& credentials, const ProcessKey& key) {
+  return incarnation_of(key.public_part(), credentials.own_name());
 }
 
-Handshake::Handshake(Descriptor socket, Medium medium, const net::Credentials& credentials, Incarnation self,
-                     Incarnation peer)
+Handshake::Handshake(Descriptor socket, Medium medium, const net::Credentials& credentials, const ProcessKey& key,
+                     Incarnation self, Incarnation peer)
     : credentials_(credentials),
+      key_(key),
       medium_(medium),
       side_(peer != 0 ? Side::connector : Side::acceptor),
       other_side_(peer != 0 ? Side::acceptor : Side::connector),
@@ -76,13 +76,15 @@ Wait Handshake::hear_greeting() {
   require(greeting.protocol == Greeting().protocol && greeting.medium == medium_, "it speaks another protocol");
   require(greeting.to == self_ && greeting.from != 0 && greeting.from != self_ && (!dialed() || greeting.from == peer_),
           "another process has taken its address");
-  if (tls_ && greeting.from != marked_with(socket_.holder().name, greeting.from)) {
-    fail(ErrorKind::denied, "it has the certificate of another machine, {}", socket_.holder().name);
+  if (tls_ && greeting.from != incarnation_of(greeting.key, socket_.holder().name)) {
+    fail(ErrorKind::denied, "it has the key of another process, or the certificate of another machine, {}",
+         socket_.holder().name);
   }
+  if (tls_) binding_ = key_.agree_with(greeting.key) + socket_.binding();
   peer_ = greeting.from;
   if (!dialed()) {
     greet();
-    say(credentials_.proof(side_, digest(connectors_), digest(acceptors_)));
+    say(credentials_.proof(side_, digest(connectors_ + binding_), digest(acceptors_)));
   }
   stage_ = Stage::proof;
   return Wait::none;
@@ -90,11 +92,11 @@ Wait Handshake::hear_greeting() {
 
 Wait Handshake::hear_proof(Admit admit) {
   if (const Wait wait = hear(proof_, net::kProofBytes); wait != Wait::none) return wait;
-  if (!credentials_.accepts(proof_, other_side_, digest(connectors_), digest(acceptors_))) {
+  if (!credentials_.accepts(proof_, other_side_, digest(connectors_ + binding_), digest(acceptors_))) {
     fail(ErrorKind::denied, "it doesn't know the cluster's secret");
   }
   if (dialed()) {
-    say(credentials_.proof(side_, digest(connectors_), digest(acceptors_)));
+    say(credentials_.proof(side_, digest(connectors_ + binding_), digest(acceptors_)));
     stage_ = Stage::verdict;
     return Wait::none;
   }
@@ -141,7 +143,7 @@ Wait Handshake::hear(Bytes& into, size_t size) {
 }
 
 void Handshake::greet() {
-  Greeting greeting{.medium = medium_, .from = self_, .to = peer_};
+  Greeting greeting{.medium = medium_, .from = self_, .to = peer_, .key = key_.public_part()};
   net::random_bytes(net::kNonceBytes).copy(greeting.nonce.data(), greeting.nonce.size());
   say(greeting_of(side_) = bytes_of(greeting));
 }

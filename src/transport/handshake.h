@@ -5,13 +5,15 @@
 //   connector: proof of the secret
 //   acceptor:  verdict, with the shared memory if the connection is local
 //
-// Each proof covers both greetings, so it is worth nothing on any other connection.
+// Each proof covers both greetings, so it is worth nothing on any other connection. With TLS it also covers that
+// connection's keys, and a secret that only the two processes share.
 #pragma once
 
 #include <array>
 #include <memory>
 
 #include "net/socket.h"
+#include "transport/process_key.h"
 #include "transport/stream.h"
 
 namespace loomsplit::transport {
@@ -19,9 +21,9 @@ namespace loomsplit::transport {
 /// Names one worker process. It is random, and never zero.
 using Incarnation = uint64_t;
 
-/// With TLS, part of an incarnation stands for the name in the process's certificate. So no other machine can pose as
-/// that process, even if it has learnt the number or taken the address.
-Incarnation incarnation_for(const net::Credentials& credentials, uint64_t random);
+/// It stands for the process's key and the name in its certificate. So with TLS no other process can pose as that one,
+/// even if it has the same certificate, and has learnt the number or taken the address.
+Incarnation incarnation_for(const net::Credentials& credentials, const ProcessKey& key);
 
 enum class Medium : uint64_t { tcp, shared_memory };
 
@@ -31,7 +33,8 @@ class Handshake {
   using Admit = absl::FunctionRef<bool(Incarnation)>;
 
   /// A `peer` of zero means that this side accepted the connection.
-  Handshake(Descriptor socket, Medium medium, const net::Credentials& credentials, Incarnation self, Incarnation peer);
+  Handshake(Descriptor socket, Medium medium, const net::Credentials& credentials, const ProcessKey& key,
+            Incarnation self, Incarnation peer);
 
   /// Goes as far as it can, and returns what it waits for. Throws if the other side isn't the member it should be.
   net::Wait advance(Admit admit);
@@ -47,10 +50,11 @@ class Handshake {
   enum class Stage : uint8_t { connecting, greeting, proof, verdict, done };
 
   struct Greeting {
-    std::array<char, 8> protocol{'l', 'o', 'o', 'm', 'n', 'e', 't', '1'};
+    std::array<char, 8> protocol{'l', 'o', 'o', 'm', 'n', 'e', 't', '2'};
     Medium medium = Medium::tcp;
     Incarnation from = 0;
     Incarnation to = 0;
+    ProcessKey::Public key{};
     std::array<char, net::kNonceBytes> nonce{};
   };
 
@@ -64,6 +68,7 @@ class Handshake {
   Bytes& greeting_of(net::Side side) { return side == net::Side::connector ? connectors_ : acceptors_; }
 
   const net::Credentials& credentials_;
+  const ProcessKey& key_;
   Medium medium_;
   net::Side side_;
   net::Side other_side_;
@@ -73,6 +78,7 @@ class Handshake {
   net::Stream socket_;
   Stage stage_ = Stage::connecting;
   Bytes connectors_, acceptors_, proof_, verdict_;
+  Bytes binding_;  ///< What else the proofs cover.
   Descriptor memory_;
 };
 

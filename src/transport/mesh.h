@@ -16,6 +16,7 @@
 #include "net/credentials.h"
 #include "transport/frame.h"
 #include "transport/link_timer.h"
+#include "transport/process_key.h"
 
 namespace loomsplit::transport {
 
@@ -62,6 +63,7 @@ struct MeshOptions {
   std::function<void(uint32_t place)> on_shared_packet;
   /// How long packets wait for their session to be opened. If that happens later still, the session fails.
   Duration early_packet_timeout = std::chrono::seconds(60);
+  ProcessKey key;  ///< The one that `incarnation` stands for.
 };
 
 class Switchboard;

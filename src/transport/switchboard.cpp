@@ -36,7 +36,7 @@ Switchboard::Switchboard(const MeshOptions& options)
     return found != neighbours_.end() && found->second->link.connected();
   };
   connector_.emplace(Connector::Options{options.incarnation, options.credentials, options.listen, options.shared_memory,
-                                        options.silence_timeout},
+                                        options.silence_timeout, options.key},
                      Connector::Owner{is_connected, std::bind_front(&Switchboard::connected, this),
                                       std::bind_front(&Switchboard::dial_failed, this)});
   keeper_ = std::jthread(std::bind_front(&Switchboard::keep, this));

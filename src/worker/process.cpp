@@ -77,8 +77,13 @@ class Process final : Host {
   Process(const Options& options, const partition::MachineSpeed& speed)
       : options_(options),
         scoreboard_(options.scoreboard, options.index),
-        mesh_({incarnation_, options.credentials, options.listen, options.shared_memory, protocol::kSilenceTimeout,
-               [this](uint32_t place) { scoreboard_.note_work_for(place); }}),
+        mesh_({.incarnation = incarnation_,
+               .credentials = options.credentials,
+               .listen = options.listen,
+               .shared_memory = options.shared_memory,
+               .silence_timeout = protocol::kSilenceTimeout,
+               .on_shared_packet = [this](uint32_t place) { scoreboard_.note_work_for(place); },
+               .key = key_}),
         // A run's workers all read at the same moment.
         store_(options.storage_nodes, options.credentials, {.max_awaited_bytes = 2 * store::kMaxChunkBytes}),
         inputs_(options.memory_bytes),
@@ -259,7 +264,8 @@ class Process final : Host {
   }
 
   const Options& options_;
-  const uint64_t incarnation_ = transport::incarnation_for(options_.credentials, drawn_at_random<uint64_t>() | 1);
+  const transport::ProcessKey key_;
+  const uint64_t incarnation_ = transport::incarnation_for(options_.credentials, key_);
   cores::Scoreboard scoreboard_;
   transport::Mesh mesh_;
   store::Client store_;

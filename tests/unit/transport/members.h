@@ -23,9 +23,10 @@ inline uint64_t next_incarnation() {
 class Member {
  public:
   explicit Member(MeshOptions options)
-      : incarnation_(options.incarnation = options.incarnation != 0
-                                               ? options.incarnation
-                                               : incarnation_for(options.credentials, next_incarnation())),
+      : incarnation_(options.incarnation = options.incarnation != 0 ? options.incarnation
+                                           : options.credentials.tls()
+                                               ? incarnation_for(options.credentials, options.key = {})
+                                               : next_incarnation()),
         mesh(options) {}
 
   Peer as_peer(Rank rank) const { return {rank, incarnation_, mesh.address(), true}; }

@@ -57,6 +57,16 @@ TEST_P(Meshes, RefuseAPeerThatIsNamedForAnotherMachineThanItsCertificate) {
   EXPECT_NE(a.failures.take().message.find("certificate of another machine"), std::string::npos);
 }
 
+TEST_P(Meshes, RefuseAPeerThatTakesTheNumberOfAnotherWithItsCertificate) {
+  if (GetParam() != Carrier::tls) GTEST_SKIP() << "without TLS, all members are one user's processes";
+  MeshOptions namesake = options();
+  namesake.incarnation = b_->as_peer(1).incarnation;
+  b_.emplace(namesake);
+  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
+  a.session->send(1, "state");
+  EXPECT_NE(a.failures.take().message.find("key of another process"), std::string::npos);
+}
+
 TEST_P(Meshes, CarryPacketsOfAllSizes) {
   Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
   for (const size_t size : {0, 1, 32, 33, 2024, 2025, 16'360, 16'361, 100'000, 3'000'000}) {

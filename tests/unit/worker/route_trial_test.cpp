@@ -15,7 +15,7 @@ TEST(RouteTrial, EveryMachineComesThroughEveryRoute) {
   std::deque<transport::Mesh> meshes;
   std::vector<transport::Peer> all;
   for (transport::Rank rank = 0; rank < kMachines; ++rank) {
-    const uint64_t incarnation = transport::incarnation_for(credentials, transport::next_incarnation());
+    const uint64_t incarnation = transport::next_incarnation();
     all.push_back({rank, incarnation, meshes.emplace_back(transport::MeshOptions{incarnation, credentials}).address()});
   }
   const std::vector<partition::Route> routes = partition::routes_worth_timing(kMachines);

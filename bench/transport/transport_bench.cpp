@@ -55,11 +55,11 @@ class Player final : transport::Receiver {
         peers.push_back({peer, uint64_t(getppid()) << 16 | (peer + 1), {"127.0.0.1", ports[peer]}, true, peer});
       }
     }
-    session_ = mesh_.open({1, 1}, peers, [](const transport::PeerFailure& failure) {
+    communicator_ = mesh_.open({1, 1}, peers, [](const transport::PeerFailure& failure) {
       fmt::print(stderr, "peer {} failed: {}\n", failure.peer, failure.message);
       _exit(1);
     });
-    session_->start(*this);
+    communicator_->start(*this);
   }
 
   /// Microseconds a round, for each repeat, ascending.
@@ -70,7 +70,7 @@ class Player final : transport::Receiver {
       for (int round = 0; round < settings_.rounds; ++round) play_round();
       if (repeat >= 0) times.push_back(to_seconds(Clock::now() - start) * 1e6 / settings_.rounds);
     }
-    session_->finish();
+    communicator_->finish();
     for (const Instant end = Clock::now() + 100ms; Clock::now() < end;) mesh_.sleep(100ms);
     std::ranges::sort(times);
     return times;
@@ -108,7 +108,7 @@ class Player final : transport::Receiver {
   void send_to(const std::vector<Rank>& peers) {
     packets_.clear();
     for (const Rank peer : peers) packets_.emplace_back(peer, packet_);
-    session_->send(packets_);
+    communicator_->send(packets_);
   }
 
   void await(Rank peer) {
@@ -133,7 +133,7 @@ class Player final : transport::Receiver {
   Bytes packet_;
   std::vector<transport::Packets::value_type> packets_;
   std::vector<int> inbox_;
-  std::unique_ptr<transport::Session> session_;
+  std::unique_ptr<transport::Communicator> communicator_;
 };
 
 Settings parse(const std::vector<std::string>& words) {

@@ -61,27 +61,27 @@ std::span<char> memory_of(const py::buffer& buffer, bool writable) {
   return {static_cast<char*>(info.ptr), static_cast<size_t>(info.view()->len)};
 }
 
-struct Outbox {
-  client::Outbox chunks;
+struct Upload {
+  client::Upload chunks;
   py::list owners;
 };
 
-void bind_outbox(py::module_& module) {
-  py::class_<Outbox>(module, "Outbox")
+void bind_upload(py::module_& module) {
+  py::class_<Upload>(module, "Upload")
       .def(py::init())
       .def(
           "add",
-          [](Outbox& outbox, const py::buffer& data, bool is_graph) {
-            outbox.owners.append(data);
+          [](Upload& upload, const py::buffer& data, bool is_graph) {
+            upload.owners.append(data);
             const std::span<char> memory = memory_of(data, false);
-            const auto add = [&outbox, is_graph, bytes = ByteView(memory.data(), memory.size())](const auto& options) {
-              return api::to_text(outbox.chunks.add((is_graph ? client::cut_graph : client::cut)(bytes, options.stop)));
+            const auto add = [&upload, is_graph, bytes = ByteView(memory.data(), memory.size())](const auto& options) {
+              return api::to_text(upload.chunks.add((is_graph ? client::cut_graph : client::cut)(bytes, options.stop)));
             };
-            return start(add, py::cast(&outbox));
+            return start(add, py::cast(&upload));
           })
-      .def("add_all", [](Outbox& outbox, const Outbox& other) {
-        outbox.owners.append(other.owners);
-        outbox.chunks.add(other.chunks);
+      .def("add_all", [](Upload& upload, const Upload& other) {
+        upload.owners.append(other.owners);
+        upload.chunks.add(other.chunks);
       });
 }
 
@@ -111,12 +111,12 @@ auto change(const Session& session, const std::string& method, const std::string
   return start(send, body);
 }
 
-auto post(const Session& session, const std::string& target, const py::bytes& body, const Outbox& outbox) {
-  const auto send = [=, &outbox, text = ByteView(body)](const TransferOptions& options) {
-    return outbox.chunks.post(*session, {.method = "POST", .target = target, .body = text, .stop = options.stop},
+auto post(const Session& session, const std::string& target, const py::bytes& body, const Upload& upload) {
+  const auto send = [=, &upload, text = ByteView(body)](const TransferOptions& options) {
+    return upload.chunks.post(*session, {.method = "POST", .target = target, .body = text, .stop = options.stop},
                               options);
   };
-  return start(send, py::make_tuple(body, &outbox));
+  return start(send, py::make_tuple(body, &upload));
 }
 
 auto download_chunks(const Session& session, const std::string& path, uint64_t first,
@@ -150,7 +150,7 @@ void bind_client(py::module_& module) {
       .def("progress", &Task::progress)
       .def("result", &Task::result)
       .def("stop", &Task::stop);
-  bind_outbox(module);
+  bind_upload(module);
   py::class_<client::Session, Session>(module, "Session")
       .def(py::init(&open_session))
       .def("give_up_after",

@@ -21,7 +21,7 @@ from ._run import Run
 from ._scipy import is_scipy_sparse
 from ._session import Json, Session, segment
 from ._sweep_cases import checked_cases
-from ._transfers import Outbox
+from ._transfers import Upload
 from .errors import Denied, Invalid, InvalidType, LoomsplitError, Refused, Unavailable
 
 DEFAULT_URL = "http://127.0.0.1:7070"
@@ -76,13 +76,13 @@ class Client:
         The run gets the quickest number of workers, or at most `workers`. Times are in seconds, and `None` takes the
         cluster's default. The same `key` gives the same run. Of one user's runs, a higher `priority` goes first.
         """
-        outbox = Outbox(self._session, progress)
+        upload = Upload(self._session, progress)
         with _refusing():
-            body = _request(outbox, graph, workers, checkpoint_every, time_limit, priority, timeline)
-            body["inputs"] = _describe(outbox, graph.check_inputs({} if inputs is None else inputs))
+            body = _request(upload, graph, workers, checkpoint_every, time_limit, priority, timeline)
+            body["inputs"] = _describe(upload, graph.check_inputs({} if inputs is None else inputs))
             body["key"] = _checked_key(key)
             self._session.check_release()
-            return Run(self._session, outbox.post("/v1/runs", body)["id"])
+            return Run(self._session, upload.post("/v1/runs", body)["id"])
 
     def sweep(
         self,
@@ -102,19 +102,19 @@ class Client:
         All cases are checked before any is submitted. If the cluster takes only some, this raises `SweepRefused`.
         Calling it again with the same `key` submits only those that are missing.
         """
-        outbox = Outbox(self._session, progress)
+        upload = Upload(self._session, progress)
         with _refusing():
-            body = _request(outbox, graph, workers, checkpoint_every, time_limit, priority, False)
+            body = _request(upload, graph, workers, checkpoint_every, time_limit, priority, False)
             checked = checked_cases(graph, shared or {}, cases)
             common = {name: value for name, value in checked[0].items() if _is_shared(name, checked)} if checked else {}
-            body["inputs"] = _describe(outbox, common)
+            body["inputs"] = _describe(upload, common)
             prefix = _checked_key(key) or secrets.token_hex(16)
             runs = [
-                {"key": f"{prefix}/{index}", "inputs": _describe(outbox, case, skip=common)}
+                {"key": f"{prefix}/{index}", "inputs": _describe(upload, case, skip=common)}
                 for index, case in enumerate(checked)
             ]
             self._session.check_release()
-            receipts = _post_sweep(outbox, body, runs)
+            receipts = _post_sweep(upload, body, runs)
         return self._runs_of(receipts)
 
     def _runs_of(self, receipts: list[Json]) -> list[Run]:
@@ -133,9 +133,9 @@ class Client:
             raise InvalidType("an upload is one dense array; pass a sparse matrix to submit, which sends it only once")
         data = to_numpy(array)
         supported(data.dtype)
-        outbox = Outbox(self._session, progress)
-        body = {**outbox.add_array(data), "name": name, "keep_for": keep_for}
-        return UploadedArray(self._session, outbox.post("/v1/arrays", body))
+        upload = Upload(self._session, progress)
+        body = {**upload.add_array(data), "name": name, "keep_for": keep_for}
+        return UploadedArray(self._session, upload.post("/v1/arrays", body))
 
     def uploaded(self, array_id: str) -> UploadedArray:
         """An array that was uploaded earlier, perhaps by another process."""
@@ -268,7 +268,7 @@ def _checked_key(key: str | None) -> str | None:
 
 
 def _request(
-    outbox: Outbox,
+    upload: Upload,
     graph: Graph,
     workers: int | None,
     checkpoint_every: float | None,
@@ -279,7 +279,7 @@ def _request(
     if not isinstance(graph, Graph):
         raise InvalidType(f"a run needs a Graph from ls.trace or ls.load, not {type(graph).__name__}")
     return {
-        "graph": outbox.add_graph(graph),
+        "graph": upload.add_graph(graph),
         "workers": workers,
         "checkpoint_every": checkpoint_every,
         "time_limit": time_limit,
@@ -288,29 +288,29 @@ def _request(
     }
 
 
-def _describe(outbox: Outbox, inputs: Inputs, skip: Iterable[str] = ()) -> Json:
+def _describe(upload: Upload, inputs: Inputs, skip: Iterable[str] = ()) -> Json:
     described, room = {}, _ENCLOSED_BYTES
     for name in sorted(inputs.keys() - skip):
         value = inputs[name]
         if isinstance(value, (UploadedArray, RunOutput)):
-            described[name] = value._as_input(outbox.session)
+            described[name] = value._as_input(upload.session)
         elif isinstance(value, np.ndarray) and (cost := max(value.nbytes, _LEAST_ENCLOSED_BYTES)) <= room:
             data = base64.b64encode(value.tobytes()).decode()
             described[name], room = {"dtype": name_of(value.dtype), "shape": value.shape, "data": data}, room - cost
         elif isinstance(value, np.ndarray):
-            described[name] = outbox.add_array(value)
+            described[name] = upload.add_array(value)
         else:
             raise InvalidType(f"a run needs the data of the input {name!r}, but got {type(value).__name__}")
     return described
 
 
-def _post_sweep(outbox: Outbox, body: Json, runs: list[Json]) -> list[Json]:
+def _post_sweep(upload: Upload, body: Json, runs: list[Json]) -> list[Json]:
     """Gives an id or an error for each run. No exception may hide the runs that earlier requests have started."""
     receipts: list[Json] = []
     for first in range(0, len(runs), _RUNS_PER_REQUEST):
         batch = runs[first : first + _RUNS_PER_REQUEST]
         try:
-            receipts += outbox.post("/v1/sweeps", {**body, "runs": batch})["runs"]
+            receipts += upload.post("/v1/sweeps", {**body, "runs": batch})["runs"]
         except LoomsplitError as error:
             accepted = sum("id" in receipt for receipt in receipts)
             if isinstance(error, Unavailable):

@@ -16,7 +16,7 @@ from ._graph import Graph
 from ._progress import byte_bar
 from ._session import Json, Session, encoded, finish, target_of
 
-_graph_chunks: weakref.WeakKeyDictionary[Graph, tuple[_core.Outbox, Json]] = weakref.WeakKeyDictionary()
+_graph_chunks: weakref.WeakKeyDictionary[Graph, tuple[_core.Upload, Json]] = weakref.WeakKeyDictionary()
 
 
 def _bytes_of(array: NDArray[Any]) -> memoryview:
@@ -29,17 +29,17 @@ def _finish_with_bar(task: _core.Task, name: str, progress: bool | None) -> byte
         return finish(task, show)
 
 
-class Outbox:
+class Upload:
     """The chunks that one request names. Only those that the cluster asks for are sent."""
 
     def __init__(self, session: Session, progress: bool | None) -> None:
         self.session = session
         self._progress = progress
-        self._chunks = _core.Outbox()
+        self._chunks = _core.Upload()
 
     def add_graph(self, graph: Graph) -> Json:
         if graph not in _graph_chunks:
-            chunks = _core.Outbox()
+            chunks = _core.Upload()
             _graph_chunks[graph] = chunks, json.loads(finish(chunks.add(graph.to_bytes(), True)))
         chunks, described = _graph_chunks[graph]
         self._chunks.add_all(chunks)

@@ -98,7 +98,7 @@ net::HttpResponse set_limits(const Call& call) {
   return reply_with_limits(call, call.services.runs.set_limits(change_of(call), call.name, wanted));
 }
 
-constexpr Route kRoutes[] = {
+constexpr HttpRoute kRoutes[] = {
     {"GET /v1/health", Access::anyone, health},
     {"GET /v1/openapi.json", Access::anyone, openapi},
     {"GET /metrics", Access::user, metrics},
@@ -115,6 +115,6 @@ constexpr Route kRoutes[] = {
 
 }  // namespace
 
-std::span<const Route> cluster_routes() { return kRoutes; }
+std::span<const HttpRoute> cluster_routes() { return kRoutes; }
 
 }  // namespace loomsplit::api

@@ -30,7 +30,7 @@ net::HttpResponse add_array(const Call& call) {
   const coordinator::StoredArray array = array_from(body);
   const std::string name = optional_field<std::string>(body, "name").value_or("");
   const auto keep_for = optional_field<double>(body, "keep_for");
-  Claim claim;
+  NamedChunks claim;
   claim.add(array);
   return reply_with_text(call.services.runs.write(checking_again(change_of(call), [&] { verify(call, claim); }), [&] {
     verify(call, claim);
@@ -56,7 +56,7 @@ net::HttpResponse delete_array(const Call& call) {
       call.services.runs.write(change_of(call), [&] { return Uploads::removal(call.caller.user, call.name); }));
 }
 
-constexpr Route kRoutes[] = {
+constexpr HttpRoute kRoutes[] = {
     {"POST /v1/chunks", Access::user, put_chunks},          {"POST /v1/arrays", Access::user, add_array},
     {"GET /v1/arrays", Access::user, list_arrays},          {"GET /v1/arrays/{id}", Access::user, describe_array},
     {"GET /v1/arrays/{id}/data", Access::user, array_data}, {"DELETE /v1/arrays/{id}", Access::user, delete_array},
@@ -64,7 +64,7 @@ constexpr Route kRoutes[] = {
 
 }  // namespace
 
-void verify(const Call& call, const Claim& claim) {
+void verify(const Call& call, const NamedChunks& claim) {
   store::Blob missing{call.services.chunks.missing(call.account, claim)};
   if (missing.chunks.empty()) return;
   // Less isn't worth a call to the scheduler, which in any case takes nothing from a user who is over the quota.
@@ -73,6 +73,6 @@ void verify(const Call& call, const Claim& claim) {
   throw MissingChunks(std::move(missing.chunks));
 }
 
-std::span<const Route> data_routes() { return kRoutes; }
+std::span<const HttpRoute> data_routes() { return kRoutes; }
 
 }  // namespace loomsplit::api

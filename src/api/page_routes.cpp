@@ -31,13 +31,13 @@ net::HttpResponse file(const Call& call) {
   return response;
 }
 
-constexpr Route kRoutes[] = {
+constexpr HttpRoute kRoutes[] = {
     {"GET /", Access::anyone, file},
     {"GET /web/{file}", Access::anyone, file},
 };
 
 }  // namespace
 
-std::span<const Route> page_routes() { return kRoutes; }
+std::span<const HttpRoute> page_routes() { return kRoutes; }
 
 }  // namespace loomsplit::api

@@ -6,7 +6,7 @@
 namespace loomsplit::api {
 namespace {
 
-bool matches(const Route& route, const net::HttpRequest& request, std::string& name) {
+bool matches(const HttpRoute& route, const net::HttpRequest& request, std::string& name) {
   const std::vector<std::string> parts =
       absl::StrSplit(std::string(route.pattern), absl::ByAnyChar(" /"), absl::SkipEmpty());
   if (parts.front() != request.method || parts.size() != 1 + request.segments.size()) return false;
@@ -41,9 +41,9 @@ Duration Call::wait() const {
   return from_seconds(std::min(seconds, to_seconds(coordinator::kMaxWait)));
 }
 
-const std::vector<Route>& all_routes() {
-  static const std::vector<Route> routes = [] {
-    std::vector<Route> all;
+const std::vector<HttpRoute>& all_routes() {
+  static const std::vector<HttpRoute> routes = [] {
+    std::vector<HttpRoute> all;
     for (const auto group :
          {run_routes(), value_routes(), submission_routes(), data_routes(), cluster_routes(), page_routes()}) {
       all.insert(all.end(), group.begin(), group.end());
@@ -53,8 +53,8 @@ const std::vector<Route>& all_routes() {
   return routes;
 }
 
-const Route& find_route(const net::HttpRequest& request, std::string& name) {
-  for (const Route& route : all_routes()) {
+const HttpRoute& find_route(const net::HttpRequest& request, std::string& name) {
+  for (const HttpRoute& route : all_routes()) {
     if (matches(route, request, name)) return route;
   }
   fail(ErrorKind::not_found, "there is no {:.20} {:.200}; /v1/openapi.json lists what there is", request.method,

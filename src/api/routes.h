@@ -29,25 +29,25 @@ struct Call {
 
 enum class Access : uint8_t { anyone, user, admin };
 
-struct Route {
+struct HttpRoute {
   std::string_view pattern;  ///< Such as "GET /v1/runs/{id}".
   Access access;
   net::HttpResponse (*handle)(const Call&);
 };
 
-std::span<const Route> submission_routes();
-std::span<const Route> run_routes();
-std::span<const Route> value_routes();
-std::span<const Route> data_routes();
-std::span<const Route> cluster_routes();
-std::span<const Route> page_routes();
-const std::vector<Route>& all_routes();
+std::span<const HttpRoute> submission_routes();
+std::span<const HttpRoute> run_routes();
+std::span<const HttpRoute> value_routes();
+std::span<const HttpRoute> data_routes();
+std::span<const HttpRoute> cluster_routes();
+std::span<const HttpRoute> page_routes();
+const std::vector<HttpRoute>& all_routes();
 
 /// Throws `not_found` if there is none. Sets `name` to what stood for its `{...}`.
-const Route& find_route(const net::HttpRequest& request, std::string& name);
+const HttpRoute& find_route(const net::HttpRequest& request, std::string& name);
 
 /// Throws `MissingChunks` if some have yet to be uploaded, or `refused` if the caller's quota has no room for those.
-void verify(const Call& call, const Claim& claim);
+void verify(const Call& call, const NamedChunks& claim);
 
 net::HttpResponse reply_with_text(std::string body, std::string content_type = "application/json");
 inline net::HttpResponse reply(const Json& body) { return reply_with_text(to_text(body)); }

@@ -119,7 +119,7 @@ net::HttpResponse erase(const Call& call) {
   return reply(Json::object());
 }
 
-constexpr Route kRoutes[] = {
+constexpr HttpRoute kRoutes[] = {
     {"GET /v1/runs/{id}", Access::user, status},
     {"GET /v1/runs", Access::user, list},
     {"GET /v1/runs/{id}/report", Access::user, report},
@@ -137,6 +137,6 @@ constexpr Route kRoutes[] = {
 
 }  // namespace
 
-std::span<const Route> run_routes() { return kRoutes; }
+std::span<const HttpRoute> run_routes() { return kRoutes; }
 
 }  // namespace loomsplit::api

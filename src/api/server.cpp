@@ -140,7 +140,7 @@ struct Server::Parts {
     net::HttpResponse response;
     try {
       reject_web_pages(request, has_tokens);
-      const Route& route = find_route(request, call.name);
+      const HttpRoute& route = find_route(request, call.name);
       pattern = route.pattern;
       if (route.access != Access::anyone || stage == Stage::headers) {
         if (!has_tokens) reject_other_users(request);

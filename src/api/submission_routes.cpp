@@ -116,7 +116,7 @@ class Batch {
   /// No plan depends on floats. So the rest is asked for first, and is compiled while they travel.
   void overlap_with_compiling(MissingChunks& missing) const {
     const Submission& first = submissions_.front();
-    Claim for_plans;
+    NamedChunks for_plans;
     for_plans.add(first.graph);
     for (const auto& [name, array] : first.inputs) {
       if (!is_inexact(array.type.dtype)) for_plans.add(array.blob);
@@ -207,7 +207,7 @@ class Batch {
   Services& services_;
   Submission shared_;
   std::vector<Submission> submissions_;
-  Claim claim_;
+  NamedChunks claim_;
   std::set<store::ChunkRef> borrowed_;  ///< From uploads and outputs, which may be deleted at any moment.
   std::map<store::ChunkRef, Bytes> enclosed_;
   // Many runs may name the same upload or earlier run, and looking one up takes round trips.
@@ -254,13 +254,13 @@ net::HttpResponse sweep(const Call& call) {
   return reply({{"runs", std::move(receipts)}});
 }
 
-constexpr Route kRoutes[] = {
+constexpr HttpRoute kRoutes[] = {
     {"POST /v1/runs", Access::user, submit},
     {"POST /v1/sweeps", Access::user, sweep},
 };
 
 }  // namespace
 
-std::span<const Route> submission_routes() { return kRoutes; }
+std::span<const HttpRoute> submission_routes() { return kRoutes; }
 
 }  // namespace loomsplit::api

@@ -56,13 +56,13 @@ bool holds_only_booleans(ByteView bytes) {
   return std::ranges::all_of(bytes, [](char byte) { return byte == 0 || byte == 1; });
 }
 
-void check_booleans(const Claim& claim, const ChunkRef& chunk, bool holds_booleans) {
+void check_booleans(const NamedChunks& claim, const ChunkRef& chunk, bool holds_booleans) {
   require(holds_booleans || !claim.booleans.contains(chunk), "a boolean array has a byte that is neither 0 nor 1");
 }
 
 }  // namespace
 
-void Claim::add(const coordinator::StoredArray& array) {
+void NamedChunks::add(const coordinator::StoredArray& array) {
   add(array.blob);
   if (array.type.dtype == DType::boolean) booleans.insert(array.blob.chunks.begin(), array.blob.chunks.end());
 }
@@ -122,7 +122,7 @@ std::map<ChunkRef, bool> UserChunks::read_receipts(const std::string& account, s
   return found;
 }
 
-std::vector<ChunkRef> UserChunks::missing(const std::string& account, const Claim& claim) {
+std::vector<ChunkRef> UserChunks::missing(const std::string& account, const NamedChunks& claim) {
   std::vector<ChunkRef> unknown;
   for (const ChunkRef& chunk : claim.chunks) {
     if (const std::optional<bool> booleans = sent_.find({account, chunk})) {

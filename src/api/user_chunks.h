@@ -27,7 +27,7 @@ class MissingChunks : public Error {
 };
 
 /// The chunks that a request names by their hashes.
-struct Claim {
+struct NamedChunks {
   std::set<store::ChunkRef> chunks;
   std::set<store::ChunkRef> booleans;  ///< Those that must hold only 0 and 1.
   bool is_final = true;  ///< Otherwise they stay an upload under way, as the request will look for them again.
@@ -54,7 +54,7 @@ class UserChunks {
   void put_enclosed(const std::string& account, const std::map<store::ChunkRef, Bytes>& pieces);
 
   /// The chunks that the user hasn't sent, or that are no longer there. The others' grace starts again.
-  std::vector<store::ChunkRef> missing(const std::string& account, const Claim& claim);
+  std::vector<store::ChunkRef> missing(const std::string& account, const NamedChunks& claim);
 
   /// Starts the grace again of chunks that the caller may use for another reason. Throws `not_found` if one is gone.
   void keep(const std::string& account, const std::set<store::ChunkRef>& chunks);

@@ -183,7 +183,7 @@ net::HttpResponse state_data(const Call& call) {
   return reply_with_array(call, std::move(arrays), position);
 }
 
-constexpr Route kRoutes[] = {
+constexpr HttpRoute kRoutes[] = {
     {"GET /v1/runs/{id}/saved", Access::user, saved},
     {"GET /v1/runs/{id}/saved/data", Access::user, saved_data},
     {"GET /v1/runs/{id}/state", Access::user, state},
@@ -192,6 +192,6 @@ constexpr Route kRoutes[] = {
 
 }  // namespace
 
-std::span<const Route> value_routes() { return kRoutes; }
+std::span<const HttpRoute> value_routes() { return kRoutes; }
 
 }  // namespace loomsplit::api

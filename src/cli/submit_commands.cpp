@@ -50,8 +50,8 @@ std::string submit(client::Session& session, const Arguments& arguments, const G
   const coordinator::RunOptions& options = arguments.options;
   require(std::isfinite(options.time_limit.value_or(0) + options.checkpoint_every.value_or(0)), "times must be finite");
   session.check_release(stop);
-  client::Outbox outbox;
-  Json body{{"graph", outbox.add(client::cut_graph(file.bytes, stop))},
+  client::Upload upload;
+  Json body{{"graph", upload.add(client::cut_graph(file.bytes, stop))},
             {"inputs", inputs.handles},
             {"workers", api::or_null(options.workers)},
             {"checkpoint_every", api::or_null(options.checkpoint_every)},
@@ -59,12 +59,12 @@ std::string submit(client::Session& session, const Arguments& arguments, const G
             {"priority", options.priority},
             {"timeline", options.timeline},
             {"key", arguments.key}};
-  for (const auto& [name, array] : inputs.arrays) body["inputs"][name] = outbox.add(array);
+  for (const auto& [name, array] : inputs.arrays) body["inputs"][name] = upload.add(array);
   for (const Json& handle : inputs.handles) {
     if (handle.contains("run")) wait_for_run(session, handle["run"], std::nullopt, stop);
   }
   ProgressLine progress;
-  return api::field<std::string>(outbox.post(session, "/v1/runs", body, progress.follow("uploading", stop)), "id");
+  return api::field<std::string>(upload.post(session, "/v1/runs", body, progress.follow("uploading", stop)), "id");
 }
 
 void run_here(const Context& context, const Arguments& arguments, const Graph& graph, const Inputs& inputs,

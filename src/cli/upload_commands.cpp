@@ -17,11 +17,11 @@ struct Arguments {
 void upload(const Context& context, const Arguments& arguments) {
   const arrays::Array array = arrays::read_array(
       arguments.file, {arguments.dtype.empty() ? std::nullopt : std::optional(parse_dtype(arguments.dtype))});
-  client::Outbox outbox;
-  Json body = outbox.add(array);
+  client::Upload upload;
+  Json body = upload.add(array);
   body["name"] = arguments.name.empty() ? arrays::input_name(arguments.file) : arguments.name;
   body["keep_for"] = api::or_null(arguments.keep_for);
-  const Json stored = outbox.post(context.session, "/v1/arrays", body, ProgressLine().follow("uploading", {}));
+  const Json stored = upload.post(context.session, "/v1/arrays", body, ProgressLine().follow("uploading", {}));
   context.print(stored, [&](const Json&) { return fmt::format("upload:{}\n", cell(stored.at("id"))); });
 }
 

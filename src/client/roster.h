@@ -20,13 +20,13 @@ class Roster {
   void end(size_t server, bool served);
 
  private:
-  struct Standing {
+  struct ServerState {
     size_t busy = 0;
     Instant shunned_until;
   };
 
   mutable std::mutex mutex_;
-  std::vector<Standing> servers_;
+  std::vector<ServerState> servers_;
   size_t preferred_;
 };
 

@@ -79,35 +79,36 @@ Payload cut(ByteView bytes, const std::stop_token& stop) { return cut_in_parts(b
 
 Payload cut_graph(ByteView file, const std::stop_token& stop) { return cut_in_parts(file, parts_to_send(file), stop); }
 
-Json Outbox::add(const Payload& payload) {
+Json Upload::add(const Payload& payload) {
   const std::vector<ByteView> pieces = pieces_of(payload);
   for (size_t i = 0; i < pieces.size(); ++i) chunks_.emplace(payload.blob.chunks[i].digest, pieces[i]);
   return api::to_json(payload.blob);
 }
 
-Json Outbox::add(const arrays::Array& array) {
+Json Upload::add(const arrays::Array& array) {
   Json json = api::to_json(array.type);
   json["chunks"] = add(cut(array.data));
   return json;
 }
 
-Bytes Outbox::post(Session& session, const Request& request, const TransferOptions& options) const {
+Bytes Upload::post(Session& session, const Request& request, const TransferOptions& options) const {
   for (int round = 0; round < kUploadRounds; ++round) {
     if (options.stop.stop_requested()) throw Stopped();
     try {
       return session.change(request);
     } catch (const ChunksWanted& wanted) {
-      upload(session, wanted.digests, options);
+      send_chunks(session, wanted.digests, options);
     }
   }
   fail(ErrorKind::unavailable, "the cluster keeps losing what was uploaded to it");
 }
 
-Json Outbox::post(Session& session, const std::string& target, const Json& body, const TransferOptions& options) const {
+Json Upload::post(Session& session, const std::string& target, const Json& body, const TransferOptions& options) const {
   return api::parse_object(post(session, {.method = "POST", .target = target, .body = api::to_text(body)}, options));
 }
 
-void Outbox::upload(Session& session, const std::vector<store::Digest>& wanted, const TransferOptions& options) const {
+void Upload::send_chunks(Session& session, const std::vector<store::Digest>& wanted,
+                         const TransferOptions& options) const {
   store::Blob blob;
   for (const store::Digest& digest : wanted) blob.chunks.push_back({digest, chunks_.at(digest).size()});
   move_in_groups(blob, options, [&](const Group& group) {

@@ -27,12 +27,12 @@ Payload cut(ByteView bytes, const std::stop_token& stop = {});
 Payload cut_graph(ByteView file, const std::stop_token& stop = {});
 
 /// The chunks that one request names. Only those that the cluster asks for are sent. The bytes must outlive it.
-class Outbox {
+class Upload {
  public:
   /// Both give the JSON that names the data in a request.
   Json add(const Payload& payload);
   Json add(const arrays::Array& array);
-  void add(const Outbox& other) { chunks_.insert(other.chunks_.begin(), other.chunks_.end()); }
+  void add(const Upload& other) { chunks_.insert(other.chunks_.begin(), other.chunks_.end()); }
 
   /// Makes the change, and uploads what it needs. The request has its own `stop`, since a caller who ends an upload may
   /// still want to learn of a run that it has made.
@@ -40,7 +40,7 @@ class Outbox {
   Json post(Session& session, const std::string& target, const Json& body, const TransferOptions& options) const;
 
  private:
-  void upload(Session& session, const std::vector<store::Digest>& wanted, const TransferOptions& options) const;
+  void send_chunks(Session& session, const std::vector<store::Digest>& wanted, const TransferOptions& options) const;
 
   std::map<store::Digest, ByteView> chunks_;
 };

@@ -19,12 +19,14 @@ const Policy& checked(const Policy& policy) {
 
 state::ElectionOptions election_options(const Options& options, net::Address address, Driver& driver) {
   if (!options.advertised_host.empty()) address.host = options.advertised_host;
-  return {.name = options.name,
-          .address = net::to_string(address),
-          .build = protocol::this_build(),
-          .most_have_this_build = [fellows = options.fellows] { return fellows().most_have_this_build; },
-          .on_elected = [&driver](const state::Term& term) { driver.begin_term(term); },
-          .on_deposed = [&driver] { driver.end_term(); }};
+  return {
+      .name = options.name,
+      .address = net::to_string(address),
+      .build = protocol::this_build(),
+      .most_have_this_build = [coordinators_health =
+                                   options.coordinators_health] { return coordinators_health().most_have_this_build; },
+      .on_elected = [&driver](const state::Term& term) { driver.begin_term(term); },
+      .on_deposed = [&driver] { driver.end_term(); }};
 }
 
 }  // namespace
@@ -46,7 +48,7 @@ struct Coordinator::Parts {
                .max_threads = kMaxForwardedCalls},
               [this](ByteView request) { return answer_forwarded(driver, request); }),
         election(std::in_place, etcd, election_options(options, peers.address(), driver)),
-        router(driver, *election, options.credentials.among_coordinators(), options.fellows),
+        router(driver, *election, options.credentials.among_coordinators(), options.coordinators_health),
         lookout(std::in_place, router, *election, doorman, store_watch),
         janitor(std::in_place, router, etcd, store,
                 JanitorOptions{.next_return = [this] { return store_watch.next_return(); },

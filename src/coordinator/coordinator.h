@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "coordinator/compiler/compilers.h"
-#include "coordinator/fellows.h"
+#include "coordinator/coordinators_health.h"
 #include "coordinator/policy.h"
 #include "coordinator/run_service.h"
 #include "coordinator/service/black_box.h"
@@ -25,7 +25,7 @@ struct Options {
   state::EtcdOptions etcd;                   ///< The coordinator uses the keys under "election/" and "scheduler/".
   std::vector<store::NodeRef> storage_nodes;
   Policy policy;
-  std::function<Fellows()> fellows = [] { return Fellows(); };
+  std::function<CoordinatorsHealth()> coordinators_health = [] { return CoordinatorsHealth(); };
   Command compiler;  ///< See `Compilers`.
   Descriptor black_box = BlackBox::make_memory();
 };

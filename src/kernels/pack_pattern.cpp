@@ -157,7 +157,7 @@ class PatternPacker {
     const int64_t most_steps =
         std::min({kDiagonalsAGather * extents.longest, extents.entries / kFewestLanes, kMostSteps});
     if (extents.longest > most_steps) return false;
-    SliceExtents::Lanes next = extents.begin, keys;
+    SliceExtents::PerRow next = extents.begin, keys;
     const auto key_of = [&](int64_t lane) {
       if (next[lane] == extents.end[lane]) return INT64_MAX;
       const int64_t column = indices_[next[lane]];

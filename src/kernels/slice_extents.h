@@ -9,7 +9,7 @@
 namespace loomsplit::kernels {
 
 struct SliceExtents {
-  using Lanes = std::array<int64_t, kSliceRows>;
+  using PerRow = std::array<int64_t, kSliceRows>;
 
   /// Rows past the matrix's last are empty.
   template <class Index>
@@ -25,7 +25,7 @@ struct SliceExtents {
 
   int64_t length(int64_t lane) const { return end[lane] - begin[lane]; }
 
-  Lanes begin{}, end{};
+  PerRow begin{}, end{};
   int64_t entries = 0, longest = 0;
 };
 

@@ -48,9 +48,9 @@ bool answers(const Config& config) {
   }
 }
 
-uint64_t highest_mark(const std::string& name, const Standing& self, std::span<const Standing> peers) {
+uint64_t highest_mark(const std::string& name, const MemberState& self, std::span<const MemberState> peers) {
   uint64_t highest = self.mark_of(name);
-  for (const Standing& peer : peers) highest = std::max(highest, peer.mark_of(name));
+  for (const MemberState& peer : peers) highest = std::max(highest, peer.mark_of(name));
   return highest;
 }
 
@@ -96,49 +96,49 @@ void EtcdKeeper::run(const std::stop_token& stop) {
 void EtcdKeeper::try_to_start() {
   if (!backoff_.due()) return;
   const bool waited = Clock::now() - started_ > kWitnessGrace;
-  const std::vector<Standing> peers = witness_.exchange();
-  const Decision decision =
-      decide({.self = witness_.standing(),
+  const std::vector<MemberState> peers = witness_.exchange();
+  const StartDecision decision =
+      decide({.self = witness_.state(),
               .peers = peers,
               .coordinators = config_.coordinators.size(),
               .proposer = config_.name == std::ranges::min(config_.coordinators, {}, &CoordinatorRef::name).name,
               .waited = waited,
               .keeps_crashing = crashes_ >= kHopelessCrashes,
               .others_commit = [&] { return commits(config_, others(peers)); }});
-  const bool is_stuck = decision.step == Decision::wait && waited;
+  const bool is_stuck = decision.action == StartDecision::wait && waited;
   witness_.set_trouble(is_stuck ? "waits: " + decision.reason : "");
-  switch (decision.step) {
-    case Decision::wait:
+  switch (decision.action) {
+    case StartDecision::wait:
       witness_.remember();
       if (is_stuck) report("waiting: " + decision.reason);
       return;
-    case Decision::found:
+    case StartDecision::found:
       return found(decision);
-    case Decision::resume:
+    case StartDecision::resume:
       check_seal();
       // The witnesses hear of this start before it can promise anything.
       tick();
-      if (!witness_.standing().old) launch({.members = config_.coordinators, .exists = true});
+      if (!witness_.state().old) launch({.members = config_.coordinators, .exists = true});
       return;
-    case Decision::rejoin:
+    case StartDecision::rejoin:
       report(decision.reason + "; joining afresh");
       return rejoin(decision, peers);
-    case Decision::recover:
+    case StartDecision::recover:
       report(decision.reason);
       return recover(peers);
   }
 }
 
-void EtcdKeeper::found(const Decision& decision) {
-  witness_.update([&](Standing& self) { self.founders = decision.founders; });
+void EtcdKeeper::found(const StartDecision& decision) {
+  witness_.update([&](MemberState& self) { self.founders = decision.founders; });
   launch({.members = config_.coordinators, .token = absl::StrJoin(decision.founders, "-", absl::PairFormatter("-"))});
 }
 
 // Every step may be cut short and done again. The old member goes first, which never costs the others their majority.
-void EtcdKeeper::rejoin(const Decision& decision, std::span<const Standing> peers) {
+void EtcdKeeper::rejoin(const StartDecision& decision, std::span<const MemberState> peers) {
   // etcd also gives up on a sound log that contradicts the leader's.
-  differs_ = differs_ || (crashes_ >= kHopelessCrashes && !witness_.standing().old);
-  witness_.update([](Standing& self) { self.old = true; });
+  differs_ = differs_ || (crashes_ >= kHopelessCrashes && !witness_.state().old);
+  witness_.update([](MemberState& self) { self.old = true; });
   const std::string own_url = etcd_peer_url(*config_.own_coordinator());
   state::Membership membership(keeper_options(config_, others(peers)));
   for (const state::Member& member : membership.list()) {
@@ -156,7 +156,7 @@ void EtcdKeeper::rejoin(const Decision& decision, std::span<const Standing> peer
     initial.members.push_back(*known);
     if (member.peer_url == own_url) learner = member.id;
   }
-  witness_.update([&](Standing& self) {
+  witness_.update([&](MemberState& self) {
     const uint64_t mark = highest_mark(self.name, self, peers) + kRejoinLeap;
     self = {.name = self.name,
             .disk = self.disk,
@@ -170,11 +170,11 @@ void EtcdKeeper::rejoin(const Decision& decision, std::span<const Standing> peer
   launch(initial);
 }
 
-void EtcdKeeper::recover(std::span<const Standing> peers) {
+void EtcdKeeper::recover(std::span<const MemberState> peers) {
   // A backup knows nothing of the recoveries since it was taken, and the other disks do. Only the date can outrank
   // them. If it is wrong, those disks stay the cluster's, and this one joins them.
   const uint64_t least = std::clamp<int64_t>(std::time(nullptr), 0, UINT32_MAX) * kRecoveryMarksPerSecond;
-  witness_.update([&](Standing& self) {
+  witness_.update([&](MemberState& self) {
     for (const CoordinatorRef& member : config_.coordinators) {
       self.marks[member.name] = std::max(highest_mark(member.name, self, peers) + kRecoveryLeap, least);
     }
@@ -212,9 +212,9 @@ void EtcdKeeper::watch() {
   if (Clock::now() < next_tick_) return;
   next_tick_ = Clock::now() + kTickPeriod;
   has_opened_log_ = has_opened_log_ || answers(config_);
-  const std::vector<Standing> peers = tick();
+  const std::vector<MemberState> peers = tick();
   look_for_damage(peers);
-  const Standing self = witness_.standing();
+  const MemberState self = witness_.state();
   if (is_superseded(self, peers, config_.coordinators.size())) {
     spdlog::warn("{}: the disk has turned out to be out of date or damaged; stopping etcd", config_.name);
     return end_etcd();
@@ -222,10 +222,10 @@ void EtcdKeeper::watch() {
   if (etcd_) finish_joining(self, peers);
 }
 
-void EtcdKeeper::look_for_damage(std::span<const Standing> peers) {
+void EtcdKeeper::look_for_damage(std::span<const MemberState> peers) {
   // A running member doesn't read its log, so it goes on for as long as the others need it.
   if (Clock::now() >= next_seal_check_ && others(peers).size() > config_.coordinators.size() / 2) check_seal();
-  if (const Standing self = witness_.standing(); self.learner != 0 || self.recovering) return;
+  if (const MemberState self = witness_.state(); self.learner != 0 || self.recovering) return;
   if (!auditor_) auditor_.emplace(config_);
   const state::Finding finding = auditor_->verdict();
   differs_ = finding.kind == state::Finding::outvoted;
@@ -250,17 +250,17 @@ void EtcdKeeper::look_for_damage(std::span<const Standing> peers) {
 
 void EtcdKeeper::check_seal() {
   next_seal_check_ = Clock::now() + kSealCheckPeriod;
-  if (!witness_.standing().seal.holds(etcd_log_folder(config_))) condemn("etcd's log has lost or changed entries");
+  if (!witness_.state().seal.holds(etcd_log_folder(config_))) condemn("etcd's log has lost or changed entries");
 }
 
 void EtcdKeeper::condemn(const std::string& cause) {
   spdlog::error("{}: this disk is damaged: {}", config_.name, cause);
-  witness_.update([](Standing& self) { self.old = true; });
+  witness_.update([](MemberState& self) { self.old = true; });
 }
 
-std::vector<Standing> EtcdKeeper::tick() {
+std::vector<MemberState> EtcdKeeper::tick() {
   const Instant start = Clock::now();
-  witness_.update([&](Standing& self) {
+  witness_.update([&](MemberState& self) {
     if (!self.has_log || self.old) return;
     ++self.marks[self.name];
     if (has_opened_log_) self.seal = self.seal.extended(etcd_log_folder(config_));
@@ -270,14 +270,14 @@ std::vector<Standing> EtcdKeeper::tick() {
   return witness_.exchange();
 }
 
-void EtcdKeeper::finish_joining(const Standing& self, std::span<const Standing> peers) {
+void EtcdKeeper::finish_joining(const MemberState& self, std::span<const MemberState> peers) {
   if (self.recovering) {
     if (!commits(config_, {*config_.own_coordinator()})) return;
-    witness_.update([](Standing& next) { next.recovering = false; });
+    witness_.update([](MemberState& next) { next.recovering = false; });
     witness_.set_running(true);
     spdlog::info("{}: recovered; the other coordinators can now join", config_.name);
   }
-  if (self.learner == 0 || std::ranges::none_of(peers, &Standing::running)) return;
+  if (self.learner == 0 || std::ranges::none_of(peers, &MemberState::running)) return;
   state::Membership membership(keeper_options(config_, others(peers)));
   const std::vector<state::Member> members = membership.list();
   const auto own = std::ranges::find(members, self.learner, &state::Member::id);
@@ -285,7 +285,7 @@ void EtcdKeeper::finish_joining(const Standing& self, std::span<const Standing> 
   if (own->learner) membership.promote(self.learner);
   // etcd saves its commit index only along with a later entry. Until then, a restart would undo the promotion.
   if (!commits(config_, others(peers))) return;
-  witness_.update([](Standing& next) { next.learner = 0; });
+  witness_.update([](MemberState& next) { next.learner = 0; });
   spdlog::info("{}: etcd has caught up, and votes again", config_.name);
 }
 
@@ -295,10 +295,11 @@ void EtcdKeeper::end_etcd() {
   witness_.set_running(false);
 }
 
-std::vector<CoordinatorRef> EtcdKeeper::others(std::span<const Standing> peers) const {
+std::vector<CoordinatorRef> EtcdKeeper::others(std::span<const MemberState> peers) const {
   std::vector<CoordinatorRef> members;
   std::ranges::copy_if(config_.coordinators, std::back_inserter(members), [&](const CoordinatorRef& member) {
-    return std::ranges::any_of(peers, [&](const Standing& peer) { return peer.name == member.name && peer.running; });
+    return std::ranges::any_of(peers,
+                               [&](const MemberState& peer) { return peer.name == member.name && peer.running; });
   });
   return members;
 }

@@ -12,7 +12,7 @@ namespace loomsplit::launch {
 /// Whether a write through one of `members` succeeds within a few seconds. A learner takes none.
 bool commits(const Config& config, const std::vector<CoordinatorRef>& members);
 
-/// Works on its own thread from construction to destruction. `standing.h` has the rules; this carries them out.
+/// Works on its own thread from construction to destruction. `member_state.h` has the rules; this carries them out.
 class EtcdKeeper {
  public:
   EtcdKeeper(EtcdProgram program, const Config& config, std::filesystem::path log);
@@ -22,20 +22,20 @@ class EtcdKeeper {
  private:
   void run(const std::stop_token& stop);
   void try_to_start();
-  void found(const Decision& decision);
-  void rejoin(const Decision& decision, std::span<const Standing> peers);
-  void recover(std::span<const Standing> peers);
+  void found(const StartDecision& decision);
+  void rejoin(const StartDecision& decision, std::span<const MemberState> peers);
+  void recover(std::span<const MemberState> peers);
   void launch(const InitialCluster& initial, bool force_new_cluster = false);
   void watch();
-  void look_for_damage(std::span<const Standing> peers);
+  void look_for_damage(std::span<const MemberState> peers);
   void check_seal();
   void condemn(const std::string& cause);
-  std::vector<Standing> tick();
-  void finish_joining(const Standing& self, std::span<const Standing> peers);
+  std::vector<MemberState> tick();
+  void finish_joining(const MemberState& self, std::span<const MemberState> peers);
   void end_etcd();
 
   /// The running members among `peers`.
-  std::vector<CoordinatorRef> others(std::span<const Standing> peers) const;
+  std::vector<CoordinatorRef> others(std::span<const MemberState> peers) const;
   void report(const std::string& message);
 
   const EtcdProgram program_;

@@ -8,14 +8,14 @@ namespace loomsplit::launch {
 namespace {
 
 /// Loomsplit 0.1.0 noted no release, and asked for 3.4.
-EtcdRelease last_used(const Standing& self) { return EtcdRelease::parse(self.etcd.empty() ? "3.4.21" : self.etcd); }
+EtcdRelease last_used(const MemberState& self) { return EtcdRelease::parse(self.etcd.empty() ? "3.4.21" : self.etcd); }
 
 }  // namespace
 
 EtcdProgram admit_etcd(const Config& config) {
   const EtcdProgram etcd = find_etcd();
-  edit_standing(config, [&](Standing& self) {
-    // Data that has lost its standing is only set aside.
+  edit_member_state(config, [&](MemberState& self) {
+    // Data that has lost its member state is only set aside.
     const bool will_be_opened = has_log(config) && (!self.old || self.recovering || !self.etcd.empty());
     if (will_be_opened && converts(etcd.release, last_used(self))) {
       fail(ErrorKind::refused,
@@ -32,7 +32,7 @@ EtcdProgram admit_etcd(const Config& config) {
 EtcdRelease upgrade_etcd(const Config& config) {
   const Descriptor lock = lock_stopped_coordinator(config);
   const EtcdRelease release = find_etcd().release;
-  edit_standing(config, [&](Standing& self) {
+  edit_member_state(config, [&](MemberState& self) {
     // Where no release is noted, the operator's word is all there is.
     if (!self.etcd.empty()) converts(release, last_used(self));
     self.etcd = release.name();

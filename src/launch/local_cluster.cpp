@@ -144,11 +144,11 @@ void start_all(Supervisor& supervisor, Config config, const fs::path& directory)
     machine.workers.count = 0;
     create_directories_durably(machine.data, 0700);
     write_tls_files(machine.tls, authority, issue(authority, machine.name, config.coordinators[i].host));
-    start_machine(supervisor, machine, fmt::format("-{}", i), Leaving::coordinators_first);
+    start_machine(supervisor, machine, fmt::format("-{}", i), ShutdownOrder::coordinators_first);
   }
   config.name = "local";
   config.data = directory / "workers";
-  start_machine(supervisor, config, "", Leaving::coordinators_first);
+  start_machine(supervisor, config, "", ShutdownOrder::coordinators_first);
 }
 
 /// What keeps a coordinator from being ready, or nothing.

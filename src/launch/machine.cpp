@@ -11,7 +11,7 @@
 #include "launch/etcd_upgrade.h"
 #include "launch/host.h"
 #include "launch/roles.h"
-#include "worker/depot.h"
+#include "worker/shared_chunks.h"
 
 namespace loomsplit::launch {
 namespace {
@@ -92,13 +92,13 @@ std::function<void()> freeze(const Config& config) {
 
 }  // namespace
 
-void start_machine(Supervisor& supervisor, Config config, const std::string& suffix, Leaving leaving) {
+void start_machine(Supervisor& supervisor, Config config, const std::string& suffix, ShutdownOrder leaving) {
   config = with_defaults_filled_in(std::move(config));
   config.member_credentials();
   const std::function<void()> mend_file = freeze(config);
   const auto scoreboard = std::make_shared<const Descriptor>(cores::Scoreboard::make_memory());
   const auto black_box = std::make_shared<const Descriptor>(coordinator::BlackBox::make_memory());
-  const auto depot = std::make_shared<const Descriptor>(worker::Depot::make_memory());
+  const auto shared_chunks = std::make_shared<const Descriptor>(worker::SharedChunks::make_memory());
   const auto start = [&](const std::string& role, const std::string& name, StopOrder order, uint32_t index = 0) {
     // Through /proc, a restarted child is the same version as its siblings, even if the file has been replaced.
     const Command command{"/proc/self/exe",
@@ -106,10 +106,10 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
                           supervisor.log_of(name),
                           true,
                           role == "coordinator" ? black_box : scoreboard,
-                          role == "worker" ? depot : nullptr};
+                          role == "worker" ? shared_chunks : nullptr};
     supervisor.start({name, command, order, mend_file});
   };
-  const bool workers_first = leaving == Leaving::workers_first;
+  const bool workers_first = leaving == ShutdownOrder::workers_first;
   if (config.own_coordinator()) start_etcd(supervisor, config, "etcd" + suffix);
   if (config.own_storage_node()) start("store", "store" + suffix, storage);
   if (config.own_coordinator()) start("coordinator", "coordinator" + suffix, workers_first ? second : first);
@@ -121,7 +121,7 @@ void start_machine(Supervisor& supervisor, Config config, const std::string& suf
 void run_node(const Config& config) {
   Supervisor supervisor(config.data);
   const std::vector<PortReservation> ports = reserve_ports(config);
-  start_machine(supervisor, config, "", Leaving::workers_first);
+  start_machine(supervisor, config, "", ShutdownOrder::workers_first);
   spdlog::info("{} has started; its logs are in {}", config.name, supervisor.log_of("any").parent_path().string());
   bool noted = !config.own_coordinator();
   // Later on, a process that keeps dying is no reason to take the others down.

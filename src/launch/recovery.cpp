@@ -110,12 +110,12 @@ Recovery recover(const Config& config, bool drop_damaged) {
 
   // Data that has dropped its fellow members must never resume among them. Nor may it outrank their disks before it
   // has proved usable.
-  edit_standing(config, [](Standing& self) {
+  edit_member_state(config, [](MemberState& self) {
     self.old = true;
     self.recovering = false;
   });
   const Recovery found = prepare_data(program, config, drop_damaged);
-  edit_standing(config, [](Standing& self) {
+  edit_member_state(config, [](MemberState& self) {
     self.recovering = true;
     self.seal = {};
     if (self.founders.empty()) self.founders[self.name] = self.disk;

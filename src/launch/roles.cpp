@@ -77,7 +77,9 @@ void run_coordinator(const Config& config) {
   const CoordinatorRef* self = config.own_coordinator();
   require(self != nullptr, "{} is not a coordinator", config.name);
   WitnessAsker witness(config);
-  const auto fellows = [&] { return config.coordinators.size() > 1 ? witness.ask() : coordinator::Fellows(); };
+  const auto coordinators_health = [&] {
+    return config.coordinators.size() > 1 ? witness.ask() : coordinator::CoordinatorsHealth();
+  };
   coordinator::Coordinator coordinator(
       {.name = self->name,
        .credentials = config.member_credentials(),
@@ -87,7 +89,7 @@ void run_coordinator(const Config& config) {
        .etcd = config.etcd_options(config.coordinators),
        .storage_nodes = config.storage_nodes(),
        .policy = make_policy(config.settings),
-       .fellows = fellows,
+       .coordinators_health = coordinators_health,
        .compiler = {"/proc/self/exe", {program_invocation_name, kRoleCommand, "compiler"}},
        .black_box = Descriptor(STDIN_FILENO)});
   const api::Server server(api_options(config), coordinator);
@@ -124,7 +126,7 @@ void run_worker(const Config& config, uint32_t index) {
                           .index = index,
                           .count = workers.count.value(),
                           .scoreboard = Descriptor(STDIN_FILENO),
-                          .depot = Descriptor(workers.count > 1U ? kExtraDescriptor : -1)};
+                          .shared_chunks = Descriptor(workers.count > 1U ? kExtraDescriptor : -1)};
   for (const CoordinatorRef& each : config.coordinators) options.coordinators.push_back(each.at(&Ports::workers));
   const std::stop_source stop;
   std::thread([stop]() mutable {

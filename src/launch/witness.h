@@ -1,12 +1,12 @@
-// Keeps a coordinator's `Standing` on its disk, and exchanges it with the other coordinators.
+// Keeps a coordinator's `MemberState` on its disk, and exchanges it with the other coordinators.
 #pragma once
 
 #include <list>
 #include <mutex>
 
-#include "coordinator/fellows.h"
+#include "coordinator/coordinators_health.h"
 #include "launch/config.h"
-#include "launch/standing.h"
+#include "launch/member_state.h"
 #include "net/rpc.h"
 
 namespace loomsplit::launch {
@@ -17,30 +17,30 @@ class Witness {
   /// Throws if the directory belongs to another coordinator or a newer version.
   explicit Witness(const Config& config);
 
-  Standing standing() const;
+  MemberState state() const;
   /// The others hear of a change only once it is durable.
-  void update(const std::function<void(Standing&)>& change);
+  void update(const std::function<void(MemberState&)>& change);
   /// Makes durable what has been heard.
   void remember() {
-    update([](Standing&) {});
+    update([](MemberState&) {});
   }
   void set_running(bool running);
   void set_failing(bool failing);
   void set_trouble(std::string trouble);
 
-  /// Tells all others, and returns the standing of those that answer promptly.
-  std::vector<Standing> exchange();
+  /// Tells all others, and returns the state of those that answer promptly.
+  std::vector<MemberState> exchange();
 
  private:
-  Standing hear(ByteView message);
-  coordinator::Fellows fellows() const;
+  MemberState hear(ByteView message);
+  coordinator::CoordinatorsHealth coordinators_health() const;
   void save(const Bytes& text);
 
   const Config config_;
   const net::Credentials credentials_;
   mutable std::mutex mutex_;
-  Standing standing_;
-  std::map<std::string, std::pair<Standing, Instant>> heard_;
+  MemberState state_;
+  std::map<std::string, std::pair<MemberState, Instant>> heard_;
   Bytes saved_;
   std::list<net::RpcClient> peers_;
   std::optional<net::RpcServer> server_;
@@ -52,13 +52,13 @@ class WitnessAsker {
   explicit WitnessAsker(const Config& config);
 
   /// Nothing is known if the witness doesn't answer at once.
-  coordinator::Fellows ask();
+  coordinator::CoordinatorsHealth ask();
 
  private:
   net::RpcClient witness_;
 };
 
 /// For a coordinator that is stopped. The caller holds its directory's lock.
-void edit_standing(const Config& config, const std::function<void(Standing&)>& change);
+void edit_member_state(const Config& config, const std::function<void(MemberState&)>& change);
 
 }  // namespace loomsplit::launch

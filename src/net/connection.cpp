@@ -93,10 +93,10 @@ void Connection::close_soon(const Error& why) {
   if (!closing_.exchange(true)) loop::post([self = shared_from_this(), why] { self->finish(why); });
 }
 
-void Connection::guarded(const std::function<void()>& step) {
+void Connection::guarded(const std::function<void()>& response) {
   if (!handlers_) return;
   try {
-    step();
+    response();
   } catch (const Error& error) {
     finish(error);
   } catch (const std::exception& error) {
@@ -162,9 +162,9 @@ void Connection::deliver(Bytes message) {
     return;
   }
   if (handshake_.awaits_greeting()) identify_peer();
-  Handshake::Step step = handshake_.receive(message);
-  if (step.reply) send_in_handshake(std::move(*step.reply));
-  if (step.failure) throw Error(*step.failure);
+  Handshake::Response response = handshake_.receive(message);
+  if (response.reply) send_in_handshake(std::move(*response.reply));
+  if (response.failure) throw Error(*response.failure);
   if (!handshake_.succeeded()) return;
   deadline_.reset();
   if (handlers->on_open) handlers->on_open();
@@ -189,20 +189,20 @@ void Connection::identify_peer() {
 
 void Connection::send_in_handshake(Bytes message) {
   queued_bytes_ += sizeof(FrameLength) + message.size();
-  outbox_.add(std::move(message));
+  send_queue_.add(std::move(message));
 }
 
 void Connection::write() {
   if (!stream_ready_) return;
   if (handshake_.succeeded()) {
     const std::lock_guard lock(mutex_);
-    outbox_.take(sent_);
+    send_queue_.take(sent_);
   }
-  for (size_t moved = 0; outbox_.bytes() > 0;) {
+  for (size_t moved = 0; send_queue_.bytes() > 0;) {
     if (moved >= kBytesInOneTurn) return watch_->wait_for(Wait::writable);
-    const Transfer transfer = stream_->write_some(outbox_.front());
+    const Transfer transfer = stream_->write_some(send_queue_.front());
     if (transfer.wait != Wait::none) return watch_->wait_for(transfer.wait);
-    outbox_.consume(transfer.bytes);
+    send_queue_.consume(transfer.bytes);
     queued_bytes_ -= transfer.bytes;
     moved += transfer.bytes;
     last_moved_ = Clock::now();
@@ -223,7 +223,7 @@ void Connection::finish(const Error& why) {
   watch_.reset();
   stream_.reset();
   inbox_ = {};
-  outbox_ = {};
+  send_queue_ = {};
   if (handlers->on_close) handlers->on_close(Error(why.kind(), fmt::format("{}: {}", to_string(peer_), why.what())));
 }
 

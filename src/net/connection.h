@@ -56,7 +56,7 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   std::atomic<size_t> queued_bytes_ = 0;
   std::atomic<Instant> last_moved_{};
   std::mutex mutex_;
-  Outbox sent_;  ///< Given to `send`, and not yet seen by the loop.
+  SendQueue sent_;  ///< Given to `send`, and not yet seen by the loop.
 
   // Used on the loop only.
   std::shared_ptr<ChannelHandlers> handlers_;  ///< Null once closed. Shared, since a callback may close the channel.
@@ -66,7 +66,7 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   std::optional<loop::Timer> deadline_;
   bool stream_ready_ = false;
   Inbox inbox_;
-  Outbox outbox_;
+  SendQueue send_queue_;
 };
 
 }  // namespace loomsplit::net

@@ -10,7 +10,7 @@ namespace loomsplit::net {
 
 constexpr size_t kJoinedBytes = size_t{64} << 10;
 
-void Outbox::add(Bytes message) {
+void SendQueue::add(Bytes message) {
   const auto length = static_cast<FrameLength>(message.size());
   bytes_ += sizeof length + length;
   if (pieces_.empty() || pieces_.back().size() >= kJoinedBytes) pieces_.emplace_back();
@@ -22,13 +22,13 @@ void Outbox::add(Bytes message) {
   }
 }
 
-void Outbox::take(Outbox& other) {
+void SendQueue::take(SendQueue& other) {
   std::ranges::move(other.pieces_, std::back_inserter(pieces_));
   other.pieces_.clear();
   bytes_ += std::exchange(other.bytes_, 0);
 }
 
-void Outbox::consume(size_t count) {
+void SendQueue::consume(size_t count) {
   bytes_ -= count;
   written_ += count;
   if (written_ < pieces_.front().size()) return;

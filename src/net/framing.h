@@ -13,11 +13,11 @@ namespace loomsplit::net {
 using FrameLength = uint32_t;
 
 /// Frames waiting to be written. Small ones are joined, to leave in one write; large ones are not copied.
-class Outbox {
+class SendQueue {
  public:
   void add(Bytes message);
   /// Moves all of `other`, of which nothing has been written, to the end of this.
-  void take(Outbox& other);
+  void take(SendQueue& other);
 
   size_t bytes() const { return bytes_; }
   /// The next bytes to write. There must be some.

@@ -15,7 +15,7 @@ class Handshake {
  public:
   static constexpr size_t kMaxMessageBytes = 256;
 
-  struct Step {
+  struct Response {
     std::optional<Bytes> reply;
     std::optional<Error> failure;  ///< Send the reply first, so that the other side can tell why.
   };
@@ -24,13 +24,13 @@ class Handshake {
 
   /// The connector's first message.
   Bytes greeting() const;
-  Step receive(ByteView message);
+  Response receive(ByteView message);
   bool awaits_greeting() const { return connector_nonce_.empty() || acceptor_nonce_.empty(); }
   bool succeeded() const { return succeeded_; }
 
  private:
-  Step receive_greeting(ByteView message);
-  Step receive_proof(ByteView message);
+  Response receive_greeting(ByteView message);
+  Response receive_proof(ByteView message);
 
   Credentials credentials_;
   Side side_;

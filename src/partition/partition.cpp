@@ -147,10 +147,11 @@ plan::Memory fullest(const plan::Plan& plan) {
 plan::Plan partition(const Graph& source, const Target& target, const KnownInputs& known, const PassWatcher& watcher) {
   plan::Plan plan = compile(source, target, known, watcher);
   const plan::Memory needed = fullest(plan);
-  if (needed.total() <= target.memory_bytes || needed.inputs > target.memory_bytes || target.is_thrifty()) return plan;
-  Target thrifty = target;
-  thrifty.spare_bytes = 0;
-  plan::Plan smaller = compile(source, thrifty, known, watcher);
+  if (needed.total() <= target.memory_bytes || needed.inputs > target.memory_bytes || target.minimizes_memory())
+    return plan;
+  Target low_memory = target;
+  low_memory.spare_bytes = 0;
+  plan::Plan smaller = compile(source, low_memory, known, watcher);
   return fullest(smaller).total() < needed.total() ? std::move(smaller) : std::move(plan);
 }
 

@@ -64,7 +64,7 @@ struct Target {
   /// For each worker. Windows shrink until the plan fits; `Memory::total` tells if even a window of 1 doesn't.
   uint64_t memory_bytes = std::numeric_limits<uint64_t>::max();
   /// What a worker may spend in each loop on running tasks in any order, and on a window that isn't known to gain.
-  /// With none, the passes keep no array alive for longer than the program does: see `is_thrifty`.
+  /// With none, the passes keep no array alive for longer than the program does: see `minimizes_memory`.
   uint64_t spare_bytes = uint64_t{4} << 20;
   /// Up to this size, gathering an output on one worker is quicker than each worker syncing a part to disk.
   uint64_t most_gathered_bytes = uint64_t{16} << 20;
@@ -78,7 +78,7 @@ struct Target {
   /// Of an attempt's logged values that aren't durable: a worker sends or waits at this, and holds twice as much.
   uint64_t log_backlog_bytes() const { return std::clamp<uint64_t>(memory_bytes / 64, 1 << 20, 16 << 20); }
   /// Arrays are made where and when the program makes them: not once for two uses, before a loop, or ahead of a wait.
-  bool is_thrifty() const { return spare_bytes == 0; }
+  bool minimizes_memory() const { return spare_bytes == 0; }
   MachineSpeed speed_of(uint32_t machine) const { return machine < speeds.size() ? speeds[machine] : MachineSpeed{}; }
   uint32_t workers_on(uint32_t machine) const { return std::ranges::count(machines, machine); }
   uint32_t machine_count() const { return std::ranges::max(machines) + 1; }

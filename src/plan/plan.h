@@ -158,7 +158,7 @@ struct Frame {
   FrameId id = kRootFrame;
   FrameId parent = kRootFrame;
   uint32_t window = 1;
-  uint32_t lanes = 1;      ///< Instances that may iterate side by side, each with an equal share of the window.
+  uint32_t tracks = 1;     ///< Instances that may iterate side by side, each with an equal share of the window.
   uint32_t depth = 1;      ///< Iterations that take hardly longer together than one does alone, as in a pipeline.
   uint32_t max_steps = 1;  ///< The most sets of slots that can be in use at once.
   uint32_t scopes = 1;
@@ -171,7 +171,7 @@ struct Frame {
   bool is_rounds = false;  ///< See `Loop::is_rounds`.
 
   void serialize(auto& archive) {
-    archive(id, parent, window, lanes, depth, max_steps, scopes, strands, slots, tasks, branches, carried, control,
+    archive(id, parent, window, tracks, depth, max_steps, scopes, strands, slots, tasks, branches, carried, control,
             is_rounds);
   }
 };
@@ -229,10 +229,10 @@ struct WorkerPlan {
   std::vector<Rank> peers;          ///< Those it sends to or hears from, ascending.
   Rank bulletin_members = 0;        ///< All the workers, if any sends to `kEveryone`. Rank 0 is then a peer of each.
   Memory memory;
-  Duration linger{};  ///< How much quick work a value may wait for, in the hope of sharing its packet.
+  Duration batch_delay{};  ///< How much quick work a value may wait for, in the hope of sharing its packet.
 
   void serialize(auto& archive) {
-    archive(rank, frames, tapes, inputs, constants, outputs, peers, bulletin_members, memory, linger);
+    archive(rank, frames, tapes, inputs, constants, outputs, peers, bulletin_members, memory, batch_delay);
   }
 };
 
@@ -240,7 +240,7 @@ struct LoopSummary {
   Rank leader = 0;
   std::vector<Rank> participants;  ///< Ascending.
   uint32_t window = 1;             ///< The graph's, or less to save memory.
-  uint32_t lanes = 1;
+  uint32_t tracks = 1;
   uint32_t depth = 1;
   bool is_rounds = false;  ///< See `Loop::is_rounds`.
 

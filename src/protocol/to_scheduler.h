@@ -1,4 +1,4 @@
-// What a worker says to the scheduler, in order. Its attempts outlive the channel: see recap.h.
+// What a worker says to the scheduler, in order. Its attempts outlive the channel: see replay_buffer.h.
 #pragma once
 
 #include <optional>
@@ -140,7 +140,7 @@ struct SettledBefore {
 };
 
 /// Ends the answer to `Adopt`. Until then the scheduler doesn't know all the chunks that the worker has stored.
-struct Recapped {
+struct ReplayDone {
   AttemptId attempt;
 
   void serialize(auto& archive) { archive(attempt); }
@@ -229,9 +229,9 @@ struct RoutesTimed {
   void serialize(auto& archive) { archive(trial, seconds); }
 };
 
-using ToScheduler =
-    std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished, AttemptFailed,
-                 OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread, SettledBefore, Recapped, RoutesTimed>;
+using ToScheduler = std::variant<Hello, WorkerHeartbeat, NeedPlan, CheckpointPart, Logged, AttemptFinished,
+                                 AttemptFailed, OperationFailed, AttemptGone, ProbeHeard, CopyHeld, CopySpread,
+                                 SettledBefore, ReplayDone, RoutesTimed>;
 
 /// Of the logged values in a message.
 inline size_t logged_bytes(const ToScheduler& message) {

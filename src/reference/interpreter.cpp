@@ -42,7 +42,7 @@ class Interpreter {
   using Nodes = std::span<const NodeId>;
 
   /// What the inner loop needs of a node, kept small so that a long body stays in cache.
-  struct Step {
+  struct Prepared {
     const kernels::Kernel* kernel = nullptr;
     Buffers::Shelf* shelf = nullptr;
     size_t bytes = 0;
@@ -55,7 +55,7 @@ class Interpreter {
 
   void prepare() {
     size_t workspace_bytes = 0;
-    steps_.resize(graph_.nodes.size());
+    prepared_.resize(graph_.nodes.size());
     for (NodeId id = 0; id < graph_.nodes.size(); ++id) {
       const Node& node = graph_[id];
       if (node.op == Op::constant) load(id, graph_.constants[array_of(node)].bytes());
@@ -67,14 +67,14 @@ class Interpreter {
         workspace_bytes = std::max(workspace_bytes, kernels::workspace_bytes(signature));
       }
       const size_t bytes = node.type.bytes();
-      steps_[id] = {kernel.get(), &buffers_.shelf(bytes), bytes, find_overwritable(id, signature)};
-      steps_[id].first = lists_.size();
-      steps_[id].operands = node.operands.size();
-      steps_[id].ending = last_.after_node[id].size();
+      prepared_[id] = {kernel.get(), &buffers_.shelf(bytes), bytes, find_overwritable(id, signature)};
+      prepared_[id].first = lists_.size();
+      prepared_[id].operands = node.operands.size();
+      prepared_[id].ending = last_.after_node[id].size();
       std::ranges::copy(node.operands, std::back_inserter(lists_));
       std::ranges::copy(last_.after_node[id], std::back_inserter(lists_));
-      steps_[id].work += node.type.bytes();
-      for (const NodeId operand : node.operands) steps_[id].work += graph_[operand].type.bytes();
+      prepared_[id].work += node.type.bytes();
+      for (const NodeId operand : node.operands) prepared_[id].work += graph_[operand].type.bytes();
       operands_.resize(std::max(operands_.size(), node.operands.size()));
     }
     workspace_ = allocate(workspace_bytes);
@@ -130,7 +130,7 @@ class Interpreter {
     count_work(kWorkPerNode);
     const Nodes nodes = graph_.regions[region].nodes;
     for (size_t i = 0; i < nodes.size(); ++i) {
-      if (steps_[nodes[i]].kernel != nullptr) {
+      if (prepared_[nodes[i]].kernel != nullptr) {
         run_kernel(nodes[i]);
         continue;
       }
@@ -146,19 +146,20 @@ class Interpreter {
 
   void run_kernel(NodeId id) {
     if (options_.observer != nullptr) options_.observer->on_node(id, path_);
-    const Step& step = steps_[id];
-    const bool in_place = step.overwritable && values_[*step.overwritable]->holders == 1;
-    values_[id] = in_place ? Buffers::share(values_[*step.overwritable]) : buffers_.take(*step.shelf, step.bytes);
+    const Prepared& prepared = prepared_[id];
+    const bool in_place = prepared.overwritable && values_[*prepared.overwritable]->holders == 1;
+    values_[id] =
+        in_place ? Buffers::share(values_[*prepared.overwritable]) : buffers_.take(*prepared.shelf, prepared.bytes);
     if (options_.observer != nullptr && !in_place) options_.observer->on_new_buffer(id);
-    const NodeId* list = lists_.data() + step.first;
-    for (uint32_t k = 0; k < step.operands; ++k) operands_[k] = data(list[k]);
+    const NodeId* list = lists_.data() + prepared.first;
+    for (uint32_t k = 0; k < prepared.operands; ++k) operands_[k] = data(list[k]);
     try {
-      step.kernel->run(data(id), operands_.data(), workspace_.get());
+      prepared.kernel->run(data(id), operands_.data(), workspace_.get());
     } catch (const Error& error) {
       throw Error(error.kind(), describe_failure(graph_, id, path_, error.what()));
     }
-    release({list + step.operands, step.ending});
-    count_work(step.work);
+    release({list + prepared.operands, prepared.ending});
+    count_work(prepared.work);
   }
 
   /// `results` starts with the results of the node.
@@ -204,7 +205,7 @@ class Interpreter {
   std::vector<Buffer*> passing_;
   Memory workspace_{nullptr, &std::free};
   absl::flat_hash_map<std::tuple<Op, Attrs, std::vector<Type>>, std::unique_ptr<kernels::Kernel>> kernels_;
-  std::vector<Step> steps_;  ///< By node.
+  std::vector<Prepared> prepared_;  ///< By node.
   std::vector<NodeId> lists_;
   std::vector<const void*> operands_;
   Path path_;

@@ -26,11 +26,11 @@ bool merge(auto& decisions, const wire::Decision& decision) {
 
 }  // namespace
 
-ControlLoop::ControlLoop(const plan::Frame& frame, uint32_t lane)
+ControlLoop::ControlLoop(const plan::Frame& frame, uint32_t track)
     : frame_(frame),
       below_(frame.control.progress_from.size()),
       runs_(frame.tasks.size()),
-      instance_(lane),
+      instance_(track),
       finished_below_(below_.empty() ? UINT64_MAX : 0) {
   const plan::Control& control = frame.control;
   for (const plan::ControlLink& link : control.decisions_to) children_.emplace_back().link = link;
@@ -64,7 +64,7 @@ const wire::Decision* ControlLoop::decision() const {
 
 void ControlLoop::leave_instance() {
   decisions_.erase(decision());
-  instance_ += frame_.lanes;
+  instance_ += frame_.tracks;
 }
 
 uint64_t ControlLoop::progress() const { return std::min(finished_, finished_below_); }
@@ -77,7 +77,7 @@ bool ControlLoop::can_wait(const plan::ControlLink& link, uint64_t gos_known) co
 }
 
 uint64_t ControlLoop::steps_decided(const wire::Decision& decision) const {
-  return decision.gos + decision.instance / frame_.lanes + decision.closed;
+  return decision.gos + decision.instance / frame_.tracks + decision.closed;
 }
 
 // The early carrier runs once in each step, and needs only the decisions before that step, which the child has had.

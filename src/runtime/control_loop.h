@@ -15,13 +15,13 @@ namespace loomsplit::runtime {
 
 class ControlLoop {
  public:
-  ControlLoop(const plan::Frame& frame, uint32_t lane);
+  ControlLoop(const plan::Frame& frame, uint32_t track);
 
   /// From the parent in the tree or, on the leader, from itself. Repeats and stale ones change nothing.
   void hear(const wire::Decision& decision);
   void hear(plan::Rank from, const wire::Progress& progress);
 
-  /// The instance that this lane is in, or will enter next.
+  /// The instance that this track is in, or will enter next.
   uint64_t instance() const { return instance_; }
   /// The latest decision about it.
   const wire::Decision* decision() const;
@@ -53,7 +53,7 @@ class ControlLoop {
   };
 
   bool can_wait(const plan::ControlLink& link, uint64_t gos_known) const;
-  /// The steps of this lane, over all instances, that have their `go` or `exit` by then.
+  /// The steps of this track, over all instances, that have their `go` or `exit` by then.
   uint64_t steps_decided(const wire::Decision& decision) const;
   bool can_ride_early(const Child& child) const;
   /// Whether the peer has yet to be told from here of the `go` with this number, counting from 0.

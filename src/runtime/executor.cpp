@@ -4,7 +4,7 @@
 #include <map>
 
 #include "kernels/kernel.h"
-#include "runtime/lanes.h"
+#include "runtime/tracks.h"
 
 namespace loomsplit::runtime {
 
@@ -13,9 +13,9 @@ class Executor::Engine {
   Engine(std::shared_ptr<const LinkedPlan> plan, Start start, Host& host)
       : plan_(std::move(plan)), context_{.plan = *plan_, .host = host, .start = std::move(start)} {
     for (const LinkedFrame& frame : plan_->frames) {
-      context_.frames.push_back(std::make_unique<Lanes>(context_, frame));
+      context_.frames.push_back(std::make_unique<Tracks>(context_, frame));
     }
-    root_ = &context_.frames.front()->lane_of(0).start_root();
+    root_ = &context_.frames.front()->track_of(0).start_root();
   }
 
   void receive(plan::Rank from, ByteView packet) {
@@ -23,7 +23,7 @@ class Executor::Engine {
     wire::parse(packet, [&](const auto& record, auto... data) {
       const std::optional<uint32_t> index = plan_->find(record.frame);
       require(index.has_value(), "a packet names frame {}, in which this worker has no part", record.frame);
-      context_.frames[*index]->lane_of(record.instance).receive(from, record, data...);
+      context_.frames[*index]->track_of(record.instance).receive(from, record, data...);
     });
   }
 
@@ -33,7 +33,7 @@ class Executor::Engine {
       const ReadyTask ready = context_.ready.pop(/*slow_first=*/passed_over_ > kMostPassedOver);
       const bool quick = ReadyQueue::is_quick(*ready.task);
       if (!quick) flush();
-      if (unflushed_ > plan_->plan.linger) flush_values();
+      if (unflushed_ > plan_->plan.batch_delay) flush_values();
       const bool values_wait = !context_.outbox.empty();
       const Duration cost = kTaskOverhead + std::chrono::nanoseconds(ready.task->nanoseconds);
       passed_over_ = quick && context_.ready.has_slow() ? passed_over_ + cost : Duration::zero();
@@ -56,7 +56,7 @@ class Executor::Engine {
 
   void finish_long_block() { end_watched_block(*std::exchange(long_block_, std::nullopt), long_failure_); }
 
-  plan::Moment frontier() const { return context_.frames.front()->lane_of(0).frontier_within(nullptr).value(); }
+  plan::Moment frontier() const { return context_.frames.front()->track_of(0).frontier_within(nullptr).value(); }
 
   void skip_from(const plan::Moment& failure) {
     if (!context_.failure || failure < *context_.failure) context_.failure = failure;
@@ -128,8 +128,8 @@ class Executor::Engine {
   static constexpr std::chrono::nanoseconds kTaskOverhead{30};
   /// A slow task waits for this much quick work at most, or a loop that never ends could hide its failure.
   static constexpr std::chrono::microseconds kMostPassedOver{50};
-  /// A block runs under the cutoff if it takes this long, and this much more for each step, which hides the cost.
-  static constexpr std::chrono::microseconds kWatchedBlock{100}, kWatchedStep{2};
+  /// A block runs under the cutoff if it takes this long, and this much more for each statement, which hides the cost.
+  static constexpr std::chrono::microseconds kWatchedBlock{100}, kWatchedStatement{2};
 
   bool can_run() const { return !context_.ready.empty() && !long_block_; }
 
@@ -140,8 +140,8 @@ class Executor::Engine {
   void run_slow(const ReadyTask& ready, Duration cost) {
     const auto [frame, step, task] = ready;
     if (task->kind != plan::TaskKind::compute || context_.start.cutoff == nullptr) return frame->run(*step, *task);
-    const auto steps = std::ssize(plan_->plan.tapes[task->target].steps);
-    if (cost < std::min<Duration>(kWatchedBlock + steps * kWatchedStep, context_.start.long_block)) {
+    const auto statements = std::ssize(plan_->plan.tapes[task->target].statements);
+    if (cost < std::min<Duration>(kWatchedBlock + statements * kWatchedStatement, context_.start.long_block)) {
       return frame->run(*step, *task);
     }
     limit_work(ready);

@@ -3,7 +3,7 @@
 
 #include "graph/parcels.h"
 #include "runtime/frame_runner.h"
-#include "runtime/lanes.h"
+#include "runtime/tracks.h"
 
 namespace loomsplit::runtime {
 

@@ -6,19 +6,19 @@
 
 #include "plan/loads.h"
 #include "runtime/frame_runner.h"
-#include "runtime/lanes.h"
+#include "runtime/tracks.h"
 
 namespace loomsplit::runtime {
 
-FrameRunner::FrameRunner(Context& context, const LinkedFrame& linked, uint32_t lane, Marking& marking)
-    : context_(context), linked_(linked), frame_(*linked.plan), control_(frame_, lane), turns_(frame_.strands) {
+FrameRunner::FrameRunner(Context& context, const LinkedFrame& linked, uint32_t track, Marking& marking)
+    : context_(context), linked_(linked), frame_(*linked.plan), control_(frame_, track), turns_(frame_.strands) {
   if (frame_.id != plan::kRootFrame && frame_.control.leads()) {
     leader_.emplace(frame_, marking);
   }
 }
 
-// A frame that contains a loop has one lane.
-FrameRunner& FrameRunner::parent() const { return context_.frames[linked_.parent]->lane_of(0); }
+// A frame that contains a loop has one track.
+FrameRunner& FrameRunner::parent() const { return context_.frames[linked_.parent]->track_of(0); }
 
 Step& FrameRunner::start_root() {
   Step& step = reach({}, instances_.emplace_back());
@@ -116,7 +116,7 @@ Step& FrameRunner::find_or_add(Tag tag) {
   if (spare_steps_.empty()) spare_steps_.push_back(std::make_unique<Step>());
   Step& step = **steps_.insert(place, std::move(spare_steps_.back()));
   spare_steps_.pop_back();
-  step.reset(linked_.counters, tag);
+  step.reset(linked_.countdowns, tag);
   return step;
 }
 
@@ -169,7 +169,7 @@ bool FrameRunner::pass_gate() {
     step.next = &reach({step.tag.instance, step.tag.iteration + 1}, *step.instance);
     open_scope(step, plan::kBodyScope);
     ++bodies_opened_;
-    for (const uint32_t loop : linked_.scopes[plan::kBodyScope].loops) context_.frames[loop]->lane_of(0).wake();
+    for (const uint32_t loop : linked_.scopes[plan::kBodyScope].loops) context_.frames[loop]->track_of(0).wake();
   } else {
     kill_scope(step, plan::kBodyScope);
     digest_ += XXH3_64bits_withSeed(&step.tag.iteration, sizeof step.tag.iteration, step.tag.instance);
@@ -225,7 +225,7 @@ CheckpointName FrameRunner::checkpoint_name(const Step& step) const {
 
 LoopStats FrameRunner::stats() const {
   return {.loop = plan::loop_of(frame_.id),
-          .instances = control_.instance() / frame_.lanes,
+          .instances = control_.instance() / frame_.tracks,
           .iterations = control_.finished(),
           .digest = digest_,
           .iteration = latest_iteration_,

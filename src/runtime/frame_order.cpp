@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "runtime/frame_runner.h"
-#include "runtime/lanes.h"
+#include "runtime/tracks.h"
 
 namespace loomsplit::runtime {
 

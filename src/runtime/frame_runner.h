@@ -1,4 +1,4 @@
-// Runs one lane of one frame on one worker. frame_dataflow.cpp has what happens within a step, and frame_lifecycle.cpp
+// Runs one track of one frame on one worker. frame_dataflow.cpp has what happens within a step, and frame_lifecycle.cpp
 // how instances are entered, and steps gated and retired. frame_strands.cpp gives the tasks of strands their turns,
 // and frame_order.cpp says where steps stand in program order.
 #pragma once
@@ -19,7 +19,7 @@
 
 namespace loomsplit::runtime {
 
-class Lanes;
+class Tracks;
 
 /// What the frames of one executor share.
 struct Context {
@@ -33,7 +33,7 @@ struct Context {
   std::vector<char*> block_buffers = std::vector<char*>(plan.max_block_buffers);
   /// They fill their slots only when the block ends, since an `exit` may meanwhile take away all their readers.
   std::vector<Buffer*> block_outputs = std::vector<Buffer*>(plan.max_block_buffers);
-  std::vector<std::unique_ptr<Lanes>> frames;
+  std::vector<std::unique_ptr<Tracks>> frames;
   std::vector<FrameRunner*> awake;             ///< Frames that may be able to enter, gate or retire.
   std::vector<FrameRunner*> talking;           ///< Frames that may have control records to send.
   std::vector<FrameRunner*> awaiting_resumes;  ///< The first one's has been asked for.
@@ -45,7 +45,7 @@ struct Context {
 
 class FrameRunner {
  public:
-  FrameRunner(Context& context, const LinkedFrame& linked, uint32_t lane, Marking& marking);
+  FrameRunner(Context& context, const LinkedFrame& linked, uint32_t track, Marking& marking);
 
   /// For the root frame, whose only step is never retired.
   Step& start_root();

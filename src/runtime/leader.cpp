@@ -15,7 +15,7 @@ constexpr Duration kLongestHeldExit = std::chrono::seconds(1);
 }  // namespace
 
 Leader::Leader(const plan::Frame& frame, Marking& marking)
-    : window_(frame.window / frame.lanes),
+    : window_(frame.window / frame.tracks),
       least_limit_(std::min(std::max(frame.depth, frame.control.least_in_flight), window_)),
       reserve_(frame.control.reserve),
       marking_(marking),

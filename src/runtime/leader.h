@@ -14,7 +14,7 @@
 
 namespace loomsplit::runtime {
 
-/// When a loop's leader marks checkpoints. The lanes of a frame share this.
+/// When a loop's leader marks checkpoints. The tracks of a frame share this.
 struct Marking {
   std::optional<Duration> every;
   bool open = false;                      ///< A checkpoint is marked, and not yet settled.

@@ -34,13 +34,13 @@ using Readers = std::vector<absl::InlinedVector<TaskId, 4>>;
 Readers count_readers(LinkedFrame& linked) {
   const plan::Frame& frame = *linked.plan;
   Readers readers(frame.slots.size());
-  linked.counters.missing.assign(frame.tasks.size(), 1);
+  linked.countdowns.missing.assign(frame.tasks.size(), 1);
   for (TaskId id = 0; id < frame.tasks.size(); ++id) {
     for (const plan::Operand input : frame.tasks[id].inputs) {
       if (input.captured) continue;
       readers[input.index].push_back(id);
-      ++linked.counters.slots[input.index].uses;
-      ++linked.counters.missing[id];
+      ++linked.countdowns.slots[input.index].uses;
+      ++linked.countdowns.missing[id];
     }
   }
   return readers;
@@ -51,7 +51,7 @@ Publication publication_of(std::span<const SlotId> slots, const LinkedFrame& lin
   std::map<TaskId, uint32_t> inputs;
   for (const SlotId slot : slots) {
     if (!linked.plan->slots[slot].sends.empty()) publication.sent.push_back(slot);
-    if (linked.counters.slots[slot].uses == 0) publication.unread.push_back(slot);
+    if (linked.countdowns.slots[slot].uses == 0) publication.unread.push_back(slot);
     for (const TaskId reader : readers[slot]) ++inputs[reader];
   }
   for (const auto& [task, count] : inputs) publication.readers.push_back({task, count});
@@ -76,12 +76,12 @@ void link_scopes(LinkedPlan& plan, uint32_t index, const std::vector<ScopeId>& e
   LinkedFrame& linked = plan.frames[index];
   const plan::Frame& frame = *linked.plan;
   for (const plan::Slot& slot : frame.slots) {
-    if (slot.sender) ++linked.counters.scopes[slot.scope].awaited;
+    if (slot.sender) ++linked.countdowns.scopes[slot.scope].awaited;
   }
   for (TaskId id = 0; id < frame.tasks.size(); ++id) {
     const plan::Task& task = frame.tasks[id];
     linked.scopes[task.scope].tasks.push_back(id);
-    ++linked.counters.scopes[task.scope].awaited;
+    ++linked.countdowns.scopes[task.scope].awaited;
     plan.max_block_buffers = std::max(plan.max_block_buffers, task.inputs.size() + task.outputs.size());
     if (task.kind != TaskKind::enter) continue;
     const uint32_t child = plan.find(task.target).value();
@@ -106,7 +106,7 @@ void link_carried(LinkedFrame& linked, const Readers& readers, const std::vector
     const SlotId param = frame.carried[index].param;
     linked.slots[param].carried = index;
     if (std::ranges::any_of(readers[param], in_body)) continue;
-    ++linked.counters.slots[param].uses;
+    ++linked.countdowns.slots[param].uses;
     linked.kept_for_gate.push_back(param);
   }
 }
@@ -138,7 +138,7 @@ void link_strands(LinkedFrame& linked) {
     const plan::Task& task = frame.tasks[id];
     if (!task.strand) continue;
     linked.strands.at(*task.strand).push_back(id);
-    if (task.kind != TaskKind::carry) ++linked.counters.missing[id];
+    if (task.kind != TaskKind::carry) ++linked.countdowns.missing[id];
   }
 }
 
@@ -174,8 +174,8 @@ LinkedPlan::LinkedPlan(plan::WorkerPlan worker_plan) : plan(std::move(worker_pla
     linked.plan = &frame;
     linked.slots.resize(frame.slots.size());
     linked.scopes.resize(frame.scopes);
-    linked.counters.slots.resize(frame.slots.size());
-    linked.counters.scopes.resize(frame.scopes);
+    linked.countdowns.slots.resize(frame.slots.size());
+    linked.countdowns.scopes.resize(frame.scopes);
     for (SlotId slot = 0; slot < frame.slots.size(); ++slot) {
       const auto [entry, added] = class_of_size.try_emplace(frame.slots[slot].bytes, size_classes.size());
       if (added) size_classes.push_back(entry->first);
@@ -188,7 +188,7 @@ LinkedPlan::LinkedPlan(plan::WorkerPlan worker_plan) : plan(std::move(worker_pla
     link_dead_scopes(linked, enclosing);
     link_strands(linked);
     if (frame.id == plan::kRootFrame) {
-      for (const plan::ArrayRange& output : plan.outputs) ++linked.counters.slots[output.slot].uses;
+      for (const plan::ArrayRange& output : plan.outputs) ++linked.countdowns.slots[output.slot].uses;
     }
     link_publications(linked, readers);
     link_posts(linked);

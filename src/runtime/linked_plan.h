@@ -55,7 +55,7 @@ struct LinkedFrame {
   std::vector<std::vector<plan::TaskId>> strands;
   std::vector<plan::SlotId> kept_for_gate;  ///< Params that the body doesn't read.
   std::vector<plan::TaskId> landmarks;      ///< The tasks that have a position, in its order.
-  Counters counters;
+  Countdowns countdowns;
 };
 
 class LinkedPlan {

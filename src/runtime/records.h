@@ -37,7 +37,7 @@ struct LoopStats {
   uint64_t iterations = 0;     ///< Those that it has finished, over all instances.
   uint64_t digest = 0;         ///< A hash of the instances' trip counts, in order.
   int64_t iteration = 0;       ///< How far the latest instance has come, counting iterations skipped by a resume.
-  uint32_t max_in_flight = 0;  ///< Counted by the leader, and added up over the lanes; 0 elsewhere.
+  uint32_t max_in_flight = 0;  ///< Counted by the leader, and added up over the tracks; 0 elsewhere.
 
   void serialize(auto& archive) { archive(loop, instances, iterations, digest, iteration, max_in_flight); }
 };

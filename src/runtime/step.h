@@ -30,7 +30,7 @@ struct ScopeState {
 };
 
 /// What a step counts down. Each starts as a copy of its frame's.
-struct Counters {
+struct Countdowns {
   static constexpr uint32_t kDone = UINT32_MAX;
 
   std::vector<SlotState> slots;
@@ -54,10 +54,10 @@ enum class Gate : uint8_t { unreached, waiting, go, exit };
 
 /// One round of an instance: its carried values, its condition and, after `go`, its body.
 /// A step is made by its first value or by reaching it, whichever comes first.
-struct Step : Counters {
+struct Step : Countdowns {
   /// Keeps the vectors' storage. A retired step has nothing to do or release, and the rest is set on reaching it.
-  void reset(const Counters& counters, Tag new_tag) {
-    Counters::operator=(counters);
+  void reset(const Countdowns& countdowns, Tag new_tag) {
+    Countdowns::operator=(countdowns);
     tag = new_tag;
     gate = Gate::unreached;
     has_unwanted = false;

@@ -34,14 +34,14 @@ struct Decision {
   uint32_t closed = 0;     ///< Whether the instance exits at iteration `released`.
   uint32_t window = 0;     ///< The leader's, just now.
   int64_t mark = kNoMark;  ///< The iteration before which the state is to be saved.
-  uint64_t gos = 0;        ///< How many `go`s the lane has had, over all instances.
+  uint64_t gos = 0;        ///< How many `go`s the track has had, over all instances.
   uint64_t wanted = 0;     ///< The leader gives no further `go` until it hears of this much progress.
 };
 
 struct Progress {
   Kind kind = Kind::progress;
   plan::FrameId frame = 0;
-  uint64_t instance = 0;  ///< Any of the lane that this is about.
+  uint64_t instance = 0;  ///< Any of the track that this is about.
   uint64_t finished = 0;  ///< Iterations, over all instances, that the sender and all below it have finished.
 };
 

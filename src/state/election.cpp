@@ -14,7 +14,7 @@ constexpr Duration kPollPeriod = 100ms;
 constexpr Duration kCallTimeout = 1s;
 
 /// The epoch is the revision that wrote the record, so it needs no counter and survives a resignation.
-Leader decode_leader(const Entry& entry) {
+ElectedMember decode_leader(const Entry& entry) {
   const auto record = nlohmann::json::parse(entry.value);
   require(record.at("version") <= kRecordVersion, "the scheduler was elected by a newer version of Loomsplit");
   return {static_cast<uint64_t>(entry.modified), record.at("name"), record.at("address"), record.value("build", "")};
@@ -73,7 +73,7 @@ Election::~Election() {
   thread_.join();
 }
 
-std::optional<Leader> Election::leader() const {
+std::optional<ElectedMember> Election::leader() const {
   const std::lock_guard lock(mutex_);
   return leader_;
 }
@@ -92,7 +92,7 @@ bool Election::hand_over(const Term& term, const std::string& name, const std::s
 void Election::campaign() {
   while (const std::optional<Term> term = follow()) {
     spdlog::info("elected as the scheduler, in epoch {}", term->epoch);
-    publish(Leader{term->epoch, options_.name, options_.address, options_.build}, term);
+    publish(ElectedMember{term->epoch, options_.name, options_.address, options_.build}, term);
     if (options_.on_elected) options_.on_elected(*term);
     lead(*term);
     if (!sleep_until(Clock::now())) return resign(*term);
@@ -112,7 +112,7 @@ std::optional<Term> Election::follow() {
       answered_at = Clock::now();
       const std::optional<Entry>& record = seen.reads.at(0);
       const Revision beat = modified(seen.reads.at(1));
-      std::optional<Leader> leader;
+      std::optional<ElectedMember> leader;
       if (record) leader = decode_leader(*record);
       if (leader && leader->name == options_.name) leader.reset();
       if (watch.silent_for_too_long(beat, answered_at) || !leader ||
@@ -177,7 +177,7 @@ void Election::resign(const Term& term) {
   }
 }
 
-void Election::publish(const std::optional<Leader>& leader, const std::optional<Term>& term) {
+void Election::publish(const std::optional<ElectedMember>& leader, const std::optional<Term>& term) {
   const std::lock_guard lock(mutex_);
   term_ = term;
   leader_ = leader;

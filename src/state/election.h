@@ -18,13 +18,13 @@
 
 namespace loomsplit::state {
 
-struct Leader {
+struct ElectedMember {
   uint64_t epoch = 0;  ///< Greater than that of every earlier leader. Not consecutive.
   std::string name;
   std::string address;  ///< What the leader advertises.
   std::string build;
 
-  bool operator==(const Leader&) const = default;
+  bool operator==(const ElectedMember&) const = default;
 };
 
 /// This process's time as the leader.
@@ -60,7 +60,7 @@ class Election {
   ~Election();
 
   /// Who leads, as last seen; nobody if etcd has been out of reach for `stand_down_after`.
-  std::optional<Leader> leader() const;
+  std::optional<ElectedMember> leader() const;
   /// Set while this process leads.
   std::optional<Term> term() const;
   const ElectionOptions& options() const { return options_; }
@@ -74,7 +74,7 @@ class Election {
   std::optional<Term> claim(Revision last_beat, Revision last_epoch);
   void lead(const Term& term);
   void resign(const Term& term);
-  void publish(const std::optional<Leader>& leader, const std::optional<Term>& term);
+  void publish(const std::optional<ElectedMember>& leader, const std::optional<Term>& term);
   Duration patience() const;
   /// Returns false once the destructor has been called.
   bool sleep_until(Instant time);
@@ -87,7 +87,7 @@ class Election {
   mutable std::mutex mutex_;
   std::condition_variable wake_;
   bool stopping_ = false;
-  std::optional<Leader> leader_;
+  std::optional<ElectedMember> leader_;
   std::optional<Term> term_;
   std::thread thread_;
 };

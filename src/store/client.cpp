@@ -99,13 +99,13 @@ void Client::read(const Blob& blob, uint64_t offset, std::span<char> out) {
   });
 }
 
-void Client::read(const ChunkRef& chunk, std::span<const Comb> combs, std::span<char> window) {
-  require(!combs.empty() && fit_in(combs, chunk.bytes) && combs.back().end() - combs[0].offset <= window.size(),
+void Client::read(const ChunkRef& chunk, std::span<const StridedRange> ranges, std::span<char> window) {
+  require(!ranges.empty() && fit_in(ranges, chunk.bytes) && ranges.back().end() - ranges[0].offset <= window.size(),
           "the ranges overlap, or are outside the chunk or the window");
-  Bytes bytes = read_any_copy(*nodes_, chunk, combs);
+  Bytes bytes = read_any_copy(*nodes_, chunk, ranges);
   const char* next = bytes.data();
-  for_each_range(combs, [&](uint64_t offset, uint64_t size) {
-    std::copy_n(std::exchange(next, next + size), size, &window[offset - combs[0].offset]);
+  for_each_range(ranges, [&](uint64_t offset, uint64_t size) {
+    std::copy_n(std::exchange(next, next + size), size, &window[offset - ranges[0].offset]);
   });
   net::give_back(std::move(bytes));
 }

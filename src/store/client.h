@@ -10,9 +10,9 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "net/credentials.h"
-#include "store/comb.h"
 #include "store/digest.h"
 #include "store/grace.h"
+#include "store/strided_range.h"
 
 namespace loomsplit::store {
 
@@ -52,8 +52,9 @@ class Client {
   Bytes read(const Blob& blob);
   /// Fills `out` from `offset` on. Only those bytes travel. Throws `invalid` if the blob is too short.
   void read(const Blob& blob, uint64_t offset, std::span<char> out);
-  /// Fills only the combs' ranges in `window`, which stands for the chunk from the first comb's offset on.
-  void read(const ChunkRef& chunk, std::span<const Comb> combs, std::span<char> window);
+  /// Fills only the ranges in `window`, which stands for the chunk from the first range's
+  /// offset on.
+  void read(const ChunkRef& chunk, std::span<const StridedRange> ranges, std::span<char> window);
 
   /// Those of `chunks`, in order, that a majority of their homes don't hold durably, with that size. The others need
   /// no upload: their grace starts again, as if they had just been put.

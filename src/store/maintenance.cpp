@@ -114,7 +114,7 @@ class Pass {
   /// A page at a time: most of a busy node's chunks are only waiting for their grace to end.
   void go_through(size_t node, bool collect) {
     for (uint32_t shard = 0; shard < kShards;) {
-      const auto listing = codec::decode<Listing>(call(nodes_, node, encode_request(ListRequest{shard}), stop_));
+      const auto listing = codec::decode<ChunkListing>(call(nodes_, node, encode_request(ListRequest{shard}), stop_));
       std::vector<Digest> garbage;
       std::ranges::partition_copy(
           listing.digests, std::back_inserter(views_[node].digests), std::back_inserter(garbage),

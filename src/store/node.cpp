@@ -69,9 +69,9 @@ class StoreNode::Impl {
 
   Bytes answer(const GatherRequest& request, ByteView) {
     const SharedBytes bytes = store_.read(request.chunk);
-    require(fit_in(request.combs, bytes->size()), "the ranges overlap, or are outside the chunk");
-    Bytes reply = net::take_buffer(bytes_in(request.combs) + net::kRoomAfterReply);
-    for_each_range(request.combs, [&](uint64_t offset, uint64_t size) { reply.append(*bytes, offset, size); });
+    require(fit_in(request.ranges, bytes->size()), "the ranges overlap, or are outside the chunk");
+    Bytes reply = net::take_buffer(bytes_in(request.ranges) + net::kRoomAfterReply);
+    for_each_range(request.ranges, [&](uint64_t offset, uint64_t size) { reply.append(*bytes, offset, size); });
     return reply;
   }
 
@@ -101,7 +101,7 @@ class StoreNode::Impl {
   }
 
   Bytes answer(const ListRequest& request, ByteView) {
-    Listing listing{.next_shard = request.first_shard};
+    ChunkListing listing{.next_shard = request.first_shard};
     while (listing.next_shard < kShards && listing.digests.size() < kListingChunks) {
       std::ranges::copy(store_.list(listing.next_shard++), std::back_inserter(listing.digests));
     }

@@ -126,9 +126,9 @@ Bytes read_any_copy(NodeSet& nodes, const ChunkRef& chunk, uint64_t offset, uint
   return find_copy(nodes, chunk, ReadRequest{chunk, offset, bytes}, bytes, stop);
 }
 
-Bytes read_any_copy(NodeSet& nodes, const ChunkRef& chunk, std::span<const Comb> combs) {
-  if (combs.size() == 1 && combs[0].count == 1) return read_any_copy(nodes, chunk, combs[0].offset, combs[0].bytes);
-  return find_copy(nodes, chunk, GatherRequest{chunk, {combs.begin(), combs.end()}}, bytes_in(combs), {});
+Bytes read_any_copy(NodeSet& nodes, const ChunkRef& chunk, std::span<const StridedRange> ranges) {
+  if (ranges.size() == 1 && ranges[0].count == 1) return read_any_copy(nodes, chunk, ranges[0].offset, ranges[0].bytes);
+  return find_copy(nodes, chunk, GatherRequest{chunk, {ranges.begin(), ranges.end()}}, bytes_in(ranges), {});
 }
 
 std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chunks, Grace grace, Claim claim) {

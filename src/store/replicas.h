@@ -11,8 +11,8 @@ void write_copies(NodeSet& nodes, const Digest& digest, ByteView bytes, Grace gr
 /// Part or all of a chunk, from the first node to answer with a good copy.
 Bytes read_any_copy(NodeSet& nodes, const ChunkRef& chunk, uint64_t offset, uint64_t bytes,
                     const std::stop_token& stop = {});
-/// The combs' ranges, end to end.
-Bytes read_any_copy(NodeSet& nodes, const ChunkRef& chunk, std::span<const Comb> combs);
+/// The ranges, end to end.
+Bytes read_any_copy(NodeSet& nodes, const ChunkRef& chunk, std::span<const StridedRange> ranges);
 
 /// Restarts the grace of the chunks, and returns those that a majority of homes don't hold. At most `kBatchChunks`.
 std::vector<ChunkRef> keep_copies(NodeSet& nodes, std::span<const ChunkRef> chunks, Grace grace, Claim claim);

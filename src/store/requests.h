@@ -7,8 +7,8 @@
 
 #include "base/bytes.h"
 #include "store/blob.h"
-#include "store/comb.h"
 #include "store/grace.h"
+#include "store/strided_range.h"
 
 namespace loomsplit::store {
 
@@ -49,13 +49,13 @@ struct BeginSweepRequest {
   void serialize(auto&) {}
 };
 
-/// The reply is a `Listing`.
+/// The reply is a `ChunkListing`.
 struct ListRequest {
   uint32_t first_shard = 0;
   void serialize(auto& archive) { archive(first_shard); }
 };
 
-struct Listing {
+struct ChunkListing {
   std::vector<Digest> digests;  ///< Sorted.
   uint32_t next_shard = 0;
   void serialize(auto& archive) { archive(digests, next_shard); }
@@ -118,11 +118,11 @@ struct ReleaseRequest {
   void serialize(auto& archive) { archive(claim); }
 };
 
-/// As `ReadRequest`, for the combs' ranges end to end.
+/// As `ReadRequest`, for the ranges end to end.
 struct GatherRequest {
   ChunkRef chunk;
-  std::vector<Comb> combs;
-  void serialize(auto& archive) { archive(chunk, combs); }
+  std::vector<StridedRange> ranges;
+  void serialize(auto& archive) { archive(chunk, ranges); }
 };
 
 /// A put that also asks the node to copy the chunk to another home later. The reply is empty if it won't.

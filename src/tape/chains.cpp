@@ -25,7 +25,7 @@ constexpr int kMostViews = 64;
 /// One fused loop or call, or several.
 struct Link {
   std::set<ValueId> members, views;
-  std::set<Chain::Input> inputs;
+  std::set<RowChain::Input> inputs;
   int64_t parts = 0, granule = 1, widest_bytes = 0;
   bool ends_a_sweep = false;  ///< It has a call, or rows too long to take turns by.
 
@@ -48,7 +48,7 @@ class Finder {
   Finder(const Listing& listing, const Thresholds& thresholds)
       : listing_(listing), thresholds_(thresholds), groups_(listing), waits_for_(listing.size()) {}
 
-  std::vector<Chain> run() && {
+  std::vector<RowChain> run() && {
     for (ValueId value = 0; value < listing_.size(); ++value) {
       const Role role = groups_[value].role;
       if (role == Role::view) note_operands(value);
@@ -139,7 +139,7 @@ class Finder {
     Link sizes{};
     sizes.add_sizes(open_sizes_);
     sizes.add_sizes(link);
-    return parts_in_a_strip(sizes) > 0 && std::ranges::none_of(link.inputs, [&](const Chain::Input& input) {
+    return parts_in_a_strip(sizes) > 0 && std::ranges::none_of(link.inputs, [&](const RowChain::Input& input) {
              if (!waits(input.value)) return false;
              return !input.is_cut || groups_[input.value].role == Role::view ||
                     row_cut_of(listing_, input.value)->joining != RowCut::Joining::rows;
@@ -203,8 +203,8 @@ class Finder {
   }
 
   void add_chain(const Link& link) {
-    Chain chain{{link.members.begin(), link.members.end()}, {link.views.begin(), link.views.end()}};
-    for (const Chain::Input& input : link.inputs) {
+    RowChain chain{{link.members.begin(), link.members.end()}, {link.views.begin(), link.views.end()}};
+    for (const RowChain::Input& input : link.inputs) {
       if (!link.members.contains(input.value)) (input.is_start ? chain.starts : chain.inputs).push_back(input);
     }
     chain.parts = link.parts;
@@ -215,7 +215,7 @@ class Finder {
   const Listing& listing_;
   const Thresholds& thresholds_;
   const Grouping groups_;
-  std::vector<Chain> chains_;
+  std::vector<RowChain> chains_;
   std::vector<Link> open_;  ///< The chain that is growing.
   Link open_sizes_;
   uint32_t kept_alive_ = 0;  ///< Large arrays that were made while it grew, and may wait for it.
@@ -225,7 +225,7 @@ class Finder {
 
 }  // namespace
 
-std::vector<Chain> find_chains(const Listing& listing, const Thresholds& thresholds) {
+std::vector<RowChain> find_chains(const Listing& listing, const Thresholds& thresholds) {
   for (ValueId value = 0; value < listing.size(); ++value) {
     if (listing.type(value).bytes() >= thresholds.large_bytes) return Finder(listing, thresholds).run();
   }

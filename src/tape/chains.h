@@ -5,7 +5,7 @@
 
 namespace loomsplit::tape {
 
-struct Chain {
+struct RowChain {
   struct Input {
     ValueId value = 0;
     bool is_cut = false;    ///< Otherwise each strip reads all of it.
@@ -22,6 +22,6 @@ struct Chain {
   int64_t parts_in_a_strip = 0;
 };
 
-std::vector<Chain> find_chains(const Listing& listing, const Thresholds& thresholds);
+std::vector<RowChain> find_chains(const Listing& listing, const Thresholds& thresholds);
 
 }  // namespace loomsplit::tape

@@ -62,7 +62,7 @@ struct Formula {
   bool reduces() const { return totals != Instruction::kNone; }
   int64_t widest_item() const {
     int64_t bytes = 0;
-    for (const Instruction& step : instructions) bytes = std::max({bytes, size_of(step.in), size_of(step.out)});
+    for (const Instruction& one : instructions) bytes = std::max({bytes, size_of(one.in), size_of(one.out)});
     return bytes;
   }
   bool has_leaves() const { return reduces() && length > leaf; }

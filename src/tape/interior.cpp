@@ -13,10 +13,10 @@ constexpr int64_t kLeastElements = 256;
 /// The border is read as a view, whose pieces must stay few.
 constexpr size_t kMostOperands = 12;
 
-std::optional<Placement> largest_part(const Listing& listing, ValueId value) {
+std::optional<Embedding> largest_part(const Listing& listing, ValueId value) {
   const Node& node = listing.node(value);
   const auto operands = listing.operands(value);
-  Placement part{node.op == Op::dynamic_update_slice ? 1U : 0U};
+  Embedding part{node.op == Op::dynamic_update_slice ? 1U : 0U};
   for (size_t k = 1; node.op == Op::concatenate && k < operands.size(); ++k) {
     if (listing.type(operands[k]).elements() > listing.type(operands[part.operand]).elements()) part.operand = k;
   }
@@ -35,10 +35,10 @@ std::optional<Placement> largest_part(const Listing& listing, ValueId value) {
 
 }  // namespace
 
-std::optional<Placement> placement_of(const Listing& listing, ValueId value) {
+std::optional<Embedding> placement_of(const Listing& listing, ValueId value) {
   const int64_t elements = listing.type(value).elements();
   if (elements < kLeastElements || listing.operands(value).size() > kMostOperands) return std::nullopt;
-  const std::optional<Placement> part = largest_part(listing, value);
+  const std::optional<Embedding> part = largest_part(listing, value);
   if (!part || 4 * part->box.elements() < 3 * elements) return std::nullopt;
   const ValueId operand = listing.operands(value)[part->operand];
   if (std::ranges::count(listing.operands(value), operand) > 1) return std::nullopt;

@@ -6,13 +6,13 @@
 
 namespace loomsplit::tape {
 
-struct Placement {
+struct Embedding {
   size_t operand = 0;  ///< Elementwise.
   Box box;             ///< Where it lies in the result.
 };
 
 /// For a `concatenate`, a `pad`, or a `dynamic_update_slice` at a known place.
-std::optional<Placement> placement_of(const Listing& listing, ValueId value);
+std::optional<Embedding> placement_of(const Listing& listing, ValueId value);
 
 /// Boxes that tile the rest of the array.
 std::vector<Box> border_of(const Box& inner, const Shape& shape);

@@ -178,17 +178,17 @@ void LoopWriter::write_step() {
     shape[kLastAxis] = leaves_of(shape[kLastAxis], leaf_);
     formula_.totals = add_argument(View::dense(shape, *totals_).pieces[0], 0, terms_.back().dtype);
   }
-  Step& step =
-      tape_.steps.emplace_back(Step{Step::Kind::formula, share_formula(), static_cast<uint32_t>(strides_.size())});
-  step.continues_loop = begin_ != Extents{};
+  Statement& statement = tape_.statements.emplace_back(
+      Statement{Statement::Kind::formula, share_formula(), static_cast<uint32_t>(strides_.size())});
+  statement.continues_loop = begin_ != Extents{};
   if (const size_t axis = std::ranges::find_if(shape_, [](int64_t extent) { return extent > 1; }) - shape_.begin();
       axis < kLastAxis) {
-    step.from = static_cast<float>(begin_[axis]) / static_cast<float>(shape_[axis]);
-    step.to = static_cast<float>(end_[axis]) / static_cast<float>(shape_[axis]);
+    statement.from = static_cast<float>(begin_[axis]) / static_cast<float>(shape_[axis]);
+    statement.to = static_cast<float>(end_[axis]) / static_cast<float>(shape_[axis]);
   }
   const PerRowAxis counts = {end_[0] - begin_[0], end_[1] - begin_[1], end_[2] - begin_[2]};
   if (counts == PerRowAxis{1, 1, 1}) return;
-  step.rows = tape_.rows.size();
+  statement.rows = tape_.rows.size();
   tape_.rows.push_back({counts, strides_});
 }
 

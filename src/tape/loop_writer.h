@@ -1,4 +1,4 @@
-// Turns a fused group into steps: a formula for each box of rows in which its operands read the same pieces.
+// Turns a fused group into statements: a formula for each box of rows in which its operands read the same pieces.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -30,12 +30,12 @@ class LoopWriter {
   /// Makes rows longer while they are shorter than `length` and all loads allow it. Gives their length.
   int64_t join_rows(int64_t length = INT64_MAX);
 
-  /// How many steps the group would take.
+  /// How many statements the group would take.
   int64_t boxes() const;
 
-  /// Writes the steps, as one stage.
+  /// Writes the statements, as one stage.
   void finish() { finish_placing(std::nullopt); }
-  /// Writes the steps that fill a border. The stage goes on.
+  /// Writes the statements that fill a border. The stage goes on.
   void finish_border();
   /// Ends that stage. `border` is what the border was copied from, if each element came from its own place there.
   void finish_placing(std::optional<StorageId> border);
@@ -83,7 +83,7 @@ class LoopWriter {
   int64_t leaf_ = 0;
   Op reduction_ = Op::sum;
 
-  // The step.
+  // The statement.
   Extents begin_{}, end_{};
   Formula formula_;
   std::vector<PerRowAxis> strides_;

@@ -165,8 +165,8 @@ class Lowering {
                        overwritable.end());
     memory_.write(result, std::move(overwritable));
     memory_.end_stage();
-    tape_.steps.push_back(
-        {Step::Kind::call, static_cast<uint32_t>(tape_.calls.size()), static_cast<uint32_t>(operands.size() + 1)});
+    tape_.statements.push_back(
+        {Statement::Kind::call, static_cast<uint32_t>(tape_.calls.size()), static_cast<uint32_t>(operands.size() + 1)});
     tape_.calls.push_back({listing_[value].id, std::move(signature), listing_[value].order});
     tape_.arguments.push_back({result});
     tape_.arguments.insert(tape_.arguments.end(), operands.begin(), operands.end());
@@ -218,8 +218,8 @@ class Lowering {
     }
     memory_.end_stage();
     for (size_t index = first_tape; index < tape_.inner.size(); ++index) {
-      tape_.steps.push_back({Step::Kind::strips, static_cast<uint32_t>(index), static_cast<uint32_t>(buffers.size()),
-                             static_cast<uint32_t>(tape_.rows.size())});
+      tape_.statements.push_back({Statement::Kind::strips, static_cast<uint32_t>(index),
+                                  static_cast<uint32_t>(buffers.size()), static_cast<uint32_t>(tape_.rows.size())});
       Rows& rows = tape_.rows.emplace_back(Rows{{1, 1, index == first_tape ? strips.full_strips : 1}});
       for (size_t k = 0; k < buffers.size(); ++k) {
         tape_.arguments.push_back(buffers[k]);
@@ -310,7 +310,7 @@ class Lowering {
   /// An update goes on in its array's buffer if the loop reads each element only where it writes it.
   void add_placement(ValueId root) {
     const Type& type = type_of(root);
-    const Placement placement = *placement_of(listing_, root);
+    const Embedding placement = *placement_of(listing_, root);
     const ValueId part = listing_.operands(root)[placement.operand], old = listing_.operands(root)[0];
     const bool is_update = listing_.node(root).op == Op::dynamic_update_slice;
     const View whole = View::dense(extents_of(type.shape), storage_for(root));
@@ -385,8 +385,8 @@ class Lowering {
 
   void reserve_workspace() {
     uint64_t pointers = 0, bytes = 0;
-    for (const Step& step : tape_.steps) pointers = std::max<uint64_t>(pointers, step.arguments);
-    for (const Call& call : tape_.calls) bytes = std::max(bytes, kernels::workspace_bytes(call.signature));
+    for (const Statement& statement : tape_.statements) pointers = std::max<uint64_t>(pointers, statement.arguments);
+    for (const KernelCall& call : tape_.calls) bytes = std::max(bytes, kernels::workspace_bytes(call.signature));
     for (const Formula& formula : tape_.formulas) bytes = std::max(bytes, Interpreter::workspace_bytes(formula));
     for (const Tape& inner : tape_.inner) bytes = std::max(bytes, inner.scratch_bytes);
     tape_.workspace = cache_lines_of(pointers * sizeof(char*));

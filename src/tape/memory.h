@@ -13,7 +13,7 @@ using StorageIds = absl::InlinedVector<StorageId, 4>;
 
 constexpr uint64_t cache_lines_of(uint64_t bytes) { return (bytes + 63) / 64 * 64; }
 
-/// A stage is the steps of one call or fused group, which are taken to read and write all at once.
+/// A stage is the statements of one call or fused group, which are taken to read and write all at once.
 class Memory {
  public:
   /// The inputs come first, in order, then the outputs.

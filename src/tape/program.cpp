@@ -12,46 +12,47 @@ Program::Program(const Tape& tape, Engine engine)
       turns_(plan_turns(tape, engine.turn_bytes)),
       code_(tape.formulas, engine.generates_code ? engine.isa : kernels::Isa::baseline) {
   kernels_.reserve(tape.calls.size());
-  for (const Call& call : tape.calls) kernels_.push_back(kernels::make_kernel(call.signature, engine.isa));
+  for (const KernelCall& call : tape.calls) kernels_.push_back(kernels::make_kernel(call.signature, engine.isa));
   for (const Tape& inner : tape.inner) inner_.emplace_back(inner, engine);
   interpreters_.reserve(tape.formulas.size());
   for (const Formula& formula : tape.formulas) interpreters_.emplace_back(formula, engine.isa);
 }
 
 /// Runs `count` rows along `axis`, and leaves the pointers as it found them.
-void Program::run_rows(const Step& step, size_t axis, int64_t count, char** pointers, char* workspace) const {
-  const Rows& rows = tape_->rows[*step.rows];
-  const auto advance = [&, strides = rows.strides.data(), arguments = step.arguments](int64_t by) {
+void Program::run_rows(const Statement& statement, size_t axis, int64_t count, char** pointers, char* workspace) const {
+  const Rows& rows = tape_->rows[*statement.rows];
+  const auto advance = [&, strides = rows.strides.data(), arguments = statement.arguments](int64_t by) {
     for (uint32_t k = 0; k < arguments; ++k) pointers[k] += by * strides[k][axis];
   };
   if (axis + 1 < rows.counts.size()) {
     for (int64_t row = 0; row < count; ++row, advance(row < count ? 1 : 0))
-      run_rows(step, axis + 1, rows.counts[axis + 1], pointers, workspace);
-  } else if (const MachineCode::Function function = code_.function(step.target)) {
+      run_rows(statement, axis + 1, rows.counts[axis + 1], pointers, workspace);
+  } else if (const MachineCode::Function function = code_.function(statement.target)) {
     function(pointers, rows.strides.data(), count);
   } else {
-    return interpreters_[step.target].run(pointers, rows.strides.data(), count, workspace);
+    return interpreters_[statement.target].run(pointers, rows.strides.data(), count, workspace);
   }
   advance(1 - count);
 }
 
 inline void Program::run_formula(const Turn& turn, char** pointers, char* workspace) const {
-  const Step& step = tape_->steps[turn.step];
-  if (step.rows) {
-    const std::vector<PerRowAxis>& strides = tape_->rows[*step.rows].strides;
-    for (uint32_t k = 0; k < step.arguments && turn.first > 0; ++k) pointers[k] += turn.first * strides[k][turn.axis];
-    run_rows(step, turn.axis, turn.count, pointers, workspace);
-  } else if (const MachineCode::Function function = code_.function(step.target)) {
+  const Statement& statement = tape_->statements[turn.statement];
+  if (statement.rows) {
+    const std::vector<PerRowAxis>& strides = tape_->rows[*statement.rows].strides;
+    for (uint32_t k = 0; k < statement.arguments && turn.first > 0; ++k)
+      pointers[k] += turn.first * strides[k][turn.axis];
+    run_rows(statement, turn.axis, turn.count, pointers, workspace);
+  } else if (const MachineCode::Function function = code_.function(statement.target)) {
     function(pointers, nullptr, 1);
   } else {
-    interpreters_[step.target].run(pointers, nullptr, 1, workspace);
+    interpreters_[statement.target].run(pointers, nullptr, 1, workspace);
   }
 }
 
 /// In strips, an earlier call may still fail after a later one has. Its failure then counts.
 struct Program::Outcome {
   std::exception_ptr failure;
-  uint32_t first_skipped = UINT32_MAX;  ///< By `Call::order`.
+  uint32_t first_skipped = UINT32_MAX;  ///< By `KernelCall::order`.
   bool in_strips = false;
 
   void report() const {
@@ -67,12 +68,12 @@ void insist(const auto& perform, const auto& work) {
 
 }  // namespace
 
-void Program::run_call(const Step& step, char** pointers, char* workspace, const auto& perform,
+void Program::run_call(const Statement& statement, char** pointers, char* workspace, const auto& perform,
                        Outcome& outcome) const {
-  const Call& call = tape_->calls[step.target];
+  const KernelCall& call = tape_->calls[statement.target];
   const auto operands = reinterpret_cast<const void* const*>(pointers + 1);
   try {
-    const auto work = [&] { kernels_[step.target]->run(pointers[0], operands, workspace); };
+    const auto work = [&] { kernels_[statement.target]->run(pointers[0], operands, workspace); };
     if (call.order < outcome.first_skipped && perform(call.position, work)) return;
   } catch (const Error& error) {
     if (error.kind() != ErrorKind::run_failed) throw;
@@ -85,29 +86,29 @@ void Program::run_call(const Step& step, char** pointers, char* workspace, const
 }
 
 /// `perform(position, work)` says whether it did the work.
-void Program::run_steps(char* const* buffers, char* scratch, const auto& perform, Outcome& outcome) const {
+void Program::run_statements(char* const* buffers, char* scratch, const auto& perform, Outcome& outcome) const {
   // Constants are only read.
   char* const own[] = {scratch, const_cast<char*>(reinterpret_cast<const char*>(tape_->constants.data()))};
   auto** pointers = reinterpret_cast<char**>(scratch);
   char* workspace = scratch + tape_->workspace;
   for (const Turn& turn : turns_) {
-    const Step& step = tape_->steps[turn.step];
+    const Statement& statement = tape_->statements[turn.statement];
     const Location* argument = &tape_->arguments[turn.first_argument];
-    for (uint32_t k = 0, count = step.arguments; k < count; ++k, ++argument) {
+    for (uint32_t k = 0, count = statement.arguments; k < count; ++k, ++argument) {
       const uint32_t base = argument->base;
       pointers[k] =
           *(base < Location::kFirstBuffer ? own + base : buffers + (base - Location::kFirstBuffer)) + argument->offset;
     }
-    if (step.kind == Step::Kind::formula) {
+    if (statement.kind == Statement::Kind::formula) {
       insist(perform, [&] { run_formula(turn, pointers, workspace); });
-    } else if (step.kind == Step::Kind::call) {
-      run_call(step, pointers, workspace, perform, outcome);
+    } else if (statement.kind == Statement::Kind::call) {
+      run_call(statement, pointers, workspace, perform, outcome);
     } else {
-      const Rows& strips = tape_->rows[*step.rows];
+      const Rows& strips = tape_->rows[*statement.rows];
       outcome.in_strips = true;
       for (int64_t strip = 0; strip < strips.counts.back(); ++strip) {
-        for (uint32_t k = 0; k < step.arguments && strip > 0; ++k) pointers[k] += strips.strides[k].back();
-        inner_[step.target].run_steps(pointers, workspace, perform, outcome);
+        for (uint32_t k = 0; k < statement.arguments && strip > 0; ++k) pointers[k] += strips.strides[k].back();
+        inner_[statement.target].run_statements(pointers, workspace, perform, outcome);
       }
       outcome.in_strips = false;
     }
@@ -120,14 +121,14 @@ void Program::run(char* const* buffers, char* scratch) const {
     return true;
   };
   Outcome outcome;
-  run_steps(buffers, scratch, perform, outcome);
+  run_statements(buffers, scratch, perform, outcome);
   outcome.report();
 }
 
 void Program::run(char* const* buffers, char* scratch, kernels::Cutoff& cutoff) const {
   const kernels::Cutoff::Watch watch(cutoff);
   Outcome outcome;
-  run_steps(
+  run_statements(
       buffers, scratch, [&](uint32_t position, const auto& work) { return watch.run(position, work); }, outcome);
   outcome.report();
 }

@@ -41,10 +41,11 @@ class Program {
  private:
   struct Outcome;
 
-  void run_steps(char* const* buffers, char* scratch, const auto& perform, Outcome& outcome) const;
-  void run_call(const Step& step, char** pointers, char* workspace, const auto& perform, Outcome& outcome) const;
+  void run_statements(char* const* buffers, char* scratch, const auto& perform, Outcome& outcome) const;
+  void run_call(const Statement& statement, char** pointers, char* workspace, const auto& perform,
+                Outcome& outcome) const;
   void run_formula(const Turn& turn, char** pointers, char* workspace) const;
-  void run_rows(const Step& step, size_t axis, int64_t count, char** pointers, char* workspace) const;
+  void run_rows(const Statement& statement, size_t axis, int64_t count, char** pointers, char* workspace) const;
 
   const Tape* tape_;
   std::vector<Turn> turns_;

@@ -130,7 +130,7 @@ class Chooser {
 
   /// The operand's short axes, if the operation reads it at each point of its domain.
   std::optional<ShortAxes> axes_read(ValueId value, ShortAxes axes, size_t operand) const {
-    const std::optional<Reading> reading = reading_of(listing_, value, axes, operand);
+    const std::optional<OperandAccess> reading = reading_of(listing_, value, axes, operand);
     if (!reading || reading->domain != domain_of(shape_of(value), axes)) return std::nullopt;
     return reading->axes;
   }
@@ -266,17 +266,17 @@ AxisMap axis_map(const Listing& listing, ValueId value, size_t operand) {
   return map;
 }
 
-std::optional<Reading> reading_of(const Listing& listing, ValueId value, ShortAxes axes, size_t operand) {
+std::optional<OperandAccess> reading_of(const Listing& listing, ValueId value, ShortAxes axes, size_t operand) {
   const Node& node = listing.node(value);
   const Shape &result = node.type.shape, &shape = listing.type(listing.operands(value)[operand]).shape;
   if (node.op == Op::reshape) {
     const Shape runs = runs_of(result, axes);
     const auto own = find_axes(shape, [&](ShortAxes some) { return runs_of(shape, some) == runs; });
-    return own ? std::optional(Reading{*own, domain_of(result, axes)}) : std::nullopt;
+    return own ? std::optional(OperandAccess{*own, domain_of(result, axes)}) : std::nullopt;
   }
   const bool broadcasts = is_elementwise(node.op) || node.op == Op::broadcast || node.op == Op::matmul;
   const AxisMap map = axis_map(listing, value, operand);
-  Reading reading;
+  OperandAccess reading;
   Shape along_result(result.size(), 1);
   for (size_t axis = 0, least = 0; axis < shape.size(); ++axis) {
     const bool is_in_domain = map[axis] && !axes[*map[axis]];

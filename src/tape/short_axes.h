@@ -24,12 +24,12 @@ using AxisMap = absl::InlinedVector<std::optional<size_t>, kViewRank>;
 AxisMap axis_map(const Listing& listing, ValueId value, size_t operand);
 
 /// How an unrolled operation reads an operand.
-struct Reading {
+struct OperandAccess {
   ShortAxes axes;
   Shape domain;  ///< The reader's, but with 1 where the operand is broadcast.
 };
 /// Nothing if the operation doesn't keep the points of its domain apart.
-std::optional<Reading> reading_of(const Listing& listing, ValueId value, ShortAxes axes, size_t operand);
+std::optional<OperandAccess> reading_of(const Listing& listing, ValueId value, ShortAxes axes, size_t operand);
 
 struct Unrolling {
   std::optional<ShortAxes> axes;  ///< Set if it is unrolled.

@@ -32,7 +32,7 @@ Type accumulators_for(const Node& sum) {
 /// Writes a chain for one strip. Its inputs are the chain's, and then one for each carried output.
 class BodyWriter {
  public:
-  BodyWriter(const Listing& old, const Chain& chain, int64_t parts)
+  BodyWriter(const Listing& old, const RowChain& chain, int64_t parts)
       : old_(old), chain_(chain), parts_(parts), body_(old.graph()) {}
 
   Listing run(const std::vector<Output>& outputs, const std::vector<bool>& disposable) && {
@@ -93,7 +93,7 @@ class BodyWriter {
   }
 
   const Listing& old_;
-  const Chain& chain_;
+  const RowChain& chain_;
   int64_t parts_;
   Listing body_;
   Values rows_, columns_, wholes_, carried_;
@@ -101,14 +101,14 @@ class BodyWriter {
 
 class Rewriter {
  public:
-  Rewriter(const Listing& old, std::vector<Chain> chains)
+  Rewriter(const Listing& old, std::vector<RowChain> chains)
       : old_(old), chains_(std::move(chains)), new_(old.graph()), states_(old.size()) {}
 
   Listing run() && {
     find_readers();
     new_.disposable = old_.disposable;
     for (ValueId value = 0; value < old_.size(); ++value) {
-      const Chain* chain = states_[value].chain;
+      const RowChain* chain = states_[value].chain;
       if (chain == nullptr) add_if_ready(value);
       if (chain == nullptr || value != chain->members.back()) continue;
       add_strips(*chain);
@@ -120,7 +120,7 @@ class Rewriter {
 
  private:
   struct State {
-    const Chain* chain = nullptr;
+    const RowChain* chain = nullptr;
     bool is_view_in_strips = false;
     bool is_read = false;  ///< Other than within the strips that make it.
     ValueId made = kNoValue;
@@ -130,11 +130,11 @@ class Rewriter {
 
   void find_readers() {
     for (const ValueId output : old_.outputs) states_[output].is_read = true;
-    for (const Chain& chain : chains_) {
+    for (const RowChain& chain : chains_) {
       for (const ValueId member : chain.members) states_[member].chain = &chain;
       for (const ValueId view : chain.views) states_[view].is_view_in_strips = true;
-      for (const Chain::Input& input : chain.inputs) states_[input.value].is_read = true;
-      for (const Chain::Input& start : chain.starts) states_[start.value].is_read = true;
+      for (const RowChain::Input& input : chain.inputs) states_[input.value].is_read = true;
+      for (const RowChain::Input& start : chain.starts) states_[start.value].is_read = true;
     }
     for (ValueId value = old_.size(); value-- > 0;) {
       if (states_[value].chain != nullptr || !is_needed(value)) continue;
@@ -159,7 +159,7 @@ class Rewriter {
     return new_.make(sum, Op::broadcast, type, {zero}, type.shape);
   }
 
-  void add_strips(const Chain& chain) {
+  void add_strips(const RowChain& chain) {
     std::vector<Output> outputs;
     for (const ValueId member : chain.members) {
       const Joining joining = row_cut_of(old_, member)->joining;
@@ -213,7 +213,7 @@ class Rewriter {
   }
 
   const Listing& old_;
-  const std::vector<Chain> chains_;
+  const std::vector<RowChain> chains_;
   Listing new_;
   std::vector<State> states_;
   std::vector<ValueId> waiting_;
@@ -222,7 +222,7 @@ class Rewriter {
 }  // namespace
 
 std::optional<Listing> cut_into_strips(const Listing& listing, const Thresholds& thresholds) {
-  std::vector<Chain> chains = find_chains(listing, thresholds);
+  std::vector<RowChain> chains = find_chains(listing, thresholds);
   if (chains.empty()) return std::nullopt;
   return Rewriter(listing, std::move(chains)).run();
 }

@@ -23,12 +23,12 @@ struct Use {
 
 std::vector<Use> uses_of(const Formula& formula, uint32_t arguments) {
   std::vector<Use> uses(arguments);
-  for (const Instruction& step : formula.instructions) {
-    const int64_t item = size_of(step.out);
-    if (step.store != Instruction::kNone)
-      uses[step.store] = {item, (formula.length - 1) * step.store_step * item, true};
-    if (step.op != Instruction::kLoad) continue;
-    for (size_t index = step.operands[0]; index < step.operands[1]; ++index) {
+  for (const Instruction& instruction : formula.instructions) {
+    const int64_t item = size_of(instruction.out);
+    if (instruction.store != Instruction::kNone)
+      uses[instruction.store] = {item, (formula.length - 1) * instruction.store_step * item, true};
+    if (instruction.op != Instruction::kLoad) continue;
+    for (size_t index = instruction.operands[0]; index < instruction.operands[1]; ++index) {
       const Segment& segment = formula.segments[index];
       uses[segment.argument] = {item, (segment.end - segment.begin - 1) * segment.step * item};
     }
@@ -44,20 +44,20 @@ class Sweeper {
  public:
   Sweeper(const Tape& tape, int64_t turn_bytes) : tape_(tape), turn_bytes_(turn_bytes) {}
 
-  /// The turns are whole steps, all of formulas.
-  void sweep(std::span<const Turn> steps, std::vector<Turn>& order) {
-    const auto is_large = [&](const Turn& step) { return turns_in(step) >= kLeastTurns; };
-    const bool has_choice = tape_.runs_backwards || steps.size() > 1;
-    if (!has_choice || std::ranges::none_of(steps, is_large)) {
-      order.insert(order.end(), steps.begin(), steps.end());
+  /// The turns are whole statements, all of formulas.
+  void sweep(std::span<const Turn> statements, std::vector<Turn>& order) {
+    const auto is_large = [&](const Turn& whole) { return turns_in(whole) >= kLeastTurns; };
+    const bool has_choice = tape_.runs_backwards || statements.size() > 1;
+    if (!has_choice || std::ranges::none_of(statements, is_large)) {
+      order.insert(order.end(), statements.begin(), statements.end());
       return;
     }
     timed_.clear();
     pages_.clear();
-    for (size_t noted = 0; const Turn& step : steps) {
-      // The steps of one loop never need an order among themselves.
-      for (; !tape_.steps[step.step].continues_loop && noted < timed_.size(); ++noted) note(timed_[noted]);
-      add_turns(step);
+    for (size_t noted = 0; const Turn& whole : statements) {
+      // The statements of one loop never need an order among themselves.
+      for (; !tape_.statements[whole.statement].continues_loop && noted < timed_.size(); ++noted) note(timed_[noted]);
+      add_turns(whole);
     }
     std::ranges::stable_sort(timed_, {}, &Timed::time);
     for (const Timed& timed : timed_) order.push_back(timed.turn);
@@ -73,12 +73,13 @@ class Sweeper {
     float written = 0, touched = 0;
   };
 
-  int64_t turns_in(const Turn& step) const {
-    const std::optional<uint32_t> rows = tape_.steps[step.step].rows;
+  int64_t turns_in(const Turn& whole) const {
+    const std::optional<uint32_t> rows = tape_.statements[whole.statement].rows;
     if (!rows) return 1;
     int64_t stride = 0;
-    for (const PerRowAxis& strides : tape_.rows[*rows].strides) stride = std::max(stride, std::abs(strides[step.axis]));
-    return std::clamp<int64_t>(stride * step.count / turn_bytes_, 1, step.count);
+    for (const PerRowAxis& strides : tape_.rows[*rows].strides)
+      stride = std::max(stride, std::abs(strides[whole.axis]));
+    return std::clamp<int64_t>(stride * whole.count / turn_bytes_, 1, whole.count);
   }
 
   /// An output counts as the input whose buffer it may take.
@@ -89,18 +90,18 @@ class Sweeper {
   }
 
   void for_each_page(const Turn& turn, auto visit) {
-    const Step& step = tape_.steps[turn.step];
-    const auto [entry, is_new] = uses_.try_emplace(step.target);
-    if (is_new) entry->second = uses_of(tape_.formulas[step.target], step.arguments);
+    const Statement& statement = tape_.statements[turn.statement];
+    const auto [entry, is_new] = uses_.try_emplace(statement.target);
+    if (is_new) entry->second = uses_of(tape_.formulas[statement.target], statement.arguments);
     const int64_t page_bytes = std::max<int64_t>(turn_bytes_ / kPagesATurn, 1);
-    for (uint32_t k = 0; k < step.arguments; ++k) {
+    for (uint32_t k = 0; k < statement.arguments; ++k) {
       const Location& location = tape_.arguments[turn.first_argument + k];
       const Use use = entry->second[k];
       auto low = static_cast<int64_t>(location.offset), high = low + use.item - 1;
       const auto extend = [&](int64_t reach) { (reach < 0 ? low : high) += reach; };
       extend(use.reach);
-      for (size_t axis = 0; step.rows && axis < PerRowAxis().size(); ++axis) {
-        const Rows& rows = tape_.rows[*step.rows];
+      for (size_t axis = 0; statement.rows && axis < PerRowAxis().size(); ++axis) {
+        const Rows& rows = tape_.rows[*statement.rows];
         const int64_t stride = rows.strides[k][axis], skipped = axis == turn.axis ? turn.first * stride : 0;
         low += skipped;
         high += skipped;
@@ -114,15 +115,15 @@ class Sweeper {
   }
 
   void add_turns(const Turn& whole) {
-    const Step& step = tape_.steps[whole.step];
+    const Statement& statement = tape_.statements[whole.statement];
     const int64_t turns = turns_in(whole);
     for (int64_t count = 0; count < turns; ++count) {
       const int64_t index = tape_.runs_backwards ? turns - 1 - count : count;
       Turn turn = whole;
       turn.first = whole.count * index / turns;
       turn.count = whole.count * (index + 1) / turns - turn.first;
-      const float place =
-          step.from + (step.to - step.from) * (static_cast<float>(index) + 0.5F) / static_cast<float>(turns);
+      const float place = statement.from + (statement.to - statement.from) * (static_cast<float>(index) + 0.5F) /
+                                               static_cast<float>(turns);
       float time = tape_.runs_backwards ? 1 - place : place;
       for_each_page(turn,
                     [&](Page& page, bool writes) { time = std::max(time, writes ? page.touched : page.written); });
@@ -149,16 +150,17 @@ class Sweeper {
 std::vector<Turn> plan_turns(const Tape& tape, int64_t turn_bytes) {
   Sweeper sweeper(tape, turn_bytes);
   std::vector<Turn> order, loops;
-  order.reserve(tape.steps.size());
-  for (uint32_t index = 0, argument = 0; index < tape.steps.size(); argument += tape.steps[index++].arguments) {
-    const Step& step = tape.steps[index];
+  order.reserve(tape.statements.size());
+  for (uint32_t index = 0, argument = 0; index < tape.statements.size();
+       argument += tape.statements[index++].arguments) {
+    const Statement& statement = tape.statements[index];
     Turn turn{index, argument};
-    if (step.rows && step.kind == Step::Kind::formula) {
-      const PerRowAxis& counts = tape.rows[*step.rows].counts;
+    if (statement.rows && statement.kind == Statement::Kind::formula) {
+      const PerRowAxis& counts = tape.rows[*statement.rows].counts;
       while (counts[turn.axis] == 1) ++turn.axis;
       turn.count = counts[turn.axis];
     }
-    if (step.kind == Step::Kind::formula) {
+    if (statement.kind == Statement::Kind::formula) {
       loops.push_back(turn);
       continue;
     }

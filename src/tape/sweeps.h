@@ -6,16 +6,16 @@
 
 namespace loomsplit::tape {
 
-/// A step, or some of its rows along the outermost axis that has several.
+/// A statement, or some of its rows along the outermost axis that has several.
 struct Turn {
-  uint32_t step = 0;
+  uint32_t statement = 0;
   uint32_t first_argument = 0;  ///< In `Tape::arguments`.
   uint32_t axis = 0;
   int64_t first = 0, count = 1;
 };
 
-/// Steps that touch the same bytes keep their order, unless both only read them. That holds whether or not the outputs
-/// take their inputs' buffers. A `turn_bytes` of each array is done at a time.
+/// Statements that touch the same bytes keep their order, unless both only read them. That holds whether or not the
+/// outputs take their inputs' buffers. A `turn_bytes` of each array is done at a time.
 std::vector<Turn> plan_turns(const Tape& tape, int64_t turn_bytes);
 
 }  // namespace loomsplit::tape

@@ -32,7 +32,7 @@ struct Location {
 };
 
 /// One operation by its kernel. The arguments are the result, then the operands.
-struct Call {
+struct KernelCall {
   NodeId node = 0;
   kernels::Signature signature;
   uint32_t order = 0;     ///< In the block. Calls that can fail come in that order.
@@ -52,14 +52,14 @@ struct Rows {
   void serialize(auto& archive) { archive(counts, strides); }
 };
 
-struct Step {
+struct Statement {
   enum class Kind : uint8_t { call, formula, strips };
 
   Kind kind = Kind::call;
   uint32_t target = 0;           ///< An index in `Tape::calls`, `Tape::formulas` or `Tape::inner`.
-  uint32_t arguments = 0;        ///< How many of `Tape::arguments` it takes, after those of the steps before.
+  uint32_t arguments = 0;        ///< How many of `Tape::arguments` it takes, after those of the statements before.
   std::optional<uint32_t> rows;  ///< An index in `Tape::rows`, if there is more than one row.
-  bool continues_loop = false;   ///< It does another box of the same fused loop as the step before.
+  bool continues_loop = false;   ///< It does another box of the same fused loop as the statement before.
   float from = 0, to = 1;        ///< The part of that loop's outermost axis which it covers.
 
   void serialize(auto& archive) { archive(kind, target, arguments, rows, continues_loop, from, to); }
@@ -67,15 +67,16 @@ struct Step {
 
 /// Plain data, the same for every processor: the partitioner makes it, and a worker turns it into a `Program`.
 struct Tape {
-  std::vector<Step> steps;
+  std::vector<Statement> statements;
   std::vector<Location> arguments;
-  std::vector<Call> calls;
-  std::vector<Formula> formulas;  ///< Alike steps share one.
-  std::vector<Tape> inner;        ///< The arguments of its step are the buffers of each, and the workspace its scratch.
+  std::vector<KernelCall> calls;
+  std::vector<Formula> formulas;  ///< Alike statements share one.
+  std::vector<Tape> inner;  ///< The arguments of its statement are the buffers of each, and the workspace its scratch.
   std::vector<Rows> rows;
   std::vector<uint64_t> constants;  ///< In words, for their alignment.
 
-  /// The scratch opens with the running step's pointers. Its workspace follows at this offset, and then the values.
+  /// The scratch opens with the running statement's pointers. Its workspace follows at this offset, and then the
+  /// values.
   uint64_t workspace = 0;
   uint64_t scratch_bytes = 0;
 
@@ -88,17 +89,17 @@ struct Tape {
   bool runs_backwards = false;
 
   void serialize(auto& archive) {
-    archive(steps, arguments, calls, formulas, inner, rows, constants, workspace, scratch_bytes, overwrites,
+    archive(statements, arguments, calls, formulas, inner, rows, constants, workspace, scratch_bytes, overwrites,
             first_output, runs_backwards);
   }
 };
 
-/// Visits the calls of inner tapes too, in the order of the steps.
+/// Visits the calls of inner tapes too, in the order of the statements.
 template <class SomeTape>
 void for_each_call(SomeTape& tape, auto visit) {
-  for (const Step& step : tape.steps) {
-    if (step.kind == Step::Kind::call) visit(tape.calls[step.target]);
-    if (step.kind == Step::Kind::strips) for_each_call(tape.inner[step.target], visit);
+  for (const Statement& statement : tape.statements) {
+    if (statement.kind == Statement::Kind::call) visit(tape.calls[statement.target]);
+    if (statement.kind == Statement::Kind::strips) for_each_call(tape.inner[statement.target], visit);
   }
 }
 

@@ -88,7 +88,7 @@ class Unroller {
   ValueId read(ValueId value, size_t operand, const Index& index) {
     const ValueId source = old_.operands(value)[operand];
     if (wholes_[source] == kNoValue) return component(source, index);
-    const Reading reading = *reading_of(old_, value, *chosen_[value].axes, operand);
+    const OperandAccess reading = *reading_of(old_, value, *chosen_[value].axes, operand);
     const Shape domain = domain_of(old_.type(value).shape, *chosen_[value].axes);
     ValueId& view =
         views_.try_emplace({source, index, reading.axes.to_ulong(), reading.domain, domain, shape_}, kNoValue)

@@ -52,12 +52,12 @@ class Generator : X86Vectors {
         accumulators_(formula.reduces() ? kLaneBytes / size_of(reduced_) / width() : 0),
         chains_(count_chains()),
         stride_(std::max(chains_, accumulators_) * width()) {
-    seat_registers();
+    allocate_registers();
   }
 
   Bytes generate() {
     if (calls_ > 0 && (formula_.length < kFewestInACall || 3 * calls_ > std::ssize(formula_.instructions))) return {};
-    const bool has_frame = calls_ > 0 || std::ranges::count(seats_, kInFrame) > 0;
+    const bool has_frame = calls_ > 0 || std::ranges::count(physical_, kInFrame) > 0;
     if (has_frame) {
       push(rbp);
       mov(rbp, rsp);
@@ -94,7 +94,7 @@ class Generator : X86Vectors {
     return std::bit_floor(std::min(most, std::max(fitting, fewest)));
   }
 
-  void seat_registers() {
+  void allocate_registers() {
     std::vector<int> uses(formula_.registers), busiest(formula_.registers);
     for (const Instruction& step : formula_.instructions) {
       if (step.op != Instruction::kStore) ++uses[step.result];
@@ -106,9 +106,9 @@ class Generator : X86Vectors {
     std::ranges::stable_sort(busiest, std::greater{}, [&](int reg) { return uses[reg]; });
     if (formula_.registers * chains_ > free_registers())
       busiest.resize((free_registers() - kStagingRegisters) / chains_);
-    seats_.assign(formula_.registers, kInFrame);
-    for (int seat = kSpareRegisters + accumulators_; const int reg : busiest)
-      seats_[reg] = std::exchange(seat, seat + chains_);
+    physical_.assign(formula_.registers, kInFrame);
+    for (int next_free = kSpareRegisters + accumulators_; const int reg : busiest)
+      physical_[reg] = std::exchange(next_free, next_free + chains_);
   }
 
   void emit_row() {
@@ -149,14 +149,14 @@ class Generator : X86Vectors {
 
   /// Where an instruction finds or leaves a register's value, which `fetch` and `keep` bring from and to the frame.
   Vector value(int reg, int chain, int staging = 0) const {
-    return vector(seats_[reg] == kInFrame ? registers() - 1 - staging : seats_[reg] + chain);
+    return vector(physical_[reg] == kInFrame ? registers() - 1 - staging : physical_[reg] + chain);
   }
   Vector fetch(int reg, int chain, int staging = 0) {
-    if (seats_[reg] == kInFrame) vmovaps(value(reg, chain, staging), ptr[home(reg, chain)]);
+    if (physical_[reg] == kInFrame) vmovaps(value(reg, chain, staging), ptr[home(reg, chain)]);
     return value(reg, chain, staging);
   }
   void keep(int reg, int chain) {
-    if (seats_[reg] == kInFrame) vmovaps(ptr[home(reg, chain)], value(reg, chain));
+    if (physical_[reg] == kInFrame) vmovaps(ptr[home(reg, chain)], value(reg, chain));
   }
 
   int64_t next_edge(int64_t column) const {
@@ -168,7 +168,7 @@ class Generator : X86Vectors {
   }
 
   /// The lanes of the vector at `column` that lie from `begin` to `end`.
-  Lanes lanes_of(int64_t column, int64_t begin, int64_t end) const {
+  LaneRange lanes_of(int64_t column, int64_t begin, int64_t end) const {
     return {static_cast<int>(std::clamp<int64_t>(begin - column, 0, width())),
             static_cast<int>(std::clamp<int64_t>(end - column, 0, width()))};
   }
@@ -244,7 +244,7 @@ class Generator : X86Vectors {
       const Elements row = locate(segment.argument, step.out, segment.step, column, segment.begin);
       fetch_ahead(segment.argument, row, chains);
       for (int chain = 0; chain < chains; ++chain) {
-        const Lanes lanes = lanes_of(column + chain * width(), segment.begin, segment.end);
+        const LaneRange lanes = lanes_of(column + chain * width(), segment.begin, segment.end);
         if (lanes.first == lanes.end) continue;
         load(lanes.first == 0 ? value(step.result, chain) : fetch(step.result, chain), of_chain(row, chain), lanes);
         keep(step.result, chain);
@@ -280,7 +280,7 @@ class Generator : X86Vectors {
     const auto for_each_held = [&](auto is_held, auto visit) {
       for (int i = 0; i < accumulators_; ++i) visit(accumulator(i), rsp + saved_offset(i));
       for (int reg = 0; reg < formula_.registers; ++reg) {
-        if (seats_[reg] == kInFrame || !is_held(reg)) continue;
+        if (physical_[reg] == kInFrame || !is_held(reg)) continue;
         for (int chain = 0; chain < chains; ++chain) visit(value(reg, chain), home(reg, chain));
       }
     };
@@ -361,7 +361,7 @@ class Generator : X86Vectors {
   const kernels::Loops& loops_;
   const DType reduced_;
   const int calls_, accumulators_, chains_, stride_;
-  std::vector<int> seats_;  ///< For each of the formula's registers, the processor's for its first chain.
+  std::vector<int> physical_;  ///< For each of the formula's registers, the processor's for its first chain.
   int64_t stride_begin_ = 0;
 };
 

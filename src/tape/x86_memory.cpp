@@ -47,7 +47,7 @@ std::vector<Span> spans_of(int step, int width) {
 
 }  // namespace
 
-void X86Vectors::set_mask(Lanes lanes) {
+void X86Vectors::set_mask(LaneRange lanes) {
   if (avx512_) {
     mov(edx, (1U << lanes.end) - (1U << lanes.first));
     kmovw(k1, edx);
@@ -57,7 +57,7 @@ void X86Vectors::set_mask(Lanes lanes) {
   }
 }
 
-void X86Vectors::blend(const Vector& to, const Vector& from, Lanes lanes) {
+void X86Vectors::blend(const Vector& to, const Vector& from, LaneRange lanes) {
   set_mask(lanes);
   if (!avx512_) return vblendvps(to, to, from, temporary());
   lane_bytes_ == 8 ? vmovapd(to | k1, from) : vmovaps(to | k1, from);
@@ -97,7 +97,7 @@ void X86Vectors::repeat(const Vector& to, const Elements& from) {
   is_wide(from.dtype) ? vbroadcastsd(full(to), ptr[from.start]) : vbroadcastss(to, ptr[from.start]);
 }
 
-void X86Vectors::load_run(const Vector& to, const Elements& from, Lanes lanes) {
+void X86Vectors::load_run(const Vector& to, const Elements& from, LaneRange lanes) {
   if (!is_whole(lanes)) set_mask(lanes);
   if (!is_whole(lanes) && !avx512_) return vmaskmovps(to, temporary(), ptr[from.start]);
   const Vector masked = is_whole(lanes) ? to : to | k1 | T_z;
@@ -106,7 +106,7 @@ void X86Vectors::load_run(const Vector& to, const Elements& from, Lanes lanes) {
   spread(masked, ptr[from.start], size_of(from.dtype));
 }
 
-bool X86Vectors::is_closely_spaced(const Elements& elements, Lanes lanes) const {
+bool X86Vectors::is_closely_spaced(const Elements& elements, LaneRange lanes) const {
   return avx512_ && is_whole(lanes) && fills_a_lane(elements.dtype) && 2 * std::abs(elements.step) <= width();
 }
 
@@ -149,7 +149,7 @@ void X86Vectors::interleave(const Elements& to, absl::FunctionRef<Vector(int)> p
 }
 
 /// As quick as the gather instructions, which some processors' microcode makes many times slower.
-void X86Vectors::load_each(const Vector& to, const Elements& from, Lanes lanes) {
+void X86Vectors::load_each(const Vector& to, const Elements& from, LaneRange lanes) {
   const int in_a_part = kPartBytes / lane_bytes_;
   for (int index = 0; index * in_a_part < lanes.end; ++index) {
     const Vector part((index == 0 ? to : temporary()).getIdx());
@@ -171,7 +171,7 @@ void X86Vectors::load_each(const Vector& to, const Elements& from, Lanes lanes) 
   }
 }
 
-void X86Vectors::load(const Vector& to, const Elements& from, Lanes lanes) {
+void X86Vectors::load(const Vector& to, const Elements& from, LaneRange lanes) {
   const Vector loaded = lanes.first == 0 ? to : spare();
   if (from.step == 0) {
     repeat(loaded, from);
@@ -193,7 +193,7 @@ void X86Vectors::load(const Vector& to, const Elements& from, Lanes lanes) {
   if (lanes.first > 0) blend(to, loaded, lanes);
 }
 
-void X86Vectors::store_run(const Elements& to, const Vector& from, Lanes lanes) {
+void X86Vectors::store_run(const Elements& to, const Vector& from, LaneRange lanes) {
   if (!is_whole(lanes)) set_mask(lanes);
   if (!is_whole(lanes) && !avx512_) return vmaskmovps(ptr[to.start], temporary(), from);
   const Xbyak::Address masked = is_whole(lanes) ? ptr[to.start] : ptr[to.start] | k1;
@@ -204,7 +204,7 @@ void X86Vectors::store_run(const Elements& to, const Vector& from, Lanes lanes) 
   bytes == 16 ? vmovups(masked, run) : bytes == 8 ? vmovq(masked, run) : vmovd(masked, run);
 }
 
-void X86Vectors::store_each(const Elements& to, const Vector& from, Lanes lanes) {
+void X86Vectors::store_each(const Elements& to, const Vector& from, LaneRange lanes) {
   const int in_a_part = kPartBytes / lane_bytes_;
   for (int lane = 0; lane < lanes.end; ++lane) {
     const int index = lane / in_a_part, byte = lane % in_a_part * lane_bytes_;
@@ -222,7 +222,7 @@ void X86Vectors::store_each(const Elements& to, const Vector& from, Lanes lanes)
   }
 }
 
-void X86Vectors::store(const Elements& to, const Vector& from, Lanes lanes) {
+void X86Vectors::store(const Elements& to, const Vector& from, LaneRange lanes) {
   const bool is_boolean = to.dtype == DType::boolean;
   if (is_boolean) vpabsb(spare(), from);
   const bool has_instruction = avx512_ || fills_a_lane(to.dtype) || is_whole(lanes);

@@ -336,7 +336,7 @@ void X86Vectors::clear(Op reduction, DType dtype, const Vector& totals) {
   vmovaps(totals, constant(dtype, bits_of(dtype, reduction == Op::max ? -INFINITY : INFINITY)));
 }
 
-void X86Vectors::accumulate(Op reduction, DType dtype, const Vector& totals, const Vector& terms, Lanes lanes) {
+void X86Vectors::accumulate(Op reduction, DType dtype, const Vector& totals, const Vector& terms, LaneRange lanes) {
   compute_floats(reduction == Op::sum ? Op::add : reduction, dtype, is_whole(lanes) ? totals : spare(), totals, terms);
   if (!is_whole(lanes)) blend(totals, spare(), lanes);
 }

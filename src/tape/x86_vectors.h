@@ -12,7 +12,7 @@
 namespace loomsplit::tape {
 
 /// Lanes `first` to `end` of a vector.
-struct Lanes {
+struct LaneRange {
   int first = 0, end = 0;
 };
 
@@ -40,14 +40,14 @@ class X86Vectors : public Xbyak::CodeGenerator {
   int width() const { return vector_bytes() / lane_bytes_; }
   int registers() const { return avx512_ ? 32 : 16; }
   bool fills_a_lane(DType dtype) const { return size_of(dtype) == lane_bytes_; }
-  Lanes all_lanes() const { return {0, width()}; }
+  LaneRange all_lanes() const { return {0, width()}; }
   Vector vector(int index) const { return {avx512_ ? Xbyak::Operand::ZMM : Xbyak::Operand::YMM, index}; }
   /// `compute` leaves this one alone.
   Vector spare() const { return vector(0); }
 
   // Memory outside `lanes` is not touched. Loading the first lane of a vector spoils the others.
-  void load(const Vector& to, const Elements& from, Lanes lanes);
-  void store(const Elements& to, const Vector& from, Lanes lanes);
+  void load(const Vector& to, const Elements& from, LaneRange lanes);
+  void store(const Elements& to, const Vector& from, LaneRange lanes);
   /// Whether `interleave` takes `step` whole vectors, which together fill the memory from `to` on.
   bool can_interleave(const Elements& to) const {
     return avx512_ && fills_a_lane(to.dtype) && to.step > 1 && to.step <= 4;
@@ -59,7 +59,7 @@ class X86Vectors : public Xbyak::CodeGenerator {
   void compute(const Instruction& step, const Vector& to, const Vector& a, const Vector& b, const Vector& c);
   // These three are for `sum`, `max` and `min`.
   void clear(Op reduction, DType dtype, const Vector& totals);
-  void accumulate(Op reduction, DType dtype, const Vector& totals, const Vector& terms, Lanes lanes);
+  void accumulate(Op reduction, DType dtype, const Vector& totals, const Vector& terms, LaneRange lanes);
   /// Combines the upper half with the lower until lane 0 has the total.
   void fold(Op reduction, DType dtype, const Vector& totals);
 
@@ -78,24 +78,24 @@ class X86Vectors : public Xbyak::CodeGenerator {
   Vector half(const Vector& whole) const {
     return {avx512_ ? Xbyak::Operand::YMM : Xbyak::Operand::XMM, whole.getIdx()};
   }
-  bool is_whole(Lanes lanes) const { return lanes.end - lanes.first == width(); }
+  bool is_whole(LaneRange lanes) const { return lanes.end - lanes.first == width(); }
   using Words = std::array<uint32_t, 16>;
   Vector constant(const Words& words);
   Vector constant(DType dtype, uint64_t bits);
 
   // In x86_memory.cpp.
   /// Sets `k1`, or with AVX2 the temporary.
-  void set_mask(Lanes lanes);
-  void blend(const Vector& to, const Vector& from, Lanes lanes);
+  void set_mask(LaneRange lanes);
+  void blend(const Vector& to, const Vector& from, LaneRange lanes);
   /// With AVX-512, what `packed` gives.
   void truncate(const Xbyak::Operand& to, const Vector& lanes, int bytes);
   void repeat(const Vector& to, const Elements& from);
-  void load_run(const Vector& to, const Elements& from, Lanes lanes);
-  bool is_closely_spaced(const Elements& elements, Lanes lanes) const;
+  void load_run(const Vector& to, const Elements& from, LaneRange lanes);
+  bool is_closely_spaced(const Elements& elements, LaneRange lanes) const;
   void load_spaced(const Vector& to, const Elements& from);
-  void load_each(const Vector& to, const Elements& from, Lanes lanes);
-  void store_run(const Elements& to, const Vector& from, Lanes lanes);
-  void store_each(const Elements& to, const Vector& from, Lanes lanes);
+  void load_each(const Vector& to, const Elements& from, LaneRange lanes);
+  void store_run(const Elements& to, const Vector& from, LaneRange lanes);
+  void store_each(const Elements& to, const Vector& from, LaneRange lanes);
 
   void compare(Op op, DType dtype, const Vector& to, const Vector& a, const Vector& b);
   void compare_integers_by_avx2(Op op, bool wide, const Vector& to, const Vector& a, const Vector& b);

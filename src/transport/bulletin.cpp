@@ -25,7 +25,7 @@ constexpr uint64_t kLeft = std::numeric_limits<uint64_t>::max() - kCells;
 }  // namespace
 
 struct Bulletin::Header {
-  Tag tag;
+  AttemptKey key;
   /// Both sides change it, or read it after a full fence: either the writer sees it set, or the sleeper sees the input.
   alignas(2 * Ring::kLine) std::atomic<uint32_t> bell_wanted;
 };
@@ -46,16 +46,16 @@ struct alignas(2 * Ring::kLine) Bulletin::Member {
   std::array<std::atomic<uint64_t>, kMostMembers> has_read;  ///< Of each member's cells.
 };
 
-Bulletin::Handle Bulletin::make(Tag tag, Rank members) {
+Bulletin::Handle Bulletin::make(AttemptKey key, Rank members) {
   Descriptor memory = make_shared_memory("loomsplit-bulletin", sizeof(Header) + members * sizeof(Member));
-  checked(static_cast<int>(pwrite(memory.get(), &tag, sizeof tag, 0)), "name shared memory");
+  checked(static_cast<int>(pwrite(memory.get(), &key, sizeof key, 0)), "name shared memory");
   return {std::move(memory), make_event()};
 }
 
-Tag Bulletin::tag_of(const Handle& handle) {
-  Tag tag;
-  checked(static_cast<int>(pread(handle[0].get(), &tag, sizeof tag, 0)), "read shared memory");
-  return tag;
+AttemptKey Bulletin::key_of(const Handle& handle) {
+  AttemptKey key;
+  checked(static_cast<int>(pread(handle[0].get(), &key, sizeof key, 0)), "read shared memory");
+  return key;
 }
 
 Bulletin::Bulletin(int poller, uint64_t key, Rank rank, Rank members)

@@ -24,8 +24,8 @@ class Bulletin {
   using Handle = std::array<Descriptor, 2>;
   using Sink = absl::FunctionRef<void(Rank from, ByteView packet)>;
 
-  static Handle make(Tag tag, Rank members);
-  static Tag tag_of(const Handle& handle);
+  static Handle make(AttemptKey key, Rank members);
+  static AttemptKey key_of(const Handle& handle);
 
   /// `poller` is an epoll instance, which reports the event under `key`.
   Bulletin(int poller, uint64_t key, Rank rank, Rank members);

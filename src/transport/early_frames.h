@@ -9,7 +9,7 @@
 
 namespace loomsplit::transport {
 
-/// Frames for sessions that aren't open: kept if the session is yet to come, and dropped if it is over.
+/// Frames for communicators that aren't open: kept if the communicator is yet to come, and dropped if it is over.
 class EarlyFrames {
  public:
   struct Frame {
@@ -19,13 +19,13 @@ class EarlyFrames {
   };
 
   void add(uint64_t from, const FrameHeader& header, ByteView body);
-  std::vector<Frame> take(Tag tag);
+  std::vector<Frame> take(AttemptKey key);
 
-  /// Only the latest tags are remembered. Frames for older ones are kept until they expire.
-  void end(Tag tag);
-  bool ended(Tag tag) const;
+  /// Only the latest attempts are remembered. Frames for older ones are kept until they expire.
+  void end(AttemptKey key);
+  bool ended(AttemptKey key) const;
 
-  /// Ends the tags whose first frame came before `limit`.
+  /// Ends the attempts whose first frame came before `limit`.
   void expire(Instant limit);
 
  private:
@@ -34,8 +34,8 @@ class EarlyFrames {
     std::vector<Frame> frames;
   };
 
-  std::map<Tag, Waiting> waiting_;
-  std::deque<Tag> ended_;  ///< Latest first.
+  std::map<AttemptKey, Waiting> waiting_;
+  std::deque<AttemptKey> ended_;  ///< Latest first.
 };
 
 }  // namespace loomsplit::transport

@@ -12,11 +12,11 @@
 namespace loomsplit::transport {
 
 /// Names the attempt that a packet belongs to. It is never used twice.
-struct Tag {
+struct AttemptKey {
   uint64_t run = 0;
   uint32_t attempt = 0;
 
-  auto operator<=>(const Tag&) const = default;
+  auto operator<=>(const AttemptKey&) const = default;
 };
 
 enum class FrameKind : uint32_t {
@@ -35,7 +35,7 @@ struct FrameHeader {
   FrameKind kind = FrameKind::packet;
   uint64_t bytes = 0;
 
-  Tag tag() const { return {run, attempt}; }
+  AttemptKey key() const { return {run, attempt}; }
 };
 
 static_assert(std::has_unique_object_representations_v<FrameHeader>);

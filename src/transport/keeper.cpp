@@ -45,7 +45,7 @@ void Switchboard::keep(const std::stop_token& stop) {
 
 /// Moves bytes at full speed for as long as the compute thread's count of polls stays at `polls`.
 void Switchboard::stand_in(Instant until, uint64_t polls) {
-  for (Lock lock(mutex_); polls_ == polls && !sleeping_ && !sessions_.empty(); lock.lock()) {
+  for (Lock lock(mutex_); polls_ == polls && !sleeping_ && !communicators_.empty(); lock.lock()) {
     want_bells(true);
     pump_for_compute_thread();
     lock.unlock();
@@ -70,7 +70,8 @@ void Switchboard::tick() {
   ++ticks_;
   end_batch();
   pump_for_compute_thread();
-  for (SessionState* session : sessions_) session->receiving_ticks = std::max(session->receiving_ticks - 1, 0);
+  for (CommunicatorState* communicator : communicators_)
+    communicator->receiving_ticks = std::max(communicator->receiving_ticks - 1, 0);
   for (auto next = neighbours_.begin(); next != neighbours_.end();) check(*std::shared_ptr((next++)->second));
   early_.expire(Clock::now() - options_.early_packet_timeout);
   publish_link_times();
@@ -86,13 +87,13 @@ void Switchboard::check(Neighbour& other) {
     return drop(other, true, fmt::format("nothing came from it for {:g} s", to_seconds(options_.silence_timeout)));
   }
   if (!other.link.connected()) return connector_->dial(other.destination);
-  // Links outlive sessions, and even short runs go round a ring in the end. Each link has its own turn.
+  // Links outlive communicators, and even short runs go round a ring in the end. Each link has its own turn.
   if (!watched && other.link.rings() != nullptr &&
       ticks_ % kTicksPerReturn == other.destination.incarnation % kTicksPerReturn) {
     other.link.rings()->return_memory();
   }
   if (activity.receiving) {
-    for (const Neighbour::User& user : other.users) user.session->receiving_ticks = kTicksPerTimeout / 2;
+    for (const Neighbour::User& user : other.users) user.communicator->receiving_ticks = kTicksPerTimeout / 2;
   }
   const bool lively = activity.heard && activity.sent;
   const bool sample = !other.destination.same_machine && ticks_ % kTicksPerSample == 0;

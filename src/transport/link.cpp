@@ -33,14 +33,14 @@ void Link::close() {
   writable_ = false;
 }
 
-void Link::send(Tag tag, FrameKind kind, ByteView body) {
-  send_quietly(tag, kind, body);
+void Link::send(AttemptKey key, FrameKind kind, ByteView body) {
+  send_quietly(key, kind, body);
   if (rings_ != nullptr) rings_->ring_bell();
 }
 
-void Link::send_quietly(Tag tag, FrameKind kind, ByteView body) {
+void Link::send_quietly(AttemptKey key, FrameKind kind, ByteView body) {
   send_gathered();
-  const FrameHeader header{tag.run, tag.attempt, kind, body.size()};
+  const FrameHeader header{key.run, key.attempt, kind, body.size()};
   activity_.sent |= kind == FrameKind::packet;
   write({bytes_of(header), body});
 }
@@ -49,8 +49,8 @@ bool Link::can_gather(ByteView packet) const {
   return rings_ == nullptr && gathered_.size() + sizeof(FrameHeader) + packet.size() <= kGatherBytes;
 }
 
-void Link::gather(Tag tag, ByteView packet) {
-  const FrameHeader header{tag.run, tag.attempt, FrameKind::packet, packet.size()};
+void Link::gather(AttemptKey key, ByteView packet) {
+  const FrameHeader header{key.run, key.attempt, FrameKind::packet, packet.size()};
   gathered_.reserve(kGatherBytes);  // So a header is never left without its body.
   gathered_.append(bytes_of(header)).append(packet);
   activity_.sent = true;

@@ -36,9 +36,9 @@ class Link {
   bool has_backlog() const { return !backlog_.empty(); }
 
   /// Never blocks or throws. A failure shows at the next `service`, after the input that came before it.
-  void send(Tag tag, FrameKind kind, ByteView body);
+  void send(AttemptKey key, FrameKind kind, ByteView body);
   /// Leaves it to the caller to ring the bell of `rings`.
-  void send_quietly(Tag tag, FrameKind kind, ByteView body);
+  void send_quietly(AttemptKey key, FrameKind kind, ByteView body);
   void ping();
 
   /// For a link between machines. Both return when `nudge_if_overdue` is next due.
@@ -48,7 +48,7 @@ class Link {
   /// Gathered packets leave in one write: at `send_gathered`, or before the next frame that is sent.
   bool can_gather(ByteView packet) const;
   bool has_gathered() const { return !gathered_.empty(); }
-  void gather(Tag tag, ByteView packet);
+  void gather(AttemptKey key, ByteView packet);
   void send_gathered();
 
   /// Both take input and send the backlog, and throw if the link is broken. `service` is for when the poller names

@@ -4,18 +4,18 @@
 
 namespace loomsplit::transport {
 
-Session::Session(Switchboard& switchboard, std::unique_ptr<SessionState> state)
+Communicator::Communicator(Switchboard& switchboard, std::unique_ptr<CommunicatorState> state)
     : switchboard_(switchboard), state_(std::move(state)) {}
 
-Session::~Session() { close(); }
+Communicator::~Communicator() { close(); }
 
-void Session::start(Receiver& receiver) { switchboard_.start(*state_, receiver); }
-void Session::open_bulletin(Rank rank, Rank members) { switchboard_.open_bulletin(*state_, rank, members); }
-void Session::send(Packets packets) { switchboard_.send(*state_, packets); }
-void Session::finish() { switchboard_.finish(*state_); }
-void Session::close() { switchboard_.close(*state_); }
-bool Session::receiving() const { return state_->receiving_ticks > 0; }
-bool Session::spans_machines() const { return state_->spans_machines.load(std::memory_order_relaxed); }
+void Communicator::start(Receiver& receiver) { switchboard_.start(*state_, receiver); }
+void Communicator::open_bulletin(Rank rank, Rank members) { switchboard_.open_bulletin(*state_, rank, members); }
+void Communicator::send(Packets packets) { switchboard_.send(*state_, packets); }
+void Communicator::finish() { switchboard_.finish(*state_); }
+void Communicator::close() { switchboard_.close(*state_); }
+bool Communicator::receiving() const { return state_->receiving_ticks > 0; }
+bool Communicator::spans_machines() const { return state_->spans_machines.load(std::memory_order_relaxed); }
 
 Mesh::Mesh(const MeshOptions& options) : switchboard_(std::make_unique<Switchboard>(options)) {}
 
@@ -23,12 +23,12 @@ Mesh::~Mesh() = default;
 
 const net::Address& Mesh::address() const { return switchboard_->address(); }
 
-std::unique_ptr<Session> Mesh::open(Tag tag, const std::vector<Peer>& peers, FailureHandler on_failure) {
-  auto state = std::make_unique<SessionState>(tag, std::move(on_failure));
-  SessionState& opened = *state;
-  auto session = std::make_unique<Session>(*switchboard_, std::move(state));
+std::unique_ptr<Communicator> Mesh::open(AttemptKey key, const std::vector<Peer>& peers, FailureHandler on_failure) {
+  auto state = std::make_unique<CommunicatorState>(key, std::move(on_failure));
+  CommunicatorState& opened = *state;
+  auto communicator = std::make_unique<Communicator>(*switchboard_, std::move(state));
   switchboard_->open(opened, peers);
-  return session;
+  return communicator;
 }
 
 bool Mesh::poll() { return switchboard_->poll(); }

@@ -1,6 +1,6 @@
 // Packets between worker processes.
 //
-// The compute thread does the I/O itself, in `Session::send`, `Mesh::poll` and `Mesh::sleep`. A second thread, the
+// The compute thread does the I/O itself, in `Communicator::send`, `Mesh::poll` and `Mesh::sleep`. A second thread, the
 // keeper, sends heartbeats over the same connections, judges silence, and takes over the I/O while the compute thread
 // is away in a long kernel. One lock covers both; the compute thread holds it only while it moves bytes.
 #pragma once
@@ -23,7 +23,7 @@ namespace loomsplit::transport {
 /// A worker's number within an attempt.
 using Rank = uint16_t;
 
-/// As a peer: all the other members of the session's bulletin.
+/// As a peer: all the other members of the communicator's bulletin.
 constexpr Rank kEveryone = UINT16_MAX;
 
 /// Packets that leave together, each with its peer.
@@ -43,7 +43,7 @@ struct PeerFailure {
   std::string message;
 };
 
-/// Called at most once for a session, on any thread, with the mesh locked. It must not block or call the mesh.
+/// Called at most once for a communicator, on any thread, with the mesh locked. It must not block or call the mesh.
 using FailureHandler = std::function<void(const PeerFailure&)>;
 
 class Receiver {
@@ -61,29 +61,29 @@ struct MeshOptions {
   Duration silence_timeout = std::chrono::seconds(3);
   /// Called with a peer's `place` once a packet is in the memory that they share.
   std::function<void(uint32_t place)> on_shared_packet;
-  /// How long packets wait for their session to be opened. If that happens later still, the session fails.
+  /// How long packets wait for their communicator to be opened. If that happens later still, the communicator fails.
   Duration early_packet_timeout = std::chrono::seconds(60);
   ProcessKey key;  ///< The one that `incarnation` stands for.
 };
 
 class Switchboard;
-struct SessionState;
+struct CommunicatorState;
 
-/// One attempt's use of the mesh. Each packet arrives once, whole, or else the failure handler of a session at one
+/// One attempt's use of the mesh. Each packet arrives once, whole, or else the failure handler of a communicator at one
 /// end or the other is called. Thread-safe; it must not outlive its mesh.
-class Session {
+class Communicator {
  public:
-  Session(Switchboard& switchboard, std::unique_ptr<SessionState> state);
-  ~Session();
+  Communicator(Switchboard& switchboard, std::unique_ptr<CommunicatorState> state);
+  ~Communicator();
 
   /// Packets are kept until this is called, and handed over by the next `poll`.
   void start(Receiver& receiver);
 
   /// For an attempt whose workers all share one machine's memory, and have rank 0 as a peer: lets them send to
-  /// `kEveryone`. All must call it. Such a packet goes out only while the session is open.
+  /// `kEveryone`. All must call it. Such a packet goes out only while the communicator is open.
   void open_bulletin(Rank rank, Rank members);
 
-  /// Never blocks. What the connection can't take at once is kept, and goes out even after the session has closed.
+  /// Never blocks. What the connection can't take at once is kept, and goes out even after the communicator has closed.
   /// Within a machine, several packets take little longer than one does.
   void send(Packets packets);
   void send(Rank peer, ByteView packet) { send({{{peer, packet}}}); }
@@ -103,10 +103,10 @@ class Session {
 
  private:
   Switchboard& switchboard_;
-  std::unique_ptr<SessionState> state_;
+  std::unique_ptr<CommunicatorState> state_;
 };
 
-/// Connections are made on demand, one for each pair of processes, and stay open across sessions.
+/// Connections are made on demand, one for each pair of processes, and stay open across communicators.
 class Mesh {
  public:
   explicit Mesh(const MeshOptions& options);
@@ -115,7 +115,7 @@ class Mesh {
   const net::Address& address() const;
 
   /// Any thread. Starts to connect to the peers, and to watch them.
-  std::unique_ptr<Session> open(Tag tag, const std::vector<Peer>& peers, FailureHandler on_failure);
+  std::unique_ptr<Communicator> open(AttemptKey key, const std::vector<Peer>& peers, FailureHandler on_failure);
 
   /// Compute thread. Moves what bytes it can without waiting, and returns whether there were any.
   bool poll();

@@ -8,19 +8,19 @@
 namespace loomsplit::transport {
 namespace {
 
-/// While sessions use only shared memory, sockets bring nothing urgent.
+/// While communicators use only shared memory, sockets bring nothing urgent.
 constexpr uint64_t kPollsPerSocketCheck = 512;
 
 /// Word goes from peer to peer, to reach the workers whose own peers are all on their machine.
-void note_spanning(SessionState& session) {
-  if (session.spans_machines.exchange(true) || session.finished) return;
-  for (const auto& peer : session.peers) {
-    if (peer && peer->destination.same_machine) peer->link.send(session.tag, FrameKind::spanning, {});
+void note_spanning(CommunicatorState& communicator) {
+  if (communicator.spans_machines.exchange(true) || communicator.finished) return;
+  for (const auto& peer : communicator.peers) {
+    if (peer && peer->destination.same_machine) peer->link.send(communicator.key, FrameKind::spanning, {});
   }
 }
 
-void report(SessionState& session, const PeerFailure& failure) {
-  if (const FailureHandler handler = std::exchange(session.on_failure, nullptr)) handler(failure);
+void report(CommunicatorState& communicator, const PeerFailure& failure) {
+  if (const FailureHandler handler = std::exchange(communicator.on_failure, nullptr)) handler(failure);
 }
 
 }  // namespace
@@ -42,24 +42,24 @@ Switchboard::Switchboard(const MeshOptions& options)
   keeper_ = std::jthread(std::bind_front(&Switchboard::keep, this));
 }
 
-void Switchboard::open(SessionState& session, const std::vector<Peer>& peers) {
+void Switchboard::open(CommunicatorState& communicator, const std::vector<Peer>& peers) {
   const Lock lock(mutex_);
-  sessions_.push_back(&session);
+  communicators_.push_back(&communicator);
   for (const Peer& peer : peers) {
     const std::shared_ptr<Neighbour>& other = neighbour(peer.incarnation);
-    if (session.peers.size() <= peer.rank) session.peers.resize(peer.rank + 1);
-    session.peers[peer.rank] = other;
+    if (communicator.peers.size() <= peer.rank) communicator.peers.resize(peer.rank + 1);
+    communicator.peers[peer.rank] = other;
     other->destination = {peer.incarnation, peer.address, peer.same_machine};
     other->place = peer.place;
-    other->users.push_back({&session, peer.rank});
+    other->users.push_back({&communicator, peer.rank});
     // The higher of a pair dials only after a tick, which spares most pairs a second handshake.
     if (!other->link.connected() && options_.incarnation < peer.incarnation) connector_->dial(other->destination);
   }
-  if (!std::ranges::all_of(peers, &Peer::same_machine)) note_spanning(session);
-  if (!peers.empty() && early_.ended(session.tag)) {
-    report(session, {peers.front().rank, false, "packets came so long before the attempt that they were dropped"});
+  if (!std::ranges::all_of(peers, &Peer::same_machine)) note_spanning(communicator);
+  if (!peers.empty() && early_.ended(communicator.key)) {
+    report(communicator, {peers.front().rank, false, "packets came so long before the attempt that they were dropped"});
   }
-  for (const EarlyFrames::Frame& frame : early_.take(session.tag)) {
+  for (const EarlyFrames::Frame& frame : early_.take(communicator.key)) {
     const std::shared_ptr<Neighbour> from = neighbour(frame.from);
     try {
       route(*from, frame.header, frame.body, Delivery::hold);
@@ -70,40 +70,41 @@ void Switchboard::open(SessionState& session, const std::vector<Peer>& peers) {
   busy_links_changed_ = true;
 }
 
-void Switchboard::start(SessionState& session, Receiver& receiver) {
+void Switchboard::start(CommunicatorState& communicator, Receiver& receiver) {
   const Lock lock(mutex_);
-  session.receiver = &receiver;
+  communicator.receiver = &receiver;
   holding_ = true;
 }
 
 // The rings' lines come from other cores. Those journeys overlap if all are asked for first, and no bell's fence comes
 // between the writes.
-void Switchboard::send(SessionState& session, Packets packets) {
+void Switchboard::send(CommunicatorState& communicator, Packets packets) {
   const Lock lock(mutex_);
-  if (session.finished) return;
+  if (communicator.finished) return;
   for (const auto& [peer, packet] : packets) {
     if (peer == kEveryone) continue;
-    ensure(peer < session.peers.size() && session.peers[peer], "rank {} is not among this worker's peers", peer);
-    if (const SharedStream* rings = session.peers[peer]->link.rings())
+    ensure(peer < communicator.peers.size() && communicator.peers[peer], "rank {} is not among this worker's peers",
+           peer);
+    if (const SharedStream* rings = communicator.peers[peer]->link.rings())
       rings->prepare_write(sizeof(FrameHeader) + packet.size());
   }
   for (const auto& [peer, packet] : packets) {
     if (peer == kEveryone) {
-      session.bulletin.value().post(packet);
+      communicator.bulletin.value().post(packet);
       continue;
     }
-    Neighbour& other = *session.peers[peer];
+    Neighbour& other = *communicator.peers[peer];
     if (batching_ && other.link.can_gather(packet)) {
-      if (!other.link.has_gathered()) batched_.push_back(session.peers[peer]);
-      other.link.gather(session.tag, packet);
+      if (!other.link.has_gathered()) batched_.push_back(communicator.peers[peer]);
+      other.link.gather(communicator.key, packet);
     } else {
-      other.link.send_quietly(session.tag, FrameKind::packet, packet);
+      other.link.send_quietly(communicator.key, FrameKind::packet, packet);
       watch_last_packet(other);
     }
   }
   for (const auto& [peer, packet] : packets) {
-    if (peer == kEveryone || session.peers[peer]->link.rings() == nullptr) continue;
-    const Neighbour& other = *session.peers[peer];
+    if (peer == kEveryone || communicator.peers[peer]->link.rings() == nullptr) continue;
+    const Neighbour& other = *communicator.peers[peer];
     other.link.rings()->ring_bell();
     if (options_.on_shared_packet) options_.on_shared_packet(other.place);
   }
@@ -124,27 +125,28 @@ void Switchboard::end_batch() {
   batched_.clear();
 }
 
-void Switchboard::finish(SessionState& session) {
+void Switchboard::finish(CommunicatorState& communicator) {
   const Lock lock(mutex_);
-  if (std::exchange(session.finished, true)) return;
-  session.held.clear();
-  if (session.bulletin) session.bulletin->leave();
-  for (const auto& peer : session.peers) {
-    if (peer) peer->link.send(session.tag, FrameKind::goodbye, {});
+  if (std::exchange(communicator.finished, true)) return;
+  communicator.held.clear();
+  if (communicator.bulletin) communicator.bulletin->leave();
+  for (const auto& peer : communicator.peers) {
+    if (peer) peer->link.send(communicator.key, FrameKind::goodbye, {});
   }
 }
 
-void Switchboard::close(SessionState& session) {
+void Switchboard::close(CommunicatorState& communicator) {
   const Lock lock(mutex_);
-  if (std::erase(sessions_, &session) == 0) return;
-  for (const auto& peer : session.peers) {
-    if (peer) std::erase_if(peer->users, [&](const Neighbour::User& user) { return user.session == &session; });
+  if (std::erase(communicators_, &communicator) == 0) return;
+  for (const auto& peer : communicator.peers) {
+    if (peer)
+      std::erase_if(peer->users, [&](const Neighbour::User& user) { return user.communicator == &communicator; });
   }
-  session.finished = true;
-  session.peers.clear();
-  session.bulletin.reset();
-  session.held.clear();
-  early_.end(session.tag);
+  communicator.finished = true;
+  communicator.peers.clear();
+  communicator.bulletin.reset();
+  communicator.held.clear();
+  early_.end(communicator.key);
   busy_links_changed_ = true;
 }
 
@@ -175,7 +177,7 @@ void Switchboard::dial_failed(Incarnation incarnation, const std::string& why) {
 void Switchboard::drop(Neighbour& neighbour, bool silent, const std::string& why) {
   neighbour.link.close();
   for (const Neighbour::User& user : std::exchange(neighbour.users, {}))
-    report(*user.session, {user.rank, silent, why});
+    report(*user.communicator, {user.rank, silent, why});
   neighbours_.erase(neighbour.destination.incarnation);
   busy_links_changed_ = true;
 }
@@ -291,34 +293,36 @@ void Switchboard::service(std::span<const epoll_event> events, Delivery delivery
 }
 
 void Switchboard::route(Neighbour& from, const FrameHeader& header, ByteView body, Delivery delivery) {
-  const auto user = std::ranges::find(from.users, header.tag(), [](const auto& user) { return user.session->tag; });
+  const auto user =
+      std::ranges::find(from.users, header.key(), [](const auto& user) { return user.communicator->key; });
   if (user == from.users.end()) return early_.add(from.destination.incarnation, header, body);
-  SessionState& session = *user->session;
+  CommunicatorState& communicator = *user->communicator;
   if (header.kind == FrameKind::goodbye) {
     from.users.erase(user);
   } else if (header.kind == FrameKind::spanning) {
-    note_spanning(session);
+    note_spanning(communicator);
   } else if (header.kind == FrameKind::wants_bulletin) {
-    pass_bulletin(session, from, body);
+    pass_bulletin(communicator, from, body);
   } else {
-    deliver(session, user->rank, body, delivery);
+    deliver(communicator, user->rank, body, delivery);
   }
 }
 
-void Switchboard::deliver(SessionState& session, Rank from, ByteView packet, Delivery delivery) {
-  if (session.finished) return;
-  if (delivery == Delivery::direct && session.receiver != nullptr) return session.receiver->receive(from, packet);
-  session.held.push_back({from, Bytes(packet)});
+void Switchboard::deliver(CommunicatorState& communicator, Rank from, ByteView packet, Delivery delivery) {
+  if (communicator.finished) return;
+  if (delivery == Delivery::direct && communicator.receiver != nullptr)
+    return communicator.receiver->receive(from, packet);
+  communicator.held.push_back({from, Bytes(packet)});
   holding_ = true;
 }
 
 bool Switchboard::deliver_held() {
   holding_ = false;
   bool delivered = false;
-  for (SessionState* session : sessions_) {
-    if (session->receiver == nullptr) continue;
-    for (SessionState::Held& held : std::exchange(session->held, {})) {
-      session->receiver->receive(held.from, std::exchange(held.packet, {}));
+  for (CommunicatorState* communicator : communicators_) {
+    if (communicator->receiver == nullptr) continue;
+    for (CommunicatorState::Held& held : std::exchange(communicator->held, {})) {
+      communicator->receiver->receive(held.from, std::exchange(held.packet, {}));
       delivered = true;
     }
   }

@@ -1,4 +1,4 @@
-// The inside of a mesh: which sessions use which links.
+// The inside of a mesh: which communicators use which links.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -17,31 +17,31 @@
 
 namespace loomsplit::transport {
 
-/// A link, with the sessions that depend on it.
+/// A link, with the communicators that depend on it.
 struct Neighbour {
   struct User {
-    SessionState* session = nullptr;
-    Rank rank = 0;  ///< The neighbour's, in that session.
+    CommunicatorState* communicator = nullptr;
+    Rank rank = 0;  ///< The neighbour's, in that communicator.
   };
 
   Neighbour(int poller, Incarnation incarnation) : link(poller, incarnation), destination{incarnation} {}
 
   Link link;
-  Destination destination;  ///< Only its incarnation is known until a session names the neighbour.
-  std::vector<User> users;  ///< A session leaves once the neighbour has said goodbye to it.
+  Destination destination;  ///< Only its incarnation is known until a communicator names the neighbour.
+  std::vector<User> users;  ///< A communicator leaves once the neighbour has said goodbye to it.
   uint32_t place = 0;
   int silent_ticks = 0;
 };
 
-struct SessionState {
+struct CommunicatorState {
   struct Held {
     Rank from = 0;
     Bytes packet;
   };
 
-  SessionState(Tag tag, FailureHandler on_failure) : tag(tag), on_failure(std::move(on_failure)) {}
+  CommunicatorState(AttemptKey key, FailureHandler on_failure) : key(key), on_failure(std::move(on_failure)) {}
 
-  const Tag tag;
+  const AttemptKey key;
   FailureHandler on_failure;                      ///< Empty once called.
   std::vector<std::shared_ptr<Neighbour>> peers;  ///< By rank, with gaps.
   std::optional<Bulletin> bulletin;
@@ -52,18 +52,18 @@ struct SessionState {
   std::atomic<bool> spans_machines = false;
 };
 
-/// See `Mesh` and `Session` for the public members.
+/// See `Mesh` and `Communicator` for the public members.
 class Switchboard {
  public:
   explicit Switchboard(const MeshOptions& options);
 
   const net::Address& address() const { return connector_->address(); }
-  void open(SessionState& session, const std::vector<Peer>& peers);
-  void start(SessionState& session, Receiver& receiver);
-  void open_bulletin(SessionState& session, Rank rank, Rank members);
-  void send(SessionState& session, Packets packets);
-  void finish(SessionState& session);
-  void close(SessionState& session);
+  void open(CommunicatorState& communicator, const std::vector<Peer>& peers);
+  void start(CommunicatorState& communicator, Receiver& receiver);
+  void open_bulletin(CommunicatorState& communicator, Rank rank, Rank members);
+  void send(CommunicatorState& communicator, Packets packets);
+  void finish(CommunicatorState& communicator);
+  void close(CommunicatorState& communicator);
   bool poll();
   void sleep(Duration timeout);
   void begin_batch();
@@ -94,12 +94,12 @@ class Switchboard {
   bool poll_sockets(Delivery delivery);
   void service(std::span<const epoll_event> events, Delivery delivery);
   void route(Neighbour& from, const FrameHeader& header, ByteView body, Delivery delivery);
-  void deliver(SessionState& session, Rank from, ByteView packet, Delivery delivery);
+  void deliver(CommunicatorState& communicator, Rank from, ByteView packet, Delivery delivery);
   bool deliver_held();
   void want_bells(bool wanted);
 
   // In posting.cpp.
-  void pass_bulletin(SessionState& session, Neighbour& to, ByteView request);
+  void pass_bulletin(CommunicatorState& communicator, Neighbour& to, ByteView request);
   void take_bulletins(SharedStream& from);
   bool poll_bulletins(Delivery delivery);
   void want_bulletins_bells();
@@ -120,9 +120,9 @@ class Switchboard {
 
   std::recursive_mutex mutex_;  ///< Receivers send while it is held.
   absl::flat_hash_map<Incarnation, std::shared_ptr<Neighbour>> neighbours_;
-  std::vector<SessionState*> sessions_;
+  std::vector<CommunicatorState*> communicators_;
   EarlyFrames early_;
-  /// The shared-memory links that sessions use, which `poll` looks at directly. The others ring their bells.
+  /// The shared-memory links that communicators use, which `poll` looks at directly. The others ring their bells.
   std::vector<std::shared_ptr<Neighbour>> busy_rings_;
   std::atomic<bool> busy_sockets_ = false;
   std::vector<std::shared_ptr<Neighbour>> batched_;  ///< Those whose links have gathered packets.

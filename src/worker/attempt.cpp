@@ -32,7 +32,7 @@ Attempt::Attempt(worker::Host& host, Shelf& shelf, const Limits& limits, const p
       max_logged_bytes_(order.max_logged_bytes),
       line_(host, limits, order, std::move(scheduler)),
       saving_nodes_(order.saves) {
-  session_ = host.open(order, [this](const transport::PeerFailure& failure) {
+  attempt_host_ = host.open(order, [this](const transport::PeerFailure& failure) {
     const FailureKind kind = failure.silent ? FailureKind::peer_silent : FailureKind::peer_closed;
     fail_attempt({.kind = kind, .message = failure.message, .peer = failure.peer});
   });
@@ -57,7 +57,7 @@ bool Attempt::guarded(const AttemptFailed& failure, const Work& work) noexcept {
 }
 
 Attempt::~Attempt() {
-  session_->close();
+  attempt_host_->close();
   cutoff_.abandon();
   long_block_.reset();
   executor_.reset();
@@ -99,7 +99,7 @@ bool Attempt::load(const protocol::StartAttempt& order) {
     if (order.timeline) timeline_ = std::make_unique<Timeline>(plan.rank);
     start.inputs = inputs_.views;
     start.observer = timeline_.get();
-    executor_ = session_->make_executor(plan_, std::move(start), *this);
+    executor_ = attempt_host_->make_executor(plan_, std::move(start), *this);
     for (const auto& [loop, interval] : order.intervals) executor_->space_checkpoints(loop, interval);
     for (const auto& [loop, least] : order.exits) executor_->save_exits(loop, least);
   });
@@ -129,7 +129,7 @@ void Attempt::want_resume(const runtime::CheckpointName& name) {
 void Attempt::end() {
   over_ = true;
   cutoff_.abandon();
-  session_->close();
+  attempt_host_->close();
 }
 
 protocol::AttemptPulse Attempt::pulse() const {
@@ -137,7 +137,7 @@ protocol::AttemptPulse Attempt::pulse() const {
   const bool storing = storing_outputs_ || !saves_.is_empty() || unsent;
   const std::lock_guard lock(stats_mutex_);
   // An attempt with tasks ready hasn't stalled, however long it waits for its turn.
-  const bool working = loading_ || resuming_ || ready_ || long_block_moves_ || storing || session_->receiving();
+  const bool working = loading_ || resuming_ || ready_ || long_block_moves_ || storing || attempt_host_->receiving();
   return {id_, !over_ && working, stats_, effort_.read(host_.now()), host_.now() - began_, unsent && has_stored_};
 }
 
@@ -148,7 +148,7 @@ void Attempt::start() {
   if (failure_) executor_->skip_from(*failure_);
   if (wants_checkpoints_) executor_->want_checkpoints();
   effort_.start(host_.now());
-  session_->start(*this);
+  attempt_host_->start(*this);
 }
 
 void Attempt::run(Duration budget) {
@@ -173,7 +173,7 @@ void Attempt::run(Duration budget) {
 void Attempt::begin_long_block() {
   long_block_moves_ = true;
   long_block_ =
-      session_->compute_aside([this] { guarded(kInternalFailure, [&] { executor_->compute_long_block(); }); });
+      attempt_host_->compute_aside([this] { guarded(kInternalFailure, [&] { executor_->compute_long_block(); }); });
 }
 
 void Attempt::failed(const runtime::Fault& fault) {
@@ -231,7 +231,7 @@ void Attempt::send(runtime::Packets packets) {
   if (timeline_) {
     for (const auto& [peer, packet] : packets) timeline_->sent(peer, packet.size());
   }
-  session_->send(packets);
+  attempt_host_->send(packets);
 }
 
 void Attempt::emit(NodeId node, const Path& path, ByteView data) {
@@ -312,7 +312,7 @@ void Attempt::finish() {
   finished_ = true;
   report();
   if (!failure_) host_.in_background(Chore::store_outputs, [self = shared_from_this()] { self->store_outputs(); });
-  session_->finish();
+  attempt_host_->finish();
 }
 
 void Attempt::store_saves() {

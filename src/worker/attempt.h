@@ -55,7 +55,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   uint64_t run_id() const { return id_.run; }
   cores::LocalRank local_rank() const { return local_rank_; }
   uint64_t memory_bytes() const { return memory_bytes_; }
-  bool spans_machines() const { return session_->spans_machines(); }
+  bool spans_machines() const { return attempt_host_->spans_machines(); }
   EffortMeter& effort() { return effort_; }
   void checkpoint_settled(LoopId loop, Duration interval);
   /// This one may come while it is still loading.
@@ -67,7 +67,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
 
  private:
   struct Checkpoint {
-    std::shared_ptr<Copy> copy;
+    std::shared_ptr<CheckpointCopy> copy;
     uint64_t bytes = 0;
     std::vector<runtime::SavedPiece> pieces;
     Duration pause{};
@@ -143,7 +143,7 @@ class Attempt final : public std::enable_shared_from_this<Attempt>, runtime::Hos
   const Instant began_ = host_.now();
   Instant frontier_due_;
 
-  std::shared_ptr<AttemptHost> session_;  ///< Last, since it calls into the rest.
+  std::shared_ptr<AttemptHost> attempt_host_;  ///< Last, since it calls into the rest.
 };
 
 }  // namespace loomsplit::worker

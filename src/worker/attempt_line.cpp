@@ -13,7 +13,7 @@ void AttemptLine::tell(protocol::ToScheduler message) {
 void AttemptLine::tell_at_once(protocol::ToScheduler message) {
   const std::lock_guard lock(mutex_);
   if (scheduler_) scheduler_->send(message);
-  recap_.said(std::move(message));
+  replay_buffer_.said(std::move(message));
 }
 
 void AttemptLine::send_what_may_go() {
@@ -24,10 +24,10 @@ void AttemptLine::send_what_may_go() {
     const size_t bytes = protocol::logged_bytes(message);
     unsent_bytes_ -= bytes;
     unheard_bytes_ += bytes;
-    recap_.said(std::move(message));
+    replay_buffer_.said(std::move(message));
   }
   // What has been sent never holds it up alone: that may wait for an earlier loop of this very attempt.
-  const bool behind = unsent_bytes_ > 0 && unsent_bytes_ >= recap_.room();
+  const bool behind = unsent_bytes_ > 0 && unsent_bytes_ >= replay_buffer_.room();
   if (behind_.exchange(behind) && !behind) host_.wake();
 }
 
@@ -40,7 +40,7 @@ void AttemptLine::hear(const protocol::LogHeard& order) {
 void AttemptLine::hear(const protocol::LogSaved& order) {
   const std::lock_guard lock(mutex_);
   truncated_ = order.truncated;
-  recap_.heard(order);
+  replay_buffer_.heard(order);
   send_what_may_go();
 }
 
@@ -55,7 +55,7 @@ void AttemptLine::tell_if_spoilt() {
 
 protocol::AttemptClaim AttemptLine::claim() const {
   const std::lock_guard lock(mutex_);
-  return recap_.claim();
+  return replay_buffer_.claim();
 }
 
 void AttemptLine::detach() {
@@ -65,11 +65,11 @@ void AttemptLine::detach() {
 
 void AttemptLine::hand_to(std::shared_ptr<Channel> scheduler) {
   const std::lock_guard lock(mutex_);
-  std::vector<protocol::ToScheduler> missed = recap_.take_back(limits_.log_piece_bytes);
+  std::vector<protocol::ToScheduler> missed = replay_buffer_.take_back(limits_.log_piece_bytes);
   for (const protocol::ToScheduler& message : missed) unsent_bytes_ += protocol::logged_bytes(message);
   unsent_.insert(unsent_.begin(), std::move_iterator(missed.begin()), std::move_iterator(missed.end()));
-  std::erase_if(unsent_, [](const auto& message) { return std::holds_alternative<protocol::Recapped>(message); });
-  unsent_.emplace_back(protocol::Recapped{id_});
+  std::erase_if(unsent_, [](const auto& message) { return std::holds_alternative<protocol::ReplayDone>(message); });
+  unsent_.emplace_back(protocol::ReplayDone{id_});
   scheduler_ = std::move(scheduler);
   unheard_bytes_ = 0;
   send_what_may_go();

@@ -16,7 +16,7 @@ namespace loomsplit::worker {
 class AttemptLine {
  public:
   AttemptLine(Host& host, const Limits& limits, const protocol::StartAttempt& order, std::shared_ptr<Channel> scheduler)
-      : host_(host), id_(order.attempt), limits_(limits), recap_(order), scheduler_(std::move(scheduler)) {}
+      : host_(host), id_(order.attempt), limits_(limits), replay_buffer_(order), scheduler_(std::move(scheduler)) {}
 
   void tell(protocol::ToScheduler message);
   /// Ahead of what waits, for a message that vouches for nothing.
@@ -25,7 +25,7 @@ class AttemptLine {
   void hear(const protocol::LogSaved& order);
   void hear(const auto& order) {
     const std::lock_guard lock(mutex_);
-    recap_.heard(order);
+    replay_buffer_.heard(order);
   }
 
   /// Logged values wait to be sent, and so many are held that the attempt must stop computing.
@@ -54,7 +54,7 @@ class AttemptLine {
   const protocol::AttemptId id_;
   const Limits limits_;
   mutable std::mutex mutex_;
-  protocol::Recap recap_;  ///< Of what has been sent.
+  protocol::ReplayBuffer replay_buffer_;  ///< Of what has been sent.
   std::deque<protocol::ToScheduler> unsent_;
   size_t unsent_bytes_ = 0;
   size_t unheard_bytes_ = 0;

@@ -93,13 +93,13 @@ void copy_through(const Visit& visit, Stretch stretch, const auto& fill) {
   }
 }
 
-std::vector<store::Comb> combs_of(const Visit& visit) {
-  std::vector<store::Comb> combs;
+std::vector<store::StridedRange> ranges_of(const Visit& visit) {
+  std::vector<store::StridedRange> ranges;
   for (const auto [begin, end] : wanted_in(visit, kGapForARange))
-    store::append_range(combs, begin - visit.whole.begin, end - begin);
+    store::append_range(ranges, begin - visit.whole.begin, end - begin);
   // Only a whole chunk can be taken from a file or a sibling on this machine.
-  if (store::bytes_in(combs) > visit.chunk.bytes / 10 * 9) return {{0, static_cast<uint32_t>(visit.chunk.bytes)}};
-  return combs;
+  if (store::bytes_in(ranges) > visit.chunk.bytes / 10 * 9) return {{0, static_cast<uint32_t>(visit.chunk.bytes)}};
+  return ranges;
 }
 
 }  // namespace
@@ -108,10 +108,10 @@ void read_boxes(std::span<const BoxCopy> copies, std::span<const store::Blob> so
   const std::vector<Visit> visits = list_visits(copies, sources);
   parallel_for(visits.size(), kStoreCallsAtOnce, [&](size_t index) {
     const Visit& visit = visits[index];
-    const std::vector<store::Comb> combs = combs_of(visit);
-    if (combs.empty()) return;
-    copy_through(visit, {visit.whole.begin + combs.front().offset, visit.whole.begin + combs.back().end()},
-                 [&](std::span<char> window) { read(visit.chunk, combs, window); });
+    const std::vector<store::StridedRange> ranges = ranges_of(visit);
+    if (ranges.empty()) return;
+    copy_through(visit, {visit.whole.begin + ranges.front().offset, visit.whole.begin + ranges.back().end()},
+                 [&](std::span<char> window) { read(visit.chunk, ranges, window); });
   });
 }
 

@@ -5,7 +5,7 @@
 
 #include "runtime/restore.h"
 #include "store/blob.h"
-#include "store/comb.h"
+#include "store/strided_range.h"
 
 namespace loomsplit::worker {
 
@@ -13,8 +13,8 @@ namespace loomsplit::worker {
 constexpr size_t kStoreCallsAtOnce = 8;
 
 /// As `store::Client::read`.
-using ChunkReader =
-    std::function<void(const store::ChunkRef& chunk, std::span<const store::Comb> combs, std::span<char> window)>;
+using ChunkReader = std::function<void(const store::ChunkRef& chunk, std::span<const store::StridedRange> ranges,
+                                       std::span<char> window)>;
 
 /// Makes copies whose sources are blobs, with one call for each chunk. Only very short gaps between runs are read. It
 /// holds at most `kStoreCallsAtOnce` chunks at a time.

@@ -14,9 +14,9 @@ namespace loomsplit::worker {
 /// The memory for one worker's pieces of one checkpoint. Cached inputs make room for it. It is mapped, since the
 /// allocator would keep what is dropped, and the worker would hold more than the scheduler knows of. Less than a page
 /// comes from the allocator.
-class Copy {
+class CheckpointCopy {
  public:
-  Copy(InputCache& cache, uint64_t bytes) : room_(cache, bytes, {}), bytes_(bytes) {
+  CheckpointCopy(InputCache& cache, uint64_t bytes) : room_(cache, bytes, {}), bytes_(bytes) {
     if (bytes < kPageBytes) {
       small_.resize(bytes);
       data_ = small_.data();
@@ -27,8 +27,8 @@ class Copy {
     mapped_bytes_ = bytes;
     madvise(data_, bytes, MADV_HUGEPAGE);  // Faults are much of its cost.
   }
-  Copy(const Copy&) = delete;
-  ~Copy() {
+  CheckpointCopy(const CheckpointCopy&) = delete;
+  ~CheckpointCopy() {
     if (mapped_bytes_ > 0) munmap(data_, mapped_bytes_);
   }
 

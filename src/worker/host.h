@@ -7,7 +7,7 @@
 #include <span>
 
 #include "plan/checkpoint_limits.h"
-#include "protocol/recap.h"
+#include "protocol/replay_buffer.h"
 #include "transport/mesh.h"
 #include "worker/copy.h"
 #include "worker/loader.h"
@@ -38,7 +38,7 @@ class Channel {
   virtual void close() = 0;
 };
 
-/// One attempt's peers and executor. See `transport::Session` for the rules.
+/// One attempt's peers and executor. See `transport::Communicator` for the rules.
 class AttemptHost {
  public:
   virtual ~AttemptHost() = default;
@@ -76,7 +76,7 @@ class Host {
   virtual std::shared_ptr<AttemptHost> open(const protocol::StartAttempt& order, transport::FailureHandler failed) = 0;
   /// Takes the place of any earlier trial. See `RouteTrial`.
   virtual void time_routes(const protocol::TimeRoutes& order, std::function<void(std::vector<double>)> done) = 0;
-  virtual std::shared_ptr<Copy> allocate(uint64_t bytes) = 0;
+  virtual std::shared_ptr<CheckpointCopy> allocate(uint64_t bytes) = 0;
 
   /// One at a time, in order. They may wait for the compute thread, so heartbeats must not wait for them.
   virtual void in_turn(Job job) = 0;

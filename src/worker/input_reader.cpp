@@ -30,27 +30,28 @@ bool read_cached(const std::filesystem::path& path, std::span<char> out) {
 
 }  // namespace
 
-void InputReader::read(const store::ChunkRef& chunk, std::span<const store::Comb> combs, std::span<char> window) {
-  fill(chunk, combs, window, /*may_map=*/false);
+void InputReader::read(const store::ChunkRef& chunk, std::span<const store::StridedRange> ranges,
+                       std::span<char> window) {
+  fill(chunk, ranges, window, /*may_map=*/false);
 }
 
-void InputReader::read_or_map(const store::ChunkRef& chunk, std::span<const store::Comb> combs,
+void InputReader::read_or_map(const store::ChunkRef& chunk, std::span<const store::StridedRange> ranges,
                               std::span<char> window) {
-  fill(chunk, combs, window, /*may_map=*/true);
+  fill(chunk, ranges, window, /*may_map=*/true);
 }
 
-void InputReader::fill(const store::ChunkRef& chunk, std::span<const store::Comb> combs, std::span<char> window,
-                       bool may_map) {
+void InputReader::fill(const store::ChunkRef& chunk, std::span<const store::StridedRange> ranges,
+                       std::span<char> window, bool may_map) {
   const auto check = [this] {
     if (abandoned_) fail(ErrorKind::unavailable, "the attempt has ended");
   };
-  const auto fetch = [&] { store_.read(chunk, combs, window); };
+  const auto fetch = [&] { store_.read(chunk, ranges, window); };
   check();
-  if (store::bytes_in(combs) < std::max(chunk.bytes, kLeastSharedBytes)) return fetch();
+  if (store::bytes_in(ranges) < std::max(chunk.bytes, kLeastSharedBytes)) return fetch();
   if (read_nearby(chunk, window)) return;
-  if (!depot_memory_) return fetch();
-  std::call_once(opened_, [this] { depot_.emplace(depot_memory_); });
-  depot_->read(chunk, window, may_map, fetch, check);
+  if (!shared_memory_) return fetch();
+  std::call_once(opened_, [this] { shared_chunks_.emplace(shared_memory_); });
+  shared_chunks_->read(chunk, window, may_map, fetch, check);
 }
 
 bool InputReader::read_nearby(const store::ChunkRef& chunk, std::span<char> out) {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "store/client.h"
-#include "worker/depot.h"
+#include "worker/shared_chunks.h"
 
 namespace loomsplit::worker {
 
@@ -16,29 +16,31 @@ namespace loomsplit::worker {
 ///
 /// A storage node sends with one thread, for which all workers would queue. So a whole chunk comes straight from a
 /// node's file, if that is on this machine, is in the system's cache and has the right digest. No disk is waited for:
-/// any other whole chunk comes through the machine's depot, and parts are asked of the nodes.
+/// any other whole chunk comes through the machine's shared cache, and parts are asked of the nodes.
 class InputReader {
  public:
-  /// Once `abandoned` is set, reads throw `unavailable`. A worker that has its machine to itself has no `depot`.
-  InputReader(store::Client& store, const Descriptor& depot, const std::atomic<bool>& abandoned)
-      : store_(store), depot_memory_(depot), abandoned_(abandoned) {}
+  /// Once `abandoned` is set, reads throw `unavailable`. A worker that has its machine to itself has no
+  /// `shared_chunks`.
+  InputReader(store::Client& store, const Descriptor& shared_chunks, const std::atomic<bool>& abandoned)
+      : store_(store), shared_memory_(shared_chunks), abandoned_(abandoned) {}
 
   /// As `store::Client::read`.
-  void read(const store::ChunkRef& chunk, std::span<const store::Comb> combs, std::span<char> window);
-  /// The same for a window in a buffer from `Depot::make_buffer`, which nothing will write to again.
-  void read_or_map(const store::ChunkRef& chunk, std::span<const store::Comb> combs, std::span<char> window);
+  void read(const store::ChunkRef& chunk, std::span<const store::StridedRange> ranges, std::span<char> window);
+  /// The same for a window in a buffer from `SharedChunks::make_buffer`, which nothing will write to again.
+  void read_or_map(const store::ChunkRef& chunk, std::span<const store::StridedRange> ranges, std::span<char> window);
 
  private:
-  void fill(const store::ChunkRef& chunk, std::span<const store::Comb> combs, std::span<char> window, bool may_map);
+  void fill(const store::ChunkRef& chunk, std::span<const store::StridedRange> ranges, std::span<char> window,
+            bool may_map);
   bool read_nearby(const store::ChunkRef& chunk, std::span<char> out);
 
   store::Client& store_;
-  const Descriptor& depot_memory_;
+  const Descriptor& shared_memory_;
   const std::atomic<bool>& abandoned_;
   std::once_flag asked_;
   std::vector<std::string> directories_;
   std::once_flag opened_;
-  std::optional<Depot> depot_;
+  std::optional<SharedChunks> shared_chunks_;
 };
 
 }  // namespace loomsplit::worker

@@ -55,10 +55,10 @@ void load_cutouts(const plan::WorkerPlan& plan, const std::map<uint32_t, store::
 
 /// All that the lease still lacks. Siblings that need the same arrays come to each chunk at about the same time.
 void load_stretches(size_t count, InputCache::Lease& lease, InputReader& reader,
-                    const std::shared_ptr<const Descriptor>& depot) {
+                    const std::shared_ptr<const Descriptor>& shared_chunks) {
   struct Part {
     store::ChunkRef chunk;
-    store::Comb range;
+    store::StridedRange range;
     char* to;
     bool may_map;
   };
@@ -67,8 +67,8 @@ void load_stretches(size_t count, InputCache::Lease& lease, InputReader& reader,
   for (size_t index = 0; index < count; ++index) {
     if (lease.data(index) != nullptr) continue;
     const auto& [chunks, offset, bytes, form] = lease.key(index);
-    const bool may_map = *depot && bytes >= store::kMaxChunkBytes;
-    buffers[index] = may_map ? Depot::make_buffer(depot, bytes) : runtime::allocate_aligned(bytes);
+    const bool may_map = *shared_chunks && bytes >= store::kMaxChunkBytes;
+    buffers[index] = may_map ? SharedChunks::make_buffer(shared_chunks, bytes) : runtime::allocate_aligned(bytes);
     char* const buffer = buffers[index].get();
     for (uint64_t done = 0, skip = offset; const store::ChunkRef& chunk : chunks) {
       const auto size = static_cast<uint32_t>(std::min(bytes - done, chunk.bytes - skip));
@@ -110,12 +110,12 @@ std::vector<Extent> merge_ranges(std::span<const plan::ArrayRange> ranges) {
   return extents;
 }
 
-Loader::Loader(store::Client& store, InputCache& cache, const Descriptor& depot)
+Loader::Loader(store::Client& store, InputCache& cache, const Descriptor& shared_chunks)
     : store_(store),
       cache_(cache),
-      depot_(std::make_shared<Descriptor>(fcntl(depot.get(), F_DUPFD_CLOEXEC, 0))),
+      shared_chunks_(std::make_shared<Descriptor>(fcntl(shared_chunks.get(), F_DUPFD_CLOEXEC, 0))),
       plans_(kPlanCacheBytes) {
-  Depot::tidy(depot);  // This worker's last process may have left chunks there.
+  SharedChunks::tidy(shared_chunks);  // This worker's last process may have left chunks there.
 }
 
 std::shared_ptr<const runtime::LinkedPlan> Loader::plan(const protocol::StartAttempt& order) {
@@ -137,9 +137,9 @@ Inputs Loader::inputs(const plan::WorkerPlan& plan, const std::map<uint32_t, sto
     keys.push_back(key_of(arrays.at(extent.array), extent, plan.inputs[extent.ranges[0]]));
   }
   auto lease = std::make_unique<InputCache::Lease>(cache_, plan.memory.total(), std::move(keys));
-  InputReader reader(store_, *depot_, abandoned);
+  InputReader reader(store_, *shared_chunks_, abandoned);
   load_cutouts(plan, arrays, extents, *lease, reader);
-  load_stretches(extents.size(), *lease, reader, depot_);
+  load_stretches(extents.size(), *lease, reader, shared_chunks_);
   std::vector<ByteView> views(plan.inputs.size(), "");
   for (size_t position = 0; position < extents.size(); ++position) {
     for (const size_t index : extents[position].ranges) {
@@ -159,7 +159,7 @@ runtime::Resume Loader::resume(const plan::WorkerPlan& plan, const protocol::Res
     blobs.push_back(part.blob);
     pieces.push_back(part.pieces);
   }
-  InputReader reader(store_, *depot_, abandoned);
+  InputReader reader(store_, *shared_chunks_, abandoned);
   read_boxes(runtime::prepare_resume(plan, pieces, resume), blobs, std::bind_front(&InputReader::read, &reader));
   return resume;
 }

@@ -36,7 +36,7 @@ struct Inputs {
 /// Blocking and thread-safe.
 class Loader {
  public:
-  Loader(store::Client& store, InputCache& cache, const Descriptor& depot);
+  Loader(store::Client& store, InputCache& cache, const Descriptor& shared_chunks);
 
   /// Null if the order has no plan, and the cache hasn't either.
   std::shared_ptr<const runtime::LinkedPlan> plan(const protocol::StartAttempt& order);
@@ -53,7 +53,7 @@ class Loader {
  private:
   store::Client& store_;
   InputCache& cache_;
-  const std::shared_ptr<const Descriptor> depot_;  ///< Cached inputs may need it for longer.
+  const std::shared_ptr<const Descriptor> shared_chunks_;  ///< Cached inputs may need it for longer.
   LruCache<store::Digest, runtime::LinkedPlan> plans_;
 };
 

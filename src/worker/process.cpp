@@ -41,33 +41,33 @@ T drawn_at_random() {
   return value;
 }
 
-class MeshSession final : public AttemptHost {
+class MeshAttemptHost final : public AttemptHost {
  public:
   /// `freed` is set when it goes, with its attempt.
-  MeshSession(std::unique_ptr<transport::Session> session, ComputeLoop& compute, std::atomic<bool>& freed)
-      : session_(std::move(session)), compute_(compute), freed_(freed) {}
-  ~MeshSession() override { freed_ = true; }
+  MeshAttemptHost(std::unique_ptr<transport::Communicator> communicator, ComputeLoop& compute, std::atomic<bool>& freed)
+      : communicator_(std::move(communicator)), compute_(compute), freed_(freed) {}
+  ~MeshAttemptHost() override { freed_ = true; }
 
   std::unique_ptr<runtime::Executor> make_executor(std::shared_ptr<const runtime::LinkedPlan> plan,
                                                    runtime::Start start, runtime::Host& attempt) override {
     static_assert(transport::kEveryone == plan::kEveryone);
     const plan::WorkerPlan& part = runtime::plan_of(*plan);
-    if (part.bulletin_members > 0) session_->open_bulletin(part.rank, part.bulletin_members);
+    if (part.bulletin_members > 0) communicator_->open_bulletin(part.rank, part.bulletin_members);
     start.long_block = BlockThread::kShortest;
     return std::make_unique<runtime::Executor>(std::move(plan), std::move(start), attempt);
   }
   std::unique_ptr<LongBlock> compute_aside(Job block) override {
     return std::make_unique<BlockThread>(std::move(block), [&compute = compute_] { compute.interrupt(); });
   }
-  void start(transport::Receiver& receiver) override { session_->start(receiver); }
-  void send(runtime::Packets packets) override { session_->send(packets); }
-  void finish() override { session_->finish(); }
-  void close() override { session_->close(); }
-  bool receiving() const override { return session_->receiving(); }
-  bool spans_machines() const override { return session_->spans_machines(); }
+  void start(transport::Receiver& receiver) override { communicator_->start(receiver); }
+  void send(runtime::Packets packets) override { communicator_->send(packets); }
+  void finish() override { communicator_->finish(); }
+  void close() override { communicator_->close(); }
+  bool receiving() const override { return communicator_->receiving(); }
+  bool spans_machines() const override { return communicator_->spans_machines(); }
 
  private:
-  const std::unique_ptr<transport::Session> session_;
+  const std::unique_ptr<transport::Communicator> communicator_;
   ComputeLoop& compute_;
   std::atomic<bool>& freed_;
 };
@@ -87,7 +87,7 @@ class Process final : Host {
         // A run's workers all read at the same moment.
         store_(options.storage_nodes, options.credentials, {.max_awaited_bytes = 2 * store::kMaxChunkBytes}),
         inputs_(options.memory_bytes),
-        loader_(store_, inputs_, options.depot),
+        loader_(store_, inputs_, options.shared_chunks),
         shelves_(options.credentials),
         compute_(mesh_, scoreboard_, vitals_, *background_) {
     require(!options.coordinators.empty(), "a worker needs at least one coordinator");
@@ -152,8 +152,9 @@ class Process final : Host {
     tick_wanted_.notify_all();
   }
 
-  std::unique_ptr<transport::Session> open_session(protocol::AttemptId id, const std::vector<protocol::Peer>& named,
-                                                   transport::FailureHandler failed) {
+  std::unique_ptr<transport::Communicator> open_communicator(protocol::AttemptId id,
+                                                             const std::vector<protocol::Peer>& named,
+                                                             transport::FailureHandler failed) {
     std::vector<transport::Peer> peers;
     for (const protocol::Peer& peer : named) {
       peers.push_back({peer.rank, peer.incarnation, peer.address, peer.machine == options_.machine, peer.place});
@@ -162,14 +163,14 @@ class Process final : Host {
   }
 
   std::shared_ptr<AttemptHost> open(const protocol::StartAttempt& order, transport::FailureHandler failed) override {
-    return std::make_shared<MeshSession>(open_session(order.attempt, order.peers, std::move(failed)), compute_,
-                                         attempt_freed_);
+    return std::make_shared<MeshAttemptHost>(open_communicator(order.attempt, order.peers, std::move(failed)), compute_,
+                                             attempt_freed_);
   }
 
   void time_routes(const protocol::TimeRoutes& order, RouteTrial::Done done) override {
     trial_expiry_ = Clock::now() + protocol::kLongestRouteTrial;
     compute_.post([this, order, done = std::move(done)] {
-      route_trial_.emplace(open_session(order.trial, order.peers, nullptr), order.routes, done);
+      route_trial_.emplace(open_communicator(order.trial, order.peers, nullptr), order.routes, done);
     });
   }
 
@@ -178,7 +179,7 @@ class Process final : Host {
       compute_.post([this] { route_trial_.reset(); });
   }
 
-  std::shared_ptr<Copy> allocate(uint64_t bytes) override { return spares_.allocate(bytes); }
+  std::shared_ptr<CheckpointCopy> allocate(uint64_t bytes) override { return spares_.allocate(bytes); }
 
   void in_turn(Job job) override { orders_->submit(std::move(job)); }
 
@@ -298,7 +299,7 @@ class Process final : Host {
 
 void run(const Options& options, std::stop_token stop) {
   mallopt(M_ARENA_MAX, 1);        // `malloc_trim` leaves the free tops of any further arenas alone.
-  std::signal(SIGXFSZ, SIG_IGN);  // The depot is a file, and does without what a limit on files' sizes refuses.
+  std::signal(SIGXFSZ, SIG_IGN);  // The shared cache is a file, and does without what a limit on files' sizes refuses.
   const partition::MachineSpeed unmeasured{.cores = processor_count()};
   Process(options, options.index == 0 ? measure_speed(options.count) : unmeasured).run(stop);
 }

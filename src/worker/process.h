@@ -27,7 +27,7 @@ struct Options {
   uint32_t index = 0;                         ///< Among the `count` workers of this machine.
   uint32_t count = 1;
   Descriptor scoreboard = cores::Scoreboard::make_memory();  ///< The same for all workers of one machine.
-  Descriptor depot{-1};                                      ///< The same, if there are several. See `Depot`.
+  Descriptor shared_chunks{-1};                              ///< The same, if there are several. See `SharedChunks`.
 };
 
 /// Works until `stop` is requested, with the calling thread as the compute thread. Waits for a scheduler for as long

@@ -18,14 +18,14 @@ double median(std::vector<double> values) {
 
 }  // namespace
 
-RouteTrial::RouteTrial(std::unique_ptr<transport::Session> session, std::vector<partition::RouteSteps> routes,
+RouteTrial::RouteTrial(std::unique_ptr<transport::Communicator> communicator, std::vector<partition::RouteSteps> routes,
                        Done done)
     : routes_(std::move(routes)),
       done_(std::move(done)),
       unread_(partition::kMaxWorkers),
       turns_(routes_.size()),
-      session_(std::move(session)) {
-  session_->start(*this);
+      communicator_(std::move(communicator)) {
+  communicator_->start(*this);
   send();
   advance();
 }
@@ -41,7 +41,7 @@ void RouteTrial::receive(transport::Rank from, ByteView /*packet*/) noexcept {
 
 void RouteTrial::send() {
   static const Bytes packet(kPacketBytes, 0);
-  for (const transport::Rank peer : step().to) session_->send(peer, packet);
+  for (const transport::Rank peer : step().to) communicator_->send(peer, packet);
 }
 
 void RouteTrial::advance() {
@@ -60,7 +60,7 @@ void RouteTrial::end_sum() {
   }
   ++sums_;
   if (!is_over()) return;
-  session_->finish();
+  communicator_->finish();
   std::vector<double> seconds(turns_.size());
   std::ranges::transform(turns_, seconds.begin(), median);
   done_(std::move(seconds));

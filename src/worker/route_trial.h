@@ -17,7 +17,8 @@ class RouteTrial final : transport::Receiver {
   using Done = std::function<void(std::vector<double>)>;
 
   /// It starts at once. If a peer fails, it never ends.
-  RouteTrial(std::unique_ptr<transport::Session> session, std::vector<partition::RouteSteps> routes, Done done);
+  RouteTrial(std::unique_ptr<transport::Communicator> communicator, std::vector<partition::RouteSteps> routes,
+             Done done);
 
  private:
   void receive(transport::Rank from, ByteView packet) noexcept override;
@@ -35,7 +36,7 @@ class RouteTrial final : transport::Receiver {
   size_t sums_ = 0;
   size_t step_ = 0;
   Instant turn_began_ = Clock::now();
-  const std::unique_ptr<transport::Session> session_;
+  const std::unique_ptr<transport::Communicator> communicator_;
 };
 
 }  // namespace loomsplit::worker

@@ -43,7 +43,7 @@ void Shelf::announce(const CopyId& id, const Entry& entry, bool just_taken) {
   if (scheduler_) scheduler_->send(CopyHeld{id, entry.copy->view().size(), state});
 }
 
-void Shelf::add_taken(const CopyId& id, std::shared_ptr<Copy> copy) {
+void Shelf::add_taken(const CopyId& id, std::shared_ptr<CheckpointCopy> copy) {
   const std::lock_guard lock(mutex_);
   announce(id, entries_[id] = {std::move(copy)}, /*just_taken=*/true);
 }
@@ -59,7 +59,7 @@ bool Shelf::is_empty() {
   return entries_.empty();
 }
 
-std::shared_ptr<const Copy> Shelf::find(const CopyId& id) {
+std::shared_ptr<const CheckpointCopy> Shelf::find(const CopyId& id) {
   const std::lock_guard lock(mutex_);
   const auto found = entries_.find(id);
   return found != entries_.end() && found->second.missing_bytes == 0 ? found->second.copy : nullptr;
@@ -67,7 +67,7 @@ std::shared_ptr<const Copy> Shelf::find(const CopyId& id) {
 
 protocol::CopySpread Shelf::spread(const protocol::SpreadCopy& order) {
   protocol::CopySpread result{order.copy, order.claim};
-  const std::shared_ptr<const Copy> copy = find(order.copy);
+  const std::shared_ptr<const CheckpointCopy> copy = find(order.copy);
   if (!copy) return result;
   const Instant start = host_.now();
   try {
@@ -148,14 +148,14 @@ Bytes Shelf::serve(ByteView message) {
     accept(call, message.substr(message.size() - reader.remaining()));
     return {};
   }
-  const std::shared_ptr<const Copy> copy = find(call.copy);
+  const std::shared_ptr<const CheckpointCopy> copy = find(call.copy);
   if (!copy) fail(ErrorKind::not_found, "the worker no longer holds the checkpoint");
   require(call.offset <= copy->view().size(), "a read lies outside the checkpoint");
   return Bytes(copy->view().substr(call.offset, std::min(call.bytes, limits_.shelf_read_bytes)));
 }
 
 void Shelf::accept(const Call& call, ByteView bytes) {
-  std::shared_ptr<Copy> copy = call.offset == 0 ? host_.allocate(call.bytes) : nullptr;
+  std::shared_ptr<CheckpointCopy> copy = call.offset == 0 ? host_.allocate(call.bytes) : nullptr;
   std::unique_lock lock(mutex_);
   if (copy) {
     // Two senders' writes would be counted together.

@@ -19,7 +19,7 @@ class Shelf {
   /// Tells a new scheduler what is here.
   void report_to(std::shared_ptr<Channel> scheduler);
 
-  void add_taken(const protocol::CopyId& id, std::shared_ptr<Copy> copy);
+  void add_taken(const protocol::CopyId& id, std::shared_ptr<CheckpointCopy> copy);
   void drop(const protocol::CopyId& id);
   bool is_empty();
 
@@ -33,13 +33,13 @@ class Shelf {
 
  private:
   struct Entry {
-    std::shared_ptr<Copy> copy;
+    std::shared_ptr<CheckpointCopy> copy;
     uint64_t missing_bytes = 0;
   };
   struct Call;
 
   /// Null unless all of it is here.
-  std::shared_ptr<const Copy> find(const protocol::CopyId& id);
+  std::shared_ptr<const CheckpointCopy> find(const protocol::CopyId& id);
   void accept(const Call& call, ByteView bytes);
   void announce(const protocol::CopyId& id, const Entry& entry, bool just_taken = false);
   void send(const protocol::ShelfPass& shelf, const protocol::CopyId& id, ByteView bytes);

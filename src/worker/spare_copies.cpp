@@ -4,8 +4,8 @@
 
 namespace loomsplit::worker {
 
-std::shared_ptr<Copy> SpareCopies::allocate(uint64_t bytes) {
-  std::unique_ptr<Copy> copy;
+std::shared_ptr<CheckpointCopy> SpareCopies::allocate(uint64_t bytes) {
+  std::unique_ptr<CheckpointCopy> copy;
   {
     decltype(spares_) freed;  // That takes a while, so it comes after the lock.
     const std::lock_guard lock(mutex_);
@@ -14,13 +14,13 @@ std::shared_ptr<Copy> SpareCopies::allocate(uint64_t bytes) {
       room += freed.insert(spares_.extract(spares_.begin()))->first;
     }
   }
-  if (!copy) copy = std::make_unique<Copy>(cache_, bytes);
+  if (!copy) copy = std::make_unique<CheckpointCopy>(cache_, bytes);
   copy->resize(bytes);
   return {copy.release(), std::bind_front(&SpareCopies::take_back, this)};
 }
 
-void SpareCopies::take_back(Copy* copy) noexcept {
-  std::unique_ptr<Copy> owned(copy);
+void SpareCopies::take_back(CheckpointCopy* copy) noexcept {
+  std::unique_ptr<CheckpointCopy> owned(copy);
   try {
     const std::lock_guard lock(mutex_);
     if (keeping_) spares_.emplace(copy->capacity(), std::move(owned));

@@ -17,17 +17,17 @@ class SpareCopies {
  public:
   explicit SpareCopies(InputCache& cache) : cache_(cache) {}
 
-  std::shared_ptr<Copy> allocate(uint64_t bytes);
+  std::shared_ptr<CheckpointCopy> allocate(uint64_t bytes);
   /// Frees them all. Copies that are dropped later are kept only if `keeping`.
   void clear(bool keeping);
 
  private:
-  void take_back(Copy* copy) noexcept;
+  void take_back(CheckpointCopy* copy) noexcept;
 
   InputCache& cache_;
   std::mutex mutex_;
   bool keeping_ = false;
-  std::multimap<uint64_t, std::unique_ptr<Copy>> spares_;  ///< By capacity.
+  std::multimap<uint64_t, std::unique_ptr<CheckpointCopy>> spares_;  ///< By capacity.
 };
 
 }  // namespace loomsplit::worker

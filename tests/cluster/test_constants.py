@@ -6,7 +6,7 @@ import pytest
 
 import loomsplit as ls
 from bench.reference import digest
-from loomsplit._transfers import Outbox
+from loomsplit._transfers import Upload
 
 
 @pytest.fixture(scope="module")
@@ -68,7 +68,7 @@ def test_the_coordinator_never_holds_large_weights(cluster, weights, cli, tmp_pa
 def test_large_weights_have_the_same_chunks_in_any_graph():
     table = np.arange(34 << 20)
     graphs = [ls.trace(lambda: {name: ls.asarray(table)}) for name in ("y", "a longer name")]
-    first, second = ({chunk["sha256"] for chunk in Outbox(None, False).add_graph(graph)} for graph in graphs)
+    first, second = ({chunk["sha256"] for chunk in Upload(None, False).add_graph(graph)} for graph in graphs)
     assert len(first & second) >= table.nbytes // (4 << 20)
 
 

@@ -37,15 +37,15 @@ std::vector<Bytes> frame_seeds() {
   return {'\0' + stream, '\x1c' + stream, '\xff' + stream};
 }
 
-Bytes drain(net::Outbox& outbox) {
+Bytes drain(net::SendQueue& queue) {
   Bytes stream;
-  for (; outbox.bytes() > 0; outbox.consume(outbox.front().size())) stream += outbox.front();
+  for (; queue.bytes() > 0; queue.consume(queue.front().size())) stream += queue.front();
   return stream;
 }
 
 void parse_messages(ByteView input) {
   net::Inbox inbox;
-  net::Outbox again;
+  net::SendQueue again;
   in_pieces(input, [&](ByteView piece) {
     while (auto message = inbox.feed(piece, kMaxMessageBytes)) again.add(std::move(*message));
   });
@@ -53,9 +53,9 @@ void parse_messages(ByteView input) {
 }
 
 std::vector<Bytes> message_seeds() {
-  net::Outbox outbox;
-  for (const size_t size : {5, 0, 300}) outbox.add(Bytes(size, 'x'));
-  const Bytes stream = drain(outbox);
+  net::SendQueue queue;
+  for (const size_t size : {5, 0, 300}) queue.add(Bytes(size, 'x'));
+  const Bytes stream = drain(queue);
   return {'\0' + stream, '\x06' + stream, '\xff' + stream};
 }
 

@@ -143,7 +143,7 @@ void Attempt::failed(const runtime::Fault& fault) {
          describe_failure(plan_.graph, fault.node, fault.path, fault.cause));
   if (fault_ && fault_->moment <= fault.moment) return;
   coverage_.note(Feature::earlier_fault, fault_.has_value());
-  coverage_.note(Feature::fault_in_lanes, !fault.path.empty() && plan_.loops[fault.path.back().loop].lanes > 1);
+  coverage_.note(Feature::fault_in_tracks, !fault.path.empty() && plan_.loops[fault.path.back().loop].tracks > 1);
   fault_ = fault;
   for (size_t rank = 0; rank < workers_.size(); ++rank) {
     later(300us, [this, rank, moment = fault.moment] { workers_[rank]->failure_found(moment); });

@@ -167,7 +167,7 @@ void note_plan(const plan::Plan& plan, const partition::Target& target, Coverage
     coverage.note(sixteen_workers, plan.loops[loop].participants.size() >= 16);
     coverage.note(spread_unpinned, coverage.has(unpinned) && plan.loops[loop].participants.size() > 1);
     coverage.note(rotated, is_rotated(plan.graph, plan.graph.loops[loop]));
-    coverage.note(lanes, plan.loops[loop].lanes > 1);
+    coverage.note(tracks, plan.loops[loop].tracks > 1);
     coverage.note(shrunk_window, plan.loops[loop].window < plan.graph.loops[loop].window);
   }
   note_relays(plan.graph, target, coverage);

@@ -31,13 +31,13 @@ void expect(bool ok, fmt::format_string<Args...> format, Args&&... args) {
   X(partly_pinned)                                                                                                   \
   /* Of a plan. */                                                                                                   \
   X(one_worker) X(sixteen_workers) X(several_machines) X(relayed_value) X(posted_value) X(posted_progress) X(unread_post) X(relayed_decision) X(carried_control)       \
-  X(lanes) X(exchange) X(output_in_parts) X(strand) X(several_strands) X(rotated) X(early_carrier)                   \
+  X(tracks) X(exchange) X(output_in_parts) X(strand) X(several_strands) X(rotated) X(early_carrier)                   \
   X(mirror) X(sliced_input) X(overwrite) X(shrunk_window) X(spread_unpinned)                                         \
   X(relayed_exchange) X(relayed_by_grid) X(foreseen) X(small_reserve)                                                \
   /* Of a run. */                                                                                                    \
   X(zero_trips) X(logged) X(fault) X(repeated_packet) X(window_full) X(wide_window_full) X(over_window_plus_one)     \
   X(checkpoint) X(failed_save) X(crash) X(resumed) X(resumed_nested) X(resumed_at_exit) X(resumed_mirror)       \
-  X(earlier_fault) X(fault_in_lanes) X(fault_after_resume) X(checkpoint_past_fault) X(logged_past_fault)    \
+  X(earlier_fault) X(fault_in_tracks) X(fault_after_resume) X(checkpoint_past_fault) X(logged_past_fault)    \
   X(resumed_rotated) X(rotated_without_trips)
 
 #define LOOMSPLIT_SIM_ARRAY_FEATURES(X)                                                                              \

@@ -94,7 +94,7 @@ class Saboteur {
     const int64_t trips = endless_ && random_.chance(0.4) ? INT64_MAX : random_.between(0, 24 / (1 + at.depth));
     move();
     builder_.begin_body(builder_.op(Op::less, {state[0], integer(trips)}));
-    // A counter that leaves its leader makes the loop wait for its body, and so may give it lanes.
+    // A counter that leaves its leader makes the loop wait for its body, and so may give it tracks.
     if (random_.chance(0.4)) move();
     const NodeId count = builder_.op(Op::add, {state[0], integer(1)});
     const int64_t statements = random_.between(0, 3);

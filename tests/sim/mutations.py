@@ -27,7 +27,7 @@ HALOS = "partition/halos/"
 ORDER = "runtime/frame_order.cpp"
 SCHEDULER = "coordinator/scheduler/"
 ADOPTION = SCHEDULER + "adoption.cpp"
-RECAP = "protocol/recap.cpp"
+REPLAY = "protocol/replay_buffer.cpp"
 WORKER = "worker/"
 LINE = WORKER + "attempt_line.cpp"
 KEEPER = SCHEDULER + "checkpoint_keeper.cpp"
@@ -58,7 +58,7 @@ MUTANTS = [
     Mutant("copy_ignores_layout_rule", COPIER, {
         "factor.divisible ? std::max(box.size[axis], factor.least) : factor.extent": "box.size[axis]"}, halos=True),
     # Order and agreement.
-    Mutant("enter_in_any_order", "runtime/lanes.cpp", {"parent_ordinal - first_site_": "sites_.size()"}),
+    Mutant("enter_in_any_order", "runtime/tracks.cpp", {"parent_ordinal - first_site_": "sites_.size()"}),
     Mutant("decisions_merge_across", CONTROL, {
         "std::ranges::find(decisions, decision.instance, &wire::Decision::instance)": "decisions.begin()"}),
     Mutant("go_of_any_instance", CONTROL, {
@@ -75,8 +75,8 @@ MUTANTS = [
         "if (scope.open) {": "if (false) {"}),
     # The window.
     Mutant("window_per_instance", LEADER, {"decision_.closed = 0;": "decision_.closed = decision_.wanted = 0;"}),
-    Mutant("window_per_lane", LEADER, {
-        "frame.window / frame.lanes": "frame.window", "(max_in_flight_, in_flight)": "(max_in_flight_, 0)"}),
+    Mutant("window_per_track", LEADER, {
+        "frame.window / frame.tracks": "frame.window", "(max_in_flight_, in_flight)": "(max_in_flight_, 0)"}),
     Mutant("window_one_too_wide", LEADER, {
         "if (in_flight >= limit_)": "if (in_flight > limit_)", "(max_in_flight_, in_flight)": "(max_in_flight_, 0)"}),
     Mutant("finished_at_the_gate", LIFECYCLE, {
@@ -137,7 +137,7 @@ MUTANTS = [
     # Failures.
     Mutant("first_met_failure_wins", ORDER, {"context_.failure && *context_.failure <= moment": "context_.failure"}),
     Mutant("frontier_skips_the_body", ORDER, {"awaits_go && ": "false && "}),
-    Mutant("frontier_of_any_lane", ORDER, {" || step.instance->parent != parent": ""}),
+    Mutant("frontier_of_any_track", ORDER, {" || step.instance->parent != parent": ""}),
     Mutant("skip_the_failing_step", ORDER, {"failure[first.size() - 1]": "1"}),
     Mutant("failed_block_stays_silent", DATAFLOW, {"if (failure) report_": "if (failure) return report_"}),
     Mutant("tape_stops_at_a_failure", "tape/program.cpp", {"outcome.failure = std::make_exception_ptr(": "throw ("}),
@@ -161,7 +161,7 @@ MUTANTS = [
     # The scheduler, and the pace of checkpoints.
     Mutant("hear_old_attempts", SCHEDULER + "scheduler.cpp", {
         "addressee.is_executing(message.attempt)":
-            "addressee.is_executing({seat->first, addressee.record().attempts})"}, cluster=True),
+            "addressee.is_executing({assignment->first, addressee.record().attempts})"}, cluster=True),
     Mutant("ignore_stuck_workers", SCHEDULER + "scheduler.cpp", {"if (worker.stuck) return": "if (false) return"},
            cluster=True),
     Mutant("forget_running_runs", SCHEDULER + "scheduler.cpp", {"run(id).inherit();": "{}"}, cluster=True),
@@ -239,17 +239,17 @@ MUTANTS = [
     Mutant("acknowledge_unsaved_log", SCHEDULER + "run_messages.cpp", {
         "!detail_->has_saved(pending->entries, pending->truncated)": "(pending->entries = 0)"},
         cluster=True),
-    Mutant("recap_forgets_values", RECAP, {"path <= last->second": "true"}, cluster=True),
-    Mutant("recap_hides_dropped_values", RECAP, {"Path& last = dropped_[log_.front().node];": "Path last;"},
+    Mutant("replay_forgets_values", REPLAY, {"path <= last->second": "true"}, cluster=True),
+    Mutant("replay_hides_dropped_values", REPLAY, {"Path& last = dropped_[log_.front().node];": "Path last;"},
            cluster=True),
-    Mutant("recap_forgets_fault", RECAP, {"messages.emplace_back(*std::exchange(fault_, {}));": "{}"}, cluster=True),
-    Mutant("recap_forgets_checkpoints", RECAP, {"messages.emplace_back(part);": "{}"}, cluster=True),
-    Mutant("recap_forgets_result", RECAP, {"messages.emplace_back(*std::exchange(finished_, {}));": "{}"},
+    Mutant("replay_forgets_fault", REPLAY, {"messages.emplace_back(*std::exchange(fault_, {}));": "{}"}, cluster=True),
+    Mutant("replay_forgets_checkpoints", REPLAY, {"messages.emplace_back(part);": "{}"}, cluster=True),
+    Mutant("replay_forgets_result", REPLAY, {"messages.emplace_back(*std::exchange(finished_, {}));": "{}"},
            cluster=True),
-    Mutant("recap_keeps_its_frontier", RECAP, {"std::exchange(frontier_, {})": "frontier_"}, cluster=True),
-    Mutant("collect_during_recap", SCHEDULER + "attempt.cpp", {"recapping_.insert(rank);": ""}, cluster=True),
+    Mutant("replay_keeps_its_frontier", REPLAY, {"std::exchange(frontier_, {})": "frontier_"}, cluster=True),
+    Mutant("collect_during_replay", SCHEDULER + "attempt.cpp", {"replaying_.insert(rank);": ""}, cluster=True),
     # The worker.
-    Mutant("recap_follows_unsent_messages", LINE, {"unsent_.insert(unsent_.begin(),": "unsent_.insert(unsent_.end(),"},
+    Mutant("replay_follows_unsent_messages", LINE, {"unsent_.insert(unsent_.begin(),": "unsent_.insert(unsent_.end(),"},
            cluster=True),
     Mutant("window_stays_full", LINE, {"  unheard_bytes_ = 0;": ""}, cluster=True),
     Mutant("logger_sleeps_on", LINE, {"host_.wake();": "{}"}, cluster=True),
@@ -359,6 +359,6 @@ MUTANTS = [
            arrays=True),
     Mutant("own_terms_are_dealt", "kernels/parcels.cpp", {"owner == form.owner || ": ""}, arrays=True),
     Mutant("parcels_are_cut_short", "runtime/frame_dataflow.cpp", {
-        "used_part(view(step, slot))": "used_part(view(step, slot)).substr(0, 64)"}, arrays=True),
-    Mutant("rounds_take_checkpoints", "runtime/lanes.cpp", {"linked.plan->is_rounds ?": "false ?"}, arrays=True),
+        "used_part(view(step, id))": "used_part(view(step, id)).substr(0, 64)"}, arrays=True),
+    Mutant("rounds_take_checkpoints", "runtime/tracks.cpp", {"linked.plan->is_rounds ?": "false ?"}, arrays=True),
 ]

@@ -31,7 +31,7 @@ partition::LinkCost random_link(Random& random) {
           .message_us = random.among({0.01, 0.2, 6.0, 50.0})};
 }
 
-partition::Target thrifty(partition::Target target) {
+partition::Target low_memory(partition::Target target) {
   target.spare_bytes = 0;
   return target;
 }
@@ -142,7 +142,7 @@ class Trial {
     };
     plan::Plan plan = partition::partition(program_.graph, target, known_inputs(program_), watch);
     partition::verify(plan);
-    note_rounds(plan, in_pieces.size() > 1 && is_made_for(plan, thrifty(target)) ? in_pieces[1] : in_pieces[0]);
+    note_rounds(plan, in_pieces.size() > 1 && is_made_for(plan, low_memory(target)) ? in_pieces[1] : in_pieces[0]);
     if (random_.chance(0.05)) expect(is_made_for(plan, target), "plan: the same graph and target give another plan");
     plan_ = std::make_shared<plan::Plan>(std::move(plan));
     note_plan(*plan_, target, outcome_.coverage);

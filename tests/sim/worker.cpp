@@ -14,7 +14,7 @@ Worker::Worker(World& world, Surroundings& surroundings, const plan::WorkerPlan&
       slowness_(world.random().among<Duration>({1us, 1us, 10us, 300us})),
       budget_(world.random().among<Duration>({0ns, 0ns, 300ns, 5us, 1s})),
       clock_offset_(world.random().between(0, 1000) * 1s),
-      lingers_(world.random().chance(0.3)) {
+      keeps_listening_(world.random().chance(0.3)) {
   const auto linked = runtime::link(plan::decode_worker_plan(plan::encode(plan)));
   if (sluggish) {
     slowness_ = 300us;

@@ -45,7 +45,7 @@ class Worker : public std::enable_shared_from_this<Worker>, private runtime::Hos
   void run();
   void compute_long_block();
   void finish_long_block();
-  bool listens() const { return !finished_ || lingers_; }
+  bool listens() const { return !finished_ || keeps_listening_; }
 
   void send(runtime::Packets packets) override;
   Instant now() override { return world_.now() + clock_offset_; }
@@ -62,7 +62,7 @@ class Worker : public std::enable_shared_from_this<Worker>, private runtime::Hos
   Duration slowness_;
   Duration budget_;
   Duration clock_offset_;
-  bool lingers_;  ///< It is still handed packets once it has finished.
+  bool keeps_listening_;  ///< It is still handed packets once it has finished.
   bool awake_ = false;
   bool finished_ = false;
   bool in_long_block_ = false;

@@ -41,11 +41,11 @@ Access access_to(const std::vector<store::NodeRef>& storage_nodes, const std::st
 }
 
 struct Task {
-  Errand errand;
+  Requester requester;
   Done<Bytes> done;
   Bytes message;
   store::Digest graph{};
-  Lane lane = Lane::reading;
+  Pool pool = Pool::reading;
   uint64_t bytes = 0;
   bool has_died = false;
 };
@@ -106,7 +106,7 @@ class Compilers::Impl {
   void take_posted() {
     const std::lock_guard lock(mutex_);
     for (Task& task : std::exchange(posted_, {})) {
-      turns_.add(++last_task_, task.errand.user, task.lane, task.graph, task.bytes);
+      turns_.add(++last_task_, task.requester.user, task.pool, task.graph, task.bytes);
       tasks_[last_task_] = std::move(task);
     }
   }
@@ -131,7 +131,7 @@ class Compilers::Impl {
   void look(Duration gap) {
     std::vector<Turns::Id> unwanted;
     for (const auto& [id, task] : tasks_) {
-      if (task.errand.stop.stop_requested()) unwanted.push_back(id);
+      if (task.requester.stop.stop_requested()) unwanted.push_back(id);
     }
     for (const Turns::Id id : unwanted) {
       end(child_with(id));
@@ -251,16 +251,16 @@ Compilers::Compilers(Command command, const std::vector<store::NodeRef>& storage
 
 Compilers::~Compilers() = default;
 
-void Compilers::post(const Job& job, Errand errand, Done<Bytes> done) {
-  Task task{std::move(errand), std::move(done), to_message(job)};
+void Compilers::post(const Job& job, Requester requester, Done<Bytes> done) {
+  Task task{std::move(requester), std::move(done), to_message(job)};
   const store::Blob graph = std::visit([](const auto& kind) { return kind.graph; }, job);
   task.graph = store::digest_of(to_message(Job(Check{graph})));
   task.bytes = graph.bytes();
   if (const auto* compile = std::get_if<Compile>(&job)) {
-    task.lane = Lane::compiling;
+    task.pool = Pool::compiling;
     for (const auto& [input, blob] : compile->indices) task.bytes += blob.bytes();
   }
-  if (task.errand.is_restart) task.lane = Lane::restarting;
+  if (task.requester.is_restart) task.pool = Pool::restarting;
   impl_->post(std::move(task));
 }
 

@@ -19,11 +19,11 @@ class Compilers {
             const Policy& policy, const std::string& machine = {});
   ~Compilers();
 
-  /// Calls `done` on some other thread, unless the errand is stopped first.
+  /// Calls `done` on some other thread, unless the request is stopped first.
   template <class Kind>
-  void submit(Kind job, Errand errand, Done<typename Kind::Answer> done) {
+  void submit(Kind job, Requester requester, Done<typename Kind::Answer> done) {
     using Answer = Result<typename Kind::Answer>;
-    post(std::move(job), std::move(errand), [done = std::move(done)](const Result<Bytes>& message) {
+    post(std::move(job), std::move(requester), [done = std::move(done)](const Result<Bytes>& message) {
       const auto* problem = std::get_if<Problem>(&message);
       done(problem ? *problem : compiler::from_message<Answer>(std::get<Bytes>(message)));
     });
@@ -34,8 +34,9 @@ class Compilers {
   typename Kind::Answer ask(Kind job, const std::string& user) {
     const auto promise = std::make_shared<std::promise<Result<typename Kind::Answer>>>();
     auto future = promise->get_future();
-    const Wish wish;
-    submit(std::move(job), {user, wish.token()}, [promise](auto result) { promise->set_value(std::move(result)); });
+    const CancelScope cancel_scope;
+    submit(std::move(job), {user, cancel_scope.token()},
+           [promise](auto result) { promise->set_value(std::move(result)); });
     if (future.wait_for(kLongestWait) != std::future_status::ready) {
       fail(ErrorKind::unavailable, "the graph wasn't read within {:g} s", to_seconds(kLongestWait));
     }
@@ -47,7 +48,7 @@ class Compilers {
  private:
   static constexpr Duration kLongestWait = std::chrono::seconds(20);
 
-  void post(const compiler::Job& job, Errand errand, Done<Bytes> done);
+  void post(const compiler::Job& job, Requester requester, Done<Bytes> done);
 
   class Impl;
   std::unique_ptr<Impl> impl_;

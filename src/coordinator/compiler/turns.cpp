@@ -9,8 +9,8 @@
 namespace loomsplit::coordinator::compiler {
 namespace {
 
-constexpr std::pair<Lane, size_t> kTrialSlots[] = {{Lane::proven, 2}, {Lane::newest, 2}, {Lane::smallest, 1}};
-/// While all of a lane's jobs have taken longer than this, they may all be hung.
+constexpr std::pair<Pool, size_t> kTrialSlots[] = {{Pool::proven, 2}, {Pool::newest, 2}, {Pool::smallest, 1}};
+/// While all of a pool's jobs have taken longer than this, they may all be hung.
 constexpr Duration kLongJob = std::chrono::seconds(2);
 
 /// Nothing tells which of two is hung. So one goes on until it has had twice the other's time, and little is thrown
@@ -19,8 +19,8 @@ bool has_had_its_turn(Duration own, Duration others) { return own > 2 * std::max
 
 }  // namespace
 
-void Turns::add(Id id, const std::string& user, Lane lane, const store::Digest& graph, uint64_t bytes) {
-  jobs_[id] = {user, lane, graph, bytes};
+void Turns::add(Id id, const std::string& user, Pool pool, const store::Digest& graph, uint64_t bytes) {
+  jobs_[id] = {user, pool, graph, bytes};
   if (std::ranges::count(users_, user) == 0) users_.push_back(user);
 }
 
@@ -28,7 +28,7 @@ void Turns::remove(Id id) {
   const Job job = std::move(jobs_.extract(id).mapped());
   const std::string& user = job.user;
   // This replaces no earlier verdict.
-  if (running_.erase(id) > 0 && job.lane != Lane::reading)
+  if (running_.erase(id) > 0 && job.pool != Pool::reading)
     verdicts_.insert(job.graph, std::make_shared<Verdict>(Verdict::quick), 1);
   if (std::ranges::count(jobs_ | std::views::values, user, &Job::user) == 0) users_.remove(user);
   if (job.is_heavy && std::ranges::none_of(jobs_ | std::views::values, &Job::is_heavy)) heavy_time_.clear();
@@ -55,30 +55,30 @@ Turns::Verdict Turns::verdict_on(const Job& job) const {
   return verdict ? *verdict : Verdict::none;
 }
 
-std::optional<Turns::Id> Turns::next_trial(Lane lane) const {
+std::optional<Turns::Id> Turns::next_trial(Pool pool) const {
   std::optional<Id> next;
   for (const auto& [id, job] : jobs_) {
     const Verdict verdict = verdict_on(job);
     if (job.running_in || job.is_heavy || verdict == Verdict::slow) continue;
-    if (lane == Lane::proven && verdict != Verdict::quick) continue;
-    if (lane != Lane::smallest || !next || job.bytes < jobs_.at(*next).bytes) next = id;
+    if (pool == Pool::proven && verdict != Verdict::quick) continue;
+    if (pool != Pool::smallest || !next || job.bytes < jobs_.at(*next).bytes) next = id;
   }
   return next;
 }
 
-size_t Turns::running(Lane lane, const std::string* user) const {
+size_t Turns::running(Pool pool, const std::string* user) const {
   return std::ranges::count_if(running_ | std::views::values, [&](const Job* job) {
-    return job->running_in == lane && (user == nullptr || job->user == *user);
+    return job->running_in == pool && (user == nullptr || job->user == *user);
   });
 }
 
 /// A user takes another slot only while more are free than they hold, so some are left for the next to come.
-bool Turns::has_slot(const Job& job) const { return slots_ - running(job.lane) > running(job.lane, &job.user); }
+bool Turns::has_slot(const Job& job) const { return slots_ - running(job.pool) > running(job.pool, &job.user); }
 
 std::optional<Turns::Id> Turns::start_one() {
-  const auto start = [&](Id id, Lane lane) {
+  const auto start = [&](Id id, Pool pool) {
     Job& job = *(running_[id] = &jobs_.at(id));
-    job.running_in = lane;
+    job.running_in = pool;
     job.spent = {};
     job.resident_bytes = 0;
     return id;
@@ -92,10 +92,10 @@ std::optional<Turns::Id> Turns::start_one() {
   const auto user = std::ranges::find_if(users_, [&](const std::string& name) { return heads.contains(name); });
   if (user != users_.end()) {
     users_.splice(users_.end(), users_, user);
-    return start(heads.at(*user), jobs_.at(heads.at(*user)).lane);
+    return start(heads.at(*user), jobs_.at(heads.at(*user)).pool);
   }
-  for (const auto& [lane, slots] : kTrialSlots) {
-    if (const std::optional<Id> id = running(lane) < slots ? next_trial(lane) : std::nullopt) return start(*id, lane);
+  for (const auto& [pool, slots] : kTrialSlots) {
+    if (const std::optional<Id> id = running(pool) < slots ? next_trial(pool) : std::nullopt) return start(*id, pool);
   }
   return std::nullopt;
 }
@@ -103,14 +103,14 @@ std::optional<Turns::Id> Turns::start_one() {
 std::optional<Turns::Id> Turns::stop_one() {
   if (const std::optional<Id> id = relieve_memory()) return id;
   if (const std::optional<Id> id = rotate_heavy_jobs()) return id;
-  for (const Lane lane : {Lane::reading, Lane::compiling, Lane::restarting}) {
-    if (const std::optional<Id> id = unblock(lane)) return id;
+  for (const Pool pool : {Pool::reading, Pool::compiling, Pool::restarting}) {
+    if (const std::optional<Id> id = unblock(pool)) return id;
   }
   for (const auto& [id, job] : running_) {
-    const auto* trial = std::ranges::find(kTrialSlots, *job->running_in, &std::pair<Lane, size_t>::first);
+    const auto* trial = std::ranges::find(kTrialSlots, *job->running_in, &std::pair<Pool, size_t>::first);
     if (trial == std::end(kTrialSlots) || verdict_on(*job) != Verdict::slow) continue;
     if (has_slot(*job)) {
-      job->running_in = job->lane;
+      job->running_in = job->pool;
     } else if (running(trial->first) == trial->second && next_trial(trial->first)) {
       const Id stopped = id;
       put_back(stopped);
@@ -145,13 +145,13 @@ std::optional<Turns::Id> Turns::rotate_heavy_jobs() {
   return id;
 }
 
-/// Only the youngest of a lane's jobs gives way, so a long queue of slow graphs wastes one slot at most.
-std::optional<Turns::Id> Turns::unblock(Lane lane) {
-  if (running(lane) < slots_) return std::nullopt;
+/// Only the youngest of a pool's jobs gives way, so a long queue of slow graphs wastes one slot at most.
+std::optional<Turns::Id> Turns::unblock(Pool pool) {
+  if (running(pool) < slots_) return std::nullopt;
   std::optional<Id> youngest, next;
   for (const auto& [id, job] : jobs_) {
-    if (job.running_in == lane && (!youngest || job.spent < jobs_.at(*youngest).spent)) youngest = id;
-    const bool is_shut_out = job.lane == lane && !job.running_in && !job.is_heavy && running(lane, &job.user) == 0;
+    if (job.running_in == pool && (!youngest || job.spent < jobs_.at(*youngest).spent)) youngest = id;
+    const bool is_shut_out = job.pool == pool && !job.running_in && !job.is_heavy && running(pool, &job.user) == 0;
     if (is_shut_out && (!next || job.served < jobs_.at(*next).served)) next = id;
   }
   if (!next || !has_had_its_turn(jobs_.at(*youngest).served, std::max(jobs_.at(*next).served, kLongJob / 2)))

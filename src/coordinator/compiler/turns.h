@@ -12,12 +12,12 @@
 
 namespace loomsplit::coordinator::compiler {
 
-enum class Lane : uint8_t {
+enum class Pool : uint8_t {
   // Each has its own slots, so that neither a submission nor a restart waits for new runs' plans.
   reading,
   compiling,
   restarting,
-  // Only trying tells whether a job is quick. So those that find their lane full get a trial in these, which take the
+  // Only trying tells whether a job is quick. So those that find their pool full get a trial in these, which take the
   // latest job of a graph that has proved quick, the latest of any, and the one that has least to read.
   proven,
   newest,
@@ -32,13 +32,13 @@ class Turns {
   using Id = uint64_t;
 
   /// `memory_bytes` is for all jobs together.
-  Turns(size_t slots_a_lane, uint64_t memory_bytes) : slots_(slots_a_lane), memory_bytes_(memory_bytes) {}
+  Turns(size_t slots_a_pool, uint64_t memory_bytes) : slots_(slots_a_pool), memory_bytes_(memory_bytes) {}
 
   /// So that the others always have a quarter.
   uint64_t most_bytes_a_job() const { return memory_bytes_ / 4 * 3; }
 
   /// `bytes` is what the job has to read.
-  void add(Id id, const std::string& user, Lane lane, const store::Digest& graph, uint64_t bytes);
+  void add(Id id, const std::string& user, Pool pool, const store::Digest& graph, uint64_t bytes);
   void remove(Id id);
   /// It waits for another turn.
   void put_back(Id id);
@@ -52,10 +52,10 @@ class Turns {
  private:
   struct Job {
     std::string user;
-    Lane lane = Lane::compiling;
+    Pool pool = Pool::compiling;
     store::Digest graph{};
     uint64_t bytes = 0;
-    std::optional<Lane> running_in;
+    std::optional<Pool> running_in;
     bool is_heavy = false;  ///< It has met a shortage of memory. Such jobs run one at a time.
     Duration spent{};       ///< In this turn.
     Duration served{};      ///< In all its turns.
@@ -65,8 +65,8 @@ class Turns {
   enum class Verdict : uint8_t { none, quick, slow };
 
   Verdict verdict_on(const Job& job) const;
-  std::optional<Id> next_trial(Lane lane) const;
-  size_t running(Lane lane, const std::string* user = nullptr) const;
+  std::optional<Id> next_trial(Pool pool) const;
+  size_t running(Pool pool, const std::string* user = nullptr) const;
   bool has_slot(const Job& job) const;
   /// What each has had. Heavy jobs of two users count by user, so that a stream of them can't keep another from ending.
   std::pair<Duration, Duration> compare(const Job& left, const Job& right) const;
@@ -74,7 +74,7 @@ class Turns {
   std::optional<Id> next_heavy() const;
   std::optional<Id> relieve_memory();
   std::optional<Id> rotate_heavy_jobs();
-  std::optional<Id> unblock(Lane lane);
+  std::optional<Id> unblock(Pool pool);
   void mark_heavy(Job& job);
 
   const size_t slots_;

@@ -58,10 +58,10 @@ void Admission::pass(const std::vector<Run*>& restarts) {
       std::erase_if(turns, [&](const Turn& turn) { return turn.user == run->record().user; });
   }
   promote_overdue(now);
-  std::optional<Reservation> standing = std::exchange(reservation_, std::nullopt);
-  if (standing && context_.queue.head(standing->user) != standing->run &&
-      (standing->firm || !context_.queue.head(standing->user)))
-    standing.reset();
+  std::optional<Reservation> earlier = std::exchange(reservation_, std::nullopt);
+  if (earlier && context_.queue.head(earlier->user) != earlier->run &&
+      (earlier->firm || !context_.queue.head(earlier->user)))
+    earlier.reset();
   std::erase_if(set_aside_, [&](const auto& entry) {
     const RunRecord* record = context_.registry.find(entry.first);
     return record == nullptr || !context_.queue.contains(*record);
@@ -72,9 +72,9 @@ void Admission::pass(const std::vector<Run*>& restarts) {
   while (!turns.empty()) {
     Turn turn = *turns.begin();
     std::optional<Reservation> held;
-    if (standing &&
-        (standing->firm || turn.user == standing->user || width_of(run_(turn.head), placement) < standing->width)) {
-      held = std::exchange(standing, std::nullopt);
+    if (earlier &&
+        (earlier->firm || turn.user == earlier->user || width_of(run_(turn.head), placement) < earlier->width)) {
+      held = std::exchange(earlier, std::nullopt);
       turn = turn_of(held->user);
     }
     turns.erase(turn);
@@ -116,8 +116,8 @@ void Admission::tick() {
 
   std::vector<Run*> running;
   for (const auto& [id, worker] : context_.pool.all()) {
-    for (const auto& [run, seat] : worker.seats) {
-      if (seat.rank == 0) running.push_back(&run_(run));
+    for (const auto& [run, assignment] : worker.assignments) {
+      if (assignment.rank == 0) running.push_back(&run_(run));
     }
   }
   std::vector<Run*> due;
@@ -138,9 +138,9 @@ void Admission::tick() {
 }
 
 void Admission::foresee(const std::string& user, call::Foresee submission) {
-  const auto& [wish, until] = foreseen_[user] = {Wish(), context_.now() + kForeseenFor};
-  const Errand errand{user, wish.token()};
-  context_.plans.survey(submission.graph, errand, [this, errand, submission](const Result<SurveyPtr>& result) {
+  const auto& [cancel_scope, until] = foreseen_[user] = {CancelScope(), context_.now() + kForeseenFor};
+  const Requester requester{user, cancel_scope.token()};
+  context_.plans.survey(submission.graph, requester, [this, requester, submission](const Result<SurveyPtr>& result) {
     const auto* graph = std::get_if<SurveyPtr>(&result);
     if (graph == nullptr) return;
     Source source{submission.graph};
@@ -149,11 +149,11 @@ void Admission::foresee(const std::string& user, call::Foresee submission) {
       source.indices[input] = submission.inputs.at(name);
     }
     const uint32_t width = std::min({(*graph)->most_workers, submission.workers.value_or(partition::kMaxWorkers),
-                                     *context_.limits_of(errand.user).max_workers});
+                                     *context_.limits_of(requester.user).max_workers});
     if (survey().usable() == 0) return;
     partition::Target target = partition::first_workers(*cluster_, width);
     target.use_every_worker = submission.workers.has_value();
-    context_.plans.forecast(source, context_.plans.forecast_like(source, target), errand, [](const auto&) {});
+    context_.plans.forecast(source, context_.plans.forecast_like(source, target), requester, [](const auto&) {});
   });
 }
 
@@ -229,21 +229,22 @@ Admission::Try Admission::try_to_start(Run& run, Placement& placement) {
     return wait(fmt::format("its user may use at most {} workers at once", allowed));
   }
   if (placement.large_enough(demand) < demand.width) return settle_too_large(run, demand, wanted, placement);
-  Lane lane = run.restarting() ? Lane::restart : Lane::normal;
-  std::vector<Worker*> workers = placement.choose(demand, lane, offer.holders);
-  if (workers.empty() && may_go_express(run, demand)) workers = placement.choose(demand, lane = Lane::express);
+  SlotClass slot_class = run.restarting() ? SlotClass::restart : SlotClass::normal;
+  std::vector<Worker*> workers = placement.choose(demand, slot_class, offer.holders);
+  if (workers.empty() && may_go_express(run, demand))
+    workers = placement.choose(demand, slot_class = SlotClass::express);
   if (workers.empty()) {
-    const Shortage shortage = placement.shortage(demand, run.restarting() ? Lane::restart : Lane::normal);
+    const Shortage shortage = placement.shortage(demand, run.restarting() ? SlotClass::restart : SlotClass::normal);
     return wait(in_words(shortage, demand), {Outcome::waits_for_room, demand});
   }
-  if (lane == Lane::normal && !set_aside_.empty() && run.may_stay_put_beyond(kLongestTurn)) {
+  if (slot_class == SlotClass::normal && !set_aside_.empty() && run.may_stay_put_beyond(kLongestTurn)) {
     Placement after_them = placement;
     for (const auto& [id, theirs] : set_aside_) after_them.reserve(theirs);
-    workers = after_them.choose(demand, lane);
+    workers = after_them.choose(demand, slot_class);
     if (workers.empty()) return wait("it has no checkpoints, so runs that were set aside get the room first");
   }
   set_aside_.erase(run.record().id);
-  run.start(workers, lane, placement);
+  run.start(workers, slot_class, placement);
   return {Outcome::left_queue};
 }
 

@@ -58,10 +58,10 @@ class Admission {
   Context& context_;
   std::function<Run&(RunId)> run_;
   std::optional<Reservation> reservation_;
-  std::vector<Blocked> blocked_;                              ///< In the last pass, in turn.
-  std::map<RunId, Demand> set_aside_;                         ///< Those that lack room.
-  bool is_patient_ = false;                                   ///< Some run lacks room, and isn't yet among those.
-  std::map<std::string, std::pair<Wish, Instant>> foreseen_;  ///< By user, and until when.
+  std::vector<Blocked> blocked_;       ///< In the last pass, in turn.
+  std::map<RunId, Demand> set_aside_;  ///< Those that lack room.
+  bool is_patient_ = false;            ///< Some run lacks room, and isn't yet among those.
+  std::map<std::string, std::pair<CancelScope, Instant>> foreseen_;  ///< By user, and until when.
   Instant promoted_, moved_, next_review_;
   std::shared_ptr<const partition::Target> cluster_;  ///< The usable workers. It is replaced only when it differs.
 };

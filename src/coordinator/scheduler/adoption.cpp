@@ -20,17 +20,18 @@ Adoption::Adoption(Context& context, const RunRecord& record, Setback if_given_u
 
 bool Adoption::accept(Worker& worker, protocol::AttemptClaim claim) {
   const plan::Rank rank = claim.charter.rank;
-  if (claim.attempt != id_ || rank >= width_ || members_.contains(rank) || worker.seats.contains(id_.run)) return false;
-  booking_.seat(worker, {rank, claim.charter.memory_bytes});
+  if (claim.attempt != id_ || rank >= width_ || members_.contains(rank) || worker.assignments.contains(id_.run))
+    return false;
+  booking_.assign(worker, {rank, claim.charter.memory_bytes});
   members_[rank] = {&worker, std::move(claim)};
   changed_ = context_.now();
   return true;
 }
 
 void Adoption::withdraw(Worker& worker) {
-  const plan::Rank rank = worker.seats.at(id_.run).rank;
+  const plan::Rank rank = worker.assignments.at(id_.run).rank;
   members_.erase(rank);
-  booking_.unseat(rank);
+  booking_.unassign(rank);
   changed_ = context_.now();
 }
 

@@ -7,7 +7,7 @@ namespace loomsplit::coordinator {
 /// Gathers the workers of an attempt that has lost its scheduler, as they join and claim their parts.
 ///
 /// An attempt's number is used once, and each of its ranks is given to one process. So a claim for each rank of the
-/// number on record shows that the whole attempt is there. Each claimant has a seat meanwhile.
+/// number on record shows that the whole attempt is there. Each claimant has an assignment meanwhile.
 class Adoption {
  public:
   /// `if_given_up` is what then goes on record.

@@ -105,7 +105,7 @@ void Attempt::adopt() {
   started_ = adopted_ = true;
   last_work_ = context_.now();
   for (size_t rank = 0; rank < members_.size(); ++rank) {
-    recapping_.insert(rank);
+    replaying_.insert(rank);
     context_.host.send(members_[rank].worker->channel, protocol::Adopt{id_});
   }
 }
@@ -168,7 +168,7 @@ void Attempt::send_end(bool returning) {
     Worker& worker = *member.worker;
     if (!worker.connected()) continue;
     context_.host.send(worker.channel, protocol::EndAttempt{id_});
-    if (!member.finished) worker.leaving[id_] = {worker.seats.at(id_.run).bytes, returning};
+    if (!member.finished) worker.leaving[id_] = {worker.assignments.at(id_.run).bytes, returning};
   }
 }
 
@@ -183,7 +183,7 @@ void Attempt::pulse(plan::Rank rank, const protocol::AttemptPulse& pulse) {
   member.withholds_chunks = pulse.withholds_chunks;
   member.stats = pulse.stats;
   member.effort.update(pulse.effort);
-  member.worker->seats.at(id_.run).computing = member.effort.recent_share();
+  member.worker->assignments.at(id_.run).computing = member.effort.recent_share();
 }
 
 void Attempt::add_part(plan::Rank rank, protocol::CheckpointPart part) {
@@ -438,7 +438,7 @@ NamedArrays Attempt::assemble_outputs() const {
 
 bool Attempt::has_unknown_chunks() const {
   const auto withholds = [](const Member& member) { return member.withholds_chunks && !member.finished; };
-  return !recapping_.empty() || std::ranges::any_of(members_, withholds);
+  return !replaying_.empty() || std::ranges::any_of(members_, withholds);
 }
 
 void Attempt::append_chunks(std::vector<store::ChunkRef>& chunks) const {

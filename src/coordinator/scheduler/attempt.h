@@ -37,7 +37,7 @@ class Attempt {
   bool was_adopted() const { return adopted_; }
   /// Some worker has yet to repeat all that it has said, or to name chunks that it has stored.
   bool has_unknown_chunks() const;
-  void end_recap(plan::Rank rank) { recapping_.erase(rank); }
+  void end_replay(plan::Rank rank) { replaying_.erase(rank); }
   /// That of an adopted attempt is unknown until a worker has told it.
   std::optional<Duration> age() const { return began_ ? std::optional(context_.now() - *began_) : std::nullopt; }
   bool has_finished() const { return finished_ == members_.size(); }
@@ -124,7 +124,7 @@ class Attempt {
   std::optional<runtime::Fault> fault_;  ///< The earliest so far.
   bool started_ = false;
   bool adopted_ = false;
-  std::set<plan::Rank> recapping_;
+  std::set<plan::Rank> replaying_;
   size_t finished_ = 0;
   std::optional<Instant> began_;
   Instant last_work_;

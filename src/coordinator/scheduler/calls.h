@@ -43,7 +43,7 @@ struct RunView {
   std::optional<Report> report;  ///< If the scheduler has it at hand. Otherwise it is in `record.detail`.
   bool at_rest = false;          ///< The run has ended, and its detail is final.
   double date = 0;
-  std::optional<Layout> layout;  ///< With `report`, for `call::Outline`.
+  std::optional<RunLayout> layout;  ///< With `report`, for `call::Outline`.
   std::optional<WorkAtRisk> work_at_risk;
 
   void serialize(auto& archive) { archive(record, waiting, report, at_rest, date, layout, work_at_risk); }

@@ -65,7 +65,7 @@ CheckpointOrders CheckpointKeeper::begin_attempt(uint32_t number, PlanPtr plan, 
 
 void CheckpointKeeper::adopt_attempt(uint32_t number, PlanPtr plan, std::vector<Worker*> workers) {
   attempt_ = {number, std::move(plan), std::move(workers)};
-  attempt_->recapping_until = context_.now() + protocol::kSilenceTimeout;
+  attempt_->replaying_until = context_.now() + protocol::kSilenceTimeout;
   begin_exposure(detail(), number);
   if (is_on()) begin_budget();
 }
@@ -133,7 +133,7 @@ std::vector<Resumption> CheckpointKeeper::choose_resumes() {
     Holders holders = find_holders(context_, run_, quick).value();
     for (auto& [rank, workers] : holders) {
       // One that was left out of the attempt may be cut off from those in it.
-      std::ranges::stable_partition(workers, [&](const Worker* worker) { return worker->seats.contains(run_); });
+      std::ranges::stable_partition(workers, [&](const Worker* worker) { return worker->assignments.contains(run_); });
       protocol::HeldPieces& held = resume.held[rank] = {copy_id(run_, quick, rank)};
       held.bytes = workers.front()->copies.at(held.copy).bytes;
       for (const Worker* worker : workers)
@@ -294,7 +294,7 @@ bool CheckpointKeeper::is_in_transfer(const protocol::CopyId& id) const {
 
 bool CheckpointKeeper::wants(const protocol::CopyId& id, const HeldCopy& copy) const {
   const bool is_current = attempt_ && id.attempt.number == attempt_->number;
-  if (is_current && (copy.planned || context_.now() < attempt_->recapping_until)) return true;
+  if (is_current && (copy.planned || context_.now() < attempt_->replaying_until)) return true;
   return is_in_transfer(id) || std::ranges::any_of(detail().quick_checkpoints, std::bind_front(is_copy_of, id));
 }
 

@@ -82,7 +82,7 @@ class CheckpointKeeper : public std::enable_shared_from_this<CheckpointKeeper> {
     uint64_t most_on_a_machine = 0;  ///< Of one loop's state.
     bool may_be_loading = true;
     Instant no_partners_until;
-    Instant recapping_until;  ///< Its workers may yet say that any of its copies is planned.
+    Instant replaying_until;  ///< Its workers may yet say that any of its copies is planned.
   };
 
   /// A checkpoint whose leader waits for it to be settled.

@@ -193,7 +193,7 @@ CompiledPlan compile_graph(const Graph& graph, const store::Blob& file, const pa
   if (const Bytes annex = gather_annex(compiled, plan.graph, most_sent_bytes, contents); !annex.empty())
     compiled.annex = put(annex);
   locate(compiled, plan.graph, file, contents);
-  compiled.footprint = footprint_of(compiled.names) + compiled.layout.links.size() * sizeof(Link) +
+  compiled.footprint = footprint_of(compiled.names) + compiled.layout.links.size() * sizeof(LinkTraffic) +
                        kBytesAnEntry * (compiled.logged.size() + compiled.saved_pieces.size()) + compiled.annex.bytes();
   for (const RankPlan& rank : compiled.ranks) compiled.footprint += footprint_of(rank);
   return compiled;

@@ -7,7 +7,7 @@
 #include <memory>
 #include <set>
 
-#include "coordinator/scheduler/errand.h"
+#include "coordinator/scheduler/async.h"
 #include "coordinator/scheduler/stored.h"
 #include "graph/text.h"
 #include "partition/known_inputs.h"
@@ -101,7 +101,7 @@ struct CompiledPlan {
   plan::ProgramOrder order;
   std::map<NodeId, LoggedNode> logged;
   std::map<NodeId, SavedNode> saved_pieces;
-  Layout layout;
+  RunLayout layout;
   partition::Target target;
   partition::PlacementReport placement;
   /// The large constants that the partitioner made, and large plans. It must be kept for as long as this is.

@@ -14,7 +14,7 @@ constexpr Duration kRememberedFor = std::chrono::minutes(2);
 
 }  // namespace
 
-void Cuts::report(const protocol::Hello& reporter, const protocol::Hello& accused, bool closed, Instant now) {
+void NetworkCuts::report(const protocol::Hello& reporter, const protocol::Hello& accused, bool closed, Instant now) {
   const bool apart = reporter.machine != accused.machine;
   const auto party = [&](const protocol::Hello& worker) { return Party{apart, apart ? worker.machine : worker.id}; };
   const auto [entry, is_new] = cuts_.try_emplace({party(reporter), party(accused)});
@@ -26,11 +26,11 @@ void Cuts::report(const protocol::Hello& reporter, const protocol::Hello& accuse
   cut.reported = now;
 }
 
-void Cuts::forget(const protocol::WorkerId& worker) {
+void NetworkCuts::forget(const protocol::WorkerId& worker) {
   std::erase_if(cuts_, [&](const auto& cut) { return cut.second.workers.contains(worker); });
 }
 
-bool Cuts::update(Instant now) {
+bool NetworkCuts::update(Instant now) {
   std::erase_if(cuts_, [&](const auto& cut) { return now > cut.second.reported + cut.second.span + kRememberedFor; });
   std::vector<Pair> open;
   for (const auto& [pair, cut] : cuts_) {
@@ -49,7 +49,7 @@ bool Cuts::update(Instant now) {
   return std::exchange(shunned_, shunned) != shunned;
 }
 
-bool Cuts::shuns(const protocol::Hello& worker) const {
+bool NetworkCuts::shuns(const protocol::Hello& worker) const {
   return !shunned_.empty() && (shunned_.contains({false, worker.id}) || shunned_.contains({true, worker.machine}));
 }
 

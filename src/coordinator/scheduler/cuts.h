@@ -13,7 +13,7 @@ namespace loomsplit::coordinator {
 
 /// A cut between workers of two machines is taken to part those machines: finding its pairs one by one would cost an
 /// attempt for each.
-class Cuts {
+class NetworkCuts {
  public:
   /// A connection that closed may have been reset just once, so only the second such report counts.
   void report(const protocol::Hello& reporter, const protocol::Hello& accused, bool closed, Instant now);

@@ -42,9 +42,9 @@ class Host {
   /// The document is not inline.
   virtual void load_detail(Document document, Done<RunDetail> done) = 0;
   /// These two call `survey_graph` and `compile_graph`, where no graph can harm the scheduler. They needn't call `done`
-  /// once the errand is stopped.
-  virtual void survey(store::Blob graph, Errand errand, Done<SurveyPtr> done) = 0;
-  virtual void compile(Source source, partition::Target target, Errand errand, Done<PlanPtr> done) = 0;
+  /// once the request is stopped.
+  virtual void survey(store::Blob graph, Requester requester, Done<SurveyPtr> done) = 0;
+  virtual void compile(Source source, partition::Target target, Requester requester, Done<PlanPtr> done) = 0;
 
   /// The scheduler's thread now works on that run, or with 0 on none. See `Snapshot::fatal_runs`.
   virtual void hold(RunId /*run*/) {}

@@ -6,7 +6,7 @@
 namespace loomsplit::coordinator {
 namespace {
 
-void append_links(plan::Rank from, const plan::Frame& frame, std::vector<Link>& links) {
+void append_links(plan::Rank from, const plan::Frame& frame, std::vector<LinkTraffic>& links) {
   std::map<plan::Rank, uint64_t> sent;
   for (const plan::Slot& slot : frame.slots) {
     for (const plan::Send& send : slot.sends) sent[send.peer] += slot.bytes;
@@ -16,8 +16,8 @@ void append_links(plan::Rank from, const plan::Frame& frame, std::vector<Link>& 
 
 }  // namespace
 
-Layout layout_of(const plan::Plan& plan) {
-  Layout layout{.operations = std::vector<uint32_t>(plan.workers.size())};
+RunLayout layout_of(const plan::Plan& plan) {
+  RunLayout layout{.operations = std::vector<uint32_t>(plan.workers.size())};
   for (const Region& region : plan.graph.regions) {
     for (const NodeId id : region.nodes) {
       const Node& node = plan.graph[id];
@@ -37,7 +37,7 @@ Layout layout_of(const plan::Plan& plan) {
   }
   if (layout.links.size() > kMaxLinks) {
     layout.links_left_out = layout.links.size() - kMaxLinks;
-    std::ranges::stable_sort(layout.links, std::greater(), &Link::bytes);
+    std::ranges::stable_sort(layout.links, std::greater(), &LinkTraffic::bytes);
     layout.links.resize(kMaxLinks);
     layout.links.shrink_to_fit();
   }

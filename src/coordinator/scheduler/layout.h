@@ -12,13 +12,13 @@ namespace loomsplit::coordinator {
 constexpr size_t kMaxLinks = 16'384;
 
 /// What one worker sends to another in one iteration, counting both arms of a branch.
-struct Link {
+struct LinkTraffic {
   plan::FrameId frame = plan::kRootFrame;
   plan::Rank from = 0;
   plan::Rank to = 0;
   uint64_t bytes = 0;
 
-  bool operator==(const Link&) const = default;
+  bool operator==(const LinkTraffic&) const = default;
   void serialize(auto& archive) { archive(frame, from, to, bytes); }
 };
 
@@ -31,15 +31,15 @@ struct LoopLayout {
   void serialize(auto& archive) { archive(name, parent, leader, participants); }
 };
 
-struct Layout {
+struct RunLayout {
   std::vector<uint32_t> operations;  ///< By rank.
   std::vector<LoopLayout> loops;
-  std::vector<Link> links;
+  std::vector<LinkTraffic> links;
   uint64_t links_left_out = 0;
 
   void serialize(auto& archive) { archive(operations, loops, links, links_left_out); }
 };
 
-Layout layout_of(const plan::Plan& plan);
+RunLayout layout_of(const plan::Plan& plan);
 
 }  // namespace loomsplit::coordinator

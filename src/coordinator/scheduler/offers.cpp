@@ -34,7 +34,7 @@ uint32_t widest_for(const Run& run, uint32_t wanted, const Placement& placement)
 Offer best_offer(Context& context, const Run& run, const Forecast& forecast, Placement& placement) {
   const auto workers = static_cast<double>(placement.usable());
   const auto waiting = static_cast<double>(context.queue.size() - (context.queue.contains(run.record()) ? 1 : 0));
-  const auto own_seats = run.crew().empty() ? std::nullopt : std::optional(run.record().id);
+  const auto own_assignments = run.crew().empty() ? std::nullopt : std::optional(run.record().id);
   std::vector<Offer> offers;
   std::vector<double> costs, costs_if_nothing_is_lost;
   for (const partition::Candidate& candidate : forecast.candidates) {
@@ -45,7 +45,7 @@ Offer best_offer(Context& context, const Run& run, const Forecast& forecast, Pla
     Demand demand{width, run.needed_bytes(width), minds_the_network && machines == 1};
     if (placement.large_enough(demand) < width) demand.one_machine = false;
     const bool fits = candidate.fits() && placement.large_enough(demand) >= width;
-    const size_t crowd = placement.crowd(demand, own_seats);
+    const size_t crowd = placement.crowd(demand, own_assignments);
     const auto sharers = static_cast<double>(crowd);
     const double harm =
         (sharers / placement.usual_width() + std::min(waiting / workers, kMostWaitingAWorker)) * width * time.busiest;

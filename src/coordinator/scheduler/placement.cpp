@@ -27,8 +27,9 @@ void start_at_least_led(std::vector<Machine>& machines) {
   const auto largest = std::ranges::equal_range(machines, machines.front().taken.size(), std::greater{},
                                                 [](const Machine& machine) { return machine.taken.size(); });
   std::ranges::rotate(largest, std::ranges::min_element(largest, {}, [](const Machine& machine) {
-                        return std::ranges::count_if(machine.taken.front()->seats,
-                                                     [](const auto& seat) { return seat.second.rank == 0; });
+                        return std::ranges::count_if(machine.taken.front()->assignments, [](const auto& assignment) {
+                          return assignment.second.rank == 0;
+                        });
                       }));
 }
 
@@ -80,9 +81,9 @@ std::vector<Worker*> pack(const std::vector<Worker*>& candidates, size_t width) 
 uint64_t most_held_within(const Worker& worker, uint64_t limit) {
   constexpr size_t kMostSums = 256;
   std::set<uint64_t> sums{0};
-  for (const auto& [run, seat] : worker.seats) {
+  for (const auto& [run, assignment] : worker.assignments) {
     for (const uint64_t sum : std::vector(sums.begin(), sums.end())) {
-      if (sum + seat.bytes <= limit) sums.insert(sum + seat.bytes);
+      if (sum + assignment.bytes <= limit) sums.insert(sum + assignment.bytes);
     }
     if (sums.size() > kMostSums) return limit;
   }
@@ -107,14 +108,14 @@ Placement::Placement(const WorkerPool& pool, std::vector<Worker*> usable, uint32
     machines_.push_back(std::move(workers));
   }
 
-  double seats = 0, runs = 0;
+  double assignments = 0, runs = 0;
   for (const Worker* worker : usable_) {
     slowdown_ = std::max(slowdown_, worker->slowdown);
     if (worker->slowdown == 1) ++quick_;
-    seats += static_cast<double>(worker->seats.size());
-    for (const auto& [run, seat] : worker->seats) runs += seat.rank == 0 ? 1 : 0;
+    assignments += static_cast<double>(worker->assignments.size());
+    for (const auto& [run, assignment] : worker->assignments) runs += assignment.rank == 0 ? 1 : 0;
   }
-  if (runs > 0) usual_width_ = seats / runs;
+  if (runs > 0) usual_width_ = assignments / runs;
 }
 
 std::vector<Worker*> Placement::largest_first() const {
@@ -142,7 +143,7 @@ size_t Placement::crowd(const Demand& demand, std::optional<RunId> apart_from) {
   const auto [least, is_new] = crowds_.try_emplace({demand.width, demand.one_machine, apart_from}, SIZE_MAX);
   if (!is_new) return least->second;
   const auto others = [&](const Worker* worker) {
-    return worker->load() - (apart_from ? worker->seats.count(*apart_from) : 0);
+    return worker->load() - (apart_from ? worker->assignments.count(*apart_from) : 0);
   };
   for (Workers group : groups(demand)) {
     if (demand.width <= quick_) std::erase_if(group, [](const Worker* worker) { return worker->slowdown > 1; });
@@ -167,19 +168,19 @@ std::optional<std::set<RunId>> Placement::in_the_way(const Demand& demand, const
   return fewest;
 }
 
-/// Memory that no seat holds is about to be free.
+/// Memory that no assignment holds is about to be free.
 std::optional<std::vector<RunId>> Placement::in_the_way(const Worker& worker, uint64_t bytes,
                                                         const Ranking& may_go) const {
   std::vector<RunId> candidates, going;
-  uint32_t slots = worker.seats_taken(false) + 1;
-  for (const auto& [run, seat] : worker.seats) {
-    bytes += seat.bytes;
+  uint32_t slots = worker.slots_taken(false) + 1;
+  for (const auto& [run, assignment] : worker.assignments) {
+    bytes += assignment.bytes;
     if (may_go.contains(run)) candidates.push_back(run);
   }
   const auto count = [&](RunId run, int sign) {
-    const Seat& seat = worker.seats.at(run);
-    bytes += sign * seat.bytes;
-    slots += seat.express ? 0 : sign;
+    const Assignment& assignment = worker.assignments.at(run);
+    bytes += sign * assignment.bytes;
+    slots += assignment.express ? 0 : sign;
   };
   const auto fits = [&] { return bytes <= worker.hello.memory_bytes && slots <= runs_per_worker_; };
   for (const RunId run : candidates) count(run, -1);
@@ -203,13 +204,13 @@ bool Placement::are_as_good_as_any(const Workers& workers, uint32_t machines, si
   return names.size() <= machines;
 }
 
-std::vector<Worker*> Placement::choose(const Demand& demand, Lane lane, const Workers& preferred) {
-  const auto is_roomy = [&](const Worker* worker) { return has_room(*worker, demand.bytes, lane); };
+std::vector<Worker*> Placement::choose(const Demand& demand, SlotClass slot_class, const Workers& preferred) {
+  const auto is_roomy = [&](const Worker* worker) { return has_room(*worker, demand.bytes, slot_class); };
   if (!preferred.empty() && std::ranges::all_of(preferred, is_roomy)) {
     crowds_.clear();
     return preferred;
   }
-  const auto refused = refused_.find({lane, demand.one_machine});
+  const auto refused = refused_.find({slot_class, demand.one_machine});
   if (refused != refused_.end() && demand.width >= refused->second.width && demand.bytes >= refused->second.bytes) {
     return {};
   }
@@ -224,7 +225,7 @@ std::vector<Worker*> Placement::choose(const Demand& demand, Lane lane, const Wo
     }
   }
   if (best.empty()) {
-    refused_[{lane, demand.one_machine}] = {static_cast<uint32_t>(most_with_room + 1), demand.bytes};
+    refused_[{slot_class, demand.one_machine}] = {static_cast<uint32_t>(most_with_room + 1), demand.bytes};
     return {};
   }
   crowds_.clear();
@@ -233,7 +234,7 @@ std::vector<Worker*> Placement::choose(const Demand& demand, Lane lane, const Wo
 
 void Placement::reserve(const Demand& demand) {
   const auto distance = [&](const Worker* worker) {
-    return std::pair(!has_room(*worker, demand.bytes, Lane::normal), worker->seats_taken(false));
+    return std::pair(!has_room(*worker, demand.bytes, SlotClass::normal), worker->slots_taken(false));
   };
   Workers best;
   for (Workers nearest : groups(demand)) {
@@ -259,27 +260,27 @@ uint64_t Placement::held_back_bytes(const Worker& worker) const {
   return reserved == reserved_.end() ? 0 : reserved->second.held_back_bytes;
 }
 
-bool Placement::has_room(const Worker& worker, uint64_t bytes, Lane lane) const {
+bool Placement::has_room(const Worker& worker, uint64_t bytes, SlotClass slot_class) const {
   const auto reserved = reserved_.find(&worker);
-  return has_room(worker, bytes, lane, reserved == reserved_.end() ? Reserved{} : reserved->second);
+  return has_room(worker, bytes, slot_class, reserved == reserved_.end() ? Reserved{} : reserved->second);
 }
 
-bool Placement::has_room(const Worker& worker, uint64_t bytes, Lane lane, const Reserved& reserved) const {
+bool Placement::has_room(const Worker& worker, uint64_t bytes, SlotClass slot_class, const Reserved& reserved) const {
   if (worker.planned_bytes() + reserved.held_back_bytes + bytes > worker.hello.memory_bytes) return false;
-  if (lane == Lane::express) return worker.seats_taken(true) == 0;
-  return lane == Lane::restart || worker.seats_taken(false) + (reserved.slot ? 1 : 0) < runs_per_worker_;
+  if (slot_class == SlotClass::express) return worker.slots_taken(true) == 0;
+  return slot_class == SlotClass::restart || worker.slots_taken(false) + (reserved.slot ? 1 : 0) < runs_per_worker_;
 }
 
-Shortage Placement::shortage(const Demand& demand, Lane lane) {
-  const auto [known, is_new] = shortages_.try_emplace({demand.width, demand.bytes, demand.one_machine, lane});
+Shortage Placement::shortage(const Demand& demand, SlotClass slot_class) {
+  const auto [known, is_new] = shortages_.try_emplace({demand.width, demand.bytes, demand.one_machine, slot_class});
   if (!is_new) return known->second;
-  const auto enough = [&](uint64_t bytes, Lane in) {
+  const auto enough = [&](uint64_t bytes, SlotClass in) {
     const auto would_do = [&](const Worker* worker) { return has_room(*worker, bytes, in, {}); };
     return std::ranges::any_of(
         groups(demand), [&](const Workers& group) { return std::ranges::count_if(group, would_do) >= demand.width; });
   };
-  if (enough(demand.bytes, lane)) return known->second = Shortage::reserved;
-  const bool memory = enough(demand.bytes, Lane::restart), slots = enough(0, lane);
+  if (enough(demand.bytes, slot_class)) return known->second = Shortage::reserved;
+  const bool memory = enough(demand.bytes, SlotClass::restart), slots = enough(0, slot_class);
   return known->second = memory == slots ? Shortage::both : memory ? Shortage::slots : Shortage::memory;
 }
 

@@ -15,7 +15,7 @@ struct Demand {
   bool one_machine = false;
 };
 
-enum class Lane : uint8_t {
+enum class SlotClass : uint8_t {
   normal,
   express,  ///< Each worker's one extra slot.
   restart,  ///< Needs no free slot: the run had one, and its place in the queue was long ago.
@@ -47,9 +47,9 @@ class Placement {
 
   /// In rank order, or none if too few have room. The least busy come first; among equals, the fewest machines.
   /// But it is the `preferred` workers, if there are some and they have room.
-  std::vector<Worker*> choose(const Demand& demand, Lane lane, const std::vector<Worker*>& preferred = {});
+  std::vector<Worker*> choose(const Demand& demand, SlotClass slot_class, const std::vector<Worker*>& preferred = {});
   /// Once that has given none.
-  Shortage shortage(const Demand& demand, Lane lane);
+  Shortage shortage(const Demand& demand, SlotClass slot_class);
 
   /// Of the runs that may go, the higher go first.
   using Ranking = std::map<RunId, double>;
@@ -71,8 +71,8 @@ class Placement {
   /// The sets within which a demand may be met.
   std::span<const Workers> groups(const Demand& demand) const;
   std::optional<std::vector<RunId>> in_the_way(const Worker& worker, uint64_t bytes, const Ranking& may_go) const;
-  bool has_room(const Worker& worker, uint64_t bytes, Lane lane) const;
-  bool has_room(const Worker& worker, uint64_t bytes, Lane lane, const Reserved& reserved) const;
+  bool has_room(const Worker& worker, uint64_t bytes, SlotClass slot_class) const;
+  bool has_room(const Worker& worker, uint64_t bytes, SlotClass slot_class, const Reserved& reserved) const;
 
   Workers usable_;
   std::vector<Workers> machines_;  ///< The quickest first, and so is `usable_`.
@@ -82,8 +82,8 @@ class Placement {
   double slowdown_ = 1;
   std::unordered_map<const Worker*, Reserved> reserved_;
   /// Room only shrinks during a pass, so thousands of waiting users cost a few scans.
-  std::map<std::pair<Lane, bool>, Demand> refused_;
-  std::map<std::tuple<uint32_t, uint64_t, bool, Lane>, Shortage> shortages_;
+  std::map<std::pair<SlotClass, bool>, Demand> refused_;
+  std::map<std::tuple<uint32_t, uint64_t, bool, SlotClass>, Shortage> shortages_;
   std::map<std::tuple<uint32_t, bool, std::optional<RunId>>, size_t>
       crowds_;  ///< Counted again once workers have been chosen.
 };

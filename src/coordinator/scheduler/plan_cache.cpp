@@ -23,13 +23,15 @@ partition::Target PlanCache::forecast_like(const Source& source, const partition
   return earlier != nullptr ? earlier->second : cluster;
 }
 
-void PlanCache::survey(const store::Blob& graph, const Errand& errand, Done<SurveyPtr> done) {
-  surveys_.get(graph, errand, std::move(done),
-               [&](Errand shared, Done<SurveyPtr> made) { host_.survey(graph, std::move(shared), std::move(made)); });
+void PlanCache::survey(const store::Blob& graph, const Requester& requester, Done<SurveyPtr> done) {
+  surveys_.get(graph, requester, std::move(done), [&](Requester shared, Done<SurveyPtr> made) {
+    host_.survey(graph, std::move(shared), std::move(made));
+  });
 }
 
-void PlanCache::plan(const Source& source, const partition::Target& target, const Errand& errand, Done<PlanPtr> done) {
-  plans_.get({source, target}, errand, std::move(done), [&](Errand shared, Done<PlanPtr> made) {
+void PlanCache::plan(const Source& source, const partition::Target& target, const Requester& requester,
+                     Done<PlanPtr> done) {
+  plans_.get({source, target}, requester, std::move(done), [&](Requester shared, Done<PlanPtr> made) {
     ++compiles_;
     // One worker divides nothing, so its indices needn't be read.
     host_.compile(target.machines.size() == 1 ? Source{source.graph} : source, target, std::move(shared),
@@ -40,14 +42,14 @@ void PlanCache::plan(const Source& source, const partition::Target& target, cons
 struct PlanCache::Search {
   Source source;
   partition::CandidateSearch candidates;
-  Errand errand;
+  Requester requester;
   Done<ForecastPtr> done;
   size_t awaited = 0;
 };
 
-void PlanCache::forecast(const Source& source, const partition::Target& cluster, const Errand& errand,
+void PlanCache::forecast(const Source& source, const partition::Target& cluster, const Requester& requester,
                          Done<ForecastPtr> done) {
-  forecasts_.get({source, cluster}, errand, std::move(done), [&](Errand shared, Done<ForecastPtr> made) {
+  forecasts_.get({source, cluster}, requester, std::move(done), [&](Requester shared, Done<ForecastPtr> made) {
     advance(std::make_shared<Search>(
         Search{source, partition::CandidateSearch(cluster), std::move(shared), std::move(made)}));
   });
@@ -71,8 +73,8 @@ void PlanCache::advance(const std::shared_ptr<Search>& search) {
   search->awaited = round.size();
   for (const size_t index : round) {
     const partition::Target target = search->candidates.candidates()[index].target;
-    plan(search->source, target, search->errand, [this, search, index](const Result<PlanPtr>& result) {
-      // That stops the errand, and so the other plans of the round.
+    plan(search->source, target, search->requester, [this, search, index](const Result<PlanPtr>& result) {
+      // That stops the request, and so the other plans of the round.
       if (const auto* problem = std::get_if<Problem>(&result)) return search->done(*problem);
       const CompiledPlan& compiled = *std::get<PlanPtr>(result);
       search->candidates.learn(index, compiled.placement.chosen.prediction, compiled.names.nodes.size());

@@ -14,17 +14,17 @@ class OnceCache {
   OnceCache(Host& host, uint64_t budget_bytes) : host_(host), budget_bytes_(budget_bytes) {}
 
   /// Calls `done` before it returns if the value is there. Failures aren't kept.
-  void get(const Key& key, const Errand& errand, Done<Pointer> done,
-           const std::function<void(Errand, Done<Pointer>)>& make) {
+  void get(const Key& key, const Requester& requester, Done<Pointer> done,
+           const std::function<void(Requester, Done<Pointer>)>& make) {
     auto entry = std::ranges::find(entries_, key, &Entry::key);
     const bool is_new = entry == entries_.end();
     if (is_new) entry = entries_.insert(entries_.begin(), Entry{key});
     entries_.splice(entries_.begin(), entries_, entry);
     if (entry->value) return done(entry->value);
-    entry->waiting.push_back({errand.stop, std::move(done)});
+    entry->waiting.push_back({requester.stop, std::move(done)});
     if (!is_new) return;
-    const std::stop_token stop = entry->wish.token();
-    make({errand.user, stop, errand.is_restart}, [this, entry, stop](const Result<Pointer>& result) {
+    const std::stop_token stop = entry->cancel_scope.token();
+    make({requester.user, stop, requester.is_restart}, [this, entry, stop](const Result<Pointer>& result) {
       if (!stop.stop_requested()) fill(entry, result);
     });
   }
@@ -69,7 +69,7 @@ class OnceCache {
     Key key;
     Pointer value;
     std::vector<Waiter> waiting;
-    Wish wish;
+    CancelScope cancel_scope;
   };
 
   void fill(typename std::list<Entry>::iterator entry, const Result<Pointer>& result) {
@@ -123,11 +123,12 @@ class PlanCache {
   PlanCache(Host& host, uint64_t budget_bytes)
       : host_(host), surveys_(host, kSmallBudget), plans_(host, budget_bytes), forecasts_(host, kSmallBudget) {}
 
-  /// These three may call `done` before they return, and don't once the errand is stopped.
-  void survey(const store::Blob& graph, const Errand& errand, Done<SurveyPtr> done);
-  void plan(const Source& source, const partition::Target& target, const Errand& errand, Done<PlanPtr> done);
+  /// These three may call `done` before they return, and don't once the request is stopped.
+  void survey(const store::Blob& graph, const Requester& requester, Done<SurveyPtr> done);
+  void plan(const Source& source, const partition::Target& target, const Requester& requester, Done<PlanPtr> done);
   /// Compiles the plans that `partition::CandidateSearch` asks for. `cluster` is cut to the graph's `most_workers`.
-  void forecast(const Source& source, const partition::Target& cluster, const Errand& errand, Done<ForecastPtr> done);
+  void forecast(const Source& source, const partition::Target& cluster, const Requester& requester,
+                Done<ForecastPtr> done);
   /// `cluster`, or one from which it `has_only_drifted`, and whose forecast is there or under way.
   partition::Target forecast_like(const Source& source, const partition::Target& cluster) const;
   void abandon_unwanted();

@@ -87,7 +87,7 @@ const Forecast* Run::forecast(const std::shared_ptr<const partition::Target>& cl
   partition::Target target = partition::first_workers(*cluster, width);
   target.use_every_worker = chose_its_width();
   target = context_.plans.forecast_like(source_, target);
-  context_.plans.forecast(source_, target, errand(), in_this_phase([this](const Result<ForecastPtr>& result) {
+  context_.plans.forecast(source_, target, requester(), in_this_phase([this](const Result<ForecastPtr>& result) {
                             count_time();
                             const bool was_awaited = !in<phase::Waiting>()->is_ready();
                             end_fetch();
@@ -137,7 +137,7 @@ void Run::fetch_graph() {
     holdings_key_ = Holdings::key_of(*detail_->get().submission);
     recall_experience();
   };
-  context_.plans.survey(detail_->get().submission->graph, errand(), in_this_phase(keep));
+  context_.plans.survey(detail_->get().submission->graph, requester(), in_this_phase(keep));
   if (!most_workers_) await(Awaited::document, "its graph is being read");
 }
 
@@ -151,14 +151,14 @@ void Run::stumble(const Problem& problem, std::string_view doing) {
                              .reason = message + "; it will be tried again"};
 }
 
-void Run::start(const std::vector<Worker*>& workers, Lane lane, const Placement& placement) {
+void Run::start(const std::vector<Worker*>& workers, SlotClass slot_class, const Placement& placement) {
   Slots::Booking booking(context_.slots, record(), workers.size());
   for (plan::Rank rank = 0; Worker * worker : workers) {
-    booking.seat(*worker,
-                 {rank++, needed_bytes(workers.size()), lane == Lane::express, placement.held_back_bytes(*worker)});
+    booking.assign(*worker, {rank++, needed_bytes(workers.size()), slot_class == SlotClass::express,
+                             placement.held_back_bytes(*worker)});
   }
   context_.queue.remove(record());
-  seated_at_ = context_.now();
+  assigned_at_ = context_.now();
   if (record().attempts == 0) {
     Seconds& seconds = context_.registry.seconds(id_);
     seconds.queued = std::max(0.0, context_.host.date() - record().submitted_at - seconds.compile);
@@ -174,7 +174,7 @@ void Run::start(const std::vector<Worker*>& workers, Lane lane, const Placement&
   };
   if (standby_) reuse(*standby_);
   for (const partition::Candidate& candidate : forecast_->candidates) reuse(candidate.target);
-  context_.plans.plan(source_, target, errand(), in_this_phase([this](const Result<PlanPtr>& result) {
+  context_.plans.plan(source_, target, requester(), in_this_phase([this](const Result<PlanPtr>& result) {
                         if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");
                         use_plan(std::get<PlanPtr>(result));
                       }));
@@ -230,7 +230,7 @@ void Run::compile_standby() {
   std::erase_if(survivors, [&](const Worker* worker) { return worker->hello.machine == crew().back()->hello.machine; });
   standby_ = context_.pool.target_for(survivors);
   standby_->use_every_worker = chose_its_width();
-  context_.plans.plan(source_, *standby_, errand(), [](const Result<PlanPtr>& /*plan*/) {});
+  context_.plans.plan(source_, *standby_, requester(), [](const Result<PlanPtr>& /*plan*/) {});
 }
 
 /// Keeps its figures. The phase must change next.
@@ -245,7 +245,7 @@ void Run::close_attempt() {
   context_.admission_due = true;
 }
 
-/// The phase must change next, which frees their seats.
+/// The phase must change next, which frees their assignments.
 void Run::dismiss_workers(bool returning) {
   count_time();
   if (in<phase::Compiling>() || in<phase::Adopting>()) context_.admission_due = true;
@@ -448,10 +448,10 @@ std::string Run::reason_for_waiting() const {
   return is_aside && !reason.empty() ? "it was set aside, and " + reason : reason;
 }
 
-std::optional<Layout> Run::layout() const {
+std::optional<RunLayout> Run::layout() const {
   if (in<phase::Attempting>()) return attempt().plan().layout;
   if (detail_) return detail_->get().layout;
-  return record().state == RunState::running ? std::optional(Layout{}) : std::nullopt;
+  return record().state == RunState::running ? std::optional(RunLayout{}) : std::nullopt;
 }
 
 void Run::append_roots(Roots& roots) const {

@@ -47,13 +47,13 @@ class Run {
   }
   /// It has no room now. Returns when that began.
   Instant lacks_room_since(Instant now) { return *(lacks_room_since_ = lacks_room_since_.value_or(now)); }
-  void start(const std::vector<Worker*>& workers, Lane lane, const Placement& placement);
+  void start(const std::vector<Worker*>& workers, SlotClass slot_class, const Placement& placement);
 
   void receive(plan::Rank rank, const protocol::AttemptPulse& pulse);
   void receive(plan::Rank rank, const protocol::NeedPlan& request);
   void receive(plan::Rank rank, protocol::CheckpointPart part);
   void receive(plan::Rank rank, const protocol::SettledBefore& settled);
-  void receive(plan::Rank rank, const protocol::Recapped& /*recapped*/) { attempt().end_recap(rank); }
+  void receive(plan::Rank rank, const protocol::ReplayDone& /*done*/) { attempt().end_replay(rank); }
   void receive(plan::Rank rank, protocol::Logged logged);
   void receive(plan::Rank rank, protocol::AttemptFinished finished);
   void receive(plan::Rank rank, const protocol::AttemptFailed& failed);
@@ -78,7 +78,7 @@ class Run {
   /// Its width when a slow machine held it up, until it has been measured without one. Otherwise 0.
   uint32_t width_when_slowed() const { return width_when_slowed_; }
   /// When this scheduler last gave it workers.
-  Instant seated_at() const { return seated_at_; }
+  Instant assigned_at() const { return assigned_at_; }
   /// For how long its attempt has been executing.
   Duration stint() const;
   /// It will be back in its user's queue once its checkpoint is saved.
@@ -122,14 +122,14 @@ class Run {
   void orphan(const Setback& if_given_up);
   /// Returns whether the worker should keep its part.
   bool claim(Worker& worker, protocol::AttemptClaim claim);
-  /// The worker has a seat, and its channel is gone.
+  /// The worker has an assignment, and its channel is gone.
   void lose(Worker& worker, const Setback& setback);
   /// See `Adoption::is_hopeless`.
   void pursue_adoption(bool stranded);
 
   void describe(RunView& view) const;
   /// Of the attempt that `describe` reports on.
-  std::optional<Layout> layout() const;
+  std::optional<RunLayout> layout() const;
   void append_roots(Roots& roots) const;
   /// Once it is at rest, and about to be destroyed.
   void retire() {
@@ -163,19 +163,21 @@ class Run {
   template <class Next>
   void enter(Next next) {
     carry_on_in(std::move(next));
-    wish_ = {};
+    cancel_scope_ = {};
   }
 
   /// Wraps a callback so that it is dropped if the phase changes first.
   template <class Callback>
   auto in_this_phase(Callback callback) {
-    return [this, stop = wish_.token(), callback = std::move(callback)](auto&&... arguments) {
+    return [this, stop = cancel_scope_.token(), callback = std::move(callback)](auto&&... arguments) {
       if (stop.stop_requested()) return;
       const InHand in_hand(context_.host, id_);
       callback(std::forward<decltype(arguments)>(arguments)...);
     };
   }
-  Errand errand() const { return {record().user, wish_.token(), !in<phase::Working>() && !record().takes_turns()}; }
+  Requester requester() const {
+    return {record().user, cancel_scope_.token(), !in<phase::Working>() && !record().takes_turns()};
+  }
 
   void count_time();
   void await(phase::Preparing::Awaited what, std::string reason);
@@ -221,10 +223,10 @@ class Run {
   Context& context_;
   const RunId id_;
   Phase phase_;
-  Wish wish_;  ///< For whatever this phase has asked for.
+  CancelScope cancel_scope_;  ///< For whatever this phase has asked for.
   Instant counted_until_;
   Instant workers_seen_;
-  Instant seated_at_;
+  Instant assigned_at_;
 
   // What has been fetched.
   std::shared_ptr<DetailKeeper> detail_;

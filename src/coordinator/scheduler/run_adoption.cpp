@@ -42,7 +42,7 @@ void Run::pursue_adoption(bool stranded) {
   if (!most_workers() || !adoption.is_whole()) return;
   // Compiling gives the same plan again, so none is stored.
   await(phase::Preparing::Awaited::plan, "");
-  context_.plans.plan(source_, adoption.charter().target.value_or(partition::Target{}), errand(),
+  context_.plans.plan(source_, adoption.charter().target.value_or(partition::Target{}), requester(),
                       in_this_phase([this, &adoption](const Result<PlanPtr>& result) {
                         end_fetch();
                         if (const auto* problem = std::get_if<Problem>(&result)) return stumble(*problem, "compiling");

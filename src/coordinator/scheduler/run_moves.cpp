@@ -22,17 +22,17 @@ Duration Run::stint() const {
 }
 
 double Run::hindrance() const {
-  size_t seats = 1;
+  size_t assignments = 1;
   double slowdown = 1, left = 1;
   for (const Worker* worker : crew()) {
     double others = 0;
-    for (const auto& [run, seat] : worker->seats) others += run == id_ ? 0 : seat.computing;
+    for (const auto& [run, assignment] : worker->assignments) others += run == id_ ? 0 : assignment.computing;
     left = std::min(left, 1 - others);
-    seats = std::max(seats, worker->seats.size());
+    assignments = std::max(assignments, worker->assignments.size());
     slowdown = std::max(slowdown, worker->slowdown);
   }
-  // Most seats are those of short runs, or of runs that wait for the network, which take little of the worker.
-  return slowdown / std::max(1 / crowding(placement().prediction, seats - 1), left);
+  // Most assignments are those of short runs, or of runs that wait for the network, which take little of the worker.
+  return slowdown / std::max(1 / crowding(placement().prediction, assignments - 1), left);
 }
 
 void Run::recall_experience() {
@@ -103,7 +103,7 @@ const Forecast* Run::outlook(const std::shared_ptr<const partition::Target>& clu
   partition::Target target = partition::first_workers(*cluster, width);
   target.use_every_worker = chose_its_width();
   // If compiling fails, the run stays where it is.
-  context_.plans.forecast(source_, target, errand(), in_this_phase([this, key](const Result<ForecastPtr>& result) {
+  context_.plans.forecast(source_, target, requester(), in_this_phase([this, key](const Result<ForecastPtr>& result) {
                             const auto* forecast = std::get_if<ForecastPtr>(&result);
                             if (forecast != nullptr && current_stint().outlook_for == key)
                               current_stint().outlook = *forecast;

@@ -10,7 +10,7 @@ namespace {
 
 Setback failure_of(const Worker& worker, std::string cause) {
   Setback setback{worker.hello.id, std::move(cause)};
-  for (const auto& [run, seat] : worker.seats) setback.runs.push_back(run);
+  for (const auto& [run, assignment] : worker.assignments) setback.runs.push_back(run);
   return setback;
 }
 
@@ -151,20 +151,20 @@ void Scheduler::tend_copies(Worker& worker) {
     const auto live = runs_.find(id.attempt.run);
     return live == runs_.end() || !live->second->wants(id, copy);
   });
-  const auto is_about_to_restart = [&](const auto& seat) {
-    return run(seat.first).crew().empty() && would_drop_copies_too_soon(worker, seat.first);
+  const auto is_about_to_restart = [&](const auto& assignment) {
+    return run(assignment.first).crew().empty() && would_drop_copies_too_soon(worker, assignment.first);
   };
-  if (std::ranges::none_of(worker.seats, is_about_to_restart)) make_room(context_, worker);
+  if (std::ranges::none_of(worker.assignments, is_about_to_restart)) make_room(context_, worker);
 }
 
 /// Whatever belongs to an attempt that is over, or to one that this worker has no part in, is dropped.
 template <class Message>
 void Scheduler::deliver(Worker& worker, Message message) {
-  const auto seat = worker.seats.find(message.attempt.run);
-  if (seat == worker.seats.end()) return;
-  const InHand in_hand(context_.host, seat->first);
-  Run& addressee = run(seat->first);
-  if (addressee.is_executing(message.attempt)) addressee.receive(seat->second.rank, std::move(message));
+  const auto assignment = worker.assignments.find(message.attempt.run);
+  if (assignment == worker.assignments.end()) return;
+  const InHand in_hand(context_.host, assignment->first);
+  Run& addressee = run(assignment->first);
+  if (addressee.is_executing(message.attempt)) addressee.receive(assignment->second.rank, std::move(message));
 }
 
 /// If the fault may be its own, the scheduler ends no attempt. It has all workers join again with their claims, here or
@@ -173,10 +173,10 @@ void Scheduler::lose(Worker& worker, const std::string& cause) {
   context_.host.note(fmt::format("worker {} {}", worker.hello.id, cause));
   ++context_.counters.workers_lost;
   const Setback setback = failure_of(worker, cause);
-  const auto is_executing = [&](const auto& seat) { return run(seat.first).is_executing(); };
-  if (std::ranges::none_of(worker.seats, is_executing) || !is_out_of_touch()) {
+  const auto is_executing = [&](const auto& assignment) { return run(assignment.first).is_executing(); };
+  if (std::ranges::none_of(worker.assignments, is_executing) || !is_out_of_touch()) {
     // It may still hear, and would otherwise compute on in the hope of being adopted.
-    for (const auto& [id, seat] : worker.seats) {
+    for (const auto& [id, assignment] : worker.assignments) {
       if (!run(id).is_executing()) continue;
       context_.host.send(worker.channel, protocol::EndAttempt{{id, run(id).record().attempts}});
     }
@@ -185,7 +185,7 @@ void Scheduler::lose(Worker& worker, const std::string& cause) {
   }
   context_.host.note("it has lost touch with its workers, and waits for them to join again");
   const Setback blameless{.cause = "the scheduler lost touch with its workers", .strikes = 0};
-  for (const auto& [id, run] : runs_) run->orphan(worker.seats.contains(id) ? setback : blameless);
+  for (const auto& [id, run] : runs_) run->orphan(worker.assignments.contains(id) ? setback : blameless);
   for (auto& [id, other] : context_.pool.all()) {
     if (other.connected()) drop(other, blameless);
   }
@@ -195,7 +195,7 @@ void Scheduler::drop(Worker& worker, const Setback& setback) {
   context_.host.disconnect(worker.channel);
   context_.pool.lose(worker, context_.now());
   context_.admission_due = true;
-  while (!worker.seats.empty()) run(worker.seats.begin()->first).lose(worker, setback);
+  while (!worker.assignments.empty()) run(worker.assignments.begin()->first).lose(worker, setback);
 }
 
 bool Scheduler::is_out_of_touch() {
@@ -206,7 +206,7 @@ bool Scheduler::is_out_of_touch() {
 }
 
 void Scheduler::evict(Worker& worker, const Setback& setback) {
-  while (!worker.seats.empty()) run(worker.seats.begin()->first).set_back(setback);
+  while (!worker.assignments.empty()) run(worker.assignments.begin()->first).set_back(setback);
 }
 
 void Scheduler::advance() {
@@ -277,7 +277,7 @@ void Scheduler::tend_workers() {
     if (beat) context_.host.send(worker.channel, protocol::SchedulerHeartbeat{});
     tend_copies(worker);
     // With nowhere to go, runs finish where they are.
-    if (worker.drained && !worker.seats.empty() && !context_.pool.usable(now).empty()) {
+    if (worker.drained && !worker.assignments.empty() && !context_.pool.usable(now).empty()) {
       evict(worker, {id, "was drained", /*strikes=*/0});
     }
   }

@@ -211,7 +211,7 @@ std::vector<WorkerView> Scheduler::answer(const Caller& /*caller*/, const call::
   for (const Worker* worker : context_.pool.ordered()) {
     const protocol::Hello& hello = worker->hello;
     views.push_back({hello.id, hello.machine, hello.pid, net::to_string(hello.address), std::string(worker->state()),
-                     static_cast<uint32_t>(worker->seats.size()), hello.memory_bytes,
+                     static_cast<uint32_t>(worker->assignments.size()), hello.memory_bytes,
                      worker->planned_bytes() + worker->spare_bytes()});
   }
   return views;

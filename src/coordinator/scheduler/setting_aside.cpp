@@ -37,7 +37,7 @@ bool waits_for_old_runs(Context& context, const Blocked& waiter, const std::vect
                         const Placement& placement) {
   Placement::Ranking gone = victims_for(context, waiter, running);
   for (const Run* run : running) {
-    if (run->stint() < kShortestStint || run->seated_at() > waiter.since) gone[run->record().id] = 0;
+    if (run->stint() < kShortestStint || run->assigned_at() > waiter.since) gone[run->record().id] = 0;
   }
   return !placement.in_the_way(waiter.demand, gone);
 }

@@ -24,27 +24,27 @@ Slots::Booking::Booking(Booking&& other) noexcept
 
 Slots::Booking::~Booking() {
   if (workers_.empty()) return;
-  for (size_t rank = 0; rank < workers_.size(); ++rank) unseat(rank);
+  for (size_t rank = 0; rank < workers_.size(); ++rank) unassign(rank);
   slots_->charge(user_, -std::ssize(workers_));
 }
 
-void Slots::Booking::seat(Worker& worker, const Seat& seat) {
-  workers_[seat.rank] = &worker;
-  worker.seats[run_] = seat;
+void Slots::Booking::assign(Worker& worker, const Assignment& assignment) {
+  workers_[assignment.rank] = &worker;
+  worker.assignments[run_] = assignment;
 }
 
 bool Slots::Booking::resize(const std::vector<RankPlan>& ranks) {
   bool fits = true;
   for (Worker* worker : workers_) {
-    Seat& seat = worker->seats.at(run_);
-    seat.bytes = ranks[seat.rank].memory_bytes;
-    fits = fits && worker->planned_bytes() + seat.held_back_bytes <= worker->hello.memory_bytes;
+    Assignment& assignment = worker->assignments.at(run_);
+    assignment.bytes = ranks[assignment.rank].memory_bytes;
+    fits = fits && worker->planned_bytes() + assignment.held_back_bytes <= worker->hello.memory_bytes;
   }
   return fits;
 }
 
-void Slots::Booking::unseat(plan::Rank rank) {
-  if (Worker* worker = std::exchange(workers_[rank], nullptr)) worker->seats.erase(run_);
+void Slots::Booking::unassign(plan::Rank rank) {
+  if (Worker* worker = std::exchange(workers_[rank], nullptr)) worker->assignments.erase(run_);
 }
 
 double Slots::Account::average_at(Instant now) const {

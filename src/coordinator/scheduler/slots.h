@@ -11,19 +11,20 @@ class Slots {
  public:
   explicit Slots(std::function<Instant()> now) : now_(std::move(now)) {}
 
-  /// One run's seats. Nothing else changes `Worker::seats`. Its user is charged for its width while it lasts.
+  /// One run's assignments. Nothing else changes `Worker::assignments`. Its user is charged for its width while it
+  /// lasts.
   class Booking {
    public:
     Booking(Slots& slots, const RunRecord& run, uint32_t width);
     Booking(Booking&& other) noexcept;
     ~Booking();
 
-    /// By rank. One that has yet to be seated is null.
+    /// By rank. One that has yet to be assigned is null.
     const std::vector<Worker*>& workers() const { return workers_; }
-    void seat(Worker& worker, const Seat& seat);
+    void assign(Worker& worker, const Assignment& assignment);
     /// Once a plan says what each rank needs. Returns whether that fits.
     bool resize(const std::vector<RankPlan>& ranks);
-    void unseat(plan::Rank rank);
+    void unassign(plan::Rank rank);
 
    private:
     Slots* slots_;

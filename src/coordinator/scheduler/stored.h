@@ -188,7 +188,7 @@ struct RunDetail {
   Report report;
   NamedArrays outputs;
   store::Blob timeline;
-  Layout layout;      ///< Of the same attempt as `report`.
+  RunLayout layout;   ///< Of the same attempt as `report`.
   std::string build;  ///< The one that wrote `checkpoints` and `log`.
   Shared<std::vector<EarlyValue>> early_values;
   std::vector<QuickCheckpoint> quick_checkpoints;

@@ -91,16 +91,17 @@ std::optional<StragglerWatch::Verdict> StragglerWatch::suspect_alone(const std::
 std::optional<StragglerWatch::Verdict> StragglerWatch::suspect_among_others(const std::vector<Worker*>& crew,
                                                                             const Lap& lap) {
   Figures figures;
-  std::map<std::string, size_t> seats;
+  std::map<std::string, size_t> assignments;
   for (size_t rank = 0; rank < crew.size(); ++rank) {
     const std::string& machine = crew[rank]->hello.machine;
     figures[machine][computing] = std::max(figures[machine][computing], lap.computing[rank]);
-    seats[machine] = std::max(seats[machine], crew[rank]->seats.size());
+    assignments[machine] = std::max(assignments[machine], crew[rank]->assignments.size());
   }
   for (const auto& [machine, ratios] : relative(figures)) {
-    const size_t own = seats.at(machine);
+    const size_t own = assignments.at(machine);
     const bool is_busier =
-        2 * std::ranges::count_if(seats, [&](const auto& other) { return other.second < own; }) >= std::ssize(seats);
+        2 * std::ranges::count_if(assignments, [&](const auto& other) { return other.second < own; }) >=
+        std::ssize(assignments);
     const bool is_flat_out = figures.at(machine)[computing] * static_cast<double>(own) >= kFlatOut;
     if (ratios[computing] >= kStandsOutAmongOthers && is_flat_out && !is_busier)
       return Verdict{machine, ratios[computing]};
@@ -110,7 +111,7 @@ std::optional<StragglerWatch::Verdict> StragglerWatch::suspect_among_others(cons
 
 std::optional<StragglerWatch::Verdict> StragglerWatch::judge(const std::vector<Worker*>& crew, const Lap& lap,
                                                              double slowed, bool uneven) {
-  const auto shared = std::ranges::count_if(crew, [](const Worker* worker) { return worker->seats.size() > 1; });
+  const auto shared = std::ranges::count_if(crew, [](const Worker* worker) { return worker->assignments.size() > 1; });
   std::optional<Verdict> verdict;
   if (2 * shared < std::ssize(crew)) {
     verdict = suspect_alone(crew, lap, slowed, uneven);

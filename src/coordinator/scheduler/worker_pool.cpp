@@ -40,17 +40,18 @@ bool in_rank_order(const Worker* left, const Worker* right) {
   return key(left->hello) < key(right->hello);
 }
 
-uint32_t Worker::seats_taken(bool express) const {
-  return std::ranges::count_if(seats, [&](const auto& seat) { return seat.second.express == express; });
+uint32_t Worker::slots_taken(bool express) const {
+  return std::ranges::count_if(assignments,
+                               [&](const auto& assignment) { return assignment.second.express == express; });
 }
 
 size_t Worker::load() const {
-  return seats.size() + std::ranges::count_if(leaving, [](const auto& entry) { return !entry.second.returning; });
+  return assignments.size() + std::ranges::count_if(leaving, [](const auto& entry) { return !entry.second.returning; });
 }
 
 uint64_t Worker::planned_bytes() const {
   uint64_t total = 0;
-  for (const auto& [run, seat] : seats) total += seat.bytes;
+  for (const auto& [run, assignment] : assignments) total += assignment.bytes;
   for (const auto& [attempt, rest] : leaving) total += rest.bytes;
   for (const auto& [id, copy] : copies) total += copy.spreading && !copy.planned ? copy.bytes : 0;
   return total;
@@ -64,7 +65,7 @@ uint64_t Worker::spare_bytes() const {
 
 std::string_view Worker::state() const {
   if (!connected() || stuck) return "lost";
-  const bool free = seats.empty() && leaving.empty();
+  const bool free = assignments.empty() && leaving.empty();
   if (drained) return free ? "drained" : "draining";
   return free ? "idle" : "busy";
 }

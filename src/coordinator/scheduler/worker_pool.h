@@ -19,7 +19,7 @@ namespace loomsplit::coordinator {
 /// A worker that has been silent for this long gets no new work, and is to blame if a peer complains of it.
 constexpr Duration kSuspectAfter = std::chrono::seconds(2);
 
-struct Seat {
+struct Assignment {
   plan::Rank rank = 0;
   uint64_t bytes = 0;
   bool express = false;
@@ -79,14 +79,14 @@ struct Worker {
   double byte_ns = 0;  ///< From the scheduler, if that has been probed.
   Crowded crowded;
   Duration echo{};  ///< The same for an empty message, there and back.
-  std::map<RunId, Seat> seats;
+  std::map<RunId, Assignment> assignments;
   std::map<protocol::AttemptId, Leaving> leaving;
   std::map<protocol::CopyId, HeldCopy> copies;
   std::deque<store::Digest> plans;  ///< Those that it was sent last.
 
   bool connected() const { return channel != 0; }
   bool suspect(Instant now) const { return now - heard > kSuspectAfter; }
-  uint32_t seats_taken(bool express) const;
+  uint32_t slots_taken(bool express) const;
   /// How many runs a new one would share it with.
   size_t load() const;
   /// All but the spare copies.
@@ -107,7 +107,7 @@ bool in_rank_order(const Worker* left, const Worker* right);
 ProcessMark mark_of(const protocol::Hello& hello);
 ProcessMark mark_of(const std::vector<Worker*>& crew);
 
-/// A `Worker` keeps its address while it has a seat.
+/// A `Worker` keeps its address while it has an assignment.
 class WorkerPool {
  public:
   WorkerPool(const Policy& policy, Instant now)
@@ -116,7 +116,7 @@ class WorkerPool {
   std::map<protocol::WorkerId, Worker>& all() { return workers_; }
   Worker* find(ChannelId channel);
   Worker* find(const protocol::WorkerId& id);
-  Cuts& cuts() { return cuts_; }
+  NetworkCuts& cuts() { return cuts_; }
   size_t connected() const { return channels_.size(); }
 
   /// No worker of that id is connected.
@@ -163,7 +163,7 @@ class WorkerPool {
   std::unordered_map<ChannelId, Worker*> channels_;
   std::vector<Worker*> ordered_;  ///< Empty when it is out of date.
   std::set<std::string> drained_;
-  Cuts cuts_;
+  NetworkCuts cuts_;
 
   uint32_t expected_;
   uint64_t max_logged_bytes_;

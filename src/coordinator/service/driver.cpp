@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "coordinator/service/session.h"
+#include "coordinator/service/scheduler_host.h"
 
 namespace loomsplit::coordinator {
 namespace {
@@ -20,7 +20,7 @@ class Driver::Impl {
  public:
   Impl(const Policy& policy, state::Etcd& etcd, store::Client& store, Compilers& compilers, const Descriptor& black_box)
       : policy_(policy),
-        backstage_{{},
+        resources_{{},
                    etcd,
                    store,
                    compilers,
@@ -35,44 +35,44 @@ class Driver::Impl {
   void set_term(std::optional<state::Term> term) {
     const std::lock_guard lock(mutex_);
     term_ = std::move(term);
-    replace_session();
+    replace_host();
   }
 
-  std::shared_ptr<Session> session() const {
+  std::shared_ptr<SchedulerHost> host() const {
     const std::lock_guard lock(mutex_);
-    return session_;
+    return host_;
   }
 
  private:
-  void replace_session() {
-    if (session_) session_->stop();
-    session_ = term_ ? std::make_shared<Session>(backstage_, *term_) : nullptr;
+  void replace_host() {
+    if (host_) host_->stop();
+    host_ = term_ ? std::make_shared<SchedulerHost>(resources_, *term_) : nullptr;
     changed_.notify_all();
   }
 
-  /// A session that ends while its term lasts is replaced by one that starts again from what is durable.
+  /// A host that ends while its term lasts is replaced by one that starts again from what is durable.
   void schedule(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    while (changed_.wait(lock, stop, [&] { return session_ != nullptr; })) {
-      const std::shared_ptr<Session> session = session_;
+    while (changed_.wait(lock, stop, [&] { return host_ != nullptr; })) {
+      const std::shared_ptr<SchedulerHost> host = host_;
       lock.unlock();
       try {
-        session->run(policy_);
+        host->run(policy_);
       } catch (const std::exception& error) {
         spdlog::error("scheduler: stopped: {}", error.what());
       }
       lock.lock();
-      if (!changed_.wait_for(lock, stop, kRestartAfter, [&] { return session_ != session; })) replace_session();
+      if (!changed_.wait_for(lock, stop, kRestartAfter, [&] { return host_ != host; })) replace_host();
     }
   }
 
   const Policy policy_;
-  Backstage backstage_;
+  HostResources resources_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   std::optional<state::Term> term_;
-  std::shared_ptr<Session> session_;
+  std::shared_ptr<SchedulerHost> host_;
   std::jthread thread_{[this](const std::stop_token& stop) { schedule(stop); }};
 };
 
@@ -86,17 +86,17 @@ void Driver::begin_term(const state::Term& term) { impl_->set_term(term); }
 
 void Driver::end_term() { impl_->set_term(std::nullopt); }
 
-bool Driver::elected() const { return impl_->session() != nullptr; }
+bool Driver::elected() const { return impl_->host() != nullptr; }
 
 std::optional<net::ChannelHandlers> Driver::accept(const std::shared_ptr<net::Channel>& channel) {
-  if (const auto session = impl_->session()) return session->accept(channel);
+  if (const auto host = impl_->host()) return host->accept(channel);
   return std::nullopt;
 }
 
 std::future<Reply> Driver::call(Request request) {
   std::promise<Reply> promise;
   std::future<Reply> future = promise.get_future();
-  if (const auto session = impl_->session()) session->call(std::move(request), std::move(promise));
+  if (const auto host = impl_->host()) host->call(std::move(request), std::move(promise));
   return future;
 }
 

@@ -159,7 +159,7 @@ Health Front::health() {
     health.problem = error.what();
   }
   health.elected = router_.elected();
-  health.scheduler = router_.leader().value_or(state::Leader{}).name;
+  health.scheduler = router_.leader().value_or(state::ElectedMember{}).name;
   return health;
 }
 

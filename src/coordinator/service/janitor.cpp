@@ -78,8 +78,9 @@ void Janitor::maintain(const std::stop_token& stop) {
   Instant next_pass;
   int urgent_tries = 0;
   std::stop_token returned = options_.next_return();
-  for (std::optional<state::Leader> last_leader; sleep_for(std::min(options_.maintain_every, kLookEvery), stop);) {
-    const std::optional<state::Leader> leader = router_.leader();
+  for (std::optional<state::ElectedMember> last_leader;
+       sleep_for(std::min(options_.maintain_every, kLookEvery), stop);) {
+    const std::optional<state::ElectedMember> leader = router_.leader();
     const Duration short_rest = std::min(options_.maintain_every, kShortRest);
     if (std::exchange(last_leader, leader) != leader) {
       next_pass = Clock::now() + short_rest;
@@ -102,7 +103,7 @@ void Janitor::maintain(const std::stop_token& stop) {
   }
 }
 
-bool Janitor::pass(const std::optional<state::Leader>& leader, const std::stop_token& stop,
+bool Janitor::pass(const std::optional<state::ElectedMember>& leader, const std::stop_token& stop,
                    const std::stop_token& interrupt) {
   std::stop_source either;
   const auto end = [&] { either.request_stop(); };

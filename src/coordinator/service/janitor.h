@@ -49,7 +49,8 @@ class Janitor {
   void compact(const std::stop_token& stop);
   void maintain(const std::stop_token& stop);
   /// Returns whether it got through.
-  bool pass(const std::optional<state::Leader>& leader, const std::stop_token& stop, const std::stop_token& interrupt);
+  bool pass(const std::optional<state::ElectedMember>& leader, const std::stop_token& stop,
+            const std::stop_token& interrupt);
   std::string describe_loss(const std::vector<store::ChunkRef>& lost);
   std::vector<store::ChunkRef> live_chunks(const std::stop_token& stop);
   UploadedChunks uploaded_chunks();
@@ -72,7 +73,7 @@ class Janitor {
   NameHolders name_holders_;
   mutable std::mutex report_mutex_;
   std::optional<store::MaintenanceReport> last_report_;
-  std::optional<state::Leader> reported_by_;
+  std::optional<state::ElectedMember> reported_by_;
 
   std::jthread compactor_{[this](const std::stop_token& stop) { compact(stop); }};
   std::jthread maintainer_{[this](const std::stop_token& stop) { maintain(stop); }};

@@ -177,13 +177,13 @@ JsonText report_json(const RunView& view) {
 
 JsonText placement_json(const partition::PlacementReport& placement) { return text_of(placement_of(placement)); }
 
-JsonText partition_json(const Layout& layout, const Report& report) {
+JsonText partition_json(const RunLayout& layout, const Report& report) {
   Json workers = Json::array();
   for (size_t rank = 0; rank < layout.operations.size(); ++rank) {
     workers.push_back({{"id", report.workers.at(rank)}, {"operations", layout.operations[rank]}});
   }
   std::vector<Json> links(1 + layout.loops.size(), Json::array());
-  for (const Link& link : layout.links) links.at(link.frame).push_back({link.from, link.to, link.bytes});
+  for (const LinkTraffic& link : layout.links) links.at(link.frame).push_back({link.from, link.to, link.bytes});
   Json loops = Json::array();
   for (const LoopLayout& loop : layout.loops) {
     const bool nested = loop.parent != plan::kRootFrame;

@@ -81,7 +81,7 @@ Reply Router::route(Request& request, Duration timeout) {
 }
 
 void Router::check_build() const {
-  const std::optional<state::Leader> leader = election_.leader();
+  const std::optional<state::ElectedMember> leader = election_.leader();
   if (!leader || leader->build == election_.options().build) return;
   fail(ErrorKind::unavailable,
        "the scheduler on {} has another build than this coordinator, which serves once most have its own",
@@ -90,7 +90,7 @@ void Router::check_build() const {
 
 Reply Router::ask(const Request& request, Instant deadline) {
   if (driver_.elected()) return ask_here(driver_, request, deadline);
-  const std::optional<state::Leader> leader = election_.leader();
+  const std::optional<state::ElectedMember> leader = election_.leader();
   if (!leader) fail(ErrorKind::unavailable, "no scheduler is elected: a majority of coordinators can't be reached");
   check_build();
 
@@ -109,7 +109,7 @@ Reply Router::ask(const Request& request, Instant deadline) {
   return decode_reply(std::get<Bytes>(result));
 }
 
-std::shared_ptr<net::RpcClient> Router::client_for(const state::Leader& leader) {
+std::shared_ptr<net::RpcClient> Router::client_for(const state::ElectedMember& leader) {
   const std::lock_guard lock(mutex_);
   if (!client_ || client_leader_ != leader) {
     client_ = std::make_shared<net::RpcClient>(net::parse_address(leader.address), credentials_);

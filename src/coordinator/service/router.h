@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "coordinator/fellows.h"
+#include "coordinator/coordinators_health.h"
 #include "coordinator/service/driver.h"
 #include "net/rpc.h"
 
@@ -15,8 +15,11 @@ constexpr Duration kCallTimeout = std::chrono::seconds(10);
 class Router {
  public:
   Router(Driver& driver, const state::Election& election, net::Credentials credentials,
-         std::function<Fellows()> fellows)
-      : driver_(driver), election_(election), credentials_(std::move(credentials)), fellows_(std::move(fellows)) {}
+         std::function<CoordinatorsHealth()> coordinators_health)
+      : driver_(driver),
+        election_(election),
+        credentials_(std::move(credentials)),
+        coordinators_health_(std::move(coordinators_health)) {}
 
   /// The call may be made more than once. Throws the scheduler's error, or `unavailable`.
   template <class Call>
@@ -41,8 +44,8 @@ class Router {
   }
 
   bool elected() const { return driver_.elected(); }
-  std::optional<state::Leader> leader() const { return election_.leader(); }
-  std::vector<std::string> troubles() const { return fellows_().troubles; }
+  std::optional<state::ElectedMember> leader() const { return election_.leader(); }
+  std::vector<std::string> troubles() const { return coordinators_health_().troubles; }
   /// Throws `unavailable` if the scheduler has another build, whose calls may have another form.
   void check_build() const;
 
@@ -50,15 +53,15 @@ class Router {
   Reply settle(const Change& change, Request request);
   Reply route(Request& request, Duration timeout);
   Reply ask(const Request& request, Instant deadline);
-  std::shared_ptr<net::RpcClient> client_for(const state::Leader& leader);
+  std::shared_ptr<net::RpcClient> client_for(const state::ElectedMember& leader);
 
   Driver& driver_;
   const state::Election& election_;
   const net::Credentials credentials_;
-  const std::function<Fellows()> fellows_;
+  const std::function<CoordinatorsHealth()> coordinators_health_;
 
   std::mutex mutex_;
-  state::Leader client_leader_;
+  state::ElectedMember client_leader_;
   std::shared_ptr<net::RpcClient> client_;
 };
 

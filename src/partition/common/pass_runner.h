@@ -3,7 +3,7 @@
 #include <functional>
 #include <string_view>
 
-#include "partition/common/graph_checker.h"
+#include "partition/common/pass_checker.h"
 
 namespace loomsplit::partition {
 
@@ -30,7 +30,7 @@ class PassRunner {
   void check(std::string_view suspect);
 
   Graph graph_;
-  GraphChecker checker_;
+  PassChecker checker_;
   PassWatcher watcher_;
 };
 

@@ -16,21 +16,21 @@ struct Recipe {
     std::optional<int64_t> integer;
   };
   /// Its operands are the previous step's result, if any, and the next `ingredients`.
-  struct Step {
+  struct Application {
     Op op = Op::constant;
     Attrs attrs;
     size_t ingredients = 0;
   };
 
   absl::InlinedVector<Ingredient, 2> ingredients;
-  absl::InlinedVector<Step, 1> steps;  ///< With none, the only ingredient is the result.
+  absl::InlinedVector<Application, 1> steps;  ///< With none, the only ingredient is the result.
 
   /// `fetch(ingredient)` and `add(op, operands, attrs)` give nodes.
   NodeId follow(auto&& fetch, auto&& add) const {
     if (steps.empty()) return fetch(ingredients[0]);
     Operands operands;
     const Ingredient* next = ingredients.data();
-    for (const Step& step : steps) {
+    for (const Application& step : steps) {
       for (size_t count = 0; count < step.ingredients; ++count) operands.push_back(fetch(*next++));
       operands = {add(step.op, operands, step.attrs)};
     }

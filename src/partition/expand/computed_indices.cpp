@@ -115,14 +115,14 @@ class Lookups : Exchange {
     int64_t most = 0;  ///< Rows in a parcel.
   };
 
-  static Run words_of(Run rows) { return {rows.begin / 64, rounded_up(rows.end, 64)}; }
+  static IndexRun words_of(IndexRun rows) { return {rows.begin / 64, rounded_up(rows.end, 64)}; }
 
   int64_t rows_named_by(size_t reader) const {
     return std::min(readers_[reader].run.size() * pattern_.width, pattern_.size);
   }
 
-  NodeId bits_of(size_t reader, Run rows) {
-    const Run words = words_of(rows);
+  NodeId bits_of(size_t reader, IndexRun rows) {
+    const IndexRun words = words_of(rows);
     return lists_.add(Op::slice, {marks_[reader]}, slice_attrs(Box{{words.begin, 0}, {words.size(), 1}}),
                       readers_[reader].rank);
   }
@@ -152,7 +152,7 @@ class Lookups : Exchange {
             }
             continue;
           }
-          const Run all{owners_[first].run.begin, owners_[end - 1].run.end}, words = words_of(asked.run);
+          const IndexRun all{owners_[first].run.begin, owners_[end - 1].run.end}, words = words_of(asked.run);
           NodeId joined = bits_of(readers[0], all);
           for (const size_t reader : std::span(readers).subspan(1))
             joined = lists_.add(Op::bit_or, {joined, bits_of(reader, all)}, {}, rank);

@@ -5,9 +5,9 @@
 namespace loomsplit::partition {
 namespace {
 
-Cuts cuts_before(const std::vector<Party>& readers, const std::vector<Run>& groups) {
+Cuts cuts_before(const std::vector<Party>& readers, const std::vector<IndexRun>& groups) {
   Cuts cuts;
-  for (const Run& group : groups) cuts.push_back(readers[group.begin].run.begin);
+  for (const IndexRun& group : groups) cuts.push_back(readers[group.begin].run.begin);
   cuts.push_back(readers.back().run.end);
   return cuts;
 }
@@ -17,7 +17,7 @@ Cuts cuts_before(const std::vector<Party>& readers, const std::vector<Run>& grou
 Forest::Forest(RowLists& lists, Owners owners, const std::vector<Party>& readers, const Naming& naming, Parts parts)
     : lists_(lists), owners_(std::move(owners)), parts_(parts) {
   const std::vector<uint32_t>& machine_of = lists.target().machines;
-  std::vector<Run> each, machines;
+  std::vector<IndexRun> each, machines;
   for (int64_t reader = 0; reader < std::ssize(readers); ++reader) {
     const Rank rank = ranks_.emplace_back(readers[reader].rank);
     each.push_back({reader, reader + 1});
@@ -27,7 +27,7 @@ Forest::Forest(RowLists& lists, Owners owners, const std::vector<Party>& readers
   }
   named_ = naming(cuts_before(readers, each));
 
-  for (const Run& machine : machines) {
+  for (const IndexRun& machine : machines) {
     std::vector<std::vector<bool>> is_relayed(machine.size(), std::vector<bool>(owners_.size()));
     for (size_t owner = 0; owner < owners_.size(); ++owner) {
       for (const size_t asker : askers_of(owner, machine)) is_relayed[asker - machine.begin][owner] = true;
@@ -49,8 +49,8 @@ Forest::Forest(RowLists& lists, Owners owners, const std::vector<Party>& readers
 }
 
 /// A part that is already there needs no copy if it is kept whole.
-Run Forest::kept_of(const Reach& named, size_t owner, Rank rank) const {
-  const Run whole = part_of(owners_.cuts, owner);
+IndexRun Forest::kept_of(const Reach& named, size_t owner, Rank rank) const {
+  const IndexRun whole = part_of(owners_.cuts, owner);
   const bool is_own = owners_.for_reader(owner, rank) == rank && lists_.is_dense(named.count, whole.size(), rank, rank);
   return parts_ == Parts::whole_or_listed || is_own ? whole : named.span;
 }
@@ -60,7 +60,7 @@ bool Forest::is_listed(const Reach& named, size_t owner, Rank rank) const {
 }
 
 /// Those among a machine's readers that get this owner's rows through a relay.
-std::vector<size_t> Forest::askers_of(size_t owner, Run readers) const {
+std::vector<size_t> Forest::askers_of(size_t owner, IndexRun readers) const {
   if (parts_ == Parts::bounds || owners_.is_loaded || !lists_.is_far(owners_[owner], ranks_[readers.begin])) return {};
   std::vector<size_t> askers;
   // The routes already take one value to a machine once.
@@ -80,7 +80,7 @@ RowTable Forest::table_for(NodeId indices, const Reaches& named, Rank rank, cons
   Attrs marked{owners_.cuts.back(), 0, 0};
   for (size_t owner = 0; owner < owners_.size(); ++owner) {
     if (named[owner].count == 0) continue;
-    const Run run = kept_of(named[owner], owner, rank);
+    const IndexRun run = kept_of(named[owner], owner, rank);
     const bool has_list = is_relayed[owner] || is_listed(named[owner], owner, rank);
     if (table.parts.empty()) marked[1] = run.begin;
     marked[2] = run.end;

@@ -13,8 +13,8 @@ namespace loomsplit::partition {
 struct RowTable {
   struct Part {
     size_t owner = 0;
-    Run rows;  ///< With a list, all of the owner's.
-    Run here;  ///< In the table.
+    IndexRun rows;  ///< With a list, all of the owner's.
+    IndexRun here;  ///< In the table.
     /// It counts in the relay's table if there is one, and otherwise from the owner's first row.
     std::optional<NodeId> list;
     std::optional<size_t> relay;
@@ -49,8 +49,8 @@ class Forest {
 
  private:
   bool is_listed(const Reach& named, size_t owner, Rank rank) const;
-  Run kept_of(const Reach& named, size_t owner, Rank rank) const;
-  std::vector<size_t> askers_of(size_t owner, Run readers) const;
+  IndexRun kept_of(const Reach& named, size_t owner, Rank rank) const;
+  std::vector<size_t> askers_of(size_t owner, IndexRun readers) const;
   RowTable table_for(NodeId indices, const Reaches& named, Rank rank, const std::vector<bool>& is_relayed) const;
   void add_relay(size_t owner, const Reach& named, const std::vector<size_t>& askers);
 

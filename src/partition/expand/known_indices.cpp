@@ -15,7 +15,7 @@
 namespace loomsplit::partition {
 namespace {
 
-Box box_of(Run run) { return {{run.begin}, {run.size()}}; }
+Box box_of(IndexRun run) { return {{run.begin}, {run.size()}}; }
 
 /// With the first few axes as one.
 Shape flattened(const Shape& shape, size_t axes) {
@@ -26,7 +26,7 @@ Shape flattened(const Shape& shape, size_t axes) {
 
 /// Some entries that have all that one sender has for an owner, and the worker that deals with them.
 struct Delivery {
-  Run entries;
+  IndexRun entries;
   int64_t count = 0;
   Rank at = 0;
   bool is_dense = false;
@@ -91,7 +91,7 @@ class Exchange : IndexedCell {
     };
   }
   Naming by_rows() const {
-    return by_entries([this](Run rows) { return pattern_.entries_of(rows); });
+    return by_entries([this](IndexRun rows) { return pattern_.entries_of(rows); });
   }
   /// Where each reader has the sources of the entries that name its rows.
   Naming by_sources(const Indices& sources, bool is_indptr) const {
@@ -139,7 +139,7 @@ class Exchange : IndexedCell {
     std::vector<Party> shared;
     for (auto first = parties_.begin(); first != parties_.end();) {
       const auto end = is_long(*first) ? std::find_if_not(first, parties_.end(), is_long) : first + 1;
-      const Run rows{first->run.begin, (end - 1)->run.end};
+      const IndexRun rows{first->run.begin, (end - 1)->run.end};
       if (is_long(*first) && naming({rows.begin, rows.end}, {0, columns})[0][0].count > kLeastSaving * rows.size()) {
         Owners sharers{even_cuts(pattern_.entries_of(rows).size(), peers_.size()), peers_.first, peers_.stride};
         const auto all = std::views::iota(rows.begin, rows.end);
@@ -197,11 +197,12 @@ class Exchange : IndexedCell {
     const int64_t width = pattern_.width;
     Deliveries all;
     for (size_t sender = 0; sender < senders.size(); ++sender) {
-      const Run whole{senders.cuts[sender] * width, senders.cuts[sender + 1] * width};
+      const IndexRun whole{senders.cuts[sender] * width, senders.cuts[sender + 1] * width};
       const auto [span, count] = pattern_.indices->entries_naming(whole, places)[&owner - parties_.data()];
       if (count == 0) continue;
       const bool is_own = senders[sender] == owner.rank && lists_.is_dense(count, whole.size(), owner.rank, owner.rank);
-      const Run run = is_own ? whole : Run{span.begin / width * width, (span.end + width - 1) / width * width};
+      const IndexRun run =
+          is_own ? whole : IndexRun{span.begin / width * width, (span.end + width - 1) / width * width};
       const bool is_dense = lists_.is_dense(count, run.size(), senders[sender], owner.rank);
       all.push_back({is_dense ? run : whole, count, is_dense ? owner.rank : senders[sender], is_dense});
     }
@@ -241,7 +242,7 @@ class Exchange : IndexedCell {
       all.push_back(deliveries_for(owner, senders));
       int64_t foreign = 0;
       for (size_t sender = 0; sender < senders.size(); ++sender) {
-        const Run whole{senders.cuts[sender] * pattern_.width, senders.cuts[sender + 1] * pattern_.width};
+        const IndexRun whole{senders.cuts[sender] * pattern_.width, senders.cuts[sender + 1] * pattern_.width};
         const Reaches& named = pattern_.indices->entries_naming(whole, cuts_of_places());
         if (senders[sender] != owner.rank) foreign += named[&owner - parties_.data()].count;
       }
@@ -274,7 +275,7 @@ class Exchange : IndexedCell {
     const ScatterForm form(graph_, node_);
     owner.value = start(owner);
     for (const Delivery& delivery : deliveries) {
-      const Run run{delivery.entries.begin / pattern_.width, delivery.entries.end / pattern_.width};
+      const IndexRun run{delivery.entries.begin / pattern_.width, delivery.entries.end / pattern_.width};
       std::array arrays{fetch(1, with(boxes_[1], index_axis_, run), delivery.at),
                         fetch(form.terms, with(boxes_[form.terms], index_axis_, run), delivery.at)};
       if (!delivery.is_dense) {
@@ -293,7 +294,7 @@ class Exchange : IndexedCell {
       if (!all[index].empty()) busy.push_back(index);
     }
     std::vector<absl::flat_hash_map<NodeId, NodeId>> made(parties_.size());
-    for (const TermRecipe::Step& step : recipe.steps()) {
+    for (const TermRecipe::TermNode& step : recipe.steps()) {
       const Node node = pieces_.original(step.value);
       std::vector<Party> readers;
       for (const size_t index : busy) {
@@ -327,8 +328,8 @@ class Exchange : IndexedCell {
     const Owners owners = owners_of_places();
     std::vector<Party> senders = parties_of(owners_of(form.terms, index_axis_));
     for (Party& sender : senders) sender.indices = fetch(1, with(boxes_[1], index_axis_, sender.run), sender.rank);
-    const Naming naming = by_entries([&](Run run) {
-      return Run{run.begin * pattern_.width, run.end * pattern_.width};
+    const Naming naming = by_entries([&](IndexRun run) {
+      return IndexRun{run.begin * pattern_.width, run.end * pattern_.width};
     });
     const Forest forest(
         lists_, owners, senders, [&](const Cuts& cuts) { return naming(cuts, owners.cuts); },
@@ -377,7 +378,7 @@ class Exchange : IndexedCell {
   }
 
   NodeId sources_of(const Delivery& delivery) {
-    const Run entries = delivery.entries;
+    const IndexRun entries = delivery.entries;
     if (pattern_.starts == nullptr) return lists_.as_int32(fetch(1, box_of(entries), delivery.at), delivery.at);
     const Indices& starts = *pattern_.starts;
     const int64_t first = starts.entries_before(entries.begin + 1) - 1, end = starts.entries_before(entries.end);
@@ -412,7 +413,7 @@ class Exchange : IndexedCell {
       const NodeId sorted =
           lists_.add(Op::sort_entries, {brought(owner, deliveries, node_.operands[is_transposed ? 1 : 0])},
                      {pattern_.rows(), owner.run.begin, owner.run.size()}, rank);
-      const Run order{owner.run.size() + 1, graph_[sorted].type.elements()};
+      const IndexRun order{owner.run.size() + 1, graph_[sorted].type.elements()};
       const auto in_order = [&](NodeId all) {
         return pattern_.indices->is_sorted()
                    ? all

@@ -21,14 +21,14 @@ struct Owners {
 
 /// A part that isn't empty, and what its worker has made so far.
 struct Party {
-  Run run;
+  IndexRun run;
   Rank rank = 0;
   NodeId indices = 0;
   NodeId value = 0;
 };
 std::vector<Party> parties_of(const Owners& owners);
 
-inline Box with(Box box, size_t axis, Run run) {
+inline Box with(Box box, size_t axis, IndexRun run) {
   box.set(axis, run.begin, run.end);
   return box;
 }

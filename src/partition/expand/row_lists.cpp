@@ -39,7 +39,7 @@ NodeId RowLists::add(Op op, const Operands& operands, const Attrs& attrs, Rank r
   });
 }
 
-NodeId RowLists::slice(NodeId value, size_t axis, Run run, Rank rank) {
+NodeId RowLists::slice(NodeId value, size_t axis, IndexRun run, Rank rank) {
   Box box = Box::whole(pieces_.graph()[value].type.shape);
   if (run.size() == box.size[axis]) return value;
   box.set(axis, run.begin, run.end);

@@ -27,7 +27,7 @@ class RowLists {
   /// Adds an operation that can't fail, once, and outside the loops that all its operands are outside of.
   NodeId add(Op op, const Operands& operands, const Attrs& attrs, Rank rank);
   /// These are `add`, unless the operand is already what is asked for.
-  NodeId slice(NodeId value, size_t axis, Run run, Rank rank);
+  NodeId slice(NodeId value, size_t axis, IndexRun run, Rank rank);
   NodeId reshape(NodeId value, const Shape& shape, Rank rank);
   NodeId concatenate(const Operands& parts, size_t axis, Rank rank);
   NodeId as_int32(NodeId value, Rank rank);

@@ -82,8 +82,8 @@ Signs<Index> signs_of(std::span<const Index> all, Index size) {
   return {indices, steps, margins};
 }
 
-Reach overlap(Run a, Run b) {
-  const Run both{std::max(a.begin, b.begin), std::min(a.end, b.end)};
+Reach overlap(IndexRun a, IndexRun b) {
+  const IndexRun both{std::max(a.begin, b.begin), std::min(a.end, b.end)};
   return both.size() > 0 ? Reach{both, both.size()} : Reach{};
 }
 
@@ -132,12 +132,12 @@ int64_t Indices::entries_before(int64_t row) const {
   return (std::ranges::lower_bound(sorted_sample_, row) - sorted_sample_.begin()) * entries_ / count;
 }
 
-const Reaches& Indices::rows_named(Run entries, const Cuts& owners) const {
+const Reaches& Indices::rows_named(IndexRun entries, const Cuts& owners) const {
   const auto [found, added] = rows_named_.try_emplace({entries, owners});
   if (!added) return found->second;
   if (bands_) {
     const auto [width, first, rows] = *bands_;
-    const Run named{first + entries.begin / width * rows, first + (entries.end + width - 1) / width * rows};
+    const IndexRun named{first + entries.begin / width * rows, first + (entries.end + width - 1) / width * rows};
     for (size_t owner = 0; owner + 1 < owners.size(); ++owner)
       found->second.push_back(overlap(named, part_of(owners, owner)));
     return found->second;
@@ -147,7 +147,7 @@ const Reaches& Indices::rows_named(Run entries, const Cuts& owners) const {
   return found->second = named.by_owner(owners);
 }
 
-const Reaches& Indices::entries_naming(Run entries, const Cuts& owners) const {
+const Reaches& Indices::entries_naming(IndexRun entries, const Cuts& owners) const {
   const auto [found, added] = entries_naming_.try_emplace({entries, owners}, owners.size() - 1);
   Reaches& reaches = found->second;
   if (!added) return reaches;

@@ -17,19 +17,19 @@ namespace loomsplit::partition {
 using Cuts = std::vector<int64_t>;
 
 /// Neighbouring indices.
-struct Run {
+struct IndexRun {
   int64_t begin = 0;
   int64_t end = 0;
 
   int64_t size() const { return end - begin; }
-  auto operator<=>(const Run&) const = default;
+  auto operator<=>(const IndexRun&) const = default;
 };
 
-inline Run part_of(const Cuts& cuts, size_t part) { return {cuts[part], cuts[part + 1]}; }
+inline IndexRun part_of(const Cuts& cuts, size_t part) { return {cuts[part], cuts[part + 1]}; }
 
 /// So many things, from the first of which to the last is `span`.
 struct Reach {
-  Run span;
+  IndexRun span;
   int64_t count = 0;
 };
 /// One for each part of some cuts.
@@ -55,12 +55,12 @@ class Indices {
   int64_t entries_before(int64_t row) const;
 
   /// The different rows of each owner that some entries name.
-  const Reaches& rows_named(Run entries, const Cuts& owners) const;
+  const Reaches& rows_named(IndexRun entries, const Cuts& owners) const;
   /// Those among some entries that name each owner's rows.
-  const Reaches& entries_naming(Run entries, const Cuts& owners) const;
+  const Reaches& entries_naming(IndexRun entries, const Cuts& owners) const;
 
   /// Calls `visit(entry, row)`.
-  void for_each(Run entries, auto visit) const {
+  void for_each(IndexRun entries, auto visit) const {
     std::visit(
         [&, size = size_](auto all) {
           for (int64_t entry = entries.begin; entry < entries.end; ++entry) {
@@ -80,7 +80,7 @@ class Indices {
   int64_t size_ = 0, entries_ = 0;
   bool counts_from_end_ = false, is_sorted_ = false;
   mutable std::vector<int64_t> sorted_sample_;
-  mutable std::map<std::pair<Run, Cuts>, Reaches> rows_named_, entries_naming_;
+  mutable std::map<std::pair<IndexRun, Cuts>, Reaches> rows_named_, entries_naming_;
 };
 
 /// For each part of the targets, the different sources of each owner that its edges have. `sources` has one for each

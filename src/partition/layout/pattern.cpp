@@ -48,10 +48,12 @@ Halo Pattern::halo(uint32_t parts) const {
             kHopsOfAnExchange};
   }
   const int64_t middle = parts / 2;
-  const auto middle_of = [&](int64_t extent) { return Run{extent * middle / parts, extent * (middle + 1) / parts}; };
+  const auto middle_of = [&](int64_t extent) {
+    return IndexRun{extent * middle / parts, extent * (middle + 1) / parts};
+  };
   Cuts owners;
   for (int64_t part = 0; part <= parts; ++part) owners.push_back(indices->size() * part / parts);
-  const Run own = kind == Kind::lookups ? entries_of(middle_of(row_count)) : middle_of(entries());
+  const IndexRun own = kind == Kind::lookups ? entries_of(middle_of(row_count)) : middle_of(entries());
   const Reaches& reaches =
       kind == Kind::terms ? indices->entries_naming(own, owners) : indices->rows_named(own, owners);
   Halo halo{.owners = 0};
@@ -157,7 +159,7 @@ std::optional<Pattern> Patterns::computed(const Node& node) const {
   const bool is_large = rows >= kLeastSaving * share && bytes > exchanged_bytes(target_);
   if (!looks_up) return is_large ? std::optional(pattern) : std::nullopt;
   if (loop_depth(graph_, first.region) < loop_depth(graph_, node.region))
-    return is_large && target_.is_thrifty() ? std::optional(pattern) : std::nullopt;
+    return is_large && target_.minimizes_memory() ? std::optional(pattern) : std::nullopt;
   const LinkCost& link = target_.between_machines;
   const bool is_slow = target_.machine_count() > 1 && link.byte_ns * static_cast<double>(bytes) >
                                                           kHopsOfAnExchange * 1000 * link.latency_us +

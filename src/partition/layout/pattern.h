@@ -41,7 +41,7 @@ struct Pattern {
   /// Between the two, computed indices are known to stay in bands.
   bool is_known() const { return !is_computed() && indices->is_known(); }
   /// Where entries name rows and aren't sorted, only its size means anything, and that is an estimate.
-  Run entries_of(Run rows) const { return {start_of(rows.begin), start_of(rows.end)}; }
+  IndexRun entries_of(IndexRun rows) const { return {start_of(rows.begin), start_of(rows.end)}; }
   /// Whether the entries of a row are work for its owner, so that cuts should share them fairly.
   bool weighs_rows() const { return (kind != Kind::lookups && !is_computed()) || starts != nullptr; }
   /// Whether terms lie in the order of their rows.

@@ -66,7 +66,7 @@ Prices::Prices(const Graph& graph, const Sites& sites, const Target& target, dou
   slices_.resize(sites.sites.size());
   for (const Edge& edge : sites.edges) slices_[edge.from] += graph[sites.sites[edge.to].node].op == Op::slice ? 1 : 0;
   compiling_ = target.use_every_worker ? 0 : overhead * kCompilingAPiece;
-  if (target.is_thrifty()) roomy_bytes_ = static_cast<double>(target.memory_bytes) / kArraysAtOnce;
+  if (target.minimizes_memory()) roomy_bytes_ = static_cast<double>(target.memory_bytes) / kArraysAtOnce;
 }
 
 /// The parts of an axis that differ in their machine. On a single machine every worker counts as one.

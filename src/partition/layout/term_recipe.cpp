@@ -32,15 +32,15 @@ std::optional<TermRecipe> TermRecipe::of(const Graph& graph, Patterns& patterns,
 bool TermRecipe::is_invariant(NodeId value) const { return loop_depth(graph_, graph_[value].region) < depth_; }
 
 void TermRecipe::visit(NodeId value) {
-  if (std::ranges::count(steps_, value, &Step::value) > 0) return;
-  const Step step = ++visits_ > kMostTraced ? Step{value} : step_for(value);
+  if (std::ranges::count(steps_, value, &TermNode::value) > 0) return;
+  const TermNode step = ++visits_ > kMostTraced ? TermNode{value} : step_for(value);
   for (size_t operand = 0; operand < step.reads_rows.size(); ++operand) {
     if (step.reads_rows[operand]) visit(original_(value).operands[operand]);
   }
   steps_.push_back(step);
 }
 
-TermRecipe::Step TermRecipe::step_for(NodeId value) const {
+TermRecipe::TermNode TermRecipe::step_for(NodeId value) const {
   const Node& node = original_(value);
   if (!has_kernel(node.op) || node.op == Op::iota || node.op == Op::shard || node.rank != kUnplaced ||
       node.type.elements() == 0 || (is_invariant(value) && node.op != Op::broadcast)) {
@@ -54,7 +54,7 @@ TermRecipe::Step TermRecipe::step_for(NodeId value) const {
   const Factors factors = factors_of(graph_, node);
   if (may_fail(graph_, node) || can_fail(node.op, node.type.dtype) || !factors[0].divisible || factors[0].least > 1)
     return {value};
-  Step step{value, Role::remade};
+  TermNode step{value, Role::remade};
   for (const NodeId operand : node.operands) {
     const Ties& ties = factors.operands[step.reads_rows.size()];
     const auto tie = std::ranges::find_if(ties, [](const std::optional<Tie>& tie) { return tie && tie->factor == 0; });
@@ -69,7 +69,7 @@ TermRecipe::Step TermRecipe::step_for(NodeId value) const {
 
 double TermRecipe::bytes_a_term(double sharing) const {
   double bytes = 0;
-  for (const Step& step : steps_) {
+  for (const TermNode& step : steps_) {
     const Node& node = original_(step.value);
     const auto row = static_cast<double>(node.type.bytes()) / static_cast<double>(node.type.shape[0]);
     if (step.role == Role::sent && !is_invariant(step.value)) bytes += row;
@@ -79,7 +79,7 @@ double TermRecipe::bytes_a_term(double sharing) const {
   return bytes;
 }
 
-Attrs TermRecipe::attrs_of(const Step& step, int64_t rows) const {
+Attrs TermRecipe::attrs_of(const TermNode& step, int64_t rows) const {
   const Node& node = original_(step.value);
   if (node.op == Op::slice) {
     Progressions axes = progressions_of(node);

@@ -14,7 +14,7 @@ class TermRecipe {
     looked_up,  ///< A `take` by known indices, which are sent.
     remade,     ///< Each row follows from that row of its operands, and from those that aren't steps.
   };
-  struct Step {
+  struct TermNode {
     NodeId value = 0;
     Role role = Role::sent;
     absl::InlinedVector<bool, 4> reads_rows;  ///< For each operand of what is remade.
@@ -27,11 +27,11 @@ class TermRecipe {
   static std::optional<TermRecipe> of(const Graph& graph, Patterns& patterns, NodeId scatter, Originals original);
 
   /// Each after its operands. The last gives the terms.
-  const std::vector<Step>& steps() const { return steps_; }
+  const std::vector<TermNode>& steps() const { return steps_; }
   /// What travels each time, as a share of the terms' own bytes.
   double share_sent() const { return share_sent_; }
   /// Of a step that is remade, for so many rows.
-  Attrs attrs_of(const Step& step, int64_t rows) const;
+  Attrs attrs_of(const TermNode& step, int64_t rows) const;
 
  private:
   TermRecipe(const Graph& graph, Patterns& patterns, Originals original, uint32_t depth)
@@ -40,7 +40,7 @@ class TermRecipe {
   /// Where so many terms share the rows that they look up.
   double bytes_a_term(double sharing) const;
   void visit(NodeId value);
-  Step step_for(NodeId value) const;
+  TermNode step_for(NodeId value) const;
   bool is_invariant(NodeId value) const;
 
   const Graph& graph_;
@@ -49,7 +49,7 @@ class TermRecipe {
   uint32_t depth_;
   double share_sent_ = 1;
   size_t visits_ = 0;
-  std::vector<Step> steps_;
+  std::vector<TermNode> steps_;
 };
 
 }  // namespace loomsplit::partition

@@ -44,7 +44,8 @@ class Cutter {
         participants_(participants),
         earlier_reads_(graph),
         blocks_{.escapes = std::vector<bool>(graph.nodes.size()), .counted = std::vector<bool>(graph.loops.size())} {
-    for (const Stage stage : find_stages(graph, participants, target.is_thrifty())) blocks_.keys.push_back({stage});
+    for (const Stage stage : find_stages(graph, participants, target.minimizes_memory()))
+      blocks_.keys.push_back({stage});
     for_each_node(graph, [&](NodeId id) { order_.push_back(id); });
   }
 
@@ -55,12 +56,12 @@ class Cutter {
     }
     // Urgent work that went ahead would leave its arrays waiting for the rest.
     for (const NodeId id : order_) {
-      if (target_.is_thrifty() && has_kernel(graph_[id].op) && touches_an_array(graph_, graph_[id]))
+      if (target_.minimizes_memory() && has_kernel(graph_[id].op) && touches_an_array(graph_, graph_[id]))
         blocks_.keys[id].can_wait = false;
     }
     spread_urgency();
     for (const Loop& loop : graph_.loops) put_off_updates(loop);
-    if (!target_.is_thrifty()) split_off_early_sends(graph_, participants_, target_, blocks_.keys);
+    if (!target_.minimizes_memory()) split_off_early_sends(graph_, participants_, target_, blocks_.keys);
     mark_structural_reads();
     sink_and_find_escapes();
     return std::move(blocks_);

@@ -170,7 +170,7 @@ plan::Memory bound(const plan::Plan& plan, const plan::WorkerPlan& worker, const
       }
     }
     const uint64_t step = kBytesAStep + kBytesATask * frame.tasks.size() + kBytesASlot * frame.slots.size();
-    memory.tables += kBytesAFrame * frame.lanes + step * (frame.max_steps + frame.lanes - 1);
+    memory.tables += kBytesAFrame * frame.tracks + step * (frame.max_steps + frame.tracks - 1);
   }
   // An output is stored from its own buffer, but an input's memory is only lent.
   for (const plan::ArrayRange& output : worker.outputs) {
@@ -188,7 +188,7 @@ uint64_t apply_windows(plan::Plan& plan, const Target& target, uint64_t spare_by
       if (frame.id == plan::kRootFrame) continue;
       const plan::LoopSummary& loop = plan.loops[plan::loop_of(frame.id)];
       frame.window = loop.window;
-      frame.lanes = loop.lanes;
+      frame.tracks = loop.tracks;
       frame.is_rounds = loop.is_rounds;
       frame.depth = std::min(loop.depth, loop.window);
       frame.max_steps = max_steps(plan, plan::loop_of(frame.id));
@@ -228,7 +228,7 @@ void narrow_costly_windows(plan::Plan& plan, const Target& target, uint64_t spar
     const bool hides_a_wait = costs[id] < spare_bytes || (target.machine_count() > 1 && !loop.is_rounds);
     const uint64_t least = std::max(useful_window(plan, id), hides_a_wait ? 2U : 1U);
     loop.window = std::min<uint64_t>(loop.window, std::max(least, spare_bytes / costs[id]));
-    loop.lanes = std::min(loop.lanes, lanes_in(loop.window));
+    loop.tracks = std::min(loop.tracks, tracks_in(loop.window));
   }
 }
 
@@ -244,7 +244,7 @@ void fit_windows(plan::Plan& plan, const Target& target) {
     if (widest == 1) return;
     for (plan::LoopSummary& loop : plan.loops) {
       loop.window = std::min(loop.window, widest / 2);
-      loop.lanes = std::max(loop.lanes / 2, 1U);
+      loop.tracks = std::max(loop.tracks / 2, 1U);
     }
     needed = apply_windows(plan, target, spare_bytes);
   }

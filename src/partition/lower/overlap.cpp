@@ -7,13 +7,13 @@
 namespace loomsplit::partition {
 namespace {
 
-/// With this much, a lane whose progress rides on its sums never waits for the window.
-constexpr uint32_t kWindowALane = 4;
-constexpr uint32_t kMostLanes = 16;
+/// With this much, a track whose progress rides on its sums never waits for the window.
+constexpr uint32_t kWindowATrack = 4;
+constexpr uint32_t kMostTracks = 16;
 
 /// An innermost loop whose condition waits for its body can't fill its window alone. Under a counted loop, the solves
 /// of several outer iterations share it.
-uint32_t count_lanes(const Graph& graph, const Blocks& blocks, LoopId id) {
+uint32_t count_tracks(const Graph& graph, const Blocks& blocks, LoopId id) {
   const Loop& loop = graph.loops[id];
   const plan::FrameId parent = frame_of_region(graph, graph[loop.node].region);
   if (parent == plan::kRootFrame || blocks.counted[id] || !blocks.counted[plan::loop_of(parent)]) return 1;
@@ -22,8 +22,8 @@ uint32_t count_lanes(const Graph& graph, const Blocks& blocks, LoopId id) {
     for_each_node(
         graph, [&](NodeId node) { has_loop |= graph[node].op == Op::loop; }, region);
   }
-  const uint32_t most = std::min(graph.loops[plan::loop_of(parent)].window, kMostLanes);
-  return has_loop ? 1 : std::min(lanes_in(loop.window), most);
+  const uint32_t most = std::min(graph.loops[plan::loop_of(parent)].window, kMostTracks);
+  return has_loop ? 1 : std::min(tracks_in(loop.window), most);
 }
 
 }  // namespace
@@ -34,19 +34,19 @@ std::vector<plan::LoopSummary> summarize_loops(const Graph& graph, const Partici
   for (LoopId id = 0; id < graph.loops.size(); ++id) {
     loops.push_back({participants.leaders[id], ranks_in(participants.of_loop[id]), graph.loops[id].window});
     loops.back().is_rounds = graph.loops[id].is_rounds;
-    if (loops.back().participants.size() > 1) loops.back().lanes = count_lanes(graph, blocks, id);
+    if (loops.back().participants.size() > 1) loops.back().tracks = count_tracks(graph, blocks, id);
   }
   return loops;
 }
 
-uint32_t lanes_in(uint32_t window) { return std::max(window / kWindowALane, 1U); }
+uint32_t tracks_in(uint32_t window) { return std::max(window / kWindowATrack, 1U); }
 
 uint32_t useful_window(const plan::Plan& plan, LoopId id) {
   const plan::LoopSummary& loop = plan.loops[id];
-  if (loop.lanes > 1) {
+  if (loop.tracks > 1) {
     const plan::FrameId outer = frame_of_region(plan.graph, plan.graph[plan.graph.loops[id].node].region);
-    const uint32_t overlapping = std::min(loop.lanes, plan.loops[plan::loop_of(outer)].depth);
-    return overlapping > 1 ? overlapping * kWindowALane : 1;
+    const uint32_t overlapping = std::min(loop.tracks, plan.loops[plan::loop_of(outer)].depth);
+    return overlapping > 1 ? overlapping * kWindowATrack : 1;
   }
   return loop.depth > 1 ? 2 * loop.depth : 1;  // The leader lets half a window drain before it goes on.
 }

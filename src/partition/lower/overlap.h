@@ -12,9 +12,9 @@ std::vector<plan::LoopSummary> summarize_loops(const Graph& graph, const Partici
                                                const Blocks& blocks);
 
 /// The most that a window has room for.
-uint32_t lanes_in(uint32_t window);
+uint32_t tracks_in(uint32_t window);
 
-/// The narrowest window that keeps the loop's pipeline or lanes full.
+/// The narrowest window that keeps the loop's pipeline or tracks full.
 uint32_t useful_window(const plan::Plan& plan, LoopId id);
 
 }  // namespace loomsplit::partition

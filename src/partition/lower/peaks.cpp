@@ -18,7 +18,7 @@ using plan::TaskKind;
 
 struct Walked {
   const plan::Frame* frame = nullptr;
-  BufferCounts peak;  ///< Of one lane, with the loops within.
+  BufferCounts peak;  ///< Of one track, with the loops within.
 };
 
 /// One step. Each filled slot counts as a buffer of its own, so sharing can only make the truth smaller.
@@ -97,7 +97,7 @@ class Walk {
         run_task(id, task);
       } else if (task.kind == TaskKind::enter) {
         const Walked& loop = inner_.at(task.target);
-        for (const auto& [bytes, count] : loop.peak) total_[bytes] += count * loop.frame->lanes;
+        for (const auto& [bytes, count] : loop.peak) total_[bytes] += count * loop.frame->tracks;
       }
     }
   }

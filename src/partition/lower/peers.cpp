@@ -7,7 +7,7 @@
 namespace loomsplit::partition {
 namespace {
 
-constexpr double kMessagesALinger = 2;
+constexpr double kMessagesABatchDelay = 2;
 
 std::vector<plan::Rank> peers_of(const plan::WorkerPlan& worker) {
   RankSet peers;
@@ -34,10 +34,10 @@ std::vector<plan::Rank> peers_of(const plan::WorkerPlan& worker) {
 }
 
 /// A few times what the worker's dearest message costs.
-Duration linger_of(const plan::WorkerPlan& worker, const Target& target) {
+Duration batch_delay_of(const plan::WorkerPlan& worker, const Target& target) {
   const auto is_near = [&](plan::Rank peer) { return target.machines[peer] == target.machines[worker.rank]; };
   const LinkCost& link = std::ranges::all_of(worker.peers, is_near) ? target.within_machine : target.between_machines;
-  return from_seconds(kMessagesALinger * link.message_us * 1e-6);
+  return from_seconds(kMessagesABatchDelay * link.message_us * 1e-6);
 }
 
 }  // namespace
@@ -46,7 +46,7 @@ void list_peers(plan::WorkerPlan& worker, const Target& target) {
   const auto posts = [](const plan::Frame& frame) { return frame.control.posts_decisions; };
   if (std::ranges::any_of(worker.frames, posts)) worker.bulletin_members = target.machines.size();
   worker.peers = peers_of(worker);
-  worker.linger = linger_of(worker, target);
+  worker.batch_delay = batch_delay_of(worker, target);
 }
 
 }  // namespace loomsplit::partition

@@ -5,7 +5,7 @@
 
 namespace loomsplit::partition {
 
-/// Sets `peers` and `linger`, from the worker's routes and control.
+/// Sets `peers` and `batch_delay`, from the worker's routes and control.
 void list_peers(plan::WorkerPlan& worker, const Target& target);
 
 }  // namespace loomsplit::partition

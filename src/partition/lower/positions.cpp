@@ -13,8 +13,8 @@ std::optional<NodeId> landmark_of(const Graph& graph, const plan::WorkerPlan& wo
   switch (task.kind) {
     case plan::TaskKind::compute: {
       // Strips start with a copy that goes by the name of their last operation, so the tape's order doesn't tell.
-      const tape::Call* first = nullptr;
-      tape::for_each_call(worker.tapes[task.target], [&](const tape::Call& call) {
+      const tape::KernelCall* first = nullptr;
+      tape::for_each_call(worker.tapes[task.target], [&](const tape::KernelCall& call) {
         if ((first == nullptr || call.position < first->position) && may_fail(graph, graph[call.node])) first = &call;
       });
       return first != nullptr ? std::optional(first->node) : std::nullopt;
@@ -36,7 +36,7 @@ void add_positions(plan::Plan& plan) {
   const plan::ProgramOrder order(plan.graph);
   for (plan::WorkerPlan& worker : plan.workers) {
     for (tape::Tape& tape : worker.tapes) {
-      tape::for_each_call(tape, [&](tape::Call& call) { call.position = order.position_of(call.node); });
+      tape::for_each_call(tape, [&](tape::KernelCall& call) { call.position = order.position_of(call.node); });
     }
     for (plan::Frame& frame : worker.frames) {
       for (plan::Task& task : frame.tasks) {

@@ -193,7 +193,7 @@ class FrameModel {
     return {read, job};
   }
 
-  /// An inner loop starts once all its workers have come to it. Instances in other lanes fill its waits.
+  /// An inner loop starts once all its workers have come to it. Instances in other tracks fill its waits.
   std::pair<JobId, JobId> add_inner_loop(Rank rank, const plan::Task& task) {
     FrameTime& inner = times_[task.target];
     inner.instances = likelihood(*members_[rank].frame, task.scope);
@@ -204,7 +204,7 @@ class FrameModel {
     if (is_first_on_core) {
       const double whole = inner.instances * inner.instance();
       const double busy = inner.instances * inner.trips * inner.loads[core].total();
-      const double held = std::max(busy, whole / plan_.loops[plan::loop_of(task.target)].lanes);
+      const double held = std::max(busy, whole / plan_.loops[plan::loop_of(task.target)].tracks);
       time_.loads[core].inner_loops += busy;
       const JobId holding = table_.add(core, held, Timetable::Priority::normal);
       job->second = table_.add();

@@ -27,17 +27,17 @@ class Meter {
 
   TapeCost run() && {
     std::span<const Location> rest = tape_.arguments;
-    for (const tape::Step& step : tape_.steps) {
-      arguments_ = rest.first(step.arguments);
-      rest = rest.subspan(step.arguments);
-      if (step.kind == tape::Step::Kind::call) {
+    for (const tape::Statement& statement : tape_.statements) {
+      arguments_ = rest.first(statement.arguments);
+      rest = rest.subspan(statement.arguments);
+      if (statement.kind == tape::Statement::Kind::call) {
         swept_.clear();
-        add_call(tape_.calls[step.target].signature);
-      } else if (step.kind == tape::Step::Kind::strips) {
+        add_call(tape_.calls[statement.target].signature);
+      } else if (statement.kind == tape::Statement::Kind::strips) {
         swept_.clear();
-        add_strips(tape_.inner[step.target], tape_.rows[*step.rows]);
+        add_strips(tape_.inner[statement.target], tape_.rows[*statement.rows]);
       } else {
-        add_formula(tape_.formulas[step.target], step.rows ? &tape_.rows[*step.rows] : nullptr);
+        add_formula(tape_.formulas[statement.target], statement.rows ? &tape_.rows[*statement.rows] : nullptr);
       }
     }
     return std::move(cost_);
@@ -83,7 +83,7 @@ class Meter {
     }
   }
 
-  /// What passes between a strip's steps stays in the cache.
+  /// What passes between a strip's statements stays in the cache.
   void add_strips(const tape::Tape& inner, const tape::Rows& strips) {
     const TapeCost one = cost_of(inner, inner.first_output - Location::kFirstBuffer);
     const auto count = static_cast<double>(strips.counts.back());
@@ -144,7 +144,7 @@ class Meter {
   }
 
   const tape::Tape& tape_;
-  std::span<const Location> arguments_;  ///< Of the step in hand.
+  std::span<const Location> arguments_;  ///< Of the statement in hand.
   /// Large loops that follow one another take turns, and share so many bytes of each of these in the cache.
   std::vector<std::pair<Location, double>> swept_;
   TapeCost cost_;

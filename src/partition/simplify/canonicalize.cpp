@@ -89,7 +89,7 @@ class Canonicalizer {
   /// A shared broadcast would be stored, where each reader now reads through it.
   NodeId share(NodeId id) {
     const Node& node = graph_[id];
-    if (target_.is_thrifty() && !is_tiny(node)) return id;
+    if (target_.minimizes_memory() && !is_tiny(node)) return id;
     return node.op == Op::broadcast || can_fail(node.op, node.type.dtype) ? id : *operations_.insert(id).first;
   }
 

@@ -47,7 +47,7 @@ bool is_load(const Graph& graph, const Node& node) {
 }
 
 bool is_worth_hoisting(const Graph& graph, const Node& node, const Loop& loop, const Target& target) {
-  if (!has_kernel(node.op) || (target.is_thrifty() && !is_tiny(node) && !is_load(graph, node))) return false;
+  if (!has_kernel(node.op) || (target.minimizes_memory() && !is_tiny(node) && !is_load(graph, node))) return false;
   int64_t operand_elements = 0;
   for (const NodeId operand : node.operands) {
     if (is_directly_in(graph[operand], loop)) return false;

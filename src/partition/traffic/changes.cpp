@@ -136,7 +136,7 @@ class Sender {
 
 void send_changes(Graph& graph, const Target& target) {
   const bool is_slow = target.between_machines.byte_ns >= kLeastSaving * target.within_machine.byte_ns;
-  if (target.machine_count() > 1 && is_slow && !target.is_thrifty()) Sender(graph, target).run();
+  if (target.machine_count() > 1 && is_slow && !target.minimizes_memory()) Sender(graph, target).run();
 }
 
 }  // namespace loomsplit::partition

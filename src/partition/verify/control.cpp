@@ -57,9 +57,9 @@ void check_participant(const FramePart& part, const FramePart& leader, const pla
          part, "its control isn't posted as the leader's is");
   expect(part->max_steps > part->window, part, "it has too few steps for its window");
   const bool contains_loop = std::ranges::count(part->tasks, plan::TaskKind::enter, &plan::Task::kind) > 0;
-  expect(part->lanes == loop.lanes && loop.lanes >= 1 && loop.lanes <= (contains_loop ? 1 : loop.window), part,
-         "it can't have {} lanes", part->lanes);
-  expect(part->depth >= 1 && part->depth <= loop.window / loop.lanes, part, "its pipeline is deeper than its window");
+  expect(part->tracks == loop.tracks && loop.tracks >= 1 && loop.tracks <= (contains_loop ? 1 : loop.window), part,
+         "it can't have {} tracks", part->tracks);
+  expect(part->depth >= 1 && part->depth <= loop.window / loop.tracks, part, "its pipeline is deeper than its window");
   uint32_t decides = 0;
   for (const plan::Task& task : part->tasks) {
     if (task.kind != plan::TaskKind::decide) continue;

@@ -9,11 +9,11 @@ namespace loomsplit::sim::cluster {
 
 void Call::connect() {
   if (!open_) return;
-  if (!stage_.talk(node_.party(), kCoordinators) || !stage_.talk(node_.party(), coordinator_party(seat_))) {
+  if (!stage_.talk(node_.party(), kCoordinators) || !stage_.talk(node_.party(), coordinator_party(coordinator_id_))) {
     return node_.after(200ms, [self = shared_from_this()] { self->connect(); });
   }
-  if (stage_.lookouts != nullptr) stage_.lookouts->hear(seat_, hello_.value());
-  const auto is_here = [&](const Term* term) { return term->alive() && term->seat() == seat_; };
+  if (stage_.lookouts != nullptr) stage_.lookouts->hear(coordinator_id_, hello_.value());
+  const auto is_here = [&](const Term* term) { return term->alive() && term->coordinator_id() == coordinator_id_; };
   const auto term = std::find_if(stage_.terms.rbegin(), stage_.terms.rend(), is_here);
   if (term == stage_.terms.rend()) return close();
   channel_ = &(*term)->accept(node_);
@@ -38,7 +38,7 @@ void Call::transmit(protocol::ToScheduler message) {
 void Call::close() {
   if (!open_) return;
   hang_up();
-  node_.after(0s, [&node = node_, seat = seat_] { node.closed(seat); });
+  node_.after(0s, [&node = node_, coordinator_id = coordinator_id_] { node.closed(coordinator_id); });
 }
 
 void Call::hang_up() {

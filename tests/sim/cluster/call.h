@@ -8,7 +8,7 @@ namespace loomsplit::sim::cluster {
 /// A worker's end of its connection to one coordinator.
 class Call final : public worker::Channel, public std::enable_shared_from_this<Call> {
  public:
-  Call(Stage& stage, Node& node, int seat) : stage_(stage), node_(node), seat_(seat) {}
+  Call(Stage& stage, Node& node, int coordinator_id) : stage_(stage), node_(node), coordinator_id_(coordinator_id) {}
 
   /// Keeps trying while the coordinator is out of reach.
   void connect();
@@ -18,7 +18,7 @@ class Call final : public worker::Channel, public std::enable_shared_from_this<C
   void transmit(protocol::ToScheduler message);
   void hang_up();
 
-  int seat() const { return seat_; }
+  int coordinator_id() const { return coordinator_id_; }
   bool is_open() const { return open_; }
   /// Null until a scheduler has accepted it.
   const cluster::Channel* channel() const { return channel_; }
@@ -28,7 +28,7 @@ class Call final : public worker::Channel, public std::enable_shared_from_this<C
  private:
   Stage& stage_;
   Node& node_;
-  const int seat_;
+  const int coordinator_id_;
   bool open_ = true;
   const cluster::Channel* channel_ = nullptr;
   std::optional<protocol::Hello> hello_;

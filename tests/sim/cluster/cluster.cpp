@@ -37,7 +37,8 @@ void Cluster::start_worker(Party party) {
 void Cluster::elect_after(Duration delay) {
   stage_.world.after(delay, [this, fence = stage_.etcd.fence] {
     if (stage_.etcd.fence != fence) return;
-    terms_.push_back(std::make_unique<Term>(stage_, policy_, (terms_.back()->seat() + 1) % kCoordinatorCount));
+    terms_.push_back(
+        std::make_unique<Term>(stage_, policy_, (terms_.back()->coordinator_id() + 1) % kCoordinatorCount));
   });
 }
 
@@ -47,7 +48,7 @@ void Cluster::hand_over(int successor) {
   // A cut takes this long to be forgotten.
   constexpr Duration kAftermath = 4s;
   Term& term = *terms_.back();
-  const std::optional<Instant> until = stranded_until_[term.seat()];
+  const std::optional<Instant> until = stranded_until_[term.coordinator_id()];
   expect(until && stage_.world.now() < *until + kAftermath, "flap: a scheduler that isn't cut off hands over");
   stage_.world.after(stage_.world.delay(100ms), [this, &term, successor] {
     if (&term != terms_.back().get()) return;
@@ -58,12 +59,13 @@ void Cluster::hand_over(int successor) {
 }
 
 bool Cluster::strand_scheduler(Duration lasting) {
-  const int seat = terms_.back()->seat();
-  const Party victim = coordinator_party(seat);
-  stranded_until_[seat] = std::max(stranded_until_[seat].value_or(Instant{}), stage_.world.now() + lasting);
+  const int coordinator_id = terms_.back()->coordinator_id();
+  const Party victim = coordinator_party(coordinator_id);
+  stranded_until_[coordinator_id] =
+      std::max(stranded_until_[coordinator_id].value_or(Instant{}), stage_.world.now() + lasting);
   const int64_t workers = std::ssize(stage_.nodes);
   const int64_t parted = stage_.random.among({int64_t{0}, workers / 2 + 1, workers});
-  stage_.write(fmt::format("coordinator {} is cut from {} for {:.1f} s", seat,
+  stage_.write(fmt::format("coordinator {} is cut from {} for {:.1f} s", coordinator_id,
                            parted == 0 ? "the store" : fmt::format("{} workers", parted), to_seconds(lasting)));
   stage_.coverage.note(parted == 0 ? Feature::cut_from_store : Feature::cut_from_workers);
   if (parted == 0) {

@@ -12,7 +12,7 @@ Lookouts::Lookouts(Stage& stage, std::function<void(int)> hand_over) : stage_(st
 }
 
 void Lookouts::hear(int number, const protocol::Hello& hello) {
-  if (number != stage_.terms.back()->seat()) posts_[number].callers.hear(hello, stage_.world.now());
+  if (number != stage_.terms.back()->coordinator_id()) posts_[number].callers.hear(hello, stage_.world.now());
 }
 
 void Lookouts::report() {
@@ -23,7 +23,7 @@ void Lookouts::report() {
   for (int number = 0; number < kCoordinatorCount; ++number) {
     Post& post = posts_[number];
     if (stage_.reaches_store(number)) post.store_answered = now;
-    const bool elected = number == term.seat();
+    const bool elected = number == term.coordinator_id();
     const bool lacks_store = now - post.store_answered > (elected ? kStoreSilentAfter : Duration{});
     call::Reach reach{.name = std::to_string(number),
                       .elected = elected,

@@ -143,23 +143,23 @@ void Node::repeat_old_messages() {
 }
 
 void Node::receive(const Channel& channel, const protocol::ToWorker& message) {
-  Call& call = *calls_[channel.term->seat()];
+  Call& call = *calls_[channel.term->coordinator_id()];
   if (!alive_ || call.channel() != &channel || !call.is_open()) return;
   watch_order(call, message);
   order_ = &message;
   orderer_ = &call;
-  worker_->receive(call.seat(), message);
+  worker_->receive(call.coordinator_id(), message);
   carry_out_orders();
   order_ = nullptr;
 }
 
 void Node::closed(const Channel& channel) {
-  Call& call = *calls_[channel.term->seat()];
+  Call& call = *calls_[channel.term->coordinator_id()];
   if (alive_ && call.channel() == &channel) call.close();
 }
 
-void Node::closed(int seat) {
-  worker_->closed(seat, Error(ErrorKind::unavailable, "it closed"));
+void Node::closed(int coordinator_id) {
+  worker_->closed(coordinator_id, Error(ErrorKind::unavailable, "it closed"));
   carry_out_orders();
 }
 

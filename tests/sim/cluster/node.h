@@ -36,7 +36,7 @@ class Node final : worker::Host {
 
   // For its calls and parts.
   void say(const std::shared_ptr<Call>& call, protocol::ToScheduler message);
-  void closed(int seat);
+  void closed(int coordinator_id);
   /// Hands the peer's part of the attempt to `arrive`, once it has one, unless the attempt has ended there.
   void send(Node& peer, protocol::AttemptId attempt, std::function<void(Part&)> arrive);
   void forget(protocol::AttemptId attempt);
@@ -53,7 +53,7 @@ class Node final : worker::Host {
                                             transport::FailureHandler failed) override;
   /// The answer is lost, as it may be anywhere.
   void time_routes(const protocol::TimeRoutes& /*order*/, std::function<void(std::vector<double>)> /*done*/) override {}
-  std::shared_ptr<worker::Copy> allocate(uint64_t bytes) override;
+  std::shared_ptr<worker::CheckpointCopy> allocate(uint64_t bytes) override;
   void in_turn(worker::Job job) override { orders_.push_back(std::move(job)); }
   void in_background(worker::Chore chore, worker::Job job) override;
   void on_compute_thread(worker::Job job) override;

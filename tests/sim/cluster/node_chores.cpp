@@ -29,7 +29,9 @@ void Node::need_store() const {
   if (stage_.store.outages > 0 || !stage_.talk(party_, kCoordinators)) fail(ErrorKind::unavailable, "no store answers");
 }
 
-std::shared_ptr<worker::Copy> Node::allocate(uint64_t bytes) { return std::make_shared<worker::Copy>(memory_, bytes); }
+std::shared_ptr<worker::CheckpointCopy> Node::allocate(uint64_t bytes) {
+  return std::make_shared<worker::CheckpointCopy>(memory_, bytes);
+}
 
 std::shared_ptr<const runtime::LinkedPlan> Node::load_plan(const protocol::StartAttempt& order) {
   if (order.stored_plan) need_store();

@@ -6,8 +6,8 @@
 namespace loomsplit::sim::cluster {
 
 /// What one worker's part of one attempt has of the world: its share of the compute thread, on which tasks take virtual
-/// time, and its session, which keeps the timeouts of src/transport. It stands between the executor and the attempt, to
-/// see what is done.
+/// time, and its communicator, which keeps the timeouts of src/transport. It stands between the executor and the
+/// attempt, to see what is done.
 class Part final : public worker::AttemptHost, runtime::Host, runtime::Observer {
  public:
   struct Peer {

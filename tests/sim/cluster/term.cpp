@@ -23,8 +23,11 @@ Changes first_part_of(Changes changes, Random& random) {
 
 }  // namespace
 
-Term::Term(Stage& stage, const Policy& policy, int seat)
-    : stage_(stage), seat_(seat), epoch_(++stage.etcd.fence), clock_error_(stage.random.between(0, 1000)) {
+Term::Term(Stage& stage, const Policy& policy, int coordinator_id)
+    : stage_(stage),
+      coordinator_id_(coordinator_id),
+      epoch_(++stage.etcd.fence),
+      clock_error_(stage.random.between(0, 1000)) {
   stage.write(fmt::format("term {} begins", epoch_));
   Snapshot snapshot{.cluster = stage.etcd.cluster};
   for (const auto& [id, record] : stage.etcd.runs) snapshot.runs.push_back(record);
@@ -64,11 +67,12 @@ void Term::end(bool closes_connections) {
 Channel& Term::accept(Node& node) {
   open_.insert(channels_.size() + 1);
   const auto up = [this, &node] {
-    return stage_.reaches(node.party(), kCoordinators) && stage_.reaches(node.party(), coordinator_party(seat_));
+    return stage_.reaches(node.party(), kCoordinators) &&
+           stage_.reaches(node.party(), coordinator_party(coordinator_id_));
   };
   const auto down = [this, &node] {
-    return stage_.reaches(kCoordinators, node.party()) && stage_.reaches(coordinator_party(seat_), node.party()) &&
-           !node.paused();
+    return stage_.reaches(kCoordinators, node.party()) &&
+           stage_.reaches(coordinator_party(coordinator_id_), node.party()) && !node.paused();
   };
   return *channels_.emplace_back(std::make_unique<Channel>(
       Channel{&node, this, channels_.size() + 1, std::make_shared<Wire>(stage_.world, up, stage_.uplink_latency),
@@ -150,10 +154,11 @@ void Term::apply(const Changes& changes) {
 
 template <class T>
 void Term::use_store(std::function<T()> work, Done<T> done) {
-  stage_.world.after(stage_.world.delay(stage_.reaches_store(seat_) ? 5ms : 100ms), [=, this] {
+  stage_.world.after(stage_.world.delay(stage_.reaches_store(coordinator_id_) ? 5ms : 100ms), [=, this] {
     if (!alive_) return;
-    const Result<T> result =
-        !stage_.reaches_store(seat_) ? Result<T>(Problem{ErrorKind::unavailable, "the store is down"}) : work();
+    const Result<T> result = !stage_.reaches_store(coordinator_id_)
+                                 ? Result<T>(Problem{ErrorKind::unavailable, "the store is down"})
+                                 : work();
     post([=] { done(result); });
   });
 }
@@ -164,7 +169,7 @@ void Term::save(std::function<Bytes()> encode, Done<store::Blob> done) {
 
 void Term::release(store::Claim claim) {
   stage_.world.after(stage_.world.delay(5ms), [=, this] {
-    if (!stage_.reaches_store(seat_)) return;
+    if (!stage_.reaches_store(coordinator_id_)) return;
     stage_.store.release(claim);
     stage_.coverage.note(Feature::released);
     for (const auto& [id, record] : stage_.etcd.runs) audit_chunks(stage_, record);
@@ -175,13 +180,13 @@ void Term::load_detail(Document document, Done<RunDetail> done) {
   use_store<RunDetail>([=, this] { return stage_.store.read(document); }, std::move(done));
 }
 
-void Term::survey(store::Blob graph, Errand /*errand*/, Done<SurveyPtr> done) {
+void Term::survey(store::Blob graph, Requester /*requester*/, Done<SurveyPtr> done) {
   use_store<SurveyPtr>(
       [=, this] { return std::make_shared<GraphSurvey>(survey_graph(prune(load_graph(stage_.store.read(graph))))); },
       std::move(done));
 }
 
-void Term::compile(Source source, partition::Target target, Errand errand, Done<PlanPtr> done) {
+void Term::compile(Source source, partition::Target target, Requester requester, Done<PlanPtr> done) {
   const auto work = [=, this] {
     std::map<uint32_t, Bytes> indices;
     for (const auto& [input, blob] : source.indices) indices[input] = stage_.store.read(blob);
@@ -200,7 +205,7 @@ void Term::compile(Source source, partition::Target target, Errand errand, Done<
   };
   stage_.world.after(stage_.world.delay(5ms), [=, this] {
     // An unwanted run's graph may be gone.
-    if (!errand.stop.stop_requested()) use_store<PlanPtr>(work, done);
+    if (!requester.stop.stop_requested()) use_store<PlanPtr>(work, done);
   });
 }
 

@@ -19,7 +19,7 @@ class Term : private coordinator::Host {
   /// Gets nothing if the term ends first. The call may then have taken effect or not.
   using Respond = std::function<void(std::optional<coordinator::Reply>)>;
 
-  Term(Stage& stage, const coordinator::Policy& policy, int seat);
+  Term(Stage& stage, const coordinator::Policy& policy, int coordinator_id);
 
   Channel& accept(Node& node);
   void receive(const Channel& channel, protocol::ToScheduler message);
@@ -32,7 +32,7 @@ class Term : private coordinator::Host {
   /// A machine that dies closes no connections.
   void end(bool closes_connections);
   /// The number of its coordinator.
-  int seat() const { return seat_; }
+  int coordinator_id() const { return coordinator_id_; }
   bool alive() const { return alive_; }
 
  private:
@@ -44,8 +44,9 @@ class Term : private coordinator::Host {
   void save(std::function<Bytes()> encode, coordinator::Done<store::Blob> done) override;
   void release(store::Claim claim) override;
   void load_detail(coordinator::Document document, coordinator::Done<coordinator::RunDetail> done) override;
-  void survey(store::Blob graph, coordinator::Errand errand, coordinator::Done<coordinator::SurveyPtr> done) override;
-  void compile(coordinator::Source source, partition::Target target, coordinator::Errand errand,
+  void survey(store::Blob graph, coordinator::Requester requester,
+              coordinator::Done<coordinator::SurveyPtr> done) override;
+  void compile(coordinator::Source source, partition::Target target, coordinator::Requester requester,
                coordinator::Done<coordinator::PlanPtr> done) override;
   void note(const std::string& event) override;
 
@@ -57,7 +58,7 @@ class Term : private coordinator::Host {
   void use_store(std::function<T()> work, coordinator::Done<T> done);
 
   Stage& stage_;
-  const int seat_;
+  const int coordinator_id_;
   const uint64_t epoch_;
   const double clock_error_;
   bool alive_ = true;

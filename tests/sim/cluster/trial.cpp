@@ -49,7 +49,7 @@ class Trial {
       } else if (seed_ % 16 == 10) {
         outage();
       } else if (seed_ % 64 == 23) {
-        long_recaps();
+        long_replays();
       } else if (seed_ % 32 == 7) {
         cancellation();
       } else {
@@ -192,7 +192,7 @@ class Trial {
   }
 
   /// Workers have much to repeat, over slow links, and schedulers collect the store or fail meanwhile.
-  void long_recaps() {
+  void long_replays() {
     stage_.round_trip_us = 0;
     stage_.uplink_latency = 60ms;
     stage_.limits = {.log_piece_bytes = 16};

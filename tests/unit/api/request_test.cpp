@@ -13,7 +13,7 @@ auto fails_with(const std::string& text) { return testing::ThrowsMessage<Error>(
 
 TEST(Routes, AreExactlyThoseThatOpenApiDescribes) {
   std::vector<std::string> served, described;
-  for (const Route& route : all_routes()) served.emplace_back(route.pattern);
+  for (const HttpRoute& route : all_routes()) served.emplace_back(route.pattern);
   const Json description = parse_object(openapi_description());
   for (const auto& [path, methods] : description.at("paths").items()) {
     for (const auto& method : methods.items()) described.push_back(absl::AsciiStrToUpper(method.key()) + " " + path);
@@ -23,7 +23,7 @@ TEST(Routes, AreExactlyThoseThatOpenApiDescribes) {
 
 TEST(Routes, OnlyHealthTheDescriptionAndThePageNeedNoToken) {
   std::vector<std::string_view> open;
-  for (const Route& route : all_routes()) {
+  for (const HttpRoute& route : all_routes()) {
     if (route.access == Access::anyone) open.push_back(route.pattern);
   }
   EXPECT_THAT(open,

@@ -22,7 +22,7 @@ class UploadsTest : public testing::Test {
   }
 
   bool may_name(const std::string& user, const coordinator::StoredArray& array) {
-    Claim claim;
+    NamedChunks claim;
     claim.add(array);
     // As on another coordinator, which has seen none of the uploads.
     return UserChunks(store, etcd).missing(user, claim).empty();
@@ -73,7 +73,7 @@ TEST_F(UploadsTest, AFullStoreKeepsAnUploadUntilItsRequestLooksForTheLastTime) {
   UserChunks sent(client, etcd, {});
   const Bytes data(1 << 20, 'x');
   const ByteView piece = data;
-  Claim claim{.is_final = false};
+  NamedChunks claim{.is_final = false};
   claim.add(sent.put("ada", {&piece, 1}));
   const auto removed_after_looking = [&] {
     EXPECT_TRUE(sent.missing("ada", claim).empty());
@@ -107,7 +107,7 @@ TEST_F(UploadsTest, AnArrayWhoseListOfChunksIsLostIsNamed) {
 TEST_F(UploadsTest, WhatTheStoreHasJustConfirmedForAUserIsNotAskedAgain) {
   const auto array = send("ada", "abcd"), borrowed = send("ada", "efgh");
   const std::map<store::ChunkRef, Bytes> enclosed{{store::chunk_of("ijkl"), "ijkl"}};
-  Claim claim, as_booleans;
+  NamedChunks claim, as_booleans;
   claim.add(array);
   as_booleans.add({{DType::boolean, {4}}, array.blob});
   const auto submit = [&](UserChunks& through) {
@@ -144,7 +144,7 @@ TEST_F(UploadsTest, AnAnswerThatCameLateIsNotTrustedBeyondTheGraceThatItBegan) {
   collect();
   EXPECT_THROW(late.keep("ada", {borrowed}), Error);
 
-  Claim claim;
+  NamedChunks claim;
   claim.add(send("ada", "abcd"));
   EXPECT_TRUE(late.missing("ada", claim).empty());
   collect();
@@ -156,7 +156,7 @@ TEST_F(UploadsTest, RequestsThatWaitForTheSecretAllFailWithoutEtcdAndLaterOnesSu
   options.timeout = std::chrono::milliseconds(500);
   state::Etcd impatient(options);
   UserChunks fresh(store, impatient);
-  Claim claim;
+  NamedChunks claim;
   claim.add(send("ada", "abcd"));
   etcd_server.pause();
   parallel_for(8, 8, [&](size_t) { EXPECT_THROW(fresh.missing("ada", claim), Error); });
@@ -171,7 +171,7 @@ TEST_F(UploadsTest, RequestsThatWaitForTheSecretAllFailWithoutEtcdAndLaterOnesSu
 }
 
 TEST_F(UploadsTest, AChunkThatIsGoneIsNotRememberedAsThere) {
-  Claim claim;
+  NamedChunks claim;
   claim.add(send("ada", "abcd"));
   collect();
   UserChunks trusting(store, etcd, std::chrono::hours(1));

@@ -25,7 +25,7 @@ TEST(Effort, OnlyAWorkerThatIsBusyAndAheadOfTheRestIsABottleneck) {
   EXPECT_EQ(among({1}), std::nullopt);
 }
 
-TEST(Layout, KeepsTheHeaviestLinksAndCountsTheRest) {
+TEST(RunLayout, KeepsTheHeaviestLinksAndCountsTheRest) {
   constexpr plan::Rank kWorkers = 256;
   plan::Plan plan;
   for (plan::Rank from = 0; from < kWorkers; ++from) {
@@ -35,10 +35,10 @@ TEST(Layout, KeepsTheHeaviestLinksAndCountsTheRest) {
     }
     plan.workers.push_back({.rank = from, .frames = {{.slots = {slot, slot}}}});
   }
-  const Layout layout = layout_of(plan);
+  const RunLayout layout = layout_of(plan);
   EXPECT_EQ(layout.links.size(), kMaxLinks);
   EXPECT_EQ(layout.links_left_out, size_t{kWorkers} * (kWorkers - 1) - kMaxLinks);
-  EXPECT_EQ(layout.links.front(), (Link{plan::kRootFrame, 255, 0, 512}));
+  EXPECT_EQ(layout.links.front(), (LinkTraffic{plan::kRootFrame, 255, 0, 512}));
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "protocol/recap.h"
+#include "protocol/replay_buffer.h"
 #include "unit/coordinator/world.h"
 
 namespace loomsplit::coordinator {
@@ -9,7 +9,8 @@ class Adoptions : public testing::Test {
   /// Returns whether the attempt that the workers had is the run's again.
   bool change_scheduler(const std::function<void(protocol::AttemptClaim&)>& alter = [](auto&) {}) {
     std::vector<protocol::AttemptClaim> claims;
-    for (const FakeWorker& worker : world_.workers) claims.push_back(protocol::Recap(worker.attempts.at(run_)).claim());
+    for (const FakeWorker& worker : world_.workers)
+      claims.push_back(protocol::ReplayBuffer(worker.attempts.at(run_)).claim());
     alter(claims[0]);
     world_.replace_scheduler();
     EXPECT_TRUE(world_.ask(call::FindRoots{}).partial);
@@ -51,19 +52,19 @@ TEST_F(Adoptions, NeedTheLogThatWorkersWereToldIsSaved) {
   EXPECT_FALSE(change_scheduler([](protocol::AttemptClaim& claim) { claim.saved_entries = 1; }));
 }
 
-TEST(Recap, KeepsABoundedLogAndIsWholeAgainOnceThatIsSaved) {
+TEST(ReplayBuffer, KeepsABoundedLogAndIsWholeAgainOnceThatIsSaved) {
   constexpr size_t kLimit = 10'000;
-  protocol::Recap recap({.log_backlog_bytes = kLimit});
+  protocol::ReplayBuffer replay_buffer({.log_backlog_bytes = kLimit});
   for (int64_t iteration = 0; iteration < 100; ++iteration) {
-    recap.said(protocol::Logged{{}, {{kLoss, {{kOuter, iteration}}, Bytes(kLimit / 10, 'x')}}});
+    replay_buffer.said(protocol::Logged{{}, {{kLoss, {{kOuter, iteration}}, Bytes(kLimit / 10, 'x')}}});
   }
-  EXPECT_EQ(recap.room(), 0);
-  EXPECT_TRUE(recap.claim().broken);
-  recap.heard(protocol::LogSaved{{}, {{kLoss, {{kOuter, 70}}}}});
-  EXPECT_TRUE(recap.claim().broken);
-  recap.heard(protocol::LogSaved{{}, {{kLoss, {{kOuter, 97}}}}});
-  EXPECT_FALSE(recap.room() == 0 || recap.claim().broken);
-  EXPECT_EQ(std::get<protocol::Logged>(recap.take_back().at(0)).values.size(), 2);
+  EXPECT_EQ(replay_buffer.room(), 0);
+  EXPECT_TRUE(replay_buffer.claim().broken);
+  replay_buffer.heard(protocol::LogSaved{{}, {{kLoss, {{kOuter, 70}}}}});
+  EXPECT_TRUE(replay_buffer.claim().broken);
+  replay_buffer.heard(protocol::LogSaved{{}, {{kLoss, {{kOuter, 97}}}}});
+  EXPECT_FALSE(replay_buffer.room() == 0 || replay_buffer.claim().broken);
+  EXPECT_EQ(std::get<protocol::Logged>(replay_buffer.take_back().at(0)).values.size(), 2);
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 namespace loomsplit::coordinator {
 namespace {
 
-using compiler::Lane;
+using compiler::Pool;
 using compiler::Turns;
 
 std::vector<Turns::Id> start_all(Turns& turns) {
@@ -15,8 +15,8 @@ std::vector<Turns::Id> start_all(Turns& turns) {
   return started;
 }
 
-void add(Turns& turns, Turns::Id id, const std::string& user, Lane lane = Lane::compiling, uint64_t bytes = 1000) {
-  turns.add(id, user, lane, store::digest_of(user), bytes);
+void add(Turns& turns, Turns::Id id, const std::string& user, Pool pool = Pool::compiling, uint64_t bytes = 1000) {
+  turns.add(id, user, pool, store::digest_of(user), bytes);
 }
 
 /// Then the user's graph gets no trials.
@@ -41,9 +41,9 @@ TEST(CompilerTurns, LetReadsRestartsAndQuickGraphsOfAnySizePassAnyQueue) {
   Turns turns(4, 1000);
   for (Turns::Id id = 1; id <= 200; ++id) add(turns, id, std::to_string(id));
   EXPECT_THAT(start_all(turns), ElementsAre(1, 2, 3, 4, 200, 199, 5));
-  add(turns, 201, "ann", Lane::reading);
-  add(turns, 202, "ann", Lane::restarting);
-  add(turns, 203, "bob", Lane::compiling, 1 << 20);
+  add(turns, 201, "ann", Pool::reading);
+  add(turns, 202, "ann", Pool::restarting);
+  add(turns, 203, "bob", Pool::compiling, 1 << 20);
   EXPECT_THAT(start_all(turns), ElementsAre(201, 202));
   EXPECT_EQ(turns.stop_one(), std::nullopt);
   turns.measure(199, compiler::kTrialTime + 1ms, 0);
@@ -51,7 +51,7 @@ TEST(CompilerTurns, LetReadsRestartsAndQuickGraphsOfAnySizePassAnyQueue) {
   EXPECT_THAT(start_all(turns), ElementsAre(203));
   turns.remove(203);
   EXPECT_THAT(start_all(turns), ElementsAre(198));
-  add(turns, 204, "bob", Lane::compiling, 1 << 20);
+  add(turns, 204, "bob", Pool::compiling, 1 << 20);
   add(turns, 205, "199");
   EXPECT_THAT(start_all(turns), ElementsAre(204));
 }
@@ -141,13 +141,13 @@ TEST(Compiling, StopsOnceEveryRunThatWantsThePlanIsCancelled) {
   World world(2);
   world.hold_compiles = true;
   const RunId first = world.submit(), second = world.submit({.user = "bob"});
-  ASSERT_EQ(world.errands.size(), 1);
+  ASSERT_EQ(world.requesters.size(), 1);
   world.ask(call::Cancel{first});
   world.pass(200ms);
-  EXPECT_FALSE(world.errands[0].stop.stop_requested());
+  EXPECT_FALSE(world.requesters[0].stop.stop_requested());
   world.ask(call::Cancel{second});
   world.pass(200ms);
-  EXPECT_TRUE(world.errands[0].stop.stop_requested());
+  EXPECT_TRUE(world.requesters[0].stop.stop_requested());
 
   world.hold_compiles = false;
   world.ask(call::Resume{second});
@@ -164,9 +164,9 @@ TEST(Compiling, StartsDuringTheUploadAndEndsIfNoRunFollows) {
   World world(2);
   world.hold_compiles = true;
   world.ask(foresee(world, {}));
-  ASSERT_EQ(world.errands.size(), 1);
+  ASSERT_EQ(world.requesters.size(), 1);
   world.pass(2min);
-  EXPECT_TRUE(world.errands[0].stop.stop_requested());
+  EXPECT_TRUE(world.requesters[0].stop.stop_requested());
 
   world.ask(foresee(world, {}));
   const RunId run = world.submit();
@@ -174,7 +174,7 @@ TEST(Compiling, StartsDuringTheUploadAndEndsIfNoRunFollows) {
   world.hold_compiles = false;
   world.settle();
   EXPECT_TRUE(world.executing(run));
-  EXPECT_EQ(world.errands.size(), 2);
+  EXPECT_EQ(world.requesters.size(), 2);
 }
 
 TEST(Compiling, IsRepeatedOnlyForAGreatChangeInTheLinks) {
@@ -190,12 +190,12 @@ TEST(Compiling, IsRepeatedOnlyForAGreatChangeInTheLinks) {
   EXPECT_EQ(compiles_with(30'000), 2);
 }
 
-TEST(Compiling, ForARestartHasItsOwnLane) {
+TEST(Compiling, ForARestartHasItsOwnPool) {
   World world(2);
   world.submit();
-  EXPECT_FALSE(world.errands.back().is_restart);
+  EXPECT_FALSE(world.requesters.back().is_restart);
   world.crash(1);
-  EXPECT_TRUE(world.errands.back().is_restart);
+  EXPECT_TRUE(world.requesters.back().is_restart);
 }
 
 TEST(FatalRuns, AreThoseInHandAtTwoDeaths) {

@@ -1,6 +1,6 @@
 #include <random>
 
-#include "protocol/recap.h"
+#include "protocol/replay_buffer.h"
 #include "unit/coordinator/world.h"
 
 namespace loomsplit::coordinator {
@@ -217,7 +217,7 @@ TEST_F(Moves, WorkAtRiskOutlastsTheScheduler) {
   world.checkpoint(run, {kOuter, {}, 3});
   work(20s);
   const protocol::StartAttempt orders[] = {world.workers[0].attempts.at(run), world.workers[1].attempts.at(run)};
-  for (const size_t i : {0, 1}) world.workers[i].hello.claims = {protocol::Recap(orders[i]).claim()};
+  for (const size_t i : {0, 1}) world.workers[i].hello.claims = {protocol::ReplayBuffer(orders[i]).claim()};
   world.replace_scheduler();
   for (const size_t i : {0, 1}) {
     world.join(i);
@@ -255,7 +255,8 @@ TEST_F(Moves, ARunThatWasSetAsideStillWaitsUnderTheNextScheduler) {
   work(10s);
   const RunId other = world.submit({.user = "bob"});
   work(3s);
-  for (FakeWorker& worker : world.workers) worker.hello.claims = {protocol::Recap(worker.attempts.at(other)).claim()};
+  for (FakeWorker& worker : world.workers)
+    worker.hello.claims = {protocol::ReplayBuffer(worker.attempts.at(other)).claim()};
   world.replace_scheduler();
   for (size_t i = 0; i < 2; ++i) world.join(i);
   work(1s);

@@ -187,7 +187,7 @@ class Janitors : public Service {
                            {.name = "a",
                             .on_elected = [this](const state::Term& term) { driver.begin_term(term); },
                             .on_deposed = [this] { driver.end_term(); }}};
-  Router router{driver, election, storage.credentials, Options{}.fellows};
+  Router router{driver, election, storage.credentials, Options{}.coordinators_health};
 };
 
 TEST_F(Janitors, KeepNewRunsOutOfACrowdedEtcdUntilItHasRoom) {

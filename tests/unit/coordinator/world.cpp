@@ -254,7 +254,7 @@ void World::send(ChannelId channel, protocol::ToWorker message) {
   if (std::holds_alternative<protocol::SchedulerHeartbeat>(message)) ++worker->heartbeats;
   if (const auto* adopt = std::get_if<protocol::Adopt>(&message)) {
     others_.emplace_back(
-        [this, channel, id = adopt->attempt] { scheduler_->receive(channel, protocol::Recapped{id}); });
+        [this, channel, id = adopt->attempt] { scheduler_->receive(channel, protocol::ReplayDone{id}); });
   }
   if (const auto* drop = std::get_if<protocol::DropCopy>(&message)) worker->copies.erase(drop->copy);
   if (const auto* trial = std::get_if<protocol::TimeRoutes>(&message)) worker->trial = *trial;
@@ -305,16 +305,16 @@ void World::load_detail(Document document, Done<RunDetail> done) {
   others_.emplace_back([=, this] { store_down ? done(kStoreDown) : done(detail_of(document)); });
 }
 
-void World::survey(store::Blob graph, Errand /*errand*/, Done<SurveyPtr> done) {
+void World::survey(store::Blob graph, Requester /*requester*/, Done<SurveyPtr> done) {
   others_.emplace_back([=, this] {
     if (store_down) return done(kStoreDown);
     done(std::make_shared<GraphSurvey>(GraphSurvey{jobs_.at(graph.chunks[0].digest).devices}));
   });
 }
 
-void World::compile(Source source, partition::Target target, Errand errand, Done<PlanPtr> done) {
+void World::compile(Source source, partition::Target target, Requester requester, Done<PlanPtr> done) {
   compiled.push_back(target);
-  errands.push_back(std::move(errand));
+  requesters.push_back(std::move(requester));
   compiles_.emplace_back([=, this] {
     if (compiler_broken) return done(Problem{ErrorKind::internal, "out of memory"});
     const Job& job = jobs_.at(source.graph.chunks[0].digest);

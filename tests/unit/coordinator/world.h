@@ -103,8 +103,8 @@ class World : public Host {
   std::map<RunId, RunRecord> records;
   std::map<RequestId, RequestRecord> requests;
   std::vector<partition::Target> compiled;
-  std::vector<Errand> errands;  ///< Of those.
-  std::set<RunId> fatal_runs;   ///< For the next scheduler.
+  std::vector<Requester> requesters;  ///< Of those.
+  std::set<RunId> fatal_runs;         ///< For the next scheduler.
   size_t commits = 0;
   double round_trip_us = 0;  ///< What heartbeats report.
   bool hold_commits = false;
@@ -125,8 +125,8 @@ class World : public Host {
   void commit(Changes changes, std::function<void()> done) override;
   void save(std::function<Bytes()> encode, Done<store::Blob> done) override;
   void load_detail(Document document, Done<RunDetail> done) override;
-  void survey(store::Blob graph, Errand errand, Done<SurveyPtr> done) override;
-  void compile(Source source, partition::Target target, Errand errand, Done<PlanPtr> done) override;
+  void survey(store::Blob graph, Requester requester, Done<SurveyPtr> done) override;
+  void compile(Source source, partition::Target target, Requester requester, Done<PlanPtr> done) override;
   void release(store::Claim claim) override { claims.erase(claim); }
   void spread(ChannelId channel, const protocol::SpreadCopy& order);
   RunDetail detail_of(const Document& document) const;

@@ -122,7 +122,7 @@ TEST(Memory, DoesNotGrowWithLoopsInARow) {
   EXPECT_LE(b.needs(x, 1000, 1), 40);
 }
 
-TEST(Memory, SolvesThatWaitForEachOtherGetNoCostlyLanes) {
+TEST(Memory, SolvesThatWaitForEachOtherGetNoCostlyTracks) {
   Series b;
   const GraphBuilder::Values outer = b.begin_loop({b.x, b.scalar(0.0)});
   b.begin_body(b.op(Op::less, {outer[1], b.scalar(100.0)}));

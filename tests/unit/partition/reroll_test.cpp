@@ -85,7 +85,7 @@ size_t size_of(const plan::Plan& plan) {
   for (const plan::WorkerPlan& worker : plan.workers) {
     size += worker.inputs.size() + worker.outputs.size();
     for (const plan::Frame& frame : worker.frames) size += frame.slots.size() + frame.tasks.size();
-    for (const tape::Tape& tape : worker.tapes) size += tape.steps.size();
+    for (const tape::Tape& tape : worker.tapes) size += tape.statements.size();
   }
   return size;
 }

@@ -38,7 +38,7 @@ TEST(Election, EverybodyLearnsTheLeaderAndAResignationHandsOver) {
   ASSERT_TRUE(eventually([&] { return a->term().has_value(); }));
   const Term first = *a->term();
   const Election b(etcd, patient_candidate("b"));
-  ASSERT_TRUE(eventually([&] { return b.leader() == Leader{first.epoch, "a", "a:1"}; }));
+  ASSERT_TRUE(eventually([&] { return b.leader() == ElectedMember{first.epoch, "a", "a:1"}; }));
   EXPECT_FALSE(b.term());
   EXPECT_TRUE(may_write(etcd, first));
 
@@ -94,7 +94,7 @@ TEST(Election, AStallOfEtcdDeposesNobody) {
   Etcd etcd_a(server.options()), etcd_b(server.options());
   const Election a(etcd_a, candidate("a"));
   ASSERT_TRUE(eventually([&] { return a.term().has_value(); }));
-  const Leader first = *a.leader();
+  const ElectedMember first = *a.leader();
   const Election b(etcd_b, candidate("b"));
   ASSERT_TRUE(eventually([&] { return b.leader() == first; }));
 

@@ -128,17 +128,17 @@ TEST(Client, ReadsOnlyACombsRanges) {
   const TestCluster cluster(1);
   Client client(cluster.refs, cluster.credentials);
   const ChunkRef chunk = client.put_chunk("abcdefghijklmnop");
-  std::vector<Comb> combs;
+  std::vector<StridedRange> ranges;
   for (const auto& [offset, bytes] : {std::pair(1, 2), {5, 2}, {9, 2}, {12, 2}, {15, 1}})
-    append_range(combs, offset, bytes);
-  EXPECT_EQ(combs.size(), 3);
+    append_range(ranges, offset, bytes);
+  EXPECT_EQ(ranges.size(), 3);
   Bytes window(15, '.');
-  client.read(chunk, combs, window);
+  client.read(chunk, ranges, window);
   EXPECT_EQ(window, "bc..fg..jk.mn.p");
   net::RpcClient node(cluster.refs[0].address, cluster.credentials);
-  for (const Comb comb : {Comb{15, 2}, Comb{0, 2, 1000, 0}, Comb{0, 1, 0, 1}}) {
+  for (const StridedRange strided : {StridedRange{15, 2}, StridedRange{0, 2, 1000, 0}, StridedRange{0, 1, 0, 1}}) {
     EXPECT_EQ(error_of([&] {
-                node.call(encode_request(GatherRequest{chunk, {comb}}), kPatience);
+                node.call(encode_request(GatherRequest{chunk, {strided}}), kPatience);
               }),
               ErrorKind::invalid);
   }

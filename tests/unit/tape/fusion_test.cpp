@@ -115,7 +115,7 @@ TEST_F(Lowered, AlikeStencilsAreOneStepEachAndShareTheirCode) {
     sums.push_back(op(Op::sum, {op(Op::mul, {x, around})}, {0}));
   }
   const Tape tape = finish(sums);
-  EXPECT_EQ(tape.steps.size(), 5);
+  EXPECT_EQ(tape.statements.size(), 5);
   ASSERT_EQ(tape.formulas.size(), 1);
   for (const kernels::Isa isa : kernels::supported_isas()) {
     EXPECT_EQ(MachineCode(tape.formulas, isa).function(0) != nullptr, isa != kernels::Isa::baseline);
@@ -130,7 +130,7 @@ TEST_F(Lowered, UpdatesThatShareAnOperandAreOneLoopInPlace) {
   block_.disposable[2] = false;
   const NodeId new_x = op(Op::add, {x, op(Op::mul, {scale, p})}), new_p = op(Op::add, {r, op(Op::mul, {p, scale})});
   const Tape tape = finish({new_x, new_p});
-  EXPECT_EQ(tape.steps.size(), 1);
+  EXPECT_EQ(tape.statements.size(), 1);
   EXPECT_THAT(tape.overwrites, ElementsAre(0, 1));
   expect_right(tape);
 }
@@ -149,7 +149,7 @@ TEST_F(Lowered, AStencilRunsJustBehindTheLoopThatFeedsIt) {
     // Each sweep has three steps: the first row, the middle and the last row.
     std::array<int64_t, 4> rows_done{};
     for (const Turn& turn : plan_turns(tape, Engine().turn_bytes)) {
-      rows_done.at(turn.step / 3) += turn.count;
+      rows_done.at(turn.statement / 3) += turn.count;
       EXPECT_LE(rows_done[0] - rows_done[3], kRows / 4);
     }
     expect_right(tape);
@@ -171,7 +171,7 @@ TEST_F(Lowered, AnAddNOfVectorsJoinsItsLoop) {
   const NodeId x = input({1000});
   const NodeId total = op(Op::add_n, {op(Op::neg, {x}), input({1000}), x, input({1000}), input({1000})});
   const Tape tape = finish({op(Op::sum, {total}, {0})});
-  EXPECT_EQ(tape.steps.size(), 1);
+  EXPECT_EQ(tape.statements.size(), 1);
   expect_right(tape);
 }
 
@@ -202,7 +202,7 @@ TEST_F(Lowered, ManyShiftsDoNotMultiplyTheSteps) {
     total = op(Op::add, {total, op(Op::slice, {padded}, {0, 1, 24, 0, 1, 24, 0, 1, 24, 0, 1, 2})});
   }
   const Tape tape = finish({total});
-  EXPECT_LT(tape.steps.size(), 200);
+  EXPECT_LT(tape.statements.size(), 200);
   expect_right(tape);
 }
 
@@ -211,7 +211,7 @@ TEST_F(Lowered, AWideStencilPadsOnce) {
   const NodeId padded = op(Op::pad, {total, builder_.scalar(0.0)}, {3, 3, 3, 3});
   for (int64_t i = 0; i < 49; ++i) total = op(Op::add, {total, op(Op::slice, {padded}, {i / 7, 1, 30, i % 7, 1, 30})});
   const Tape tape = finish({total});
-  EXPECT_EQ(tape.steps.size(), 4);
+  EXPECT_EQ(tape.statements.size(), 4);
   expect_right(tape);
 }
 
@@ -220,7 +220,7 @@ TEST_F(Lowered, MasksCastsAndStridesGetMachineCode) {
   const NodeId odd = op(Op::slice, {input({2000})}, {1999, -2, 1000});
   const NodeId chosen = op(Op::where, {mask, odd, op(Op::cast, {op(Op::mul, {count, count})}, {int(DType::float64)})});
   const Tape tape = finish({op(Op::less, {chosen, odd})});
-  ASSERT_EQ(tape.steps.size(), 1);
+  ASSERT_EQ(tape.statements.size(), 1);
   for (const kernels::Isa isa : kernels::supported_isas()) {
     EXPECT_EQ(MachineCode(tape.formulas, isa).function(0) != nullptr, isa != kernels::Isa::baseline);
   }
@@ -240,7 +240,7 @@ TEST_F(Lowered, ABatchOfTinyProductsIsOneLoopAlongTheBatch) {
   const NodeId x = input({5000, 3, 1}), y = op(Op::matmul, {input({5000, 3, 3}), x});
   const NodeId length = op(Op::sqrt, {op(Op::sum, {op(Op::mul, {y, y})}, {1})});
   const Tape tape = finish({op(Op::div, {y, op(Op::reshape, {length}, {5000, 1, 1})})});
-  ASSERT_EQ(tape.steps.size(), 1);
+  ASSERT_EQ(tape.statements.size(), 1);
   EXPECT_EQ(tape.formulas[0].length, 5000);
   EXPECT_THAT(tape.overwrites, ElementsAre(0));
   expect_right(tape);
@@ -250,7 +250,7 @@ TEST_F(Lowered, ACollisionAlongALeadingAxisIsOneLoopInPlace) {
   const NodeId f = input({9, 30, 40}), density = op(Op::sum, {f}, {0});
   const NodeId flux = op(Op::matmul, {input({9, 9}), op(Op::reshape, {f}, {9, 1200})});
   const Tape tape = finish({op(Op::sub, {f, op(Op::div, {op(Op::reshape, {flux}, {9, 30, 40}), density})})});
-  EXPECT_EQ(tape.steps.size(), 1);
+  EXPECT_EQ(tape.statements.size(), 1);
   EXPECT_THAT(tape.overwrites, ElementsAre(0));
   expect_right(tape);
 }
@@ -277,7 +277,7 @@ TEST_F(Lowered, RowsPassBetweenKernelsInStrips) {
 TEST_F(Lowered, AGradientReadsItsMatrixOnce) {
   const NodeId samples = input({9000, 20}), scores = op(Op::tanh, {op(Op::matmul, {samples, input({20, 1})})});
   const Tape tape = finish({op(Op::matmul, {op(Op::reshape, {scores}, {1, 9000}), samples})});
-  EXPECT_EQ(std::ranges::count(tape.calls, Op::matmul, [](const Call& call) { return call.signature.op; }), 0);
+  EXPECT_EQ(std::ranges::count(tape.calls, Op::matmul, [](const KernelCall& call) { return call.signature.op; }), 0);
   expect_right(tape);
 }
 
@@ -292,10 +292,12 @@ TEST_P(WideMatrix, IsReadOnceForAllItsProducts) {
   const NodeId column = op(Op::reshape, {rest}, {columns, 1});
   const Tape tape = finish({rest, op(Op::matmul, {basis, column}), op(Op::partial_matmul, {basis, column}, {1})});
   ASSERT_FALSE(tape.inner.empty());
-  EXPECT_EQ(std::ranges::count_if(tape.calls, [](const Call& call) { return call.signature.result.elements() > 200; }),
-            0);
-  EXPECT_EQ(std::ranges::count(tape.inner[0].calls, Op::merge_sums, [](const Call& call) { return call.signature.op; }),
-            2);
+  EXPECT_EQ(
+      std::ranges::count_if(tape.calls, [](const KernelCall& call) { return call.signature.result.elements() > 200; }),
+      0);
+  EXPECT_EQ(
+      std::ranges::count(tape.inner[0].calls, Op::merge_sums, [](const KernelCall& call) { return call.signature.op; }),
+      2);
   expect_right(tape);
 }
 

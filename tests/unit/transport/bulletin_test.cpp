@@ -19,26 +19,26 @@ class Bulletins : public testing::Test {
   }
 
   /// Each has only rank 0 as its peer.
-  std::deque<Endpoint> connect(Tag tag) {
+  std::deque<Endpoint> connect(AttemptKey key) {
     std::deque<Endpoint> ends;
     for (Rank rank = 0; rank < kMembers; ++rank) {
       std::vector<Peer> peers;
       for (Rank peer = 0; peer < kMembers; ++peer) {
         if ((peer == 0) != (rank == 0)) peers.push_back(members_[peer].as_peer(peer));
       }
-      ends.emplace_back(members_[rank], tag, peers);
+      ends.emplace_back(members_[rank], key, peers);
     }
     return ends;
   }
 
   void join(std::deque<Endpoint>& ends, Rank rank) {
-    ends[rank].session->open_bulletin(rank, kMembers);
+    ends[rank].communicator->open_bulletin(rank, kMembers);
     members_[rank].mesh.wake();
   }
 
   /// Its compute thread looks again afterwards, as a real one does after it has sent.
   void post(std::deque<Endpoint>& ends, Rank from, size_t count) {
-    for (size_t n = 0; n < count; ++n) ends[from].session->send(kEveryone, nth_packet(from, n));
+    for (size_t n = 0; n < count; ++n) ends[from].communicator->send(kEveryone, nth_packet(from, n));
     members_[from].mesh.wake();
   }
 
@@ -71,7 +71,7 @@ TEST_F(Bulletins, CarryAPacketThatIsLongerThanARing) {
   for (Rank rank = 0; rank < kMembers; ++rank) join(ends, rank);
   Bytes packet;
   for (int n = 0; n < 50'000; ++n) packet += std::to_string(n);
-  ends[2].session->send(kEveryone, packet);
+  ends[2].communicator->send(kEveryone, packet);
   members_[2].mesh.wake();
   for (const Rank rank : {0, 1, 3}) EXPECT_TRUE(ends[rank].packets.take() == std::pair(Rank{2}, packet));
 }
@@ -89,7 +89,7 @@ TEST_F(Bulletins, WakeAMemberThatSleepsForEachPost) {
 TEST_F(Bulletins, KeepPostsForAMemberThatComesLateButNotForOneThatHasFinished) {
   std::deque<Endpoint> ends = connect({7, 1});
   for (const Rank rank : {0, 1, 3}) join(ends, rank);
-  ends[3].session->finish();
+  ends[3].communicator->finish();
   post(ends, 1, 1'000);
   std::this_thread::sleep_for(50ms);
   join(ends, 2);
@@ -100,7 +100,7 @@ TEST_F(Bulletins, GiveTheLastPostsOfAMemberThatHasFinished) {
   std::deque<Endpoint> ends = connect({7, 1});
   for (const Rank rank : {0, 1, 2}) join(ends, rank);
   post(ends, 1, 1'000);
-  ends[1].session->finish();
+  ends[1].communicator->finish();
   join(ends, 3);
   expect_from(ends[3], {1}, 1'000);
 }
@@ -109,13 +109,13 @@ TEST_F(Bulletins, ReportAMemberThatAskedAndDiedBeforeRankZeroBegan) {
   const Peer first = members_[0].as_peer(0), last = members_.back().as_peer(1);
   {
     Endpoint early(members_.back(), {7, 1}, {first});
-    early.session->open_bulletin(1, 2);
+    early.communicator->open_bulletin(1, 2);
     // Frames come in order, so this one shows that the request has arrived.
     Endpoint sender(members_.back(), {8, 1}, {first}), witness(members_[0], {8, 1}, {last});
-    sender.session->send(0, "after");
+    sender.communicator->send(0, "after");
     witness.packets.take();
-    early.session.reset();
-    sender.session.reset();
+    early.communicator.reset();
+    sender.communicator.reset();
     members_.pop_back();
     witness.failures.take();
   }

@@ -51,14 +51,14 @@ class Member {
   }};
 };
 
-/// A session that collects what it is given.
+/// A communicator that collects what it is given.
 struct Endpoint final : Receiver {
-  Endpoint(Member& member, Tag tag, const std::vector<Peer>& peers)
-      : session(member.mesh.open(tag, peers, [this](const PeerFailure& failure) {
+  Endpoint(Member& member, AttemptKey key, const std::vector<Peer>& peers)
+      : communicator(member.mesh.open(key, peers, [this](const PeerFailure& failure) {
           failed = true;
           failures.put(failure);
         })) {
-    session->start(*this);
+    communicator->start(*this);
     member.mesh.wake();
   }
 
@@ -67,7 +67,7 @@ struct Endpoint final : Receiver {
   Mailbox<std::pair<Rank, Bytes>> packets;
   Mailbox<PeerFailure> failures;
   std::atomic<bool> failed = false;
-  std::unique_ptr<Session> session;
+  std::unique_ptr<Communicator> communicator;
 };
 
 /// Passes one connection on to `target`, a few bytes each millisecond.

@@ -9,8 +9,8 @@
 namespace loomsplit::transport {
 namespace {
 
-constexpr Tag kTag{7, 1};
-constexpr Tag kNextTag{7, 2};
+constexpr AttemptKey kAttempt{7, 1};
+constexpr AttemptKey kNextAttempt{7, 2};
 constexpr size_t kBeyondAnyBuffer = 24 << 20;
 
 enum class Carrier { tcp, tls, shared_memory };
@@ -34,8 +34,8 @@ class Meshes : public testing::TestWithParam<Carrier> {
 
   /// Returns once each has heard the other.
   static void greet(Endpoint& first, Endpoint& second) {
-    first.session->send(1, "hello");
-    second.session->send(0, "hello to you");
+    first.communicator->send(1, "hello");
+    second.communicator->send(0, "hello to you");
     ASSERT_EQ(second.packets.take(), (std::pair<Rank, Bytes>(0, "hello")));
     ASSERT_EQ(first.packets.take(), (std::pair<Rank, Bytes>(1, "hello to you")));
   }
@@ -52,8 +52,8 @@ TEST_P(Meshes, RefuseAPeerThatIsNamedForAnotherMachineThanItsCertificate) {
   MeshOptions elsewhere = options();
   elsewhere.incarnation = a_.as_peer(0).incarnation | ~uint64_t{0} << 32;
   Member other(elsewhere);
-  Endpoint a(a_, kTag, {other.as_peer(1)}), b(other, kTag, {a_.as_peer(0)});
-  a.session->send(1, "state");
+  Endpoint a(a_, kAttempt, {other.as_peer(1)}), b(other, kAttempt, {a_.as_peer(0)});
+  a.communicator->send(1, "state");
   EXPECT_NE(a.failures.take().message.find("certificate of another machine"), std::string::npos);
 }
 
@@ -68,31 +68,31 @@ TEST_P(Meshes, RefuseAPeerThatTakesTheNumberOfAnotherWithItsCertificate) {
 }
 
 TEST_P(Meshes, CarryPacketsOfAllSizes) {
-  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
+  Endpoint a(a_, kAttempt, {b_->as_peer(1)}), b(*b_, kAttempt, {a_.as_peer(0)});
   for (const size_t size : {0, 1, 32, 33, 2024, 2025, 16'360, 16'361, 100'000, 3'000'000}) {
-    a.session->send(1, pattern(size));
+    a.communicator->send(1, pattern(size));
     EXPECT_TRUE(b.packets.take().second == pattern(size)) << size;
   }
 }
 
 TEST_P(Meshes, KeepTheOrderOfABatchAndSendItBeforeAGoodbye) {
-  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
+  Endpoint a(a_, kAttempt, {b_->as_peer(1)}), b(*b_, kAttempt, {a_.as_peer(0)});
   const std::vector<size_t> sizes = {0, 1, 9'000, 9'001, 5, 3'000'000, 6};
   a_.mesh.begin_batch();
-  for (const size_t size : sizes) a.session->send(1, pattern(size));
+  for (const size_t size : sizes) a.communicator->send(1, pattern(size));
   a_.mesh.end_batch();
   for (const size_t size : sizes) EXPECT_TRUE(b.packets.take().second == pattern(size)) << size;
   a_.mesh.begin_batch();
-  a.session->send(1, "last");
-  a.session->finish();
+  a.communicator->send(1, "last");
+  a.communicator->finish();
   EXPECT_EQ(b.packets.take().second, "last");
 }
 
 TEST_P(Meshes, SendABatchThatALongKernelHoldsUp) {
-  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
+  Endpoint a(a_, kAttempt, {b_->as_peer(1)}), b(*b_, kAttempt, {a_.as_peer(0)});
   greet(a, b);
   a_.mesh.begin_batch();
-  a.session->send(1, "held up");
+  a.communicator->send(1, "held up");
   EXPECT_EQ(b.packets.take().second, "held up");
 }
 
@@ -100,58 +100,58 @@ TEST_P(Meshes, TellWorkersWithOnlyNearPeersThatTheirAttemptSpansMachines) {
   Member c_(options()), far_(options());
   Peer far = far_.as_peer(3);
   far.same_machine = false;
-  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0), c_.as_peer(2)});
-  Endpoint near_a(a_, kNextTag, {b_->as_peer(1)}), near_b(*b_, kNextTag, {a_.as_peer(0)});
-  Endpoint c(c_, kTag, {b_->as_peer(1), far});
-  EXPECT_TRUE(eventually([&] { return a.session->spans_machines(); }));
+  Endpoint a(a_, kAttempt, {b_->as_peer(1)}), b(*b_, kAttempt, {a_.as_peer(0), c_.as_peer(2)});
+  Endpoint near_a(a_, kNextAttempt, {b_->as_peer(1)}), near_b(*b_, kNextAttempt, {a_.as_peer(0)});
+  Endpoint c(c_, kAttempt, {b_->as_peer(1), far});
+  EXPECT_TRUE(eventually([&] { return a.communicator->spans_machines(); }));
   greet(near_a, near_b);
-  EXPECT_FALSE(near_a.session->spans_machines());
+  EXPECT_FALSE(near_a.communicator->spans_machines());
 }
 
 TEST_P(Meshes, WakeASleeperForEveryPacket) {
-  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
+  Endpoint a(a_, kAttempt, {b_->as_peer(1)}), b(*b_, kAttempt, {a_.as_peer(0)});
   for (int round = 0; round < 500; ++round) greet(a, b);
 }
 
 TEST_P(Meshes, FinishARingInWhichAllSendMoreThanAnyBufferHolds) {
   Member c_(options());
-  Endpoint a(a_, kTag, {b_->as_peer(1), c_.as_peer(2)});
-  Endpoint b(*b_, kTag, {a_.as_peer(0), c_.as_peer(2)});
-  Endpoint c(c_, kTag, {a_.as_peer(0), b_->as_peer(1)});
+  Endpoint a(a_, kAttempt, {b_->as_peer(1), c_.as_peer(2)});
+  Endpoint b(*b_, kAttempt, {a_.as_peer(0), c_.as_peer(2)});
+  Endpoint c(c_, kAttempt, {a_.as_peer(0), b_->as_peer(1)});
   const Bytes large = pattern(kBeyondAnyBuffer);
-  a.session->send(1, large);
-  b.session->send(2, large);
-  c.session->send(0, large);
+  a.communicator->send(1, large);
+  b.communicator->send(2, large);
+  c.communicator->send(0, large);
   for (Endpoint* each : {&a, &b, &c}) EXPECT_TRUE(each->packets.take().second == large);
 }
 
-TEST_P(Meshes, KeepEarlyPacketsAndSendThoseOfAClosedSession) {
-  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
+TEST_P(Meshes, KeepEarlyPacketsAndSendThoseOfAClosedCommunicator) {
+  Endpoint a(a_, kAttempt, {b_->as_peer(1)}), b(*b_, kAttempt, {a_.as_peer(0)});
   greet(a, b);
-  Endpoint early(a_, kNextTag, {b_->as_peer(1)});
-  early.session->send(1, pattern(kBeyondAnyBuffer));
-  early.session->close();
+  Endpoint early(a_, kNextAttempt, {b_->as_peer(1)});
+  early.communicator->send(1, pattern(kBeyondAnyBuffer));
+  early.communicator->close();
   greet(a, b);
-  Endpoint late(*b_, kNextTag, {a_.as_peer(5)});
+  Endpoint late(*b_, kNextAttempt, {a_.as_peer(5)});
   EXPECT_TRUE(late.packets.take() == std::pair(Rank{5}, pattern(kBeyondAnyBuffer)));
 }
 
 TEST_P(Meshes, DropThePacketsOfAnEndedAttempt) {
-  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
+  Endpoint a(a_, kAttempt, {b_->as_peer(1)}), b(*b_, kAttempt, {a_.as_peer(0)});
   greet(a, b);
-  b.session->close();
-  a.session->send(1, "stale");
-  Endpoint next_a(a_, kNextTag, {b_->as_peer(1)}), next_b(*b_, kNextTag, {a_.as_peer(0)});
+  b.communicator->close();
+  a.communicator->send(1, "stale");
+  Endpoint next_a(a_, kNextAttempt, {b_->as_peer(1)}), next_b(*b_, kNextAttempt, {a_.as_peer(0)});
   greet(next_a, next_b);
   b.packets.put({9, "nothing came before this"});
   EXPECT_EQ(b.packets.take().first, 9);
 }
 
-TEST_P(Meshes, ReportADeadPeerToEachSessionThatStillNeedsIt) {
-  Endpoint needy(a_, kTag, {b_->as_peer(1)}), content(a_, kNextTag, {b_->as_peer(1)});
+TEST_P(Meshes, ReportADeadPeerToEachCommunicatorThatStillNeedsIt) {
+  Endpoint needy(a_, kAttempt, {b_->as_peer(1)}), content(a_, kNextAttempt, {b_->as_peer(1)});
   {
-    Endpoint unfinished(*b_, kTag, {a_.as_peer(0)}), finished(*b_, kNextTag, {a_.as_peer(0)});
-    finished.session->finish();
+    Endpoint unfinished(*b_, kAttempt, {a_.as_peer(0)}), finished(*b_, kNextAttempt, {a_.as_peer(0)});
+    finished.communicator->finish();
     greet(needy, unfinished);
   }
   const Peer dead = b_->as_peer(1);
@@ -159,17 +159,17 @@ TEST_P(Meshes, ReportADeadPeerToEachSessionThatStillNeedsIt) {
   const PeerFailure failure = needy.failures.take();
   EXPECT_EQ(failure.peer, 1);
   EXPECT_FALSE(failure.silent);
-  content.session->send(1, "to nobody");
+  content.communicator->send(1, "to nobody");
   EXPECT_FALSE(content.failed);
   EXPECT_FALSE(Endpoint(a_, {8, 1}, {dead}).failures.take().silent);
 }
 
 TEST_P(Meshes, AdmitOnlyTheMemberThatWasMeant) {
   Member stranger(options("another secret"));
-  EXPECT_EQ(Endpoint(a_, kTag, {stranger.as_peer(1)}).failures.take().peer, 1);
+  EXPECT_EQ(Endpoint(a_, kAttempt, {stranger.as_peer(1)}).failures.take().peer, 1);
   Peer predecessor = b_->as_peer(2);
   predecessor.incarnation = next_incarnation();
-  EXPECT_EQ(Endpoint(a_, kNextTag, {predecessor}).failures.take().peer, 2);
+  EXPECT_EQ(Endpoint(a_, kNextAttempt, {predecessor}).failures.take().peer, 2);
 }
 
 TEST_P(Meshes, AreNotHarmedByStrayConnections) {
@@ -180,7 +180,7 @@ TEST_P(Meshes, AreNotHarmedByStrayConnections) {
     poll(&connected, 1, 10'000);
     send(stray.get(), pattern(size).data(), size, MSG_NOSIGNAL);
   }
-  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
+  Endpoint a(a_, kAttempt, {b_->as_peer(1)}), b(*b_, kAttempt, {a_.as_peer(0)});
   greet(a, b);
 }
 
@@ -190,15 +190,16 @@ class Relayed : public testing::Test {
   static constexpr Duration kTimeout = 900ms;
 
   void SetUp() override {
-    a_.session->send(1, "hello");
+    a_.communicator->send(1, "hello");
     ASSERT_EQ(b_.packets.take().second, "hello");
   }
 
   const MeshOptions options_{.credentials = net::Credentials("secret"), .silence_timeout = kTimeout};
   Member low_{options_}, high_{options_};
   Relay relay_{high_.mesh.address()};
-  Endpoint a_{low_, kTag, {relay_.in_place_of(high_.as_peer(1))}};
-  Endpoint b_{(eventually([&] { return low_.mesh.link_times().round_trip > 0us; }), high_), kTag, {low_.as_peer(0)}};
+  Endpoint a_{low_, kAttempt, {relay_.in_place_of(high_.as_peer(1))}};
+  Endpoint b_{
+      (eventually([&] { return low_.mesh.link_times().round_trip > 0us; }), high_), kAttempt, {low_.as_peer(0)}};
 };
 
 TEST_F(Relayed, MeasuresTheRoundTripOfThePathThatPacketsTake) { EXPECT_GT(low_.mesh.link_times().round_trip, 500us); }
@@ -210,8 +211,8 @@ TEST_F(Relayed, NoticesAOneWayCut) {
 
 TEST_F(Relayed, ReportsABrokenConnectionAtBothEndsEvenToASenderThatHasFinished) {
   relay_.forward_bytes = 0;
-  a_.session->send(1, "lost");
-  a_.session->finish();
+  a_.communicator->send(1, "lost");
+  a_.communicator->finish();
   std::this_thread::sleep_for(20ms);
   relay_.cut();
   EXPECT_EQ(a_.failures.take().peer, 1);
@@ -223,7 +224,7 @@ TEST_F(Relayed, AccusesNobodyDuringLongKernels) {
     member->in_kernel = true;
     member->mesh.wake();
   }
-  a_.session->send(1, pattern(kBeyondAnyBuffer));
+  a_.communicator->send(1, pattern(kBeyondAnyBuffer));
   std::this_thread::sleep_for(2 * kTimeout);
   high_.in_kernel = false;
   EXPECT_EQ(b_.packets.take().second.size(), kBeyondAnyBuffer);
@@ -239,23 +240,23 @@ TEST_F(Relayed, NoticesACutDuringALongKernel) {
 
 TEST_F(Relayed, TakesASlowTransferForWork) {
   relay_.forward_bytes = 100;
-  a_.session->send(1, pattern(kBeyondAnyBuffer));
+  a_.communicator->send(1, pattern(kBeyondAnyBuffer));
   std::this_thread::sleep_for(2 * kTimeout);
-  EXPECT_TRUE(b_.session->receiving());
+  EXPECT_TRUE(b_.communicator->receiving());
   EXPECT_FALSE(a_.failed || b_.failed);
 }
 
-TEST(EarlyPackets, FailTheirSessionIfTheyHadToBeDropped) {
+TEST(EarlyPackets, FailTheirCommunicatorIfTheyHadToBeDropped) {
   const MeshOptions options{
       .credentials = net::Credentials("secret"), .silence_timeout = 1200ms, .early_packet_timeout = 1ms};
   Member low(options), high(options);
-  Endpoint early(low, kTag, {high.as_peer(1)}), a(low, kNextTag, {high.as_peer(1)}),
-      b(high, kNextTag, {low.as_peer(0)});
-  early.session->send(1, "too early");
-  a.session->send(1, "after it");
+  Endpoint early(low, kAttempt, {high.as_peer(1)}), a(low, kNextAttempt, {high.as_peer(1)}),
+      b(high, kNextAttempt, {low.as_peer(0)});
+  early.communicator->send(1, "too early");
+  a.communicator->send(1, "after it");
   b.packets.take();
   std::this_thread::sleep_for(600ms);
-  EXPECT_EQ(Endpoint(high, kTag, {low.as_peer(0)}).failures.take().peer, 0);
+  EXPECT_EQ(Endpoint(high, kAttempt, {low.as_peer(0)}).failures.take().peer, 0);
 }
 
 TEST(Pause, MakesAWorkerAccuseNobody) {
@@ -263,8 +264,8 @@ TEST(Pause, MakesAWorkerAccuseNobody) {
   if (child == 0) {
     const MeshOptions options{.credentials = net::Credentials("secret"), .silence_timeout = 900ms};
     Member low(options), high(options);
-    Endpoint a(low, kTag, {high.as_peer(1)}), b(high, kTag, {low.as_peer(0)});
-    a.session->send(1, "before");
+    Endpoint a(low, kAttempt, {high.as_peer(1)}), b(high, kAttempt, {low.as_peer(0)});
+    a.communicator->send(1, "before");
     b.packets.take();
     raise(SIGSTOP);
     std::this_thread::sleep_for(300ms);

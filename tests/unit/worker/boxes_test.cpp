@@ -156,10 +156,11 @@ TEST(ReadBoxes, CopiesEveryElementAndSkipsTheGaps) {
   const runtime::BoxCopy copy{0, 0, BoxRuns(Box::whole(type.shape), box, 8), reinterpret_cast<char*>(got.data())};
   std::atomic<uint64_t> read = 0;
   read_boxes({&copy, 1}, {&blob, 1},
-             [&](const store::ChunkRef& chunk, std::span<const store::Comb> combs, std::span<char> window) {
-               EXPECT_LE(combs.size(), 3);
-               store::for_each_range(combs, [&](uint64_t offset, uint64_t bytes) {
-                 bytes_of(array).copy(&window[offset - combs[0].offset], bytes, chunk.digest[0] * kChunkBytes + offset);
+             [&](const store::ChunkRef& chunk, std::span<const store::StridedRange> ranges, std::span<char> window) {
+               EXPECT_LE(ranges.size(), 3);
+               store::for_each_range(ranges, [&](uint64_t offset, uint64_t bytes) {
+                 bytes_of(array).copy(&window[offset - ranges[0].offset], bytes,
+                                      chunk.digest[0] * kChunkBytes + offset);
                  read += bytes;
                });
              });

@@ -4,8 +4,8 @@
 
 #include "store/chunk_files.h"
 #include "unit/worker/stage.h"
-#include "worker/depot.h"
 #include "worker/loader.h"
+#include "worker/shared_chunks.h"
 
 namespace loomsplit::worker {
 namespace {
@@ -84,8 +84,8 @@ class Loading : public Stage {
   plan::WorkerPlan plan_;
   std::atomic<bool> abandoned_ = false;
   InputCache cache_{1000 * kMiB};
-  const Descriptor depot_ = Depot::make_memory();
-  Loader loader_{store_, cache_, depot_};
+  const Descriptor shared_chunks_ = SharedChunks::make_memory();
+  Loader loader_{store_, cache_, shared_chunks_};
 };
 
 TEST_F(Loading, NeedsNoStoreTheSecondTime) {

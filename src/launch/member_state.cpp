@@ -1,4 +1,4 @@
-#include "launch/standing.h"
+#include "launch/member_state.h"
 
 #include <absl/strings/escaping.h>
 #include <zlib.h>
@@ -12,8 +12,8 @@ namespace loomsplit::launch {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogPosition, term, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogSeal, file, bytes, crc)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, disk, founders, marks, old, learner, recovering, etcd, seal, has_log,
-                                   running, has_started, has_voted, failing, log_end, build, trouble)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberState, name, disk, founders, marks, old, learner, recovering, etcd, seal,
+                                   has_log, running, has_started, has_voted, failing, log_end, build, trouble)
 
 namespace {
 
@@ -26,25 +26,25 @@ uint32_t checksum_of(const nlohmann::json& json) {
   return crc32_z(0, reinterpret_cast<const Bytef*>(text.data()), text.size());
 }
 
-size_t count(std::span<const Standing> peers, auto predicate) { return std::ranges::count_if(peers, predicate); }
+size_t count(std::span<const MemberState> peers, auto predicate) { return std::ranges::count_if(peers, predicate); }
 
-bool is_blank(const Standing& standing) { return standing.founders.empty() && !standing.has_log; }
+bool is_blank(const MemberState& state) { return state.founders.empty() && !state.has_log; }
 
 bool all_answer(const Situation& now) { return now.peers.size() + 1 == now.coordinators; }
 
 bool others_work(const Situation& now, size_t at_least) {
-  return count(now.peers, &Standing::running) >= at_least && now.others_commit();
+  return count(now.peers, &MemberState::running) >= at_least && now.others_commit();
 }
 
-Decision rejoin(const Situation& now, std::string reason) {
-  const auto supporters = [&](const Standing& one) {
-    return count(now.peers, [&](const Standing& other) { return other.running && other.founders == one.founders; });
+StartDecision rejoin(const Situation& now, std::string reason) {
+  const auto supporters = [&](const MemberState& one) {
+    return count(now.peers, [&](const MemberState& other) { return other.running && other.founders == one.founders; });
   };
-  return {Decision::rejoin, std::move(reason), std::ranges::max(now.peers, {}, supporters).founders};
+  return {StartDecision::rejoin, std::move(reason), std::ranges::max(now.peers, {}, supporters).founders};
 }
 
 /// The founders of a cluster that counts on this very disk, which has never voted, and whose members are as at first.
-const Founders* awaited_by(const Standing& self, const Standing& witness) {
+const Founders* awaited_by(const MemberState& self, const MemberState& witness) {
   const auto own = witness.founders.find(self.name);
   const bool unchanged = std::ranges::all_of(witness.marks, [](const auto& mark) { return mark.second < kRejoinLeap; });
   const bool awaited = own != witness.founders.end() && own->second == self.disk && witness.mark_of(self.name) == 0;
@@ -55,12 +55,12 @@ std::optional<Founders> founders_to_start_with(const Situation& now) {
   if (now.self.has_log || now.self.old) return std::nullopt;
   if (now.proposer && all_answer(now) && is_blank(now.self) && count(now.peers, is_blank) == now.peers.size()) {
     Founders founders{{now.self.name, now.self.disk}};
-    for (const Standing& peer : now.peers) founders[peer.name] = peer.disk;
+    for (const MemberState& peer : now.peers) founders[peer.name] = peer.disk;
     return founders;
   }
   const Founders* founders = awaited_by(now.self, now.self);
   if (!founders && !is_blank(now.self)) return std::nullopt;
-  for (const Standing& peer : now.peers) {
+  for (const MemberState& peer : now.peers) {
     if (is_blank(peer)) continue;
     founders = awaited_by(now.self, peer);
     if (!founders) return std::nullopt;
@@ -71,40 +71,41 @@ std::optional<Founders> founders_to_start_with(const Situation& now) {
 /// Marks miss a rollback of a disk's last second or two. But if only the members with the longest logs start, and they
 /// are just a majority, their leader has all that any of them has.
 bool others_go_first(const Situation& now) {
-  const Standing& self = now.self;
-  const auto is_ahead = [&](const Standing& peer) {
+  const MemberState& self = now.self;
+  const auto is_ahead = [&](const MemberState& peer) {
     if (!peer.has_log || peer.old || peer.failing || peer.learner != 0 || peer.founders != self.founders) return false;
     return peer.has_voted || std::tie(peer.log_end, peer.name) > std::tie(self.log_end, self.name);
   };
   return count(now.peers, is_ahead) > now.coordinators / 2;
 }
 
-Decision decide_without_usable_data(const Situation& now) {
+StartDecision decide_without_usable_data(const Situation& now) {
   const bool all_blank = is_blank(now.self) && count(now.peers, is_blank) == now.peers.size();
-  if (all_blank && (now.self.has_started || count(now.peers, &Standing::has_started) > 0)) {
-    return {Decision::wait, kAllDataIsGone};
+  if (all_blank && (now.self.has_started || count(now.peers, &MemberState::has_started) > 0)) {
+    return {StartDecision::wait, kAllDataIsGone};
   }
-  if (std::optional<Founders> founders = founders_to_start_with(now)) return {Decision::found, "", *founders};
+  if (std::optional<Founders> founders = founders_to_start_with(now)) return {StartDecision::found, "", *founders};
   if (all_blank) {
-    return {Decision::wait, fmt::format("a new cluster starts once all {} coordinators answer, since a silent one may "
-                                        "hold data; {} do",
-                                        now.coordinators, now.peers.size() + 1)};
+    return {StartDecision::wait,
+            fmt::format("a new cluster starts once all {} coordinators answer, since a silent one may "
+                        "hold data; {} do",
+                        now.coordinators, now.peers.size() + 1)};
   }
   const std::string cause = now.self.has_log ? "this disk is out of date or damaged" : "this disk is empty";
   if (others_work(now, 1)) return rejoin(now, cause);
-  return {Decision::wait, cause +
-                              ", and it can catch up only from a majority of the others. If their disks are lost "
-                              "for good, see `loomsplit recover --help`"};
+  return {StartDecision::wait, cause +
+                                   ", and it can catch up only from a majority of the others. If their disks are lost "
+                                   "for good, see `loomsplit recover --help`"};
 }
 
 }  // namespace
 
-uint64_t Standing::mark_of(const std::string& coordinator) const {
+uint64_t MemberState::mark_of(const std::string& coordinator) const {
   const auto found = marks.find(coordinator);
   return found == marks.end() ? 0 : found->second;
 }
 
-void Standing::hear(const Standing& witness) {
+void MemberState::hear(const MemberState& witness) {
   if (founders.empty() || witness.founders != founders) return;
   for (const auto& [coordinator, mark] : witness.marks) {
     if (mark <= mark_of(coordinator)) continue;
@@ -116,14 +117,14 @@ void Standing::hear(const Standing& witness) {
   }
 }
 
-std::string to_json(const Standing& standing) {
-  nlohmann::json json = standing;
+std::string to_json(const MemberState& state) {
+  nlohmann::json json = state;
   json["version"] = kVersion;
   json["checksum"] = checksum_of(json);
   return json.dump();
 }
 
-Standing standing_from_json(std::string_view text) {
+MemberState member_state_from_json(std::string_view text) {
   try {
     auto json = nlohmann::json::parse(text);
     // Release 0.1.0 wrote neither.
@@ -132,62 +133,64 @@ Standing standing_from_json(std::string_view text) {
       json.erase("checksum");
       require(checksum == checksum_of(json), "it is damaged: its checksum is wrong");
     }
-    nlohmann::json whole = Standing{};
+    nlohmann::json whole = MemberState{};
     if (json.at("version") > kVersion) fail(ErrorKind::refused, "it was written by a newer version of Loomsplit");
     require(json.contains("marks"), "it is damaged: it has no marks");
     whole.update(json);
-    return whole.get<Standing>();
+    return whole.get<MemberState>();
   } catch (const nlohmann::json::exception& error) {
     fail(ErrorKind::invalid, "it is damaged: {}", absl::CEscape(error.what()));
   }
 }
 
-bool is_informed(const Standing& self, std::span<const Standing> peers, size_t coordinators) {
+bool is_informed(const MemberState& self, std::span<const MemberState> peers, size_t coordinators) {
   const size_t majority = coordinators / 2 + 1;
   if (peers.size() + 1 == coordinators) return true;
-  const auto fellows = [&](auto predicate) {
-    return count(peers, [&](const Standing& peer) { return peer.founders == self.founders && predicate(peer); });
+  const auto count_own = [&](auto predicate) {
+    return count(peers, [&](const MemberState& peer) { return peer.founders == self.founders && predicate(peer); });
   };
   // Every majority has a member among these, whose memory can't have been rolled back.
-  if (fellows([](const Standing& peer) { return peer.has_voted || peer.running; }) + self.has_voted >= majority)
+  if (count_own([](const MemberState& peer) { return peer.has_voted || peer.running; }) + self.has_voted >= majority)
     return true;
   // Every majority has two disks among these and this one, of which at most one was rolled back.
-  const auto is_current = [&](const Standing& peer) {
+  const auto is_current = [&](const MemberState& peer) {
     return peer.has_log && !peer.old && peer.mark_of(peer.name) >= self.mark_of(peer.name);
   };
-  return fellows(is_current) > coordinators - majority;
+  return count_own(is_current) > coordinators - majority;
 }
 
-bool is_superseded(const Standing& self, std::span<const Standing> peers, size_t coordinators) {
-  const auto foreign = [&](const Standing& peer) { return !peer.founders.empty() && peer.founders != self.founders; };
+bool is_superseded(const MemberState& self, std::span<const MemberState> peers, size_t coordinators) {
+  const auto foreign = [&](const MemberState& peer) {
+    return !peer.founders.empty() && peer.founders != self.founders;
+  };
   return self.old || count(peers, foreign) > coordinators / 2;
 }
 
-Decision decide(const Situation& now) {
-  const Standing& self = now.self;
+StartDecision decide(const Situation& now) {
+  const MemberState& self = now.self;
   const size_t majority = now.coordinators / 2 + 1;
   if (self.recovering && self.has_log) {
     if (others_work(now, 1)) return rejoin(now, "there is nothing to recover, since the others work");
-    if (all_answer(now) || now.waited) return {Decision::recover, "making this disk the cluster's only source"};
-    return {Decision::wait, "asking the other coordinators before a recovery"};
+    if (all_answer(now) || now.waited) return {StartDecision::recover, "making this disk the cluster's only source"};
+    return {StartDecision::wait, "asking the other coordinators before a recovery"};
   }
   if (!self.has_log || is_superseded(self, now.peers, now.coordinators)) return decide_without_usable_data(now);
 
   // After a write without this member, a majority holds all that it ever promised. That makes it safe even if it has
   // forgotten its last moments, of which no witness had heard yet.
   if (others_work(now, majority)) {
-    return now.keeps_crashing ? rejoin(now, "etcd keeps failing on this data") : Decision{Decision::resume};
+    return now.keeps_crashing ? rejoin(now, "etcd keeps failing on this data") : StartDecision{StartDecision::resume};
   }
-  if (self.has_voted) return {Decision::resume};
+  if (self.has_voted) return {StartDecision::resume};
   if (!is_informed(self, now.peers, now.coordinators)) {
     return {
-        Decision::wait,
+        StartDecision::wait,
         fmt::format("{} of {} coordinators answer, and a missing one may hold changes that these disks have lost or "
                     "never had. Start it, or if it is gone for good, see `loomsplit recover --help`",
                     now.peers.size() + 1, now.coordinators)};
   }
-  if (!others_go_first(now)) return {Decision::resume};
-  return {Decision::wait,
+  if (!others_go_first(now)) return {StartDecision::resume};
+  return {StartDecision::wait,
           "the others may hold changes that this disk has lost, and go first. If this lasts, check that their etcds "
           "run and reach each other, or see `loomsplit recover --help`"};
 }

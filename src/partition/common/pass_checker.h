@@ -12,9 +12,9 @@ namespace loomsplit::partition {
 /// Unlike `validate`, it lets nodes be in no region, and params and results stand anywhere in theirs.
 ///
 /// It remembers a hash of each operation that has passed its shape rule, so a check costs little more than a walk.
-class GraphChecker {
+class PassChecker {
  public:
-  GraphChecker(const Graph& source, const Graph& graph, size_t workers)
+  PassChecker(const Graph& source, const Graph& graph, size_t workers)
       : source_(source), graph_(graph), workers_(workers) {}
 
   /// From now on, all work and all params and results need a rank.

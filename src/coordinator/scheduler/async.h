@@ -26,16 +26,16 @@ auto result_of(const auto& work) -> Result<decltype(work())> {
 }
 
 /// Its tokens are stopped when it is replaced or destroyed.
-class Wish {
+class CancelScope {
  public:
-  Wish() = default;
-  Wish(Wish&&) = default;
-  Wish& operator=(Wish&& other) noexcept {
+  CancelScope() = default;
+  CancelScope(CancelScope&&) = default;
+  CancelScope& operator=(CancelScope&& other) noexcept {
     source_.swap(other.source_);
     other.source_.request_stop();
     return *this;
   }
-  ~Wish() { source_.request_stop(); }
+  ~CancelScope() { source_.request_stop(); }
 
   std::stop_token token() const { return source_.get_token(); }
 
@@ -44,7 +44,7 @@ class Wish {
 };
 
 /// For whom a graph is read or compiled.
-struct Errand {
+struct Requester {
   std::string user;
   std::stop_token stop;     ///< Once nobody wants the result.
   bool is_restart = false;  ///< The run has had its turn already.

@@ -1,4 +1,4 @@
-#include "partition/common/graph_checker.h"
+#include "partition/common/pass_checker.h"
 
 #include <algorithm>
 #include <utility>
@@ -42,28 +42,28 @@ std::vector<Type> state_of(const Graph& graph, const Loop& loop) {
 
 }  // namespace
 
-void GraphChecker::check() {
+void PassChecker::check() {
   in_scope_.assign(graph_.nodes.size(), 0);
   passed_.resize(graph_.nodes.size());
   walk(kRootRegion);
   for (const NamedValue& output : graph_.outputs) use(output.node);
 }
 
-void GraphChecker::walk(RegionId region) {
+void PassChecker::walk(RegionId region) {
   for (const NodeId id : graph_.regions.at(region).nodes) check_node(id, region);
   for (const NodeId result : graph_.regions[region].results) use(result);
 }
 
-void GraphChecker::close(RegionId region) {
+void PassChecker::close(RegionId region) {
   for (const NodeId id : graph_.regions[region].nodes) in_scope_[id] = 0;
 }
 
-uint64_t GraphChecker::use(NodeId value) const {
+uint64_t PassChecker::use(NodeId value) const {
   ensure(value < in_scope_.size() && in_scope_[value] % 2 == 1, "%{} is used outside its scope", value);
   return in_scope_[value];
 }
 
-void GraphChecker::check_node(NodeId id, RegionId region) {
+void PassChecker::check_node(NodeId id, RegionId region) {
   ensure(id < in_scope_.size() && in_scope_[id] == 0, "%{} is missing, or listed twice", id);
   const Node& node = graph_[id];
   ensure(node.region == region, "%{} names the wrong region", id);
@@ -87,7 +87,7 @@ void GraphChecker::check_node(NodeId id, RegionId region) {
   in_scope_[id] = has_value(node.op) ? type_hash : kNoValue;
 }
 
-void GraphChecker::check_kernel(NodeId id, uint64_t type_hash) {
+void PassChecker::check_kernel(NodeId id, uint64_t type_hash) {
   const Node& node = graph_[id];
   uint64_t hash = mix(type_hash, static_cast<uint64_t>(node.op));
   for (const NodeId operand : node.operands) hash = mix(hash, use(operand));
@@ -95,7 +95,7 @@ void GraphChecker::check_kernel(NodeId id, uint64_t type_hash) {
   if (std::exchange(passed_[id], hash) != hash) validate_operation(graph_, id);
 }
 
-void GraphChecker::check_load(NodeId id) const {
+void PassChecker::check_load(NodeId id) const {
   const Node& node = graph_[id];
   const uint32_t array = array_of(node);
   const auto size = node.op == Op::input ? source_[source_.inputs.at(array).node].type.bytes()
@@ -106,7 +106,7 @@ void GraphChecker::check_load(NodeId id) const {
   ensure(load_offset(node) >= 0 && load_offset(node) + reach <= size, "%{} lies outside its array", id);
 }
 
-void GraphChecker::check_result(NodeId id) const {
+void PassChecker::check_result(NodeId id) const {
   const Node& node = graph_[id];
   const NodeId owner = node.operands.at(0);
   ensure(in_scope_.at(owner) != 0 && is_control(graph_[owner]) && graph_[owner].region == node.region,
@@ -117,7 +117,7 @@ void GraphChecker::check_result(NodeId id) const {
          "%{} is not a result of %{}", id, owner);
 }
 
-void GraphChecker::check_branch(NodeId id) {
+void PassChecker::check_branch(NodeId id) {
   const Branch& branch = graph_.branches.at(branch_id_of(graph_[id]));
   ensure(branch.node == id, "%{} is not the branch that it names", id);
   validate_predicate(graph_[graph_[id].operands.at(0)].type);
@@ -129,7 +129,7 @@ void GraphChecker::check_branch(NodeId id) {
                  "the results of a branch's arms");
 }
 
-void GraphChecker::check_loop(NodeId id) {
+void PassChecker::check_loop(NodeId id) {
   const Loop& loop = graph_.loops.at(loop_id_of(graph_[id]));
   ensure(loop.node == id, "%{} is not the loop that it names", id);
   walk(loop.condition);
@@ -144,7 +144,7 @@ void GraphChecker::check_loop(NodeId id) {
 }
 
 /// A value that never changes has no params. `verify` sees that no two boxes overlap.
-void GraphChecker::check_state(LoopId loop) const {
+void PassChecker::check_state(LoopId loop) const {
   const std::vector<Type> wholes = state_of(source_, source_.loops.at(loop));
   std::vector<std::optional<int64_t>> saved(wholes.size());
   for (const NodeId param : graph_.loops[loop].params) {

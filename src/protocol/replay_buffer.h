@@ -15,9 +15,9 @@ namespace loomsplit::protocol {
 /// Only logged values can pile up. The attempt can't wait for them to be saved, since the log may be waiting for an
 /// earlier loop of this very worker. So at twice `log_backlog_bytes` the oldest values are dropped, and the attempt
 /// can't be adopted until they are saved.
-class Recap {
+class ReplayBuffer {
  public:
-  explicit Recap(const StartAttempt& order)
+  explicit ReplayBuffer(const StartAttempt& order)
       : claim_{order.attempt, order.plan_key, order.charter},
         saves_(order.saves),
         max_log_bytes_(order.log_backlog_bytes) {}

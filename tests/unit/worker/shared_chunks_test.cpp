@@ -1,4 +1,4 @@
-#include "worker/depot.h"
+#include "worker/shared_chunks.h"
 
 #include <gtest/gtest.h>
 #include <sys/stat.h>
@@ -20,13 +20,13 @@ class Siblings : public testing::Test {
     for (Bytes& chunk : chunks_) chunk = net::random_bytes(100'000);
   }
 
-  void expect_to_read(Depot& depot, const Bytes& chunk) {
+  void expect_to_read(SharedChunks& shared_chunks, const Bytes& chunk) {
     Bytes out(chunk.size(), '\0');
     const auto fetch = [&] {
       ++fetches_;
       std::ranges::copy(chunk, out.begin());
     };
-    depot.read(store::chunk_of(chunk), out, /*may_map=*/false, fetch, [] {});
+    shared_chunks.read(store::chunk_of(chunk), out, /*may_map=*/false, fetch, [] {});
     EXPECT_TRUE(out == chunk);
   }
 
@@ -36,27 +36,27 @@ class Siblings : public testing::Test {
     return status;
   }
 
-  const Descriptor memory_ = Depot::make_memory();
+  const Descriptor memory_ = SharedChunks::make_memory();
   std::vector<Bytes> chunks_{3};
   std::atomic<size_t> fetches_ = 0;
 };
 
 TEST_F(Siblings, FetchEachChunkOnceAndLeaveNoMemoryBehind) {
-  std::list<Depot> depots;
-  for (int i = 0; i < 8; ++i) depots.emplace_back(memory_);
-  parallel_for(depots.size(), depots.size(), [&](size_t worker) {
+  std::list<SharedChunks> caches;
+  for (int i = 0; i < 8; ++i) caches.emplace_back(memory_);
+  parallel_for(caches.size(), caches.size(), [&](size_t worker) {
     for (const Bytes& chunk : chunks_)
-      expect_to_read(*std::next(depots.begin(), static_cast<ptrdiff_t>(worker)), chunk);
+      expect_to_read(*std::next(caches.begin(), static_cast<ptrdiff_t>(worker)), chunk);
   });
   EXPECT_EQ(fetches_, chunks_.size());
-  depots.pop_back();
+  caches.pop_back();
   EXPECT_GT(status().st_blocks, 0);
-  depots.clear();
+  caches.clear();
   EXPECT_EQ(status().st_blocks, 0);
 }
 
 TEST_F(Siblings, TakeNoChunkThatWasOverwritten) {
-  Depot first(memory_), second(memory_);
+  SharedChunks first(memory_), second(memory_);
   expect_to_read(first, chunks_[0]);
   ASSERT_EQ(pwrite(memory_.get(), "overwritten", 11, status().st_size - 4096), 11);
   expect_to_read(second, chunks_[0]);
@@ -69,11 +69,11 @@ TEST_F(Siblings, ShareMappedPagesThatLastAsLongAsABufferDoes) {
   const auto memory = std::make_shared<Descriptor>(dup(memory_.get()));
   std::vector<std::shared_ptr<char[]>> buffers;
   {
-    Depot fetcher(memory_), taker(memory_);
+    SharedChunks fetcher(memory_), taker(memory_);
     expect_to_read(fetcher, chunks_[0]);
     expect_to_read(fetcher, shared);
     for (int i = 0; i < 2; ++i) {
-      buffers.push_back(Depot::make_buffer(memory, kBytes));
+      buffers.push_back(SharedChunks::make_buffer(memory, kBytes));
       taker.read(
           store::chunk_of(shared), {buffers[i].get(), kBytes}, /*may_map=*/true, [] { FAIL(); }, [] {});
     }
@@ -82,7 +82,7 @@ TEST_F(Siblings, ShareMappedPagesThatLastAsLongAsABufferDoes) {
   }
   const auto chunks_held = [&] { return status().st_blocks * 512 / kBytes; };
   for (; !buffers.empty(); buffers.pop_back()) {
-    Depot later(memory_);
+    SharedChunks later(memory_);
     expect_to_read(later, net::random_bytes(kBytes));
     EXPECT_TRUE(ByteView(buffers[0].get(), kBytes) == shared);
     EXPECT_EQ(chunks_held(), 2);
@@ -91,7 +91,7 @@ TEST_F(Siblings, ShareMappedPagesThatLastAsLongAsABufferDoes) {
 }
 
 TEST_F(Siblings, TakeOverFromOneThatFails) {
-  Depot first(memory_), second(memory_);
+  SharedChunks first(memory_), second(memory_);
   Bytes out(chunks_[0].size(), '\0');
   EXPECT_THROW(
       first.read(

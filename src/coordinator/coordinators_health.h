@@ -6,7 +6,7 @@
 namespace loomsplit::coordinator {
 
 /// What is known of all coordinators' machines, this one included, without etcd.
-struct Fellows {
+struct CoordinatorsHealth {
   std::vector<std::string> troubles;  ///< For an operator, such as why one waits.
   bool most_have_this_build = false;
 

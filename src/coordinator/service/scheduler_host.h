@@ -18,7 +18,7 @@
 namespace loomsplit::coordinator {
 
 /// Threads that outlive any one scheduler, so that ending a term waits for no slow job.
-struct Backstage {
+struct HostResources {
   HearingClock clock;
   state::Etcd& etcd;
   store::Client& store;
@@ -31,9 +31,9 @@ struct Backstage {
 };
 
 /// One scheduler's host: real channels, etcd, the store and threads.
-class Session : public Host, public std::enable_shared_from_this<Session> {
+class SchedulerHost : public Host, public std::enable_shared_from_this<SchedulerHost> {
  public:
-  Session(Backstage& backstage, const state::Term& term);
+  SchedulerHost(HostResources& resources, const state::Term& term);
 
   /// Makes the calling thread the scheduler's, until `stop`. Throws if the scheduler can't go on.
   void run(const Policy& policy);
@@ -46,7 +46,7 @@ class Session : public Host, public std::enable_shared_from_this<Session> {
  private:
   using Event = std::function<void(Scheduler&)>;
 
-  Instant now() override { return backstage_.clock.now(); }
+  Instant now() override { return resources_.clock.now(); }
   double date() override;
   void send(ChannelId channel, protocol::ToWorker message) override;
   void send_later(ChannelId channel, const std::function<protocol::ToWorker()>& make) override;
@@ -55,9 +55,9 @@ class Session : public Host, public std::enable_shared_from_this<Session> {
   void save(std::function<Bytes()> encode, Done<store::Blob> done) override;
   void release(store::Claim claim) override;
   void load_detail(Document document, Done<RunDetail> done) override;
-  void survey(store::Blob graph, Errand errand, Done<SurveyPtr> done) override;
-  void compile(Source source, partition::Target target, Errand errand, Done<PlanPtr> done) override;
-  void hold(RunId run) override { backstage_.black_box.hold(run); }
+  void survey(store::Blob graph, Requester requester, Done<SurveyPtr> done) override;
+  void compile(Source source, partition::Target target, Requester requester, Done<PlanPtr> done) override;
+  void hold(RunId run) override { resources_.black_box.hold(run); }
   void discard(std::shared_ptr<const void> garbage) override;
   void note(const std::string& event) override;
 
@@ -69,7 +69,7 @@ class Session : public Host, public std::enable_shared_from_this<Session> {
   void close(ChannelId channel);
   void hang_up();
 
-  Backstage& backstage_;
+  HostResources& resources_;
   const uint64_t epoch_;
   std::stop_source stop_;
   RecordTable records_;

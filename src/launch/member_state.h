@@ -31,7 +31,7 @@ inline constexpr char kAllDataIsGone[] =
     "nothing, delete the .started file beside each coordinator's configuration";
 
 /// What a coordinator keeps beside its etcd data, and tells the others.
-struct Standing {
+struct MemberState {
   std::string name;
   std::string disk;  ///< Random, and drawn anew for an empty disk.
   /// Each coordinator's disk when all were seen empty. It identifies the cluster.
@@ -54,20 +54,20 @@ struct Standing {
 
   uint64_t mark_of(const std::string& coordinator) const;
   /// Takes over a witness's marks for the others, and learns from it whether this disk is old.
-  void hear(const Standing& witness);
+  void hear(const MemberState& witness);
 };
 
 /// With a checksum, which later versions must keep as it is.
-std::string to_json(const Standing& standing);
+std::string to_json(const MemberState& state);
 /// Throws `invalid` if the text is damaged, and `refused` if it has a newer version.
-Standing standing_from_json(std::string_view text);
+MemberState member_state_from_json(std::string_view text);
 
 /// Whether `self` and `peers` together know how far each coordinator has come.
-bool is_informed(const Standing& self, std::span<const Standing> peers, size_t coordinators);
+bool is_informed(const MemberState& self, std::span<const MemberState> peers, size_t coordinators);
 
 struct Situation {
-  const Standing& self;             ///< Having heard `peers`.
-  std::span<const Standing> peers;  ///< Those that answer.
+  const MemberState& self;             ///< Having heard `peers`.
+  std::span<const MemberState> peers;  ///< Those that answer.
   size_t coordinators = 0;
   bool proposer = false;  ///< Only one coordinator may name the founders.
   bool waited = false;    ///< Others that are starting at the same time have had their chance to object to a recovery.
@@ -75,17 +75,17 @@ struct Situation {
   std::function<bool()> others_commit;  ///< Tries a write without this member. It may take seconds.
 };
 
-struct Decision {
-  enum Step : uint8_t { wait, found, resume, rejoin, recover };
-  Step step = wait;
+struct StartDecision {
+  enum Action : uint8_t { wait, found, resume, rejoin, recover };
+  Action action = wait;
   std::string reason;
   std::map<std::string, std::string> founders;  ///< For `found` and `rejoin`.
 };
 
 /// What to do about a member that isn't running.
-Decision decide(const Situation& situation);
+StartDecision decide(const Situation& situation);
 
 /// Whether the data must not vote: it is old, or from another cluster than the majority's.
-bool is_superseded(const Standing& self, std::span<const Standing> peers, size_t coordinators);
+bool is_superseded(const MemberState& self, std::span<const MemberState> peers, size_t coordinators);
 
 }  // namespace loomsplit::launch

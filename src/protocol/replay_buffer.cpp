@@ -1,10 +1,10 @@
-#include "protocol/recap.h"
+#include "protocol/replay_buffer.h"
 
 #include <algorithm>
 
 namespace loomsplit::protocol {
 
-void Recap::said(ToScheduler message) {
+void ReplayBuffer::said(ToScheduler message) {
   if (auto* logged = std::get_if<Logged>(&message)) keep(std::move(*logged));
   if (const auto* part = std::get_if<CheckpointPart>(&message)) parts_[part->name.loop] = *part;
   if (const auto* fault = std::get_if<OperationFailed>(&message)) {
@@ -15,7 +15,7 @@ void Recap::said(ToScheduler message) {
   if (std::holds_alternative<NeedPlan>(message)) lacks_plan_ = true;
 }
 
-void Recap::keep(Logged logged) {
+void ReplayBuffer::keep(Logged logged) {
   frontier_ = std::max(frontier_, logged.frontier);
   for (LoggedValue& value : logged.values) log_bytes_ += log_.emplace_back(std::move(value)).bytes();
   for (; log_bytes_ > 2 * max_log_bytes_; log_.pop_front()) {
@@ -25,11 +25,11 @@ void Recap::keep(Logged logged) {
   }
 }
 
-void Recap::heard(const CheckpointSettled& order) {
+void ReplayBuffer::heard(const CheckpointSettled& order) {
   if (const auto part = parts_.extract(order.loop)) settled_[order.loop] = part.mapped().name;
 }
 
-void Recap::heard(const LogSaved& order) {
+void ReplayBuffer::heard(const LogSaved& order) {
   const auto is_saved = [&](NodeId node, const Path& path) {
     const auto last = order.marks.find(node);
     return (order.truncated && !saves_.contains(node)) || (last != order.marks.end() && path <= last->second);
@@ -41,14 +41,14 @@ void Recap::heard(const LogSaved& order) {
   for (const LoggedValue& value : log_) log_bytes_ += value.bytes();
 }
 
-AttemptClaim Recap::claim() const {
+AttemptClaim ReplayBuffer::claim() const {
   AttemptClaim claim = claim_;
   claim.broken = !is_whole() || (failed_ && !finished_);
   return claim;
 }
 
 /// A checkpoint and a frontier each vouch for the values and the fault before them, so they come after those.
-std::vector<ToScheduler> Recap::take_back(size_t piece_bytes) {
+std::vector<ToScheduler> ReplayBuffer::take_back(size_t piece_bytes) {
   const AttemptId attempt = claim_.attempt;
   if (!is_whole()) return {AttemptFailed{.attempt = attempt, .kind = FailureKind::not_adoptable}};
   std::vector<ToScheduler> messages;

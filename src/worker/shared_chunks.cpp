@@ -1,4 +1,4 @@
-#include "worker/depot.h"
+#include "worker/shared_chunks.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
@@ -40,10 +40,10 @@ struct Range {
 constexpr Range kUsers;
 constexpr off_t kPastAllPages = off_t{1} << 62;
 
-uint64_t tag_of(const store::ChunkRef& chunk) {
-  uint64_t tag = 0;
-  std::memcpy(&tag, chunk.digest.data(), sizeof tag);
-  return (tag >> 2) | kPastAllPages;
+uint64_t fingerprint_of(const store::ChunkRef& chunk) {
+  uint64_t fingerprint = 0;
+  std::memcpy(&fingerprint, chunk.digest.data(), sizeof fingerprint);
+  return (fingerprint >> 2) | kPastAllPages;
 }
 
 Range pages_at(uint64_t position, uint64_t bytes) {
@@ -121,10 +121,10 @@ bool write_pages(const Descriptor& memory, Range range, std::span<const char> by
 
 }  // namespace
 
-/// All zeros at first, and again whenever the depot is empty. Positions count all bytes that were offered since.
-struct Depot::Index {
+/// All zeros at first, and again whenever the shared cache is empty. Positions count all bytes that were offered since.
+struct SharedChunks::Index {
   struct Entry {
-    std::atomic<uint64_t> tag;
+    std::atomic<uint64_t> fingerprint;
     std::atomic<uint64_t> position;
   };
 
@@ -132,13 +132,13 @@ struct Depot::Index {
   Entry entries[kEntries];
 };
 
-Descriptor Depot::make_memory() {
-  Descriptor memory(memfd_create("loomsplit-depot", MFD_CLOEXEC));
+Descriptor SharedChunks::make_memory() {
+  Descriptor memory(memfd_create("loomsplit-chunks", MFD_CLOEXEC));
   if (!memory || ftruncate(memory.get(), kIndexBytes) != 0) fail_on_file("make", "shared memory");
   return memory;
 }
 
-std::shared_ptr<char[]> Depot::make_buffer(std::shared_ptr<const Descriptor> memory, uint64_t bytes) {
+std::shared_ptr<char[]> SharedChunks::make_buffer(std::shared_ptr<const Descriptor> memory, uint64_t bytes) {
   void* const start = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (start == MAP_FAILED) throw std::bad_alloc();
   return {static_cast<char*>(start), [memory = std::move(memory), bytes](char* unused) {
@@ -147,7 +147,7 @@ std::shared_ptr<char[]> Depot::make_buffer(std::shared_ptr<const Descriptor> mem
           }};
 }
 
-void Depot::tidy(const Descriptor& memory) {
+void SharedChunks::tidy(const Descriptor& memory) {
   const Descriptor file = open_again(memory);
   const bool is_idle = try_lock(file, F_WRLCK, kUsers);
   uint64_t head = 0;
@@ -157,7 +157,7 @@ void Depot::tidy(const Descriptor& memory) {
   }
 }
 
-Depot::Depot(const Descriptor& memory)
+SharedChunks::SharedChunks(const Descriptor& memory)
     : file_(open_again(memory)),
       index_(static_cast<Index*>(mmap(nullptr, sizeof(Index), PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0))),
       fetches_(kFetchesAtOnce) {
@@ -166,30 +166,30 @@ Depot::Depot(const Descriptor& memory)
   try_lock(file_, F_RDLCK, kUsers);
 }
 
-Depot::~Depot() {
+SharedChunks::~SharedChunks() {
   munmap(index_, sizeof(Index));
   try_lock(file_, F_UNLCK, kUsers);
   tidy(file_);
 }
 
-void Depot::read(const store::ChunkRef& chunk, std::span<char> out, bool may_map, const std::function<void()>& fetch,
-                 const std::function<void()>& check) {
+void SharedChunks::read(const store::ChunkRef& chunk, std::span<char> out, bool may_map,
+                        const std::function<void()>& fetch, const std::function<void()>& check) {
   const Descriptor lock = open_again(file_);
   for (std::optional<Instant> give_up; !take(chunk, out, may_map); std::this_thread::sleep_for(kLookEvery)) {
     fetches_.acquire();
     const absl::Cleanup release = [this] { fetches_.release(); };
     check();
     if (!give_up) give_up = Clock::now() + kLongestWait;
-    if (!try_lock(lock, F_WRLCK, {static_cast<off_t>(tag_of(chunk))}) && Clock::now() < *give_up) continue;
+    if (!try_lock(lock, F_WRLCK, {static_cast<off_t>(fingerprint_of(chunk))}) && Clock::now() < *give_up) continue;
     if (take(chunk, out, may_map)) return;
     fetch();
     return offer(chunk, out);
   }
 }
 
-bool Depot::take(const store::ChunkRef& chunk, std::span<char> out, bool may_map) const {
-  Index::Entry& entry = index_->entries[tag_of(chunk) % kEntries];
-  if (entry.tag != tag_of(chunk)) return false;
+bool SharedChunks::take(const store::ChunkRef& chunk, std::span<char> out, bool may_map) const {
+  Index::Entry& entry = index_->entries[fingerprint_of(chunk) % kEntries];
+  if (entry.fingerprint != fingerprint_of(chunk)) return false;
   const Range range = pages_at(entry.position, out.size());
   const Descriptor file = open_again(file_);
   const bool maps = may_map && (reinterpret_cast<uintptr_t>(out.data()) | out.size()) % kPageBytes == 0;
@@ -197,17 +197,17 @@ bool Depot::take(const store::ChunkRef& chunk, std::span<char> out, bool may_map
   if (try_lock(file, F_RDLCK, range) && lseek(file.get(), range.start, SEEK_DATA) == range.start &&
       (maps ? map_pages : copy_pages)(file, range.start, chunk, out))
     return true;
-  entry.tag = 0;
+  entry.fingerprint = 0;
   return false;
 }
 
-void Depot::offer(const store::ChunkRef& chunk, std::span<const char> bytes) {
+void SharedChunks::offer(const store::ChunkRef& chunk, std::span<const char> bytes) {
   const uint64_t size = pages_at(0, bytes.size()).bytes, position = index_->head.fetch_add(size);
   if (position >= kKeptBytes) free_unused(file_, pages_at(position - kKeptBytes, size));
   if (!write_pages(file_, pages_at(position, size), bytes)) return;
-  Index::Entry& entry = index_->entries[tag_of(chunk) % kEntries];
+  Index::Entry& entry = index_->entries[fingerprint_of(chunk) % kEntries];
   entry.position = position;
-  entry.tag = tag_of(chunk);
+  entry.fingerprint = fingerprint_of(chunk);
 }
 
 }  // namespace loomsplit::worker

@@ -17,18 +17,18 @@ namespace loomsplit::worker {
 /// worker locks what it takes, and then checks its digest; and whoever writes or frees pages must get a lock on them
 /// too. So no race, pause or crash of another can give it wrong bytes. The locks are the kernel's, and last as long as
 /// a worker has the pages mapped. The last load to end frees all the others.
-class Depot {
+class SharedChunks {
  public:
   /// For all workers of one machine.
   static Descriptor make_memory();
-  /// A buffer in which `read` may put the depot's own pages in place of a copy. Those can't be written.
+  /// A buffer in which `read` may put the shared cache's own pages in place of a copy. Those can't be written.
   static std::shared_ptr<char[]> make_buffer(std::shared_ptr<const Descriptor> memory, uint64_t bytes);
   /// Frees what no worker has mapped, but for the latest chunks if a load is under way.
   static void tidy(const Descriptor& memory);
 
-  explicit Depot(const Descriptor& memory);
-  Depot(const Depot&) = delete;
-  ~Depot();
+  explicit SharedChunks(const Descriptor& memory);
+  SharedChunks(const SharedChunks&) = delete;
+  ~SharedChunks();
 
   /// Fills `out` with the whole chunk, through `fetch` unless another worker has it or is fetching it. `check` is
   /// called while it waits, and may throw. `may_map` says that `out` lies in a buffer from `make_buffer`.

@@ -1,0 +1,162 @@
+#include "launch/member_state.h"
+
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+
+namespace loomsplit::launch {
+namespace {
+
+const std::map<std::string, std::string> kFounders = {{"a", "disk-a"}, {"b", "disk-b"}, {"c", "disk-c"}};
+
+MemberState blank(const std::string& name) { return {.name = name, .disk = "disk-" + name}; }
+MemberState emptied(const std::string& name) { return {.name = name, .disk = "new-disk-" + name}; }
+
+/// A member as it was when all marks stood at `time`.
+MemberState member(const std::string& name, uint64_t time) {
+  MemberState state = blank(name);
+  state.founders = kFounders;
+  state.marks = {{"a", time}, {"b", time}, {"c", time}};
+  state.has_log = true;
+  state.log_end = {1, name == "a" ? 2 * time + 1 : 2 * time};
+  return state;
+}
+
+MemberState running(MemberState state) {
+  state.running = state.has_voted = true;
+  return state;
+}
+
+struct World {
+  bool majority_works = false;
+  bool waited = true;
+  bool keeps_crashing = false;
+};
+
+StartDecision::Action action(MemberState self, std::vector<MemberState> peers, World world = {}) {
+  for (const MemberState& peer : peers) self.hear(peer);
+  return decide({self, peers, 3, self.name == "a", world.waited, world.keeps_crashing,
+                 [&] { return world.majority_works; }})
+      .action;
+}
+
+TEST(MemberState, OnlyOneCoordinatorFoundsAndOnlyWhenAllAreSeenEmpty) {
+  EXPECT_EQ(action(blank("a"), {blank("b"), blank("c")}), StartDecision::found);
+  EXPECT_EQ(action(blank("b"), {blank("a"), blank("c")}), StartDecision::wait);
+  EXPECT_EQ(action(blank("a"), {blank("b")}), StartDecision::wait);
+}
+
+TEST(MemberState, AFounderFollowsOnlyWithTheDiskThatWasCounted) {
+  const MemberState proposer = member("a", 0);
+  EXPECT_EQ(action(blank("b"), {proposer, blank("c")}), StartDecision::found);
+  EXPECT_EQ(action(emptied("b"), {proposer, blank("c")}), StartDecision::wait);
+  // The same disk, rolled back to before its first vote.
+  EXPECT_EQ(action(blank("b"), {member("a", 5)}), StartDecision::wait);
+}
+
+TEST(MemberState, AnEmptiedMajorityWaits) {
+  EXPECT_EQ(action(emptied("a"), {emptied("b"), running(member("c", 9))}), StartDecision::wait);
+  EXPECT_EQ(action(emptied("a"), {emptied("b")}), StartDecision::wait);
+}
+
+TEST(MemberState, AnEmptyOrOldDiskJoinsAfreshThroughAWorkingMajority) {
+  const std::vector<MemberState> peers = {running(member("b", 9)), running(member("c", 9))};
+  MemberState without_log = member("a", 9);
+  without_log.has_log = false;
+  for (const MemberState& self : {emptied("a"), member("a", 8), without_log}) {
+    EXPECT_EQ(action(self, peers, {.majority_works = true}), StartDecision::rejoin);
+    EXPECT_EQ(action(self, {peers[0]}), StartDecision::wait);
+  }
+}
+
+TEST(MemberState, IntactDisksResumeOnceAllAnswer) {
+  MemberState lagging = member("b", 9);
+  lagging.marks["a"] = 7;
+  EXPECT_EQ(action(member("a", 9), {lagging, member("c", 9)}, {.waited = false}), StartDecision::resume);
+  EXPECT_EQ(action(member("a", 9), {lagging, emptied("c")}), StartDecision::resume);
+  EXPECT_EQ(action(member("a", 9), {}), StartDecision::wait);
+  EXPECT_EQ(action(member("a", 9), {emptied("b")}), StartDecision::wait);
+}
+
+TEST(MemberState, TwoDisksThatMayBeOldWaitForTheThirdHoweverLong) {
+  EXPECT_EQ(action(member("a", 5), {member("b", 5)}), StartDecision::wait);
+  EXPECT_EQ(action(member("a", 5), {running(member("b", 5))}), StartDecision::wait);
+  EXPECT_EQ(action(member("a", 5), {member("b", 5), member("c", 9)}), StartDecision::wait);
+}
+
+TEST(MemberState, OneWitnessNeverSufficesSinceTheOtherTwoMayHaveWorkedUnheard) {
+  EXPECT_EQ(action(member("a", 9), {running(member("b", 9))}), StartDecision::wait);
+  EXPECT_EQ(action(running(member("a", 9)), {}), StartDecision::resume);
+}
+
+TEST(MemberState, WitnessesThatCannotReachEachOtherMayDifferInTheLastSecond) {
+  EXPECT_EQ(action(member("a", 9), {running(member("b", 9)), running(member("c", 9))}), StartDecision::wait);
+}
+
+TEST(MemberState, TheShortestLogStartsLast) {
+  std::vector peers = {member("a", 9), member("c", 9)};
+  EXPECT_EQ(action(member("b", 9), peers), StartDecision::wait);
+  EXPECT_EQ(action(member("c", 9), {member("a", 9), member("b", 9)}), StartDecision::resume);
+  EXPECT_EQ(action(member("b", 9), {running(peers[0]), running(peers[1])}, {.majority_works = true}),
+            StartDecision::resume);
+  peers[0].failing = true;
+  EXPECT_EQ(action(member("b", 9), peers), StartDecision::resume);
+}
+
+TEST(MemberState, FourOfFiveDisksLeaveNoDoubt) {
+  std::vector peers = {member("b", 9), member("c", 9)};
+  EXPECT_FALSE(is_informed(member("a", 9), peers, 5));
+  peers.push_back(emptied("d"));
+  EXPECT_FALSE(is_informed(member("a", 9), peers, 5));
+  peers.back() = member("d", 9);
+  EXPECT_TRUE(is_informed(member("a", 9), peers, 5));
+}
+
+TEST(MemberState, AnOldDiskVouchesForNobody) {
+  EXPECT_EQ(action(member("a", 9), {member("b", 5)}), StartDecision::wait);
+}
+
+TEST(MemberState, DataOfAnotherClusterYieldsToTheMajority) {
+  MemberState foreign = member("a", 1000);
+  foreign.founders["b"] = "earlier-disk";
+  EXPECT_EQ(action(foreign, {running(member("b", 9)), running(member("c", 9))}, {.majority_works = true}),
+            StartDecision::rejoin);
+  EXPECT_EQ(action(member("b", 9), {foreign, member("c", 9)}), StartDecision::resume);
+}
+
+TEST(MemberState, DataThatCrashesEtcdIsGivenUpOnlyIfTheOthersWork) {
+  const std::vector<MemberState> peers = {running(member("b", 9)), running(member("c", 9))};
+  EXPECT_EQ(action(member("a", 9), peers, {.majority_works = true, .keeps_crashing = true}), StartDecision::rejoin);
+  EXPECT_EQ(action(running(member("a", 9)), peers, {.keeps_crashing = true}), StartDecision::resume);
+}
+
+TEST(MemberState, ARecoveryNeverOverridesAWorkingCluster) {
+  MemberState self = member("a", 9);
+  self.recovering = true;
+  EXPECT_EQ(action(self, {emptied("b"), emptied("c")}), StartDecision::recover);
+  EXPECT_EQ(action(self, {running(member("b", 9)), running(member("c", 9))}, {.majority_works = true}),
+            StartDecision::rejoin);
+}
+
+TEST(MemberState, RefusesANewerOrDamagedRecord) {
+  EXPECT_EQ(member_state_from_json(to_json(member("a", 9))).marks, member("a", 9).marks);
+  EXPECT_THROW(member_state_from_json(R"({"version": 2})"), Error);
+  EXPECT_THROW(member_state_from_json("{"), Error);
+}
+
+TEST(MemberState, EveryFlippedBitIsDamage) {
+  const std::string whole = to_json(member("a", 9));
+  for (size_t bit = 0; bit < 8 * whole.size(); ++bit) {
+    std::string text = whole;
+    text[bit / 8] = static_cast<char>(text[bit / 8] ^ (1 << bit % 8));
+    try {
+      member_state_from_json(text);
+      ADD_FAILURE() << text;
+    } catch (const Error& error) {
+      EXPECT_EQ(error.kind(), ErrorKind::invalid) << text;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace loomsplit::launch

@@ -39,7 +39,7 @@ bool HttpExchange::run(const HttpServer::Handler& handler, const std::function<v
   if (!response.stream) release_body();
   respond(std::move(response));
   release_body();
-  if (parser_.is_done()) return parser_.keep_alive();
+  if (is_read()) return parser_.keep_alive();
   connection_.set_timeout(options_.io_timeout);
   connection_.drain();
   return false;
@@ -62,12 +62,18 @@ HttpResponse HttpExchange::answer(const HttpServer::Handler& handler, const std:
   }
 }
 
+/// Beast takes a body in another encoding for none. It would then be read as a request that no proxy in front has seen.
+bool HttpExchange::has_known_end() const {
+  return parser_.chunked() || parser_.get().count(http::field::transfer_encoding) == 0;
+}
+
 void HttpExchange::read_head() {
   parser_.header_limit(static_cast<uint32_t>(options_.max_header_bytes));
   parser_.body_limit(std::numeric_limits<uint64_t>::max());  // The screen comes first.
   try {
     connection_.set_timeout(options_.io_timeout);
     http::read_header(connection_, connection_.input(), parser_);
+    require(has_known_end(), "malformed HTTP: the only Transfer-Encoding is chunked");
     const Stream& stream = connection_.stream();
     request_ = {.method = std::string(parser_.get().method_string()),
                 .headers = headers_of(parser_.get()),
@@ -103,6 +109,8 @@ void HttpExchange::read_body() {
     }
   } catch (const boost::beast::system_error& error) {
     throw Rejection{400, "malformed HTTP: " + error.code().message()};
+  } catch (const std::length_error&) {
+    throw Rejection{400, "malformed HTTP: a trailer is too long"};
   } catch (const Error& error) {
     throw Rejection{400, error.what()};
   }

@@ -33,7 +33,9 @@ class HttpExchange {
   void release_body();
   HttpResponse error_response(int status, const std::string& message) const;
   void respond(HttpResponse response);
-  bool can_take_another() const { return parser_.is_done() && parser_.keep_alive(); }
+  bool has_known_end() const;
+  bool is_read() const { return parser_.is_done() && has_known_end(); }
+  bool can_take_another() const { return is_read() && parser_.keep_alive(); }
 
   HttpConnection& connection_;
   const HttpServerOptions& options_;

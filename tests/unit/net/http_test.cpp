@@ -196,6 +196,13 @@ TEST_F(HttpTest, SurvivesMalformedRequestsAndFailedHandlers) {
                               "PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"}) {
     EXPECT_THAT(answer_to(request), StartsWith("HTTP/1.1 400")) << request;
   }
+  EXPECT_THAT(
+      answer_to("PUT / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nX: " + Bytes(70'000, 'x') + "\r\n\r\n"),
+      StartsWith("HTTP/1.1 400"));
+  EXPECT_THAT(
+      answer_to(
+          "PUT / HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\nGET /v1/hidden HTTP/1.1\r\nConnection: close\r\n\r\n"),
+      testing::AllOf(StartsWith("HTTP/1.1 400"), testing::Not(HasSubstr("hidden"))));
   const HttpReply reply = client.call({.target = "/throw"});
   EXPECT_EQ(reply.status, 500);
   EXPECT_THAT(reply.body, testing::Not(HasSubstr("private")));

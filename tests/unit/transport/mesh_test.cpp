@@ -62,8 +62,8 @@ TEST_P(Meshes, RefuseAPeerThatTakesTheNumberOfAnotherWithItsCertificate) {
   MeshOptions namesake = options();
   namesake.incarnation = b_->as_peer(1).incarnation;
   b_.emplace(namesake);
-  Endpoint a(a_, kTag, {b_->as_peer(1)}), b(*b_, kTag, {a_.as_peer(0)});
-  a.session->send(1, "state");
+  Endpoint a(a_, kAttempt, {b_->as_peer(1)}), b(*b_, kAttempt, {a_.as_peer(0)});
+  a.communicator->send(1, "state");
   EXPECT_NE(a.failures.take().message.find("key of another process"), std::string::npos);
 }
 

@@ -21,17 +21,18 @@ using namespace std::chrono_literals;
 
 constexpr Duration kHop = 1ms;
 
-std::string tag_of(const runtime::wire::Value& value) {
-  return fmt::format("value {}.{}.{}", value.frame, value.instance, value.iteration);
+std::string describe(const runtime::wire::Value& value, const std::string& loop) {
+  return fmt::format("value {}.{}.{}", loop, value.instance, value.iteration);
 }
 
-std::string tag_of(const runtime::wire::Decision& decision) {
-  return fmt::format("{} {}.{}.{}", decision.closed != 0 ? "exit" : "go", decision.frame, decision.instance,
-                     decision.released);
+/// By the last step that it decides.
+std::string describe(const runtime::wire::Decision& decision, const std::string& loop) {
+  if (decision.closed != 0) return fmt::format("exit {}.{}.{}", loop, decision.instance, decision.released);
+  return fmt::format("go {}.{}.{}", loop, decision.instance, decision.released - 1);
 }
 
-std::string tag_of(const runtime::wire::Progress& progress) {
-  return fmt::format("progress {}.{}", progress.frame, progress.finished);
+std::string describe(const runtime::wire::Progress& progress, const std::string& loop) {
+  return fmt::format("progress {} {}", loop, progress.finished);
 }
 
 class Player final : runtime::Host, runtime::Observer {
@@ -40,7 +41,12 @@ class Player final : runtime::Host, runtime::Observer {
 
   Player(World& world, const Players& players, const partition::Target& target, const plan::Plan& plan, Rank rank,
          const arrays::Arrays& inputs, bool lists_packets)
-      : world_(world), players_(players), target_(target), plan_(plan.workers[rank]), lists_packets_(lists_packets) {
+      : world_(world),
+        players_(players),
+        target_(target),
+        graph_(plan.graph),
+        plan_(plan.workers[rank]),
+        lists_packets_(lists_packets) {
     runtime::Start start{.checkpoint_every = 1h, .observer = this};
     for (const plan::ArrayRange& range : plan_.inputs) {
       const Constant* constant = plan::constant_in(plan.graph, range.array);
@@ -78,9 +84,13 @@ class Player final : runtime::Host, runtime::Observer {
   }
 
   void list(Rank peer, ByteView packet) {
-    fmt::print("{:9.3f} {} > {}:", to_seconds(now() - Instant()) / to_seconds(kHop), plan_.rank, peer);
-    runtime::wire::parse(packet, [](const auto& record, auto... /*data*/) { fmt::print(" {}", tag_of(record)); });
-    fmt::print("\n");
+    std::vector<std::string> records;
+    runtime::wire::parse(packet, [&](const auto& record, auto... /*data*/) {
+      const bool is_root = record.frame == plan::kRootFrame;
+      records.push_back(describe(record, is_root ? "root" : graph_.loops[plan::loop_of(record.frame)].name));
+    });
+    fmt::print("{:9.3f} {} > {}: {}\n", to_seconds(now() - Instant()) / to_seconds(kHop), plan_.rank, peer,
+               fmt::join(records, ", "));
   }
 
   Instant now() override { return std::max(world_.now(), busy_until_); }
@@ -99,6 +109,7 @@ class Player final : runtime::Host, runtime::Observer {
   World& world_;
   const Players& players_;
   const partition::Target& target_;
+  const Graph& graph_;
   const plan::WorkerPlan& plan_;
   const bool lists_packets_;
   std::deque<Bytes> inputs_;

@@ -11,8 +11,9 @@
 ifndef JOBS
 JOBS := $(shell tools/jobs)
 endif
-# A cluster test is many processes.
-PYTEST_JOBS ?= $(shell echo $$((($(JOBS) + 7) / 8)))
+# A cluster test is many processes, which mostly wait.
+PYTEST_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
+PARTS_AT_ONCE := $(shell echo $$((($(JOBS) + 7) / 8)))
 INSTALL ?= tools/install-packages
 FUZZ_SECONDS ?= 60
 PYTHON := .venv/bin/python
@@ -30,9 +31,12 @@ endif
 export LOOMSPLIT_BIN := $(CURDIR)/build/release/loomsplit
 
 .PHONY: all packages demo test lint includes clang-format flake8 mypy clang-tidy format bench clean
-.PHONY: sanitize sanitize-address sanitize-thread fuzz test-frameworks
+.PHONY: test-programs test-python test-cpp test-mutants test-frameworks
+.PHONY: sanitize sanitize-address sanitize-thread sanitized-programs sanitized-address sanitized-thread fuzz
 .PHONY: wheel deb check-packages
+ifeq ($(MAKELEVEL),0)
 .NOTPARALLEL:
+endif
 .DELETE_ON_ERROR:
 
 all: build/release/build.ninja .venv/bin/loomsplit
@@ -52,12 +56,23 @@ build/release/build.ninja: | packages
 demo: all
 	@$(PYTHON) -m bench.demo
 
-test: all
+test: test-programs
+	@$(MAKE) --no-print-directory --keep-going --output-sync -j $(PARTS_AT_ONCE) test-cpp test-mutants test-python
+
+test-programs: build/release/build.ninja .venv/bin/loomsplit
 	@$(INSTALL) test
 	cmake --build build/release -j $(JOBS)
+
+test-cpp:
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure
-	$(PYTHON) tests/sim/mutants.py --jobs $(JOBS)
-	$(PYTHON) -m pytest -q -n $(PYTEST_JOBS) --dist loadfile
+
+# The simulator keeps its own time, so it can wait for the cores that real clusters leave.
+test-mutants:
+	nice $(PYTHON) tests/sim/mutants.py --jobs $(JOBS)
+
+test-python:
+	$(PYTHON) -m pytest -q -m every_core; status=$$?; \
+	  $(PYTHON) -m pytest -q -m 'not every_core' -n $(PYTEST_JOBS) --dist loadgroup && exit $$status
 
 test-frameworks: all $(filter build/frameworks/bin/python,$(FRAMEWORKS_PYTHON))
 	$(FRAMEWORKS_PYTHON) -c 'import jax, tensorflow'
@@ -94,14 +109,16 @@ format:
 	@clang-format -i $(SOURCES)
 
 sanitize: sanitize-address sanitize-thread
+sanitize-address sanitize-thread: sanitize-%: all sanitized-%
+	JOBS=$(JOBS) tools/run-sanitized build/$*
 
 # Warnings are for the release build to give: instrumented code brings false ones.
-sanitize-address: SANITIZERS := address,undefined
-sanitize-thread: SANITIZERS := thread
-sanitize-address sanitize-thread: sanitize-%: all
+sanitized-programs: sanitized-address sanitized-thread
+sanitized-address: SANITIZERS := address,undefined
+sanitized-thread: SANITIZERS := thread
+sanitized-address sanitized-thread: sanitized-%: packages
 	cmake -S . -B build/$* $(CMAKE_FLAGS) -DLOOMSPLIT_SANITIZE=$(SANITIZERS) -DCMAKE_CXX_FLAGS_RELEASE="-O1 -w"
 	cmake --build build/$* -j $(JOBS)
-	JOBS=$(JOBS) tools/run-sanitized build/$*
 
 fuzz: packages
 	@$(INSTALL) fuzz

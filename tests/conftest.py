@@ -5,6 +5,11 @@ import pytest
 import loomsplit as ls
 
 
+def pytest_collection_modifyitems(items):
+    """Groups, and tests that ask for more time, start first: the others can then fill in around them."""
+    items.sort(key=lambda item: not any(mark.name in ("timeout", "xdist_group") for mark in item.iter_markers()))
+
+
 @pytest.fixture(scope="session", autouse=True)
 def no_outside_cluster():
     """A developer's own settings must never point a test at a real cluster."""

@@ -8,8 +8,10 @@ import loomsplit as ls
 from bench.catalog import ALL, MAIN, Problem
 from bench.peers.numpy_peer import Eager
 
+TRANSPORTS = [pytest.param(name, marks=pytest.mark.xdist_group(name)) for name in ("auto", "tcp")]
 
-@pytest.fixture(scope="module", params=["auto", "tcp"])
+
+@pytest.fixture(scope="module", params=TRANSPORTS)
 def wide_cluster(request):
     with ls.LocalCluster(workers=64, transport=request.param) as cluster:
         yield cluster

@@ -8,6 +8,8 @@ from workload_support import Case
 import loomsplit as ls
 from bench.catalog import MAIN, Problem
 
+pytestmark = pytest.mark.every_core
+
 FEWER_TRIPS = {"tidewell": {"limit": 20, "steps": 2, "newton_limit": 2}, "nested": {"limit": 20}, "beam": {}}
 
 

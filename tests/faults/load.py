@@ -14,7 +14,7 @@ import signal
 import subprocess
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import loomsplit as ls
 from loomsplit._session import Session
@@ -272,7 +272,10 @@ def add_user(name, *flags):
 
 def all_at_once(tasks):
     with ThreadPoolExecutor(len(tasks)) as pool:
-        for future in [pool.submit(*task) for task in tasks]:
+        futures = [pool.submit(*task) for task in tasks]
+        while wait(futures, POLL_SECONDS).not_done:
+            pass  # Only this thread runs Python's handlers, and a signal that goes to another doesn't wake it.
+        for future in futures:
             if not isinstance(future.exception(), GaveUp):
                 future.result()
 

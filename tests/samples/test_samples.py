@@ -17,6 +17,8 @@ from bench.reference import digest
 RELEASES = sorted(path.parent for path in Path(__file__).parent.glob("*/program.graph"))
 PATIENCE = 200
 
+pytestmark = pytest.mark.xdist_group("samples")  # Their clusters have the same addresses.
+
 
 @pytest.fixture(scope="module", params=RELEASES, ids=lambda folder: folder.name)
 def release(request):

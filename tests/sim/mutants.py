@@ -89,7 +89,9 @@ def first_failure(simulator: Path, mutant: Mutant, seeds: str) -> str | None:
 def judge(build: Build, mutant: Mutant, seeds: str) -> bool:
     try:
         with tempfile.TemporaryDirectory() as scratch:
-            failure = first_failure(build.simulator_with(mutant, Path(scratch)), mutant, seeds)
+            simulator = build.simulator_with(mutant, Path(scratch))
+            failure = first_failure(simulator, mutant, str(mutant.seed)) if mutant.seed else None
+            failure = failure or first_failure(simulator, mutant, seeds)
         if failure is None:
             raise Problem(f"survives seeds {seeds}")
         # A seed that fails anyway would seem to catch every mutant.

@@ -11,6 +11,7 @@ class Mutant(NamedTuple):
     arrays: bool = False  # Or `simulate --arrays`.
     rows: bool = False  # Or `simulate --rows`.
     halos: bool = False  # Or `simulate --halos`.
+    seed: int | None = None  # A rare one that noticed, to try before the search.
 
 
 CONTROL = "runtime/control_loop.cpp"
@@ -76,7 +77,8 @@ MUTANTS = [
     # The window.
     Mutant("window_per_instance", LEADER, {"decision_.closed = 0;": "decision_.closed = decision_.wanted = 0;"}),
     Mutant("window_per_track", LEADER, {
-        "frame.window / frame.tracks": "frame.window", "(max_in_flight_, in_flight)": "(max_in_flight_, 0)"}),
+        "frame.window / frame.tracks": "frame.window", "(max_in_flight_, in_flight)": "(max_in_flight_, 0)"},
+           seed=4685),
     Mutant("window_one_too_wide", LEADER, {
         "if (in_flight >= limit_)": "if (in_flight > limit_)", "(max_in_flight_, in_flight)": "(max_in_flight_, 0)"}),
     Mutant("finished_at_the_gate", LIFECYCLE, {
@@ -93,8 +95,8 @@ MUTANTS = [
     Mutant("decision_awaits_a_finished_loop", CONTROL, {"is_loop ? 1": "is_loop ? 0"}),
     Mutant("decision_awaits_a_later_step", CONTROL, {"early_carrier] < steps;": "early_carrier] <= steps;"}),
     Mutant("two_decisions_wait", CONTROL, {
-        " || child.unsent.size() > 1": "", "steps == child.steps_told + 1 && ": ""}),
-    Mutant("overtaken_decision_waits", CONTROL, {"overtaken || ": ""}),
+        " || child.unsent.size() > 1": "", "steps == child.steps_told + 1 && ": ""}, seed=3747),
+    Mutant("overtaken_decision_waits", CONTROL, {"overtaken || ": ""}, seed=1923),
     Mutant("no_slack", CONTROL, {"/ kReserveASlack, 1)": "/ kReserveASlack, 0)"}),
     Mutant("inner_decision_awaits_a_later_go", CONTROL, {"child.gos_told <= go;": "child.gos_told <= go + 1;"}),
     Mutant("foreseen_before_its_parent", LIFECYCLE, {"bodies_opened_ <= control_": "bodies_opened_ < control_"}),
@@ -110,7 +112,7 @@ MUTANTS = [
     Mutant("exit_frees_a_running_block", DATAFLOW, {
         "(context_.block_outputs[output] = ":
             "(step.slots[task.outputs[output]].buffer = context_.block_outputs[output] = ",
-        "step.slots[task.outputs[output]].buffer = context_.block_outputs[output];": ""}),
+        "step.slots[task.outputs[output]].buffer = context_.block_outputs[output];": ""}, seed=1232),
     Mutant("buffers_leak", DATAFLOW, {
         "context_.pool.release(std::exchange(slot.buffer, nullptr));": "slot.buffer = nullptr;"}),
     Mutant("strand_has_no_turns", "runtime/linked_plan.cpp", {
@@ -171,7 +173,7 @@ MUTANTS = [
     Mutant("forget_answers", SCHEDULER + "scheduler_requests.cpp", {"ledger.find(ticket.id)": "ledger.find({})"},
            cluster=True),
     Mutant("lose_answers_in_election", SCHEDULER + "ledger.cpp", {
-        "for (RequestRecord& record : records) insert(std::move(record));": ""}, cluster=True),
+        "for (RequestRecord& record : records) insert(std::move(record));": ""}, cluster=True, seed=5740),
     Mutant("accept_overtaken_tries", SCHEDULER + "leases.cpp", {
         "holder.floor = std::max(holder.floor, lease->born);": ""}, cluster=True),
     Mutant("honour_old_leases", SCHEDULER + "leases.cpp", {"lease->scheduler == scheduler_ &&": ""}, cluster=True),
@@ -180,15 +182,16 @@ MUTANTS = [
         "context_.registry.when_durable(in_this_phase([this]": "std::invoke(in_this_phase([this]"}, cluster=True),
     Mutant("keep_damaged_checkpoint", KEEPER, {"kept.name == name": "false"}, cluster=True),
     Mutant("partner_on_the_same_machine", SCHEDULER + "copies.cpp", {"- 1 : own + 1)": "- 1 : own)"},
-           cluster=True),
+           cluster=True, seed=3274),
     Mutant("drop_the_old_one_first", KEEPER, {
         "detail().quick_checkpoints.push_back(checkpoint);": "detail().quick_checkpoints = {checkpoint};"},
         cluster=True),
     Mutant("forget_the_durable_level", KEEPER, {"std::ranges::none_of(latest, is_as_new)": "false && is_as_new({})"},
            cluster=True),
     Mutant("give_up_at_the_first_level", TRANSFERS, {"!std::exchange(open->tried_a_level, true)": "false"},
-           cluster=True),
-    Mutant("exit_without_waiting", LEADER, {"now - *exit_held_since_ < kLongestHeldExit": "false"}, cluster=True),
+           cluster=True, seed=2956),
+    Mutant("exit_without_waiting", LEADER, {"now - *exit_held_since_ < kLongestHeldExit": "false"}, cluster=True,
+           seed=1113),
     Mutant("excuse_no_suspect", SCHEDULER + "run.cpp", {"if (context_.suspects.": "if (false && context_.suspects."},
            cluster=True),
     Mutant("release_before_recording", TRANSFERS, {

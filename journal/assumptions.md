@@ -63,13 +63,46 @@ I read the rules for operations and control flow, and ran 62 corner cases agains
 | Past 200,000 ended runs the oldest were erased, so one user's sweep could erase everybody's results. | None goes early. Users with a full share are refused. | Refusing everybody lets one user stop the cluster. |
 | `AttemptFailed` after `AttemptFinished` | It could cost a restart, and no wrong result. A finished worker's complaint of a peer is now ignored. | |
 
+## The services of 0.2.0: a second reading
+
+This too is by a model that had written none of the code.
+
+| Assumption | How I checked | Verdict |
+| --- | --- | --- |
+| A child that is forked beside the client's threads can use it. | Ran 400 forks beside four threads, with TLS | **Wrong:** 4 hung. A fork now waits until no thread is inside OpenSSL, whose locks are global, and none hung. A library context for each child would still share some of them. |
+| Python can exit while threads use TLS. | Ran 40 times | Right. |
+| Beast finds the end of every body. | Ran 13 odd requests against 1.74 | **Wrong:** `Transfer-Encoding: gzip` meant no body, so the body was served as a second request. A trailer over 64 KiB gave 500. Both get 400. |
+| A chunk's file that can't be read stays until it is replaced. | Ran with no descriptors left | **Wrong:** a put removed it first, and then couldn't write. The rename now replaces it. |
+| `O_DIRECT` may be refused, or write less. | Ran on ramfs, which refuses it; read the rest | Right: the remainder goes through the cache, and `fsync` follows. I injected no error of `fsync`. |
+| Shared memory needs no room in `/dev/shm`. | Ran with 4 KiB there | Right: it is all `memfd`. |
+| Proxies' variables change nothing. | Read | Right: the client ignores them, and etcd gets no environment. |
+| A network namespace's number shows who can share memory. | Read | Only within one machine, and two may have one name. It now includes the boot's id. |
+| Spare buffers, the bulletin, leases, shared reads of tokens, routes' trials and `cores/` | Read | No fault found. Threads that a bound compute thread starts inherit its one core, which can cost only speed. |
+
+| Caveat | Fix | What else I considered |
+| --- | --- | --- |
+| A pickled run held its token. | Only `multiprocessing`'s own pickler gets it, as with its `authkey`. | Refusing to pickle would break `deepcopy`, and keeping a run for later. |
+| A read-only folder had no `node.started`, so an unmounted disk began a new cluster. | An empty disk starts only where that file is, or can be written. | Refusing every read-only folder would stop clusters that have data. |
+| The build was named by SLEEF's header. | By the file that is loaded. | Probing its results would miss rare differences. |
+
+### Who is believed
+
+| Fault | Fix | What else I considered |
+| --- | --- | --- |
+| Any worker could claim a checkpoint's copy, or a part of an attempt, or answer for another's transfer. | The run's record and detail have marks of the processes that were given them, made from secrets that only schedulers learn. | Hashing copies would cost several times what taking them does, and readers take only boxes. |
+| A joining worker threw out the one of its name, so two machines of one name did that for ever. | It waits until the other has closed its connection, or has been silent for 2 s. `health` warns. | Tying names to certificates would break `--name` and shared folders. |
+| Machines that share a folder could pose as each other in the mesh. | An incarnation is a hash of a key that its process draws. The handshake proves that key, over the TLS connection's own keys. | A pass from the scheduler for each pair would add to every order. |
+
 ## Not fixed, or not checked
 
 - Nothing defragments etcd, or clears its alarm at the 8 GiB quota. The cluster now stays below that: it refuses new arrays
   at 2 GiB in use, and new runs at 6 GiB (see `acknowledgements.md`).
 - A worker machine can read the chunks whose hashes it knows. Only a change of all keys revokes a certificate (see
   `operating.md`).
-- If the configuration's folder is read-only, `node.started` can't be written, and there is only a warning.
-- The build's hash has the version of SLEEF's header, not of the library that is loaded.
+- A machine that has joined is trusted with the runs that it is given, and can spoil those.
+- A user's own hung compiles hold up that user's slow ones, until they are cancelled or time out. Taking turns there too would
+  make a queue of honest slow graphs throw away about half of its work.
+- Loops in a row save their exits only if each earns that. 24 loops of 0.16 s with 4 MiB of state, on one worker, saved none, and a crash
+  redid 2.5 s, as `work_at_risk` had said. Saving each would cost a quarter of the time by the budget's price. A cure needs restarts that skip finished loops.
 - Python's `graph.save` writes in place, as `numpy.save` does.
 - I read the importers from what I know of the frameworks, not beside their source. I cut no power, and ran nothing on ARM.

@@ -47,11 +47,11 @@ nearly a third of the time at first. Storms had fallen from 2,100 seeds to 1,250
 | **A seal over the use and the copy, under a secret that only the shelf and schedulers know** | Chosen. No state, no race, and one HMAC a call. |
 
 A member that takes a partner's address would still be *given* the state, so a pass also names the certificate that must answer.
-The mesh had the same hole: a peer was whoever knew two incarnations, which every former peer does. 24 bits of an
-incarnation now stand for the name in its certificate. Machines that share one folder can still pose as each other.
+The mesh had the same hole: a peer was whoever knew two incarnations, which every former peer does. An
+incarnation now stands for the name in its certificate and a key of its process ([assumptions.md](assumptions.md#who-is-believed)).
 
 Chunks stay readable by their hash, which a worker learns only from an order or by knowing the contents. A machine that
-has joined can be given any run, and is believed when it says that it holds a copy.
+has joined can be given any run.
 
 ## Logged values
 

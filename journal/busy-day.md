@@ -71,7 +71,7 @@ and not all, gained nothing that I could see ([the edit](alternatives/confirm-la
 - **The scheduler's** live heap stayed between 63 and 73 MiB for 5 minutes, once its answers had begun to expire. Its resident memory is higher, and still rose by about 2 MiB a minute in the
   second half of 23 minutes. The allocator's holes, 22 to 31 MiB, are the likely cause. It isn't shown to be level.
   A second play (`mixed --clients 30`, 4 workers, `retention=30`, on a busy machine) sampled `smaps`. At about 170 runs a second, each minute's lowest figure was 79 MiB in the 6th
-  minute, and 83 to 86 from the 13th to the 20th. It reached 96 when the rate doubled. Of 86 MiB, 50 were the heap's, 20 were files, and 16 were the stacks of 300 threads. So it follows
+  minute, and 83 to 86 from the 13th to the 20th. It rose to 105 in the last four, in which the rate doubled. Of 86 MiB, 50 were the heap's, 20 were files, and 16 were the stacks of 300 threads. So it seems to follow
   the load, and holes are already given back every 10 s. I found no simple cure, and changed nothing.
 
 ## A run that crashes its worker

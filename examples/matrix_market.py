@@ -30,8 +30,9 @@ name = options.solver or ("gmres" if (A != A.T).nnz else "cg")
 
 def solve(A: ls.SparseMatrix) -> dict[str, ls.Array]:
     M = getattr(ls.solvers, options.preconditioner)(A)
-    x, info = getattr(ls.solvers, name)(A, A @ ls.ones(A.shape[1]), rtol=options.rtol, M=M)
-    return {"x": x, "iterations": info.iterations, "residual": info.residual}
+    b = A @ ls.ones(A.shape[1])
+    x, info = getattr(ls.solvers, name)(A, b, rtol=options.rtol, M=M)
+    return {"x": x, "iterations": info.iterations, "residual": info.residual / ls.norm(b)}
 
 
 graph = ls.trace(solve, A=A)
@@ -41,5 +42,5 @@ with ls.LocalCluster(workers=options.workers) as cluster:
     out = cluster.submit(graph, {"A": A}).result()
 
 assert out["x"].tobytes() == ls.run_local(graph, {"A": A})["x"].tobytes()
-print(f"{name} left a residual of {out['residual']:.1e} after {out['iterations']} iterations, with run_local's bits.")
-print(f"The greatest error is {abs(out['x'] - 1).max():.1e}.")
+print(f"{name} left a relative residual of {out['residual']:.1e} after {out['iterations']} iterations.")
+print(f"The greatest error is {abs(out['x'] - 1).max():.1e}, and x has run_local's bits.")

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "graph/box_runs.h"
+#include "graph/block_factors.h"
 #include "graph/graph.h"
 
 namespace loomsplit {
@@ -152,8 +153,9 @@ inline TriangleForm triangle_of(Attributed node) {
   return {attrs[0] != 0, attrs[1] != 0};
 }
 
-/// Whether a `block_factors` eliminates, as ILU does.
-inline bool updates_entries(Attributed node) { return node.of(Op::block_factors)[0] != 0; }
+inline Factorization factorization_of(Attributed node) {
+  return static_cast<Factorization>(node.of(Op::block_factors)[0]);
+}
 
 struct Padding {
   int64_t before = 0;

@@ -14,6 +14,12 @@ namespace loomsplit {
 constexpr int64_t kMostInABlock = (int64_t{1} << 30) - 256;
 constexpr int32_t kRowsOfAWindow = 256;
 
+enum class Factorization : uint8_t {
+  gauss_seidel,  ///< Symmetric, with the matrix's own entries.
+  ilu,           ///< With no fill.
+  definite_ilu,  ///< The same, of a block whose diagonal is enlarged until each pivot has its sign.
+};
+
 struct BlockSize {
   int64_t rows = 0;
   int64_t room = 0;

@@ -151,7 +151,7 @@ enum class Op : uint8_t {
   /// (starts[blocks, rows + 1], columns[blocks, room]) Both are int32 and count within the block. The diagonal, and what
   /// lies outside the block, are left out.
   block_pattern,
-  /// (pattern, data[blocks, room], diagonal[blocks, rows]) [1 for ILU(0), or 0 for symmetric Gauss-Seidel]
+  /// (pattern, data[blocks, room], diagonal[blocks, rows]) [Factorization]
   block_factors,
   block_solve,  ///< (pattern, factors, b[blocks, rows] or b[blocks, rows, k])
 

@@ -535,7 +535,8 @@ Type block_pattern(Types operands, const Attrs& attrs) {
 
 Type block_factors(Types operands, const Attrs& attrs) {
   expect_attrs(attrs, 1);
-  expect_flag(attrs[0]);
+  require(attrs[0] >= 0 && attrs[0] <= static_cast<int64_t>(Factorization::definite_ilu),
+          "there is no factorization {}", attrs[0]);
   const BlockSize size{block_extent(operands, 2), block_extent(operands, 1)};
   expect_blocks(operands, size);
   return {operands[1]->dtype, {operands[0]->shape[0], size.factor_elements()}};

@@ -2,6 +2,7 @@
 // pattern is checked where it is used.
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <limits>
 #include <numeric>
 
@@ -12,6 +13,9 @@ namespace loomsplit::kernels {
 namespace {
 
 constexpr int32_t kNowhere = -1;
+
+/// As multiples of the diagonal. A definite matrix needs no more than its longest row has entries.
+constexpr float kLeastShift = 1.0F / 256, kGreatestShift = 1024;
 
 /// One block's pattern.
 template <class Word>
@@ -145,8 +149,26 @@ struct Elimination {
     for_each_in(upper_lines[row], note);
   }
 
-  void run(const T* data, const T* diagonal, bool updates) const {
-    T* const entries = std::copy_n(diagonal, pattern.rows, pivots);
+  void run(const T* data, const T* diagonal, Factorization kind) const {
+    factor(data, diagonal, 1, kind != Factorization::gauss_seidel);
+    if (kind != Factorization::definite_ilu) return;
+    // Manteuffel's shift. Dropping the fill can turn a definite matrix's pivots, but not once its diagonal dominates.
+    // The first shift that serves can leave tiny pivots, so it takes the next.
+    bool served_before = true;
+    for (T shift = kLeastShift; shift <= kGreatestShift; shift *= 2) {
+      const bool serves = keeps_signs(diagonal);
+      if (std::exchange(served_before, serves) && serves) return;
+      factor(data, diagonal, 1 + shift, true);
+    }
+  }
+
+  bool keeps_signs(const T* diagonal) const {
+    const auto agree = [](T entry, T inverse) { return entry == 0 || (entry * inverse > 0 && std::isfinite(inverse)); };
+    return std::equal(diagonal, diagonal + pattern.rows, pivots, agree);
+  }
+
+  void factor(const T* data, const T* diagonal, T scale, bool updates) const {
+    T* const entries = std::transform(diagonal, diagonal + pattern.rows, pivots, [=](T x) { return scale * x; });
     std::fill_n(entries, pattern.room, T{0});
     for (int32_t entry = 0; entry < pattern.room; ++entry) {
       if (pattern.places[entry] != kNowhere) entries[pattern.places[entry]] += data[entry];
@@ -207,14 +229,14 @@ template <class T>
 KernelPtr make_factors(const Signature& signature) {
   const int64_t blocks = signature.result.shape[0];
   const BlockSize size{signature.operands[2].shape[1], signature.operands[1].shape[1]};
-  return kernel_from([=, updates = updates_entries(signature)](void* result, Operands in, void* workspace) {
+  return kernel_from([=, kind = factorization_of(signature)](void* result, Operands in, void* workspace) {
     for (int64_t block = 0; block < blocks; ++block) {
       const Elimination<T> elimination{{words(in[0]), size, block},
                                        static_cast<T*>(result) + block * size.factor_elements(),
                                        static_cast<int32_t*>(workspace)};
       if (elimination.find_upper_lines()) {
         elimination.run(static_cast<const T*>(in[1]) + block * size.room,
-                        static_cast<const T*>(in[2]) + block * size.rows, updates);
+                        static_cast<const T*>(in[2]) + block * size.rows, kind);
       } else {
         std::fill_n(elimination.pivots, size.factor_elements(), std::numeric_limits<T>::quiet_NaN());
       }

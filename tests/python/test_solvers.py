@@ -105,6 +105,32 @@ def test_it_takes_no_more_iterations_than_petsc(matrix, name, M, petscs):
     assert result[1].iterations <= 1.02 * petscs
 
 
+def stiff(side):
+    """Definite, but incomplete Cholesky meets negative pivots, as in many stiffness matrices."""
+    return (poisson(side) @ poisson(side) @ poisson(side)).tocsr()
+
+
+@pytest.mark.parametrize("sign, name", [(1, "cg"), (-1, "cg"), (1, "minres")])
+def test_ilu_stays_definite_for_the_solvers_that_need_it(sign, name):
+    A, b = sign * stiff(20), noise(400)
+    assert (sign * np.linalg.eigvalsh(incomplete_lu(A.toarray()))).min() < 0
+    result = solve(name, A, b, solvers.ilu, rtol=1e-8)
+    assert_solved(A, b, result, 1e-8)
+    assert result[1].iterations < 0.25 * solve(name, A, b, solvers.jacobi, rtol=1e-8)[1].iterations
+
+
+def test_ilu_of_an_indefinite_matrix_is_not_shifted_for_gmres():
+    A = sp.diags([-1.0, 1.9, -1.0], [-1, 0, 1], (100, 100))
+    assert solve("gmres", A, noise(100), solvers.ilu)[1].iterations == 1
+
+
+def test_a_failure_says_what_to_try():
+    with pytest.raises(ls.RunFailed, match=r"maxiter iterations \(10,000\): A must be symmetric.*throw=False"):
+        solve("cg", public("olm1000"), noise(1000))
+    with pytest.raises(ls.InvalidType, match="cg's M: a LinearOperator"):
+        solve("cg", poisson(3), noise(9), lambda _: scipy.sparse.linalg.aslinearoperator(poisson(3)))
+
+
 def test_gmres_projects_first_where_its_rounding_would_grow():
     """A penalty gives a few huge eigenvalues. If every step multiplied first, the solve would stall."""
     A = poisson(30) + sp.diags(np.where(np.arange(900) < 30, 1e9 * (1 + np.arange(900) % 3), 0))

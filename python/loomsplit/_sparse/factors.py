@@ -1,5 +1,6 @@
 """Triangular factors of a sparse matrix's diagonal blocks. See src/graph/block_factors.h."""
 
+import enum
 from typing import NamedTuple
 
 import numpy as np
@@ -11,6 +12,12 @@ from .._elementwise import clip, minimum, not_equal, where
 from .._shapes import arange, concatenate, full, pad
 from .matrix import SparseMatrix
 from .pattern import Pattern, once
+
+
+class Factorization(enum.IntEnum):
+    GAUSS_SEIDEL = 0  # (D + lower) @ inv(D) @ (D + upper)
+    ILU = 1
+    DEFINITE_ILU = 2
 
 
 class Blocks(NamedTuple):
@@ -56,10 +63,10 @@ def _blocks(pattern: Pattern, rows: int) -> Blocks:
 
 
 class Factors:
-    """`L @ U` for each block: ILU(0), or if it doesn't `eliminate`, `(D + lower) @ inv(D) @ (D + upper)`."""
+    """`L @ U` for each block."""
 
-    def __init__(self, matrix: SparseMatrix, diagonal: Array, blocks: int = 1, eliminate: bool = False,
-                 lower: bool | None = None) -> None:
+    def __init__(self, matrix: SparseMatrix, diagonal: Array, blocks: int = 1,
+                 kind: Factorization = Factorization.GAUSS_SEIDEL, lower: bool | None = None) -> None:
         """`matrix` is stored by rows. If `lower` is given, only that triangle is read."""
         pattern, data, rows = matrix.pattern, matrix.stored, -(-matrix.shape[0] // blocks)
         self._blocks = cut = once(("blocks", rows), lambda: _blocks(pattern, rows), pattern)
@@ -72,7 +79,7 @@ class Factors:
 
         def factors() -> Array:
             operands = [self._pattern, cut.of_entries(data.astype(diagonal.dtype)), cut.of_rows(diagonal, 1)]
-            return apply("block_factors", operands, [eliminate])
+            return apply("block_factors", operands, [int(kind)])
 
         self._pattern = once(("triangles", rows, lower), triangles, pattern)
         self._factors = hoisted(factors, self._pattern, data, diagonal)

@@ -9,7 +9,7 @@ import numpy as np
 from .._array import Array, ArrayLike
 from .._elementwise import equal, maximum, sign
 from .._shapes import zeros_like
-from ._operators import inner, ratio
+from ._operators import definite, inner, ratio
 from ._restarts import Cycle, Info, Progress, choose, solve
 
 
@@ -100,4 +100,4 @@ def cg(
     See docs/researchers/solvers.md.
     """
     method = choose({"classic": _classic, "single": _single, "pipelined": _pipelined}, variant, "cg")
-    return solve(method, "cg", A, b, x0, rtol, atol, maxiter, M, throw, log)
+    return solve(method, "cg", A, b, x0, rtol, atol, maxiter, definite(M), throw, log)

@@ -21,7 +21,7 @@ from .._products import matmul
 from .._reductions import max, sum
 from .._shapes import concatenate, full, stack, zeros, zeros_like
 from ..errors import Invalid, InvalidType
-from ._operators import Map, Preconditioner, as_map, as_operator, float_dtype, ratio
+from ._operators import Map, Preconditioner, as_map, as_operator, definite, float_dtype, ratio
 from ._restarts import Info, scalar
 
 
@@ -142,7 +142,7 @@ def lobpcg(
     """
     if A is None:
         raise InvalidType("lobpcg needs a matrix or a function, but A is None")
-    A, B, M = (as_operator(x, "lobpcg") for x in (A, B, M))
+    A, B, M = (as_operator(x, "lobpcg") for x in (A, B, definite(M)))
     guess = asarray(X).astype(float_dtype(A, B, asarray(X)))
     constraints = None if Y is None else asarray(Y).astype(guess.dtype)
     if guess.ndim != 2 or not 0 < guess.shape[1] <= len(guess):

@@ -9,7 +9,7 @@ from .._elementwise import conj, equal, where
 from .._reductions import sum
 from .._scipy import is_sparse
 from .._sparse.matrix import SparseMatrix, as_matrix
-from ..errors import Invalid
+from ..errors import Invalid, InvalidType
 
 Map: TypeAlias = Callable[[Array], Array]
 Matrix: TypeAlias = SparseMatrix | Array
@@ -18,8 +18,8 @@ Matrix: TypeAlias = SparseMatrix | Array
 class Preconditioner:
     """`M(r)`, or `M @ r`, is an approximate solution for the vector `r`, or for each column of a matrix."""
 
-    def __init__(self, size: int, solve: Map) -> None:
-        self.shape, self._solve = (size, size), solve
+    def __init__(self, size: int, solve: Map, solve_definite: Map | None = None) -> None:
+        self.shape, self._solve, self._solve_definite = (size, size), solve, solve_definite or solve
 
     def __call__(self, r: ArrayLike) -> Array:
         array = asarray(r)
@@ -28,6 +28,11 @@ class Preconditioner:
         return self._solve(array)
 
     __matmul__ = __call__
+
+
+def definite(M: Any) -> Any:
+    """The form of a preconditioner that stays definite, if it has one."""
+    return Preconditioner(M.shape[0], M._solve_definite) if type(M) is Preconditioner else M
 
 
 def square_matrix(value: Any, what: str) -> Matrix:
@@ -46,6 +51,8 @@ def float_dtype(*values: Any) -> DType:
 
 def as_operator(value: Any, what: str) -> Any:
     """A matrix, a function or `None`."""
+    if hasattr(value, "matvec") and type(value).__module__.startswith("scipy."):
+        raise InvalidType(f"{what}: a LinearOperator works only on NumPy's arrays; pass its matrix or function")
     return value if value is None or callable(value) else square_matrix(value, what)
 
 

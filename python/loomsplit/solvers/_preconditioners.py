@@ -1,5 +1,6 @@
 """Preconditioners that need only the matrix. Each is set up where it is made, so make it before the loops."""
 
+import functools
 import math
 from typing import Any
 
@@ -17,7 +18,7 @@ from .._elementwise import abs, equal, sqrt, where
 from .._reductions import argmax
 from .._scan import scan
 from .._shapes import zeros, zeros_like
-from .._sparse.factors import Factors
+from .._sparse.factors import Factorization, Factors
 from .._sparse.matrix import SparseMatrix, csr_matrix
 from .._tracing import current_trace
 from ..errors import Invalid
@@ -126,7 +127,7 @@ def _by_rows(matrix: Matrix) -> SparseMatrix:
     return csr_matrix((matrix.ravel(), np.tile(np.arange(size), size), np.arange(size + 1) * size), matrix.shape)
 
 
-def _factored(name: str, matrix: Matrix, diagonal: Array, blocks: int | None, eliminate: bool) -> Map:
+def _factored(name: str, matrix: Matrix, diagonal: Array, blocks: int | None, kind: Factorization) -> Map:
     size = len(diagonal)
     # A power of two, so that they go evenly into most widths: 2 from 40,000 rows, 8 from 640,000, 64 from 41 million.
     count = 1 << int(math.log2(size**0.5 / 100)) if blocks is None and size > 10_000 else blocks
@@ -134,9 +135,17 @@ def _factored(name: str, matrix: Matrix, diagonal: Array, blocks: int | None, el
         raise Invalid(f"{name} needs 1 block or more, but got {count}")
     if not size:
         return asarray
-    factors = Factors(_by_rows(matrix), diagonal, count, eliminate)
-    check(~isinf(factors.inverse_pivots()), f"{name} met a zero pivot; reorder the matrix, or give a shift")
-    return factors.solve
+    factors = Factors(_by_rows(matrix), diagonal, count, kind)
+    trace = current_trace()
+    depth, advice = trace.builder.depth(), f"{name} met a zero pivot; reorder the matrix, or give a shift"
+
+    @functools.cache
+    def checked() -> Factors:
+        """Only at the first use, since a check would keep unused factors from being pruned."""
+        trace.outside(depth, lambda: check(~isinf(factors.inverse_pivots()), advice))
+        return factors
+
+    return lambda r: checked().solve(r)
 
 
 def ssor(A: Any, blocks: int | None = None, *, omega: ArrayLike = 1.0, shift: ArrayLike = 0.0) -> Preconditioner:
@@ -145,7 +154,8 @@ def ssor(A: Any, blocks: int | None = None, *, omega: ArrayLike = 1.0, shift: Ar
     dtype = float_dtype(matrix)
     weight = asarray(omega).astype(dtype)
     check((weight > 0) & (weight < 2), "ssor needs an omega between 0 and 2")
-    solve = _factored("ssor", matrix, (_diagonal(matrix) + asarray(shift).astype(dtype)) / weight, blocks, False)
+    diagonal = (_diagonal(matrix) + asarray(shift).astype(dtype)) / weight
+    solve = _factored("ssor", matrix, diagonal, blocks, Factorization.GAUSS_SEIDEL)
     is_plain = isinstance(omega, int | float) and omega == 1
     return Preconditioner(matrix.shape[0], solve if is_plain else lambda r: (2 - weight) * solve(r))
 
@@ -153,8 +163,10 @@ def ssor(A: Any, blocks: int | None = None, *, omega: ArrayLike = 1.0, shift: Ar
 def ilu(A: Any, blocks: int | None = None, *, shift: ArrayLike = 0.0) -> Preconditioner:
     """Incomplete LU with no fill, within each of `blocks` runs of rows. `shift` is added to the diagonal first.
 
-    It is symmetric if `A` is, and then equals incomplete Cholesky.
+    It is symmetric if `A` is, and then equals incomplete Cholesky. For a solver that needs it to be definite, the
+    diagonal is enlarged until no pivot changes its sign.
     """
     matrix = square_matrix(A, "ilu")
     diagonal = _diagonal(matrix) + asarray(shift).astype(float_dtype(matrix))
-    return Preconditioner(len(diagonal), _factored("ilu", matrix, diagonal, blocks, True))
+    kinds = Factorization.ILU, Factorization.DEFINITE_ILU
+    return Preconditioner(len(diagonal), *(_factored("ilu", matrix, diagonal, blocks, kind) for kind in kinds))

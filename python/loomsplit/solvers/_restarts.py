@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import builtins
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, TypeAlias
 
@@ -14,6 +15,8 @@ from .._reductions import max
 from .._shapes import ones, zeros, zeros_like
 from ..errors import Invalid, InvalidType
 from ._operators import Map, as_map, as_operator, float_dtype, inner, ratio
+
+_NEEDS = {"cg": "A must be symmetric and definite", "minres": "A must be symmetric"}
 
 
 class Info(NamedTuple):
@@ -93,11 +96,18 @@ def scalar(value: ArrayLike, what: str, kinds: str = "if") -> Array:
     return array
 
 
-def _expect_convergence(name: str, state: _State, converged: Array, limit: Array) -> None:
-    check(converged | isfinite(state.size), f"{name} met a NaN or an infinity")
-    check(converged | ~state.progress.is_stuck, f"{name} broke down: the matrix or the preconditioner doesn't suit it")
-    check(converged | (state.progress.iterations < limit), f"{name} didn't converge in maxiter iterations")
-    check(converged, f"{name} didn't converge: its residual stopped falling before it reached the tolerance")
+def _expect_convergence(name: str, state: _State, converged: Array, limit: Array, maxiter: ArrayLike) -> None:
+    def expect(condition: Array, failure: str) -> None:
+        check(converged | condition, f"{name} {failure}")
+
+    needs = _NEEDS.get(name, "A must not be singular")
+    advice = f"{needs}, and may need a better M; throw=False gives the last x and its residual"
+    given = f" ({maxiter:,})" if isinstance(maxiter, int) else ""
+    expect(isfinite(state.size), "met a NaN or an infinity")
+    expect(~state.progress.is_stuck, f"broke down: {advice}")
+    expect(state.progress.iterations < limit, f"didn't converge in maxiter iterations{given}: {advice}")
+    expect(converged, f"didn't converge: its residual stopped falling above the tolerance, which may be too fine for "
+           f"{state.x.dtype}; {advice}")
 
 
 def solve(
@@ -111,7 +121,8 @@ def solve(
         raise Invalid(f"{name} needs a vector b of shape {A.shape[:1]}, but got {given!r}")
     side, product = given.astype(float_dtype(A, given)), as_map(A, f"{name}'s A")
     real = real_dtype(side.dtype)
-    limit = scalar(maximum(10 * side.size, 10_000) if maxiter is None else maxiter, "maxiter", "i").astype(INT64)
+    maxiter = builtins.max(10 * side.size, 10_000) if maxiter is None else maxiter
+    limit = scalar(maxiter, "maxiter", "i").astype(INT64)
     greatest = max(abs(side)) if side.size else zeros((), real)
     unit = where(equal(greatest, 0), 1, greatest)
 
@@ -150,5 +161,5 @@ def solve(
     end = while_loop(goes_on, restart, start, name=f"{name}_restarts")
     converged = (end.size <= tolerance) & isfinite(end.size)
     if throw:
-        _expect_convergence(name, end, converged, limit)
+        _expect_convergence(name, end, converged, limit, maxiter)
     return end.x, Info(end.progress.iterations, end.size * unit, converged)

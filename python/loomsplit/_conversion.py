@@ -91,7 +91,7 @@ def to_numpy(value: Any) -> NDArray:
             raise InvalidType(f"NumPy can't make an array of this {type(value).__name__}: {error}") from None
         if type(array) is not np.ndarray:
             array = _from_subclass(array)
-    if array.dtype == object:
+    if array.dtype == object or isinstance(value, str):
         if type(value) is int:
             raise InvalidType(f"the Python integer {value} is out of range for int64")
         found = type(value).__name__ + (" of the dtype object" if array.ndim else "")

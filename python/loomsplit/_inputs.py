@@ -1,6 +1,7 @@
 """How a function's arguments map to a graph's inputs: a nest gives one for each leaf, a sparse matrix three."""
 
 import contextlib
+import math
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
@@ -18,6 +19,8 @@ from ._scipy import (
     listed_format,
 )
 from .errors import Invalid, InvalidType
+
+BINDING_ADVICE = "every argument becomes an input, so bind sizes and options with functools.partial"
 
 Matrices = Mapping[str, tuple[int, bool]]  # By the name of its indices: its columns, and whether its order matters.
 
@@ -67,6 +70,8 @@ def type_of(value: Any) -> ArrayType:
 def argument_type(name: str, value: Any) -> ArrayType:
     """The type of the input that is traced for this example. Data that is on a disk or device stays there."""
     with blamed_on_input(name):
+        if isinstance(value, str) or callable(value):
+            raise InvalidType(f"expected an array or a number, but got {value!r}; {BINDING_ADVICE}")
         refuse_numpy_matrix(value)
         is_plain = isinstance(getattr(value, "dtype", None), np.dtype) and not isinstance(value, np.ndarray)
         return type_of(value if is_plain or _is_handle(value) else to_numpy(value))
@@ -98,6 +103,11 @@ def _sparse_inputs(name: str, matrix: Any, types: Mapping[str, ArrayType], matri
         columns, order_matters = matrices.get(f"{name}_indices", (csr.shape[1], False))
         if csr.shape[1] > columns:  # Without a shape, SciPy leaves out empty columns at the end.
             raise Invalid(f"its matrix has {csr.shape[1]} columns, but the graph's has {columns}")
+        if {f"{name}_indptr", f"{name}_data"} <= types.keys():
+            rows, entries = math.prod(types[f"{name}_indptr"].shape) - 1, math.prod(types[f"{name}_data"].shape)
+            if (csr.shape[0], csr.nnz) != (rows, entries):
+                found = f"{csr.shape[0]} rows and {csr.nnz} entries"
+                raise Invalid(f"its matrix has {found}, but the graph's has {rows} and {entries}")
         inputs = csr_inputs(name, csr, {part: like.dtype for part, like in types.items()})
         if count_repeats(matrix, csr) and order_matters:
             raise Invalid(REPEATS_HAVE_NO_PLACE)
@@ -125,6 +135,8 @@ def flat_inputs(arguments: Mapping[str, Any], types: Mapping[str, ArrayType], ma
                 raise InvalidType(f"the input {name!r} must be a pytree like the one that was imported")
             map_data(add, value, name)
             name, value = name + STATIC_SUFFIX, static_hash(value)
+        if f"{name}_indices" in matrices and name not in types and not is_scipy_sparse(value):
+            raise InvalidType(f"the input {name!r} must be a SciPy sparse matrix, but is {type(value).__name__}")
         parts = _sparse_inputs(name, value, types, matrices) if is_scipy_sparse(value) else {name: value}
         if twice := parts.keys() & inputs.keys():
             raise Invalid(f"the input {min(twice)!r} is given twice")

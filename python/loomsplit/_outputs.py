@@ -24,6 +24,7 @@ from ._pytrees import TreeData, restore_tree
 from .errors import Invalid, InvalidType
 
 STRUCTURE = _core.STRUCTURE_OUTPUT
+_LONE_OUTPUT = "result"  # The name of a result that is no nest.
 
 
 class _Complex(dict[str, Any]):
@@ -89,10 +90,11 @@ def describe_state(counted: bool, state: Any) -> str:
 
 def flat_outputs(result: Any) -> dict[str, Any]:
     """The outputs by name."""
-    if result is None or children(result) is None:
-        found = type(result).__name__
-        raise InvalidType(f"a traced function must return a dict of outputs, or another nest, not {found}")
+    if result is None:
+        raise InvalidType("a traced function must return an array, a dict of outputs or another nest, not None")
     outputs, structure = describe_nest(result, lambda nest: nest is not result and is_list_of_numbers(nest))
+    if isinstance(structure, str):
+        outputs, structure = {_LONE_OUTPUT: result}, _LONE_OUTPUT
     if structure != {"kind": "dict", "items": [[repr(name), name] for name in outputs]}:
         text = json.dumps(structure, separators=(",", ":")).encode()
         outputs[STRUCTURE] = np.frombuffer(text + b" " * (-len(text) % 4), "<i4")

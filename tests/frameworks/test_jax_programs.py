@@ -137,6 +137,17 @@ def test_without_float64_the_dtypes_are_those_of_jax():
         ls.run_local(graph, {**inputs, "x": np.ones(2)})
 
 
+def test_a_scope_names_the_loops_that_a_library_makes_within_it():
+    def fn(b):
+        with jax.named_scope("krylov"):
+            return jax.scipy.sparse.linalg.cg(lambda v: 2 * v, b)[0]
+
+    b = normal(3)
+    graph = ls.from_jax(fn, b=b)
+    assert "'krylov'" in str(graph)
+    np.testing.assert_allclose(ls.run_local(graph, {"b": b}), b / 2)
+
+
 def test_source_lines_and_loop_names_are_kept():
     def fn(x):
         y = jnp.where(x > 0, x, 1)
@@ -217,8 +228,11 @@ def test_prints_become_logs():
 
 
 def test_bad_arguments():
-    with pytest.raises(ls.Invalid, match="dict of outputs"):
-        ls.from_jax(lambda x: x, x=normal(2))
+    with pytest.raises(ls.InvalidType, match="inputs need names"):
+        ls.from_jax(jnp.sin, normal(2))
+    for fixed in 3, jnp.float32:
+        with pytest.raises(ls.InvalidType, match="functools.partial"):
+            ls.from_jax(lambda size: jnp.zeros(size), size=fixed)
     with pytest.raises(ls.Invalid, match="'x'.*float8_e5m2"):
         ls.from_jax(lambda x: {"y": x}, x=np.ones(2, "float8_e5m2"))
     with pytest.raises(ls.Invalid, match="apply at"):

@@ -116,9 +116,9 @@ def test_another_process_finds_the_class_or_makes_a_like_one(tmp_path):
     (lambda x: ls.cond(True, lambda: Layer(x, x), lambda: {"w": x, "b": x}), "must keep its structure"),
     (lambda x: ls.fori_loop(0, 1, lambda i, s: Layer(s.w[0]), Layer(x)), r"state\.w must keep its shape"),
     (lambda x: {"a.b": x, "a": {"b": x}}, "two outputs are named 'a.b'"),
-    (lambda x: {"a": [x, "text"]}, "the output 'a.1': the dtype <U4"),
+    (lambda x: {"a": [x, "text"]}, "the output 'a.1': expected an array or a number, but got str"),
     (lambda x: {object(): x}, "an output's key must be"),
-    (lambda x: None, "must return a dict of outputs, or another nest"),
+    (lambda x: None, "a dict of outputs or another nest"),
 ])
 def test_refusals(mistake, cause):
     with pytest.raises(ls.Invalid, match=cause):
@@ -152,3 +152,9 @@ def test_terms_are_read_when_they_are_yielded():
             yield source
 
     assert list(local(lambda: {"y": ls.add_n(terms(np.zeros(2)))})["y"]) == [3, 3]
+
+
+def test_a_result_may_be_one_array():
+    graph = ls.Graph.from_bytes(ls.trace(lambda x: 2 * x, x=np.ones(3)).to_bytes())
+    assert list(graph.outputs) == ["result"]
+    assert ls.run_local(graph, {"x": np.arange(3.0)}).tolist() == [0, 2, 4]

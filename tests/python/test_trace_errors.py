@@ -2,6 +2,7 @@ import re
 
 import numpy as np
 import pytest
+import scipy.sparse
 
 import loomsplit as ls
 
@@ -77,8 +78,9 @@ def test_tracing_goes_on_after_a_caught_error():
 
 
 def test_misuse_of_trace():
-    with pytest.raises(ls.Invalid, match="must return a dict"):
-        ls.trace(lambda x: x, x=X)
+    for fixed in "cg", np.sin, np.float32:
+        with pytest.raises(ls.InvalidType, match="the input 'how': expected an array.*functools.partial"):
+            ls.trace(lambda x, how: x, x=X, how=fixed)
     with pytest.raises(ls.Invalid, match="the input 'x': the dtype float128 is not supported"):
         ls.trace(lambda x: {}, x=X.astype(np.longdouble))
     with pytest.raises(ls.Invalid, match="only inside a function that ls.trace is calling"):
@@ -92,7 +94,7 @@ def test_misuse_of_trace():
         ({"z": X}, "the graph has no input 'z'; it takes x"),
         ({"x": X.T}, "the input 'x' must be float64[2,3], but is float64[3,2]"),
         ({"x": X.astype(np.float32)}, "the input 'x' must be float64[2,3], but is float32[2,3]"),
-        ({"x": "text"}, "the input 'x': the dtype <U4 is not supported"),
+        ({"x": "text"}, "the input 'x': expected an array or a number, but got str"),
         ({"x": ls.ArrayType(X.shape, X.dtype)}, "needs the data of the input 'x'"),
         ([X], "must be a dict"),
     ],
@@ -106,3 +108,11 @@ def test_a_truncated_file(tmp_path):
     (tmp_path / "cut.graph").write_bytes(ls.trace(lambda x: {"y": x}, x=X).to_bytes()[:-3])
     with pytest.raises(ls.Invalid, match="cut.graph: the graph file is truncated: 3 bytes are missing"):
         ls.load(tmp_path / "cut.graph")
+
+
+def test_a_wrong_matrix_is_named_as_the_function_has_it():
+    graph = ls.trace(lambda A: A @ ls.ones(3), A=scipy.sparse.eye(3))
+    with pytest.raises(ls.InvalidType, match="the input 'A' must be a SciPy sparse matrix, but is ndarray"):
+        ls.run_local(graph, {"A": np.eye(3)})
+    with pytest.raises(ls.Invalid, match="'A': its matrix has 2 rows and 2 entries, but the graph's has 3 and 3"):
+        ls.run_local(graph, {"A": scipy.sparse.eye(2)})

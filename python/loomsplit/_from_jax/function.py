@@ -12,14 +12,16 @@ from .._dtypes import CODES, COMPLEX128, FLOAT64, PYTHON_SCALARS, DType
 from .._foreign.errors import as_invalid
 from .._foreign.program import Block, Op, Rule, Step, Value, values
 from .._foreign.replay import collector_paused, to_graph
-from .._inputs import argument_type, is_list_of_numbers, map_arguments
+from .._inputs import BINDING_ADVICE, argument_type, is_list_of_numbers, map_arguments
 from .._nest import map_leaves
 from .._outputs import flat_outputs
 from .._pytrees import STATIC_SUFFIX, TreeData, is_pytree, map_data, static_hash
 from .._scipy import is_sparse
 from ..errors import Invalid, InvalidType
 from .definitions import without_refs
-from .jaxpr import hinted, inline
+from .jaxpr import Caller, hinted, inline
+
+_CANNOT_TRACE = f"JAX can't trace the function ({BINDING_ADVICE})"
 
 
 def _as_output(name: str, value: Any) -> Any:
@@ -52,7 +54,7 @@ def _as_given(tracer: Any, example: Any) -> Any:
     return jax.random.wrap_key_data(tracer, impl=jax.random.key_impl(example)) if is_typed_key(example) else tracer
 
 
-@as_invalid("JAX can't trace the function", TypeError, ValueError, IndexError, OverflowError, RuntimeError)
+@as_invalid(_CANNOT_TRACE, TypeError, ValueError, IndexError, OverflowError, RuntimeError)
 def import_function(fn: Callable[..., Any], arguments: Mapping[str, Any]) -> ls.Graph:
     arrays: dict[str, Any] = {}
     declared: dict[str, ls.ArrayType] = {}
@@ -104,7 +106,7 @@ def _converted(
             options = {"name": name, "dtype": seen.dtype}
             steps.append(Op("input", Rule(_narrowed), [wide], [argument], f"input {name!r}", options))
         arguments.append(hinted(argument, seen, getattr(example, "sharding", None), steps, f"input {name!r}"))
-    results = inline(traced, arguments, steps, None)
+    results = inline(traced, arguments, steps, Caller())
     for name, seen, result in zip(names, traced.out_avals, results):
         if seen.dtype not in CODES:
             steps.append(Op(f"output of {seen.dtype}", None, [result], [], repr(name), has_effect=True))

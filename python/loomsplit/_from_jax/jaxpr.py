@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import jax
 import numpy as np
@@ -15,7 +15,7 @@ from . import effects
 from .calls import callee, opened
 from .definitions import definition_of
 from .keys import constant, held_as
-from .places import is_jax, source_line
+from .places import innermost_scope, is_jax, source_line
 from .primitives import options_for, rule_for
 from .products import vdot
 from .shard_map import as_whole_arrays, mesh_axes
@@ -27,8 +27,13 @@ _IDENTITIES = {"copy", "layout_constraint", "name", "optimization_barrier", "ran
 _ANNOTATIONS = {"device_put": "devices", "reshard": "dst_sharding", "sharding_constraint": "sharding"}
 
 
-def inline(function: Any, arguments: Sequence[Value], steps: list[Step], place: str | None) -> list[Value]:
-    """Adds a jaxpr's equations to `steps`, and gives its results. A `place` replaces the equations' own."""
+class Caller(NamedTuple):
+    place: str | None = None  # It replaces the equations' own.
+    scope: str | None = None  # The innermost `jax.named_scope`, which names loops.
+
+
+def inline(function: Any, arguments: Sequence[Value], steps: list[Step], caller: Caller) -> list[Value]:
+    """Adds a jaxpr's equations to `steps`, and gives its results."""
     jaxpr, constants = opened(function)
     known = dict(zip(jaxpr.invars, arguments, strict=True))
     known.update((var, _constant(data, var)) for var, data in zip(jaxpr.constvars, constants, strict=True))
@@ -37,7 +42,7 @@ def inline(function: Any, arguments: Sequence[Value], steps: list[Step], place: 
         return [_constant(atom.val, atom) if isinstance(atom, Literal) else known[atom] for atom in atoms]
 
     for equation in jaxpr.eqns:
-        known.update(zip(equation.outvars, _Equation(equation, steps, place).convert(read(equation.invars))))
+        known.update(zip(equation.outvars, _Equation(equation, steps, caller).convert(read(equation.invars))))
     return read(jaxpr.outvars)
 
 
@@ -61,10 +66,10 @@ def _declared(like: Any) -> Declared:
 
 
 class _Equation:
-    def __init__(self, equation: Any, steps: list[Step], place: str | None) -> None:
+    def __init__(self, equation: Any, steps: list[Step], caller: Caller) -> None:
         self.equation, self.params, self.steps = equation, equation.params, steps
-        self.imposed_place = place
-        self.place = place or source_line(equation)
+        self.caller = Caller(caller.place, innermost_scope(equation) or caller.scope)
+        self.place = caller.place or source_line(equation)
 
     def convert(self, inputs: list[Value]) -> list[Value]:
         kind = self.equation.primitive.name
@@ -79,9 +84,9 @@ class _Equation:
             return self.hinted(results, self.equation.outvars, self.params["out_shardings"])
         if kind == "shard_map":
             inputs = self.hinted(inputs, self.equation.invars, self.params["in_specs"])
-            return inline(as_whole_arrays(self.equation), inputs, self.steps, self.imposed_place)
+            return inline(as_whole_arrays(self.equation), inputs, self.steps, self.caller)
         if call := callee(self.equation, inputs):
-            return self.call(*call) if kind != "custom_linear_solve" else inline(*call, self.steps, self.imposed_place)
+            return self.call(*call) if kind != "custom_linear_solve" else inline(*call, self.steps, self.caller)
         if kind == "while":
             return self.while_loop(inputs)
         if kind == "scan":
@@ -101,7 +106,7 @@ class _Equation:
             except Exception as error:  # Any library's code may raise it. That matters only if the result is needed.
                 definition, kind = None, f"{kind} ({type(error).__name__}: {error})"
             if definition:
-                return inline(definition, inputs, self.steps, self.imposed_place)
+                return inline(definition, inputs, self.steps, self.caller)
         outputs, has_effect = values(len(self.equation.outvars)), bool(self.equation.effects)
         options, types = options_for(self.equation), [_declared(var.aval) for var in self.equation.outvars]
         if rule and kind == "dot_general" and (arrays := self.before_flattening(inputs)):
@@ -139,19 +144,18 @@ class _Equation:
     def call(self, function: Any, inputs: list[Value]) -> list[Value]:
         # JAX caches the jaxprs of its own functions, such as `where`, with the lines of their first caller.
         is_cached = is_jax(getattr(function, "jaxpr", function).debug_info.func_filename or "")
-        return inline(function, inputs, self.steps, self.place if is_cached else self.imposed_place)
+        return inline(function, inputs, self.steps, self.caller._replace(place=self.place) if is_cached else self.caller)
 
     def block(self, function: Any, arguments: list[Value]) -> Block:
         steps: list[Step] = []
-        return Block(steps, inline(function, arguments, steps, self.imposed_place))
+        return Block(steps, inline(function, arguments, steps, self.caller))
 
     def add(self, steps: list[Step], function: Callable[..., Any], *inputs: Value) -> Value:
         steps.append(Op(self.equation.primitive.name, Rule(function), inputs, [output := Value()], self.place))
         return output
 
     def loop(self, inputs: list[Value], params: list[Value], condition: Block, body: Block) -> list[Value]:
-        name = str(self.equation.source_info.name_stack).rpartition("/")[2] or self.equation.primitive.name
-        outputs = values(len(inputs))
+        name, outputs = self.caller.scope or self.equation.primitive.name, values(len(inputs))
         self.steps.append(Loop(name, DEFAULT_WINDOW, self.place, inputs, params, outputs, condition, body))
         return outputs
 
@@ -162,7 +166,7 @@ class _Equation:
         body = self.block(self.params["body_jaxpr"], inputs[tested:first] + params)
         if test.out_avals[0].shape:  # Under vmap: it runs until all are done, and those that are stay as they were.
             condition.results[0] = self.add(condition.steps, ls.any, *condition.results)
-            (active,) = inline(test, inputs[:tested] + params, body.steps, self.imposed_place)
+            (active,) = inline(test, inputs[:tested] + params, body.steps, self.caller)
             body.results[:] = [self.add(body.steps, _if_active, active, *pair) for pair in zip(body.results, params)]
         return self.loop(inputs[first:], params, condition, body)
 
@@ -179,7 +183,7 @@ class _Equation:
         row = self.add(body.steps, lambda i: length - 1 - i, counter) if self.params["reverse"] else counter
         items = [self.add(body.steps, lambda x, i: x[i], sequence, row) for sequence in sequences]
         arguments = inputs[:captured] + params[:carried] + items
-        results = inline(self.params["jaxpr"], arguments, body.steps, self.imposed_place)
+        results = inline(self.params["jaxpr"], arguments, body.steps, self.caller)
         filled = [self.add(body.steps, _with_row, *pair, row) for pair in zip(params[carried:], results[carried:])]
         body.results.extend([self.add(body.steps, lambda i: i + 1, counter), *results[:carried], *filled])
         return self.loop([Value(np.zeros((), np.int64)), *carry, *stacks], [counter, *params], condition, body)[1:]
@@ -196,7 +200,7 @@ class _Equation:
         atom, known = failure.index, dict(zip(failing.jaxpr.invars, operands))
         index = _constant(atom.val, atom) if isinstance(atom, Literal) else known[atom]
         checked = self.add(self.steps, functools.partial(effects.fail_if, messages=failure.messages), happened, index)
-        results = inline(passing, operands, self.steps, self.imposed_place)
+        results = inline(passing, operands, self.steps, self.caller)
         outputs = values(len(results))
         for result, output in zip(results, outputs):
             self.steps.append(Op("cond", Rule(lambda x, _: x, [0, 1]), [result, checked], [output], self.place))
@@ -205,7 +209,7 @@ class _Equation:
     def switch(self, index: Value, operands: list[Value], cases: range, steps: list[Step]) -> list[Value]:
         """A binary search over the branches."""
         if len(cases) == 1:
-            return inline(self.params["branches"][cases[0]], operands, steps, self.imposed_place)
+            return inline(self.params["branches"][cases[0]], operands, steps, self.caller)
         upper, lower = Block([], []), Block([], [])
         middle = len(cases) // 2
         upper.results.extend(self.switch(index, operands, cases[middle:], upper.steps))

@@ -1,4 +1,4 @@
-"""The user's line that made an equation."""
+"""The user's line and named scope that made an equation."""
 
 import contextlib
 import functools
@@ -31,3 +31,9 @@ def source_line(equation: Any) -> str:
         if not _is_library(code.co_filename):
             return _place(code.co_filename, traceback.code_addr2line(code, instruction))
     return "jax"
+
+
+def innermost_scope(equation: Any) -> str | None:
+    """Its stack also has transforms, such as `jvp`."""
+    names = (entry.name for entry in reversed(equation.source_info.name_stack.stack) if type(entry).__name__ == "Scope")
+    return next(names, None)

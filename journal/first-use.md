@@ -67,3 +67,49 @@ random values takes 12 bytes an entry, so they now say 20 million.
 - `a > 3 & b < 5` fails with "bit_and doesn't take float64", and no word of parentheses. `history[0] = x` on a NumPy array
   gives NumPy's "setting an array element with a sequence".
 - The command line saves only `.npz`.
+
+## A second trial, before 0.2.0
+
+Another model that had written none of Loomsplit followed the README and its links, on a local cluster of four workers. The machine was
+shared, so nothing was timed. It made about 130 beginners' mistakes, and looked at the runs in Chromium.
+
+| Task | Checked against | Outcome |
+| --- | --- | --- |
+| `bcsstk13` (definite, 2,003 rows) with four solvers and four preconditioners, to 1e-9 | The true residual; SciPy's CG with Jacobi took 1,392 iterations | Ours took 1,394. Twelve pairs converged, and **all four with `ilu` failed**. |
+| `cryg2500`, on which SciPy's GMRES and BiCGStab fail with Jacobi | The true residual | BiCGStab with `ilu` converged. The other seven failed, and said so. |
+| Bratu's problem on 64 by 64, by Newton's method with a line search and JAX's GMRES or BiCGStab; a sweep of 60 | `jax.jit` | Within 4e-15, in as many steps |
+| Smaller ones by Optimistix (Newton with Lineax's GMRES, its gradient, Levenberg-Marquardt) and Diffrax (`Tsit5`, `Kvaerno5`) | `jax.jit` | Within 5e-14, and 3e-9 for `Tsit5` |
+| Sampling with a transformer of three layers: a KV cache, complex rotary positions, top-k, top-p and `jax.random.categorical` | `jax.jit` | With `bfloat16` or `float16` weights, the same 192 tokens. With `bfloat16` activations too, logits differed by 0.02, and 89% of the tokens agreed. |
+
+Each imported graph had `run_local`'s bits on the cluster. No answer was wrong.
+
+| Finding | Now |
+| --- | --- |
+| `cg(A, b, M=ilu(A))`, the manual's first example, ran to `maxiter` on a stiffness matrix. | See below. |
+| That failure said only "didn't converge in maxiter iterations". | It gives the limit, what the method needs, and `throw=False`. |
+| A function that returns one array, as most in JAX do, was refused. | It is the output `result`. |
+| `jax.named_scope` around JAX's own solver was lost, which left loops named `while` to `while_6`. | Scopes reach through calls. |
+| A size, a string or a dtype as an argument gave "the dtype <U2 is not supported", JAX's advice on `static_argnums`, or an `AttributeError`. | Each names `functools.partial`. |
+| A dense array for a sparse input gave "the graph has no input 'A'"; a matrix of another size blamed `A_indptr`; a `LinearOperator` was told to call `ls`. | Each names the cause. |
+| `loomsplit stauts 1` answered "not expected: 1 stauts". | "There is no command 'stauts'" |
+| The web page showed a made-up key and case 0 for every single run, and opened the partition at a loop that sent nothing. | Neither |
+| The example reported a residual of 7.4 for a good solve. | It is relative. |
+
+Left: SciPy's solvers and JAX's functions raise their own `TypeError` when `ls.trace` calls them. `info == 0` is false, as for any
+tuple. A wrong option of `LocalCluster` raises `Unavailable`. `eigh`, `qr` and `svd` refuse complex numbers. A run has no name of its own
+but its `key`.
+
+### Keeping ILU definite
+
+Dropping the fill can give a definite matrix negative pivots. Manteuffel's cure is to enlarge the diagonal. These are CG's iterations
+to 1e-9, at most 5,000, where `P` is a grid's Laplacian:
+
+| Matrix | Jacobi | SSOR | Plain ILU | The first of 1/256, 1/64, ... that keeps the signs | **One doubling past the first of 1/256, 1/128, ...** | The best power of two |
+| --- | --- | --- | --- | --- | --- | --- |
+| `bcsstk13` | 1,378 | 487 | fails | 367 | 485 | 367 |
+| `P @ P`, 30 by 30 | 503 | 236 | 2,604 | 111 | 62 | 58 |
+| `P @ P`, 100 by 100 | fails | 1,667 | fails | fails | 295 | 295 |
+| `P @ P @ P`, 20 by 20 | 1,019 | 300 | fails | 88 | 115 | 88 |
+
+The search is in the kernel, block by block, so a matrix that needs no shift costs one look at its pivots, and the graph gets no loop. The solver asks for
+it. Shifting every symmetric matrix would cost GMRES the exact factors of an indefinite band, and a separate `icc` would leave the obvious call failing.

@@ -35,3 +35,6 @@ export const inputsText = (run) => run.small_inputs.map(({ name, value }) => `${
 
 /** Such as "time 2 › newton 0 › cg 118". */
 export const position = (path) => path.map(({ loop, iteration }) => `${loop} ${whole(iteration)}`).join(" › ");
+
+/** The cluster makes up a key for a run that has none, and that one says nothing. */
+export const chosenKey = ({ key }) => (key ?? "").replace(/^[0-9a-f]{32}\/0$/, "");

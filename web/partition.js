@@ -33,9 +33,9 @@ export class Partition {
     this.#refresh();
   }
 
-  /** The heaviest of the loops that have none inside them, since those run most often. */
+  /** The heaviest of the loops in which no inner one sends anything, since those run most often. */
   #innermost(loops) {
-    const parents = new Set(loops.map((loop) => loop.parent));
+    const parents = new Set(loops.filter((loop) => loop.links.length).map((loop) => loop.parent));
     const weights = loops.map((loop) => (parents.has(loop.name) ? -1 : sumOfBytes(loop.links)));
     return Math.max(0, weights.indexOf(Math.max(...weights)));
   }

@@ -2,7 +2,7 @@
 
 import { NO_ANSWER } from "./api.js";
 import { badge, card, h, stat, update } from "./dom.js";
-import { date, duration, inputsText, sentence, whole } from "./format.js";
+import { chosenKey, date, duration, inputsText, sentence, whole } from "./format.js";
 import { historyView } from "./history.js";
 import { logsCard } from "./logs.js";
 import { outputsCard } from "./outputs.js";
@@ -75,7 +75,8 @@ export function showRun(session, id) {
   );
 
   function showStatus(status) {
-    const facts = [status.user, `submitted ${date(status.submitted_at)}`, status.key && `key ${status.key}`, inputsText(status)];
+    const key = chosenKey(status);
+    const facts = [status.user, `submitted ${date(status.submitted_at)}`, key && `key ${key}`, inputsText(status)];
     const about = h("span.muted", facts.filter(Boolean).join(" · "));
     update(heading, h("h1", `Run ${id}`), badge(status.state), about);
     update(notice, notices(status));

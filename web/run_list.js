@@ -1,7 +1,7 @@
 // The list of runs. Its filters and its page are in the address, so Back and links keep them.
 
 import { badge, card, empty, h, table, update } from "./dom.js";
-import { date, duration, inputsText } from "./format.js";
+import { chosenKey, date, duration, inputsText } from "./format.js";
 
 const PAGE = 50;
 const STATES = ["queued", "running", "succeeded", "failed", "cancelled"];
@@ -9,11 +9,10 @@ const FILTERS = ["search", "user", "state"];
 
 export const runLink = (run) => h("a", { href: `#/runs/${run.id}` }, `Run ${run.id}`);
 
-/** A sweep's keys end in the case's number. One that nobody chose is 32 random digits, of which a few will do. */
-function keyAndCase({ key }) {
-  const [, name, index] = (key ?? "").match(/^(.*?)(?:\/(\d+))?$/s);
-  const isRandom = /^[0-9a-f]{32}$/.test(name);
-  return [h(isRandom ? "span.muted" : "span", { title: key ?? "" }, isRandom ? name.slice(0, 8) : name), index ?? "–"];
+/** A sweep's keys end in the case's number. */
+function keyAndCase(run) {
+  const [, name, index] = chosenKey(run).match(/^(.*?)(?:\/(\d+))?$/s);
+  return [name || "–", index ?? "–"];
 }
 
 function runTable(runs) {

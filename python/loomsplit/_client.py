@@ -108,7 +108,7 @@ class Client:
             checked = checked_cases(graph, shared or {}, cases)
             common = {name: value for name, value in checked[0].items() if _is_shared(name, checked)} if checked else {}
             body["inputs"] = _describe(upload, common)
-            prefix = _checked_key(key) or secrets.token_hex(16)
+            prefix = _checked_key(key) or f"sweep_{secrets.token_hex(8)}"
             runs = [
                 {"key": f"{prefix}/{index}", "inputs": _describe(upload, case, skip=common)}
                 for index, case in enumerate(checked)

@@ -18,6 +18,9 @@ int main(int argc, char** argv) {
     if (!app.get_subcommands().empty()) return EXIT_SUCCESS;
     fmt::print(stderr, "{}", app.help());
     return EXIT_FAILURE;
+  } catch (const CLI::ExtrasError& error) {
+    if (!app.get_subcommands().empty()) return app.exit(error);
+    return app.exit(CLI::ExtrasError(fmt::format("There is no command '{}'", argv[1]), error.get_exit_code()));
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   } catch (const std::exception& error) {

@@ -56,6 +56,7 @@ def test_uploads_and_outputs_stand_for_inputs(cli, job, tmp_path):
 
 
 def test_exit_codes_tell_what_went_wrong(cli, tmp_path):
+    assert "no command 'stauts'" in cli("stauts", 1, code=109).stderr
     (tmp_path / "out.npz").write_text("earlier")
     run = cli("submit", "job.graph", "-i", "endless.npz", "--key", "codes").stdout.strip()
     assert "still" in cli("result", run, "-o", "out.npz", "--timeout", 0.1, code=8).stderr

@@ -258,6 +258,24 @@ def test_a_sweeps_runs_are_told_apart_searched_and_paged(browser, own_cluster):
     browser.find(".runs tbody tr:first-child", "scan 1029 ")
     browser.find("input.user").send_keys(other.status()["user"])
     browser.find(".runs tbody tr:only-child", "alone – rate=-1")
+    own_cluster.submit(graph, {"rate": -2.0})
+    browser.find(".runs tbody tr:first-child", "admin – – rate=-2")
+
+
+def test_the_partition_opens_at_a_loop_that_sends(browser, cluster):
+    def fn(x):
+        def step(i, x):
+            with ls.device(0):
+                x = ls.fori_loop(0, i, lambda _, x: ls.sin(x), x, name="local")
+            with ls.device(1):
+                return ls.cos(x)
+
+        return ls.fori_loop(0, 3, step, x, name="across")
+
+    run = cluster.submit(ls.trace(fn, x=np.ones(64)), {"x": np.ones(64)}, workers=2)
+    assert run.result().shape == (64,)
+    browser.get(f"{cluster.url}/#/runs/{run.id}")
+    browser.find(".partition option:checked", "In across")
 
 
 def test_loops_counts_hold_for_failed_and_resumed_runs(browser, cluster):

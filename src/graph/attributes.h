@@ -5,8 +5,8 @@
 #include <optional>
 #include <span>
 
-#include "graph/box_runs.h"
 #include "graph/block_factors.h"
+#include "graph/box_runs.h"
 #include "graph/graph.h"
 
 namespace loomsplit {

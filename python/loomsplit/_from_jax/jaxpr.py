@@ -144,7 +144,8 @@ class _Equation:
     def call(self, function: Any, inputs: list[Value]) -> list[Value]:
         # JAX caches the jaxprs of its own functions, such as `where`, with the lines of their first caller.
         is_cached = is_jax(getattr(function, "jaxpr", function).debug_info.func_filename or "")
-        return inline(function, inputs, self.steps, self.caller._replace(place=self.place) if is_cached else self.caller)
+        caller = self.caller._replace(place=self.place) if is_cached else self.caller
+        return inline(function, inputs, self.steps, caller)
 
     def block(self, function: Any, arguments: list[Value]) -> Block:
         steps: list[Step] = []

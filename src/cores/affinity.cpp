@@ -19,29 +19,32 @@ bool Affinity::note_gap(int core, Duration gap, uint64_t yields, Instant now) {
   lost_lately_ = (goes_on ? lost_lately_ : Duration()) + std::min(gap, kLossToUnbind / 2);
   if (is_bound() && lost_lately_ < kLossToUnbind) return false;
   yields_lose_ = yields <= kFewYields;
-  return now >= overloaded_until_ && lose(core, now);
+  if (now < overloaded_until_) return false;
+  lose(core, now);
+  return true;
 }
 
-bool Affinity::lose(int core, Instant now) {
+void Affinity::lose(int core, Instant now) {
   const bool losses_go_on = now < backoff_ends_ + kLongestBackoff;
   backoff_ = losses_go_on ? std::clamp(4 * backoff_, kShortestBackoff, kLongestBackoff) : kShortestBackoff;
   backoff_ends_ = now + backoff_;
   if (avoided_.size() < cores_.size() / 2 && now >= overloaded_until_ + kShortestBackoff) {
+    // Unbound workers lose cores to one another, which mustn't keep them unbound.
+    if (is_bound()) unbinds_until_ = backoff_ends_;
     avoided_.push_back({core, backoff_ends_});
   } else {
     avoided_.clear();
     overloaded_until_ = backoff_ends_;
-    is_overloaded_ = true;
+    unbinds_until_ = backoff_ends_ + kLongestBackoff;
   }
-  return true;
+  all_are_unbound_ |= now < unbinds_until_;
 }
 
-bool Affinity::expire(Instant now) {
+bool Affinity::update(Instant now, Instant unbound_until) {
   const bool is_due = !avoided_.empty() && avoided_.front().until <= now;
   if (is_due) avoided_.pop_front();
-  const bool has_calmed = is_overloaded_ && now >= overloaded_until_ + kLongestBackoff;
-  if (has_calmed) is_overloaded_ = false;
-  return is_due || has_calmed;
+  const bool were_unbound = std::exchange(all_are_unbound_, now < unbound_until);
+  return is_due || (home_ && were_unbound != all_are_unbound_);
 }
 
 std::vector<int> Affinity::allowed() const {

@@ -13,9 +13,9 @@ namespace loomsplit::cores {
 ///
 /// The workers of an attempt that fills the machine are bound to one core each, neighbours together, since the system
 /// spreads pollers unevenly. But a core that another program takes stalls every worker of the run for a time slice. So
-/// a worker keeps off a core that it has lost, for longer each time. If most cores are like that, the machine is
-/// overloaded, and moving is no use. It then sleeps instead of polling, but only if yielding is what loses the core: a
-/// program in another scheduling group takes its turn in any case.
+/// a worker keeps off a core that it has lost, for longer each time, and meanwhile no worker of the machine is bound.
+/// If most cores are like that, moving is no use. It then sleeps instead of polling, but only if yielding is what loses
+/// the core: a program in another scheduling group takes its turn in any case.
 class Affinity {
  public:
   explicit Affinity(std::vector<int> cores) : cores_(std::move(cores)) {}
@@ -25,10 +25,13 @@ class Affinity {
   bool set_rank(LocalRank rank);
   /// The thread was polling on `core`, and was away for the `gap` that ended `now`. `yields` counts since the last gap.
   bool note_gap(int core, Duration gap, uint64_t yields, Instant now);
-  bool expire(Instant now);
+  /// Call it often, with the latest `unbinds_until` of the machine's workers.
+  bool update(Instant now, Instant unbound_until);
+
+  Instant unbinds_until() const { return unbinds_until_; }
 
   std::vector<int> allowed() const;
-  bool is_bound() const { return home_ && avoided_.empty() && !is_overloaded_; }
+  bool is_bound() const { return home_ && avoided_.empty() && !all_are_unbound_; }
   bool may_poll(Instant now) const { return !yields_lose_ || now >= overloaded_until_; }
 
  private:
@@ -37,7 +40,7 @@ class Affinity {
     Instant until;
   };
 
-  bool lose(int core, Instant now);
+  void lose(int core, Instant now);
 
   const std::vector<int> cores_;
   std::optional<int> home_;
@@ -47,7 +50,8 @@ class Affinity {
   Duration backoff_{};           ///< The latest, from one core or from all.
   Instant backoff_ends_;
   Instant overloaded_until_;
-  bool is_overloaded_ = false;  ///< It stays so for a while after `overloaded_until_`, to see whether losses go on.
+  Instant unbinds_until_;
+  bool all_are_unbound_ = false;
   bool yields_lose_ = false;
 };
 

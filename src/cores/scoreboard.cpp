@@ -20,6 +20,7 @@ struct Scoreboard::Memory {
   };
 
   Flag flags[kPlaces];
+  std::atomic<Instant> unbound_until;
   std::atomic<uint64_t> moves;
   std::atomic<int> core_plus_one[kPlaces];
 };
@@ -46,6 +47,12 @@ void Scoreboard::note_core(int core) {
   memory_->core_plus_one[place_] = core + 1;
   ++memory_->moves;
 }
+
+void Scoreboard::unbind_until(Instant until) const {
+  if (until > unbound_until()) memory_->unbound_until = until;
+}
+
+Instant Scoreboard::unbound_until() const { return memory_->unbound_until.load(std::memory_order_relaxed); }
 
 bool Scoreboard::core_is_wanted() {
   if (const uint64_t moves = memory_->moves; std::exchange(moves_seen_, moves) != moves) {

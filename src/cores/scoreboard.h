@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "base/time.h"
 
 namespace loomsplit::cores {
 
@@ -33,6 +34,11 @@ class Scoreboard {
   bool shares_core() const { return !mates_.empty(); }
   /// Whether another worker on this core has work.
   bool core_is_wanted();
+
+  /// A worker that has to leave its core asks the others to leave theirs, since a bound one makes way only for its
+  /// mates.
+  void unbind_until(Instant until) const;
+  Instant unbound_until() const;
 
  private:
   struct Memory;

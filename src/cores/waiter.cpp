@@ -32,7 +32,7 @@ void Waiter::set_rank(LocalRank rank) {
 
 void Waiter::wait(Instant now, Instant deadline, const std::atomic<bool>& interrupt) {
   longest_burst_ = std::max(now - std::exchange(last_look_, now), longest_burst_ / 2);
-  if (affinity_.expire(now)) apply_affinity();
+  if (affinity_.update(now, scoreboard_.unbound_until())) apply_affinity();
   if (!affinity_.may_poll(now) || !poll(now, deadline, interrupt)) {
     scoreboard_.note_idle();
     mesh_.sleep(deadline - last_look_);
@@ -73,7 +73,9 @@ void Waiter::end_own_work() {
 
 void Waiter::note_gap(int core, Duration gap) {
   if (own_works_ > 0 || last_look_ < excused_until_.load()) return;
-  if (affinity_.note_gap(core, gap, std::exchange(yields_, 0), last_look_)) apply_affinity();
+  if (!affinity_.note_gap(core, gap, std::exchange(yields_, 0), last_look_)) return;
+  scoreboard_.unbind_until(affinity_.unbinds_until());
+  apply_affinity();
 }
 
 void Waiter::apply_affinity() {

@@ -34,9 +34,23 @@ TEST(Affinity, LeavesItsCoreForABusyProgramButNotForOneLongGap) {
   EXPECT_FALSE(affinity.is_bound());
   EXPECT_THAT(affinity.allowed(), ElementsAre(0, 2, 3));
   EXPECT_TRUE(affinity.may_poll(now));
-  EXPECT_FALSE(affinity.expire(now + 10ms));
-  EXPECT_TRUE(affinity.expire(now + 10s));
+  EXPECT_FALSE(affinity.update(now + 10ms, affinity.unbinds_until()));
+  EXPECT_TRUE(affinity.update(now + 10s, affinity.unbinds_until()));
   EXPECT_THAT(affinity.allowed(), ElementsAre(1));
+}
+
+TEST(Affinity, IsUnboundWhileAnotherWorkerKeepsOffItsCoreButDoesNotProlongThat) {
+  Affinity hit({0, 1, 2, 3}), other({0, 1, 2, 3});
+  hit.set_rank({0, 4});
+  other.set_rank({1, 4});
+  Instant now = kStart;
+  while (!hit.note_gap(0, kTimeSlice, 1, now)) now += kTimeSlice;
+  EXPECT_TRUE(other.update(now, hit.unbinds_until()));
+  EXPECT_THAT(other.allowed(), ElementsAre(0, 1, 2, 3));
+  EXPECT_TRUE(other.note_gap(2, kTimeSlice, 1, now + 1ms));
+  EXPECT_LT(other.unbinds_until(), now);
+  EXPECT_TRUE(other.update(now + 1s, hit.unbinds_until()));
+  EXPECT_THAT(other.allowed(), ElementsAre(1));
 }
 
 TEST(Affinity, ComesBackSoonAtFirstAndLaterEachTimeThatTheCoreIsStillBusy) {
@@ -45,7 +59,7 @@ TEST(Affinity, ComesBackSoonAtFirstAndLaterEachTimeThatTheCoreIsStillBusy) {
   const auto absence_after_loss = [&] {
     const Instant lost = now;
     affinity.note_gap(3, kTimeSlice, 1, now);
-    while (!affinity.expire(now)) now += 1ms;
+    while (!affinity.update(now, affinity.unbinds_until())) now += 1ms;
     return now - lost;
   };
   for (const Duration absence : {25ms, 100ms, 400ms, 1000ms, 1000ms}) {

@@ -2,10 +2,12 @@
 
 It speaks PMI-1 and only stores addresses; it starts nothing. It ends when all ranks have finalized.
 
+    mpicxx.mpich -std=c++20 -O3 -mavx2 -mfma mpi_peer.cpp -o mpi_peer
     python3 pmi_directory.py RANKS PORT [LISTEN_ADDRESS [RANKS_A_MACHINE]] &    # on one machine
     PMI_PORT=that-machine:PORT PMI_ID=RANK UCX_TLS=tcp,self ./mpi_peer ...   # once for each rank
 
 Give neighbouring ranks the same machine. If there are several, add `sm` to UCX_TLS for shared memory among them.
+There is no authentication, so listen on a private network. MPICH can hang after its result, so run ranks in `timeout`.
 """
 
 import argparse

@@ -89,6 +89,8 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
 
   // From graph to graph. Each pass keeps the bits and the failures.
   PassRunner passes(source, workers, watcher);
+
+  // Simplifying.
   passes.run("canonicalize", canonicalize, target);
   std::optional<Patterns> patterns;
   passes.run("simplify_indices", [&](Graph& graph) {
@@ -100,6 +102,7 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   passes.run("renumber_matrices", [&](Graph& graph) { renumber_matrices(graph, *patterns, target); });
   passes.run("widen_late", widen_late);
 
+  // Dividing.
   std::vector<plan::DividedArrays> divided;
   OutputParts outputs;
   passes.run("fold_devices", fold_devices, workers);
@@ -118,6 +121,7 @@ plan::Plan compile(const Graph& source, const Target& target, const KnownInputs&
   passes.require_ranks();
   passes.run("place", place, target);
 
+  // Tuning.
   passes.run("shape_crossings", shape_crossings);
   passes.run("deepen_halos", deepen_halos, target);
   passes.run("route_all_reduces", route_all_reduces, target);

@@ -1,5 +1,9 @@
 // Does a chain of operations for a few rows at a time, so that what passes between them stays in the cache and never
 // exists as a whole. A chain may gather, multiply, sort or reduce within rows, and end in a scatter or a long sum.
+//
+// Why the bits stay: a long sum is cut only between its leaves, and a scatter gets its terms in order. After a failure
+// in one strip, the operations before the failed one go on through the later strips, so the failure that counts is
+// still the first in the program.
 #pragma once
 
 #include "tape/listing.h"

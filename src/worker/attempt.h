@@ -1,3 +1,18 @@
+// Back-pressure. An attempt stops computing for two reasons. Neither is a wait for a task, so neither can deadlock. It
+// still takes in its packets, for which the window leaves room, and its peers wait for it as for a slow worker.
+// - 4 MiB wait behind the saved piece that it is storing. That ends when the store takes the piece, or fails it and
+//   with it the attempt.
+// - Logged values wait to be sent, and with those that aren't durable they fill the backlog. That ends when the
+//   scheduler has heard them. It answers each batch whether or not the log can take it yet, though runs with over 4 MiB
+//   unsaved take turns (`LogTurns`). With no scheduler for 30 s, the attempt is dropped.
+//
+// Waiting for values to be durable could deadlock, since the log may need an earlier loop of this very worker. So what
+// has been sent never stops an attempt by itself, and beyond twice the backlog the oldest is dropped.
+//
+// A turn ends after 100 us of estimated work, and copying a value counts as work. So a worker holds twice the backlog
+// and one more value, which its plan includes. A value that is larger than the whole log is never copied. Under 1 MiB
+// is on its way to the scheduler, in pieces of 256 KiB, so an attempt can't fill the channel or hold up heartbeats for
+// long. The scheduler counts a value's whole size at its first piece, and so holds no more than the log's limit.
 #pragma once
 
 #include <atomic>

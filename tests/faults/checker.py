@@ -1,5 +1,12 @@
 #!/usr/bin/python3
-"""Holds a record against the promises in docs/researchers/promises.md. It needs no cluster."""
+"""Holds a record against the promises in docs/researchers/promises.md. It needs no cluster.
+
+If you cause the faults yourself, give each a line in the record's faults.jsonl, with Unix times by the load's clock:
+
+    {"op": "fault", "kind": "power cut", "scope": "majority", "start": 1800000000.0, "end": 1800000020.0}
+
+The scope selects the timeout: `worker`, `coordinator`, or none for `majority` and `space`.
+"""
 
 import argparse
 import functools

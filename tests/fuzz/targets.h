@@ -1,4 +1,10 @@
-// The parsers that are fuzzed. docs/contributors/testing.md says what each target does.
+// The parsers that are fuzzed, and what follows parsing:
+// - graph, operation: a graph file with its checksum made right, or one operation with any attributes, types and data.
+//   It is pruned and planned. A small graph is run on three executors, and compared with the reference.
+// - packets, resume: a packet at any moment of a run, or a checkpoint to resume from. The run may end with any error.
+// - frames, messages: a stream between workers, or on a channel, in pieces of any size. What comes out is what went in.
+// - protocol, records, store: the scheduler's messages and records, and store requests. Each survives another encoding.
+// - npy, npz: NumPy's files. The data fits the type.
 #pragma once
 
 #include <array>

@@ -1,4 +1,24 @@
 // What a simulation yields: the first broken rule, or the features that it exercised.
+//
+// A failure starts with the name of its check. These stand outside the workers, and watch packets, blocks and
+// allocations:
+// - output, logs: the reference's bits. The values that all frontiers have passed are the reference's, in order.
+// - trips: every participant counts the reference's instances and iterations, and all have the same digest. For the
+//   rounds of an exchange, the reference runs the expanded graph.
+// - agreement: no decision or block goes beyond the reference's trip count, and no `exit` comes before it.
+// - once: no block runs twice on one path, or on a path that a resume skips. Each block outside a branch runs on every
+//   path.
+// - window: at most a window of iterations lie between the first sign of their `go` and their last block on any worker.
+// - tags: the steps that a worker holds or is being sent never outnumber `Frame::max_steps`.
+// - memory: what an executor allocates stays within the plan's `Memory`. A build with a sanitizer skips this.
+// - checkpoint: a worker vouches for a checkpoint only after its earlier iterations. A loop has one open at a time.
+//   Attempts save the same bytes under the same name.
+// - fault: a run fails if and only if the reference does, with its very error and its log up to there.
+// - hang: every worker finishes, or gets past the failure, even beside a loop that never ends.
+// - plan, peers: the plan passes `partition::verify`, is the same when made again, and lists every peer that is sent
+//   to.
+//
+// cluster/trial.h lists the checks of a whole cluster.
 #pragma once
 
 #include <fmt/core.h>

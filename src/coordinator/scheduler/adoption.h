@@ -1,3 +1,21 @@
+// Why a new scheduler may adopt a running attempt. Executors hear from a scheduler only to mark checkpoints and to skip
+// work after a failure, so losing one changes no value. Its successor must learn every logged value, failure and
+// checkpoint part that isn't durable, before anything that vouches for it:
+// - Only the last attempt on record is adopted, and not once its end is on record (`Run::inherit`).
+// - Each claim names the plan that compiling gives again, checkpoints that the record covers, and no more saved values
+//   than the record has (`Adoption::fits`). So moments mean the same to both sides, and the log has no gap.
+// - A worker tells of an attempt only the scheduler that started or adopted it (`AttemptLine`), so no scheduler hears
+//   the end of a stream without its beginning.
+// - A worker forgets a value that it has sent only when told that it is durable. If it must drop one sooner, it refuses
+//   adoption until then (`ReplayBuffer`).
+// - On adoption it replays values, then the failure, frontier, parts and result, ahead of the messages that wait. They
+//   could have been said in that order at first. That holds again if this adoption is cut short.
+// - The leader names the last checkpoint that was settled (`SettledBefore`), so each mark is settled once. A repeated
+//   value is known by its path (`LogOrder::add`).
+// - No chunk is collected until every worker has ended its replay, nor while word of its chunks waits behind logged
+//   values. A finished worker stays until the result is durable.
+//
+// If any condition fails, the run restarts from its checkpoints, which is always right.
 #pragma once
 
 #include "coordinator/scheduler/attempt.h"

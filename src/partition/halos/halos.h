@@ -1,3 +1,5 @@
+// Why the bits stay: docs/contributors/correctness.md has the argument for copies and mirrors. Alike chains of
+// elementwise operations are copied as one, on their operands laid end to end, which changes no element.
 #pragma once
 
 #include "graph/graph.h"

@@ -1,4 +1,6 @@
 // A sort along an axis that has to be divided, as sorts of each worker's own block: Leighton's columnsort.
+//
+// Why the bits stay: columnsort orders by key and then by original place, which is the stable order.
 #pragma once
 
 #include "partition/layout/pattern.h"

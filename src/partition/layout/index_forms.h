@@ -1,4 +1,7 @@
 // Gives operations with indices the forms that the layout rules are written for.
+//
+// Why the bits stay: operations on the rows of an array of indices, one after another, keep the order of terms and of
+// checks. Indices leave a loop only if the compiler has computed them with no failure.
 #pragma once
 
 #include "graph/graph.h"

@@ -1,3 +1,4 @@
+// Why the bits stay: each row adds the same products in the same order, and its sum goes back to its old place.
 #pragma once
 
 #include "partition/layout/pattern.h"

@@ -1,3 +1,6 @@
+// Why the bits stay: each operation still runs once, after its operands. A light one may move into the only block that
+// reads it, and an update that only the next step reads into a later block. One that can fail never moves to a later
+// block.
 #pragma once
 
 #include <vector>

@@ -1,3 +1,6 @@
+// Why the bits stay: each row adds the same products in the same order, also when an operand is read transposed. Sums
+// start from +0, so leaving out terms that are zeros changes none, and a row of zeros is skipped only if the other
+// operand is finite. Packing never fails: it keeps the first fault for the product to report.
 #pragma once
 
 #include "graph/graph.h"

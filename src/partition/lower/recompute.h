@@ -1,3 +1,4 @@
+// Why the bits stay: it copies only operations that can't fail, and gives the copies the same operands.
 #pragma once
 
 #include "partition/lower/blocks.h"

@@ -1,3 +1,4 @@
+// Why the bits stay: these passes choose where an operation runs, and change none.
 #pragma once
 
 #include <cstdint>

@@ -1,3 +1,7 @@
+// Why the bits stay: a value that a loop passes on unchanged equals its initial value, equal pure operations on equal
+// operands are equal, and the kernels themselves fold the constants. An operation that can fail is never shared, and is
+// removed only if its operands show that it won't fail. Evenly spaced indices become a box only if they are in range
+// and, in an update, name no element twice. A computed scalar among them is still checked.
 #pragma once
 
 #include "graph/graph.h"

@@ -1,3 +1,5 @@
+// Why the bits stay: operations are pure, so once is as good as in every iteration. One that can fail is never moved,
+// since the loop might not have reached it. A `take` of constant indices in range can't fail.
 #pragma once
 
 #include "graph/graph.h"

@@ -1,3 +1,4 @@
+// Why the bits stay: a worker reads the same elements, from a smaller load.
 #pragma once
 
 #include "graph/graph.h"

@@ -1,3 +1,4 @@
+// Why the bits stay: a concatenation along the outermost axis is its parts' bytes, end to end.
 #pragma once
 
 #include <cstdint>

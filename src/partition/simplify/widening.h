@@ -1,3 +1,4 @@
+// Why the bits stay: a cast is pure and goes element by element, so it may be repeated, and may follow a movement.
 #pragma once
 
 #include "graph/graph.h"

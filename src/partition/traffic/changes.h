@@ -1,4 +1,7 @@
 // Distances, labels and masks settle: most of their elements are what they were an iteration before.
+//
+// Why the bits stay: changes are found bit by bit, against a carried copy that is equal at both ends. Both copies start
+// alike, both take the value in each iteration, and a restart makes both zeros.
 #pragma once
 
 #include "graph/graph.h"

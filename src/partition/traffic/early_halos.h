@@ -1,3 +1,5 @@
+// Why the bits stay: it copies boxes as `deepen_halos` does. A halo of carried state becomes a mirror, whose next value
+// is a copy of that box of the original's next value.
 #pragma once
 
 #include "graph/graph.h"

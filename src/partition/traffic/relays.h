@@ -1,3 +1,4 @@
+// Why the bits stay: a relay only copies a value, in that value's own region.
 #pragma once
 
 #include "graph/graph.h"

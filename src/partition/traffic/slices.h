@@ -1,3 +1,4 @@
+// Why the bits stay: a slice gives the same elements on whichever worker it is cut.
 #pragma once
 
 #include "graph/graph.h"

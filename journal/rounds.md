@@ -16,7 +16,7 @@ Only the last was built. The figures for the others are counts.
 | Rounds of messages with fixed sizes | Every pair sends a full message, even where indices are near. |
 | A new kind of task, with its own flow control | It needs its own proof. A loop in the graph has the executors' proof and simulator already. |
 | Rounds in which each sender waits for its turn | Order makes one hot owner take W²/2 rounds. |
-| **Parcels, of which only the used part travels, in a loop that the compiler makes** | Taken. [correctness.md](../docs/contributors/correctness.md#rounds) has the argument. |
+| **Parcels, of which only the used part travels, in a loop that the compiler makes** | Taken. [correctness.md](../docs/contributors/correctness.md#exchanges-for-indices) has the argument. |
 
 A gather's requests are bitmaps, so a row is asked for once, a machine joins its workers' with an OR, and all that depends on the indices alone
 leaves the loops that reuse them. A scatter follows the design that [indices.md](indices.md) first ended with, with one change: a pair's first terms

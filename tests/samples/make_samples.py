@@ -32,7 +32,12 @@ def write_files(folder):
     np.savez(folder / "inputs.npz", **inputs)
     run("run", folder / "program.graph", "--local", "-i", folder / "inputs.npz", "--out", folder / "result.npz")
     saving_graph().save(folder / "saving.graph")
+    storage_graph().save(folder / "storage.graph")
     return graph
+
+
+def storage_graph():
+    return ls.trace(program.storage, **program.STORAGE_INPUTS)
 
 
 def saving_graph():
@@ -59,7 +64,9 @@ def fill(login, graph):
         assert cancelled.wait(60)["state"] == "cancelled", "the run ended too soon"
         saving = client.submit(saving_graph(), {**program.SAVING_INPUTS, "rounds": program.SAVING_ROUNDS}, workers=2)
         saving.result(timeout=120)
-    runs = {"finished": finished, "traced": traced, "cancelled": cancelled, "saving": saving}
+        storage = client.submit(storage_graph(), program.STORAGE_INPUTS)
+        storage.result(timeout=120)
+    runs = {"finished": finished, "traced": traced, "cancelled": cancelled, "saving": saving, "storage": storage}
     ids = {"upload": upload.id, **{name: run.id for name, run in runs.items()}}
     return {"build": build, "login": user, **ids}
 

@@ -74,3 +74,19 @@ def saved(rounds):
     for _ in range(rounds):
         values.append((SAVING_INPUTS["A"] @ values[-1] + 1) % 1009)
     return np.array(values)
+
+
+STORAGE_DTYPES = "int8 int16 uint8 uint16 uint32 uint64 float16 complex64 complex128".split()
+STORAGE_INPUTS = {name: np.arange(1, 5).astype(name) for name in STORAGE_DTYPES}
+
+
+def storage(**arrays):
+    """Needs version 3 of the graph file. It uses each dtype that came with that."""
+    results = {name: x * STORAGE_INPUTS[name][::-1] + x for name, x in arrays.items()}
+    return {**results, "bfloat16": (arrays["float16"].astype(ls.bfloat16) + 256).astype(np.float32)}
+
+
+def stored():
+    """With 8 bits, 257 and 259 round to the even neighbour."""
+    results = {name: np.array([5, 8, 9, 8], name) for name in STORAGE_DTYPES}
+    return {**results, "bfloat16": np.float32([256, 258, 260, 260])}

@@ -76,6 +76,14 @@ def test_saved_values_and_a_nested_result_are_kept(sample, release):
         assert np.array_equal(last, expected[-1]) and rounds == program.SAVING_ROUNDS
 
 
+def test_a_graph_file_of_version_3_and_its_result_keep_their_dtypes(sample, release):
+    if not hasattr(sample, "storage"):
+        pytest.skip("this release had only five dtypes")
+    assert (release / "storage.graph").read_bytes()[8] == 3
+    local = ls.run_local(ls.load(release / "storage.graph"), program.STORAGE_INPUTS)
+    assert digest(sample.client.run(sample.storage).result()) == digest(local) == digest(program.stored())
+
+
 def test_a_stored_graph_keeps_the_nest_of_its_state(sample, release):
     inputs = {**program.INPUTS, "rounds": 2**40}
     run = sample.client.submit(ls.load(release / "program.graph"), inputs, checkpoint_every=0.02)

@@ -58,6 +58,7 @@ demo: all
 
 test: test-programs
 	@$(MAKE) --no-print-directory --keep-going --output-sync -j $(PARTS_AT_ONCE) test-cpp test-mutants test-python
+	$(PYTHON) -m pytest -q -m every_core
 
 test-programs: build/release/build.ninja .venv/bin/loomsplit
 	@$(INSTALL) test
@@ -71,8 +72,7 @@ test-mutants:
 	nice $(PYTHON) tests/sim/mutants.py --jobs $(JOBS)
 
 test-python:
-	$(PYTHON) -m pytest -q -m every_core; status=$$?; \
-	  $(PYTHON) -m pytest -q -m 'not every_core' -n $(PYTEST_JOBS) --dist loadgroup && exit $$status
+	$(PYTHON) -m pytest -q -m 'not every_core' -n $(PYTEST_JOBS) --dist loadgroup
 
 test-frameworks: all $(filter build/frameworks/bin/python,$(FRAMEWORKS_PYTHON))
 	$(FRAMEWORKS_PYTHON) -c 'import jax, tensorflow'

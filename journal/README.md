@@ -2,6 +2,7 @@
 
 Each entry has one decision: the problem, the options with their numbers, and the wrong guesses. Figures are those of
 the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) keeps the code of options that lost.
+Older entries use the names of their day; [proof.md](proof.md#names) gives today's.
 
 ## Writing graphs
 
@@ -61,6 +62,7 @@ the day; [docs/](../docs) has the current ones. [alternatives/](alternatives) ke
 | Entry | Subject |
 | --- | --- |
 | [window.md](window.md) | Why the window counts across all workers and all instances |
+| [proof.md](proof.md) | One rule for messages that are held back, a worked example, and names that meant two things |
 | [dead-regions.md](dead-regions.md) | Why an untaken region is dead as a whole |
 | [failure-order.md](failure-order.md) | Failing and logging in program order, with zeros and frontiers |
 | [checkpoints.md](checkpoints.md) | Why a checkpoint is a fact about one loop, and names no worker |

@@ -87,7 +87,7 @@ like shape, and the longest source file has 333 lines. `make sanitize` found not
 ### Structure and tests
 
 - `partition/` had 59 files in one folder. Each group of passes now has its own, and the 14 benchmark workloads kept their plans
-  byte for byte. Choosing a worker's next attempt is `worker/rota.h`, with no clock or thread.
+  byte for byte. Choosing a worker's next attempt is `cores/run_queue.h`, with no clock or thread.
 - Written twice, and now once: a strided copy, two tables of loops, the lookup of a fused step's loop, a socket's own
   address, and five helpers in Python. Dead, and gone: `RangeOptions`, `Listing` and `ElectionOptions::on_leader`.
 - Nothing checked the reference's buffer sharing. 2,000 random programs now do, against a plain evaluation. Tapes matched the

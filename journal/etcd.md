@@ -49,7 +49,7 @@ leader, and answered that the confirmed write didn't exist.
 | Replace the member at every start | It needs a majority of the others, so nothing comes back after a power cut. |
 | Count starts, and tell the others | It misses a snapshot taken while the machine runs. |
 | Compare etcd's commit index with what the others saw | It is not synced by itself (see below), so a power cut would look like a rollback. |
-| A mark that counts up about once a second, told to the others only once durable | Chosen; `src/launch/standing.h`. |
+| A mark that counts up about once a second, told to the others only once durable | Chosen; `src/launch/member_state.h`. |
 
 The marks leave a gap of about a second. If the others have a majority, a write through them closes it: that majority
 then holds all that the returning member ever promised. If etcd then keeps crashing on the data, the member is replaced,

@@ -50,7 +50,6 @@ class Author {
   NodeId real(double value) { return builder_.scalar(value); }
   NodeId slice(NodeId array, int64_t start, int64_t count);
   NodeId constant(const Type& type);
-  Bytes random_data(const Type& type);
   Type any_type();
   NodeId pick(const Context& at, const Type& type);
   NodeId expression(const Context& at);

@@ -19,18 +19,7 @@ NodeId Author::slice(NodeId array, int64_t start, int64_t count) {
   return op(Op::slice, {array}, ranges);
 }
 
-Bytes Author::random_data(const Type& type) {
-  Bytes data;
-  const auto append = [&](auto value) { data.append(reinterpret_cast<const char*>(&value), sizeof value); };
-  for (int64_t k = 0; k < type.elements(); ++k) {
-    if (type.dtype == DType::float64) append(random_.fraction() * 2 - 1);
-    if (type.dtype == DType::int64) append(random_.between(0, 9999));
-    if (type.dtype == DType::boolean) append(random_.chance(0.5));
-  }
-  return data;
-}
-
-NodeId Author::constant(const Type& type) { return builder_.constant(type, random_data(type)); }
+NodeId Author::constant(const Type& type) { return builder_.constant(type, random_data(random_, type)); }
 
 Type Author::any_type() {
   return *random_.among<const Type*>({&kInteger, &kInteger, &kReal, &array_, &array_, &kBoolean});

@@ -42,7 +42,7 @@ Program Author::write() && {
 
 void Author::add_inputs() {
   const auto input = [&](const std::string& name, const Type& type) {
-    program_.inputs[name] = {type, random_data(type)};
+    program_.inputs[name] = {type, random_data(random_, type)};
     return builder_.input(name, type);
   };
   root_.visible = {input("array", array_), input("real", kReal), input("integer", kInteger)};
@@ -176,5 +176,17 @@ Author::Values Author::arm(const Context& outer, const std::vector<Type>& types)
 }
 
 Program generate(Random& random) { return Author(random).write(); }
+
+Bytes random_data(Random& random, const Type& type) {
+  Bytes data;
+  const auto append = [&](auto value) { data.append(reinterpret_cast<const char*>(&value), sizeof value); };
+  for (int64_t k = 0; k < type.elements(); ++k) {
+    if (type.dtype == DType::float64) append(random.fraction() * 2 - 1);
+    if (type.dtype == DType::float32) append(static_cast<float>(random.fraction() * 2 - 1));
+    if (type.dtype == DType::int64) append(random.between(0, 9999));
+    if (type.dtype == DType::boolean) append(random.chance(0.5));
+  }
+  return data;
+}
 
 }  // namespace loomsplit::sim

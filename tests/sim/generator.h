@@ -23,4 +23,7 @@ inline partition::KnownInputs known_inputs(const Program& program) {
   return known;
 }
 
+/// Floats are from -1 to 1, and integers from 0 to 9999.
+Bytes random_data(Random& random, const Type& type);
+
 }  // namespace loomsplit::sim

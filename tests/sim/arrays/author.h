@@ -20,7 +20,6 @@ class Author {
   // program.cpp: inputs, loops and branches.
   NodeId input(const Type& type);
   NodeId constant(const Type& type);
-  Bytes random_data(const Type& type);
   Values fill(int64_t statements);
   Values loop();
   Values branch();

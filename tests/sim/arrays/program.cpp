@@ -44,23 +44,11 @@ Program Author::write() && {
 
 NodeId Author::input(const Type& type) {
   const std::string name = fmt::format("in{}", names_++);
-  program_.inputs[name] = {type, random_data(type)};
+  program_.inputs[name] = {type, random_data(random_, type)};
   return builder_.input(name, type);
 }
 
-NodeId Author::constant(const Type& type) { return builder_.constant(type, random_data(type)); }
-
-/// Integers are from 0 to 9999.
-Bytes Author::random_data(const Type& type) {
-  Bytes data;
-  const auto append = [&](auto value) { data.append(reinterpret_cast<const char*>(&value), sizeof value); };
-  for (int64_t k = 0; k < type.elements(); ++k) {
-    if (type.dtype == DType::float64) append(random_.fraction() * 2 - 1);
-    if (type.dtype == DType::float32) append(static_cast<float>(random_.fraction() * 2 - 1));
-    if (type.dtype == DType::int64) append(random_.between(0, 9999));
-  }
-  return data;
-}
+NodeId Author::constant(const Type& type) { return builder_.constant(type, random_data(random_, type)); }
 
 Author::Values Author::fill(int64_t statements) {
   Values made;
